@@ -45,6 +45,7 @@ func TestARunningClientFollowsAChangeOfAuthority(t *testing.T) {
 	check(err)
 	t.Cleanup(way.close)
 	t.Setenv("VERDICT_ENDPOINTS", way.listener.Addr().String())
+	t.Setenv("VERDICT_CLUSTER", clusterID)
 	t.Setenv("VERDICT_CA", trusted)
 	c, err := client.FromEnvironment()
 	check(err)

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -16,9 +17,9 @@ import (
 func (s *simulation) balanceInTurn(t *testing.T, nodes ...int) *atomic.Int64 {
 	s.balanceTo(t, 0)
 	dials := new(atomic.Int64)
-	s.dial = func(ctx context.Context, address string) (stream.Caller, string, error) {
+	s.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
 		if address != "balancer:1" {
-			return nil, "", errors.New("no route to host")
+			return nil, access.Binding{}, errors.New("no route to host")
 		}
 		return s.accept(ctx, strconv.Itoa(nodes[min(int(dials.Add(1)), len(nodes))-1]))
 	}

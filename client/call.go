@@ -92,10 +92,6 @@ func (call *call) advance() {
 	if call.ended || call.backedOff || call.inFlight() == maxAttempts {
 		return
 	}
-	if err := call.client.checkEndpoints(); err != nil {
-		call.deny(err)
-		return
-	}
 	l, direct := call.choose(nil)
 	if l == nil || !l.connected() {
 		if denial := call.denial(); denial != nil {
@@ -103,10 +99,12 @@ func (call *call) advance() {
 			return
 		}
 	}
-	if l == nil {
-		call.backOff()
-	} else {
+	if l != nil {
 		call.try(l, direct)
+	} else if err := call.client.misdirection(); err != nil && call.inFlight() == 0 {
+		call.deny(err)
+	} else {
+		call.backOff()
 	}
 }
 
@@ -145,11 +143,6 @@ func (call *call) fail(a *attempt, cause error) {
 // answer ends the call with the reply to one of its attempts.
 func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 	a.call = nil
-	if err := call.client.binding.err; err != nil { // the answer may be the wrong cluster's
-		call.sent = true
-		call.deny(err)
-		return
-	}
 	switch reply.Outcome {
 	case stream.Invalid:
 		call.end(stream.Reply{}, because(ErrInvalid, errors.New(reply.Value)))
@@ -172,9 +165,6 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 
 // giveUp ends a call that has no answer, for the given reason.
 func (call *call) giveUp(reason error) {
-	if doubt := call.client.binding.Doubt(); doubt != nil {
-		call.cause = doubt
-	}
 	if call.withdraw(); call.cause != nil {
 		reason = fmt.Errorf("%w, after %w", reason, call.cause)
 	}

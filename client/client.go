@@ -18,7 +18,7 @@ import (
 
 // For those who change this package: a call (call.go) makes attempts on links (link.go), which the map
 // puts in order for its slot (route.go). A link keeps a stream open (connection.go) and judges its
-// node (health.go). No stream is used unless it leads to the chosen cluster (binding.go).
+// node (health.go). No stream is used unless it leads to the client's cluster (binding.go).
 // docs/flow-control.md explains the rules.
 //
 // All of that state is under the client's one lock. Whichever goroutine has an event, be it a new
@@ -30,7 +30,7 @@ const defaultMaxConnections = 1000
 // program needs only one.
 type Client struct {
 	options
-	dial   func(ctx context.Context, address string) (_ stream.Caller, cluster string, _ error)
+	dial   func(ctx context.Context, address string) (stream.Caller, access.Binding, error)
 	lister *lister
 
 	open    context.Context // ends with Close
@@ -41,8 +41,8 @@ type Client struct {
 	links       map[string]*link // by address
 	endpoints   []*link          // shuffled, so that clients with one list spread over it
 	connections int              // links that are open or opening
-	binding     binding
-	layout      *layout // nil until fetched
+	binding     access.Binding   // each part is set once
+	layout      *layout          // nil until fetched
 	mapAskedAt  time.Time
 	latency     latency // of all nodes
 	backoffs    map[int]*backoff
@@ -55,26 +55,23 @@ type Option func(*options)
 type options struct {
 	dialer         stream.Dialer
 	maxConnections int
-	cluster        string
+	dev            bool // the endpoints are the default ones, of "verdict dev"
 }
 
-// WithCluster pins the client to the cluster with the given id, which is in the cluster file. It then passes over
-// every endpoint of another cluster, even if no other is in reach. An empty id pins nothing.
-//
-// A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up to 250
-// ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more than
-// one cluster (journal/bug-two-clusters-one-client.md).
+// WithCluster names the client's cluster by its id, which is in the cluster file. It is needed unless the credential
+// or VERDICT_CLUSTER names the cluster. An empty id names nothing.
 func WithCluster(id string) Option {
-	return func(o *options) { o.cluster = id }
+	return func(o *options) { o.dialer.Cluster = id }
 }
 
 // WithTLS makes the client speak TLS to every node. Without it, it speaks plain text.
-// A certificate in config says who the client is; GetClientCertificate can rotate it.
+// A certificate in config says who the client is; GetClientCertificate can renew it, for the same identity.
+// [New] calls that function once, outside any handshake, to learn the cluster.
 //
 // It is off since it needs the cluster's files. Turn it on for every cluster that has TLS. It gains secrecy and an identity,
 // and with a token added 9% to the p99, on an earlier server (journal/who-may-decide.md).
 func WithTLS(config *tls.Config) Option {
-	return func(o *options) { o.dialer.TLS, o.dialer.Authorities = config, nil }
+	return func(o *options) { o.dialer.TLS, o.dialer.Authorities, o.dialer.Recheck = config, nil, nil }
 }
 
 // WithAuthorities makes the client trust those that the function returns, in place of the RootCAs given to
@@ -88,7 +85,7 @@ func WithAuthorities(authorities func() *x509.CertPool) Option {
 }
 
 // WithToken makes the client say who it is with a bearer token, and needs
-// [WithTLS]. The function is called for each new connection, so it can rotate the token.
+// [WithTLS]. The function is called by [New] and for each new connection, so it can renew the token, for the same identity.
 //
 // It is off since a certificate does the same. Use it where none can be shown, as behind a balancer that ends TLS. The two
 // were not timed against each other (journal/who-may-decide.md).
@@ -98,18 +95,7 @@ func WithToken(token func() string) Option {
 
 // WithDialer makes the client open its connections with dial, as [net/http.Transport.DialContext] does.
 func WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) Option {
-	if dial == nil {
-		return func(o *options) { o.dialer.Connect = nil }
-	}
-	return func(o *options) {
-		o.dialer.Connect = func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := dial(ctx, network, address)
-			if op, ok := err.(*net.OpError); err != nil && (!ok || op.Op != "dial") { // so that it is not taken for the endpoint's reply
-				err = &net.OpError{Op: "dial", Net: network, Err: err}
-			}
-			return conn, err
-		}
-	}
+	return func(o *options) { o.dialer.Connect = dial }
 }
 
 // WithMaxConnections sets how many nodes the client stays connected to, besides
@@ -126,8 +112,8 @@ func WithMaxConnections(n int) Option {
 // HOST:PORT of a node or of a load balancer. New
 // connects to nothing, so it succeeds while the cluster is down.
 //
-// The first call asks every endpoint for its cluster. If they disagree, calls fail with [ErrWrongCluster]. One that works
-// is enough if the others refuse, but while any is silent, most must answer. [WithCluster] lifts that.
+// The client takes answers from one cluster, for as long as it runs, and passes over any endpoint of another. Its
+// credential names that cluster, or else [WithCluster] or VERDICT_CLUSTER must. New fails if the credential and the setting disagree.
 func New(endpoints []string, opts ...Option) (*Client, error) {
 	if len(endpoints) == 0 {
 		return nil, because(ErrInvalid, errors.New("no endpoints; give the HOST:PORT of at least one node"))
@@ -144,11 +130,17 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	if c.dialer.Token != nil && c.dialer.TLS == nil {
 		return nil, because(ErrInvalid, errors.New("a token must not be sent in plain text; add WithTLS"))
 	}
-	if err := access.CheckClusterID(c.cluster); err != nil {
+	c.dialer.Cluster = access.Settings{Cluster: c.dialer.Cluster}.OrEnvironment().Cluster
+	cluster, err := c.dialer.BoundCluster()
+	switch unnamed := errors.Is(err, access.ErrNoCluster); {
+	case unnamed && c.dev: // the first answer names it
+	case unnamed:
+		return nil, because(ErrInvalid, fmt.Errorf("%w, or pass that id to WithCluster", err))
+	case err != nil:
 		return nil, because(ErrInvalid, err)
 	}
+	c.binding.Cluster, c.dialer.Cluster = cluster, cluster
 	endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
-	c.binding = binding{Binding: access.NewBinding(endpoints, c.cluster), confirmed: c.cluster != "", changed: make(chan struct{})}
 	c.dial, c.lister = c.dialer.Dial, newLister(c.dialer, endpoints)
 	for _, i := range rand.Perm(len(endpoints)) {
 		c.endpoints = append(c.endpoints, c.linkTo(endpoints[i]))
@@ -159,15 +151,27 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 
 // FromEnvironment is [New] with the settings of the command line: VERDICT_ENDPOINTS, VERDICT_CLUSTER, and for
 // TLS the files named by VERDICT_CA and VERDICT_CREDENTIAL. With none it reaches "verdict dev".
-func FromEnvironment(opts ...Option) (*Client, error) {
-	settings := access.Settings{}.OrEnvironment()
+func FromEnvironment(opts ...Option) (*Client, error) { return FromSettings(Settings{}, opts...) }
+
+// Settings are those of the command line. An empty one is taken from its environment variable.
+type Settings struct {
+	Endpoints  string // VERDICT_ENDPOINTS: HOST:PORT,...
+	CA         string // VERDICT_CA: the file of the authorities to trust
+	Credential string // VERDICT_CREDENTIAL: the file of a certificate with its key, or of a token
+	Cluster    string // VERDICT_CLUSTER: the cluster's id, unless the credential names it
+}
+
+// FromSettings is [FromEnvironment] for a program that has its own configuration. The files may be renewed while the
+// client runs, but a credential of another cluster or identity is not taken up.
+func FromSettings(s Settings, opts ...Option) (*Client, error) {
+	settings := access.Settings(s).OrEnvironment()
 	endpoints, err1 := settings.Addresses()
 	credentials, err2 := settings.Client()
 	if err := errors.Join(err1, err2); err != nil {
 		return nil, because(ErrInvalid, err)
 	}
-	given := []Option{WithTLS(credentials.TLS), WithAuthorities(credentials.Authorities), WithToken(credentials.Token), WithCluster(settings.Cluster)}
-	return New(endpoints, append(given, opts...)...)
+	given := func(o *options) { o.dialer.Client, o.dev = credentials, settings.Endpoints == "" }
+	return New(endpoints, append([]Option{given}, opts...)...)
 }
 
 // Close ends the calls in progress and closes the connections.

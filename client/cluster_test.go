@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer c.close()
-	endpoints = c.endpoints()
+	endpoints, clusterID = c.endpoints(), c.layout.Cluster.String()
 	m.Run()
 }
 
@@ -182,6 +182,12 @@ func (c *cluster) endpoints() (addresses []string) {
 		addresses = append(addresses, n.Address)
 	}
 	return addresses
+}
+
+// connect returns a client of the cluster.
+func (c *cluster) connect(t *testing.T, endpoints []string, opts ...client.Option) *client.Client {
+	t.Helper()
+	return connect(t, endpoints, append(opts, client.WithCluster(c.layout.Cluster.String()))...)
 }
 
 // home returns the first replica in the slot's order.

@@ -33,10 +33,7 @@ const (
 	spareConnections = 2
 )
 
-var (
-	errSilent  = errors.New("the node has fallen silent")
-	errSurplus = errors.New("it was dialled only to learn its cluster")
-)
+var errSilent = errors.New("the node has fallen silent")
 
 // connection is the state of a link's stream.
 type connection struct {
@@ -48,6 +45,7 @@ type connection struct {
 	dialling bool
 	fault    error // why the last dial or stream failed, until another works
 	failedAt time.Time
+	foreign  error // set if the last dial led to another cluster
 
 	refusingSince time.Time // zero if the node has reached a majority for a call since it last refused one
 	served        bool      // the node has reached a majority for a call on this stream
@@ -110,14 +108,13 @@ func (l *link) setState(conn stream.Caller, dialling bool) {
 func (l *link) run() {
 	c := l.client
 	ctx, cancel := context.WithTimeout(c.open, deadTimeout)
-	began := time.Now()
-	conn, cluster, err := c.dial(ctx, l.address)
+	conn, named, err := c.dial(ctx, l.address)
 	cancel()
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(c.open, conn.Close)()
 	}
-	for going := l.dialled(conn, c.admit(l.address, cluster, began, err)); going; {
+	for going := l.dialled(conn, c.admit(named, err)); going; {
 		replies, err := conn.Receive()
 		going = l.received(conn, replies, err)
 	}
@@ -131,17 +128,16 @@ func (l *link) dialled(conn stream.Caller, err error) bool {
 	if l.setState(l.conn, false); l.connected() {
 		return false // the silent stream has spoken meanwhile
 	}
-	if err != nil {
-		l.abandon(l.noteFault(err))
+	if l.foreign = nil; err != nil {
+		cause := l.noteFault(err)
+		if errors.Is(err, ErrWrongCluster) {
+			l.markForeign(err)
+		}
+		l.abandon(cause)
 		if hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET); hungUp && len(c.backoffs) > 0 {
 			// The node is up but crowded, and HTTP clients dial far more often than once in a retryInterval.
 			c.after(retryInterval/4, l.open)
 		}
-		return false
-	}
-	if l.conn == nil && c.connections >= c.maxConnections+spareConnections {
-		l.fault = nil
-		l.abandon(errSurplus)
 		return false
 	}
 	l.replace(conn)
@@ -159,7 +155,8 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 		return false
 	}
 	if err != nil {
-		l.drop(l.noteFault(err))
+		// A refusal of the credential with which the stream began is no denial yet: the next dial may find it renewed.
+		l.drop(l.noteFault(errors.New(err.Error())))
 		return false
 	}
 	now := time.Now()

@@ -5,13 +5,14 @@
 // them wins, and all are told the same decision, for ever. Others can
 // [Client.Read] the decision, or [Client.Wait] for it.
 //
-//	c, err := client.New([]string{"10.0.0.1:7400", "10.0.0.2:7400"})
+//	c, err := client.New([]string{"10.0.0.1:7400", "10.0.0.2:7400"}, client.WithCluster(id))
 //	...
 //	decision, err := c.Propose(ctx, "payment/1042", []byte("capture"))
 //	if err == nil && decision.Won {
 //		// Nobody else was told that they won.
 //	}
 //
+// The id is in the cluster file. With TLS the credential names the cluster, and no id is needed.
 // [FromEnvironment] takes the settings of the command line instead. [Client.Once]
 // runs an action once, and gives every retry its result.
 //
@@ -19,8 +20,8 @@
 //
 // A call that returns no decision says which of five things happened:
 //
-//   - [ErrInvalid]: the name, key or value is not allowed, or the endpoints lead to
-//     different clusters ([ErrWrongCluster]; see [WithCluster]). Nothing has changed.
+//   - [ErrInvalid]: the name, key or value is not allowed, or every endpoint leads to
+//     another cluster ([ErrWrongCluster]; see [WithCluster]). Nothing has changed.
 //   - [ErrDenied]: the credential is not valid, or gives no right to the slot.
 //   - [ErrUndecided]: the slot has no decision yet. That is no licence to act,
 //     because a proposal in flight may still win.

@@ -13,8 +13,8 @@ var (
 	// ErrInvalid rejects a slot's name, a key or a value. Nothing has changed.
 	ErrInvalid = errors.New("invalid input")
 
-	// ErrWrongCluster comes with ErrInvalid when the endpoints lead to different clusters, or all to
-	// another than the client's. Nothing has changed, unless this comes inside an UnknownOutcomeError.
+	// ErrWrongCluster comes with ErrInvalid when every endpoint leads to another cluster than the client's, or
+	// when its credential and its setting name different ones. Nothing has changed, unless this comes inside an UnknownOutcomeError.
 	ErrWrongCluster = access.ErrWrongCluster
 
 	// ErrDenied says that the nodes do not accept the client's credential, or that

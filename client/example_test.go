@@ -14,10 +14,13 @@ import (
 // endpoints stands for the addresses of a cluster's nodes.
 var endpoints []string
 
+// clusterID stands for the id in its cluster file.
+var clusterID string
+
 // Two workers disagree about a payment. Both learn the one decision, and only
 // one is told that it won.
 func Example() {
-	c, err := client.New(endpoints)
+	c, err := client.New(endpoints, client.WithCluster(clusterID))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -38,7 +41,7 @@ func Example() {
 // A worker that stores its attempt's key can crash, ask again, and learn that it had won.
 // Whoever sends that key and value is told the same, so each attempt draws its own.
 func ExampleWithKey() {
-	c, err := client.New(endpoints)
+	c, err := client.New(endpoints, client.WithCluster(clusterID))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -60,7 +63,7 @@ func ExampleWithKey() {
 
 // A proposal that got no answer may still win. Its key finds out.
 func ExampleUnknownOutcomeError() {
-	c, err := client.New(endpoints)
+	c, err := client.New(endpoints, client.WithCluster(clusterID))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -79,7 +82,7 @@ func ExampleUnknownOutcomeError() {
 }
 
 func ExampleClient_Read() {
-	c, err := client.New(endpoints)
+	c, err := client.New(endpoints, client.WithCluster(clusterID))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -97,7 +100,7 @@ func ExampleClient_Read() {
 }
 
 func ExampleClient_Wait() {
-	c, err := client.New(endpoints)
+	c, err := client.New(endpoints, client.WithCluster(clusterID))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -117,7 +120,7 @@ func ExampleClient_Wait() {
 
 // A retry of a request gets the first run's result, and charges nobody again.
 func ExampleClient_Once() {
-	c, err := client.New(endpoints)
+	c, err := client.New(endpoints, client.WithCluster(clusterID))
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -13,7 +13,7 @@ import (
 func TestCallsGetPastTwoFailedNodesAndReturnToThem(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5)
-	cl := connect(t, c.endpoints())
+	cl := c.connect(t, c.endpoints())
 	c.settle(t, cl, c.nodes...)
 
 	stopped, frozen := c.nodes[0], c.nodes[1]
@@ -33,7 +33,7 @@ func TestCallsGetPastTwoFailedNodesAndReturnToThem(t *testing.T) {
 func TestAWinnerWhoseReplyIsLostIsStillToldThatItWon(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	cl, slot := connect(t, c.endpoints()), freshSlot()
+	cl, slot := c.connect(t, c.endpoints()), freshSlot()
 	c.settle(t, cl, c.nodes...)
 	for _, m := range c.nodes {
 		m.hold(toClient)
@@ -41,7 +41,7 @@ func TestAWinnerWhoseReplyIsLostIsStillToldThatItWon(t *testing.T) {
 	var caller sync.WaitGroup
 	caller.Go(func() { mustWin(t, cl, slot) })
 
-	if _, err := connect(t, []string{c.nodes[0].backdoor}).Wait(within(t, patience), slot); err != nil {
+	if _, err := c.connect(t, []string{c.nodes[0].backdoor}).Wait(within(t, patience), slot); err != nil {
 		t.Error(err)
 	}
 	for _, m := range c.nodes {
@@ -54,7 +54,7 @@ func TestAWinnerWhoseReplyIsLostIsStillToldThatItWon(t *testing.T) {
 func TestWithoutAMajorityTheOutcomeIsUnknownUntilTheKeyIsTriedAgain(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	cl, slot := connect(t, c.endpoints()), freshSlot()
+	cl, slot := c.connect(t, c.endpoints()), freshSlot()
 	c.settle(t, cl, c.nodes...)
 	c.nodes[1].stop()
 	c.nodes[2].stop()

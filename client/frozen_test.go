@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -74,7 +75,9 @@ func TestAProposalInFlightIsNotCalledDeniedBecauseNewConnectionsAre(t *testing.T
 		route := s.layout.Locate("slot")
 		home := int(s.layout.Groups[route.Group][route.Order[0]].Node - 1)
 		s.Client.mu.Lock()
-		s.dial = func(context.Context, string) (stream.Caller, string, error) { return nil, "", ErrDenied }
+		s.dial = func(context.Context, string) (stream.Caller, access.Binding, error) {
+			return nil, access.Binding{}, ErrDenied
+		}
 		s.Client.mu.Unlock()
 		for i := range s.nodes {
 			if i != home {

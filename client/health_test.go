@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -76,7 +77,7 @@ func (s *simulation) spanRegions(t *testing.T) {
 	s.set(behaviour{distance: 80 * ms, sync: 60 * ms}, 4)
 	s.balanceTo(t, 0)
 	balancer := s.dial
-	s.dial = func(ctx context.Context, address string) (stream.Caller, string, error) {
+	s.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
 		if address == "balancer:1" {
 			return balancer(ctx, address)
 		}
@@ -180,8 +181,8 @@ func TestTheCallsThatSatOutAnOutageDoNotDelayTheNextHedge(t *testing.T) {
 func TestAClientWithNoMapGetsPastDeadEndpointsToOnesThatHaveReturned(t *testing.T) {
 	simulated(t, func(t *testing.T, s *simulation) {
 		s.Close()
-		s.Client, _ = New([]string{"0:1", "1:1", "2:1", "3:1", "4:1"})
-		s.dial = func(ctx context.Context, address string) (stream.Caller, string, error) {
+		s.Client, _ = New([]string{"0:1", "1:1", "2:1", "3:1", "4:1"}, WithCluster(s.layout.Cluster.String()))
+		s.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
 			time.Sleep(time.Millisecond)
 			return s.accept(ctx, address)
 		}
@@ -201,8 +202,8 @@ func TestAClientWithNoMapGetsPastDeadEndpointsToOnesThatHaveReturned(t *testing.
 func TestAClientWithNoMapGetsPastFarDeadEndpointsToOneThatItHasNeverDialled(t *testing.T) {
 	simulated(t, func(t *testing.T, s *simulation) {
 		s.Close()
-		s.Client, _ = New([]string{"0:1", "1:1", "2:1", "3:1", "4:1"})
-		s.dial = func(ctx context.Context, address string) (stream.Caller, string, error) {
+		s.Client, _ = New([]string{"0:1", "1:1", "2:1", "3:1", "4:1"}, WithCluster(s.layout.Cluster.String()))
+		s.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
 			time.Sleep(110 * time.Millisecond)
 			return s.accept(ctx, address)
 		}

@@ -12,7 +12,7 @@ import (
 func TestAFrozenNodeIsPassedOverAndProbedWithNoCallersRequest(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	cl, frozen := connect(t, c.endpoints()), c.nodes[0]
+	cl, frozen := c.connect(t, c.endpoints()), c.nodes[0]
 	c.settle(t, cl, c.nodes...)
 	frozen.hold(toClient)
 
@@ -39,7 +39,7 @@ func TestWhenAllNodesAreSlowOnlyAFewCallsAreHedged(t *testing.T) {
 	t.Parallel()
 	const calls, shortestDelay = 1000, 5 * time.Millisecond
 	c := startCluster(t, 3)
-	cl := connect(t, c.endpoints())
+	cl := c.connect(t, c.endpoints())
 	c.settle(t, cl, c.nodes...)
 	for _, m := range c.nodes {
 		m.hold(toClient)
@@ -68,7 +68,7 @@ func TestWhenAllNodesAreSlowOnlyAFewCallsAreHedged(t *testing.T) {
 func TestAWaitOutlivesAConnectionThatFallsSilent(t *testing.T) {
 	t.Parallel()
 	c, slot := startCluster(t, 3), freshSlot()
-	cl := connect(t, c.endpoints()[:1], client.WithMaxConnections(0))
+	cl := c.connect(t, c.endpoints()[:1], client.WithMaxConnections(0))
 	var waiter sync.WaitGroup
 	waiter.Go(func() {
 		if value, err := cl.Wait(within(t, patience), slot); err != nil || string(value) != slot {
@@ -86,5 +86,5 @@ func TestAWaitOutlivesAConnectionThatFallsSilent(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.nodes[0].strand()
-	mustWin(t, connect(t, c.endpoints()[1:]), slot)
+	mustWin(t, c.connect(t, c.endpoints()[1:]), slot)
 }

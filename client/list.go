@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -92,6 +94,7 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 	}
 	var cause error
 	open, foreign := map[string]bool{}, map[string]bool{} // by address: it is being asked; it has answered as no node does
+	misdirected := map[string]bool{}                      // it belongs to another cluster
 	for next, due := l.current.Load(), time.After(0); ; {
 		done := ctx.Done()
 		if len(open) > 0 || cause == nil {
@@ -103,9 +106,6 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 			if len(open) == min(maxPageAttempts, len(l.endpoints)) {
 				continue
 			}
-			if err := c.awaitCluster(ctx); err != nil {
-				return ListPage{}, err
-			}
 			for open[addressOf(next)] {
 				next++
 			}
@@ -113,12 +113,8 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 			go func(turn uint32) {
 				ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 				defer cancel()
-				began := time.Now()
 				page, cluster, err := l.Fetch(ctx, addressOf(turn), q)
-				if err == nil || ctx.Err() != context.Canceled { // one that was abandoned says nothing of its node
-					err = c.admit(addressOf(turn), cluster, began, err)
-				}
-				ended <- attempt{turn, page, err}
+				ended <- attempt{turn, page, c.admit(access.Binding{Cluster: cluster}, err)}
 			}(next)
 			next, due = next+1, time.After(pageHedge)
 			continue
@@ -137,6 +133,11 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 		case err == nil:
 			l.current.Store(a.turn)
 			return a.page, nil
+		case errors.Is(err, ErrWrongCluster):
+			if misdirected[address] = true; len(misdirected) == len(l.endpoints) {
+				return page, because(ErrInvalid, fmt.Errorf("%s: %w", address, err))
+			}
+			cause = cmp.Or(cause, fmt.Errorf("%s: %v", address, err))
 		case !refused:
 			if cause == nil { // an error from a node is more informative than a timeout
 				cause = fmt.Errorf("%s: %w", address, err)

@@ -349,7 +349,7 @@ func beAnOwner(name string) {
 func TestAnOwnerMayBeKilledAtEveryStep(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
-	c := connect(t, []string{nodes.nodes[0].backdoor}, client.WithMaxConnections(0)) // which no gate holds up
+	c := nodes.connect(t, []string{nodes.nodes[0].backdoor}, client.WithMaxConnections(0)) // which no gate holds up
 	for _, story := range []struct {
 		killed   string
 		lastStep string
@@ -369,7 +369,7 @@ func TestAnOwnerMayBeKilledAtEveryStep(t *testing.T) {
 		t.Run(story.killed, func(t *testing.T) {
 			ctx, name := within(t, patience), freshSlot()
 			owner := exec.CommandContext(ctx, os.Args[0])
-			owner.Env = append(os.Environ(), ownerVariable+"="+name, "VERDICT_CA=", "VERDICT_CREDENTIAL=", "VERDICT_ENDPOINTS="+strings.Join(nodes.endpoints(), ","))
+			owner.Env = append(os.Environ(), ownerVariable+"="+name, "VERDICT_CLUSTER="+c.Cluster(), "VERDICT_CA=", "VERDICT_CREDENTIAL=", "VERDICT_ENDPOINTS="+strings.Join(nodes.endpoints(), ","))
 			goOn, _ := owner.StdinPipe()
 			out, _ := owner.StdoutPipe()
 			if err := owner.Start(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -23,7 +24,7 @@ func standIn(t testing.TB, outcome func(slot string) stream.Outcome) (endpoints 
 // slowStandIn is a standIn that may reply later.
 func slowStandIn(t testing.TB, serve func(slot string, reply func(stream.Outcome))) (endpoints []string) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		conn, err := stream.Accept(w, "cluster")
+		conn, err := stream.Accept(w, access.Binding{Cluster: clusterID})
 		for err == nil {
 			var calls []stream.Call
 			calls, err = conn.Receive()
@@ -152,7 +153,7 @@ func TestCallsQueueInTheClientAndThoseGivenUpThereAreNeverSent(t *testing.T) {
 
 // BenchmarkPropose measures the client and the stream alone.
 func BenchmarkPropose(b *testing.B) {
-	c, err := client.New(standIn(b, func(string) stream.Outcome { return stream.Won }))
+	c, err := client.New(standIn(b, func(string) stream.Outcome { return stream.Won }), client.WithCluster(clusterID))
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -23,13 +23,13 @@ import (
 func TestOneEndpointLeadsToEveryHome(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 7)
-	c.settle(t, connect(t, c.endpoints()[:1]), c.nodes...)
+	c.settle(t, c.connect(t, c.endpoints()[:1]), c.nodes...)
 }
 
 func TestTheClientFindsANodeThatJoinsLater(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	cl := connect(t, c.endpoints())
+	cl := c.connect(t, c.endpoints())
 	c.settle(t, cl, c.nodes...)
 	if err := c.replace(c.nodes[2]); err != nil {
 		t.Fatal(err)
@@ -58,7 +58,7 @@ func TestOldHoldersServeAClientThatListsNoneOfThem(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	cl := connect(t, c.endpoints()[:1])
+	cl := c.connect(t, c.endpoints()[:1])
 	mustWin(t, cl, freshSlot())
 	if err := eventually(func() error {
 		if !cl.HasMap() {
@@ -80,7 +80,7 @@ func TestEndpointsServeWhenTheMapsAddressesAreOutOfReach(t *testing.T) {
 	c.nodes[0].close()
 	c.nodes[1].close()
 	c.nodes[2].hold(toNode)
-	cl := connect(t, []string{c.nodes[0].backdoor})
+	cl := c.connect(t, []string{c.nodes[0].backdoor})
 	for range 50 {
 		mustWin(t, cl, freshSlot())
 	}
@@ -92,7 +92,7 @@ func TestAnotherClusterAtAnAddressInTheMapIsNeverAsked(t *testing.T) {
 	for _, m := range c.nodes[1:] {
 		m.leadTo(endpoints[0])
 	}
-	cl, stranger := connect(t, c.endpoints()[:1]), connect(t, endpoints)
+	cl, stranger := c.connect(t, c.endpoints()[:1]), connect(t, endpoints)
 	c.settle(t, cl, c.nodes[0])
 	for range 30 {
 		slot := freshSlot()
@@ -105,7 +105,7 @@ func TestAnotherClusterAtAnAddressInTheMapIsNeverAsked(t *testing.T) {
 func TestEverySlotIsInReachOfFewConnections(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 7)
-	cl := connect(t, c.endpoints(), client.WithMaxConnections(1))
+	cl := c.connect(t, c.endpoints(), client.WithMaxConnections(1))
 	for range 100 {
 		mustWin(t, cl, freshSlot())
 	}
@@ -172,7 +172,7 @@ func TestAProxyThatTurnsToAnotherClusterGetsNothingDecidedThere(t *testing.T) {
 	if _, err := c.Propose(within(t, time.Second), slot, nil); err == nil {
 		t.Error("the other cluster's answer was passed on")
 	}
-	_, err := connect(t, other.endpoints()).Read(within(t, patience), slot)
+	_, err := other.connect(t, other.endpoints()).Read(within(t, patience), slot)
 	expectError(t, err, client.ErrUndecided)
 }
 
@@ -283,73 +283,18 @@ func TestAListingAsksASilentNodeOnlyOnceAtATime(t *testing.T) {
 	}
 }
 
-func TestADialersOwnErrorIsNoRefusalByTheEndpoint(t *testing.T) {
+func TestOneEndpointThatAnswersIsEnough(t *testing.T) {
 	t.Parallel()
 	c := connect(t, endpoints[:3], client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address != endpoints[0] {
+		switch address {
+		case endpoints[1]:
 			return nil, errors.New("the tunnel is down")
+		case endpoints[2]:
+			<-ctx.Done()
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}))
-	if _, err := c.Read(within(t, time.Second), freshSlot()); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("the error is %v", err)
-	}
-}
-
-// The node that answers may be left over from an earlier cluster at the same addresses.
-func TestANodeDoesNotAnswerForSilentEndpoints(t *testing.T) {
-	t.Parallel()
-	slot := freshSlot()
-	direct := connect(t, endpoints)
-	mustWin(t, direct, slot)
-	for name, first := range map[string]string{
-		"this release":             endpoints[0],
-		"0.1.0":                    asFirstRelease(t, endpoints[0], true),
-		"0.1.0 without a majority": asFirstRelease(t, endpoints[0], false),
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			thawed := make(chan struct{})
-			onlyTheFirst := client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-				if address == endpoints[0] {
-					return new(net.Dialer).DialContext(ctx, network, first)
-				}
-				select {
-				case <-thawed:
-					return new(net.Dialer).DialContext(ctx, network, address)
-				case <-ctx.Done():
-					return nil, ctx.Err()
-				}
-			})
-			unpinned := connect(t, endpoints[:3], onlyTheFirst)
-			if _, err := unpinned.Read(within(t, 5*time.Second), slot); !errors.Is(err, client.ErrUnavailable) {
-				t.Errorf("without a pin, the error is %v", err)
-			}
-			if _, err := connect(t, endpoints[:3], onlyTheFirst, client.WithCluster(direct.Cluster())).Read(within(t, patience), slot); err != nil {
-				t.Errorf("with a pin: %v", err)
-			}
-			close(thawed)
-			if _, err := unpinned.Read(within(t, patience), slot); err != nil {
-				t.Errorf("once the others answer: %v", err)
-			}
-		})
-	}
-}
-
-// asFirstRelease returns the address of a relay that gives a node's map as 0.1.0 does: unnamed, and even if it is not ready.
-func asFirstRelease(t *testing.T, node string, ready bool) string {
-	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
-	relay.ModifyResponse = func(r *http.Response) error {
-		if r.Request.URL.Path == "/v1/cluster" {
-			r.Header.Del("Verdict-Cluster")
-		} else if r.Request.URL.Path == "/readyz" && !ready {
-			r.StatusCode = http.StatusServiceUnavailable
-		}
-		return nil
-	}
-	old := httptest.NewServer(relay)
-	t.Cleanup(old.Close)
-	return old.Listener.Addr().String()
+	mustWin(t, c, freshSlot())
 }
 
 func TestAServerThatIsNoNodeIsNamedAsTheCause(t *testing.T) {

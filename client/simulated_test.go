@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -68,7 +69,7 @@ func simulate(t *testing.T, size int) *simulation {
 	}
 	var err1, err2 error
 	s.layout, _, err1 = topology.New(nodes, 20)
-	s.Client, err2 = New(addresses)
+	s.Client, err2 = New(addresses, WithCluster(s.layout.Cluster.String()))
 	if err := cmp.Or(err1, err2); err != nil {
 		t.Fatal(err)
 	}
@@ -83,12 +84,12 @@ func simulate(t *testing.T, size int) *simulation {
 func (s *simulation) balanceTo(t *testing.T, node int) {
 	s.Close()
 	var err error
-	if s.Client, err = New([]string{"balancer:1"}); err != nil {
+	if s.Client, err = New([]string{"balancer:1"}, WithCluster(s.layout.Cluster.String())); err != nil {
 		t.Fatal(err)
 	}
-	s.dial = func(ctx context.Context, address string) (stream.Caller, string, error) {
+	s.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
 		if address != "balancer:1" {
-			return nil, "", errors.New("no route to host")
+			return nil, access.Binding{}, errors.New("no route to host")
 		}
 		return s.accept(ctx, strconv.Itoa(node))
 	}
@@ -199,23 +200,23 @@ func (s *simulation) awake(ctx context.Context, n *simulatedNode) bool {
 	}
 }
 
-func (s *simulation) accept(ctx context.Context, address string) (stream.Caller, string, error) {
+func (s *simulation) accept(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
 	n := s.nodes[address[0]-'0']
 	if !s.awake(ctx, n) {
-		return nil, "", ctx.Err()
+		return nil, access.Binding{}, ctx.Err()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n.down {
-		return nil, "", errors.New("connection refused")
+		return nil, access.Binding{}, errors.New("connection refused")
 	}
 	if n.hangsUp > 0 {
 		n.hangsUp--
-		return nil, "", io.EOF
+		return nil, access.Binding{}, io.EOF
 	}
 	n.conn = &simulatedConn{simulation: s, node: n, replies: make(chan stream.Reply)}
 	n.conn.open, n.conn.close = context.WithCancel(context.Background())
-	return n.conn, "cluster", nil
+	return n.conn, access.Binding{Cluster: s.layout.Cluster.String(), Identity: "billing"}, nil
 }
 
 type simulatedConn struct {

@@ -15,9 +15,10 @@ import (
 	"github.com/verdict-project/verdict/client"
 )
 
+// connect returns a client of the shared cluster, unless an option names another.
 func connect(t *testing.T, endpoints []string, opts ...client.Option) *client.Client {
 	t.Helper()
-	c, err := client.New(endpoints, opts...)
+	c, err := client.New(endpoints, append([]client.Option{client.WithCluster(clusterID)}, opts...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,7 +95,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 	expectError(t, err, client.ErrUndecided)
 
 	for _, list := range [][]string{nil, {"localhost"}, {"http://localhost:7400"}} {
-		_, err = client.New(list)
+		_, err = client.New(list, client.WithCluster(clusterID))
 		expectError(t, err, client.ErrInvalid)
 	}
 }

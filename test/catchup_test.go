@@ -28,7 +28,7 @@ var stored = flag.Int("stored", 5_000_000, "how many slots BenchmarkCatchUp begi
 //	go test ./test -run - -bench CatchUp -timeout 30m
 func BenchmarkCatchUp(b *testing.B) {
 	c := &benchCluster{Cluster: localtest.Start(b, local.Config{})}
-	caller, err := client.New(c.Endpoints())
+	caller, err := client.New(c.Endpoints(), client.WithCluster(c.ID()))
 	if err != nil {
 		b.Fatal(err)
 	}

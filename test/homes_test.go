@@ -20,7 +20,7 @@ func TestHomeRulesChangeUnderLoadAndNoAnswerDoes(t *testing.T) {
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 7, Groups: 20, Zones: strings.Split("aabbcde", ""), Homes: []string{"eu/=a"}})
 	run := func(args ...string) (string, error) {
-		args = append(args, "--endpoints", strings.Join(c.Endpoints(), ","), "--timeout", "1m")
+		args = append(args, "--cluster-id", c.ID(), "--endpoints", strings.Join(c.Endpoints(), ","), "--timeout", "1m")
 		out, err := exec.CommandContext(t.Context(), localtest.Binary(t), args...).CombinedOutput()
 		return string(out), err
 	}
@@ -63,7 +63,7 @@ func TestAHomeIsMovedAwayFromALostRegionWithoutWaitingForIt(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for _, step := range [][2]string{{"set =b", "Done"}, {"list", "=b"}} {
-		args := strings.Fields("home " + step[0] + " --timeout 1h --endpoints " + strings.Join(c.Endpoints(), ","))
+		args := strings.Fields("home " + step[0] + " --timeout 1h --cluster-id " + c.ID() + " --endpoints " + strings.Join(c.Endpoints(), ","))
 		if out, err := exec.CommandContext(ctx, localtest.Binary(t), args...).CombinedOutput(); err != nil || !strings.Contains(string(out), step[1]) {
 			t.Fatalf("verdict %s: %v\n%s", args, err, out)
 		}

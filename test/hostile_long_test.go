@@ -28,6 +28,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
@@ -376,7 +377,7 @@ func (a attacker) post(path, body string, missing int) {
 
 // call sends calls as the Go client does.
 func (a attacker) call(count int, next func(int) stream.Call) {
-	conn, _, err := stream.Dialer{TLS: a.tls, Token: func() string { return a.token }}.Dial(a.ctx, a.addr)
+	conn, _, err := stream.Dialer{Client: access.Client{TLS: a.tls, Token: func() string { return a.token }}}.Dial(a.ctx, a.addr)
 	if err != nil {
 		return
 	}

@@ -25,7 +25,7 @@ type operator struct {
 }
 
 func (o operator) command(args ...string) *exec.Cmd {
-	args = slices.Concat([]string{"node"}, args, []string{"--endpoints", strings.Join(o.endpoints, ","), "--timeout", "1m"})
+	args = slices.Concat([]string{"node"}, args, []string{"--cluster-id", o.cluster.ID(), "--endpoints", strings.Join(o.endpoints, ","), "--timeout", "1m"})
 	return exec.CommandContext(o.Context(), localtest.Binary(o), args...)
 }
 
@@ -72,7 +72,7 @@ func TestMembersChangeUnderLoadAndNoAnswerDoes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	o := operator{t, c.Cluster, c.Endpoints()}
-	goClient, err := client.New(o.endpoints)
+	goClient, err := client.New(o.endpoints, client.WithCluster(c.ID()))
 	o.check(err)
 	defer goClient.Close()
 	payments, err := workload.Parse([]byte(`{"nodes": 5, "phases": [{"seconds": 15, "rate": 200,

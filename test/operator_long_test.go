@@ -21,7 +21,7 @@ import (
 // verdict runs a command against the cluster, and returns its output.
 func (c *cluster) verdict(args ...string) ([]byte, error) {
 	var complaints bytes.Buffer
-	cmd := exec.CommandContext(c.t.Context(), localtest.Binary(c.t), append(args, "--endpoints", strings.Join(c.Endpoints(), ","))...)
+	cmd := exec.CommandContext(c.t.Context(), localtest.Binary(c.t), append(args, "--cluster-id", c.ID(), "--endpoints", strings.Join(c.Endpoints(), ","))...)
 	cmd.Stderr = &complaints
 	out, err := cmd.Output()
 	if err != nil {
@@ -53,7 +53,7 @@ type traffic struct {
 
 // startTraffic fails the test if any proposal goes unanswered for the given time.
 func (c *cluster) startTraffic(patience time.Duration) *traffic {
-	verdict, err := client.New(c.Endpoints())
+	verdict, err := client.New(c.Endpoints(), client.WithCluster(c.ID()))
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -48,7 +48,7 @@ func TestRecord(t *testing.T) {
 		peers.listen(c, n.PeerAddr, behind.Addr())
 	}
 	verdict := func(args ...string) []byte {
-		out, err := exec.Command(localtest.Binary(t), append(args, "--endpoints", c.Nodes[1].Addr)...).Output()
+		out, err := exec.Command(localtest.Binary(t), append(args, "--cluster-id", c.ID(), "--endpoints", c.Nodes[1].Addr)...).Output()
 		c.check(err)
 		return out
 	}
@@ -78,7 +78,7 @@ func TestRecord(t *testing.T) {
 	verdict("inspect", "first/0")
 
 	listener := clients.listen(c, "127.0.0.1:0", c.Nodes[0].Addr)
-	stream, err := client.New(c.Endpoints()[:1], client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+	stream, err := client.New(c.Endpoints()[:1], client.WithCluster(c.ID()), client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != c.Nodes[0].Addr {
 			return nil, net.ErrClosed
 		}

@@ -216,7 +216,7 @@ func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err e
 }
 
 func (b *benchCommand) runRemote(ctx context.Context) (*load.Report, error) {
-	cluster, err := b.endpoints.admin()
+	cluster, err := b.endpoints.anyCluster()
 	if err != nil {
 		return nil, err
 	}

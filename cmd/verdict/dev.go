@@ -147,7 +147,7 @@ func printWelcome(cmd *cobra.Command, cluster *local.Cluster) {
 	}
 	propose := "verdict propose"
 	if first != loopback(devPort) {
-		propose += " --endpoints " + first
+		propose += " --endpoints " + first + " --cluster-id " + cluster.ID()
 	}
 	fmt.Fprintf(out, "\nReady. Try these in another terminal; the first proposal wins, for ever:\n\n")
 	fmt.Fprintf(out, "  curl -X PUT -d alice http://%s/v1/slots/batch/42/owner\n", first)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,12 +31,11 @@ func (e *endpoints) addFlags(cmd *cobra.Command) {
 func (e *endpoints) addClusterFlags(cmd *cobra.Command) {
 	e.timeout = cmp.Or(e.timeout, defaultTimeout)
 	cmd.Flags().StringVar(&e.flag, "endpoints", "", "some of the cluster's nodes, as `HOST:PORT,...` (default $VERDICT_ENDPOINTS, or those of 'verdict dev')")
-	// access.Settings says why the pin and TLS are off by default, and when to turn them on
-	// (journal/bug-two-clusters-one-client.md).
-	cmd.Flags().StringVar(&e.cluster, "cluster-id", "", "take answers only from the cluster with this `ID`, which is in its cluster file (default $VERDICT_CLUSTER)")
+	cmd.Flags().StringVar(&e.cluster, "cluster-id", "", "the cluster's `ID`, from its cluster file; needed with --endpoints unless the credential names it (default $VERDICT_CLUSTER)")
 	e.addCredentialFlags(cmd)
 }
 
+// addCredentialFlags adds those of TLS. access.Settings says why that is off by default, and when to turn it on.
 func (e *endpoints) addCredentialFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&e.ca, "ca", "", "speak TLS, and trust the authority in `FILE` (default $VERDICT_CA)")
 	cmd.Flags().StringVar(&e.credential, "credential", "", "the `FILE` with your certificate and key, or your token (default $VERDICT_CREDENTIAL)")
@@ -43,6 +43,25 @@ func (e *endpoints) addCredentialFlags(cmd *cobra.Command) {
 
 // admin returns a client for an operator's requests.
 func (e *endpoints) admin() (*admin.Client, error) {
+	c, err := e.anyCluster()
+	if err == nil && c.Cluster == "" && e.given() != "" {
+		return nil, usagef("%v, or give that id as --cluster-id", access.ErrNoCluster)
+	}
+	return c, err
+}
+
+// observer is admin for a command that only shows the state of the nodes. It also works without the cluster's id,
+// since it is how an operator finds out what is running at an address.
+func (e *endpoints) observer(cmd *cobra.Command) (*admin.Client, error) {
+	c, err := e.anyCluster()
+	if err == nil && c.Cluster == "" && e.given() != "" {
+		cmd.PrintErrln("warning: this shows whichever cluster answers first; name yours in VERDICT_CLUSTER or --cluster-id")
+	}
+	return c, err
+}
+
+// anyCluster returns a client that keeps to the first cluster that answers, unless a setting or the credential names one.
+func (e *endpoints) anyCluster() (*admin.Client, error) {
 	if e.timeout <= 0 {
 		return nil, usagef("--timeout must be more than zero")
 	}
@@ -54,21 +73,21 @@ func (e *endpoints) admin() (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	pin := e.settings().Cluster
-	if err := access.CheckClusterID(pin); err != nil {
-		return nil, usagef("%v", err)
+	id, err := credentials.BoundCluster()
+	if errors.Is(err, access.ErrBadClusterID) {
+		return nil, exit(exitUsage, err)
+	} else if err != nil && !errors.Is(err, access.ErrNoCluster) {
+		return nil, err
 	}
-	return &admin.Client{Addresses: addresses, Cluster: pin, Access: credentials, Timeout: e.timeout, Hint: e.hint()}, nil
+	return &admin.Client{Addresses: addresses, Cluster: id, Access: credentials, Timeout: e.timeout, Hint: e.hint()}, nil
 }
 
 // client returns a client for proposals and reads.
 func (e *endpoints) client() (*client.Client, error) {
-	a, err := e.admin()
-	if err != nil {
+	if _, err := e.admin(); err != nil { // whose errors name the flags
 		return nil, err
 	}
-	return client.New(a.Addresses, client.WithTLS(a.Access.TLS), client.WithAuthorities(a.Access.Authorities),
-		client.WithToken(a.Access.Token), client.WithCluster(a.Cluster))
+	return client.FromSettings(client.Settings(e.settings()))
 }
 
 func (e *endpoints) settings() access.Settings {

@@ -22,11 +22,10 @@ Exit codes:
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			cluster, err := nodes.admin()
+			cluster, err := nodes.observer(cmd)
 			if err != nil {
 				return err
 			}
-			cluster.Diagnosing = true
 			found, err := cluster.Inspect(cmd.Context(), args[0])
 			if err != nil {
 				return err

@@ -180,14 +180,13 @@ func newMapCommand(use, short string, show func(*topology.Map) []byte) *cobra.Co
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cluster, err := nodes.admin()
+			cluster, err := nodes.observer(cmd)
 			if err != nil {
 				return err
 			}
 			layout, err := cluster.CurrentMap(cmd.Context())
 			if _, unavailable := errors.AsType[admin.UnavailableError](err); unavailable {
 				// In an outage an old map is better than none: it will do to start a machine under its old name.
-				cluster.Diagnosing = true
 				if layout, _ = cluster.Map(cmd.Context()); layout != nil {
 					err = fmt.Errorf("this is version %d of the map, and may not be the newest: %w", layout.Version, err)
 				}

@@ -23,7 +23,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 //
 //	exits CODE ARG...    run verdict, and require that exit code
 //	until CODE ARG...    run verdict again and again, until it has that exit code
-//	cluster N [tls]      start N nodes in place of any others, and set VERDICT_ENDPOINTS and ADDR0, ADDR1...
+//	cluster N [tls]      start N nodes in place of any others, and set VERDICT_ENDPOINTS, VERDICT_CLUSTER and ADDR0, ADDR1...
 //	fault VERB NODE...   do to numbered nodes what local.Cluster.Apply does
 //	ready NODE...        wait until those nodes are ready
 //	partial OUTPUT FILE  make it seem that the interrupted export to OUTPUT had written FILE
@@ -101,6 +101,7 @@ func (s *story) startCluster(ts *testscript.TestScript, args []string) {
 	s.cluster = cluster
 	ts.Check(patiently(cluster.Start))
 	ts.Setenv("VERDICT_ENDPOINTS", strings.Join(cluster.Endpoints(), ","))
+	ts.Setenv("VERDICT_CLUSTER", cluster.ID())
 	for i, address := range cluster.Endpoints() {
 		ts.Setenv("ADDR"+strconv.Itoa(i), address)
 	}

@@ -46,11 +46,14 @@ Exit codes:
 
 func (o *statusOptions) run(cmd *cobra.Command) error {
 	ctx := cmd.Context()
-	cluster, err := o.admin()
+	connect := o.admin
+	if o.canStop == "" {
+		connect = func() (*admin.Client, error) { return o.observer(cmd) }
+	}
+	cluster, err := connect()
 	if err != nil {
 		return err
 	}
-	cluster.Diagnosing = o.canStop == ""
 	for {
 		cluster.ChooseAgain()
 		view, err := cluster.Overview(ctx)

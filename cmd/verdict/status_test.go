@@ -19,7 +19,7 @@ func TestAWatchOutlastsTheNodeThatItAsks(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	watch := exec.CommandContext(ctx, localtest.Binary(t), "status", "--watch", "--json", "--endpoints", strings.Join(cluster.Endpoints(), ","))
+	watch := exec.CommandContext(ctx, localtest.Binary(t), "status", "--watch", "--json", "--cluster-id", cluster.ID(), "--endpoints", strings.Join(cluster.Endpoints(), ","))
 	out, _ := watch.StdoutPipe()
 	if err := watch.Start(); err != nil {
 		t.Fatal(err)
@@ -54,7 +54,7 @@ func TestWaitToStopWaitsForANodeThatIsOutOfTheAskedNodesReach(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	localtest.Apply(t, cluster, "kill", 1, 2)
-	wait := exec.CommandContext(ctx, localtest.Binary(t), "node", "wait-to-stop", cluster.Nodes[1].Name, "--endpoints", cluster.Endpoints()[0])
+	wait := exec.CommandContext(ctx, localtest.Binary(t), "node", "wait-to-stop", cluster.Nodes[1].Name, "--cluster-id", cluster.ID(), "--endpoints", cluster.Endpoints()[0])
 	said, _ := wait.StderrPipe()
 	if err := wait.Start(); err != nil {
 		t.Fatal(err)

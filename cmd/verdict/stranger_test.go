@@ -7,18 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
-func TestNoCommandUsesEndpointsThatDisagreeUnlessTheClusterIsPinned(t *testing.T) {
+func TestCommandsMustBeToldTheirClusterAndKeepToIt(t *testing.T) {
 	t.Parallel()
 	ours, stranger := localtest.Start(t, local.Config{Nodes: 3, Groups: 4}), localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
-	m, err := topology.Load(ours.File)
-	if err != nil {
-		t.Fatal(err)
-	}
 	run := func(want int, endpoints string, args ...string) string {
 		t.Helper()
 		command := exec.Command(localtest.Binary(t), append(args, "--endpoints", endpoints, "--timeout", patience.String())...)
@@ -35,16 +30,22 @@ func TestNoCommandUsesEndpointsThatDisagreeUnlessTheClusterIsPinned(t *testing.T
 	both := stranger.Nodes[0].Addr + "," + ours.Nodes[0].Addr
 	commands := [][]string{{"propose", "s", "v"}, {"read", "s"}, {"list", "s"}, {"import", file}, {"export"}}
 	for _, args := range commands {
-		if said := run(1, both, args...); !strings.Contains(said, "leads to the wrong cluster") {
-			t.Errorf("verdict %v says %s", args, said)
+		if said := run(2, stranger.Nodes[0].Addr, args...); !strings.Contains(said, "VERDICT_CLUSTER") || !strings.Contains(said, "--cluster-id") {
+			t.Errorf("with no id, verdict %v says %s", args, said)
+		}
+		if said := run(1, strings.Join(stranger.Endpoints(), ","), append(args, "--cluster-id", ours.ID())...); !strings.Contains(said, "wrong cluster") {
+			t.Errorf("at another cluster, verdict %v says %s", args, said)
 		}
 	}
 	for _, args := range commands {
-		run(0, both, append(args, "--cluster-id", m.Cluster.String())...)
+		run(0, both, append(args, "--cluster-id", ours.ID())...)
 	}
-	run(1, stranger.Nodes[0].Addr, "import", file, "--cluster-id", m.Cluster.String())
+	run(1, stranger.Nodes[0].Addr, "import", file, "--cluster-id", ours.ID())
+	if said := run(0, ours.Nodes[0].Addr, "node", "map"); !strings.Contains(said, ours.ID()) || !strings.Contains(said, "warning") {
+		t.Errorf("with no id, node map says %s", said)
+	}
 	run(2, both, "read", "s", "--cluster-id", "production")
-	if listed := run(0, stranger.Nodes[0].Addr, "list", ""); listed != "" {
+	if listed := run(0, stranger.Nodes[0].Addr, "list", "", "--cluster-id", stranger.ID()); listed != "" {
 		t.Errorf("the stranger has decided %s", listed)
 	}
 }

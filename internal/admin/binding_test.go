@@ -14,46 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
-// The outage ends just after every endpoint has failed to name its cluster.
-func TestTheFirstEndpointThatIsBackDoesNotChooseTheCluster(t *testing.T) {
-	var back atomic.Bool
-	c := &Client{Timeout: time.Minute}
-	for _, cluster := range []string{"ours", "stranger"} {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/readyz" {
-				back.Store(true)
-			}
-			if !back.Load() {
-				panic(http.ErrAbortHandler)
-			}
-			w.Header().Set(access.ClusterHeader, cluster)
-		}))
-		defer server.Close()
-		c.Addresses = append(c.Addresses, server.Listener.Addr().String())
-	}
-	if _, err := c.callAny(t.Context(), http.MethodPost, "/v1/import", nil); !errors.Is(err, access.ErrWrongCluster) {
-		t.Errorf("the error is %v", err)
-	}
-}
-
-func TestAnEndpointThatIsReadyButSlowToNameItsClusterDoesNotChooseIt(t *testing.T) {
-	c := &Client{Timeout: 200 * time.Millisecond}
-	for _, frozen := range []bool{true, false} {
-		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			if frozen || r.URL.Path == "/v1/cluster" {
-				<-r.Context().Done()
-			}
-		}))
-		defer server.Close()
-		c.Addresses = append(c.Addresses, server.Listener.Addr().String())
-	}
-	_, err := c.callAny(t.Context(), http.MethodPost, "/v1/import", nil)
-	if _, unavailable := errors.AsType[UnavailableError](err); !unavailable {
-		t.Errorf("the error is %v", err)
-	}
-}
-
-// stub is a node of 0.1.0, which names its cluster only in its map, and heeds neither a pin nor "current".
+// stub is a node that obeys any request, whichever cluster that is meant for.
 type stub struct {
 	layout *topology.Map // nil for a server that is no node, and says 200 to everything
 	alone  bool          // it has no majority
@@ -73,6 +34,9 @@ func (s *stub) start(t *testing.T) (address string) {
 		if r.Method == http.MethodPost {
 			s.posts.Add(1)
 		}
+		if s.layout != nil {
+			w.Header().Set(access.ClusterHeader, s.layout.Cluster.String())
+		}
 		switch {
 		case s.alone && r.URL.Path == "/readyz":
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -88,9 +52,8 @@ func (s *stub) start(t *testing.T) (address string) {
 
 // Each command returns nil only if it was told that all is done, or well.
 var commands = map[string]func(context.Context, *Client) error{
-	"import":    func(ctx context.Context, c *Client) error { return errorOf(c.Import(ctx, []byte("[]"), Keys{})) },
-	"export":    func(ctx context.Context, c *Client) error { return errorOf(c.Map(ctx)) },
-	"conflicts": func(ctx context.Context, c *Client) error { return errorOf(c.Conflicts(ctx)) },
+	"import": func(ctx context.Context, c *Client) error { return errorOf(c.Import(ctx, []byte("[]"), Keys{})) },
+	"export": func(ctx context.Context, c *Client) error { return errorOf(c.Map(ctx)) },
 	"remove": func(ctx context.Context, c *Client) error {
 		return errorOf(c.ChangeMembers(ctx, topology.ChangeRequest{Remove: "a"}))
 	},
@@ -108,12 +71,12 @@ func TestNoCommandBelievesAServerThatIsNoNode(t *testing.T) {
 	}
 }
 
-func TestAPinKeepsCommandsFromAnotherClusterOfTheFirstRelease(t *testing.T) {
+func TestCommandsKeepToTheirCluster(t *testing.T) {
 	for _, alone := range []bool{false, true} {
 		stranger, ours := &stub{layout: newMap(t), alone: alone}, &stub{layout: newMap(t)}
 		wrong, right, pin := stranger.start(t), ours.start(t), ours.layout.Cluster.String()
 		for name, command := range commands {
-			if err := command(t.Context(), &Client{Addresses: []string{wrong}, Cluster: pin, Timeout: time.Minute}); !errors.Is(err, access.ErrWrongCluster) {
+			if err := command(t.Context(), &Client{Addresses: []string{wrong, wrong}, Cluster: pin, Timeout: time.Minute}); !errors.Is(err, access.ErrWrongCluster) {
 				t.Errorf("at the stranger, %s gets %v", name, err)
 			}
 			if err := command(t.Context(), &Client{Addresses: []string{right, wrong}, Cluster: pin, Timeout: time.Minute}); err != nil {
@@ -126,10 +89,15 @@ func TestAPinKeepsCommandsFromAnotherClusterOfTheFirstRelease(t *testing.T) {
 	}
 }
 
-func TestANodeOfTheFirstReleaseGivesNoCurrentMapWithoutAMajority(t *testing.T) {
-	leftOver := &stub{layout: newMap(t), alone: true}
-	c := &Client{Addresses: []string{leftOver.start(t)}, Timeout: 200 * time.Millisecond}
-	if _, err := c.CurrentMap(t.Context()); err == nil {
-		t.Error("its map passes for current")
+func TestAClientThatWasToldNoClusterKeepsToTheFirstThatAnswers(t *testing.T) {
+	first, second := &stub{layout: newMap(t)}, &stub{layout: newMap(t)}
+	c := &Client{Addresses: []string{first.start(t)}, Timeout: time.Minute}
+	if _, err := c.Map(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	c.Addresses[0] = second.start(t)
+	c.ChooseAgain()
+	if _, err := c.Map(t.Context()); !errors.Is(err, access.ErrWrongCluster) {
+		t.Errorf("the error is %v", err)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/base64"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -158,11 +158,11 @@ func (req *Request) left(now time.Time) time.Duration {
 	return Deadline - now.Sub(cmp.Or(req.Arrived, now))
 }
 
-// randomKey draws on a generator that the runtime seeds from the system.
+// randomKey asks the kernel each time. A generator in the process would repeat itself in each copy of a virtual
+// machine's snapshot, and two proposals with one key and one value would both be told that they won.
 func randomKey() string {
 	var key [16]byte
-	binary.LittleEndian.PutUint64(key[:], rand.Uint64())
-	binary.LittleEndian.PutUint64(key[8:], rand.Uint64())
+	cryptorand.Read(key[:])
 	return base64.RawURLEncoding.EncodeToString(key[:])
 }
 

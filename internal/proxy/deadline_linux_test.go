@@ -28,7 +28,7 @@ func TestTheProxysTwoSecondsBeginWhenTheRequestReachesTheMachine(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, err := client.New([]string{"127.0.0.1:1"})
+	c, err := client.New([]string{"127.0.0.1:1"}, client.WithCluster(absentCluster))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -125,8 +125,8 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	server.SlotHandler{Backend: b, Next: http.HandlerFunc(b.serveReady)}.ServeHTTP(w, r)
 }
 
-// namingWriter names the cluster when an answer's other headers are set, since the client may have chosen it only
-// during the call.
+// namingWriter names the cluster when an answer's other headers are set, since a client of "verdict dev" may have
+// learnt it only during the call.
 type namingWriter struct {
 	http.ResponseWriter
 	client *client.Client

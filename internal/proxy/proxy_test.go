@@ -246,10 +246,12 @@ func TestTheProxyListensOnlyWhereOtherMachinesCannotReach(t *testing.T) {
 	}
 }
 
+const absentCluster = "00000000000000000000000000000001"
+
 // serveAlone runs a proxy in this process, for a cluster that is not there.
 func serveAlone(t *testing.T, address string) net.Addr {
 	listener, err1 := proxy.Listen(address)
-	c, err2 := client.New([]string{"127.0.0.1:1"})
+	c, err2 := client.New([]string{"127.0.0.1:1"}, client.WithCluster(absentCluster))
 	if err := errors.Join(err1, err2); err != nil {
 		t.Fatal(err)
 	}

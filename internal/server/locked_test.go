@@ -111,7 +111,7 @@ func (l *locked) revoke(serial string) {
 
 // as returns m as it is seen by the holder of a credential.
 func (m *member) as(c access.Client) *member {
-	return &member{t: m.t, addr: m.addr, client: c}
+	return &member{t: m.t, addr: m.addr, cfg: m.cfg, client: c}
 }
 
 // signed adds the member's token to a request, if it has one.
@@ -134,7 +134,7 @@ func (m *member) dialSecureGRPC() *grpc.ClientConn {
 }
 
 func (m *member) goClient() *client.Client {
-	c, err := client.New([]string{m.addr}, client.WithTLS(m.client.TLS), client.WithToken(m.client.Token))
+	c, err := client.New([]string{m.addr}, client.WithCluster(m.cfg.Node.Map.Cluster.String()), client.WithTLS(m.client.TLS), client.WithToken(m.client.Token))
 	must(m.t, err)
 	m.t.Cleanup(func() { c.Close() })
 	return c

@@ -27,7 +27,7 @@ import (
 func TestAnOperatorWatchesANodeDie(t *testing.T) {
 	page := newBrowser(t)
 	cluster := localtest.Start(t, local.Config{Groups: 20})
-	c, err := client.New(cluster.Endpoints())
+	c, err := client.New(cluster.Endpoints(), client.WithCluster(cluster.ID()))
 	mustSucceed(t, err)
 	defer c.Close()
 	_, err = c.Propose(t.Context(), "batch/42 #?", []byte("<img src=x>"), client.WithKey("worker-7"))

@@ -167,7 +167,7 @@ func TestARequestEndsWithItsCredential(t *testing.T) {
 	for _, request := range lastingRequests {
 		former.dial().send(former.signed(request))
 	}
-	calls, _, err := stream.Dialer{TLS: former.client.TLS, Token: former.client.Token}.Dial(t.Context(), former.addr)
+	calls, _, err := stream.Dialer{Client: former.client}.Dial(t.Context(), former.addr)
 	must(t, err)
 	defer calls.Close()
 	questions, err := reflection.NewServerReflectionClient(former.dialSecureGRPC()).ServerReflectionInfo(t.Context())
@@ -228,7 +228,7 @@ func TestAFloodersRefusalDoesNotHoldUpTheNextCallerOnItsConnection(t *testing.T)
 	// connection which was paused for it would be closed.
 	var flood sync.WaitGroup
 	for range 100 {
-		calls, _, err := stream.Dialer{TLS: flooder.client.TLS, Token: flooder.client.Token}.Dial(t.Context(), flooder.addr)
+		calls, _, err := stream.Dialer{Client: flooder.client}.Dial(t.Context(), flooder.addr)
 		must(t, err)
 		defer calls.Close()
 		flood.Go(func() {

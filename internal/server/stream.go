@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -39,7 +40,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	x.memory.shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
 	s := &clientStream{api: a, from: x.caller, calls: &x.memory, replies: x.memory.sibling()}
 	defer s.replies.release()
-	conn, err := stream.Accept(meteredHijacker{w, s.replies}, a.node.Map().Cluster.String())
+	conn, err := stream.Accept(meteredHijacker{w, s.replies}, access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)})
 	if err != nil {
 		return // the client has gone
 	}
@@ -200,7 +201,9 @@ func toReply(result node.Result, p *Problem) stream.Reply {
 		return stream.Reply{Outcome: stream.Conflict, Value: p.Detail}
 	case p.Kind == Overloaded:
 		return stream.Reply{Outcome: stream.Overloaded}
-	case p.Kind == Forbidden || p.Kind == Unauthenticated:
+	case p.Kind == Unauthenticated: // the stream is about to be closed, and the client's next may have a renewed credential
+		return stream.Reply{Outcome: stream.Unavailable, Value: p.Detail}
+	case p.Kind == Forbidden:
 		return stream.Reply{Outcome: stream.Denied, Value: p.Detail}
 	default:
 		return stream.Reply{Outcome: stream.Invalid, Value: p.Detail}

@@ -18,7 +18,7 @@ import (
 
 // goClient returns a Go client that knows of one node.
 func (c *cluster) goClient(node rune) *client.Client {
-	var options []client.Option
+	options := []client.Option{client.WithCluster(c.id())}
 	if !c.plain {
 		options = append(options, client.WithTLS(c.as("client-app.pem").config))
 	}

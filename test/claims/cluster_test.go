@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -138,8 +139,15 @@ func (c *cluster) command(args ...string) *exec.Cmd {
 	command.Env = append(os.Environ(), "VERDICT_ENDPOINTS="+strings.Join(endpoints, ","))
 	if !c.plain {
 		command.Env = append(command.Env, "VERDICT_CA=certs/ca.pem", "VERDICT_CREDENTIAL=certs/client-admin.pem")
+	} else {
+		command.Env = append(command.Env, "VERDICT_CLUSTER="+c.id())
 	}
 	return command
+}
+
+// id returns the cluster's id, from its file.
+func (c *cluster) id() string {
+	return regexp.MustCompile(`cluster: "(\w+)"`).FindStringSubmatch(c.read("cluster.yaml"))[1]
 }
 
 func (c *cluster) run(args ...string) (exit int, stdout, stderr string) {

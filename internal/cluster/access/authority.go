@@ -13,13 +13,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
+	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
@@ -49,12 +51,14 @@ type Issued struct {
 // OpenAuthority returns the authority in dir, and founds one if there is none.
 func OpenAuthority(dir string, cluster topology.ClusterID) (*Authority, error) {
 	a := &Authority{dir: dir, cluster: cluster}
-	file, err := os.ReadFile(a.path(authorityFile))
+	file, err := textfile.Read(a.path(authorityFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = a.found()
 	}
 	if err == nil {
-		a.signer, err = tls.X509KeyPair(file, file)
+		if a.signer, err = parseKeyPair(file); err != nil {
+			err = fmt.Errorf("%s: %w", a.path(authorityFile), err)
+		}
 	}
 	return a, err
 }
@@ -104,10 +108,10 @@ func (a *Authority) HasNode(name string) bool {
 func (a *Authority) IssueNode(name string, hosts []string, expires time.Time) (Issued, error) {
 	template := &x509.Certificate{NotAfter: expires, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
 	for _, host := range hosts {
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
+		if ip, err := netip.ParseAddr(strings.Trim(host, "[]")); err == nil {
+			template.IPAddresses = append(template.IPAddresses, ip.AsSlice())
 		} else {
-			template.DNSNames = append(template.DNSNames, host)
+			template.DNSNames = append(template.DNSNames, strings.TrimSuffix(host, ".")) // clients drop the dot before they compare
 		}
 	}
 	return a.issue(nodeRole, name, template)
@@ -121,9 +125,9 @@ func (a *Authority) IssueClient(name string, rights Rights, expires time.Time) (
 	return a.issue(clientRole, name, &x509.Certificate{NotAfter: expires})
 }
 
-// IssueToken adds rights to an identity, and makes it one more token.
+// IssueToken adds rights to an identity, and makes it one more token: verdict_CLUSTER_IDENTITY_SECRET.
 func (a *Authority) IssueToken(name string, rights Rights, expires time.Time) (Issued, error) {
-	token, file := tokenPrefix+rand.Text(), "client-"+name+".token"
+	token, file := tokenPrefix+a.cluster.String()+"_"+name+"_"+rand.Text(), "client-"+name+".token"
 	hash := hashToken(token)
 	if err := a.grant(name, rights, tokenEntry{hex.EncodeToString(hash[:]), expires.UTC().Truncate(time.Second)}); err != nil {
 		return Issued{}, err
@@ -151,7 +155,7 @@ func (a *Authority) grant(name string, rights Rights, tokens ...tokenEntry) erro
 	if err := topology.CheckLabel(name, "an identity"); err != nil {
 		return err
 	}
-	file, err := os.ReadFile(a.path(AccessFile))
+	file, err := textfile.Read(a.path(AccessFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		file = []byte("{}")
 	} else if err != nil {

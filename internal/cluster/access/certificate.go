@@ -130,11 +130,52 @@ func (t *trust) verify(certificates []*x509.Certificate, r role) (*holder, error
 			h.expires = c.NotAfter
 		}
 	}
-	uris := slices.DeleteFunc(slices.Clone(leaf.URIs), func(u *url.URL) bool { return u.Scheme != "verdict" })
-	prefix := r.uri(t.cluster, "").String()
-	if len(uris) != 1 || !strings.HasPrefix(uris[0].String(), prefix) {
-		return nil, fmt.Errorf("the certificate is not that of a %s of this cluster: it names %v, and not %sNAME alone", r, uris, prefix)
+	if h.name, err = t.nameOf(leaf, r); err != nil {
+		return nil, err
 	}
-	h.name = strings.TrimPrefix(uris[0].String(), prefix)
 	return h, nil
+}
+
+func verdictURIs(c *x509.Certificate) []*url.URL {
+	return slices.DeleteFunc(slices.Clone(c.URIs), func(u *url.URL) bool { return u.Scheme != "verdict" })
+}
+
+// nameOf returns the node or the identity that a trusted certificate stands for.
+//
+// One without Verdict's URI counts only if the access file lists one of its names. A firm's authority also signs for
+// other services, so a common name of "admin" must not be enough to be Verdict's administrator.
+func (t *trust) nameOf(leaf *x509.Certificate, r role) (string, error) {
+	uris, prefix := verdictURIs(leaf), r.uri(t.cluster, "").String()
+	if len(uris) == 1 && strings.HasPrefix(uris[0].String(), prefix) {
+		return strings.TrimPrefix(uris[0].String(), prefix), nil
+	}
+	if len(uris) > 0 {
+		return "", fmt.Errorf("the certificate is not that of a %s of this cluster: it names %v, and not %sNAME alone", r, uris, prefix)
+	}
+	subjects := subjectsOf(leaf)
+	var found []member
+	for _, subject := range subjects {
+		if m, listed := t.policy.subjects[subject]; listed && !slices.Contains(found, m) {
+			found = append(found, m)
+		}
+	}
+	if len(found) != 1 || found[0].role != r {
+		return "", fmt.Errorf("the certificate is not that of a %s of this cluster: give it the URI %sNAME, or list one of %q in %s, under the subjects of just one %s",
+			r, prefix, subjects, AccessFile, r)
+	}
+	return found[0].name, nil
+}
+
+// subjectsOf returns a certificate's names, as openssl prints them.
+func subjectsOf(c *x509.Certificate) (subjects []string) {
+	if c.Subject.CommonName != "" {
+		subjects = append(subjects, "CN="+c.Subject.CommonName)
+	}
+	for _, name := range c.DNSNames {
+		subjects = append(subjects, "DNS:"+name)
+	}
+	for _, uri := range c.URIs {
+		subjects = append(subjects, "URI:"+uri.String())
+	}
+	return subjects
 }

@@ -1,133 +1,178 @@
 package access
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
+	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
-	"sync"
-	"sync/atomic"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
 )
 
-// Client is how Verdict's own tools reach a node. The zero Client speaks plain text.
+// Client is how Verdict's own tools reach a node. The zero Client speaks plain text. It never uses the web proxy of
+// HTTP_PROXY or HTTPS_PROXY, which is for the Internet.
 type Client struct {
 	TLS   *tls.Config
 	Token func() string // nil without one
-	// Authorities, unless nil, returns those that the authorities' file holds now.
+	// Authorities, unless nil, is asked for each connection, and stands in for the RootCAs of TLS.
 	Authorities func() *x509.CertPool
-	// Cluster, unless empty, is the id of the cluster that [Client.Do] means its requests for.
+	// Recheck, unless nil, returns an error once the node at the other end of an open connection has been revoked.
+	Recheck func(tls.ConnectionState) error
+	// Cluster, unless empty, is the id of the cluster that the client means its requests for.
 	Cluster string
 }
 
 // LoadClient returns a Client that trusts the authorities in one file, or the
 // system's if it is not named. The other file, if named, holds either a
-// certificate with its key, or a token.
+// certificate with its key, or a token. Unlike [Settings.Client], it reads them only once.
 func LoadClient(caFile, credentialFile string) (c Client, err error) {
 	c.TLS = &tls.Config{MinVersion: tls.VersionTLS13, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	if caFile != "" {
-		file, err := os.ReadFile(caFile)
-		if err != nil {
-			return c, err
-		}
-		if c.TLS.RootCAs, err = parseAuthorities(file); err != nil {
-			return c, fmt.Errorf("%s: %w", caFile, err)
-		}
-		var latest atomic.Pointer[x509.CertPool]
-		latest.Store(c.TLS.RootCAs)
-		c.Authorities = func() *x509.CertPool {
-			file, _ := os.ReadFile(caFile) // while it is missing or half written, the last good one counts
-			if pool, err := parseAuthorities(file); err == nil {
-				latest.Store(pool)
-			}
-			return latest.Load()
-		}
+		c.TLS.RootCAs, err = loadAuthorities(caFile)
 	}
-	if credentialFile != "" {
-		err = c.loadCredential(credentialFile)
+	if err != nil || credentialFile == "" {
+		return c, err
+	}
+	held, err := loadCredential(credentialFile)
+	if held.token != "" {
+		c.Token = func() string { return held.token }
+	} else {
+		c.TLS.Certificates = []tls.Certificate{held.pair}
 	}
 	return c, err
 }
 
-// refuseRevoked has each new connection checked against an access file, before a token is sent.
-// What the file has once revoked stays so, since it may be missing or half written for a moment.
-func (c *Client) refuseRevoked(path string) error {
-	var revoked sync.Map
-	reload := func() error {
-		serials, err := readRevoked(path)
-		for _, serial := range serials {
-			revoked.Store(serial.String(), true)
-		}
-		return err
-	}
-	c.TLS.VerifyConnection = func(state tls.ConnectionState) error {
-		_ = reload()
-		if _, is := revoked.Load(state.PeerCertificates[0].SerialNumber.String()); is {
-			return fmt.Errorf("its certificate is revoked in %s", path)
-		}
+// TLSFor returns the configuration of a new connection to an address, or nil for plain text.
+func (c Client) TLSFor(address string) *tls.Config {
+	config := c.TLS.Clone()
+	if config == nil {
 		return nil
 	}
-	if err := reload(); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	if c.Authorities != nil {
+		config.RootCAs = c.Authorities()
 	}
-	return nil
+	if config.GetClientCertificate != nil {
+		config.ClientSessionCache = nil // a resumed session goes on with the old certificate, even once that is revoked
+	}
+	if config.ServerName == "" {
+		host, _, _ := net.SplitHostPort(address)
+		config.ServerName, _, _ = strings.Cut(host, "%") // no certificate names the zone of fe80::1%eth0
+	}
+	return config
 }
 
-// readPEM reads a file, and adds to a tls.crt the tls.key beside it. If the two are caught
-// half renewed, the key does not fit the certificate, and the pair is refused.
-func readPEM(path string) ([]byte, error) {
-	file, err := os.ReadFile(path)
-	if err != nil || filepath.Base(path) != "tls.crt" {
-		return file, err
+// URL returns that of a path, with any query, at the node at address.
+func (c Client) URL(address, path string) string {
+	node := url.URL{Scheme: "http", Host: address}
+	if c.TLS != nil {
+		node.Scheme = "https"
 	}
-	key, err := os.ReadFile(filepath.Join(filepath.Dir(path), "tls.key"))
-	return append(append(file, '\n'), key...), err
+	return node.String() + path
 }
-
-func (c *Client) loadCredential(path string) error {
-	file, err := readPEM(path)
-	if err != nil {
-		return err
-	}
-	if words := bytes.Fields(bytes.TrimPrefix(file, []byte("\uFEFF"))); len(words) == 1 {
-		token := string(words[0])
-		c.Token = func() string { return token }
-		return nil
-	}
-	pair, err := tls.X509KeyPair(file, file)
-	if err != nil {
-		return fmt.Errorf("%s holds neither a token nor a certificate with its key: %w", path, err)
-	}
-	c.TLS.Certificates = []tls.Certificate{pair}
-	return nil
-}
-
-var plainWeb = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment}}
 
 // Do sends one HTTP request to the node at address. It uses a connection of its
 // own, since a kept one may lead to a process that has died since.
 func (c Client) Do(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
-	scheme, web := "http://", plainWeb
-	if c.TLS != nil {
-		// A node lets a client of HTTP/2 pass the handshakes of HTTP/1.1, of which there may be thousands in an outage.
-		scheme, web = "https://", &http.Client{Transport: &http.Transport{TLSClientConfig: c.TLS.Clone(), ForceAttemptHTTP2: true, DisableKeepAlives: true}}
-	}
-	req, err := http.NewRequestWithContext(ctx, method, scheme+address+path, body)
+	target, err := c.Resolve(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	if req.Close = true; c.Token != nil {
+	return c.doAt(ctx, target, method, address, path, body)
+}
+
+// doAt is Do at one of the IP addresses, with its port, that the node's address stands for.
+func (c Client) doAt(ctx context.Context, target, method, address, path string, body io.Reader) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.URL(address, path), body)
+	if err != nil {
+		return nil, err
+	}
+	if c.Token != nil {
 		req.Header.Set("Authorization", "Bearer "+c.Token())
 	}
 	if c.Cluster != "" {
 		req.Header.Set(ClusterHeader, c.Cluster)
 	}
-	return web.Do(req)
+	transport := &http.Transport{
+		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, target)
+		},
+		TLSClientConfig:   c.TLSFor(address),
+		DisableKeepAlives: true,
+		// A node lets a client of HTTP/2 pass the handshakes of HTTP/1.1, of which there may be thousands in an outage.
+		ForceAttemptHTTP2: true,
+	}
+	defer transport.CloseIdleConnections() // which also ends a dial or a handshake that the request has given up
+	return (&http.Client{Transport: transport}).Do(req)
+}
+
+// nextAddressAfter is the head start that each of a name's addresses has over the next.
+const nextAddressAfter = 150 * time.Millisecond
+
+var lookUpHost = net.DefaultResolver.LookupHost
+
+// Resolve returns the IP:PORT to dial for a HOST:PORT.
+//
+// A name may have the addresses of several nodes, of which some are dead, frozen or in another cluster. A frozen node
+// still accepts connections, so Resolve asks each for /livez, in random order, and returns the first that answers for
+// the right cluster. If none does, it returns one whose failure the caller can then meet and report.
+func (c Client) Resolve(ctx context.Context, address string) (string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if _, notIP := netip.ParseAddr(host); err != nil || notIP == nil || host == "" {
+		return address, err
+	}
+	ips, err := lookUpHost(ctx, host)
+	if err != nil {
+		return "", err
+	}
+	fallback := net.JoinHostPort(ips[0], port)
+	if len(ips) == 1 {
+		return fallback, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type probe struct {
+		target          string
+		reached, serves bool
+	}
+	ended, untried := make(chan probe, len(ips)), rand.Perm(len(ips))
+	for unanswered := len(ips); unanswered > 0; {
+		if len(untried) > 0 {
+			go func(target string) {
+				reached, serves := c.probe(ctx, target, address)
+				ended <- probe{target, reached, serves}
+			}(net.JoinHostPort(ips[untried[0]], port))
+			untried = untried[1:]
+		}
+		select {
+		case <-time.After(nextAddressAfter):
+		case p := <-ended:
+			if unanswered--; p.serves {
+				return p.target, nil
+			} else if p.reached {
+				fallback = p.target
+			}
+		}
+	}
+	return fallback, nil
+}
+
+// probe reports whether the target takes a connection, and whether it answers as a node of the client's cluster.
+func (c Client) probe(ctx context.Context, target, address string) (reached, serves bool) {
+	c.Token = nil // /livez needs none
+	response, err := c.doAt(ctx, target, http.MethodGet, address, "/livez", nil)
+	if err != nil {
+		op, ok := errors.AsType[*net.OpError](err)
+		return !ok || op.Op != "dial", false
+	}
+	defer response.Body.Close()
+	named := response.Header.Get(ClusterHeader)
+	return true, named != "" && !differ(named, c.Cluster)
 }
 
 // Dial connects to the node at address. To send the token is up to the caller.

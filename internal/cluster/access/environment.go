@@ -2,7 +2,6 @@ package access
 
 import (
 	"cmp"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
@@ -19,15 +18,11 @@ const DevPort = 7400
 // CA and Credential: TLS is off since it needs the cluster's files, and "verdict dev" has none. Turn it on for every cluster
 // that has it. It gains secrecy and an identity, and with a token added 6 to 9% to the p99 over HTTP and in Go, on an
 // earlier server (journal/who-may-decide.md).
-//
-// Cluster: A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up
-// to 250 ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more
-// than one cluster (journal/bug-two-clusters-one-client.md).
 type Settings struct {
 	Endpoints  string // HOST:PORT,...
 	CA         string // the file of the authority to trust
 	Credential string // the file of a certificate with its key, or of a token
-	Cluster    string // the id of the only cluster to take answers from, if any
+	Cluster    string // the id of the cluster, which is needed unless the credential names it
 }
 
 // OrEnvironment returns s with each empty setting taken from its environment variable.
@@ -41,40 +36,21 @@ func (s Settings) OrEnvironment() Settings {
 }
 
 // Client loads the files. It speaks TLS if there is one, or if an endpoint begins with https://.
-// The credential is read again for each connection, so that a long-running program sees it renewed.
+// The files are read again for each connection, so that a long-running program sees them renewed.
 // So is any access file beside the authority's, for the certificates that it revokes.
 func (s Settings) Client() (Client, error) {
 	if s.CA == "" && s.Credential == "" && !strings.Contains(s.Endpoints, "https://") {
-		return Client{}, nil
+		return Client{Cluster: s.Cluster}, nil
 	}
-	first, err := LoadClient(s.CA, s.Credential)
-	if err == nil && s.CA != "" {
-		err = first.refuseRevoked(filepath.Join(filepath.Dir(s.CA), AccessFile))
+	c, err := LoadClient(s.CA, "")
+	if c.Cluster = s.Cluster; err == nil && s.CA != "" {
+		c.Authorities, err = follow(s.CA, loadAuthorities)
+		err = cmp.Or(err, c.refuseRevoked(filepath.Join(filepath.Dir(s.CA), AccessFile)))
 	}
-	if err != nil || s.Credential == "" {
-		return first, err
+	if err == nil && s.Credential != "" {
+		err = c.followCredential(s.Credential)
 	}
-	c := first
-	if first.Token != nil {
-		c.Token = func() string {
-			if now := s.reload(); now.Token != nil {
-				return now.Token()
-			}
-			return first.Token()
-		}
-		return c, nil
-	}
-	c.TLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return &append(s.reload().TLS.Certificates, first.TLS.Certificates...)[0], nil
-	}
-	return c, nil
-}
-
-// reload returns a Client with only the credential, or without one while its file is being rewritten.
-func (s Settings) reload() Client {
-	c := Client{TLS: new(tls.Config)}
-	_ = c.loadCredential(s.Credential)
-	return c
+	return c, err
 }
 
 // Addresses returns the nodes to ask, by default three of "verdict dev", which is enough to find the others.
@@ -90,7 +66,7 @@ func (s Settings) Addresses() ([]string, error) {
 	for i, address := range addresses {
 		addresses[i] = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(address, "http://"), "https://"), "/")
 		if _, _, err := net.SplitHostPort(addresses[i]); err != nil {
-			return nil, fmt.Errorf("cannot read the endpoint %q; write HOST:PORT", address)
+			return nil, fmt.Errorf("cannot read the endpoint %q; write HOST:PORT, and an IPv6 address as in [::1]:7400", address)
 		}
 	}
 	return addresses, nil

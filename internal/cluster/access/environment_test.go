@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
-func TestARenewedCredentialIsUsedAndOneThatIsHalfWrittenIsNot(t *testing.T) {
+func TestARenewedCredentialIsUsedAndOneThatIsHalfWrittenOrAnothersIsNot(t *testing.T) {
 	authority, err := access.OpenAuthority(t.TempDir(), topology.ClusterID{1})
 	if err != nil {
 		t.Fatal(err)
@@ -42,8 +42,16 @@ func TestARenewedCredentialIsUsedAndOneThatIsHalfWrittenIsNot(t *testing.T) {
 		if err := os.Truncate(file, 0); err != nil || shown() != first {
 			t.Errorf("an empty file has replaced the %s; error %v", kind, err)
 		}
-		if renew("second"); shown() == first {
+		if renew("second"); shown() != first {
+			t.Errorf("another identity's %s is shown", kind)
+		}
+		renew("first")
+		renewed := shown()
+		if renewed == first {
 			t.Errorf("the old %s is still shown", kind)
+		}
+		if err := os.Remove(file); err != nil || shown() != renewed {
+			t.Errorf("without its file, the renewed %s is forgotten; error %v", kind, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -15,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
@@ -39,6 +41,7 @@ type files struct{ ca, own, access string }
 type trust struct {
 	files
 	cluster     topology.ClusterID
+	ownTokens   string // how the tokens of that cluster begin
 	authorities *x509.CertPool
 	policy      *policy
 	certificate tls.Certificate
@@ -60,25 +63,29 @@ func NewGuard(dir string, cluster topology.ClusterID, node string) (*Guard, erro
 }
 
 func (g *Guard) read() (f files, err error) {
-	// read takes the first of the names that exists. The second is cert-manager's.
-	read := func(names ...string) string {
-		b, failure := readPEM(filepath.Join(g.dir, names[0]))
-		if len(names) > 1 && errors.Is(failure, os.ErrNotExist) {
-			if other, err := readPEM(filepath.Join(g.dir, names[1])); err == nil {
-				return string(other)
+	// first reads the first of the names that exists. The last is cert-manager's.
+	first := func(read func(path string) ([]byte, error), names ...string) string {
+		var missing error
+		for _, name := range names {
+			content, failure := read(filepath.Join(g.dir, name))
+			if !errors.Is(failure, os.ErrNotExist) {
+				err = cmp.Or(err, failure)
+				return string(content)
 			}
+			missing = cmp.Or(missing, failure)
 		}
-		if err == nil {
-			err = failure
-		}
-		return string(b)
+		err = cmp.Or(err, missing)
+		return ""
 	}
-	f = files{read(CAFile, "ca.crt"), read(nodeRole.file(g.node), "tls.crt"), read(AccessFile)}
+	own := nodeRole.file(g.node)
+	f.ca = first(textfile.Read, CAFile, "ca.crt")
+	f.own = first(readWithKey, own, strings.TrimSuffix(own, ".pem")+".crt", "tls.crt")
+	f.access = first(textfile.Read, AccessFile)
 	return f, err
 }
 
 func (g *Guard) adopt(f files) (err error) {
-	t := &trust{files: f, cluster: g.cluster}
+	t := &trust{files: f, cluster: g.cluster, ownTokens: tokenPrefix + g.cluster.String() + "_"}
 	if t.authorities, err = parseAuthorities([]byte(f.ca)); err != nil {
 		return fmt.Errorf("%s: %w", CAFile, err)
 	}
@@ -94,7 +101,7 @@ func (g *Guard) adopt(f files) (err error) {
 
 // takeCertificate loads the node's own certificate, and applies the checks that its peers will apply.
 func (t *trust) takeCertificate(node string) (err error) {
-	if t.certificate, err = tls.X509KeyPair([]byte(t.own), []byte(t.own)); err != nil {
+	if t.certificate, err = parseKeyPair([]byte(t.own)); err != nil {
 		return err
 	}
 	chain := make([]*x509.Certificate, len(t.certificate.Certificate))
@@ -112,14 +119,6 @@ func (t *trust) takeCertificate(node string) (err error) {
 	}
 	t.expires = h.expires
 	return nil
-}
-
-func parseAuthorities(file []byte) (*x509.CertPool, error) {
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(file) {
-		return nil, errors.New("it holds no certificate in PEM")
-	}
-	return pool, nil
 }
 
 // Watch reloads the files when they change, until ctx ends. If they are not valid, the last good ones stay in
@@ -187,10 +186,17 @@ func (t *trust) identifyBearer(authorization string) (*Identity, error) {
 		return nil, errors.New("write the header as Authorization: Bearer TOKEN")
 	case !known:
 		return nil, errors.New("this node's " + AccessFile + " has no such token")
+	case t.isForeign(token):
+		return nil, errors.New("the token is for another cluster; 'verdict certs --client' makes one for this")
 	case time.Now().After(b.expires):
 		return nil, errors.New("the token has expired; 'verdict certs --client' makes another")
 	}
 	return b.identity, nil
+}
+
+// isForeign reports whether a token names another cluster, as it does if the access file was carried over from one.
+func (t *trust) isForeign(token string) bool {
+	return !strings.HasPrefix(token, t.ownTokens) && bindingOfToken(token).Cluster != ""
 }
 
 // AccessDigest returns the SHA-256 of the access file that is in force.

@@ -18,7 +18,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"math/big"
 	"os"
 	"regexp"
@@ -28,6 +27,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
@@ -68,6 +68,8 @@ type Identity struct {
 	Name   string `yaml:"-"`
 	Rights `yaml:",inline"`
 	Tokens []tokenEntry `yaml:"tokens,omitempty"`
+	// Subjects name its certificates that lack Verdict's URI, such as "CN=billing" or "DNS:billing.example.com".
+	Subjects []string `yaml:"subjects,omitempty,flow"`
 }
 
 // MaxOwnedKey is the most bytes that Own returns.
@@ -97,9 +99,22 @@ func hashToken(token string) tokenHash { return sha256.Sum256([]byte(token)) }
 type policy struct {
 	Revoked    []string             `yaml:"revoked,flow"`
 	Identities map[string]*Identity `yaml:"identities"`
+	Nodes      map[string]nodeEntry `yaml:"nodes,omitempty"`
 
-	revoked []*big.Int
-	bearers map[tokenHash]bearer
+	revoked  []*big.Int
+	bearers  map[tokenHash]bearer
+	subjects map[string]member
+}
+
+// nodeEntry is needed only for a node whose certificate lacks Verdict's URI.
+type nodeEntry struct {
+	Subjects []string `yaml:"subjects,flow"`
+}
+
+// member is a node or an identity.
+type member struct {
+	role role
+	name string
 }
 
 type bearer struct {
@@ -124,14 +139,14 @@ func parseSerials(revoked []string) (serials []*big.Int, _ error) {
 
 // A client reads just one list of the access file, as the packages do, so a mistake elsewhere in it stops no client.
 var (
-	notContent  = regexp.MustCompile(`^\x{FEFF}|#.*`)
+	comment     = regexp.MustCompile(`#.*`)
 	revokedList = regexp.MustCompile(`(?m)(?:^|[{,]\s*)["']?revoked["']? *:(\s*\[[^]]*]|(?:\s*-.*)*)`)
 	serialText  = regexp.MustCompile(`[\w:]+`)
 )
 
 // readRevoked returns what an access file revokes. A client need not have the file, nor the right to read a node's.
 func readRevoked(path string) ([]*big.Int, error) {
-	file, err := os.ReadFile(path)
+	file, err := textfile.Read(path)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
 		return nil, nil
 	}
@@ -139,20 +154,24 @@ func readRevoked(path string) ([]*big.Int, error) {
 		return nil, err
 	}
 	var revoked []string
-	for _, list := range revokedList.FindAllStringSubmatch(notContent.ReplaceAllString(string(file), ""), -1) {
+	for _, list := range revokedList.FindAllStringSubmatch(comment.ReplaceAllString(string(file), ""), -1) {
 		revoked = append(revoked, serialText.FindAllString(list[1], -1)...)
 	}
 	return parseSerials(revoked)
 }
 
 func parsePolicy(file []byte) (*policy, error) {
-	p := &policy{Identities: map[string]*Identity{}, bearers: map[tokenHash]bearer{}}
-	decoder := yaml.NewDecoder(bytes.NewReader(file))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(p); errors.Is(err, io.EOF) {
-		return nil, errors.New("it is empty")
-	} else if err != nil {
+	p := &policy{bearers: map[tokenHash]bearer{}, subjects: map[string]member{}}
+	if err := textfile.DecodeYAML(file, p); err != nil {
 		return nil, err
+	}
+	if p.Identities == nil { // the line "identities:" with nothing under it
+		p.Identities = map[string]*Identity{}
+	}
+	for name, node := range p.Nodes {
+		if err := p.indexSubjects(member{nodeRole, name}, node.Subjects); err != nil {
+			return nil, err
+		}
 	}
 	var err error
 	if p.revoked, err = parseSerials(p.Revoked); err != nil {
@@ -185,6 +204,21 @@ func (p *policy) index(id *Identity) error {
 			return fmt.Errorf("%s and %s have the same token; give each its own", id.Name, other.identity.Name)
 		}
 		p.bearers[tokenHash(hash)] = bearer{id, entry.Expires}
+	}
+	return p.indexSubjects(member{clientRole, id.Name}, id.Subjects)
+}
+
+var subjectText = regexp.MustCompile(`^(CN=|DNS:|URI:).`)
+
+func (p *policy) indexSubjects(m member, subjects []string) error {
+	for i, subject := range subjects {
+		if !subjectText.MatchString(subject) {
+			return fmt.Errorf("subject %d of %s must begin with CN=, DNS: or URI:, as in CN=%s", i+1, m.name, m.name)
+		}
+		if other, taken := p.subjects[subject]; taken && other != m {
+			return fmt.Errorf("%s and %s have the same subject %q; give each its own", m.name, other.name, subject)
+		}
+		p.subjects[subject] = m
 	}
 	return nil
 }

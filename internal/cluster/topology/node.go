@@ -57,7 +57,7 @@ func (n Node) hostPort() (string, int) {
 var (
 	// Names end up in paths, metric labels and certificates.
 	label    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-	hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+	hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,253}$`)
 )
 
 const labelRule = "use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit"

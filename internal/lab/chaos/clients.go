@@ -96,7 +96,7 @@ func newClients(endpoints []string, as access.Client, origin time.Time) (c *clie
 }
 
 func newGoClient(endpoints []string, as access.Client) (*client.Client, error) {
-	return client.New(endpoints, client.WithTLS(as.TLS), client.WithToken(as.Token))
+	return client.New(endpoints, client.WithCluster(as.Cluster), client.WithTLS(as.TLS), client.WithToken(as.Token))
 }
 
 // startProxy runs the code of "verdict proxy" in this process, until ctx ends.

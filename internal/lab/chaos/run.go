@@ -27,6 +27,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -97,6 +98,11 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 		if len(r.Workload.Faults) > 0 {
 			return nil, errors.New("faults can be done only to a cluster that the run starts itself")
 		}
+		layout, err := (&admin.Client{Addresses: r.Endpoints, Access: r.Client, Cluster: r.Client.Cluster, Timeout: history.Patience}).Map(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("no node gives the cluster's map: %v", err)
+		}
+		r.Client.Cluster = layout.Cluster.String()
 		if err := checkRights(ctx, r.Endpoints, r.Client); err != nil {
 			return nil, err
 		}
@@ -131,6 +137,7 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 		n.Log = filepath.Join(r.Dir, n.Name+".log")
 	}
 	r.Endpoints, r.Client = r.cluster.Endpoints(), r.cluster.Client
+	r.Client.Cluster = r.cluster.ID()
 	forming, cancel := context.WithTimeout(ctx, local.RecoveryTime)
 	defer cancel()
 	if err := r.rig.Start(forming, r.Workload.Distances()...); err != nil {

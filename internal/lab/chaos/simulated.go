@@ -22,9 +22,9 @@ type Record struct {
 }
 
 // NewRecord begins the record of a cluster in plain text that is up and well.
-func NewRecord(endpoints []string, healthy local.State) (*Record, error) {
+func NewRecord(cluster string, endpoints []string, healthy local.State) (*Record, error) {
 	origin := time.Now()
-	clients, err := newClients(endpoints, access.Client{}, origin)
+	clients, err := newClients(endpoints, access.Client{Cluster: cluster}, origin)
 	now := func() time.Duration { return time.Since(origin) }
 	log := newStateLog(healthy, now)
 	log.soundOnly = true // the simulator's seeds are a gate, and impaired majorities are a known issue
@@ -42,7 +42,7 @@ func (r *Record) History() *history.History { return r.history }
 // ListOnly gives the Go client another list of endpoints. It must come before the first request.
 func (r *Record) ListOnly(endpoints []string) (err error) {
 	r.goClient.Close()
-	r.goClient, err = newGoClient(endpoints, access.Client{})
+	r.goClient, err = newGoClient(endpoints, access.Client{Cluster: r.goClient.Cluster()})
 	return err
 }
 

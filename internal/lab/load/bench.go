@@ -50,7 +50,7 @@ type BenchConfig struct {
 // A workload's node numbers count through the layout's nodes from 0. Without
 // cfg.Inject, somebody else is taken to apply the faults at their times.
 func Bench(ctx context.Context, layout *topology.Map, endpoints []string, cfg BenchConfig) (*Report, error) {
-	var callers callers
+	callers := callers{cluster: layout.Cluster.String()}
 	defer callers.close()
 	if err := callers.connect(&cfg, endpoints); err != nil {
 		return nil, err
@@ -131,7 +131,10 @@ func BenchLocal(ctx context.Context, shape local.Config, cfg BenchConfig) (*Repo
 }
 
 // callers are the clients of one run.
-type callers struct{ closers []func() }
+type callers struct {
+	cluster string
+	closers []func()
+}
 
 // connect gives cfg its Targets. The callers in a region are told only of its nodes,
 // as a local load balancer would, although the Go client then finds the others.
@@ -168,7 +171,7 @@ func (cs *callers) connect(cfg *BenchConfig, endpoints []string) (err error) {
 
 func (cs *callers) targets(cfg *BenchConfig, endpoints []string, options ...client.Option) (targets []Target, _ error) {
 	if cfg.GoClient {
-		c, err := client.New(endpoints, append(options, client.WithTLS(cfg.Client.TLS), client.WithToken(cfg.Client.Token))...)
+		c, err := client.New(endpoints, append(options, client.WithCluster(cs.cluster), client.WithTLS(cfg.Client.TLS), client.WithToken(cfg.Client.Token))...)
 		if err != nil {
 			return nil, err
 		}

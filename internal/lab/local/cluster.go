@@ -180,7 +180,7 @@ func (c *Cluster) StartProxy(ctx context.Context, binary string) (*Node, error) 
 		return nil, err
 	}
 	n := &Node{Name: "proxy", Addr: ports.Addr(), Log: filepath.Join(c.cfg.Dir, "proxy.log"), ports: ports}
-	n.Command = append([]string{binary, "proxy", "--listen", n.Addr, "--endpoints", strings.Join(c.Endpoints(), ",")}, c.Flags...)
+	n.Command = append([]string{binary, "proxy", "--listen", n.Addr, "--cluster-id", c.ID(), "--endpoints", strings.Join(c.Endpoints(), ",")}, c.Flags...)
 	c.proxies = append(c.proxies, n)
 	if err := n.Start(); err != nil {
 		return nil, err

@@ -294,6 +294,7 @@ func (r *Rig) operate(ctx context.Context, args []string) ([]byte, error) {
 	defer cancel()
 	flags := []string{"--endpoints", strings.Join(endpoints, ","), "--timeout", RecoveryTime.String()}
 	cmd := exec.CommandContext(ctx, r.cluster.Nodes[0].Command[0], slices.Concat(args, flags, r.cluster.Flags)...)
+	cmd.Env = append(cmd.Environ(), "VERDICT_CLUSTER="+r.cluster.ID())
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()

@@ -150,16 +150,13 @@ type Lister struct {
 
 // Lister returns a Lister that reaches nodes as d does.
 func (d Dialer) Lister() Lister {
-	if d.Connect == nil {
-		d.Connect = new(net.Dialer).DialContext
-	}
-	transport := &http.Transport{DialContext: d.Connect, IdleConnTimeout: MaxWait}
+	transport := &http.Transport{DialContext: d.connect, IdleConnTimeout: MaxWait}
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		tcp, err := d.Connect(ctx, network, address)
+		tcp, err := d.connect(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return secure(tcp, address, d.tlsConfig()), nil // the transport shakes hands
+		return secure(tcp, d.TLSFor(address)), nil // the transport shakes hands
 	}
 	return Lister{d, &http.Client{Transport: transport, CheckRedirect: noRedirect}}
 }
@@ -174,7 +171,7 @@ func (l Lister) get(ctx context.Context, url string) (*http.Response, []byte, er
 		return nil, nil, err
 	}
 	authorize(request, l.dialer.token())
-	response, err := l.web.Do(request)
+	response, err := l.dialer.send(l.web, request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -186,7 +183,12 @@ func (l Lister) get(ctx context.Context, url string) (*http.Response, []byte, er
 // Fetch asks the node at address for a page, once. It also returns the id of the cluster that gave
 // the page or refused it, which is empty if the answer names none.
 func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (_ ListPage, cluster string, _ error) {
-	response, body, err := l.get(ctx, l.dialer.url(address, ListPath)+"?"+q.encode())
+	url := l.dialer.URL(address, ListPath+"?"+q.encode())
+	response, body, err := l.get(ctx, url)
+	if err == nil && response.StatusCode == http.StatusUnauthorized {
+		l.Close() // a kept connection may have shown a certificate that has been renewed since
+		response, body, err = l.get(ctx, url)
+	}
 	if err != nil {
 		return ListPage{}, "", err
 	}

@@ -80,7 +80,7 @@ func (c Call) append(b []byte) []byte {
 	b = wire.AppendString(b, c.Key)
 	b = wire.AppendString(b, c.Value)
 	b = wire.AppendUint(b, uint64(c.Wait))
-	if c.Timeout > 0 { // a client of the first revision sends none
+	if c.Timeout > 0 {
 		b = wire.AppendUint(b, uint64(c.Timeout))
 	}
 	return b

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
 )
 
 const (
@@ -22,35 +24,29 @@ const (
 // the body of one POST, and its reply is the body of the response. A slot's name is never
 // part of the URL, so no proxy's rewriting of paths can change it.
 type Poster struct {
+	dialer  Dialer
 	web     *http.Client
 	url     string
 	token   string
-	cluster string
+	binding access.Binding
 
 	replies chan Reply
 	open    context.Context
 	fail    context.CancelCauseFunc
 }
 
-// dialPoster makes one call, to see that it is answered and by which cluster.
+// dialPoster makes one call, to see that it is answered, by which cluster and for which identity.
 func (d Dialer) dialPoster(ctx context.Context, address string) (*Poster, error) {
-	transport := &http.Transport{DialContext: d.Connect, TLSClientConfig: d.tlsConfig(), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: maxBurst}
-	p := &Poster{url: d.url(address, Path), token: d.token(), replies: make(chan Reply)}
+	transport := &http.Transport{DialContext: d.connect, TLSClientConfig: d.TLSFor(address), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: maxBurst}
+	p := &Poster{dialer: d, url: d.URL(address, Path), token: d.token(), replies: make(chan Reply)}
 	p.web = &http.Client{Transport: transport, CheckRedirect: noRedirect}
 	var err error
-	if _, p.cluster, err = p.post(ctx, Call{Kind: GetMap}); err != nil {
+	if _, p.binding, err = p.post(ctx, Call{Kind: GetMap}); err != nil {
 		transport.CloseIdleConnections()
 		return nil, err
 	}
 	p.open, p.fail = context.WithCancelCause(context.Background())
 	return p, nil
-}
-
-func (d Dialer) url(address, path string) string {
-	if d.TLS == nil {
-		return "http://" + address + path
-	}
-	return "https://" + address + path
 }
 
 func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
@@ -94,36 +90,38 @@ func (p *Poster) Close() {
 	p.web.CloseIdleConnections()
 }
 
-func (p *Poster) post(ctx context.Context, call Call) (_ Reply, cluster string, _ error) {
+func (p *Poster) post(ctx context.Context, call Call) (_ Reply, named access.Binding, _ error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url, bytes.NewReader(call.append(nil)))
 	if err != nil {
-		return Reply{}, "", err
+		return Reply{}, named, err
 	}
 	request.Header.Set("Content-Type", contentType)
-	request.Header.Set(clusterHeader, p.cluster) // a load balancer chooses anew for each request
+	// A load balancer chooses anew for each request, and a new connection may show another certificate.
+	request.Header.Set(clusterHeader, p.binding.Cluster)
+	request.Header.Set(access.IdentityHeader, p.binding.Identity)
 	authorize(request, p.token)
-	response, err := p.web.Do(request)
+	response, err := p.dialer.send(p.web, request)
 	if err != nil {
-		return Reply{}, "", err
+		return Reply{}, named, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != contentType {
-		return Reply{}, "", refusal(response)
+		return Reply{}, named, refusal(response)
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
 	if err != nil {
-		return Reply{}, "", err
+		return Reply{}, named, err
 	}
 	reply, err := decodeReply(body)
-	cluster = response.Header.Get(clusterHeader)
+	named = bindingIn(response.Header)
 	switch {
 	case err != nil:
-	case p.cluster != "" && cluster != p.cluster:
-		err = fmt.Errorf("the reply is from cluster %q, and not from %q; check the load balancer", cluster, p.cluster)
+	case p.binding.Cluster != "" && named.Cluster != p.binding.Cluster:
+		err = fmt.Errorf("the reply is from cluster %q, and not from %q; check the load balancer", named.Cluster, p.binding.Cluster)
 	case reply.ID != call.ID:
 		err = errors.New("the reply is to another call; does a proxy cache POST requests?")
 	}
-	return reply, cluster, err
+	return reply, named, err
 }
 
 // ReadPosted returns the call that a [Poster] has sent.

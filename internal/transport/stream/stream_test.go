@@ -115,13 +115,9 @@ func roundTrip[M message](t *testing.T, b []byte, decode func([]byte) (M, error)
 	}
 }
 
-func TestANodeOfTheFirstRevisionIsSentNoTimeoutAndNoCancel(t *testing.T) {
+func TestACallCarriesItsTimeout(t *testing.T) {
 	client, node := pipe(t)
 	call := Call{ID: 1, Kind: Read, Slot: "s", Timeout: time.Second}
 	client.Send(call)
-	expect(t, node, call)
-	firstRevision{client}.Send(Call{ID: 1, Kind: Cancel})
-	firstRevision{client}.Send(call)
-	call.Timeout = 0
 	expect(t, node, call)
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,8 +24,6 @@ const (
 	// Protocol names the frames' format, and its version.
 	Protocol = "verdict/1"
 
-	// revisionHeader says that the node knows timeouts and Cancel. One of the first revision does not send it.
-	revisionHeader  = "Verdict-Revision"
 	clusterHeader   = access.ClusterHeader
 	maxProblemBytes = 4 << 10
 
@@ -51,45 +48,46 @@ type Caller interface {
 
 // Dialer says how to reach nodes. The zero Dialer speaks plain text over TCP.
 type Dialer struct {
-	TLS     *tls.Config
-	Token   func() string // a bearer token
+	access.Client
+	// Connect, unless nil, opens the connections, and looks up the names too.
 	Connect func(ctx context.Context, network, address string) (net.Conn, error)
-	// Authorities, unless nil, is asked for each connection, and stands in for the RootCAs of TLS.
-	Authorities func() *x509.CertPool
 }
 
-// tlsConfig returns the configuration of a new connection, or nil for plain text.
-func (d Dialer) tlsConfig() *tls.Config {
-	config := d.TLS.Clone()
-	if config != nil && d.Authorities != nil {
-		config.RootCAs = d.Authorities()
-	}
-	return config
-}
-
-// Dial opens a stream to the node at address. It also returns the id of the node's
-// cluster, even with a refusal if that names one. The context limits only the opening.
-func (d Dialer) Dial(ctx context.Context, address string) (_ Caller, cluster string, _ error) {
+// connect opens a connection to a node, without any TLS.
+func (d Dialer) connect(ctx context.Context, network, address string) (_ net.Conn, err error) {
 	if d.Connect == nil {
 		d.Connect = new(net.Dialer).DialContext
+		if address, err = d.Resolve(ctx, address); err != nil {
+			return nil, err
+		}
 	}
-	conn, cluster, err := d.dialUpgrade(ctx, address)
+	return dialRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return d.Connect(ctx, network, address) })
+}
+
+// Dial opens a stream to the node at address. It also returns the node's cluster, even with a refusal if that names
+// one, and the identity that the node takes the client for. The context limits only the opening.
+func (d Dialer) Dial(ctx context.Context, address string) (Caller, access.Binding, error) {
+	conn, header, err := d.dialUpgrade(ctx, address)
 	if !errors.Is(err, errNoUpgrade) {
-		return conn, cluster, err
+		return conn, bindingIn(header), err
 	}
 	poster, postErr := d.dialPoster(ctx, address)
 	if postErr != nil {
-		return nil, cluster, fmt.Errorf("%w, and a plain POST failed too: %w", err, postErr)
+		return nil, bindingIn(header), fmt.Errorf("%w, and a plain POST failed too: %w", err, postErr)
 	}
-	return poster, poster.cluster, nil
+	return poster, poster.binding, nil
 }
 
-func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, cluster string, _ error) {
-	tcp, err := dialRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return d.Connect(ctx, "tcp", address) })
+func bindingIn(answer http.Header) access.Binding {
+	return access.Binding{Cluster: answer.Get(clusterHeader), Identity: answer.Get(access.IdentityHeader)}
+}
+
+func (d Dialer) dialUpgrade(ctx context.Context, address string) (Caller, http.Header, error) {
+	tcp, err := d.connect(ctx, "tcp", address)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
-	link := secure(socket.Wrap(tcp), address, d.tlsConfig())
+	link := secure(socket.Wrap(tcp), d.TLSFor(address))
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	reader := bufio.NewReader(link)
 	header, err := d.upgrade(link, reader, address)
@@ -98,13 +96,44 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, clus
 	}
 	if err != nil {
 		tcp.Close()
-		return nil, header.Get(clusterHeader), err
+		return nil, header, err
 	}
 	var conn Caller = newConn[Call](link, reader, decodeReply, maxReplyBytes)
-	if header.Get(revisionHeader) == "" {
-		conn = firstRevision{conn}
+	if secured, ok := link.(*tls.Conn); ok && d.Recheck != nil {
+		state := secured.ConnectionState()
+		conn = &rechecked{Caller: conn, check: func() error { return d.Recheck(state) }, checkedAt: time.Now()}
 	}
-	return conn, header.Get(clusterHeader), nil
+	return conn, header, nil
+}
+
+// rechecked is a stream that gives no more replies once its node's certificate has been revoked.
+type rechecked struct {
+	Caller
+	check     func() error
+	checkedAt time.Time
+}
+
+func (r *rechecked) Receive() ([]Reply, error) {
+	replies, err := r.Caller.Receive()
+	if err == nil && time.Since(r.checkedAt) >= access.RecheckPeriod {
+		if err := r.check(); err != nil {
+			return nil, err
+		}
+		r.checkedAt = time.Now()
+	}
+	return replies, err
+}
+
+// send makes an HTTP request. It takes no answer over a kept connection whose node has been revoked since.
+func (d Dialer) send(web *http.Client, request *http.Request) (*http.Response, error) {
+	response, err := web.Do(request)
+	if err == nil && d.Recheck != nil && response.TLS != nil {
+		if err := d.Recheck(*response.TLS); err != nil {
+			defer web.CloseIdleConnections()
+			return nil, errors.Join(err, response.Body.Close())
+		}
+	}
+	return response, err
 }
 
 // dialRepeatedly starts a new dial in every redialGap, without ending the earlier ones, and returns the first
@@ -135,34 +164,21 @@ func dialRepeatedly(ctx context.Context, dial func(context.Context) (net.Conn, e
 	}
 }
 
-// firstRevision is a stream to a node of the protocol's first revision. It leaves out of each call what such a
-// node does not understand, and would close the stream for.
-type firstRevision struct{ Caller }
-
-func (c firstRevision) Send(call Call) {
-	if call.Timeout = 0; call.Kind != Cancel {
-		c.Caller.Send(call)
-	}
-}
-
 // ALPN is offered beside HTTP/1.1 and never chosen. It tells a node that this client needs only one handshake.
 const ALPN = "verdict-stream"
 
 // secure adds TLS, unless config is nil. The handshake comes with the first write.
-func secure(link net.Conn, address string, config *tls.Config) net.Conn {
+func secure(link net.Conn, config *tls.Config) net.Conn {
 	if config == nil {
 		return link
 	}
 	config.DynamicRecordSizingDisabled = true // it would cut a batch into several writes
 	config.NextProtos = []string{"http/1.1", ALPN}
-	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(address)
-	}
 	return tls.Client(link, config)
 }
 
 func (d Dialer) upgrade(link net.Conn, reader *bufio.Reader, address string) (http.Header, error) {
-	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
+	request, err := http.NewRequest(http.MethodGet, d.URL(address, Path), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -210,15 +226,15 @@ func refusal(response *http.Response) error {
 // Requested reports whether r asks for a stream of this version.
 func Requested(r *http.Request) bool { return r.Header.Get("Upgrade") == Protocol }
 
-// Accept takes over the connection of a request for a stream, on behalf of a
-// node of the given cluster.
-func Accept(w http.ResponseWriter, cluster string) (*NodeEnd, error) {
+// Accept takes over the connection of a request for a stream, and tells the client its node's cluster and its own
+// identity, which is empty without TLS.
+func Accept(w http.ResponseWriter, binding access.Binding) (*NodeEnd, error) {
 	link, buffers, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return nil, err
 	}
-	_, err = fmt.Fprintf(link, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: 2\r\n\r\n",
-		Protocol, clusterHeader, cluster, revisionHeader)
+	_, err = fmt.Fprintf(link, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n\r\n",
+		Protocol, clusterHeader, binding.Cluster, access.IdentityHeader, binding.Identity)
 	if err != nil {
 		link.Close()
 		return nil, err

@@ -206,7 +206,7 @@ func (w *world) run() {
 	formed := w.awaitReady()
 	joining := []workload.Fault{{Do: "add", Nodes: workload.Nodes{Numbers: make([]int, spares)}}}
 	var err error
-	w.record, err = chaos.NewRecord(endpoints, local.Healthy(w.setup.Nodes, joining))
+	w.record, err = chaos.NewRecord(w.founding.Cluster.String(), endpoints, local.Healthy(w.setup.Nodes, joining))
 	check(err)
 	if w.setup.Counter == syncedCounter {
 		w.record.ExpectSyncedCounters()
@@ -214,8 +214,7 @@ func (w *world) run() {
 	if !formed {
 		return
 	}
-	// The Go client is not pinned, so it needs most of its list to choose its cluster. Where that is what a group needs
-	// too, it chooses under the faults. To do so with a longer list is a known issue.
+	// Where every node is in every group, the Go client makes its first call under the faults, with no map.
 	rounds := drawSchedule(w.setup)
 	if len(w.founding.Groups[0]) == w.setup.Nodes && !changesMembers(rounds) {
 		check(w.record.ListOnly(endpoints[:w.setup.Nodes]))

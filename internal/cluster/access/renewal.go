@@ -1,0 +1,143 @@
+package access
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/verdict-project/verdict/internal/cluster/textfile"
+)
+
+// A client's files may be replaced while it runs. They are read again for each new connection. While one is missing,
+// half written or unfit, what it last held stays in force.
+
+// RecheckPeriod is how often an open connection is checked against the revocations.
+const RecheckPeriod = time.Second
+
+// follow reads a file, and returns a function that reads it again. Symbolic links are followed anew each time, since
+// Kubernetes renews a Secret by swapping one.
+func follow[T any](path string, load func(path string) (T, error)) (func() T, error) {
+	latest, err := load(path)
+	if err != nil {
+		return nil, err
+	}
+	path, err = filepath.Abs(path) // the program may change its directory
+	var mu sync.Mutex
+	return func() T {
+		mu.Lock()
+		defer mu.Unlock()
+		if now, err := load(path); err == nil {
+			latest = now
+		}
+		return latest
+	}, err
+}
+
+func loadAuthorities(path string) (*x509.CertPool, error) {
+	file, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	pool, err := parseAuthorities(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return pool, nil
+}
+
+// credential is a token, or else a certificate with its key.
+type credential struct {
+	Binding
+	token string
+	pair  tls.Certificate
+}
+
+var oneWord = regexp.MustCompile(`^\s*([!-~]+)\s*$`)
+
+func loadCredential(path string) (credential, error) {
+	file, err := readWithKey(path)
+	if err != nil {
+		return credential{}, err
+	}
+	if word := oneWord.FindSubmatch(file); word != nil {
+		return credential{Binding: bindingOfToken(string(word[1])), token: string(word[1])}, nil
+	}
+	pair, err := parseKeyPair(file)
+	if errors.Is(err, errNotPEM) {
+		return credential{}, fmt.Errorf("%s holds neither a token nor a certificate with its key: %w", path, err)
+	} else if err != nil {
+		return credential{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return credential{Binding: bindingOfCertificate(&pair), pair: pair}, nil
+}
+
+// followCredential has c take up each renewal in a file: a credential of the same kind, cluster and identity as the first.
+func (c *Client) followCredential(path string) error {
+	var first *credential
+	warnings := rate.Sometimes{Interval: time.Minute}
+	current, err := follow(path, func(path string) (credential, error) {
+		now, err := loadCredential(path)
+		switch {
+		case err != nil:
+		case first == nil:
+			first = &now
+		case differ(now.Cluster, first.Cluster), differ(now.Identity, first.Identity), (now.token == "") != (first.token == ""):
+			err = errors.New("the file now holds a credential of another cluster, identity or kind")
+			warnings.Do(func() {
+				slog.Warn("Verdict's client keeps its earlier credential until it is restarted", "file", path, "reason", err)
+			})
+		}
+		return now, err
+	})
+	switch {
+	case err != nil:
+	case first.token != "":
+		c.Token = func() string { return current().token }
+	default:
+		c.TLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(current().pair), nil }
+	}
+	return err
+}
+
+// refuseRevoked has c check each node against an access file: before a token is sent, and again whenever c.Recheck is
+// called. What the file has once revoked stays so, since it may be missing or half written for a moment.
+func (c *Client) refuseRevoked(path string) error {
+	var revoked sync.Map
+	reload, err := follow(path, func(path string) (struct{}, error) {
+		serials, err := readRevoked(path)
+		for _, serial := range serials {
+			revoked.Store(serial.String(), true)
+		}
+		return struct{}{}, err
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	check := func(state tls.ConnectionState) error {
+		for _, c := range slices.Concat(state.VerifiedChains...) {
+			if _, is := revoked.Load(c.SerialNumber.String()); is {
+				return fmt.Errorf("its certificate is revoked in %s", path)
+			}
+		}
+		return nil
+	}
+	c.TLS.VerifyConnection = func(state tls.ConnectionState) error {
+		reload()
+		return check(state)
+	}
+	reloads := rate.Sometimes{Interval: RecheckPeriod / 2} // which a thousand connections share
+	c.Recheck = func(state tls.ConnectionState) error {
+		reloads.Do(func() { reload() })
+		return check(state)
+	}
+	return nil
+}

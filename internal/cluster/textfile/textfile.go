@@ -1,0 +1,78 @@
+// Package textfile reads the files that people edit and copy: certificates, tokens, the cluster file and the access file.
+package textfile
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Read returns a file's text in UTF-8. A byte order mark, as Windows tools write, says how the file is encoded, and is dropped.
+func Read(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	}
+	return content, err
+}
+
+// DecodeYAML refuses a field that the target does not have. Its errors speak of the file, and not of Go's types.
+func DecodeYAML(text []byte, target any) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	err := decoder.Decode(target)
+	if errors.Is(err, io.EOF) {
+		return errors.New("it is empty")
+	}
+	if mistakes, ok := errors.AsType[*yaml.TypeError](err); ok {
+		for i, mistake := range mistakes.Errors {
+			mistakes.Errors[i] = reword(mistake)
+		}
+		return errors.New(strings.Join(mistakes.Errors, "; "))
+	}
+	if _, ok := errors.AsType[*time.ParseError](err); ok {
+		return errors.New("a time cannot be read; write it as in " + exampleTime)
+	}
+	return err
+}
+
+const exampleTime = "2027-01-31T12:00:00Z"
+
+// The YAML library gives its type errors only as text.
+var (
+	unknownField  = regexp.MustCompile(`(?s)field (.*) not found in type .*`)
+	repeatedField = regexp.MustCompile(`(?s)field (.*) already set in type .*`)
+	wrongKind     = regexp.MustCompile(`(?s)^(line \d+): cannot unmarshal .* into (.*)`)
+)
+
+// reword also leaves out the value that was found, which may be a token that was pasted in the wrong place.
+func reword(mistake string) string {
+	if found := wrongKind.FindStringSubmatch(mistake); found != nil {
+		return found[1] + ": expected " + describe(found[2])
+	}
+	return repeatedField.ReplaceAllString(unknownField.ReplaceAllString(mistake, `unknown field "$1"`), `the field "$1" is given twice`)
+}
+
+func describe(goType string) string {
+	switch {
+	case strings.HasPrefix(goType, "[]"):
+		return "a list, such as [a, b]"
+	case strings.HasPrefix(goType, "int"), strings.HasPrefix(goType, "uint"):
+		return "a whole number, from 0"
+	case goType == "bool":
+		return "true or false"
+	case goType == "string":
+		return "one value, and not a list or fields"
+	case goType == "time.Time":
+		return "a time, such as " + exampleTime
+	}
+	return "fields, each written as NAME: VALUE"
+}
