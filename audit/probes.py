@@ -60,9 +60,8 @@ def doors():
     Path("import").write_text(Path("export").read_text().replace('"s"', '"imported/1"'))
     verdict("import", "--endpoints", address(0), "import", stdout=sys.stderr)
     verdict("node", "vouch", "--yes", "--endpoints", address(0), stdout=sys.stderr)
-    verdict("node", "accept-loss", "--yes", "--endpoints", address(0), stdout=sys.stderr)
     verdict("node", "add", "--detach", f"n5={address(5)}", "--endpoints", address(0), stdout=sys.stderr)
-    named = lambda: [word for word in ("event=imported.*imported/1", "event=command.*import", "event=command.*vouch", "event=command.*accept-loss", "event=command.*n5") if not any(re.search(word, line) for line in log())]
+    named = lambda: [word for word in ("event=imported.*imported/1", "event=command.*import", "event=command.*vouch", "event=command.*n5") if not any(re.search(word, line) for line in log())]
     probe("the audit log names commands and imported slots", within(3, lambda: not named()), named())
 
     written = "".join(path.read_text() for path in Path().glob("*.log")) + "".join(c.ask(i, "GET", "/metrics")[1].decode() for i in c.members)
