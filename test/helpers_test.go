@@ -132,3 +132,10 @@ func (c *cluster) drive(text string, cfg load.Config) *load.Report {
 	}
 	return report
 }
+
+func (c *cluster) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}

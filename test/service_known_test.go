@@ -65,27 +65,3 @@ func TestKnownIssueTheChartsServiceLeadsNowhereOnceAGroupHasStopped(t *testing.T
 	c.expect(0, proposal(slot, "v"), http.StatusCreated, "v")
 	known.Issue(t, broken)
 }
-
-// A member is away, as for a restart, and the removal should wait five seconds for it. The new node has not
-// started when the command is given, so nobody can ask for its release.
-func TestKnownIssueANewNodeOfTheFirstReleaseEndsARemovalWithoutTheWait(t *testing.T) {
-	old, c := buildRecorded(t, "testdata/releases/0.1.0.zip"), startCluster(t)
-	o := operator{t, c.Cluster, c.Endpoints()[1:4]}
-	c.do("stop", 4)
-	c.expect(0, proposal("late", "v"), http.StatusCreated, "v")
-	n, err := c.Add()
-	c.check(err)
-	replace := []string{"replace", "n0", n.Name + "=" + n.Addr}
-	o.run(append(replace, "--detach")...)
-	file := n.Data + ".yaml"
-	c.check(os.WriteFile(file, o.run("map"), 0o644))
-	n.Command[0], n.Command[slices.Index(n.Command, c.File)] = old, file
-	began := time.Now()
-	c.check(n.Start())
-	o.run(replace...)
-	var broken error
-	if took := time.Since(began); took < 5*time.Second {
-		broken = fmt.Errorf("the removal has ended after %v, without a member that lacks a decision", took)
-	}
-	known.Race(t, broken)
-}

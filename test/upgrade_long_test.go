@@ -3,23 +3,19 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/plant"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
-// These follow docs/upgrading.md, with later releases made from this source.
+// These follow docs/upgrading.md, with later releases made from this source. Package upgrade has the earlier releases.
 
 // buildRelease returns a binary named v9 whose formats are newer by the given steps.
 func buildRelease(t *testing.T, disk, wire int) string {
@@ -84,43 +80,12 @@ func TestARollingUpgradeAndItsRollbackRefuseNobody(t *testing.T) {
 	c.expectExport(tr)
 }
 
-func TestEveryReleaseIsUpgradedToThisSourceUnderLoad(t *testing.T) {
-	fixtures, _ := filepath.Glob("testdata/releases/*.zip")
-	next := buildRelease(t, 0, 0)
-	for _, fixture := range fixtures {
-		t.Run(filepath.Base(fixture), func(t *testing.T) {
-			c := startClusterOf(t, local.Config{Groups: 20, Binary: buildRecorded(t, fixture)})
-			tr := c.startTraffic(answeredWithin)
-			for i := range c.Nodes {
-				c.expectThePresentClientIsServed()
-				c.install(i, next)
-				c.expectUpgraded(i + 1)
-			}
-			c.expectExport(tr)
-		})
-	}
-}
-
-// expectThePresentClientIsServed checks that the nodes of any release name their cluster to the Go client.
-func (c *cluster) expectThePresentClientIsServed() {
-	m, err := topology.Load(c.File)
-	c.check(err)
-	for _, pin := range []string{"", m.Cluster.String()} {
-		caller, err := client.New(c.Endpoints(), client.WithTLS(c.Client.TLS), client.WithToken(c.Client.Token), client.WithCluster(pin))
-		c.check(err)
-		_, err = caller.Read(c.t.Context(), "unused")
-		if caller.Close(); !errors.Is(err, client.ErrUndecided) || caller.Cluster() != m.Cluster.String() {
-			c.t.Fatalf("the client has chosen %q, and its read gets %v", caller.Cluster(), err)
-		}
-	}
-}
-
 func TestANewDiskFormatIsRefusedAndThenRolledOutOnEmptyDisks(t *testing.T) {
 	next, c := buildRelease(t, 1, 0), startCluster(t)
 	tr := c.startTraffic(answeredWithin)
 	for i, n := range c.Nodes {
 		c.install(i, next)
-		c.awaitLog(n, fmt.Sprintf("holds data in format %d, and this build reads format %d", store.FormatVersion, store.FormatVersion+1))
+		c.awaitLog(n, fmt.Sprintf("holds data in format %d, and this build reads formats 4 and %d", store.FormatVersion, store.FormatVersion+1))
 		<-n.Exited()
 		c.do("wipe", i)
 		c.do("start", i)

@@ -80,9 +80,6 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change, propos
 				return Progress{}, err
 			}
 		}
-		if err := n.checkHeirs(ctx, next, change.Remove); err != nil {
-			return Progress{}, err
-		}
 		proposing()
 		n.log.Info("proposing a change of the map", append(change.LogFields(), "version", next.Version)...)
 		if err := n.proposeMap(ctx, next); err != nil {
@@ -253,11 +250,8 @@ type inquiry struct {
 	first    time.Time // when it first came
 }
 
-// firstAsked returns when a question about copies first came. Version 0.1.0 sends an empty one, which is always old.
+// firstAsked returns when a question about copies first came.
 func (n *Node) firstAsked(question []byte) time.Time {
-	if len(question) == 0 {
-		return time.Time{}
-	}
 	r := wire.NewReader(question)
 	asker := r.Uint32()
 	if known, ok := n.inquiries.Load(asker); ok && known.(inquiry).question == string(question) {

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -77,29 +76,9 @@ func (n *Node) lagging(ctx context.Context, layout *topology.Map) (names []strin
 	return names, able && (leaverIsUp || len(n.lagReports(ctx, slices.Sorted(maps.Keys(leavers))...)) > 0)
 }
 
-// checkHeirs refuses to remove a node that is up if an heir of its seats runs 0.1.0, which would end the removal without the wait.
-func (n *Node) checkHeirs(ctx context.Context, next *topology.Map, name string) error {
-	leaver, _ := next.NodeNamed(name)
-	var heirs []uint32
-	for id, groups := range next.Awaited() {
-		if slices.ContainsFunc(groups, func(group uint32) bool { return slices.Contains(leaversOf(next, group), leaver.ID) }) {
-			heirs = append(heirs, id)
-		}
-	}
-	slices.Sort(heirs)
-	heirs = slices.DeleteFunc(heirs, func(id uint32) bool { _, member := n.Map().Node(id); return !member })
-	reports := n.lagReports(ctx, heirs...)
-	if i := slices.IndexFunc(heirs, func(id uint32) bool { return reports[id].older }); i >= 0 && !n.isDown(ctx, next, name) {
-		return fmt.Errorf("%w: %s runs 0.1.0, and would end the removal before the others have the last decisions of %s; upgrade it first",
-			topology.ErrMistaken, n.nameOf(heirs[i]), name)
-	}
-	return nil
-}
-
 // lagReport is what a node says to a removal, or why it says nothing though it is in reach.
 type lagReport struct {
-	late  bool // its link is up, and its answer has not come
-	older bool // it runs 0.1.0, and does not know the question
+	late bool // its link is up, and its answer has not come
 
 	version       uint32 // of the map that the rest goes by
 	lacks         bool   // it may lack a decision of a leaving node
@@ -138,7 +117,7 @@ func (n *Node) lagReports(ctx context.Context, nodes ...uint32) map[uint32]lagRe
 		case got.err == nil && r.Finish() == nil:
 			reports[got.from] = rep
 		case !errors.Is(got.err, errSilent):
-			reports[got.from] = lagReport{older: true}
+			reports[got.from] = lagReport{} // it is up, but starting
 		case n.peers.Connected(got.from):
 			reports[got.from] = lagReport{late: true, faulty: n.abstains(got.from)}
 		}

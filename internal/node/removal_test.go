@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -256,22 +255,6 @@ func removeWithADeadHeir(t *testing.T, size int) (c *cluster, change topology.Ch
 	c.changeUntil(at, change, func(p node.Progress) bool { return slices.Contains(p.Silent, fmt.Sprint("n", heir)) })
 	c.decide(at, "meanwhile/", 20)
 	return c, change, heir, at
-}
-
-// A node of 0.1.0 answers the question about lag with an error.
-func TestANodeThatIsUpIsNotRemovedWhileAnHeirRunsTheFirstRelease(t *testing.T) {
-	c := startCluster(t, 6, 1)
-	heir := slices.IndexFunc(c.layout.Nodes, func(n topology.Node) bool { _, seated := c.layout.SeatOf(0, n.ID); return !seated })
-	leaver, at := (heir+1)%6, (heir+2)%6
-	c.members[heir].RPC().Handle("lagging", func([]byte) ([]byte, error) { return nil, errors.New("it cannot answer") })
-	c.awaitAnswer(heir, at)
-	c.awaitAnswer(leaver, at)
-	change := topology.Change{Remove: fmt.Sprint("n", leaver)}
-	if _, err := c.members[at].ChangeMembers(t.Context(), change, func() {}); !errors.Is(err, topology.ErrMistaken) {
-		t.Fatalf("the removal was not refused: %v", err)
-	}
-	c.stop(leaver)
-	c.changeUntil(at, change, done)
 }
 
 // A member has just come back, and votes. It needs some seconds to copy what the leaver has decided meanwhile.

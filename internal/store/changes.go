@@ -23,15 +23,14 @@ import (
 //   - It scans the group, and then follows the log from where the scan began.
 //
 // A client can choose records whose digests and sketches cancel, so no record is left out on their word alone. A
-// summary is believed if its check confirms it, and a cursor if its origin is in this store's ancestry. Version 0.1.0
-// has neither: its summaries, and the cursors that it gave or was given, are taken as that version takes them.
+// summary is believed if its check confirms it, and a cursor if its origin is in this store's ancestry.
 func (g *Group) Changes(after replica.Cursor, summary replica.Summary, probe bool) (replica.Changes, error) {
 	return g.beginPage(after, summary).finish(probe)
 }
 
 func (g *Group) beginPage(after replica.Cursor, summary replica.Summary) *page {
 	p := &page{group: g, at: decodeCursor(after), have: decodeSummary(summary)}
-	if p.at.hasOrigin() && !g.store.history.Includes(p.at.origin) {
+	if !p.at.hasOrigin() || !g.store.history.Includes(p.at.origin) {
 		p.at = cursor{width: p.at.width}
 	}
 	p.began = p.at
@@ -62,7 +61,7 @@ func (p *page) finish(probe bool) (replica.Changes, error) {
 // nextOrigin returns the origin of the cursor that the page ends with.
 func (p *page) nextOrigin() evidence.Stamp {
 	switch {
-	case p.have.check == "", p.at == noCursor: // a caller of 0.1.0 could not read it
+	case p.at == noCursor:
 		return evidence.Stamp{}
 	case p.at.point == p.began.point && p.began.hasOrigin(): // the caller stores each cursor that differs
 		return p.began.origin
@@ -232,7 +231,7 @@ func (p *page) follow() error {
 // records include them. So a cursor outlasts a restart of its source, but not a rollback to before its origin.
 type cursor struct {
 	point
-	// origin is a commit by which the source had reached the point. It is zero if the source or the caller was of 0.1.0.
+	// origin is a commit by which the source had reached the point. A cursor without one stands for nothing.
 	origin   evidence.Stamp
 	scanning bool
 	from     string
@@ -296,13 +295,10 @@ type summary struct {
 	digest iblt.Digest
 	count  uint64
 	sketch iblt.Sketch // nil in a probe
-	check  string      // of the set hash; empty from or for 0.1.0
+	check  string      // of the set hash
 }
 
 // Summary implements replica.Disk. Its sketch is as wide as the source asked.
-//
-// A source of 0.1.0 takes a summary with a check for that of an empty replica, which is safe but wasteful. So a fetch
-// has no check if the cursor shows such a source. A probe always has one, and so finds out when that is upgraded.
 func (g *Group) Summary(after replica.Cursor, probe bool) replica.Summary {
 	at := decodeCursor(after)
 	g.mu.Lock()
@@ -312,10 +308,7 @@ func (g *Group) Summary(after replica.Cursor, probe bool) replica.Summary {
 	if !probe {
 		b = g.sketch.Sketch().Fold(at.width).Append(b)
 	}
-	if probe || at == noCursor || at.hasOrigin() {
-		b = wire.AppendString(b, g.sketch.SetHash().Check())
-	}
-	return replica.Summary(b)
+	return replica.Summary(wire.AppendString(b, g.sketch.SetHash().Check()))
 }
 
 // decodeSummary takes what it cannot read for a replica that holds nothing.
@@ -325,10 +318,7 @@ func decodeSummary(encoded replica.Summary) summary {
 	if r.Len() > 1+iblt.CheckBytes {
 		s.sketch = iblt.Read(&r)
 	}
-	if r.Len() > 0 {
-		s.check = r.Text()
-	}
-	if r.Finish() != nil {
+	if s.check = r.Text(); r.Finish() != nil {
 		return summary{}
 	}
 	return s
@@ -354,9 +344,9 @@ func (g *Group) compare(have summary) (state groupState, d iblt.Difference, know
 	return state, d, known && have.count+uint64(len(d.Ours)) == head.count+uint64(len(d.Theirs)) && have.confirms(d, &hash)
 }
 
-// confirms reports whether the summary's check, if it has one, bears out a difference from the set with that hash.
+// confirms reports whether the summary's check bears out a difference from the set with that hash.
 func (s *summary) confirms(d iblt.Difference, ours *iblt.SetHash) bool {
-	return s.check == "" || ours.Confirms(d, s.check)
+	return ours.Confirms(d, s.check)
 }
 
 // storeSketch stores the sketch and the set hash of a group's records at a point.

@@ -180,57 +180,27 @@ func TestTheSetHashIsThatOfTheRecordsWhateverWasStored(t *testing.T) {
 	expectLevel("after a discard")
 }
 
-func TestACopyIsCheapWithTheFirstReleaseAndCheckedOnceThatIsUpgraded(t *testing.T) {
-	source, n := newNode(t), newNode(t)
-	source.decide(0, 1000)
-	n.decide(0, 997)
-	unchecked := n.Group(0).Summary("", false)
-	unchecked = unchecked[:len(unchecked)-1-iblt.CheckBytes]
-	page, err := source.Group(0).Changes("", unchecked, false)
-	must(t, err)
-	if len(page.Entries) != 3 || !page.End || store.HasOrigin(page.Next) {
-		t.Fatalf("a caller of 0.1.0 that lacks 3 records is sent %d, and the cursor %q", len(page.Entries), page.Next)
-	}
-	if n.Group(0).Summary(page.Next, false) != unchecked {
-		t.Error("a source of 0.1.0 is sent a summary that it cannot read")
-	}
-
-	n.merge(0, page.Entries...)
-	sets := craftedSets(t)
+func TestASummaryWithoutItsCheckIsNotBelieved(t *testing.T) {
+	source, n, sets := newNode(t), newNode(t), craftedSets(t)
 	source.merge(0, sets[0]...)
 	n.merge(0, sets[1]...)
-	if page = n.pullPage(source, page.Next, true); page.End {
-		t.Error("a probe found nothing to copy")
+	summary := n.Group(0).Summary("", false)
+	page, err := source.Group(0).Changes("", summary[:len(summary)-1-iblt.CheckBytes], false)
+	if must(t, err); len(page.Entries) < len(sets[0]) {
+		t.Errorf("the caller lacks %d decisions, and is sent %d", len(sets[0]), len(page.Entries))
 	}
-	n.pull(source, page.Next)
-	n.expectHeld(sets[0])
 }
 
-// Neither a check nor an origin guards such a caller, so the digests must.
-func TestACallerOfTheFirstReleaseIsSentAllOfAnotherHistoryOfTheSameLength(t *testing.T) {
+// Headers of format 4 hold such cursors.
+func TestACursorWithoutAnOriginIsNotBelieved(t *testing.T) {
 	source, n := newNode(t), newNode(t)
-	var cursor replica.Cursor
-	pull := func() {
-		var page replica.Changes
-		for pages := 0; !page.End; cursor = page.Next {
-			if pages++; pages > enoughPages {
-				t.Fatal("the copy does not end")
-			}
-			summary := n.Group(0).Summary(cursor, false)
-			if cursor == "" {
-				summary = summary[:len(summary)-1-iblt.CheckBytes]
-			}
-			var err error
-			page, err = source.Group(0).Changes(cursor, summary, false)
-			must(t, err)
-			n.merge(0, page.Entries...)
-		}
+	source.decide(0, 700)
+	cursor, _ := n.pull(source, "")
+	cursor = store.WithoutOrigin(cursor)
+	if !n.pullPage(source, cursor, true).End {
+		t.Error("a replica that has every record would copy them again")
 	}
-	source.decide(0, 10)
-	backup := source.backup()
-	source.decide(10, 700)
-	pull()
-	source.swap(backup).open().decide(1000, 1690) // more than a sketch tells
-	pull()
-	n.expectDecided(1000, 1690)
+	empty := newNode(t)
+	empty.pull(source, cursor)
+	empty.expectDecided(0, 700)
 }

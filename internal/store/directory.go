@@ -22,9 +22,9 @@ const lockName = "verdict.lock"
 //
 //	verdict.lock
 //	.probe                                  see probe.go
-//	store-v4-CLUSTER-NODE-NAME/             the live database
-//	new.store-v4-CLUSTER-NODE-NAME/         one that is being built
-//	damaged-N.store-v4-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
+//	store-v5-CLUSTER-NODE-NAME/             the live database
+//	new.store-v5-CLUSTER-NODE-NAME/         one that is being built
+//	damaged-N.store-v5-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
 //
 // Format and owner are in the name rather than in a file, where a flipped bit
 // would leave a choice between refusing our own data and taking another's.
@@ -91,7 +91,7 @@ func (d *directory) survey() (contents, error) {
 	var stranger string
 	for _, name := range names {
 		switch m := databaseName.FindStringSubmatch(name); {
-		case m != nil && m[3] != d.name:
+		case m != nil && m[3] != d.name && m[3] != d.format4Name():
 			return contents{}, d.refuse(m[4], m[5])
 		case m != nil:
 			n, _ := strconv.Atoi(m[2])
@@ -112,7 +112,7 @@ func (d *directory) survey() (contents, error) {
 func (d *directory) refuse(version, owner string) error {
 	m := ownerName.FindStringSubmatch(owner)
 	if version != strconv.Itoa(FormatVersion) || m == nil {
-		return fmt.Errorf("%s holds data in format %s, and this build reads format %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.path, version, FormatVersion)
+		return fmt.Errorf("%s holds data in format %s, and this build reads formats 4 and %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.path, version, FormatVersion)
 	}
 	if ours := fmt.Sprintf("%x", d.opts.Cluster); m[1] != ours {
 		return fmt.Errorf("%s belongs to cluster %s, not to cluster %s: use that cluster's file, or choose another directory", d.path, m[1], ours)

@@ -125,5 +125,8 @@ func (g *Group) HasStoredSetHash() (has bool) {
 	return has && err == nil
 }
 
-// HasOrigin reports whether a cursor has a part that 0.1.0 cannot read.
-func HasOrigin(c replica.Cursor) bool { return decodeCursor(c).hasOrigin() }
+// WithoutOrigin returns a cursor as release 0.1.0 would have stored it.
+func WithoutOrigin(encoded replica.Cursor) replica.Cursor {
+	c := decodeCursor(encoded)
+	return cursor{point: c.point, width: c.width}.encode()
+}

@@ -83,6 +83,9 @@ func start(dir *directory, counters *evidence.Counters) (*Store, error) {
 	if err := dir.checkRoom(openReserveBytes, 0); err != nil {
 		return nil, err
 	}
+	if err := dir.convert(); err != nil {
+		return nil, err
+	}
 	found, err := dir.survey()
 	if err == nil && !found.live {
 		err = build(dir, found.lastDamaged > 0)

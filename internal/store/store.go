@@ -136,8 +136,8 @@ func (s *Store) usable() error {
 }
 
 // FormatVersion covers the log, the keys below and their values. It is part of the
-// database's name, so another version is refused before anything is opened.
-const FormatVersion = 4
+// database's name, so an unknown version is refused before anything is opened. format4.go converts the last one.
+const FormatVersion = 5
 
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (

@@ -1,5 +1,5 @@
 // Package wire holds the primitives of Verdict's binary formats: varints,
-// fixed words and length-prefixed strings.
+// fixed words and length-prefixed strings, and tagged fields (fields.go).
 package wire
 
 import (

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // The kinds of failure that a caller tells apart. Package store says what to do after each.
@@ -31,7 +33,7 @@ func outOfRoom(err error) bool {
 // seen the failed read first, and keeps only the first failure.
 func Classify(err error) error {
 	var errno syscall.Errno
-	if errors.Is(err, ErrDamaged) || errors.As(err, &errno) && errno != syscall.ENOENT {
+	if errors.Is(err, ErrDamaged) || errors.Is(err, wire.ErrTooNew) || errors.As(err, &errno) && errno != syscall.ENOENT {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)

@@ -12,8 +12,6 @@ import (
 //	4  the sender's id
 //	4  length of the message
 //	   message
-//
-// A dialler of release 0.1.0 takes that for garbage, and hangs up.
 const farewellMagic = "VERDICT\x01"
 
 // farewell is the error of readHello that has met one. It has read as far as the id.

@@ -23,7 +23,6 @@ const (
 	// maxKept bounds the buffers that a link holds on to between frames.
 	maxKept = 256 << 10
 
-	// The first release takes any flag for a probe, which costs it an echo.
 	probeFlag, receivingFlag = 1, 2
 )
 

@@ -1,0 +1,108 @@
+//go:build long
+
+package upgrade
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+)
+
+// forEachRelease builds each recorded release from the repository's history.
+func forEachRelease(t *testing.T, test func(t *testing.T, binary, release string)) {
+	releases, err := os.ReadDir("testdata")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, release := range releases {
+		t.Run(release.Name(), func(t *testing.T) {
+			if err := exec.Command("git", "cat-file", "-e", release.Name()).Run(); err != nil {
+				t.Skip("it needs the repository's history:", err)
+			}
+			dir := t.TempDir()
+			build := exec.Command("sh", "-ec", `git -C ../.. archive $0 | tar -xC "$1"; go -C "$1" build -trimpath -buildvcs=false ./cmd/verdict`, release.Name(), dir)
+			if out, err := build.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
+			test(t, dir+"/verdict", release.Name())
+		})
+	}
+}
+
+// Unlike a recording, these files are the ones that the release wrote, so the nodes' checks for copies apply in full.
+func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, binary, release string) {
+		for scene := range scenes {
+			t.Run(scene, func(t *testing.T) {
+				t.Parallel()
+				c := play(t, binary, release, scene)
+				c.binary = localtest.Binary(t)
+				c.expectUpgrade()
+			})
+		}
+		for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+			t.Run("under load until "+signal.String(), func(t *testing.T) { upgradeUnderLoad(t, binary, signal) })
+		}
+		t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary) })
+	})
+}
+
+func upgradeUnderLoad(t *testing.T, binary string, signal syscall.Signal) {
+	c := newCluster(t, binary)
+	c.found(true)
+	var callers sync.WaitGroup
+	var mu sync.Mutex
+	for caller := range 12 {
+		callers.Go(func() {
+			// A proposal that is cut off may have left votes. It has no rival until it has been repeated, so it must win too.
+			for i, status := 0, http.StatusCreated; status == http.StatusCreated; i++ {
+				a := answer{"billing", fmt.Sprint(caller, "/", i), "k", "v", http.StatusCreated, "v"}
+				status, _ = c.ask(rune('a'+caller%3), "PUT", "/v1/slots/"+a.Slot, a)
+				mu.Lock()
+				if status == http.StatusCreated {
+					c.Answers = append(c.Answers, answer{"job", a.Slot, "k", "v", http.StatusOK, "v"})
+				}
+				c.Answers = append(c.Answers, a)
+				mu.Unlock()
+			}
+		})
+	}
+	c.until("a thousand slots are decided", func() bool { mu.Lock(); defer mu.Unlock(); return len(c.Answers) > 2000 })
+	c.end(signal, "abc")
+	callers.Wait()
+
+	c.binary = localtest.Binary(t)
+	for life := time.Duration(0); life < 150*time.Millisecond; life += 3 * time.Millisecond {
+		c.start("abc")
+		time.Sleep(life)
+		c.end(syscall.SIGKILL, "abc")
+	}
+	c.expectUpgrade()
+}
+
+func upgradeOneNode(t *testing.T, binary string) {
+	c := newCluster(t, binary)
+	c.found(false)
+	c.end(syscall.SIGTERM, "a")
+	c.binary = localtest.Binary(t)
+	c.start("a")
+	c.until("a refuses the old nodes", func() bool { return strings.Contains(c.log('a'), "speaks peer protocol 4 and this one") })
+	c.expect('a', answer{"", "between", "k", "new", http.StatusServiceUnavailable, ""})
+	c.win("", "between", "k", "old")
+	c.end(syscall.SIGTERM, "abc")
+
+	c.binary = binary
+	c.start("a")
+	c.until("the old release refuses converted data", func() bool { return strings.Contains(c.log('a'), "this build reads format 4") })
+	c.end(syscall.SIGKILL, "a")
+	c.binary = localtest.Binary(t)
+	c.expectUpgrade()
+}
