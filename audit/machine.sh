@@ -1,4 +1,5 @@
 #!/bin/bash
+# shellcheck disable=SC1091,SC2154 # the file "hosts", which is written for each run, sets the addresses
 # One machine's part in a round of the audit. See README.md.
 #
 #   machine.sh play T0 [FROM [UNTIL]]   follow the schedule, whose second 0 is at the Unix time T0

@@ -1,8 +1,5 @@
-# What a developer runs. The tests of web pages and alerts would be
-# skipped without these programs.
-for need in chromium:chromium prometheus:prometheus; do
-	if ! command -v "${need%:*}" >/dev/null; then
-		apt-get update -qq && apt-get install -y -qq --no-install-recommends "${need#*:}"
-	fi
-done
+# What a developer runs. The tests of web pages and alerts would be skipped without their programs.
+#: lane clusters
+#: cores 8
+#: needs chromium prometheus
 go test -timeout 15m ./...

@@ -50,6 +50,7 @@ function labels(plan, band, count) {
 
 // drawMap draws one path for each colour, which stays quick at 50,000 cells. It
 // returns a function that finds the group under a mouse event.
+// oxlint-disable-next-line no-unused-vars -- page.js calls it
 function drawMap(map, view) {
   const plan = layOut(view, map.getBoundingClientRect().width), paths = {};
   const cellWidth = plan.columnWidth - (plan.columnWidth >= 4 ? 1 : 0);

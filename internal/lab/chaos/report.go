@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -96,12 +97,19 @@ func (r *Report) Verdict() string {
 	return fmt.Sprintf("%s in %.0f s, %d faults, %d requests and %d decisions", verdict, r.Seconds, r.Faults, r.Requests, r.Decisions)
 }
 
+// Margin says how near the run came to the deadline of promise 4.
+func (r *Report) Margin() string {
+	f := cmp.Or(r.Findings[history.Progress], &history.Finding{})
+	return fmt.Sprintf("Longest wait for an answer that was owed: %v of %v", f.Slowest.Round(time.Millisecond), history.Patience)
+}
+
 func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %s\n\n%12s %10s\n", r.Name, r.Verdict(), "tested", "broken")
 	for _, p := range r.Findings.Judged() {
 		fmt.Fprintf(&b, "%12d %10d  %s\n", r.Findings[p].Tested, r.Findings[p].Broken, p)
 	}
+	fmt.Fprintf(&b, "\n%s\n", r.Margin())
 	if len(r.Effects) > 0 {
 		b.WriteString(effectsHeading)
 	}

@@ -82,6 +82,8 @@ type Finding struct {
 	InDoubt  int      `json:"in_doubt,omitempty"` // how many of the breaches are
 	Unsent   int      `json:"unsent,omitempty"`   // and how many of those
 	Earliest []Breach `json:"earliest,omitempty"`
+	// Slowest, for Progress, is the longest that any answer was owed. What it lacks of Patience is the run's margin.
+	Slowest time.Duration `json:"slowest_ns,omitempty"`
 }
 
 const breachesKept = 3
@@ -148,6 +150,7 @@ func (f *Finding) add(other *Finding) {
 	f.Broken += other.Broken
 	f.InDoubt += other.InDoubt
 	f.Unsent += other.Unsent
+	f.Slowest = max(f.Slowest, other.Slowest)
 	f.Earliest = append(f.Earliest, other.Earliest...)
 	slices.SortStableFunc(f.Earliest, func(a, b Breach) int { return cmp.Compare(a.At, b.At) })
 	f.Earliest = f.Earliest[:min(len(f.Earliest), breachesKept)]

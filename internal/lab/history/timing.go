@@ -120,6 +120,10 @@ func (s slotCheck) deadlines(o op, r Reach) (broken []Promise) {
 		return tested, kept
 	}
 	tested, kept := apply(Progress, progress, r.Served)
+	if tested {
+		f := s.found.of(Progress)
+		f.Slowest = max(f.Slowest, owedFor(o, meeting(r.Served, o)))
+	}
 	if _, alsoKept := progress(o, meeting(r.Impaired, o)); !tested || kept && !alsoKept {
 		apply(ImpairedProgress, progress, r.Impaired)
 	}
@@ -129,6 +133,14 @@ func (s slotCheck) deadlines(o op, r Reach) (broken []Promise) {
 		apply(Prompt, promptness, r.Awake)
 	}
 	return broken
+}
+
+// owedFor returns for how long, within one span, a majority that had been up for Settling owed the request its answer.
+func owedFor(o op, served []Span) (longest time.Duration) {
+	for _, span := range served {
+		longest = max(longest, min(o.end, span.To)-max(o.start+o.wait(), span.From+Settling))
+	}
+	return longest
 }
 
 // progress is promise 4: a request must be answered by the earliest deadline that any span with a majority

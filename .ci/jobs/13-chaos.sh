@@ -1,6 +1,7 @@
 # A fixed share of the fault runs in docs/failures.md: the scripted ones, and the
 # first seeds. A failure names a directory that holds its timeline, logs and data.
-# cores: 8
+#: lane deadlines
+#: least 8
 out=$(mktemp -d)
 go build -tags baddisk -o "$out/verdict" ./cmd/verdict
 
@@ -10,10 +11,8 @@ for workload in old-disk rolled-back-machine split long-cut hung-at-start; do
 	scripted+=($!)
 done
 
-# Three rounds of as many seeds as the machine has room for, up to 24 in all.
-parallel=$(($(nproc) < 32 ? $(nproc) / 4 : 8))
 status=0
-.ci/judged "$out/verdict" chaos --runs $((3 * parallel)) --parallel $parallel --duration 15s --out "$out" || status=1
+.ci/judged "$out/verdict" chaos --runs 24 --parallel $(($(nproc) / 4)) --duration 15s --out "$out" || status=1
 
 for run in "${scripted[@]}"; do wait "$run" || status=1; done
 cat "$out"/*.txt

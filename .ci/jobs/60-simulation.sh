@@ -1,5 +1,8 @@
 # A fixed set of seeds must keep every promise, and each planted bug must be found. See docs/simulation.md.
-# cores: 8
+#: lane computing
+#: least 8
+#: packages ./cmd/simulate ./internal/lab/sim/world
+#: files internal/lab/sim/testdata
 export GOGC=400 # for the compiler, which builds the simulator again for each bug
 out=$(mktemp -d)
 go build -o "$out/simulate" ./cmd/simulate

@@ -1,12 +1,15 @@
-# The checker on etcd's Raft. Each release is a module of its own, which the other jobs do not reach.
-# cores: 8
-staticcheck=$(go -C tools tool -n staticcheck)
+# The checker on etcd's Raft. Each release is a module of its own.
+#: lane computing
+#: least 8
+#: needs modules
+#: packages ./check/...
+#: files examples/etcd-raft
 out=$(mktemp -d)
 trap 'rm -rf "$out"' EXIT
-for module in raftcheck v3.6 v3.7; do
-	(cd "examples/etcd-raft/$module" && go mod tidy && go vet . && "$staticcheck" . && go build -o "$out/$module" .)
+for module in v3.6 v3.7; do
+	go -C "examples/etcd-raft/$module" build -o "$out/$module" .
 done
-cd "$out"
+cd "$out" || exit
 
 # expect CODE TEXT COMMAND... requires an exit code, and some words in the output.
 expect() {

@@ -1,6 +1,17 @@
 # The largest claims of docs/checker.md that fit in a few minutes. The first three are
 # proved twice: by the search, and from its certificate by a fresh process.
-# cores: 16
+#: lane computing
+#: least 16
+#: packages ./internal/model ./check/...
+#: files cmd/verdict/main.go cmd/verdict/check.go cmd/verdict/verify.go cmd/verdict/exit.go cmd/verdict/output.go
+
+# The list above is complete only while the two commands use no other file or package of the program.
+go vet cmd/verdict/{check,verify,exit,output}.go
+if grep 'verdict-project/verdict/' cmd/verdict/{check,verify,output}.go | grep -v -E '/verdict/(check|internal/model)\b'; then
+	echo "add that package to the inputs in $0"
+	exit 1
+fi
+
 out=$(mktemp -d)
 trap 'rm -rf "$out"' EXIT
 go build -o "$out/verdict" ./cmd/verdict
@@ -13,8 +24,8 @@ export -f check certify
 # Without these restrictions a proof costs two or three times as much. The first takes them by itself.
 cheaper='--restarted --no-joins'
 
-# One search alone leaves many cores idle, but each needs gigabytes.
-.ci/together $(($(nproc) / 10)) <<-END
+# One search alone leaves many cores idle, but each needs gigabytes. It counts its threads as it starts, and more cores may come later.
+GOMAXPROCS=16 .ci/together $((VERDICT_CI_CORES / 10)) <<-END
 	certify --replicas 5 --proposers 3 --crashes 2
 	certify --replicas 5 --proposers 2 --retries 1 --crashes 1 $cheaper
 	certify --replicas 5 --proposers 2 --crashes 0 --disk-losses 1 $cheaper

@@ -1,8 +1,9 @@
 # Two outages at the planned peak. Each keeps three or four cores busy, and is given ten. The other
 # scenes at that rate come too near a deadline on a busy machine: see journal/retrying.md.
-# With TLS they miss deadlines: the job "known" plays some, and audit/run all.
+# With TLS they miss deadlines: the job "known-deadlines" plays some, and audit/run all.
 # A failure names a directory that holds its timeline, logs and data.
-# cores: 8
+#: lane deadlines
+#: least 8
 out=$(mktemp -d)
 go build -tags baddisk -o "$out/verdict" ./cmd/verdict
 

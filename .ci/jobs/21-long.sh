@@ -1,0 +1,8 @@
+# The longer stories about clusters: the tests under the tag "long", but for the packages that only compute.
+# Some tests in test/claims would be skipped without their programs.
+#: lane clusters
+#: cores 8
+#: least 8
+#: needs strace curl ip
+packages=$(git grep -l -E '^//go:build.* long\b' -- '*_test.go' | xargs -n1 dirname | sort -u | grep -v -E -f .ci/computing)
+xargs -n1 echo .ci/test-long <<<"$packages" | .ci/together $(($(nproc) / 4))

@@ -1,0 +1,6 @@
+# The comparison with etcd, and the runner of these jobs. Each is in a module of its own.
+#: lane clusters
+#: cores 8
+#: needs modules
+go -C bench test ./...
+go -C tools test ./...

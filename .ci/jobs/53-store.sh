@@ -1,0 +1,4 @@
+# The store's tests, at the sizes that the tag "long" gives them.
+#: lane computing
+#: least 8
+.ci/test-long internal/store

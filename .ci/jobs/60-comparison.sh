@@ -1,9 +1,0 @@
-# The comparison with etcd is a module of its own, which the other jobs do not reach.
-# It follows Verdict's dependencies, so it is tidied first. Commit what that changes.
-staticcheck=$(go -C tools tool -n staticcheck)
-cd bench
-go mod tidy
-git --no-pager diff --stat -- go.mod go.sum
-go vet ./...
-"$staticcheck" ./...
-go test ./...
