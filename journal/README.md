@@ -15,7 +15,8 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [The baseline](baseline.md) | Classic two-phase Paxos, kept to measure against: a p99 of 5 to 8 ms | none recorded |
 | [Fences instead of sealed epochs](fences-instead-of-sealed-epochs.md) | A replica that lost its disk rejoins without pausing its group, for 55 bytes a message | A restarted replica may begin a new incarnation and vote before the others have stored it. **This could give two winners.** |
 | [Whom a catch-up waits for](whom-a-catch-up-waits-for.md) | A replica is left out only if all the others have lost their links to it, and the core decides that | A seat that has sent no page for a second is gone. **This gave two winners.** |
-| [A slot decided twice](a-slot-decided-twice.md) | A record keeps every decision, and the slot is refused until an operator settles it | Decided records are equal everywhere, so a merge may keep its own. |
+| [A slot decided twice](a-slot-decided-twice.md) | A record keeps every decision, and the slot is refused until a recovery | Decided records are equal everywhere, so a merge may keep its own. |
+| [Deleting online recovery](deleting-online-recovery.md) | `accept-loss` and `settle` are gone; their data keeps its withdrawals and its floor under ballots | The wait of a starting replica served only `settle`. |
 | [What can change an answer](what-can-change-an-answer.md) | A survey of every timer, limit and cache outside the core; four holes mended, all in what a node or command is given | The danger lies in the caches. |
 | [One flush instead of two](one-flush.md) | One replica for each slot skips Paxos's first phase: a p99 of 3.9 ms, against 4.5 for Fast Paxos | Fast Paxos does better with a node down. |
 | [One round trip across regions](regions.md) | A rule puts a prefix's homes in its callers' zone: a p99 of 38 to 40 ms against 159, where the nearest majority is 30 away | A fast round needs a farther quorum, so it must be slower. |
