@@ -93,16 +93,18 @@ const key = "Idempotency-Key"
 func TestTheProxyMeansWhatANodeMeans(t *testing.T) {
 	cluster, sidecar, c := start(t)
 	direct := caller{t, "https://" + cluster.Nodes[0].Addr, &http.Client{Transport: &http.Transport{TLSClientConfig: cluster.Client.TLS}}}
-	c.expect(404, "problem:undecided", "GET", "/v1/slots/a//b", "")
-	c.expect(404, "problem:undecided", "GET", "/v1/slots/a//b?wait=20ms", "")
+	again := []string{"Verdict-Slot", "YS8vYg"}
+	c.expect(400, "Verdict-Slot", "PUT", "/v1/slots/a//b", "stated once")
+	c.expect(404, "problem:undecided", "GET", "/v1/slots/a//b", "", again...)
+	c.expect(404, "problem:undecided", "GET", "/v1/slots/a//b?wait=20ms", "", again...)
 	var waiter sync.WaitGroup
-	waiter.Go(func() { c.expect(200, "one", "GET", "/v1/slots/a//b?wait=1m", "") })
-	c.expect(201, "one", "PUT", "/v1/slots/a//b", "one", key, "k")
+	waiter.Go(func() { c.expect(200, "one", "GET", "/v1/slots/a//b?wait=1m", "", again...) })
+	c.expect(201, "one", "PUT", "/v1/slots/a//b", "one", append(again, key, "k")...)
 	waiter.Wait()
 	c.expect(404, "problem:undecided", "GET", "/v1/slots/a/b", "")
 
 	// A retry wins again whichever way it goes, and through a proxy that was killed.
-	direct.expect(201, "one", "PUT", "/v1/slots/a%2F%2Fb", "one", key, "k")
+	direct.expect(201, "one", "PUT", "/v1/slots/a%2F%2Fb", "one", append(again, key, "k")...)
 	direct.expect(201, "two", "PUT", "/v1/slots/c", "two", key, "k")
 	if err := errors.Join(sidecar.Kill(), sidecar.Start(), sidecar.WaitReady(t.Context())); err != nil {
 		t.Fatal(err)

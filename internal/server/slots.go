@@ -159,9 +159,8 @@ func readRequest(req *node.Request, w http.ResponseWriter, r *http.Request, name
 	if p := decodeTarget(req, name, query); p != nil {
 		return p
 	}
-	if meant := r.Header["Verdict-Slot"]; meant != nil && strings.Join(meant, ",") != base64.RawURLEncoding.EncodeToString([]byte(req.Slot)) {
-		return NameMismatch.Because("the path names the slot %q, and Verdict-Slot names another; "+
-			"something on the way rewrites paths, as nginx does if proxy_pass has one. Nothing was proposed", req.Slot)
+	if p := checkRestatedName(r, req.Slot); p != nil {
+		return p
 	}
 	if req.Propose {
 		if p := readProposal(req, w, r); p != nil {
@@ -169,6 +168,26 @@ func readRequest(req *node.Request, w http.ResponseWriter, r *http.Request, name
 		}
 	}
 	return checkLimits(*req)
+}
+
+// checkRestatedName compares the name in a request's path with the header Verdict-Slot.
+//
+// A name that a proxy would clean needs that header. Otherwise two callers could both win "payment//1": one directly,
+// and one through a proxy that makes it "payment/1".
+func checkRestatedName(r *http.Request, slot string) *Problem {
+	meant := r.Header["Verdict-Slot"]
+	if meant == nil && (!topology.MayBeCleaned(slot) || topology.CheckName(slot) != nil) { // a bad name is refused as such
+		return nil
+	}
+	switch encoded := base64.RawURLEncoding.EncodeToString([]byte(slot)); {
+	case meant == nil:
+		return BadName.Because("the name %q has an empty or a dot segment, which a proxy may remove; if you mean it so, "+
+			"add the header 'Verdict-Slot: %s'. Nothing was proposed", slot, encoded)
+	case strings.Join(meant, ",") != encoded:
+		return NameMismatch.Because("the path names the slot %q, and Verdict-Slot names another; "+
+			"something on the way rewrites paths, as nginx does if proxy_pass has one. Nothing was proposed", slot)
+	}
+	return nil
 }
 
 // decodeTarget fills req in from what cutSlotTarget returned.

@@ -22,6 +22,17 @@ const (
 	MaxKey   = 128
 )
 
+// MayBeCleaned reports whether a slot's name has an empty or a dot segment, which a web proxy may remove from a path.
+// A request for such a slot must state the name again, in the header Verdict-Slot.
+func MayBeCleaned(name string) bool {
+	for segment := range strings.SplitSeq(name, "/") {
+		if segment == "" || segment == "." || segment == ".." {
+			return true
+		}
+	}
+	return false
+}
+
 // CheckName says why a client may not use slot as a name, or returns nil.
 func CheckName(slot string) error {
 	switch {

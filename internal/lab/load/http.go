@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -114,6 +116,9 @@ func (h *HTTP) appendRequest(out []byte, r *workload.Request) []byte {
 		add("PUT /v1/slots/", url.PathEscape(r.Slot))
 	}
 	out = h.appendCommonHeaders(out)
+	if topology.MayBeCleaned(r.Slot) {
+		add("\r\nVerdict-Slot: ", base64.RawURLEncoding.EncodeToString([]byte(r.Slot)))
+	}
 	if r.Kind == workload.Read {
 		return append(out, "\r\n\r\n"...)
 	}
@@ -327,6 +332,9 @@ func (s *Stock) request(ctx context.Context, r *workload.Request) (*http.Request
 	}
 	if r.Key != "" {
 		req.Header.Set("Idempotency-Key", r.Key)
+	}
+	if topology.MayBeCleaned(r.Slot) {
+		req.Header.Set("Verdict-Slot", base64.RawURLEncoding.EncodeToString([]byte(r.Slot)))
 	}
 	return req, nil
 }
