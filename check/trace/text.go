@@ -127,7 +127,7 @@ func (p *parser) next() string {
 }
 
 func (p *parser) parse() error {
-	if p.next() != firstLine {
+	if strings.TrimPrefix(p.next(), "\uFEFF") != firstLine {
 		return fmt.Errorf("a trace starts with %q", firstLine)
 	}
 	for _, field := range []struct {

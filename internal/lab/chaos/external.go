@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -9,13 +10,13 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -318,13 +319,12 @@ type loggedFault struct {
 // with "at_s" and "until_s" in Unix time. Nodes are numbered as the endpoints are.
 // The faults may overlap and be in any order. They are returned in the order of their ends.
 func readFaultLog(path string, origin time.Time, nodes int) (log []loggedFault, err error) {
-	file, err := os.Open(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
 	since := func(unix float64) time.Duration { return time.UnixMicro(int64(unix * 1e6)).Sub(origin) }
-	decoder := json.NewDecoder(file)
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	for {
 		var line struct {

@@ -8,11 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/workloads"
 )
 
@@ -62,7 +62,7 @@ type Shares map[int]float64
 
 // Open reads the workload file at path, or else the built-in one of that name.
 func Open(path string) (*Workload, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if text, err = workloads.Files.ReadFile(path + ".json"); err != nil {
 			return nil, fmt.Errorf("%s is neither a file nor a built-in workload (%s)", path, strings.Join(BuiltIn(), ", "))
