@@ -67,21 +67,34 @@ func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, er
 	if err := ctx.Err(); err != nil {
 		return stream.Reply{}, because(ErrUnavailable, err)
 	}
+	call := c.begin(ctx, request)
+	call.await(ctx, nil)
+	return call.reply, call.err
+}
+
+func (c *Client) begin(ctx context.Context, request stream.Call) *call {
 	call := &call{client: c, request: request, done: make(chan struct{})}
 	call.deadline, _ = ctx.Deadline()
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.calls++
 	call.rank = c.calls
 	call.advance()
-	c.mu.Unlock()
+	return call
+}
+
+// await reports whether the call has ended before the timer, which may be nil. It gives the call up when ctx ends.
+func (call *call) await(ctx context.Context, timer <-chan time.Time) bool {
 	select {
+	case <-timer:
+		return false
 	case <-call.done:
 	case <-ctx.Done():
-		c.mu.Lock()
+		call.client.mu.Lock()
+		defer call.client.mu.Unlock()
 		call.giveUp(ctx.Err())
-		c.mu.Unlock()
 	}
-	return call.reply, call.err
+	return true
 }
 
 // advance makes the call's next attempt, or backs off if no node is left to take it.

@@ -14,7 +14,8 @@
 //
 // The id is in the cluster file. With TLS the credential names the cluster, and no id is needed.
 // [FromEnvironment] takes the settings of the command line instead. [Client.Once]
-// runs an action once, and gives every retry its result.
+// runs an action once, and gives every retry its result. [Client.ProposeMany] and
+// [Client.ReadMany] take batches of any size.
 //
 // # Errors
 //

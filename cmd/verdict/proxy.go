@@ -14,7 +14,7 @@ func newProxyCommand() *cobra.Command {
 	var listen string
 	var cluster endpoints
 	cmd := &cobra.Command{
-		Use:   "proxy [--listen HOST:PORT] [--endpoints HOST:PORT,...]",
+		Use:   "proxy [--listen unix:PATH | --listen HOST:PORT] [--endpoints HOST:PORT,...]",
 		Short: "Give plain HTTP callers on this machine the Go client's routing, fail-over and TLS",
 		Long: `Serve the slots' HTTP interface and /readyz in plain text, and pass each call
 through the Go client. Callers need no TLS, no list of nodes and no timeout to
@@ -22,10 +22,14 @@ get past a failing node.
 
 The proxy keeps no state, and may be killed at any time: callers then retry with
 the same Idempotency-Key. Whoever reaches it acts with its credential, so it
-listens only on loopback or a Unix socket, and refuses requests from web pages.
-The credential's and the authority's files are read again for each new connection.`,
+listens on a Unix socket that only its own user can reach: verdict/proxy.sock in
+$XDG_RUNTIME_DIR, or else in the user's cache directory. With --listen HOST:PORT,
+which must be on loopback, every user of the machine can reach it.
+
+The credential's and the authority's files may be renewed while it runs. To
+change its identity or its cluster, restart it.`,
 		Example: `  verdict proxy --endpoints a:7400,b:7400,c:7400 --ca ca.pem --credential client-billing.pem
-  curl -X PUT -H 'Idempotency-Key: run-7' -d void 127.0.0.1:7399/v1/slots/payment/9`,
+  curl --unix-socket "$XDG_RUNTIME_DIR/verdict/proxy.sock" -X PUT -H 'Idempotency-Key: run-7' -d void localhost/v1/slots/payment/9`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -37,6 +41,11 @@ The credential's and the authority's files are read again for each new connectio
 				return err
 			}
 			defer c.Close()
+			if listen == "" {
+				if listen, err = proxy.PrivateAddress(); err != nil {
+					return err
+				}
+			}
 			listener, err := proxy.Listen(listen)
 			if errors.Is(err, proxy.ErrAddress) {
 				return exit(exitUsage, err)
@@ -48,7 +57,7 @@ The credential's and the authority's files are read again for each new connectio
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7399", "a loopback `HOST:PORT`, or unix:PATH")
+	cmd.Flags().StringVar(&listen, "listen", "", "a loopback `HOST:PORT`, or unix:PATH (default: a private socket)")
 	cluster.addClusterFlags(cmd)
 	return cmd
 }

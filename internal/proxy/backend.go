@@ -65,14 +65,23 @@ func (b backend) do(ctx context.Context, req node.Request) (node.Result, *server
 	return node.Result{Outcome: outcome, Value: string(value)}, nil
 }
 
-// DoAll implements [server.Backend].
+// DoAll implements [server.Backend]. A rate limit may hold a batch back for long, so its calls share no fixed deadline.
+// They end once none of them has been answered for as long as one call may take.
 func (b backend) DoAll(ctx context.Context, reqs []node.Request) []server.Answer {
-	b.deadline = b.deadline.Add(b.upload.Took())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(time.Until(b.deadline.Add(b.upload.Took())), cancel)
+	defer silence.Stop()
+	b.deadline = time.Now().Add(time.Duration(len(reqs)) * node.Deadline)
 	answers := make([]server.Answer, len(reqs))
 	var calls sync.WaitGroup
 	for i, req := range reqs {
 		if b.memory.grow(callBytes) {
-			calls.Go(func() { answers[i].Result, answers[i].Problem = b.do(ctx, req) })
+			calls.Go(func() {
+				if answers[i].Result, answers[i].Problem = b.do(ctx, req); answers[i].Problem == nil {
+					silence.Reset(node.Deadline)
+				}
+			})
 		} else {
 			answers[i].Problem = errBusy
 		}

@@ -1,8 +1,8 @@
 // Package proxy is the sidecar behind "verdict proxy". It serves the slots' HTTP interface in plain
 // text to callers on its own machine, and passes each call through the Go client (backend.go).
 //
-// It keeps no state. It lends its identity to whoever reaches it, so it listens only on loopback
-// or a Unix socket, and refuses what a web page could make a browser send.
+// It keeps no state. It lends its identity to whoever reaches it, so it listens on a private Unix
+// socket, or on loopback if it is told to, and refuses what a web page could make a browser send.
 package proxy
 
 import (
@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -46,6 +47,26 @@ const (
 
 // ErrAddress rejects an address that other machines could reach, or that cannot be read.
 var ErrAddress = errors.New("the proxy lends its identity to whoever reaches it, so it listens only on 127.0.0.1:PORT, [::1]:PORT, localhost:PORT or unix:PATH")
+
+// PrivateAddress returns that of a socket which no other user of the machine can reach, and makes its directory.
+// It is never in /tmp, where another user could take the name first, and answer in the proxy's place.
+func PrivateAddress() (address string, err error) {
+	base := os.Getenv("XDG_RUNTIME_DIR")
+	if base == "" {
+		base, err = os.UserCacheDir()
+	}
+	dir := filepath.Join(base, "verdict")
+	if err == nil {
+		err = os.MkdirAll(dir, 0o700)
+	}
+	if err == nil {
+		err = os.Chmod(dir, 0o700) // it may have been there
+	}
+	if err != nil {
+		return "", fmt.Errorf("no private directory for the socket: %w; set XDG_RUNTIME_DIR, or give --listen unix:PATH", err)
+	}
+	return "unix:" + filepath.Join(dir, "proxy.sock"), nil
+}
 
 // Listen opens a loopback HOST:PORT, or unix:PATH.
 func Listen(address string) (net.Listener, error) {
@@ -110,7 +131,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	if r.ProtoMajor == 1 {
 		// The end of input looks the same whether the caller has gone, or has closed only its half and wants the answer.
 		ctx := context.WithoutCancel(r.Context())
-		if r.URL.RawQuery != "" { // perhaps a read that waits; any other call ends by its deadline
+		if server.MayTakeLong(r) { // any other call ends by its deadline
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithCancel(ctx)
 			defer cancel()
@@ -161,7 +182,7 @@ func isLoopback(hostPort string) bool {
 		host = strings.Trim(hostPort, "[]")
 	}
 	address, _ := netip.ParseAddr(host)
-	return address.IsLoopback() || host == "" || strings.EqualFold(host, "localhost") // a browser always sends a host
+	return address.IsLoopback() || host == "" || strings.EqualFold(strings.TrimSuffix(host, "."), "localhost") // a browser always sends a host
 }
 
 // bodyBytes returns the most of r's body that will be read.

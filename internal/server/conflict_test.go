@@ -58,7 +58,7 @@ func TestEveryWayInReportsConflictingDecisions(t *testing.T) {
 	if status.Code(err) != codes.DataLoss {
 		t.Errorf("gRPC: %v", err)
 	}
-	goClient, err := client.New([]string{a.addr})
+	goClient, err := client.New([]string{a.addr}, client.WithCluster(a.cfg.Node.Map.Cluster.String()))
 	must(t, err)
 	defer goClient.Close()
 	_, proposing := goClient.Propose(t.Context(), "twice", nil)

@@ -1,10 +1,14 @@
 package server
 
 import (
+	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -67,7 +71,22 @@ func (a *api) grpcHandler() http.Handler {
 }
 
 func unary[In, Out any](methods map[string]http.Handler, name string, maxBytes int, serve func(context.Context, *In) (*Out, error)) {
-	methods[name] = connect.NewUnaryHandlerSimple(name, serve, grpcOptions(maxBytes))
+	handler := connect.NewUnaryHandlerSimple(name, serve, grpcOptions(maxBytes))
+	tooLarge := BadRequest.Because("this message may have at most %d bytes; nothing was proposed", maxBytes)
+	methods[name] = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Package connect would refuse such a message as RESOURCE_EXHAUSTED, which tells a caller to send it again.
+		const prefixBytes = 5 // a byte of flags, and the length
+		body := bufio.NewReaderSize(r.Body, prefixBytes)
+		switch prefix, err := body.Peek(prefixBytes); {
+		case errors.Is(err, errOverloaded):
+			refuse(w, r, errOverloaded)
+		case err == nil && binary.BigEndian.Uint32(prefix[1:]) > uint32(maxBytes):
+			refuse(w, r, tooLarge)
+		default:
+			r.Body = io.NopCloser(body) // net/http closes the real one
+			handler.ServeHTTP(w, r)
+		}
+	})
 }
 
 // grpcOptions turns compression off, since a small message could then hold much memory.
@@ -157,6 +176,12 @@ func (a *api) getCluster(ctx context.Context, _ *verdictv1.GetClusterRequest) (*
 }
 
 func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, error) {
+	room := maxAnswerBytes
+	if stated := exchangeOf(ctx).request.Header.Get(answerBytesHeader); stated != "" {
+		if room, _ = strconv.Atoi(stated); room < maxAnswerBytes { // as is the zero that comes with an error
+			return nil, grpcError(BadRequest.Because("%s must be a number of bytes, from %d; nothing was proposed", answerBytesHeader, maxAnswerBytes))
+		}
+	}
 	calls := make([]batchCall, len(in.GetCalls()))
 	for i, call := range in.GetCalls() {
 		switch read := call.GetRead(); {
@@ -174,7 +199,35 @@ func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1
 	for i, answer := range (SlotHandler{Backend: a.gate, Rejected: a.gate.reject}).doBatch(ctx, calls) {
 		out.Results[i] = batchResult(calls[i].Request, answer)
 	}
+	fitAnswer(out, room)
 	return out, nil
+}
+
+// maxAnswerBytes is what gRPC's libraries receive by default. They fail a larger answer with RESOURCE_EXHAUSTED, the code of
+// overload, so its caller would pause and send the same batch for ever.
+const maxAnswerBytes = 4 << 20
+
+// answerBytesHeader is the metadata in which a caller says that it takes larger answers.
+const answerBytesHeader = "verdict-max-answer-bytes"
+
+var errAnswerTooLarge = AnswerTooLarge.Because(
+	"the values of this batch do not fit one answer in gRPC; send this call again at once, with the same key, in a smaller batch")
+
+// fitAnswer replaces results with problems, from the end, until the answer is small enough. It spares the wins if it
+// can, since a proposal without a key cannot learn of its win later.
+func fitAnswer(out *verdictv1.BatchResponse, room int) {
+	excess := proto.Size(out) - room
+	if excess <= 0 {
+		return
+	}
+	leftOut := batchResult(node.Request{}, Answer{Problem: errAnswerTooLarge})
+	for _, wins := range []bool{false, true} {
+		for i, result := range slices.Backward(out.GetResults()) {
+			if saved := proto.Size(result) - proto.Size(leftOut); excess > 0 && saved > 0 && result.GetPropose().GetWon() == wins {
+				out.Results[i], excess = leftOut, excess-saved
+			}
+		}
+	}
 }
 
 func batchResult(req node.Request, answer Answer) *verdictv1.BatchResult {

@@ -115,7 +115,7 @@ func TestAStrangersMessageToTheHealthCheckMustBeSmall(t *testing.T) {
 	t.Parallel()
 	a := layOutLocked(t).members[0]
 	a.start()
-	fails(t, codes.ResourceExhausted)(health.NewHealthClient(a.dialSecureGRPC()).Check(t.Context(), &health.HealthCheckRequest{Service: strings.Repeat("x", 2<<10)}))
+	fails(t, codes.InvalidArgument)(health.NewHealthClient(a.dialSecureGRPC()).Check(t.Context(), &health.HealthCheckRequest{Service: strings.Repeat("x", 2<<10)}))
 }
 
 // The last record is followed by the first byte of an alert, so crypto/tls returns data together with its error.

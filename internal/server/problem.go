@@ -23,6 +23,7 @@ var (
 	Unavailable     = Kind{"unavailable", "No majority is in reach", http.StatusServiceUnavailable}
 	Conflict        = Kind{"conflicting-decisions", "The slot was decided more than once", http.StatusServiceUnavailable}
 	Overloaded      = Kind{"overloaded", "The node is overloaded", http.StatusTooManyRequests}
+	AnswerTooLarge  = Kind{"answer-too-large", "The answer has no room for this result", http.StatusServiceUnavailable}
 	NotReady        = Kind{"not-ready", "The node is not ready", http.StatusServiceUnavailable}
 	BadName         = Kind{"bad-name", "Bad slot name", http.StatusBadRequest}
 	NameMismatch    = Kind{"name-mismatch", "The slot's name was altered on the way", http.StatusBadRequest}

@@ -54,6 +54,9 @@ type tenant struct {
 	intake   *rate.Limiter
 	registry *prometheus.Registry
 
+	batchTurn    chan struct{} // full while a batch has its turn; see pacing.go
+	pacedBatches atomic.Int32
+
 	outcomes           [node.Conflict + 1]prometheus.Counter
 	limited, forbidden prometheus.Counter
 	decidedBytes       prometheus.Counter
@@ -86,6 +89,7 @@ func (ts *tenants) metricsFor(caller *access.Identity) (visible prometheus.Gathe
 
 func newTenant(name string) *tenant {
 	t := &tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond/10), registry: prometheus.NewRegistry()}
+	t.batchTurn = make(chan struct{}, 1)
 	t.intake = rate.NewLimiter(rate.Inf, 2*maxCost+refusalsPerSecond/10)
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
@@ -113,21 +117,32 @@ func (t *tenant) reserve(id *access.Identity, cost int) (time.Duration, *Problem
 	if t == nil || id.Rate == 0 {
 		return 0, nil
 	}
-	now, limit := time.Now(), rate.Limit(id.Rate)
-	backlog := float64(id.Rate) * maxRateWait.Seconds()
-	if t.limiter.Limit() != limit {
-		t.limiter.SetBurstAt(now, max(int(backlog), maxCost))
-		t.limiter.SetLimitAt(now, limit)
-	}
-	owed := -t.limiter.TokensAt(now)
-	if owed > backlog {
+	now := time.Now()
+	owed := t.debt(id, now)
+	if timeToRepay(id, owed) > maxRateWait {
 		t.limited.Inc()
 		return maxRefusalHold/2 + rand.N(maxRefusalHold/2), errRateLimited
 	}
 	// A call waits for the debt of earlier calls, and its own cost delays the next one. So even the most expensive
 	// call gets through at any rate.
 	t.limiter.ReserveN(now, min(cost, maxCost))
-	return time.Duration(max(owed, 0) / float64(id.Rate) * float64(time.Second)), nil
+	return timeToRepay(id, owed), nil
+}
+
+// costOf returns how many calls a request counts as.
+func costOf(req *node.Request) int { return 1 + len(req.Proposal.Value)/bytesPerCall }
+
+// debt returns how many calls the identity is ahead of its rate. It is negative if the identity has saved some up.
+func (t *tenant) debt(id *access.Identity, now time.Time) float64 {
+	if limit := rate.Limit(id.Rate); t.limiter.Limit() != limit {
+		t.limiter.SetBurstAt(now, max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost))
+		t.limiter.SetLimitAt(now, limit)
+	}
+	return -t.limiter.TokensAt(now)
+}
+
+func timeToRepay(id *access.Identity, debt float64) time.Duration {
+	return time.Duration(max(debt, 0) / float64(id.Rate) * float64(time.Second))
 }
 
 // refusalDelay returns how long to hold the identity's next request back, for one more refusal. The debt is bounded,

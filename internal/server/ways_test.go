@@ -92,6 +92,8 @@ func overStream(m *member, propose bool, slot, key string) int {
 		_, err = c.Read(ctx, slot)
 	}
 	switch {
+	case errors.Is(err, client.ErrWrongCluster): // the node's refusal has named another cluster than the credential does
+		return http.StatusUnauthorized
 	case !errors.Is(err, client.ErrDenied) || ctx.Err() != nil:
 		return statusOf(got.Won, err)
 	case strings.Contains(err.Error(), "may not"):

@@ -8,6 +8,7 @@ package verdictv1
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -50,7 +51,9 @@ type VerdictServiceClient interface {
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	// Batch makes up to 1,000 calls at once, which is much cheaper than one by one.
 	// It is no transaction: each call is answered as if it had come alone, and they
-	// run in no order. The response may hold 64 KiB for each call.
+	// run in no order. The response has at most 4 MiB, or what the metadata
+	// verdict-max-answer-bytes allows. A call whose value does not fit gets the
+	// problem answer-too-large: send it again, with the same key.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// GetCluster returns the cluster's map as this node knows it. A client needs
 	// it only to save a hop: a stale map loses nothing but time.
@@ -130,7 +133,9 @@ type VerdictServiceServer interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// Batch makes up to 1,000 calls at once, which is much cheaper than one by one.
 	// It is no transaction: each call is answered as if it had come alone, and they
-	// run in no order. The response may hold 64 KiB for each call.
+	// run in no order. The response has at most 4 MiB, or what the metadata
+	// verdict-max-answer-bytes allows. A call whose value does not fit gets the
+	// problem answer-too-large: send it again, with the same key.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// GetCluster returns the cluster's map as this node knows it. A client needs
 	// it only to save a hop: a stale map loses nothing but time.

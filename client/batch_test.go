@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// proposeMany returns how many of a batch have won, how many were doomed, and how long it took.
+func (s *simulation) proposeMany(ctx context.Context, size int) (won, doomed int, took time.Duration) {
+	proposals, began := make([]Proposal, size), time.Now()
+	for i := range proposals {
+		proposals[i].Slot = "batch/" + strconv.Itoa(i)
+	}
+	for i, answer := range s.ProposeMany(ctx, proposals) {
+		if answer.Won {
+			won++
+		} else if s.doomed(proposals[i].Slot) {
+			doomed++
+		}
+	}
+	return won, doomed, time.Since(began)
+}
+
+func TestABatchThatTakesManyTimeoutsCompletes(t *testing.T) {
+	for _, cost := range []time.Duration{20 * time.Millisecond, 30 * time.Millisecond, time.Second} {
+		simulated(t, func(t *testing.T, s *simulation) {
+			s.set(behaviour{cost: cost, distance: time.Millisecond})
+			if won, _, took := s.proposeMany(t.Context(), 2*batchWidth); won != 2*batchWidth || took < 3*DefaultTimeout {
+				t.Errorf("%d of %d won, in %v", won, 2*batchWidth, took)
+			}
+		})
+	}
+}
+
+func TestALargeBatchEndsSoonInAnOutage(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(behaviour{down: true})
+		won, _, took := s.proposeMany(t.Context(), 5*batchWidth)
+		if atMost(t, "the batch", took, 2*DefaultTimeout); won != 0 {
+			t.Errorf("%d won", won)
+		}
+	})
+}
+
+func TestABatchGoesOnPastAGroupThatHasStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 9)
+		s.mu.Lock()
+		s.strict = true
+		s.mu.Unlock()
+		for _, seat := range s.layout.Groups[0][:3] {
+			s.set(behaviour{down: true}, int(seat.Node-1))
+		}
+		if won, doomed, _ := s.proposeMany(t.Context(), 2*batchWidth); doomed == 0 || won+doomed != 2*batchWidth {
+			t.Errorf("%d of %d won, and %d had no majority", won, 2*batchWidth, doomed)
+		}
+	})
+}

@@ -1,0 +1,110 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// A batch may hold far more calls than its identity's rate limit lets in at once. It is then fed to the node a slice at
+// a time: 1,000 calls at a rate of 100 take 10 s, and all are answered.
+//
+// An identity's batches take turns, and only the batch whose turn it is runs up a debt, of one slice. So batches do not
+// crowd out the identity's single calls, which are refused once the debt exceeds maxRateWait.
+const (
+	// sliceTime is how much of the rate one turn takes.
+	sliceTime = 20 * time.Millisecond
+	// maxPacedBatches is how many batches of one identity may wait at a node, each holding its memory. The calls of
+	// any more are delayed or refused as single calls are.
+	maxPacedBatches = 64
+	// maxPacing is how long a batch is paced if its caller has stated no timeout.
+	maxPacing = 20 * time.Minute
+	// answerMargin is kept of a caller's timeout, for the last slice to be decided and the answer to arrive.
+	answerMargin = 500 * time.Millisecond
+)
+
+// submitAll takes a batch's requests to the node, at their identity's pace. It calls done once for each.
+func (g *gate) submitAll(ctx context.Context, reqs []node.Request, done func(i int, _ node.Result, _ *Problem)) {
+	x := exchangeOf(ctx)
+	if id := x.identity; id != nil && id.Rate > 0 && !slices.Contains(x.request.Header["Prefer"], "wait=0") {
+		tenant := g.tenants.of(id)
+		defer tenant.pacedBatches.Add(-1)
+		if tenant.pacedBatches.Add(1) <= maxPacedBatches {
+			g.submitPaced(ctx, tenant, reqs, done)
+			return
+		}
+	}
+	burst, arrived := g.beginBurst(), x.arrived.Add(x.upload.Took())
+	for i, req := range reqs {
+		req.Arrived = arrived
+		burst.Submit(x.caller, req, func(result node.Result, p *Problem) { done(i, result, p) })
+	}
+	burst.End()
+}
+
+func (g *gate) submitPaced(ctx context.Context, tenant *tenant, reqs []node.Request, done func(i int, _ node.Result, _ *Problem)) {
+	x, allowed := exchangeOf(ctx), maxPacing
+	if deadline, stated := ctx.Deadline(); stated {
+		left := time.Until(deadline)
+		allowed = min(allowed, max(left-answerMargin, left/2))
+	}
+	x.allowMoreTime(allowed)
+	ctx, unwatch := g.whileWanted(ctx)
+	defer unwatch()
+	ctx, cancel := context.WithTimeout(ctx, allowed)
+	defer cancel()
+	defer context.AfterFunc(g.stopping, cancel)()
+
+	next, refusal := 0, errRateLimited
+	for next < len(reqs) {
+		began := time.Now()
+		id, lapsed := g.identify(x.caller) // the credential, its rights and its rate may change meanwhile
+		if lapsed != nil {
+			refusal = lapsed
+			break
+		}
+		end := next + tenant.awaitSlice(ctx, id, reqs[next:])
+		if end == next {
+			break
+		}
+		burst := g.beginBurst()
+		for ; next < end; next++ {
+			i, req := next, reqs[next]
+			p := g.authorize(x.caller, id, &req)
+			burst.submit(tenant, req, began, p, func(result node.Result, p *Problem) { done(i, result, p) })
+		}
+		burst.End()
+	}
+	for ; next < len(reqs); next++ {
+		tenant.limited.Inc()
+		done(next, node.Result{}, refusal)
+	}
+}
+
+// awaitSlice charges the first few requests to the rate limit, waits until they are due, and returns how many they are.
+// It returns 0 if ctx ends first.
+func (t *tenant) awaitSlice(ctx context.Context, id *access.Identity, reqs []node.Request) (count int) {
+	if id.Rate == 0 { // the limit has been lifted
+		return len(reqs)
+	}
+	select {
+	case t.batchTurn <- struct{}{}:
+		defer func() { <-t.batchTurn }()
+	case <-ctx.Done():
+		return 0
+	}
+	now := time.Now()
+	owed := t.debt(id, now)
+	for room := max(-owed, 0) + float64(id.Rate)*sliceTime.Seconds(); room > 0 && count < len(reqs); count++ {
+		cost := costOf(&reqs[count])
+		t.limiter.ReserveN(now, cost)
+		room -= float64(cost)
+	}
+	if sleep(ctx, timeToRepay(id, owed)); ctx.Err() != nil {
+		return 0
+	}
+	return count
+}
