@@ -469,6 +469,28 @@ paths:
             application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/founding:
+    get:
+      operationId: describeDisk
+      summary: Tell `verdict bootstrap` which disk this node has, and which groups it has joined
+      responses:
+        "200": {$ref: "#/components/responses/Founding"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+    post:
+      operationId: permitFounding
+      summary: Let an empty disk form its groups
+      description: >-
+        Leave this to `verdict bootstrap`, which records the disks first. To permit other disks than the
+        first can found the cluster a second time. A node ignores the permit for a disk that it does not have.
+      parameters:
+        - {name: disk, in: query, required: true, description: The id of the recorded disk., schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Founding"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
   /v1/nodes/{node}/vouch:
     parameters: [{$ref: "#/components/parameters/Node"}]
     post:
@@ -608,6 +630,21 @@ components:
         detail: {type: string, description: "What happened, and what to do next."}
 
   responses:
+    Founding:
+      description: The node's disk.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [node, disk, map_version, needs_permit]
+            properties:
+              node: {type: string}
+              disk: {type: string, description: "A random decimal number, or 0 while the store is not open."}
+              map_version: {type: integer}
+              joined: {type: array, items: {type: integer}, description: The groups that the disk has joined.}
+              blank: {type: array, items: {type: integer}, description: The groups that it has yet to join.}
+              behind: {type: array, items: {type: integer}, description: The groups in which its seat has been used on another disk.}
+              needs_permit: {type: boolean}
     Won:
       description: This proposal won. The body is the decided value.
       headers:

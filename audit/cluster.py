@@ -40,6 +40,8 @@ class Cluster:
         Path("faults.json").touch()
         os.sched_setaffinity(0, self.cores[5:])
         self.start(*self.members, log=False)
+        founding = verdict("bootstrap", "--cluster", "cluster.yaml", "--timeout", "60s", binary=binary)
+        assert founding.returncode == 0 or binary and founding.returncode == 2, "bootstrap fails"  # an earlier release has no such command
         assert within(60, lambda: verdict("status", binary=binary).returncode == 0), "the cluster does not form"
 
     def certify(self, binary=None):

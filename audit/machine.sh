@@ -34,6 +34,7 @@ do_start() {
 	echo $! >"$WORK/pid"
 }
 
+do_bootstrap() { "$KIT/verdict" bootstrap --cluster "$KIT/cluster.yaml" >>"$WORK/log" 2>&1; }
 do_boot() { rm -rf /dev/shm/verdict-"$UID" && do_start; } # a reboot voids the rollback counter
 do_join() { "$KIT/verdict" node map >"$WORK/cluster.yaml" && logged start; }
 do_kill() { signal KILL Z; }

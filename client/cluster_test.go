@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/node"
@@ -84,6 +85,11 @@ func newCluster(size int) (c *cluster, err error) {
 		if err := c.add(n); err != nil {
 			return nil, err
 		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if _, err := (admin.Bootstrap{Map: c.layout, Record: admin.RecordFile(filepath.Join(c.dir, "founders.json"))}).Run(ctx); err != nil {
+		return nil, err
 	}
 	return c, eventually(c.ready)
 }

@@ -58,13 +58,3 @@ func TestKnownIssueANodeResumedWithItsMemoryDecidesAgain(t *testing.T) {
 	c.do("start", 0, 3, 4)
 	known.Race(t, c.secondWinner(3)) // the others may know of a later incarnation
 }
-
-func TestKnownIssueNewMachinesWithANewClusterFileFoundItAgain(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	c.expect(0, proposal("payment", "capture"), http.StatusCreated, "capture")
-	file, err := os.ReadFile(c.File)
-	c.check(err)
-	c.replaceEveryMachine(file)
-	known.Issue(t, c.secondWinner(0))
-}

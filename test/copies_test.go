@@ -5,17 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/verdict-project/verdict/internal/lab/local"
-	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
 var everyNode = []int{0, 1, 2, 3, 4}
@@ -124,47 +119,4 @@ func TestFiveMachinesThatRebootWithoutTheirVolumesFoundNothing(t *testing.T) {
 	}
 	c.do("start", everyNode...)
 	c.awaitRefusal(1, "verdict recover")
-}
-
-// withID lays out a cluster whose id ends in other digits than init gave it.
-func withID(t *testing.T, groups int, digits string) *cluster {
-	c := adopt(t, localtest.New(t, local.Config{Groups: groups}))
-	file, err := os.ReadFile(c.File)
-	c.check(err)
-	c.check(os.WriteFile(c.File, regexp.MustCompile(`(cluster: "\w{16})\w{16}`).ReplaceAll(file, []byte("${1}"+digits)), 0o600))
-	return c
-}
-
-// To the nodes, that is a late first start.
-func TestNewMachinesWithAnOldClusterFileWaitForAnOperator(t *testing.T) {
-	for _, groups := range []int{1, 20} {
-		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
-			t.Parallel()
-			c := withID(t, groups, fmt.Sprintf("da7ed1d0%08x", time.Now().Add(-3*time.Hour).Unix()))
-			c.do("start", everyNode...)
-			for _, node := range everyNode {
-				c.awaitRefusal(node, "too old to found a cluster")
-			}
-		})
-	}
-}
-
-func TestAClusterFileWithNoTimeFoundsNothingOnceItHasComeFromTheCluster(t *testing.T) {
-	t.Parallel()
-	c := withID(t, 20, "0123456789abcdef")
-	c.startAll()
-	c.expect(0, proposal("payment", "capture"), http.StatusCreated, "capture")
-	file, err := exec.Command(localtest.Binary(t), "node", "map", "--endpoints", c.Nodes[0].Addr).Output()
-	c.check(err)
-	c.replaceEveryMachine(file)
-	c.awaitRefusal(0, "too old to found a cluster")
-}
-
-func (c *cluster) replaceEveryMachine(file []byte) {
-	c.do("kill", everyNode...)
-	for _, n := range c.Nodes {
-		c.check(errors.Join(os.RemoveAll(n.Data), os.RemoveAll(n.CounterDir)))
-	}
-	c.check(os.WriteFile(c.File, file, 0o600))
-	c.do("start", everyNode...)
 }

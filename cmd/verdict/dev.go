@@ -110,6 +110,9 @@ func runDev(cmd *cobra.Command, cfg local.Config) error {
 		return err
 	}
 	defer cluster.Close()
+	if cluster.HasLostAllData() {
+		return fmt.Errorf("%s holds the file of a cluster that has run, and none of its data; to start afresh, delete that directory", cfg.Dir)
+	}
 	cmd.PrintErrf("Starting %d nodes with %d groups; data and logs are in %s\n", cfg.Nodes, cfg.Groups, cfg.Dir)
 	slow := time.AfterFunc(devPatience, func() {
 		if why := cluster.Nodes[0].Ready(ctx); why != nil {

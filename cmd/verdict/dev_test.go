@@ -93,6 +93,22 @@ func TestDevKeepsDecisionsAndLeavesNothingRunning(t *testing.T) {
 	r.expect(suggestion, exitNo, "bob")
 }
 
+func TestDevDoesNotFoundItsClusterAgainIfOnlyTheClusterFileIsLeft(t *testing.T) {
+	r := newDevRig(t)
+	dev, _ := r.start(r.binary)
+	err := errors.Join(dev.Process.Signal(os.Interrupt), dev.Wait())
+	kept, _ := filepath.Glob(filepath.Join(r.dir, "*"))
+	for _, path := range kept {
+		if filepath.Base(path) != "cluster.yaml" {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.expect("verdict dev --data "+r.dir, exitError, "start afresh, delete")
+}
+
 // storesOpen reports whether some node holds its data directory, as it does for a moment after closing its ports.
 func (r *devRig) storesOpen() bool {
 	paths, _ := filepath.Glob(filepath.Join(r.dir, "*", "verdict.lock"))

@@ -13,9 +13,8 @@ func newInitCommand() *cobra.Command {
 		Use:   "init [--groups N] [--home PREFIX=ZONE]... NAME=HOST:PORT[@ZONE]...",
 		Short: "Print the cluster file for a new cluster",
 		Long: `Print the cluster file for a new cluster of 3 to 1,000 nodes. Run this once, and
-give every node the same file: each run founds a different cluster. Start the
-nodes within two hours: after that, empty disks might be those of a cluster that
-has run, and they wait for an operator.
+give every node the same file: each run makes a different cluster. Start the
+nodes, and then found the cluster with 'verdict bootstrap'.
 
 A node serves clients on PORT and other nodes on PORT+1. Each group has five
 replicas (three, with three or four nodes), placed so that no zone holds a

@@ -50,7 +50,7 @@ func newMemberCommands() []*cobra.Command {
 			func(args []string) (topology.ChangeRequest, error) {
 				return topology.ChangeRequest{Remove: args[0], Add: args[1]}, noneEmpty(args)
 			}),
-		newMapCommand("map", "Print the cluster file as it is now, as a new node needs it", presentFile),
+		newMapCommand("map", "Print the cluster file as it is now, as a new node needs it", (*topology.Map).Marshal),
 	}
 }
 
@@ -162,14 +162,6 @@ func (v *changeView) finish(p node.Progress, change topology.ChangeRequest) {
 	if change.Remove != "" {
 		fmt.Fprintf(out, "Node %s holds nothing now; stop it for good.\n", change.Remove)
 	}
-}
-
-// presentFile marks a file that holds no time of init, which would otherwise pass for new wherever it is copied.
-func presentFile(m *topology.Map) []byte {
-	if _, dated := m.Cluster.Made(); !dated {
-		return append(m.Marshal(), topology.HasRun+"\n"...)
-	}
-	return m.Marshal()
 }
 
 func newMapCommand(use, short string, show func(*topology.Map) []byte) *cobra.Command {

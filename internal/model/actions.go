@@ -16,7 +16,6 @@ const (
 	timeoutOn   = "timeout on "
 	pull        = "pull from the others"
 	tryEnd      = "settle for the copies made"
-	noticeCut   = "notice who is unreachable"
 	greet       = "probe the seats whose links are back"
 	vouch       = "vouch for the disk"
 	proposeLate = "propose, now that all is calm"
@@ -52,6 +51,7 @@ func (n *node) offers(offer offer) {
 	n.offerFlush(offer)
 	n.offerCopying(offer)
 	n.offerCrashes(offer)
+	n.offerFounding(offer)
 	n.offerDiskLoss(offer)
 	if n.group.Rehome && !n.rehomed {
 		offer("learn of the new home", "", func(*check.Env) {
@@ -193,7 +193,6 @@ func (n *node) offerCopying(offer offer) {
 	}
 	pullAll := func(*check.Env) { ask(false) }
 	if n.calm {
-		offer(noticeCut, "", func(*check.Env) { n.replica.SetUnreachable(n.disconnected()) })
 		offer(greet, "", func(*check.Env) { ask(true) })
 	}
 	switch {

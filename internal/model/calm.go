@@ -27,8 +27,6 @@ const (
 	// A retry waits from once to twice its back-off, which doubles up to a limit.
 	firstBackOff, maxBackOff = 50 * time.Millisecond, 400 * time.Millisecond
 	pullInterval             = 100 * time.Millisecond
-	// unreachableAfter is how long a node takes to tell its replica of a link that is down.
-	unreachableAfter = 3 * time.Second
 	// mostTold is how many steps of a calm a trace shows.
 	mostTold = 24
 )
@@ -39,8 +37,8 @@ var fairness = []string{
 		"within %v every request there has its answer, every member votes, and a proposal is told the decision", patience),
 	fmt.Sprintf("fairness: messages and flushes then take at most %v, under one random and one equal series of delays; "+
 		"a timer that a replica asked for fires after %v to %v; one that does not vote pulls every %v; "+
-		"a new holder that votes probes once, as does an old one if two seats move; a link that is down is noticed after %v",
-		slowest, firstBackOff, 2*maxBackOff, pullInterval, unreachableAfter),
+		"a new holder that votes probes once, as does an old one if two seats move",
+		slowest, firstBackOff, 2*maxBackOff, pullInterval),
 }
 
 // endings returns a calm for each set of nodes that may be a majority, with delays
@@ -96,8 +94,6 @@ func (c *calm) play(g *group) *check.Violation {
 	}
 	for _, n := range c.nodes {
 		n.calm, n.connected = true, c.connected
-		n.replica.SetUnreachable(0)
-		c.want(n, noticeCut, func() time.Duration { return unreachableAfter })
 		c.plan(n)
 		if n.replica.Voting() && (n.replica.Header().Term > 0 || g.Crossing && slices.ContainsFunc(c.nodes, n.isSucceededIn)) {
 			// Every node probes a seat until it has answered. Only these need it: the others may not have heard of a new

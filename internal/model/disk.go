@@ -22,6 +22,8 @@ type image struct {
 	// evidence is the worst that any start has found out about the disk. As in
 	// the store, it stands until a header is saved.
 	evidence replica.Standing
+	// replacement is set if it is the disk of a new machine: see founding.go.
+	replacement bool
 }
 
 // with returns the image after a batch.

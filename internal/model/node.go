@@ -67,9 +67,9 @@ func (n *node) start(evidence replica.Standing) {
 	}
 	cfg.Boot = bootID(n.boots)
 	saved := &n.disk.durable
-	saved.evidence = max(saved.evidence, evidence)
+	saved.evidence, cfg.Disk = max(saved.evidence, evidence), saved.id()
 	n.process = process{requests: []request{}, replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
-	n.replica.SetUnreachable(paxos.AllSeats) // the worst that a failure detector can say
+	n.permitAtStart()
 	n.noteClaim()
 }
 

@@ -30,7 +30,7 @@ const (
 func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
-		rungs(0, small), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
+		rungs(0, small), rungs(pairSamples, foundings), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
 		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]),
@@ -94,6 +94,11 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},                                                         // two who believe that they are the home
 	}
+	// New machines must not form the group a second time.
+	foundings = withoutJoins([]Scenario{
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, AllEmptied: true, Prompt: true},
+		{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Reboots: 1, AllEmptied: true, Forming: true},
+	})
 	calms = []Scenario{
 		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true, Progress: true},

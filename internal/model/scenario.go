@@ -64,6 +64,9 @@ type Scenario struct {
 	// Forming starts from empty disks, instead of from a group that has formed.
 	// No entry.
 	Forming bool
+	// AllEmptied lets every machine be replaced, once, by one with an empty disk. The permits to form the group may come at any time.
+	// See founding.md.
+	AllEmptied bool
 	// Renewal lets a home that has restarted copy, claim an incarnation and copy again,
 	// which earns it a new home ballot.
 	// The one real bug of fences needs it (proof-by-cases.md).
@@ -150,6 +153,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "crossing", Flag: &s.Crossing, Help: "with move: a second seat changes hands at the same time"},
 		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
+		{Name: "all-emptied", Flag: &s.AllEmptied, Help: "every machine may be replaced by an empty one, and bootstrap may run at any time"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "trusted", Flag: &s.Trusted, Help: "every node runs with --trust-disk, and no disk is put back"},
@@ -221,6 +225,8 @@ func (s Scenario) Validate() error {
 		return errors.New("redirect and crossing need move, and cannot go with each other")
 	case s.Claimed && (!s.Move || s.Forming):
 		return errors.New("claimed needs move, and cannot go with forming")
+	case s.AllEmptied && (s.Progress || s.Move || s.DiskLosses > 0):
+		return errors.New("all-emptied cannot go with progress, move or disk losses")
 	case s.Progress && s.Move && s.Forming:
 		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:

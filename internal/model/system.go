@@ -20,6 +20,8 @@ const (
 	unnoticed  = "unnoticed rollbacks"
 	repairs    = "repairs"
 	readErrors = "read errors"
+
+	newMachines = "new machines"
 )
 
 // The goals, without which a search proves too little.
@@ -83,7 +85,8 @@ func (s *Scenario) budgets() map[string]int {
 	for name, limit := range map[string]int{
 		proposals: s.Proposers + len(s.slots()) - 1, retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
 		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
-		unnoticed: min(s.DiskLosses, s.mostUnnoticed()),
+		unnoticed:   min(s.DiskLosses, s.mostUnnoticed()),
+		newMachines: once(s.AllEmptied) * s.Replicas,
 	} {
 		if limit > 0 {
 			budgets[name] = limit

@@ -99,9 +99,6 @@ func pageText(p *replica.PullReply) string {
 		text += " and more"
 	}
 	text += ", " + standingText(p.Standing, p.Joined)
-	if p.Unreachable != paxos.AllSeats { // which is all that most scenarios have
-		text += ", " + reachText(p.Unreachable)
-	}
 	if p.Heir {
 		text += ", taking the seat over"
 	}
@@ -109,6 +106,9 @@ func pageText(p *replica.PullReply) string {
 		text += ", trusted"
 	}
 	text += successionText(", ", p.Succession)
+	if p.Unpermitted {
+		text += ", without a permit"
+	}
 	if p.Founders.Size() > 0 {
 		text += ", founded" + epochText(" by ", p.Founders)
 	}
@@ -143,13 +143,6 @@ func successionText(prefix string, s replica.Succession) string {
 		return ""
 	}
 	return prefix + strings.Join(parts, ", ")
-}
-
-func reachText(unreachable paxos.Seats) string {
-	if unreachable == 0 {
-		return "reaches every seat"
-	}
-	return fmt.Sprintf("cannot reach the seats of %v", nodeSet(unreachable))
 }
 
 func standingText(standing replica.Standing, joined bool) string {

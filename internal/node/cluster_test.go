@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/node"
@@ -42,6 +43,7 @@ type member struct {
 	file       *topology.Map // its cluster file, if it is no founder
 	dial       func(address string) (net.Conn, error)
 	listener   net.Listener
+	firstDisk  replica.DiskID // as the record of the founding would have it
 }
 
 // newCluster describes a cluster, and starts none of its nodes.
@@ -114,7 +116,16 @@ func (c *cluster) start(nodes ...int) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
+		m.permit()
 	}
+}
+
+// permit stands for a "verdict bootstrap" that never ends: at every start the node gets the permit for its first disk.
+func (m *member) permit() {
+	for end := time.Now().Add(time.Minute); m.firstDisk == 0 && m.file == nil && time.Now().Before(end); time.Sleep(time.Millisecond) {
+		m.firstDisk = m.Replicas().Founding().Disk
+	}
+	m.Replicas().Permit(m.firstDisk)
 }
 
 // guard returns nil for plain text.

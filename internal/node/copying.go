@@ -37,9 +37,6 @@ const (
 	// probeTimeout replaces pullTimeout for the probes of a replica that cannot vote. A node whose store is still
 	// opening drops them, and the group's majority may depend on this replica's catching up.
 	probeTimeout = pullTimeout / 5
-	// unreachableAfter is how long a link must stay down before a replica is told of it. A node
-	// that starts at the same moment as this one connects within openPatience, whatever its store.
-	unreachableAfter = openPatience + time.Second
 )
 
 // Two words are used here for a pull. A probe only finds out whether a seat holds
@@ -121,7 +118,6 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 		}
 	}
 	g.beginFetch(now)
-	g.replica.SetUnreachable(g.unreachable(now))
 	g.replica.TryEndCatchUp()
 	return next
 }
@@ -133,32 +129,9 @@ func (g *group) heardFrom(seat paxos.Seat) bool {
 	return !heard.IsZero() && !g.node.links.BrokeWithin(holder, time.Since(heard)) && !g.node.abstentions.of(holder).closed.After(heard)
 }
 
-// unreachable returns the seats whose holders' links have stayed down. It must not look at
-// pulls or pages: how soon those come depends on this node's own pace, and on the other's load.
-func (g *group) unreachable(now time.Time) (seats paxos.Seats) {
-	if now.Sub(g.host.began) < unreachableAfter {
-		return 0
-	}
-	epoch := g.replica.Header().Epoch
-	for seat := range paxos.Seat(epoch.Size()) {
-		if g.stayedDown(g.replica.Holder(seat), now) {
-			seats = seats.With(seat)
-		}
-		if g.node.hasLeft(g.replica.Holder(seat)) {
-			seats = seats.With(seat)
-		}
-	}
-	return seats
-}
-
-func (g *group) stayedDown(node uint32, now time.Time) bool {
-	return now.Sub(g.host.began) >= unreachableAfter && g.node.links.Down(node) && now.Sub(g.node.links.LastUp(node)) >= unreachableAfter
-}
-
 // needs reports whether catching up has yet to copy the seat to its end.
 func (g *group) needs(seat paxos.Seat) bool {
-	missing, _ := g.replica.Missing()
-	return g.replica.CatchingUp() && missing.Has(seat)
+	return g.replica.CatchingUp() && g.replica.Missing().Has(seat)
 }
 
 // tickSource pulls from one seat if that is due, with a result as for tick.
@@ -176,6 +149,8 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 		g.pull(seat, now)
 	}
 	switch {
+	case s.asked.IsZero() && g.replica.AwaitsPermit():
+		return idleTick // it may wait for days, and its permit wakes the loop
 	case urgent:
 		return busyTick
 	case s.misses > 0 || !s.voting():

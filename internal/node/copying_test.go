@@ -18,16 +18,13 @@ import (
 
 // fakeLinks is a failure detector that says what a test has set.
 type fakeLinks struct {
-	up, down, suspects func(uint32) bool
-	lastUp             func(uint32) time.Time
-	brokeWithin        func(uint32, time.Duration) bool
-	roundTrip          func(uint32) time.Duration
-	longestTimeout     func() time.Duration
+	up, suspects   func(uint32) bool
+	brokeWithin    func(uint32, time.Duration) bool
+	roundTrip      func(uint32) time.Duration
+	longestTimeout func() time.Duration
 }
 
 func (f *fakeLinks) Up(id uint32) bool                               { return f.up(id) }
-func (f *fakeLinks) Down(id uint32) bool                             { return f.down(id) }
-func (f *fakeLinks) LastUp(id uint32) time.Time                      { return f.lastUp(id) }
 func (f *fakeLinks) Suspects(id uint32, _ time.Duration) bool        { return f.suspects(id) }
 func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }
 func (f *fakeLinks) RoundTrip(id uint32) time.Duration               { return f.roundTrip(id) }
@@ -58,6 +55,7 @@ func loneReplica(t *testing.T, fs vfs.FS) *group {
 	}
 	n.replicas = rs
 	t.Cleanup(func() { _ = rs.host.Load().store.Close() })
+	rs.group(0).replica.Permit(rs.host.Load().diskID)
 	return rs.group(0)
 }
 
@@ -95,29 +93,6 @@ func TestAReplicaThatCannotVoteSoonRepeatsAProbeThatWasDropped(t *testing.T) {
 	for _, now := range []time.Time{began, began.Add(pullTimeout / 4)} {
 		if g.tickSource(other, now); g.copying.seats[other].asked != now {
 			t.Errorf("no probe goes out after %v", now.Sub(began))
-		}
-	}
-}
-
-func TestASeatIsUnreachableOnlyOnceItsLinkHasStayedDown(t *testing.T) {
-	g := loneReplica(t, vfs.Default)
-	began, never := g.host.began, time.Time{}
-	for _, c := range []struct {
-		name        string
-		down        bool
-		lastUp, now time.Time
-		want        bool
-	}{
-		{"up, and no page for an hour", false, never, began.Add(time.Hour), false},
-		{"its store may still be opening", true, never, began.Add(openPatience), false},
-		{"it has not come", true, never, began.Add(unreachableAfter), true},
-		{"it has just gone down", true, began.Add(time.Hour), began.Add(time.Hour + unreachableAfter/2), false},
-		{"it has stayed down", true, began.Add(time.Hour), began.Add(time.Hour + unreachableAfter), true},
-	} {
-		g.fakeLinks().down = func(id uint32) bool { return c.down && id != g.node.id }
-		g.fakeLinks().lastUp = func(uint32) time.Time { return c.lastUp }
-		if got := g.unreachable(c.now); (got != 0) != c.want {
-			t.Errorf("%s: the unreachable seats are %05b", c.name, got)
 		}
 	}
 }

@@ -259,9 +259,3 @@ func (n *Node) otherMembers() (ids []uint32) {
 
 // keepLinks has the network watch the neighbours.
 func (n *Node) keepLinks() { n.peers.Keep(n.neighbours()) }
-
-// isUnmapped reports whether a node is no member, and yet may have a link. A later map may have it, or it has left.
-func (n *Node) isUnmapped(id uint32) bool {
-	_, member := n.Map().Node(id)
-	return !member && (n.cfg.Guard == nil || !n.hasLeft(id))
-}

@@ -147,6 +147,7 @@ type host struct {
 	node    *Node
 	metrics *metrics
 	store   *store.Store
+	diskID  replica.DiskID
 	began   time.Time               // when the store began to open
 	groups  []atomic.Pointer[group] // by group id
 	flusher *flusher
@@ -175,8 +176,12 @@ func openHost(n *Node, m *metrics) (*host, error) {
 	if err != nil {
 		return nil, err
 	}
+	diskID, err := diskIDOf(s)
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	layout := n.Map()
-	h := &host{node: n, metrics: m, store: s, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
+	h := &host{node: n, metrics: m, store: s, diskID: diskID, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.filtered = make(chan struct{})
 	h.damaged = s.HasDamagedFiles()
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
@@ -216,10 +221,7 @@ func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	cfg, _ := h.seating(layout, id)
 	cfg.Boot = rand.Uint64() | 1
 	cfg.Trusted = h.node.cfg.TrustDisk
-	if len(layout.Groups) > 1 {
-		cfg.NodePast = replica.Unheard
-	}
-	cfg.NodePast = max(cfg.NodePast, h.node.pastByAge(time.Now()))
+	cfg.Disk = h.diskID
 	saved, evidence := disk.Saved()
 	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
 		cfg.Term = seat.FromTerm // resume in the old term; if the seat is coming back to this node, reseat restarts it when that is safe

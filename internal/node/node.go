@@ -108,8 +108,6 @@ type Node struct {
 // failureDetector is what a [peer.Network] knows of the links to other nodes.
 type failureDetector interface {
 	Up(node uint32) bool
-	Down(node uint32) bool
-	LastUp(node uint32) time.Time
 	Suspects(node uint32, cost time.Duration) bool
 	BrokeWithin(node uint32, while time.Duration) bool
 	RoundTrip(node uint32) time.Duration

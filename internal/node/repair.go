@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -112,40 +112,13 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 	next = idleTick
 	out := r.host.node.outbox.Begin()
 	defer out.End()
-	groups := r.host.all()
-	past := max(worstPast(groups), r.host.node.pastByAge(now))
-	if past == replica.New && slices.ContainsFunc(r.host.node.peers.AllConnected(), r.host.node.isUnmapped) {
-		past = replica.Unheard // a later map would show that the cluster has run
-	}
-	for _, g := range groups {
+	for _, g := range r.host.all() {
 		if g.enter() {
-			g.replica.SetNodePast(past)
 			next = min(next, g.tick(now))
 			g.leave(out)
 		}
 	}
 	return next
-}
-
-// pastByAge returns what the age of the cluster file shows of the node's past: see topology/founding.go.
-func (n *Node) pastByAge(now time.Time) replica.Past {
-	if n.cfg.Map.MayFound(now) {
-		return replica.New
-	}
-	return replica.Used
-}
-
-// worstPast returns the worst that any of a node's groups shows of its past.
-func worstPast(groups []*group) (worst replica.Past) {
-	for _, g := range groups {
-		past := replica.Unheard
-		if g.enter() {
-			past = g.replica.Past()
-			g.mu.Unlock()
-		}
-		worst = max(worst, past)
-	}
-	return worst
 }
 
 // beginFetch takes one of the places to fetch in, if one is free.
@@ -189,11 +162,15 @@ func (r *repair) mayFetch(urgent bool) bool {
 // reportInterval is how often the progress of catching up is logged.
 const reportInterval = 2 * time.Second
 
+// remindInterval is how often a node logs that it waits for "verdict bootstrap".
+const remindInterval = time.Minute
+
 // catchUpReporter logs how catching up is going, until it is done.
 type catchUpReporter struct {
-	host    *host
-	last    time.Time
-	waiting bool
+	host     *host
+	last     time.Time
+	reminded time.Time
+	waiting  bool
 }
 
 func (r *catchUpReporter) update(now time.Time) {
@@ -214,8 +191,13 @@ func (r *catchUpReporter) update(now time.Time) {
 	copied := r.host.repair.copied.Load()
 	if len(waiting) > 0 && !first {
 		s, _ := waiting[0].status()
-		log.Warn("catching up", "voting", len(groups)-len(waiting), "replicas", len(groups),
-			"records_copied", copied, "group", s.Group, "because", s.Trouble)
+		if !strings.HasSuffix(s.Trouble, awaitsBootstrap) {
+			log.Warn("catching up", "voting", len(groups)-len(waiting), "replicas", len(groups),
+				"records_copied", copied, "group", s.Group, "because", s.Trouble)
+		} else if now.Sub(r.reminded) >= remindInterval {
+			log.Warn("waiting to be founded", "because", awaitsBootstrap)
+			r.reminded = now
+		}
 	} else if len(waiting) == 0 && r.waiting {
 		log.Info("every replica votes", "replicas", len(groups), "records_copied", copied)
 	}

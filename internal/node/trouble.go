@@ -241,7 +241,7 @@ func (g *group) missing() (m missing) {
 	if g.replica.Voting() || g.replica.Retired() {
 		return m
 	}
-	seats, _ := g.replica.Missing()
+	seats := g.replica.Missing()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		if seats.Has(seat) && g.node.reaches(g.replica.Holder(seat)) && g.replica.Copies(seat) {
 			m.inReach = append(m.inReach, g.holderName(seat))
@@ -312,17 +312,12 @@ func (g *group) explain(c census, m missing) string {
 	if len(lost) > 0 { // hand-overs alone have lost nothing
 		lost = append(lost, c[orphaned]...)
 	}
-	allBlank := len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0 && g.replica.Past() != replica.Used
+	allBlank := len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0
 	switch {
-	case len(c) == 1 && len(c[Blank]) > 0 && !g.node.cfg.Map.MayFound(time.Now()):
-		return text + "; the disks in reach are empty, and the cluster file is too old to found a cluster. " +
-			"If the cluster has run, check --data and that the volumes are mounted. If it has never run, start again from " +
-			"a new 'verdict init'"
-	case allBlank && len(c[Blank]) == size && g.replica.Hesitant() != 0:
-		return text + "; a new group forms once its nodes have found their other groups to be new too. If this lasts, see /readyz at " +
-			commas(g.holderNames(g.replica.Hesitant()))
-	case allBlank:
-		return text + "; a new group forms once all its nodes have started"
+	case allBlank && g.replica.AwaitsPermit() && g.node.Map().Version == 0:
+		return text + "; " + awaitsBootstrap
+	case allBlank && g.replica.Permitted():
+		return text + "; a new group forms once all its nodes have started, reach each other, and have heard from 'verdict bootstrap'. If that command was interrupted, run it again"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
 	case inDoubt(c, m, size):
@@ -384,15 +379,6 @@ func (n *Node) nameOf(id uint32) string {
 		return holder.Name
 	}
 	return "#" + strconv.Itoa(int(id))
-}
-
-func (g *group) holderNames(seats paxos.Seats) (names []string) {
-	for seat := range paxos.Seat(paxos.MaxSeats) {
-		if seats.Has(seat) {
-			names = append(names, g.holderName(seat))
-		}
-	}
-	return names
 }
 
 // eachGroup enters each group in turn, and counts those for which f is true.

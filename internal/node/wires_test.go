@@ -109,6 +109,7 @@ func (w *wired) start(nodes ...int) {
 		if err != nil {
 			w.t.Fatal(err)
 		}
+		m.permit()
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -64,10 +65,19 @@ func startCluster(t testing.TB) (a, b, c *member) {
 	for _, m := range members {
 		m.start()
 	}
+	members[0].bootstrap(access.Client{})
 	for _, m := range members {
 		m.awaitReady(http.StatusOK)
 	}
 	return members[0], members[1], members[2]
+}
+
+// bootstrap founds m's cluster.
+func (m *member) bootstrap(as access.Client) {
+	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
+	defer cancel()
+	_, err := admin.Bootstrap{Map: m.cfg.Node.Map, Access: as, Record: admin.RecordFile(m.t.TempDir() + "/founders.json")}.Run(ctx)
+	must(m.t, err)
 }
 
 // start returns once m listens.

@@ -28,6 +28,7 @@ type locked struct {
 	members   []*member
 	dir       string
 	authority *access.Authority
+	founder   access.Client
 
 	mu  sync.Mutex
 	log bytes.Buffer // of all nodes, at every level
@@ -43,6 +44,7 @@ func layOutLocked(t *testing.T) *locked {
 	l := &locked{t: t, members: layOut(t), dir: t.TempDir()}
 	l.authority = authority(t, l.dir, l.members[0].cfg.Node.Map.Cluster)
 	l.certificate("nobody", access.Rights{}, tomorrow)
+	l.founder = l.certificate("founder", access.Rights{Admin: true}, tomorrow)
 	for _, m := range l.members {
 		_, err := l.authority.IssueNode(m.cfg.Node.Name, []string{"127.0.0.1"}, tomorrow)
 		must(t, err)
@@ -62,6 +64,7 @@ func (l *locked) start() {
 	for _, m := range l.members {
 		m.start()
 	}
+	l.members[0].bootstrap(l.founder)
 	for _, m := range l.members {
 		m.awaitReady(http.StatusOK)
 	}

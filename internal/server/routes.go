@@ -54,6 +54,9 @@ func (a *api) routes() map[string]route {
 
 		membersRoute: {admins, a.serveMembers},
 
+		"GET /v1/founding":  {admins, a.serveFounding},
+		"POST /v1/founding": {admins, a.servePermit},
+
 		"GET " + stream.Path:  {identified, a.serveStream},
 		"POST " + stream.Path: {identified, a.servePosted},
 
@@ -67,7 +70,7 @@ func Patterns() []string {
 }
 
 // needsNoMap matches the paths that a node serves before it believes its map.
-var needsNoMap = regexp.MustCompile(`^/(livez|metrics|v1/status)$`)
+var needsNoMap = regexp.MustCompile(`^/(livez|metrics|v1/status|v1/founding)$`)
 
 // handler serves all that a node serves. Its requests must carry an [exchange].
 func (a *api) handler() http.Handler {

@@ -207,6 +207,7 @@ func TestWithoutTLSAPageCannotReachANodeUnderItsOwnName(t *testing.T) {
 	for _, m := range members {
 		m.start()
 	}
+	a.bootstrap(a.client)
 	a.awaitReady(200)
 	for _, ask := range []asker{a.askInHTTP1, a.askInHTTP2} {
 		for _, host := range []string{"evil.example:7400", "evil.example.", "localhost.evil.example", "127.0.0.1.evil.example", "evillocalhost.", "tld."} {

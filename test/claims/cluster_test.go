@@ -53,6 +53,7 @@ type cluster struct {
 	*testing.T
 	dir, binary string
 	members     []string // as NAME=HOST:PORT
+	founded     bool
 	plain       bool     // no TLS after all
 	wrapper     []string // a command that runs the nodes that are started next
 	addresses   map[rune]string
@@ -183,6 +184,10 @@ func (c *cluster) start(nodes string, flags ...string) {
 		if err := c.running[node].Start(); err != nil {
 			c.Fatal(err)
 		}
+	}
+	if !c.founded && len(c.running) == len(c.members) {
+		c.expect(0, "bootstrap", "--cluster", "cluster.yaml", "--timeout", "1m")
+		c.founded = true
 	}
 }
 

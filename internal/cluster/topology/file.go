@@ -100,13 +100,12 @@ func (m *Map) seatText(seat Seat) string {
 func Load(path string) (*Map, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the cluster file: %w; copy it from another node, or found a new cluster with `verdict init`", err)
+		return nil, fmt.Errorf("cannot read the cluster file: %w; copy it from another node, or make a new cluster's with `verdict init`", err)
 	}
 	m, err := Parse(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	m.age = ageOf(path, data)
 	return m, nil
 }
 

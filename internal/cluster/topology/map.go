@@ -7,10 +7,10 @@ package topology
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -70,10 +70,9 @@ type Map struct {
 
 	homes       []paxos.Homes // by group
 	fingerprint uint64
-	age         fileAge // of the file that it was loaded from: see founding.go
 }
 
-// New founds a cluster: it numbers the nodes from 1 and places the groups on
+// New lays out a new cluster: it numbers the nodes from 1 and places the groups on
 // them. The warnings say where the layout is weaker than it could be.
 func New(nodes []Node, groups int, rules ...HomeRule) (m *Map, warnings []string, err error) {
 	if groups < 1 || groups > MaxGroups {
@@ -93,7 +92,7 @@ func New(nodes []Node, groups int, rules ...HomeRule) (m *Map, warnings []string
 	if err := m.checkHomes(size); err != nil {
 		return nil, nil, err
 	}
-	m.Cluster = newClusterID(time.Now())
+	rand.Read(m.Cluster[:])
 	m.Groups = place(m.Nodes, groups, size, m.homeZones())
 	m.assignHomes()
 	m.fingerprint = m.hashPlacement()

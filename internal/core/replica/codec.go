@@ -223,7 +223,7 @@ func readPull(r *wire.Reader) PullRequest {
 
 // flags returns the fields of a page that share one byte, from its lowest bit up.
 func (p *PullReply) flags() [4]*bool {
-	return [...]*bool{&p.Joined, &p.Heir, &p.Hesitant, &p.Trusted}
+	return [...]*bool{&p.Joined, &p.Heir, &p.Unpermitted, &p.Trusted}
 }
 
 func (p *PullReply) append(b []byte) []byte {
@@ -234,7 +234,6 @@ func (p *PullReply) append(b []byte) []byte {
 		}
 	}
 	b = wire.AppendUint(wire.AppendUint(b, uint64(p.Standing)), bits)
-	b = wire.AppendUint(b, uint64(p.Unreachable))
 	b = wire.AppendBool(wire.AppendString(p.Founders.append(b), string(p.Next)), p.End)
 	b = wire.AppendUint(b, uint64(len(p.Entries)))
 	for _, entry := range p.Entries {
@@ -249,7 +248,7 @@ func readPage(r *wire.Reader) *PullReply {
 	for i, flag := range p.flags() {
 		*flag = bits>>i&1 == 1
 	}
-	p.Unreachable, p.Founders = paxos.Seats(r.UpTo(uint64(paxos.AllSeats))), readEpoch(r)
+	p.Founders = readEpoch(r)
 	p.Next, p.End = Cursor(r.Text()), r.Bool()
 	for range r.Count() {
 		if r.Len() == 0 {

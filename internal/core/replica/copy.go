@@ -39,9 +39,9 @@ func (r *Replica) servePull(m *Message) {
 	page := r.message(Page, "")
 	page.To, page.Pull = m.From, m.Pull
 	page.Pull.Have = "" // it may be long, and the sender does not need it back
-	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined, Unreachable: r.unreachable}
+	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined}
 	page.Page.Heir, page.Page.Succession = r.Inheriting(), r.header.Succession
-	page.Page.Hesitant = r.hesitates()
+	page.Page.Unpermitted = r.lacksPermit()
 	page.Page.Trusted = r.trusted && r.Retired() && r.header.Standing == Unknown
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders

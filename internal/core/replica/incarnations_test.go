@@ -71,6 +71,8 @@ func (h *history) do(verb string, args ...string) {
 func (h *history) restart(name string, how ...string) {
 	h.members[index(name)].boots = h.random.Uint64() >> 1
 	h.do("restart", append([]string{name}, how...)...)
+	m := h.members[index(name)]
+	m.Permit(m.diskID) // even a later disk, which is more than "verdict bootstrap" would allow
 	h.do("flush", name)
 }
 

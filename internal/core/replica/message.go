@@ -72,13 +72,11 @@ type PullReply struct {
 	Standing Standing
 	Joined   bool
 	Founders Epoch
-	// Unreachable holds the seats that the source cannot reach.
-	Unreachable paxos.Seats
 	// Heir is set if the source is taking its seat over, and has yet to vote.
 	Heir       bool
 	Succession Succession
-	// Hesitant is set if the source has never joined, and its node does not know itself to be new.
-	Hesitant bool
+	// Unpermitted is set if the source has never joined, and has no permit to form the group.
+	Unpermitted bool
 	// Trusted is set if the source has lost its seat, and only Config.Trusted speaks for its disk.
 	Trusted bool
 }

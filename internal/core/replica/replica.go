@@ -9,7 +9,7 @@
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
 //   - succession.go: whose disk counts while a seat changes hands
-//   - past.go: when empty disks may be taken for new ones
+//   - founding.go: why a group forms only once
 //   - generation.go: the floor that stored data may put under ballots
 //   - conflict.go: what happens if a slot is decided twice all the same
 //
@@ -47,8 +47,8 @@ type Config struct {
 	Homes paxos.Homes
 	// Trusted is an operator's standing word that this node's disk is never put back: see Vouch and heedTrust.
 	Trusted bool
-	// NodePast holds until the first SetNodePast. It must be Unheard if the node may sit in other groups.
-	NodePast Past
+	// Disk is the id of the node's disk: see Permit.
+	Disk DiskID
 }
 
 // Replica is one member of one group.
@@ -61,8 +61,6 @@ type Replica struct {
 	homes  paxos.Homes
 	// sources holds what a catch-up has heard from each seat in the present epoch.
 	sources [paxos.MaxSeats]source
-	// unreachable holds the seats out of this node's reach: see SetUnreachable.
-	unreachable paxos.Seats
 	// fresh is set while the present incarnation was claimed by this process, and has finished a catch-up since
 	// header.Homes last changed. Only then may the replica use its home ballot.
 	fresh bool
@@ -72,8 +70,10 @@ type Replica struct {
 	vouched bool
 	trusted bool
 	// heir is set if the process began under a map that still names the seat's previous holder.
-	heir     bool
-	nodePast Past
+	heir bool
+	// permitted is set once this process has been given the permit for diskID.
+	permitted bool
+	diskID    DiskID
 
 	questions map[string]*question // by slot
 
@@ -105,7 +105,7 @@ type Effects struct {
 // Start returns the replica stored as saved on disk. Evidence is what the
 // store can tell of that disk's being current.
 func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
-	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, nodePast: cfg.NodePast, trusted: cfg.Trusted}
+	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, diskID: cfg.Disk, trusted: cfg.Trusted}
 	// Buffers begin empty and not nil, as they are after use. To the model checker,
 	// which tells the two apart, a new replica is then one state with an idle one.
 	r.questions, r.waiting.writes, r.flushing.writes = map[string]*question{}, newWrites(), newWrites()

@@ -18,7 +18,6 @@ import (
 // searches all races; these are for people to read. Regenerate with -rewrite.
 //
 //	propose a VALUE | read a | timeout a | vouch a
-//	unreachable a b   a's node has lost its link to b
 //	try-end a         a ends its catch-up without a current majority, if the rules allow
 //	backup a          for "restart a restored"
 //	pull a b c        a pulls from b and c; "probe" brings no records
@@ -26,6 +25,7 @@ import (
 //	flush a b
 //	run a b c         deliver among these, and flush them, until nothing moves
 //	rehome a VERSION b   a learns a map that makes b the slot's home
+//	permit a          "verdict bootstrap" gives a the permit for its first disk
 //	drop              all that is in flight
 //	restart a [empty|restored] [unknown|behind]
 //	restart f empty   a sixth node starts, to take the seat of c over
@@ -50,6 +50,8 @@ const (
 	names = "abcde"
 	heir  = "fg"
 	slot  = "batch/3" // its home is a
+
+	firstDisk replica.DiskID = 1
 )
 
 type group struct {
@@ -64,6 +66,7 @@ type member struct {
 	*replica.Replica
 	disk   *memoryDisk
 	backup *memoryDisk
+	diskID replica.DiskID
 	boots  uint64
 	voting bool
 }
@@ -72,6 +75,7 @@ func formGroup(t *testing.T) *group {
 	g, all := &group{t: t}, strings.Split(names, "")
 	for _, name := range all {
 		g.command("restart", []string{name, "empty"})
+		g.command("permit", []string{name})
 	}
 	for range 3 {
 		for _, name := range all {
@@ -85,13 +89,6 @@ func formGroup(t *testing.T) *group {
 func index(name string) int { return strings.Index(names+heir, name) }
 
 func nameOf(id replica.NodeID) string { return (names + heir)[id-1 : id] }
-
-func seats(named []string) (set paxos.Seats) {
-	for _, name := range named {
-		set = set.With(paxos.Seat(index(name)))
-	}
-	return set
-}
 
 func (g *group) command(verb string, args []string) {
 	switch verb {
@@ -122,10 +119,10 @@ func (g *group) event(verb string, i int, args []string) {
 		m.Read(g.requests, slot)
 	case "timeout":
 		m.Timeout(slot)
+	case "permit":
+		m.Permit(firstDisk)
 	case "vouch":
 		m.Vouch()
-	case "unreachable":
-		m.SetUnreachable(seats(args))
 	case "link-down":
 		m.LinkDown(paxos.Seat(index(args[0])))
 	case "try-end":
@@ -143,6 +140,7 @@ func (g *group) event(verb string, i int, args []string) {
 	case "restart":
 		if slices.Contains(args, "empty") {
 			m.disk = &memoryDisk{records: map[string]paxos.Record{}}
+			m.diskID++
 		}
 		if slices.Contains(args, "restored") {
 			m.disk = m.backup
@@ -154,7 +152,7 @@ func (g *group) event(verb string, i int, args []string) {
 			}
 		}
 		m.boots++
-		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots, Seat: paxos.Seat(i)}
+		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots, Disk: m.diskID, Seat: paxos.Seat(i)}
 		for seat := range names {
 			cfg.Holders[seat].Holder = replica.NodeID(seat + 1)
 		}

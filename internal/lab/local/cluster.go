@@ -1,6 +1,7 @@
 // Package local runs a cluster of real node processes on loopback, and injects faults into it.
 //
 //   - cluster.go, node.go, ports.go: starting, stopping and freezing processes
+//   - bootstrap.go: founding a new cluster
 //   - faults.go: each kind of fault in a workload, and the state that it leaves
 //   - rig.go: equipping a cluster for some faults, and applying them
 //   - files.go: emptying, rolling back and damaging a stopped node's data
@@ -151,6 +152,9 @@ func (c *Cluster) writeFile() error {
 	if err != nil {
 		return fmt.Errorf("%s init: %w: %s", cfg.Binary, err, bytes.TrimSpace(stderr.Bytes()))
 	}
+	if err := os.WriteFile(c.newMark(), nil, 0o644); err != nil {
+		return err
+	}
 	return os.WriteFile(c.File, file, 0o644)
 }
 
@@ -188,7 +192,7 @@ func (c *Cluster) StartProxy(ctx context.Context, binary string) (*Node, error) 
 	return n, n.WaitReady(ctx)
 }
 
-// WaitReady waits until every node is ready. It fails as soon as one has
+// WaitReady founds the cluster if it is new, and waits until every node is ready. It fails as soon as one has
 // exited, since the others may then wait for ever.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -196,13 +200,17 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	var first sync.Once
 	var failure error
 	var wg sync.WaitGroup
-	for _, n := range c.Nodes {
+	await := func(step func(context.Context) error) {
 		wg.Go(func() {
-			if err := n.WaitReady(ctx); err != nil {
+			if err := step(ctx); err != nil {
 				first.Do(func() { failure = err })
 				cancel(err)
 			}
 		})
+	}
+	await(c.Bootstrap)
+	for _, n := range c.Nodes {
+		await(n.WaitReady)
 	}
 	wg.Wait()
 	return failure

@@ -80,7 +80,8 @@ func (r *Rig) Start(ctx context.Context, lasting ...workload.Fault) error {
 			return err
 		}
 	}
-	founders := Cluster{Nodes: r.cluster.Nodes[:len(r.state.Members())]}
+	founders := *r.cluster
+	founders.Nodes = founders.Nodes[:len(r.state.Members())]
 	return founders.Start(ctx)
 }
 

@@ -147,16 +147,6 @@ func (n *Network) Connected(node uint32) bool {
 	return r != nil && r.state() == up
 }
 
-// AllConnected returns the nodes that are Connected, be they known to Config.Address or not, in no order.
-func (n *Network) AllConnected() (nodes []uint32) {
-	for _, r := range n.all() {
-		if r.state() == up {
-			nodes = append(nodes, r.id)
-		}
-	}
-	return nodes
-}
-
 // AddressOf returns where a node with a link would be dialled, which may be on its own word; or "".
 func (n *Network) AddressOf(node uint32) (address string) {
 	if r := n.find(node); r != nil {
@@ -169,14 +159,6 @@ func (n *Network) AddressOf(node uint32) (address string) {
 func (n *Network) Down(node uint32) bool {
 	r := n.find(node)
 	return r != nil && r.state() == down
-}
-
-// LastUp returns when a node that is Down was last up, or the zero time if it never was.
-func (n *Network) LastUp(node uint32) time.Time {
-	if r := n.find(node); r != nil && r.fell.Load() != 0 {
-		return n.start.Add(time.Duration(r.fell.Load()))
-	}
-	return time.Time{}
 }
 
 // UpFor reports whether this network has run for the last while, and has not found the node down in it.
@@ -260,7 +242,6 @@ type remote struct {
 	reach   atomic.Uint32          // a state; written under the Urgent link's lock
 	broke   atomic.Int64           // the instant at which urgent messages may last have been lost
 	rose    atomic.Int64           // the instant at which it last stopped being down
-	fell    atomic.Int64           // the instant at which it last stopped being up
 	used    atomic.Int64           // the instant at which either end last wanted the link
 	address atomic.Pointer[string] // as it told us or was last reached, in case our map lacks it
 
@@ -288,9 +269,6 @@ func (r *remote) found(failure error) {
 	now := up
 	if failure != nil {
 		now = down
-	}
-	if now == down && r.state() == up {
-		r.fell.Store(int64(r.network.now()))
 	}
 	if now == up && r.state() == down {
 		r.rose.Store(int64(r.network.now()))

@@ -35,9 +35,7 @@ func (a action) loseMajority() {
 	lost, how := a.some(a.tolerance()+1), pick(a.r, "emptied", "emptied", "damaged", "unmounted")
 	away := a.allBut(lost)[:a.r.IntN(a.tolerance())]
 	if how == "unmounted" {
-		if group, witnessed := a.witnessedGroup(); witnessed {
-			lost, away = group, nil
-		}
+		lost, away = a.someGroup(), nil
 	}
 	if how == "damaged" && a.random.IntN(2) == 0 {
 		lost, away = a.members(), nil
@@ -68,6 +66,7 @@ func (a action) loseMajority() {
 // expectRefusal asks for every slot again. No machine may become ready that sits in a group of which a majority is lost.
 func (a action) expectRefusal(lost []*machine) {
 	a.awaitOpen(lost)
+	a.bootstrapAgain()
 	time.Sleep(4 * time.Second)
 	a.crowd(a.setup.Slots, 5*time.Second, func() { a.revisit(a.anyone()) })
 	time.Sleep(8 * time.Second)
@@ -82,12 +81,12 @@ func (a action) expectRefusal(lost []*machine) {
 	}
 }
 
-// witnessedGroup returns the machines of some group, and whether any other machine holds a seat, and so remembers them.
-func (a action) witnessedGroup() (group []*machine, witnessed bool) {
+// someGroup returns the machines of some group.
+func (a action) someGroup() (group []*machine) {
 	for _, seat := range pick(a.r, a.layout.Groups...) {
 		group = append(group, a.machines[seat.Node-1])
 	}
-	return group, slices.ContainsFunc(a.allBut(group), func(m *machine) bool { return len(a.layout.GroupsOf(uint32(m.number+1))) > 0 })
+	return group
 }
 
 // rollBackBlind puts two machines back while a third is gone. The group waits, until the round ends and the third is back.

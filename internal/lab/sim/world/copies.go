@@ -3,7 +3,6 @@ package main
 import (
 	"time"
 
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 )
 
@@ -47,19 +46,15 @@ func (a action) restoreAllFiles() {
 	}
 }
 
-// emptyAll reboots every machine without its data volume. If there are no lasting counters, the machines are new
-// ones, and the cluster file is old.
+// emptyAll reboots every machine without its data volume. If there are no lasting counters, the machines are new ones.
 func (a action) emptyAll() {
 	all, lasting := a.members(), a.stateDirs() != nil
-	if !lasting && topology.FoundingPeriod > time.Minute || !a.goBeyond() {
+	if !a.goBeyond() {
 		return
 	}
 	if lasting && hook.Random("old disks").IntN(2) == 0 {
 		a.bringOldDisksBack(all)
 		return
-	}
-	for !lasting && a.founding.MayFound(time.Now()) {
-		time.Sleep(time.Second)
 	}
 	a.say(all, "empty-all", "lasting counters:", lasting)
 	a.startAllSpoilt(func() {

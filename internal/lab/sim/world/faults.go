@@ -79,7 +79,6 @@ func (w *world) strikeWith(f workload.Fault, machines ...*machine) {
 	}
 	f.Nodes.Numbers = numbers(machines)
 	w.record.Strike(f)
-	w.noteLinks(those(machines, func(*machine) bool { return f.Do == "reset" }))
 	for _, m := range machines {
 		m.data.setCondition(w.record.State()[m.number].Disk)
 	}

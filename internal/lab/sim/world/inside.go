@@ -93,8 +93,6 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		after = func() { w.flushBegins(w.shadows[*argument[*replica.Replica](args)], *argument[replica.Batch](args)) }
 	case "Replica.EndFlush":
 		w.flushEnds(w.shadows[*argument[*replica.Replica](args)])
-	case "Replica.SetUnreachable":
-		w.seatsAreGivenUp(m, *argument[*replica.Replica](args), *argument[paxos.Seats](args))
 	case "Message.Append":
 		w.messageLeaves(m, *argument[*replica.Message](args))
 	case "Group.Changes":
@@ -274,18 +272,6 @@ func (w *world) cursorsMove(s *shadow, h *replica.Header) {
 			if !covers(s.records[slot], was) {
 				w.judge(history.CopiesAll, false, slot, "node %s has copied seat %d to its end and holds %+v, where that held %+v", s.machine.name, seat, s.records[slot], was)
 			}
-		}
-	}
-}
-
-// seatsAreGivenUp checks the one verdict of the links that an answer can rest on.
-func (w *world) seatsAreGivenUp(m *machine, r *replica.Replica, seats paxos.Seats) {
-	const least = 3 * time.Second // docs/failures.md
-	for seat := range paxos.Seat(paxos.MaxSeats) {
-		if seats.Has(seat) && !w.reseated { // new neighbours may never have been connected
-			other := w.machines[r.Header().Epoch[seat].Holder-1]
-			ago := time.Since(m.links[other.number].lastSound())
-			w.judge(history.CopiesAll, ago >= least, "", "node %s takes %s for unreachable, and their link was sound %v ago", m.name, other.name, ago)
 		}
 	}
 }

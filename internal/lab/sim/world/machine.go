@@ -35,7 +35,6 @@ type machine struct {
 	replicas  map[uint32]*shadow // by group
 	seated    map[uint32]bool    // the groups that it has ever joined
 	storedMap uint32             // the last version
-	links     []soundness        // to each machine
 }
 
 // harm is what a machine has been through since the cluster was last whole.

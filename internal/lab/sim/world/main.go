@@ -2,6 +2,7 @@
 // scheduler, network and disks. It works only as package overlay builds it. Run cmd/simulate.
 //
 //   - main.go: what a seed draws for the cluster, and the course of a run
+//   - founding.go: "verdict bootstrap", first and again
 //   - schedule.go: the faults that it draws, and how far they may go
 //   - faults.go, operator.go: doing them, and mending them
 //   - members.go: changes of members, and the faults that are aimed at them
@@ -112,6 +113,7 @@ type world struct {
 	processes        []*process    // by id
 	inspectors       []*process    // by machine
 	clients          *process
+	founders         foundersRecord
 	copyEnds         map[copyEnd]map[string]paxos.Record // what its source held
 	shadows          map[*replica.Replica]*shadow
 
@@ -173,7 +175,7 @@ func newWorld() *world {
 	var founders []topology.Node
 	for i := range w.setup.Nodes + spares {
 		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: newDevice(w), counter: newDevice(w), system: newDevice(w), replicas: map[uint32]*shadow{},
-			seated: map[uint32]bool{}, links: make([]soundness, w.setup.Nodes+spares)}
+			seated: map[uint32]bool{}}
 		inspector := w.newProcess(m)
 		inspector.inspector = true
 		w.machines, w.inspectors = append(w.machines, m), append(w.inspectors, inspector)
@@ -203,7 +205,7 @@ func (w *world) run() {
 		w.start(m, m.file)
 		time.Sleep(time.Duration(w.random.IntN(100)) * time.Millisecond)
 	}
-	formed := w.awaitReady()
+	formed := w.found() && w.awaitReady()
 	joining := []workload.Fault{{Do: "add", Nodes: workload.Nodes{Numbers: make([]int, spares)}}}
 	var err error
 	w.record, err = chaos.NewRecord(w.founding.Cluster.String(), endpoints, local.Healthy(w.setup.Nodes, joining))
@@ -222,7 +224,6 @@ func (w *world) run() {
 		check(fmt.Errorf("the Go client's first call, before any fault: %v", err))
 	}
 	w.origin = time.Now()
-	w.noteLinks(nil)
 	w.log.Info("the cluster has formed, and times count from here")
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -32,36 +31,6 @@ func (w *world) link(from, to *machine) local.Link {
 
 func (w *world) passes(from, to *machine) bool {
 	return !w.link(from, to).Cut && (to == nil || !to.off) && (from == nil || !from.off)
-}
-
-// soundness says when a link, and the nodes at its ends, have had nothing wrong for long enough to be connected.
-type soundness struct{ since, last time.Time }
-
-func (s soundness) lastSound() time.Time {
-	if !s.since.IsZero() && time.Since(s.since) >= history.Settling {
-		return time.Now()
-	}
-	return s.last
-}
-
-// noteLinks follows each fault. The links of machines that it has reset begin anew.
-func (w *world) noteLinks(reset []*machine) {
-	state := w.record.State()
-	for _, a := range w.machines {
-		for _, b := range w.machines {
-			s := &a.links[b.number]
-			sound := w.link(a, b) == local.Link{} && w.link(b, a) == local.Link{}
-			for _, end := range []*machine{a, b} {
-				sound = sound && state[end.number].Process == local.Running && state[end.number].Role == local.Member
-			}
-			if !sound || slices.Contains(reset, a) || slices.Contains(reset, b) {
-				s.last, s.since = s.lastSound(), time.Time{}
-			}
-			if sound && s.since.IsZero() {
-				s.since = time.Now()
-			}
-		}
-	}
 }
 
 // sent returns when so many bytes will have left, behind those that the connection has yet to send. Each connection has
