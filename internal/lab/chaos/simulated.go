@@ -86,20 +86,18 @@ func (r *Record) ExpectSyncedCounters() { r.stateLog.periods[0].situations[0].co
 func (r *Record) Findings() history.Findings { return r.findings }
 
 // Judge ends the record, and returns the report with its timeline. The founding layout
-// lets it judge each group by its own nodes, and is nil if the members have changed. The
-// slots that are excused are not judged.
-func (r *Record) Judge(name string, layout *topology.Map, excused func(slot string) bool) (report *Report, timeline func() []byte) {
+// lets it judge each group by its own nodes, and is nil if the members have changed.
+func (r *Record) Judge(name string, layout *topology.Map) (report *Report, timeline func() []byte) {
 	end := r.stateLog.now()
-	judged := r.history.Without(excused)
 	last, _ := r.stateLog.current()
-	cohorts := []cohort{{last.everyNode(), judged}}
+	cohorts := []cohort{{last.everyNode(), r.history}}
 	if layout != nil {
-		cohorts = divide(judged, layout, holdersIn(layout))
+		cohorts = divide(r.history, layout, holdersIn(layout))
 	}
 	served := r.stateLog.judge(cohorts, end, r.findings)
 	report = &Report{
 		Name: name, Seconds: end.Seconds(), Faults: len(r.stateLog.faults),
-		Requests: r.requests.Load(), Decisions: len(judged.Confirmed()), Findings: r.findings,
+		Requests: r.requests.Load(), Decisions: len(r.history.Confirmed()), Findings: r.findings,
 	}
 	return report, func() []byte { return drawTimeline(report, r.stateLog, served, r.history, end) }
 }

@@ -203,17 +203,6 @@ func (h *History) Split(number func(slot string) int) map[int]*History {
 	return parts
 }
 
-// Without returns the record of all slots but some.
-func (h *History) Without(leaveOut func(slot string) bool) *History {
-	rest := New(h.origin)
-	for slot, ops := range h.slots {
-		if !leaveOut(slot) {
-			rest.slots[slot] = ops
-		}
-	}
-	return rest
-}
-
 // Agrees reports whether value is what the slot's clients were first told.
 func (h *History) Agrees(slot string, value []byte) bool {
 	h.mu.RLock()

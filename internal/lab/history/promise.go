@@ -53,7 +53,6 @@ const (
 	Remembers    Promise = "nothing that was flushed is forgotten"
 	Chosen       Promise = "a ballot has one value, and a decision the votes of a majority"
 	CopiesAll    Promise = "a replica that has caught up holds every earlier decision"
-	ShowsSplit   Promise = "two decisions for a slot are reported, and can be settled"
 	Converges    Promise = "in the end all the copies of a group agree"
 )
 
@@ -112,7 +111,7 @@ func (f Findings) of(p Promise) *Finding {
 
 // Judged returns the promises that f has, in the order of a report.
 func (f Findings) Judged() []Promise {
-	all := append(slices.Clone(Promises), ImpairedProgress, ProxyPrompt, Readiness, Exported, FlushedFirst, Remembers, Chosen, CopiesAll, Converges, ShowsSplit)
+	all := append(slices.Clone(Promises), ImpairedProgress, ProxyPrompt, Readiness, Exported, FlushedFirst, Remembers, Chosen, CopiesAll, Converges)
 	return slices.DeleteFunc(all, func(p Promise) bool { return f[p] == nil })
 }
 

@@ -147,14 +147,6 @@ func (n *Network) Connected(node uint32) bool {
 	return r != nil && r.state() == up
 }
 
-// AddressOf returns where a node with a link would be dialled, which may be on its own word; or "".
-func (n *Network) AddressOf(node uint32) (address string) {
-	if r := n.find(node); r != nil {
-		address, _ = r.dialAddress()
-	}
-	return address
-}
-
 // Down reports whether the last attempt to reach the node failed. Before the first has ended, a neighbour is neither up nor down.
 func (n *Network) Down(node uint32) bool {
 	r := n.find(node)

@@ -32,12 +32,6 @@ type slot struct {
 	told   bool // to some caller
 	toldAt time.Time
 	value  string
-	// excused is set if faults beyond what is survived may have taken its decision.
-	excused bool
-}
-
-func (w *world) excused(name string) bool {
-	return w.slotNamed[name] != nil && w.slotNamed[name].excused
 }
 
 // call starts a caller.
@@ -216,9 +210,6 @@ func (w *world) readBack() {
 }
 
 func (w *world) readBackFrom(m *machine, s *slot) bool {
-	if s.excused {
-		return true
-	}
 	if !s.told {
 		w.ask(m.number, s, s.first)
 		return true

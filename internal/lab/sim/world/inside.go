@@ -198,7 +198,7 @@ func (w *world) flushBegins(s *shadow, batch replica.Batch) {
 			continue
 		}
 		if other, used := slot.ballots[vote.Voted]; used {
-			w.judge(history.Chosen, other.Same(vote.Proposal) || slot.excused, slot.name, "ballot %v has votes for %+v and for %+v", vote.Voted, other, vote.Proposal)
+			w.judge(history.Chosen, other.Same(vote.Proposal), slot.name, "ballot %v has votes for %+v and for %+v", vote.Voted, other, vote.Proposal)
 		}
 		slot.ballots[vote.Voted] = vote.Proposal
 		slot.voters[vote.Proposal.Value] = slot.voters[vote.Proposal.Value].With(s.seat)
@@ -221,7 +221,7 @@ func (w *world) flushEnds(s *shadow) {
 		if was := s.records[write.Slot]; !covers(write.Now, was) {
 			w.judge(history.Remembers, false, write.Slot, "node %s writes %+v over %+v", m.name, write.Now, was)
 		}
-		if write.Now.Dispute != "" && !w.excused(write.Slot) {
+		if write.Now.Dispute != "" {
 			w.judge(history.OneDecision, false, write.Slot, "node %s holds two decisions: %+v", m.name, write.Now.Decisions())
 		}
 		s.records[write.Slot] = write.Now
@@ -279,7 +279,7 @@ func (w *world) cursorsMove(s *shadow, h *replica.Header) {
 // caughtUp requires the decision, or a vote for it, of each slot that was confirmed before the copy began.
 func (w *world) caughtUp(s *shadow) {
 	for _, slot := range w.slots {
-		if record := s.records[slot.name]; slot.group == s.group && slot.told && slot.toldAt.Before(s.forgot) && !slot.excused {
+		if record := s.records[slot.name]; slot.group == s.group && slot.told && slot.toldAt.Before(s.forgot) {
 			w.judge(history.CopiesAll, (record.Decided || record.HasVote()) && record.Proposal.Value == slot.value, slot.name,
 				"node %s begins to vote with %+v, and the decision is %.40q", s.machine.name, record, slot.value)
 		}

@@ -251,7 +251,7 @@ func (w *world) finish() {
 	}
 	hash := *hook.Runtime.History
 	w.record.Findings().Add(w.findings)
-	report, timeline := w.record.Judge(fmt.Sprint("seed ", hook.Ordered.Seed), layout, w.excused)
+	report, timeline := w.record.Judge(fmt.Sprint("seed ", hook.Ordered.Seed), layout)
 	if hook.Starved {
 		delete(report.Findings, history.Progress)
 	}

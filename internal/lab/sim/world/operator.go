@@ -270,9 +270,7 @@ func (w *world) export(prefix string, found func(slot, value string)) error {
 	for line := range bytes.Lines(out.Bytes()) {
 		var d admin.Decision
 		if err := json.Unmarshal(line, &d); err != nil {
-			var split struct{ Slot string }
-			check(json.Unmarshal(line, &split))
-			w.judge(history.OneDecision, w.excused(split.Slot), split.Slot, "an export cannot be read: %v", err)
+			w.judge(history.OneDecision, false, "", "an export cannot be read: %v", err)
 			continue
 		}
 		found(d.Slot, d.Value)
