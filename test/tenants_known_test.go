@@ -24,5 +24,5 @@ func TestKnownIssueAFloodingTenantSlowsItsNeighbour(t *testing.T) {
 	if beside > 2*alone {
 		broken = fmt.Errorf("the neighbour's p99 went from %v to %v ms", alone, beside)
 	}
-	known.Race(t, broken)
+	known.Race(t, broken, known.AtMost("the neighbour's p99 in ms", int(beside), 2000))
 }

@@ -43,5 +43,17 @@ func TestKnownIssueADecisionThatSurvivesOnlyAsAVoteIsNoConflict(t *testing.T) {
 			return nil
 		})
 	}
-	known.Race(t, broken)
+	var changed int
+	for i := range 10 {
+		slot := fmt.Sprint("once/", i)
+		c.eventually(func() error {
+			if got := c.do(0, read(slot)); got.Outcome == node.Unavailable {
+				return fmt.Errorf("%s: %+v", slot, got)
+			} else if got.Value != slot {
+				changed++
+			}
+			return nil
+		})
+	}
+	known.Race(t, broken, known.AtMost("changed decisions that every disk held", changed, 0))
 }

@@ -62,17 +62,21 @@ func TestKnownIssueSmallValuesOverloadAVerySlowLink(t *testing.T) {
 // Four copies of the value take most of a call's time to leave its home, and each try queues behind the last.
 func TestKnownIssueOneLargeValueFillsAVerySlowLink(t *testing.T) {
 	var stuck error
+	var longest time.Duration
 	onWires(t, 5, 1, func(t *testing.T, w *wired) {
 		const seconds = 20
 		w.limit(3 * mbit / 2)
 		again := values(largest)(0)
 		small := w.offer(5, seconds*time.Second, w.all(), values(1))
 		large := w.offer(1, seconds*time.Second, []int{0}, func(int) node.Request { return again })()
+		for _, got := range []*tally{large, small()} {
+			longest = max(longest, got.longestAnswer, got.longestRefusal)
+		}
 		if small := small(); large.answered == 0 || small.failed > 0 || w.dropouts.Load() > 0 {
 			stuck = fmt.Errorf("of the tries of one proposal, %v; of the small calls, %v; %d links taken for dead", large, small, w.dropouts.Load())
 		}
 	})
-	known.Race(t, stuck)
+	known.Race(t, stuck, known.AtMost("the longest wait for an answer or a refusal", longest, history.Patience))
 }
 
 // Each page comes within pullTimeout, and nothing compares the sources that answer in time.
@@ -145,8 +149,9 @@ func TestKnownIssueARestartBesideSlowDisksCostsAnAnswer(t *testing.T) {
 		c.cluster.start(4)
 	}
 	var refused error
-	if got := calls(); got.answered < rate*seconds {
+	got := calls()
+	if got.answered < rate*seconds {
 		refused = fmt.Errorf("a majority is up all along: %v", got)
 	}
-	known.Race(t, refused)
+	known.Race(t, refused, known.AtMost("calls without a decision", rate*seconds-got.answered, rate*seconds/10))
 }

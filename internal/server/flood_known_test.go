@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,6 +37,7 @@ func TestKnownIssueAFloodInHTTP2CanEvadeItsPace(t *testing.T) {
 	client := l.token("unused", almighty, tomorrow)
 	client.TLS = client.TLS.Clone()
 	client.TLS.NextProtos = []string{"h2"}
+	neighbour := l.token("neighbour", almighty, tomorrow)
 	l.start()
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
@@ -68,6 +71,15 @@ func TestKnownIssueAFloodInHTTP2CanEvadeItsPace(t *testing.T) {
 			exchange(1)
 
 			began := time.Now()
+			var waited time.Duration
+			var beside sync.WaitGroup
+			defer beside.Wait()
+			beside.Go(func() {
+				if got := l.members[0].as(neighbour).get("/v1/cluster"); got.StatusCode != http.StatusOK {
+					t.Errorf("another caller gets %d", got.StatusCode)
+				}
+				waited = time.Since(began)
+			})
 			for i := range uint32(count) {
 				if c.pings {
 					must(t, frames.WritePing(false, [8]byte{}))
@@ -82,7 +94,8 @@ func TestKnownIssueAFloodInHTTP2CanEvadeItsPace(t *testing.T) {
 			if took := time.Since(began); count > saved+perSecond*took.Seconds() {
 				broken = fmt.Errorf("%d were answered in %v, at a pace of %d a second", count, took, perSecond)
 			}
-			known.Race(t, broken)
+			beside.Wait()
+			known.Race(t, broken, known.AtMost("another caller's wait", waited, 2*time.Second))
 		})
 	}
 }

@@ -69,8 +69,8 @@ func play(t *testing.T, report any, args ...string) (exit int) {
 	return cmd.ProcessState.ExitCode()
 }
 
-// scene plays a workload with TLS and a core for each node. Only deadlines may be missed.
-func scene(t *testing.T, args ...string) {
+// scene plays a workload with TLS and a core for each node. Only deadlines may be missed, by at most so many requests in a hundred.
+func scene(t *testing.T, percent int, args ...string) {
 	var report chaos.Report
 	play(t, &report, slices.Concat([]string{"chaos", "--tls", "--pin", "--out", t.TempDir()}, args)...)
 	if report.Decisions == 0 || slices.ContainsFunc(report.Findings.Broken(), func(p history.Promise) bool { return !p.AboutTime() }) {
@@ -81,29 +81,35 @@ func scene(t *testing.T, args ...string) {
 		f := report.Findings[p]
 		missed = append(missed, fmt.Sprintf("%d of %d (and %d in doubt) broke %q", f.Broken-f.InDoubt, f.Tested, f.InDoubt, p))
 	}
-	switch {
-	case len(missed) > 0:
-		known.Race(t, errors.New(strings.Join(missed, "; ")))
-	case !report.Kept():
-		known.Inconclusive(t, report.Doubts())
-	default:
-		known.Race(t, nil)
+	var late, timed int
+	for _, p := range []history.Promise{history.Progress, history.ImpairedProgress, history.Prompt, history.ProxyPrompt} {
+		if f := report.Findings[p]; f != nil {
+			late, timed = late+f.Broken-f.InDoubt, timed+f.Tested
+		}
 	}
+	var broken error
+	if len(missed) > 0 {
+		broken = errors.New(strings.Join(missed, "; "))
+	} else if !report.Kept() {
+		known.Inconclusive(t, report.Doubts())
+	}
+	known.Note(t, "MARGIN", report.Margin())
+	known.Race(t, broken, known.AtMost("missed deadlines", late, timed*percent/100))
 }
 
 func TestKnownIssueCallersInHTTP2AreLateAfterALongFreeze(t *testing.T) {
-	scene(t, "testdata/freeze-20.json", "--clients", "http2,grpc,proxy")
+	scene(t, 35, "testdata/freeze-20.json", "--clients", "http2,grpc,proxy")
 }
 
 func TestKnownIssueACrowdWaitsAfterAFreeze(t *testing.T) {
-	scene(t, "testdata/freeze-8.json", "--clients", "all")
+	scene(t, 40, "testdata/freeze-8.json", "--clients", "all")
 }
 
 func TestKnownIssueSlowDisksCostAnswers(t *testing.T) {
-	scene(t, "slow-disks")
+	scene(t, 15, "slow-disks")
 }
 
-func TestKnownIssueANewNodeIsLateAsItStartsUnderThePeak(t *testing.T) { scene(t, "peak-replace") }
+func TestKnownIssueANewNodeIsLateAsItStartsUnderThePeak(t *testing.T) { scene(t, 5, "peak-replace") }
 
 func TestKnownIssueASurgeInHTTP1IsLate(t *testing.T) { deployedInHTTP1(t, "surge") }
 
@@ -123,6 +129,7 @@ func deployedInHTTP1(t *testing.T, scene ...string) *load.Report {
 	if report.Late > 0 {
 		late = fmt.Errorf("%d proposals were late for promise 4, and %d of them got no decision", report.Late, report.Failed)
 	}
-	known.Race(t, late)
+	known.Race(t, late, known.AtMost("late proposals", report.Late, report.Proposals.Count/2),
+		known.AtMost("seconds of backlog after an outage", report.Backlog, 14))
 	return &report
 }

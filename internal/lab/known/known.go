@@ -10,6 +10,7 @@
 package known
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -28,9 +29,26 @@ func Issue(t testing.TB, broken error) {
 	Note(t, "EXPECTED FAILURE", broken.Error())
 }
 
-// Race reports a bug that its test shows only in some runs, or on some machines.
-func Race(t testing.TB, broken error) {
+// Ceiling bounds the harm that a known issue may do. Set it well above the worst that a sound run has shown.
+type Ceiling struct {
+	text     string
+	exceeded bool
+}
+
+// AtMost returns the ceiling most, for a figure that the test has measured.
+func AtMost[T cmp.Ordered](what string, got, most T) Ceiling {
+	return Ceiling{fmt.Sprintf("%s: %v, of at most %v", what, got, most), got > most}
+}
+
+// Race reports a bug that its test shows only in some runs, or on some machines. So the test
+// passes whether or not the bug shows, and fails if the bug has grown beyond a ceiling.
+func Race(t testing.TB, broken error, ceilings ...Ceiling) {
 	t.Helper()
+	for _, c := range ceilings {
+		if Note(t, "MARGIN", c.text); c.exceeded {
+			t.Errorf("this is worse than the known issue: %s", c.text)
+		}
+	}
 	if broken == nil {
 		Note(t, "NOT SHOWN THIS TIME", "it shows only in some runs")
 		return

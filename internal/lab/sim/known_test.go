@@ -4,6 +4,7 @@ package sim_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -35,16 +36,17 @@ func missesPromiseFour(t *testing.T, faults string) {
 		t.Fatal(err)
 	}
 	var broken error
+	var seeds, missed int
 	err = sim.Simulator{Program: program}.Search(t.Context(), 1, 400, func(run *sim.Run) bool {
-		if slices.Equal(run.Broken, []string{string(history.Progress)}) {
-			broken = errors.New(run.Report)
+		if seeds++; slices.Equal(run.Broken, []string{string(history.Progress)}) {
+			broken, missed = errors.New(run.Report), missed+1
 		} else if len(run.Broken) > 0 {
 			t.Error(run.Report)
 		}
-		return len(run.Broken) == 0
+		return !t.Failed() && (broken == nil || seeds < 100)
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	known.Race(t, broken)
+	known.Race(t, broken, known.AtMost(fmt.Sprintf("of %d seeds, those that missed an answer", seeds), missed, seeds/10))
 }
