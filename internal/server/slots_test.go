@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/server"
 )
 
@@ -44,6 +45,14 @@ func TestAKeyNamesAProposal(t *testing.T) {
 	a.read("free").isProblem(404, "undecided")
 }
 
+// restated returns the header that a name needs, if any.
+func restated(name string) []string {
+	if !topology.MayBeCleaned(name) {
+		return nil
+	}
+	return []string{"Verdict-Slot: " + base64.RawURLEncoding.EncodeToString([]byte(name))}
+}
+
 func TestNamesAreDecodedOnceAndNeverCleaned(t *testing.T) {
 	t.Parallel()
 	a, b, _ := startCluster(t)
@@ -55,12 +64,12 @@ func TestNamesAreDecodedOnceAndNeverCleaned(t *testing.T) {
 		{strings.Repeat("%C3%A9", 256), strings.Repeat("\u00e9", 256)},
 	}
 	for _, name := range names {
-		a.propose(name.sent, name.means).is(201, name.means)
+		a.propose(name.sent, name.means, restated(name.means)...).is(201, name.means)
 	}
 	for _, name := range names {
-		b.read(url.PathEscape(name.means)).is(200, name.means)
+		b.ask(head("GET", "/v1/slots/"+url.PathEscape(name.means), restated(name.means)...)).is(200, name.means)
 	}
-	b.get("http://verdict/v1/slots/a//b").is(200, "a//b")
+	b.ask(head("GET", "http://verdict/v1/slots/a//b", restated("a//b")...)).is(200, "a//b")
 }
 
 func TestBadNamesAreRefused(t *testing.T) {
@@ -146,8 +155,8 @@ func TestEveryRouteIsServedInHTTP2(t *testing.T) {
 		}
 	}
 	for _, name := range []string{"a/b", "a//b", "a/../a/b", "a%252Fb"} {
-		a.askInHTTP2("PUT", "/v1/slots/"+name, name).is(201, name)
-		a.read(name).is(200, name)
+		a.askInHTTP2("PUT", "/v1/slots/"+name, name, restated(name)...).is(201, name)
+		a.ask(head("GET", "/v1/slots/"+name, restated(name)...)).is(200, name)
 	}
 	const refusal = "HTTP/1.1 400 Bad Request\r\n\r\n"
 	a.askInHTTP2("PUT", "/v1/slots/refusal", refusal).is(201, refusal)

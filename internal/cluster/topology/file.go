@@ -1,18 +1,15 @@
 package topology
 
 import (
-	"bytes"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
@@ -98,7 +95,7 @@ func (m *Map) seatText(seat Seat) string {
 
 // Load reads the cluster file at path.
 func Load(path string) (*Map, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the cluster file: %w; copy it from another node, or make a new cluster's with `verdict init`", err)
 	}
@@ -128,11 +125,7 @@ func (m *Map) ParseVersion(data []byte) (*Map, error) {
 
 func decode(data []byte, addresses *Map) (*Map, error) {
 	var f file
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&f); errors.Is(err, io.EOF) {
-		return nil, errors.New("it is empty")
-	} else if err != nil {
+	if err := textfile.DecodeYAML(data, &f); err != nil {
 		return nil, err
 	}
 	if f.Format != fileFormat {
