@@ -48,7 +48,7 @@ func newServeEtcdCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "data", "", "this member's data directory")
 	cmd.Flags().StringVar(&certificate, "certificate", "", "require mutual TLS, with this node's `FILE` from 'verdict certs'")
 	for _, flag := range []string{"endpoints", "self", "data"} {
-		cmd.MarkFlagRequired(flag)
+		_ = cmd.MarkFlagRequired(flag)
 	}
 	return cmd
 }
@@ -125,7 +125,7 @@ func (d *etcdDriver) run(cmd *cobra.Command, name string) (*load.Report, error) 
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }()
 	shape := local.Config{Dir: dir, TLS: d.deployed, Mutual: d.deployed}
 	if d.deployed {
 		if shape.Cores, err = local.SetAsideCores(w.Nodes); err != nil {

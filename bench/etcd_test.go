@@ -58,7 +58,7 @@ func TestARunGoesOnThoughSomeoneElseHasStruckTheLeader(t *testing.T) {
 	}
 	member := grpc.NewServer()
 	pb.RegisterKVServer(member, new(leaderless))
-	go member.Serve(listener)
+	go func() { _ = member.Serve(listener) }()
 	defer member.Stop()
 
 	report, err := driveEtcd(t.Context(), []string{listener.Addr().String()}, access.Client{}, load.Config{Workload: w, Policy: load.Policy{Timeout: time.Minute}})

@@ -108,7 +108,7 @@ func ExampleClient_Wait() {
 
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	go c.Propose(ctx, "release/3.1", []byte("approved"))
+	go func() { _, _ = c.Propose(ctx, "release/3.1", []byte("approved")) }()
 
 	value, err := c.Wait(ctx, "release/3.1")
 	if err != nil {

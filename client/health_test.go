@@ -99,7 +99,7 @@ func TestReadsStayInTheCallersRegionAndSpreadOverIt(t *testing.T) {
 	simulated(t, func(t *testing.T, s *simulation) {
 		s.spanRegions(t)
 		for i := range 100 {
-			s.Read(t.Context(), strconv.Itoa(i))
+			_, _ = s.Read(t.Context(), strconv.Itoa(i))
 		}
 		tallies := s.tallies()
 		if a, b := len(tallies[0].served), len(tallies[1].served); a+b != 100 || min(a, b) < 25 {
@@ -155,7 +155,7 @@ func TestQuickRetriesDoNotKeepTheWindowNarrowWhereDecisionsAreSlow(t *testing.T)
 				defer stop()
 				go func() {
 					for ctx.Err() == nil {
-						s.Propose(ctx, "won before", nil)
+						_, _ = s.Propose(ctx, "won before", nil)
 					}
 				}()
 				calls := s.offer(c.rate, 2*time.Second, forever)

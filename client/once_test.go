@@ -258,7 +258,7 @@ func TestASupersededOwnerThatCannotWaitIsNotToldThatNothingRan(t *testing.T) {
 	ctx, leave := context.WithCancel(within(t, patience))
 	defer leave()
 	_, err := c.Once(ctx, name, request, func(context.Context, int) ([]byte, error) {
-		c.TakeOver(ctx, name, request, 1, func(context.Context, int) ([]byte, error) { return nil, client.ErrAbandoned })
+		_, _ = c.TakeOver(ctx, name, request, 1, func(context.Context, int) ([]byte, error) { return nil, client.ErrAbandoned })
 		leave()
 		return []byte("paid"), nil
 	})
@@ -312,7 +312,7 @@ func TestOwnersAndTakeoversThatRaceAgreeOnTheLastRun(t *testing.T) {
 			for i := 0; i < 2 && fence < 4; i++ {
 				callers.Go(func() { note(c.TakeOver(ctx, name, request, fence, action)) })
 			}
-			c.Read(ctx, name) // as long as a takeover's first step, so that either may win
+			_, _ = c.Read(ctx, name) // as long as a takeover's first step, so that either may win
 			return numbered(ctx, fence)
 		}
 		note(c.Once(ctx, name, request, action))
@@ -331,15 +331,15 @@ const ownerVariable = "VERDICT_TEST_OWNER"
 func beAnOwner(name string) {
 	step := func(what string) {
 		fmt.Println(what)
-		fmt.Scanln()
+		_, _ = fmt.Scanln()
 	}
 	c, err := client.FromEnvironment()
 	if err != nil {
 		panic(err)
 	}
-	c.Read(context.Background(), name) // connects
+	_, _ = c.Read(context.Background(), name) // connects
 	step("claiming")
-	c.Once(context.Background(), name, request, func(ctx context.Context, fence int) ([]byte, error) {
+	_, _ = c.Once(context.Background(), name, request, func(ctx context.Context, fence int) ([]byte, error) {
 		step("running")
 		return numbered(ctx, fence)
 	})

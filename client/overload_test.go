@@ -78,7 +78,7 @@ func TestACallThatEndsWhileItIsShedSaysSo(t *testing.T) {
 		return stream.Overloaded
 	}))
 	_, err := c.Propose(ctx, freshSlot(), nil)
-	if expectUnknown(t, err); !errors.Is(err, client.ErrOverloaded) {
+	if _ = expectUnknown(t, err); !errors.Is(err, client.ErrOverloaded) {
 		t.Errorf("%v does not say that the node is overloaded", err)
 	}
 }

@@ -154,7 +154,7 @@ func TestCallsPassUnchangedThroughAProxyThatDropsUpgradeAndCleansPaths(t *testin
 		mustWin(t, c, name, client.WithKey(" \n"))
 		mustWin(t, direct, name, client.WithKey(" \n"))
 	}
-	time.AfterFunc(50*time.Millisecond, func() { direct.Propose(t.Context(), slot, []byte("late")) })
+	time.AfterFunc(50*time.Millisecond, func() { _, _ = direct.Propose(t.Context(), slot, []byte("late")) })
 	if value, err := c.Wait(within(t, patience), slot); err != nil || string(value) != "late" {
 		t.Errorf("the waiter was told %q, error %v", value, err)
 	}

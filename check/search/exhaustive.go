@@ -282,6 +282,7 @@ func (s *enumerator) isNews(w *globalState, o local.Output) (news bool) {
 	case local.Goal:
 		_, reached := s.reached.Load(info.Goal)
 		news = !reached
+	case local.Events, local.Panic:
 	}
 	return news
 }

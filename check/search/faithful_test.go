@@ -147,12 +147,12 @@ func withEnding(receive func(m *memory, body any), steps ...handler) *check.Syst
 	sys.NewNode = func(id int) check.Node { return &onlyInEnding{script: newNode(id).(*script)} }
 	sys.Endings = []check.Ending{{Name: "calm", Play: func(run *check.Run, _ func(string)) *check.Violation {
 		run.Nodes[0].(*onlyInEnding).began = true
-		run.Do(check.Step{Action: "good"})
+		_, _ = run.Do(check.Step{Action: "good"})
 		for range steps {
-			run.Do(check.Step{Action: "next"})
+			_, _ = run.Do(check.Step{Action: "next"})
 		}
 		for _, delivery := range run.InFlight() {
-			run.Do(delivery)
+			_, _ = run.Do(delivery)
 		}
 		if run.Nodes[1].(*onlyInEnding).x == 0 {
 			return &check.Violation{Property: "progress", Detail: "x is not set"}

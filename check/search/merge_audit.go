@@ -190,7 +190,7 @@ func (s *merger) legsTo(last move) (legs []leg) {
 	e.legs = &legs
 	e.start()
 	for _, m := range slices.Backward(moves) {
-		e.take(m)
+		_ = e.take(m) // the violation at the last move is already known
 	}
 	return legs
 }

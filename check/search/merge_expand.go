@@ -117,7 +117,7 @@ func (e *expander) settle() {
 			if v := e.views.At(b[node]); e.uses(Detours) && v.free >= 0 {
 				free := leg{b[node], v.exits[v.free]}
 				b[node], again = e.resolve(free.exit.to), true
-				e.emit(free)
+				_ = e.emit(free) // a free exit has only messages and goals, which violate nothing
 			}
 		}
 	}

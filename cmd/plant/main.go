@@ -50,7 +50,7 @@ func run(ctx context.Context, args []string) error {
 		return err
 	}
 	if args[0] == "record" {
-		defer os.RemoveAll(dir)
+		defer func() { _ = os.RemoveAll(dir) }()
 		return record(ctx, bugs, dir, args[1:])
 	}
 	return show(ctx, args[0], args[1:], dir)

@@ -75,7 +75,7 @@ func run(ctx context.Context) (kept bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }()
 	slow := time.AfterFunc(10*time.Second, func() { fmt.Fprintln(os.Stderr, "Building the simulator, which takes a minute or two the first time.") })
 	program, err := overlay.Build(ctx, dir, bugs...)
 	if slow.Stop(); err != nil {

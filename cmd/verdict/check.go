@@ -207,6 +207,7 @@ func (o *checkOutput) conclude(r model.Result, summary model.Summary) error {
 		status = nil
 	case check.Vacuous:
 		status = errors.New("nothing broke, but only because too little happened: look at the goals NOT reached")
+	case check.Violated, check.Incomplete, check.Sampled, check.Doubtful:
 	}
 	text := r.String() + "\n"
 	if o.brief && r.Outcome == check.Safe {

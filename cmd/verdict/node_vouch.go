@@ -70,7 +70,7 @@ func confirm(cmd *cobra.Command, name string) error {
 	typed := make(chan string, 1)
 	go func() {
 		var line string
-		fmt.Fscanln(cmd.InOrStdin(), &line)
+		_, _ = fmt.Fscanln(cmd.InOrStdin(), &line)
 		typed <- line
 	}()
 	select {

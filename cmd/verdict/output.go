@@ -96,7 +96,7 @@ func (m *meter) set(done, total int64, line string) {
 	if m.bar != nil {
 		m.bar.ChangeMax64(total)
 		m.bar.Describe(line)
-		m.bar.Set64(done)
+		_ = m.bar.Set64(done)
 	} else if time.Since(m.printed) > 5*time.Second {
 		m.cmd.PrintErrln(line)
 		m.printed = time.Now()
@@ -106,6 +106,6 @@ func (m *meter) set(done, total int64, line string) {
 // clear makes room for other output.
 func (m *meter) clear() {
 	if m.bar != nil {
-		m.bar.Clear()
+		_ = m.bar.Clear()
 	}
 }

@@ -41,7 +41,9 @@ func TestAWatchOutlastsTheNodeThatItAsks(t *testing.T) {
 		}
 	}
 	await(admin.Fragile)
-	watch.Process.Signal(os.Interrupt)
+	if err := watch.Process.Signal(os.Interrupt); err != nil {
+		t.Error(err)
+	}
 	if err := watch.Wait(); err != nil {
 		t.Errorf("after Ctrl-C: %v", err)
 	}

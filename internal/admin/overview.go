@@ -385,6 +385,7 @@ func (n *Node) weigh(without Health) {
 		n.WouldStop++
 	case Fragile:
 		n.WouldBeFragile++
+	case Full, Short, Conflicted:
 	}
 }
 

@@ -152,7 +152,7 @@ func (c *cluster) guard(name string) (guard *access.Guard) {
 func (c *cluster) stop(nodes ...int) {
 	for _, i := range nodes {
 		if m := c.members[i]; m.Node != nil {
-			m.Close()
+			_ = m.Close()
 			m.Node = nil
 		}
 	}

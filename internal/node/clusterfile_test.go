@@ -77,7 +77,7 @@ func TestANodeOnAnEmptyDiskStopsIfTheClustersMapContradictsItsFile(t *testing.T)
 		case err = <-n.Failed():
 		case <-time.After(time.Minute):
 		}
-		if n.Close(); err == nil || !strings.Contains(err.Error(), "restore the file") {
+		if _ = n.Close(); err == nil || !strings.Contains(err.Error(), "restore the file") {
 			t.Fatalf("with %s: %v", what, err)
 		}
 		if strings.Contains(log.String(), file.ChecksumLine()) {

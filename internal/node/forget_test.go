@@ -235,7 +235,7 @@ func TestANodeRefusesAClusterFileWhosePlacementWasEdited(t *testing.T) {
 			case err = <-n.Failed():
 			case <-time.After(20 * time.Second):
 			}
-			n.Close()
+			_ = n.Close()
 		}
 		if listener.Close(); err == nil || !strings.Contains(err.Error(), "restore the file") {
 			t.Fatalf("with %s: %v", edit, err)

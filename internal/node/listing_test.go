@@ -48,7 +48,7 @@ func (c *cluster) plant(i int, records map[string]paxos.Record) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	defer s.Close()
+	defer func() { _ = s.Close() }()
 	update := store.Update{Group: s.Group(0)}
 	for slot, record := range records {
 		update.Batch.Writes = append(update.Batch.Writes, replica.Write{Slot: slot, Now: record})

@@ -153,6 +153,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 		return !g.replica.Gated() || g.host.flusher.flushTime() < Deadline
 	case replica.Pull:
 		return !g.host.pages.behind() // drop probes too, or the sender would choose this seat to fetch from
+	case replica.Promise, replica.Accepted, replica.Reject, replica.NoVote, replica.HasVote:
 	}
 	return true
 }
@@ -191,6 +192,7 @@ func (g *group) needsRecord(kind replica.Kind) bool {
 	switch kind {
 	case replica.Prepare, replica.Accept, replica.Query:
 		return g.replica.Voting()
+	case replica.Promise, replica.Accepted, replica.Reject, replica.Decided, replica.NoVote, replica.HasVote, replica.Pull, replica.Page:
 	}
 	return kind == replica.Decided
 }

@@ -260,6 +260,7 @@ func (g *group) noteRival(m *replica.Message) {
 			s.rejectedFor = m.Other
 			g.node.timers.set(&s.timer, g.afterRejection(m.Slot, s))
 		}
+	case replica.Promise, replica.Accepted, replica.Query, replica.NoVote, replica.HasVote, replica.Pull, replica.Page:
 	}
 }
 

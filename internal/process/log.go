@@ -57,7 +57,7 @@ func (l *Log) Write(line []byte) (int, error) {
 func (l *Log) copyTo(w io.Writer) {
 	defer close(l.ended)
 	for line := <-l.lines; line != nil; line = <-l.lines {
-		w.Write(line)
+		_, _ = w.Write(line)
 		if len(l.lines) == 0 && l.dropped.Load() > 0 {
 			l.Warn("the log could not be written for a while", "lines_dropped", l.dropped.Swap(0))
 		}

@@ -89,7 +89,7 @@ func listenUnix(path string) (net.Listener, error) {
 		if conn, err := net.Dial("unix", path); err == nil {
 			conn.Close()
 		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			os.Remove(path) // if this fails, so does Listen
+			_ = os.Remove(path) // if this fails, so does Listen
 		}
 	}
 	return net.Listen("unix", path)
@@ -98,7 +98,7 @@ func listenUnix(path string) (net.Listener, error) {
 // Serve answers callers until ctx ends. Calls in progress are then given time to finish.
 func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
 	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx}}
-	go backend{client: c, deadline: time.Now().Add(node.Deadline)}.ping(ctx) // so that the first caller finds the client connected
+	go func() { _ = backend{client: c, deadline: time.Now().Add(node.Deadline)}.ping(ctx) }() // so that the first caller finds the client connected
 	// A caller of HTTP/1.1 dials just when answers are late, and growing the table of descriptors then stalls them all.
 	socket.MakeRoom()
 	server.ServeProxy(ctx, listener, maxConnections, slog.Default(), p.serve)

@@ -126,7 +126,7 @@ func TestTheProxyMeansWhatANodeMeans(t *testing.T) {
 	}
 	defer conn.Close()
 	io.WriteString(conn, "GET /v1/slots/d?wait=100ms HTTP/1.0\r\n\r\n")
-	conn.(*net.TCPConn).CloseWrite()
+	_ = conn.(*net.TCPConn).CloseWrite()
 	if answer, _ := io.ReadAll(conn); !strings.Contains(string(answer), "problem:undecided") {
 		t.Errorf("a caller that closed its half was told: %s", answer)
 	}
@@ -276,7 +276,7 @@ func TestASocketLeftByAKilledProxyIsReplacedButNoOtherFile(t *testing.T) {
 		}
 	}
 	left.SetUnlinkOnClose(false)
-	left.Close()
+	_ = left.Close()
 	serveAlone(t, "unix:socket")
 	c := caller{t, "http://any.name", &http.Client{Transport: &http.Transport{
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", "socket") },
@@ -341,10 +341,14 @@ func TestARequestWhoseLengthIsInDoubtDecidesNothing(t *testing.T) {
 	frames.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
 	var block bytes.Buffer
 	for field := range slices.Chunk([]string{":method", "PUT", ":scheme", "http", ":authority", "localhost", ":path", "/v1/slots/a", "content-length", "5"}, 2) {
-		hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+		if err := hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}); err != nil {
+			t.Error(err)
+		}
 	}
-	frames.WriteSettings()
-	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true})
+	if err := frames.WriteSettings(); err != nil {
+		t.Error(err)
+	}
+	_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true})
 	for answered := false; !answered; {
 		frame, err := frames.ReadFrame()
 		if err != nil {

@@ -39,7 +39,7 @@ func TestASlowUploadLeavesItsCallTheWholeDeadline(t *testing.T) {
 		go func() {
 			<-end
 			io.WriteString(sender, text)
-			sender.Close()
+			_ = sender.Close()
 		}()
 		transport := &http.Transport{Protocols: new(http.Protocols)}
 		transport.Protocols.SetUnencryptedHTTP2(w.http2)

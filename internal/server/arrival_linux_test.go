@@ -61,7 +61,7 @@ func TestAPipelinedRequestIsNotChargedForTheAnswersBeforeIt(t *testing.T) {
 	time.Sleep(pause)
 
 	answered := time.Now()
-	(&servedConn{Conn: c, base: c}).Write([]byte("the first answer"))
+	_, _ = (&servedConn{Conn: c, base: c}).Write([]byte("the first answer"))
 	if early := answered.Sub(c.arrival(request)); early > socket.Inspect(c.Conn).RoundTrip+tick {
 		t.Errorf("the second request is counted from %v before the first was answered", early)
 	}
@@ -86,12 +86,12 @@ func TestALateNodeReadsNoRequestFromAPoolThatHasClosedTheConnection(t *testing.T
 			t.Parallel()
 			caller, c := accepted(t)
 			if c.served = (&servedConn{Conn: c, base: c}); !story.first {
-				c.served.Write([]byte("an earlier answer"))
+				_, _ = c.served.Write([]byte("an earlier answer"))
 			}
 			time.Sleep(story.idle)
 			sent := time.Now()
 			if caller.Write([]byte("a request")); story.closed {
-				caller.CloseWrite()
+				_ = caller.CloseWrite()
 			}
 			time.Sleep(story.unread)
 			n, err := c.Read(make([]byte, 100))

@@ -44,7 +44,7 @@ func waitBesideATenant(t *testing.T, hold time.Duration, idle float64) (waited t
 			listener.waiting <- near
 			client := tls.Client(far, &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{certificate},
 				CurvePreferences: []tls.CurveID{tls.X25519}, VerifyConnection: func(tls.ConnectionState) error { time.Sleep(hold); return nil }})
-			client.Handshake()
+			_ = client.Handshake()
 			running.Go(func() { io.Copy(io.Discard, far) })
 		}
 		for step := range 1000 {
@@ -63,7 +63,7 @@ func waitBesideATenant(t *testing.T, hold time.Duration, idle float64) (waited t
 		time.Sleep(time.Minute)
 		synctest.Wait()
 		close(listener.waiting)
-		a.Close()
+		_ = a.Close()
 		running.Wait()
 	})
 	return waited

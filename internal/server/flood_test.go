@@ -89,7 +89,7 @@ func TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows(t *testing.T) {
 				if n%50 == 1 { // a refusal is counted at once, and answered later
 					_, count, _ := strings.Cut(viewer.get("/metrics").body, fmt.Sprintf(`{identity="flooder%d",outcome="limited"}`, i))
 					var refused int
-					fmt.Sscan(count, &refused)
+					_, _ = fmt.Sscan(count, &refused)
 					begun = max(n, refused/max(1, strings.Count(c.body, "slot")))
 				}
 				took := time.Since(began)

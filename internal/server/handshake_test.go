@@ -316,7 +316,7 @@ func TestACoalescerJoinsWritesHoldsFewAndReportsAFailure(t *testing.T) {
 		first, _ := far.Read(got)
 		synctest.Wait()
 		second, _ := far.Read(got[first:])
-		io.ReadFull(far, got[first+second:])
+		_, _ = io.ReadFull(far, got[first+second:])
 		if synctest.Wait(); second < maxQueued || !bytes.HasPrefix(sent, got) {
 			t.Errorf("the second write had %d bytes, or the bytes are out of order", second)
 		}
@@ -339,7 +339,7 @@ func TestACoalescerSpacesItsPacketsOnlyOnABusyConnection(t *testing.T) {
 		}()
 		write := func(times int, apart time.Duration) {
 			for range times {
-				c.Write([]byte("frame"))
+				_, _ = c.Write([]byte("frame"))
 				time.Sleep(apart)
 				synctest.Wait()
 			}
@@ -361,12 +361,12 @@ func TestOnlyABusyNodeTakesTheEndOfInputForAClientThatHasLeft(t *testing.T) {
 			c := &servedConn{Conn: near, base: &conn{set: &connSet{busy: func() bool { return busy }}}}
 			withConn(t.Context(), c)
 			c.SetReadDeadline(time.Now()) // as net/http does after each request
-			c.Read(make([]byte, 1))
+			_, _ = c.Read(make([]byte, 1))
 			c.SetReadDeadline(time.Time{})
 			time.Sleep(time.Minute)
 			began := time.Now()
 			far.Close()
-			c.Read(make([]byte, 1))
+			_, _ = c.Read(make([]byte, 1))
 			if <-c.requests.Done(); time.Since(began) != want {
 				t.Errorf("busy is %v, and the request went on for %v", busy, time.Since(began))
 			}

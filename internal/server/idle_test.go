@@ -34,7 +34,8 @@ func TestAConnectionIsClosedAfterFiveIdleMinutes(t *testing.T) {
 		c.served = &servedConn{Conn: c, base: c}
 		listener <- c.served
 		defer close(listener)
-		go newHTTPServer(log, func(w http.ResponseWriter, r *http.Request) { c.begin(w, r) }).Serve(listener)
+		server := newHTTPServer(log, func(w http.ResponseWriter, r *http.Request) { _ = c.begin(w, r) })
+		go func() { _ = server.Serve(listener) }()
 
 		began := time.Now()
 		far.SetDeadline(began.Add(time.Hour))

@@ -74,8 +74,10 @@ func TestAPanicInsideTheNodeStopsTheProcess(t *testing.T) {
 	broken := &gate{node: new(node.Node)} // a node that was never started panics at its first request
 	clients := newAcceptor(listener, nil, 1, s.Log)
 	go clients.run()
-	go newHTTPServer(s.Log, func(w http.ResponseWriter, r *http.Request) { s.serveRequest(SlotHandler{Backend: broken}, w, r) }).Serve(clients)
-	http.Get("http://" + listener.Addr().String() + "/v1/slots/s")
+	go func() {
+		_ = newHTTPServer(s.Log, func(w http.ResponseWriter, r *http.Request) { s.serveRequest(SlotHandler{Backend: broken}, w, r) }).Serve(clients)
+	}()
+	_, _ = http.Get("http://" + listener.Addr().String() + "/v1/slots/s")
 }
 
 func openConn(t *testing.T, set *connSet) *conn {
@@ -164,7 +166,7 @@ func TestNoCallerIsClosedForMemoryWhileAStrangerIsOpen(t *testing.T) {
 		openConn(t, set)
 	}
 	set.memoryIsShort = func() bool { return set.count() > 1 }
-	if caller.noteArrival(checkBytes, 0); !slices.Contains(set.all(), caller) {
+	if _ = caller.noteArrival(checkBytes, 0); !slices.Contains(set.all(), caller) {
 		t.Error("the caller's connection was closed")
 	}
 }
@@ -175,7 +177,7 @@ func TestAtTheLimitOnConnectionsACallerTakesAStrangersPlace(t *testing.T) {
 		t.Fatal(err)
 	}
 	a := newAcceptor(listener, nil, 2, slog.New(slog.DiscardHandler))
-	defer a.Close()
+	defer func() { _ = a.Close() }()
 	a.conns.guarded = true
 	caller, stranger := openConn(t, a.conns), openConn(t, a.conns)
 	caller.identify()
@@ -218,7 +220,7 @@ func TestWhenMemoryIsShortStrangersAndHeavyConnectionsGoFirst(t *testing.T) {
 	for _, next := range []*conn{stranger, heavy} {
 		open := set.count()
 		set.memoryIsShort = func() bool { return set.count() == open }
-		if light.noteArrival(checkBytes, 0); set.count() != open-1 || slices.Contains(set.all(), next) {
+		if _ = light.noteArrival(checkBytes, 0); set.count() != open-1 || slices.Contains(set.all(), next) {
 			t.Fatalf("of %d connections %d are left, or the wrong ones", open, set.count())
 		}
 	}

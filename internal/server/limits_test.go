@@ -130,7 +130,7 @@ func TestARecordThatIsCutShortHarmsNobody(t *testing.T) {
 		io.WriteString(c, head("GET", "/v1/slots/s", "Pad: "+strings.Repeat("x", 1100))+strings.Repeat(get, 260)+head("GET", "/v1/slots/s?wait=1s"))
 		io.WriteString(c, strings.Repeat("x", 1100))
 		c.Conn.(*tls.Conn).NetConn().Write([]byte{0x15})
-		c.answers.Peek(1)
+		_, _ = c.answers.Peek(1)
 	}
 	eventually(t, "a proposal wins", func() bool { return a.propose("s", "v", "Idempotency-Key: k").StatusCode == 201 })
 }

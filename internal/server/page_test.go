@@ -34,7 +34,7 @@ func TestAnOperatorWatchesANodeDie(t *testing.T) {
 	mustSucceed(t, err)
 	go func() {
 		for i := 0; t.Context().Err() == nil; i++ {
-			c.Propose(t.Context(), fmt.Sprint("traffic/", i), nil)
+			_, _ = c.Propose(t.Context(), fmt.Sprint("traffic/", i), nil)
 			time.Sleep(10 * time.Millisecond)
 		}
 	}()
@@ -106,7 +106,7 @@ func serve(t *testing.T, cluster *admintest.Cluster) string {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/status", server.ServeStatusPage)
 	mux.HandleFunc("/v1/overview", func(w http.ResponseWriter, r *http.Request) {
-		json.NewEncoder(w).Encode(cluster.Overview())
+		_ = json.NewEncoder(w).Encode(cluster.Overview())
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

@@ -95,12 +95,12 @@ func TestHeadersThatAreCompletedAtOnceCountBeforeTheyAreParsed(t *testing.T) {
 			if _, err := io.CopyN(io.Discard, c, int64(len(input)-1)); err != nil {
 				t.Fatal(err)
 			}
-			c.Read(nil) // the read that waits for the last byte has begun
+			_, _ = c.Read(nil) // the read that waits for the last byte has begun
 			all = append(all, c)
 		}
 		set.memoryIsShort = watch
 		for _, c := range all {
-			c.Read(make([]byte, 1))
+			_, _ = c.Read(make([]byte, 1))
 		}
 		if parsing := set.count(); parsing*takes > process.MemoryLimit {
 			t.Errorf("%s: %d connections are about to take %d MiB", name, parsing, parsing*takes>>20)
@@ -136,7 +136,7 @@ func TestNothingIsExpectedOfAConnectionWhoseRequestsHaveBeenParsed(t *testing.T)
 		}
 	}
 	go serveClients(t.Context(), newHTTPServer(log, func(w http.ResponseWriter, r *http.Request) {
-		connOf(r).begin(w, r)
+		_ = connOf(r).begin(w, r)
 		io.Copy(io.Discard, r.Body)
 		settles("in a handler of " + r.Proto)
 	}), clients)

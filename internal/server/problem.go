@@ -86,7 +86,7 @@ func (p *Problem) lastResponse() []byte {
 		ContentLength: int64(len(p.body)), Body: io.NopCloser(strings.NewReader(p.body))}
 	p.describe(answer.Header)
 	var b bytes.Buffer
-	answer.Write(&b) // a buffer takes everything
+	_ = answer.Write(&b) // a buffer takes everything
 	return b.Bytes()
 }
 

@@ -253,7 +253,7 @@ func TestTheAuditLogNamesActsImportedSlotsAndRefusalsButNoValue(t *testing.T) {
 		lines, refusals := regexp.MustCompile(`event=refused `+event+` (?:repeats=(\d+))?`).FindAllStringSubmatch(l.log.String(), -1), 0
 		for _, line := range lines {
 			count := 1
-			fmt.Sscan(line[1], &count)
+			_, _ = fmt.Sscan(line[1], &count)
 			refusals += count
 		}
 		if len(lines) > 4 || refusals != 50 { // two lines a period, and a period may end meanwhile

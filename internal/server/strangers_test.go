@@ -180,7 +180,7 @@ func TestARequestEndsWithItsCredential(t *testing.T) {
 	must(t, os.WriteFile(path, without, 0o644))
 	eventually(t, "they have ended", func() bool { return root.reserved() == 0 })
 	defer time.AfterFunc(patience, func() { t.Error("the stream is still open"); calls.Close() }).Stop()
-	calls.Receive()
+	_, _ = calls.Receive()
 }
 
 func TestAPostedCancelDoesNotWaitForEver(t *testing.T) {
@@ -235,7 +235,7 @@ func TestAFloodersRefusalDoesNotHoldUpTheNextCallerOnItsConnection(t *testing.T)
 			for id := range uint64(40) {
 				calls.Send(stream.Call{ID: id, Kind: stream.Read, Slot: "s", Wait: time.Millisecond})
 			}
-			calls.Receive()
+			_, _ = calls.Receive()
 		})
 	}
 	flood.Wait()

@@ -61,7 +61,7 @@ func TestCallsWaitTheirTurnAndThoseBeyondAreRefusedLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, id := newTenant("a"), new(access.Identity)
 		for _, id.Rate = range []uint{1000, 100, 1} { // as after each reload
-			tenant.reserve(id, 1)
+			_, _ = tenant.reserve(id, 1)
 			time.Sleep(time.Minute)
 			var admitted uint
 			for range 100_000 { // for ten seconds

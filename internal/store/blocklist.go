@@ -148,7 +148,7 @@ func (t *listedTable) blocks() ([]block.Handle, error) {
 	if err != nil {
 		return nil, errors.Join(err, readable.Close())
 	}
-	defer reader.Close()
+	defer func() { _ = reader.Close() }()
 	return dataBlocks(reader)
 }
 

@@ -51,7 +51,7 @@ func indexedBlocks(table []byte) ([]block.Handle, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer reader.Close()
+	defer func() { _ = reader.Close() }()
 	return dataBlocks(reader)
 }
 

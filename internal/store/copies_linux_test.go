@@ -327,7 +327,7 @@ func onVolume(t *testing.T, mkfs string) *machine {
 	if out, err := exec.Command("mount", "-o", "loop", filepath.Join(m.base, "first.img"), live).CombinedOutput(); err != nil {
 		t.Skipf("cannot mount an image: %v %s", err, out)
 	}
-	t.Cleanup(func() { exec.Command("umount", "-l", live).Run() })
+	t.Cleanup(func() { _ = exec.Command("umount", "-l", live).Run() })
 	return newMachine(t, m.base)
 }
 

@@ -38,7 +38,7 @@ func TestATableIsWrittenWithPausesOnlyWhileCommitsAreFewAndGoOn(t *testing.T) {
 			}()
 			began := time.Now()
 			for range blocks {
-				table.Write(make([]byte, paceBytes))
+				_, _ = table.Write(make([]byte, paceBytes))
 			}
 			if took := time.Since(began); took < c.least || took > c.most {
 				t.Errorf("with %s a table took %v, want %v to %v", name, took, c.least, c.most)

@@ -29,7 +29,7 @@ func TestPendingCommitsReadAsIfEachWereAppliedAtOnce(t *testing.T) {
 			var err error
 			s.db, err = pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Merger: tallyMerger, DisableWAL: true})
 			check(err)
-			defer s.db.Close()
+			defer func() { _ = s.db.Close() }()
 		}
 		batch := eager.db.NewBatch()
 		key := func(t *rapid.T) []byte { return []byte(keys.Draw(t, "key")) }

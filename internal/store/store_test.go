@@ -128,7 +128,7 @@ func TestANodeRunsOnlyOnce(t *testing.T) {
 	opts.Dir, opts.FS = t.TempDir(), vfs.Default
 	first, err := store.Open(opts)
 	must(t, err)
-	defer first.Close()
+	defer func() { _ = first.Close() }()
 
 	if _, err := store.Open(opts); err == nil || !strings.Contains(err.Error(), "another process") {
 		t.Errorf("on the same directory: %v", err)

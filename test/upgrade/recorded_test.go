@@ -29,7 +29,7 @@ func unpack(t *testing.T, fixture string) *cluster {
 	c := newCluster(t, localtest.Binary(t))
 	files, err := zip.OpenReader(fixture)
 	c.check(err)
-	defer files.Close()
+	defer func() { _ = files.Close() }()
 	c.check(os.CopyFS(c.dir, files))
 	text, err := fs.ReadFile(files, "history.json")
 	c.check(err)

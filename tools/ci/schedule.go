@@ -214,9 +214,8 @@ func (t *task) wait(ctx context.Context) {
 	case <-ctx.Done():
 		t.session().signal(syscall.SIGTERM)
 		kill := time.AfterFunc(10*time.Second, func() { t.session().signal(syscall.SIGKILL) })
-		<-exited
+		t.err = errors.Join(context.Cause(ctx), <-exited)
 		kill.Stop()
-		t.err = context.Cause(ctx)
 	}
 	t.session().signal(syscall.SIGKILL)
 }

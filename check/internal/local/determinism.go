@@ -325,6 +325,7 @@ func (r *plainRun) emit(effect Effect) bool {
 			if r.monitor = next; objection != nil || difference != "" {
 				return false
 			}
+		case Goal:
 		}
 	}
 	return true

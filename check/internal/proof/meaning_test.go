@@ -45,8 +45,10 @@ func flipBits(t *testing.T, file []byte, flips int) (accepted, exposed int) {
 	for range flips {
 		bit, forged := random.IntN(8*len(body)), bytes.NewBufferString(string(magic)+"\n")
 		zipper, _ := gzip.NewWriterLevel(forged, gzip.NoCompression)
-		zipper.Write(slices.Concat(body[:bit/8], []byte{body[bit/8] ^ 1<<(bit%8)}, body[bit/8+1:]))
-		zipper.Close()
+		_, _ = zipper.Write(slices.Concat(body[:bit/8], []byte{body[bit/8] ^ 1<<(bit%8)}, body[bit/8+1:]))
+		if err := zipper.Close(); err != nil {
+			t.Error(err)
+		}
 		p, err := proof.Read(forged, func(string) (*local.Graph, error) { return graph, nil })
 		if err != nil {
 			continue

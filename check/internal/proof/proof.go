@@ -130,6 +130,7 @@ func (p *Proof) Check(ctx context.Context, workers int) []*Flaw {
 				views, check = wider, p.checkApproximation
 			case Covered:
 				views, check = nil, p.checkCover
+			case Expanded:
 			}
 			for _, view := range views {
 				if !used[view].Load() {

@@ -73,8 +73,9 @@ func (c *command) search(ladder []*check.System) (int, error) {
 			return exitViolation, c.explain(sys, report.Violation)
 		case check.Vacuous:
 			return exitError, nil
-		case check.Sampled, check.Incomplete:
+		case check.Sampled, check.Incomplete, check.Doubtful:
 			code = exitUnproven
+		case check.Safe:
 		}
 	}
 	return code, nil

@@ -73,7 +73,7 @@ func TestAStrangersChainIsNotSearchedNorCheckedForEachRequest(t *testing.T) {
 		}
 		stranger := shown{chain: access.NewChain(maze)}
 		o.expect(stranger, "unknown authority")
-		if n := testing.AllocsPerRun(3, func() { o.guard.Identify("", stranger.chain) }); n > 0 {
+		if n := testing.AllocsPerRun(3, func() { _, _ = o.guard.Identify("", stranger.chain) }); n > 0 {
 			t.Errorf("the chain was checked again, with %v allocations", n)
 		}
 	})

@@ -29,6 +29,7 @@ func (m *Message) topic() Kind {
 		return Prepare
 	case Accepted:
 		return Promise
+	case Prepare, Promise, Reject, Decided, Query, NoVote, HasVote, Pull, Page:
 	}
 	return m.Kind
 }

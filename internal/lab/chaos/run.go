@@ -260,7 +260,7 @@ func (r *run) startWatching(ctx context.Context) (stop func(), err error) {
 		cancel()
 		watching.Wait()
 		scratch.Close()
-		os.Remove(scratch.Name())
+		_ = os.Remove(scratch.Name())
 	}), nil
 }
 

@@ -116,6 +116,7 @@ func possibleWinners(ops []op, decided digest) map[proposal]bool {
 			delete(winners, o.proposal)
 		case Won:
 			maps.DeleteFunc(winners, func(p proposal, _ bool) bool { return p != o.proposal })
+		case NoAnswer, Refused, Shed, Undecided, Garbled, Unsent, Disconnected:
 		}
 	}
 	return winners

@@ -191,7 +191,7 @@ func (r *Report) writeTable(out io.Writer) {
 		}
 		f.writeRows(table, title)
 	}
-	table.Flush()
+	_ = table.Flush()
 }
 
 func (f Figures) writeRows(table io.Writer, title string) {

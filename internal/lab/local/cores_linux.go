@@ -1,6 +1,7 @@
 package local
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -59,6 +60,5 @@ func onCores(cores []int, start func() error) error {
 	if err := unix.SchedSetaffinity(0, &during); err != nil {
 		return err
 	}
-	defer unix.SchedSetaffinity(0, &before)
-	return start()
+	return errors.Join(start(), unix.SchedSetaffinity(0, &before))
 }

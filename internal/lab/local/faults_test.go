@@ -94,9 +94,13 @@ func TestFilesAreCutShortAndRotted(t *testing.T) {
 		t.Fatal(err)
 	}
 	dir := cluster.Nodes[0].Data
-	os.Mkdir(dir, 0o700)
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Error(err)
+	}
 	for _, name := range []string{"1.log", "2.sst"} {
-		os.WriteFile(filepath.Join(dir, name), make([]byte, 4), 0o600)
+		if err := os.WriteFile(filepath.Join(dir, name), make([]byte, 4), 0o600); err != nil {
+			t.Error(err)
+		}
 	}
 	for _, f := range faults(t, list) {
 		if err := rig.Apply(t.Context(), f); err != nil {

@@ -28,17 +28,16 @@ func (n *Node) Wipe() error {
 
 // Snapshot copies the node's data aside, in place of any earlier copy. A
 // running node is paused meanwhile.
-func (n *Node) Snapshot() error {
+func (n *Node) Snapshot() (err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.running() && !n.paused {
 		if err := n.signal(sigstop); err != nil {
 			return err
 		}
-		defer n.signal(sigcont)
+		defer func() { err = errors.Join(err, n.signal(sigcont)) }()
 	}
 	// SIGSTOP lets a system call under way finish, so a file may still vanish.
-	var err error
 	for range 10 {
 		if err = TakeImage(n.Data, n.snapshotDir()); !os.IsNotExist(err) {
 			break

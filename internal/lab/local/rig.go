@@ -236,6 +236,7 @@ func settled(n *NodeState, _ workload.Fault) {
 		n.Role = Member
 	case Leaving:
 		n.Role = Outside
+	case Member, Outside:
 	}
 }
 

@@ -14,7 +14,7 @@ func TestAFalseLengthIsRefusedOnceTheTrueFrameHasArrived(t *testing.T) {
 		var f frame
 		for _, size := range sizes {
 			message := make([]byte, size)
-			random.Read(message)
+			_, _ = random.Read(message)
 			f.add(message, maxFrame)
 		}
 		sound := f.seal(stamps{Sent: 7, Echo: 5, Held: 1})

@@ -43,7 +43,7 @@ func TestConcurrentSendersLoseNothingAndKeepTheirOrder(t *testing.T) {
 	var next [senders]int
 	for range senders * each {
 		var sender, i int
-		fmt.Sscan(two.next(t).text, &sender, &i)
+		_, _ = fmt.Sscan(two.next(t).text, &sender, &i)
 		if i != next[sender] {
 			t.Fatalf("sender %d: got %d, want %d", sender, i, next[sender])
 		}

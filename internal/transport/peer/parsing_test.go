@@ -16,10 +16,10 @@ func TestOnlyAFewStrangersAreParsedAtOnce(t *testing.T) {
 			go func() { far.Write([]byte("hello")); far.Close() }()
 			go func() {
 				c, b := &handshakeConn{Conn: near, room: maxClientHello, turns: all.turns}, make([]byte, 5)
-				c.Read(b)
+				_, _ = c.Read(b)
 				parsing.Add(1)
 				<-parsed
-				c.Read(b) // which ends its turn
+				_, _ = c.Read(b) // which ends its turn
 			}()
 		}
 		if synctest.Wait(); parsing.Load() != maxParsing {

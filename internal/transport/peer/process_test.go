@@ -69,7 +69,7 @@ func spawn(t testing.TB, b *book, one *station, count int) (ids []uint32, proces
 		cmd := exec.Command(os.Args[0])
 		cmd.Env = append(os.Environ(), fmt.Sprint("ECHO_NODE=", id), "ECHO_TO="+one.address)
 		cmd.Stderr = os.Stderr
-		cmd.StdinPipe()
+		_, _ = cmd.StdinPipe()
 		out, _ := cmd.StdoutPipe()
 		if err := cmd.Start(); err != nil {
 			t.Fatal(err)
@@ -78,8 +78,8 @@ func spawn(t testing.TB, b *book, one *station, count int) (ids []uint32, proces
 			if !t.Failed() {
 				cmd.Process.Kill()
 			}
-			cmd.Process.Signal(syscall.SIGQUIT) // it then prints what it was doing
-			cmd.Process.Signal(syscall.SIGCONT)
+			_ = cmd.Process.Signal(syscall.SIGQUIT) // it then prints what it was doing
+			_ = cmd.Process.Signal(syscall.SIGCONT)
 			if err := cmd.Wait(); t.Failed() {
 				t.Logf("node %d ended with: %v", id, err)
 			}
@@ -102,10 +102,14 @@ func TestAPausedNodeIsDownToOthersButBlamesNobody(t *testing.T) {
 	one := start(t, &b, 1)
 	_, processes := spawn(t, &b, one, 1)
 
-	processes[0].Signal(syscall.SIGSTOP)
+	if err := processes[0].Signal(syscall.SIGSTOP); err != nil {
+		t.Error(err)
+	}
 	one.sees(t, 2, false)
 	time.Sleep(3 * time.Second) // for abandoned dials to pile up
-	processes[0].Signal(syscall.SIGCONT)
+	if err := processes[0].Signal(syscall.SIGCONT); err != nil {
+		t.Error(err)
+	}
 	one.sees(t, 2, true)
 
 	eventually(t, "it answers", func() bool { one.tell(2, peer.Urgent, "downs?"); return len(one.inbox) > 0 })
@@ -114,7 +118,9 @@ func TestAPausedNodeIsDownToOthersButBlamesNobody(t *testing.T) {
 
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		panic(err)
+	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 

@@ -20,7 +20,7 @@ func MakeRoom() int {
 	}
 	room := int(min(limit.Cur, maxRoom))
 	if last, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, room-1); err == nil {
-		unix.Close(last)
+		_ = unix.Close(last)
 	}
 	return room
 }

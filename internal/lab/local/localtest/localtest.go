@@ -41,7 +41,7 @@ func Main(m *testing.M) {
 	if buildDir, err = os.MkdirTemp("", "verdict-binary-"); err != nil {
 		panic(err)
 	}
-	defer os.RemoveAll(buildDir)
+	defer func() { _ = os.RemoveAll(buildDir) }()
 	m.Run()
 }
 

@@ -266,7 +266,7 @@ func (c *conn) LocalAddr() net.Addr  { return c.address }
 func (c *conn) RemoteAddr() net.Addr { return c.peer.address }
 
 func (c *conn) SetDeadline(t time.Time) error {
-	c.SetWriteDeadline(t)
+	_ = c.SetWriteDeadline(t)
 	return c.SetReadDeadline(t)
 }
 
@@ -309,7 +309,7 @@ func (l *listener) Close() error {
 		l.world.strike("leave", p.machine)
 	}
 	for _, c := range l.backlog {
-		c.Close()
+		_ = c.Close()
 	}
 	l.closed, l.backlog = true, nil
 	l.waiter.wake()
