@@ -36,8 +36,6 @@ import (
 type Decision struct {
 	Slot string
 	paxos.Proposal
-	// timeLooksMarked is set for a line that has no "plain_key", and a time that passes for the access.PlainMark.
-	timeLooksMarked bool
 }
 
 // line is a Decision in JSON, whose strings cannot hold what is not UTF-8.
@@ -51,7 +49,7 @@ type proposal struct {
 	ValueBase64 []byte    `json:"value_base64,omitempty"`
 	Key         *string   `json:"key,omitempty"`
 	KeyBase64   []byte    `json:"key_base64,omitempty"`
-	PlainKey    bool      `json:"plain_key,omitempty"` // see access.PlainMark
+	PlainKey    bool      `json:"plain_key,omitempty"` // the key looks like IDENTITY:KEY, and has no owner
 	At          time.Time `json:"at,omitzero"`
 }
 
@@ -61,7 +59,7 @@ var lastTime = time.Date(9999, 12, 31, 23, 59, 59, 999e6, time.UTC)
 // Time returns when the winning proposal was first seen, in UTC. A time after the year 9999, which release 0.1.0
 // would import, is given as the end of that year.
 func (d Decision) Time() time.Time {
-	return time.UnixMilli(int64(min(access.Unmarked(d.At), uint64(lastTime.UnixMilli())))).UTC()
+	return time.UnixMilli(int64(min(d.At, uint64(lastTime.UnixMilli())))).UTC()
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -71,9 +69,9 @@ func (d Decision) MarshalJSON() ([]byte, error) {
 
 func proposalOf(from paxos.Proposal) (p proposal) {
 	p.Value, p.ValueBase64 = split(from.Value)
-	p.Key, p.KeyBase64 = split(from.Key)
-	// No client can send a longer key, so there the mark is only a time that was imported.
-	if p.PlainKey = access.IsPlain(from.At) && len(from.Key) <= topology.MaxKey; access.Unmarked(from.At) != 0 {
+	p.Key, p.KeyBase64 = split(from.JoinedKey())
+	_, _, looksOwned := paxos.SplitJoinedKey(from.Key)
+	if p.PlainKey = looksOwned && from.Owner == ""; from.At != 0 {
 		p.At = Decision{Proposal: from}.Time()
 	}
 	return p
@@ -98,19 +96,18 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 		return errors.New(`not a decision such as {"slot": "a", "value": "b", "key": "c", "at": "2027-01-31T12:00:00Z"}`)
 	}
 	value, badValue := join("value", l.Value, l.ValueBase64, 0, topology.MaxValue)
-	key, badKey := join("key", l.Key, l.KeyBase64, 1, access.MaxOwnedKey)
+	key, badKey := join("key", l.Key, l.KeyBase64, 1, topology.MaxLabel+len(":")+topology.MaxKey)
 	if l.At.UnixMilli() > lastTime.UnixMilli() {
 		return errors.New("the time is after the year 9999 in UTC, so it could not be exported again")
 	}
 	*d = Decision{Slot: l.Slot, Proposal: paxos.Proposal{Key: key, Value: value, At: uint64(max(0, l.At.UnixMilli()))}}
-	d.timeLooksMarked = !l.PlainKey && access.IsPlain(d.At)
-	if l.PlainKey {
-		if d.At = access.Unmarked(d.At); d.At > access.MaxMarkedTime || len(key) > topology.MaxKey {
-			return errors.New(`no export has "plain_key" with so late a time or so long a key`)
+	if l.PlainKey && len(key) > topology.MaxKey {
+		return errors.New(`no export has "plain_key" with so long a key`)
+	} else if owner, bare, ok := paxos.SplitJoinedKey(key); ok && !l.PlainKey {
+		if d.Proposal, ok = paxos.JoinedProposal(owner, bare, value, d.At); !ok {
+			return errors.New(`a time in the years 6429 to 6708 is how release 0.1.0 shows a key that has no identity: ` +
+				`if that exported it, add "plain_key": true to its line; if not, correct the time`)
 		}
-		d.At += access.PlainMark
-	} else if access.IsPlain(d.At) && len(key) > topology.MaxKey {
-		return errors.New("a time in the years 6429 to 6708 marks a key that has no identity, and this key is too long for that")
 	}
 	return errors.Join(topology.CheckName(l.Slot), badValue, badKey)
 }
@@ -413,12 +410,6 @@ type Keys struct {
 // Apply gives the decisions their final keys, or fails if a winner's retry would lose.
 // exists says whether the cluster has an identity, and is nil for a cluster without TLS.
 func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) error {
-	for _, d := range decisions {
-		if d.timeLooksMarked {
-			return fmt.Errorf(`the time of slot %q is in the years 6429 to 6708, which is how release 0.1.0 shows a key that has no identity: `+
-				`if that exported it, add "plain_key": true to its line; if not, correct the time`, d.Slot)
-		}
-	}
 	switch {
 	case k.Identity == "" && (exists == nil || k.Verbatim):
 		return nil
@@ -431,17 +422,17 @@ func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) err
 	}
 	for i := range decisions {
 		d := &decisions[i]
-		owner, _, owned := strings.Cut(d.Key, ":")
+		_, _, looksOwned := paxos.SplitJoinedKey(d.Key)
 		switch {
-		case k.Identity != "" && len(d.Key) > topology.MaxKey:
+		case k.Identity != "" && len(d.JoinedKey()) > topology.MaxKey:
 			return fmt.Errorf("the key of slot %q is longer than the %d bytes that a client can send", d.Slot, topology.MaxKey)
-		case k.Identity != "" && access.MayBeOwned(d.Key) && exists(owner) && !access.IsPlain(d.At):
+		case k.Identity != "" && d.Owner != "" && exists(d.Owner):
 			return fmt.Errorf(`the key of slot %q begins with the identity %s already, and with another before it the winner's retry would lose: `+
-				`if it was won with TLS, give --verbatim-keys in place of --identity; if not, add "plain_key": true to its line`, d.Slot, owner)
+				`if it was won with TLS, give --verbatim-keys in place of --identity; if not, add "plain_key": true to its line`, d.Slot, d.Owner)
 		case k.Identity != "":
-			d.Key, d.At = (&access.Identity{Name: k.Identity}).Own(d.Key), access.Unmarked(d.At)
-		case access.IsPlain(d.At): // any identity's retry wins
-		case !owned || !exists(owner):
+			d.Proposal = paxos.Proposal{Owner: k.Identity, Key: d.JoinedKey(), Value: d.Value, At: d.At}
+		case d.Owner == "" && looksOwned: // any identity's retry wins
+		case !exists(d.Owner):
 			return fmt.Errorf("the key of slot %q is not IDENTITY:KEY for an identity in %s, so the winner's retry could lose: "+
 				"say whose the keys are with --identity, or make the identity first, or give --verbatim-keys if it is gone for good or TLS was turned on after this slot was won", d.Slot, access.AccessFile)
 		}

@@ -16,7 +16,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
@@ -57,7 +56,6 @@ func TestALineThatLeavesRoomForAGuessIsRefused(t *testing.T) {
 		`{"slot": "a\udcff", "value": "v", "key": "k"}`,
 		`{"slot": "a", "value": "\\\ud83d", "key": "k"}`,
 		`{"slot": "a", "value": "v", "key": "k", "at": "9999-12-31T23:59:59-05:00"}`,
-		`{"slot": "a", "value": "v", "key": "app:` + strings.Repeat("k", topology.MaxKey) + `", "at": "6500-01-01T00:00:00Z"}`,
 		`{"slot": "\u0000map/1", "value": "v", "key": "k"}`,
 	} {
 		if json.Unmarshal([]byte(line), new(admin.Decision)) == nil {
@@ -180,10 +178,10 @@ func TestADecisionWithAnyTimeCanBeExportedAndImported(t *testing.T) {
 }
 
 func TestALongKeyWithATimeThatLooksMarkedCanBeExportedAndImported(t *testing.T) {
-	key := "app:" + strings.Repeat("k", topology.MaxKey)
-	line, err := json.Marshal(admin.Decision{Slot: "a", Proposal: paxos.Proposal{Key: key, At: access.PlainMark + 7}})
+	key := strings.Repeat("k", topology.MaxKey)
+	line, err := json.Marshal(admin.Decision{Slot: "a", Proposal: paxos.Proposal{Owner: "app", Key: key, At: 1<<47 + 7}})
 	var got admin.Decision
-	if err = errors.Join(err, json.Unmarshal(line, &got)); err != nil || got.Key != key || got.At != 7 {
+	if err = errors.Join(err, json.Unmarshal(line, &got)); err != nil || got.Owner != "app" || got.Key != key || got.At != 1<<47+7 {
 		t.Errorf("%s became %+v: %v", line, got, err)
 	}
 }
@@ -191,19 +189,18 @@ func TestALongKeyWithATimeThatLooksMarkedCanBeExportedAndImported(t *testing.T) 
 func TestAnImportPutsNoIdentityBeforeAKeyThatMayHaveOne(t *testing.T) {
 	exists := func(identity string) bool { return identity == "app" || identity == "other" }
 	for _, c := range []struct {
-		key  string
-		at   uint64
-		want string // nothing, if it is refused
+		owner, key string
+		want       string // nothing, if it is refused
 	}{
-		{"k", 1, "app:k"},
-		{"order:7", 1, "app:order:7"},
-		{"app:7", access.PlainMark + 1, "app:app:7"},
-		{"app:7", 1, ""},
-		{"other:7", 1, ""},
+		{"", "k", "app:k"},
+		{"", "order:7", "app:order:7"},
+		{"", "app:7", "app:app:7"},
+		{"app", "7", ""},
+		{"other", "7", ""},
 	} {
-		decisions := []admin.Decision{{Slot: "a", Proposal: paxos.Proposal{Key: c.key, At: c.at}}}
+		decisions := []admin.Decision{{Slot: "a", Proposal: paxos.Proposal{Owner: c.owner, Key: c.key}}}
 		err := admin.Keys{Identity: "app"}.Apply(decisions, exists)
-		if (err != nil) != (c.want == "") || err == nil && decisions[0].Key != c.want {
+		if (err != nil) != (c.want == "") || err == nil && decisions[0].JoinedKey() != c.want {
 			t.Errorf("%+v: the key is %q: %v", c, decisions[0].Key, err)
 		}
 	}

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 
-	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 )
@@ -49,7 +48,6 @@ func Inspect(ctx context.Context, n *node.Node, slot string) Inspection {
 	var merged paxos.Record
 	for _, found := range n.Records().Inspect(ctx, slot) {
 		record := found.Record
-		record.Proposal.At = access.Unmarked(record.Proposal.At) // which the command of release 0.1.0 would refuse
 		h := Holding{
 			Node: found.Node, Seat: found.Seat, Home: found.Seat == route.Order[0], State: found.State,
 			Decided: record.Decided, Promised: ballot(record.Promised), Voted: ballot(record.Voted),

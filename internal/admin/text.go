@@ -140,7 +140,7 @@ func (in Inspection) String() string {
 		}
 		if d := in.Decision; d != nil {
 			row("decided", quote(d.Value))
-			row("won by key", strconv.Quote(d.Key))
+			row("won by key", strconv.Quote(d.JoinedKey()))
 			row("proposed at", d.Time().Format("2006-01-02 15:04:05.000 MST"))
 		} else if in.Conflict != nil {
 			row("decided", "MORE THAN ONCE; see 'verdict conflicts'")
@@ -171,9 +171,9 @@ func (h Holding) holds(decision *Decision) string {
 	case p == nil:
 		return "no vote"
 	case !h.Decided:
-		return fmt.Sprintf("a vote for %s, key %q", quote(p.Value), p.Key)
+		return fmt.Sprintf("a vote for %s, key %q", quote(p.Value), p.JoinedKey())
 	case decision == nil || !p.Same(decision.Proposal):
-		return fmt.Sprintf("ANOTHER DECISION: %s, key %q", quote(p.Value), p.Key)
+		return fmt.Sprintf("ANOTHER DECISION: %s, key %q", quote(p.Value), p.JoinedKey())
 	}
 	return "the decision"
 }

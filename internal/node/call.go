@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -133,8 +132,8 @@ func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, don
 		req.Proposal.Key = randomKey()
 	}
 	now := time.Now()
-	if req.Propose && access.Unmarked(req.Proposal.At) == 0 {
-		req.Proposal.At += uint64(now.UnixMilli())
+	if req.Propose && req.Proposal.At == 0 {
+		req.Proposal.At = uint64(now.UnixMilli())
 	}
 	c := n.newCall(&req)
 	c.req = replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal}
@@ -466,12 +465,12 @@ var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen
 // Answered implements Asker.
 func (a *attempt) Answered(out *OutputBatch, outcome replica.Outcome, value string) {
 	c := a.call
-	if outcome != replica.Refused {
-		c.finish(out, Result{Outcome: outcomes[outcome], Value: value})
+	if outcome == replica.Unclear {
+		c.finish(out, c.node.unclear())
 		return
 	}
-	if result := (Result{Outcome: Unavailable, Reason: value}); result.WinnerUnknown() { // every replica would say the same
-		c.finish(out, result)
+	if outcome != replica.Refused {
+		c.finish(out, Result{Outcome: outcomes[outcome], Value: value})
 		return
 	}
 	c.mu.Lock()
@@ -601,7 +600,7 @@ func (f forwarder) Answered(out *OutputBatch, outcome replica.Outcome, value str
 }
 
 func (f *forwards) receiveReply(out *OutputBatch, r *wire.Reader) error {
-	id, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Conflict))), r.Text()
+	id, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Unclear))), r.Text()
 	if r.Finish() != nil || outcome == 0 {
 		return wire.ErrMalformed
 	}

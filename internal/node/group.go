@@ -280,7 +280,7 @@ func (g *group) ask(req *replicaRequest, from Asker) {
 	a := ask{slot: req.Slot, proposes: req.Propose, proposal: req.Proposal, asker: from, since: time.Now()}
 	if req.Propose {
 		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
-		g.replica.Propose(id, req.Slot, req.Proposal)
+		g.replica.ProposeUnder(g.node.security(req.Proposal.Key), id, req.Slot, req.Proposal)
 	} else {
 		g.replica.Read(id, req.Slot)
 	}
@@ -294,10 +294,6 @@ func (g *group) ask(req *replicaRequest, from Asker) {
 func (g *group) answer(out *OutputBatch, answer replica.Answer) {
 	a := g.asks[answer.Request]
 	delete(g.asks, answer.Request)
-	outcome, value := answer.Outcome, answer.Decision.Value
-	if outcome == replica.Won || outcome == replica.Lost && a.proposal.Value == value {
-		outcome, value = g.node.reconsider(outcome, a.proposal, answer.Decision)
-	}
-	out.Answer(a.asker, outcome, value)
+	out.Answer(a.asker, answer.Outcome, answer.Decision.Value)
 	g.closeIfDone(out, a.slot)
 }

@@ -40,7 +40,7 @@ func crowded(l peer.Load) bool { return l.Small >= 1 && l.Delay > queueDelay }
 // large reports whether the request's messages may be large. Their ballot and epoch take up to envelope bytes.
 func (r *replicaRequest) large() bool {
 	const envelope = 160
-	return len(r.Slot)+len(r.Proposal.Key)+len(r.Proposal.Value)+envelope >= peer.Large
+	return len(r.Slot)+len(r.Proposal.Owner)+len(r.Proposal.Key)+len(r.Proposal.Value)+envelope >= peer.Large
 }
 
 // majorityNeeds reports whether a group has a majority in reach, but none without a link that is in some state.

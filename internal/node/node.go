@@ -13,7 +13,7 @@
 //
 //   - retry.go: when a round is tried again, and when it gives way to another
 //   - links.go: what is not begun while the links between nodes are full
-//   - identity.go: a retry whose key has gained or lost an identity since it won
+//   - security.go: what the core is told of TLS, to judge a retry whose key has gained or lost its owner
 //   - wait.go: reads that wait for a decision
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
 //   - copying.go, repair.go: copying what was missed, in the background

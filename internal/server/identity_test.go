@@ -125,12 +125,8 @@ func TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName(t *testing.T) {
 			m.as(billing).propose(slot, "v", "Idempotency-Key: billing:7").is(201, "v")
 		}
 	}
-	for path, unwanted := range map[string]string{
-		"/v1/decisions?prefix=slot": "winner", "/v1/inspect?slot=slot": "plain_key", fmt.Sprint("/v1/export?group=", group): "plain_key",
-	} {
-		if got := a.as(billing).askInHTTP1("GET", path, ""); got.StatusCode != http.StatusOK || strings.Contains(got.body, unwanted) {
-			t.Errorf("%s gives %s", path, got.body)
-		}
+	if got := a.as(billing).askInHTTP1("GET", "/v1/decisions?prefix=slot", ""); got.StatusCode != http.StatusOK || strings.Contains(got.body, "winner") {
+		t.Errorf("the listing gives %s", got.body)
 	}
 }
 
@@ -168,6 +164,7 @@ func TestNoOtherIdentityIsToldThatItWonWithTLSOrAfterItIsTurnedOff(t *testing.T)
 		m.propose("slot", "v", "Idempotency-Key: alice:k").is(201, "v")
 		m.propose("slot", "v", "Idempotency-Key: bob:k").is(200, "v")
 		m.propose("slot", "w", "Idempotency-Key: k").is(200, "v")
+		m.askInHTTP1("GET", "/v1/decisions?prefix=slot", "").has(`"winner":"alice","key":"k"`)
 	}
 }
 

@@ -5,12 +5,12 @@ import (
 	"encoding/base64"
 	"hash/crc32"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node"
@@ -89,12 +89,10 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 func listed(entry replica.Entry, reader *access.Identity) stream.Listed {
 	won := admin.Decision{Proposal: entry.Record.Proposal}
 	d := stream.Listed{Slot: entry.Slot, Value: []byte(won.Value), At: won.Time()}
-	if reader == nil {
+	if reader == nil && won.Format4 == paxos.Joined { // a cluster without TLS most likely took the key as it stands
+		d.Key = won.JoinedKey()
+	} else if d.Winner = won.Owner; reader == nil || reader.Name == won.Owner {
 		d.Key = won.Key
-	} else if winner, key, _ := strings.Cut(won.Key, ":"); access.MayBeOwned(won.Key) && !access.IsPlain(won.At) {
-		if d.Winner = winner; winner == reader.Name {
-			d.Key = key
-		}
 	}
 	return d
 }

@@ -21,7 +21,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 )
@@ -223,9 +222,6 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 	}
 	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(listing.Decisions)), Next: listing.Next}
 	for _, entry := range listing.Decisions {
-		if query.Get("plain_keys") != "true" { // release 0.1.0 refuses a line with a member that it does not know
-			entry.Record.Proposal.At = access.Unmarked(entry.Record.Proposal.At)
-		}
 		if entry.Record.Conflicted() {
 			page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))
 		} else {

@@ -176,7 +176,7 @@ func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Durat
 		return
 	}
 	if t.outcomes[outcome].Inc(); outcome == node.Won {
-		t.decidedBytes.Add(float64(len(req.Slot) + len(req.Proposal.Key) + len(req.Proposal.Value)))
+		t.decidedBytes.Add(float64(len(req.Slot) + len(req.Proposal.Owner) + len(":") + len(req.Proposal.Key) + len(req.Proposal.Value)))
 	}
 	if req.Wait == 0 && outcome != node.Overloaded {
 		t.duration.Observe(took.Seconds())

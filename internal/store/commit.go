@@ -209,7 +209,7 @@ func sizeOf(updates []Update) (size int) {
 
 // sizeOfRecord is a little more than a record takes with its slot, ballots included.
 func sizeOfRecord(slot string, r paxos.Record) int {
-	return len(slot) + len(r.Proposal.Key) + len(r.Proposal.Value) + len(r.Dispute) + 48
+	return len(slot) + len(r.Proposal.Owner) + len(r.Proposal.Key) + len(r.Proposal.Value) + len(r.Dispute) + 48
 }
 
 // A slot with conflicting decisions also has a key in an index, written in the same

@@ -13,7 +13,6 @@ package access
 
 import (
 	"bytes"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -70,18 +69,6 @@ type Identity struct {
 	Tokens []tokenEntry `yaml:"tokens,omitempty"`
 	// Subjects name its certificates that lack Verdict's URI, such as "CN=billing" or "DNS:billing.example.com".
 	Subjects []string `yaml:"subjects,omitempty,flow"`
-}
-
-// MaxOwnedKey is the most bytes that Own returns.
-const MaxOwnedKey = topology.MaxLabel + len(":") + topology.MaxKey
-
-// Own returns an idempotency key as it is decided: NAME:KEY. No name has a
-// colon, so no other identity can produce it, and any credential of this one can.
-func (id *Identity) Own(key string) string {
-	if key == "" {
-		key = rand.Text()
-	}
-	return id.Name + ":" + key
 }
 
 // tokenEntry is all that a node knows of a token. A fast hash will do, since a

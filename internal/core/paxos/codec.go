@@ -41,14 +41,43 @@ func ReadBallot(r *wire.Reader) Ballot {
 // ReadSeat decodes a seat that was written as a varint.
 func ReadSeat(r *wire.Reader) Seat { return Seat(r.UpTo(MaxSeats - 1)) }
 
+// A proposal is encoded as a zero byte, a tag that says which fields follow, and those fields. In format 4 it began
+// with the length of its key, which was zero only for the zero Proposal. That is three zero bytes in both formats.
+const (
+	noProposal    = iota // another zero byte
+	plainProposal        // Key, Value, At
+	ownedProposal        // Owner, Key, Value, At
+)
+
 // Append appends the proposal's encoding to b.
 func (p Proposal) Append(b []byte) []byte {
+	switch {
+	case p.Format4 != 0:
+		return p.appendFormat4(b)
+	case p.Owner != "":
+		b = wire.AppendString(append(b, 0, ownedProposal), p.Owner)
+	case p == Proposal{}:
+		return append(b, 0, noProposal, 0)
+	default:
+		b = append(b, 0, plainProposal)
+	}
 	return wire.AppendUint(wire.AppendString(wire.AppendString(b, p.Key), p.Value), p.At)
 }
 
 // ReadProposal decodes what Proposal.Append wrote.
-func ReadProposal(r *wire.Reader) Proposal {
-	return Proposal{Key: r.Text(), Value: r.Text(), At: r.Uint()}
+func ReadProposal(r *wire.Reader) (p Proposal) {
+	if key := r.Text(); key != "" {
+		return readFormat4(r, key)
+	}
+	switch r.UpTo(ownedProposal) {
+	case noProposal:
+		r.UpTo(0)
+		return p
+	case ownedProposal:
+		p.Owner = r.Text()
+	}
+	p.Key, p.Value, p.At = r.Text(), r.Text(), r.Uint()
+	return p
 }
 
 // disputedRecord begins a record that has a Dispute. Any other begins with Decided, as 0 or 1.

@@ -79,7 +79,9 @@ func readDisputed(r *wire.Reader) (all []disputed) {
 // that was decided at two times is no conflict, and keeps the earlier time.
 func recordOf(decisions []disputed) Record {
 	slices.SortFunc(decisions, func(a, b disputed) int {
-		return cmp.Or(strings.Compare(a.Key, b.Key), strings.Compare(a.Value, b.Value), cmp.Compare(a.At, b.At))
+		// The joined key comes first because that is the order of the disputes that format 4 stored.
+		return cmp.Or(strings.Compare(a.JoinedKey(), b.JoinedKey()), strings.Compare(a.Value, b.Value),
+			strings.Compare(a.Owner, b.Owner), cmp.Compare(a.At, b.At), cmp.Compare(a.Format4, b.Format4))
 	})
 	var distinct []disputed
 	for _, d := range decisions {

@@ -3,15 +3,20 @@ package paxos
 // Proposal is what a slot decides. The key is part of it, so that two clients
 // who propose the same value do not both win.
 type Proposal struct {
+	// Owner is the identity that chose Key. It is empty for a proposal that was made without TLS.
+	Owner string
 	Key   string
 	Value string
 	// At is when a node first saw the proposal, in Unix milliseconds by that
 	// node's clock. It is carried along for people to read; no rule looks at it.
-	At uint64
+	At      uint64
+	Format4 Format4
 }
 
 // Same reports whether p and other are one proposal, perhaps made at two times.
-func (p Proposal) Same(other Proposal) bool { return p.Key == other.Key && p.Value == other.Value }
+func (p Proposal) Same(other Proposal) bool {
+	return p.Owner == other.Owner && p.Key == other.Key && p.Value == other.Value
+}
 
 // Record is an acceptor's whole state for one slot. The zero Record is a slot
 // that it has never heard of.

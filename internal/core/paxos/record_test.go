@@ -76,8 +76,9 @@ func TestARecordSurvivesItsEncoding(t *testing.T) {
 func TestRecordsAreEncodedAsTheyAlwaysWere(t *testing.T) {
 	proposal, home := paxos.Proposal{Key: "k", Value: "v", At: 300}, paxos.Ballot{Seat: 1, Era: 2, Boot: 3}
 	for want, record := range map[string]paxos.Record{
-		"01016b0176ac02": paxos.Decision(proposal),
-		"00040000000000000000000001030000000000000002016b0176ac02": {Promised: paxos.Ballot{Round: 4}, Voted: home, Proposal: proposal},
+		"010001016b0176ac02": paxos.Decision(proposal),
+		"010002016f016b0000": paxos.Decision(paxos.Proposal{Owner: "o", Key: "k"}),
+		"000400000000000000000000010300000000000000020001016b0176ac02": {Promised: paxos.Ballot{Round: 4}, Voted: home, Proposal: proposal},
 	} {
 		if got := hex.EncodeToString(record.Append(nil)); got != want {
 			t.Errorf("%+v is %s, and was %s", record, got, want)

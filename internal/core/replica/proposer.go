@@ -6,24 +6,25 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 type proposer struct {
 	id       RequestID
 	proposal paxos.Proposal
+	security Security
 }
 
-// outcome compares the key and the value, so a retry wins again and a rival
-// with the same value does not.
 func (p proposer) outcome(decision paxos.Proposal) Outcome {
-	if p.proposal.Same(decision) {
-		return Won
-	}
-	return Lost
+	return Judge(p.proposal, decision, p.security)
 }
 
-// Propose asks that the slot decide p. The answer is Won, Lost, Refused or Conflict.
+// Propose is ProposeUnder for a caller to whom TLS makes no difference, because no proposal has an owner.
 func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
+	r.ProposeUnder(WithTLS, id, slot, p)
+}
+
+// ProposeUnder asks that the slot decide p. The answer is one that Judge gives, or else Refused or Conflict.
+func (r *Replica) ProposeUnder(security Security, id RequestID, slot string, p paxos.Proposal) {
 	record, ok := r.admit(id, slot)
 	if !ok {
 		return
 	}
-	request := proposer{id, p}
+	request := proposer{id, p, security}
 	if record.Decided {
 		r.answer(id, request.outcome(record.Proposal), record.Proposal)
 		return

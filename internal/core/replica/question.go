@@ -26,10 +26,12 @@ const (
 	Refused
 	// Conflict: the slot was decided more than once, and waits for an operator.
 	Conflict
+	// Unclear: the slot decided this value, but nothing shows whether it decided this proposal: see winner.go.
+	Unclear
 )
 
 func (o Outcome) String() string {
-	return [...]string{"invalid", "won", "lost", "chosen", "undecided", "refused", "conflict"}[o]
+	return [...]string{"invalid", "won", "lost", "chosen", "undecided", "refused", "conflict", "unclear"}[o]
 }
 
 // Answer ends a request.

@@ -181,7 +181,7 @@ func (r *run) judgeExport(export Export) error {
 	r.history.CheckExport(func(yield func(history.Decision) bool) {
 		for lines := json.NewDecoder(bufio.NewReader(file)); lines.More(); {
 			var d admin.Decision
-			if err = lines.Decode(&d); err != nil || !yield(history.Decision{Slot: d.Slot, Key: d.Key, Value: d.Value}) {
+			if err = lines.Decode(&d); err != nil || !yield(history.Decision{Slot: d.Slot, Key: d.JoinedKey(), Value: d.Value}) {
 				return
 			}
 		}

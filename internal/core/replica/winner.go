@@ -1,0 +1,50 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/core/paxos"
+
+// Did this proposal win? It did if the decision has its owner, key and value. So a retry wins again, and a rival with
+// the same value, or another identity with the same key, does not.
+//
+// A key has an owner only with TLS. If TLS has been turned on or off since the win, the winner's retry therefore has
+// another owner than the decision. With equal values:
+//
+//	decided              asked                  outcome
+//	7, no owner          7 of any identity      Won: the key belonged to whoever had it, and still does
+//	7 of billing         billing:7, no TLS      Won: without TLS that is how a caller names its identity
+//	7 of billing         7, no TLS              Unclear: the caller may be billing, or an identity that lost with 7
+//	7 of job, Joined     job:7 of any identity  Unclear unless AlwaysTLS: release 0.1.0 may have taken job:7 without TLS
+//
+// Anything else has lost.
+
+// Security is what a node knows of the cluster's use of TLS, when it is asked a proposal.
+type Security uint8
+
+const (
+	// WithTLS: callers have identities, but the cluster may once have run without.
+	WithTLS Security = iota
+	// AlwaysTLS: the node has never run without TLS, and the proposal's key begins with the name of an identity.
+	AlwaysTLS
+	// WithoutTLS: callers have no identities.
+	WithoutTLS
+)
+
+// Judge returns what a proposal is told of its slot's decision: Won, Lost or Unclear.
+func Judge(asked, decided paxos.Proposal, security Security) Outcome {
+	switch {
+	case asked.Same(decided):
+		return Won
+	case asked.Value != decided.Value:
+		return Lost
+	case security == WithoutTLS && asked.JoinedKey() == decided.JoinedKey():
+		return Won
+	case security == WithoutTLS && asked.Owner == "" && asked.Key == decided.Key:
+		return Unclear
+	case security == WithoutTLS || asked.Owner == "": // with TLS, only an import has no owner
+		return Lost
+	case decided.Owner == "" && asked.Key == decided.Key:
+		return Won
+	case decided.Format4 == paxos.Joined && asked.Key == decided.JoinedKey() && security != AlwaysTLS:
+		return Unclear
+	}
+	return Lost
+}
