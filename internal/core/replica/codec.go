@@ -1,138 +1,94 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
+// Headers, pulls and pages consist of tagged fields (wire/fields.go), so that a later release can add to them. The
+// messages about a slot are sent for every decision, so they have a fixed layout, and only end in tagged fields.
+
 // Append appends the header's encoding to b.
-func (h *Header) Append(b []byte) []byte {
-	b = wire.AppendUint(b, uint64(h.Seat))
-	b = wire.AppendUint(b, uint64(h.Term))
-	b = h.Epoch.append(b)
-	b = wire.AppendUint(b, uint64(h.Standing))
-	b = wire.AppendBool(b, h.Joined)
-	b = h.Founders.append(b)
-	for seat, cursor := range h.Cursors {
-		if paxos.Seat(seat) == h.Seat && h.Succession != (Succession{}) {
-			cursor = h.wrap(cursor)
-		}
+func (h *Header) Append(b []byte) []byte { return wire.AppendFields(b, h.fields) }
+
+// DecodeHeader decodes what Header.Append wrote, in this disk format or the last.
+func DecodeHeader(b []byte) (h Header, err error) {
+	if isFormat4Header(b) {
+		return decodeFormat4Header(b)
+	}
+	err = wire.DecodeFields(b, h.fields)
+	return h, err
+}
+
+func (h *Header) fields(f *wire.Fields) {
+	wire.UpTo(f, 1, &h.Seat, paxos.MaxSeats-1)
+	wire.Uint(f, 2, &h.Term)
+	wire.Compact(f, 3, &h.Epoch, (*Epoch).append, readEpoch)
+	wire.Uint(f, 4, &h.Homes)
+	wire.UpTo(f, 5, &h.Standing, Behind)
+	wire.Bool(f, 6, &h.Joined)
+	wire.Compact(f, 7, &h.Founders, (*Epoch).append, readEpoch)
+	wire.Nested(f, 8, &h.Succession, (*Succession).fields)
+	wire.Uint(f, 9, &h.Floor)
+	wire.Compact(f, 10, &h.Cursors, appendCursors, readCursors)
+	wire.Bool(f, 11, &h.Recovered)
+	wire.Text(f, 12, &h.Unmerged)
+}
+
+func appendCursors(cursors *[paxos.MaxSeats]Cursor, b []byte) []byte {
+	for _, cursor := range cursors {
 		b = wire.AppendString(b, string(cursor))
 	}
-	return appendHomes(b, h.Homes)
+	return b
 }
 
-// DecodeHeader decodes what Header.Append wrote.
-func DecodeHeader(b []byte) (Header, error) {
-	r := wire.NewReader(b)
-	h := Header{
-		Seat:     paxos.ReadSeat(&r),
-		Term:     r.Uint32(),
-		Epoch:    readEpoch(&r),
-		Standing: Standing(r.UpTo(uint64(Behind))),
-		Joined:   r.Bool(),
-		Founders: readEpoch(&r),
+func readCursors(r *wire.Reader) (cursors [paxos.MaxSeats]Cursor) {
+	for seat := range cursors {
+		cursors[seat] = Cursor(r.Text())
 	}
-	for seat := range h.Cursors {
-		h.Cursors[seat] = Cursor(r.Text())
-	}
-	h.Homes = readHomes(&r)
-	if err := r.Finish(); err != nil {
-		return h, err
-	}
-	return h, h.unwrap()
+	return cursors
 }
 
-// A Succession is encoded where release 0.1.0 does not look, so that the two still read each other's disks and
-// pages. In a page it takes the place of the pull's summary, which is never sent back. In a header it is wrapped
-// around the cursor of the replica's own seat. That release keeps the cursor as it is while it changes the rest,
-// so a Succession is stored with the term and the epoch that it belongs to, and is dropped if those have changed.
-
-// wrapped begins no cursor that a Disk can read.
-const wrapped = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
-
-func (h *Header) wrap(cursor Cursor) Cursor {
-	b := h.Epoch.append(wire.AppendUint([]byte(wrapped), uint64(h.Term)))
-	return Cursor(wire.AppendString(h.Succession.append(b, h.Seat), string(cursor)))
+func (s *Succession) fields(f *wire.Fields) {
+	wire.Nested(f, 1, &s.Former, incarnationsBySeat)
+	wire.Nested(f, 2, &s.Earlier, incarnationsBySeat)
+	wire.Compact(f, 3, &s.Passed, (*Incarnation).append, readIncarnation)
+	wire.Compact(f, 4, &s.Inherited, (*Incarnation).append, readIncarnation)
+	wire.UpTo(f, 5, &s.Standing, Behind)
+	wire.Bool(f, 6, &s.Trusted)
 }
 
-func (h *Header) unwrap() error {
-	for seat, cursor := range h.Cursors {
-		if len(cursor) < len(wrapped) || cursor[:len(wrapped)] != wrapped {
-			continue
-		}
-		r := wire.NewReader([]byte(cursor[len(wrapped):]))
-		term, epoch, succession := r.Uint32(), readEpoch(&r), readSuccession(&r, h.Seat)
-		if h.Cursors[seat] = Cursor(r.Text()); paxos.Seat(seat) == h.Seat && term == h.Term && epoch == h.Epoch {
-			h.Succession = succession
-		}
-		if err := r.Finish(); err != nil {
-			return err
-		}
+func incarnationsBySeat(all *[paxos.MaxSeats]Incarnation, f *wire.Fields) {
+	for seat := range all {
+		wire.Compact(f, wire.Number(1+seat), &all[seat], (*Incarnation).append, readIncarnation)
 	}
-	return nil
 }
 
-// append writes a list for each seat, which ends at the first zero: Former, Earlier and, in the own seat, Passed.
-// A last list has Inherited, twice if it is Trusted. A reader that knows only the first of each list is safe.
-func (s *Succession) append(b []byte, own paxos.Seat) []byte {
-	for seat := range paxos.Seat(paxos.MaxSeats) {
-		list := Epoch{s.Former[seat], s.Earlier[seat]}
-		if seat == own {
-			list[2] = s.Passed
-		}
-		b = list.append(b)
-	}
-	inherited := Epoch{s.Inherited}
-	if s.Trusted {
-		inherited[1] = s.Inherited
-	}
-	return wire.AppendUint(inherited.append(b), uint64(s.Standing))
+func (l *Incarnation) append(b []byte) []byte {
+	b = wire.AppendUint(b, uint64(l.Term))
+	b = wire.AppendUint(b, uint64(l.Holder))
+	b = wire.AppendUint(b, uint64(l.Count))
+	return wire.AppendWord(b, l.Boot)
 }
 
-func readSuccession(r *wire.Reader, own paxos.Seat) (s Succession) {
-	for seat := range paxos.Seat(paxos.MaxSeats) {
-		list := readEpoch(r)
-		if s.Former[seat], s.Earlier[seat] = list[0], list[1]; seat == own {
-			s.Passed = list[2]
-		}
-	}
-	inherited := readEpoch(r)
-	s.Inherited, s.Trusted, s.Standing = inherited[0], inherited.Size() > 1, Standing(r.UpTo(uint64(Behind)))
-	return s
-}
-
-// appendHomes ends a header, a pull or a page. A cluster with no home rules spends nothing on it.
-func appendHomes(b []byte, id paxos.HomesID) []byte {
-	if id == 0 {
-		return b
-	}
-	return wire.AppendWord(b, uint64(id))
-}
-
-func readHomes(r *wire.Reader) paxos.HomesID {
-	if r.Len() == 0 {
-		return 0
-	}
-	return paxos.HomesID(r.Word())
+func readIncarnation(r *wire.Reader) Incarnation {
+	return Incarnation{Term: r.Uint32(), Holder: r.Uint32(), Count: r.Uint32(), Boot: r.Word()}
 }
 
 func (e *Epoch) append(b []byte) []byte {
-	incarnations := e[:e.Size()]
-	b = wire.AppendUint(b, uint64(len(incarnations)))
-	for _, incarnation := range incarnations {
-		b = wire.AppendUint(b, uint64(incarnation.Term))
-		b = wire.AppendUint(b, uint64(incarnation.Holder))
-		b = wire.AppendUint(b, uint64(incarnation.Count))
-		b = wire.AppendWord(b, incarnation.Boot)
+	size := e.Size()
+	b = wire.AppendUint(b, uint64(size))
+	for seat := range size {
+		b = e[seat].append(b)
 	}
 	return b
 }
 
 func readEpoch(r *wire.Reader) (e Epoch) {
 	for seat := range r.UpTo(paxos.MaxSeats) {
-		e[seat] = Incarnation{Term: r.Uint32(), Holder: r.Uint32(), Count: r.Uint32(), Boot: r.Word()}
-		if e[seat].Holder == 0 {
+		if e[seat] = readIncarnation(r); e[seat].Holder == 0 {
 			r.Fail()
 		}
 	}
@@ -143,15 +99,8 @@ func readEpoch(r *wire.Reader) (e Epoch) {
 // transport, which knows better than the sender's word who is at each end.
 func (m *Message) Append(b []byte) []byte {
 	b = m.Epoch.append(append(b, byte(m.Kind), byte(m.Seat)))
-	switch m.Kind {
-	case Pull:
-		return appendHomes(m.Pull.append(b), m.Homes)
-	case Page:
-		pull := m.Pull
-		if pull.Have = ""; m.Page.Succession != (Succession{}) {
-			pull.Have = Summary(m.Page.Succession.append(nil, m.Seat))
-		}
-		return appendHomes(m.Page.append(pull.append(b)), m.Homes)
+	if m.Kind == Pull || m.Kind == Page {
+		return wire.AppendSizedFields(b, (&copyBody{m.Homes, m.Pull, m.Page}).fields)
 	}
 	b = wire.AppendString(b, m.Slot)
 	switch m.Kind {
@@ -164,11 +113,10 @@ func (m *Message) Append(b []byte) []byte {
 	case Reject:
 		b = m.Other.Append(m.Ballot.Append(b))
 	case Decided:
-		if b = m.Proposal.Append(b); m.Dispute != "" {
-			b = m.Dispute.Append(b)
-		}
+		b = paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute}.Append(b)
 	case Query, NoVote, HasVote:
 		b = wire.AppendUint(wire.AppendWord(b, m.Query.Boot), uint64(m.Query.Request))
+	case Pull, Page:
 	}
 	return b
 }
@@ -190,72 +138,55 @@ func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
 	case Reject:
 		m.Ballot, m.Other = paxos.ReadBallot(&r), paxos.ReadBallot(&r)
 	case Decided:
-		if m.Proposal = paxos.ReadProposal(&r); r.Len() > 0 {
-			record := paxos.ReadDispute(&r)
-			m.Proposal, m.Dispute = record.Proposal, record.Dispute
+		record := paxos.ReadRecord(&r)
+		if m.Proposal, m.Dispute = record.Proposal, record.Dispute; !record.Decided {
+			r.Fail()
 		}
 	case Query, NoVote, HasVote:
 		m.Query = QueryID{Boot: r.Word(), Request: RequestID(r.Uint())}
-	case Pull:
-		m.Pull, m.Homes = readPull(&r), readHomes(&r)
-	case Page:
-		m.Pull, m.Page, m.Homes = readPull(&r), readPage(&r), readHomes(&r)
-		if inner := wire.NewReader([]byte(m.Pull.Have)); inner.Len() > 0 {
-			if m.Page.Succession, m.Pull.Have = readSuccession(&inner, m.Seat), ""; inner.Finish() != nil {
-				r.Fail()
-			}
+	case Pull, Page:
+		var body copyBody
+		if m.Kind == Page {
+			body.page = new(PullReply)
 		}
+		err := r.SizedFields(body.fields)
+		m.Homes, m.Pull, m.Page = body.homes, body.pull, body.page
+		return m, cmp.Or(err, r.Finish())
 	default:
 		r.Fail()
 	}
-	return m, r.Finish()
+	return m, r.SkipFields()
 }
 
-func (p *PullRequest) append(b []byte) []byte {
-	b = wire.AppendString(wire.AppendWord(b, p.Boot), string(p.After))
-	b = wire.AppendString(b, string(p.Have))
-	return wire.AppendBool(wire.AppendBool(b, p.Probe), p.Blank)
+// copyBody is what follows the epoch in a Pull, whose page is nil, or in a Page.
+type copyBody struct {
+	homes paxos.HomesID
+	pull  PullRequest
+	page  *PullReply
 }
 
-func readPull(r *wire.Reader) PullRequest {
-	return PullRequest{Boot: r.Word(), After: Cursor(r.Text()), Have: Summary(r.Text()), Probe: r.Bool(), Blank: r.Bool()}
-}
-
-// flags returns the fields of a page that share one byte, from its lowest bit up.
-func (p *PullReply) flags() [4]*bool {
-	return [...]*bool{&p.Joined, &p.Heir, &p.Unpermitted, &p.Trusted}
-}
-
-func (p *PullReply) append(b []byte) []byte {
-	var bits uint64
-	for i, flag := range p.flags() {
-		if *flag {
-			bits |= 1 << i
-		}
+func (c *copyBody) fields(f *wire.Fields) {
+	wire.Uint(f, 1, &c.homes)
+	wire.Uint(f, 2, &c.pull.Boot)
+	wire.Text(f, 3, &c.pull.After)
+	wire.Text(f, 4, &c.pull.Have)
+	wire.Bool(f, 5, &c.pull.Probe)
+	wire.Bool(f, 6, &c.pull.Blank)
+	if p := c.page; p != nil {
+		wire.Repeated(f, 7, &p.Entries, (*Entry).append, readEntry)
+		wire.Text(f, 8, &p.Next)
+		wire.Bool(f, 9, &p.End)
+		wire.UpTo(f, 10, &p.Standing, Behind)
+		wire.Bool(f, 11, &p.Joined)
+		wire.Compact(f, 12, &p.Founders, (*Epoch).append, readEpoch)
+		wire.Bool(f, 13, &p.Heir)
+		wire.Nested(f, 14, &p.Succession, (*Succession).fields)
+		wire.Bool(f, 15, &p.Unpermitted)
+		wire.Bool(f, 16, &p.Trusted)
+		wire.Uint(f, 17, &p.Floor)
 	}
-	b = wire.AppendUint(wire.AppendUint(b, uint64(p.Standing)), bits)
-	b = wire.AppendBool(wire.AppendString(p.Founders.append(b), string(p.Next)), p.End)
-	b = wire.AppendUint(b, uint64(len(p.Entries)))
-	for _, entry := range p.Entries {
-		b = entry.Record.Append(wire.AppendString(b, entry.Slot))
-	}
-	return b
 }
 
-func readPage(r *wire.Reader) *PullReply {
-	p := &PullReply{Standing: Standing(r.UpTo(uint64(Behind)))}
-	bits := r.UpTo(1<<len(p.flags()) - 1)
-	for i, flag := range p.flags() {
-		*flag = bits>>i&1 == 1
-	}
-	p.Founders = readEpoch(r)
-	p.Next, p.End = Cursor(r.Text()), r.Bool()
-	for range r.Count() {
-		if r.Len() == 0 {
-			r.Fail()
-			break
-		}
-		p.Entries = append(p.Entries, Entry{Slot: r.Text(), Record: paxos.ReadRecord(r)})
-	}
-	return p
-}
+func (e *Entry) append(b []byte) []byte { return e.Record.Append(wire.AppendString(b, e.Slot)) }
+
+func readEntry(r *wire.Reader) Entry { return Entry{Slot: r.Text(), Record: paxos.ReadRecord(r)} }

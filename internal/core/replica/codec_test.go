@@ -2,7 +2,11 @@ package replica_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -14,7 +18,7 @@ var (
 	someEpoch    = replica.Epoch{{Holder: 1}, {Term: 2, Holder: 7, Count: 3, Boot: 1 << 60}, {Holder: 3, Count: 1, Boot: 9}}
 	someBallot   = paxos.Ballot{Round: 300, Seat: 2, Boot: 1 << 63}
 	otherBallot  = paxos.Ballot{Round: 4, Seat: 1, Boot: 5}
-	someProposal = paxos.Proposal{Key: "key", Value: "\x00\xff", At: 1 << 40}
+	someProposal = paxos.Proposal{Owner: "owner", Key: "key", Value: "\x00\xff", At: 1 << 40}
 	somePull     = replica.PullRequest{Boot: 8, After: "cursor", Have: "summary", Probe: true, Blank: true}
 
 	someSuccession = replica.Succession{
@@ -115,14 +119,92 @@ func TestAHolderThatWasPassedOverIsStored(t *testing.T) {
 	}
 }
 
-// Release 0.1.0 keeps the bytes of a succession, and does not bring them up to date.
-func TestASuccessionIsDroppedIfAnEarlierReleaseHasChangedTheEpochSince(t *testing.T) {
-	saved := replica.Header{Seat: 1, Term: 2, Epoch: someEpoch, Succession: someSuccession}
-	saved.Cursors[1] = "own"
-	want := replica.Header{Seat: 1, Term: 2, Epoch: someEpoch, Cursors: saved.Cursors}
-	want.Epoch[1].Boot++
-	changed := bytes.Replace(saved.Append(nil), wire.AppendWord(nil, saved.Epoch[1].Boot), wire.AppendWord(nil, want.Epoch[1].Boot), 1)
-	if got, err := replica.DecodeHeader(changed); err != nil || got != want {
-		t.Errorf("got %+v, %v", got, err)
+// headerInFormat4 is of seat 1, whose last holder had begun a generation. Its succession was stored in the given term.
+func headerInFormat4(term byte) []byte {
+	incarnation := func(term, holder byte, count uint64) []byte {
+		return wire.AppendWord(wire.AppendUint([]byte{term, holder}, count), 9)
+	}
+	epoch := slices.Concat([]byte{3}, incarnation(0, 1, 1), incarnation(2, 7, 1), incarnation(0, 3, 1))
+	succession := slices.Concat([]byte{0, 1}, incarnation(0, 2, 1<<24+3), []byte{0, 0, 0, 1}, incarnation(0, 2, 5), []byte{byte(replica.Unknown)})
+	own := wire.AppendString(slices.Concat(bytes.Repeat([]byte{0xff}, 11), []byte{term}, epoch, succession), "own")
+	b := wire.AppendString(slices.Concat([]byte{1, 2}, epoch, []byte{byte(replica.Behind), 0, 0, 0}), string(own))
+	return wire.AppendWord(append(b, 0, 0, 0), 77)
+}
+
+func TestTheHiddenFieldsOfAHeaderOfFormat4AreRead(t *testing.T) {
+	plain := replica.Header{
+		Seat: 1, Term: 2, Standing: replica.Behind, Homes: 77, Cursors: [paxos.MaxSeats]replica.Cursor{1: "own"},
+		Epoch: replica.Epoch{{Holder: 1, Count: 1, Boot: 9}, {Term: 2, Holder: 7, Count: 1, Boot: 9}, {Holder: 3, Count: 1, Boot: 9}},
+	}
+	whole := plain
+	whole.Floor, whole.Succession = 1<<45, replica.Succession{Inherited: replica.Incarnation{Holder: 2, Count: 5, Boot: 9}, Standing: replica.Unknown}
+	whole.Succession.Former[1] = replica.Incarnation{Holder: 2, Count: 1<<24 + 3, Boot: 9}
+	// Release 0.1.0 kept the bytes of a succession, and did not bring them up to date.
+	for term, want := range map[byte]replica.Header{2: whole, 1: plain} {
+		for _, b := range [][]byte{headerInFormat4(term), want.Append(nil)} {
+			if got, err := replica.DecodeHeader(b); err != nil || got != want {
+				t.Errorf("got %+v, %v; want %+v", got, err, want)
+			}
+		}
+	}
+}
+
+// fill gives every field inside v a value that is not zero.
+func fill(v reflect.Value) {
+	switch kind := v.Kind(); {
+	case kind == reflect.Struct:
+		for i := range v.NumField() {
+			fill(v.Field(i))
+		}
+	case kind == reflect.Array:
+		for i := range v.Len() {
+			fill(v.Index(i))
+		}
+	case kind == reflect.Bool:
+		v.SetBool(true)
+	case kind == reflect.String:
+		v.SetString("text")
+	case kind != reflect.Slice:
+		v.SetUint(1)
+	}
+}
+
+func TestEveryFieldOfAHeaderAndAPageHasATag(t *testing.T) {
+	var header replica.Header
+	page := replica.Message{Kind: replica.Page, Homes: 1, Page: new(replica.PullReply)}
+	for _, v := range []any{&header, &page.Pull, page.Page} {
+		fill(reflect.ValueOf(v).Elem())
+	}
+	if got, err := replica.DecodeHeader(header.Append(nil)); err != nil || got != header {
+		t.Errorf("%+v came back as %+v, %v", header, got, err)
+	}
+	if got, err := replica.DecodeMessage(0, 0, page.Append(nil)); err != nil || !reflect.DeepEqual(got, page) {
+		t.Errorf("%+v came back as %+v, %v", page.Page, got.Page, err)
+	}
+}
+
+func TestAMessageAboutASlotMayEndInFieldsOfALaterRelease(t *testing.T) {
+	for _, sent := range messageOfEachKind()[:replica.HasVote] {
+		for number, want := range map[wire.Number]error{1: nil, wire.Required: wire.ErrTooNew} {
+			b := wire.AppendFields(sent.Append(nil), func(f *wire.Fields) { wire.Text(f, number, new("later")) })
+			if got, err := replica.DecodeMessage(7, 1, b); !errors.Is(err, want) || err == nil && got != sent {
+				t.Errorf("with field %d, %+v is read as %+v, %v", number, sent, got, err)
+			}
+		}
+	}
+}
+
+// Nodes of one peer protocol must agree on these bytes. A new field that is zero leaves them as they are.
+func TestEncodingsNeverChange(t *testing.T) {
+	header := replica.Header{
+		Seat: 2, Term: 3, Epoch: someEpoch, Homes: 4, Floor: 5, Standing: replica.Unknown, Joined: true,
+		Founders: replica.Epoch{{Holder: 6}}, Succession: someSuccession, Cursors: [paxos.MaxSeats]replica.Cursor{1: "cursor"},
+	}
+	b := header.Append(nil)
+	for _, m := range messageOfEachKind() {
+		b = m.Append(b)
+	}
+	if got := fmt.Sprintf("%x", sha256.Sum256(b)); got != "789ea6b1604193cf4b542308ee871dc83f175d0ed2fe905110b1b78342ce2382" {
+		t.Errorf("the encodings have the hash %s, and are\n%x", got, b)
 	}
 }

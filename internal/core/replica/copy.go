@@ -42,6 +42,7 @@ func (r *Replica) servePull(m *Message) {
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined}
 	page.Page.Heir, page.Page.Succession = r.Inheriting(), r.header.Succession
 	page.Page.Unpermitted = r.lacksPermit()
+	page.Page.Floor = r.header.Floor
 	page.Page.Trusted = r.trusted && r.Retired() && r.header.Standing == Unknown
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders
@@ -55,6 +56,7 @@ func (r *Replica) takePage(m *Message) {
 	if m.Pull.Boot != r.boot || m.Pull.After != *cursor || !r.Copies(m.Seat) {
 		return
 	}
+	r.raiseFloor(m.Page.Floor)
 	for _, entry := range m.Page.Entries {
 		if !r.merge(entry.Slot, entry.Record) {
 			return

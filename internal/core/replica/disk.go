@@ -78,6 +78,9 @@ const (
 
 func (s Standing) String() string { return [...]string{"current", "unknown", "behind"}[s] }
 
+// NodeSet is an encoded set of nodes, so that a Header can be compared with ==.
+type NodeSet string
+
 // Header is what a replica stores besides its records. The zero Header is that
 // of an empty disk.
 type Header struct {
@@ -86,6 +89,8 @@ type Header struct {
 	Epoch Epoch
 	// Homes is the least id whose home ballots may still get a vote: see home.go.
 	Homes paxos.HomesID
+	// Floor is the least round that may still get a promise or a vote: see floor.go.
+	Floor uint64
 	// Standing is stored because the evidence for it does not last, and only a
 	// finished catch-up may clear it.
 	Standing Standing
@@ -95,6 +100,10 @@ type Header struct {
 	Founders Epoch
 	// Succession is about the seats that have changed hands.
 	Succession Succession
+	// Recovered is set on a disk that a recovery gave to this cluster.
+	Recovered bool
+	// Unmerged holds the survivors of that recovery whose records the replica has yet to merge.
+	Unmerged NodeSet
 	// Cursors says how much has been copied from each seat.
 	Cursors [paxos.MaxSeats]Cursor
 }

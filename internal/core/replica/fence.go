@@ -42,7 +42,6 @@ func (r *Replica) claim() {
 	if r.holdsSeat() {
 		incarnation.Count = r.incarnation().Count + 1
 	} else {
-		incarnation.Count = max(1, r.generation()*countsPerGeneration) // or the generation could end with the former holder's term
 		r.header.Succession.endTerm(r.header.Seat, r.incarnation())
 	}
 	r.header.Epoch[r.header.Seat] = incarnation

@@ -11,11 +11,11 @@ import (
 // oldBallot was made before the group forgot its promises. It is above the first ballots of a group with no floor.
 var oldBallot = paxos.Ballot{Round: 9, Seat: 4, Boot: 1}
 
-// groupWithAFloor returns a group whose disks say that seat c has begun a generation.
+// groupWithAFloor returns a group whose disks each have a floor.
 func groupWithAFloor(t *testing.T) *group {
 	g := formGroup(t)
 	for i, name := range strings.Split(names, "") {
-		g.members[i].disk.header.Epoch[index("c")].Count = 1 << 24
+		g.members[i].disk.header.Floor = 1 << 45
 		g.command("restart", []string{name})
 	}
 	return g

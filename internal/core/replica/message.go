@@ -72,6 +72,7 @@ type PullReply struct {
 	Standing Standing
 	Joined   bool
 	Founders Epoch
+	Floor    uint64
 	// Heir is set if the source is taking its seat over, and has yet to vote.
 	Heir       bool
 	Succession Succession

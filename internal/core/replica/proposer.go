@@ -33,7 +33,7 @@ func (r *Replica) ProposeUnder(security Security, id RequestID, slot string, p p
 	q.proposers = append(q.proposers, request)
 	switch {
 	case q.round.Phase != paxos.Idle:
-	case r.maySkipPrepare(slot, record) && r.generation() == 0:
+	case r.maySkipPrepare(slot, record) && r.header.Floor == 0:
 		r.begin(slot, q, record, paxos.Skip(r.homeBallot(), p))
 	default:
 		r.prepare(slot, q, record)

@@ -10,7 +10,8 @@
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
 //   - succession.go: whose disk counts while a seat changes hands
 //   - founding.go: why a group forms only once
-//   - generation.go: the floor that stored data may put under ballots
+//   - floor.go: the floor that stored data may put under ballots
+//   - winner.go: who is told that it won
 //   - conflict.go: what happens if a slot is decided twice all the same
 //
 // Read them in that order. Beyond those of Paxos, the words are:

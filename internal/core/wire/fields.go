@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"encoding/binary"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -9,6 +11,9 @@ import (
 // Tagged fields, in protobuf's wire format, are for everything that a later release may add to. A field that is zero
 // is left out. A reader skips a field whose number it does not know, unless that number is Required or more.
 // A number that has been released is never given another meaning.
+
+// Number names a field within its value.
+type Number = protowire.Number
 
 // Required is the least number of a field that must be understood. A later release may write such a field only once
 // the cluster map has reached its format level: see docs/upgrading.md.
@@ -28,11 +33,12 @@ type Fields struct {
 
 	// In reading, the function is called once for each field of the input.
 	reading bool
-	number  protowire.Number
+	number  Number
 	kind    protowire.Type
 	value   []byte // well formed for its kind
 	known   bool
 	err     error
+	content Reader // of a compact value; kept here so that each costs no allocation
 }
 
 // AppendFields appends the fields that list names.
@@ -63,7 +69,7 @@ func DecodeFields(b []byte, list func(*Fields)) error {
 }
 
 // found reports whether the field being read has this number.
-func (f *Fields) found(number protowire.Number, kind protowire.Type) bool {
+func (f *Fields) found(number Number, kind protowire.Type) bool {
 	if !f.reading || f.number != number {
 		return false
 	}
@@ -79,24 +85,25 @@ func (f *Fields) bytes() []byte {
 }
 
 // appendSized writes a field whose content is what add appends.
-func (f *Fields) appendSized(number protowire.Number, add func([]byte) []byte) {
-	f.out = protowire.AppendTag(f.out, number, protowire.BytesType)
-	start := len(f.out)
-	b := add(f.out)
-	size := len(b) - start
-	b = AppendUint(b, uint64(size)) // makes room for the length
-	copy(b[len(b)-size:], b[start:])
-	AppendUint(b[:start], uint64(size))
-	f.out = b
+func (f *Fields) appendSized(number Number, add func([]byte) []byte) {
+	f.out = appendSized(protowire.AppendTag(f.out, number, protowire.BytesType), add)
+}
+
+// appendSized appends what add does, behind its length.
+func appendSized(b []byte, add func([]byte) []byte) []byte {
+	start := len(b)
+	b = add(b)
+	var length [binary.MaxVarintLen64]byte
+	return slices.Insert(b, start, AppendUint(length[:0], uint64(len(b)-start))...)
 }
 
 type unsigned interface{ ~uint8 | ~uint32 | ~uint64 }
 
 // Uint lists a number.
-func Uint[T unsigned](f *Fields, number protowire.Number, v *T) { UpTo(f, number, v, ^T(0)) }
+func Uint[T unsigned](f *Fields, number Number, v *T) { UpTo(f, number, v, ^T(0)) }
 
 // UpTo lists a number that may not exceed limit.
-func UpTo[T unsigned](f *Fields, number protowire.Number, v *T, limit T) {
+func UpTo[T unsigned](f *Fields, number Number, v *T, limit T) {
 	if f.found(number, protowire.VarintType) {
 		if read, _ := protowire.ConsumeVarint(f.value); read <= uint64(limit) {
 			*v = T(read)
@@ -109,7 +116,7 @@ func UpTo[T unsigned](f *Fields, number protowire.Number, v *T, limit T) {
 }
 
 // Bool lists a flag.
-func Bool(f *Fields, number protowire.Number, v *bool) {
+func Bool(f *Fields, number Number, v *bool) {
 	var bit uint8
 	if *v {
 		bit = 1
@@ -120,7 +127,7 @@ func Bool(f *Fields, number protowire.Number, v *bool) {
 }
 
 // Text lists a string of any bytes.
-func Text[T ~string](f *Fields, number protowire.Number, v *T) {
+func Text[T ~string](f *Fields, number Number, v *T) {
 	if f.found(number, protowire.BytesType) {
 		*v = T(f.bytes())
 	} else if !f.reading && *v != "" {
@@ -129,7 +136,7 @@ func Text[T ~string](f *Fields, number protowire.Number, v *T) {
 }
 
 // Nested lists a value that has tagged fields of its own.
-func Nested[T comparable](f *Fields, number protowire.Number, v *T, list func(*T, *Fields)) {
+func Nested[T comparable](f *Fields, number Number, v *T, list func(*T, *Fields)) {
 	var zero T
 	inner := func(f *Fields) { list(v, f) }
 	if f.found(number, protowire.BytesType) {
@@ -140,7 +147,7 @@ func Nested[T comparable](f *Fields, number protowire.Number, v *T, list func(*T
 }
 
 // Compact lists a value that has a fixed encoding without tags.
-func Compact[T comparable](f *Fields, number protowire.Number, v *T, write func(*T, []byte) []byte, read func(*Reader) T) {
+func Compact[T comparable](f *Fields, number Number, v *T, write func(*T, []byte) []byte, read func(*Reader) T) {
 	var zero T
 	if f.found(number, protowire.BytesType) {
 		*v = readWhole(f, read)
@@ -150,7 +157,7 @@ func Compact[T comparable](f *Fields, number protowire.Number, v *T, write func(
 }
 
 // Repeated is Compact for each element of a slice.
-func Repeated[T any](f *Fields, number protowire.Number, all *[]T, write func(*T, []byte) []byte, read func(*Reader) T) {
+func Repeated[T any](f *Fields, number Number, all *[]T, write func(*T, []byte) []byte, read func(*Reader) T) {
 	if f.found(number, protowire.BytesType) {
 		*all = append(*all, readWhole(f, read))
 	} else if !f.reading {
@@ -161,16 +168,29 @@ func Repeated[T any](f *Fields, number protowire.Number, all *[]T, write func(*T
 }
 
 func readWhole[T any](f *Fields, read func(*Reader) T) T {
-	r := NewReader(f.bytes())
-	v := read(&r)
-	f.err = r.Finish()
+	f.content = NewReader(f.bytes())
+	v := read(&f.content)
+	f.err = f.content.Finish()
 	return v
 }
 
-// FinishWithFields is Finish for an input that ends in tagged fields.
-func (r *Reader) FinishWithFields(list func(*Fields)) error {
-	if r.failed {
-		return ErrMalformed
+// AppendSizedFields is AppendFields behind a length, by which a reader knows that none is missing from the end.
+func AppendSizedFields(b []byte, list func(*Fields)) []byte {
+	return appendSized(b, func(b []byte) []byte { return AppendFields(b, list) })
+}
+
+// SizedFields reads what AppendSizedFields wrote. A bad length is reported by Finish.
+func (r *Reader) SizedFields(list func(*Fields)) error {
+	size := r.Count()
+	fields := r.rest[:size]
+	r.rest = r.rest[size:]
+	return DecodeFields(fields, list)
+}
+
+// SkipFields is Finish for an input to which a later release may append tagged fields.
+func (r *Reader) SkipFields() error {
+	if len(r.rest) == 0 {
+		return r.Finish()
 	}
-	return DecodeFields(r.rest, list)
+	return DecodeFields(r.rest, func(*Fields) {})
 }
