@@ -40,6 +40,7 @@ a slot and be told its one decision, which never changes.`,
 		newConflictsCommand())
 	addGroup(cmd, "Put it to the test:", newCheckCommand(), newReplayCommand(), newVerifyCommand(),
 		newBenchCommand(), newChaosCommand())
+	cmd.AddCommand(newKubernetesCommand())
 	for _, newCommand := range labCommands {
 		cmd.AddCommand(newCommand())
 	}
@@ -49,7 +50,7 @@ a slot and be told its one decision, which never changes.`,
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "node", Short: "Administer a cluster's nodes"}
 	cmd.AddCommand(newMemberCommands()...)
-	cmd.AddCommand(newWaitToStopCommand(), newVouchCommand(), newCopyKeysCommand())
+	cmd.AddCommand(newWaitToStopCommand(), newVouchCommand())
 	return cmd
 }
 

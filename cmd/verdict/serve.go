@@ -34,8 +34,8 @@ func newServeCommand(fs vfs.FS) *cobra.Command {
 
 The command is the same for the first start, a restart, and a start on an empty
 or old directory: the node finds out which it is, and catches up before it votes.
-A group first forms once all its members have started, within two hours of
-'verdict init'. A copy of a data directory counts as an old one.
+Empty disks form no group by themselves: the nodes of a new cluster wait for
+'verdict bootstrap'. A copy of a data directory counts as an old one.
 
 So that a volume which is not mounted cannot pass for a new disk, the node notes
 that it has run in $XDG_STATE_HOME/verdict or, if that is not set, in

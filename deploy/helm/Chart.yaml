@@ -3,5 +3,5 @@ name: verdict
 description: A replicated service of named write-once slots
 version: 0.2.0
 appVersion: 0.2.0
-# For a StatefulSet's first ordinal, on which changes of size rest.
+# For sidecars, and for the least number of zones over which pods are spread.
 kubeVersion: ">=1.31.0-0"

@@ -4,6 +4,10 @@
 # It says which pods there are. There is no other count of replicas.
 clusterFile: ""
 
+# With true the chart never founds the cluster, even if its record of the founding has been deleted, as with the whole namespace.
+# It is off since the first install has to found the cluster. Turn it on after that (journal/founding.md).
+founded: false
+
 image:
   repository: verdict
   tag: "" # the chart's appVersion
@@ -33,10 +37,14 @@ data:
   size: 100Gi
   storageClass: ""
 
+# The lasting counter, which names the data volume that a node last voted on. Keep it out of backups.
+state:
+  storageClass: "" # that of the data
+
 # The rollback counter, which shows that a node's data is not an old copy. Choose before installing.
 rollbackCounter:
   # false: it is in the pod's memory. Every new pod catches up before it votes, whatever was done to its volume.
-  # true: it has a volume, and a new pod votes at once. RESTORING BOTH VOLUMES BLOCK FOR BLOCK CAN THEN DECIDE A SLOT TWICE.
+  # true: it has a volume, and a new pod votes at once. RESTORING ALL ITS VOLUMES BLOCK FOR BLOCK CAN THEN DECIDE A SLOT TWICE.
   # It is off since backup tools restore a namespace's claims together, and it costs a second fsync with each flush. Turn it
   # on only if no such tool can reach that volume. The catch-up that it spares was not timed (journal/releasing.md).
   ownVolume: false
@@ -46,15 +54,14 @@ rollbackCounter:
 zones: 3
 onePodPerMachine: true
 
-# How long a pod that is being deleted stays while some group would have no majority without it.
-terminationGracePeriodSeconds: 600
-
 resources:
   requests: {cpu: 2, memory: 2Gi}
-# For the containers that copy a node's key, in one of which commands are run. Give them limits too if a quota
-# asks for those, or if the pods are to be in the class Guaranteed.
+# For the jobs and the administrator's pod. Give them limits too if a quota asks for those.
 adminResources:
   requests: {cpu: 10m, memory: 32Mi}
+# A pod with the administrator's key, for `kubectl exec`. It is off since whoever may exec into it owns the cluster.
+# Turn it on while you have commands to run (journal/a-pod-holds-one-key.md).
+adminPod: false
 extraArgs: [] # for verdict serve
 podAnnotations: {}
 nodeSelector: {}

@@ -17,8 +17,10 @@ import (
 	"helm.sh/helm/v4/pkg/chart/v2/loader"
 	"helm.sh/helm/v4/pkg/engine"
 	appsv1 "k8s.io/api/apps/v1"
+	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
 	policyv1 "k8s.io/api/policy/v1"
+	rbacv1 "k8s.io/api/rbac/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -37,7 +39,7 @@ const namespace = "payments"
 
 var scheme = func() *runtime.Scheme {
 	s := runtime.NewScheme()
-	check(cmp.Or(appsv1.AddToScheme(s), corev1.AddToScheme(s), policyv1.AddToScheme(s), certv1.AddToScheme(s)))
+	check(cmp.Or(appsv1.AddToScheme(s), corev1.AddToScheme(s), policyv1.AddToScheme(s), batchv1.AddToScheme(s), rbacv1.AddToScheme(s), certv1.AddToScheme(s)))
 	return s
 }()
 
@@ -45,8 +47,8 @@ var scheme = func() *runtime.Scheme {
 type objects []runtime.Object
 
 // GetClientFor lets a template look up the objects of an earlier rendering.
-func (o objects) GetClientFor(_, kind string) (dynamic.NamespaceableResourceInterface, bool, error) {
-	resource := schema.GroupVersionResource{Version: "v1", Resource: strings.ToLower(kind) + "s"}
+func (o objects) GetClientFor(apiVersion, kind string) (dynamic.NamespaceableResourceInterface, bool, error) {
+	resource := must(schema.ParseGroupVersion(apiVersion)).WithResource(strings.ToLower(kind) + "s")
 	return fake.NewSimpleDynamicClient(scheme, o...).Resource(resource), true, nil
 }
 
@@ -58,6 +60,31 @@ func find[T metav1.Object](o objects, name string) T {
 		}
 	}
 	panic(fmt.Sprintf("the chart has no %T %s", *new(T), name))
+}
+
+// all returns the objects of a type.
+func all[T metav1.Object](o objects) (found []T) {
+	for _, object := range o {
+		if typed, ok := object.(T); ok {
+			found = append(found, typed)
+		}
+	}
+	return found
+}
+
+// podsOf returns the template of every pod, by the name of its workload.
+func podsOf(o objects) map[string]corev1.PodTemplateSpec {
+	pods := map[string]corev1.PodTemplateSpec{"caller": withSidecar(o)}
+	for _, set := range all[*appsv1.ReplicaSet](o) {
+		pods[set.Name] = set.Spec.Template
+	}
+	for _, deployment := range all[*appsv1.Deployment](o) {
+		pods[deployment.Name] = deployment.Spec.Template
+	}
+	for _, job := range all[*batchv1.Job](o) {
+		pods[job.Spec.Template.Spec.ServiceAccountName] = job.Spec.Template
+	}
+	return pods
 }
 
 func valuesOf(clusterFile, more string) map[string]any {
@@ -127,6 +154,9 @@ extraArgs: [--log-level=debug]
 podAnnotations: {team: payments}
 nodeSelector: {pool: storage}
 tolerations: [{key: storage, operator: Exists}]
+adminPod: true
+founded: true
+state: {storageClass: small}
 priorityClassName: high`} {
 		for _, message := range lint.RunAll("../helm", valuesOf(linted, more), namespace, lint.WithKubeVersion(must(common.ParseKubeVersion("1.31.0")))).Messages {
 			if message.Severity > support.InfoSev {
@@ -137,7 +167,7 @@ priorityClassName: high`} {
 		if err != nil || strings.Contains(notes, "WARNING") {
 			t.Fatal(err, notes)
 		}
-		for _, pod := range []corev1.PodTemplateSpec{find[*appsv1.StatefulSet](o, "verdict").Spec.Template, withSidecar(o)} {
+		for _, pod := range podsOf(o) {
 			restricted := security.LevelVersion{Level: security.LevelRestricted, Version: security.LatestVersion()}
 			results := must(policy.NewEvaluator(policy.DefaultChecks(), nil)).EvaluatePod(restricted, &pod.ObjectMeta, &pod.Spec)
 			if result := policy.AggregateCheckResults(results); !result.Allowed {
@@ -149,20 +179,30 @@ priorityClassName: high`} {
 
 func TestTheBudgetTheSpreadAndTheServicesSelectTheNodes(t *testing.T) {
 	t.Parallel()
-	o, _, err := render(valuesOf(found(t, 0, 1, 2, 3, 4), ""), nil)
+	o, _, err := render(valuesOf(found(t, 0, 1, 2, 3, 4), "adminPod: true"), nil)
 	check(err)
-	set, budget := find[*appsv1.StatefulSet](o, "verdict").Spec, find[*policyv1.PodDisruptionBudget](o, "verdict").Spec
-	names, spread := find[*corev1.Service](o, set.ServiceName).Spec, set.Template.Spec.TopologySpreadConstraints[0]
+	set, budget := find[*appsv1.ReplicaSet](o, podName(0)).Spec, find[*policyv1.PodDisruptionBudget](o, "verdict").Spec
+	names, spread := find[*corev1.Service](o, set.Template.Spec.Subdomain).Spec, set.Template.Spec.TopologySpreadConstraints[0]
 	for _, selector := range []map[string]string{
-		set.Selector.MatchLabels, budget.Selector.MatchLabels, spread.LabelSelector.MatchLabels,
+		budget.Selector.MatchLabels, spread.LabelSelector.MatchLabels,
 		set.Template.Spec.Affinity.PodAntiAffinity.RequiredDuringSchedulingIgnoredDuringExecution[0].LabelSelector.MatchLabels,
 		names.Selector, find[*corev1.Service](o, "verdict-clients").Spec.Selector,
 	} {
-		if len(selector) == 0 || !labels.SelectorFromSet(selector).Matches(labels.Set(set.Template.Labels)) {
-			t.Errorf("%v does not select the nodes", selector)
+		for name, pod := range podsOf(o) {
+			if isNode := pod.Spec.Hostname != ""; labels.SelectorFromSet(selector).Matches(labels.Set(pod.Labels)) != isNode {
+				t.Errorf("%v should select just the nodes, and is wrong about %s", selector, name)
+			}
 		}
 	}
-	if budget.MaxUnavailable.IntValue() != 1 || spread.MaxSkew != 1 || *spread.MinDomains != 3 || spread.WhenUnsatisfiable != corev1.DoNotSchedule {
+	for name, pod := range podsOf(o) {
+		if labels.SelectorFromSet(set.Selector.MatchLabels).Matches(labels.Set(pod.Labels)) != (name == podName(0)) {
+			t.Errorf("the ReplicaSet of node 0 is wrong about %s", name)
+		}
+	}
+	if spec := set.Template.Spec; spec.Hostname+"."+spec.Subdomain+"."+namespace+".svc" != host(0) {
+		t.Errorf("node 0 is %s in %s, and so not at its address", spec.Hostname, spec.Subdomain)
+	}
+	if budget.MinAvailable.IntValue() != 4 || spread.MaxSkew != 1 || *spread.MinDomains != 3 || spread.WhenUnsatisfiable != corev1.DoNotSchedule {
 		t.Errorf("a drain or a zone could take a majority: %v, %v", budget, spread)
 	}
 	if names.ClusterIP != corev1.ClusterIPNone || !names.PublishNotReadyAddresses {
@@ -187,8 +227,15 @@ func TestTheChartRefusesAClusterFileThatWouldDoHarm(t *testing.T) {
 	}
 	// Every member keeps its pod, even if the operator has left a gap.
 	o, notes, err := render(valuesOf(found(t, 8, 9, 10, 11, 12, 13, 15), ""), nil)
-	set := find[*appsv1.StatefulSet](must(o, err), "verdict").Spec
-	if set.Ordinals.Start != 8 || *set.Replicas != 8 || !strings.Contains(notes, "a gap") || !strings.Contains(notes, "a zone may have three") {
-		t.Errorf("%d pods from %d:\n%s", *set.Replicas, set.Ordinals.Start, notes)
+	if sets := all[*appsv1.ReplicaSet](must(o, err)); len(sets) != 7 || !strings.Contains(notes, "a zone may have three") {
+		t.Errorf("%d pods:\n%s", len(sets), notes)
+	}
+}
+
+func TestTheChartRefusesToRunBesideTheStatefulSetOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	installed := objects{&appsv1.StatefulSet{ObjectMeta: metav1.ObjectMeta{Name: "verdict", Namespace: namespace}}}
+	if _, _, err := render(valuesOf(found(t, 0, 1, 2, 3, 4), ""), installed); err == nil || !strings.Contains(err.Error(), "stop every node first") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"io/fs"
 	"maps"
@@ -10,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	certv1 "github.com/cert-manager/cert-manager/pkg/apis/certmanager/v1"
 	"github.com/cert-manager/cert-manager/pkg/util/pki"
@@ -33,21 +33,16 @@ func TestANodesContainerHoldsOnlyItsOwnKeyAndFollowsItsChanges(t *testing.T) {
 		}
 		return nil
 	}))
-	if got := slices.Sorted(maps.Keys(held)); !slices.Equal(got, []string{"verdict-0", "verdict-client-pod.observer"}) {
+	if got := slices.Sorted(maps.Keys(held)); !slices.Equal(got, []string{"verdict-0"}) {
 		t.Errorf("the container of node 0 holds the keys of %v", got)
 	}
 	c.expect(0, "fate", "capture", "capture")
-	for _, command := range []string{"read payment/fate", "inspect payment/fate", "node remove verdict-1"} {
-		if out, err := p.command(strings.Fields("verdict " + command)...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("may not")) {
-			t.Errorf("there, verdict %s: %v: %s", command, err, out)
-		}
-	}
 
 	delete(c.secrets, podName(0))
 	renewed := must(pki.DecodeX509CertificateBytes(c.issue(find[*certv1.Certificate](c.rendered, podName(0)))["tls.crt"]))
 	billing := must(pki.DecodeX509CertificateBytes(c.secrets["verdict-client-billing"]["tls.crt"]))
 	c.apply(valuesOf(file, `revoked: ["`+billing.SerialNumber.Text(16)+`"]`))
-	c.refresh(p.admin())
+	c.refresh(p)
 	p.await("it shows its renewed certificate", func() bool {
 		conn, err := tls.Dial("tcp", p.ip+":7400", &tls.Config{InsecureSkipVerify: true})
 		return err == nil && conn.Close() == nil && conn.ConnectionState().PeerCertificates[0].Equal(renewed)
@@ -58,32 +53,31 @@ func TestANodesContainerHoldsOnlyItsOwnKeyAndFollowsItsChanges(t *testing.T) {
 	})
 }
 
-// "helm rollback" rewrites the ConfigMap at once, as the chart of 0.1.0 had it, and only then are the pods replaced.
-func TestAPodMayStillAskWhetherItCanStopDuringARollback(t *testing.T) {
-	c := newCluster(t)
-	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), ""))
-	for _, object := range c.rendered {
-		if config, ok := object.(*corev1.ConfigMap); ok && config.Annotations["helm.sh/resource-policy"] != "keep" {
-			config.Data["access.yaml"] = strings.ReplaceAll(config.Data["access.yaml"], "pod.observer", "another")
-		}
-	}
-	for _, p := range c.pods {
-		c.refresh(p.admin())
-	}
-	time.Sleep(2 * time.Second) // for any change to be copied and taken up
-	select {
-	case err := <-c.pods[4].preStop():
-		check(err)
-	case <-time.After(time.Minute):
-		t.Fatal("the hook would wait out the grace period, and the pod then stop whether it is needed or not")
-	}
-}
-
-func TestWithoutCertManagerAnUpgradeAsksForTheSecretThatItLacks(t *testing.T) {
+// The pod as a whole, and so its machine, and not only the node's container.
+func TestEachPodIsGivenOnlyTheSecretThatItNeeds(t *testing.T) {
 	t.Parallel()
-	values := valuesOf(found(t, 0, 1, 2, 3, 4), "tls: {certManager: false}")
-	installed, _, err := render(values, nil)
-	if _, _, err = render(values, must(installed, err)); err == nil || !strings.Contains(err.Error(), "make the Secret verdict-client-pod.observer first") {
-		t.Errorf("got %v", err)
+	o, _, err := render(valuesOf(found(t, 0, 1, 2, 3, 4), ""), nil)
+	others := map[string][]string{"caller": {"verdict-client-billing"}, "verdict-bootstrap": {"verdict-client-admin"}, "verdict-update": nil}
+	for name, pod := range podsOf(must(o, err)) {
+		var given []string
+		for _, volume := range pod.Spec.Volumes {
+			if volume.Secret != nil {
+				given = append(given, volume.Secret.SecretName)
+			}
+			for _, source := range cmp.Or(volume.Projected, new(corev1.ProjectedVolumeSource)).Sources {
+				if source.Secret != nil {
+					given = append(given, source.Secret.Name)
+				}
+			}
+		}
+		want, other := others[name]
+		if !other {
+			if want = []string{name}; *pod.Spec.AutomountServiceAccountToken {
+				t.Errorf("%s has a token for the Kubernetes API", name)
+			}
+		}
+		if !slices.Equal(given, want) {
+			t.Errorf("%s is given %v, want %v", name, given, want)
+		}
 	}
 }

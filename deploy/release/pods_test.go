@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,14 +23,12 @@ import (
 	"github.com/cert-manager/cert-manager/pkg/util/pki"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
-	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
 
-// This file does with processes what a StatefulSet's controller, a kubelet and cert-manager do with
+// This file does with processes what the controllers, a kubelet and cert-manager do with
 // the rendered chart. A container is the image's files as a root directory, with the image's
-// entry point and the pod's user, arguments, environment, volumes, probes and hook.
+// entry point and the pod's user, arguments, environment, volumes and probes.
 //
 // It departs from the chart in one way. Pods share the network, so each is told to listen on a loopback address of its own.
 
@@ -40,6 +39,10 @@ type cluster struct {
 	rendered objects
 	secrets  map[string]map[string][]byte
 	pods     map[int]*pod
+	claims   map[string]*corev1.PersistentVolumeClaim
+	records  map[string]*corev1.ConfigMap // those that a job has made
+	api      *httptest.Server
+	requests chan func() // to the API; the test's own goroutine serves them while it waits for a job
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -47,11 +50,14 @@ func newCluster(t *testing.T) *cluster {
 		t.Skip("only root can give a process another root directory and user")
 	}
 	t.Parallel()
-	return &cluster{
+	c := &cluster{
 		t: t, dir: t.TempDir(), net: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256)),
 		images:  map[string]string{"verdict:" + version: artifact("image_" + runtime.GOARCH + ".tar")},
 		secrets: map[string]map[string][]byte{}, pods: map[int]*pod{},
+		claims: map[string]*corev1.PersistentVolumeClaim{}, records: map[string]*corev1.ConfigMap{}, requests: make(chan func()),
 	}
+	c.startAPI()
+	return c
 }
 
 const (
@@ -61,52 +67,87 @@ const (
 
 func (c *cluster) ip(ordinal int) string { return fmt.Sprint(c.net, ordinal+1) }
 
-func (c *cluster) set() appsv1.StatefulSetSpec {
-	return find[*appsv1.StatefulSet](c.rendered, "verdict").Spec
-}
-
-// helm is "helm upgrade --install --wait".
+// helm is "helm upgrade --install --wait --wait-for-jobs".
 func (c *cluster) helm(values map[string]any) {
 	c.t.Helper()
 	c.apply(values)
-	set := c.set()
-	first, last := int(set.Ordinals.Start), int(set.Ordinals.Start+*set.Replicas-1)
-	for ordinal := range c.pods {
-		if ordinal < first || ordinal > last {
-			c.delete(ordinal)
+	c.reconcile()
+	for _, job := range []string{"verdict-bootstrap", "verdict-update"} {
+		if out, err := c.runJob(job, 2*time.Minute); err != nil {
+			c.t.Fatalf("%s: %v: %s", job, err, out)
 		}
 	}
-	for ordinal := first; ordinal <= last; ordinal++ {
-		if c.pods[ordinal] == nil {
-			c.create(ordinal)
+	for _, p := range c.pods {
+		if !reflect.DeepEqual(p.spec, podsOf(c.rendered)[p.name].Spec) {
+			c.t.Fatalf("%s has not been updated", p.name)
 		}
-		if set.PodManagementPolicy != appsv1.ParallelPodManagement {
-			c.pods[ordinal].awaitReady()
-		}
-	}
-	// The controller may wait for no pod but those that it has updated.
-	for ordinal := last; ordinal >= first; ordinal-- {
-		if !reflect.DeepEqual(c.pods[ordinal].spec, set.Template.Spec) {
-			c.delete(ordinal)
-			c.create(ordinal)
-		}
-		c.pods[ordinal].awaitReady()
+		p.awaitReady()
 	}
 }
 
-func (c *cluster) apply(values map[string]any) {
-	installed := slices.Clone(c.rendered)
-	for name := range c.secrets {
-		installed = append(installed, &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Name: name, Namespace: namespace}})
-	}
-	rendered, _, err := render(values, installed)
-	c.rendered = must(rendered, err)
-	for _, object := range rendered {
-		if certificate, ok := object.(*certv1.Certificate); ok {
-			c.issue(certificate)
+// reconcile leaves one pod for each ReplicaSet.
+func (c *cluster) reconcile() {
+	for ordinal := range maxOrdinal + 1 {
+		if _, wanted := podsOf(c.rendered)[podName(ordinal)]; wanted && c.pods[ordinal] == nil {
+			c.create(ordinal)
+		} else if !wanted && c.pods[ordinal] != nil {
+			c.delete(ordinal)
 		}
 	}
 }
+
+// runJob runs a job's pod until it ends, or is killed at the limit.
+func (c *cluster) runJob(name string, limit time.Duration) (log string, err error) {
+	p := c.toolPod(name)
+	c.mountAccount(p)
+	p.start()
+	ended, overdue := make(chan error, 1), time.After(limit)
+	process := p.process
+	p.process = nil // the test's context ends it, if nothing else does
+	go func() { ended <- process.Wait() }()
+	for {
+		select {
+		case serve := <-c.requests:
+			serve()
+		case <-overdue:
+			check(process.Process.Kill())
+		case err := <-ended:
+			return p.log(), err
+		}
+	}
+}
+
+// toolPod returns a pod that is no node's, and does not start it.
+func (c *cluster) toolPod(name string) *pod {
+	spec := podsOf(c.rendered)[name].Spec
+	return c.newPod(name, "", spec, spec.Containers[0])
+}
+
+func (c *cluster) apply(values map[string]any) {
+	var installed objects
+	for _, config := range all[*corev1.ConfigMap](c.rendered) {
+		installed = append(installed, config)
+	}
+	for _, claim := range c.claims {
+		installed = append(installed, claim)
+	}
+	rendered, _, err := render(values, installed)
+	c.rendered = must(rendered, err)
+	for _, certificate := range all[*certv1.Certificate](rendered) {
+		c.issue(certificate)
+	}
+	for _, claim := range all[*corev1.PersistentVolumeClaim](rendered) {
+		if existing := c.claims[claim.Name]; existing != nil && existing.Annotations[ownerAnnotation] == "" {
+			c.t.Fatalf("Helm would refuse to take over the claim %s", claim.Name)
+		} else if claim.Annotations["helm.sh/resource-policy"] != "keep" {
+			c.t.Fatalf("Helm could delete the claim %s", claim.Name)
+		}
+		claim.Annotations[ownerAnnotation], c.claims[claim.Name] = "verdict", claim
+	}
+}
+
+// ownerAnnotation is what Helm adds to each object that it makes.
+const ownerAnnotation = "meta.helm.sh/release-name"
 
 // issue makes a Certificate's Secret with cert-manager's own code.
 func (c *cluster) issue(certificate *certv1.Certificate) map[string][]byte {
@@ -136,7 +177,7 @@ type pod struct {
 	args, env      []string
 	claims         map[string]string // where each volume is kept, by where it is mounted
 	process        *exec.Cmd         // nil while the container is down
-	inits          []*pod            // its init containers, sidecars among them
+	labels         map[string]string
 }
 
 func (c *cluster) claim(volume string, ordinal int) string {
@@ -144,14 +185,13 @@ func (c *cluster) claim(volume string, ordinal int) string {
 }
 
 func (c *cluster) create(ordinal int) *pod {
-	set := c.set()
-	p := c.newPod(podName(ordinal), c.ip(ordinal), set.Template.Spec, set.Template.Spec.Containers[0])
-	for _, container := range p.spec.InitContainers {
-		p.addInit(c.newPod(p.name, p.ip, p.spec, container))
-	}
+	template := podsOf(c.rendered)[podName(ordinal)]
+	p := c.newPod(podName(ordinal), c.ip(ordinal), template.Spec, template.Spec.Containers[0])
+	p.labels = template.Labels
 	for _, mount := range p.container.VolumeMounts {
-		if slices.ContainsFunc(set.VolumeClaimTemplates, func(claim corev1.PersistentVolumeClaim) bool { return claim.Name == mount.Name }) {
-			at, kept := p.root+mount.MountPath, c.claim(mount.Name, ordinal)
+		volume := p.spec.Volumes[slices.IndexFunc(p.spec.Volumes, func(v corev1.Volume) bool { return v.Name == mount.Name })]
+		if source := volume.PersistentVolumeClaim; source != nil {
+			at, kept := p.root+mount.MountPath, filepath.Join(c.dir, c.claims[source.ClaimName].Name)
 			check(cmp.Or(os.MkdirAll(kept, 0o700), os.RemoveAll(at), os.Rename(kept, at)))
 			check(filepath.WalkDir(at, func(path string, _ fs.DirEntry, err error) error {
 				return cmp.Or(err, os.Chown(path, int(*p.spec.SecurityContext.FSGroup), -1))
@@ -163,35 +203,6 @@ func (c *cluster) create(ordinal int) *pod {
 	c.pods[ordinal] = p
 	p.start()
 	return p
-}
-
-// addInit lets an init container share the pod's emptyDirs. Without mounts that takes links, and a link cannot
-// lead out of a root directory. So the root directories are nested, with the node's innermost.
-func (p *pod) addInit(init *pod) {
-	outermost := p
-	if len(p.inits) > 0 {
-		outermost = p.inits[len(p.inits)-1]
-	}
-	from := outermost.root
-	check(os.Rename(from, init.root+"/inner"))
-	for _, moved := range append([]*pod{p}, p.inits...) {
-		moved.root = init.root + "/inner" + strings.TrimPrefix(moved.root, from)
-	}
-	for _, mount := range init.container.VolumeMounts {
-		for _, own := range p.container.VolumeMounts {
-			if own.Name == mount.Name {
-				at := p.root + own.MountPath
-				check(cmp.Or(os.MkdirAll(at, 0o770), os.Chown(at, -1, int(*p.spec.SecurityContext.FSGroup)), os.Chmod(at, 0o770)))
-				check(os.Symlink(strings.TrimPrefix(at, init.root), init.root+mount.MountPath))
-			}
-		}
-	}
-	p.inits = append(p.inits, init)
-}
-
-// admin is the container for "kubectl exec -c admin".
-func (p *pod) admin() *pod {
-	return p.inits[slices.IndexFunc(p.inits, func(init *pod) bool { return init.container.Name == "admin" })]
 }
 
 // startSidecar returns the address of the proxy in a caller's pod.
@@ -224,22 +235,10 @@ func (c *cluster) newPod(name, ip string, spec corev1.PodSpec, container corev1.
 
 	config := must(image.ConfigFile()).Config
 	p.env = config.Env
-	expand := func(text string) string {
-		for _, variable := range p.env {
-			name, value, _ := strings.Cut(variable, "=")
-			text = strings.ReplaceAll(text, "$("+name+")", value)
-		}
-		return text
-	}
 	for _, variable := range container.Env {
-		if from := variable.ValueFrom; from != nil && from.FieldRef.FieldPath == "metadata.name" {
-			variable.Value = name
-		}
-		p.env = append(p.env, variable.Name+"="+expand(variable.Value))
+		p.env = append(p.env, variable.Name+"="+variable.Value)
 	}
-	for _, arg := range slices.Concat(config.Entrypoint, container.Args) {
-		p.args = append(p.args, expand(arg))
-	}
+	p.args = slices.Concat(config.Entrypoint, container.Args)
 	return p
 }
 
@@ -256,6 +255,11 @@ func (c *cluster) refresh(p *pod) {
 
 // project writes a volume's files. An emptyDir is the image's own empty directory.
 func (c *cluster) project(dir string, volume corev1.Volume) {
+	if volume.ConfigMap != nil {
+		for key, content := range find[*corev1.ConfigMap](c.rendered, volume.ConfigMap.Name).Data {
+			write(filepath.Join(dir, key), []byte(content))
+		}
+	}
 	if volume.Secret != nil {
 		for key, content := range c.secrets[volume.Secret.SecretName] {
 			write(filepath.Join(dir, key), content)
@@ -289,13 +293,6 @@ func (p *pod) verdict(args ...string) string {
 }
 
 func (p *pod) start() {
-	for _, init := range p.inits {
-		if init.container.RestartPolicy == nil {
-			output(p.t, init.command(init.args...))
-		} else if init.process == nil {
-			init.start()
-		}
-	}
 	log := must(os.OpenFile(p.root+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 	defer log.Close()
 	p.process = p.command(p.args...)
@@ -322,30 +319,11 @@ func (p *pod) stop() {
 	p.process = nil
 }
 
-// preStop begins to delete a pod. The grace period never runs out.
-func (p *pod) preStop() <-chan error {
-	done := make(chan error, 1)
-	go func() {
-		out, err := p.command(p.container.Lifecycle.PreStop.Exec.Command...).CombinedOutput()
-		if err != nil {
-			err = fmt.Errorf("the hook of %s: %w: %s", p.name, err, out)
-		}
-		done <- err
-	}()
-	return done
-}
-
 // delete removes a pod, and keeps its claims.
 func (c *cluster) delete(ordinal int) {
 	p := c.pods[ordinal]
 	if p.process != nil {
-		if err := <-p.preStop(); err != nil {
-			c.t.Fatal(err)
-		}
 		p.stop()
-	}
-	for _, init := range p.inits {
-		init.kill()
 	}
 	for at, kept := range p.claims {
 		check(os.Rename(at, kept))

@@ -11,13 +11,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	corev1 "k8s.io/api/core/v1"
 )
 
 // These follow docs/kubernetes.md.
@@ -30,7 +31,7 @@ func TestInstallUpgradeLoseAVolumeGrowShrinkAndGrowUnderLoad(t *testing.T) {
 	output(t, build)
 	check(writeImage(next, runtime.GOARCH, "verdict:next", next+".tar"))
 	c.images["verdict:next"] = next + ".tar"
-	const upgraded = "image: {tag: next}"
+	const upgraded = "image: {tag: next}\nadminPod: true"
 
 	file := found(t, 0, 1, 2, 3, 4)
 	c.helm(valuesOf(file, ""))
@@ -50,9 +51,9 @@ func TestInstallUpgradeLoseAVolumeGrowShrinkAndGrowUnderLoad(t *testing.T) {
 	load.step("lost volume")
 
 	for _, change := range [][]string{{"add", "--detach", member(5)}, {"remove", podName(0)}, {"add", "--detach", member(6)}} {
-		c.pods[4].admin().verdict(append([]string{"node"}, change...)...)
-		c.helm(valuesOf(c.pods[4].admin().verdict("node", "map"), upgraded))
-		c.pods[4].admin().verdict("node", change[0], change[len(change)-1]) // returns when the change has ended
+		c.toolPod("verdict-admin").verdict(append([]string{"node"}, change...)...)
+		c.helm(valuesOf(c.toolPod("verdict-admin").verdict("node", "map"), upgraded))
+		c.toolPod("verdict-admin").verdict("node", change[0], change[len(change)-1]) // returns when the change has ended
 		load.step(strings.Join(change, " "))
 	}
 	if status := c.allWell(); len(c.pods) != 6 || c.pods[0] != nil || strings.Count(status, "+next") != 6 {
@@ -73,34 +74,16 @@ func TestAnUpdateWaitsWhileItsPodIsNeededForAMajority(t *testing.T) {
 	load := c.startLoad()
 	c.pods[0].kill()
 	c.pods[1].kill()
-	hook := c.pods[4].preStop()
-	select {
-	case err := <-hook:
-		t.Fatal("the third of five was let go:", err)
-	case <-time.After(4 * time.Second):
+	c.apply(valuesOf(file, "extraArgs: [--log-level=info]"))
+	if log, err := c.runJob("verdict-update", 4*time.Second); err == nil || log != "" {
+		t.Fatalf("the job should wait, and let no third of five go: %v: %s", err, log)
 	}
 	load.step("held")
 	c.pods[0].start()
-	check(<-hook)
 	c.pods[1].start()
 	c.helm(valuesOf(file, "extraArgs: [--log-level=info]"))
 	load.step("updated")
 	load.readBack(0, 1, 2, 3, 4)
-}
-
-func TestAPodWhoseNodeIsFrozenCanBeDeleted(t *testing.T) {
-	c := newCluster(t)
-	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), ""))
-	c.allWell()
-	frozen := c.pods[4]
-	check(frozen.process.Process.Signal(syscall.SIGSTOP))
-	frozen.admin().verdict("node", "map")
-	select {
-	case err := <-frozen.preStop():
-		check(err)
-	case <-time.After(time.Minute):
-		t.Fatal("its hook still waits, though the other four are well")
-	}
 }
 
 type restore bool
@@ -180,11 +163,13 @@ func (c *cluster) expectRefusalsUntilAFourthIsBack() {
 func TestByDefaultRestoringEveryClaimOfAPodChangesNoAnswer(t *testing.T) {
 	c := newCluster(t)
 	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), ""))
-	var all []string
-	for _, claim := range c.set().VolumeClaimTemplates {
-		all = append(all, claim.Name)
+	var claims []string
+	for _, volume := range c.pods[2].spec.Volumes {
+		if volume.PersistentVolumeClaim != nil {
+			claims = append(claims, volume.Name)
+		}
 	}
-	c.restoreBesideTwoThatNeverKnew(blockForBlock, all...)
+	c.restoreBesideTwoThatNeverKnew(blockForBlock, claims...)
 	c.expectRefusalsUntilAFourthIsBack()
 }
 
@@ -206,7 +191,7 @@ func TestACounterOnItsOwnVolumeCatchesRestoredDataAndSparesNewPodsTheWait(t *tes
 func TestACounterRestoredWithItsDataFromABackupOfFilesChangesNoAnswer(t *testing.T) {
 	c := newCluster(t)
 	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), "rollbackCounter: {ownVolume: true}"))
-	c.restoreBesideTwoThatNeverKnew(asFiles, "data", "rollback-counter")
+	c.restoreBesideTwoThatNeverKnew(asFiles, "data", "rollback-counter", "state")
 	c.expectRefusalsUntilAFourthIsBack()
 }
 
@@ -214,7 +199,7 @@ func TestACounterRestoredWithItsDataFromABackupOfFilesChangesNoAnswer(t *testing
 func TestACounterRestoredWithItsDataBlockForBlockDecidesASlotTwice(t *testing.T) {
 	c := newCluster(t)
 	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), "rollbackCounter: {ownVolume: true}"))
-	c.restoreBesideTwoThatNeverKnew(blockForBlock, "data", "rollback-counter")
+	c.restoreBesideTwoThatNeverKnew(blockForBlock, "data", "rollback-counter", "state")
 	c.expect(2, "fate", "void", "void")
 }
 
@@ -256,28 +241,91 @@ func TestPodsWhoseMachinesRebootWithoutTheirVolumesFoundNothing(t *testing.T) {
 	c.expectNoPodToDecide("volumes are mounted")
 }
 
-// Each pod gets a file that has just been written, at an upgrade as at the install.
-func TestNewPodsOnNewClaimsFoundNothingWithAnOldClusterFile(t *testing.T) {
-	for name, tail := range map[string]string{
-		"of three hours ago": fmt.Sprintf("da7ed1d0%08x", time.Now().Add(-3*time.Hour).Unix()),
-		"of release 0.1.0":   "0123456789abcdef",
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
-			file := regexp.MustCompile(`(cluster: "\w{16})\w{16}`).ReplaceAllString(found(t, 0, 1, 2, 3, 4), "${1}"+tail)
-			c.apply(valuesOf(file, ""))
-			c.apply(valuesOf(file, "extraArgs: [--log-level=info]"))
-			for ordinal := range 5 {
-				c.create(ordinal)
-			}
-			c.expectNoPodToDecide("too old to found a cluster")
-		})
+// deleteEveryVolume deletes every pod and every claim.
+func (c *cluster) deleteEveryVolume() {
+	for ordinal := range c.pods {
+		c.delete(ordinal)
 	}
+	for name := range c.claims {
+		check(os.RemoveAll(filepath.Join(c.dir, name)))
+	}
+	clear(c.claims)
+}
+
+// expectNoFounding applies the chart, and runs its job twice.
+func (c *cluster) expectNoFounding(values map[string]any, because string) {
+	c.t.Helper()
+	c.apply(values)
+	c.reconcile()
+	for range 2 {
+		if log, err := c.runJob("verdict-bootstrap", time.Minute); err == nil || !strings.Contains(log, because) {
+			c.t.Fatalf("the job should refuse: %v: %s", err, log)
+		}
+	}
+	c.expectNoPodToDecide("empty disks form no group")
+}
+
+func TestAfterEveryVolumeIsDeletedNeitherAnUpgradeNorANewInstallFoundsTheClusterAgain(t *testing.T) {
+	c := newCluster(t)
+	file := found(t, 0, 1, 2, 3, 4)
+	c.helm(valuesOf(file, ""))
+	c.expect(0, "fate", "capture", "capture")
+	c.deleteEveryVolume()
+	c.expectNoFounding(valuesOf(file, "extraArgs: [--log-level=info]"), "has been founded before")
+
+	c.deleteEveryVolume()
+	c.rendered = nil // helm uninstall
+	c.expectNoFounding(valuesOf(file, ""), "has been founded before")
+
+	c.deleteEveryVolume()
+	c.rendered = nil
+	clear(c.records) // as if the namespace had been deleted
+	c.expectNoFounding(valuesOf(file, "founded: true"), "is known to have run")
+}
+
+// leaveAsAStatefulSetWould leaves stopped nodes whose release has no record, no claims of Helm's, and no volumes for state.
+func (c *cluster) leaveAsAStatefulSetWould() {
+	for ordinal := range c.pods {
+		c.delete(ordinal)
+		check(os.RemoveAll(c.claim("state", ordinal)))
+		delete(c.claims, "state-"+podName(ordinal))
+		c.claims["data-"+podName(ordinal)].Annotations = nil
+	}
+	clear(c.records)
+	delete(find[*corev1.ConfigMap](c.rendered, "verdict").Data, "founding")
+}
+
+func TestAnUpgradeFromAStatefulSetKeepsItsVolumesAndNeverFounds(t *testing.T) {
+	c := newCluster(t)
+	values := valuesOf(found(t, 0, 1, 2, 3, 4), "")
+	c.helm(values)
+	c.expect(0, "fate", "capture", "capture")
+	c.leaveAsAStatefulSetWould()
+	c.helm(values)
+	c.expect(1, "fate", "void", "capture")
+	if len(c.records) != 1 {
+		t.Error("the upgrade has left no record")
+	}
+
+	c.leaveAsAStatefulSetWould()
+	c.deleteEveryVolume()
+	c.apply(values) // a first upgrade, whose job never ran
+	c.expectNoFounding(values, "is known to have run")
+}
+
+func TestTheLastingCounterOutlastsItsPod(t *testing.T) {
+	c := newCluster(t)
+	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), ""))
+	c.delete(2)
+	check(os.RemoveAll(c.claim("data", 2)))
+	p := c.create(2)
+	p.await("it knows that its empty volume is not new", func() bool { return strings.Contains(p.log(), "has run before") })
+	p.awaitReady()
 }
 
 func (c *cluster) makeSecretsByHand(file string) {
 	write(c.dir+"/cluster.yaml", []byte(file))
-	for _, args := range [][]string{{"certs", "--host", clientsHost}, {"certs", "--client", "billing"}, {"certs", "--client", "pod.observer"}} {
+	for _, args := range [][]string{{"certs", "--host", clientsHost}, {"certs", "--client", "billing"}} {
 		cmd := exec.Command(native(), args...)
 		cmd.Dir = c.dir
 		output(c.t, cmd)
@@ -291,7 +339,12 @@ func (c *cluster) makeSecretsByHand(file string) {
 
 func (c *cluster) allWell() string {
 	c.t.Helper()
-	p := c.pods[4]
+	file := find[*corev1.ConfigMap](c.rendered, "verdict").Data["cluster.yaml"]
+	withAdmin, _, err := render(valuesOf(file, "adminPod: true"), nil)
+	spec := podsOf(must(withAdmin, err))["verdict-admin"].Spec
+	p := c.newPod("verdict-admin", "", spec, spec.Containers[0])
+	p.start()
+	defer p.stop()
 	p.await("all is well", func() bool { return p.command("verdict", "status").Run() == nil })
 	return p.verdict("status")
 }

@@ -20,6 +20,7 @@ data:
               image: {{ include "verdict.image" $ | quote }}
               args:
                 - proxy
+                - --listen=127.0.0.1:7399 # which only the containers of this pod reach
                 - --endpoints={{ $.Release.Name }}-clients.{{ $.Release.Namespace }}.svc:7400
                 - --ca=/etc/verdict/ca.crt
                 - --credential=/etc/verdict/tls.crt
