@@ -487,7 +487,7 @@ paths:
         - {name: disk, in: query, required: true, description: The id of the recorded disk., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Founding"}
-        "400": {$ref: "#/components/responses/BadRequest"}
+        "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
 

@@ -64,7 +64,11 @@ func (l *locked) start() {
 	for _, m := range l.members {
 		m.start()
 	}
-	l.members[0].bootstrap(l.founder)
+	if first := l.members[0]; first.cfg.TLSDir != "" {
+		first.bootstrap(l.founder)
+	} else {
+		first.bootstrap(access.Client{})
+	}
 	for _, m := range l.members {
 		m.awaitReady(http.StatusOK)
 	}
