@@ -20,6 +20,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [What can change an answer](what-can-change-an-answer.md) | A survey of every timer, limit and cache outside the core; four holes mended, all in what a node or command is given | The danger lies in the caches. |
 | [One flush instead of two](one-flush.md) | One replica for each slot skips Paxos's first phase: a p99 of 3.9 ms, against 4.5 for Fast Paxos | Fast Paxos does better with a node down. |
 | [One round trip across regions](regions.md) | A rule puts a prefix's homes in its callers' zone: a p99 of 38 to 40 ms against 159, where the nearest majority is 30 away | A fast round needs a farther quorum, so it must be slower. |
+| [Founding a cluster once](founding.md) | A command records the founders' disks outside the nodes, and only those form groups | Two hours after `init` is too short a time to lose every machine in. |
 | [Changing the members](changing-members.md) | Each version of the cluster's map is decided like a slot; replacing a node took 10 s under load | Pebble frees disk space as soon as a deletion is flushed. |
 | [An export that leaves nothing out](a-complete-export.md) | A majority of each group is scanned: a million decisions in 21 s | An export can reuse the way that replicas copy from each other. |
 
@@ -100,6 +101,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Sharing a cluster](sharing-a-cluster.md) | A flood over its rate is refused late, and then left unread: another tenant's p99 is 4 to 8 ms, not 70 | A late refusal will do for any flood. |
 | [Clients for other languages](client-packages.md) | Three packages on plain HTTP/2 hide a frozen node in about 30 ms | One free hedge a second is too little to matter. |
 | [Doing something once](doing-something-once.md) | A run's result and its takeover compete for one slot, so a superseded owner can record nothing | none recorded |
+| [A pod holds one key](a-pod-holds-one-key.md) | A ReplicaSet for each node: one Secret in a pod, not seven | An `emptyDir` lasts long enough for the lasting counter. |
 | [A release, and Kubernetes](releasing.md) | The rollback counter lives in the pod's memory, since restoring it with its data decides a slot twice; ordinals are never used again | A backup of a stopped pod would show the harm. |
 | [Seeing a thousand nodes without a master](seeing-the-cluster.md) | One node asks all the others, in 55 to 188 ms | A replica that is stuck catching up copies nothing. |
 
