@@ -1,5 +1,5 @@
 """The scenes of audit/run. Each runs in a folder and a network namespace of its own, and prints its reports as lines of JSON."""
-import collections, contextlib, json, os, re, shutil, subprocess, sys, time
+import collections, concurrent.futures, contextlib, itertools, json, os, re, shutil, subprocess, sys, time
 from functools import partial
 from pathlib import Path
 
@@ -50,39 +50,60 @@ def restored_with_its_counter():
     c.judge()
 
 
+SLOTS = [f"s/{i}" for i in range(200)]
+
+
+def rivals(c):
+    """Returns the answers that a rival gets for each of SLOTS, from each node."""
+    with concurrent.futures.ThreadPoolExecutor(100) as pool:
+        return set(pool.map(lambda at: c.ask(at[0], "PUT", "/v1/slots/" + at[1], b"rival"), itertools.product(c.members, SLOTS)))
+
+
+def refuses(c):
+    return all(status == 503 or (status, body) == (200, b"first") for status, body in rivals(c))
+
+
+def recover(c, *options):
+    """Stops every node, recovers the cluster under a new id, and starts it with new credentials. Each of SLOTS must then hold "first"."""
+    c.kill(*c.members)
+    disks = {i: (f"n{i}=data.{i}", "--rollback-counter-dir", f"data.{i}.counter") for i in c.members}
+    on_machine = lambda i, *args: verdict("recover", *args, *disks[i], env={**os.environ, "XDG_STATE_HOME": os.path.abspath(f"data.{i}.state")}, check=True)
+    for i in c.members:
+        Path(f"survey.{i}").write_text(on_machine(i, "survey").stdout)
+    verdict("recover", "plan", *options, *(f"survey.{i}" for i in c.members), stdout=sys.stderr, check=True)
+    for i in c.members:
+        on_machine(i, "apply", "recovery/plan.json")
+    shutil.copy("recovery/cluster.yaml", "cluster.yaml")
+    os.rename("certs", "certs.old")
+    verdict("certs", "--like", "certs.old", check=True)
+    c.start(*c.members)
+    probe("a recovery lets the groups go on", within(60, c.ready))
+    probe("a recovery keeps every decision that a disk holds", (told := rivals(c)) == {(200, b"first")}, told)
+
+
 def all_five_without_their_disks(backup):
-    """All five reboot onto copies of a backup, or with their volumes not mounted. Later they get their real disks back."""
+    """All five reboot onto copies of a backup, or with their volumes not mounted. Later the cluster is recovered from their real disks."""
     c = Cluster()
     everyone = c.members
-    c.record(rate=1000)
-    time.sleep(3)
     if backup:
         c.pause(*everyone)
         for i in everyone:
             shutil.copytree(f"data.{i}", f"data.{i}.backup")
         c.resume(*everyone)
-    time.sleep(4)
+    decide(c, 0, SLOTS, b"first")
     c.reboot(*everyone)
-    with c.fault("wipe", *everyone):
-        for i in everyone:
-            os.rename(f"data.{i}", f"data.{i}.real")
-            if backup:
-                shutil.copytree(f"data.{i}.backup", f"data.{i}")
+    for i in everyone:
+        os.rename(f"data.{i}", f"data.{i}.real")
+        if backup:
+            shutil.copytree(f"data.{i}.backup", f"data.{i}")
     c.start(*everyone)
     time.sleep(7)
-    status, body = c.ask(0, "GET", "/readyz")
-    probe("five disks that were all emptied or restored do not vote", status == 503, body)
+    probe("five disks that were all emptied or restored do not vote", refuses(c) and not any(map(c.ready, everyone)))
     c.reboot(*everyone)
     for i in everyone:
         shutil.rmtree(f"data.{i}", ignore_errors=True)
         os.rename(f"data.{i}.real", f"data.{i}")
-    c.start(*everyone)
-    if not within(12, c.ready):  # each has run elsewhere meanwhile, which docs/failures.md lets cost an operator's word
-        print("accepting the loss, which with all five up must lose nothing", file=sys.stderr)
-        for i in everyone:
-            verdict("node", "accept-loss", "--yes", "--endpoints", address(i), stdout=sys.stderr)
-    c.wind_down()
-    c.judge()
+    recover(c)
 
 
 def reboot_during_a_change(size):
@@ -161,30 +182,21 @@ def upgrade():
 
 
 def mistyped_data():
-    """P47: the three that alone hold some decisions run on empty directories, and then on their real ones. The loss is accepted with all five up."""
+    """P47: the three that alone hold some decisions run on empty directories. The cluster is then recovered from all five real ones."""
     c, three = Cluster(), (0, 1, 2)
-    c.record(rate=1000, recorders=2)
-    time.sleep(3)
     c.kill(3, 4)
-    time.sleep(3)
+    decide(c, 0, SLOTS, b"first")
     c.kill(*three)
-    with c.fault("wipe", *three):
-        for i in three:
-            os.rename(f"data.{i}", f"data.{i}.real")
+    for i in three:
+        os.rename(f"data.{i}", f"data.{i}.real")
     c.start(*c.members)
     time.sleep(5)
-    probe("three empty disks do not vote", not any(c.ready(i) for i in three))
+    probe("three empty disks do not vote", refuses(c) and not any(map(c.ready, three)))
     c.kill(*three)
     for i in three:
         shutil.rmtree(f"data.{i}")
         os.rename(f"data.{i}.real", f"data.{i}")
-    c.start(*three)
-    time.sleep(4)
-    for i in three:
-        verdict("node", "accept-loss", "--yes", "--endpoints", address(i), stdout=sys.stderr)
-    probe("an accepted loss lets the groups go on", within(40, c.ready))
-    c.wind_down()
-    c.judge()
+    recover(c)
 
 
 def interrupted_changes():
@@ -305,79 +317,51 @@ def decide(c, node, slots, value):
         assert within(15, lambda: c.ask(node, "PUT", "/v1/slots/" + slot, value)[0] in (200, 201)), "nothing is decided"
 
 
-def decide_twice():
-    """Two of the three that hold some decisions are emptied, and the loss is accepted while the third is away."""
-    c, slots = Cluster(), [f"s/{i}" for i in range(20)]
-    c.kill(3, 4)
-    decide(c, 0, slots, b"first")
-    time.sleep(1)
-    c.kill(0, 1, 2)
-    c.wipe(0, 1)
-    c.start(0, 1, 3, 4)
-    time.sleep(5)
-    for i in 0, 1:
-        verdict("node", "accept-loss", "--yes", "--endpoints", address(i), stdout=sys.stderr)
-    decide(c, 3, slots, b"second")
-    return c, lambda: {c.ask(i, "GET", "/v1/slots/" + slot) for i in c.members for slot in slots}
+def take_image(folder):
+    """Returns what puts a folder back as if block for block: the files keep their inodes, by way of hard links."""
+    shutil.copytree(folder, folder + ".bytes")
+    shutil.copytree(folder, folder + ".inodes", copy_function=os.link)
+
+    def roll_back():
+        shutil.rmtree(folder)
+        os.rename(folder + ".inodes", folder)
+        for path in filter(Path.is_file, Path(folder).rglob("*")):
+            if (old := Path(folder + ".bytes", path.relative_to(folder)).read_bytes()) != path.read_bytes():
+                with open(path, "r+b" if len(old) == path.stat().st_size else "wb") as file:
+                    file.write(old)
+    return roll_back
 
 
 def conflict():
-    """P49: a conflict is found, shown and settled."""
-    c, answers = decide_twice()
+    """P49: two of the three machines that hold some decisions are rolled back, and vouched for while the third is away."""
+    c = Cluster()
+    c.kill(3, 4)
+    c.pause(0, 1)
+    images = [take_image(f"data.{i}{part}") for i in (0, 1) for part in ("", ".state")]
+    c.resume(0, 1)
+    decide(c, 0, SLOTS, b"first")
+    time.sleep(1)
+    c.kill(2)
+    c.reboot(0, 1)
+    for roll_back in images:
+        roll_back()
+    c.start(0, 1, 3, 4)
+    time.sleep(5)
+    for i in 0, 1:
+        verdict("node", "vouch", "--yes", "--endpoints", address(i), stdout=sys.stderr)
+    decide(c, 3, SLOTS, b"second")
     c.start(2)
     began = time.time()
-    found = within(20, lambda: all(status == 503 and b"conflicting-decisions" in body for status, body in answers()))
+    found = within(20, lambda: all(status == 503 and b"conflicting-decisions" in body for status, body in rivals(c)))
     probe("a slot decided twice is found, and answers only 503", found, f"after {time.time() - began:.0f} s")
     metrics = c.ask(0, "GET", "/metrics")[1].decode()
     shown = verdict("status").returncode, verdict("export", "--output", "export").returncode, bool(re.search(r"^verdict_conflicting_slots [1-9]", metrics, re.M))
     probe("a conflict shows in the status, an export and the metrics", shown == (3, 3, True), shown)
-    verdict("settle", "--yes", *re.findall(r'(\w+) +value "first"', verdict("conflicts").stdout), stdout=sys.stderr)
-    settled = within(15, lambda: answers() == {(200, b"first")})
+    recover(c, "--keep", ",".join(re.findall(r'(\w+) +value "first"', verdict("conflicts").stdout)))
     c.kill(*c.members)
     c.wipe(3)
     c.start(*c.members)
-    probe("a conflict stays settled", settled and within(30, c.ready) and answers() == {(200, b"first")})
-
-
-def conflict_settled_under_faults():
-    """P49: under load, a conflict is settled with a node down, and again while nodes are killed. Then two nodes come back from backups that hold only the withdrawn decisions."""
-    c, answers = decide_twice()
-    time.sleep(1)
-    c.pause(3, 4)
-    for i in 3, 4:
-        shutil.copytree(f"data.{i}", f"data.{i}.backup")
-    c.resume(3, 4)
-    c.start(2)
-    assert within(30, lambda: all(b"conflicting-decisions" in body for _, body in answers())), "no conflict is found"
-    load = subprocess.Popen([os.environ["VERDICT_BIN"], "bench", "peak", "--rate", "500", "--duration", "10m", "--go-client", "--endpoints", c.endpoints,
-                             "--credential", "certs/client-audit.pem"], stdout=sys.stderr)
-    kept = lambda: re.findall(r'(\w+) +value "first"', verdict("conflicts").stdout)
-    decisions = kept()
-    c.kill(4)
-    probe("a conflict is not settled while one of its nodes is down", verdict("settle", "--yes", "--timeout", "2s", *decisions, stdout=sys.stderr).returncode == 4)
-    c.start(4)
-    within(20, c.ready)
-    told = set()
-    for turn, (node, delay) in enumerate([(0, 0.015), (2, 0.025), (3, 0.035), (1, 0.05)]):
-        settling = subprocess.Popen([os.environ["VERDICT_BIN"], "settle", "--yes", "--timeout", "1s", *decisions[turn::4]], stdout=sys.stderr)
-        time.sleep(delay)
-        c.kill(node)
-        c.start(node)
-        settling.wait()
-        within(20, c.ready)
-        told |= answers()
-    if left := kept():
-        verdict("settle", "--yes", *left, stdout=sys.stderr)
-    settled = within(15, lambda: answers() == {(200, b"first")})
-    c.reboot(3, 4)
-    for i in 3, 4:
-        put_back(f"data.{i}.backup", f"data.{i}")
-    c.start(3, 4)
-    within(30, lambda: told.update(answers()) or c.ready())
-    within(10, lambda: told.update(answers()))
-    probe("a conflict stays settled", settled and answers() == {(200, b"first")} and verdict("status").returncode == 0)
-    probe("a withdrawn decision is never told again", (200, b"second") not in told, told)
-    load.kill()
+    probe("the decision that was kept stays", within(30, c.ready) and rivals(c) == {(200, b"first")})
 
 
 def spare_records():
@@ -420,14 +404,14 @@ ALL = "--clients", "all"
 SCENES = {
     # The faults behind wrong answers, losses and halts that have been found.
     "restored-with-its-counter.all": ("safety", restored_with_its_counter),
-    "all-five-restored.all": ("safety", partial(all_five_without_their_disks, backup=True)),
-    "all-five-unmounted.all": ("safety", partial(all_five_without_their_disks, backup=False)),
+    "all-five-restored": ("safety", partial(all_five_without_their_disks, backup=True)),
+    "all-five-unmounted": ("safety", partial(all_five_without_their_disks, backup=False)),
     "two-rollbacks-long-pause.all": ("safety", partial(chaos, AUDIT / "two-rollbacks-long-pause.json", *ALL)),
     "reboot-during-add.all": ("safety", partial(reboot_during_a_change, 5)),
     "reboot-during-replace.all": ("safety", partial(reboot_during_a_change, 3)),
     **{f"{name}.all": ("safety", partial(chaos, name, *ALL)) for name in ("old-disk", "rolled-back-machine", "blackout", "bad-blocks")},
     "upgrade.all": ("safety", upgrade),
-    "mistyped-data.all": ("safety", mistyped_data),
+    "mistyped-data": ("safety", mistyped_data),
     "interrupted-changes.all": ("safety", interrupted_changes),
     "clock-jumps.all": ("safety", clock_jumps),
     "fresh-seed.all": ("safety", lambda: chaos("--seed", os.environ["FRESH_SEED"], "--rate", 3000, *ALL)),
@@ -436,7 +420,6 @@ SCENES = {
     "packages-haproxy": ("clients", partial(packages, "haproxy.cfg")),
     "packages-once": ("clients", once),
     "conflict": ("probe", conflict),
-    "conflict-settled-under-faults": ("probe", conflict_settled_under_faults),
     "doors": ("probe", probes.doors),
     "moved-directory": ("probe", probes.moved_directory),
     "judge": ("probe", probes.judge),
