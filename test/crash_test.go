@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -17,6 +18,7 @@ const mix = `"racers": {"1": 0.8, "3": 0.2}, "race_spread_ms": 2, "same_value_sh
 	"reads_per_slot": 1, "zipf": 1, "reproposals_per_slot": 0.3, "undecided_reads_per_slot": 0.2`
 
 func TestDecisionsGoOnWhenAnyTwoNodesAreKilledUnderLoad(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t)
 	for first := range c.Nodes {
 		for second := range first {

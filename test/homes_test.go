@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
@@ -17,6 +18,7 @@ import (
 
 // Zone c starts with a seat in only some groups, so the second rule has to move seats too.
 func TestHomeRulesChangeUnderLoadAndNoAnswerDoes(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 7, Groups: 20, Zones: strings.Split("aabbcde", ""), Homes: []string{"eu/=a"}})
 	run := func(args ...string) (string, error) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
@@ -69,6 +70,7 @@ func (o operator) bringIn(args ...string) (repeat []string) {
 }
 
 func TestMembersChangeUnderLoadAndNoAnswerDoes(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startCluster(t)
 	o := operator{t, c.Cluster, c.Endpoints()}

@@ -17,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
 	"github.com/verdict-project/verdict/check/search"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // The cross-check requires every method, under every mix of its reductions, to reach the same
@@ -325,6 +326,7 @@ func (m *automaton) Observe(_ int, event any) error {
 var randomPrograms, stride = 200, 11
 
 func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
+	heavy.Skip(t)
 	var count tally
 	t.Cleanup(func() { count.requireFewDoubts(t) })
 	for seed := range randomPrograms {
@@ -338,6 +340,7 @@ func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
 }
 
 func TestTheProofsAgreeOnRandomProgramsWhoseRulesShareEffects(t *testing.T) {
+	heavy.Skip(t)
 	const stride = 37 // this and the bound keep a long run short
 	for seed := range min(randomPrograms, 1000) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

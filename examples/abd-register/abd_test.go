@@ -5,6 +5,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/checktest"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 func TestItIsLinearizable(t *testing.T) {
@@ -12,6 +13,7 @@ func TestItIsLinearizable(t *testing.T) {
 }
 
 func TestWithRivalWritersToo(t *testing.T) {
+	heavy.Skip(t)
 	t.Log(checktest.Safe(t, Config{Servers: 2, Clients: 2, Writes: 2, Reads: 1, Network: check.ExactlyOnce}.System()))
 }
 

@@ -5,9 +5,11 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/checktest"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 func TestItIsSafeOnLinksThatKeepTheirOrder(t *testing.T) {
+	heavy.Skip(t)
 	t.Log(checktest.Safe(t, System(3, 3, check.FIFO)))
 }
 

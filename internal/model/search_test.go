@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/checktest"
 	"github.com/verdict-project/verdict/check/search"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/model"
 )
 
@@ -29,7 +30,7 @@ func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
 		{Replicas: 3, Proposers: 1, Move: true, Export: true},
 		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true},
 	}
-	if testing.Short() {
+	if testing.Short() || !heavy.On {
 		scenarios = scenarios[:1]
 	}
 	for _, s := range scenarios {
@@ -48,6 +49,7 @@ func TestTheReplicaHasFewStates(t *testing.T) {
 }
 
 func TestASearchThatIsStoppedSaysWhatItCovered(t *testing.T) {
+	heavy.Skip(t)
 	system := model.Scenario{Replicas: 5, Proposers: 5, Retries: 5}.System()
 	report, err := search.Merge(t.Context(), system, search.Options{
 		Workers: 2, MemoryBytes: 32 << 20,
@@ -60,6 +62,7 @@ func TestASearchThatIsStoppedSaysWhatItCovered(t *testing.T) {
 // Views that are summarised after the stop are cut short, and once sent the search
 // round in circles.
 func TestASearchEndsWheneverItIsStopped(t *testing.T) {
+	heavy.Skip(t)
 	for limit := int64(1); limit < 80; limit += 4 {
 		ctx, stop := context.WithCancel(t.Context())
 		system := model.Scenario{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1}.System()
@@ -84,7 +87,7 @@ func TestAMajorityMakesProgressFromEveryState(t *testing.T) {
 		{Replicas: 3, Proposers: 1, Move: true},
 		{Replicas: 3, Proposers: 1, Forming: true},
 	}
-	if testing.Short() {
+	if testing.Short() || !heavy.On {
 		scenarios = scenarios[:1]
 	}
 	for _, s := range scenarios {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -18,6 +19,7 @@ const (
 func capacity(bitsPerSecond, size int) int { return 5 * bitsPerSecond / 8 / (10 * (size + 100)) }
 
 func TestFullLinksShedCallsAndDoNotCollapse(t *testing.T) {
+	heavy.Skip(t)
 	for name, c := range map[string]struct {
 		nodes, speed, size, perSecond int
 		at                            []int
@@ -56,6 +58,7 @@ func TestFullLinksShedCallsAndDoNotCollapse(t *testing.T) {
 }
 
 func TestAtTwiceCapacityHalfIsShedAndTheRestIsAnswered(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	for _, distance := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
 		onLongWires(t, 5, 7, distance, func(t *testing.T, w *wired) {
@@ -146,6 +149,7 @@ func (w *wired) catchUp(slots, size int, slowDown func(), within time.Duration) 
 }
 
 func TestACatchUpOverASlowLinkCopiesEachRecordOnce(t *testing.T) {
+	heavy.Skip(t)
 	for name, c := range map[string]struct{ groups, slots int }{"one group": {1, 200}, "many": {20, 600}, "each has one page": {60, 600}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

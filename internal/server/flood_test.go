@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // flood sends that many copies of a request at once, on a new connection in HTTP/2, and signals each that has ended.
@@ -48,6 +49,7 @@ func (m *member) flood(requests int, method, path, body string, ended chan<- str
 
 // What a flood costs the others is the requests that the node begins for it. A busy machine can only make those fewer.
 func TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	const rate, perSecond, saved, unseen = 100, 350, 75, 16
 	rights := access.Rights{Read: []string{"own/"}, Rate: rate}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/admin/admintest"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/node"
@@ -25,6 +26,7 @@ import (
 )
 
 func TestAnOperatorWatchesANodeDie(t *testing.T) {
+	heavy.Skip(t)
 	page := newBrowser(t)
 	cluster := localtest.Start(t, local.Config{Groups: 20})
 	c, err := client.New(cluster.Endpoints(), client.WithCluster(cluster.ID()))
@@ -83,6 +85,7 @@ func TestAThousandNodesStayReadable(t *testing.T) {
 }
 
 func TestOnlyAValidTokenOpensThePage(t *testing.T) {
+	heavy.Skip(t)
 	page := newBrowser(t)
 	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4, TLS: true})
 	page.do(chromedp.Navigate("https://" + cluster.Nodes[0].Addr + "/status#slot=owner"))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -259,6 +260,7 @@ func drawEntry(t *rapid.T) replica.Entry {
 // Three nodes write, crash, roll back and copy from each other, with any cursor
 // that they ever held. Whoever is told End must hold all that the source does.
 func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
+	heavy.Skip(t)
 	counterDirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	rapid.Check(t, func(t *rapid.T) {
 		type backup struct {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -132,6 +133,7 @@ func spoilt(t *testing.T, try func(t *testing.T, n *node)) {
 }
 
 func TestADamagedStoreNeverPassesForCurrentWithRecordsMissing(t *testing.T) {
+	heavy.Skip(t)
 	spoilt(t, func(t *testing.T, n *node) {
 		missing, err := n.open().audit()
 		if err == nil && missing > 0 {

@@ -19,6 +19,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -66,6 +67,7 @@ func TestAFailedSyncIsReportedAndNeverRetried(t *testing.T) {
 
 // Each run fails one write of a run that fills several memtables, and then cuts the power.
 func TestNoSingleFailedWriteLosesACommitOrEndsTheProcess(t *testing.T) {
+	heavy.Skip(t)
 	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
 		t.Run(failure.Error(), func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -58,6 +59,7 @@ func (c *cluster) contents(disk vfs.FS, counters string) string {
 }
 
 func TestPowerMayFailAtAnyWriteOfAConversion(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	fixtures, _ := filepath.Glob("testdata/*/killed.zip")
 	for _, fixture := range fixtures {

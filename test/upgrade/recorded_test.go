@@ -21,6 +21,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
@@ -92,6 +93,7 @@ func (c *cluster) expectUpgrade() {
 }
 
 func TestTheRecordedDataOfEveryReleaseOpensWhole(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	fixtures, _ := filepath.Glob("testdata/*/*.zip")
 	if len(fixtures) < 2*len(scenes) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/chaos"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
@@ -18,6 +19,7 @@ import (
 // Two runs watch one cluster, whose majority is killed for a while. One is told
 // so. The other is told of one node only, and so must blame the cluster.
 func TestARunningClusterIsHeldToTheDeadlinesThatItsFaultLogLeaves(t *testing.T) {
+	heavy.Skip(t)
 	if testing.Short() {
 		t.Skip("the nodes are processes of their own, which the race detector does not see")
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/chaos"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -47,6 +48,7 @@ func expectAPass(t *testing.T, report *chaos.Report) {
 }
 
 func TestNoConfirmedDecisionIsLostInABlackout(t *testing.T) {
+	heavy.Skip(t)
 	if testing.Short() {
 		t.Skip("the nodes are processes of their own, which the race detector does not see")
 	}

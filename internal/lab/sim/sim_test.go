@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/plant"
 	"github.com/verdict-project/verdict/internal/lab/sim"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
@@ -17,6 +18,7 @@ import (
 
 // The runs of a seed compete for the cores, and collect their garbage at different moments.
 func TestASeedKeepsThePromisesAndGivesOneHistory(t *testing.T) {
+	heavy.Skip(t)
 	program, err := overlay.Build(t.Context(), t.TempDir())
 	if errors.Is(err, overlay.ErrUnfit) {
 		t.Skip(err)

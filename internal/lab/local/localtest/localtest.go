@@ -47,9 +47,10 @@ func Main(m *testing.M) {
 
 var build = sync.OnceValues(func() (string, error) {
 	binary := filepath.Join(buildDir, "verdict")
-	cmd := exec.Command("go", "build", "-tags=baddisk", "-buildvcs=false", "-ldflags=-s -w", "-o", binary, mainPackage)
+	// "go run" keeps the linked program in Go's cache. "go build" would link it again for each package, in three seconds.
+	cmd := exec.Command("go", "run", "-tags=baddisk", "-buildvcs=false", "-exec=cp", mainPackage, binary)
 	if output, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build: %w\n%s", err, output)
+		return "", fmt.Errorf("building verdict: %w\n%s", err, output)
 	}
 	return binary, openSources()
 })

@@ -1,0 +1,5 @@
+# The packages that have heavy tests, again and with those: see internal/lab/heavy.
+#: lane clusters
+#: cores 8
+#: needs chromium prometheus
+git grep -l 'internal/lab/heavy"' -- '*_test.go' | xargs dirname | sort -u | sed 's|^|./|' | xargs go test -tags heavy -timeout 15m
