@@ -97,6 +97,23 @@ func BenchmarkHealthy(b *testing.B) {
 	})
 }
 
+// BenchmarkBatch times one batch after another, of each size, with the default timeout.
+func BenchmarkBatch(b *testing.B) {
+	benchEach(b, packages, func(b *testing.B, c *cluster, name string) {
+		d := c.driver(b, name)
+		d.winAll(b, patience, pairsUnder("warm", 20_000))
+		for _, size := range []int{10, 1000, 300_000} {
+			rate := flatOut(1, time.Second, func() {
+				results := <-d.begin("proposeMany", defaultTimeout, pairsUnder(rand.Text(), size)...).results
+				if failed := slices.DeleteFunc(results, func(r result) bool { return r.kind() == "won" }); len(failed) > 0 {
+					b.ReportMetric(float64(len(failed)), fmt.Sprint("failed-of-", size))
+				}
+			})
+			b.ReportMetric(1000/rate, fmt.Sprint("ms/", size))
+		}
+	})
+}
+
 // BenchmarkFailingNode measures from a second before each fault to a second after the node has been let return.
 // A freeze lasts longer than it takes a client to give up on an attempt.
 func BenchmarkFailingNode(b *testing.B) {

@@ -22,8 +22,9 @@ import (
 // cluster is five nodes with TLS, and a direct client that checks what the drivers did.
 type cluster struct {
 	*local.Cluster
-	certs  string // the folder
-	direct *client.Client
+	certs     string // the folder
+	authority *access.Authority
+	direct    *client.Client
 }
 
 // The credentials in cluster.certs.
@@ -33,7 +34,8 @@ const (
 	confined    = "client-confined.pem"
 )
 
-func startCluster(t testing.TB, cfg local.Config) *cluster {
+// startCluster lets each of prepare change the files before the nodes start.
+func startCluster(t testing.TB, cfg local.Config, prepare ...func(*cluster)) *cluster {
 	installed(t)
 	if t, ok := t.(*testing.T); ok {
 		t.Parallel()
@@ -55,8 +57,12 @@ func startCluster(t testing.TB, cfg local.Config) *cluster {
 		_, err := authority.IssueNode(node.Name, []string{"127.0.0.1", "verdict.example.com"}, expiry) // the name in deploy/
 		must(t, err)
 	}
+	c.authority = authority
+	for _, change := range prepare {
+		change(c)
+	}
 	localtest.StartAll(t, c.Cluster)
-	c.direct, err = client.New(c.Endpoints(), client.WithTLS(c.Client.TLS), client.WithToken(c.Client.Token))
+	c.direct, err = client.New(c.Endpoints(), client.WithTLS(c.Client.TLS), client.WithToken(c.Client.Token), client.WithCluster(c.ID()))
 	must(t, err)
 	t.Cleanup(func() { c.direct.Close() })
 	return c
@@ -66,8 +72,18 @@ func (c *cluster) file(name string) string { return filepath.Join(c.certs, name)
 
 // driver starts a client with a certificate. More variables override those that it is given here.
 func (c *cluster) driver(t testing.TB, name string, more ...string) *driver {
-	return startDriver(t, name, append([]string{endpoints(c.Endpoints()...), "VERDICT_CA=" + c.file("ca.pem"), c.credential(certificate)}, more...)...)
+	if name == "proxy" {
+		return startDriver(t, "node", endpoints(startSidecar(t, c.settings(more...))), c.pin())
+	}
+	return startDriver(t, name, c.settings(more...)...)
 }
+
+func (c *cluster) settings(more ...string) []string {
+	return append([]string{endpoints(c.Endpoints()...), "VERDICT_CA=" + c.file("ca.pem"), c.credential(certificate)}, more...)
+}
+
+// pin is the setting that a client needs without TLS.
+func (c *cluster) pin() string { return "VERDICT_CLUSTER=" + c.ID() }
 
 func endpoints(addresses ...string) string {
 	return "VERDICT_ENDPOINTS=" + strings.Join(addresses, ",")

@@ -26,6 +26,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
@@ -40,6 +41,8 @@ func TestMain(m *testing.M) {
 var (
 	packages = []string{"python", "asyncio", "node", "java"} // those that speak plain HTTP/2
 	clients  = append([]string{"go"}, packages...)
+	// For "proxy", [cluster.driver] gives the settings to a sidecar, and calls that in plain text.
+	clientsAndProxy = append([]string{"proxy"}, clients...)
 )
 
 // patience is the timeout of a call that must be answered. It is generous because tests share their machine.
@@ -67,6 +70,7 @@ func forEach(t *testing.T, names []string, story func(t *testing.T, name string)
 type driver struct {
 	name    string
 	process *exec.Cmd
+	warning string // what it must write to its standard error, which must otherwise stay empty
 
 	mu    sync.Mutex
 	input io.Writer
@@ -75,17 +79,60 @@ type driver struct {
 	calls sync.Map // by number
 }
 
-func startDriver(t testing.TB, name string, environment ...string) *driver {
+// hostsVariable holds a folder with the files hosts and nsswitch.conf, which a process then sees in place of the machine's.
+const hostsVariable = "CONFORMANCE_HOSTS="
+
+func commandWith(environment []string, words ...string) *exec.Cmd {
+	for _, setting := range environment {
+		if dir, ok := strings.CutPrefix(setting, hostsVariable); ok {
+			const mount = `mount --bind "$0/hosts" /etc/hosts && mount --bind "$0/nsswitch.conf" /etc/nsswitch.conf && exec "$@"`
+			words = append([]string{"unshare", "--mount", "sh", "-c", mount, dir}, words...)
+		}
+	}
+	command := exec.Command(words[0], words[1:]...)
+	command.Env = slices.Concat(os.Environ(), environment, []string{goDriverVariable + "=1"})
+	return command
+}
+
+func driverCommand(t testing.TB, name string, environment []string) *exec.Cmd {
 	in := func(path string) string { return filepath.Join(installed(t), path) }
-	command := map[string][]string{
+	return commandWith(environment, map[string][]string{
 		"go":      {os.Args[0]},
 		"python":  {in("python/bin/python"), in("python/driver.py"), "sync"},
 		"asyncio": {in("python/bin/python"), in("python/driver.py"), "asyncio"},
 		"node":    {"node", in("node/driver.mjs")},
-		"java":    {"java", "-cp", in("java/verdict-client.jar") + ":" + in("java"), "Driver"},
-	}[name]
-	d := &driver{name: name, process: exec.Command(command[0], command[1:]...)}
-	d.process.Env = slices.Concat(os.Environ(), environment, []string{goDriverVariable + "=1"})
+		"java":    {"java", "-Dsun.net.inetaddr.ttl=1", "-cp", in("java/verdict-client.jar") + ":" + in("java"), "Driver"}, // by default it keeps addresses for 30 s
+	}[name]...)
+}
+
+// startSidecar runs "verdict proxy", and returns its address.
+func startSidecar(t testing.TB, environment []string) string {
+	ports, err := local.Reserve(1)
+	must(t, err)
+	sidecar := commandWith(environment, localtest.Binary(t), "proxy", "--listen", ports.Addr())
+	must(t, sidecar.Start())
+	t.Cleanup(func() {
+		(&driver{process: sidecar}).kill()
+		ports.Release()
+	})
+	return ports.Addr()
+}
+
+// expectNoClient fails the test unless a client cannot be made with these settings, and its error has all the words.
+func expectNoClient(t *testing.T, name string, environment []string, words ...string) {
+	t.Helper()
+	process := commandWith(environment, "timeout", "30", localtest.Binary(t), "proxy", "--listen", "127.0.0.1:0")
+	if name != "proxy" {
+		process = driverCommand(t, name, environment)
+	}
+	said, err := process.CombinedOutput()
+	if err == nil || slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(string(said), word) }) {
+		t.Errorf("want an error with %q; got %v: %s", words, err, said)
+	}
+}
+
+func startDriver(t testing.TB, name string, environment ...string) *driver {
+	d := &driver{name: name, process: driverCommand(t, name, environment)}
 	var complaints strings.Builder
 	d.process.Stderr = &complaints
 	var err error
@@ -96,7 +143,7 @@ func startDriver(t testing.TB, name string, environment ...string) *driver {
 	must(t, d.process.Start())
 	go d.listen(output)
 	t.Cleanup(func() {
-		if d.kill(); complaints.Len() > 0 {
+		if d.kill(); !strings.Contains(complaints.String(), d.warning) || d.warning == "" && complaints.Len() > 0 {
 			t.Errorf("%s wrote to its standard error:\n%s", name, &complaints)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -27,12 +28,17 @@ const (
 )
 
 func driveGoClient() {
-	c, err := client.FromEnvironment(client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-		if relay := os.Getenv(relayVariable + portOf(address)); relay != "" {
-			address = relay
-		}
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}))
+	var options []client.Option
+	// A dialer of one's own also makes its own lookups, so only a story with relays has one.
+	if strings.Contains(strings.Join(os.Environ(), " "), relayVariable) {
+		options = append(options, client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+			if relay := os.Getenv(relayVariable + portOf(address)); relay != "" {
+				address = relay
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}))
+	}
+	c, err := client.FromEnvironment(options...)
 	if err != nil {
 		panic(err)
 	}
@@ -103,16 +109,23 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 		r, err := g.once(ctx, args[0], []byte(args[1]), args[2])
 		return describe(err, map[bool]string{true: "ran", false: "replayed"}[r.Ran], string(r.Value), strconv.Itoa(r.Fence))
 	}
-	// The Go client makes its batches by itself, from calls that are made at once.
-	width := map[string]int{"readMany": 1, "proposeMany": 2}[op]
-	results := make([]result, len(args)/width)
-	var running sync.WaitGroup
-	for i := range results {
-		running.Go(func() {
-			results[i] = g.invoke(ctx, strings.TrimSuffix(op, "Many"), []string{args[i*width], args[(i+1)*width-1], ""})[0]
-		})
+	return g.batch(ctx, op, args)
+}
+
+func (g *goCall) batch(ctx context.Context, op string, args []string) (results []result) {
+	if op == "readMany" {
+		for _, a := range g.client.ReadMany(ctx, args) {
+			results = append(results, describe(a.Err, "value", string(a.Value))...)
+		}
+		return results
 	}
-	running.Wait()
+	var proposals []client.Proposal
+	for pair := range slices.Chunk(args, 2) {
+		proposals = append(proposals, client.Proposal{Slot: pair[0], Value: []byte(pair[1])})
+	}
+	for _, a := range g.client.ProposeMany(ctx, proposals) {
+		results = append(results, describe(a.Err, map[bool]string{true: "won", false: "lost"}[a.Won], string(a.Value))...)
+	}
 	return results
 }
 

@@ -254,7 +254,7 @@ func TestABatchWhoseAnswerIsStillArrivingIsNotGivenUp(t *testing.T) {
 		node.ServeHTTP(slowWriter{w, length / (calls * size)}, r)
 	}))
 	forEach(t, packages, func(t *testing.T, name string) {
-		results := startDriver(t, name, endpoints(slow)).begin("readMany", patience, slots...).all()
+		results := startDriver(t, name, endpoints(slow), c.pin()).begin("readMany", patience, slots...).all()
 		for i := range calls {
 			results[i].is(t, "value", value)
 		}
@@ -308,7 +308,7 @@ func TestAnOddTokenFileLetsNoCallOutliveItsTimeout(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	secret, err := os.ReadFile(c.file(token))
 	must(t, err)
-	must(t, os.WriteFile(c.file("marked"), append([]byte("\uFEFF"), secret...), 0o600))
+	must(t, os.WriteFile(c.file("marked"), fmt.Appendf(nil, "\uFEFF\r\n %s\r\n\r\n", secret), 0o600))
 	forEach(t, clients, func(t *testing.T, name string) {
 		c.driver(t, name, c.credential("marked")).propose(name, "v").is(t, "won", "v")
 	})

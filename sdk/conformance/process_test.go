@@ -7,13 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
 // expectSuccess runs a program that has the cluster's first node as its endpoint, under the given host name.
 func (c *cluster) expectSuccess(t *testing.T, host string, command ...string) {
 	program := exec.Command("timeout", append([]string{"60"}, command...)...)
-	program.Env = append(os.Environ(), endpoints(host+":"+portOf(c.Nodes[0].Addr)))
+	program.Env = append(os.Environ(), endpoints(host+":"+portOf(c.Nodes[0].Addr)), c.pin())
 	if output, err := program.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, output)
 	}
@@ -102,7 +103,7 @@ func TestAJavaClientDoesNotGrowWhileANodeIsFrozen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			program := exec.Command("timeout", "180", "java", "-XX:+UnlockExperimentalVMOptions", "-XX:+UseEpsilonGC", "-Xmx1g", "-cp", jar, source)
-			program.Env = append(append(os.Environ(), endpoints(frozen.Addr().String())), settings...)
+			program.Env = append(append(os.Environ(), endpoints(frozen.Addr().String()), "VERDICT_CLUSTER="+strings.Repeat("ab", 16)), settings...)
 			if output, err := program.CombinedOutput(); err != nil {
 				t.Errorf("%v: %s", err, output)
 			}

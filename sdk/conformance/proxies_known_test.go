@@ -5,10 +5,7 @@ package conformance
 import (
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -187,54 +184,6 @@ func TestKnownIssueNginxPrefersTheNodesThatAreCutOff(t *testing.T) {
 	var broken error
 	if late.Load() > 0 {
 		broken = fmt.Errorf("one of nginx's nodes has a majority, and %d of %d proposals are late or fail", late.Load(), rate*(seconds-5))
-	}
-	known.Race(t, broken)
-}
-
-// One copy would take four seconds. The link is shared by all of the client's connections.
-func TestKnownIssueTheHedgesOfALargeBatchFillASlowUplink(t *testing.T) {
-	const calls, size, perByte = 700, 1000, 4 * time.Microsecond
-	c := startCluster(t, local.Config{Nodes: 3})
-	var uplink sync.Mutex
-	var addresses []string
-	for _, node := range c.Nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		t.Cleanup(func() { listener.Close() })
-		addresses = append(addresses, listener.Addr().String())
-		go func() {
-			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-				far, err := net.Dial("tcp", node.Addr)
-				if err != nil {
-					near.Close()
-					continue
-				}
-				go func() {
-					defer near.Close()
-					_, _ = io.Copy(near, far) // either way, the connection has ended
-				}()
-				go func() {
-					defer far.Close()
-					part := make([]byte, 8<<10)
-					for n, err := near.Read(part); err == nil; n, err = near.Read(part) {
-						uplink.Lock()
-						time.Sleep(time.Duration(n) * perByte)
-						uplink.Unlock()
-						far.Write(part[:n])
-					}
-				}()
-			}
-		}()
-	}
-	d := c.driver(t, "python", endpoints(addresses...))
-	d.propose("before", "v").is(t, "won", "v")
-	var batch []string
-	for i := range calls {
-		batch = append(batch, fmt.Sprint(i), strings.Repeat("v", size))
-	}
-	var broken error
-	if r := d.begin("proposeMany", 10*time.Second, batch...).all()[0]; r.kind() != "won" {
-		broken = fmt.Errorf("the cluster is well, and after ten seconds the batch has %s", r.kind())
 	}
 	known.Race(t, broken)
 }

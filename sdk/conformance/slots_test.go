@@ -140,7 +140,7 @@ func TestWhatIsRejectedChangesNothing(t *testing.T) {
 		d.read(slot).is(t, "Denied")
 		d.propose("allowed/"+slot, "v").is(t, "won", "v")
 		d.begin("readMany", patience, slot).result().is(t, "Denied")
-		c.driver(t, slot, "VERDICT_CREDENTIAL="+stolen).propose(slot, "v").is(t, "Denied")
+		c.driver(t, slot, "VERDICT_CREDENTIAL="+stolen, c.pin()).propose(slot, "v").is(t, "Denied")
 		if slot != "go" { // which may have a second attempt under way, and then says that the outcome is unknown
 			d.propose(slot, "v").is(t, "Denied")
 		}
@@ -166,12 +166,12 @@ func TestANodeThatTheAuthorityDidNotCertifyIsSentNothing(t *testing.T) {
 	})
 }
 
-func TestPlainTextNeedsNoSettingButTheEndpoints(t *testing.T) {
+func TestPlainTextNeedsNoSettingButTheEndpointsAndTheCluster(t *testing.T) {
 	installed(t)
 	t.Parallel()
-	c := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
+	c := startPlain(t, 3)
 	forEach(t, clients, func(t *testing.T, slot string) {
-		d := startDriver(t, slot, endpoints(c.Endpoints()...))
+		d := startDriver(t, slot, endpoints(c.Endpoints()...), c.pin())
 		d.propose(slot, "v").is(t, "won", "v")
 		d.begin("readMany", patience, slot).result().is(t, "value", "v")
 	})
@@ -182,7 +182,7 @@ func TestThePackagesWorkThroughTheSidecar(t *testing.T) {
 	sidecar, err := c.StartProxy(t.Context(), localtest.Binary(t))
 	must(t, err)
 	forEach(t, packages, func(t *testing.T, name string) {
-		d := startDriver(t, name, endpoints(sidecar.Addr))
+		d := startDriver(t, name, endpoints(sidecar.Addr), c.pin())
 		checkNames(t, c, d)
 		checkValues(t, c, d)
 		d.propose("listed/"+name, "v").is(t, "won")

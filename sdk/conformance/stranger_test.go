@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -31,7 +30,7 @@ import (
 func startPlain(t *testing.T, nodes int) *cluster {
 	c := &cluster{Cluster: localtest.Start(t, local.Config{Nodes: nodes, Groups: 4})}
 	var err error
-	c.direct, err = client.New(c.Endpoints())
+	c.direct, err = client.New(c.Endpoints(), client.WithCluster(c.ID()))
 	must(t, err)
 	t.Cleanup(func() { c.direct.Close() })
 	return c
@@ -41,12 +40,6 @@ func startTwo(t *testing.T) (ours, stranger *cluster) {
 	installed(t)
 	t.Parallel()
 	return startPlain(t, 5), startPlain(t, 3)
-}
-
-func (c *cluster) pin(t *testing.T) string {
-	m, err := topology.Load(c.File)
-	must(t, err)
-	return "VERDICT_CLUSTER=" + m.Cluster.String()
 }
 
 func (c *cluster) expectEmpty(t *testing.T) {
@@ -59,7 +52,13 @@ func (c *cluster) expectEmpty(t *testing.T) {
 
 // servePlain serves both versions of HTTP in plain text, and returns its address.
 func servePlain(t *testing.T, handler http.Handler) string {
-	server := httptest.NewUnstartedServer(handler)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	return serveAt(t, listener, handler)
+}
+
+func serveAt(t *testing.T, listener net.Listener, handler http.Handler) string {
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -81,10 +80,15 @@ func passTo(address func() string) *httputil.ReverseProxy {
 
 // only starts a client that reaches nothing but its endpoints.
 func (c *cluster) only(t *testing.T, name string, environment ...string) *driver {
+	return startDriver(t, name, slices.Concat(environment, c.outOfReach(), []string{c.pin()})...)
+}
+
+// outOfReach keeps the Go client from the nodes that it finds in the map.
+func (c *cluster) outOfReach() (environment []string) {
 	for _, node := range c.Nodes {
 		environment = append(environment, relayVariable+portOf(node.Addr)+"=127.0.0.1:1")
 	}
-	return startDriver(t, name, environment...)
+	return environment
 }
 
 // propose runs the command line, and returns its exit code and what it said.
@@ -104,48 +108,83 @@ func command(t *testing.T, args []string, environment ...string) (int, string) {
 
 func (r result) blamesAnEndpoint(t *testing.T) {
 	t.Helper()
-	if !strings.Contains(r.is(t, "Invalid")[1], "leads to the wrong cluster") {
+	if !strings.Contains(r.is(t, "Invalid")[1], "wrong cluster") {
 		t.Errorf("the error is %q", r[1])
 	}
 }
 
-func TestEndpointsThatDisagreeFailEveryCallThoughTheStrangerAnswersFirst(t *testing.T) {
-	ours, stranger := startTwo(t)
-	far := strings.Split(strings.TrimPrefix(ours.startRelays(t, 400*time.Millisecond).environment[5], endpoints()), ",")[0]
-	stale := endpoints(stranger.Nodes[0].Addr, stranger.Nodes[0].Addr, far) // to name one twice is no majority
-	forEach(t, clients, func(t *testing.T, name string) {
-		d := startDriver(t, name, stale)
-		d.propose(name, "v").blamesAnEndpoint(t)
-		d.read(name).blamesAnEndpoint(t)
-		d.begin("wait", patience, name).result().blamesAnEndpoint(t)
-		d.begin("proposeMany", patience, name, "v").result().blamesAnEndpoint(t)
-		d.list(patience, name, 0)[0].blamesAnEndpoint(t)
-	})
-	for range 3 {
-		if code, said := propose(t, "cli", "v", stale); code != 1 || !strings.Contains(said, "leads to the wrong cluster") {
-			t.Errorf("verdict propose exits %d, and says %q", code, said)
+func TestAClientWithEndpointsMustKnowItsCluster(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	other := strings.Repeat("ab", 16)
+	write(t, c.file("nameless"), []byte("secret\n"))
+	forEach(t, clientsAndProxy, func(t *testing.T, name string) {
+		expectNoClient(t, name, []string{endpoints(c.Endpoints()...)}, "set VERDICT_CLUSTER")
+		expectNoClient(t, name, c.settings(c.credential("nameless")), "set VERDICT_CLUSTER")
+		expectNoClient(t, name, []string{endpoints(c.Endpoints()...), "VERDICT_CLUSTER=production"}, "32 hex digits")
+		for _, credential := range []string{certificate, token} {
+			expectNoClient(t, name, c.settings(c.credential(credential), "VERDICT_CLUSTER="+other), c.ID(), other)
+			c.driver(t, name, c.credential(credential)).propose(name+credential, "v").is(t, "won", "v")
 		}
-	}
-	ours.expectEmpty(t)
+	})
+}
+
+// One authority may serve a firm's several clusters, so TLS alone does not keep them apart.
+func TestACredentialKeepsItsClientFromAnotherClusterOfTheSameAuthority(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	stranger := startPlain(t, 3)
+	f, elsewhere := c.startFront(t), passTo(func() string { return stranger.Nodes[0].Addr })
+	f.meddlesWithProbes.Store(true)
+	f.meddle(func(_ int, w http.ResponseWriter, r *http.Request) bool {
+		elsewhere.ServeHTTP(w, r)
+		return true
+	})
+	forEach(t, clients, func(t *testing.T, name string) {
+		for _, credential := range []string{certificate, token} {
+			d := c.driver(t, name, f.environment[0], c.credential(credential))
+			d.propose(name, "v").blamesAnEndpoint(t)
+			d.read(name).blamesAnEndpoint(t)
+			d.begin("wait", patience, name).result().blamesAnEndpoint(t)
+			d.begin("proposeMany", patience, name, "v").result().blamesAnEndpoint(t)
+			d.list(patience, name, 0)[0].blamesAnEndpoint(t)
+		}
+	})
 	stranger.expectEmpty(t)
 }
 
-// A client that hears from the stranger in time fails. One that does not takes the cluster of most of its endpoints.
-func TestProcessesWithOneStaleEndpointNeverBothWin(t *testing.T) {
-	ours, stranger := startTwo(t)
-	stale := endpoints(ours.Nodes[0].Addr, ours.Nodes[1].Addr, stranger.Nodes[0].Addr)
+func TestWithNoSettingAClientReachesVerdictDevAndKeepsToThatCluster(t *testing.T) {
+	first, second := startTwo(t)
+	var node atomic.Pointer[string]
+	node.Store(&first.Nodes[0].Addr)
+	for _, address := range []string{"127.0.0.1:7400", "127.0.0.1:7402", "127.0.0.1:7404"} {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			t.Skip("needs the ports of verdict dev:", err)
+		}
+		serveAt(t, listener, passTo(func() string { return *node.Load() }))
+	}
+	drivers := map[string]*driver{}
+	for _, name := range clients {
+		drivers[name] = startDriver(t, name, first.outOfReach()...)
+		drivers[name].propose(name, "v").is(t, "won", "v")
+	}
+	node.Store(&second.Nodes[0].Addr)
 	forEach(t, clients, func(t *testing.T, name string) {
-		d := startDriver(t, name, stale)
-		for i := range 20 {
-			if r := d.propose(fmt.Sprint(name, i), "v"); r.kind() != "won" {
-				r.blamesAnEndpoint(t)
-			}
-		}
+		drivers[name].read(name).blamesAnEndpoint(t)
+		drivers[name].propose(name, "w").blamesAnEndpoint(t)
 	})
-	for i := range 10 {
-		if code, said := propose(t, fmt.Sprint("cli", i), "v", stale); code > 1 {
-			t.Errorf("verdict propose exits %d, and says %q", code, said)
-		}
+	second.expectEmpty(t)
+}
+
+func TestNoClientUsesAStrangerThatAnswersFirst(t *testing.T) {
+	ours, stranger := startTwo(t)
+	far := strings.Split(strings.TrimPrefix(ours.startRelays(t, 400*time.Millisecond).environment[5], endpoints()), ",")[0]
+	stale := endpoints(stranger.Nodes[0].Addr, stranger.Nodes[1].Addr, far)
+	forEach(t, clients, func(t *testing.T, name string) {
+		startDriver(t, name, stale, ours.pin()).propose(name, "v").is(t, "won", "v")
+		ours.holds(name).is(t, "value", "v")
+	})
+	if code, said := propose(t, "cli", "v", stale, ours.pin()); code != 0 {
+		t.Errorf("verdict propose exits %d, and says %q", code, said)
 	}
 	stranger.expectEmpty(t)
 }
@@ -154,34 +193,18 @@ func TestAPinnedClientPassesOverTheStrangerEvenIfNothingElseIsInReach(t *testing
 	ours, stranger := startTwo(t)
 	mostlyWrong := endpoints(append(stranger.Endpoints(), ours.Nodes[0].Addr)...)
 	forEach(t, clients, func(t *testing.T, name string) {
-		d := startDriver(t, name, mostlyWrong, ours.pin(t))
+		d := startDriver(t, name, mostlyWrong, ours.pin())
 		for i := range 20 {
 			d.propose(fmt.Sprint(name, i), "v").is(t, "won", "v")
 		}
-		startDriver(t, name, endpoints(stranger.Endpoints()...), ours.pin(t)).propose(name, "v").blamesAnEndpoint(t)
-		startDriver(t, name, endpoints(stranger.Nodes[0].Addr, "127.0.0.1:1"), ours.pin(t)).begin("propose", brief, name, "v", "").result().is(t, "Unavailable")
+		startDriver(t, name, endpoints(stranger.Endpoints()...), ours.pin()).propose(name, "v").blamesAnEndpoint(t)
+		startDriver(t, name, endpoints(stranger.Nodes[0].Addr, "127.0.0.1:1"), ours.pin()).begin("propose", brief, name, "v", "").result().is(t, "Unavailable")
 	})
 	for want, given := range []string{mostlyWrong, endpoints(stranger.Endpoints()...)} {
-		if code, said := propose(t, "cli", "v", given, ours.pin(t)); code != want {
+		if code, said := propose(t, "cli", "v", given, ours.pin()); code != want {
 			t.Errorf("verdict propose exits %d, and says %q", code, said)
 		}
 	}
-	stranger.expectEmpty(t)
-}
-
-func TestAClientThatFoundOnlyTheStrangerStopsOnceItHearsOfAnotherCluster(t *testing.T) {
-	ours, stranger := startTwo(t)
-	localtest.Apply(t, ours.Cluster, "kill", 0)
-	drivers := map[string]*driver{}
-	for _, name := range clients {
-		drivers[name] = startDriver(t, name, endpoints(ours.Nodes[0].Addr, stranger.Nodes[0].Addr))
-	}
-	forEach(t, clients, func(t *testing.T, name string) { drivers[name].read(name).is(t, "Undecided") })
-	localtest.StartAll(t, ours.Cluster)
-	forEach(t, clients, func(t *testing.T, name string) {
-		eventually(t, "it stops", func() bool { return drivers[name].read(name).kind() != "Undecided" })
-		drivers[name].propose(name, "v").blamesAnEndpoint(t)
-	})
 	stranger.expectEmpty(t)
 }
 
@@ -199,6 +222,8 @@ func TestSilenceDoesNotLeaveTheChoiceToAStranger(t *testing.T) {
 	lists := map[string]string{
 		"one of two":     endpoints(right[0], wrong[0]),
 		"two of five":    endpoints(right[0], right[1], "127.0.0.1:1", wrong[0], wrong[1]),
+		"a refusal":      endpoints("127.0.0.1:1", wrong[0]),
+		"no such name":   endpoints(strings.Repeat("x", 64)+".invalid:7400", wrong[0]), // too long a label to be sent to any resolver
 		"a slow failure": endpoints(timingOut, wrong[0]),
 	}
 	var drivers sync.Map
@@ -206,47 +231,20 @@ func TestSilenceDoesNotLeaveTheChoiceToAStranger(t *testing.T) {
 		forEach(t2, append([]string{"propose", "export"}, clients...), func(t2 *testing.T, name string) {
 			if !slices.Contains(clients, name) {
 				args := map[string][]string{"propose": {"slot", "v"}, "export": {"--output", filepath.Join(t2.TempDir(), "export")}}[name]
-				if code, said := command(t2, append([]string{name, "--timeout", longerThanAnyTimer.String()}, args...), lists[list]); code != 4 {
+				if code, said := command(t2, append([]string{name, "--timeout", longerThanAnyTimer.String()}, args...), lists[list], ours.pin()); code != 4 {
 					t2.Errorf("it exits %d, and says %q", code, said)
 				}
 				return
 			}
-			d := startDriver(t, name, lists[list])
+			d := startDriver(t, name, lists[list], ours.pin())
 			drivers.Store(list+name, d)
 			d.begin("propose", longerThanAnyTimer, name, "v", "").result().is(t2, "Unavailable")
-			eventually(t2, "it says why", func() bool { return strings.Contains(d.begin("read", brief, name).result()[1], "is silent") })
 		})
 	})
 	localtest.Apply(t, ours.Cluster, "resume", 0)
 	forEach(t, clients, func(t *testing.T, name string) {
 		d, _ := drivers.Load("one of two" + name)
-		d.(*driver).propose(name, "v").blamesAnEndpoint(t)
-	})
-	stranger.expectEmpty(t)
-}
-
-// These fail at once, though nothing has come from the endpoint, which may be up and the right one.
-func TestAnEndpointThatWasNotReachedHasNotRefused(t *testing.T) {
-	installed(t)
-	t.Parallel()
-	stranger := startPlain(t, 3)
-	lists := map[string]string{ // neither sends a packet
-		"no route":     endpoints("224.0.0.1:7400", "224.0.0.2:7400", stranger.Nodes[0].Addr),
-		"no such name": endpoints(strings.Repeat("x", 64)+".invalid:7400", stranger.Nodes[0].Addr),
-	}
-	const longerThanAnyTimer = 5 * time.Second
-	commands := map[string][]string{"propose": {"slot", "v"}, "status": {"--can-stop", "n0"}}
-	forEach(t, slices.Collect(maps.Keys(lists)), func(t *testing.T, list string) {
-		forEach(t, slices.AppendSeq(slices.Clone(clients), maps.Keys(commands)), func(t *testing.T, name string) {
-			if args, ok := commands[name]; ok {
-				if code, said := command(t, append([]string{name, "--timeout", longerThanAnyTimer.String()}, args...), lists[list]); code != 4 {
-					t.Errorf("it exits %d, and says %q", code, said)
-				}
-				return
-			}
-			startDriver(t, name, lists[list]).begin("propose", longerThanAnyTimer, name, "v", "").result().is(t, "Unavailable")
-			startDriver(t, name, lists[list], stranger.pin(t)).read(name).is(t, "Undecided")
-		})
+		d.(*driver).propose(name, "v").is(t, "won", "v")
 	})
 	stranger.expectEmpty(t)
 }
@@ -259,37 +257,6 @@ func silentAt(t *testing.T, address string) string {
 	return listener.Addr().String()
 }
 
-// A cluster is left running after a move. Its map has an address that is now the right cluster's, and silent.
-func TestALeftOverClusterIsNotChosenWhileTheRightEndpointsAreSilent(t *testing.T) {
-	installed(t)
-	t.Parallel()
-	whole, robbed := startPlain(t, 3), startPlain(t, 3)
-	localtest.Apply(t, robbed.Cluster, "kill", 2)
-	reused, right := silentAt(t, robbed.Nodes[2].Addr), silentAt(t, "127.0.0.1:0")
-	lists := map[string]string{
-		"its map has most of the list": endpoints(robbed.Nodes[0].Addr, reused, right),
-		"its map has all of the list":  endpoints(robbed.Nodes[0].Addr, reused),
-		"it is half of the list":       endpoints(append(whole.Endpoints(), right, silentAt(t, "127.0.0.1:0"), "127.0.0.1:1")...),
-	}
-	const longerThanAnyTimer = 6 * time.Second
-	commands := map[string][]string{"propose": {"slot", "v"}, "export": {"--output", filepath.Join(t.TempDir(), "export")}, "status": {"--can-stop", "n0"}}
-	forEach(t, slices.Collect(maps.Keys(lists)), func(t *testing.T, list string) {
-		forEach(t, slices.AppendSeq(slices.Clone(clients), maps.Keys(commands)), func(t *testing.T, name string) {
-			if args, ok := commands[name]; ok {
-				if code, said := command(t, append([]string{name, "--timeout", longerThanAnyTimer.String()}, args...), lists[list]); code != 4 {
-					t.Errorf("it exits %d, and says %q", code, said)
-				}
-				return
-			}
-			d := startDriver(t, name, lists[list])
-			d.begin("propose", longerThanAnyTimer, name, "v", "").result().is(t, "Unavailable")
-			eventually(t, "it says what to do", func() bool { return strings.Contains(d.begin("read", brief, name).result()[1], "VERDICT_CLUSTER") })
-		})
-	})
-	whole.expectEmpty(t)
-	robbed.expectEmpty(t)
-}
-
 // Three nodes have been replaced, and the list still has their addresses.
 func TestAPinnedClientIsServedThoughHalfOfItsListIsGone(t *testing.T) {
 	installed(t)
@@ -297,73 +264,8 @@ func TestAPinnedClientIsServedThoughHalfOfItsListIsGone(t *testing.T) {
 	c := startPlain(t, 3)
 	list := endpoints(append(c.Endpoints(), silentAt(t, "127.0.0.1:0"), "127.0.0.1:1", "127.0.0.1:2")...)
 	forEach(t, clients, func(t *testing.T, name string) {
-		startDriver(t, name, list, c.pin(t)).propose(name, "v").is(t, "won", "v")
+		startDriver(t, name, list, c.pin()).propose(name, "v").is(t, "won", "v")
 	})
-}
-
-// A node of an earlier cluster at the same addresses has them in its map, but reaches no majority.
-func TestANodeThatIsLeftOverDoesNotAnswerForSilentEndpoints(t *testing.T) {
-	installed(t)
-	t.Parallel()
-	c := startPlain(t, 3)
-	_, err := c.direct.Propose(t.Context(), "slot", []byte("v"))
-	must(t, err)
-	eventually(t, "the first node has the decision", func() bool {
-		response, err := http.Get("http://" + c.Nodes[0].Addr + "/v1/slots/slot")
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	})
-	localtest.Apply(t, c.Cluster, "pause", 1)
-	localtest.Apply(t, c.Cluster, "pause", 2)
-	forEach(t, clients, func(t *testing.T, name string) {
-		startDriver(t, name, endpoints(c.Endpoints()...)).begin("read", 6*time.Second, "slot").result().is(t, "Unavailable")
-	})
-	if code, said := command(t, []string{"node", "map"}, endpoints(c.Endpoints()...)); !strings.Contains(said, "placement:") {
-		t.Errorf("an operator's command exits %d, and says %q", code, said)
-	}
-}
-
-// That an endpoint failed during an outage does not show that it is still out of reach.
-func TestAClientThatBeganInAnOutageAsksAllItsEndpointsAgain(t *testing.T) {
-	ours, stranger := startTwo(t)
-	forEach(t, clients, func(t *testing.T, name string) {
-		var back atomic.Bool
-		var failures [2]atomic.Int64
-		var addresses []string
-		for i, c := range []*cluster{stranger, ours} {
-			node := passTo(func() string { return c.Nodes[0].Addr })
-			addresses = append(addresses, servePlain(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if !back.Load() {
-					failures[i].Add(1)
-					w.WriteHeader(http.StatusBadGateway)
-					return
-				}
-				time.Sleep(time.Duration(i) * 300 * time.Millisecond)
-				node.ServeHTTP(w, r)
-			})))
-		}
-		d := startDriver(t, name, endpoints(addresses...))
-		eventually(t, "both have failed", func() bool {
-			return d.begin("read", brief, name).result().kind() == "Unavailable" && min(failures[0].Load(), failures[1].Load()) > 2
-		})
-		back.Store(true)
-		d.propose(name, "v").blamesAnEndpoint(t)
-	})
-	stranger.expectEmpty(t)
-}
-
-// A node of 0.1.0 names its cluster only on the Go client's stream, and in a listing.
-func TestAStrangerIsNoticedAmongNodesOfTheFirstRelease(t *testing.T) {
-	ours, stranger := startTwo(t)
-	old := passTo(func() string { return ours.Nodes[0].Addr })
-	old.ModifyResponse = func(r *http.Response) error {
-		if path := r.Request.URL.Path; path != "/v1/stream" && path != "/v1/decisions" {
-			r.Header.Del("Verdict-Cluster")
-		}
-		return nil
-	}
-	stale := endpoints(servePlain(t, old), stranger.Nodes[0].Addr)
-	forEach(t, clients, func(t *testing.T, name string) { startDriver(t, name, stale).propose(name, "v").blamesAnEndpoint(t) })
-	stranger.expectEmpty(t)
 }
 
 // The Go client lists on connections of its own, which a balancer may lead elsewhere than its stream.
@@ -475,11 +377,11 @@ func TestANewClientIsServedThoughEndpointsAreDownOrFrozen(t *testing.T) {
 	forEach(t, clients, func(t *testing.T, name string) {
 		d := c.driver(t, name)
 		d.propose(name+"/a minority", "v").is(t, "won", "v")
-		c.driver(t, name, endpoints(c.Endpoints()[:3]...), c.pin(t)).propose(name+"/all but one", "v").is(t, "won", "v")
+		c.driver(t, name, endpoints(c.Endpoints()[:3]...)).propose(name+"/all but one", "v").is(t, "won", "v")
 	})
 }
 
-// A node of 0.1.0 differs from today's only in lacking the two headers, except on the Go client's stream.
+// Two endpoints serve a page of their own, and two drop Verdict's headers from all but the Go client's stream.
 func TestAnAnswerThatNamesNoClusterDoesNotCount(t *testing.T) {
 	installed(t)
 	t.Parallel()
@@ -488,8 +390,8 @@ func TestAnAnswerThatNamesNoClusterDoesNotCount(t *testing.T) {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		io.WriteString(w, "down for maintenance")
 	})
-	node, oldNode := passTo(func() string { return c.Nodes[0].Addr }), passTo(func() string { return c.Nodes[1].Addr })
-	oldNode.ModifyResponse = func(r *http.Response) error {
+	node, stripped := passTo(func() string { return c.Nodes[0].Addr }), passTo(func() string { return c.Nodes[1].Addr })
+	stripped.ModifyResponse = func(r *http.Response) error {
 		if r.Request.URL.Path != "/v1/stream" {
 			r.Header.Del("Verdict-Cluster")
 			r.Header.Del("Verdict-Length")
@@ -502,11 +404,11 @@ func TestAnAnswerThatNamesNoClusterDoesNotCount(t *testing.T) {
 		})
 	}
 	var bad []string
-	for _, handler := range []http.Handler{maintenance, onlyProbesPass(maintenance), oldNode, onlyProbesPass(oldNode)} {
+	for _, handler := range []http.Handler{maintenance, onlyProbesPass(maintenance), stripped, onlyProbesPass(stripped)} {
 		bad = append(bad, servePlain(t, handler))
 	}
 	forEach(t, clients, func(t *testing.T, name string) {
-		d := startDriver(t, name, endpoints(append(bad[:4:4], c.Nodes[2].Addr)...))
+		d := startDriver(t, name, endpoints(append(bad[:4:4], c.Nodes[2].Addr)...), c.pin())
 		for i := range 20 {
 			slot := fmt.Sprint(name, i)
 			d.read(slot).is(t, "Undecided")
@@ -518,7 +420,7 @@ func TestAnAnswerThatNamesNoClusterDoesNotCount(t *testing.T) {
 			c.only(t, name, endpoints(bad[:2]...)).begin("read", brief, name+"0").result().is(t, "Unavailable")
 			return
 		}
-		d = startDriver(t, name, endpoints(bad...))
+		d = startDriver(t, name, endpoints(bad...), c.pin())
 		for _, call := range []*call{d.begin("read", 2*brief, name+"0"), d.begin("read", 2*brief, name), d.begin("readMany", 2*brief, name+"0")} {
 			call.result().is(t, "Unavailable")
 		}

@@ -1,22 +1,19 @@
-import {randomUUID} from 'node:crypto';
-import {setTimeout as sleep} from 'node:timers/promises';
-
-import {type ClientOptions, Cluster, errorOf, type Limit, LIST_PATH, pauseAfter, type Problem} from './cluster.js';
+import {Batcher, type BatchValue} from './batch.js';
+import {Cluster, holding, type Limit, LIST_PATH, NOT_VERDICT} from './cluster.js';
 import {ConflictError, InvalidError, OutcomeUnknownError, UnavailableError, UndecidedError, VerdictError} from './errors.js';
-import type {Request, Response} from './node.js';
+import {drawKeys} from './keys.js';
+import type {Request} from './node.js';
 import {type Action, once, type Outcome} from './once.js';
+import {type ClientOptions, Settings} from './settings.js';
 
 const DEFAULT_TIMEOUT = 10_000;
 const LONG_POLL = 5000;
-const BATCH_CALLS = 1000;
-const BATCH_BYTES = 1 << 20;
-const NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy";
 
 /** Bytes, or text to be sent as UTF-8. */
 export type Data = Uint8Array | string;
 
 export interface CallOptions {
-  /** In milliseconds. By default 10 s, and for `wait` no limit. */
+  /** In milliseconds. By default 10 s, and for `wait` no limit. In a batch it begins anew whenever some of the calls are answered. */
   timeout?: number;
   /** Ends the call as its timeout would. */
   signal?: AbortSignal;
@@ -58,16 +55,7 @@ export interface Page {
   next: string;
 }
 
-type BatchValue = {value: string; value_base64?: string};
-type BatchResult = {propose: BatchValue & {won: boolean}; read: BatchValue & {decided: boolean}; problem?: Problem};
 type ListedJSON = BatchValue & {slot: string; winner?: string; key?: string; key_base64?: string; at: string};
-
-interface BatchCall {
-  json: string;
-  result: BatchResult | VerdictError;
-  /** An attempt may take effect in spite of the error. */
-  inDoubt: boolean;
-}
 
 /**
  * A client of one cluster. It connects at its first call, and keeps no process alive while idle.
@@ -75,9 +63,11 @@ interface BatchCall {
  */
 export class Client {
   readonly #cluster: Cluster;
+  readonly #batcher: Batcher;
 
   constructor(options: ClientOptions = {}) {
-    this.#cluster = new Cluster(options);
+    this.#cluster = new Cluster(new Settings(options));
+    this.#batcher = new Batcher(this.#cluster);
   }
 
   /** Ends the calls in progress and closes the connections. */
@@ -92,7 +82,7 @@ export class Client {
    * By default each call draws its own.
    */
   async propose(slot: string, value: Data, options: CallOptions & {key?: string} = {}): Promise<Decision> {
-    const key = keyOf(options.key);
+    const key = keyOf(options.key) || drawKeys(1)[0]!;
     const request = {...slotRequest('PUT', slot, 0, {'idempotency-key': key}), body: valueOf(value)};
     try {
       const {status, body} = holding(await this.#cluster.ask(request, limitOf(options)), 'application/octet-stream');
@@ -133,7 +123,9 @@ export class Client {
     const checked = Array.from(proposals, ({slot, value, key}) => (
       {slot: nameOf(slot), value_base64: valueOf(value).toString('base64'), key: keyOf(key)}
     ));
-    const calls = await this.#batch(checked.map(propose => ({propose})), limitOf(options));
+    const keyless = checked.filter(({key}) => !key);
+    drawKeys(keyless.length).forEach((key, i) => (keyless[i]!.key = key));
+    const calls = await this.#batcher.run(checked.map(propose => ({propose})), limitOf(options));
     return calls.map(({result, inDoubt}, i) => result instanceof VerdictError
       ? proposalError(result, checked[i]!.slot, checked[i]!.key, inDoubt)
       : {value: valueIn(result.propose), won: result.propose.won});
@@ -141,43 +133,10 @@ export class Client {
 
   /** Reads in bulk. Each slot gets what `read` would return or throw, in order. */
   async readMany(slots: readonly string[], options: CallOptions = {}): Promise<(Buffer | VerdictError)[]> {
-    const calls = await this.#batch(slots.map(slot => ({read: {slot: nameOf(slot)}})), limitOf(options));
+    const calls = await this.#batcher.run(slots.map(slot => ({read: {slot: nameOf(slot)}})), limitOf(options));
     return calls.map(({result}, i) => {
       if (result instanceof VerdictError) return result;
       return result.read.decided ? valueIn(result.read) : new UndecidedError(`"${slots[i]}" is undecided`);
-    });
-  }
-
-  async #batch(items: object[], limit: Limit): Promise<BatchCall[]> {
-    const unsent = new UnavailableError('no time was left to send the call');
-    const calls = items.map((item): BatchCall => ({json: JSON.stringify(item), result: unsent, inDoubt: false}));
-    const began = performance.now();
-    for (let pending = calls; ;) {
-      for (const part of partsOf(pending)) await this.#askBatch(part, limit);
-      pending = pending.filter(call => call.result instanceof UnavailableError);
-      const pause = pauseAfter(performance.now() - began);
-      if (!pending.length || !(performance.now() + pause < limit.deadline) || limit.signal?.aborted || this.#cluster.closed) return calls;
-      await sleep(pause);
-    }
-  }
-
-  async #askBatch(calls: BatchCall[], limit: Limit): Promise<void> {
-    const body = Buffer.from(`{"calls":[${calls.map(call => call.json).join(',')}]}`);
-    const request: Request = {method: 'POST', path: '/v2/batch', headers: {'content-type': 'application/json'}, body, inDoubt: 0};
-    let results: BatchResult[] = [];
-    let failure: VerdictError | undefined;
-    try {
-      ({results} = JSON.parse(holding(await this.#cluster.ask(request, limit), 'application/json').body.toString()));
-      if (results.length !== calls.length) throw new InvalidError(NOT_VERDICT);
-    } catch (cause) {
-      failure = cause instanceof VerdictError ? cause : new InvalidError(NOT_VERDICT, {cause});
-    }
-    calls.forEach((call, i) => {
-      const problem = failure ? undefined : results[i]!.problem;
-      call.result = failure ?? (problem ? errorOf(problem) : results[i]!);
-      const rejections = problem && !(call.result instanceof UnavailableError) ? 1 : 0;
-      if (problem && !rejections) request.answeredBy?.refused();
-      call.inDoubt ||= request.inDoubt > rejections;
     });
   }
 
@@ -237,12 +196,6 @@ function undecided(slot: string): never {
   throw new UndecidedError(`"${slot}" is undecided`);
 }
 
-/** Keeps a page that a proxy serves with status 200 from passing for a decision. */
-function holding(response: Response | undefined, contentType: string): Response {
-  if (response?.contentType !== contentType) throw new InvalidError(NOT_VERDICT);
-  return response;
-}
-
 function proposalError(error: VerdictError, slot: string, key: string, inDoubt: boolean): VerdictError {
   return inDoubt && !(error instanceof ConflictError) ? new OutcomeUnknownError(slot, key, error) : error;
 }
@@ -251,14 +204,6 @@ function slotRequest(method: 'GET' | 'PUT', slot: string, wait: number, headers:
   // With dots and slashes escaped there is no path to clean. The header lets a node notice a proxy that does so anyway.
   const path = `/v1/slots/${encodeURIComponent(nameOf(slot)).replaceAll('.', '%2E')}${wait ? `?wait=${wait}ms` : ''}`;
   return {method, path, headers: {...headers, 'verdict-slot': Buffer.from(slot).toString('base64url')}, wait, inDoubt: 0};
-}
-
-function* partsOf(calls: BatchCall[]): Generator<BatchCall[]> {
-  for (let end = 0; end < calls.length;) {
-    const start = end;
-    for (let size = 0; end < calls.length && end - start < BATCH_CALLS && size < BATCH_BYTES; end++) size += calls[end]!.json.length;
-    yield calls.slice(start, end);
-  }
 }
 
 function valueIn(answer: BatchValue): Buffer {
@@ -281,7 +226,7 @@ function keyOf(key: string | undefined): string {
   if (key != null && !(typeof key === 'string' && /^([!-~]([ -~]{0,126}[!-~])?)?$/.test(key))) {
     throw new InvalidError('a key must be a string of up to 128 characters of printable ASCII, with no space at either end');
   }
-  return key || randomUUID();
+  return key ?? '';
 }
 
 function valueOf(value: Data): Buffer {

@@ -1,15 +1,13 @@
 // Gets a request answered by some node: balancing, hedging and retries.
 // sdk/README.md describes the policy, which the Python and Java packages share.
-import {readFileSync} from 'node:fs';
-import {dirname, join} from 'node:path';
-import {checkServerIdentity, createSecureContext, type PeerCertificate} from 'node:tls';
-
-import {Binding} from './binding.js';
+import {Endpoint} from './endpoint.js';
 import {ConflictError, DeniedError, InvalidError, UnavailableError, type VerdictError} from './errors.js';
-import {type Credentials, Node, PROBE_INTERVAL, type Request, type Response, UNNAMED} from './node.js';
+import {type Node, PROBE_INTERVAL, type Request, type Response, SLOWEST_UPLOAD, UNNAMED} from './node.js';
+import type {Settings} from './settings.js';
 
 // Times are in milliseconds.
 const MIN_HEDGE_DELAY = 25;
+const MAX_UPLOAD_DELAY = 600; // what a batch's upload may add to that
 const FIRST_LATENCY = 75; // assumed until some have been measured
 const SLOWNESS_LASTS = 3000; // for which slow answers show that the cluster is slow
 const RETRY_BUDGET = 50;
@@ -17,25 +15,7 @@ const RETRY_SHARE = 0.1;
 const RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
 
 export const LIST_PATH = '/v1/decisions';
-const DEV_ENDPOINTS = '127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404';
-const ENDPOINT = /^(?:https?:\/\/)?((?:\[[0-9a-fA-F:.]+\]|[^\s:/]+):\d+)\/?$/;
-
-/** Each option defaults to a variable of the environment, as on the command line. */
-export interface ClientOptions {
-  /** Some nodes, as HOST:PORT. By default VERDICT_ENDPOINTS, or else those of `verdict dev`. */
-  endpoints?: readonly string[];
-  // TLS is off since it needs the cluster's files. Turn it on for every cluster that has it. It gains secrecy and an identity;
-  // its cost was not measured in this package (journal/who-may-decide.md).
-  /** The file of the authority to trust, which turns TLS on. By default VERDICT_CA. */
-  ca?: string;
-  /** The file with a certificate and its key, or with a token. By default VERDICT_CREDENTIAL. */
-  credential?: string;
-  // A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up to 250
-  // ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more than
-  // one cluster (journal/bug-two-clusters-one-client.md).
-  /** The id of the only cluster to take answers from, which is in its cluster file. By default VERDICT_CLUSTER. */
-  cluster?: string;
-}
+export const NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy";
 
 /** When a call must end, by `performance.now()` or by a signal. */
 export interface Limit {
@@ -54,6 +34,12 @@ export function errorOf({type, status, detail}: Problem): VerdictError {
   if (type === 'urn:verdict:problem:conflicting-decisions') return new ConflictError(detail);
   if (status >= 500 || status === 408 || status === 429) return new UnavailableError(detail);
   return status === 401 || status === 403 ? new DeniedError(detail) : new InvalidError(detail);
+}
+
+/** Keeps a page that a proxy serves with status 200 from passing for a decision. */
+export function holding(response: Response | undefined, contentType: string): Response {
+  if (response?.contentType !== contentType) throw new InvalidError(NOT_VERDICT);
+  return response;
 }
 
 function problemIn({status, contentType, body}: Response): Problem {
@@ -109,29 +95,22 @@ class Pace {
 
 export class Cluster {
   closed = false;
-  readonly binding: Binding;
-  readonly nodes: Node[];
+  readonly #endpoints: Endpoint[];
   readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), wait: new Pace(), list: new Pace()};
 
-  constructor(options: ClientOptions) {
-    const {env} = process;
-    const endpoints = options.endpoints ?? (env.VERDICT_ENDPOINTS || DEV_ENDPOINTS).split(/[\s,]+/).filter(Boolean);
-    const addresses = endpoints.map(endpoint => ENDPOINT.exec(endpoint)?.[1] ?? '');
-    if (!addresses.length || !addresses.every(address => URL.canParse(`http://${address}`))) {
-      throw new InvalidError(`cannot read the endpoints "${endpoints}"; write HOST:PORT,...`);
-    }
-    const ca = options.ca || env.VERDICT_CA;
-    const credential = options.credential || env.VERDICT_CREDENTIAL;
-    const secure = ca || credential || endpoints.some(endpoint => endpoint.startsWith('https://'));
-    const credentials = secure ? loadCredentials(ca, credential) : {};
-    const distinct = [...new Set(addresses)];
-    this.binding = new Binding(distinct, options.cluster || env.VERDICT_CLUSTER || '');
-    this.nodes = distinct.map(address => new Node(address, credentials, this.binding));
+  constructor(readonly settings: Settings) {
+    this.#endpoints = settings.endpoints.map(place => new Endpoint(place, settings));
   }
 
   close(): void {
     this.closed = true;
-    for (const node of this.nodes) node.close();
+    for (const endpoint of this.#endpoints) endpoint.close();
+  }
+
+  #usable(): Node[] {
+    const usable = [];
+    for (const {nodes} of this.#endpoints) for (const node of nodes) if (node.usable()) usable.push(node);
+    return usable;
   }
 
   /** Returns the first answer of any node, or nothing if that is "undecided". */
@@ -142,21 +121,32 @@ export class Cluster {
   }
 
   choose(tried: Map<Node, number>): Node | undefined {
-    this.binding.chooseIfDue();
-    for (const node of this.nodes) node.probeIfDue();
-    const ranked = this.nodes.filter(node => node.usable()).map(node => ({node, tries: tried.get(node) ?? 0, cost: node.cost()}));
+    this.settings.credentials?.reloadIfDue();
+    for (const endpoint of this.#endpoints) endpoint.tend();
+    const ranked = this.#usable().map(node => ({node, tries: tried.get(node) ?? 0, cost: node.cost()}));
     return ranked.sort((a, b) => a.tries - b.tries || Number(a.node.suspect) - Number(b.node.suspect) || a.cost - b.cost)[0]?.node;
   }
 
   trouble(): string {
     if (this.closed) return 'the client is closed';
-    return this.binding.doubt() || (this.nodes.find(node => !node.usable())?.trouble ?? 'no reply in time');
+    return this.#endpoints.flatMap(endpoint => endpoint.troubles()).slice(0, 5).join('; ') || 'no reply in time';
+  }
+
+  /** Says whether these are of every endpoint, and no other address is usable. */
+  hasNoNodeBut(nodes: Set<Node>): boolean {
+    return this.#endpoints.every(endpoint => endpoint.nodes.some(node => nodes.has(node))) && this.#usable().every(node => nodes.has(node));
+  }
+
+  /** Says whether every endpoint has named another cluster. */
+  isMisdirected(): boolean {
+    return this.#endpoints.every(endpoint => endpoint.isMisdirected());
   }
 }
 
 interface Attempt {
   node: Node;
   sent: number;
+  token: string;
   cancel: () => void;
 }
 
@@ -166,6 +156,8 @@ class Call {
   readonly #tried = new Map<Node, number>();
   /** Those that have rejected it without naming a cluster. */
   readonly #unnamed = new Set<Node>();
+  /** By token. */
+  readonly #denials = new Map<string, DeniedError>();
   readonly #began = performance.now();
   // The next attempt is made at #due. Before #free, it must be paid for from the budget.
   #due = 0;
@@ -209,8 +201,9 @@ class Call {
 
   #attempt(now: number): void {
     const node = this.cluster.choose(this.#tried);
-    if (this.cluster.binding.trouble) {
-      this.#rejection = new InvalidError(this.cluster.binding.trouble);
+    if (!node && this.cluster.isMisdirected()) {
+      const advice = 'correct the endpoints, the credential or VERDICT_CLUSTER';
+      this.#rejection = new InvalidError(`each endpoint leads to the wrong cluster: ${this.cluster.trouble()}; ${advice}`);
       this.#due = now;
       return;
     }
@@ -226,10 +219,14 @@ class Call {
     this.#firstSent = Math.min(this.#firstSent, now);
     this.#due = now + this.pace.hedgeDelay(node.patienceFor(this.request)) * 2 ** this.#open.size;
     this.#free = Infinity;
+    // A hedge of a batch that is still being sent would only share the link with it.
+    if (this.request.method === 'POST') this.#due += Math.min(this.request.body!.length / SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);
     // Silence says nothing about a node that holds a wait, so two nodes hold it.
     if (this.request.wait) this.#due = this.#free = this.#open.size ? Infinity : this.#due;
-    const cancel = node.send(this.request, this.limit.deadline - now, response => this.#ended(attempt, response));
-    const attempt = {node, sent: now, cancel};
+    const tokens = this.cluster.settings.tokens();
+    const token = tokens.find(each => !this.#denials.has(each)) ?? tokens[0];
+    const cancel = node.send(this.request, this.limit.deadline - now, token, response => this.#ended(attempt, response));
+    const attempt = {node, sent: now, token, cancel};
     this.#open.add(attempt);
     this.#tried.set(node, (this.#tried.get(node) ?? 0) + 1);
     this.request.inDoubt++;
@@ -238,8 +235,7 @@ class Call {
   #ended(attempt: Attempt, response: Response | undefined): void {
     if (this.#done) return;
     this.#open.delete(attempt);
-    const {binding} = this.cluster;
-    if (!response || binding.trouble || (response.cluster && response.cluster !== binding.cluster)) {
+    if (!response || (response.cluster && response.cluster !== this.cluster.settings.cluster)) {
       if (response?.status === 421) this.request.inDoubt--;
       this.#due = this.#free = 0;
       return this.#step();
@@ -257,13 +253,23 @@ class Call {
       this.#shed ||= response.status === 429;
       this.#refused(error, attempt.node);
     } else if (response.cluster) {
-      this.#rejection = error;
       this.request.inDoubt--;
+      if (error instanceof DeniedError) this.#denied(error, attempt);
+      else this.#rejection = error;
     } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
       this.#refused(new UnavailableError(`${attempt.node.address}: ${error.message}`), attempt.node);
-      if (this.#unnamed.add(attempt.node).size === this.cluster.nodes.length) this.#rejection = error;
+      if (this.cluster.hasNoNodeBut(this.#unnamed.add(attempt.node))) this.#rejection = error;
     }
     this.#step();
+  }
+
+  /** A denial is final only once the files have no other credential to try. */
+  #denied(error: DeniedError, {node, token}: Attempt): void {
+    this.cluster.settings.credentials?.reload();
+    if (!node.isOutdated()) this.#denials.set(token, error);
+    const tokens = this.cluster.settings.tokens();
+    if (tokens.every(each => this.#denials.has(each))) this.#rejection = this.#denials.get(tokens[0]);
+    this.#due = this.#free = 0;
   }
 
   #refused(error: VerdictError, node: Node): void {
@@ -296,34 +302,5 @@ class Call {
     if (this.request.wait && result) for (const attempt of this.#open) attempt.cancel();
     if (result instanceof Error) this.reject(result);
     else this.resolve(result);
-  }
-}
-
-/** Returns the list `revoked` of the access file beside the authority's. A client need not have that, nor the right to read a node's. */
-function readRevoked(caFile: string): bigint[] {
-  let text;
-  try {
-    text = readFileSync(join(dirname(caFile), 'access.yaml'), 'utf8').replace(/^\uFEFF|#.*/g, '');
-  } catch (error) {
-    if (['ENOENT', 'EACCES', 'EPERM'].includes((error as NodeJS.ErrnoException).code!)) return [];
-    throw error;
-  }
-  const lists = [...text.matchAll(/(?:^|[{,]\s*)["']?revoked["']? *:(\s*\[[^\]]*\]|(?:\s*-.*)*)/gm)].map(match => match[1]).join(' ');
-  return (lists.match(/[\w:]+/g) ?? []).map(serial => BigInt(`0x${serial.replaceAll(':', '')}`));
-}
-
-function loadCredentials(caFile: string | undefined, credentialFile: string | undefined): Credentials {
-  try {
-    const ca = caFile ? readFileSync(caFile) : undefined;
-    const secret = credentialFile ? readFileSync(credentialFile, 'utf8').trim() : undefined;
-    const token = secret && !/\s/.test(secret) ? secret : undefined;
-    if (token && !/^[!-~]+$/.test(token)) throw new Error('a token is printable ASCII');
-    const pair = token ? undefined : secret;
-    const revoked = caFile ? readRevoked(caFile) : [];
-    const check = (host: string, certificate: PeerCertificate): Error | undefined =>
-      revoked.includes(BigInt(`0x${certificate.serialNumber}`)) ? new Error('its certificate is revoked') : checkServerIdentity(host, certificate);
-    return {tls: {secureContext: createSecureContext({ca, cert: pair, key: pair, minVersion: 'TLSv1.3'}), checkServerIdentity: check}, token};
-  } catch (cause) {
-    throw new InvalidError(`cannot load the authority ${caFile}, the access.yaml beside it or the credential ${credentialFile}: ${cause}`, {cause});
   }
 }

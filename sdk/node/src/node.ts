@@ -1,11 +1,15 @@
 // One node of the cluster: its HTTP/2 connection, and what the client knows of its health.
+import {X509Certificate} from 'node:crypto';
 import http2 from 'node:http2';
+import net from 'node:net';
+import tls from 'node:tls';
 
-import type {Binding} from './binding.js';
+import type {Trust} from './credentials.js';
+import type {Place, Settings} from './settings.js';
 
 // Times are in milliseconds.
 const ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
-const SLOWEST_UPLOAD = 128; // bytes a millisecond, for which an attempt is given more time
+export const SLOWEST_UPLOAD = 128; // bytes a millisecond, for which an attempt is given more time
 const CONNECT_TIMEOUT = 10_000;
 const MAX_HEDGE_DELAY = 500; // leaves time to get past two frozen nodes within the promised 2 s
 const FIRST_REDIAL = 2000; // how long a connection is kept to a node that cannot serve
@@ -15,7 +19,7 @@ const PROBE_HEDGE_DELAY = 500; // doubles with each hedge
 const DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
 const NEARBY = 5; // differences in distance well below this do not matter
 
-export const UNNAMED = 'its reply names no cluster; it must be a node or proxy newer than 0.1.0, and any other proxy must pass on Verdict-Cluster';
+export const UNNAMED = 'its reply names no cluster; it must be a node, or a proxy that passes on Verdict-Cluster';
 
 export interface Request {
   method: 'GET' | 'PUT' | 'POST';
@@ -36,19 +40,25 @@ export interface Response {
   contentType: string | undefined;
   /** The one that it names, or ''. */
   cluster: string;
+  /** Whom the node takes the client for, in some answers. */
+  identity: string;
   body: Buffer;
-}
-
-export interface Credentials {
-  tls?: http2.SecureClientSessionOptions;
-  token?: string;
 }
 
 export class Node {
   /** It answered the last probe, and no connection has broken since. */
   up = false;
   suspect = false;
-  trouble = 'no node has answered';
+  trouble: string;
+  /** The one that it named last. */
+  cluster = '';
+  /** It has named one, or failed. */
+  hasBeenTried = false;
+  readonly address: string;
+  /** The host as a certificate has it: without a name's last dot, or an address's zone. */
+  readonly #name: string;
+  readonly #authority: string;
+  readonly #trust: Trust | undefined;
   #inFlight = 0;
   #distance = Infinity;
   #probes = 0;
@@ -56,16 +66,26 @@ export class Node {
   #heardAt = -Infinity;
   /** The streams that have brought part of a reply, and not yet all. */
   readonly #arriving = new Set<unknown>();
-  #probedAt = 0;
   #nextProbe = 0;
   #redialAt = Infinity;
   #redialAfter = FIRST_REDIAL;
   #session?: http2.ClientHttp2Session;
 
-  constructor(readonly address: string, private readonly credentials: Credentials, private readonly binding: Binding) {}
+  constructor(private readonly place: Place, readonly ip: string, private readonly settings: Settings) {
+    this.#name = place.host.replace(/\.$|%.*/, '');
+    this.#authority = `${net.isIPv6(this.#name) ? `[${this.#name}]` : this.#name}:${place.port}`;
+    this.address = place.host === ip ? this.#authority : `${this.#authority} at ${ip}`;
+    this.trouble = `${this.address} has not answered`;
+    this.#trust = settings.credentials?.trust;
+  }
 
   usable(): boolean {
-    return this.up && this.binding.leadsHome(this.address);
+    return this.up && this.cluster === this.settings.cluster;
+  }
+
+  /** Says whether the authorities, the revocations or the client's certificate have changed since it was made. */
+  isOutdated(): boolean {
+    return this.#trust !== this.settings.credentials?.trust;
   }
 
   refused(): void {
@@ -86,17 +106,12 @@ export class Node {
     const began = performance.now();
     if (this.#session?.closed || this.#session?.destroyed) this.up = false;
     if ((this.usable() && !this.suspect && this.#probes >= DISTANCE_PROBES) || began < this.#nextProbe) return;
-    this.#probedAt = began;
     this.#nextProbe = Infinity;
     if (!this.#session || this.#session.closed || this.#session.destroyed) this.#connect();
     this.#probe('/readyz', response => {
       if (!response || response.cluster) return this.#probed(began, response, true);
       // A proxy may keep /readyz to itself, but a node names its cluster on any path.
-      this.#probe('/v1/', second => {
-        if (!second || second.cluster) return this.#probed(began, second && response, true);
-        // Only here does 0.1.0 name its cluster, which may disagree.
-        this.#probe('/v1/decisions?limit=0', () => this.#probed(began, response, false));
-      });
+      this.#probe('/v1/', second => this.#probed(began, second && response, Boolean(second?.cluster)));
     });
   }
 
@@ -106,7 +121,7 @@ export class Node {
     let timer: NodeJS.Timeout;
     const attempt = (delay: number): void => {
       timer = setTimeout(attempt, delay, 2 * delay).unref();
-      this.send({method: 'GET', path, inDoubt: 0}, Infinity, response => {
+      this.send({method: 'GET', path, inDoubt: 0}, Infinity, this.settings.tokens()[0], response => {
         if (!open) return;
         open = false;
         clearTimeout(timer);
@@ -136,31 +151,46 @@ export class Node {
     this.up = true;
     this.suspect = response.status !== 200;
     this.#distance = Math.min(this.#distance, now - began);
-    this.#probes++;
+    if (++this.#probes <= DISTANCE_PROBES && this.settings.credentials?.lacksIdentity()) {
+      this.send({method: 'GET', path: '/v1/cluster', inDoubt: 0}, Infinity, this.settings.tokens()[0], () => {}); // whose answer names it
+    }
   }
 
   #fail(error: Error): void {
     this.up = false;
     this.trouble = `${this.address}: ${error.message}`;
-    this.binding.noteFailure(this.address, error, performance.now() - this.#probedAt);
+    this.hasBeenTried = true;
   }
 
   #connect(): void {
     this.#redialAt = Infinity;
-    const {tls} = this.credentials;
-    this.#session = http2.connect(`${tls ? 'https' : 'http'}://${this.address}`, {...tls, maxSessionMemory: 1024})
+    // Each request states its own authority.
+    this.#session = http2.connect(`${this.#trust ? 'https' : 'http'}://verdict`, {createConnection: () => this.#dial(), maxSessionMemory: 1024})
       .on('error', () => {}) // each stream reports it
       .on('connect', (session: http2.ClientHttp2Session) => session.destroyed || session.setLocalWindowSize(1 << 24));
     this.#session.unref(); // it is the timers of calls that keep the process alive
   }
 
+  #dial(): net.Socket {
+    const [name, trust, to] = [this.#name, this.#trust, {host: this.ip, port: this.place.port}];
+    if (!trust) return net.connect(to);
+    const checkServerIdentity = (_: string, certificate: tls.PeerCertificate): Error | undefined => {
+      if (isRevoked(certificate as tls.DetailedPeerCertificate, trust)) return new Error('its certificate is revoked');
+      if (!net.isIP(name)) return tls.checkServerIdentity(name, certificate);
+      return new X509Certificate(certificate.raw).checkIP(name) ? undefined : new Error(`its certificate is not for ${name}`);
+    };
+    return tls.connect({...to, servername: net.isIP(name) ? undefined : name, ALPNProtocols: ['h2'], secureContext: trust.context, checkServerIdentity});
+  }
+
   /** Sends a request, and later calls `ended`, without a response if none came. Returns a function that cancels it. */
-  send(request: Request, timeLeft: number, ended: (response?: Response) => void): () => void {
+  send(request: Request, timeLeft: number, token: string, ended: (response?: Response) => void): () => void {
     const timeout = this.#session?.connecting ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + (request.wait ?? 0) + Math.floor((request.body?.length ?? 0) / SLOWEST_UPLOAD);
-    const headers: http2.OutgoingHttpHeaders = {':method': request.method, ':path': request.path, ...request.headers};
+    const headers: http2.OutgoingHttpHeaders = {':method': request.method, ':authority': this.#authority, ':path': request.path, ...request.headers};
     if (request.body) headers['content-length'] = request.body.length;
-    if (this.credentials.token) headers.authorization = `Bearer ${this.credentials.token}`;
-    if (this.binding.cluster) headers['verdict-cluster'] = this.binding.cluster;
+    if (token) headers.authorization = `Bearer ${token}`;
+    if (this.settings.cluster) headers['verdict-cluster'] = this.settings.cluster;
+    const {credentials} = this.settings;
+    if (credentials?.identity) headers['verdict-identity'] = credentials.identity; // a node refuses the request if its credential is another's
     if (timeLeft < timeout) headers['verdict-timeout'] = `${Math.ceil(timeLeft)}ms`;
 
     const load = request.wait ? 0 : 1;
@@ -182,9 +212,10 @@ export class Node {
         return ended();
       }
       if (result.cluster) {
-        this.binding.note(this.address, result.cluster);
-        const {cluster} = this.binding;
-        if (cluster && cluster !== result.cluster) this.trouble = `${this.address} belongs to cluster ${result.cluster}, and this client to ${cluster}`;
+        [this.cluster, this.hasBeenTried] = [result.cluster, true];
+        const cluster = (this.settings.cluster ||= result.cluster);
+        if (cluster !== result.cluster) this.trouble = `${this.address} belongs to cluster ${result.cluster}, and this client to ${cluster}`;
+        else if (credentials?.lacksIdentity()) credentials.identity = result.identity;
       }
       ended(result);
     };
@@ -218,6 +249,12 @@ export class Node {
   }
 }
 
+function isRevoked(leaf: tls.DetailedPeerCertificate, {revoked}: Trust): boolean {
+  const chain = new Set([leaf]);
+  for (const certificate of chain) chain.add(certificate.issuerCertificate ?? certificate);
+  return [...chain].some(({serialNumber}) => revoked.includes(BigInt(`0x${serialNumber}`)));
+}
+
 function collect(stream: http2.ClientHttp2Stream, end: (result: Response | Error) => void): void {
   const chunks: Buffer[] = [];
   let head: (http2.IncomingHttpHeaders & http2.IncomingHttpStatusHeader) | undefined;
@@ -226,7 +263,8 @@ function collect(stream: http2.ClientHttp2Stream, end: (result: Response | Error
     // Node also ends a stream whose connection broke, and part of a value must never pass for the decision.
     const body = Buffer.concat(chunks);
     if (head && !stream.rstCode && !stream.destroyed && isWhole(head, body)) {
-      end({status: head[':status']!, contentType: head['content-type'], cluster: `${head['verdict-cluster'] ?? ''}`, body});
+      const [cluster, identity] = [`${head['verdict-cluster'] ?? ''}`, `${head['verdict-identity'] ?? ''}`];
+      end({status: head[':status']!, contentType: head['content-type'], cluster, identity, body});
     }
   });
   stream.on('close', () => end(CUT_SHORT));

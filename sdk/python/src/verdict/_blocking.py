@@ -1,20 +1,14 @@
 """The blocking client: an AsyncClient on a thread of its own."""
-import asyncio
-import contextlib
-import functools
 import inspect
 import os
-import threading
-from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
-from typing import Any, TypeVar
 
 from ._client import DEFAULT_TIMEOUT, AsyncClient, to_bytes
 from ._once import Once
 from ._types import Abandon, Decision, Invalid, Listed, Outcome, Page, Proposal, Unavailable, VerdictError
-
-T = TypeVar("T")
+from ._worker import Worker
 
 
 class Client:
@@ -31,12 +25,12 @@ class Client:
         credential: str | Path | None = None,
         cluster: str | None = None,
     ) -> None:
-        self._make_worker = functools.partial(_Worker, endpoints, ca, credential, cluster)
-        self._workers = {os.getpid(): self._make_worker()}  # a forked process inherits the sockets, but not the thread
+        self._client = AsyncClient(endpoints, ca=ca, credential=credential, cluster=cluster)
+        self._workers: dict[int, Worker] = {}  # by process: a fork inherits the sockets, but not the thread
 
     @property
-    def _worker(self) -> "_Worker":
-        return self._workers.get(os.getpid()) or self._workers.setdefault(os.getpid(), self._make_worker())
+    def _worker(self) -> Worker:
+        return self._workers.get(os.getpid()) or self._workers.setdefault(os.getpid(), Worker(self._client))
 
     def __enter__(self) -> "Client":
         return self
@@ -63,12 +57,12 @@ class Client:
     def propose_many(
         self, proposals: Iterable[Proposal | tuple[str, bytes | str]], *, timeout: float = DEFAULT_TIMEOUT
     ) -> list[Decision | VerdictError]:
-        """Propose in bulk, which is no transaction. Each gets what `propose` would return or raise, in order."""
+        """Propose in bulk, which is no transaction. Each gets what `propose` would return or raise, in order. See AsyncClient."""
         listed = list(proposals)  # a generator must run on the caller's thread
         return self._worker.run(lambda client: client.propose_many(listed, timeout=timeout))
 
     def read_many(self, slots: Iterable[str], *, timeout: float = DEFAULT_TIMEOUT) -> list[bytes | VerdictError]:
-        """Read in bulk. Each slot gets what `read` would return or raise, in order."""
+        """Read in bulk. Each slot gets what `read` would return or raise, in order. See AsyncClient."""
         listed = list(slots)
         return self._worker.run(lambda client: client.read_many(listed, timeout=timeout))
 
@@ -115,56 +109,3 @@ class Client:
             return once.outcome() or worker.run(lambda _: once.follow())
         except Unavailable as closed:
             raise once.in_progress() from closed
-
-
-class _Worker:
-    """An AsyncClient and the thread of its event loop, which starts at the first call."""
-
-    def __init__(self, endpoints: str | Sequence[str] | None, ca: str | Path | None, credential: str | Path | None, cluster: str | None) -> None:
-        self.client = AsyncClient(endpoints, ca=ca, credential=credential, cluster=cluster)
-        self._submitting = threading.RLock()  # a signal handler may call while its own thread holds this
-        self._loop: asyncio.AbstractEventLoop | None = None
-        self._closed = False
-        self._closing = asyncio.Event()
-
-    def run(self, call: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:
-        with self._submitting:
-            if self._closed:
-                raise Unavailable("the client is closed")
-            if not self._loop:
-                self._start()
-            assert self._loop
-            result = asyncio.run_coroutine_threadsafe(call(self.client), self._loop)
-        try:
-            return result.result()
-        finally:
-            result.cancel()  # after a KeyboardInterrupt
-
-    def close(self) -> None:
-        """Take no lock and wait for nothing, since a signal handler may have interrupted `run`."""
-        self._closed = True
-        if self._loop:
-            with contextlib.suppress(RuntimeError):  # the loop has ended
-                self._loop.call_soon_threadsafe(self._closing.set)
-
-    def _start(self) -> None:
-        try:
-            loop = asyncio.new_event_loop()
-            threading.Thread(target=self._serve, args=[loop], name="verdict", daemon=True).start()
-        except (OSError, RuntimeError) as error:
-            raise Unavailable(f"the client cannot start its thread: {error}") from error
-        self._loop = loop  # only now, or later calls would wait for a loop that nobody runs
-        if self._closed:
-            self.close()
-
-    def _serve(self, loop: asyncio.AbstractEventLoop) -> None:
-        loop.run_until_complete(self._closing.wait())
-        with self._submitting:
-            pass  # each call that found the client open is now in the loop, and no other will come
-        loop.run_until_complete(self._drain())
-        loop.close()
-
-    async def _drain(self) -> None:
-        await self.client.close()
-        while calls := asyncio.all_tasks() - {asyncio.current_task()}:
-            await asyncio.wait(calls)

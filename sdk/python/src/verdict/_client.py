@@ -4,36 +4,38 @@ import base64
 import inspect
 import json
 import math
+import os
 import re
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from datetime import datetime, timezone
 from pathlib import Path
 from time import monotonic
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from ._cluster import LIST_PATH, Cluster, Request, error_of, pause_after
-from ._http2 import Response
+from ._batch import PartSize, run_batch
+from ._cluster import LIST_PATH, NOT_VERDICT, Cluster, holding
+from ._node import Request
 from ._once import Once
+from ._settings import Settings
 from ._types import Conflict, Decision, Invalid, Listed, Outcome, OutcomeUnknown, Page, Proposal, Unavailable, Undecided, VerdictError
 
 DEFAULT_TIMEOUT = 10.0
 _LONG_POLL = 5.0
-_BATCH_CALLS, _BATCH_BYTES = 1000, 1 << 20
 _CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
 _KEY = re.compile("[!-~]([ -~]{0,126}[!-~])?")
 
 
 class AsyncClient:
-    """A client of one cluster, for one event loop. It connects at its first call.
+    """A client of one cluster, for asyncio. It connects at its first call on each event loop, and again after a fork.
 
     Each argument defaults to a variable of the environment, as on the command line:
 
     endpoints: some nodes, as HOST:PORT (VERDICT_ENDPOINTS, or else those of `verdict dev`)
     ca: the file of the authority to trust, which turns TLS on (VERDICT_CA)
     credential: the file with a certificate and its key, or with a token (VERDICT_CREDENTIAL)
-    cluster: the id of the only cluster to take answers from, which is in its cluster file (VERDICT_CLUSTER)
+    cluster: the id in the cluster file; needed with endpoints, unless the credential names it (VERDICT_CLUSTER)
 
     Timeouts are in seconds, and text is sent as UTF-8. Any call may raise Invalid, Denied or Conflict.
     """
@@ -46,12 +48,24 @@ class AsyncClient:
         # its cost was not measured in this package (journal/who-may-decide.md).
         ca: str | Path | None = None,
         credential: str | Path | None = None,
-        # A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up to 250
-        # ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more than
-        # one cluster (journal/bug-two-clusters-one-client.md).
         cluster: str | None = None,
     ) -> None:
-        self._cluster = Cluster(endpoints, ca, credential, cluster)
+        self._settings = Settings(endpoints, ca, credential, cluster)
+        self._part_size = PartSize()
+        self._clusters: dict[tuple[int, asyncio.AbstractEventLoop], Cluster] = {}
+        self._closed = False
+
+    @property
+    def _cluster(self) -> Cluster:
+        """A fork must not use its parent's connections: each could read the other's answers."""
+        here = os.getpid(), asyncio.get_running_loop()
+        if here not in self._clusters:
+            for ended in [place for place in list(self._clusters) if place[1].is_closed()]:
+                self._clusters.pop(ended, None)
+            self._clusters[here] = Cluster(self._settings)
+        cluster = self._clusters[here]
+        cluster.closed |= self._closed
+        return cluster
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -61,6 +75,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """End the calls in progress and close the connections."""
+        self._closed = True
         await self._cluster.close()
 
     async def propose(self, slot: str, value: bytes | str, *, key: str | None = None, timeout: float = DEFAULT_TIMEOUT) -> Decision:
@@ -74,7 +89,7 @@ class AsyncClient:
         request.headers.append(("idempotency-key", key))
         request.body = _value(value)
         try:
-            response = _holding(await self._cluster.ask(request, monotonic() + timeout), b"application/octet-stream")
+            response = holding(await self._cluster.ask(request, monotonic() + timeout), b"application/octet-stream")
         except VerdictError as error:
             raise _proposal_error(error, slot, key, request.in_doubt > 0)
         return Decision(bytes(response.body), response.status == 201)
@@ -104,64 +119,26 @@ class AsyncClient:
         response = await self._cluster.ask(_request("GET", slot, hold), deadline)
         if response is None:
             raise Undecided(f"{slot!r} is undecided")
-        return bytes(_holding(response, b"application/octet-stream").body)
+        return bytes(holding(response, b"application/octet-stream").body)
 
     async def propose_many(
         self, proposals: Iterable[Proposal | tuple[str, bytes | str]], *, timeout: float = DEFAULT_TIMEOUT
     ) -> list[Decision | VerdictError]:
-        """Propose in bulk, which is no transaction. Each gets what `propose` would return or raise, in order."""
-        checked = [Proposal(_name(p.slot), _value(p.value), _key(p.key)) for p in map(_proposal, proposals)]
-        calls = [{"propose": {"slot": p.slot, "value_base64": _base64(p.value), "key": p.key}} for p in checked]
-        return [
-            _proposal_error(result, p.slot, p.key or "", in_doubt)
-            if isinstance(result, VerdictError)
-            else Decision(_value_in(result["propose"]), result["propose"]["won"])
-            for p, (result, in_doubt) in zip(checked, await self._batch(calls, monotonic() + timeout))
-        ]
+        """Propose in bulk, which is no transaction. Each gets what `propose` would return or raise, in order.
 
-    async def read_many(self, slots: Iterable[str], *, timeout: float = DEFAULT_TIMEOUT) -> list[bytes | VerdictError]:
-        """Read in bulk. Each slot gets what `read` would return or raise, in order."""
-        results: list[bytes | VerdictError] = []
-        for result, _ in await self._batch([{"read": {"slot": _name(slot)}} for slot in slots], monotonic() + timeout):
-            if isinstance(result, VerdictError):
-                results.append(result)
-            else:
-                results.append(_value_in(result["read"]) if result["read"]["decided"] else Undecided("the slot is undecided"))
+        The timeout begins anew whenever some of the calls are answered, so a batch of any size can end.
+        """
+        checked = [Proposal(_name(p.slot), _value(p.value), _key(p.key)) for p in map(_proposal, proposals)]
+        results, in_doubt = await run_batch(self._cluster, self._part_size, checked, _encode_proposal, _decode_proposal, timeout)
+        for i in in_doubt:
+            if isinstance(error := results[i], VerdictError):
+                results[i] = _proposal_error(error, checked[i].slot, checked[i].key or "", True)
         return results
 
-    async def _batch(self, calls: list[Any], deadline: float) -> list[tuple[Any, bool]]:
-        """Return each call's result or error, and whether an attempt of it may take effect in spite of that error."""
-        texts = [json.dumps(call) for call in calls]
-        results: list[Any] = [Unavailable("no time was left to send the call")] * len(calls)
-        in_doubt = [False] * len(calls)
-        began, pending = monotonic(), list(range(len(calls)))
-        while pending and monotonic() < deadline and not self._cluster.closed:
-            for part in _parts(pending, texts):
-                body = '{"calls":[' + ",".join(texts[i] for i in part) + "]}"
-                request = Request("POST", "/v2/batch", [("content-type", "application/json")], body.encode())
-                for i, result in zip(part, await self._ask_batch(request, len(part), deadline)):
-                    rejections = 0
-                    if not isinstance(result, VerdictError) and "problem" in result:
-                        result = error_of(result["problem"])
-                        rejections = not isinstance(result, Unavailable)
-                        if not rejections and request.answered_by:
-                            request.answered_by.refused()
-                    results[i] = result
-                    in_doubt[i] |= request.in_doubt > rejections
-            if pending := [i for i in pending if isinstance(results[i], Unavailable)]:
-                await asyncio.sleep(min(pause_after(monotonic() - began), deadline - monotonic()))
-        return list(zip(results, in_doubt))
-
-    async def _ask_batch(self, request: Request, size: int, deadline: float) -> list[Any]:
-        try:
-            results: list[Any] = json.loads(_holding(await self._cluster.ask(request, deadline), b"application/json").body)["results"]
-            if len(results) == size:
-                return results
-        except VerdictError as error:
-            return [error] * size
-        except (ValueError, LookupError, TypeError):
-            pass
-        return [Invalid(_NOT_VERDICT)] * size
+    async def read_many(self, slots: Iterable[str], *, timeout: float = DEFAULT_TIMEOUT) -> list[bytes | VerdictError]:
+        """Read in bulk. Each slot gets what `read` would return or raise, in order. The timeout is as in `propose_many`."""
+        checked = list(map(_name, slots))
+        return (await run_batch(self._cluster, self._part_size, checked, _encode_read, _decode_read, timeout))[0]
 
     async def list_decisions(
         self, prefix: str, *, since: datetime | None = None, timeout: float = DEFAULT_TIMEOUT
@@ -185,10 +162,10 @@ class AsyncClient:
             query["since"] = since.astimezone(timezone.utc).isoformat()
         response = await self._cluster.ask(Request("GET", f"{LIST_PATH}?{urlencode(query)}"), monotonic() + timeout)
         try:
-            page = json.loads(_holding(response, b"application/json").body)
+            page = json.loads(holding(response, b"application/json").body)
             return Page([_listed(each) for each in page["decisions"]], page["next"])
         except (ValueError, LookupError, TypeError):
-            raise Invalid(_NOT_VERDICT) from None
+            raise Invalid(NOT_VERDICT) from None
 
     async def once(
         self,
@@ -227,14 +204,20 @@ class AsyncClient:
         return await once.follow()
 
 
-_NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy"
+def _encode_proposal(p: Proposal) -> str:
+    return f'{{"propose":{{"slot":{json.dumps(p.slot)},"value_base64":"{_base64(p.value)}","key":{json.dumps(p.key)}}}}}'
 
 
-def _holding(response: Response | None, content_type: bytes) -> Response:
-    """Keep a page that a proxy serves with status 200 from passing for a decision."""
-    if response is None or response.content_type != content_type:
-        raise Invalid(_NOT_VERDICT)
-    return response
+def _decode_proposal(answer: Any) -> Decision:
+    return Decision(_value_in(answer["propose"]), answer["propose"]["won"])
+
+
+def _encode_read(slot: str) -> str:
+    return f'{{"read":{{"slot":{json.dumps(slot)}}}}}'
+
+
+def _decode_read(answer: Any) -> bytes | VerdictError:
+    return _value_in(answer["read"]) if answer["read"]["decided"] else Undecided("the slot is undecided")
 
 
 def _proposal_error(error: VerdictError, slot: str, key: str, in_doubt: bool) -> VerdictError:
@@ -249,18 +232,6 @@ def _request(method: str, slot: str, hold: float = 0) -> Request:
     # With dots and slashes escaped there is no path to clean. The header lets a node notice a proxy that does so anyway.
     path = "/v1/slots/" + quote(_name(slot), safe="").replace(".", "%2E") + (f"?wait={hold:g}s" if hold else "")
     return Request(method, path, [("verdict-slot", base64.urlsafe_b64encode(slot.encode()).decode().rstrip("="))], wait=hold)
-
-
-def _parts(indexes: list[int], texts: list[str]) -> Iterator[list[int]]:
-    part: list[int] = []
-    size = 0
-    for i in indexes:
-        if len(part) == _BATCH_CALLS or size >= _BATCH_BYTES:
-            yield part
-            part, size = [], 0
-        part.append(i)
-        size += len(texts[i])
-    yield part
 
 
 def _proposal(given: Proposal | tuple[str, bytes | str]) -> Proposal:
@@ -284,7 +255,7 @@ def _value(value: bytes | str) -> bytes:
 def _key(key: str | None) -> str:
     if key is not None and not (isinstance(key, str) and (not key or _KEY.fullmatch(key))):
         raise Invalid("a key must be text of up to 128 characters of printable ASCII, with no space at either end")
-    return key or secrets.token_hex(16)
+    return key or secrets.token_hex(16)  # which asks the kernel each time, so a fork or a snapshot repeats none
 
 
 def to_bytes(value: bytes | str) -> bytes:

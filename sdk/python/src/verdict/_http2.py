@@ -1,13 +1,9 @@
 """One HTTP/2 connection, on asyncio and the h2 library."""
 import asyncio
 import concurrent.futures
-import contextlib
 import functools
-import ipaddress
 import math
 import socket
-import ssl
-import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from time import monotonic
@@ -18,14 +14,11 @@ import h2.connection
 import h2.events
 import h2.exceptions
 
+from ._credentials import Trust
+from ._threads import start_thread
+
 _RECEIVE_WINDOW = 1 << 24
 _CANCEL = 8  # the error code of a stream that is no longer needed
-
-
-@dataclass
-class Trust:
-    context: ssl.SSLContext
-    revoked: set[int]  # the serial numbers of nodes' certificates
 
 
 @dataclass
@@ -33,6 +26,7 @@ class Response:
     status: int = 0
     content_type: bytes = b""
     cluster: str = ""  # the one that it names
+    identity: str = ""  # whom the node takes the client for, in some answers
     value_length: bytes = b""
     body: bytearray = field(default_factory=bytearray)
 
@@ -131,6 +125,7 @@ class Connection(asyncio.Protocol):
             stream.response.status = int(headers[b":status"])
             stream.response.content_type = headers.get(b"content-type", b"")
             stream.response.cluster = headers.get(b"verdict-cluster", b"").decode("latin-1")
+            stream.response.identity = headers.get(b"verdict-identity", b"").decode("latin-1")
             stream.response.value_length = headers.get(b"verdict-length", b"")
         elif isinstance(event, h2.events.DataReceived):
             stream.response.body += event.data
@@ -186,36 +181,32 @@ class Connection(asyncio.Protocol):
         return True
 
 
-async def connect(host: str, port: int, tls: Trust | None) -> Connection:
-    """Connect to the first of the host's addresses that will have it."""
-    failure: OSError | None = None
-    for address in await _resolve(host):
-        try:
-            dial = asyncio.get_running_loop().create_connection(Connection, address, port, ssl=tls.context if tls else None, server_hostname=host if tls else None)
-            transport, connection = await dial
-            if tls and int(transport.get_extra_info("peercert")["serialNumber"], 16) in tls.revoked:
-                connection.close("its certificate is revoked")
-                raise ConnectionError("its certificate is revoked")
-            return connection
-        except OSError as error:
-            failure = failure or error  # the resolver puts last those that this machine cannot reach
-    raise failure or OSError("the host has no address")
+async def connect(name: str, ip: str, port: int, tls: Trust | None) -> Connection:
+    dial = asyncio.get_running_loop().create_connection(Connection, ip, port, ssl=tls.context if tls else None, server_hostname=name if tls else None)
+    transport, connection = await dial
+    if tls and tls.revoked and tls.revoked & _serials(transport):
+        connection.close("its certificate is revoked")
+        raise ConnectionError("its certificate is revoked")
+    return connection
 
 
-async def _resolve(host: str) -> list[str]:
+def _serials(transport: asyncio.BaseTransport) -> set[int]:
+    """Return those of the node's certificate and its issuers. The ssl module has no public way to the chain before Python 3.13."""
+    return {int(each.get_info()["serialNumber"], 16) for each in transport.get_extra_info("ssl_object")._sslobj.get_verified_chain()}
+
+
+async def resolve(host: str) -> set[str]:
     """Look a name up on a thread of its own. asyncio would use an executor, which takes no work once the main thread has ended."""
-    with contextlib.suppress(ValueError):
-        return [str(ipaddress.ip_address(host))]
-    found: concurrent.futures.Future[list[str]] = concurrent.futures.Future()
+    found: concurrent.futures.Future[set[str]] = concurrent.futures.Future()
 
     def look_up() -> None:
         if found.set_running_or_notify_cancel():
             try:
-                found.set_result([str(info[4][0]) for info in socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)])
+                found.set_result({str(info[4][0]) for info in socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)})
             except Exception as error:
                 found.set_exception(error)
 
-    threading.Thread(target=look_up, name="verdict resolver", daemon=True).start()
+    start_thread("verdict resolver", look_up)
     return await asyncio.wrap_future(found)
 
 

@@ -6,16 +6,43 @@ import io.github.verdictproject.client.Cluster.Problem;
 import io.github.verdictproject.client.Cluster.Reply;
 import io.github.verdictproject.client.Node.Request;
 import io.github.verdictproject.client.VerdictException.Unavailable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
-/** Sends calls in requests that a node will take, and sends again those that it refuses. */
+/** Sends a batch in parts that the nodes will take, and sends again the calls that they refuse. sdk/README.md gives the rules. */
 final class Batch {
-  private static final int MAX_CALLS = 1000;
-  private static final int MAX_CHARS = 1 << 20;
+  private static final int MOST_CALLS = 1000;
+  private static final int LEAST_BYTES = 128 << 10;
+  private static final int MOST_BYTES = 1 << 20;
+  private static final double PART_TIME = 250; // milliseconds that a part of more than the least bytes should take
+  private static final double CAUTION_LASTS = 5000; // milliseconds after a 429 before parts grow again
+  // With this preference a node refuses the calls over a rate limit. Otherwise it would hold the request, and look frozen.
+  private static final Map<String, String> HEADERS = Map.of("Content-Type", "application/json", "Prefer", "wait=0");
+
+  /** How much a client puts in one request. All its batches share that, as they share its rate limit and its link. */
+  static final class PartSize {
+    private volatile int calls = MOST_CALLS;
+    private volatile double bytes = LEAST_BYTES;
+    private double growAt;
+
+    private synchronized void observe(int sent, int shed, int size, double took) {
+      if (size >= bytes || took > PART_TIME) {
+        bytes = Math.min(Math.max(size * PART_TIME / took, LEAST_BYTES), MOST_BYTES);
+      }
+      if (shed > 0) { // of the calls that a rate limit lets in at once, half were saved up
+        calls = Math.max((sent > shed ? sent - shed : calls) / 2, 1);
+        growAt = Cluster.now() + CAUTION_LASTS;
+      } else if (Cluster.now() >= growAt) {
+        calls = Math.min(calls + calls / 4 + 1, MOST_CALLS);
+      }
+    }
+  }
 
   /** One call, and in the end its result or its error. */
   static final class Call {
@@ -38,70 +65,91 @@ final class Batch {
     }
   }
 
-  private Batch() {}
+  private final Cluster cluster;
+  private final Deque<Call> pending;
 
-  static void run(Cluster cluster, Cluster.Limit limit, List<Call> calls) {
-    double began = Cluster.now();
-    while (true) {
-      for (int end = 0; end < calls.size(); ) {
-        int start = end;
-        for (int size = 0; end < calls.size() && end - start < MAX_CALLS && size < MAX_CHARS; end++) {
-          size += calls.get(end).json.length();
-        }
-        ask(cluster, limit, calls.subList(start, end));
+  Batch(Cluster cluster, List<Call> calls) {
+    this.cluster = cluster;
+    pending = new ArrayDeque<>(calls);
+    var unsent = new Unavailable("the batch ended before the call was sent");
+    calls.forEach(call -> call.error = unsent);
+  }
+
+  void run(double timeout) {
+    double progressAt = Cluster.now();
+    while (!pending.isEmpty() && Cluster.now() < progressAt + timeout && !Thread.currentThread().isInterrupted() && !cluster.closed) {
+      if (sendPart(cluster.new Limit(progressAt + timeout))) {
+        progressAt = Cluster.now();
+      } else {
+        LockSupport.parkNanos((long) (1e6 * Math.min(Cluster.pauseAfter(Cluster.now() - progressAt), progressAt + timeout - Cluster.now())));
       }
-      calls = calls.stream().filter(call -> call.error instanceof Unavailable).toList();
-      double pause = Cluster.pauseAfter(Cluster.now() - began);
-      if (calls.isEmpty() || Cluster.now() + pause >= limit.deadline || limit.aborted || cluster.closed) {
-        return;
-      }
-      LockSupport.parkNanos((long) (pause * 1e6));
     }
   }
 
-  private static void ask(Cluster cluster, Cluster.Limit limit, List<Call> calls) {
-    byte[] body = calls.stream().map(call -> call.json).collect(Collectors.joining(",", "{\"calls\":[", "]}")).getBytes(UTF_8);
-    Reply reply = VerdictClient.block(limit, limit.ask(new Request("POST", "/v2/batch", Map.of("Content-Type", "application/json"), body, 0)));
+  /** Reports whether any call was answered or rejected. */
+  private boolean sendPart(Cluster.Limit limit) {
+    List<Call> part = new ArrayList<>();
+    for (int size = 0; !pending.isEmpty() && part.size() < cluster.partSize.calls && size < cluster.partSize.bytes; ) {
+      size += pending.peek().json.length();
+      part.add(pending.poll());
+    }
+    byte[] body = part.stream().map(call -> call.json).collect(Collectors.joining(",", "{\"calls\":[", "]}")).getBytes(UTF_8);
+    double sent = Cluster.now();
+    Reply reply = VerdictClient.block(limit, limit.ask(new Request("POST", "/v2/batch", HEADERS, body, 0)));
+    double took = Cluster.now() - sent;
+    Deque<Call> shed = new ArrayDeque<>();
+    List<Call> refused = new ArrayList<>();
     try {
       var results = (List<?>) Json.parse(new String(reply.body("application/json"), UTF_8)).get("results");
-      if (results.size() != calls.size()) {
+      if (results.size() != part.size()) {
         throw Cluster.notVerdict();
       }
-      for (int i = 0; i < calls.size(); i++) {
-        settle(calls.get(i), (Map<?, ?>) results.get(i), reply.inDoubt());
-      }
-      if (calls.stream().anyMatch(call -> call.error instanceof Unavailable)) {
-        cluster.thread.execute(reply.node()::refused);
+      for (int i = 0; i < part.size(); i++) {
+        Problem problem = note(part.get(i), (Map<?, ?>) results.get(i), reply.inDoubt());
+        if (part.get(i).error instanceof Unavailable) {
+          (problem.status() == 429 ? shed : refused).add(part.get(i));
+        }
       }
     } catch (RuntimeException e) {
-      for (Call call : calls) {
+      for (Call call : part) {
         call.error = e instanceof VerdictException error ? error : Cluster.notVerdict();
         call.inDoubt |= reply.inDoubt() > 0;
       }
+      return !(e instanceof Unavailable) && Cluster.now() < limit.deadline;
     }
+    cluster.partSize.observe(part.size(), shed.size(), body.length, took);
+    shed.descendingIterator().forEachRemaining(pending::addFirst);
+    pending.addAll(refused); // last, so that a group that has stopped holds up no other
+    if (shed.size() + refused.size() > 0) {
+      cluster.thread.execute(reply.node()::refused);
+    }
+    return shed.size() + refused.size() < part.size();
   }
 
   static boolean refusesEveryCall(byte[] body) {
     try {
       return new String(body, 0, Math.min(body.length, 32), UTF_8).startsWith("{\"results\":[{\"problem\"")
           && ((List<?>) Json.parse(new String(body, UTF_8)).get("results")).stream()
-              .allMatch(result -> ((Map<?, ?>) result).get("problem") instanceof Map<?, ?> problem && errorOf(problem) instanceof Unavailable);
+              .allMatch(result -> ((Map<?, ?>) result).get("problem") instanceof Map<?, ?> problem && problemOf(problem).error() instanceof Unavailable);
     } catch (RuntimeException e) {
       return false;
     }
   }
 
-  private static VerdictException errorOf(Map<?, ?> problem) {
-    return new Problem((String) problem.get("type"), ((Double) problem.get("status")).intValue(), (String) problem.get("detail")).error();
+  private static Problem problemOf(Map<?, ?> document) {
+    return new Problem((String) document.get("type"), ((Double) document.get("status")).intValue(), (String) document.get("detail"));
   }
 
-  private static void settle(Call call, Map<?, ?> result, int attemptsInDoubt) {
-    if (result.get("problem") instanceof Map<?, ?> problem) {
-      call.error = errorOf(problem);
+  /** Gives a call its result or its error, and returns the problem, if there is one. */
+  private static Problem note(Call call, Map<?, ?> result, int attemptsInDoubt) {
+    if (result.get("problem") instanceof Map<?, ?> document) {
+      Problem problem = problemOf(document);
+      call.error = problem.error();
       call.inDoubt |= attemptsInDoubt > (call.error instanceof Unavailable ? 0 : 1);
-    } else {
-      call.error = null;
-      call.result = (Map<?, ?>) result.get(result.containsKey("read") ? "read" : "propose");
+      return problem;
     }
+    call.error = null;
+    call.result = (Map<?, ?>) result.get(result.containsKey("read") ? "read" : "propose");
+    return null;
   }
 }

@@ -20,16 +20,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gets a request answered by some node: balancing, hedging and retries. sdk/README.md describes the policy, which the
- * Python and Node packages share. All its state belongs to one thread, which never blocks.
+ * Python and Node packages share. All its state belongs to one thread, which waits for nothing but the files of the credentials.
  */
 final class Cluster {
   static final String LIST_PATH = "/v1/decisions";
 
   // Times are in milliseconds.
   private static final double MIN_HEDGE_DELAY = 25;
+  private static final double MAX_UPLOAD_DELAY = 600; // what a batch's upload may add to that
   private static final double FIRST_LATENCY = 75; // assumed until some have been measured
   private static final double SLOWNESS_LASTS = 3000; // for which slow answers show that the cluster is slow
   private static final double RETRY_BUDGET = 50;
@@ -44,13 +47,14 @@ final class Cluster {
     return daemon;
   });
   volatile boolean closed;
-  final Binding binding;
-  private final List<Node> nodes;
+  final Settings settings;
+  final Batch.PartSize partSize = new Batch.PartSize();
+  private final List<Endpoint> endpoints;
   private final Map<String, Pace> paces = new HashMap<>();
 
-  Cluster(List<String> addresses, Credentials credentials, String pin) {
-    binding = new Binding(addresses, pin);
-    nodes = addresses.stream().map(address -> new Node(this, address, credentials)).toList();
+  Cluster(Settings settings) {
+    this.settings = settings;
+    endpoints = settings.endpoints.stream().map(place -> new Endpoint(this, place)).toList();
     thread.setRemoveOnCancelPolicy(true);
     thread.setKeepAliveTime(10, TimeUnit.SECONDS);
     thread.allowCoreThreadTimeOut(true);
@@ -71,7 +75,18 @@ final class Cluster {
 
   void close() {
     closed = true;
-    thread.execute(() -> nodes.forEach(Node::close));
+    thread.execute(() -> nodes().forEach(Node::retire));
+  }
+
+  private Stream<Node> nodes() {
+    List<Node> all = new ArrayList<>();
+    endpoints.forEach(endpoint -> all.addAll(endpoint.nodes));
+    return all.stream();
+  }
+
+  /** Says whether these are of every endpoint, and no other address is usable. */
+  private boolean hasNoNodeBut(Set<Node> some) {
+    return endpoints.stream().allMatch(endpoint -> endpoint.nodes.stream().anyMatch(some::contains)) && nodes().filter(Node::usable).allMatch(some::contains);
   }
 
   /** The deadline and the cancellation of a caller, who makes one request at a time. */
@@ -189,6 +204,7 @@ final class Cluster {
   private static final class Attempt {
     final double sent = now();
     Node node;
+    String token;
     Runnable cancel;
   }
 
@@ -201,6 +217,7 @@ final class Cluster {
     private final List<Attempt> open = new ArrayList<>();
     private final Map<Node, Integer> tried = new HashMap<>();
     private final Set<Node> unnamed = new HashSet<>(); // those that have rejected it without naming a cluster
+    private final Map<String, Denied> denials = new HashMap<>(); // by token
     private final double began = now();
     private double due; // when the next attempt is made
     private double free; // until then, it must be paid for from the budget
@@ -259,17 +276,17 @@ final class Cluster {
       if (closed || limit.aborted) {
         return closed ? "the client is closed" : "the call was interrupted";
       }
-      if (binding.doubt() != null) {
-        return binding.doubt();
-      }
-      return nodes.stream().filter(node -> !node.usable()).map(node -> node.trouble).findFirst().orElse("no reply in time");
+      String troubles = endpoints.stream().flatMap(endpoint -> endpoint.troubles().stream()).limit(5).collect(Collectors.joining("; "));
+      return troubles.isEmpty() ? "no reply in time" : troubles;
     }
 
     private Node choose() {
       record Rank(Node node, int tries, boolean suspect, double cost) {}
-      binding.chooseIfDue();
-      nodes.forEach(Node::probeIfDue);
-      return nodes.stream().filter(Node::usable)
+      if (settings.credentials != null) {
+        settings.credentials.reloadIfDue();
+      }
+      endpoints.forEach(Endpoint::tend);
+      return nodes().filter(Node::usable)
           .map(node -> new Rank(node, tried.getOrDefault(node, 0), node.suspect, node.cost()))
           .min(Comparator.comparingInt(Rank::tries).thenComparing(Rank::suspect).thenComparingDouble(Rank::cost))
           .map(Rank::node).orElse(null);
@@ -277,8 +294,8 @@ final class Cluster {
 
     private void attempt(double now) {
       Node node = choose();
-      if (binding.trouble != null) {
-        rejection = new Invalid(binding.trouble);
+      if (node == null && endpoints.stream().allMatch(Endpoint::isMisdirected)) {
+        rejection = new Invalid("each endpoint leads to the wrong cluster: " + trouble() + "; correct the endpoints, the credential or VERDICT_CLUSTER");
         due = now;
         return;
       }
@@ -293,13 +310,18 @@ final class Cluster {
       }
       due = now + pace.hedgeDelay(node.patienceFor(request)) * Math.pow(2, open.size());
       free = NEVER;
+      if (request.method().equals("POST")) { // a hedge of a batch that is still being sent would only share the link with it
+        due += Math.min(request.body().length / Node.SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);
+      }
       if (request.hold() > 0) { // silence says nothing about a node that holds a wait, so two nodes hold it
         due = free = open.isEmpty() ? due : NEVER;
       }
       var attempt = new Attempt();
       attempt.node = node;
+      List<String> tokens = settings.tokens();
+      attempt.token = tokens.get(denials.containsKey(tokens.get(0)) ? tokens.size() - 1 : 0);
       firstSent = Math.min(firstSent, attempt.sent);
-      attempt.cancel = node.send(request, limit.deadline - now, () -> heardAt = now(), response -> guard(() -> ended(attempt, response)));
+      attempt.cancel = node.send(request, limit.deadline - now, attempt.token, () -> heardAt = now(), response -> guard(() -> ended(attempt, response)));
       open.add(attempt);
       tried.merge(node, 1, Integer::sum);
       inDoubt++;
@@ -317,7 +339,7 @@ final class Cluster {
 
     private void met(Attempt attempt, HttpResponse<byte[]> response) {
       String named = Node.clusterOf(response);
-      if (binding.trouble != null || !named.isEmpty() && !named.equals(binding.cluster)) {
+      if (!named.isEmpty() && !named.equals(settings.cluster)) {
         inDoubt -= response.statusCode() == 421 ? 1 : 0;
         due = free = 0;
         return;
@@ -339,15 +361,33 @@ final class Cluster {
         shed |= response.statusCode() == 429;
         refused(error, attempt.node);
       } else if (!named.isEmpty()) {
-        rejection = error;
         inDoubt--;
+        if (error instanceof Denied denial) {
+          denied(denial, attempt);
+        } else {
+          rejection = error;
+        }
       } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
         unnamed.add(attempt.node);
         refused(new Unavailable(attempt.node.address + ": " + error.getMessage()), attempt.node);
-        if (unnamed.size() == nodes.size()) {
+        if (hasNoNodeBut(unnamed)) {
           rejection = error;
         }
       }
+    }
+
+    /** A denial is final only once the files have no other credential to try. */
+    private void denied(Denied error, Attempt attempt) {
+      if (settings.credentials != null) {
+        settings.credentials.reload();
+      }
+      if (!attempt.node.isOutdated()) {
+        denials.put(attempt.token, error);
+      }
+      if (denials.keySet().containsAll(settings.tokens())) {
+        rejection = denials.get(settings.tokens().get(0));
+      }
+      due = free = 0;
     }
 
     private void refused(VerdictException error, Node node) {

@@ -1,7 +1,6 @@
 package io.github.verdictproject.client;
 
 import io.github.verdictproject.client.VerdictException.Invalid;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.AccessDeniedException;
@@ -9,134 +8,165 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.KeyStore;
-import java.security.cert.CertPathValidatorException;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
-import java.security.cert.PKIXBuilderParameters;
-import java.security.cert.PKIXCertPathChecker;
-import java.security.cert.X509CertSelector;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.ArrayList;
-import java.util.Base64;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import javax.net.ssl.CertPathTrustManagerParameters;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 
-/** How the client knows the nodes, and they it. Either part may be null. */
-record Credentials(SSLContext tls, String token) {
-  /** Reads the files that {@code verdict certs} writes. Either may be null. */
-  static Credentials load(Path ca, Path credential) {
+/**
+ * The last good contents of a client's authority, credential and revocations. The identity never changes: a retry under
+ * another would lose to its own first try. Once it is made, only the cluster's thread uses it.
+ */
+final class Credentials {
+  private static final double RELOAD_INTERVAL = 1000; // milliseconds
+  private static final String KEPT =
+      "Verdict's client keeps its earlier credential until it is restarted: %s is not known to be of the same cluster, identity and kind";
+  private static final Pattern TOKEN = Pattern.compile("verdict_([0-9a-f]{32})_(.+)_[A-Z2-7]{26}");
+  private static final Pattern CLIENT_URI = Pattern.compile("verdict://([0-9a-f]{32})/client/(.+)");
+
+  /** Its cluster and identity are empty unless it names them. Without a certificate the key is null. */
+  private record Credential(String cluster, String identity, String token, List<X509Certificate> chain, PrivateKey key) {}
+
+  private interface Reading {
+    void takeUp() throws IOException, GeneralSecurityException;
+  }
+
+  // If the credential names neither, a setting gives the cluster, and a node tells the identity.
+  String cluster;
+  String identity;
+  Trust trust;
+  List<String> tokens; // the newest, and then the one before it, for nodes that have yet to hear of the newest
+  private final Path caFile;
+  private final Path credentialFile;
+  private List<X509Certificate> authorities;
+  private Credential credential;
+  private Credential passedOver;
+  private double readAt = Cluster.now();
+
+  /** Either file may be null. */
+  Credentials(Path ca, Path own) {
+    // Links stay unresolved, since Kubernetes renews a Secret by swapping one.
+    caFile = ca == null ? null : ca.toAbsolutePath();
+    credentialFile = own == null ? null : own.toAbsolutePath();
     try {
-      String secret = credential == null ? null : Files.readString(credential).replaceFirst("^\\uFEFF", "").strip();
-      String token = secret != null && secret.matches("\\S+") ? secret : null;
-      if (token != null && !token.matches("[!-~]+")) {
-        throw new IOException("a token is printable ASCII");
-      }
-      SSLContext tls = SSLContext.getInstance("TLSv1.3");
-      tls.init(secret == null || token != null ? null : identity(secret), ca == null ? null : trust(Files.readString(ca), readRevoked(ca)), null);
-      return new Credentials(tls, token);
+      authorities = readAuthorities();
+      credential = readCredential();
+      trust = Trust.of(authorities, credential.chain, credential.key, readRevoked());
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-      throw new Invalid("cannot load the authority %s, the access.yaml beside it or the credential %s: %s".formatted(ca, credential, e));
+      throw new Invalid("cannot load the authority %s, the access.yaml beside it or the credential %s: %s".formatted(ca, own, e));
+    }
+    cluster = credential.cluster;
+    identity = credential.identity;
+    tokens = List.of(credential.token);
+  }
+
+  boolean lacksIdentity() {
+    return credentialFile != null && identity.isEmpty();
+  }
+
+  void reloadIfDue() {
+    if (Cluster.now() >= readAt + RELOAD_INTERVAL) {
+      reload();
     }
   }
 
+  /** Takes up each file by itself, so that one that is missing or half written holds up no other. */
+  void reload() {
+    readAt = Cluster.now();
+    unlessUnreadable(() -> {
+      Set<BigInteger> revoked = new HashSet<>(trust.revoked());
+      if (revoked.addAll(readRevoked())) {
+        trust = new Trust(trust.authorities(), trust.identity(), revoked);
+      }
+    });
+    unlessUnreadable(() -> use(readAuthorities(), credential));
+    unlessUnreadable(() -> {
+      Credential renewed = readCredential();
+      boolean isOurs = List.of("", cluster).contains(renewed.cluster) && List.of("", identity).contains(renewed.identity);
+      if (!identity.isEmpty() && isOurs && renewed.token.isEmpty() == credential.token.isEmpty()) {
+        use(authorities, renewed);
+      } else if (!renewed.equals(credential) && !renewed.equals(passedOver)) {
+        passedOver = renewed;
+        System.getLogger("verdict").log(System.Logger.Level.WARNING, KEPT.formatted(credentialFile));
+      }
+    });
+  }
+
+  private static void unlessUnreadable(Reading reading) {
+    try {
+      reading.takeUp();
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      // The last good contents stay in force.
+    }
+  }
+
+  private void use(List<X509Certificate> anchors, Credential own) throws IOException, GeneralSecurityException {
+    if (!anchors.equals(authorities) || !own.chain.equals(credential.chain)) {
+      trust = Trust.of(anchors, own.chain, own.key, trust.revoked());
+    }
+    if (!own.token.equals(tokens.get(0))) {
+      tokens = List.of(own.token, tokens.get(0));
+    }
+    authorities = anchors;
+    credential = own;
+  }
+
+  private List<X509Certificate> readAuthorities() throws IOException, GeneralSecurityException {
+    List<X509Certificate> found = Pem.certificates(caFile == null ? "" : Pem.read(caFile));
+    if (caFile != null && found.isEmpty()) {
+      throw new IOException(caFile + " holds no certificate in PEM");
+    }
+    return found;
+  }
+
+  private Credential readCredential() throws IOException, GeneralSecurityException {
+    String text = credentialFile == null ? "" : Pem.read(credentialFile).strip();
+    if (credentialFile == null || text.matches("[!-~]+")) {
+      var named = TOKEN.matcher(text);
+      return named.matches() ? new Credential(named.group(1), named.group(2), text, List.of(), null) : new Credential("", "", text, List.of(), null);
+    }
+    List<X509Certificate> chain = Pem.leafFirst(Pem.certificates(text));
+    if (chain.isEmpty()) {
+      throw new IOException(credentialFile + " holds neither a token, which is one word of ASCII, nor a certificate in PEM");
+    }
+    if (credential != null && chain.equals(credential.chain)) {
+      return credential; // to check its key again would cost milliseconds
+    }
+    String stem = credentialFile.getFileName().toString().replaceFirst("\\.[^.]*$", "");
+    for (Path beside : List.of(credentialFile.resolveSibling(stem + ".key"), credentialFile.resolveSibling(stem + "-key.pem"))) {
+      if (!text.contains("PRIVATE KEY-----") && Files.exists(beside)) {
+        text = Pem.read(beside);
+      }
+    }
+    PrivateKey key = Pem.privateKey(text, chain.get(0).getPublicKey());
+    if (key == null) {
+      throw new IOException("there is no private key in " + credentialFile + ", nor in " + stem + ".key");
+    }
+    for (List<?> alternative : Objects.requireNonNullElse(chain.get(0).getSubjectAlternativeNames(), List.<List<?>>of())) {
+      var named = CLIENT_URI.matcher(alternative.get(1).toString());
+      if (named.matches()) {
+        return new Credential(named.group(1), named.group(2), "", chain, key);
+      }
+    }
+    return new Credential("", "", "", chain, key);
+  }
+
   /** Returns the list "revoked" of the access file beside the authority's. A client need not have that, nor the right to read a node's. */
-  private static List<BigInteger> readRevoked(Path ca) throws IOException {
+  private Set<BigInteger> readRevoked() throws IOException {
     String text;
     try {
-      text = Files.readString(ca.resolveSibling("access.yaml")).replaceAll("^\\uFEFF|#.*", "");
+      text = caFile == null ? "" : Pem.read(caFile.resolveSibling("access.yaml")).replaceAll("#.*", "");
     } catch (NoSuchFileException | AccessDeniedException e) {
-      return List.of();
+      return Set.of();
     }
     String lists = Pattern.compile("(?m)(?:^|[{,]\\s*)[\"']?revoked[\"']? *:(\\s*\\[[^\\]]*]|(?:\\s*-.*)*+)").matcher(text).results()
         .map(match -> match.group(1)).collect(Collectors.joining(" "));
     return Pattern.compile("[\\w:]+").matcher(lists).results()
-        .map(serial -> new BigInteger(serial.group().replace(":", ""), 16)).toList();
+        .map(serial -> new BigInteger(serial.group().replace(":", ""), 16)).collect(Collectors.toSet());
   }
 
-  private static final class Revocations extends PKIXCertPathChecker {
-    private final List<BigInteger> revoked;
-
-    Revocations(List<BigInteger> revoked) {
-      this.revoked = revoked;
-    }
-
-    @Override
-    public void check(Certificate certificate, Collection<String> unresolved) throws CertPathValidatorException {
-      if (revoked.contains(((X509Certificate) certificate).getSerialNumber())) {
-        throw new CertPathValidatorException("its certificate is revoked");
-      }
-    }
-
-    @Override
-    public void init(boolean forward) {}
-
-    @Override
-    public boolean isForwardCheckingSupported() {
-      return true;
-    }
-
-    @Override
-    public Set<String> getSupportedExtensions() {
-      return Set.of();
-    }
-  }
-
-  private static TrustManager[] trust(String pem, List<BigInteger> revoked) throws IOException, GeneralSecurityException {
-    KeyStore store = emptyStore();
-    for (Certificate authority : certificates(pem)) {
-      store.setCertificateEntry("authority " + store.size(), authority);
-    }
-    var parameters = new PKIXBuilderParameters(store, new X509CertSelector());
-    parameters.setRevocationEnabled(false); // which would ask for a CRL
-    parameters.addCertPathChecker(new Revocations(revoked));
-    var factory = TrustManagerFactory.getInstance("PKIX");
-    factory.init(new CertPathTrustManagerParameters(parameters));
-    return factory.getTrustManagers();
-  }
-
-  private static KeyManager[] identity(String pem) throws IOException, GeneralSecurityException {
-    Certificate[] chain = certificates(pem);
-    var key = new PKCS8EncodedKeySpec(blocks(pem, "PRIVATE KEY").get(0));
-    KeyStore store = emptyStore();
-    char[] noPassword = {};
-    store.setKeyEntry("client", KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm()).generatePrivate(key), noPassword, chain);
-    var factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-    factory.init(store, noPassword);
-    return factory.getKeyManagers();
-  }
-
-  private static KeyStore emptyStore() throws IOException, GeneralSecurityException {
-    KeyStore store = KeyStore.getInstance("JKS"); // PKCS12 would spend a tenth of a second encrypting the key in memory
-    store.load(null, null);
-    return store;
-  }
-
-  private static Certificate[] certificates(String pem) throws GeneralSecurityException {
-    List<Certificate> found = new ArrayList<>();
-    for (byte[] block : blocks(pem, "CERTIFICATE")) {
-      found.add(CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(block)));
-    }
-    return found.toArray(Certificate[]::new);
-  }
-
-  private static List<byte[]> blocks(String pem, String label) throws GeneralSecurityException {
-    List<byte[]> found = Pattern.compile("-----BEGIN " + label + "-----([^-]+)").matcher(pem).results()
-        .map(match -> Base64.getMimeDecoder().decode(match.group(1))).toList();
-    if (found.isEmpty()) {
-      throw new GeneralSecurityException("there is no \"BEGIN " + label + "\"");
-    }
-    return found;
-  }
 }

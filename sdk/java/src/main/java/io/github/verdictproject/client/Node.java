@@ -5,6 +5,7 @@ import static io.github.verdictproject.client.Cluster.now;
 
 import java.io.ByteArrayOutputStream;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -16,6 +17,7 @@ import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,7 +33,7 @@ final class Node {
   // Times are in milliseconds.
   private static final long ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
   private static final long CONNECT_TIMEOUT = 10_000; // a new JVM that is short of processor time needs seconds
-  private static final long SLOWEST_UPLOAD = 128; // bytes a millisecond, for which an attempt is given more time
+  static final long SLOWEST_UPLOAD = 128; // bytes a millisecond, for which an attempt is given more time
   private static final double MAX_HEDGE_DELAY = 500; // leaves time to get past two frozen nodes within the promised 2 s
   private static final double FIRST_REDIAL = 2000; // how long a connection is kept to a node that cannot serve
   private static final double LONGEST_REDIAL = 4000; // within the 5 s that a majority is given to settle
@@ -40,19 +42,23 @@ final class Node {
   private static final int DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
   private static final double NEARBY = 5; // differences in distance well below this do not matter
 
-  static final String UNNAMED =
-      "its reply names no cluster; it must be a node or proxy newer than 0.1.0, and any other proxy must pass on Verdict-Cluster";
+  static final String UNNAMED = "its reply names no cluster; it must be a node, or a proxy that passes on Verdict-Cluster";
 
   /** The node may hold a request for {@code hold}. A GET has a null body. */
   record Request(String method, String path, Map<String, String> headers, byte[] body, long hold) {}
 
   final String address;
+  final InetAddress ip;
+  final String origin; // what its URLs begin with
   boolean up; // it answered the last probe, and no connection has broken since
   boolean suspect;
-  String trouble = "no node has answered";
+  String trouble;
+  String named = ""; // the cluster that it named last
+  boolean hasBeenTried; // it has named one, or failed
 
   private final Cluster cluster;
-  private final Credentials credentials;
+  private final Endpoint endpoint;
+  private final Trust trust; // null without TLS
   private final Set<Exchange> exchanges = new HashSet<>();
   private HttpClient http;
   private int inFlight;
@@ -61,15 +67,24 @@ final class Node {
   private boolean unreachable; // the last exchange found nobody to connect to
   private boolean hungUp; // the JDK itself timed it out and closed its connection, so the HttpClient works and holds no silent one
   private volatile double lastHeardAt = -NEVER; // when part of any reply last arrived
-  private double probedAt;
+  private boolean retired;
   private double nextProbe;
   private double redialAt = NEVER;
   private double redialAfter = FIRST_REDIAL;
 
-  Node(Cluster cluster, String address, Credentials credentials) {
+  Node(Cluster cluster, Endpoint endpoint, InetAddress ip, String origin) {
     this.cluster = cluster;
-    this.address = address;
-    this.credentials = credentials;
+    this.endpoint = endpoint;
+    this.ip = ip;
+    this.origin = origin;
+    address = endpoint.place + (endpoint.place.isAddress() ? "" : " at " + ip.getHostAddress());
+    trouble = address + " has not answered";
+    trust = cluster.settings.trust();
+  }
+
+  /** Says whether the authorities, the revocations or the client's certificate have changed since it was made. */
+  boolean isOutdated() {
+    return trust != cluster.settings.trust();
   }
 
   double cost() {
@@ -82,7 +97,7 @@ final class Node {
   }
 
   boolean usable() {
-    return up && cluster.binding.leadsHome(address);
+    return up && named.equals(cluster.settings.cluster);
   }
 
   void refused() {
@@ -95,19 +110,12 @@ final class Node {
     if (usable() && !suspect && probes >= DISTANCE_PROBES || began < nextProbe) {
       return;
     }
-    probedAt = began;
     nextProbe = NEVER;
     probe("/readyz", response -> {
       if (response == null || !clusterOf(response).isEmpty()) {
         probed(began, response, true);
       } else { // a proxy may keep /readyz to itself, but a node names its cluster on any path
-        probe("/v1/", second -> {
-          if (second == null || !clusterOf(second).isEmpty()) {
-            probed(began, second == null ? null : response, true);
-          } else { // only here does 0.1.0 name its cluster, which may disagree
-            probe(Cluster.LIST_PATH + "?limit=0", third -> probed(began, response, false));
-          }
-        });
+        probe("/v1/", second -> probed(began, second == null ? null : response, second != null && !clusterOf(second).isEmpty()));
       }
     });
   }
@@ -121,12 +129,12 @@ final class Node {
 
   private void attemptProbe(String path, long delay, CompletableFuture<HttpResponse<byte[]>> first) {
     Runnable hedgeLater = () -> cluster.after(delay, () -> {
-      if (!first.isDone()) {
+      if (!first.isDone() && !retired) {
         attemptProbe(path, 2 * delay, first);
       }
     });
     BodyPublisher body = null;
-    if (credentials.tls() == null) {
+    if (trust == null) {
       hedgeLater.run();
     } else { // a hedge during the handshake would open another connection, and the JDK asks for a body only after that
       body = new BodyPublisher() {
@@ -142,7 +150,7 @@ final class Node {
         }
       };
     }
-    send(new Request("GET", path, Map.of(), null, 0), body, NEVER, () -> {}, first::complete);
+    send(new Request("GET", path, Map.of(), null, 0), body, NEVER, cluster.settings.tokens().get(0), () -> {}, first::complete);
   }
 
   private void probed(double began, HttpResponse<byte[]> response, boolean named) {
@@ -151,12 +159,14 @@ final class Node {
       return; // send() has found that the connection works
     }
     if (response != null && !named) {
-      fail("status " + response.statusCode() + ", and " + UNNAMED, null);
+      fail("status " + response.statusCode() + ", and " + UNNAMED);
     } else if (response != null) {
       up = true;
       suspect = response.statusCode() != 200;
       distance = Math.min(distance, now() - began);
-      probes++;
+      if (++probes <= DISTANCE_PROBES && trust != null && cluster.settings.credentials.lacksIdentity()) { // this answer names it
+        send(new Request("GET", "/v1/cluster", Map.of(), null, 0), NEVER, cluster.settings.tokens().get(0), () -> {}, unused -> {});
+      }
     }
     if (up && !suspect) {
       redialAt = NEVER;
@@ -174,10 +184,10 @@ final class Node {
     }
   }
 
-  private void fail(String why, Throwable error) {
+  private void fail(String why) {
     up = false;
     trouble = address + ": " + why;
-    cluster.binding.noteFailure(address, error, now() - probedAt);
+    hasBeenTried = true;
   }
 
   /** Returns the cluster that a response names, or "". */
@@ -209,20 +219,20 @@ final class Node {
    * Sends a request, and later calls {@code ended}, with null if no whole response came. As each part of one arrives,
    * {@code heard} is called on any thread. Returns what cancels the request.
    */
-  Runnable send(Request request, double timeLeft, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
-    return send(request, request.body == null ? null : BodyPublishers.ofByteArray(request.body), timeLeft, heard, ended);
+  Runnable send(Request request, double timeLeft, String token, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
+    return send(request, request.body == null ? null : BodyPublishers.ofByteArray(request.body), timeLeft, token, heard, ended);
   }
 
-  private Runnable send(Request request, BodyPublisher body, double timeLeft, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
+  private Runnable send(Request request, BodyPublisher body, double timeLeft, String token, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
     long timeout = probes == 0 ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + request.hold + (request.body == null ? 0 : request.body.length / SLOWEST_UPLOAD);
     var exchange = new Exchange(heard);
     try {
-      var builder = build(request, body, timeLeft < timeout ? timeLeft : NEVER);
+      var builder = build(request, body, timeLeft < timeout ? timeLeft : NEVER, token);
       if (probes == 0) {
         builder.timeout(Duration.ofMillis(timeout));
       }
       exchange.response = http().sendAsync(builder.build(), head -> exchange.body());
-    } catch (RuntimeException | Error e) { // such as when no file descriptor is free
+    } catch (GeneralSecurityException | RuntimeException | Error e) { // such as when no file descriptor is free
       exchange.response = CompletableFuture.failedFuture(e);
     }
     exchange.cancelAfterSilence(probes == 0 ? timeout + ATTEMPT_TIMEOUT : timeout); // after the JDK's timer, for hungUp
@@ -248,41 +258,52 @@ final class Node {
 
   private HttpResponse<byte[]> check(HttpResponse<byte[]> response, Throwable cause) {
     unreachable = cause instanceof ConnectException;
-    hungUp = cause instanceof HttpConnectTimeoutException || cause instanceof HttpTimeoutException && credentials.tls() == null;
+    hungUp = cause instanceof HttpConnectTimeoutException || cause instanceof HttpTimeoutException && trust == null;
     if (cause != null || !isWhole(response)) {
-      fail(cause == null ? "the reply was cut short" : cause.toString(), cause);
+      fail(cause == null ? "the reply was cut short" : cause.toString());
       return null;
     }
-    String named = clusterOf(response);
-    if (!named.isEmpty()) {
-      cluster.binding.note(address, named);
-      if (!cluster.binding.cluster.isEmpty() && !named.equals(cluster.binding.cluster)) {
-        trouble = address + " belongs to cluster " + named + ", and this client to " + cluster.binding.cluster;
+    if (!clusterOf(response).isEmpty()) {
+      named = clusterOf(response);
+      hasBeenTried = true;
+      if (cluster.settings.cluster.isEmpty()) {
+        cluster.settings.cluster = named;
+      } else if (!named.equals(cluster.settings.cluster)) {
+        trouble = address + " belongs to cluster " + named + ", and this client to " + cluster.settings.cluster;
+      } else if (trust != null && cluster.settings.credentials.lacksIdentity()) {
+        cluster.settings.credentials.identity = response.headers().firstValue("Verdict-Identity").orElse("");
       }
     }
     return response;
   }
 
-  private HttpClient http() {
+  private HttpClient http() throws GeneralSecurityException {
     if (http == null) {
-      // In plain text the JDK reaches HTTP/2 only by an upgrade, which nodes do not offer.
       var builder = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).connectTimeout(Duration.ofMillis(CONNECT_TIMEOUT));
-      http = (credentials.tls() == null ? builder.version(HttpClient.Version.HTTP_1_1) : builder.sslContext(credentials.tls())).build();
+      if (trust == null) { // in plain text the JDK reaches HTTP/2 only by an upgrade, which nodes do not offer
+        builder.version(HttpClient.Version.HTTP_1_1);
+      } else {
+        endpoint.secure(builder, trust, ip);
+      }
+      http = builder.build();
     }
     return http;
   }
 
-  private HttpRequest.Builder build(Request request, BodyPublisher body, double timeLeft) {
-    var builder = HttpRequest.newBuilder(URI.create((credentials.tls() == null ? "http://" : "https://") + address + request.path));
+  private HttpRequest.Builder build(Request request, BodyPublisher body, double timeLeft, String token) {
+    var builder = HttpRequest.newBuilder(URI.create(origin + request.path));
     if (body != null) {
       builder.method(request.method, body);
     }
     request.headers.forEach(builder::header);
-    if (credentials.token() != null) {
-      builder.header("Authorization", "Bearer " + credentials.token());
+    if (!token.isEmpty()) {
+      builder.header("Authorization", "Bearer " + token);
     }
-    if (!cluster.binding.cluster.isEmpty()) {
-      builder.header("Verdict-Cluster", cluster.binding.cluster);
+    if (!cluster.settings.cluster.isEmpty()) {
+      builder.header("Verdict-Cluster", cluster.settings.cluster);
+    }
+    if (trust != null && !cluster.settings.credentials.identity.isEmpty()) { // a node refuses the request if its credential is another's
+      builder.header("Verdict-Identity", cluster.settings.credentials.identity);
     }
     if (timeLeft < NEVER) {
       builder.header("Verdict-Timeout", (long) Math.ceil(timeLeft) + "ms");
@@ -330,8 +351,14 @@ final class Node {
     }
   }
 
+  /** Ends its requests, for good. */
+  void retire() {
+    retired = true;
+    close();
+  }
+
   /** Java 17 cannot close a connection, but does so once its HttpClient has been collected. */
-  void close() {
+  private void close() {
     up = false;
     exchanges.forEach(exchange -> exchange.response.cancel(true));
     redialAt = NEVER;

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.github.verdictproject.client.VerdictException.Invalid;
 import java.io.Serializable;
+import java.nio.ByteBuffer;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -14,6 +17,7 @@ import java.util.regex.Pattern;
  */
 public record Proposal(String slot, byte[] value, String key) implements Serializable {
   private static final Pattern KEY = Pattern.compile("[!-~]([ -~]{0,126}[!-~])?");
+  private static final SecureRandom KERNEL = kernel();
 
   /** Draws a fresh key if the one given is null or empty. */
   public Proposal {
@@ -23,7 +27,7 @@ public record Proposal(String slot, byte[] value, String key) implements Seriali
     }
     value = value.clone();
     if (key == null || key.isEmpty()) {
-      key = UUID.randomUUID().toString();
+      key = drawKey();
     } else if (!KEY.matcher(key).matches()) {
       throw new Invalid("a key must be up to 128 characters of printable ASCII, with no space at either end");
     }
@@ -42,6 +46,23 @@ public record Proposal(String slot, byte[] value, String key) implements Seriali
   @Override
   public byte[] value() {
     return value.clone();
+  }
+
+  private static SecureRandom kernel() {
+    try {
+      return SecureRandom.getInstance("NativePRNGNonBlocking");
+    } catch (NoSuchAlgorithmException e) { // as on Windows, where the default one's seeds come from the system
+      return new SecureRandom();
+    }
+  }
+
+  /**
+   * Returns a random UUID. A seed is read from the kernel each time. UUID.randomUUID() uses a buffer in the process's
+   * memory, which every process that starts from one snapshot shares, and two with one key would both be told that they won.
+   */
+  private static String drawKey() {
+    var bits = ByteBuffer.wrap(KERNEL.generateSeed(16));
+    return new UUID(bits.getLong() & ~0xf000L | 0x4000L, bits.getLong() >>> 2 | Long.MIN_VALUE).toString();
   }
 
   static String checkName(String slot) {

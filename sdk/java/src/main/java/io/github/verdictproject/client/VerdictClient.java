@@ -10,8 +10,6 @@ import io.github.verdictproject.client.VerdictException.Invalid;
 import io.github.verdictproject.client.VerdictException.OutcomeUnknown;
 import io.github.verdictproject.client.VerdictException.Unavailable;
 import io.github.verdictproject.client.VerdictException.Undecided;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,55 +53,33 @@ public final class VerdictClient implements AutoCloseable {
 
   /** Uses VERDICT_ENDPOINTS (by default those of {@code verdict dev}), VERDICT_CA, VERDICT_CREDENTIAL and VERDICT_CLUSTER. */
   public static VerdictClient fromEnvironment() {
-    String endpoints = variable("VERDICT_ENDPOINTS", Function.identity());
-    endpoints = endpoints == null ? "127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404" : endpoints.strip();
-    return of(List.of(endpoints.split("[\\s,]+")), variable("VERDICT_CA", Path::of), variable("VERDICT_CREDENTIAL", Path::of),
-        variable("VERDICT_CLUSTER", Function.identity()));
+    return of(new Settings(variable("VERDICT_ENDPOINTS", text -> List.of(text.strip().split("[\\s,]+"))), variable("VERDICT_CA", Path::of),
+        variable("VERDICT_CREDENTIAL", Path::of), variable("VERDICT_CLUSTER", Function.identity())));
   }
 
   /**
-   * Takes no notice of the environment.
+   * Takes no notice of the environment. The credential must name the cluster.
    *
    * @param endpoints some nodes, as HOST:PORT
    * @param ca the authority to trust, which turns TLS on; or null
-   * @param credential the file with a certificate and its key, or with a token; or null
+   * @param credential the file with a certificate and its key, or with a token
    */
   public static VerdictClient of(List<String> endpoints, Path ca, Path credential) {
     return of(endpoints, ca, credential, null);
   }
 
-  /** The same, but takes answers only from the cluster with the given id, which is in its cluster file; or null. */
+  /** The same, with the id from the cluster file. Either the credential or the id may be null. */
   public static VerdictClient of(List<String> endpoints, Path ca, Path credential, String cluster) {
-    if (endpoints.isEmpty()) {
-      throw new Invalid("there are no endpoints; give the HOST:PORT of at least one node");
-    }
-    // TLS is off since it needs the cluster's files. Turn it on for every cluster that has it. It gains secrecy and an identity;
-    // its cost was not measured in this package (journal/who-may-decide.md).
-    boolean secure = ca != null || credential != null || endpoints.stream().anyMatch(e -> e.startsWith("https://"));
-    var credentials = secure ? Credentials.load(ca, credential) : new Credentials(null, null);
-    List<String> addresses = endpoints.stream().map(VerdictClient::address).distinct().toList();
-    // A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up to 250
-    // ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more than
-    // one cluster (journal/bug-two-clusters-one-client.md).
-    return new VerdictClient(new Cluster(addresses, credentials, cluster == null ? "" : cluster), DEFAULT_TIMEOUT);
+    return of(new Settings(List.copyOf(endpoints), ca, credential, cluster));
+  }
+
+  private static VerdictClient of(Settings settings) {
+    return new VerdictClient(new Cluster(settings), DEFAULT_TIMEOUT);
   }
 
   private static <T> T variable(String name, Function<String, T> parse) {
     String value = System.getenv(name);
     return value == null || value.isEmpty() ? null : parse.apply(value);
-  }
-
-  private static String address(String endpoint) {
-    String address = endpoint.replaceAll("^https?://|/$", "");
-    try {
-      URI uri = new URI("http://" + address);
-      if (address.equals(uri.getHost() + ":" + uri.getPort()) && uri.getPort() < 1 << 16) {
-        return address;
-      }
-      throw new URISyntaxException(endpoint, "no HOST:PORT");
-    } catch (URISyntaxException e) {
-      throw new Invalid("cannot read the endpoint \"" + endpoint + "\"; write HOST:PORT");
-    }
   }
 
   /** Returns a client that shares this one's connections, and gives each call this long instead of 10 s. */
@@ -205,7 +181,10 @@ public final class VerdictClient implements AutoCloseable {
     T get();
   }
 
-  /** Proposes in bulk, which is no transaction. The results are in the order of the proposals. */
+  /**
+   * Proposes in bulk, which is no transaction. The results are in the order of the proposals. The timeout begins anew
+   * whenever some of the calls are answered, so a batch of any size can end.
+   */
   public List<Result<Decision>> proposeMany(List<Proposal> proposals) {
     return batch(proposals, Batch.Call::new, (proposal, call) -> {
       if (call.error != null) {
@@ -215,7 +194,7 @@ public final class VerdictClient implements AutoCloseable {
     });
   }
 
-  /** Reads in bulk. The results are in the order of the slots. */
+  /** Reads in bulk. The results are in the order of the slots. The timeout is as in {@link #proposeMany}. */
   public List<Result<byte[]>> readMany(List<String> slots) {
     return batch(slots, Batch.Call::new, (slot, call) -> {
       if (call.error != null || !(Boolean) call.result.get("decided")) {
@@ -228,7 +207,7 @@ public final class VerdictClient implements AutoCloseable {
   private <I, T> List<Result<T>> batch(List<I> given, Function<I, Batch.Call> toCall, BiFunction<I, Batch.Call, T> toResult) {
     List<I> items = List.copyOf(given);
     List<Batch.Call> calls = items.stream().map(toCall).toList();
-    Batch.run(cluster, limit(timeout), calls);
+    new Batch(cluster, calls).run(limit(timeout).deadline - Cluster.now());
     return IntStream.range(0, calls.size()).<Result<T>>mapToObj(i -> () -> toResult.apply(items.get(i), calls.get(i))).toList();
   }
 

@@ -1,0 +1,151 @@
+package conformance
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+// pairsUnder returns the arguments of a "proposeMany" of new slots.
+func pairsUnder(prefix string, calls int) (pairs []string) {
+	for i := range calls {
+		pairs = append(pairs, fmt.Sprint(prefix, "/", i), fmt.Sprint(i))
+	}
+	return pairs
+}
+
+// winAll waits for as long as the batch takes, since its timeout ends one that makes no progress.
+func (d *driver) winAll(t testing.TB, timeout time.Duration, pairs []string) {
+	t.Helper()
+	if d.name == "go" { // where a context bounds the whole batch, and each call has the default timeout
+		timeout = time.Hour
+	}
+	select {
+	case results := <-d.begin("proposeMany", timeout, pairs...).results:
+		for i := range len(pairs) / 2 {
+			results[i].is(t, "won", pairs[2*i+1])
+		}
+	case <-time.After(10 * patience):
+		t.Fatal("the driver is silent")
+	}
+}
+
+const defaultTimeout = 10 * time.Second
+
+func TestABatchUnderARateLimitIsPacedAndCompletes(t *testing.T) {
+	c := startCluster(t, local.Config{}, func(c *cluster) {
+		for _, name := range clients {
+			_, err := c.authority.IssueClient(name, access.Rights{Propose: []string{""}, Rate: 100}, tomorrow())
+			must(t, err)
+		}
+	})
+	forEach(t, clients, func(t *testing.T, name string) {
+		d := c.driver(t, name, c.credential("client-"+name+".pem"))
+		d.read(name).is(t, "Undecided")
+		began := time.Now()
+		d.winAll(t, defaultTimeout, pairsUnder(name, 1000))
+		if took := time.Since(began); took > patience { // with no pace, each 50 calls would cost a refusal of 1.8 s
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// The clients take turns, so that the cluster stays healthy on a small machine.
+func TestAHugeBatchCompletesWithTheDefaultTimeout(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	for _, name := range []string{"go", "python", "node", "java"} {
+		t.Run(name, func(t *testing.T) { c.driver(t, name).winAll(t, defaultTimeout, pairsUnder(name, 300_000)) })
+	}
+}
+
+func TestABatchGoesOnWhileCallsAreAnsweredAndEndsOneTimeoutAfterTheLast(t *testing.T) {
+	const served, parts, timeout = 8, 40, 4 * time.Second
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		d := c.driver(t, name, f.environment...)
+		d.read(name).is(t, "Undecided")
+		var outage atomic.Pointer[time.Time]
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			body, _ := io.ReadAll(r.Body) // the client notices a failure
+			r.Body = io.NopCloser(strings.NewReader(string(body)))
+			if strings.Contains(string(body), fmt.Sprintf(`/%d"`, served*1000)) {
+				outage.CompareAndSwap(nil, new(time.Now()))
+			}
+			if outage.Load() != nil {
+				return refuse(503, "unavailable")(node, w, r)
+			}
+			time.Sleep(timeout / (served - 1))
+			return false
+		})
+		results := d.begin("proposeMany", timeout, pairsUnder(name, parts*1000)...).all()
+		for i := range parts * 1000 {
+			results[i].is(t, []string{"won", "OutcomeUnknown", "Unavailable"}[1+cmp.Compare(i/1000, served)])
+		}
+		if took := time.Since(*outage.Load()); took > 3*timeout {
+			t.Errorf("the batch ended %v after its last answer", took)
+		}
+		c.holds(fmt.Sprint(name, "/", (served+1)*1000)).is(t, "Undecided")
+	})
+}
+
+// One copy would take four seconds. The link is shared by all of the client's connections.
+func TestTheHedgesOfALargeBatchDoNotFillASlowUplink(t *testing.T) {
+	const calls, size, perByte = 700, 1000, 4 * time.Microsecond
+	c := startCluster(t, local.Config{Nodes: 3})
+	var uplink sync.Mutex
+	var addresses []string
+	for _, node := range c.Nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { listener.Close() })
+		addresses = append(addresses, listener.Addr().String())
+		go func() {
+			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+				far, err := net.Dial("tcp", node.Addr)
+				if err != nil {
+					near.Close()
+					continue
+				}
+				go func() {
+					defer near.Close()
+					_, _ = io.Copy(near, far) // either way, the connection has ended
+				}()
+				go func() {
+					defer far.Close()
+					part := make([]byte, 8<<10)
+					for n, err := near.Read(part); err == nil; n, err = near.Read(part) {
+						uplink.Lock()
+						time.Sleep(time.Duration(n) * perByte)
+						uplink.Unlock()
+						far.Write(part[:n])
+					}
+				}()
+			}
+		}()
+	}
+	for _, name := range packages {
+		t.Run(name, func(t *testing.T) {
+			d := c.driver(t, name, endpoints(addresses...))
+			d.propose(name, "v").is(t, "won", "v")
+			var batch []string
+			for i := range calls {
+				batch = append(batch, fmt.Sprint(name, i), strings.Repeat("v", size))
+			}
+			began := time.Now()
+			if d.winAll(t, defaultTimeout, batch); time.Since(began) > defaultTimeout {
+				t.Errorf("the batch took %v", time.Since(began))
+			}
+		})
+	}
+}

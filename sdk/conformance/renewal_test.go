@@ -1,0 +1,176 @@
+package conformance
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+)
+
+// noticed is longer than a client takes to read its files again.
+const noticed = 1500 * time.Millisecond
+
+// running are clients that share one Secret.
+type running map[string]*driver
+
+func (c *cluster) startEach(t *testing.T, names []string, settings ...string) running {
+	all := running{}
+	for _, name := range names {
+		all[name] = c.driver(t, name, settings...)
+	}
+	all.win(t, "at first")
+	return all
+}
+
+func (all running) win(t *testing.T, when string) {
+	t.Helper()
+	for name, d := range all {
+		for i := range 5 {
+			if r := d.propose(fmt.Sprint(name, when, i), "v"); r.kind() != "won" {
+				t.Fatalf("%s, %s got %q", when, name, r)
+			}
+		}
+	}
+}
+
+// admit makes these the only tokens of the identities "app" and "other", and returns once every node knows.
+func (c *cluster) admit(t *testing.T, app, other string, revoked ...string) {
+	witness := rand.Text()
+	file := fmt.Appendf(nil, "revoked: [%s]\nidentities:\n", strings.Join(revoked, ", "))
+	for name, token := range map[string]string{"app": app, "other": other, "lab": c.Client.Token(), "witness": witness} {
+		file = fmt.Appendf(file, "  %s: {propose: [''], tokens: [{sha256: '%x', expires: %s}]}\n", name, sha256.Sum256([]byte(token)), tomorrow().UTC().Format(time.RFC3339))
+	}
+	write(t, c.file("access.yaml"), file)
+	asker := access.Client{TLS: &tls.Config{RootCAs: c.Client.TLS.RootCAs}, Token: func() string { return witness }}
+	for _, node := range c.Nodes {
+		eventually(t, node.Name+" has read its files", func() bool {
+			response, err := asker.Do(t.Context(), http.MethodGet, node.Addr, "/v1/cluster", nil)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+	}
+}
+
+func (c *cluster) tokenOf(identity string) string {
+	return "verdict_" + c.ID() + "_" + identity + "_" + rand.Text()
+}
+
+func (f *firm) secretOf(t *testing.T, own *certified) files {
+	return files{"ca.crt": f.root.pem(), "tls.crt": slices.Concat(own.pem(), f.intermediate.pem()), "tls.key": own.pkcs8(t)}
+}
+
+func (f *firm) secretWith(token string) files {
+	return files{"ca.crt": f.root.pem(), "tls.crt": []byte(token)}
+}
+
+func (c *certified) serial() string { return fmt.Sprintf("'%x'", c.SerialNumber) }
+
+func TestARunningClientOutlivesTheRevocationOfItsEarlierCertificate(t *testing.T) {
+	f, dir := startFirm(t), t.TempDir()
+	old, renewed := f.client(t, "P-256"), f.client(t, "RSA")
+	network := f.startRelays(t)
+	all := f.startEach(t, clientsAndProxy, append(f.secretOf(t, old).mount(t, dir), network.environment...)...)
+	var waits []*call
+	for _, d := range all {
+		waits = append(waits, d.begin("wait", time.Hour, "last"))
+	}
+
+	f.secretOf(t, renewed).mount(t, dir)
+	f.admit(t, f.tokenOf("app"), f.tokenOf("other"), old.serial())
+	all.win(t, "after the revocation")
+
+	halfRenewed := f.secretOf(t, f.client(t, "RSA"))
+	halfRenewed["tls.key"], halfRenewed["ca.crt"] = renewed.pkcs8(t), f.root.pem()[:200]
+	for when, broken := range map[string]files{"with files half written": halfRenewed, "with no files": {}} {
+		broken.mount(t, dir)
+		time.Sleep(noticed)
+		network.reset()
+		all.win(t, when)
+	}
+	all["node"].propose("last", "v").is(t, "won")
+	for _, wait := range waits {
+		wait.result().is(t, "value", "v")
+	}
+}
+
+func TestARunningClientOutlivesTheRevocationOfItsEarlierToken(t *testing.T) {
+	f := startFirm(t)
+	for kind, draw := range map[string]func() string{"named": func() string { return f.tokenOf("app") }, "nameless": rand.Text} {
+		old, renewed, dir := draw(), draw(), t.TempDir()
+		f.admit(t, old, f.tokenOf("other"))
+		all := running{}
+		for _, name := range clientsAndProxy {
+			all[name] = f.driver(t, name, append(f.secretWith(old).mount(t, dir), f.pin())...)
+		}
+		all.win(t, "with the first token, "+kind)
+		f.secretWith(renewed).mount(t, dir)
+		time.Sleep(noticed)
+		all.win(t, "before the nodes know the new token, "+kind)
+		f.admit(t, renewed, f.tokenOf("other"))
+		all.win(t, "after the revocation, "+kind)
+	}
+}
+
+// The first try wins, and its answer is lost. Under the identity that the file then names, the next try would lose.
+func TestACallKeepsItsIdentityThoughTheFileComesToNameAnother(t *testing.T) {
+	f := startFirm(t)
+	app, other := f.tokenOf("app"), f.tokenOf("other")
+	f.admit(t, app, other)
+	for kind, secrets := range map[string][2]files{
+		"token":       {f.secretWith(app), f.secretWith(other)},
+		"certificate": {f.secretOf(t, f.client(t, "P-256")), f.secretOf(t, issue(t, f.intermediate, "P-256", "verdict://"+f.ID()+"/client/other"))},
+	} {
+		forEach(t, clients, func(t *testing.T, name string) {
+			f.proposeAcrossASwap(t, name, name+kind, secrets, "keeps its earlier credential").is(t, "won", "v")
+		})
+	}
+
+	// Only a node can tell whose such a token is, so the client may be left without one that works.
+	app, other = rand.Text(), rand.Text()
+	f.admit(t, app, other)
+	forEach(t, clients, func(t *testing.T, name string) {
+		if r := f.proposeAcrossASwap(t, name, name, [2]files{f.secretWith(app), f.secretWith(other)}, ""); r.kind() != "OutcomeUnknown" {
+			r.is(t, "won", "v")
+		}
+	})
+}
+
+func (c *cluster) proposeAcrossASwap(t *testing.T, name, slot string, secrets [2]files, warning string) result {
+	network, dir := c.startRelays(t), t.TempDir()
+	d := c.driver(t, name, slices.Concat(secrets[0].mount(t, dir), network.environment, []string{c.pin()})...)
+	d.warning = warning
+	d.read(slot).is(t, "Undecided")
+	network.dropRepliesOnceDecided(c, slot)
+	call := d.begin("propose", patience, slot, "v", "")
+	c.awaitDecision(t, slot)
+	secrets[1].mount(t, dir)
+	time.Sleep(noticed)
+	network.reset()
+	return call.result()
+}
+
+func TestARunningClientTakesUpANewAuthorityAndLeavesNodesThatAreRevoked(t *testing.T) {
+	f := startFirm(t)
+	forEach(t, clients, func(t *testing.T, name string) {
+		secret, dir := f.secretOf(t, f.client(t, "P-256")), t.TempDir()
+		secret["ca.crt"] = issue(t, nil, "P-256", "").pem()
+		d := f.driver(t, name, secret.mount(t, dir)...)
+		d.begin("read", brief, name).result().is(t, "Unavailable")
+		secret["ca.crt"] = append(secret["ca.crt"], f.root.pem()...)
+		secret.mount(t, dir)
+		d.propose(name, "v").is(t, "won", "v")
+
+		secret["access.yaml"] = []byte("revoked: [" + f.intermediate.serial() + "]\n")
+		secret.mount(t, dir)
+		eventually(t, "it leaves its open connections", func() bool {
+			r := d.begin("read", brief, name).result()
+			return r.kind() == "Unavailable" && strings.Contains(r[1], "revoked")
+		})
+	})
+}

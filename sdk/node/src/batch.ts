@@ -1,0 +1,96 @@
+// Sends a batch in parts that the nodes will take, and sends again the calls that they refuse. sdk/README.md gives the rules.
+import {setTimeout as sleep} from 'node:timers/promises';
+
+import {type Cluster, errorOf, holding, type Limit, NOT_VERDICT, pauseAfter, type Problem} from './cluster.js';
+import {InvalidError, UnavailableError, VerdictError} from './errors.js';
+import type {Request} from './node.js';
+
+const MOST_CALLS = 1000;
+const LEAST_BYTES = 128 << 10;
+const MOST_BYTES = 1 << 20;
+const PART_TIME = 250; // milliseconds that a part of more than the least bytes should take
+const CAUTION_LASTS = 5000; // milliseconds after a 429 before parts grow again
+// With this preference a node refuses the calls over a rate limit. Otherwise it would hold the request, and look frozen.
+const HEADERS = {'content-type': 'application/json', prefer: 'wait=0'};
+
+export type BatchValue = {value: string; value_base64?: string};
+type BatchResult = {propose: BatchValue & {won: boolean}; read: BatchValue & {decided: boolean}; problem?: Problem};
+
+interface BatchCall {
+  item: object;
+  result: BatchResult | VerdictError;
+  /** An attempt may take effect in spite of the error. */
+  inDoubt: boolean;
+}
+
+/** Knows how much a client puts in one request. All its batches share that, as they share its rate limit and its link. */
+export class Batcher {
+  #calls = MOST_CALLS;
+  #bytes = LEAST_BYTES;
+  #growAt = 0;
+
+  constructor(private readonly cluster: Cluster) {}
+
+  async run(items: object[], {deadline, signal}: Limit): Promise<BatchCall[]> {
+    const timeout = deadline - performance.now();
+    const unsent = new UnavailableError('the batch ended before the call was sent');
+    const calls = items.map((item): BatchCall => ({item, result: unsent, inDoubt: false}));
+    let pending = calls.toReversed(); // the next is last
+    let later: BatchCall[] = []; // so that a group that has stopped holds up no other
+    let progressAt = performance.now();
+    while (pending.length && performance.now() < progressAt + timeout && !signal?.aborted && !this.cluster.closed) {
+      if (await this.#sendPart(pending, later, {deadline: progressAt + timeout, signal})) progressAt = performance.now();
+      else if (!signal?.aborted) await sleep(Math.max(0, Math.min(pauseAfter(performance.now() - progressAt), progressAt + timeout - performance.now())));
+      if (!pending.length) [pending, later] = [later.reverse(), []];
+    }
+    return calls;
+  }
+
+  /** Takes some calls from `pending`, and puts back those to be sent again. Reports whether any was answered or rejected. */
+  async #sendPart(pending: BatchCall[], later: BatchCall[], limit: Limit): Promise<boolean> {
+    const part: BatchCall[] = [];
+    let text = '';
+    while (pending.length && part.length < this.#calls && text.length < this.#bytes) {
+      const call = pending.pop()!;
+      text += (part.length ? ',' : '') + JSON.stringify(call.item);
+      part.push(call);
+    }
+    const body = Buffer.from(`{"calls":[${text}]}`);
+    const request: Request = {method: 'POST', path: '/v2/batch', headers: HEADERS, body, inDoubt: 0};
+    const sent = performance.now();
+    let results: BatchResult[];
+    try {
+      ({results} = JSON.parse(holding(await this.cluster.ask(request, limit), 'application/json').body.toString()));
+      if (results.length !== part.length) throw new InvalidError(NOT_VERDICT);
+    } catch (cause) {
+      const error = cause instanceof VerdictError ? cause : new InvalidError(NOT_VERDICT, {cause});
+      for (const call of part) [call.result, call.inDoubt] = [error, call.inDoubt || request.inDoubt > 0];
+      return !(error instanceof UnavailableError) && performance.now() < limit.deadline;
+    }
+    const shed: BatchCall[] = [];
+    let refusals = 0;
+    part.forEach((call, i) => {
+      const {problem} = results[i]!;
+      call.result = problem ? errorOf(problem) : results[i]!;
+      const again = call.result instanceof UnavailableError;
+      call.inDoubt ||= again || request.inDoubt > 1;
+      if (!again) return;
+      refusals++;
+      (problem?.status === 429 ? shed : later).push(call);
+    });
+    this.#resize(part.length, shed.length, text.length, performance.now() - sent);
+    pending.push(...shed.reverse());
+    if (refusals) request.answeredBy?.refused();
+    return refusals < part.length;
+  }
+
+  #resize(calls: number, shed: number, size: number, took: number): void {
+    if (size >= this.#bytes || took > PART_TIME) this.#bytes = Math.min(Math.max(size * PART_TIME / took, LEAST_BYTES), MOST_BYTES);
+    if (shed) { // of the calls that a rate limit lets in at once, half were saved up
+      this.#calls = Math.max((calls - shed || this.#calls) >> 1, 1);
+      this.#growAt = performance.now() + CAUTION_LASTS;
+    } else if (performance.now() >= this.#growAt) {
+      this.#calls = Math.min(this.#calls + (this.#calls >> 2) + 1, MOST_CALLS);
+    }
+  }
+}

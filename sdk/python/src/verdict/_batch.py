@@ -1,0 +1,98 @@
+"""Sends a batch in parts that the nodes will take, and sends again the calls that they refuse. sdk/README.md gives the rules."""
+import asyncio
+import json
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
+from time import monotonic
+from typing import Any, TypeVar
+
+from ._cluster import NOT_VERDICT, Cluster, error_of, holding, pause_after
+from ._node import Request
+from ._types import Invalid, Unavailable, VerdictError
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+_MOST_CALLS = 1000
+_LEAST_BYTES, _MOST_BYTES = 128 << 10, 1 << 20
+_PART_TIME = 0.25  # seconds that a part of more than the least bytes should take
+_CAUTION_LASTS = 5.0  # seconds after a 429 before parts grow again
+# With this preference a node refuses the calls over a rate limit. Otherwise it would hold the request, and look frozen.
+_HEADERS = [("content-type", "application/json"), ("prefer", "wait=0")]
+
+
+class PartSize:
+    """How much a client puts in one request. All its batches share that, as they share its rate limit and its link."""
+
+    def __init__(self) -> None:
+        self.calls, self.bytes = _MOST_CALLS, _LEAST_BYTES
+        self._grow_at = -math.inf
+
+    def observe(self, calls: int, shed: int, size: int, took: float) -> None:
+        if size >= self.bytes or took > _PART_TIME:
+            self.bytes = min(max(int(size * _PART_TIME / max(took, 0.001)), _LEAST_BYTES), _MOST_BYTES)
+        if shed:  # of the calls that a rate limit lets in at once, half were saved up
+            self.calls, self._grow_at = max((calls - shed or self.calls) // 2, 1), monotonic() + _CAUTION_LASTS
+        elif monotonic() >= self._grow_at:
+            self.calls = min(self.calls + self.calls // 4 + 1, _MOST_CALLS)
+
+
+async def run_batch(
+    cluster: Cluster, size: PartSize, items: Sequence[Item], encode: Callable[[Item], str], decode: Callable[[Any], Result], timeout: float
+) -> tuple[list[Result | VerdictError], set[int]]:
+    """Return each call's result or error, and the places of the calls that may take effect in spite of their error."""
+    results: list[Result | VerdictError] = [Unavailable("the batch ended before the call was sent")] * len(items)
+    in_doubt: set[int] = set()
+    pending, progress_at = deque(range(len(items))), monotonic()
+    while pending and monotonic() < progress_at + timeout and not cluster.closed:
+        part: list[int] = []
+        texts, length = [], 0
+        while pending and len(part) < size.calls and length < size.bytes:
+            part.append(pending.popleft())
+            texts.append(encode(items[part[-1]]))
+            length += len(texts[-1])
+        request = Request("POST", "/v2/batch", _HEADERS, ('{"calls":[' + ",".join(texts) + "]}").encode())
+        sent = monotonic()
+        try:
+            answers = await _ask(cluster, request, len(part), progress_at + timeout)
+        except VerdictError as error:
+            for i in part:
+                results[i] = error
+            in_doubt.update(part if request.in_doubt else ())
+            if not isinstance(error, Unavailable) and monotonic() < progress_at + timeout:
+                progress_at = monotonic()
+            continue
+        took = monotonic() - sent
+        shed: list[int] = []
+        refused: list[int] = []
+        for i, answer in zip(part, answers):
+            if "problem" not in answer:
+                results[i] = decode(answer)
+                continue
+            results[i] = error_of(answer["problem"])
+            if again := isinstance(results[i], Unavailable):
+                (shed if answer["problem"]["status"] == 429 else refused).append(i)
+            if again or request.in_doubt > 1:
+                in_doubt.add(i)
+        size.observe(len(part), len(shed), length, took)
+        pending.extendleft(reversed(shed))
+        pending.extend(refused)  # last, so that a group that has stopped holds up no other
+        if (shed or refused) and request.answered_by:
+            request.answered_by.refused()
+        if len(shed) + len(refused) < len(part):
+            progress_at = monotonic()
+        else:
+            await asyncio.sleep(min(pause_after(monotonic() - progress_at), progress_at + timeout - monotonic()))
+    return results, in_doubt
+
+
+async def _ask(cluster: Cluster, request: Request, calls: int, deadline: float) -> list[Any]:
+    response = holding(await cluster.ask(request, deadline), b"application/json")
+    try:
+        answers: list[Any] = json.loads(response.body)["results"]
+        if len(answers) == calls:
+            return answers
+    except (ValueError, LookupError, TypeError):
+        pass
+    raise Invalid(NOT_VERDICT)

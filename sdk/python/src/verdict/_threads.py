@@ -1,0 +1,63 @@
+"""Threads of the operating system, also where gevent has turned Python's threads into greenlets.
+
+asyncio allows one running loop on each real thread. As a greenlet, a client's loop would keep any other from running, and would
+live on after a fork, reading the parent's connections.
+"""
+import sys
+import threading
+from collections.abc import Callable
+from typing import Any
+
+
+def _gevent() -> Any:
+    """Return gevent if it has patched the standard library, and else None."""
+    monkey = sys.modules.get("gevent.monkey")
+    return sys.modules["gevent"] if monkey and monkey.is_anything_patched() else None
+
+
+def start_thread(name: str, work: Callable[[], None]) -> None:
+    """Start a thread that keeps no process alive."""
+    if not (gevent := _gevent()):
+        return threading.Thread(target=work, name=name, daemon=True).start()
+
+    def run() -> None:
+        try:
+            work()
+        finally:
+            gevent.get_hub().destroy(destroy_loop=True)  # each thread gets one, with descriptors of its own
+
+    gevent.monkey.get_original("_thread", "start_new_thread")(run, ())
+
+
+class Latch:
+    """Lets the thread or greenlet that made it wait, once, until another thread opens it."""
+
+    def __init__(self) -> None:
+        self._is_open = False
+        self._watcher: Any = None
+        if gevent := _gevent():
+            self._watcher = gevent.get_hub().loop.async_()  # the one thing in gevent that any thread may touch
+            self._waiter = gevent.hub.Waiter()
+            self._watcher.start(self._waiter.switch, None)
+        else:
+            self._lock = threading.Lock()
+            self._lock.acquire()
+
+    def open(self) -> None:
+        if self._is_open:
+            return
+        self._is_open = True
+        if self._watcher is None:
+            self._lock.release()
+        else:
+            self._watcher.send()
+
+    def wait(self) -> None:
+        if self._watcher is None:
+            self._lock.acquire()
+            return
+        try:
+            self._waiter.get()
+        finally:
+            self._is_open = True  # also after a gevent.Timeout
+            self._watcher.close()
