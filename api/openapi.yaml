@@ -34,7 +34,8 @@ paths:
         in: header
         description: |
           The name's bytes again, in unpadded base64url. If a proxy has rewritten the path,
-          the request gets 400 and changes nothing.
+          the request gets 400 and changes nothing. A name with an empty or a dot segment,
+          such as `a//b`, `a/` or `a/../b`, gets 400 without this header.
         schema: {type: string}
       - $ref: "#/components/parameters/Timeout"
     put:
@@ -115,11 +116,18 @@ paths:
   /v2/batch:
     post:
       operationId: batch
-      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - name: Prefer
+          in: header
+          description: With `wait=0`, calls over the identity's rate limit get 429 as single calls do, and the batch is not paced.
+          schema: {type: string}
       summary: Make up to 1,000 proposals and reads at once
       description: |
         Much cheaper than one request each, but no transaction: each call is answered as if it had come alone,
         and they run in no order. After a broken connection any proposal may still win, so give each a key.
+        Under a rate limit the batch is paced: 1,000 calls at 100 a second are answered after 10 s.
+        Calls whose turn would come after `Verdict-Timeout` get 429.
       requestBody:
         required: true
         description: At most 4 MiB.
@@ -612,6 +620,7 @@ components:
             - urn:verdict:problem:unavailable
             - urn:verdict:problem:conflicting-decisions
             - urn:verdict:problem:overloaded
+            - urn:verdict:problem:answer-too-large # only for a call of a batch in gRPC
             - urn:verdict:problem:not-ready
             - urn:verdict:problem:bad-name
             - urn:verdict:problem:name-mismatch

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -141,7 +142,8 @@ func (m *member) dialSecureGRPC() *grpc.ClientConn {
 }
 
 func (m *member) goClient() *client.Client {
-	c, err := client.New([]string{m.addr}, client.WithCluster(m.cfg.Node.Map.Cluster.String()), client.WithTLS(m.client.TLS), client.WithToken(m.client.Token))
+	named, _ := m.client.BoundCluster() // a client without a credential names none
+	c, err := client.New([]string{m.addr}, client.WithCluster(cmp.Or(named, m.cfg.Node.Map.Cluster.String())), client.WithTLS(m.client.TLS), client.WithToken(m.client.Token))
 	must(m.t, err)
 	m.t.Cleanup(func() { c.Close() })
 	return c
