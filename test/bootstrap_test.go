@@ -177,6 +177,9 @@ func TestWithTLSBootstrapTakesAnAdministrator(t *testing.T) {
 	c.bootstrap(1, "401", "--ca", ca)
 	c.bootstrap(1, "403", "--ca", ca, "--credential", filepath.Join(filepath.Dir(ca), "client-viewer.pem"))
 	c.bootstrap(0, "Founded", c.Flags...)
+	for _, n := range c.Nodes {
+		c.check(n.Ready(t.Context()))
+	}
 }
 
 func TestAClusterFileWithATimeInItsIDAndAFoundingLineIsStillRead(t *testing.T) {

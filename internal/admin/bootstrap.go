@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -83,7 +84,7 @@ type outcome int
 const (
 	pending outcome = iota // nodes have yet to start, or groups to form
 	refused                // some group cannot form, unless another run has just formed it
-	joining                // every group has formed, and some founders have yet to hear of that
+	joining                // every group has formed, and some founders have yet to hear of that, or to be ready
 	formed
 )
 
@@ -153,10 +154,8 @@ func (f *founding) survey(ctx context.Context) error {
 	for i, n := range nodes {
 		report, err := reports[i], errs[i]
 		switch {
-		case isLasting(err) && f.Access.TLS == nil && !errors.Is(err, access.ErrWrongCluster):
-			return fmt.Errorf("node %s: %w. If the nodes run with --tls, give --ca and an administrator's --credential", n.Name, err)
 		case isLasting(err):
-			return fmt.Errorf("node %s: %w", n.Name, err)
+			return fmt.Errorf("node %s: %w%s", n.Name, err, f.hint(err))
 		case err == nil && report.Node != n.Name && report.MapVersion <= f.Map.Version:
 			return fmt.Errorf("the cluster file has node %s at %s, but node %q answers there", n.Name, n.Address, report.Node)
 		case report.MapVersion > f.Map.Version && f.followMap(ctx, n.Address):
@@ -194,17 +193,26 @@ func (f *founding) followMap(ctx context.Context, address string) bool {
 }
 
 func (f *founding) askEach(ctx context.Context, nodes []topology.Node, method string, path func(topology.Node) string) ([]node.Founding, []error) {
-	reports, errs := make([]node.Founding, len(nodes)), make([]error, len(nodes))
+	reports := make([]node.Founding, len(nodes))
+	return reports, each(nodes, func(i int, n topology.Node) (err error) {
+		reports[i], err = decode[node.Founding](f.client.call(ctx, method, n.Address, path(n), nil))
+		return err
+	})
+}
+
+// each calls ask for many nodes at once, and returns the error of each.
+func each(nodes []topology.Node, ask func(int, topology.Node) error) []error {
+	errs := make([]error, len(nodes))
 	var asking errgroup.Group
 	asking.SetLimit(askedAtOnce)
 	for i, n := range nodes {
 		asking.Go(func() error {
-			reports[i], errs[i] = decode[node.Founding](f.client.call(ctx, method, n.Address, path(n), nil))
+			errs[i] = ask(i, n)
 			return nil
 		})
 	}
 	_ = asking.Wait() // each error is kept with its node
-	return reports, errs
+	return errs
 }
 
 // isLasting reports whether an error is a mistake of the operator's, which no wait will mend.
@@ -214,6 +222,17 @@ func isLasting(err error) bool {
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return untrusted || errors.Is(err, http.ErrSchemeMismatch) || errors.Is(err, access.ErrWrongCluster)
+}
+
+// hint returns the likely cure for an error that lasts.
+func (f *founding) hint(err error) string {
+	switch r, refused := errors.AsType[*refusal](err); {
+	case refused && r.status == http.StatusNotFound:
+		return ". If that is a node of an earlier release, upgrade the cluster first"
+	case refused && r.status == http.StatusBadRequest && f.Access.TLS == nil:
+		return ". If the nodes run with --tls, give --ca and an administrator's --credential"
+	}
+	return ""
 }
 
 // recordDisks writes the record, and reads back whichever run's came first.
@@ -307,6 +326,16 @@ func (f *founding) finish(ctx context.Context) (_ wait, err error) {
 	for _, n := range f.Map.Nodes {
 		if report := f.reports[n.ID]; f.isFounder(report) && len(report.Blank) > 0 {
 			return wait{joining, "node " + n.Name + " has yet to join its groups"}, nil
+		}
+	}
+	if f.permitted {
+		seated := slices.DeleteFunc(slices.Clone(f.Map.Nodes), func(n topology.Node) bool { return len(f.reports[n.ID].Joined) == 0 })
+		errs := each(seated, func(_ int, n topology.Node) error {
+			_, err := f.client.call(ctx, http.MethodGet, n.Address, "/readyz", nil)
+			return err
+		})
+		if err := cmp.Or(errs...); err != nil {
+			return wait{joining, err.Error()}, nil
 		}
 	}
 	return wait{outcome: formed}, nil
