@@ -56,5 +56,10 @@ func TestKnownIssueANodeResumedWithItsMemoryDecidesAgain(t *testing.T) {
 	c.do("restore", 0)
 	c.check(local.PutImageBack(memory, n.CounterDir))
 	c.do("start", 0, 3, 4)
-	known.Race(t, c.secondWinner(3)) // the others may know of a later incarnation
+	broken := c.secondWinner(3) // the others may know of a later incarnation
+	var lost int
+	if a, _ := c.ask(3, proposal("earlier", "refund")); string(a.Value) == "refund" {
+		lost++
+	}
+	known.Race(t, broken, known.AtMost("lost decisions from before the snapshot", lost, 0))
 }

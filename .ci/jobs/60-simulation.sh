@@ -8,14 +8,20 @@ out=$(mktemp -d)
 go build -o "$out/simulate" ./cmd/simulate
 "$out/simulate" --seeds 3000 --dir "$out"
 
+# Some bugs take a thousand seeds to find. So the seed that last found one is tried first, and then all in order.
+export lucky=${XDG_CACHE_HOME:-$HOME/.cache}/verdict-ci/seeds
+mkdir -p "$lucky"
 find_bug() {
-	local status=0 said
-	said=$("$1/simulate" --plant "$2" --seeds 20000 --no-shrink --dir "$1/${2##*/}" 2>&1) || status=$?
+	local status=0 said name=${2##*/} plant
+	plant=("$1/simulate" --plant "$2" --no-shrink --dir "$1/$name")
+	[[ ! -s $lucky/$name ]] || said=$("${plant[@]}" --seed "$(<"$lucky/$name")" 2>&1) || status=$?
+	((status == 3)) || said=$("${plant[@]}" --seeds 20000 2>&1) || status=$?
 	if ((status != 3)); then
 		printf '%s\nNOT FOUND: %s\n' "$said" "$2"
 		return 1
 	fi
-	echo "${2##*/}: $(grep -m1 BROKEN <<<"$said")"
+	sed -n 's/^seed \([0-9]*\): BROKEN: .*; history .*/\1/p' <<<"$said" >"$lucky/$name"
+	echo "$name, in $SECONDS s: $(tail -n 1 <<<"$said")"
 }
 export -f find_bug
 printf '%s\n' internal/lab/sim/testdata/*.diff home-ballot-after-restart every-seat-is-home \

@@ -68,7 +68,7 @@ func Build(ctx context.Context, dir string, bugs ...plant.Bug) (*Program, error)
 		return nil, err
 	}
 	build := exec.CommandContext(ctx, filepath.Join(tools.GOROOT, "bin", "go"), "build", "-overlay", index,
-		"-trimpath", "-ldflags=-w", "-o", program.Path, module+"/internal/lab/sim/world")
+		"-trimpath", "-ldflags=-s -w", "-gcflags="+module+"/...=-dwarf=false", "-o", program.Path, module+"/internal/lab/sim/world")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOTOOLCHAIN=local", "GOROOT="+tools.GOROOT)
 	output, err := build.CombinedOutput()
 	switch text := string(output); {
