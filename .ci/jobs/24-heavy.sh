@@ -2,4 +2,4 @@
 #: lane clusters
 #: cores 8
 #: needs chromium prometheus
-git grep -l 'internal/lab/heavy"' -- '*_test.go' | xargs dirname | sort -u | sed 's|^|./|' | xargs go test -tags heavy -timeout 15m
+git grep -l -E 'internal/lab/heavy"|^//go:build.* heavy' -- '*_test.go' | xargs dirname | sort -u | sed 's|^|./|' | xargs go test -tags heavy -timeout 15m

@@ -17,7 +17,6 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
 	"github.com/verdict-project/verdict/check/search"
-	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // The cross-check requires every method, under every mix of its reductions, to reach the same
@@ -30,6 +29,15 @@ func TestMain(m *testing.M) {
 	debug.SetGCPercent(2000)
 	debug.SetMemoryLimit(int64(max(runtime.GOMAXPROCS(0), 8)) * 128 << 20)
 	os.Exit(m.Run())
+}
+
+// heavy is set by the tags "heavy" and "long", as in the rest of Verdict, of which the checker imports nothing.
+var heavy bool
+
+func skipUnlessHeavy(t *testing.T) {
+	if !heavy {
+		t.Skip("it is heavy on the processor: add -tags heavy")
+	}
 }
 
 // outcomes is all that can be seen of a system's runs.
@@ -326,7 +334,7 @@ func (m *automaton) Observe(_ int, event any) error {
 var randomPrograms, stride = 200, 11
 
 func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
-	heavy.Skip(t)
+	skipUnlessHeavy(t)
 	var count tally
 	t.Cleanup(func() { count.requireFewDoubts(t) })
 	for seed := range randomPrograms {
@@ -340,7 +348,7 @@ func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
 }
 
 func TestTheProofsAgreeOnRandomProgramsWhoseRulesShareEffects(t *testing.T) {
-	heavy.Skip(t)
+	skipUnlessHeavy(t)
 	const stride = 37 // this and the bound keep a long run short
 	for seed := range min(randomPrograms, 1000) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

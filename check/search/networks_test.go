@@ -12,7 +12,6 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/toy"
 	"github.com/verdict-project/verdict/check/search"
-	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 var networks = []check.Network{check.Duplicating, check.AtMostOnce, check.ExactlyOnce, check.LossyFIFO, check.FIFO}
@@ -77,7 +76,7 @@ func TestACertificateHoldsOnlyOnItsOwnNetwork(t *testing.T) {
 
 // A plain run keeps real queues, and all searches but one number the messages instead.
 func TestEveryMixOfReductionsAgreesOnEveryNetwork(t *testing.T) {
-	heavy.Skip(t)
+	skipUnlessHeavy(t)
 	var count tally
 	t.Cleanup(func() { count.requireFewDoubts(t) })
 	for seed := range randomPrograms / 2 {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/search"
-	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // This is the ABD register as Stateright's examples have it: servers run the two phases for
@@ -97,7 +96,7 @@ func (c *registerClient) Receive(env *check.Env, _ int, body any) {
 }
 
 func TestASmallRegisterIsProvedOnEveryNetwork(t *testing.T) {
-	heavy.Skip(t)
+	skipUnlessHeavy(t)
 	for _, network := range networks {
 		sys := &check.System{
 			Nodes: []string{"s0", "s1", "c2", "c3"}, Network: network, NewMonitor: check.Register(""), Goals: []string{"read 2", "read 3"},

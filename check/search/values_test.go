@@ -19,7 +19,6 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/toy"
 	"github.com/verdict-project/verdict/check/search"
-	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // The programs of this file are broken in ways that depend on what Go values are. A
@@ -317,7 +316,7 @@ var sampling = method{"sample", true, func(ctx context.Context, sys *check.Syste
 }}
 
 func TestNoSearchOrVerifierIsFooledByAGoValue(t *testing.T) {
-	heavy.Skip(t)
+	skipUnlessHeavy(t)
 	for _, trap := range valueTraps() {
 		t.Run(trap.name, func(t *testing.T) {
 			t.Parallel()
@@ -435,7 +434,7 @@ func (n *interpreter) execute(action string) (seen string) {
 
 // The reference uses no key, no copy and no undoing: it runs every sequence from the start.
 func TestSearchesOfGeneratedValuesFindJustWhatExecutionFromTheStartDoes(t *testing.T) {
-	heavy.Skip(t)
+	skipUnlessHeavy(t)
 	const choices, length = 6, 5
 	for seed := range randomPrograms / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

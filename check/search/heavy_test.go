@@ -1,0 +1,5 @@
+//go:build heavy || long
+
+package search_test
+
+func init() { heavy = true }
