@@ -85,7 +85,7 @@ func (d diagram) breaches(f file) (breaches []string) {
 }
 
 var drawn = []string{"check", "client", "cmd", "internal/admin", "internal/cluster", "internal/core", "internal/lab", "internal/model",
-	"internal/node", "internal/process", "internal/proxy", "internal/server", "internal/store", "internal/transport"}
+	"internal/node", "internal/process", "internal/proxy", "internal/recovery", "internal/server", "internal/store", "internal/transport"}
 
 func TestPackagesImportOnlyAlongTheDiagramsArrows(t *testing.T) {
 	layered := rule(readDiagram(t).breaches)

@@ -17,6 +17,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Whom a catch-up waits for](whom-a-catch-up-waits-for.md) | A replica is left out only if all the others have lost their links to it, and the core decides that | A seat that has sent no page for a second is gone. **This gave two winners.** |
 | [A slot decided twice](a-slot-decided-twice.md) | A record keeps every decision, and the slot is refused until a recovery | Decided records are equal everywhere, so a merge may keep its own. |
 | [Deleting online recovery](deleting-online-recovery.md) | `accept-loss` and `settle` are gone; their data keeps its withdrawals and its floor under ballots | The wait of a starting replica served only `settle`. |
+| [Offline recovery](offline-recovery.md) | A stopped cluster gets a new id, and each replica merges all survivors before it takes part | An empty disk may vote once it has merged the survivors. |
 | [What can change an answer](what-can-change-an-answer.md) | A survey of every timer, limit and cache outside the core; four holes mended, all in what a node or command is given | The danger lies in the caches. |
 | [One flush instead of two](one-flush.md) | One replica for each slot skips Paxos's first phase: a p99 of 3.9 ms, against 4.5 for Fast Paxos | Fast Paxos does better with a node down. |
 | [One round trip across regions](regions.md) | A rule puts a prefix's homes in its callers' zone: a p99 of 38 to 40 ms against 159, where the nearest majority is 30 away | A fast round needs a farther quorum, so it must be slower. |

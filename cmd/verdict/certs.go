@@ -21,6 +21,7 @@ import (
 type certsCommand struct {
 	*cobra.Command
 	clusterFile, dir, client string
+	like                     string
 	hosts                    []string
 	renew, token             bool
 	rights                   access.Rights
@@ -53,6 +54,7 @@ the nodes: whoever has it can be anyone.`,
 	flags.IntVar(&c.days, "days", 365, "how long the new credentials are valid")
 	flags.BoolVar(&c.renew, "renew", false, "replace the certificates that nodes already have")
 	flags.StringArrayVar(&c.hosts, "host", nil, "another `HOST` by which clients reach the nodes, such as a load balancer's")
+	flags.StringVar(&c.like, "like", "", "after a recovery, make credentials for all identities of the old cluster's `DIR`, with the same rights")
 	flags.StringVar(&c.client, "client", "", "make a credential for the identity `NAME`")
 	// --token serves callers that cannot show a certificate, as behind a balancer that ends TLS. It is off since a token, unlike
 	// a key, is sent to whoever answers. The two were not timed against each other (journal/who-may-decide.md).
@@ -88,7 +90,15 @@ func (c *certsCommand) run() error {
 	if err != nil {
 		return err
 	}
+	if err := authority.CheckCluster(); err != nil {
+		return err
+	}
 	expires := time.Now().AddDate(0, 0, c.days)
+	if c.like != "" {
+		if err := authority.Reissue(c.like, expires, c.report); err != nil {
+			return err
+		}
+	}
 	if _, err := os.Stat(filepath.Join(c.dir, access.AccessFile)); errors.Is(err, fs.ErrNotExist) {
 		if err := c.report(authority.IssueClient("admin", access.Rights{Admin: true}, expires)); err != nil {
 			return err

@@ -37,7 +37,7 @@ a slot and be told its one decision, which never changes.`,
 	addGroup(cmd, "Use a cluster:", newProposeCommand(), newReadCommand(), newListCommand(), newProxyCommand())
 	addGroup(cmd, "Run a cluster:", newDevCommand(), newInitCommand(), newCertsCommand(), newServeCommand(vfs.Default), newBootstrapCommand(),
 		newStatusCommand(), newInspectCommand(), newNodeCommand(), newHomeCommand(), newExportCommand(), newImportCommand(),
-		newConflictsCommand())
+		newConflictsCommand(), newRecoverCommand())
 	addGroup(cmd, "Put it to the test:", newCheckCommand(), newReplayCommand(), newVerifyCommand(),
 		newBenchCommand(), newChaosCommand())
 	cmd.AddCommand(newKubernetesCommand())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -27,6 +28,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 //	fault VERB NODE...   do to numbered nodes what local.Cluster.Apply does
 //	ready NODE...        wait until those nodes are ready
 //	partial OUTPUT FILE  make it seem that the interrupted export to OUTPUT had written FILE
+//	recovered FILE       give the nodes and the commands the new cluster file
 func TestScripts(t *testing.T) {
 	binary := localtest.Binary(t)
 	testscript.Run(t, testscript.Params{
@@ -38,12 +40,13 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits":   command((*story).exits),
-			"until":   command((*story).until),
-			"cluster": command((*story).startCluster),
-			"fault":   command((*story).fault),
-			"ready":   command((*story).ready),
-			"partial": command((*story).partial),
+			"exits":     command((*story).exits),
+			"until":     command((*story).until),
+			"cluster":   command((*story).startCluster),
+			"fault":     command((*story).fault),
+			"ready":     command((*story).ready),
+			"recovered": command((*story).recovered),
+			"partial":   command((*story).partial),
 		},
 	})
 }
@@ -115,6 +118,13 @@ func (s *story) ready(ts *testscript.TestScript, args []string) {
 	for _, i := range numbers(ts, args) {
 		ts.Check(patiently(s.cluster.Nodes[i].WaitReady))
 	}
+}
+
+func (*story) recovered(ts *testscript.TestScript, args []string) {
+	layout, err := topology.Load(ts.MkAbs(args[0]))
+	ts.Check(err)
+	ts.Check(os.WriteFile(ts.MkAbs("cluster/cluster.yaml"), layout.Marshal(), 0o600))
+	ts.Setenv("VERDICT_CLUSTER", layout.Cluster.String())
 }
 
 func numbers(ts *testscript.TestScript, args []string) (all []int) {

@@ -275,6 +275,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	h.tasks.Go(func() { h.repair.run(ctx) })
 	h.tasks.Go(func() { h.scrub(ctx) })
 	h.tasks.Go(func() { h.probeDisk(ctx) })
+	h.tasks.Go(func() { h.mergeSurvivors(ctx) })
 	followed := make(chan struct{})
 	h.tasks.Go(func() { h.followMap(ctx); close(followed) })
 	h.tasks.Go(func() { h.makeRoomIfFull(ctx) })

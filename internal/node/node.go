@@ -161,6 +161,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.rpc.Handle(topicSeating, n.answerSeating)
 	n.rpc.Handle(topicCopies, n.answerCopies)
 	n.rpc.Handle(topicLagging, n.answerLagging)
+	n.rpc.Handle(topicSurvivor, n.answerSurvivor)
 	n.rpc.Handle(topicMap, n.answerMap)
 	n.abstentions.last = map[uint32]abstention{}
 	n.rpc.Handle(topicAbstains, n.abstentions.hear)

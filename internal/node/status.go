@@ -37,6 +37,8 @@ const (
 	Unknown ReplicaState = "unknown" // nothing shows whether its disk is current
 	Behind  ReplicaState = "behind"  // its disk is old, damaged or new to the seat
 	Retired ReplicaState = "retired" // its seat has passed to another node
+	// Recovering: it is merging its group's survivors, at the first start after 'verdict recover'.
+	Recovering ReplicaState = "recovering"
 )
 
 // ReplicaStatus describes one replica.
@@ -108,8 +110,10 @@ func (g *group) status() (ReplicaStatus, bool) {
 		Heir: g.heir(), Conflicts: g.disk.Conflicts(),
 	}
 	saved, evidence := g.disk.Saved()
-	s.durable = saved.Term == header.Term && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
-	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
+	s.durable = saved.Term == header.Term && saved.Unmerged == "" && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
+	if s.State == Recovering {
+		s.Trouble = g.explainRecovering()
+	} else if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
 		missing := g.missing()
 		s.Trouble, s.InDoubt = g.explain(reach, missing), inDoubt(reach, missing, header.Epoch.Size())
 	} else if s.State != Voting {
@@ -132,6 +136,9 @@ func (g *group) heir() bool {
 func (g *group) state() ReplicaState {
 	if g.replica.Retired() {
 		return Retired
+	}
+	if g.replica.Recovering() {
+		return Recovering
 	}
 	header := g.replica.Header()
 	return stateOf(header.Joined, header.Standing)
@@ -200,7 +207,7 @@ func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	status := c.replicas.Status()
-	states := map[ReplicaState]float64{Voting: 0, Blank: 0, Unknown: 0, Behind: 0, Retired: 0}
+	states := map[ReplicaState]float64{Voting: 0, Blank: 0, Unknown: 0, Behind: 0, Retired: 0, Recovering: 0}
 	var troubled, repairing, records, conflicts float64
 	for _, s := range status.Replicas {
 		states[s.State]++

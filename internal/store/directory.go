@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -65,11 +66,14 @@ func (d *directory) lock() (io.Closer, error) {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
 	if _, err := d.survey(); err != nil {
-		return nil, err
+		return nil, cmp.Or(d.checkNotRecovering(), err)
 	}
 	lock, err := d.fs.Lock(d.fs.PathJoin(d.path, lockName))
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s (%w): if another process is using it, stop that one or choose another directory", d.path, err)
+	}
+	if err := d.checkNotRecovering(); err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }
@@ -115,7 +119,8 @@ func (d *directory) refuse(version, owner string) error {
 		return fmt.Errorf("%s holds data in format %s, and this build reads formats 4 and %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.path, version, FormatVersion)
 	}
 	if ours := fmt.Sprintf("%x", d.opts.Cluster); m[1] != ours {
-		return fmt.Errorf("%s belongs to cluster %s, not to cluster %s: use that cluster's file, or choose another directory", d.path, m[1], ours)
+		return fmt.Errorf("%s belongs to cluster %s, not to cluster %s: use that cluster's file, or choose another directory. "+
+			"A node that 'verdict recover' left out joins on an empty one", d.path, m[1], ours)
 	}
 	return fmt.Errorf("%s belongs to node %q (id %s), not to node %q (id %d): start that node on it, or choose another directory", d.path, m[3], m[2], d.opts.NodeName, d.opts.Node)
 }
@@ -146,6 +151,10 @@ func (d *directory) noteLineages(path string) {
 // old copy, or its last commit may be damaged, and about to be
 // overwritten. Catching up does not need them, so failure is only logged.
 func (d *directory) copyLogsAside(n int) {
+	d.log.Warn("copied the logs aside in case they are damaged; remove them once this node has caught up", "to", d.damaged(n), "error", d.copyLogs(n))
+}
+
+func (d *directory) copyLogs(n int) error {
 	names, err := d.fs.List(d.live())
 	err = errors.Join(err, failstop.MakeDir(d.fs, d.damaged(n)))
 	for _, name := range names {
@@ -154,8 +163,7 @@ func (d *directory) copyLogsAside(n int) {
 		}
 	}
 	d.noteLineages(d.damaged(n))
-	d.log.Warn("copied the logs aside in case they are damaged; remove them once this node has caught up",
-		"to", d.damaged(n), "error", errors.Join(err, failstop.SyncDir(d.fs, d.damaged(n))))
+	return errors.Join(err, failstop.SyncDir(d.fs, d.damaged(n)))
 }
 
 func (d *directory) rename(from, to string) error {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -82,8 +83,8 @@ var MakeDir = failstop.MakeDir
 
 // OutwaitBadSectors lets the time pass for which a salvage waits for the sectors that it could not read.
 func (s *Store) OutwaitBadSectors() {
-	for path, bad := range s.salvager.failing {
-		s.salvager.failing[path] = badSectors{bad.offsets, bad.since.Add(-badSectorPatience)}
+	for path, bad := range s.salvager().failing {
+		s.salvager().failing[path] = badSectors{bad.offsets, bad.since.Add(-badSectorPatience)}
 	}
 }
 
@@ -129,4 +130,28 @@ func (g *Group) HasStoredSetHash() (has bool) {
 func WithoutOrigin(encoded replica.Cursor) replica.Cursor {
 	c := decodeCursor(encoded)
 	return cursor{point: c.point, width: c.width}.encode()
+}
+
+// salvagers has the salvage of each store that has begun one, and not ended it.
+var salvagers sync.Map
+
+func (s *Store) salvager() *salvager {
+	sv, _ := salvagers.LoadOrStore(s, newSalvager(s.dir))
+	return sv.(*salvager)
+}
+
+// Salvage is one of the attempts that Stopped.Salvage makes, on the files that an open store has set aside.
+func (s *Store) Salvage(take func(uint32, []replica.Entry) error) error {
+	found, err := s.dir.survey()
+	if err != nil {
+		return errors.Join(ErrUnreadable, err)
+	}
+	var paths []string
+	for n := range found.lastDamaged {
+		paths = append(paths, s.dir.damaged(n+1))
+	}
+	if err = s.salvager().run(paths, take); !errors.Is(err, ErrUnreadable) {
+		salvagers.Delete(s)
+	}
+	return err
 }

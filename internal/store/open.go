@@ -53,14 +53,10 @@ func Open(opts Options) (*Store, error) {
 	if err != nil {
 		return nil, failstop.ExplainFull(err)
 	}
-	counters, err := evidence.OpenCounters(evidence.Options{
-		Cluster: opts.Cluster, Node: opts.Node, NodeName: opts.NodeName, DataDir: opts.Dir,
-		CounterDir: opts.CounterDir, Sync: opts.SyncCounter, Boot: currentBoot(), StateDirs: opts.StateDirs,
-	})
+	counters, err := dir.openCounters()
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	dir.counted = counters.Lineages()
 	s, err := start(dir, counters)
 	if errors.Is(err, ErrDamaged) {
 		if err = dir.setAside(err); err == nil {
@@ -75,6 +71,18 @@ func Open(opts Options) (*Store, error) {
 	s.deletes.Release()
 	s.fuse.WaitForRoom(s.closing)
 	return s, nil
+}
+
+func (d *directory) openCounters() (*evidence.Counters, error) {
+	opts := d.opts
+	counters, err := evidence.OpenCounters(evidence.Options{
+		Cluster: opts.Cluster, Node: opts.Node, NodeName: opts.NodeName, DataDir: opts.Dir,
+		CounterDir: opts.CounterDir, Sync: opts.SyncCounter, Boot: currentBoot(), StateDirs: opts.StateDirs,
+	})
+	if err == nil {
+		d.counted = counters.Lineages()
+	}
+	return counters, err
 }
 
 // start opens the database, judges it, makes it durable, and begins a new lineage in it.

@@ -29,10 +29,12 @@ const (
 	mostBadBytes = 16 << 10
 )
 
-// Salvage hands over the records that can still be read from the files that were
-// set aside. It is for when other replicas have been damaged too: it takes longer
-// than a copy from sound ones. A slot may come more than once. It stops at take's
-// first error, and must not be called concurrently.
+func newSalvager(dir *directory) *salvager {
+	return &salvager{dir: dir, done: map[string]bool{}, failing: map[string]badSectors{}, lineages: slices.Clone(dir.counted)}
+}
+
+// run hands over the records that can still be read from the files in some directories. Only a recovery does that:
+// see [Stopped.Salvage]. A slot may come more than once. It stops at take's first error.
 //
 // If a read failed, it hands over all the rest and returns ErrUnreadable. The salvage has then not ended: call it
 // again, and it goes on with the files that are left.
@@ -41,24 +43,21 @@ const (
 // reads every table and log there is. Each record that passes its checksum was
 // once held here, and may be merged like any copy. Headers are left, since their
 // cursors vouch for records that may be lost.
-func (s *Store) Salvage(take func(group uint32, entries []replica.Entry) error) error {
-	if s.salvager == nil {
-		s.salvager = &salvager{store: s, done: map[string]bool{}, failing: map[string]badSectors{}, lineages: slices.Clone(s.dir.counted)}
-	}
-	sv := s.salvager
+func (sv *salvager) run(paths []string, take func(group uint32, entries []replica.Entry) error) error {
 	sv.take, sv.pending, sv.bytes, sv.err = take, map[uint32][]replica.Entry{}, 0, nil
-	found, unread := s.dir.survey()
-	for n := found.lastDamaged; n > 0 && sv.err == nil; n-- {
-		unread = cmp.Or(unread, sv.readDirectory(s.dir.damaged(n)))
+	var unread error
+	for _, path := range slices.Backward(paths) {
+		if sv.err == nil {
+			unread = cmp.Or(unread, sv.readDirectory(path))
+		}
 	}
 	if sv.err == nil && unread != nil {
 		return fmt.Errorf("%w: %w", ErrUnreadable, unread)
 	}
-	s.salvager = nil
 	return sv.err
 }
 
-// HasDamagedFiles reports whether Salvage may find anything.
+// HasDamagedFiles reports whether any files have been set aside.
 func (s *Store) HasDamagedFiles() bool {
 	found, err := s.dir.survey()
 	return err != nil || found.lastDamaged > 0
@@ -87,11 +86,13 @@ func DamagedFiles(opts Options) (paths []string, err error) {
 
 // salvager is a salvage that has not ended.
 type salvager struct {
-	store   *Store
+	dir     *directory
 	done    map[string]bool       // the tables and directories that have given all that they can
 	failing map[string]badSectors // by file
 	// lineages are those that the counters, the notes and the tables name. A log whose first bytes are spoilt does not tell its own.
 	lineages []uint64
+	// logsOnly is the path of a database whose tables are sound, and need no salvage.
+	logsOnly string
 
 	take    func(uint32, []replica.Entry) error
 	unsound map[uint32]bool // groups whose records were wrong despite their checksums
@@ -111,7 +112,7 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 	if sv.done[from] {
 		return nil
 	}
-	disk := sv.store.dir.fs
+	disk := sv.dir.fs
 	names, err := disk.List(from)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // an operator has removed it
@@ -124,7 +125,7 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 		if _, err := fmt.Sscanf(name, lineageNote, &lineage); err == nil {
 			sv.lineages = append(sv.lineages, lineage)
 		}
-		if path := disk.PathJoin(from, name); failstop.IsTable(name) && !sv.done[path] && sv.err == nil {
+		if path := disk.PathJoin(from, name); failstop.IsTable(name) && from != sv.logsOnly && !sv.done[path] && sv.err == nil {
 			err := sv.readTable(path)
 			sv.done[path], unread = err == nil, cmp.Or(unread, err)
 		}
@@ -171,7 +172,7 @@ func (sv *salvager) readTable(path string) error {
 		return err
 	}
 	if err = cmp.Or(err, unread); err == nil {
-		sv.store.dir.log.Warn("a table has neither an index nor a whole list of its blocks, so those after a bad one may not be salvaged", "file", path)
+		sv.dir.log.Warn("a table has neither an index nor a whole list of its blocks, so those after a bad one may not be salvaged", "file", path)
 	}
 	return err
 }
@@ -179,7 +180,7 @@ func (sv *salvager) readTable(path string) error {
 // readFile returns what can be read of a file, with zeros for the rest. It fails unless the rest is lost for good:
 // the same few sectors have failed for badSectorPatience, while the file's others and the disk could be read.
 func (sv *salvager) readFile(path string) (content []byte, err error) {
-	dir, was := sv.store.dir, sv.failing[path]
+	dir, was := sv.dir, sv.failing[path]
 	delete(sv.failing, path)
 	for range 1 + failstop.Rereads {
 		if content, err = failstop.ReadFile(dir.fs, path); err == nil {

@@ -74,8 +74,6 @@ type Store struct {
 	compactions *compactions
 	inventory   inventory
 
-	salvager *salvager // nil unless a salvage has begun and not ended
-
 	history evidence.History // fixed once Open has returned
 
 	groupsMu sync.Mutex

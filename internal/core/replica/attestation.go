@@ -19,7 +19,7 @@ type Attestation struct {
 // Attest makes that statement, and reports whether it is true, given the header that is now on the disk. Voting is
 // not enough: a replica that has just caught up votes while its copy still waits for the flush.
 func (r *Replica) Attest(saved Header) (Attestation, bool) {
-	flushed := saved.Joined && saved.Standing == Current && saved.Term == r.header.Term
+	flushed := saved.Joined && saved.Unmerged == "" && saved.Standing == Current && saved.Term == r.header.Term
 	return Attestation{r.header.Seat, r.header.Epoch}, flushed && r.Voting()
 }
 

@@ -132,6 +132,9 @@ func (s *stage) blocks(m *Message) bool {
 
 // release sends m now. A message to this replica itself does not leave it.
 func (r *Replica) release(m *Message) {
+	if r.Recovering() {
+		return // see recovery.go
+	}
 	if m.To == r.self {
 		r.Receive(m)
 		return

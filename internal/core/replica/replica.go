@@ -12,6 +12,7 @@
 //   - founding.go: why a group forms only once
 //   - floor.go: the floor that stored data may put under ballots
 //   - winner.go: who is told that it won
+//   - recovery.go: how a group goes on under a new cluster id, when too many disks have forgotten
 //   - conflict.go: what happens if a slot is decided twice all the same
 //
 // Read them in that order. Beyond those of Paxos, the words are:
@@ -156,12 +157,12 @@ func (r *Replica) Header() Header { return r.header }
 
 // Voting reports whether the replica votes and answers.
 func (r *Replica) Voting() bool {
-	return r.header.Joined && r.header.Standing == Current && r.holdsSeat()
+	return r.header.Joined && r.header.Standing == Current && r.holdsSeat() && !r.Recovering()
 }
 
 // Receive handles a message from another replica of the group.
 func (r *Replica) Receive(m *Message) {
-	if m.Epoch.Size() != r.size() || int(m.Seat) >= r.size() {
+	if m.Epoch.Size() != r.size() || int(m.Seat) >= r.size() || r.Recovering() {
 		return
 	}
 	r.adopt(&m.Epoch)

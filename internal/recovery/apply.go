@@ -1,0 +1,153 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// Apply moves the named node's directory to the new cluster, and reports whether that was still to be done. It refuses
+// a directory that is in use, or is not as it was surveyed. If it is interrupted, no node starts on the directory until
+// Apply has been called again.
+//
+// Apply writes the map and a header for each group. The only records that it writes are the kept ones, and those from
+// damaged files that the database lacks.
+func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (applied bool, err error) {
+	layout, err := topology.Parse([]byte(p.Map))
+	if err != nil {
+		return false, err
+	}
+	self, member := layout.NodeNamed(name)
+	i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.Node == name })
+	if !member {
+		return false, fmt.Errorf("the plan has no node named %q", name)
+	} else if i < 0 {
+		return false, fmt.Errorf("node %s was not surveyed for this plan, so there is nothing to apply: start it on an empty directory", name)
+	}
+	dir, err := store.LockStopped(opts)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, dir.Close()) }()
+
+	owner := store.Owner{Cluster: p.To, Node: self.ID, Name: name}
+	begun := slices.Contains(dir.Recoveries, store.Recovery{From: p.From, To: p.To})
+	if !begun && dir.Owner == owner && slices.Contains(dir.Recoveries, store.Recovery{From: p.From, To: p.To, Ended: true}) {
+		return false, nil
+	}
+	now, err := dir.Examine(func(*store.Store) error { return nil })
+	if err != nil {
+		return false, fmt.Errorf("read %s: %w", opts.Dir, err)
+	}
+	if change := difference(p.Disks[i].State, now, begun, dir.Owner == owner); change != "" {
+		return false, fmt.Errorf("%s %s. If it is the right directory for node %s, survey every node again, and make a new plan", opts.Dir, change, name)
+	}
+	db, err := dir.Reassign(p.From, owner, p.Disks[i].State)
+	if err != nil {
+		return false, err
+	}
+	w := &writer{db: db, survives: p.Disks[i].Groups, found: map[uint32]Records{}}
+	if err = dir.Salvage(ctx, store.State{}, w.merge); err == nil {
+		err = p.write(w, layout, self.ID)
+	}
+	if err := errors.Join(err, db.Close()); err != nil {
+		return false, err
+	}
+	return true, dir.EndRecovery(p.From)
+}
+
+// difference says how a directory differs from its survey, apart from what the plan's own steps have done if it has
+// begun, or has renamed the database too.
+func difference(surveyed, now store.State, begun, renamed bool) string {
+	switch {
+	case now.Identity != surveyed.Identity:
+		return "is not the directory that was surveyed, or has been copied, restored or given to another user since"
+	case now.Damage != "" && (surveyed.Damage == "" || renamed):
+		return "has been damaged since its survey (" + now.Damage + ")"
+	case begun && renamed:
+		return ""
+	case now.SetAside != surveyed.SetAside && !begun:
+		return "has other damaged files than at its survey"
+	case now.Commit != surveyed.Commit && (now.Commit != "" || surveyed.Damage == ""): // damage that the survey found keeps it from opening
+		return "has changed since its survey, as it does when its node starts"
+	}
+	return ""
+}
+
+// write commits what is left to do after the salvage.
+func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error {
+	for _, slot := range slices.Sorted(maps.Keys(p.Kept)) {
+		if err := w.merge(layout.Locate(slot).Group, []replica.Entry{{Slot: slot, Record: p.Kept[slot]}}); err != nil {
+			return err
+		}
+	}
+	if err := w.commit(); err != nil {
+		return err
+	}
+	groups, ids := p.groups(layout), slices.Concat(layout.GroupsOf(self), w.survives, w.db.Groups())
+	slices.Sort(ids)
+	var headers []store.Update
+	for _, id := range slices.Compact(ids) {
+		headers = append(headers, store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}})
+	}
+	if err := w.db.Commit(headers); err != nil {
+		return err
+	}
+	return w.db.SetMeta(node.StoredMap, []byte(p.Map))
+}
+
+// commitBytes is about how much a writer collects for one commit.
+const commitBytes = 1 << 20
+
+// writer merges records into a store.
+type writer struct {
+	db       *store.Store
+	survives []uint32
+	found    map[uint32]Records
+	bytes    int
+}
+
+// merge skips a group of which the plan does not make this disk a survivor. Other replicas would not merge those records.
+func (w *writer) merge(group uint32, entries []replica.Entry) error {
+	if _, survives := slices.BinarySearch(w.survives, group); !survives {
+		return nil
+	}
+	if w.found[group] == nil {
+		w.found[group] = Records{}
+	}
+	for _, entry := range entries {
+		w.found[group].merge(entry.Slot, entry.Record)
+		w.bytes += len(entry.Slot) + len(entry.Record.Append(nil))
+	}
+	if w.bytes < commitBytes {
+		return nil
+	}
+	return w.commit()
+}
+
+func (w *writer) commit() error {
+	var updates []store.Update
+	for _, id := range slices.Sorted(maps.Keys(w.found)) {
+		update := store.Update{Group: w.db.Group(id)}
+		for _, slot := range slices.Sorted(maps.Keys(w.found[id])) {
+			was, err := update.Group.Record(slot)
+			if err != nil {
+				return err
+			}
+			if now := was.Merge(w.found[id][slot]); now != was {
+				update.Batch.Writes = append(update.Batch.Writes, replica.Write{Slot: slot, Was: was, Now: now})
+			}
+		}
+		updates = append(updates, update)
+	}
+	clear(w.found)
+	w.bytes = 0
+	return w.db.Commit(updates)
+}

@@ -1,0 +1,195 @@
+package recovery
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// Plan is one recovery of one cluster.
+type Plan struct {
+	From string `json:"old_cluster"`
+	To   string `json:"new_cluster"`
+	// Map is the new cluster file.
+	Map     string  `json:"map"`
+	Disks   []Disk  `json:"disks"`
+	Choices Choices `json:"choices"`
+	// Kept has the records of the slots that were decided twice, and of which the operator has kept one decision.
+	Kept Records `json:"kept,omitempty"`
+}
+
+// Disk is a data directory that a plan recovers.
+type Disk struct {
+	Node  string      `json:"node"`
+	State store.State `json:"state"`
+	// Groups are those of which it is a survivor, in order.
+	Groups []uint32 `json:"groups"`
+}
+
+// Choices are what an operator adds to the surveys.
+type Choices struct {
+	// Addresses are those of nodes that have moved, or that the cluster file lacks.
+	Addresses []topology.Node `json:"addresses,omitempty"`
+	// Keep has the ids of decisions, as admin.ChoiceID gives them: at most one of each slot that was decided twice.
+	Keep []string `json:"keep,omitempty"`
+}
+
+// NewPlan plans the recovery of the cluster that file describes. Each call draws another id.
+func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Report, error) {
+	surveys = slices.SortedFunc(slices.Values(surveys), func(a, b *Survey) int { return strings.Compare(a.Node, b.Node) })
+	old, version, err := newestMap(file, surveys)
+	if err != nil {
+		return nil, nil, err
+	}
+	p, conflicts := &Plan{From: file.Cluster.String(), Choices: choices}, Records{}
+	var names []string
+	for _, s := range surveys {
+		if err := checkName(s, old, names, choices); err != nil {
+			return nil, nil, err
+		}
+		if i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.State.Identity == s.State.Identity }); i >= 0 {
+			return nil, nil, fmt.Errorf("one directory was surveyed as both %s and %s; each node needs its own", p.Disks[i].Node, s.Node)
+		}
+		empty := func(group uint32) bool { return s.Groups[group].Records+s.Groups[group].Salvaged == 0 }
+		p.Disks = append(p.Disks, Disk{s.Node, s.State, slices.DeleteFunc(slices.Sorted(maps.Keys(s.Groups)), empty)})
+		names = append(names, s.Node)
+		for slot, record := range s.Conflicts {
+			conflicts.merge(slot, record)
+		}
+	}
+	// The version is past every one that a survivor has a record of, so the slots of all later versions are untouched.
+	layout, err := old.Recovered(version+1, names, choices.Addresses)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w; --address NAME=HOST:PORT gives a node another address", err)
+	}
+	p.To, p.Map = layout.Cluster.String(), string(layout.Marshal())
+	if err := p.checkViable(layout); err != nil {
+		return nil, nil, err
+	}
+	if p.Kept, err = keep(conflicts, choices.Keep); err != nil {
+		return nil, nil, err
+	}
+	report, err := newReport(p, old, layout, surveys, conflicts)
+	return p, report, err
+}
+
+// Answers reports whether the plan was made for the same cluster, nodes and choices.
+func (p *Plan) Answers(file *topology.Map, nodes []string, choices Choices) bool {
+	return p.From == file.Cluster.String() && slices.Equal(p.Choices.Addresses, choices.Addresses) && slices.Equal(p.Choices.Keep, choices.Keep) &&
+		slices.EqualFunc(p.Disks, slices.Sorted(slices.Values(nodes)), func(d Disk, name string) bool { return d.Node == name })
+}
+
+// newestMap returns the newest of the file and the stored maps, and the greatest version that anything has a trace of.
+// Any version would be safe, since a recovery gives out all seats afresh, and finds survivors by their records.
+func newestMap(file *topology.Map, surveys []*Survey) (newest *topology.Map, version uint32, err error) {
+	newest, id := file, file.Cluster.String()
+	for _, s := range surveys {
+		// A directory that an abandoned plan was applied to still holds just what the old cluster left on it.
+		if s.Owner.Cluster != "" && s.Owner.Cluster != id && s.Unused != id {
+			return nil, 0, fmt.Errorf("the directory of %s belongs to cluster %s, and the cluster file to %s: "+
+				"use the newest cluster file, and survey an empty directory in place of any other cluster's", s.Node, s.Owner.Cluster, id)
+		}
+		for group := range s.Groups {
+			if int(group) >= len(file.Groups) {
+				return nil, 0, fmt.Errorf("the directory of %s holds group %d, which the cluster file lacks: restore the file", s.Node, group)
+			}
+		}
+		if version = max(version, s.LastVersion); s.Map == "" {
+			continue
+		}
+		stored, err := file.ParseVersion([]byte(s.Map))
+		if err != nil {
+			return nil, 0, fmt.Errorf("the map that %s has stored: %w", s.Node, err)
+		}
+		if stored.Cluster == file.Cluster && !stored.SameCluster(file) || len(stored.Groups) != len(file.Groups) {
+			return nil, 0, fmt.Errorf("the cluster file places groups differently from the one with which %s ran: restore the file", s.Node)
+		}
+		if stored.Version >= newest.Version {
+			newest = stored
+		}
+	}
+	return newest, max(version, newest.Version), nil
+}
+
+func checkName(s *Survey, old *topology.Map, taken []string, choices Choices) error {
+	_, member := old.NodeNamed(s.Node)
+	switch {
+	case slices.Contains(taken, s.Node):
+		return fmt.Errorf("there are two surveys of node %s: leave one out or, if the node has had two disks, survey the second as %[1]s-old", s.Node)
+	case member && s.Owner.Name != "" && s.Owner.Name != s.Node:
+		return fmt.Errorf("the directory that was surveyed as node %s is that of node %s", s.Node, s.Owner.Name)
+	case !member && !slices.ContainsFunc(choices.Addresses, func(n topology.Node) bool { return n.Name == s.Node }):
+		return fmt.Errorf("node %s is not a member. It must run until its records are merged, so add --address %[1]s=HOST:PORT", s.Node)
+	}
+	return nil
+}
+
+// groups returns how each group of the new map begins.
+func (p *Plan) groups(layout *topology.Map) []replica.Recovery {
+	groups := make([]replica.Recovery, len(layout.Groups))
+	var disks []replica.NodeID
+	for _, disk := range p.Disks {
+		n, _ := layout.NodeNamed(disk.Node)
+		disks = append(disks, n.ID)
+		for _, group := range disk.Groups {
+			groups[group].Survivors = append(groups[group].Survivors, n.ID)
+		}
+	}
+	for group, seats := range layout.Groups {
+		groups[group].Disks = disks
+		for i, seat := range seats {
+			groups[group].Holders[i] = replica.Incarnation{Term: seat.Term, Holder: seat.Node}
+		}
+	}
+	return groups
+}
+
+// checkViable refuses a plan after which some group could never vote.
+func (p *Plan) checkViable(layout *topology.Map) error {
+	stuck, absent := 0, map[string]bool{}
+	for _, group := range p.groups(layout) {
+		if holders, viable := group.Absent(); !viable {
+			stuck++
+			for _, id := range holders {
+				n, _ := layout.Node(id)
+				absent[n.Name] = true
+			}
+		}
+	}
+	if stuck > 0 {
+		return fmt.Errorf("a recovery needs a directory for most nodes of each group, and %s too few. Add those of %s; "+
+			"for a node that has lost its disk, survey the empty directory on which it will run",
+			count(stuck, "group has", "groups have"), strings.Join(slices.Sorted(maps.Keys(absent)), ", "))
+	}
+	return nil
+}
+
+// keep returns the records in which only the named decisions stand.
+func keep(conflicts Records, ids []string) (Records, error) {
+	choices := map[string]replica.Entry{}
+	for slot, record := range conflicts {
+		for _, decision := range record.Decisions() {
+			if kept, ok := record.Keep(decision); ok {
+				choices[admin.ChoiceID(slot, decision)] = replica.Entry{Slot: slot, Record: kept}
+			}
+		}
+	}
+	kept := Records{}
+	for _, id := range ids {
+		choice, found := choices[id]
+		if !found {
+			return nil, fmt.Errorf("no slot that was decided twice has a decision %q; without --keep, the plan lists them", id)
+		}
+		if earlier, chosen := kept[choice.Slot]; chosen && earlier != choice.Record {
+			return nil, fmt.Errorf("slot %q can keep only one decision", choice.Slot)
+		}
+		kept[choice.Slot] = choice.Record
+	}
+	return kept, nil
+}

@@ -1,0 +1,134 @@
+// Package recovery lets a stopped cluster go on under a new id, with whatever its disks still hold. It has three steps:
+//
+//   - survey.go: each data directory is read on its own machine, and described in a small file;
+//   - plan.go, report.go: the surveys together give one plan, which names the new id and each directory's exact state;
+//   - apply.go: the plan is applied to each directory, on its own machine.
+//
+// No record passes between machines here. The nodes merge each other's records when they start, by the rule in
+// core/replica/recovery.go.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// Survey describes one data directory. It holds no record, except those of slots that were decided twice.
+type Survey struct {
+	// Node is the name under which the directory is to go on.
+	Node  string      `json:"node"`
+	Owner store.Owner `json:"owner,omitzero"`
+	State store.State `json:"state"`
+	// Unused is the cluster that the directory was recovered from, if it has not voted since.
+	Unused string `json:"unused_since,omitempty"`
+	// Map is the newest cluster file that the node had stored, or of which it holds the decision.
+	Map string `json:"map,omitempty"`
+	// LastVersion is the greatest version of the map of whose slot the directory has a record.
+	LastVersion uint32              `json:"last_version"`
+	Groups      map[uint32]Holdings `json:"groups"`
+	Conflicts   Records             `json:"conflicts,omitempty"`
+
+	mapVersion uint32
+}
+
+// Holdings is what one directory has of one group.
+type Holdings struct {
+	// Header is the encoded replica.Header, if the database opens.
+	Header  []byte `json:"header,omitempty"`
+	Records uint64 `json:"records"`
+	// Salvaged counts the records in damaged files, where one slot may have several.
+	Salvaged uint64 `json:"salvaged,omitempty"`
+}
+
+// Take surveys a stopped node's directory, which may be empty or missing. It reads every record, to find damage. The
+// node can afterwards start under its old id as before.
+func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err error) {
+	if err := topology.CheckLabel(name, "a node"); err != nil {
+		return nil, err
+	}
+	dir, err := store.LockStopped(opts)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, dir.Close()) }()
+
+	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Conflicts: Records{}}
+	voted := true
+	s.State, err = dir.Examine(func(db *store.Store) (err error) {
+		if voted, err = s.read(db); err != nil {
+			return err
+		}
+		return db.Scrub(ctx, 0)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", opts.Dir, err)
+	}
+	if s.State.Damage != "" {
+		clear(s.Groups) // the headers speak for records that may be lost
+	}
+	for _, r := range dir.Recoveries {
+		if r.To == dir.Owner.Cluster && !(r.Ended && voted) {
+			s.Unused = r.From
+		}
+	}
+	return s, dir.Salvage(ctx, s.State, func(group uint32, entries []replica.Entry) error {
+		held := s.Groups[group]
+		held.Salvaged += uint64(len(entries))
+		s.Groups[group] = held
+		for _, entry := range entries {
+			s.note(entry)
+		}
+		return nil
+	})
+}
+
+// read describes a database that has opened, and reports whether any of its replicas may have voted.
+func (s *Survey) read(db *store.Store) (voted bool, err error) {
+	file, err := db.Meta(node.StoredMap)
+	if err != nil {
+		return true, err
+	}
+	s.noteMap(string(file))
+	for _, id := range db.Groups() {
+		group := db.Group(id)
+		header, evidence := group.Saved()
+		header.Standing, header.Cursors = max(header.Standing, evidence), [paxos.MaxSeats]replica.Cursor{}
+		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count()}
+		voted = voted || header.Remains() == replica.AllRemains
+		if err := cmp.Or(group.Scan(node.MapSlotPrefix, "", s.note), group.ScanConflicts("", s.note)); err != nil {
+			return true, err
+		}
+	}
+	return voted, nil
+}
+
+// note looks for the two kinds of record that a plan must know of. It always returns true, so that a scan goes on.
+func (s *Survey) note(entry replica.Entry) bool {
+	if digits, isMap := strings.CutPrefix(entry.Slot, node.MapSlotPrefix); isMap {
+		version, _ := strconv.ParseUint(digits, 10, 32) // only nodes can name such a slot
+		s.LastVersion = max(s.LastVersion, uint32(version))
+		if entry.Record.Decided && uint32(version) > s.mapVersion {
+			s.noteMap(entry.Record.Proposal.Value)
+		}
+	} else if entry.Record.Conflicted() {
+		s.Conflicts.merge(entry.Slot, entry.Record)
+	}
+	return true
+}
+
+// noteMap keeps the newest map. File is empty if the store has no map, or a version was decided twice.
+func (s *Survey) noteMap(file string) {
+	if layout, err := topology.Parse([]byte(file)); err == nil && layout.Version >= s.mapVersion {
+		s.Map, s.mapVersion = file, layout.Version
+	}
+}
