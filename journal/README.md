@@ -100,6 +100,8 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 |---|---|---|
 | [Who may decide](who-may-decide.md) | Every way to propose passes one check of rights, and a win belongs to an identity | TLS handshakes will slow the first second of a run. |
 | [Sharing a cluster](sharing-a-cluster.md) | A flood over its rate is refused late, and then left unread: another tenant's p99 is 4 to 8 ms, not 70 | A late refusal will do for any flood. |
+| [A client knows its cluster and its identity](a-client-knows-its-cluster.md) | The credential or a setting names the cluster, and the election among endpoints is gone | Endpoints that agree are the right ones. |
+| [Pacing batches](pacing-batches.md) | Under a rate limit all 1,000 calls of a batch are answered, not 43 | A timeout for each call is enough. |
 | [Clients for other languages](client-packages.md) | Three packages on plain HTTP/2 hide a frozen node in about 30 ms | One free hedge a second is too little to matter. |
 | [The packages in ordinary set-ups](packages-in-ordinary-set-ups.md) | One cluster and identity for life, a node for each address of a name, and a batch whose timeout counts from its last answer | A certificate always names its identity. |
 | [Doing something once](doing-something-once.md) | A run's result and its takeover compete for one slot, so a superseded owner can record nothing | none recorded |
