@@ -16,16 +16,6 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
-func TestKnownIssueAProxyThatMergesSlashesGivesANameTwoWinners(t *testing.T) {
-	c := startCluster(t, local.Config{Nodes: 3})
-	address, _ := c.startProxy(t, "nginx.conf", "proxy_pass https://verdict;", "proxy_pass https://verdict/;")
-	var broken error
-	if c.put(t, address, "a//b") == http.StatusCreated && c.put(t, c.Nodes[0].Addr, "a//b") == http.StatusCreated {
-		broken = errors.New("a//b was won through the proxy, and again without it")
-	}
-	known.Issue(t, broken)
-}
-
 // The nginx of these tests has one worker. Whether that falls behind depends on the machine.
 func TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage(t *testing.T) {
 	staysBehind(t, "nginx.conf", "pause", "resume")

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
@@ -292,6 +293,15 @@ func TestAnNginxThatCleansPathsMakesCallsFailRatherThanDecide(t *testing.T) {
 	c.holds("curl/b").is(t, "value", "v")
 }
 
+func TestAProxyThatMergesSlashesGivesPlainCallersNoSecondWinner(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	address, _ := c.startProxy(t, "nginx.conf", "proxy_pass https://verdict;", "proxy_pass https://verdict/;")
+	if through, direct := c.put(t, address, "a//b"), c.put(t, c.Nodes[0].Addr, "a//b"); through != http.StatusCreated || direct != http.StatusBadRequest {
+		t.Errorf("a//b got %d through the proxy, and %d without it", through, direct)
+	}
+	c.holds("a//b").is(t, "Undecided")
+}
+
 func startNginxBeforeAFront(t *testing.T) (*cluster, *front, string) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	f := c.startFront(t)
@@ -428,9 +438,10 @@ func TestTheShippedProxiesDecideNothingThatANodeRefuses(t *testing.T) {
 				})
 			})
 		}
-		inHTTP1("1.0", "Content-Length: 5\r\n", "hello")(t, c, address, way+"//x/../1.0")
+		again := func(rest string) string { return base64.RawURLEncoding.EncodeToString([]byte(way + rest)) }
+		inHTTP1("1.0", "Content-Length: 5\r\nVerdict-Slot: "+again("//x/../1.0")+"\r\n", "hello")(t, c, address, way+"//x/../1.0")
 		c.holds(way+"//x/../1.0").is(t, "value", "hello")
-		inHTTP2(nil, "hel", "lo")(t, c, address, way+"//x/../2")
+		inHTTP2([]string{"verdict-slot", again("//x/../2")}, "hel", "lo")(t, c, address, way+"//x/../2")
 		c.holds(way+"//x/../2").is(t, "value", "hello")
 		zero := []string{"content-length", "0"}
 		for i, empty := range []proposer{inHTTP1("1.1", "Content-Length: 0\r\n", ""), inHTTP2(nil), inHTTP2(zero), inHTTP2(zero, "")} {
