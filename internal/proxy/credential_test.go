@@ -97,6 +97,34 @@ func TestAProxyOutlivesTheRevocationOfTheCertificateThatItBeganWith(t *testing.T
 	serves()
 }
 
+func TestARunningClientTakesNoMoreAnswersFromNodesThatItsOwnFileRevokes(t *testing.T) {
+	o, dir := startTenant(t), t.TempDir()
+	o.check(os.Symlink(filepath.Join(o.certs, access.CAFile), filepath.Join(dir, access.CAFile)))
+	file, _ := o.issue("billing")
+	c, err := client.FromSettings(client.Settings{Endpoints: strings.Join(o.cluster.Endpoints(), ","), CA: filepath.Join(dir, access.CAFile), Credential: file})
+	o.check(err)
+	defer c.Close()
+	_, err = c.ListPage(t.Context(), client.ListQuery{})
+	o.check(errors.Join(err, c.Ping(t.Context())))
+
+	revoked := "revoked:\n"
+	for _, n := range o.cluster.Nodes {
+		revoked += "- " + o.holderOf(filepath.Join(o.certs, "node-"+n.Name+".pem")).TLS.Certificates[0].Leaf.SerialNumber.Text(16) + "\n"
+	}
+	o.check(os.WriteFile(filepath.Join(dir, access.AccessFile), []byte(revoked), 0o600))
+	time.Sleep(2 * access.RecheckPeriod) // which is what the manual allows
+	for name, ask := range map[string]func(context.Context) error{
+		"a stream":  c.Ping,
+		"a listing": func(ctx context.Context) error { _, err := c.ListPage(ctx, client.ListQuery{}); return err },
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		if err := ask(ctx); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("over %s, the error is %v", name, err)
+		}
+		cancel()
+	}
+}
+
 func TestARetryWinsAgainAfterTheCredentialHasBecomeAnotherIdentitys(t *testing.T) {
 	o := startTenant(t)
 	file, _ := o.issue("billing", "--token")

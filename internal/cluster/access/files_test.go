@@ -98,6 +98,7 @@ func TestCertificatesAreReadAsOtherAuthoritiesWriteThem(t *testing.T) {
 		"root first":   func(b ...string) string { slices.Reverse(b); return strings.Join(b, "") },
 		"text between": func(b ...string) string { return "Bag Attributes\n" + strings.Join(b, "\n\nsubject=CN = x\n") },
 		"CRLF":         func(b ...string) string { return strings.ReplaceAll(strings.Join(b, ""), "\n", "\r\n") },
+		"CR":           func(b ...string) string { return strings.ReplaceAll(strings.Join(b, ""), "\n", "\r") },
 		"a mark each":  func(b ...string) string { return "\uFEFF" + strings.Join(b, "\uFEFF") },
 		"no line ends": func(b ...string) string {
 			return strings.ReplaceAll(strings.TrimSpace(strings.Join(b, "")), "-\n-", "--")

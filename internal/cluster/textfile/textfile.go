@@ -15,14 +15,17 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// Read returns a file's text in UTF-8. A byte order mark, as Windows tools write, says how the file is encoded, and is dropped.
+// Read returns a file's text in UTF-8, with \n for line ends. A byte order mark, as Windows tools write,
+// says how the file is encoded, and is dropped.
 func Read(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
 		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	}
-	return content, err
+	return []byte(lineEnds.Replace(string(content))), err
 }
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // DecodeYAML refuses a field that the target does not have. Its errors speak of the file, and not of Go's types.
 func DecodeYAML(text []byte, target any) error {
