@@ -32,6 +32,14 @@ when a replica claims. A random number in the store is one entry for each node.
 be emptied by a forced upgrade. The job is no hook: with `--wait`, Helm runs a post-install hook only once the pods are ready, which they are not before it has run.
 A release from an earlier chart has run and has no record, so there the job only records.
 
+## What it costs
+
+| on a busy machine | |
+|---|---|
+| five nodes and 200 groups, on three cores | all are ready 0.33 s after the command begins (three runs) |
+| a node of those while it waits | 2% of a core |
+| `verdict dev --nodes 1000`, with the data in memory | 6.2 s until all have started and are recorded, and 2.6 s more until all are ready (one run). A rerun takes 0.24 s |
+
 ## What went
 
 The clock, the time inside the cluster's id, the line in the cluster file, and the rule that asked other groups. That rule was the last user of "gone", a seat that no replica

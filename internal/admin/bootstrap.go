@@ -51,7 +51,7 @@ type Bootstrap struct {
 
 // Run returns once every group has formed and the record says so. It reports whether it gave any permit.
 func (b Bootstrap) Run(ctx context.Context) (founded bool, err error) {
-	f := &founding{Bootstrap: b, client: Client{Access: b.Access, Cluster: b.Map.Cluster.String(), Timeout: askPatience}}
+	f := &founding{Bootstrap: b}
 	last, since := wait{why: "no node has answered"}, time.Now()
 	for pause := 10 * time.Millisecond; ; pause = min(pause*5/4, time.Second) {
 		began := time.Now()
@@ -97,7 +97,6 @@ type wait struct {
 // founding is one run.
 type founding struct {
 	Bootstrap
-	client    Client
 	permitted bool
 
 	// These describe the present round.
@@ -112,7 +111,7 @@ func (f *founding) round(ctx context.Context) (_ wait, err error) {
 		return wait{}, err
 	}
 	// After the survey, so that the record of another run is seen whenever its groups are.
-	if f.record, err = readFounders(ctx, f.Record, f.client.Cluster); err != nil {
+	if f.record, err = readFounders(ctx, f.Record, f.Map.Cluster.String()); err != nil {
 		return wait{}, err
 	}
 	if f.record == nil && f.used == "" {
@@ -180,7 +179,7 @@ func (f *founding) survey(ctx context.Context) error {
 
 // followMap takes a later map from a node, since the members may have changed since the cluster file was written.
 func (f *founding) followMap(ctx context.Context, address string) bool {
-	file, err := f.client.call(ctx, http.MethodGet, address, mapPath, nil)
+	file, err := f.call(ctx, http.MethodGet, address, mapPath)
 	if err != nil {
 		return false
 	}
@@ -192,10 +191,16 @@ func (f *founding) followMap(ctx context.Context, address string) bool {
 	return true
 }
 
+// call may be used by many goroutines at once, which a [Client] may not.
+func (f *founding) call(ctx context.Context, method, address, path string) ([]byte, error) {
+	c := Client{Access: f.Access, Cluster: f.Map.Cluster.String(), Timeout: askPatience}
+	return c.call(ctx, method, address, path, nil)
+}
+
 func (f *founding) askEach(ctx context.Context, nodes []topology.Node, method string, path func(topology.Node) string) ([]node.Founding, []error) {
 	reports := make([]node.Founding, len(nodes))
 	return reports, each(nodes, func(i int, n topology.Node) (err error) {
-		reports[i], err = decode[node.Founding](f.client.call(ctx, method, n.Address, path(n), nil))
+		reports[i], err = decode[node.Founding](f.call(ctx, method, n.Address, path(n)))
 		return err
 	})
 }
@@ -237,14 +242,14 @@ func (f *founding) hint(err error) string {
 
 // recordDisks writes the record, and reads back whichever run's came first.
 func (f *founding) recordDisks(ctx context.Context) (err error) {
-	record := founders{Cluster: f.client.Cluster, Disks: map[string]replica.DiskID{}}
+	record := founders{Cluster: f.Map.Cluster.String(), Disks: map[string]replica.DiskID{}}
 	for _, n := range f.Map.Nodes {
 		record.Disks[n.Name] = f.reports[n.ID].Disk
 	}
 	if err := f.Record.Create(ctx, record.encode()); err != nil && !errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("cannot write the record of the founding, %s, so nothing was founded: %w", f.Record, err)
 	}
-	f.record, err = readFounders(ctx, f.Record, f.client.Cluster)
+	f.record, err = readFounders(ctx, f.Record, f.Map.Cluster.String())
 	return err
 }
 
@@ -313,7 +318,7 @@ func (f *founding) permit(ctx context.Context) error {
 // finish records that every group has formed.
 func (f *founding) finish(ctx context.Context) (_ wait, err error) {
 	if f.record == nil {
-		if err = f.Record.Create(ctx, founders{Cluster: f.client.Cluster, Formed: true}.encode()); errors.Is(err, fs.ErrExist) {
+		if err = f.Record.Create(ctx, founders{Cluster: f.Map.Cluster.String(), Formed: true}.encode()); errors.Is(err, fs.ErrExist) {
 			return wait{pending, "another run has just written the record"}, nil
 		}
 	} else if !f.record.Formed {
@@ -331,7 +336,7 @@ func (f *founding) finish(ctx context.Context) (_ wait, err error) {
 	if f.permitted {
 		seated := slices.DeleteFunc(slices.Clone(f.Map.Nodes), func(n topology.Node) bool { return len(f.reports[n.ID].Joined) == 0 })
 		errs := each(seated, func(_ int, n topology.Node) error {
-			_, err := f.client.call(ctx, http.MethodGet, n.Address, "/readyz", nil)
+			_, err := f.call(ctx, http.MethodGet, n.Address, "/readyz")
 			return err
 		})
 		if err := cmp.Or(errs...); err != nil {

@@ -2,7 +2,10 @@ package chaos_test
 
 import (
 	"encoding/xml"
+	"errors"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -76,6 +79,12 @@ func TestARunningClusterThatLosesItsDisksIsFoundOut(t *testing.T) {
 		localtest.Apply(t, cluster, "wipe", 0, 1, 2)
 		for _, n := range cluster.Nodes {
 			os.RemoveAll(n.CounterDir)
+		}
+		// Only a bootstrap that lacks its record makes a cluster answer after that.
+		localtest.Apply(t, cluster, "start", 0, 1, 2)
+		elsewhere := filepath.Join(t.TempDir(), "cluster.yaml")
+		if err := errors.Join(os.Link(cluster.File, elsewhere), exec.Command(localtest.Binary(t), "bootstrap", "--cluster", elsewhere).Run()); err != nil {
+			t.Error(err)
 		}
 		localtest.StartAll(t, cluster)
 	})
