@@ -1,13 +1,10 @@
 package server
 
 import (
-	"bytes"
 	"context"
-	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
-	"regexp"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -22,11 +19,7 @@ const (
 	MaxBatchBytes = 4 << 20
 )
 
-// The two paths differ in one thing: at the older, "value" and "key" hold base64.
-const (
-	batchPath       = "/v2/batch"
-	base64BatchPath = "/v1/batch"
-)
+const batchPath = "/v2/batch"
 
 // The problems of a batch, or of one call of it.
 var (
@@ -39,8 +32,6 @@ var (
 		`{"calls": [{"propose": {"slot": "a", "value": "text", "key": "k"}}, {"read": {"slot": "b"}}]}; nothing was proposed`, batchPath)
 	errKeyLentTwice = BadKey.Because(`another call proposes this value for this slot with the batch's Idempotency-Key; give each its own "key"`)
 	errNoValue      = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
-	errNotBase64    = BadRequest.Because(`at %s, "value" and "key" are padded base64, and this looks like text; `+
-		`send text to %s, which also takes "value_base64". Nothing was proposed`, base64BatchPath, batchPath)
 )
 
 // batchCall is one call of a batch: a request, or the problem that keeps it from being one.
@@ -76,8 +67,7 @@ func (h SlotHandler) serveBatch(ctx context.Context, w http.ResponseWriter, r *h
 		RefuseMethod(w, r, "POST")
 		return
 	}
-	inBase64 := r.URL.Path == base64BatchPath
-	calls, p := readBatch(w, r, inBase64)
+	calls, p := readBatch(w, r)
 	if p != nil {
 		p.ServeHTTP(w, r)
 		return
@@ -91,7 +81,7 @@ func (h SlotHandler) serveBatch(ctx context.Context, w http.ResponseWriter, r *h
 		if i > 0 {
 			io.WriteString(w, ",")
 		}
-		if json.MarshalWrite(w, resultOf(answer, inBase64)) != nil {
+		if json.MarshalWrite(w, resultOf(answer)) != nil {
 			panic(http.ErrAbortHandler) // the client has gone
 		}
 	}
@@ -100,7 +90,7 @@ func (h SlotHandler) serveBatch(ctx context.Context, w http.ResponseWriter, r *h
 
 // readBatch uses a decoder that refuses what encoding/json would repair: a name
 // given twice, or text that is not Unicode, which could make two slots one.
-func readBatch(w http.ResponseWriter, r *http.Request, inBase64 bool) ([]batchCall, *Problem) {
+func readBatch(w http.ResponseWriter, r *http.Request) ([]batchCall, *Problem) {
 	if r.URL.RawQuery != "" {
 		return nil, BadRequest.Because("a batch takes no query; nothing was proposed")
 	}
@@ -118,9 +108,7 @@ func readBatch(w http.ResponseWriter, r *http.Request, inBase64 bool) ([]batchCa
 	}
 	calls := make([]batchCall, len(batch.Calls))
 	for i, call := range batch.Calls {
-		if calls[i] = call.decode(inBase64); calls[i].Problem == errNotBase64 {
-			return nil, errNotBase64 // refuse the whole batch: its other calls may hold plain text that happens to be valid base64
-		}
+		calls[i] = call.decode()
 	}
 	key, p := keyOf(r)
 	if key != "" {
@@ -184,7 +172,7 @@ func (calls *jsonCalls) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	return err
 }
 
-func (c jsonCall) decode(inBase64 bool) batchCall {
+func (c jsonCall) decode() batchCall {
 	switch {
 	case (c.Propose == nil) == (c.Read == nil):
 		return batchCall{Problem: errNeitherCall}
@@ -195,22 +183,19 @@ func (c jsonCall) decode(inBase64 bool) batchCall {
 	}
 	in := c.Propose
 	call := batchCall{Request: node.Request{Slot: in.Slot, Propose: true}}
-	if in.Value == nil && in.ValueBase64 == nil && !inBase64 {
+	if in.Value == nil && in.ValueBase64 == nil {
 		call.Problem = errNoValue
 		return call
 	}
 	proposal := &call.Request.Proposal
-	if proposal.Value, call.Problem = decodeBytes(in.Value, in.ValueBase64, inBase64); call.Problem == nil {
-		proposal.Key, call.Problem = decodeBytes(in.Key, in.KeyBase64, inBase64)
+	if proposal.Value, call.Problem = decodeBytes(in.Value, in.ValueBase64); call.Problem == nil {
+		proposal.Key, call.Problem = decodeBytes(in.Key, in.KeyBase64)
 	}
 	return call
 }
 
-// word matches the likes of void, Paid, VOID, worker01 and 2027. It leaves out "AA", which is how a zero byte begins.
-var word = regexp.MustCompile(`^([A-Z]?[a-z]+|A[B-Z][A-Z]*|[B-Z][A-Z]*)?[0-9]*$`)
-
 // decodeBytes returns what a field holds, or its twin that ends in _base64.
-func decodeBytes(text *string, binary *[]byte, inBase64 bool) (string, *Problem) {
+func decodeBytes(text *string, binary *[]byte) (string, *Problem) {
 	switch {
 	case text != nil && binary != nil:
 		return "", errNoValue
@@ -218,19 +203,8 @@ func decodeBytes(text *string, binary *[]byte, inBase64 bool) (string, *Problem)
 		return string(*binary), nil
 	case text == nil:
 		return "", nil
-	case !inBase64:
-		return *text, nil
 	}
-	// A word such as "void" happens to be base64, of three bytes that nobody meant.
-	decoded, err := base64.StdEncoding.Strict().DecodeString(*text)
-	if err != nil || word.MatchString(*text) && !isPrintable(decoded) {
-		return "", errNotBase64
-	}
-	return string(decoded), nil
-}
-
-func isPrintable(b []byte) bool {
-	return !bytes.ContainsFunc(b, func(r rune) bool { return r < ' ' || r == utf8.RuneError })
+	return *text, nil
 }
 
 type jsonResult struct {
@@ -246,14 +220,12 @@ type jsonValue struct {
 	Decided     *bool   `json:"decided,omitzero"`
 }
 
-func resultOf(answer Answer, inBase64 bool) jsonResult {
+func resultOf(answer Answer) jsonResult {
 	if answer.Problem != nil {
 		return jsonResult{Problem: jsontext.Value(answer.Problem.body)}
 	}
 	var out jsonValue
 	switch value := answer.Result.Value; {
-	case inBase64:
-		out.Value = new(base64.StdEncoding.EncodeToString([]byte(value)))
 	case utf8.ValidString(value):
 		out.Value = &value
 	default:

@@ -15,7 +15,7 @@ import (
 
 func (m *member) batch(body string) answer {
 	m.t.Helper()
-	return m.ask(head("POST", "/v1/batch", fmt.Sprint("Content-Length: ", len(body))) + body)
+	return m.ask(head("POST", "/v2/batch", fmt.Sprint("Content-Length: ", len(body))) + body)
 }
 
 func TestEachCallOfABatchGetsItsOwnResult(t *testing.T) {
@@ -24,17 +24,17 @@ func TestEachCallOfABatchGetsItsOwnResult(t *testing.T) {
 	a.propose("old", "alice", "Idempotency-Key: k1").is(201, "alice")
 
 	got := b.batch(`{"calls": [
-		{"propose": {"slot": "new", "value": "Ym9i"}},
-		{"propose": {"slot": "old", "value": "Ym9i"}},
-		{"propose": {"slot": "old", "value": "YWxpY2U=", "key": "azE="}},
+		{"propose": {"slot": "new", "value": "bob"}},
+		{"propose": {"slot": "old", "value": "bob"}},
+		{"propose": {"slot": "old", "value": "alice", "key": "k1"}},
 		{"read": {"slot": "old"}},
 		{"read": {"slot": "never"}},
 		{"read": {"slot": ""}}]}`)
 	want := `{"results": [
-		{"propose": {"value": "Ym9i", "won": true}},
-		{"propose": {"value": "YWxpY2U=", "won": false}},
-		{"propose": {"value": "YWxpY2U=", "won": true}},
-		{"read": {"value": "YWxpY2U=", "decided": true}},
+		{"propose": {"value": "bob", "won": true}},
+		{"propose": {"value": "alice", "won": false}},
+		{"propose": {"value": "alice", "won": true}},
+		{"read": {"value": "alice", "decided": true}},
 		{"read": {"value": "", "decided": false}},
 		{"problem": {"type": "urn:verdict:problem:bad-name", "title": "Bad slot name", "status": 400,
 			"detail": "the slot's name is empty; use 1 to 512 bytes"}}]}`
@@ -48,7 +48,7 @@ func TestEachCallOfABatchGetsItsOwnResult(t *testing.T) {
 
 	b.batch(`{"calls": [{"read": {"slot": "never", "wait": "5s"}}]}`).has("urn:verdict:problem:bad-wait")
 	b.batch(`{"calls": [{}]}`).has("urn:verdict:problem:bad-request")
-	b.batch(`{"calls": [{"propose": {"slot": "typo", "valeu": "Ym9i"}}]}`).isProblem(400, "bad-request")
+	b.batch(`{"calls": [{"propose": {"slot": "typo", "valeu": "bob"}}]}`).isProblem(400, "bad-request")
 	a.read("typo").isProblem(404, "undecided")
 }
 
@@ -147,15 +147,13 @@ func TestABatchLendsItsKeyToTheProposalsThatHaveNone(t *testing.T) {
 	})
 }
 
-func TestTheBatchInBase64RefusesText(t *testing.T) {
-	t.Parallel()
-	a, _, _ := startCluster(t)
-	for _, text := range []string{"void", "yes", "approved", "worker-a", "worker01", "Paid", "VOID", "APPROVED", "Worker01", "2027"} {
-		a.batch(fmt.Sprintf(`{"calls": [{"propose": {"slot": "free", "value": %q}}]}`, text)).isProblem(400, "bad-request")
-	}
-	a.read("free").isProblem(404, "undecided")
-	a.batch(`{"calls": [{"propose": {"slot": "bytes", "value": "/wAB"}}]}`).has(`"won":true`)
-	a.read("bytes").is(200, "\xff\x00\x01")
-	a.batch(`{"calls": [{"propose": {"slot": "zeros", "value": "AAAA"}}, {"propose": {"slot": "empty", "value": ""}}]}`).has(`"won":true`)
-	a.batch(`{"calls": [{"propose": {"slot": "word", "value_base64": "VOID"}}]}`).has(`"won":true`)
+// "worker/1" is valid base64 too.
+func TestNoBatchTakesTextForBase64(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, ask asker) {
+		const body = `{"calls": [{"propose": {"slot": "owner", "value": "worker/1"}}]}`
+		ask("POST", "/v1/batch", body).isProblem(404, "no-such-route")
+		ask("GET", "/v1/slots/owner", "").isProblem(404, "undecided")
+		ask("POST", "/v2/batch", body).has(`"won":true`)
+		ask("GET", "/v1/slots/owner", "").is(200, "worker/1")
+	})
 }

@@ -91,7 +91,7 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	admin := l.members[0].as(l.token("admin", access.Rights{Admin: true}, tomorrow))
 	observer := l.members[0].as(l.token("observer", access.Rights{Observe: true}, tomorrow))
 	l.start()
-	forUsers := []string{"GET /livez", "GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v1/batch", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
+	forUsers := []string{"GET /livez", "GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
 	forObservers := append([]string{"GET /v1/status", "GET /v1/overview"}, forUsers...)
 	for _, pattern := range server.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions"

@@ -51,7 +51,7 @@ func TestEveryWayInReportsConflictingDecisions(t *testing.T) {
 		}
 	}
 	batch := `{"calls": [{"read": {"slot": "twice"}}]}`
-	if got := a.ask(head("POST", "/v1/batch", fmt.Sprint("Content-Length: ", len(batch))) + batch); !strings.Contains(got.body, problem) {
+	if got := a.ask(head("POST", "/v2/batch", fmt.Sprint("Content-Length: ", len(batch))) + batch); !strings.Contains(got.body, problem) {
 		t.Errorf("a batch: %s", got.body)
 	}
 	_, err := verdictv1.NewVerdictServiceClient(a.dialGRPC()).Read(t.Context(), &verdictv1.ReadRequest{Slot: "twice"})

@@ -22,7 +22,7 @@ func TestEveryAnswerNamesItsClusterAndARequestForAnotherIsRefused(t *testing.T) 
 		ask("GET", "/v1/slots/other", "", "Verdict-Cluster: "+id).isProblem(404, "undecided")
 		for _, request := range [][3]string{
 			{"PUT", "/v1/slots/s", "value"}, {"GET", "/v1/slots/s"}, {"GET", "/v1/slots/none"}, {"GET", "/v1/decisions"},
-			{"POST", "/v2/batch", `{"calls": []}`}, {"POST", "/v1/batch", `{"calls": []}`}, {"GET", "/readyz"}, {"GET", "/v1/"},
+			{"POST", "/v2/batch", `{"calls": []}`}, {"GET", "/readyz"}, {"GET", "/v1/"},
 		} {
 			got := ask(request[0], request[1], request[2])
 			if named := got.Header.Get("Verdict-Cluster"); named != id {

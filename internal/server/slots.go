@@ -60,13 +60,13 @@ type SlotHandler struct {
 
 // slotPatterns returns a SlotHandler's routes, in the syntax of ServeMux.
 func slotPatterns() []string {
-	return []string{"GET " + slotsPath + "/{name}", "PUT " + slotsPath + "/{name}", "POST " + base64BatchPath, "POST " + batchPath}
+	return []string{"GET " + slotsPath + "/{name}", "PUT " + slotsPath + "/{name}", "POST " + batchPath}
 }
 
 // isSlotRequest reports whether r is for one of a SlotHandler's paths.
 func isSlotRequest(r *http.Request) bool {
 	_, _, slot := cutSlotTarget(r.RequestURI)
-	return slot || r.URL.Path == batchPath || r.URL.Path == base64BatchPath
+	return slot || r.URL.Path == batchPath
 }
 
 // ErrNoSuchRoute is the problem of a path that nothing serves.

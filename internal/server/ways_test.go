@@ -42,9 +42,9 @@ func overHTTPBatch(m *member, propose bool, slot, key string) int {
 	encode := func(s string) string { return base64.StdEncoding.EncodeToString([]byte(s)) }
 	body := fmt.Sprintf(`{"calls": [{"read": {"slot": %q}}]}`, slot)
 	if propose {
-		body = fmt.Sprintf(`{"calls": [{"propose": {"slot": %q, "key": %q, "value": %q}}]}`, slot, encode(key), encode(secretValue))
+		body = fmt.Sprintf(`{"calls": [{"propose": {"slot": %q, "key_base64": %q, "value_base64": %q}}]}`, slot, encode(key), encode(secretValue))
 	}
-	got := m.ask(head("POST", "/v1/batch", fmt.Sprint("Content-Length: ", len(body))) + body)
+	got := m.ask(head("POST", "/v2/batch", fmt.Sprint("Content-Length: ", len(body))) + body)
 	var answer struct {
 		Results []struct {
 			Propose struct{ Won bool }

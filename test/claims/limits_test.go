@@ -26,7 +26,7 @@ func TestWhatIsTooLargeIsRefused(t *testing.T) {
 	}
 	app.ask(200, "GET", slots+"s?wait=24h", "", "")
 	app.ask(400, "GET", slots+"s?wait=24h1s", "", "")
-	app.ask(400, "POST", "/v1/batch", "", `{"calls":[`+strings.Repeat(" ", 4<<20)+`{"propose":{"slot":"t"}}]}`)
+	app.ask(400, "POST", "/v2/batch", "", `{"calls":[`+strings.Repeat(" ", 4<<20)+`{"propose":{"slot":"t"}}]}`)
 	app.ask(404, "GET", slots+"t", "", "")
 }
 

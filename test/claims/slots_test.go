@@ -70,7 +70,7 @@ func TestWhatIsRejectedChangesNothing(t *testing.T) {
 	app.ask(400, "PUT", slots+"s", longKey, "v")
 	app.ask(400, "GET", slots+"s?wait=soon", "", "")
 	app.ask(405, "DELETE", slots+"s", "", "")
-	app.ask(400, "POST", "/v1/batch", "", `{"calls":[`+strings.Repeat(`{"propose":{"slot":"s"}},`, 1000)+`{"propose":{"slot":"s"}}]}`)
+	app.ask(400, "POST", "/v2/batch", "", `{"calls":[`+strings.Repeat(`{"propose":{"slot":"s"}},`, 1000)+`{"propose":{"slot":"s"}}]}`)
 	if strings.Contains(app.ask(404, "GET", "/v1/nothing", "", ""), "undecided") {
 		t.Error("a missing route is called undecided")
 	}

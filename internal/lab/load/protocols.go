@@ -30,20 +30,20 @@ func (b Batches) Ask(ctx context.Context, r *workload.Request) Answer {
 func (h *HTTP) Batch(ctx context.Context, requests []workload.Request) []Answer {
 	type call struct {
 		Slot  string `json:"slot"`
-		Value []byte `json:"value,omitempty"`
-		Key   []byte `json:"key,omitempty"`
+		Value []byte `json:"value_base64,omitzero"`
+		Key   []byte `json:"key_base64,omitempty"`
 	}
 	calls := make([]map[string]call, len(requests))
 	for i, r := range requests {
 		if r.Kind == workload.Read {
 			calls[i] = map[string]call{"read": {Slot: r.Slot}}
 		} else {
-			calls[i] = map[string]call{"propose": {r.Slot, r.Value, []byte(r.Key)}}
+			calls[i] = map[string]call{"propose": {r.Slot, append([]byte{}, r.Value...), []byte(r.Key)}}
 		}
 	}
 	text, _ := json.Marshal(map[string]any{"calls": calls}) // strings and bytes always encode
 	resp, body, err := h.roundTrip(ctx, func(out []byte) []byte {
-		out = h.appendCommonHeaders(append(out, "POST /v1/batch"...))
+		out = h.appendCommonHeaders(append(out, "POST /v2/batch"...))
 		return fmt.Appendf(out, "\r\nContent-Length: %d\r\n\r\n%s", len(text), text)
 	})
 	all := func(a Answer) []Answer { return slices.Repeat([]Answer{a}, len(requests)) }
@@ -65,21 +65,26 @@ func (h *HTTP) Batch(ctx context.Context, requests []workload.Request) []Answer 
 }
 
 type batchResult struct {
-	Propose, Read *struct {
-		Value        []byte
-		Won, Decided bool
-	}
-	Problem *problem
+	Propose, Read *batchValue
+	Problem       *problem
 }
+
+type batchValue struct {
+	Text         string `json:"value"`
+	Binary       []byte `json:"value_base64"`
+	Won, Decided bool
+}
+
+func (v *batchValue) bytes() []byte { return append([]byte(v.Text), v.Binary...) }
 
 func (r batchResult) answer(read bool) Answer {
 	switch p := r.Problem; {
 	case p != nil:
 		return Answer{Outcome: Refused, Status: p.Status, Err: fmt.Errorf("HTTP %d: %s", p.Status, p.Detail), Malformed: p.check()}
 	case !read && r.Propose != nil:
-		return proposalAnswer(r.Propose.Value, r.Propose.Won)
+		return proposalAnswer(r.Propose.bytes(), r.Propose.Won)
 	case read && r.Read != nil:
-		return readAnswer(r.Read.Value, r.Read.Decided)
+		return readAnswer(r.Read.bytes(), r.Read.Decided)
 	}
 	return malformed(errors.New("a result is not of its call's kind"))
 }
