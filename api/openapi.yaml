@@ -94,25 +94,6 @@ paths:
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
-  /v1/batch:
-    post:
-      operationId: batchInBase64
-      deprecated: true
-      summary: The same as /v2/batch, but `value` and `key` hold base64, in requests and in answers
-      description: It refuses a batch in which one of them looks like text, such as `void`.
-      requestBody:
-        required: true
-        content:
-          application/json: {schema: {type: object}}
-      responses:
-        "401": {$ref: "#/components/responses/Unauthenticated"}
-        "200":
-          description: One result for each call, in the same order.
-          content:
-            application/json: {schema: {type: object}}
-        "400": {$ref: "#/components/responses/Invalid"}
-        "429": {$ref: "#/components/responses/Overloaded"}
-
   /v2/batch:
     post:
       operationId: batch
@@ -331,7 +312,6 @@ paths:
         - {name: group, in: query, required: true, description: From 0., schema: {type: integer}}
         - {name: prefix, in: query, schema: {type: string}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
-        - {name: plain_keys, in: query, description: "Give `true` for a backup. Without it no decision has `plain_key`, which release 0.1.0 cannot read.", schema: {type: boolean}}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}

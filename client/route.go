@@ -159,7 +159,7 @@ func (l *link) refreshMap(version uint32, now time.Time) {
 	c.mapAskedAt = now
 	l.request(stream.Call{Kind: stream.GetMap}, func(reply stream.Reply, _ time.Duration) {
 		go func() { // a large map takes too long to parse under the lock
-			if m, err := topology.Parse([]byte(reply.Value)); err == nil {
+			if m, err := topology.ParseForRouting([]byte(reply.Value)); err == nil {
 				c.adopt(m)
 			}
 		}()

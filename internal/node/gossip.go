@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -80,8 +79,8 @@ func (n *Node) learn(file []byte) error {
 		}
 	} else if layout.Version <= n.Map().Version {
 		return nil
-	} else if !layout.SameCluster(n.Map()) {
-		return fmt.Errorf("version %d of the map is of another cluster, or has other groups", layout.Version)
+	} else if err := n.Map().CheckLater(layout); err != nil {
+		return err
 	}
 	n.adopt(layout)
 	return nil

@@ -4,26 +4,21 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // An edit of a founding file changes its fingerprint, which is computed from it. A later file only quotes that
-// fingerprint, so it also carries a checksum of all that must not be edited. The checksum stands in a comment,
-// since release 0.1.0 refuses a field that it does not know. It catches a mistake early. Anybody can
-// compute it, so a node does not believe a file for it (node/clusterfile.go).
-
-var checksumPattern = regexp.MustCompile(`(?m)^\s*# checksum: (\w*)`)
+// fingerprint, so it also carries a checksum of all that must not be edited. That catches a mistake early. Anybody can
+// compute a checksum, so a node does not believe a file for it (node/clusterfile.go).
 
 // ChecksumLine returns the line that shows a file of this map to be unedited.
-func (m *Map) ChecksumLine() string { return "# checksum: " + m.checksum() }
+func (m *Map) ChecksumLine() string { return fmt.Sprintf("checksum: %q", m.checksum()) }
 
 // verify compares the map with the checksum in the file from which it was read.
-func (m *Map) verify(file []byte) error {
-	found := checksumPattern.FindSubmatch(file)
-	if found != nil && string(found[1]) != m.checksum() {
+func (m *Map) verify(checksum string) error {
+	if checksum != m.checksum() {
 		return errors.New("more than its addresses has been edited; get it again with `verdict node map`")
 	}
 	return nil

@@ -26,6 +26,7 @@ func TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {
 		"a hand-over done": strings.ReplaceAll(file, `"n1>`, `"`),
 		"nobody leaving":   strings.Replace(file, ", leaving: true", "", 1),
 		"another removed":  strings.Replace(file, `["n6"]`, `["n7"]`, 1),
+		"no checksum":      strings.Replace(file, m.ChecksumLine(), "", 1),
 		"another name":     strings.ReplaceAll(file, `"n2`, `"m2`),
 		"another zone":     strings.Replace(file, `"z1"`, `"z2"`, 1),
 		"another home":     strings.Replace(file, `"eu/"`, `"us/"`, 1),
@@ -40,11 +41,28 @@ func TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {
 	}
 }
 
-func TestALaterFileWithoutItsChecksumIsRead(t *testing.T) {
+func TestAFileOfFormat1IsRaisedAndCheckedByItsCommentIfItHasOne(t *testing.T) {
 	m := later(t)
-	_, err := topology.Parse(bytes.Replace(m.Marshal(), []byte(m.ChecksumLine()), nil, 1))
-	if err != nil {
-		t.Errorf("it is not: %v", err)
+	for comment, valid := range map[string]bool{"": true, "# " + strings.ReplaceAll(m.ChecksumLine(), `"`, ""): true, "# checksum: 00": false} {
+		old := strings.NewReplacer("format: 2", "format: 1", m.ChecksumLine(), comment).Replace(string(m.Marshal()))
+		if read, err := topology.Parse([]byte(old)); (err == nil) != valid || valid && !bytes.Equal(read.Marshal(), m.Marshal()) {
+			t.Errorf("with %q: %v, %v", comment, read, err)
+		}
+	}
+}
+
+func TestOnlyAClientReadsALaterLevelAndNoMapLowersIt(t *testing.T) {
+	m := later(t)
+	file := []byte(strings.NewReplacer("format: 2", "format: 3\nsealed: [a/]", "{id: 2,", "{id: 2, spare: true,").Replace(string(m.Marshal())))
+	if _, err := m.ParseVersion(file); err == nil || !strings.Contains(err.Error(), "upgrade verdict") {
+		t.Errorf("a node gets %v", err)
+	}
+	raised, err := topology.ParseForRouting(file)
+	if err != nil || raised.Locate("eu/1") != m.Locate("eu/1") || !raised.SamePlacement(m) {
+		t.Fatalf("a client gets %v, %v", raised, err)
+	}
+	if up, down := m.CheckLater(raised), raised.CheckLater(m); up != nil || down == nil {
+		t.Errorf("raising the level gives %v, and lowering it %v", up, down)
 	}
 }
 

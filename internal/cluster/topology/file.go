@@ -7,14 +7,9 @@ import (
 	"strconv"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
-
-// fileFormat is the version of the cluster file's syntax.
-const fileFormat = 1
 
 // file is the cluster file as YAML sees it. It has the placement written out,
 // so that a later release may place new clusters differently.
@@ -23,6 +18,7 @@ type file struct {
 	Cluster     string
 	Version     uint32
 	Fingerprint string
+	Checksum    string
 	Nodes       []Node
 	Removed     []string
 	Homes       []HomeRule
@@ -34,7 +30,7 @@ type file struct {
 // Marshal returns the cluster file. Equal maps give equal bytes.
 func (m *Map) Marshal() []byte {
 	b := []byte("# A Verdict cluster. Only addresses may be edited; `verdict node` changes the members, and `verdict home` the home rules.\n")
-	b = fmt.Appendf(b, "format: %d\ncluster: \"%s\"\nversion: %d\n", fileFormat, m.Cluster, m.Version)
+	b = fmt.Appendf(b, "format: %d\ncluster: \"%s\"\nversion: %d\n", m.Level, m.Cluster, m.Version)
 	if m.Version > 0 {
 		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n%s\n", m.fingerprint, m.ChecksumLine())
 	}
@@ -116,9 +112,8 @@ func (m *Map) ParseVersion(data []byte) (*Map, error) {
 	if err == nil {
 		return parsed, nil
 	}
-	var head struct{ Format int }
-	if yaml.Unmarshal(data, &head) == nil && head.Format > fileFormat {
-		return nil, fmt.Errorf("the cluster file has format %d, and this release reads format %d; upgrade verdict", head.Format, fileFormat)
+	if level := levelOf(data); level > Level {
+		return nil, fmt.Errorf("the cluster file has format %d, and this release reads up to format %d; upgrade verdict", level, Level)
 	}
 	return nil, fmt.Errorf("bad cluster file: %w (copy the file from another node; `verdict init` is only for a new cluster)", err)
 }
@@ -128,9 +123,21 @@ func decode(data []byte, addresses *Map) (*Map, error) {
 	if err := textfile.DecodeYAML(data, &f); err != nil {
 		return nil, err
 	}
-	if f.Format != fileFormat {
-		return nil, fmt.Errorf("it lacks the line \"format: %d\"", fileFormat)
+	if f.Format < 1 || f.Format > Level {
+		return nil, fmt.Errorf("it lacks the line \"format: %d\"", Level)
 	}
+	m, err := f.layout(addresses)
+	switch {
+	case err != nil:
+	case f.Format == 1:
+		err = m.verifyFormat1(data)
+	case f.Version > 0 || f.Checksum != "":
+		err = m.verify(f.Checksum)
+	}
+	return m, err
+}
+
+func (f *file) layout(addresses *Map) (*Map, error) {
 	id, err := hex.DecodeString(f.Cluster)
 	if err != nil || len(id) != len(ClusterID{}) {
 		return nil, fmt.Errorf("the cluster id %q is not 32 hex digits", f.Cluster)
@@ -139,7 +146,7 @@ func decode(data []byte, addresses *Map) (*Map, error) {
 	if err := checkNodes(f.Nodes); err != nil {
 		return nil, err
 	}
-	m := &Map{Cluster: ClusterID(id), Version: f.Version, Nodes: f.Nodes, Removed: f.Removed}
+	m := &Map{Cluster: ClusterID(id), Version: f.Version, Level: max(f.Format, leastLevel), Nodes: f.Nodes, Removed: f.Removed}
 	if last := f.Nodes[len(f.Nodes)-1]; last.ID >= m.nextID() {
 		return nil, fmt.Errorf("node %s has id %d, but fewer nodes than that are listed", last.Name, last.ID)
 	}
@@ -157,9 +164,6 @@ func decode(data []byte, addresses *Map) (*Map, error) {
 		m.fingerprint = m.hashPlacement()
 	} else if m.fingerprint, err = strconv.ParseUint(f.Fingerprint, 16, 64); err != nil {
 		return nil, fmt.Errorf("the fingerprint %q is not 16 hex digits", f.Fingerprint)
-	}
-	if err := m.verify(data); err != nil {
-		return nil, err
 	}
 	return m, nil
 }

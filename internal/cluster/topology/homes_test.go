@@ -110,7 +110,7 @@ func TestAFileWithEditedRulesOrZonesNeverSharesTheOriginalsHomesID(t *testing.T)
 	later, _ := carryOut(t, founded, setHome("us/", "b"))
 	for _, m := range []*topology.Map{founded, later} {
 		for _, edit := range [][2]string{{`"eu/"`, `"asia/"`}, {`zone: "c"`, `zone: "a"`}} {
-			file := strings.Replace(string(m.Marshal()), m.ChecksumLine(), "", 1) // with it, no edit would be read at all
+			file := strings.NewReplacer(m.ChecksumLine(), "", "format: 2", "format: 1").Replace(string(m.Marshal())) // with a checksum, no edit would be read at all
 			edited, err := topology.Parse([]byte(strings.Replace(file, edit[0], edit[1], 1)))
 			if err != nil {
 				t.Fatal(err)

@@ -58,6 +58,7 @@ func (s Seat) names(node uint32) bool { return s.Node == node || s.From == node 
 type Map struct {
 	Cluster ClusterID
 	Version uint32   // 0 at init
+	Level   int      // of the formats: see level.go
 	Nodes   []Node   // in order of ID
 	Groups  [][]Seat // all of one size
 	// Removed names the nodes that have left. A name is never used again, so a
@@ -78,7 +79,7 @@ func New(nodes []Node, groups int, rules ...HomeRule) (m *Map, warnings []string
 	if groups < 1 || groups > MaxGroups {
 		return nil, nil, fmt.Errorf("a cluster has 1 to %d groups, not %d; %d suits most", MaxGroups, groups, DefaultGroups)
 	}
-	m = &Map{Nodes: slices.Clone(nodes), HomeRules: sortedRules(rules)}
+	m = &Map{Level: Level, Nodes: slices.Clone(nodes), HomeRules: sortedRules(rules)}
 	for i := range m.Nodes {
 		m.Nodes[i].ID = uint32(i + 1)
 	}

@@ -1,0 +1,49 @@
+package topology
+
+import (
+	"fmt"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// The map's level, which the cluster file calls its format, says which fields the nodes may write: in the map, on their
+// disks and to each other. It lets a later release roll out a field that must be understood. That release first replaces
+// every node, then decides a map with the next level, and only then writes the field. So the level is never lowered, and a
+// node follows no map whose level is above its own.
+
+const (
+	// Level is the highest that this release understands, and that of a new cluster.
+	Level = 2
+	// leastLevel came with peer protocol 5. Every node that speaks that protocol has it, so an older map is raised to it as it is read.
+	leastLevel = 2
+)
+
+// levelOf returns the level of a cluster file, whatever else that holds, or 0.
+func levelOf(data []byte) int {
+	var head struct{ Format int }
+	if yaml.Unmarshal(data, &head) != nil {
+		return 0
+	}
+	return head.Format
+}
+
+// ParseForRouting is Parse for a client, which uses a map only to choose a node. It also reads a map of a later
+// level, and skips the fields that it does not know.
+func ParseForRouting(data []byte) (*Map, error) {
+	var f file
+	if err := yaml.Unmarshal(data, &f); err != nil {
+		return nil, err
+	}
+	return f.layout(new(Map))
+}
+
+// CheckLater says why a map with a greater version cannot follow m.
+func (m *Map) CheckLater(later *Map) error {
+	switch {
+	case !later.SameCluster(m):
+		return fmt.Errorf("version %d of the map is of another cluster, or has other groups", later.Version)
+	case later.Level < m.Level:
+		return fmt.Errorf("version %d of the map lowers its format from %d to %d", later.Version, m.Level, later.Level)
+	}
+	return nil
+}
