@@ -9,9 +9,20 @@ fi
 CGO_ENABLED=0 go build -o /dev/null ./cmd/verdict
 
 export GOFLAGS="$GOFLAGS -tags=long,known,baddisk"
-staticcheck=$(go -C tools tool -n staticcheck)
-for module in $(git ls-files '*go.mod' | xargs dirname); do
-	for command in 'go mod tidy -diff' 'go vet ./...' "$staticcheck ./..."; do
-		echo "cd $module && $command"
-	done
+for tool in staticcheck errcheck exhaustive; do
+	install -D -t "$VERDICT_CI_SCRATCH/linters" "$(go -C tools tool -n $tool)"
+done
+PATH=$VERDICT_CI_SCRATCH/linters:$PATH
+export excluded=$PWD/tools/errcheck
+
+# A switch lists every value of its type, or has a default. The long enumerations of reflect and Pebble are excused.
+for module in $(git ls-files '*go.mod' | xargs dirname | sort); do
+	sed "s|^|cd $module \&\& |" <<-'END'
+		go mod tidy -diff
+		go vet ./...
+		staticcheck ./...
+		errcheck -ignoretests -exclude "$excluded.txt" ./...
+		errcheck -exclude <(cat "$excluded"{,-tests}.txt) ./...
+		exhaustive -d -typeignore '^reflect\.|cockroachdb' ./...
+	END
 done | .ci/together 2

@@ -78,7 +78,7 @@ func TestTheReleaseIsWholeStaticAndKnowsItsVersion(t *testing.T) {
 	}
 	for arch, machine := range map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64} {
 		binary := must(elf.Open(artifact("linux_" + arch)))
-		defer binary.Close()
+		defer func() { _ = binary.Close() }()
 		if binary.Machine != machine || binary.Section(".interp") != nil {
 			t.Errorf("the binary for %s is for %v, or is not static", arch, binary.Machine)
 		}
@@ -107,7 +107,7 @@ func TestGoInstallWorksAndKnowsTheCommit(t *testing.T) {
 	m := module.Version{Path: modulePath, Version: "v0.0.0-20270101000000-" + head(t)}
 	output(t, exec.Command("git", "-C", "../..", "archive", "-o", dir+"/tree.zip", "HEAD"))
 	tree := must(zip.OpenReader(dir + "/tree.zip"))
-	defer tree.Close()
+	defer func() { _ = tree.Close() }()
 	check(os.CopyFS(dir+"/tree", tree))
 	served := filepath.Join(dir, "proxy", m.Path, "@v", m.Version)
 	write(served+".info", []byte(`{"Version": "`+m.Version+`"}`))

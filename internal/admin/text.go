@@ -190,5 +190,5 @@ func quote(value string) string {
 func table(b *strings.Builder, fill func(row func(cells ...any))) {
 	w := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 	fill(func(cells ...any) { fmt.Fprintf(w, strings.Repeat("%v\t", len(cells)-1)+"%v\n", cells...) })
-	w.Flush()
+	_ = w.Flush()
 }

@@ -67,7 +67,7 @@ func (s *Store) write(fill func(*stager)) error {
 
 		st := &s.stager
 		st.store, st.batch = s, s.db.NewBatch()
-		defer st.batch.Close()
+		defer func() { _ = st.batch.Close() }()
 		fill(st)
 		st.stageInventory()
 		if record := s.identity.TakeRecord(); record != nil {

@@ -362,7 +362,7 @@ func inHTTP1(version, headers, body string) proposer {
 	return func(t *testing.T, c *cluster, address, slot string) {
 		conn := c.dial(t, address, "http/1.1")
 		fmt.Fprintf(conn, "PUT /v1/slots/%s HTTP/%s\r\nHost: verdict\r\nAuthorization: Bearer %s\r\n%s\r\n%s", slot, version, c.Client.Token(), headers, body)
-		bufio.NewReader(conn).ReadString('\n')
+		_, _ = bufio.NewReader(conn).ReadString('\n')
 	}
 }
 
@@ -372,7 +372,7 @@ func inHTTP2(headers []string, body ...string) proposer {
 		frames := c.beginInHTTP2(t, address, slot, headers, body == nil)
 		for i, part := range body {
 			time.Sleep(300 * time.Millisecond)
-			frames.WriteData(1, i == len(body)-1, []byte(part))
+			_ = frames.WriteData(1, i == len(body)-1, []byte(part))
 		}
 		awaitAnswer(frames)
 	}
@@ -386,14 +386,14 @@ func (c *cluster) beginInHTTP2(t *testing.T, address, slot string, headers []str
 func (c *cluster) beginOn(conn net.Conn, slot string, headers []string, end bool) *http2.Framer {
 	io.WriteString(conn, http2.ClientPreface)
 	frames := http2.NewFramer(conn, conn)
-	frames.WriteSettings()
+	_ = frames.WriteSettings()
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
 	usual := []string{":method", "PUT", ":scheme", "https", ":authority", "verdict", ":path", "/v1/slots/" + slot, "authorization", "Bearer " + c.Client.Token()}
 	for field := range slices.Chunk(append(usual, headers...), 2) {
-		encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 	}
-	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: end})
+	_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: end})
 	return frames
 }
 
@@ -459,7 +459,7 @@ func TestHAProxyDoesNotDecideAnEmptyValueWhoseRequestNeverEnds(t *testing.T) {
 	reset := c.beginInHTTP2(t, address, "reset", zero, false)
 	silent := c.beginInHTTP2(t, address, "silent", zero, false)
 	time.Sleep(300 * time.Millisecond)
-	reset.WriteRSTStream(1, http2.ErrCodeCancel)
+	must(t, reset.WriteRSTStream(1, http2.ErrCodeCancel))
 	awaitAnswer(silent)
 	c.holds("reset").is(t, "Undecided")
 	c.holds("silent").is(t, "Undecided")
@@ -477,7 +477,7 @@ func TestHAProxyDoesNotTakeAClosedConnectionForTheEndOfAnEmptyValue(t *testing.T
 			time.Sleep(50 * time.Millisecond)
 		}
 		if i&2 != 0 {
-			frames.WriteGoAway(0, http2.ErrCodeNo, nil)
+			must(t, frames.WriteGoAway(0, http2.ErrCodeNo, nil))
 		}
 		must(t, conn.(*tls.Conn).CloseWrite())
 		awaitAnswer(frames)

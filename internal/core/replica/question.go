@@ -164,5 +164,6 @@ func (r *Replica) count(m *Message) {
 		q.round.Rejected(m.Ballot, m.Other)
 	case NoVote, HasVote:
 		r.queried(q, m)
+	case Prepare, Accept, Decided, Query, Pull, Page:
 	}
 }
