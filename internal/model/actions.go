@@ -52,6 +52,7 @@ func (n *node) offers(offer offer) {
 	n.offerCopying(offer)
 	n.offerCrashes(offer)
 	n.offerFounding(offer)
+	n.offerMachines(offer)
 	n.offerDiskLoss(offer)
 	if n.group.Rehome && !n.rehomed {
 		offer("learn of the new home", "", func(*check.Env) {
@@ -192,6 +193,12 @@ func (n *node) offerCopying(offer offer) {
 		}
 	}
 	pullAll := func(*check.Env) { ask(false) }
+	if n.group.Unfit && n.replica.Inheriting() {
+		offer("take every seat for fit", "", func(*check.Env) { n.replica.SetUnfit(0) })
+		for seat := range paxos.Seat(n.group.Replicas) {
+			offer("take only "+nodeName(int(seat))+" for unfit", "", func(*check.Env) { n.replica.SetUnfit(paxos.Seats(0).With(seat)) })
+		}
+	}
 	if n.calm {
 		offer(greet, "", func(*check.Env) { ask(true) })
 	}
@@ -199,7 +206,7 @@ func (n *node) offerCopying(offer offer) {
 	case n.replica.Retired():
 	case !n.replica.Voting():
 		offer(pull, "", pullAll)
-		if n.group.Paged {
+		if n.group.Paged || n.group.Copies > 0 {
 			offer("probe the others", "", func(*check.Env) { ask(true) })
 		}
 		offer(tryEnd, "", func(*check.Env) { n.replica.TryEndCatchUp() })
@@ -246,6 +253,9 @@ func (n *node) offerCrashes(offer offer) {
 			giveBack("restart with a map that gives the seat back", true)
 			giveBack("restart with a map that calls the change off", false)
 		}
+	}
+	if g.Copies > 0 && (!g.Snapshots || n.id == g.Replicas || !g.Move && n.id == 0 && n.holdsRecord()) {
+		crash("restart on a copy of the disk", copies, replica.Behind, n.settled)
 	}
 	if g.Reboots > 0 {
 		crash("reboot", reboots, replica.Unknown, n.settled)

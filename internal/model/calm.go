@@ -94,6 +94,7 @@ func (c *calm) play(g *group) *check.Violation {
 	}
 	for _, n := range c.nodes {
 		n.calm, n.connected = true, c.connected
+		n.replica.SetUnfit(0)
 		c.plan(n)
 		if n.replica.Voting() && (n.replica.Header().Term > 0 || g.Crossing && slices.ContainsFunc(c.nodes, n.isSucceededIn)) {
 			// Every node probes a seat until it has answered. Only these need it: the others may not have heard of a new

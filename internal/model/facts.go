@@ -38,6 +38,12 @@ func isBelow(a, b replica.Incarnation) bool {
 	return a.Count < b.Count || a.Count == b.Count && a.Boot < b.Boot
 }
 
+// sameClaim reports whether two incarnations differ only by renewals.
+func sameClaim(a, b replica.Incarnation) bool {
+	a.Boot, b.Boot = a.Boot>>bootShift, b.Boot>>bootShift
+	return a == b
+}
+
 func isLower(a, b paxos.Ballot) bool {
 	switch {
 	case a.Round != b.Round:
@@ -60,6 +66,8 @@ type member struct {
 	decisions [len(slotNames)]paxos.Proposal
 	// isBehind is what the disk shows, and admits whether the replica says so or has just caught up.
 	isBehind, admits bool
+	// spared is set if the node has had two machines.
+	spared bool
 }
 
 func memberOf(each check.Node) any {
@@ -71,6 +79,7 @@ func memberOf(each check.Node) any {
 		records:   n.disk.durable.records,
 		homes:     saved.Homes,
 		decisions: n.unrecorded,
+		spared:    n.spared,
 		isBehind:  max(saved.Standing, n.disk.durable.evidence) == replica.Behind || header.Term > 0 && !saved.Joined,
 		admits:    header.Standing == replica.Behind || header.Standing == replica.Current && header.Joined,
 	}
@@ -105,6 +114,14 @@ func (w *word) binds() bool { return w.kind == replica.Promise || w.kind == repl
 func (m *member) keeps(w *word) bool {
 	r := &m.records[w.slot]
 	return r.Decided || !isLower(r.Promised, w.ballot) && (w.kind == replica.Promise || !isLower(r.Voted, w.ballot))
+}
+
+// wasReplacedBy reports whether w came from the node's other machine, in an incarnation that fences this machine's.
+// This machine may not have heard of that yet, but no quorum counts it.
+func (m *member) wasReplacedBy(w *word) bool {
+	own, other := m.incarnation(), w.incarnation()
+	own.Boot, other.Boot = 0, 0
+	return m.spared && m.node == w.node && isBelow(own, other)
 }
 
 // facts is a state of the whole group.

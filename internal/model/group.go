@@ -20,6 +20,8 @@ type group struct {
 	formation [][]func(*node)
 	// snapshots holds each node's disk as it is at the start of the search.
 	snapshots []image
+	// spare is the incarnation in which the first node's spare machine votes at the start of the search, if it does.
+	spare replica.Incarnation
 	// decoded remembers what the codec made of each packet, since a large search
 	// delivers each a million times. It is all that changes here.
 	decoded sync.Map
@@ -29,6 +31,9 @@ func newGroup(s Scenario) *group {
 	g := &group{Scenario: s, limits: s.budgets(), formation: make([][]func(*node), s.nodes())}
 	if !s.Forming {
 		g.formation = g.form()
+	}
+	if s.Spared {
+		g.spare = g.newNode(0).replica.Header().Epoch[0]
 	}
 	if s.Snapshots {
 		for id := range s.nodes() {
@@ -74,6 +79,12 @@ func (g *group) form() [][]func(*node) {
 	for range patience {
 		for id := range g.Replicas {
 			catchUp(id)
+		}
+	}
+	if g.Spared {
+		act(0, emptySpare)
+		for range patience {
+			catchUp(0)
 		}
 	}
 	for heir, tries := g.Replicas, 0; g.Claimed && nodes[heir].replica.Header().Epoch[0].Term == 0 && tries < patience; tries++ {
@@ -145,12 +156,15 @@ var (
 
 func nodeID(id int) replica.NodeID { return replica.NodeID(id + 1) }
 
+// bootShift keeps the ids of two processes as far apart as random ones are, so that neither looks like a renewal of the other.
+const bootShift = 32
+
 // bootID returns the id of a node's nth process. Real ones are random, so these
 // go down and up by turns.
 func bootID(n uint8) uint64 {
 	const first = 0x50
 	if n%2 == 1 {
-		return first - uint64(n)
+		return (first - uint64(n)) << bootShift
 	}
-	return first + uint64(n)
+	return (first + uint64(n)) << bootShift
 }

@@ -43,8 +43,8 @@ func (f facts) gapsAreAdmitted() error {
 func (g *group) incarnationsAreKnown(f facts) error {
 	known := func(s *speaker) error {
 		incarnation := s.incarnation()
-		if incarnation.Term == 0 && incarnation.Count == 1 && !g.Forming {
-			return nil
+		if incarnation.Term == 0 && incarnation.Count == 1 && !g.Forming || sameClaim(incarnation, g.spare) {
+			return nil // a majority knew of it before the search began
 		}
 		incarnation.Boot = 0
 		knowers := paxos.Seats(0).With(s.seat)
@@ -79,7 +79,7 @@ func (f facts) wordsAreKept() error {
 	for w := range f.words {
 		m := f.nodes[w.node].(*member)
 		switch {
-		case !m.votes || isBelow(w.incarnation(), m.incarnation()):
+		case !m.votes || isBelow(w.incarnation(), m.incarnation()) || m.wasReplacedBy(w):
 		case w.binds() && !m.keeps(w):
 			return fmt.Errorf("%s votes in no later incarnation than its reply to ballot %s, which its disk does not hold", nodeName(m.node), ballotText(w.ballot))
 		case w.incarnation() == m.incarnation() && w.epoch != m.epoch && !m.knowsAllOf(&w.epoch):
@@ -150,7 +150,7 @@ func (f facts) quorumsAreKept() error {
 			continue
 		}
 		for m := range f.voters {
-			if m.seat != w.seat || m.incarnation().Term < w.incarnation().Term || m.keeps(w) {
+			if m.seat != w.seat || m.incarnation().Term < w.incarnation().Term || m.wasReplacedBy(w) || m.keeps(w) {
 				continue
 			}
 			holds := func(_ *member, r *paxos.Record) bool {

@@ -17,6 +17,9 @@ type node struct {
 	disk disk
 	// backup is an earlier image, to which the disk may be put back.
 	backup *image
+	// other is the node's other machine, and spared is set once the node has gone to a spare one: see machines.go.
+	other  *machine
+	spared bool
 	// boots numbers the process, and settled is the map that it started with.
 	boots   uint8
 	settled bool

@@ -10,10 +10,11 @@ import (
 // owesProgress reports whether the connected nodes are a majority in the sense of
 // the promise. Any others may refuse for as long as they are alone.
 func (g *group) owesProgress(connected []*node) bool {
-	if g.Forming && g.DiskLosses == 0 && len(connected) == g.Replicas {
+	whole := g.DiskLosses+g.Spares+g.Copies == 0
+	if g.Forming && whole && len(connected) == g.Replicas {
 		return true
 	}
-	if g.Move && !g.Forming && g.DiskLosses == 0 && len(connected) == g.nodes() && !slices.ContainsFunc(connected, func(n *node) bool { return n.isOrphan(connected) }) {
+	if g.Move && !g.Forming && whole && len(connected) == g.nodes() && !slices.ContainsFunc(connected, func(n *node) bool { return n.isOrphan(connected) }) {
 		return true // with every machine up and every disk whole, a change of members must end
 	}
 	if g.Crossing && !slices.ContainsFunc(connected, func(n *node) bool { return n.knowsAnotherOf(connected) }) {
@@ -52,10 +53,12 @@ func (n *node) knowsAnotherOf(nodes []*node) bool {
 	})
 }
 
-// givesWayTo reports whether other is to take n's seat, or knows that n's incarnation has ended.
+// givesWayTo reports whether other is to take n's seat, or knows that n's incarnation has ended or ties with its other machine's.
 func (n *node) givesWayTo(other *node) bool {
 	own, theirs := n.replica.Header(), other.replica.Header()
-	return own.Seat == theirs.Seat && own.Term < theirs.Term || isBelow(own.Epoch[own.Seat], theirs.Epoch[own.Seat])
+	claim, known := own.Epoch[own.Seat], theirs.Epoch[own.Seat]
+	ties := n.spared && claim.Term == known.Term && claim.Count == known.Count && !sameClaim(claim, known)
+	return own.Seat == theirs.Seat && own.Term < theirs.Term || isBelow(claim, known) || ties
 }
 
 // isSucceededIn reports whether other knows that n's seat has passed on.
@@ -91,10 +94,10 @@ func (n *node) isLeftBehind(connected []*node) bool {
 }
 
 // inheritance returns the standing in which n will count for a seat that it has claimed: that of what it has
-// inherited, or can inherit from the connected. It is Behind for any other node, and where another heir may have voted.
+// inherited, or can inherit from the connected. It is Behind for any other node, and where another heir or a spare machine may have voted.
 func (n *node) inheritance(connected []*node) replica.Standing {
 	own := n.replica.Header()
-	if !n.replica.Inheriting() || own.Epoch[own.Seat].Term != own.Term || n.group.Redirect || n.returned || slices.ContainsFunc(connected, n.givesWayTo) {
+	if !n.replica.Inheriting() || own.Epoch[own.Seat].Term != own.Term || n.group.Redirect || n.group.Spares > 0 || n.returned || slices.ContainsFunc(connected, n.givesWayTo) {
 		return replica.Behind
 	}
 	standing, inherited := own.Succession.Inheritance(own.Seat)

@@ -34,6 +34,7 @@ func standard() []rung {
 		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]),
+		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(calmSamples, []Scenario{spareCalm}),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
@@ -193,6 +194,34 @@ var costlyCalms = withoutJoins([]Scenario{
 var twoRollbacks = []Scenario{
 	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, Prompt: true},
 	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, Move: true, Claimed: true, Prompt: true, NoJoins: true},
+}
+
+// spareMachines let a node's first machine return, after a spare has voted in its seat.
+var spareMachines = withOneRead([]Scenario{
+	{Replicas: 3, Spares: 1, Spared: true, Trusted: true, Reboots: 1},                  // a claim that hides the spare's
+	{Replicas: 3, Spares: 1, Spared: true, Reseated: true, DiskLosses: 1, Wipes: true}, // a page from the wrong machine
+	{Replicas: 3, Spares: 1, Spared: true, Trusted: true, Move: true},                  // an heir inherits the wrong machine
+})
+
+// moreMachines mix too much to be searched completely.
+var moreMachines = withOneRead([]Scenario{
+	{Replicas: 3, Move: true, Unfit: true},
+	{Replicas: 3, Spares: 1, Move: true, Claimed: true, Wipes: true}, // two machines of one heir
+	{Replicas: 3, Spares: 1, Move: true, Claimed: true, Overlap: true},
+	{Replicas: 3, Spares: 1, Spared: true, Trusted: true, Reboots: 1, DiskLosses: 1, Wipes: true}, // a replica has forgotten the spare
+	{Replicas: 5, DiskLosses: 2, Snapshots: true, Copies: 1},                                      // the last copy says that it is behind
+	{Replicas: 5, DiskLosses: 2, Snapshots: true, Copies: 1, Move: true, Claimed: true},
+})
+
+var spareCalm = Scenario{Replicas: 3, Proposers: 1, Spares: 1, Reboots: 1, Prompt: true, NoJoins: true, Progress: true}
+
+// withOneRead adds the least that can show a lost decision: a proposal, and a read at another node.
+func withOneRead(scenarios []Scenario) []Scenario {
+	for i := range scenarios {
+		s := &scenarios[i]
+		s.Proposers, s.Reads, s.OneReader, s.Prompt, s.NoJoins = 1, 1, true, true, true
+	}
+	return scenarios
 }
 
 // troubles and costlyTroubles are all that the model can do to a group, a kind at a time.

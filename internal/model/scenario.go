@@ -31,6 +31,12 @@ type Scenario struct {
 	Reboots int
 	// DiskLosses empty a disk, or put it back to any earlier flush.
 	DiskLosses int
+	// Spares are nodes that go to a spare machine, with an empty or a copied disk, and may go back to their first.
+	// With Move, only the holders of the seat that moves do so.
+	Spares int
+	// Copies are restarts on a copy of the disk, which lacks nothing and yet is known to be a copy.
+	// With Snapshots, only the latest holder of the first seat does so.
+	Copies int
 	// Repairs are pulls by a replica that votes.
 	Repairs int
 	// ReadErrors make a disk fail to read a record.
@@ -57,6 +63,9 @@ type Scenario struct {
 	// Crossing adds a further node, which takes over the second seat at the same time.
 	// See bug-hand-over-stalled-groups.md.
 	Crossing bool
+	// Unfit lets a new holder that has yet to claim take any one seat for unfit, from any moment to any other.
+	// See two-machines-under-one-name.md.
+	Unfit bool
 	// Rehome starts with the second seat as the slots' home. Each process may learn, at any time,
 	// of a map under which they are at their usual homes.
 	// See regions.md.
@@ -80,6 +89,15 @@ type Scenario struct {
 	// Snapshots narrows DiskLosses to the last nodes. Each goes back to the start of the search, once and unnoticed.
 	// See whom-a-catch-up-waits-for.md.
 	Snapshots bool
+	// Overlap keeps both machines of a node running, and lets its address pass back and forth between them.
+	// See two-machines-under-one-name.md.
+	Overlap bool
+	// Spared narrows Spares: the first node has gone to a spare machine before the search begins, and votes there.
+	// See two-machines-under-one-name.md.
+	Spared bool
+	// Reseated starts a spare machine under a later map, by which the node's seat has left it and come back.
+	// See two-machines-under-one-name.md.
+	Reseated bool
 	// Export lets an export look at the disks at any time.
 	// See a-complete-export.md.
 	Export bool
@@ -144,6 +162,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "crashes", Count: &s.Crashes, Help: "crashes, which lose unflushed writes"},
 		{Name: "reboots", Count: &s.Reboots, Help: "crashes after which nothing shows that the disk is current"},
 		{Name: "disk-losses", Count: &s.DiskLosses, Help: "disks emptied, or put back to any earlier flush"},
+		{Name: "spares", Count: &s.Spares, Help: "nodes that go to a spare machine, and may go back to their first"},
+		{Name: "copies", Count: &s.Copies, Help: "restarts on a whole copy of the disk, which counts as behind"},
 		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
@@ -151,6 +171,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "claimed", Flag: &s.Claimed, Help: "with move: start just after the new holder's claim, which is cheaper"},
 		{Name: "redirect", Flag: &s.Redirect, Help: "with move: a later map sends the seat to yet another node"},
 		{Name: "crossing", Flag: &s.Crossing, Help: "with move: a second seat changes hands at the same time"},
+		{Name: "unfit", Flag: &s.Unfit, Help: "with move: before its claim, the new holder may be told not to count a seat"},
 		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "all-emptied", Flag: &s.AllEmptied, Help: "every machine may be replaced by an empty one, and bootstrap may run at any time"},
@@ -158,6 +179,9 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "trusted", Flag: &s.Trusted, Help: "every node runs with --trust-disk, and no disk is put back"},
 		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
+		{Name: "overlap", Flag: &s.Overlap, Help: "with spares: both machines run at once"},
+		{Name: "spared", Flag: &s.Spared, Help: "with spares: start with the first node voting on its spare machine, which is cheaper"},
+		{Name: "reseated", Flag: &s.Reseated, Help: "with spares: the spare machine holds the seat in a later term"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
 		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
 		{Name: "any-boot", Flag: &s.AnyBoot, Help: "after a disk loss, try a boot id on either side of the earlier ones"},
@@ -223,6 +247,8 @@ func (s Scenario) Validate() error {
 		return errors.New("proposers must be from 1 to the number of replicas")
 	case (s.Redirect || s.Crossing) && (!s.Move || s.Redirect == s.Crossing):
 		return errors.New("redirect and crossing need move, and cannot go with each other")
+	case s.Unfit && !s.Move:
+		return errors.New("unfit needs move")
 	case s.Claimed && (!s.Move || s.Forming):
 		return errors.New("claimed needs move, and cannot go with forming")
 	case s.AllEmptied && (s.Progress || s.Move || s.DiskLosses > 0):
@@ -237,6 +263,14 @@ func (s Scenario) Validate() error {
 		return errors.New("vouches cannot go with both move and disk losses: the word for a new holder covers the old one's disk, which may be lost")
 	case s.Snapshots && (s.Wipes || s.DiskLosses > s.mostUnnoticed()):
 		return errors.New("snapshots cannot go with wipes, and allows one disk loss, or two with five replicas")
+	case (s.Spared || s.Reseated) && (s.Spares == 0 || s.Forming || s.Claimed):
+		return errors.New("spared and reseated need spares, and cannot go with forming or claimed")
+	case s.Reseated && s.Move:
+		return errors.New("reseated cannot go with move")
+	case s.Overlap && (s.Spares == 0 || s.Progress):
+		return errors.New("overlap needs spares, and cannot go with progress")
+	case s.Spares > 0 && s.Spares+s.DiskLosses > s.Replicas/2+once(s.Wipes || s.DiskLosses == 0):
+		return errors.New("spares and disk losses may together be a minority of the replicas, or a bare majority if no disk is put back")
 	case s.Each && (s.Anywhere || s.Move || s.Reads > 0):
 		return errors.New("each gives retries to the first proposers only, so it cannot go with anywhere, move or reads")
 	case s.Slots > len(slotNames):
@@ -254,7 +288,7 @@ func (s *Scenario) nodes() int { return s.Replicas + once(s.Move) + once(s.Redir
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome
+	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.

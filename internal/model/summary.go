@@ -110,6 +110,8 @@ var events = []event{
 	{"a crash", "crashes", "crashes", func(s Scenario) int { return s.Crashes }},
 	{"a reboot", "reboots", "reboots", func(s Scenario) int { return s.Reboots }},
 	{"a lost disk", "lost disks", "lost disks", func(s Scenario) int { return s.DiskLosses }},
+	{"a spare machine", "spare machines", "spare machines", func(s Scenario) int { return s.Spares }},
+	{"a copied disk", "copied disks", "copied disks", func(s Scenario) int { return s.Copies }},
 	{"a disk error", "disk errors", "disk errors", func(s Scenario) int { return s.ReadErrors }},
 	{"a background repair", "background repairs", "background repair", func(s Scenario) int { return s.Repairs }},
 	{"a change of members", "", "changes of members", func(s Scenario) int { return once(s.Move) }},

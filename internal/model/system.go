@@ -17,6 +17,9 @@ const (
 	crashes    = "crashes"
 	reboots    = "reboots"
 	diskLosses = "disk losses"
+	spares     = "spare machines"
+	turns      = "turns between two machines"
+	copies     = "copied disks"
 	unnoticed  = "unnoticed rollbacks"
 	repairs    = "repairs"
 	readErrors = "read errors"
@@ -85,6 +88,7 @@ func (s *Scenario) budgets() map[string]int {
 	for name, limit := range map[string]int{
 		proposals: s.Proposers + len(s.slots()) - 1, retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
 		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
+		spares: s.Spares - once(s.Spared), turns: turnsOfOverlap * once(s.Overlap), copies: s.Copies,
 		unnoticed:   min(s.DiskLosses, s.mostUnnoticed()),
 		newMachines: once(s.AllEmptied) * s.Replicas,
 	} {
@@ -120,7 +124,7 @@ func (s *Scenario) goals() []string {
 	when(s.Crashes+s.Reboots > 0 && !s.Prompt, goalWriteLost)
 	when(s.Reads > 0, goalUndecided, goalRead)
 	when(s.Slots > 1, goalShared)
-	when(s.Reboots+s.DiskLosses > 0 || s.Move || s.Forming, goalCaughtUp)
+	when(s.Reboots+s.DiskLosses+s.Spares+s.Copies > 0 || s.Move || s.Forming, goalCaughtUp)
 	when(s.Move, goalRetired)
 	return goals
 }
@@ -157,6 +161,12 @@ func (s *Scenario) bounds() []string {
 	add(s.waits(), "while a replica flushes a new epoch or standing, messages to it wait")
 	add(s.Wipes, "a lost disk is emptied, never put back, and the loss is noticed")
 	add(s.Snapshots, "the lost disks are the last nodes'; each is put back to the start once it holds a record, and nobody notices")
+	add(s.Copies > 0 && s.Snapshots, "only the disk of the first seat's latest holder is copied")
+	add(s.Spares > 0 && s.Move, "only a holder of the first seat goes to a spare machine")
+	add(s.Spares > 0 && !s.Overlap, "a node's first machine is stopped while its spare runs, and the spare for good once the first is back")
+	add(s.Spared, "the first node votes on a spare machine before the search begins")
+	add(s.Reseated, "a spare machine holds its node's seat in a later term")
+	add(s.Overlap, fmt.Sprintf("both machines of a node run, and messages reach one of them, which changes up to %d times", turnsOfOverlap))
 	add(s.Rehome, "one change of homes, from the second seat to the first; a node forgets the new map whenever it restarts")
 	add(s.Move, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
 	add(s.Claimed, "the new holder has claimed the seat before the search begins, and has told nobody")

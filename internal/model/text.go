@@ -54,7 +54,7 @@ func (p packet) String() string {
 		text += " = " + decisionText(paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute})
 	case replica.Query, replica.NoVote, replica.HasVote:
 		shown.Query = m.Query
-		text += fmt.Sprintf(" request %d of boot %x", m.Query.Request, m.Query.Boot)
+		text += fmt.Sprintf(" request %d of boot %s", m.Query.Request, bootText(m.Query.Boot))
 	case replica.Pull:
 		shown.Pull = m.Pull
 		text += pullText(m.Pull)
@@ -70,7 +70,7 @@ func (p packet) String() string {
 }
 
 func pullText(p replica.PullRequest) string {
-	text := fmt.Sprintf("for boot %x", p.Boot)
+	text := "for boot " + bootText(p.Boot)
 	if p.Blank {
 		text += " (blank)"
 	}
@@ -118,7 +118,7 @@ func pageText(p *replica.PullReply) string {
 // successionText prints, after the prefix, what is known of the seats that have changed hands.
 func successionText(prefix string, s replica.Succession) string {
 	name := func(l replica.Incarnation) string {
-		return fmt.Sprintf("%s#%d/%d/%x", nodeName(int(l.Holder)-1), l.Term, l.Count, l.Boot)
+		return fmt.Sprintf("%s#%d/%d/%s", nodeName(int(l.Holder)-1), l.Term, l.Count, bootText(l.Boot))
 	}
 	var parts []string
 	add := func(words string, l replica.Incarnation) {
@@ -164,7 +164,7 @@ func epochText(prefix string, epoch replica.Epoch) string {
 		case incarnation.Count == 0:
 			incarnations = append(incarnations, holder+"?")
 		case incarnation != replica.Incarnation{Holder: nodeID(seat), Count: 1, Boot: bootID(0)}:
-			incarnations = append(incarnations, fmt.Sprintf("%s#%d.%x", holder, incarnation.Count, incarnation.Boot))
+			incarnations = append(incarnations, fmt.Sprintf("%s#%d.%s", holder, incarnation.Count, bootText(incarnation.Boot)))
 		}
 	}
 	if len(incarnations) == 0 {
@@ -173,15 +173,23 @@ func epochText(prefix string, epoch replica.Epoch) string {
 	return prefix + strings.Join(incarnations, "+")
 }
 
+// bootText prints the id of a process, with a plus for each renewal of the incarnation that it claimed.
+func bootText(boot uint64) string {
+	if boot == replica.Tied {
+		return "tied"
+	}
+	return fmt.Sprintf("%x", boot>>bootShift) + strings.Repeat("+", int(uint8(boot)))
+}
+
 // ballotText prints a round, the seat by its founder's name, and the boot.
 func ballotText(b paxos.Ballot) string {
 	if b.IsZero() {
 		return "none"
 	}
 	if b.IsHome() {
-		return fmt.Sprintf("home-%s#%x.%x", nodeName(int(b.Seat)), b.Era, b.Boot) + homesText(b.Homes)
+		return fmt.Sprintf("home-%s#%x.%s", nodeName(int(b.Seat)), b.Era, bootText(b.Boot)) + homesText(b.Homes)
 	}
-	return fmt.Sprintf("%d%s.%x", b.Round, nodeName(int(b.Seat)), b.Boot)
+	return fmt.Sprintf("%d%s.%s", b.Round, nodeName(int(b.Seat)), bootText(b.Boot))
 }
 
 // homesText names the map that assigned the homes, where they can change.
@@ -240,7 +248,7 @@ func (n *node) String() string {
 			fmt.Fprintf(&b, "%s: %s\n", name, value)
 		}
 	}
-	line("boot", fmt.Sprintf("%x", bootID(n.boots)))
+	line("boot", bootText(bootID(n.boots)))
 	if n.replica.Retired() {
 		line("not voting", "retired")
 	} else if !n.replica.Voting() {
@@ -257,6 +265,9 @@ func (n *node) String() string {
 	}
 	if n.replica.Urgency() != replica.Clean {
 		line("in memory", "writes that wait for a flush")
+	}
+	if n.other != nil {
+		line("other machine", "["+recordsText(n.other.disk.durable.records)+"]"+epochText(", in ", n.other.disk.durable.savedHeader().Epoch))
 	}
 	if n.backup != nil {
 		saved := n.backup.savedHeader()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
@@ -186,19 +185,13 @@ func (g *group) unfitForClaim(now time.Time) (unfit paxos.Seats) {
 	return unfit
 }
 
-// withoutUnfit readies the replica for a page, at whose end it may claim. It has the replica forget the copies that
-// must not count, and returns the page, which keeps its records but ends no such copy.
-func (g *group) withoutUnfit(m *replica.Message, now time.Time) *replica.Message {
+// tellUnfit tells the replica which seats must not count towards its claim: those of unfitForClaim, and any whose link is down.
+func (g *group) tellUnfit(now time.Time) {
 	unfit := g.unfitForClaim(now)
-	for seat := range paxos.Seat(paxos.MaxSeats) {
-		if unfit.Has(seat) {
-			g.replica.LinkDown(seat)
+	for seat := range paxos.Seat(g.epoch.Size()) {
+		if g.replica.Copies(seat) && !g.node.up(g.replica.Holder(seat)) {
+			unfit = unfit.With(seat)
 		}
 	}
-	if !unfit.Has(m.Seat) {
-		return m
-	}
-	unended, page := *m, *m.Page
-	unended.Page, page.End = &page, false
-	return &unended
+	g.replica.SetUnfit(unfit)
 }

@@ -113,11 +113,11 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
 			g.giveUp(s)
-			g.replica.LinkDown(seat)
 			s.due, s.synced = time.Time{}, syncTimes{} // whatever cut it off, one of the two has missed something
 		}
 	}
 	g.beginFetch(now)
+	g.tellUnfit(now)
 	g.replica.TryEndCatchUp()
 	return next
 }
@@ -329,7 +329,8 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	earlier := c.fetching == &c.seats[m.Seat] && (m.Pull.Probe || m.Pull.After != c.seats[m.Seat].after)
 	c.seats[m.Seat].synced.flushed = g.syncedWith(m.Seat) // before its cursor moves
 	merges := m.Pull.After == g.replica.Header().Cursors[m.Seat]
-	g.deliver(g.withoutUnfit(m, now))
+	g.tellUnfit(now) // the replica may claim at the end of this page
+	g.deliver(m)
 	learned := g.apply(out)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
 		g.host.flusher.backlog.Add(entries * writeOverhead)

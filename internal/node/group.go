@@ -39,7 +39,8 @@ type group struct {
 	open        map[string]*openSlot
 	rivals      rivals
 
-	copying copying
+	copying       copying
+	displacements displacements
 }
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
@@ -89,6 +90,9 @@ func (g *group) apply(out *OutputBatch) (learned int) {
 	for _, slot := range effects.Conflicts {
 		g.node.log.Error("a slot has conflicting decisions, and is refused until a recovery; see 'verdict conflicts'", "slot", slot, "group", g.id)
 		g.node.hearOfDecision(slot)
+	}
+	if effects.Displaced {
+		g.noteDisplaced(time.Now())
 	}
 	if effects.Ballots > 0 {
 		g.host.metrics.ballots.Add(float64(effects.Ballots))

@@ -21,9 +21,17 @@ type Incarnation struct {
 	// Count rises with each claim in a term.
 	Count uint32
 	// Boot is the process that made the claim. It keeps apart two claims of
-	// one Count, between which the disk was lost. Each renewal adds one to it.
+	// one Count, from different disks. Each renewal adds one to it.
 	Boot uint64
 }
+
+const (
+	// Tied is the Boot of an incarnation that nobody holds: it stands for two claims of one Count, and fences both.
+	// Every claim has a lesser Boot. Stored data may hold greater ones, which outrank a tie.
+	Tied = 1 << 56
+	// mostRenewals tells the renewals of one claim, whose Boots are close together, from two claims, whose Boots are random.
+	mostRenewals = 1 << 20
+)
 
 // Less reports whether other fences l.
 func (l Incarnation) Less(other Incarnation) bool {
@@ -32,6 +40,19 @@ func (l Incarnation) Less(other Incarnation) bool {
 		cmp.Compare(l.Count, other.Count),
 		cmp.Compare(l.Boot, other.Boot),
 	) < 0
+}
+
+// sharesTerm reports whether both are incarnations of one holder in one term.
+func (l Incarnation) sharesTerm(other Incarnation) bool {
+	return l.Holder != 0 && l.Holder == other.Holder && l.Term == other.Term
+}
+
+// over returns what a replica keeps when it knows of l and of a lesser or equal incarnation: l, unless the two tie.
+func (l Incarnation) over(lesser Incarnation) Incarnation {
+	if l.Term == lesser.Term && l.Count == lesser.Count && l.Boot-lesser.Boot > mostRenewals {
+		l.Boot = max(l.Boot, Tied)
+	}
+	return l
 }
 
 // Epoch is the greatest incarnation known in each seat. Every message carries its
@@ -53,14 +74,15 @@ func (e *Epoch) changedHands() bool {
 	return slices.ContainsFunc(e[:], func(l Incarnation) bool { return l.Term > 0 })
 }
 
-// merge keeps the greater incarnation of each seat, and returns the seats that changed.
+// merge keeps the greater incarnation of each seat, and returns the seats that changed. A lesser claim that
+// arrives second makes no tie: it cannot be confirmed here, and it erases nothing.
 func (e *Epoch) merge(other *Epoch) (changed paxos.Seats) {
 	if *e == *other {
 		return 0
 	}
 	for seat := range paxos.Seat(other.Size()) {
 		if e[seat].Holder == 0 || e[seat].Less(other[seat]) {
-			e[seat] = other[seat]
+			e[seat] = other[seat].over(e[seat])
 			changed = changed.With(seat)
 		}
 	}

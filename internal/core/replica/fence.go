@@ -13,8 +13,26 @@ import (
 // replied before it saw the claim, its promise or vote is in the copy. If it
 // replied after, its reply carries the claim, and the old incarnation's is struck out.
 //
-// That takes a claim greater than every incarnation that has voted. So a replica votes
-// only in an incarnation that a majority has flushed, or in a renewal of such an incarnation.
+// That takes a claim greater than every incarnation that has voted. So a replica votes only in an incarnation that
+// is confirmed, or in a renewal of one. An incarnation is confirmed once enough sources for a catch-up (catchup.go) have
+// shown it in their pages, and so have flushed it.
+//
+// Why no claim hides another machine's votes. Two machines may run under one node's name: a spare takes the node's
+// place and votes, and then the first machine returns. The first machine's disk is whole, so it would count towards
+// a catch-up, but it lacks the spare's votes. The only evidence is the spare's incarnation in the other replicas'
+// epochs, which keep just the greatest. Three rules keep that evidence, and act on it:
+//
+//  1. Two claims of one Count tie, and the tie fences both (Incarnation.over). The sources of any two catch-ups in a
+//     seat have a replica in common, so only one disk is confirmed in each Count.
+//  2. A disk that still counts for its seat claims only the Count after one in which it is confirmed (claimsAtStart,
+//     caughtUp). A disk that is known to be behind may claim at any time, since no catch-up counts it.
+//  3. A replica that hears of a later incarnation of its own node in its seat is behind, whatever the term (learn).
+//
+// Say that the first machine last voted in Count 4. By rule 1 the spare votes in 5 or more. By rule 2 the first machine
+// claims no more than 5, however often it reboots. That claim is less than the spare's, or ties with it. So every epoch
+// that has met the spare's claim stays above the first machine's. A page counts only in the epoch of the replica that
+// copies it, so the first machine has heard of that epoch before its disk is counted, and by rule 3 says that it is behind.
+// Nothing here needs one machine to stop before the other starts.
 
 // incarnation returns the greatest incarnation known in this replica's seat.
 func (r *Replica) incarnation() Incarnation { return r.header.Epoch[r.header.Seat] }
@@ -34,6 +52,22 @@ func (r *Replica) Retired() bool { return r.incarnation().Term > r.header.Term }
 func (r *Replica) fenced(m *Message) bool {
 	incarnation := r.header.Epoch[m.Seat]
 	return m.Epoch[m.Seat] != incarnation || m.From != incarnation.Holder
+}
+
+// claimsAtStart reports whether a replica that holds its seat claims before it has heard from any other. Otherwise it
+// claims after a first copy, which confirms the incarnation on its disk: see rule 2.
+func (r *Replica) claimsAtStart(saved *Header) bool {
+	switch h := &r.header; {
+	case r.incarnation().Count == 0:
+		return true
+	case !h.Joined && h.Term > 0:
+		return h.Succession.Standing == Behind // a new holder counts for what it has inherited
+	case h.Standing == Unknown:
+		// A disk that voted until this start is confirmed already. But an incarnation above Tied was never subject to rule 1.
+		return saved.Joined && saved.Standing == Current && r.incarnation().Boot < Tied
+	default:
+		return h.Standing == Behind
+	}
 }
 
 // claim begins a new incarnation in this replica's seat.
@@ -67,13 +101,13 @@ func (r *Replica) adopt(other *Epoch) {
 	if !changed.Has(r.header.Seat) {
 		return
 	}
-	// Another replica knows of a later incarnation in this seat. Either the seat has passed to another node, or
-	// this node claimed that incarnation and its disk has forgotten: a claim is flushed before anyone hears of it.
+	// Another replica knows of a later incarnation in this seat. Either the seat has passed to another node, or this
+	// node made a claim that its disk does not show, though a claim is flushed before anyone hears of it.
 	for _, slot := range slices.Sorted(maps.Keys(r.questions)) {
 		r.close(slot, Refused, paxos.Proposal{})
 	}
 	if r.holdsSeat() {
-		r.header.Standing = Behind
+		r.effects.Displaced = true
 		r.claim()
 	}
 }

@@ -36,7 +36,7 @@ import (
 // Config is what a process knows of a replica before it reads the disk.
 type Config struct {
 	Self NodeID
-	// Boot must differ from that of every earlier start of this node.
+	// Boot must be drawn at random for each start, so that it is far from that of every other start of this node.
 	Boot uint64
 	// Seat was given to Self by the cluster map of version Term.
 	Seat paxos.Seat
@@ -63,6 +63,8 @@ type Replica struct {
 	homes  paxos.Homes
 	// sources holds what a catch-up has heard from each seat in the present epoch.
 	sources [paxos.MaxSeats]source
+	// unfit holds the seats whose copies do not count towards a first claim: see SetUnfit.
+	unfit paxos.Seats
 	// fresh is set while the present incarnation was claimed by this process, and has finished a catch-up since
 	// header.Homes last changed. Only then may the replica use its home ballot.
 	fresh bool
@@ -97,6 +99,9 @@ type Effects struct {
 	Learned []Entry
 	// Conflicts lists slots that have just been found to have conflicting decisions.
 	Conflicts []string
+	// Displaced is set if the replica has heard of a claim in its own term that it did not make, and has claimed again.
+	// If that keeps happening, another machine is running under this node's name.
+	Displaced bool
 	// Ballots counts the rounds begun.
 	Ballots int
 	// Err is a failure to read the disk. The event that met it had no effect on
@@ -107,7 +112,7 @@ type Effects struct {
 // Start returns the replica stored as saved on disk. Evidence is what the
 // store can tell of that disk's being current.
 func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
-	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, diskID: cfg.Disk, trusted: cfg.Trusted}
+	r := &Replica{self: cfg.Self, boot: cfg.Boot % (Tied - mostRenewals), disk: disk, header: saved, diskID: cfg.Disk, trusted: cfg.Trusted}
 	// Buffers begin empty and not nil, as they are after use. To the model checker,
 	// which tells the two apart, a new replica is then one state with an idle one.
 	r.questions, r.waiting.writes, r.flushing.writes = map[string]*question{}, newWrites(), newWrites()
@@ -120,6 +125,9 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 		if cfg.Term > 0 {
 			h.Standing = Behind // earlier holders of the seat cast votes that this disk never saw
 		}
+		if r.incarnation().Term >= h.Term {
+			r.doubtInheritance(Behind) // the term began without this disk, so another machine of this node may have voted in it
+		}
 	}
 	h.Standing = max(h.Standing, evidence)
 	r.learn(&cfg.Holders)
@@ -130,10 +138,7 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	if *h != saved {
 		r.saveHeader()
 	}
-	// A disk that may have forgotten votes claims a new incarnation. One that has never joined keeps its own,
-	// since the group may have formed with it, and it must then find itself among the founders.
-	doubted := h.Standing == Behind || h.Standing == Unknown && h.Joined
-	if r.holdsSeat() && (doubted || r.incarnation().Count == 0) {
+	if r.holdsSeat() && r.claimsAtStart(&saved) {
 		r.claim()
 	} else if r.incarnation().Term < h.Term && (r.incarnation().Holder == r.self || cfg.Holders[cfg.Seat].Holder == r.self) {
 		r.takeBack(&saved, evidence)

@@ -17,7 +17,7 @@ import (
 // group of five replicas a to e that are asked about one slot. The checker
 // searches all races; these are for people to read. Regenerate with -rewrite.
 //
-//	propose a VALUE | read a | timeout a | vouch a
+//	propose a VALUE | read a | timeout a | vouch a | standing a
 //	try-end a         a ends its catch-up without a current majority, if the rules allow
 //	backup a          for "restart a restored"
 //	pull a b c        a pulls from b and c; "probe" brings no records
@@ -28,9 +28,12 @@ import (
 //	permit a          "verdict bootstrap" gives a the permit for its first disk
 //	drop              all that is in flight
 //	restart a [empty|restored] [unknown|behind]
+//	restart a low     with a boot id below all earlier ones
+//	restart a reseated   under a later map, by which its seat has left it and come back
 //	restart f empty   a sixth node starts, to take the seat of c over
 //	restart g empty   so does a seventh, to which a later map gives that seat
-//	link-down f a     f's link to a is down just now
+//	unfit f [a b]     f's links to these, and no others, are down just now
+//	swap a            a goes to its other machine, with the next restart
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		g := formGroup(t)
@@ -52,6 +55,8 @@ const (
 	slot  = "batch/3" // its home is a
 
 	firstDisk replica.DiskID = 1
+	// bootShift keeps boot ids as far apart as random ones are.
+	bootShift = 24
 )
 
 type group struct {
@@ -67,6 +72,7 @@ type member struct {
 	disk   *memoryDisk
 	backup *memoryDisk
 	diskID replica.DiskID
+	other  *memoryDisk // of its other machine
 	boots  uint64
 	voting bool
 }
@@ -89,6 +95,13 @@ func formGroup(t *testing.T) *group {
 func index(name string) int { return strings.Index(names+heir, name) }
 
 func nameOf(id replica.NodeID) string { return (names + heir)[id-1 : id] }
+
+func seats(named []string) (set paxos.Seats) {
+	for _, name := range named {
+		set = set.With(paxos.Seat(index(name)))
+	}
+	return set
+}
 
 func (g *group) command(verb string, args []string) {
 	switch verb {
@@ -123,8 +136,12 @@ func (g *group) event(verb string, i int, args []string) {
 		m.Permit(firstDisk)
 	case "vouch":
 		m.Vouch()
-	case "link-down":
-		m.LinkDown(paxos.Seat(index(args[0])))
+	case "unfit":
+		m.SetUnfit(seats(args))
+	case "swap":
+		m.disk, m.other = m.other, m.disk
+	case "standing":
+		fmt.Fprintln(&g.transcript, m.Header().Standing)
 	case "try-end":
 		m.TryEndCatchUp()
 	case "backup":
@@ -152,12 +169,18 @@ func (g *group) event(verb string, i int, args []string) {
 			}
 		}
 		m.boots++
-		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots, Disk: m.diskID, Seat: paxos.Seat(i)}
+		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots << bootShift, Disk: m.diskID, Seat: paxos.Seat(i)}
 		for seat := range names {
 			cfg.Holders[seat].Holder = replica.NodeID(seat + 1)
 		}
 		if i >= len(names) {
 			cfg.Seat, cfg.Term = paxos.Seat(index("c")), uint32(1+i-len(names))
+		}
+		if slices.Contains(args, "low") {
+			cfg.Boot = m.boots
+		}
+		if slices.Contains(args, "reseated") {
+			cfg.Term, cfg.Holders[i].Term = 3, 3
 		}
 		m.Replica = replica.Start(cfg, m.disk, m.disk.header, evidence)
 	default:
@@ -222,6 +245,7 @@ func describe(m replica.Message) string {
 	words := []string{m.Kind.String()}
 	for _, b := range []paxos.Ballot{m.Ballot, m.Other} {
 		if !b.IsZero() {
+			b.Boot = b.Boot>>bootShift + b.Boot%(1<<bootShift) // the start, plus the renewals
 			words = append(words, b.String())
 		}
 	}

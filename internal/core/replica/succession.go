@@ -13,12 +13,13 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //
 //   - another heir, to which an earlier map gave the seat;
 //   - the old holder, if its disk was rolled back after the copy, and forgot the claim;
-//   - the heir itself, if it has voted and its disk has forgotten.
+//   - the heir itself, if it has voted on another machine, or its disk has forgotten.
 //
 // Each of the first two votes only in an incarnation that a majority flushed before it heard of this heir (fence.go).
 // Every replica therefore remembers which incarnation the seat's present term replaced, and a catch-up takes the
 // greatest that its sources remember. Enough sources for a catch-up include one of that majority, so if the greatest
 // is the one inherited, no other has voted. For the third, the heir's disk has a standing of its own from the claim on.
+// Two machines of one heir cannot both count the same inheritance: their claims meet at the old holder (fence.go).
 //
 // The last holder may itself have been an heir that lost the seat before it voted. If its disk says so, it is passed
 // over, and the holder before it is inherited, by the same rule one term back. So each replica remembers two terms.
@@ -99,8 +100,10 @@ func (r *Replica) learn(other *Epoch) (changed paxos.Seats) {
 	if own := was[h.Seat]; r.Retired() && !h.Joined && h.Term > 0 && own.Term == h.Term {
 		h.Succession.Passed = own
 	}
-	if changed.Has(h.Seat) && r.holdsSeat() {
-		r.doubtInheritance(Behind) // an earlier process here made that claim, and may have voted
+	if own := r.incarnation(); changed.Has(h.Seat) && own.Holder == r.self && own.Term >= h.Term && (own.Term > 0 || own.Count > 0) {
+		// This node has held the seat without this disk, and may have voted: rule 3 of fence.go.
+		h.Standing = Behind
+		r.doubtInheritance(Behind)
 	}
 	return changed
 }
@@ -150,15 +153,15 @@ func lastTwoTerms(former, earlier, otherFormer, otherEarlier Incarnation) (Incar
 	if otherFormer.Term < former.Term {
 		otherEarlier = otherFormer
 	}
-	switch {
+	switch former = former.over(otherFormer); {
 	case former.Holder == 0 || otherFormer.Holder == 0:
 		return Incarnation{}, Incarnation{}
 	case earlier.Holder == 0 || otherEarlier.Holder == 0:
 		return former, Incarnation{}
 	case earlier.Less(otherEarlier):
-		return former, otherEarlier
+		return former, otherEarlier.over(earlier)
 	}
-	return former, earlier
+	return former, earlier.over(otherEarlier)
 }
 
 // passOver acts on the last page of a former holder that never voted, and reports whether it was one.
@@ -196,7 +199,7 @@ func (r *Replica) inherit(m *Message) {
 // words it cannot wait to take effect: until a majority has flushed the claim, the former holder may yet vote again.
 func (r *Replica) vouchForInheritance() bool {
 	s := &r.header.Succession
-	if standing, _ := s.Inheritance(r.header.Seat); standing != Unknown || r.tally().copied < paxos.Majority(r.size()) {
+	if standing, _ := s.Inheritance(r.header.Seat); standing != Unknown || r.tally().known < paxos.Majority(r.size()) {
 		return false
 	}
 	s.Standing = Current
@@ -226,7 +229,7 @@ func (s *Succession) inheritance(seat paxos.Seat, passed, inherited Incarnation,
 	switch former := s.predecessor(seat, passed); {
 	case standing == Behind:
 		return Behind, true
-	case inherited.Holder == 0 || inherited.Holder != former.Holder || inherited.Term != former.Term:
+	case !inherited.sharesTerm(former):
 		return Behind, false
 	case inherited != former, former != s.Former[seat] && passed != s.Former[seat]:
 		return Behind, true // a former holder has forgotten one of its own claims

@@ -241,7 +241,7 @@ func (l *link) dial() {
 	l.dialling = true
 	resets := l.resets
 	l.network.running.Go(func() {
-		c, err := l.network.dial(l.remote, l.lane)
+		c, err := l.dialUnlessYielded()
 		if err == nil {
 			l.adopt(c)
 		}

@@ -228,6 +228,7 @@ func (w *world) flushEnds(s *shadow) {
 	}
 	if h := s.flushing.Header; h != nil {
 		w.cursorsMove(s, h)
+		w.spareStaysKnown(s, h)
 		if h.Epoch[h.Seat].Term == h.Term && s.header.Epoch[h.Seat].Term < h.Term {
 			select {
 			case w.claimed <- m:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/node"
@@ -35,6 +36,8 @@ type machine struct {
 	replicas  map[uint32]*shadow // by group
 	seated    map[uint32]bool    // the groups that it has ever joined
 	storedMap uint32             // the last version
+	// spareVoted has the last header of each group in which a spare voted, until this machine says that it is behind there.
+	spareVoted map[uint32]replica.Header
 }
 
 // harm is what a machine has been through since the cluster was last whole.

@@ -7,6 +7,7 @@
 //   - faults.go, operator.go: doing them, and mending them
 //   - members.go: changes of members, and the faults that are aimed at them
 //   - beyond.go: faults that are not survived, and the splits that they leave
+//   - spares.go: two machines under one node's name
 //   - clients.go: what is asked
 //   - inside.go: the checks from inside the nodes
 //   - machine.go, network.go, disk.go, inode.go: what the nodes run on

@@ -70,7 +70,7 @@ func drawSchedule(s setup) (rounds [][]step) {
 func changesMembers(rounds [][]step) bool {
 	code := func(do func(action)) uintptr { return reflect.ValueOf(do).Pointer() }
 	return slices.ContainsFunc(slices.Concat(rounds...), func(s step) bool {
-		return code(s.verb.do) == code(action.changeMembers) || code(s.verb.do) == code(action.replaceMany)
+		return code(s.verb.do) == code(action.changeMembers) || code(s.verb.do) == code(action.replaceMany) || code(s.verb.do) == code(action.useSpare)
 	})
 }
 
