@@ -335,11 +335,13 @@ paths:
       operationId: import
       summary: Propose exported decisions, with their keys and times
       description: |
-        It overwrites nothing, and is safe to repeat. With TLS each key must be IDENTITY:KEY for an identity that exists,
-        or the batch is refused, since the winner's retry would lose.
+        It overwrites nothing, and is safe to repeat. Among decisions for one slot, the first wins. With TLS the batch is refused
+        if a decision has no owner and the query says nothing of that, since the winner's retry could lose.
       parameters:
-        - {name: identity, in: query, description: The identity to put before every key., schema: {type: string}}
-        - {name: verbatim, in: query, description: Accept keys that begin with no identity., schema: {type: boolean}}
+        - {name: identity, in: query, description: The owner of the decisions that have none., schema: {type: string}}
+        - {name: plain, in: query, description: Decisions that name no owner have none., schema: {type: boolean}}
+        - {name: joined, in: query, description: "Decisions that name no owner have IDENTITY:KEY as their key.", schema: {type: boolean}}
+        - {name: verbatim, in: query, description: Accept owners that are no identity of this cluster., schema: {type: boolean}}
       requestBody:
         required: true
         description: At most 4 MiB.
@@ -527,9 +529,11 @@ components:
         slot: {type: string}
         value: {type: string}
         value_base64: {type: string, format: byte}
-        key: {type: string, description: "The winner's idempotency key; IDENTITY:KEY if it won over TLS."}
+        owner: {type: string, description: "The identity that won. Empty, or absent, for a win without TLS."}
+        key: {type: string, description: "The winner's idempotency key."}
         key_base64: {type: string, format: byte}
-        plain_key: {type: boolean, description: "The key looks like IDENTITY:KEY, but won without TLS, and has no identity."}
+        joined: {type: boolean, description: "Disk format 4 stored OWNER:KEY as one, and the whole may be a key that won under 0.1.0 without TLS."}
+        plain_key: {type: boolean, description: "How an export without a header says that the owner is empty. It is only read."}
         at: {type: string, format: date-time, description: "When a node first saw the winning proposal, by its own clock."}
     Listed:
       type: object

@@ -132,7 +132,7 @@ var attacks = map[string]struct {
 	"unfinished batches":         {400, func(a attacker) { a.post("/v2/batch", fourMiB, 1) }},
 	"imports": {100, func(a attacker) {
 		a.post("/v1/import", "["+join(60, func(int) string {
-			return fmt.Sprintf(`{"slot": %q, "key": "lab:k", "value": %q}`, rand.Text(), fourMiB[:64<<10])
+			return fmt.Sprintf(`{"slot": %q, "owner": "lab", "key": "k", "value": %q}`, rand.Text(), fourMiB[:64<<10])
 		})+"]", 0)
 	}},
 	"gRPC batches with large answers": {20, func(a attacker) {

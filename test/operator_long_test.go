@@ -5,7 +5,6 @@ package test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"os/exec"
@@ -104,11 +103,12 @@ func (c *cluster) expectAll(tr *traffic, command ...string) (decisions int) {
 		c.t.Fatal(err)
 	}
 	exported := map[string]string{}
-	for line := range bytes.Lines(out) {
-		var d admin.Decision
-		err := json.Unmarshal(line, &d)
+	for d, err := range admin.ReadLines(bytes.NewReader(out), 0) {
+		if len(out) == 0 {
+			break // a listing of nothing
+		}
 		if _, twice := exported[d.Slot]; err != nil || twice || !tr.agrees(d.Slot, d.Value) {
-			c.t.Fatalf("a wrong or repeated line (%v): %s", err, line)
+			c.t.Fatalf("a wrong or repeated line (%v): %s", err, d.Text)
 		}
 		exported[d.Slot] = d.Value
 	}

@@ -21,7 +21,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export [--prefix P] [--output FILE [--resume]]",
 		Short: "Write out every decision, as lines of JSON",
 		Long: `Write out every decision, as lines of JSON with the slot, the value, the
-winner's key and the time. The cluster goes on deciding meanwhile.
+winner's key and owner, and the time. A header comes first and a trailer last, by
+which an import knows that it is whole. The cluster goes on deciding meanwhile.
 
 An export holds every decision that a client was told before it began, and some
 later ones. If a group stays unavailable it stops there, rather than leave a gap.
@@ -32,7 +33,7 @@ Exit codes:
   3  complete, but some slots were decided more than once: their lines hold every
      decision, and cannot be imported as they are
   4  incomplete, for a group or the cluster is unavailable`,
-		Example: `  verdict export --prefix payment/ | jq -r '[.slot, .value] | @csv'
+		Example: `  verdict export --prefix payment/ | jq -r 'select(.slot) | [.slot, .value] | @csv'
   verdict export --output decisions.jsonl`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,

@@ -27,11 +27,13 @@ func newImportCommand() *cobra.Command {
 
 Each line is proposed with its key and time, so a winner's retry wins here too.
 A slot that has decided something else keeps that, and its name is printed.
-It is safe to run again.
+Among lines for one slot, the first wins. It is safe to run again. It fails if
+the export was cut short.
 
-With TLS a win belongs to an identity, and a key is stored as IDENTITY:KEY. A line
-whose key does not begin with one of the cluster's identities is refused. For lines
-from another system, or from a cluster without TLS, name their owner with --identity.
+With TLS a win belongs to an identity, which an export gives as "owner". That is
+never guessed. For lines without one, as from another system or a cluster without
+TLS, give --identity or --plain-keys. For an older export, which has no header
+and gives each key as IDENTITY:KEY, give --joined-keys.
 
 An export lacks what was decided after it began. A cluster restored from one
 will decide those slots a second time: see docs/backup.md before letting clients in.
@@ -45,12 +47,13 @@ Exit codes:
 		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
 	cmd.Flags().IntVar(&o.skip, "skip", 0, "leave out this many `LINES`, as an interrupted import advises; they are not checked")
-	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that will retry these keys, which do not yet begin with it")
-	// --verbatim-keys lets in the wins of identities that are gone for good, and is only for those. It is off since a key
-	// without its identity tells the winner's retry that it lost. There is no gain to measure, and no journal entry on the flag;
-	// journal/who-may-decide.md explains the keys.
-	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept keys that begin with no identity of this cluster")
-	cmd.MarkFlagsMutuallyExclusive("identity", "verbatim-keys")
+	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that owns the keys of lines that name no owner")
+	cmd.Flags().BoolVar(&o.keys.Plain, "plain-keys", false, "the keys of lines that name no owner have none, so any identity may retry them")
+	cmd.Flags().BoolVar(&o.keys.Joined, "joined-keys", false, "the keys of lines that name no owner are IDENTITY:KEY, as in an export without a header")
+	// These three say what only the operator knows, and gain no speed. Each is off because a wrong owner tells the
+	// winner's retry that it lost. Give one when the import asks for it (journal/an-import-guesses-nothing.md).
+	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept owners that are no identity of this cluster")
+	cmd.MarkFlagsMutuallyExclusive("identity", "plain-keys", "joined-keys")
 	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)
 	return cmd
@@ -80,7 +83,9 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		return cluster.Import(ctx, batch, o.keys)
 	}
 	clean := o.skip // lines before the first batch with a conflict: a run that skipped more could exit 0
-	importer := admin.Importer{Send: send, Progress: func(line int, result admin.Imported) {
+	proposed := 0
+	importer := admin.Importer{Send: send, Progress: func(line, decisions int, result admin.Imported) {
+		proposed += decisions
 		for _, slot := range result.Conflicts {
 			meter.clear()
 			fmt.Fprintln(cmd.OutOrStdout(), slot)
@@ -98,7 +103,7 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		cmd.PrintErrf("The import is INCOMPLETE, with %d conflicts so far. To go on, run it again with --skip %d.\n", conflicts, min(done, clean))
 		return err
 	}
-	cmd.PrintErrf("Imported %d decisions.\n", max(0, done-o.skip)-conflicts)
+	cmd.PrintErrf("Imported %d decisions.\n", proposed-conflicts)
 	if conflicts > 0 {
 		return exit(exitNo, fmt.Errorf("%d slots had decided something else, and keep it; 'verdict inspect SLOT' shows what", conflicts))
 	}

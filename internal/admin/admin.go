@@ -73,7 +73,7 @@ func (c *Client) Export(ctx context.Context, group uint32, prefix, after string)
 
 // Import proposes a JSON array of decisions.
 func (c *Client) Import(ctx context.Context, batch []byte, keys Keys) (Imported, error) {
-	query := url.Values{"identity": {keys.Identity}, "verbatim": {fmt.Sprint(keys.Verbatim)}}
+	query := url.Values{"identity": {keys.Identity}, "verbatim": {fmt.Sprint(keys.Verbatim)}, "plain": {fmt.Sprint(keys.Plain)}, "joined": {fmt.Sprint(keys.Joined)}}
 	return decode[Imported](c.callAny(ctx, http.MethodPost, "/v1/import?"+query.Encode(), batch))
 }
 

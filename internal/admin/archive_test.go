@@ -24,11 +24,12 @@ func TestAnyKeyAndValueSurviveALine(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		text := rapid.OneOf(rapid.StringN(0, 20, 100), rapid.Map(rapid.SliceOfN(rapid.Byte(), 0, 100), func(b []byte) string { return string(b) }))
 		want := admin.Decision{Slot: "a/<é>", Proposal: paxos.Proposal{
-			Key: "k" + text.Draw(t, "key"), Value: text.Draw(t, "value"), At: rapid.Uint64Max(1<<44).Draw(t, "at"),
+			Owner: rapid.SampledFrom([]string{"", "app"}).Draw(t, "owner"),
+			Key:   "k" + text.Draw(t, "key"), Value: text.Draw(t, "value"), At: rapid.Uint64Max(1<<44).Draw(t, "at"),
 		}}
 		line, err := json.Marshal(want)
 		var got admin.Decision
-		if err = errors.Join(err, json.Unmarshal(line, &got)); err != nil || got != want {
+		if err = errors.Join(err, json.Unmarshal(line, &got)); err != nil || got.Slot != want.Slot || got.Proposal != want.Proposal {
 			t.Fatalf("%s became %+v: %v", line, got, err)
 		}
 	})
@@ -115,7 +116,7 @@ func TestAnInterruptedImportGoesOnWhereItSaysItStopped(t *testing.T) {
 	}
 	var arrived []admin.Decision
 	var batches int
-	importer := admin.Importer{Progress: func(int, admin.Imported) {}}
+	importer := admin.Importer{Progress: func(int, int, admin.Imported) {}}
 	importer.Send = func(_ context.Context, batch []byte) (admin.Imported, error) {
 		if batches++; batches == 3 {
 			return admin.Imported{}, errors.New("unavailable")
@@ -145,7 +146,7 @@ func TestAnInterruptedImportGoesOnWhereItSaysItStopped(t *testing.T) {
 // The cluster that the lines came from would confirm each, and the new one would never have them.
 func TestAnImportThatFailsOverToAnotherClusterStops(t *testing.T) {
 	cluster := "new"
-	importer := admin.Importer{Progress: func(int, admin.Imported) { cluster = "old" }}
+	importer := admin.Importer{Progress: func(int, int, admin.Imported) { cluster = "old" }}
 	importer.Send = func(context.Context, []byte) (admin.Imported, error) { return admin.Imported{Cluster: cluster}, nil }
 	file := strings.Repeat(`{"slot": "s", "value": "v", "key": "k"}`+"\n", 2*admin.MaxBatchDecisions)
 	if done, err := importer.Import(t.Context(), strings.NewReader(file), 0); err == nil || done != admin.MaxBatchDecisions {
@@ -183,26 +184,6 @@ func TestALongKeyWithATimeThatLooksMarkedCanBeExportedAndImported(t *testing.T) 
 	var got admin.Decision
 	if err = errors.Join(err, json.Unmarshal(line, &got)); err != nil || got.Owner != "app" || got.Key != key || got.At != 1<<47+7 {
 		t.Errorf("%s became %+v: %v", line, got, err)
-	}
-}
-
-func TestAnImportPutsNoIdentityBeforeAKeyThatMayHaveOne(t *testing.T) {
-	exists := func(identity string) bool { return identity == "app" || identity == "other" }
-	for _, c := range []struct {
-		owner, key string
-		want       string // nothing, if it is refused
-	}{
-		{"", "k", "app:k"},
-		{"", "order:7", "app:order:7"},
-		{"", "app:7", "app:app:7"},
-		{"app", "7", ""},
-		{"other", "7", ""},
-	} {
-		decisions := []admin.Decision{{Slot: "a", Proposal: paxos.Proposal{Owner: c.owner, Key: c.key}}}
-		err := admin.Keys{Identity: "app"}.Apply(decisions, exists)
-		if (err != nil) != (c.want == "") || err == nil && decisions[0].JoinedKey() != c.want {
-			t.Errorf("%+v: the key is %q: %v", c, decisions[0].Key, err)
-		}
 	}
 }
 

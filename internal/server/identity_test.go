@@ -63,7 +63,7 @@ func TestAWinnersRetryIsNotToldThatItLostAfterTLSIsTurnedOn(t *testing.T) {
 // decideAsTheFirstRelease decides "v" with a key that has no mark, as release 0.1.0 did without TLS.
 func (m *member) decideAsTheFirstRelease(slot, key string) {
 	m.t.Helper()
-	if got := m.askInHTTP1("POST", "/v1/import", fmt.Sprintf(`[{"slot": %q, "value": "v", "key": %q}]`, slot, key)); got.StatusCode != http.StatusOK {
+	if got := m.askInHTTP1("POST", "/v1/import?joined=true", fmt.Sprintf(`[{"slot": %q, "value": "v", "key": %q}]`, slot, key)); got.StatusCode != http.StatusOK {
 		m.t.Fatal(got.body)
 	}
 }
@@ -171,7 +171,7 @@ func TestNoOtherIdentityIsToldThatItWonWithTLSOrAfterItIsTurnedOff(t *testing.T)
 func TestARetryOfAWinThatWasImportedWithItsIdentityIsNotToldThatItLost(t *testing.T) {
 	t.Parallel()
 	a, b, _ := startCluster(t)
-	if got := a.askInHTTP1("POST", "/v1/import", `[{"slot": "slot", "value": "v", "key": "alice:k"}]`); got.StatusCode != http.StatusOK {
+	if got := a.askInHTTP1("POST", "/v1/import", `[{"slot": "slot", "value": "v", "owner": "alice", "key": "k"}]`); got.StatusCode != http.StatusOK {
 		t.Fatal(got.body)
 	}
 	b.propose("slot", "v", "Idempotency-Key: k").mayHaveWon()
@@ -181,7 +181,7 @@ func TestARetryOfAWinThatWasImportedWithItsIdentityIsNotToldThatItLost(t *testin
 func TestAnImportGoesOnPastASlotWhoseWinnerCannotBeTold(t *testing.T) {
 	t.Parallel()
 	a, b, c := startCluster(t)
-	if got := a.askInHTTP1("POST", "/v1/import", `[{"slot": "unclear", "value": "v", "key": "alice:k"}]`); got.StatusCode != http.StatusOK {
+	if got := a.askInHTTP1("POST", "/v1/import", `[{"slot": "unclear", "value": "v", "owner": "alice", "key": "k"}]`); got.StatusCode != http.StatusOK {
 		t.Fatal(got.body)
 	}
 	const lines = `[{"slot": "unclear", "value": "v", "key": "k"}, {"slot": "next", "value": "v", "key": "k"}]`
@@ -201,11 +201,24 @@ func TestAnImportTakesNoTimeForTheMarkOfAPlainKey(t *testing.T) {
 	l.restart(true)
 	a := l.members[0].as(billing)
 	const line = `[{"slot": "slot", "value": "v", "key": "billing:7", "at": "6500-01-01T00:00:00Z"%s}]`
-	a.askInHTTP1("POST", "/v1/import", fmt.Sprintf(line, "")).isProblem(400, "bad-request")
+	a.askInHTTP1("POST", "/v1/import?joined=true", fmt.Sprintf(line, "")).isProblem(400, "bad-request")
 	a.read("slot").isProblem(404, "undecided")
-	if got := a.askInHTTP1("POST", "/v1/import", fmt.Sprintf(line, `, "plain_key": true`)); got.StatusCode != http.StatusOK {
+	if got := a.askInHTTP1("POST", "/v1/import?joined=true", fmt.Sprintf(line, `, "plain_key": true`)); got.StatusCode != http.StatusOK {
 		t.Fatal(got.body)
 	}
 	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
 	a.propose("slot", "v", "Idempotency-Key: 7").is(200, "v")
+}
+
+func TestAmongImportedLinesForOneSlotTheFirstWins(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	var lines []string
+	for i := range admin.MaxBatchDecisions {
+		lines = append(lines, fmt.Sprintf(`{"slot": "%d", "value": "%d", "key": "k"}`, i/4, i%4))
+	}
+	a.askInHTTP1("POST", "/v1/import", "["+strings.Join(lines, ",")+"]").has(`"conflicts":["0","0","0","1",`)
+	for i := range len(lines) / 4 {
+		b.read(fmt.Sprint(i)).is(200, "0")
+	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	_ "embed"
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -237,22 +239,40 @@ var errNoImport = BadRequest.Because("send a JSON array of at most %d exported d
 // readImport refuses what a proposal would, since an import cannot be undone either.
 func readImport(w http.ResponseWriter, r *http.Request) (decisions []admin.Decision, keys admin.Keys, p *Problem) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
-	keys = admin.Keys{Identity: query.Get("identity"), Verbatim: query.Get("verbatim") == "true"}
+	on := func(name string) bool { return query.Get(name) == "true" }
+	keys = admin.Keys{Identity: query.Get("identity"), Verbatim: on("verbatim"), Plain: on("plain"), Joined: on("joined")}
 	for name, values := range query {
-		if name != "identity" && name != "verbatim" || len(values) > 1 {
+		if !slices.Contains([]string{"identity", "verbatim", "plain", "joined"}, name) || len(values) > 1 {
 			err = errors.ErrUnsupported
 		}
 	}
 	if err != nil { // "?dry_run=1" would seem to be honoured
-		return nil, keys, BadRequest.Because("an import takes no query but one identity and verbatim; nothing was proposed")
+		return nil, keys, BadRequest.Because("an import takes no query but one identity, verbatim, plain and joined; nothing was proposed")
 	}
 	body, p := readBody(w, r, admin.MaxBatchBytes, errNoImport)
 	if p == errOverloaded {
 		p = Unavailable.Because("this node has no memory to spare; it is safe to send the same decisions again")
-	} else if p == nil && (json.Unmarshal(body, &decisions) != nil || len(decisions) > admin.MaxBatchDecisions) {
-		p = errNoImport
+	} else if p == nil {
+		decisions, p = decodeImport(body)
 	}
 	return decisions, keys, p
+}
+
+func decodeImport(body []byte) (decisions []admin.Decision, _ *Problem) {
+	array := json.NewDecoder(bytes.NewReader(body))
+	if opening, _ := array.Token(); opening != json.Delim('[') || !json.Valid(body) {
+		return nil, errNoImport
+	}
+	for array.More() {
+		var d admin.Decision
+		if len(decisions) == admin.MaxBatchDecisions {
+			return nil, errNoImport
+		} else if err := array.Decode(&d); err != nil {
+			return nil, BadRequest.Because("decision %d: %v; nothing was proposed", len(decisions)+1, err)
+		}
+		decisions = append(decisions, d)
+	}
+	return decisions, nil
 }
 
 func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
@@ -268,9 +288,20 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 	outcomes := make([]node.Outcome, len(decisions))
 	importing, ctx := errgroup.WithContext(r.Context())
 	importing.SetLimit(maxImporting)
+	bySlot := map[string][]int{}
 	for i, d := range decisions {
+		bySlot[d.Slot] = append(bySlot[d.Slot], i)
+	}
+	for first, d := range decisions {
+		if bySlot[d.Slot][0] != first {
+			continue
+		}
 		importing.Go(func() (err error) {
-			outcomes[i], err = a.restore(ctx, d)
+			for _, i := range bySlot[d.Slot] { // in turn, so that the first wins
+				if outcomes[i], err = a.restore(ctx, decisions[i]); err != nil {
+					break
+				}
+			}
 			return err
 		})
 	}

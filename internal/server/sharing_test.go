@@ -211,7 +211,7 @@ func TestTheAuditLogNamesActsImportedSlotsAndRefusalsButNoValue(t *testing.T) {
 	importing := func(slots ...string) answer {
 		var lines []string
 		for _, slot := range slots {
-			lines = append(lines, fmt.Sprintf(`{"slot": %q, "value": %q, "key": "user:secret-key"}`, slot, secretValue))
+			lines = append(lines, fmt.Sprintf(`{"slot": %q, "value": %q, "owner": "user", "key": "secret-key"}`, slot, secretValue))
 		}
 		return admin.askInHTTP1("POST", "/v1/import", "["+strings.Join(lines, ",")+"]")
 	}

@@ -20,7 +20,11 @@ func (who *caller) winAll(node rune, calls []call) {
 	}
 }
 
-func sortedLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
+// sortedLines leaves out the header and the trailer.
+func sortedLines(export string) []string {
+	lines := slices.Collect(strings.Lines(export))
+	return slices.Sorted(slices.Values(lines[1 : len(lines)-1]))
+}
 
 func TestAnExportCarriesEveryWinToAnotherCluster(t *testing.T) {
 	t.Parallel()
@@ -56,7 +60,7 @@ func TestAnExportCarriesEveryWinToAnotherCluster(t *testing.T) {
 	if !slices.Equal(sortedLines(fresh.expect(0, "export")), sortedLines(export)) {
 		t.Error("the two clusters export different lines")
 	}
-	fresh.write("file", `{"slot":"p/1","value":"another","key":"app:k"}`+"\n")
+	fresh.write("file", `{"slot":"p/1","value":"another","owner":"app","key":"k"}`+"\n")
 	if conflicts := fresh.expect(3, "import", "file"); conflicts != "p/1\n" {
 		t.Errorf("the conflicts are %q", conflicts)
 	}

@@ -314,14 +314,15 @@ func TestTwoOfThreeAreAMajority(t *testing.T) {
 
 func TestAnExportHoldsWhatWasToldBeforeIt(t *testing.T) {
 	const line = `{"slot":"s","key":"audit:k","value":"x"}` + "\n"
+	const nothing = `{"verdict_export":"header"}` + "\n" + `{"verdict_export":"trailer"}`
 	for name, c := range map[string]struct {
 		export string
 		began  time.Duration
 		broken history.Promise
 	}{
 		"whole":         {line, time.Minute, ""},
-		"begun earlier": {"", time.Second, ""},
-		"with a gap":    {"", time.Minute, history.Exported},
+		"begun earlier": {nothing, time.Second, ""},
+		"with a gap":    {nothing, time.Minute, history.Exported},
 		"twice":         {line + line, time.Minute, history.Exported},
 		"another value": {strings.Replace(line, `"x"`, `"y"`, 1), time.Minute, history.Exported},
 		"another key":   {strings.Replace(line, ":k", ":l", 1), time.Minute, history.Exported},

@@ -179,9 +179,8 @@ func (r *run) judgeExport(export Export) error {
 	}
 	defer file.Close()
 	r.history.CheckExport(func(yield func(history.Decision) bool) {
-		for lines := json.NewDecoder(bufio.NewReader(file)); lines.More(); {
-			var d admin.Decision
-			if err = lines.Decode(&d); err != nil || !yield(history.Decision{Slot: d.Slot, Key: d.JoinedKey(), Value: d.Value}) {
+		for d, bad := range admin.ReadLines(file, 0) {
+			if err = bad; err != nil || !yield(history.Decision{Slot: d.Slot, Key: d.JoinedKey(), Value: d.Value}) {
 				return
 			}
 		}

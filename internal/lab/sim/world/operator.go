@@ -267,13 +267,14 @@ func (w *world) export(prefix string, found func(slot, value string)) error {
 	var out bytes.Buffer
 	e := admin.Exporter{Map: w.layout, Prefix: prefix, Fetch: w.admin().Export, Progress: func(admin.Position) {}}
 	_, err := e.Export(context.Background(), admin.Position{}, &out)
-	for line := range bytes.Lines(out.Bytes()) {
-		var d admin.Decision
-		if err := json.Unmarshal(line, &d); err != nil {
-			w.judge(history.OneDecision, false, "", "an export cannot be read: %v", err)
-			continue
+	var unread error
+	for d, bad := range admin.ReadLines(&out, 0) {
+		if unread = bad; bad == nil {
+			found(d.Slot, d.Value)
 		}
-		found(d.Slot, d.Value)
+	}
+	if (unread == nil) != (err == nil) {
+		w.judge(history.OneDecision, false, "", "an export that ended with %v is read with %v", err, unread)
 	}
 	return err
 }

@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	strict "github.com/go-json-experiment/json"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// An export begins with a header and ends with a trailer, so that one which was cut at the end of a line does not
+// pass for whole. A cluster that was restored from it would decide the missing slots again.
+//
+//	{"verdict_export":"header","cluster":"5f0c…","prefix":"payment/"}
+//	{"slot":"payment/1","value":"capture","owner":"billing","key":"7"}
+//	{"verdict_export":"trailer","lines":1}
+//
+// Decisions outside any header and trailer, as another system writes them, are taken as they are.
+
+// frame is a header or a trailer.
+type frame struct {
+	Kind    string `json:"verdict_export"`
+	Cluster string `json:"cluster,omitempty"`
+	Prefix  string `json:"prefix,omitempty"`
+	Lines   int    `json:"lines,omitempty"` // between the two
+}
+
+const header, trailer = "header", "trailer"
+
+// frameOf returns the zero frame for any other line.
+func frameOf(text []byte) (f frame) {
+	if !bytes.Contains(text, []byte(`"verdict_export"`)) || strict.Unmarshal(text, &f, strict.RejectUnknownMembers(true)) != nil {
+		return frame{}
+	}
+	return f
+}
+
+// maxLine has room for the largest decision with every byte escaped.
+const maxLine = 1 << 20
+
+// Line is a decision of a file.
+type Line struct {
+	Number int    // from 1
+	Text   []byte // valid until the next
+	Decision
+}
+
+var errCutShort = errors.New("the export has a header and no trailer, so it was cut short and lacks decisions: export again")
+
+// ReadLines yields the decisions that follow the first skip lines of a file. If that is not whole, it ends with an error.
+func ReadLines(from io.Reader, skip int) iter.Seq2[Line, error] {
+	return func(yield func(Line, error) bool) {
+		in := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
+		in.Buffer(nil, maxLine)
+		var l Line
+		var frames framing
+		for in.Scan() {
+			l.Number, l.Text = l.Number+1, bytes.TrimSpace(in.Bytes())
+			isDecision, err := frames.next(l.Text)
+			if isDecision && l.Number > skip {
+				if err = l.UnmarshalJSON(l.Text); err == nil && !yield(l, nil) {
+					return
+				}
+			}
+			if err != nil {
+				yield(l, fmt.Errorf("line %d: %w", l.Number, err))
+				return
+			}
+		}
+		switch err := in.Err(); {
+		case errors.Is(err, bufio.ErrTooLong):
+			yield(l, fmt.Errorf("line %d is longer than any decision: give one JSON object on each line", l.Number+1))
+		case err != nil:
+			yield(l, err)
+		case l.Number < skip:
+			yield(l, fmt.Errorf("there are only %d lines, and %d were to be skipped: is this the same file, and all of it?", l.Number, skip))
+		case frames.open:
+			yield(l, errCutShort)
+		case !frames.anyLine:
+			yield(l, errors.New("the input is empty, as when an export fails before it begins"))
+		}
+	}
+}
+
+// framing checks that headers and trailers match.
+type framing struct {
+	anyLine bool
+	open    bool // a header awaits its trailer
+	lines   int  // since the header
+}
+
+func (f *framing) next(text []byte) (isDecision bool, err error) {
+	if len(text) == 0 {
+		return false, nil
+	}
+	f.anyLine = true
+	switch found := frameOf(text); {
+	case found.Kind == header && f.open:
+		return false, errCutShort
+	case found.Kind == header:
+		f.open, f.lines = true, 0
+	case found.Kind != trailer:
+		f.lines++
+		return true, nil
+	case !f.open:
+		return false, errors.New("the export has a trailer and no header, so it has lost its beginning")
+	case found.Lines != f.lines:
+		return false, fmt.Errorf("the export had %d decisions, and now has %d; if that is meant, take out its header and its trailer", found.Lines, f.lines)
+	default:
+		f.open = false
+	}
+	return false, nil
+}

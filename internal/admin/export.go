@@ -1,0 +1,248 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
+
+// Page is a node's answer to a request for a group's decisions.
+type Page struct {
+	Cluster   string     `json:"cluster"` // the id of the answering node's cluster
+	Decisions []Decision `json:"decisions"`
+	Conflicts []Conflict `json:"conflicts,omitempty"`
+	Next      string     `json:"next,omitempty"` // empty on the last page
+}
+
+// Position is how far an export has come. Decisions are in order of group and
+// then of name, so the last one written is all that it takes to resume.
+type Position struct {
+	Group   uint32
+	After   string
+	Written int
+	// Conflicts counts the lines, besides those Written, of slots that were decided more than once.
+	Conflicts int
+	begun     bool // the header is written
+}
+
+// Exporter writes out the decisions of a cluster. Each page that it fetches is read from a majority of its group.
+type Exporter struct {
+	Map    *topology.Map
+	Prefix string // of the slots to export
+	// Fetch returns the page of a group that follows a slot.
+	Fetch    func(ctx context.Context, group uint32, prefix, after string) (Page, error)
+	Progress func(Position)
+}
+
+// Export writes the decisions from a position on, and returns where it stopped.
+// It stops at the first group that fails, for a gap would go unnoticed.
+func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Position, error) {
+	out := bufio.NewWriter(to)
+	lines := json.NewEncoder(out)
+	if !at.begun {
+		if err := lines.Encode(e.header()); err != nil {
+			return at, err
+		}
+		at.begun = true
+	}
+	for int(at.Group) < len(e.Map.Groups) {
+		page, err := e.Fetch(ctx, at.Group, e.Prefix, at.After)
+		if err != nil {
+			return at, err
+		}
+		if page.Cluster != e.Map.Cluster.String() {
+			return at, fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one", e.Map.Cluster, page.Cluster)
+		}
+		// Conflicts are written first. Recover stops reading at one, so a resumed export repeats this page, and
+		// its conflicts are still counted.
+		for _, c := range page.Conflicts {
+			if err := lines.Encode(c); err != nil {
+				return at, err
+			}
+			at.Conflicts++
+		}
+		for _, d := range page.Decisions {
+			if err := lines.Encode(d); err != nil {
+				return at, err
+			}
+		}
+		if err := out.Flush(); err != nil {
+			return at, err
+		}
+		at.Written += len(page.Decisions)
+		if at.After = page.Next; page.Next == "" {
+			at.Group++
+		}
+		e.Progress(at)
+	}
+	return at, cmp.Or(lines.Encode(frame{Kind: trailer, Lines: at.Written + at.Conflicts}), out.Flush())
+}
+
+func (e Exporter) header() frame {
+	return frame{Kind: header, Cluster: e.Map.Cluster.String(), Prefix: e.Prefix}
+}
+
+// Recover reads what an interrupted export wrote. It returns the position after
+// the last good line, and the number of bytes up to there.
+func (e Exporter) Recover(from io.Reader) (at Position, size int64, err error) {
+	for in := bufio.NewReader(from); ; {
+		text, err := in.ReadBytes('\n')
+		if err != nil && err != io.EOF {
+			return at, size, err
+		}
+		var d Decision
+		switch {
+		case err == nil && !at.begun && frameOf(text) == e.header():
+			at.begun = true
+		case err == nil && at.begun && json.Unmarshal(text, &d) == nil:
+			at.Group, at.After, at.Written = e.Map.Locate(d.Slot).Group, d.Slot, at.Written+1
+		default:
+			return at, size, nil
+		}
+		size += int64(len(text))
+	}
+}
+
+// ToFile exports to a file, which appears only once it is complete. Until then it writes
+// beside it, under a name that only an export of the same cluster and prefix would resume.
+//
+// A lock keeps other exports from that name. Nothing else heeds the lock, so in the end the file is moved out of
+// everyone's way and compared with what was written.
+func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Position, err error) {
+	partial := fmt.Sprintf("%s.%08x.partial", path, crc32.ChecksumIEEE([]byte(e.Map.Cluster.String()+e.Prefix)))
+	unlock, err := lockPartial(partial, path)
+	if err != nil {
+		return at, err
+	}
+	defer unlock()
+	if _, err := os.Stat(partial + outdated); !errors.Is(err, fs.ErrNotExist) {
+		if err := removePartial(partial); err != nil {
+			return at, err
+		}
+	}
+	written := sha256.New()
+	if at, err = e.toPartial(ctx, partial, resume, written); err != nil {
+		return at, err
+	}
+	private := partial + "." + rand.Text()
+	if err := os.Rename(partial, private); err != nil {
+		return at, err
+	}
+	defer os.Remove(private) // one with a gap must not be resumed
+	defer os.Remove(partial + outdated)
+	if err := checkSum(private, written.Sum(nil)); err != nil {
+		return at, err
+	}
+	return at, access.RenameDurably(private, path)
+}
+
+func lockPartial(partial, path string) (unlock func(), err error) {
+	if unlock, err = Lock(partial + ".lock"); err != nil {
+		return nil, fmt.Errorf("%w: if another export is writing %s, wait for it or stop it", err, path)
+	}
+	return unlock, nil
+}
+
+// outdated ends the name of an empty file, which says that the partial file beside it must not be resumed.
+const outdated = ".outdated"
+
+// DiscardPartial removes what interrupted exports to a file have left. A new export does so before anything that may
+// fail. Otherwise its resumption would go on from an older one's place, and lack what was decided between the two.
+// The file of an export that still runs is only marked as outdated, and DiscardPartial then fails.
+func DiscardPartial(path string) error {
+	dir, name := filepath.Split(path)
+	entries, err := os.ReadDir(cmp.Or(dir, "."))
+	if err != nil {
+		return err
+	}
+	isPartial := regexp.MustCompile(`^\.[0-9a-f]{8}\.partial$`).MatchString
+	for _, entry := range entries {
+		if suffix, ok := strings.CutPrefix(entry.Name(), name); ok && isPartial(suffix) {
+			err = errors.Join(err, discard(path+suffix, path))
+		}
+	}
+	return err
+}
+
+func discard(partial, path string) error {
+	unlock, err := lockPartial(partial, path)
+	if err != nil {
+		return errors.Join(err, writeEmpty(partial+outdated))
+	}
+	defer unlock()
+	return removePartial(partial)
+}
+
+// removePartial needs the lock. It first empties the file, since a crash may undo a removal.
+func removePartial(partial string) error {
+	if err := writeEmpty(partial); err != nil {
+		return err
+	}
+	if err := os.Remove(partial + outdated); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.Remove(partial)
+}
+
+func writeEmpty(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// toPartial exports to a file and syncs it. It gives sum all that the file should then hold.
+func (e Exporter) toPartial(ctx context.Context, path string, resume bool, sum io.Writer) (at Position, err error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return at, err
+	}
+	var kept int64
+	if resume {
+		at, kept, err = e.Recover(file)
+	}
+	if err == nil {
+		err = file.Truncate(kept)
+	}
+	if err == nil {
+		_, err = io.CopyN(sum, io.NewSectionReader(file, 0, kept), kept)
+	}
+	if err == nil {
+		// Not by appending: if the file is cut meanwhile, this leaves zeros, at which Recover stops.
+		at, err = e.Export(ctx, at, io.MultiWriter(io.NewOffsetWriter(file, kept), sum))
+	}
+	return at, errors.Join(err, file.Sync(), file.Close())
+}
+
+func checkSum(path string, want []byte) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	if _, err := io.Copy(sum, file); err != nil {
+		return err
+	}
+	if !bytes.Equal(sum.Sum(nil), want) {
+		return errors.New("something else changed the file while it was being written, so it has been removed")
+	}
+	return nil
+}

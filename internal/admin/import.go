@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// The most that one request to import may hold.
+const (
+	MaxBatchDecisions = 1000
+	MaxBatchBytes     = 4 << 20
+)
+
+// Imported is a node's answer to a batch, all of whose slots are now decided.
+type Imported struct {
+	Cluster   string   `json:"cluster"`   // the id of the node's
+	Conflicts []string `json:"conflicts"` // slots that had decided something else
+}
+
+// Keys is what an operator says of the keys of lines that name no owner. With TLS only the owner's retry wins, so an
+// import never guesses one. For example, billing:7 may be a token from another system, or the key 7 of the identity
+// billing in an export that has no header.
+type Keys struct {
+	Identity string // owns them
+	Plain    bool   // nobody owns them, so the retry of any identity wins
+	Joined   bool   // those that look like IDENTITY:KEY are
+	// Verbatim accepts owners that the cluster does not have, such as identities that are gone for good.
+	Verbatim bool
+}
+
+// Apply gives the decisions their owners, or fails if a winner's retry could lose.
+// exists says whether the cluster has an identity, and is nil for a cluster without TLS.
+func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) error {
+	switch {
+	case k.Plain && k.Joined, k.Identity != "" && (k.Plain || k.Joined):
+		return errors.New("give only one of --identity, --plain-keys and --joined-keys")
+	case k.Identity != "" && exists == nil:
+		return errors.New("a cluster without TLS has no identities: leave out --identity")
+	case k.Identity != "" && !exists(k.Identity):
+		return fmt.Errorf("%s has no identity %s: make it with 'verdict certs --client'", access.AccessFile, k.Identity)
+	}
+	for i := range decisions {
+		d := &decisions[i]
+		if err := k.findOwner(d, exists); err != nil {
+			return fmt.Errorf("slot %q: %w", d.Slot, err)
+		} else if len(d.Key) > topology.MaxKey {
+			return fmt.Errorf(`slot %q: "key" is longer than the %d bytes that a client can send`, d.Slot, topology.MaxKey)
+		} else if d.Owner != "" && exists != nil && !exists(d.Owner) && !k.Verbatim {
+			return fmt.Errorf("slot %q: its owner %s is not in %s, so the winner could not retry: "+
+				"make the identity first, or give --verbatim-keys if it is gone for good", d.Slot, d.Owner, access.AccessFile)
+		}
+	}
+	return nil
+}
+
+func (k Keys) findOwner(d *Decision, exists func(identity string) bool) error {
+	prefix, _, looksOwned := paxos.SplitJoinedKey(d.Key)
+	likeOldExport := d.OwnerUnstated && looksOwned && d.At != 0 && (exists == nil || exists(prefix))
+	switch {
+	case d.Owner != "", k.Plain:
+	case k.Joined && d.OwnerUnstated:
+		return d.splitKey()
+	case likeOldExport:
+		return fmt.Errorf(`its key may begin with the identity %s, as in an export that has no header. If so, give --joined-keys. `+
+			`If not, give --plain-keys, or add "owner" to its line`, prefix)
+	case k.Identity != "":
+		d.Owner = k.Identity
+	case d.OwnerUnstated && exists != nil && (looksOwned || !k.Verbatim):
+		return errors.New(`its line has no "owner", and with TLS a win belongs to an identity. Name that with --identity, or give ` +
+			`--plain-keys to let any identity retry, or --joined-keys for the IDENTITY:KEY of an export that has no header`)
+	}
+	return nil
+}
+
+// Importer proposes the decisions of an export.
+type Importer struct {
+	// Send proposes a JSON array of decisions.
+	Send func(ctx context.Context, batch []byte) (Imported, error)
+	// Progress is told of each batch, with the number of its last line, and how many decisions it had.
+	Progress func(line, decisions int, result Imported)
+}
+
+// Import proposes the decisions that follow the first skip lines. It returns how many lines are done with, those included.
+// A batch is sent only once the one before is decided, so among lines for one slot the first wins.
+func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done int, err error) {
+	var batch [][]byte
+	var size, last int
+	var cluster string // that took the first batch
+	send := func() error {
+		if len(batch) == 0 {
+			return nil
+		}
+		result, err := im.Send(ctx, fmt.Appendf(nil, "[%s]", bytes.Join(batch, []byte(","))))
+		if cluster = cmp.Or(cluster, result.Cluster); err == nil && result.Cluster != cluster {
+			return fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one, and import all lines again", cluster, result.Cluster)
+		}
+		if err == nil {
+			im.Progress(last, len(batch), result)
+			done, batch, size = last, nil, 0
+		}
+		return err
+	}
+	done = skip
+	for l, bad := range ReadLines(from, skip) {
+		if bad == nil {
+			batch, size, last = append(batch, bytes.Clone(l.Text)), size+len(l.Text)+1, l.Number
+		}
+		if bad != nil || len(batch) == MaxBatchDecisions || size >= MaxBatchBytes-maxLine {
+			if err := cmp.Or(send(), bad); err != nil {
+				return done, err
+			}
+		}
+	}
+	err = send()
+	return done, err
+}
