@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,6 +86,58 @@ func TestPowerMayFailAtAnyWriteOfAConversion(t *testing.T) {
 			if got := c.contents(left, counters); got != want {
 				t.Fatalf("%s, after the outage with %s, holds\n%s\nand not\n%s", fixture, counters, got, want)
 			}
+		}
+	}
+}
+
+// stored opens the store of a node that is stopped.
+func (c *cluster) stored(name rune) (*store.Store, *topology.Map) {
+	layout, err := topology.Load(c.path("cluster.yaml"))
+	c.check(err)
+	n := string(name)
+	s, err := store.Open(store.Options{
+		Dir: c.path(n + "/data"), Cluster: layout.Cluster, Node: uint32(1 + name - 'a'), NodeName: n,
+		CounterDir: c.path(n + "/counter"), SyncCounter: true, Logger: slog.New(slog.DiscardHandler),
+	})
+	c.check(err)
+	c.t.Cleanup(func() { c.check(s.Close()) })
+	return s, layout
+}
+
+func TestTheFloorOfAnAcceptedLossIsKeptAndReachesANewDisk(t *testing.T) {
+	t.Parallel()
+	c := unpack(t, "testdata/d01b7dfa/accepted-loss.zip")
+	c.check(os.RemoveAll(c.path("c/data")))
+	c.expectWhole()
+	c.end(syscall.SIGTERM, "abc")
+	for _, name := range "abc" {
+		s, layout := c.stored(name)
+		for id := range uint32(len(layout.Groups)) {
+			if header, _ := s.Group(id).Saved(); header.Floor < 1<<45 {
+				t.Errorf("node %c has the floor %d in group %d", name, header.Floor, id)
+			}
+		}
+	}
+}
+
+// Two scenes race with the nodes, so a recording could miss the state that it is for.
+func TestTheRecordingsHoldAMissedSettlementAndAnUnfinishedMove(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{firstRelease, "d01b7dfa"} {
+		c := unpack(t, "testdata/"+release+"/conflicts.zip")
+		for name, missed := range map[rune]bool{'b': false, 'c': true} {
+			s, layout := c.stored(name)
+			record, err := s.Group(layout.Locate("settled").Group).Record("settled")
+			if c.check(err); record.Dispute == "" || record.Conflicted() != missed {
+				t.Errorf("in %s, node %c holds %+v", release, name, record)
+			}
+		}
+		s, _ := unpack(t, "testdata/"+release+"/moving.zip").stored('d')
+		if !slices.ContainsFunc(s.Groups(), func(id uint32) bool {
+			header, _ := s.Group(id).Saved()
+			return header.Epoch[header.Seat].Holder == 4 && !header.Joined
+		}) {
+			t.Errorf("in %s, node d has no seat that it has claimed and does not vote in yet", release)
 		}
 	}
 }
