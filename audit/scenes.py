@@ -137,45 +137,36 @@ def reboot_during_a_change(size):
 
 
 def upgrade():
-    """P61: a cluster of 0.1.0 is upgraded node by node. While the releases are mixed, nodes of both are emptied, rebooted, cut off and frozen, and one goes back."""
-    old, new = programs.first_release(), os.environ["VERDICT_BIN"]
-    c = Cluster(binary=old)
+    """P61: a cluster of 0.1.0 is upgraded under load. One node goes too early, and the rest are stopped or killed. Nodes are then killed as they convert, emptied, rebooted and frozen."""
+    new = os.environ["VERDICT_BIN"]
+    c = Cluster(binary=programs.first_release())
     c.fill(20_000)
     c.record(rate=1000, recorders=2)
 
-    def run(binary, node, end=c.stop):
-        end(node)
-        c.binaries[node] = binary
-        c.start(node)
-        probe("a node of either release becomes ready beside the other", within(40, c.ready), node, binary)
-
-    def empty(node):
-        c.kill(node)
-        c.wipe(node)
+    def expect_ready():
+        probe("the upgraded nodes become ready unaided", within(40, c.ready))
 
     time.sleep(3)
-    run(new, 0)
-    run(new, 1, c.kill)
-    run(new, 0, empty)
-    run(old, 4, empty)
-    with c.mute(3):
-        time.sleep(1)
-        c.kill(2)
-        c.binaries[2] = new
-        c.start(2)
-        time.sleep(0.3)  # it is reading its records for the first time
-        c.kill(2)
-        c.start(2)
-        time.sleep(4)
-    run(old, 1)
-    run(new, 3, c.reboot)
+    c.stop(0)
+    c.binaries.update(dict.fromkeys(c.members, new))
+    c.start(0)
+    time.sleep(2)
+    probe("a new node takes no part among old ones", not c.ready(0))
+    c.stop(1, 2)
+    c.kill(3, 4)
+    c.start(1, 2, 3, 4)
+    time.sleep(0.05)  # they are reading their records for the first time
+    c.kill(2, 3)
+    c.start(2, 3)
+    expect_ready()
+    c.kill(0)
+    c.wipe(0)
+    c.start(0)
+    expect_ready()
     c.pause(0)
     time.sleep(3)
     c.resume(0)
-    run(old, 4, c.reboot)
-    run(new, 1, c.kill)
     c.reboot(*c.members)
-    c.binaries[4] = new
     c.start(*c.members)
     c.wind_down()
     c.judge()
