@@ -29,7 +29,7 @@ type group struct {
 
 func newGroup(s Scenario) *group {
 	g := &group{Scenario: s, limits: s.budgets(), formation: make([][]func(*node), s.nodes())}
-	if !s.Forming {
+	if !s.Forming && !s.Recovery {
 		g.formation = g.form()
 	}
 	if s.Spared {
@@ -95,6 +95,9 @@ func (g *group) form() [][]func(*node) {
 
 func (g *group) newNode(id int) *node {
 	n := &node{group: g, id: id, disk: disk{paged: g.Paged}}
+	if g.Recovery {
+		n.disk.durable = g.recoveredDisk(id)
+	}
 	n.start(replica.Current)
 	for _, step := range g.formation[id] {
 		step(n)
@@ -126,6 +129,9 @@ func (g *group) config(id int, settled bool) replica.Config {
 	cfg := replica.Config{Self: nodeID(id), Seat: paxos.Seat(id), Trusted: g.Trusted}
 	for seat := range g.Replicas {
 		cfg.Holders[seat].Holder = nodeID(seat)
+		if g.Recovery {
+			cfg.Term, cfg.Holders[seat].Term = recoveredTerm, recoveredTerm
+		}
 	}
 	if g.Rehome {
 		cfg.Homes = oldHomes

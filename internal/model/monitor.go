@@ -49,7 +49,7 @@ func (s *Scenario) wasProposed(slot int, p paxos.Proposal) bool {
 			}
 		}
 	}
-	return slot == 0 && p == lateProposal
+	return slot == 0 && (p == lateProposal || s.OldVotes && (p == oldDecision || p == oldLoser))
 }
 
 // learned is a replica's coming to know a decision. It counts as telling a

@@ -113,6 +113,9 @@ func (n *node) close(id replica.RequestID) request {
 
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
+	if n.group.Recovery && n.receiveMerging(env, from, message.(packet)) {
+		return
+	}
 	if n.group.waits() && !n.calm && n.savingHeader() {
 		return // it stays in the network
 	}

@@ -33,7 +33,7 @@ func standard() []rung {
 		rungs(0, small), rungs(pairSamples, foundings), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
 		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
-		byCases(fences[1:]),
+		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:3]), rungs(pairSamples/4, recoveries[3:]),
 		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(calmSamples, []Scenario{spareCalm}),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
@@ -117,6 +117,13 @@ var (
 		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true},
 		{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true},                                           // a promise of an ended incarnation
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, AnyBoot: true, Prompt: true}, // a source that has forgotten too
+	})
+	recoveries = withoutJoins([]Scenario{
+		{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1, Recovery: true, OldVotes: true, Prompt: true},       // a vote before the merge
+		{Replicas: 3, Proposers: 1, DiskLosses: 1, Recovery: true, OldVotes: true, Prompt: true, Wipes: true}, // a survivor that loses its disk
+		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1, DiskLosses: 1, Recovery: true, Prompt: true},    // a disk put back to its recovery
+		{Replicas: 5, Proposers: 2, Reads: 1, Crashes: 1, Recovery: true, OldVotes: true},                     // a majority of empty disks
+		{Replicas: 3, Proposers: 2, Crashes: 1, Recovery: true, Renewal: true},                                // the home ballot
 	})
 	rehomings = withoutJoins([]Scenario{
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Repairs: 1},                 // a page from before the change

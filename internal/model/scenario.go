@@ -76,6 +76,12 @@ type Scenario struct {
 	// AllEmptied lets every machine be replaced, once, by one with an empty disk. The permits to form the group may come at any time.
 	// See founding.md.
 	AllEmptied bool
+	// Recovery starts from the disks that "verdict recover" has left, before any replica has merged the survivors.
+	// See offline-recovery.md.
+	Recovery bool
+	// OldVotes leaves votes of the old cluster on those disks, of which the highest must win.
+	// See offline-recovery.md.
+	OldVotes bool
 	// Renewal lets a home that has restarted copy, claim an incarnation and copy again,
 	// which earns it a new home ballot.
 	// The one real bug of fences needs it (proof-by-cases.md).
@@ -175,6 +181,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "all-emptied", Flag: &s.AllEmptied, Help: "every machine may be replaced by an empty one, and bootstrap may run at any time"},
+		{Name: "recovery", Flag: &s.Recovery, Help: "start just after 'verdict recover', with two survivors"},
+		{Name: "old-votes", Flag: &s.OldVotes, Help: "with recovery: the survivors hold votes, of which the highest must win"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "trusted", Flag: &s.Trusted, Help: "every node runs with --trust-disk, and no disk is put back"},
@@ -253,6 +261,10 @@ func (s Scenario) Validate() error {
 		return errors.New("claimed needs move, and cannot go with forming")
 	case s.AllEmptied && (s.Progress || s.Move || s.DiskLosses > 0):
 		return errors.New("all-emptied cannot go with progress, move or disk losses")
+	case s.OldVotes && !s.Recovery:
+		return errors.New("old-votes needs recovery")
+	case s.Recovery && (s.Forming || s.Move || s.Progress):
+		return errors.New("recovery cannot go with forming, move or progress")
 	case s.Progress && s.Move && s.Forming:
 		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
@@ -288,7 +300,7 @@ func (s *Scenario) nodes() int { return s.Replicas + once(s.Move) + once(s.Redir
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome
+	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.

@@ -46,7 +46,7 @@ func (s Scenario) System() *check.System {
 	sys := &check.System{
 		Name:       s.String(),
 		NewNode:    func(id int) check.Node { return g.newNode(id) },
-		NewMonitor: func() check.Monitor { return &monitor{scenario: &g.Scenario} },
+		NewMonitor: func() check.Monitor { return &monitor{scenario: &g.Scenario, decisions: s.oldDecisions()} },
 		Budgets:    s.budgets(),
 		Goals:      s.goals(),
 		Bounds:     s.bounds(),
@@ -114,6 +114,9 @@ func (s *Scenario) retriesAt(id int) string {
 }
 
 func (s *Scenario) goals() []string {
+	if s.OldVotes {
+		return []string{goalAdopted, goalCaughtUp} // no new proposal can win the first slot
+	}
 	goals := []string{goalDecided}
 	when := func(possible bool, more ...string) {
 		if possible {

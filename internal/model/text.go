@@ -30,6 +30,9 @@ type packet string
 // String prints every field that the message's kind uses, because a trace
 // knows a message only by this text.
 func (p packet) String() string {
+	if text := p.survivorText(); text != "" {
+		return text
+	}
 	m, err := replica.DecodeMessage(0, 0, []byte(p))
 	if err != nil {
 		return fmt.Sprintf("undecodable %x", string(p))

@@ -11,7 +11,7 @@ import (
 
 // Beyond what docs/failures.md says is survived, a group refuses, and every answer that is still given must be right.
 
-// last puts a step off until the end of the run, since the cluster serves no more after it.
+// last puts a step off until the end of the run, since only a recovery, which ends the cluster, can follow it.
 func last(step func(action)) func(action) {
 	return func(a action) { a.finale = func() { step(a) } }
 }
@@ -61,6 +61,7 @@ func (a action) loseMajority() {
 	a.strike("wipe", lost...)
 	a.restoreService(a.allBut(away))
 	a.expectRefusal(lost)
+	a.recoverCluster(away, how == "damaged")
 }
 
 // expectRefusal asks for every slot again. No machine may become ready that sits in a group of which a majority is lost.

@@ -181,7 +181,7 @@ func (w *world) question(node int, s *slot) {
 func (s *slot) read() workload.Request { return workload.Request{Kind: workload.Read, Slot: s.name} }
 
 func (w *world) ask(node int, s *slot, r workload.Request) load.Answer {
-	a := w.record.Ask(context.Background(), node, r)
+	a := w.record.Ask(w.calls, node, r)
 	if (a.Outcome == load.Won || a.Outcome == load.Decided) && !s.told {
 		s.told, s.toldAt, s.value = true, time.Now(), string(a.Value)
 		w.decisionIsTold(s)

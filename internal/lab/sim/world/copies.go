@@ -109,4 +109,5 @@ func (a action) startAllSpoilt(spoil func()) {
 	a.strike("wipe", all...)
 	a.restoreService(all)
 	a.expectRefusal(all)
+	a.recoverCluster(nil, false)
 }

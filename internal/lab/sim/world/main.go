@@ -8,6 +8,7 @@
 //   - members.go: changes of members, and the faults that are aimed at them
 //   - beyond.go: faults that are not survived, and the splits that they leave
 //   - spares.go: two machines under one node's name
+//   - recovery.go: how the cluster goes on after those, under a new id
 //   - clients.go: what is asked
 //   - inside.go: the checks from inside the nodes
 //   - machine.go, network.go, disk.go, inode.go: what the nodes run on
@@ -122,6 +123,8 @@ type world struct {
 	findings history.Findings
 	result   hook.Result
 
+	calls     context.Context // of every caller, which endCalls ends
+	endCalls  context.CancelFunc
 	slotNamed map[string]*slot
 	slots     []*slot
 	busy      int           // callers that have not ended
@@ -163,6 +166,7 @@ func newWorld() *world {
 		result:   hook.Result{Ingredients: hook.Constants, Faults: map[string]int{}},
 	}
 	w.log, w.result.Setup = w.newLog(), fmt.Sprintf("%+v", w.setup)
+	w.calls, w.endCalls = context.WithCancel(context.Background())
 	w.report()
 	w.newProcess(nil) // 0 stands for none
 	w.newProcess(nil) // the caller's

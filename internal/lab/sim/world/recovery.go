@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/recovery"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// What "verdict recover" does, after a step from which the cluster cannot come back by itself. The record of requests
+// belongs to the old cluster, whose nodes it sees as killed for good. So the new cluster is judged here.
+
+// recoverCluster recovers every member's disk, except those of the machines that are away. Those join empty.
+// If salvaged is set, the disks that were lost are only damaged, and every decision must come back.
+func (a action) recoverCluster(away []*machine, salvaged bool) {
+	surveyed := a.allBut(away)
+	a.say(surveyed, "recover")
+	a.killAll(a.members())
+	a.endCalls()
+	a.await(100*time.Millisecond, func() bool { return a.busy == 0 })
+	for _, s := range a.slots {
+		s.told = s.told && (salvaged || slices.ContainsFunc(surveyed, func(m *machine) bool {
+			held := m.replicas[s.group]
+			return held != nil && held.root == m.data.root && held.records[s.name].Decided
+		}))
+	}
+	rebooted := map[*machine]bool{}
+	layout, err := a.applyPlan(surveyed, rebooted, true)
+	if err != nil && len(rebooted) > 0 && strings.Contains(err.Error(), "make a new plan") {
+		layout, err = a.applyPlan(surveyed, rebooted, false) // the survey had seen writes that were not durable
+	}
+	if !a.judge(history.Recovers, err == nil, "", "the recovery fails: %v", err) {
+		return
+	}
+	a.layout = layout
+	for _, m := range away {
+		m.data.root = newDirectory()
+	}
+	for _, m := range a.some(len(a.members())) {
+		m.file, m.harm = layout, harm{}
+		clear(m.replicas)
+		a.start(m, layout)
+		time.Sleep(pick(a.r, 0, 20*time.Millisecond, 2*time.Second))
+		if a.r.IntN(4) == 0 {
+			a.world.kill(m)
+			a.start(m, layout)
+		}
+		a.checkKept(m, false)
+	}
+	trouble := ""
+	ready := a.await(100*time.Millisecond, func() bool {
+		trouble = ""
+		for _, m := range a.members() {
+			if trouble += a.notReady(m); rebooted[m] {
+				a.vouchFor(m)
+			}
+		}
+		return trouble == ""
+	})
+	if a.judge(history.Recovers, ready, "", "after the recovery: %s", trouble) {
+		a.checkKept(pick(a.r, a.members()...), true)
+	}
+}
+
+// applyPlan surveys the machines, and applies one plan to all. If shaky, it may cut each attempt short and repeat it.
+func (a action) applyPlan(machines []*machine, rebooted map[*machine]bool, shaky bool) (*topology.Map, error) {
+	ctx := context.Background()
+	options := func(m *machine) store.Options {
+		return store.Options{Dir: dataDir, CounterDir: counterDir, SyncCounter: a.setup.Counter == syncedCounter, StateDirs: a.stateDirs(), Logger: a.log.With("node", m.name)}
+	}
+	surveys := make([]*recovery.Survey, len(machines))
+	for i, m := range machines {
+		err := <-a.command(m, func() (err error) { surveys[i], err = recovery.Take(ctx, m.name, options(m)); return err })
+		if a.world.kill(m); err != nil {
+			return nil, err
+		}
+	}
+	plan, _, err := recovery.NewPlan(a.layout, surveys, recovery.Choices{})
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range machines {
+		apply := func() error { _, err := plan.Apply(ctx, m.name, options(m)); return err }
+		for shaky && a.r.IntN(2) == 0 {
+			a.command(m, apply)
+			if a.catchCall(m, a.r.IntN(250)); a.r.IntN(3) == 0 {
+				a.world.reboot(m, true)
+				rebooted[m] = true
+			}
+			a.world.kill(m)
+		}
+		err := <-a.command(m, apply)
+		if a.world.kill(m); err != nil {
+			return nil, fmt.Errorf("node %s: %w", m.name, err)
+		}
+	}
+	return topology.Parse([]byte(plan.Map))
+}
+
+// command runs f as the machine's process, which the caller must kill.
+func (w *world) command(m *machine, f func() error) <-chan error {
+	ended := make(chan error, 1)
+	m.process, m.off = w.newProcess(m), false
+	m.process.spawn(func() { ended <- f() })
+	return ended
+}
+
+// checkKept has rivals try the slots that must have survived, and then a new slot. Unless the node is ready, it
+// tries only one, for which it may get no answer.
+func (a action) checkKept(m *machine, ready bool) {
+	slots := slices.DeleteFunc(slices.Clone(a.slots), func(s *slot) bool { return !s.told || strings.Contains(s.name, "//") })
+	a.r.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
+	const rival = "after the recovery"
+	for _, s := range append(slots, &slot{name: "recovered", value: rival}) {
+		value, err := a.putInNewCluster(m, s.name, rival)
+		if err != nil && ready {
+			a.await(100*time.Millisecond, func() bool { value, err = a.putInNewCluster(m, s.name, rival); return err == nil })
+		}
+		right := err == nil && value == s.value || err != nil && !ready
+		if !a.judge(history.Durable, right, s.name, "after the recovery, node %s says %.40q, with the error %v", m.name, value, err) || !ready {
+			return
+		}
+	}
+}
+
+func (w *world) putInNewCluster(m *machine, slot, value string) (decided string, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	answer, err := access.Client{Cluster: w.layout.Cluster.String()}.Do(ctx, http.MethodPut, m.address(), "/v1/slots/"+url.PathEscape(slot), strings.NewReader(value))
+	if err != nil {
+		return "", err
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(answer.Body)
+	if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusCreated {
+		return "", fmt.Errorf("%s: %s", answer.Status, body)
+	}
+	return string(body), err
+}
