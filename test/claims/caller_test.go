@@ -5,6 +5,7 @@ package claims
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 // caller is one identity, with connections of its own that stay open.
@@ -38,6 +41,9 @@ func (c *cluster) as(file string) *caller {
 // send returns status 0 if there is no answer. It fails the test on an error that is not an uncached problem.
 func (who *caller) send(node rune, method, path, key, body string) (int, string) {
 	request := must(http.NewRequest(method, "https://"+who.addresses[node]+path, strings.NewReader(body)))
+	if name, ok := strings.CutPrefix(request.URL.Path, slots); ok && topology.MayBeCleaned(name) {
+		request.Header.Set("Verdict-Slot", base64.RawURLEncoding.EncodeToString([]byte(name)))
+	}
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
