@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // proposeMany returns how many of a batch have won, how many were doomed, and how long it took.
@@ -25,6 +27,7 @@ func (s *simulation) proposeMany(ctx context.Context, size int) (won, doomed int
 }
 
 func TestABatchThatTakesManyTimeoutsCompletes(t *testing.T) {
+	heavy.Skip(t)
 	for _, cost := range []time.Duration{20 * time.Millisecond, 30 * time.Millisecond, time.Second} {
 		simulated(t, func(t *testing.T, s *simulation) {
 			s.set(behaviour{cost: cost, distance: time.Millisecond})

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -46,6 +47,7 @@ func TestBenchDrivesARunningClusterThroughTheGoClient(t *testing.T) {
 }
 
 func TestBenchCutsANodeOffThroughTLS(t *testing.T) {
+	heavy.Skip(t)
 	r := bench(t, "peak-cut-off", "--tls", "--duration", "1500ms", "--rate", "100", "--groups", "20", "--read-back", "--data", t.TempDir())
 	if len(r.Faults) == 0 || r.Decisions == 0 || r.ReadBack.Unchanged != r.ReadBack.Slots {
 		t.Errorf("%v", &r)

@@ -19,6 +19,7 @@ const tlcStates = 3921
 // variables follow from that. So the monitor here holds the set, and the test
 // counts how many different ones it is ever brought to.
 func TestLamportsPaxosHasAsManyStatesAsTLCCounts(t *testing.T) {
+	skipUnlessHeavy(t)
 	plain := method{name: "plain"}
 	// An over-approximation shows the monitor more than can happen, which would be counted too.
 	exact := method{name: "merge", run: func(ctx context.Context, sys *check.System) (check.Report, error) {

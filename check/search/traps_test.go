@@ -130,6 +130,7 @@ var traps = []struct {
 }
 
 func TestNoSearchFallsIntoATrap(t *testing.T) {
+	skipUnlessHeavy(t)
 	for _, trap := range traps {
 		t.Run(trap.name, func(t *testing.T) {
 			sys := trap.program.system(trap.name, trap.budgets, trap.monitor)
@@ -188,6 +189,7 @@ func TestASearchThatGetsNowhereIsNoPass(t *testing.T) {
 }
 
 func TestASearchThatIsStoppedIsNoPass(t *testing.T) {
+	skipUnlessHeavy(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, s := range append(everySearch(), byCases(t, new(tally))) {

@@ -90,6 +90,7 @@ func TestABurstOfLargeValuesIsNotShedByLinksThatHaveRoom(t *testing.T) {
 }
 
 func TestALinkThatHasBecomeLongIsNotTakenForFull(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	onWires(t, 5, 7, func(t *testing.T, w *wired) {
 		w.distance.Store(int64(100 * time.Millisecond))
@@ -102,6 +103,7 @@ func TestALinkThatHasBecomeLongIsNotTakenForFull(t *testing.T) {
 }
 
 func TestOneSlowLinkHoldsUpNeitherTheOthersNorItsOwnSmallCalls(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	for _, direction := range []string{"in", "out"} {
 		onWires(t, 5, 7, func(t *testing.T, w *wired) {
@@ -165,6 +167,7 @@ func TestACatchUpOverASlowLinkCopiesEachRecordOnce(t *testing.T) {
 }
 
 func TestACatchUpLeavesASourceWhoseLinkIsSlow(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	onWires(t, 5, 20, func(t *testing.T, w *wired) {
 		w.catchUp(600, 16<<10, func() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -39,6 +40,7 @@ func lagging(i int) func(node.Progress) bool {
 
 // So it seems to a member, too, that has yet to hear that the heir votes. It reaches the heir, which is enough.
 func TestARemovalWaitsForAMemberThatReachesNoMajorityOfVoters(t *testing.T) {
+	heavy.Skip(t)
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			onWires(t, size+1, 1, func(t *testing.T, w *wired) {
@@ -61,6 +63,7 @@ func TestARemovalWaitsForAMemberThatReachesNoMajorityOfVoters(t *testing.T) {
 }
 
 func TestARemovalOutlastsTheRestartOfAMemberThatLagsOrOfTheLeavingNode(t *testing.T) {
+	heavy.Skip(t)
 	for restarted, name := range []string{"leaver", "member"} {
 		t.Run(name, func(t *testing.T) {
 			onWires(t, 6, 1, func(t *testing.T, w *wired) {
@@ -79,6 +82,7 @@ func TestARemovalOutlastsTheRestartOfAMemberThatLagsOrOfTheLeavingNode(t *testin
 }
 
 func TestARemovalWaitsForAMemberThoughTheHeirAloneDoesNotReachTheLeavingNode(t *testing.T) {
+	heavy.Skip(t)
 	onWires(t, 6, 1, func(t *testing.T, w *wired) {
 		holders, heir := w.beginHandOver()
 		holdsAll := w.lagBehind(holders[1], holders[0], true)
@@ -168,6 +172,7 @@ func TestANewNodeWhoseStoreNeverOpensIsNamedAndCanBeRemoved(t *testing.T) {
 
 // A queue builds up on the member's link, so slowly that the link stays up. Its answers then take longer than an RPC waits.
 func TestARemovalWaitsForAMemberWhoseAnswersAreLate(t *testing.T) {
+	heavy.Skip(t)
 	onWires(t, 6, 1, func(t *testing.T, w *wired) {
 		holders, heir := w.beginHandOver()
 		holdsAll, card := w.lagBehind(holders[1], holders[0], true), &w.cards[holders[1]]
@@ -292,6 +297,7 @@ func (w *wired) beginHandOver() (holders []int, heir int) {
 
 // After a reboot a member does not vote until it has caught up, which takes some seconds here.
 func TestARemovalWaitsForAMemberThatIsCatchingUpAfterAReboot(t *testing.T) {
+	heavy.Skip(t)
 	onWires(t, 6, 1, func(t *testing.T, w *wired) {
 		const slots = 500
 		holders, heir := w.beginHandOver()

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -70,6 +71,7 @@ func waitBesideATenant(t *testing.T, hold time.Duration, idle float64) (waited t
 }
 
 func TestATenantsStormKeepsNoOtherClientOutOfANodeWithTimeToSpare(t *testing.T) {
+	heavy.Skip(t)
 	for _, hold := range []time.Duration{0, 500 * time.Millisecond} {
 		if waited := waitBesideATenant(t, hold, 0.2); waited > 0 {
 			t.Errorf("beside handshakes that are held for %v, another client waited for %v", hold, waited)

@@ -17,6 +17,7 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -64,6 +65,7 @@ func (m *member) reserved() float64 {
 }
 
 func TestAnswersThatAreNotTakenAreBoundedOnEveryWayIn(t *testing.T) {
+	heavy.Skip(t)
 	a, _, _ := startCluster(t)
 	large := strings.Repeat("v", 64<<10)
 	a.propose("large", large).is(201, large)

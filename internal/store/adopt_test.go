@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -72,6 +73,7 @@ func TestANewStoreInADirectoryThatNobodyFlushedSurvivesALossOfPower(t *testing.T
 
 // The first start is killed at each of its writes in turn, which keeps all that the system has cached.
 func TestACopyIsFlushedThoughAnEarlierStartWasKilledHalfWay(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	original := agedNode(t).disk
 	for nth, killed := int32(1), true; killed; nth++ {

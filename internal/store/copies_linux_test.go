@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -54,6 +55,7 @@ func (m *machine) backUp() {
 }
 
 func TestAStoreThatIsRestoredWithItsCounterIsBehind(t *testing.T) {
+	heavy.Skip(t)
 	for _, restore := range []string{
 		"rm -r live; cp -a backup live", // which ext4 gives the same inode numbers, as a rule
 		"rm -r live; mv backup live",
@@ -270,6 +272,7 @@ func TestACopyThatLacksNothingIsBehindAndKeepsItsRecords(t *testing.T) {
 }
 
 func TestWhatIsDoneToTheOriginalDoesNotMakeItACopy(t *testing.T) {
+	heavy.Skip(t)
 	scripts := []string{
 		"true",
 		"mv live/data live/other; ln -s other live/data",

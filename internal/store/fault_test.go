@@ -287,6 +287,7 @@ func TestOpenOnAFullDiskSaysSoAndSetsNothingAside(t *testing.T) {
 // A node confirms writes, dies at any write of Open or Commit, reboots, and is
 // given any disk that it ever had. The model is the last thing confirmed.
 func TestADiskThatLacksAConfirmedWriteIsNeverCurrent(t *testing.T) {
+	heavy.Skip(t)
 	base := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		var writesLeft atomic.Int32

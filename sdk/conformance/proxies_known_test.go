@@ -62,7 +62,19 @@ func staysBehind(t *testing.T, file, fault, cure string) {
 	if late.Load() > 0 {
 		broken = fmt.Errorf("every node has been up for five seconds, and %d of %d proposals are late or fail", late.Load(), sent-before)
 	}
-	known.Race(t, broken)
+	known.Race(t, broken, recovery(drivers...))
+}
+
+// recovery bounds how long a proxy may stay behind once the load has ended. A minute is the worst that has been seen.
+func recovery(drivers ...*driver) known.Ceiling {
+	const most = 2 * time.Minute
+	began := time.Now()
+	for _, d := range drivers {
+		for time.Since(began) <= most && d.begin("propose", 10*time.Second, fmt.Sprint("after", time.Now().UnixNano()), "v", "").result().kind() != "won" {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	return known.AtMost("the time until proposals win again", time.Since(began), most)
 }
 
 // With no fault, and below the limit of streams. Whether the handshakes take too long depends on the machine.
@@ -91,7 +103,7 @@ func TestKnownIssueWaitsThatBeginTogetherPutNginxBehind(t *testing.T) {
 	if late.Load() > 0 {
 		broken = fmt.Errorf("the cluster is well, and %d of %d proposals are late or fail", late.Load(), proposals)
 	}
-	known.Race(t, broken)
+	known.Race(t, broken, recovery(d))
 }
 
 // The limit is lowered, so that a few waits reach it.
@@ -108,7 +120,9 @@ func TestKnownIssueWaitsCanTakeEveryStreamThatABalancerAllows(t *testing.T) {
 	if r := d.begin("propose", 2*time.Second, "beside", "v", "").result(); r.kind() != "won" {
 		broken = fmt.Errorf("the cluster is well, and a proposal gets %s", r.kind())
 	}
-	known.Race(t, broken)
+	other, began := c.behind(t, "python", address, token), time.Now()
+	other.propose("apart", "v").is(t, "won", "v")
+	known.Race(t, broken, known.AtMost("another client's wait", time.Since(began), 10*time.Second))
 }
 
 // Promise 4 allows five seconds. After those, no request may be lost on a connection from before the freeze.
@@ -122,7 +136,7 @@ func TestKnownIssueNginxKeepsAConnectionToAFrozenNodeForTenSeconds(t *testing.T)
 	}
 	address, _ := c.startProxy(t, "nginx.conf", replacements...)
 	var old sync.Map
-	var reused atomic.Bool
+	var reused atomic.Int64
 	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
 		old.Store(r.RemoteAddr, true)
 		return true
@@ -133,16 +147,20 @@ func TestKnownIssueNginxKeepsAConnectionToAFrozenNodeForTenSeconds(t *testing.T)
 	time.Sleep(5 * time.Second)
 	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
 		if _, kept := old.Load(r.RemoteAddr); kept {
-			reused.Store(true)
+			reused.Add(1)
 		}
 		return true
 	})
 	c.put(t, address, "after")
 	var broken error
-	if reused.Load() {
+	if reused.Load() > 0 {
 		broken = errors.New("nginx has used a connection that was idle for five seconds")
 	}
-	known.Race(t, broken) // a machine that stalls may let the ten seconds pass
+	reused.Store(0)
+	time.Sleep(12 * time.Second)
+	c.put(t, address, "later")
+	// A machine that stalls may let the ten seconds pass.
+	known.Race(t, broken, known.AtMost("connections used after twelve idle seconds", reused.Load(), 0))
 }
 
 // Those two refuse at once, so they have the fewest connections and get most of the tries.
@@ -175,5 +193,5 @@ func TestKnownIssueNginxPrefersTheNodesThatAreCutOff(t *testing.T) {
 	if late.Load() > 0 {
 		broken = fmt.Errorf("one of nginx's nodes has a majority, and %d of %d proposals are late or fail", late.Load(), rate*(seconds-5))
 	}
-	known.Race(t, broken)
+	known.Race(t, broken, recovery(d)) // with the two still cut off. A share of late calls is no bound: a starved nginx makes all late.
 }

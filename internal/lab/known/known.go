@@ -42,9 +42,9 @@ func AtMost[T cmp.Ordered](what string, got, most T) Ceiling {
 
 // Race reports a bug that its test shows only in some runs, or on some machines. So the test
 // passes whether or not the bug shows, and fails if the bug has grown beyond a ceiling.
-func Race(t testing.TB, broken error, ceilings ...Ceiling) {
+func Race(t testing.TB, broken error, ceiling Ceiling, more ...Ceiling) {
 	t.Helper()
-	for _, c := range ceilings {
+	for _, c := range append(more, ceiling) {
 		if Note(t, "MARGIN", c.text); c.exceeded {
 			t.Errorf("this is worse than the known issue: %s", c.text)
 		}

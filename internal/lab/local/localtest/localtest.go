@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -30,11 +31,16 @@ const readyPatience = time.Minute
 var buildDir string
 
 // leastParallel is how many tests run at once, however few the cores: most wait for a node's timers.
-const leastParallel = 6
+func leastParallel() int {
+	if heavy.On {
+		return 6
+	}
+	return 12
+}
 
 // Main runs a package's tests, and removes the binary afterwards.
 func Main(m *testing.M) {
-	err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), leastParallel))) // a default: the flags are parsed later
+	err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), leastParallel()))) // a default: the flags are parsed later
 	if err != nil {
 		panic(err)
 	}
