@@ -79,8 +79,9 @@ var scenes = map[string]func(c *cluster, release string){
 		c.Members = "abcd"
 		c.start("d")
 		c.until("a has lost a seat", func() bool {
-			_, status := c.ask('a', "GET", "/v1/status", answer{})
-			return strings.Contains(status, `"retired"`)
+			_, old := c.ask('a', "GET", "/v1/status", answer{})
+			_, next := c.ask('d', "GET", "/v1/status", answer{}) // in the first release, a is not told at once
+			return strings.Contains(old, `"state":"retired"`) || strings.Contains(next, `"state":"voting"`)
 		})
 		c.end(syscall.SIGKILL, "dabc")
 	},
