@@ -6,6 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
@@ -33,7 +34,9 @@ var craftedKeys = [256]int{
 func craftedSets(t *testing.T) (sets [2][]replica.Entry) {
 	var digests [2]iblt.Digest
 	for i, key := range craftedKeys {
-		e := replica.Entry{Slot: fmt.Sprint("crafted/", i), Record: paxos.Decision(paxos.Proposal{Key: fmt.Sprint(key), Value: "v", At: 1})}
+		// They were crafted in format 4, whose bytes a record keeps: decided, the key, the value "v" and the time 1.
+		encoded := wire.NewReader(append(wire.AppendString([]byte{1}, fmt.Sprint(key)), 1, 'v', 1))
+		e := replica.Entry{Slot: fmt.Sprint("crafted/", i), Record: paxos.ReadRecord(&encoded)}
 		sets[i%2], digests[i%2] = append(sets[i%2], e), digests[i%2].Plus(iblt.Hash(e.Slot, e.Record.Append(nil)))
 	}
 	if digests[0] != digests[1] {
