@@ -5,4 +5,4 @@
 #: least 8
 #: needs strace curl ip
 packages=$(git grep -l -E '^//go:build.* long\b' -- '*_test.go' | xargs -n1 dirname | sort -u | grep -v -E -f .ci/computing)
-xargs -n1 echo .ci/test-long <<<"$packages" | .ci/together $(($(nproc) / 4))
+xargs -n1 echo .ci/test-long <<<"$packages" | .ci/together $((2 + $(nproc) / 8))

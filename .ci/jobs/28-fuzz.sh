@@ -6,4 +6,4 @@
 export GOGC=800 # the targets keep almost nothing, and would spend half their time collecting
 git grep -E -o '^func Fuzz\w+' -- '*_test.go' | while IFS=': ' read -r file _ target; do
 	echo "go test ./$(dirname "$file") -run - -fuzz '^$target\$' -fuzztime 20000x -fuzzminimizetime 100x -parallel $((($(nproc) + 1) / 2)) | tail -n 20"
-done | .ci/together $(($(nproc) / 4))
+done | .ci/together $((1 + $(nproc) / 4))

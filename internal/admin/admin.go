@@ -148,7 +148,9 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 	if cluster == "" {
 		return nil, fmt.Errorf("%s: %w", address, access.ErrUnnamed)
 	}
-	c.Cluster = cluster
+	if c.Cluster == "" { // so a client that knows its cluster can make many calls at once
+		c.Cluster = cluster
+	}
 	return io.ReadAll(resp.Body)
 }
 
