@@ -23,6 +23,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
 // These tests follow one directory through a recovery. Those of whole clusters are in internal/node.
@@ -249,6 +250,37 @@ func TestAPlanIsNotAppliedAgainToASnapshotFromBeforeIt(t *testing.T) {
 	refused(t, m.apply(plan), "has been put back since")
 }
 
+func TestACopyIsRecoveredOnlyIfItWasSurveyedItself(t *testing.T) {
+	m := newMachine(t, vfs.NewMem(), 1)
+	original, moved, backup := m.options(), m.options(), m.options()
+	for _, opts := range []*store.Options{&original, &moved, &backup} {
+		opts.FS, opts.Dir, opts.Cluster, opts.Node, opts.NodeName = vfs.Default, t.TempDir(), m.layout.Cluster, 1, "a"
+	}
+	if evidence.Identify(vfs.Default, original.Dir) == evidence.Unidentified {
+		t.Skip("this file system cannot tell files from their copies")
+	}
+	_, err := vfs.Clone(m.disk, vfs.Default, "/data", original.Dir)
+	must(t, err)
+	s, err := store.Open(original) // which records the identity of the real files
+	must(t, err)
+	must(t, errors.Join(s.Close(), os.CopyFS(moved.Dir, os.DirFS(original.Dir))))
+
+	survey, err := recovery.Take(ctx, "a", moved)
+	must(t, err)
+	plan, _, err := recovery.NewPlan(m.layout, []*recovery.Survey{survey, m.emptySurvey("b")}, recovery.Choices{})
+	must(t, errors.Join(err, os.CopyFS(backup.Dir, os.DirFS(moved.Dir))))
+
+	_, err = plan.Apply(ctx, "a", backup)
+	refused(t, err, "has been copied")
+	_, err = plan.Apply(ctx, "a", moved)
+	must(t, err)
+	after, err := recovery.Take(ctx, "a", moved)
+	must(t, err)
+	if survey.State.Standing != replica.Behind || after.State.Standing != replica.Current || after.Groups[0].Records != slots {
+		t.Errorf("the copy was %+v, and is %+v with %d records", survey.State, after.State, after.Groups[0].Records)
+	}
+}
+
 func TestAnAbandonedPlanIsFollowedByAnother(t *testing.T) {
 	m := newMachine(t, vfs.NewMem(), 1)
 	abandoned, _ := m.plan()
@@ -319,8 +351,14 @@ func TestSurveysThatDoNotFitGiveNoPlan(t *testing.T) {
 		_, _, err := recovery.NewPlan(m.layout, surveys, recovery.Choices{})
 		refused(t, err, why)
 	}
+	edited, err := topology.Parse(bytes.Replace(m.layout.Marshal(), []byte(`["a", "b", "c"]`), []byte(`["b", "a", "c"]`), 1))
+	must(t, err)
+	a.Map = string(m.layout.Marshal())
+	_, _, err = recovery.NewPlan(edited, []*recovery.Survey{a, b}, recovery.Choices{})
+	refused(t, err, "restore the file")
+
 	second := []*recovery.Survey{m.survey("a-old"), b, m.emptySurvey("a")}
-	_, _, err := recovery.NewPlan(m.layout, second, recovery.Choices{Addresses: []topology.Node{{Name: "a-old", Address: "a:1"}}})
+	_, _, err = recovery.NewPlan(m.layout, second, recovery.Choices{Addresses: []topology.Node{{Name: "a-old", Address: "a:1"}}})
 	refused(t, err, "overlap")
 	choices := recovery.Choices{Addresses: []topology.Node{{Name: "a-old", Address: "a:3"}}}
 	_, _, err = recovery.NewPlan(m.layout, []*recovery.Survey{second[0], a, b}, choices)

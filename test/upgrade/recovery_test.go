@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // recoverStep returns a step of "verdict recover" as it is run on a node's machine.
@@ -48,6 +50,7 @@ func (c *cluster) recover() {
 }
 
 func TestTheRecordedDataOfEveryReleaseIsRecoveredWhole(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	fixtures, _ := filepath.Glob("testdata/*/*.zip")
 	if len(fixtures) == 0 {
