@@ -186,6 +186,7 @@ func (s *Store) beginLineage(counters *evidence.Counters, f evidence.Finding) er
 	if err != nil {
 		return err
 	}
+	s.removeOtherLineageNotes()
 	if err := s.identity.Recorded(first); err != nil {
 		return err
 	}
