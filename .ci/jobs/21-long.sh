@@ -3,6 +3,6 @@
 #: lane clusters
 #: cores 8
 #: least 8
-#: needs strace curl ip
+#: needs strace curl ip releases
 packages=$(git grep -l -E '^//go:build.* long\b' -- '*_test.go' | xargs -n1 dirname | sort -u | grep -v -E -f .ci/computing)
 xargs -n1 echo .ci/test-long <<<"$packages" | .ci/together $((2 + $(nproc) / 8))
