@@ -34,7 +34,7 @@ func standard() []rung {
 		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:3]), rungs(pairSamples/4, recoveries[3:]),
-		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(calmSamples, []Scenario{spareCalm}),
+		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(6*swarmSamples, lastCopy), rungs(calmSamples, []Scenario{spareCalm}),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
@@ -216,9 +216,11 @@ var moreMachines = withOneRead([]Scenario{
 	{Replicas: 3, Spares: 1, Move: true, Claimed: true, Wipes: true}, // two machines of one heir
 	{Replicas: 3, Spares: 1, Move: true, Claimed: true, Overlap: true},
 	{Replicas: 3, Spares: 1, Spared: true, Trusted: true, Reboots: 1, DiskLosses: 1, Wipes: true}, // a replica has forgotten the spare
-	{Replicas: 5, DiskLosses: 2, Snapshots: true, Copies: 1},                                      // the last copy says that it is behind
 	{Replicas: 5, DiskLosses: 2, Snapshots: true, Copies: 1, Move: true, Claimed: true},
 })
+
+// lastCopy says that it is behind, while two other disks are put back. A run that shows it is long, and so rare.
+var lastCopy = withOneRead([]Scenario{{Replicas: 5, DiskLosses: 2, Snapshots: true, Copies: 1}})
 
 var spareCalm = Scenario{Replicas: 3, Proposers: 1, Spares: 1, Reboots: 1, Prompt: true, NoJoins: true, Progress: true}
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -159,6 +160,7 @@ func TestTwoRolledBackMachinesCopyTheLastHolderThoughItIsBehind(t *testing.T) {
 }
 
 func TestOfTwoMachinesThatRunAsOneNodeOneGivesWay(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 3, 8)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
