@@ -138,3 +138,27 @@ func ExampleClient_Once() {
 	// receipt 77, ran true
 	// receipt 77, ran false
 }
+
+// Only the action knows what an error means, so only what it declares is recorded.
+func ExampleClient_Once_declarations() {
+	c, err := client.New(endpoints, client.WithCluster(clusterID))
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	charge := func(ctx context.Context, fence int) ([]byte, error) {
+		if fence == 1 {
+			return nil, client.NothingHappened(errors.New("the bank is closed"))
+		}
+		return nil, client.FinalFailure(errors.New("the card was declined"))
+	}
+	for range 3 {
+		_, err := c.Once(context.Background(), "order/10", []byte("charge 10 EUR"), charge)
+		fmt.Println(err)
+	}
+	// Output:
+	// run 1 did nothing, so the action may run again: the bank is closed
+	// the action failed: the card was declined
+	// the action failed: the card was declined
+}

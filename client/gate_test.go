@@ -16,6 +16,7 @@ type gate struct {
 	backend  string
 	held     direction
 	lost     direction
+	lostFrom string            // nothing is lost until a client has sent this text
 	conns    map[net.Conn]bool // from clients, and whether each is stranded
 	received []byte
 }
@@ -72,7 +73,7 @@ func (g *gate) pass(from, to net.Conn, d direction) {
 			if d == toNode {
 				g.received = append(g.received, buffer[:n]...)
 			}
-			if g.lost&d != 0 {
+			if g.lost&d != 0 && bytes.Contains(g.received, []byte(g.lostFrom)) {
 				n = 0
 			}
 			for g.held&d != 0 {
@@ -96,7 +97,10 @@ func (g *gate) change(f func()) {
 func (g *gate) hold(d direction) { g.change(func() { g.held = d }) }
 
 // lose drops what goes in the given directions, and lets the others flow.
-func (g *gate) lose(d direction) { g.change(func() { g.lost = d }) }
+func (g *gate) lose(d direction) { g.loseFrom("", d) }
+
+// loseFrom is lose from the moment that a client sends the text.
+func (g *gate) loseFrom(text string, d direction) { g.change(func() { g.lostFrom, g.lost = text, d }) }
 
 // leadTo sends later connections to another address.
 func (g *gate) leadTo(backend string) { g.change(func() { g.backend = backend }) }

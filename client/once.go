@@ -1,28 +1,21 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 )
 
-// The layout of the slots is shared with the other languages' packages: docs/once.md.
-// Slot 0 holds the claim of run 1, and slot N says how run N ended: with a result, a
-// failure, or the claim of run N+1. A run's result and a takeover therefore compete for
-// one slot, which is why no two callers can be told different results.
 const (
-	claimLine   = "once/1 claim "
-	resultLine  = "once/1 result"
-	failureLine = "once/1 failure"
+	// onceLookahead is how many slots in a row must be undecided for a name's log to count as ended there.
+	// A restore can leave gaps in it, since an export is no snapshot (journal/doing-something-once.md).
+	onceLookahead = 16
 
 	maxOnceName  = 480
 	maxOnceBody  = 65000
@@ -33,19 +26,40 @@ var (
 	// ErrMismatch says that the name was claimed for another request. Nothing has run.
 	ErrMismatch = errors.New("the name is in use for another request")
 
-	// ErrAbandoned is for an [Action] to return, or wrap, when it cannot tell whether it
-	// took effect. Nothing is recorded, and the name stays in progress until a takeover.
+	// ErrAbandoned says that the action ran and may have taken effect, but gave neither a result that can be
+	// recorded nor a declaration. Nothing is recorded, and the name stays in progress until a takeover.
 	ErrAbandoned = errors.New("the run was abandoned")
 )
 
-// Action is what [Client.Once] runs. It returns a result of up to 65,000 bytes, or an error,
-// which is as final as a result. But the run is abandoned if ctx has ended, or if the error is
-// or wraps [ErrAbandoned], a timeout, a cancellation, or an HTTP request or a call to Verdict that got no answer.
-// If the action gives a context of its own a cause, let that wrap [context.Canceled]: bare, it looks like any failure.
+// Action is what [Client.Once] runs. It returns a result of up to 65,000 bytes, or declares how it
+// ended with [FinalFailure] or [NothingHappened]. Any other error records nothing, and nor does a panic.
+// A declaration counts only if it is the very error returned: an error that wraps one may tell of a later step.
 //
-// The fencing number is 1 for the first run, and one higher after each takeover. Pass it to
+// The fencing number is 1 for the first run, and one higher for each further run. Pass it to
 // whatever the action changes, and have that refuse a number lower than one it has seen.
 type Action func(ctx context.Context, fence int) ([]byte, error)
+
+// FinalFailure is for an [Action] to return when it knows that it has failed for good, as when a bank
+// declines. The cause's text is recorded, and every caller gets it in a [FailedError], for ever.
+func FinalFailure(cause error) error { return declaration{failureRecord, cause} }
+
+// NothingHappened is for an [Action] to return when it knows that it had no effect, and can have none later.
+// Its caller gets a [ReleasedError], and the next caller runs the action with the next fencing number.
+func NothingHappened(cause error) error { return declaration{releaseRecord, cause} }
+
+type declaration struct {
+	kind  recordKind
+	cause error
+}
+
+func (d declaration) Error() string {
+	if d.cause == nil {
+		return "no reason was given"
+	}
+	return d.cause.Error()
+}
+
+func (d declaration) Unwrap() error { return d.cause }
 
 // Result is the recorded result of an action.
 type Result struct {
@@ -58,13 +72,28 @@ type Result struct {
 type FailedError struct {
 	Message string
 	Fence   int
-	Err     error // what the action returned, if this call ran it
+	Err     error // what the action gave to FinalFailure, if this call ran it
 }
 
 func (e *FailedError) Error() string { return "the action failed: " + e.Message }
 
 // Unwrap does not lead to the errors of the action's own calls to Verdict, which are in Err.
 func (e *FailedError) Unwrap() error { return ofAction(e.Err) }
+
+// ReleasedError says that this call's action declared that nothing happened, and that this is recorded.
+// The next call for the name runs the action again.
+type ReleasedError struct {
+	Message string
+	Fence   int
+	Err     error // what the action gave to NothingHappened
+}
+
+func (e *ReleasedError) Error() string {
+	return fmt.Sprintf("run %d did nothing, so the action may run again: %s", e.Fence, e.Message)
+}
+
+// Unwrap is as for [FailedError].
+func (e *ReleasedError) Unwrap() error { return ofAction(e.Err) }
 
 // InProgressError says that a run had not ended when the caller stopped waiting. Its
 // owner may be working, paused or dead. Ask again, or call [Client.TakeOver] with Fence.
@@ -81,7 +110,7 @@ func (e *InProgressError) Error() string {
 func (e *InProgressError) Unwrap() error { return e.Err }
 
 // NotRecordedError says that this call ran the action, but could not learn whether its
-// result or failure was recorded. Do not pass Value on as the result: a takeover may
+// result or declaration was recorded. Do not pass Value on as the result: a takeover may
 // still record another. Call [Client.Once] again to find out.
 type NotRecordedError struct {
 	Fence int
@@ -99,17 +128,13 @@ func (e *NotRecordedError) Unwrap() error { return e.Err }
 // one recorded result. A call that finds the action running waits for as long as ctx lasts.
 // The name has up to 480 bytes, and the request is compared byte for byte with the first.
 //
-// The action runs at most once unless somebody calls [Client.TakeOver]. Once cannot promise
+// The action runs again only after [NothingHappened] or a [Client.TakeOver]. Once cannot promise
 // that it runs at all: if its owner dies, the name stays in progress until a takeover.
 //
-// It fails with a [FailedError], an [InProgressError], a [NotRecordedError], [ErrMismatch],
-// [ErrAbandoned] or any error of [Client.Propose]. After the last, the action has not run.
+// It fails with a [FailedError], a [ReleasedError], an [InProgressError], a [NotRecordedError], [ErrMismatch],
+// [ErrAbandoned] or any error of [Client.Propose]. After the last, this call has not run the action.
 func (c *Client) Once(ctx context.Context, name string, request []byte, action Action) (Result, error) {
-	o, err := c.newOnce(name, request, action)
-	if err != nil {
-		return Result{}, err
-	}
-	return o.claimAndRun(ctx, 0)
+	return c.runOnce(ctx, name, request, 0, action)
 }
 
 // TakeOver supersedes the run with the given fencing number, and runs the action with the
@@ -118,128 +143,156 @@ func (c *Client) Once(ctx context.Context, name string, request []byte, action A
 // The superseded owner can no longer record anything. But it may have done all its work,
 // or be paused and about to, so the action must expect that and use its fencing number.
 func (c *Client) TakeOver(ctx context.Context, name string, request []byte, fence int, action Action) (Result, error) {
-	o, err := c.newOnce(name, request, action)
-	if err != nil {
-		return Result{}, err
+	if fence < 1 {
+		return Result{}, because(ErrInvalid, errors.New("the fence must be that of a run in progress, which is at least 1"))
 	}
-	// A claim beyond the end of the chain would start a run that supersedes nobody.
-	claim, err := c.Read(ctx, o.slot(fence-1))
-	if err != nil && !errors.Is(err, ErrUndecided) {
-		return Result{}, err
-	}
-	switch line, _ := splitRecord(claim); {
-	case fence < 1 || !strings.HasPrefix(line, claimLine):
-		return Result{}, because(ErrInvalid, fmt.Errorf("%q has no run %d to take over", name, fence))
-	case line != o.claim:
-		return Result{}, ErrMismatch
-	}
-	return o.claimAndRun(ctx, fence)
+	return c.runOnce(ctx, name, request, fence, action)
 }
 
 // once is one call of Once or TakeOver.
 type once struct {
 	client *Client
 	name   string
-	claim  string // the first line of a claim for this request
-	action Action
+	digest string
 
-	fence     int   // with which it ran the action; 0 if it did not
-	actionErr error // what that returned
+	last record // the latest that this call has seen
+	next int    // the number of the slot after it
 }
 
-func (c *Client) newOnce(name string, request []byte, action Action) (*once, error) {
+// runOnce supersedes the run numbered takeOver, unless that is 0.
+func (c *Client) runOnce(ctx context.Context, name string, request []byte, takeOver int, action Action) (Result, error) {
 	if name == "" || len(name) > maxOnceName {
-		return nil, because(ErrInvalid, fmt.Errorf("the name has %d bytes; use 1 to %d", len(name), maxOnceName))
+		return Result{}, because(ErrInvalid, fmt.Errorf("the name has %d bytes; use 1 to %d", len(name), maxOnceName))
 	}
-	return &once{client: c, name: name, action: action, claim: fmt.Sprintf("%s%x", claimLine, sha256.Sum256(request))}, nil
+	o := &once{client: c, name: name, digest: fmt.Sprintf("%x", sha256.Sum256(request))}
+	if err := o.readToEnd(ctx); err != nil {
+		return Result{}, err
+	}
+	if takeOver > o.last.fence {
+		return Result{}, because(ErrInvalid, fmt.Errorf("%q has no run %d to take over", name, takeOver))
+	}
+	for !o.last.isFinal() {
+		if o.last.kind == claimRecord && o.last.fence != takeOver {
+			value, err := c.Wait(ctx, o.slot(o.next))
+			if err != nil {
+				return Result{}, o.inProgress(err)
+			}
+			if err := o.advance(o.next, value); err != nil {
+				return Result{}, err
+			}
+			continue
+		}
+		if action == nil { // it can replay a result, but must not claim
+			return Result{}, because(ErrInvalid, errors.New("the action is nil"))
+		}
+		if won, err := o.propose(ctx, claimRecord, o.last.fence+1, []byte(ownerText())); err != nil {
+			return Result{}, err
+		} else if won {
+			return o.run(ctx, action)
+		}
+	}
+	return o.outcome(false, nil)
 }
 
 func (o *once) slot(n int) string { return o.name + "/once/" + strconv.Itoa(n) }
 
-// claimAndRun proposes a claim for slot n, and runs the action if that wins.
-func (o *once) claimAndRun(ctx context.Context, n int) (Result, error) {
-	if o.action == nil { // it can replay a result, but must not claim
-		decided, err := o.client.Read(ctx, o.slot(n))
-		if errors.Is(err, ErrUndecided) {
-			return Result{}, because(ErrInvalid, errors.New("the action is nil"))
-		} else if err != nil {
-			return Result{}, err
+// readToEnd finds the name's last record, past any gaps.
+func (o *once) readToEnd(ctx context.Context) error {
+	for n := 0; n < o.next+onceLookahead; {
+		slots := make([]string, o.next+onceLookahead-n)
+		for i := range slots {
+			slots[i] = o.slot(n + i)
 		}
-		return o.follow(ctx, n, decided)
+		for _, answer := range o.client.ReadMany(ctx, slots) {
+			if answer.Err == nil {
+				if err := o.advance(n, answer.Value); err != nil || o.last.isFinal() {
+					return err
+				}
+			} else if !errors.Is(answer.Err, ErrUndecided) {
+				return answer.Err
+			}
+			n++
+		}
 	}
-	decision, err := o.client.Propose(ctx, o.slot(n), record(o.claim, ownerText()))
-	if err != nil {
-		return Result{}, err
-	}
-	if !decision.Won {
-		return o.follow(ctx, n, decision.Value)
-	}
+	return nil
+}
 
-	o.fence = n + 1
-	value, err := o.action(ctx, o.fence)
+// advance takes in the decision of slot n.
+func (o *once) advance(n int, value []byte) error {
+	r, ok := decodeRecord(value, n, o.last)
+	if !ok {
+		return because(ErrInvalid, fmt.Errorf("the slot %q holds no record of Once, or one whose claim was lost; read it to see what was done", o.slot(n)))
+	}
+	if r.digest != o.digest {
+		return ErrMismatch
+	}
+	o.last, o.next = r, n+1
+	return nil
+}
+
+// propose offers a record for the next slot, and takes in that slot's decision.
+func (o *once) propose(ctx context.Context, kind recordKind, fence int, body []byte) (won bool, err error) {
+	decision, err := o.client.Propose(ctx, o.slot(o.next), record{kind: kind, digest: o.digest, fence: fence, body: body}.encode())
+	if err != nil {
+		return false, err
+	}
+	return decision.Won, o.advance(o.next, decision.Value)
+}
+
+// run runs the action, whose claim has just won, and records its end. From here on the errors of calls to
+// Verdict are kept as text, because ErrUnavailable, ErrMismatch and the like would say that nothing has run.
+func (o *once) run(ctx context.Context, action Action) (Result, error) {
+	fence := o.last.fence
+	value, err := action(ctx, fence)
+	kind, body := resultRecord, value
+	declared, isDeclared := err.(declaration)
 	switch {
-	case err != nil && (hasEnded(ctx) || leavesDoubt(err)):
+	case isDeclared:
+		kind, body, value = declared.kind, []byte(truncate(declared.Error(), maxOnceBody)), nil
+	case err != nil:
 		return Result{}, abandoned(err)
-	case err == nil && len(value) > maxOnceBody:
+	case len(value) > maxOnceBody:
 		return Result{}, abandoned(errors.New("the action succeeded, but its result is too large to record"))
 	}
-	ending := record(resultLine, string(value))
-	if o.actionErr = err; err != nil {
-		ending = record(failureLine, truncate(err.Error(), maxOnceBody))
+	notRecorded := func(why error) error {
+		return &NotRecordedError{Fence: fence, Value: value, Err: errors.Join(errors.New(why.Error()), ofAction(declared.cause))}
 	}
 	// The work is done, so it is recorded even for a caller who has left.
-	decision, err = o.client.Propose(context.WithoutCancel(ctx), o.slot(o.fence), ending)
+	recorded, err := o.propose(context.WithoutCancel(ctx), kind, fence, body)
 	if err != nil {
-		// The cause is kept as text, because ErrUnavailable would say that nothing has run.
-		return Result{}, &NotRecordedError{Fence: o.fence, Value: value, Err: errors.Join(errors.New(err.Error()), ofAction(o.actionErr))}
+		return Result{}, notRecorded(err)
 	}
-	result, err := o.follow(ctx, o.fence, decision.Value)
-	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrMismatch) {
-		// Somebody has written to the name's slots by hand. These errors too would say that nothing has run.
-		return Result{}, &NotRecordedError{Fence: o.fence, Value: value, Err: errors.Join(errors.New(err.Error()), ofAction(o.actionErr))}
+	for o.last.kind == claimRecord { // this run was superseded
+		decided, err := o.client.Wait(ctx, o.slot(o.next))
+		if err != nil {
+			return Result{}, o.inProgress(errors.Join(errors.New(err.Error()), ctx.Err()))
+		}
+		if err := o.advance(o.next, decided); err != nil {
+			return Result{}, notRecorded(err)
+		}
 	}
-	return result, err
+	if o.last.kind == releaseRecord && !recorded { // that a later run did nothing says nothing of this run
+		return Result{}, notRecorded(errors.New("it was taken over, and a later run has released the name"))
+	}
+	if !recorded {
+		return o.outcome(false, nil)
+	}
+	return o.outcome(true, declared.cause)
 }
 
-// hasEnded also reads the clock, since a socket or a server may meet the deadline before the context's timer fires.
-func hasEnded(ctx context.Context) bool {
-	deadline, limited := ctx.Deadline()
-	return ctx.Err() != nil || limited && !time.Now().Before(deadline)
+// outcome reports the last record, which ends a run.
+func (o *once) outcome(ran bool, cause error) (Result, error) {
+	if o.last.kind == failureRecord {
+		return Result{}, &FailedError{Message: string(o.last.body), Fence: o.last.fence, Err: cause}
+	}
+	if o.last.kind == releaseRecord {
+		return Result{}, &ReleasedError{Message: string(o.last.body), Fence: o.last.fence, Err: cause}
+	}
+	return Result{Value: o.last.body, Fence: o.last.fence, Ran: ran}, nil
 }
 
-// doubtful are the words of errors after which an action may have taken effect. They are
-// looked for in the text, because gRPC wraps no cause, and neither does a %v.
-var doubtful = []string{
-	ErrAbandoned.Error(), context.DeadlineExceeded.Error(), context.Canceled.Error(), os.ErrDeadlineExceeded.Error(),
-	"code = DeadlineExceeded", "code = Canceled", "signal: killed", "signal: terminated", "signal: interrupt", exec.ErrWaitDelay.Error(),
-}
-
-// leavesDoubt reports whether an action's error, or any that it wraps, says only that the action was
-// cut short. To record that as a failure would send callers to pay some other way.
-func leavesDoubt(err error) bool {
-	switch err.(type) {
-	case nil:
-		return false
-	case *UnknownOutcomeError, *InProgressError, *NotRecordedError:
-		return true
-	}
-	if exit, ok := err.(*exec.ExitError); ok && (exit.ExitCode() < 0 || exit.ExitCode() > 128 && exit.ExitCode() < 160) {
-		return true // a signal ended a program; a shell says so with 128 and its number
-	}
-	if request, ok := err.(*url.Error); ok && request.Op != "parse" {
-		return true // net/http reports only its last try, and for a context that has ended only the cause, which may be any error
-	}
-	if timeout, ok := err.(interface{ Timeout() bool }); ok && timeout.Timeout() {
-		return true
-	}
-	if errors.Is(err, ErrAbandoned) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrClosed) || errors.Is(err, context.Canceled) ||
-		slices.ContainsFunc(doubtful, func(words string) bool { return strings.Contains(err.Error(), words) }) {
-		return true
-	}
-	if joined, ok := err.(interface{ Unwrap() []error }); ok {
-		return slices.ContainsFunc(joined.Unwrap(), leavesDoubt)
-	}
-	return leavesDoubt(errors.Unwrap(err))
+func (o *once) inProgress(why error) error {
+	return &InProgressError{Fence: o.last.fence, Owner: string(o.last.body), Err: why}
 }
 
 func abandoned(cause error) error {
@@ -269,49 +322,10 @@ func (e actionError) Is(target error) bool {
 
 func (e actionError) As(target any) bool {
 	switch target.(type) {
-	case **FailedError, **InProgressError, **NotRecordedError, **UnknownOutcomeError:
+	case **FailedError, **ReleasedError, **InProgressError, **NotRecordedError, **UnknownOutcomeError:
 		return false
 	}
 	return errors.As(e.cause, target)
-}
-
-// follow goes from the decision of slot n along the claims to a result or a failure.
-func (o *once) follow(ctx context.Context, n int, decided []byte) (Result, error) {
-	for ; ; n++ {
-		switch line, body := splitRecord(decided); {
-		case line == resultLine && n > 0:
-			return Result{Value: body, Fence: n, Ran: n == o.fence}, nil
-		case line == failureLine && n > 0:
-			failure := &FailedError{Message: string(body), Fence: n}
-			if n == o.fence {
-				failure.Err = o.actionErr
-			}
-			return Result{}, failure
-		case line == o.claim:
-			var err error
-			if decided, err = o.client.Wait(ctx, o.slot(n+1)); err != nil {
-				if o.fence != 0 { // this call has run the action, which ErrUnavailable or ErrDenied would deny
-					err = errors.Join(errors.New(err.Error()), ctx.Err())
-				}
-				return Result{}, &InProgressError{Fence: n + 1, Owner: string(body), Err: err}
-			}
-		case strings.HasPrefix(line, claimLine):
-			return Result{}, ErrMismatch
-		default:
-			return Result{}, because(ErrInvalid, fmt.Errorf("the slot %q holds something that Once did not write; use another name", o.slot(n)))
-		}
-	}
-}
-
-func record(line, body string) []byte { return []byte(line + "\n" + body) }
-
-// splitRecord returns an empty line for a value that is no record.
-func splitRecord(value []byte) (line string, body []byte) {
-	first, body, found := bytes.Cut(value, []byte("\n"))
-	if !found {
-		return "", nil
-	}
-	return string(first), body
 }
 
 func ownerText() string {

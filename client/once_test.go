@@ -3,11 +3,11 @@ package client_test
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/exec"
 	"strconv"
@@ -28,6 +28,10 @@ var request = []byte("charge 10 EUR")
 // numbered is an action whose result names its run.
 func numbered(_ context.Context, fence int) ([]byte, error) {
 	return []byte("run " + strconv.Itoa(fence)), nil
+}
+
+func endingWith(err error) client.Action {
+	return func(context.Context, int) ([]byte, error) { return nil, err }
 }
 
 func mustNotRun(t *testing.T) client.Action {
@@ -92,7 +96,7 @@ func TestOnceWritesTheLayoutThatOtherLanguagesRead(t *testing.T) {
 	claim, _ := c.Read(ctx, name+"/once/0")
 	result, _ := c.Read(ctx, name+"/once/1")
 	const digest = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"
-	if !strings.HasPrefix(string(claim), "once/1 claim "+digest+"\n") || string(result) != "once/1 result\nrun 1" {
+	if !strings.HasPrefix(string(claim), "once/2 claim "+digest+" 1\n") || string(result) != "once/2 result "+digest+" 1\nrun 1" {
 		t.Errorf("the slots hold %q and %q", claim, result)
 	}
 }
@@ -101,8 +105,11 @@ func TestAFailureIsReplayed(t *testing.T) {
 	t.Parallel()
 	c, ctx, declined := connect(t, endpoints), within(t, patience), errors.New("declined")
 	for want, action := range map[string]client.Action{
-		"declined": func(context.Context, int) ([]byte, error) { return nil, declined },
-		"éé":       func(context.Context, int) ([]byte, error) { return nil, errors.New(strings.Repeat("é", 1<<16)) },
+		"declined": func(context.Context, int) ([]byte, error) { return nil, client.FinalFailure(declined) },
+		"éé": func(context.Context, int) ([]byte, error) {
+			return nil, client.FinalFailure(errors.New(strings.Repeat("é", 1<<16)))
+		},
+		"no reason": endingWith(client.FinalFailure(nil)),
 	} {
 		name := freshSlot()
 		_, first := c.Once(ctx, name, request, action)
@@ -186,16 +193,33 @@ func (l *late) Deadline() (time.Time, bool) {
 	return l.Context.Deadline()
 }
 
-func TestAnActionThatWasCutShortOrWhoseResultIsTooLargeRecordsNothing(t *testing.T) {
+func TestAnActionThatDeclaresNothingOrWhoseResultIsTooLargeRecordsNothing(t *testing.T) {
 	t.Parallel()
 	c := connect(t, endpoints)
+	declared := client.FinalFailure(errors.New("declined"))
+	nested := func(err error) func(*late) error {
+		return func(ctx *late) error {
+			_, err := c.Once(ctx, freshSlot(), request, endingWith(err))
+			return err
+		}
+	}
 	for way, end := range map[string]func(*late) error{
 		"the caller's deadline": func(ctx *late) error { ctx.passed.Store(true); return io.ErrUnexpectedEOF },
 		"a deadline of its own": func(*late) error { return fmt.Errorf("paying: %v", context.DeadlineExceeded) },
 		"a deadline in gRPC":    func(*late) error { return status.Error(codes.DeadlineExceeded, "") },
 		"a closing client":      func(*late) error { return client.ErrUnavailable },
 		"a run within the run":  func(*late) error { return &client.InProgressError{Fence: 7} },
-		"too large a result":    func(*late) error { return nil },
+		"a reply that was cut":  func(*late) error { return io.ErrUnexpectedEOF },
+		"the bare cause of a context": func(ctx *late) error {
+			own, giveUp := context.WithCancelCause(ctx)
+			giveUp(errors.New("the bank is slow"))
+			return context.Cause(own)
+		},
+		"a request that another step's failure cancelled": func(*late) error { return &url.Error{Op: "Post", Err: declared} },
+		"a failure among other errors":                    func(*late) error { return errors.Join(declared, io.EOF) },
+		"the failure of a nested call":                    nested(declared),
+		"the release of a nested call":                    nested(client.NothingHappened(io.EOF)),
+		"too large a result":                              func(*late) error { return nil },
 	} {
 		ctx, name := &late{Context: within(t, patience)}, freshSlot()
 		_, err := c.Once(ctx, name, request, func(context.Context, int) ([]byte, error) { return make([]byte, 65001), end(ctx) })
@@ -214,41 +238,45 @@ func TestAnActionThatWasCutShortOrWhoseResultIsTooLargeRecordsNothing(t *testing
 	}
 }
 
-// net/http gives only the cause of a context's end, which may be any error.
-func TestARequestThatWasCancelledWithACauseIsNoFailure(t *testing.T) {
+func TestAPanicRecordsNothing(t *testing.T) {
 	t.Parallel()
-	c, slow := connect(t, endpoints), errors.New("the bank is slow")
-	run := func(ctx context.Context, action func(context.Context) error) error {
-		_, err := c.Once(ctx, freshSlot(), request, func(ctx context.Context, _ int) ([]byte, error) { return nil, action(ctx) })
-		return err
-	}
-	pay := func(ctx context.Context, address string) error {
-		r, err := http.NewRequestWithContext(ctx, http.MethodPost, address, nil)
-		if err == nil {
-			_, err = http.DefaultClient.Do(r)
+	c, name := connect(t, endpoints), freshSlot()
+	defer func() {
+		if recover() == nil || inProgress(t, c, name).Fence != 1 {
+			t.Error("the panic did not reach the caller, or run 1 is not in progress")
 		}
-		return err
-	}
+	}()
+	_, _ = c.Once(within(t, patience), name, request, func(context.Context, int) ([]byte, error) { panic(client.FinalFailure(io.EOF)) })
+}
 
-	own, giveUp := context.WithCancelCause(within(t, patience))
-	bank := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { giveUp(slow); <-r.Context().Done() }))
-	defer bank.Close()
-	if err := run(within(t, patience), func(context.Context) error { return pay(own, bank.URL) }); !errors.Is(err, client.ErrAbandoned) {
-		t.Errorf("a context of the action's own: %v", err)
+func TestEachReleaseLetsOneMoreCallerRun(t *testing.T) {
+	t.Parallel()
+	const releases = 19 // which fill more slots than one read of a name covers
+	c, name := connect(t, endpoints), freshSlot()
+	var runs, released atomic.Int64
+	var callers sync.WaitGroup
+	for range releases + 5 {
+		callers.Go(func() {
+			got, err := c.Once(within(t, patience), name, request, func(ctx context.Context, fence int) ([]byte, error) {
+				if run := runs.Add(1); int(run) != fence {
+					t.Errorf("run %d has the fence %d", run, fence)
+				}
+				if fence <= releases {
+					return nil, client.NothingHappened(io.EOF)
+				}
+				return numbered(ctx, fence)
+			})
+			if errors.As(err, new(*client.ReleasedError)) && errors.Is(err, io.EOF) {
+				released.Add(1)
+			} else {
+				expectRun(t, releases+1, got.Ran)(got, err)
+			}
+		})
 	}
-	callers, leave := context.WithCancelCause(within(t, patience))
-	if err := run(callers, func(ctx context.Context) error { leave(slow); return context.Cause(ctx) }); !errors.Is(err, client.ErrAbandoned) {
-		t.Errorf("the caller's context: %v", err)
+	if callers.Wait(); runs.Load() != releases+1 || released.Load() != releases {
+		t.Errorf("the action ran %d times, and %d callers were told of a release", runs.Load(), released.Load())
 	}
-	// Only the last try is reported, so a refused connection does not show that nothing was sent.
-	paid := httptest.NewServer(http.RedirectHandler("http://127.0.0.1:1/receipt", http.StatusSeeOther))
-	defer paid.Close()
-	if err := run(within(t, patience), func(ctx context.Context) error { return pay(ctx, paid.URL) }); !errors.Is(err, client.ErrAbandoned) {
-		t.Errorf("a redirect to a host that is down: %v", err)
-	}
-	if err := run(within(t, patience), func(ctx context.Context) error { return pay(ctx, "::") }); !errors.As(err, new(*client.FailedError)) {
-		t.Errorf("a request that could not be made is no failure: %v", err)
-	}
+	expectRun(t, releases+1, false)(c.Once(within(t, patience), name, request, mustNotRun(t)))
 }
 
 // ErrUnavailable says that nothing has run, so a caller may go on to pay some other way.
@@ -285,7 +313,7 @@ func TestASupersededOwnerGetsItsSuccessorsResult(t *testing.T) {
 		})
 		<-superseded
 		defer close(fencedOff)
-		return nil, errors.New("stale fencing number")
+		return nil, client.FinalFailure(errors.New("stale fencing number"))
 	}))
 }
 
@@ -354,16 +382,16 @@ func TestAnOwnerMayBeKilledAtEveryStep(t *testing.T) {
 		killed   string
 		lastStep string
 		then     direction // the owner goes on from that step, and this is lost
-		slot     string    // which it proposes for then
+		record   string    // from when it proposes this
 		takeover bool
 		ran      bool // the next caller
 	}{
 		{"before its claim", "claiming", neither, "", false, true},
-		{"with its claim lost", "claiming", toNode, "/once/0", false, true},
-		{"with the answer to its claim lost", "claiming", toClient, "/once/0", true, true},
+		{"with its claim lost", "claiming", toNode, "claim", false, true},
+		{"with the answer to its claim lost", "claiming", toClient, "claim", true, true},
 		{"in its action", "running", neither, "", true, true},
-		{"with its result lost", "running", toNode, "/once/1", true, true},
-		{"with the answer to its result lost", "running", toClient, "/once/1", false, false},
+		{"with its result lost", "running", toNode, "result", true, true},
+		{"with the answer to its result lost", "running", toClient, "result", false, false},
 		{"at the end", "done", neither, "", false, false},
 	} {
 		t.Run(story.killed, func(t *testing.T) {
@@ -379,13 +407,17 @@ func TestAnOwnerMayBeKilledAtEveryStep(t *testing.T) {
 				io.WriteString(goOn, "\n")
 			}
 			if story.then != neither {
-				nodes.lose(story.then)
+				proposal := fmt.Sprintf("once/2 %s %x", story.record, sha256.Sum256(request))
+				for _, m := range nodes.nodes {
+					m.change(func() { m.received = nil }) // earlier stories sent the same text
+					m.loseFrom(proposal, story.then)
+				}
 				defer nodes.lose(neither)
 				io.WriteString(goOn, "\n")
-				nodes.awaitSent(t, name+story.slot)
+				nodes.awaitSent(t, proposal)
 			}
 			if story.then == toClient {
-				if _, err := c.Wait(ctx, name+story.slot); err != nil {
+				if _, err := c.Wait(ctx, name+map[string]string{"claim": "/once/0", "result": "/once/1"}[story.record]); err != nil {
 					t.Error(err)
 				}
 			}
@@ -450,7 +482,7 @@ func TestTheErrorOfAnActionsOwnCallDoesNotPassForThatOfOnce(t *testing.T) {
 			if !recorded {
 				c.Close()
 			}
-			return nil, errors.Join(&client.FailedError{Message: "declined", Fence: 7}, client.ErrMismatch, client.ErrDenied, client.ErrInvalid, io.EOF)
+			return nil, client.FinalFailure(errors.Join(&client.FailedError{Message: "declined", Fence: 7}, client.ErrMismatch, client.ErrDenied, client.ErrInvalid, io.EOF))
 		})
 		if failure, failed := errors.AsType[*client.FailedError](err); failed != recorded || failed && failure.Fence != 1 {
 			t.Errorf("recorded is %v, and the error passes for the failure %+v", recorded, failure)

@@ -22,13 +22,22 @@ public class ChargeOnce {
       System.out.println((outcome.ran() ? "charged " : "already charged ") + amount + ", receipt " + new String(outcome.value(), UTF_8));
     } catch (VerdictException.Mismatch e) {
       System.out.println("refused: order " + order + " is for another amount");
+    } catch (VerdictException.Failed e) {
+      System.out.println("declined for good: " + e.reason());
+    } catch (VerdictException.Released e) {
+      System.out.println("not charged, try again: " + e.reason());
+    } catch (VerdictException.Abandoned | VerdictException.NotRecorded e) {
+      System.out.println("perhaps charged: " + e.getMessage());
     } catch (VerdictException.InProgress e) {
       // Its owner may be dead. Only takeOver with e.fence() runs it again, and that run should first ask the bank.
       System.out.println("still being charged by " + e.owner());
     }
   }
 
-  /** Stands for the call to the bank. */
+  /**
+   * Stands for the call to the bank. A real one throws FinalFailure if the bank declines, and NothingHappened if it
+   * never sent the request. Any other exception, such as that of a lost reply, records nothing.
+   */
   private static byte[] charge() {
     return UUID.randomUUID().toString().getBytes(UTF_8);
   }

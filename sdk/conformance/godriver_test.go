@@ -137,6 +137,7 @@ func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver
 		err := cmp.Or(map[string]error{
 			"abandon": client.ErrAbandoned, "time out": syscall.ETIMEDOUT, "cancel": context.Canceled,
 			"interrupt": errors.New("rpc error: code = Canceled desc = "), "no answer": client.ErrUnavailable,
+			"fail": client.FinalFailure(errors.New(value)), "release": client.NothingHappened(errors.New(value)),
 		}[how], errors.New(value))
 		switch {
 		case how == "return":
@@ -149,6 +150,8 @@ func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver
 			return exec.Command("sh", "-c", value).Output()
 		case how == "nothing":
 			return nil, nil
+		case value == "nested":
+			_, err = g.client.Once(ctx, name+"/step", nil, func(context.Context, int) ([]byte, error) { return nil, err })
 		case value == "wrapped":
 			return nil, fmt.Errorf("no payment: %w", err)
 		case value == "among others":
@@ -167,6 +170,8 @@ func describe(err error, success ...string) []result {
 		return []result{success}
 	} else if e, ok := errors.AsType[*client.FailedError](err); ok {
 		return []result{{"Failed", e.Message, strconv.Itoa(e.Fence)}}
+	} else if e, ok := errors.AsType[*client.ReleasedError](err); ok {
+		return []result{{"Released", strconv.Itoa(e.Fence)}}
 	} else if e, ok := errors.AsType[*client.InProgressError](err); ok {
 		return []result{{"InProgress", strconv.Itoa(e.Fence)}}
 	} else if e, ok := errors.AsType[*client.NotRecordedError](err); ok {

@@ -64,16 +64,20 @@ for (const mistake of [
 func TestPythonTellsWhatTheActionHandledFromWhatItsCallerDid(t *testing.T) {
 	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
 import asyncio
-def declined(fence): raise ValueError("declined")
-def cut_short(fence, cause=False):
-    try: raise TimeoutError()
-    except TimeoutError:
-        if cause is None: raise ValueError("the bank says that it has not paid") from None
-        raise ValueError("no receipt")
+def declined(fence): raise verdict.FinalFailure("declined")
+def raising(error, handling):
+    def action(fence):
+        try: raise handling
+        except handling: raise error
+    return action
+stories = [
+    (declined, verdict.Failed), (raising(ValueError, TimeoutError), verdict.Abandon), (raising(verdict.FinalFailure, TimeoutError), verdict.Failed),
+    (raising(TimeoutError, verdict.FinalFailure), verdict.Abandon), (raising(TimeoutError, verdict.NothingHappened), verdict.Abandon),
+]
 
 async def main():
     for kind in verdict.Client, verdict.AsyncClient:
-        for i, (action, want) in enumerate([(declined, verdict.Failed), (cut_short, verdict.Abandon), (lambda f: cut_short(f, None), verdict.Failed)]):
+        for i, (action, want) in enumerate(stories):
             try: raise verdict.InProgress(1, "somebody")
             except verdict.InProgress:
                 try: raise SystemExit(await kind().once(f"{kind.__name__}/{i}", "", action))

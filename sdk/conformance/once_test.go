@@ -26,7 +26,8 @@ func (c *call) running(t *testing.T, fence int) *call {
 	return c
 }
 
-// end makes the action "return" the value, or "fail" with it. TestOnceRecordsAFailureOnlyIfTheActionFailed has the other ways.
+// end makes the action "return" the value, or declare with it that it has failed ("fail") or done nothing ("release").
+// TestOnceRecordsAFailureOnlyIfTheActionDeclaresOne has the other ways.
 func (c *call) end(how, value string) *call {
 	c.send("end", 0, how, value)
 	return c
@@ -89,7 +90,7 @@ func TestOnceRunsOnceAndEveryLanguageReplaysIt(t *testing.T) {
 }
 
 // A caller who is told "failed" pays some other way, and no takeover can mend that.
-func TestOnceRecordsAFailureOnlyIfTheActionFailed(t *testing.T) {
+func TestOnceRecordsAFailureOnlyIfTheActionDeclaresOne(t *testing.T) {
 	c := startCluster(t, local.Config{})
 	forEach(t, clients, func(t *testing.T, name string) {
 		d := c.driver(t, name)
@@ -98,10 +99,12 @@ func TestOnceRecordsAFailureOnlyIfTheActionFailed(t *testing.T) {
 			endings = append(endings, [2]string{"object"}, [2]string{"surrogate"})
 		}
 		for _, wrapping := range []string{"", "wrapped", "among others"} {
-			for _, how := range []string{"abandon", "time out", "cancel", "interrupt", "no answer"} {
+			for _, how := range []string{"abandon", "time out", "cancel", "interrupt", "no answer", "any error"} {
 				endings = append(endings, [2]string{how, wrapping})
 			}
-			d.once(name+" fails "+wrapping, 0, patience).running(t, 1).end("fail", wrapping).result().is(t, "Failed")
+		}
+		for _, wrapping := range []string{"wrapped", "among others", "nested"} {
+			endings = append(endings, [2]string{"fail", wrapping}, [2]string{"release", wrapping})
 		}
 		for _, ending := range endings {
 			job := fmt.Sprintf("%s %s %.12s", name, ending[0], ending[1])
@@ -118,8 +121,9 @@ func TestOnceRecordsAFailureOnlyIfTheActionFailed(t *testing.T) {
 		// To a caller who has run nothing, these would be Invalid and Mismatch.
 		for i, foreign := range []string{"no record", "once/1 claim " + strings.Repeat("0", 64) + "\n"} {
 			job := fmt.Sprint(name, " is overwritten ", i)
+			owner := d.once(job, 0, patience).running(t, 1)
 			d.propose(job+"/once/1", foreign).is(t, "won")
-			d.once(job, 0, patience).running(t, 1).end("return", "paid").result().is(t, "NotRecorded", "1")
+			owner.end("return", "paid").result().is(t, "NotRecorded", "1")
 		}
 
 		owner := d.once(name+" closes", 0, patience).running(t, 1)
@@ -135,10 +139,10 @@ func TestOnceRecordsNoFailureOfAProgramThatASignalEnded(t *testing.T) {
 	forEach(t, []string{"go", "python", "asyncio", "node"}, func(t *testing.T, name string) {
 		d := c.driver(t, name)
 		for _, how := range ways[name] {
-			for script, want := range map[string]string{"kill -KILL $$": "Abandoned", "kill -TERM $$": "Abandoned", "exit 137": "Abandoned", "exit 1": "Failed"} {
+			for _, script := range []string{"kill -KILL $$", "kill -TERM $$", "exit 137", "exit 1"} {
 				job := name + " " + how + " " + script
 				got := d.once(job, 0, patience).running(t, 1).end(how, script).result()
-				if recorded := c.holds(job + "/once/1"); got.kind() != want || (recorded.kind() == "Undecided") != (want == "Abandoned") {
+				if recorded := c.holds(job + "/once/1"); got.kind() != "Abandoned" || recorded.kind() != "Undecided" {
 					t.Errorf("%s: the owner was told %q, and the record is %q", job, []string(got), []string(recorded))
 				}
 			}
@@ -235,7 +239,7 @@ func TestTakeoversUnderFaultsKeepThePromisesOfOnce(t *testing.T) {
 			t.Errorf("job %d ran with the fences %v", i, r.runs)
 		}
 		for _, fence := range r.runs {
-			if claim := c.holds(fmt.Sprintf("job %d/once/%d", i, fence-1)); !strings.HasPrefix(claim[1], "once/1 claim ") {
+			if claim := c.holds(fmt.Sprintf("job %d/once/%d", i, fence-1)); !strings.HasPrefix(claim[1], "once/2 claim ") {
 				t.Errorf("job %d ran with the fence %d, which follows %q", i, fence, []string(claim))
 			}
 		}
@@ -330,5 +334,33 @@ func TestAnOwnerThatWasOnlySlowCannotRecordItsResult(t *testing.T) {
 		cutOff := owner.once(job+"/cut off", 0, patience).running(t, 1)
 		network.dropRequests()
 		cutOff.end("return", "done").result().is(t, "NotRecorded", "1")
+	})
+}
+
+func TestAfterNothingHappenedTheNextCallerRunsWithTheNextFence(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, job string) {
+		d, other := c.driver(t, job), c.driver(t, after(job))
+		d.once(job, 0, patience).running(t, 1).end("release", "fermé").result().is(t, "Released", "1")
+		d.begin("once", patience, job, "pay 99", "0").result().is(t, "Mismatch")
+
+		second := other.once(job, 0, patience).running(t, 2)
+		waiting := d.once(job, 0, patience)
+		d.inProgress(t, job, 2)
+		second.end("release", "").result().is(t, "Released", "2")
+		waiting.running(t, 3)
+
+		// Run 3 has paid, so its caller must not hear from run 4 that nothing happened.
+		other.once(job, 3, patience).running(t, 4).end("release", "").result().is(t, "Released", "4")
+		waiting.end("return", "paid").result().is(t, "NotRecorded", "3")
+
+		// A run that was superseded cannot release the name under its successor.
+		fifth := d.once(job, 1, patience).running(t, 5)
+		sixth := other.once(job, 5, patience).running(t, 6)
+		fifth.end("release", "")
+		d.inProgress(t, job, 6)
+		d.once(job, 7, patience).result().is(t, "Invalid")
+		sixth.end("return", "paid").result().is(t, "ran", "paid", "6")
+		fifth.result().is(t, "replayed", "paid", "6")
 	})
 }

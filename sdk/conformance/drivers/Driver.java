@@ -56,7 +56,7 @@ public class Driver {
   static Object invoke(String number, String op, Duration timeout, List<byte[]> args) {
     VerdictClient client = shared.withTimeout(timeout);
     String slot = text(args.get(0));
-    VerdictClient.Action action = fence -> act(number, fence);
+    VerdictClient.Action action = fence -> act(number, slot, fence);
     return switch (op) {
       case "propose" -> client.propose(new Proposal(slot, args.get(1), text(args.get(2))));
       case "read" -> client.read(slot);
@@ -71,7 +71,7 @@ public class Driver {
     };
   }
 
-  static byte[] act(String number, long fence) throws Exception {
+  static byte[] act(String number, String name, long fence) throws Exception {
     var ending = new CompletableFuture<List<byte[]>>();
     endings.put(number, ending);
     System.out.println(number + "\t" + word("running", fence));
@@ -85,12 +85,19 @@ public class Driver {
     }
     Exception error = switch (how) {
       case "abandon" -> new VerdictException.Abandoned("", null);
+      case "fail" -> new VerdictException.FinalFailure(text(value));
+      case "release" -> new VerdictException.NothingHappened(text(value));
       case "time out" -> new HttpTimeoutException("");
       case "cancel" -> new CancellationException();
       case "interrupt" -> new InterruptedException();
       case "no answer" -> noAnswer();
       default -> new IOException(text(value));
     };
+    if (text(value).equals("nested")) {
+      shared.once(name + "/step", value, inner -> {
+        throw error;
+      });
+    }
     var group = new IOException("no payment");
     group.addSuppressed(error);
     throw Map.of("wrapped", new IOException("no payment", error), "among others", (Exception) group).getOrDefault(text(value), error);

@@ -23,7 +23,7 @@ function describe(result) {
   return [result.name.replace(/Error$/, ''), result.key ?? result.fence ?? result.message];
 }
 
-async function act(number, fence) {
+async function act(number, name, fence) {
   const ending = new Promise(resolve => (calls.get(number).end = resolve));
   say(number, [['running', fence]]);
   const [how, value] = await ending;
@@ -34,11 +34,14 @@ async function act(number, fence) {
   if (`${how}` === 'run and block') return execFileSync('sh', ['-c', `${value}`]);
   const error = {
     'abandon': new verdict.AbandonError(),
+    'fail': new verdict.FinalFailureError(`${value}`),
+    'release': new verdict.NothingHappenedError(`${value}`),
     'time out': new DOMException('', 'TimeoutError'),
     'cancel': AbortSignal.abort().reason,
     'interrupt': Object.assign(new Error(), {code: 'ECONNABORTED'}),
     'no answer': new verdict.UnavailableError('the client is closed'),
   }[how] ?? new Error(`${value}`);
+  if (`${value}` === 'nested') await client.once(`${name}/step`, '', () => Promise.reject(error));
   if (`${value}` === 'wrapped') throw new Error('no payment', {cause: error});
   throw `${value}` === 'among others' ? new AggregateError([new Error(), error], 'no payment') : error;
 }
@@ -60,7 +63,7 @@ function invoke(number, op, options, args) {
     case 'list':
       return list(`${args[0]}`, {...options, since: new Date(Number(args[1]))});
     case 'once':
-      return client.once(`${args[0]}`, args[1], fence => act(number, fence), {...options, takeOver: Number(args[2]) || undefined});
+      return client.once(`${args[0]}`, args[1], fence => act(number, args[0], fence), {...options, takeOver: Number(args[2]) || undefined});
     default:
       return client[op](`${args[0]}`, options);
   }

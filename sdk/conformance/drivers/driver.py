@@ -4,6 +4,7 @@ import queue
 import subprocess
 import sys
 import threading
+import uuid
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from datetime import datetime, timedelta, timezone
@@ -34,7 +35,7 @@ def describe(result: object) -> tuple[Any, ...]:
         return "OutcomeUnknown", result.key
     if isinstance(result, verdict.Failed):
         return "Failed", result.message, result.fence
-    if isinstance(result, (verdict.InProgress, verdict.NotRecorded)):
+    if isinstance(result, (verdict.InProgress, verdict.NotRecorded, verdict.Released)):
         return type(result).__name__, result.fence
     if isinstance(result, verdict.Abandon):
         return ("Abandoned",)
@@ -82,8 +83,12 @@ def end_action(how: bytes, value: bytes) -> Any:
     errors = {
         b"abandon": verdict.Abandon(), b"time out": TimeoutError(), b"cancel": CancelledError(), b"interrupt": InterruptedError(),
         b"no answer": verdict.Unavailable("the client is closed"), b"lose a worker": BrokenProcessPool(),
+        b"fail": verdict.FinalFailure(value.decode()), b"release": verdict.NothingHappened(value.decode()),
     }
     error = errors.get(how, RuntimeError(value.decode()))
+    if value == b"nested":
+        with verdict.Client() as client:
+            client.once(f"step/{uuid.uuid4()}", "", lambda _: bytes(end_action(how, b"")))
     if value == b"wrapped":
         raise RuntimeError("no payment") from error
     if value == b"among others" and sys.version_info >= (3, 11):

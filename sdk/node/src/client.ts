@@ -108,7 +108,7 @@ export class Client {
       while (!value) value = await this.#read(slot, LONG_POLL, limit);
     } catch (cause) {
       if (!(cause instanceof UnavailableError) || this.#cluster.closed) throw cause;
-      throw new UndecidedError(`"${slot}" is undecided`, {cause}); // which `once` takes for no failure
+      throw new UndecidedError(`"${slot}" is undecided`, {cause});
     }
     return value;
   }
@@ -169,9 +169,9 @@ export class Client {
   /**
    * Runs `action(fence)` if nobody has claimed the name, and gives every caller its result.
    *
-   * An error from the action is recorded for good and thrown as FailedError, unless the signal has aborted, or the
-   * error is or comes from an AbandonError, a timeout, a cancellation or a call to Verdict that got no answer. Those
-   * throw AbandonError, and so does a result that cannot be recorded.
+   * The action may throw FinalFailureError, which is recorded for good and thrown as FailedError, or NothingHappenedError,
+   * which throws ReleasedError and lets the next caller run. Any other error records nothing and throws AbandonError,
+   * and so does a result that cannot be recorded.
    *
    * Also throws MismatchError, InProgressError and NotRecordedError. `takeOver` is the fence of
    * an InProgressError whose owner you take for dead. The timeout does not limit the action.

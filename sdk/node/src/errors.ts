@@ -42,16 +42,33 @@ export class FailedError extends VerdictError {
   }
 }
 
-/** This call ran the action, and does not know whether its end was recorded. There is no `value` if it failed. */
+/** This call's action declared that nothing happened, and that is recorded. The next call runs the action again. */
+export class ReleasedError extends VerdictError {
+  constructor(readonly fence: number, readonly reason: string, cause: unknown) {
+    super(`run ${fence} did nothing, so the action may run again: ${reason}`, {cause});
+  }
+}
+
+/** This call ran the action, and does not know whether its end was recorded. There is no `value` if it gave no result. */
 export class NotRecordedError extends VerdictError {
   constructor(readonly fence: number, readonly value: Buffer | undefined, cause: unknown) {
     super(`run ${fence} has ended, but may not be recorded; call once again to find out`, {cause});
   }
 }
 
+/** Thrown by an action that knows it has failed for good. Every caller then gets FailedError with this message, for ever. */
+export class FinalFailureError extends Error {
+  override name = 'FinalFailureError';
+}
+
+/** Thrown by an action that knows it had no effect, and can have none later. Its caller gets ReleasedError. */
+export class NothingHappenedError extends Error {
+  override name = 'NothingHappenedError';
+}
+
 /**
- * Thrown by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow.
- * `once` throws it too, for an action that was cut short or whose result cannot be recorded.
+ * The action ran and may have taken effect, but gave neither a result that can be recorded nor a declaration.
+ * Nothing is recorded, and the name stays in progress until a takeover. An action may throw this itself.
  */
 export class AbandonError extends Error {
   override name = 'AbandonError';

@@ -3,21 +3,22 @@ import {createHash} from 'node:crypto';
 import {hostname} from 'node:os';
 import {isUint8Array} from 'node:util/types';
 
-import type {Client, Data} from './client.js';
+import type {CallOptions, Client, Data} from './client.js';
 import type {Limit} from './cluster.js';
 import {
-  AbandonError, FailedError, InProgressError, InvalidError, MismatchError, NotRecordedError, OutcomeUnknownError, UnavailableError,
-  UndecidedError,
+  AbandonError, FailedError, FinalFailureError, InProgressError, InvalidError, MismatchError, NothingHappenedError, NotRecordedError,
+  ReleasedError, UnavailableError, UndecidedError, VerdictError,
 } from './errors.js';
 
-const CLAIM = /^once\/1 claim [0-9a-f]{64}\n$/;
-const RESULT = 'once/1 result\n';
-const FAILURE = 'once/1 failure\n';
+const LINE = /^once\/2 (claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n/;
+const LAYOUT_1_LINE = /^once\/1 (?:claim ([0-9a-f]{64})|(result|failure))\n/;
+/** So many undecided slots in a row end a name's log, in which a restore can leave gaps. */
+const LOOKAHEAD = 16;
 const MAX_NAME = 480;
 const MAX_OWNER = 256;
 const MAX_BODY = 65_000;
 
-/** What `once` runs. `fence` is 1 for the first run, and one more after each takeover. To return nothing is the empty result. */
+/** What `once` runs. `fence` is 1 for the first run, and one more for each further run. To return nothing is the empty result. */
 export type Action = (fence: number) => Data | void | Promise<Data | void>;
 
 /** The recorded result of `once`. It came from the run numbered `fence`, and `ran` says whether that was this call's. */
@@ -36,66 +37,139 @@ export async function once(
   if (takeOver !== undefined && !(Number.isSafeInteger(takeOver) && takeOver >= 1)) {
     throw new InvalidError('takeOver must be the fence of a run in progress, which is at least 1');
   }
-  const slot = (number: number) => `${name}/once/${number}`;
-  const left = () => ({timeout: limit.deadline - performance.now(), signal: limit.signal});
-  const claim = `once/1 claim ${createHash('sha256').update(request).digest('hex')}\n`;
-  const checkClaim = (line: string) => {
-    if (!CLAIM.test(line)) throw new InvalidError(`a slot of "${name}" holds no claim where one should be; check the name and any fence`);
-    if (line !== claim) throw new MismatchError(`"${name}" was claimed for another request`);
-  };
-
-  let number = takeOver ?? 0; // of the last slot that was reached
-  if (number) {
-    const previous = await client.read(slot(number - 1), left()).catch(error => {
-      throw error instanceof UndecidedError ? new InvalidError(`"${name}" has no run ${number} to take over`) : error;
-    });
-    checkClaim(split(previous).line);
+  const log = new Log(client, name, createHash('sha256').update(request).digest('hex'), limit);
+  await log.readToEnd();
+  if (takeOver && takeOver > log.last.fence) throw new InvalidError(`"${name}" has no run ${takeOver} to take over`);
+  while (!log.ended) {
+    if (log.last.kind === 'claim' && log.last.fence !== takeOver) {
+      log.advance(await log.wait().catch(error => {
+        throw error instanceof UndecidedError || error instanceof UnavailableError ? log.inProgress(error) : error;
+      }));
+      continue;
+    }
+    // Without an action it can replay a result, but must not claim.
+    if (typeof action !== 'function') throw new InvalidError('the action must be a function, which is given the fence');
+    const owner = cut(`${hostname()} pid ${process.pid} at ${new Date().toISOString()}`, MAX_OWNER);
+    if (await log.propose('claim', log.last.fence + 1, owner, log.timeLeft())) return run(log, action);
   }
-  const owner = `${hostname()} pid ${process.pid} at ${new Date().toISOString()}`;
-  // Without an action it can replay a result, but must not claim.
-  let {value, won} = typeof action === 'function'
-    ? await client.propose(slot(number), claim + cut(owner, MAX_OWNER), left())
-    : await client.read(slot(number), left()).then(value => ({value, won: false}), error => {
-      throw error instanceof UndecidedError ? new InvalidError('the action must be a function, which is given the fence') : error;
-    });
-  const ownFence = won ? ++number : undefined;
-  let ownError: unknown;
+  return outcomeOf(log.last, false);
+}
+
+/** Runs the action, whose claim has just won, and records its end. No error from here on may say that nothing has run. */
+async function run(log: Log, action: Action): Promise<Outcome> {
+  const {fence} = log.last;
   let result: Buffer | undefined;
-  if (ownFence) {
-    let returned: unknown;
-    let failure: string | undefined;
-    try {
-      returned = await action(ownFence);
-    } catch (error) {
-      if (error instanceof AbandonError) throw error;
-      if (limit.signal?.aborted || leavesDoubt(error)) {
-        throw new AbandonError('the action was cut short, and may have taken effect', {cause: error});
-      }
-      ownError = error;
-      failure = FAILURE + cut(error instanceof Error ? error.message || error.name : String(error), MAX_BODY);
+  let declared: Error | undefined;
+  try {
+    result = resultOf(await action(fence));
+  } catch (error) {
+    if (error instanceof AbandonError) throw error;
+    if (!(error instanceof FinalFailureError || error instanceof NothingHappenedError)) {
+      throw new AbandonError('the action declared no failure, and may have taken effect', {cause: error});
     }
-    result = failure ? undefined : resultOf(returned);
-    const end = failure ?? Buffer.concat([Buffer.from(RESULT), result!]);
-    ({value} = await client.propose(slot(ownFence), end).catch(error => {
-      throw new NotRecordedError(ownFence, result, error);
-    }));
+    declared = error;
+  }
+  const kind = !declared ? 'result' : declared instanceof FinalFailureError ? 'failure' : 'release';
+  let recorded: boolean;
+  try {
+    recorded = await log.propose(kind, fence, declared ? cut(declared.message || declared.name, MAX_BODY) : result!);
+    while (log.last.kind === 'claim') { // this run was superseded
+      log.advance(await log.wait().catch(error => {
+        throw log.inProgress(error);
+      }));
+    }
+  } catch (error) {
+    throw error instanceof InProgressError ? error : new NotRecordedError(fence, result, error);
+  }
+  // That a later run did nothing says nothing of this run.
+  if (log.last.kind === 'release' && !recorded) throw new NotRecordedError(fence, result, undefined);
+  return outcomeOf(log.last, recorded, recorded ? declared : undefined);
+}
+
+function outcomeOf({kind, fence, body}: Entry, ran: boolean, cause?: Error): Outcome {
+  if (kind === 'failure') throw new FailedError(fence, body.toString(), cause);
+  if (kind === 'release') throw new ReleasedError(fence, body.toString(), cause);
+  return {value: body, fence, ran};
+}
+
+/** The record in one slot. */
+interface Entry {
+  kind: string;
+  digest: string;
+  fence: number;
+  body: Buffer;
+  layout1?: boolean;
+}
+
+function decode(value: Buffer, number: number, previous: Entry): Entry | undefined {
+  const end = value.indexOf('\n') + 1;
+  const line = value.toString('latin1', 0, end);
+  const body = value.subarray(end);
+  const words = LINE.exec(line);
+  if (words) return {kind: words[1]!, digest: words[2]!, fence: Number(words[3]), body};
+  const [, digest, kind] = LAYOUT_1_LINE.exec(line) ?? [];
+  if (digest) return {kind: 'claim', digest, fence: number + 1, body, layout1: true};
+  // In layout 1 only a claim names its request.
+  return kind && previous.layout1 ? {kind, digest: previous.digest, fence: number, body, layout1: true} : undefined;
+}
+
+/** The slots of a name, as far as one call has seen them. */
+class Log {
+  last: Entry = {kind: '', digest: '', fence: 0, body: Buffer.alloc(0)};
+  #next = 0; // the number of the slot after the last record
+
+  constructor(readonly client: Client, readonly name: string, readonly digest: string, readonly limit: Limit) {}
+
+  get ended(): boolean {
+    return this.last.kind === 'result' || this.last.kind === 'failure';
   }
 
-  for (;;) {
-    const {line, body} = split(value);
-    const ran = number === ownFence;
-    if (number && line === RESULT) return {value: body, fence: number, ran};
-    if (number && line === FAILURE) throw new FailedError(number, body.toString(), ran ? ownError : undefined);
-    try {
-      checkClaim(line);
-    } catch (error) { // to an owner, it would say that nothing has run
-      throw ownFence ? new NotRecordedError(ownFence, result, error) : error;
+  timeLeft(): CallOptions {
+    return {timeout: this.limit.deadline - performance.now(), signal: this.limit.signal};
+  }
+
+  /** Finds the last record, past any gaps. */
+  async readToEnd(): Promise<void> {
+    for (let number = 0; number < this.#next + LOOKAHEAD;) {
+      const slots = Array.from({length: this.#next + LOOKAHEAD - number}, (_, i) => this.#slot(number + i));
+      for (const answer of await this.client.readMany(slots, this.timeLeft())) {
+        if (!(answer instanceof VerdictError)) this.advance(answer, number);
+        else if (!(answer instanceof UndecidedError)) throw answer;
+        if (this.ended) return;
+        number++;
+      }
     }
-    value = await client.wait(slot(++number), left()).catch(error => {
-      const late = error instanceof UndecidedError || error instanceof UnavailableError;
-      // To an owner, DeniedError would say that nothing has run.
-      throw late || ownFence ? new InProgressError(number, body.toString(), error) : error;
-    });
+  }
+
+  /** Takes in the decision of a slot. */
+  advance(value: Buffer, number = this.#next): void {
+    const entry = decode(value, number, this.last);
+    if (!entry) {
+      throw new InvalidError(`the slot "${this.#slot(number)}" holds no record of once, or one whose claim was lost; read it to see what was done`);
+    }
+    if (entry.digest !== this.digest) throw new MismatchError(`"${this.name}" was claimed for another request`);
+    this.last = entry;
+    this.#next = number + 1;
+  }
+
+  /** Offers a record for the next slot, takes in that slot's decision, and says whether the offer won. */
+  async propose(kind: string, fence: number, body: Buffer, options?: CallOptions): Promise<boolean> {
+    const line = Buffer.from(`once/2 ${kind} ${this.digest} ${fence}\n`);
+    const {value, won} = await this.client.propose(this.#slot(this.#next), Buffer.concat([line, body]), options);
+    this.advance(value);
+    return won;
+  }
+
+  wait(): Promise<Buffer> {
+    return this.client.wait(this.#slot(this.#next), this.timeLeft());
+  }
+
+  inProgress(cause: Error): InProgressError {
+    return new InProgressError(this.last.fence, this.last.body.toString(), cause);
+  }
+
+  #slot(number: number): string {
+    return `${this.name}/once/${number}`;
   }
 }
 
@@ -110,33 +184,8 @@ function resultOf(returned: unknown): Buffer {
   return result;
 }
 
-/** Says whether an error, or any behind it, shows only that the action was cut short. */
-function leavesDoubt(error: unknown, seen = new Set<unknown>()): boolean {
-  if (typeof error !== 'object' || error === null || seen.has(error)) return false;
-  seen.add(error);
-  const {name, code, message, cause, errors, error: last, suppressed} = error as Record<string, unknown>;
-  return [AbandonError, UnavailableError, OutcomeUnknownError, InProgressError, NotRecordedError].some(kind => error instanceof kind)
-    // Libraries name their timeouts and cancellations as they like. The message is that of gRPC.
-    || [name, error.constructor?.name].some(text => typeof text === 'string' && /^(Abandon|Abort|Cancell?ed)Error$|Timeout/.test(text))
-    || typeof code === 'string' && /TIMED?OUT|ABORT|^ERR_(CANCELED|CHILD_PROCESS_STDIO_MAXBUFFER)$/.test(code)
-    || typeof message === 'string' && /^(4 DEADLINE_EXCEEDED|1 CANCELLED)\b/.test(message)
-    || isFromASignal(error as Record<string, unknown>)
-    || [cause, last, suppressed, ...(Array.isArray(errors) ? errors : [])].some(behind => leavesDoubt(behind, seen));
-}
-
-/** Says whether a signal ended a program. A shell says so with 128 and its number. */
-function isFromASignal({killed, signal, code, status}: Record<string, unknown>): boolean {
-  return killed === true || typeof signal === 'string' && signal.startsWith('SIG')
-    || signal === null && [code, status].some(exit => typeof exit === 'number' && exit > 128 && exit < 160);
-}
-
-function split(value: Buffer): {line: string; body: Buffer} {
-  const end = value.indexOf('\n') + 1;
-  return {line: value.toString('latin1', 0, end), body: value.subarray(end)};
-}
-
 /** Returns as much of a text as fits in some bytes of UTF-8. */
-function cut(text: string, size: number): string {
+function cut(text: string, size: number): Buffer {
   const bytes = Buffer.alloc(size);
-  return bytes.toString('utf8', 0, bytes.write(text));
+  return bytes.subarray(0, bytes.write(text));
 }

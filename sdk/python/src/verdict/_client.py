@@ -113,7 +113,7 @@ class AsyncClient:
             except Unavailable:
                 if not hold or self._cluster.closed:
                     raise
-        raise Undecided(f"{slot!r} is undecided") from TimeoutError()  # which `once` takes for no failure
+        raise Undecided(f"{slot!r} is undecided")
 
     async def _read(self, slot: str, hold: float, deadline: float) -> bytes:
         response = await self._cluster.ask(_request("GET", slot, hold), deadline)
@@ -181,23 +181,21 @@ class AsyncClient:
     ) -> Outcome:
         """Run `action(fence)` if nobody has claimed the name, and give every caller its result.
 
-        An exception from the action is recorded for good and raised as Failed, unless it is or comes from Abandon, a
-        timeout, a cancellation or a call to Verdict that got no answer. Those raise Abandon, and so does a result that
-        cannot be recorded. None is the empty result.
+        The action may raise FinalFailure, which is recorded for good and raised as Failed, or NothingHappened, which
+        raises Released and lets the next caller run. Any other exception records nothing and raises Abandon, and so does
+        a result that cannot be recorded. None is the empty result.
 
         Also raises Mismatch, InProgress and NotRecorded. `take_over` is the fence of an InProgress whose owner you take for dead.
         The timeout does not limit the action. Read docs/once.md for what this cannot promise.
         """
         once = Once(self, name, to_bytes(request), action, take_over, timeout)
         if fence := await once.claim():
-            cancellations = getattr(asyncio.current_task(), "cancelling", lambda: 0)  # Python 3.10 does not count them
-            before = cancellations()
             try:
                 result: object = action(fence)
                 while inspect.isawaitable(result):
                     result = await result
             except Exception as error:
-                once.raised(error, cancellations() > before)
+                once.raised(error)
             else:
                 once.returned(result)
             await asyncio.shield(once.record())

@@ -1,26 +1,63 @@
 """The steps of `once`, but for the action. docs/once.md gives the layout that all packages share."""
-import asyncio
-import concurrent.futures
 import hashlib
 import os
+import re
 import socket
-import subprocess
-import sys
 import time
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
-from ._types import Abandon, Failed, InProgress, Invalid, Mismatch, NotRecorded, Outcome, OutcomeUnknown, Unavailable, Undecided, VerdictError
+from ._types import (
+    Abandon,
+    Failed,
+    FinalFailure,
+    InProgress,
+    Invalid,
+    Mismatch,
+    NothingHappened,
+    NotRecorded,
+    Outcome,
+    Released,
+    Unavailable,
+    Undecided,
+    VerdictError,
+)
 
 if TYPE_CHECKING:
     from ._client import AsyncClient
 
-_CLAIM, _RESULT, _FAILURE = b"once/1 claim ", b"once/1 result\n", b"once/1 failure\n"
+_LINE = re.compile(rb"once/2 (claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n")
+_LAYOUT_1_LINE = re.compile(rb"once/1 (?:claim ([0-9a-f]{64})|(result|failure))\n")
 _MAX_NAME, _MAX_OWNER, _MAX_BODY = 480, 256, 65_000
-_CUT_SHORT = (
-    Abandon, asyncio.CancelledError, concurrent.futures.CancelledError, InterruptedError, KeyboardInterrupt, SystemExit,
-    Unavailable, OutcomeUnknown, InProgress, NotRecorded,
-    concurrent.futures.BrokenExecutor,  # a pool's worker has died
-)
+_LOOKAHEAD = 16  # so many undecided slots in a row end a name's log, in which a restore can leave gaps
+
+
+class _Record(NamedTuple):
+    """The value of one slot."""
+
+    kind: str
+    digest: str
+    fence: int
+    body: bytes
+    layout_1: bool = False
+
+    @property
+    def final(self) -> bool:
+        return self.kind in ("result", "failure")
+
+    @property
+    def text(self) -> str:
+        return self.body.decode(errors="replace")
+
+
+def _decode(value: bytes, number: int, previous: _Record) -> _Record | None:
+    if line := _LINE.match(value):
+        return _Record(line[1].decode(), line[2].decode(), int(line[3]), value[line.end():])
+    if line := _LAYOUT_1_LINE.match(value):
+        if line[1]:
+            return _Record("claim", line[1].decode(), number + 1, value[line.end():], True)
+        if previous.layout_1:  # in which only a claim names its request
+            return _Record(line[2].decode(), previous.digest, number, value[line.end():], True)
+    return None
 
 
 class Once:
@@ -32,13 +69,13 @@ class Once:
         if take_over is not None and (type(take_over) is not int or take_over < 1):  # True is an int too
             raise Invalid("take_over must be the fence of a run in progress, which is at least 1")
         self._client, self._name, self._can_run = client, name, callable(action)
-        self._claim_line = _CLAIM + hashlib.sha256(request).hexdigest().encode() + b"\n"
+        self._digest, self._take_over = hashlib.sha256(request).hexdigest(), take_over or 0
         self._deadline = time.monotonic() + timeout
-        self._number, self._value = take_over or 0, b""  # the last slot that was reached, and its decision
+        self._last, self._next = _Record("", "", 0, b""), 0  # the latest record seen, and the number of the slot after it
         self._own_fence = 0
         self._own_result: bytes | None = None
-        self._own_error: Exception | None = None
-        self._callers_error = sys.exc_info()[1]  # as in "except InProgress", it is the context of whatever the action raises
+        self._declared: Exception | None = None
+        self._recorded = False  # the last record is the end of this call's run
 
     def _slot(self, number: int) -> str:
         return f"{self._name}/once/{number}"
@@ -46,29 +83,56 @@ class Once:
     def _left(self) -> float:
         return self._deadline - time.monotonic()
 
-    def _check_claim(self, value: bytes) -> None:
-        if not value.startswith(_CLAIM) or value.find(b"\n") != len(self._claim_line) - 1:
-            raise Invalid(f"a slot of {self._name!r} holds no claim where one should be; check the name and any fence")
-        if not value.startswith(self._claim_line):
+    def _advance(self, number: int, value: bytes) -> None:
+        record = _decode(value, number, self._last)
+        if record is None:
+            raise Invalid(f"the slot {self._slot(number)!r} holds no record of once, or one whose claim was lost; read it to see what was done")
+        if record.digest != self._digest:
             raise Mismatch(f"{self._name!r} was claimed for another request")
+        self._last, self._next = record, number + 1
+
+    async def _read_to_end(self) -> None:
+        """Find the name's last record, past any gaps."""
+        numbers = range(_LOOKAHEAD)
+        while numbers:
+            for number, answer in zip(numbers, await self._client.read_many(map(self._slot, numbers), timeout=self._left()), strict=True):
+                if not isinstance(answer, VerdictError):
+                    self._advance(number, answer)
+                    if self._last.final:
+                        return
+                elif not isinstance(answer, Undecided):
+                    raise answer
+            numbers = range(numbers.stop, self._next + _LOOKAHEAD)
+
+    def _encode(self, kind: str, fence: int, body: bytes) -> bytes:
+        return f"once/2 {kind} {self._digest} {fence}\n".encode() + body
+
+    async def _wait(self) -> bytes:
+        try:
+            return await self._client.wait(self._slot(self._next), timeout=self._left())
+        except VerdictError as error:
+            if self._own_fence or isinstance(error, (Undecided, Unavailable)):  # Denied would say that nothing has run
+                raise self.in_progress() from error
+            raise
 
     async def claim(self) -> int:
-        """Return the fence with which to run the action, or 0 if it is not this call's to run."""
-        if self._number:
-            try:
-                self._check_claim(await self._client.read(self._slot(self._number - 1), timeout=self._left()))
-            except Undecided:
-                raise Invalid(f"{self._name!r} has no run {self._number} to take over") from None
-        if not self._can_run:  # it can replay a result, but must not claim
-            try:
-                self._value = await self._client.read(self._slot(self._number), timeout=self._left())
-            except Undecided:
-                raise Invalid("the action must be a function, which is given the fence") from None
-            return 0
-        owner = f"{socket.gethostname()} pid {os.getpid()} at {time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime())}"
-        claim = self._claim_line + _cut(owner, _MAX_OWNER)
-        self._value, won = await self._client.propose(self._slot(self._number), claim, timeout=self._left())
-        self._own_fence = self._number + 1 if won else 0
+        """Return the fence with which to run the action, or 0 once another call has recorded a result or a failure."""
+        await self._read_to_end()
+        if self._take_over > self._last.fence:
+            raise Invalid(f"{self._name!r} has no run {self._take_over} to take over")
+        while not self._last.final:
+            if self._last.kind == "claim" and self._last.fence != self._take_over:
+                self._advance(self._next, await self._wait())
+                continue
+            if not self._can_run:  # it can replay a result, but must not claim
+                raise Invalid("the action must be a function, which is given the fence")
+            owner = f"{socket.gethostname()} pid {os.getpid()} at {time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime())}"
+            claim = self._encode("claim", self._last.fence + 1, _cut(owner, _MAX_OWNER))
+            value, won = await self._client.propose(self._slot(self._next), claim, timeout=self._left())
+            self._advance(self._next, value)
+            if won:
+                self._own_fence = self._last.fence
+                break
         return self._own_fence
 
     def returned(self, result: object) -> None:
@@ -80,76 +144,51 @@ class Once:
         if len(self._own_result) > _MAX_BODY:
             raise Abandon("the action succeeded, but its result is too large to record")
 
-    def raised(self, error: Exception, cancelled: bool = False) -> None:
-        """Take note of the action's failure, or abandon the run if the action was only cut short."""
+    def raised(self, error: Exception) -> None:
+        """Take note of the action's declaration. Any other exception abandons the run, whatever its cause or context."""
         if isinstance(error, Abandon):
             raise error
-        if cancelled or _leaves_doubt(error, {id(self._callers_error)}):
-            raise Abandon(f"the action was cut short, and may have taken effect: {error!r}") from error
-        self._own_error = error
+        if not isinstance(error, (FinalFailure, NothingHappened)):
+            raise Abandon(f"the action declared no failure, and may have taken effect: {error!r}") from error
+        self._declared = error
 
     async def record(self) -> None:
         if self._own_result is None:
-            value = _FAILURE + _cut(str(self._own_error) or type(self._own_error).__name__, _MAX_BODY)
+            kind = "failure" if isinstance(self._declared, FinalFailure) else "release"
+            body = _cut(str(self._declared) or type(self._declared).__name__, _MAX_BODY)
         else:
-            value = _RESULT + self._own_result
+            kind, body = "result", self._own_result
         try:
-            self._value, _ = await self._client.propose(self._slot(self._own_fence), value)
+            value, self._recorded = await self._client.propose(self._slot(self._next), self._encode(kind, self._own_fence, body))
+            self._advance(self._next, value)
         except VerdictError as error:
             raise self.not_recorded() from error
-        self._number = self._own_fence
 
     def not_recorded(self) -> NotRecorded:
         return NotRecorded(self._own_fence, self._own_result)
 
     def outcome(self) -> Outcome | None:
-        """Return the result, or raise the failure, in the last slot that was reached. Return None if that holds a claim."""
-        ran = self._number == self._own_fence
-        if self._number and self._value.startswith(_RESULT):
-            return Outcome(self._value.removeprefix(_RESULT), self._number, ran)
-        if self._number and self._value.startswith(_FAILURE):
-            message = self._value.removeprefix(_FAILURE).decode(errors="replace")
-            raise Failed(self._number, message) from (self._own_error if ran else None)
-        try:
-            self._check_claim(self._value)
-        except VerdictError as error:
-            if self._own_fence:  # Invalid or Mismatch would say that nothing has run
-                raise self.not_recorded() from error
-            raise
-        return None
+        """Return or raise what the last record says. Return None if that is a claim."""
+        last = self._last
+        if last.kind == "failure":
+            raise Failed(last.fence, last.text) from (self._declared if self._recorded else None)
+        if last.kind == "release":
+            if not self._recorded:  # that a later run did nothing says nothing of this run
+                raise self.not_recorded()
+            raise Released(last.fence, last.text) from self._declared
+        return Outcome(last.body, last.fence, self._recorded) if last.kind == "result" else None
 
     def in_progress(self) -> InProgress:
-        return InProgress(self._number + 1, self._value.removeprefix(self._claim_line).decode(errors="replace"))
+        return InProgress(self._last.fence, self._last.text)
 
     async def follow(self) -> Outcome:
+        """Return the outcome, for which an owner that was superseded must wait."""
         while not (outcome := self.outcome()):
             try:
-                self._value = await self._client.wait(self._slot(self._number + 1), timeout=self._left())
-            except VerdictError as error:
-                if self._own_fence or isinstance(error, (Undecided, Unavailable)):  # Denied would say that nothing has run
-                    raise self.in_progress() from error
-                raise
-            self._number += 1
+                self._advance(self._next, await self._wait())
+            except (Invalid, Mismatch) as error:  # which would say that nothing has run
+                raise self.not_recorded() from error
         return outcome
-
-
-def _leaves_doubt(error: BaseException, seen: set[int]) -> bool:
-    """Say whether an error, or any behind it, shows only that the action was cut short."""
-    if id(error) in seen:
-        return False
-    seen.add(id(error))
-    # Libraries have classes of their own for timeouts, and gRPC has one class for every status.
-    names = " ".join(kind.__name__ for kind in type(error).__mro__)
-    if isinstance(error, _CUT_SHORT) or "Timeout" in names or "DeadlineExceeded" in names:
-        return True
-    if "RpcError" in names and any(code in str(error) for code in ("DEADLINE_EXCEEDED", "CANCELLED")):
-        return True
-    if isinstance(error, subprocess.CalledProcessError) and isinstance(error.returncode, int) and (error.returncode < 0 or 128 < error.returncode < 160):
-        return True  # a signal ended a program; a shell says so with 128 and its number
-    behind = [error.__cause__, None if error.__suppress_context__ else error.__context__, *error.args]
-    if "ExceptionGroup" in names:
-        behind += getattr(error, "exceptions", ())
-    return any(_leaves_doubt(each, seen) for each in behind if isinstance(each, BaseException))
 
 
 def _cut(text: str, size: int) -> bytes:

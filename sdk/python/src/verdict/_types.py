@@ -110,8 +110,19 @@ class Failed(VerdictError):
         return f"run {self.fence} failed: {self.message}"
 
 
+class Released(VerdictError):
+    """This call's action declared that nothing happened, and that is recorded. The next call runs the action again."""
+
+    def __init__(self, fence: int, message: str) -> None:
+        super().__init__(fence, message)
+        self.fence, self.message = fence, message
+
+    def __str__(self) -> str:
+        return f"run {self.fence} did nothing, so the action may run again: {self.message}"
+
+
 class NotRecorded(VerdictError):
-    """This call ran the action, and does not know whether its end was recorded. `value` is None if it failed."""
+    """This call ran the action, and does not know whether its end was recorded. `value` is None if it gave no result."""
 
     def __init__(self, fence: int, value: bytes | None) -> None:
         super().__init__(fence, value)
@@ -121,8 +132,16 @@ class NotRecorded(VerdictError):
         return f"run {self.fence} has ended, but may not be recorded; call once again to find out"
 
 
-class Abandon(Exception):
-    """Raised by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow.
+class FinalFailure(Exception):
+    """Raised by an action that knows it has failed for good. Every caller then gets Failed with this message, for ever."""
 
-    `once` raises it too, for an action that was cut short or whose result cannot be recorded.
+
+class NothingHappened(Exception):
+    """Raised by an action that knows it had no effect, and can have none later. Its caller gets Released."""
+
+
+class Abandon(Exception):
+    """The action ran and may have taken effect, but gave neither a result that can be recorded nor a declaration.
+
+    Nothing is recorded, and the name stays in progress until a takeover. An action may raise this itself.
     """

@@ -156,7 +156,7 @@ public final class VerdictClient implements AutoCloseable {
   private CompletableFuture<byte[]> poll(String slot, long hold, Limit limit) {
     return read(slot, hold, limit).thenCompose(reply -> {
       if (hold > 0 && reply.error() instanceof Unavailable && !cluster.closed) {
-        throw new Undecided(slot, reply.error()); // which once takes for no failure
+        throw new Undecided(slot, reply.error());
       }
       boolean undecided = reply.response() == null && reply.error() == null;
       return undecided ? poll(slot, LONG_POLL_MILLIS, limit) : CompletableFuture.completedFuture(reply.body(VALUE_TYPE));
@@ -230,7 +230,7 @@ public final class VerdictClient implements AutoCloseable {
     return Listed.Page.parse(block(limit, limit.ask(new Request("GET", Cluster.LIST_PATH + query, Map.of(), null, 0))).body("application/json"));
   }
 
-  /** What {@link #once} runs. The fence is 1 for the first run, and one more after each takeover. */
+  /** What {@link #once} runs. The fence is 1 for the first run, and one more for each further run. */
   @FunctionalInterface
   public interface Action {
     byte[] run(long fence) throws Exception;
@@ -242,9 +242,9 @@ public final class VerdictClient implements AutoCloseable {
   /**
    * Runs the action on this thread if nobody has claimed the name, and gives every caller its result.
    *
-   * <p>An exception from the action is recorded for good and thrown as Failed, unless it is or comes from Abandoned, an
-   * interrupt, a timeout, a cancellation or a call to Verdict that got no answer. Those throw Abandoned, and so does a
-   * result of over 65,000 bytes. Null is the empty result.
+   * <p>The action may throw FinalFailure, which is recorded for good and thrown as Failed, or NothingHappened, which
+   * throws Released and lets the next caller run. Any other exception, even one caused by those two, records nothing and
+   * throws Abandoned. So does a result of over 65,000 bytes. Null is the empty result.
    *
    * <p>Also throws Mismatch, InProgress and NotRecorded. The timeout does not limit the action.
    * Read docs/once.md for what this cannot promise.

@@ -113,6 +113,21 @@ public abstract sealed class VerdictException extends RuntimeException {
     }
   }
 
+  /** This call's action declared that nothing happened, and that is recorded. The next call runs the action again. */
+  public static final class Released extends OfRun {
+    private final String reason;
+
+    Released(long fence, String reason, Throwable cause) {
+      super(fence, "did nothing, so the action may run again: " + reason, cause);
+      this.reason = reason;
+    }
+
+    /** Returns the recorded message. */
+    public String reason() {
+      return reason;
+    }
+  }
+
   /** This call ran the action, and does not know whether its end was recorded. */
   public static final class NotRecorded extends OfRun {
     private final byte[] value;
@@ -122,13 +137,38 @@ public abstract sealed class VerdictException extends RuntimeException {
       this.value = value;
     }
 
-    /** Returns the action's result, or null if it failed. */
+    /** Returns the action's result, or null if it gave none. */
     public byte[] value() {
       return value;
     }
   }
 
-  /** Thrown by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow. */
+  /** Thrown by an action that knows it has failed for good. Every caller then gets Failed with this message, for ever. */
+  public static final class FinalFailure extends VerdictException {
+    public FinalFailure(String message) {
+      this(message, null);
+    }
+
+    public FinalFailure(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  /** Thrown by an action that knows it had no effect, and can have none later. Its caller gets Released. */
+  public static final class NothingHappened extends VerdictException {
+    public NothingHappened(String message) {
+      this(message, null);
+    }
+
+    public NothingHappened(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  /**
+   * The action ran and may have taken effect, but gave neither a result that can be recorded nor a declaration.
+   * Nothing is recorded, and the name stays in progress until a takeover. An action may throw this itself.
+   */
   public static final class Abandoned extends VerdictException {
     public Abandoned(String message, Throwable cause) {
       super(message, cause);

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+)
+
+// The slots of a name are a log of records, in a layout that the other languages' packages share: docs/once.md.
+// The slot after a claim says how that run ended: with a result, a failure, a release, or the claim of a takeover.
+// A run's result and a takeover therefore compete for one slot, which is why no two callers can be told different results.
+
+type recordKind string
+
+const (
+	noRecord      recordKind = ""
+	claimRecord   recordKind = "claim"
+	resultRecord  recordKind = "result"
+	failureRecord recordKind = "failure"
+	releaseRecord recordKind = "release"
+)
+
+// record is the value of one slot. It names its request and its run, since a restore may keep it without the slots before it.
+type record struct {
+	kind    recordKind
+	digest  string // of the request
+	fence   int
+	body    []byte
+	layout1 bool
+}
+
+var (
+	recordLine  = regexp.MustCompile(`^once/2 (claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n`)
+	layout1Line = regexp.MustCompile(`^once/1 (?:claim ([0-9a-f]{64})|(result|failure))\n`)
+)
+
+func (r record) encode() []byte {
+	return fmt.Appendf(nil, "once/2 %s %s %d\n%s", r.kind, r.digest, r.fence, r.body)
+}
+
+func (r record) isFinal() bool { return r.kind == resultRecord || r.kind == failureRecord }
+
+// decodeRecord reads the value of slot n. In layout 1 only a claim names its request, so a result
+// or a failure of that layout cannot be read unless the previous record is such a claim.
+func decodeRecord(value []byte, n int, previous record) (record, bool) {
+	if m := recordLine.FindSubmatch(value); m != nil {
+		fence, err := strconv.Atoi(string(m[3]))
+		return record{kind: recordKind(m[1]), digest: string(m[2]), fence: fence, body: value[len(m[0]):]}, err == nil
+	}
+	switch m := layout1Line.FindSubmatch(value); {
+	case m == nil:
+		return record{}, false
+	case m[1] != nil:
+		return record{kind: claimRecord, digest: string(m[1]), fence: n + 1, body: value[len(m[0]):], layout1: true}, true
+	default:
+		return record{kind: recordKind(m[2]), digest: previous.digest, fence: n, body: value[len(m[0]):], layout1: true}, previous.layout1
+	}
+}
