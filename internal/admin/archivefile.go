@@ -54,6 +54,11 @@ var errCutShort = errors.New("the export has a header and no trailer, so it was 
 
 // ReadLines yields the decisions that follow the first skip lines of a file. If that is not whole, it ends with an error.
 func ReadLines(from io.Reader, skip int) iter.Seq2[Line, error] {
+	return readLines(from, skip, func([]byte) {})
+}
+
+// readLines also gives the text of each decision that it skips to skipped.
+func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		in := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
 		in.Buffer(nil, maxLine)
@@ -66,6 +71,8 @@ func ReadLines(from io.Reader, skip int) iter.Seq2[Line, error] {
 				if err = l.UnmarshalJSON(l.Text); err == nil && !yield(l, nil) {
 					return
 				}
+			} else if isDecision {
+				skipped(l.Text)
 			}
 			if err != nil {
 				yield(l, fmt.Errorf("line %d: %w", l.Number, err))

@@ -109,8 +109,10 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		return err
 	}
 	done = skip
-	for l, bad := range ReadLines(from, skip) {
+	logs := longLogs{}
+	for l, bad := range readLines(from, skip, logs.noteSkipped) {
 		if bad == nil {
+			logs.note(l.Decision)
 			batch, size, last = append(batch, bytes.Clone(l.Text)), size+len(l.Text)+1, l.Number
 		}
 		if bad != nil || len(batch) == MaxBatchDecisions || size >= MaxBatchBytes-maxLine {
@@ -119,6 +121,8 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 			}
 		}
 	}
-	err = send()
+	if err = send(); err == nil {
+		err = im.bridgeGaps(ctx, logs)
+	}
 	return done, err
 }

@@ -4,11 +4,16 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
 // logged is one record of a name, for the request of driver.once.
@@ -112,5 +117,33 @@ func TestOnceReadsPastOneLongGapAfterAnother(t *testing.T) {
 	forEach(t, clients, func(t *testing.T, job string) {
 		c.restore(t, job, history, 1<<15|1<<31|1<<47)
 		c.driver(t, job).expectToGoOnFrom(t, job, history[47])
+	})
+}
+
+func TestAnImportLeavesNoGapThatOnceCannotReadPast(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3}, func(c *cluster) {
+		_, err := c.authority.IssueClient("restorer", access.Rights{Admin: true, Propose: []string{""}}, time.Now().Add(24*time.Hour))
+		must(t, err)
+	})
+	forEach(t, clients, func(t *testing.T, name string) {
+		d := c.driver(t, name)
+		for _, kept := range [][]int{{16}, {17}, {0, 33}, {101, 85, 2}} {
+			job := fmt.Sprint(name, kept)
+			at := func(n int) logged { return logged{2, []string{"claim", "release"}[n%2], n/2 + 1} }
+			var file strings.Builder
+			for _, n := range kept {
+				fmt.Fprintf(&file, `{"slot": "%s/once/%d", "value": %q, "owner": "app", "key": "k"}`+"\n", job, n, at(n).value())
+			}
+			skip := len(kept) / 3 // the longest file's first line was imported by a run that was interrupted
+			if skip > 0 {
+				d.propose(fmt.Sprint(job, "/once/", kept[0]), string(at(kept[0]).value())).is(t, "won")
+			}
+			importing := commandWith(c.settings(c.credential("client-restorer.pem")), localtest.Binary(t), "import", "--skip", strconv.Itoa(skip), "-")
+			importing.Stdin = strings.NewReader(file.String())
+			if said, err := importing.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, said)
+			}
+			d.expectToGoOnFrom(t, job, at(slices.Max(kept)))
+		}
 	})
 }
