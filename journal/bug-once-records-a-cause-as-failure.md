@@ -16,4 +16,4 @@
 
 An action may return the bare cause of its own context, as `context.Cause` or the read of a response's body gives it. That is the very value that an action returns to say
 that it failed, and Go gives a context no view of those made from it. To abandon on every error would leave no way to record a failure.
-`TestKnownIssueTheBareCauseOfAnActionsOwnContextIsRecordedAsAFailure`
+That ended when [a failure had to be declared](doing-something-once.md#the-action-declares-its-failure).

@@ -11,8 +11,8 @@ any time. No figures decided this; each option was followed through that story.
 | the same, and each owner first checks for a later claim | passes the check, and is superseded before it records | the same, more rarely |
 | **slot N says how run N ended: by a result, a failure or a takeover** | loses that slot, and follows the chain like any latecomer | kept |
 
-The chain needs no check, because the two events that must exclude each other are proposals for one slot. It costs two
-decisions for a first call, and a lost proposal and a read for a replay. Each takeover adds a read.
+The chain needs no check, because the two events that must exclude each other are proposals for one slot. At first it cost two
+decisions for a first call, and a lost proposal and a read for a replay. Each takeover added a read.
 
 **A takeover names the run that it supersedes.** "Take over from whoever owns it" would let two impatient callers
 supersede each other in turn. With a number, the second finds that slot decided, and waits.
@@ -27,3 +27,48 @@ is too large was first recorded as a failure that said so, since an open run inv
 
 `TestAnOwnerMayBeKilledAtEveryStep` kills a real process at seven points, among them with each proposal lost on its way
 out and on its way back.
+
+## The action declares its failure
+
+At first every error was a failure, but for a list of those that leave doubt. That default was the wrong guess. The list grew by a bug at a time: deadlines,
+wrapped interrupts, causes of contexts, killed programs. Then a bank paid and its reply was cut, and all four clients recorded "failed", since an unexpected
+end of file was on no list. The lists are deleted. An error that is not declared costs a takeover, and never a wrong answer.
+
+| a declaration counts | verdict |
+|---|---|
+| anywhere among an error's causes | A timeout in a Python `except` block has the earlier failure as its context. A nested `once` has it as its cause. |
+| along explicit wrapping only | In Go, an `errgroup` cancels its other requests with the first error as the cause, and `net/http` wraps that. A payment that was cut short would pass for declined. |
+| **only as the error itself** | kept: one rule in four languages, and a mistake records nothing |
+
+With fewer failures, a bank that is merely closed would leave every name to a takeover. So an action can declare that nothing happened. That *release* competes
+for the same slot as a takeover, so a superseded owner cannot release its successor's name, and waiters wake as they do for a result. An owner that was superseded
+and then meets its successor's release is told *not recorded*: it may have paid, and one call never runs the action twice.
+
+## A restore keeps any subset of the slots
+
+Under load an export held results without their claims. `once` then won slot 0, ran its action, lost slot 1, and returned the old result, even for another request.
+Two changes mend that. Every record now names its request and its run, so any one record is enough to go on from. And a call looks for later records before it claims.
+
+| how to find later records | verdict |
+|---|---|
+| read the next slot only | misses the result of a takeover whose two claims were lost |
+| list `NAME/once/` | Exact, but it asks every group in turn: 26, 28 and 89 ms with 200 groups on loopback, against 4 to 6 ms for a whole call. Any stopped group would stop every name. |
+| allow a name only so many runs, and read them all | a bank that is closed for an hour would use a name up |
+| claim and read ahead at the same time | Saves a round trip, but another request's claim lands in the gap, and a failed read leaves a claim that nobody runs. Not built. |
+| **read 16 slots ahead, and have the import bridge longer gaps** | kept |
+
+`BenchmarkOnce` in `client`, with three nodes and the client in one process, on three cores of a very busy machine. The builds ran in turn, three times. Times are in ms.
+
+| slots read ahead | first call | replay | each of 48 first calls at once |
+|---|---|---|---|
+| none, as before | 4.0, 2.8, 2.6 | 0.17, 0.21, 0.16 | 0.30, 0.26, 0.30 |
+| 4 | 4.4, 3.7, 3.0 | 0.47, 0.46, 0.42 | 0.46, 0.43, 0.47 |
+| 8 | 4.6, 3.0, 3.3 | 0.77, 0.62, 0.57 | 0.49, 0.58, 0.51 |
+| **16** | 4.7, 4.5, 3.7 | 1.05, 1.04, 0.90 | 0.65, 0.69, 0.52 |
+
+So a cluster does about half as many first calls a second. A first call has three round trips in place of two, and a replay one in place of two, which pays only
+where the network costs more than the processor. We took 16 because it covers eight released runs without help from the import, for little more than 4 costs.
+
+The import's copies have two blemishes, both only in logs of over 16 slots that have gaps. A later import of the real record finds its slot taken, and prints a conflict.
+And a copy of a result of layout 1 gives its own slot's number as the fence.
+`TestOnceGoesOnFromEverySubsetOfANamesSlots` plays all 48 subsets of four histories, of both layouts, in every client.
