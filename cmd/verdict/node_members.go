@@ -12,7 +12,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/members"
 )
 
 const aboutChanges = `
@@ -120,7 +120,7 @@ type changeView struct {
 	hint string
 }
 
-func (v *changeView) show(p node.Progress) {
+func (v *changeView) show(p members.Progress) {
 	if hint := waitingFor(p); hint != v.hint {
 		v.clear()
 		v.cmd.PrintErr(hint)
@@ -130,7 +130,7 @@ func (v *changeView) show(p node.Progress) {
 	v.set(int64(p.Seated), int64(p.Seats)+1, fmt.Sprintf("%d of %d replicas moved, %d records copied", p.Seated, p.Seats, p.Copied))
 }
 
-func waitingFor(p node.Progress) (hint string) {
+func waitingFor(p members.Progress) (hint string) {
 	if !p.Begun {
 		hint = "Waiting for an earlier change to end.\n"
 	}
@@ -148,7 +148,7 @@ func waitingFor(p node.Progress) (hint string) {
 	return hint
 }
 
-func (v *changeView) finish(p node.Progress, change topology.ChangeRequest) {
+func (v *changeView) finish(p members.Progress, change topology.ChangeRequest) {
 	v.clear()
 	out := v.cmd.OutOrStdout()
 	if !p.Done {

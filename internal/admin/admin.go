@@ -17,7 +17,8 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/members"
 )
 
 // Client reaches a cluster through some of its nodes. It is for one goroutine.
@@ -97,21 +98,21 @@ func (c *Client) Conflicts(ctx context.Context) (all []Conflict, err error) {
 }
 
 // ChangeMembers begins a change if it has not begun, and says how far it has come.
-func (c *Client) ChangeMembers(ctx context.Context, change topology.ChangeRequest) (node.Progress, error) {
+func (c *Client) ChangeMembers(ctx context.Context, change topology.ChangeRequest) (members.Progress, error) {
 	request, _ := json.Marshal(change) // strings always encode
-	return decode[node.Progress](c.callAny(ctx, http.MethodPost, "/v1/members", request))
+	return decode[members.Progress](c.callAny(ctx, http.MethodPost, "/v1/members", request))
 }
 
 // StatusOf returns the status of the node at an address.
-func (c *Client) StatusOf(ctx context.Context, address string) (node.Status, error) {
-	return decode[node.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
+func (c *Client) StatusOf(ctx context.Context, address string) (host.Status, error) {
+	return decode[host.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
 }
 
 // Vouch tells the named node at an address, once, that its disk is current, and so are the disks of the nodes in also.
 // It returns how many of the node's replicas were waiting for that.
 func (c *Client) Vouch(ctx context.Context, address, name string, also []string) (int, error) {
 	path := url.URL{Path: "/v1/nodes/" + name + "/vouch", RawQuery: url.Values{"also": also}.Encode()}
-	done, err := decode[node.Vouched](c.call(ctx, http.MethodPost, address, path.String(), nil))
+	done, err := decode[host.Vouched](c.call(ctx, http.MethodPost, address, path.String(), nil))
 	return done.Replicas, err
 }
 

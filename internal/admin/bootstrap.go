@@ -17,7 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
 )
 
 // Founding a cluster. The argument is in replica/founding.go, and it takes three things of this file on trust:
@@ -101,7 +101,7 @@ type founding struct {
 
 	// These describe the present round.
 	record  *founders                // nil if there is none
-	reports map[uint32]node.Founding // of the nodes whose stores are open
+	reports map[uint32]host.Founding // of the nodes whose stores are open
 	used    string                   // a sign that the cluster is not new, if there is any
 	silence string                   // why some node has no report, if any has none
 }
@@ -144,7 +144,7 @@ func (f *founding) round(ctx context.Context) (_ wait, err error) {
 func (f *founding) survey(ctx context.Context) error {
 	nodes := f.Map.Nodes
 	reports, errs := f.askEach(ctx, nodes, http.MethodGet, func(topology.Node) string { return foundingPath })
-	f.reports, f.used, f.silence = map[uint32]node.Founding{}, "", ""
+	f.reports, f.used, f.silence = map[uint32]host.Founding{}, "", ""
 	if f.Map.Version > 0 {
 		f.used = "the cluster has already decided a later map than its first"
 	} else if f.RecordOnly {
@@ -197,10 +197,10 @@ func (f *founding) call(ctx context.Context, method, address, path string) ([]by
 	return c.call(ctx, method, address, path, nil)
 }
 
-func (f *founding) askEach(ctx context.Context, nodes []topology.Node, method string, path func(topology.Node) string) ([]node.Founding, []error) {
-	reports := make([]node.Founding, len(nodes))
+func (f *founding) askEach(ctx context.Context, nodes []topology.Node, method string, path func(topology.Node) string) ([]host.Founding, []error) {
+	reports := make([]host.Founding, len(nodes))
 	return reports, each(nodes, func(i int, n topology.Node) (err error) {
-		reports[i], err = decode[node.Founding](f.call(ctx, method, n.Address, path(n)))
+		reports[i], err = decode[host.Founding](f.call(ctx, method, n.Address, path(n)))
 		return err
 	})
 }
@@ -254,7 +254,7 @@ func (f *founding) recordDisks(ctx context.Context) (err error) {
 }
 
 // isFounder reports whether a node runs on the disk that the record has for it.
-func (f *founding) isFounder(report node.Founding) bool {
+func (f *founding) isFounder(report host.Founding) bool {
 	return f.record != nil && report.Disk != 0 && f.record.Disks[report.Node] == report.Disk
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
 )
 
 // Inspection is what a slot's replicas hold for it.
@@ -28,7 +29,7 @@ type Holding struct {
 	Node     string            `json:"node"`
 	Seat     paxos.Seat        `json:"seat"`
 	Home     bool              `json:"home,omitempty"`
-	State    node.ReplicaState `json:"state,omitempty"`
+	State    host.ReplicaState `json:"state,omitempty"`
 	Error    string            `json:"error,omitempty"` // why nothing more is known
 	Decided  bool              `json:"decided"`
 	Promised string            `json:"promised,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/process"
 )
 
@@ -29,7 +30,7 @@ const (
 
 // NodeReport is what a node says of itself.
 type NodeReport struct {
-	node.Status
+	host.Status
 	Release string  `json:"release"`
 	Uptime  float64 `json:"uptime_seconds"`
 	Rates   Tally   `json:"rates"`
@@ -64,7 +65,7 @@ func Survey(ctx context.Context, n *node.Node) Overview {
 		ids = append(ids, other.ID)
 	}
 	reports := map[uint32]NodeReport{}
-	for id, answer := range n.RPC().AskAll(ctx, ids, topicReport) {
+	for id, answer := range n.RPC().AskAll(ctx, ids, topicReport, nil) {
 		var report NodeReport
 		if json.Unmarshal(answer, &report) == nil {
 			reports[id] = report
@@ -111,10 +112,10 @@ var worstFirst = []Health{Stopped, Fragile, Short, Full}
 
 // The states that a replica has here, besides those that its node reports.
 const (
-	Down     node.ReplicaState = "down"      // its node does not answer
-	DiskFull node.ReplicaState = "disk-full" // it votes again once there is room
-	DiskHung node.ReplicaState = "disk-hung" // it votes again once its disk answers
-	Absent   node.ReplicaState = "absent"    // its node answers, but does not run it yet
+	Down     host.ReplicaState = "down"      // its node does not answer
+	DiskFull host.ReplicaState = "disk-full" // it votes again once there is room
+	DiskHung host.ReplicaState = "disk-hung" // it votes again once its disk answers
+	Absent   host.ReplicaState = "absent"    // its node answers, but does not run it yet
 )
 
 // Group is one group of replicas.
@@ -137,7 +138,7 @@ func (g Group) repairing() bool {
 func (g Group) aboutToPause(except int) (seats int) {
 	for i := 1; i < len(g.Replicas); i++ {
 		from, to := g.Replicas[i-1], g.Replicas[i]
-		if from.Seat == to.Seat && to.Seat != except && from.State == node.Voting && to.State != Down && to.State != node.Voting {
+		if from.Seat == to.Seat && to.Seat != except && from.State == host.Voting && to.State != Down && to.State != host.Voting {
 			seats++
 		}
 	}
@@ -148,7 +149,7 @@ func (g Group) aboutToPause(except int) (seats int) {
 type Replica struct {
 	Node    string            `json:"node"`
 	Seat    int               `json:"seat"`
-	State   node.ReplicaState `json:"state"`
+	State   host.ReplicaState `json:"state"`
 	Records uint64            `json:"records"`
 	// Repairing is set if it votes, but may lack decisions that were made without it.
 	Repairing bool `json:"repairing,omitempty"`
@@ -271,7 +272,7 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 	for i := range layout.Groups[id] {
 		for _, holder := range a.holders(layout, id, paxos.Seat(i)) {
 			status := a.status(id, holder)
-			if inReach = append(inReach, 0); status.State == node.Voting {
+			if inReach = append(inReach, 0); status.State == host.Voting {
 				voting, inReach[len(inReach)-1] = voting.With(paxos.Seat(i)), status.Voters
 			}
 			if status.InDoubt {
@@ -322,14 +323,14 @@ func (a assessment) holders(layout *topology.Map, group uint32, i paxos.Seat) []
 }
 
 // status returns what a seat's holder reports of its replica.
-func (a assessment) status(group uint32, holder topology.Seat) node.ReplicaStatus {
+func (a assessment) status(group uint32, holder topology.Seat) host.ReplicaStatus {
 	report, answered := a.reports[holder.Node]
-	i, found := slices.BinarySearchFunc(report.Replicas, group, func(s node.ReplicaStatus, id uint32) int { return cmp.Compare(s.Group, id) })
+	i, found := slices.BinarySearchFunc(report.Replicas, group, func(s host.ReplicaStatus, id uint32) int { return cmp.Compare(s.Group, id) })
 	switch {
 	case !answered:
-		return node.ReplicaStatus{State: Down}
+		return host.ReplicaStatus{State: Down}
 	case !found || report.Replicas[i].Term != holder.Term:
-		return node.ReplicaStatus{State: Absent}
+		return host.ReplicaStatus{State: Absent}
 	}
 	status := report.Replicas[i]
 	if report.DiskFull {
@@ -354,7 +355,7 @@ func (a assessment) health(voters int) Health {
 
 // credit adds a replica to its node's figures. voters is the most that any other replica of the group reaches.
 func (a assessment) credit(n *Node, g *Group, r Replica, voters int) {
-	if r.State == node.Retired {
+	if r.State == host.Retired {
 		if g.Health == Stopped { // it may be waiting for this disk to be copied
 			n.CanStop = false
 			n.WouldStop++
@@ -364,12 +365,12 @@ func (a assessment) credit(n *Node, g *Group, r Replica, voters int) {
 	n.Replicas++
 	n.Records += r.Records
 	without := voters - g.aboutToPause(r.Seat)
-	if r.State == node.Voting {
+	if r.State == host.Voting {
 		n.Voting++
 		without--
 	}
 	// In a stopped group no voter can tell whether it is a full copy.
-	copying := r.State != node.Voting || r.Repairing && g.Health != Stopped
+	copying := r.State != host.Voting || r.Repairing && g.Health != Stopped
 	if copying && (n.State == Up || n.State == CatchingUp) {
 		fullest := slices.MaxFunc(g.Replicas, func(a, b Replica) int { return cmp.Compare(a.Records, b.Records) })
 		n.State, n.Missing = CatchingUp, n.Missing+fullest.Records-r.Records

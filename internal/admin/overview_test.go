@@ -9,7 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/admin/admintest"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
 )
 
 // expect checks a cluster's health, and which of its nodes must not be stopped.
@@ -35,7 +35,7 @@ func TestAClusterLosesOneVoterAfterAnother(t *testing.T) {
 	delete(c.Reports, 5)
 	expect(t, c, admin.Short, "")
 
-	c.Edit(4, func(s *node.ReplicaStatus) { s.State, s.Records = node.Behind, admintest.Records/4 })
+	c.Edit(4, func(s *host.ReplicaStatus) { s.State, s.Records = host.Behind, admintest.Records/4 })
 	if text := expect(t, c, admin.Fragile, "n1 n2 n3").String(); !strings.Contains(text, "catching-up 25%") {
 		t.Errorf("no progress in\n%s", text)
 	}
@@ -48,7 +48,7 @@ func TestAClusterLosesOneVoterAfterAnother(t *testing.T) {
 
 func TestAVoterThatLacksRecordsIsNotYetWell(t *testing.T) {
 	c := admintest.New(t, 5, 4)
-	c.Edit(4, func(s *node.ReplicaStatus) { s.Repairing, s.Records = true, admintest.Records/2 })
+	c.Edit(4, func(s *host.ReplicaStatus) { s.Repairing, s.Records = true, admintest.Records/2 })
 	if view := expect(t, c, admin.Full, ""); view.Well() || !strings.Contains(view.String(), "catching-up 50%") {
 		t.Errorf("got\n%v", view)
 	}
@@ -57,7 +57,7 @@ func TestAVoterThatLacksRecordsIsNotYetWell(t *testing.T) {
 func TestVotersThatCannotReachEachOtherDoNotCount(t *testing.T) {
 	c := admintest.New(t, 5, 4)
 	for id := range c.Reports {
-		c.Edit(id, func(s *node.ReplicaStatus) { s.Voters = 3 })
+		c.Edit(id, func(s *host.ReplicaStatus) { s.Voters = 3 })
 	}
 	expect(t, c, admin.Fragile, "n1 n2 n3 n4 n5")
 }
@@ -73,8 +73,8 @@ func TestASeatThatIsBeingHandedOverHasOneVote(t *testing.T) {
 	}
 
 	// The old holder has not heard yet that the new one votes.
-	c.Reports[4] = admin.NodeReport{Status: node.Status{Replicas: []node.ReplicaStatus{
-		{Group: 0, Term: 1, State: node.Voting, Voters: 3}, {Group: 1, Term: 1, State: node.Voting, Voters: 3},
+	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
+		{Group: 0, Term: 1, State: host.Voting, Voters: 3}, {Group: 1, Term: 1, State: host.Voting, Voters: 3},
 	}}}
 	delete(c.Reports, 2)
 	expect(t, c, admin.Fragile, "n1 n3 n4")
@@ -124,7 +124,7 @@ func TestHungDisksLetNoThirdNodeStop(t *testing.T) {
 func TestTheOnlyNodeThatReachesAMajorityCannotStop(t *testing.T) {
 	c := admintest.New(t, 5, 4)
 	for id := uint32(2); id <= 5; id++ {
-		c.Edit(id, func(s *node.ReplicaStatus) { s.Voters = 2 })
+		c.Edit(id, func(s *host.ReplicaStatus) { s.Voters = 2 })
 	}
 	expect(t, c, admin.Full, "n1")
 }
@@ -135,8 +135,8 @@ func TestAVoteThatANewHolderIsAboutToEndLetsNoOtherNodeStop(t *testing.T) {
 	if c.Map, err = c.Map.Begin(topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}); err != nil {
 		t.Fatal(err)
 	}
-	c.Reports[4] = admin.NodeReport{Status: node.Status{Replicas: []node.ReplicaStatus{
-		{Group: 0, Term: 1, State: node.Behind, Heir: true}, {Group: 1, Term: 1, State: node.Behind, Heir: true},
+	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
+		{Group: 0, Term: 1, State: host.Behind, Heir: true}, {Group: 1, Term: 1, State: host.Behind, Heir: true},
 	}}}
 	expect(t, c, admin.Full, "n1 n2")
 }
@@ -144,9 +144,9 @@ func TestAVoteThatANewHolderIsAboutToEndLetsNoOtherNodeStop(t *testing.T) {
 func TestTheCuresOfAGroupInDoubtComeBeforeAnyOtherTrouble(t *testing.T) {
 	c := admintest.New(t, 5, 4)
 	for id := range c.Reports {
-		c.Edit(id, func(s *node.ReplicaStatus) { s.State, s.Trouble = node.Unknown, "something else" })
+		c.Edit(id, func(s *host.ReplicaStatus) { s.State, s.Trouble = host.Unknown, "something else" })
 	}
-	c.Edit(3, func(s *node.ReplicaStatus) { s.InDoubt, s.Trouble = true, "the cures" })
+	c.Edit(3, func(s *host.ReplicaStatus) { s.InDoubt, s.Trouble = true, "the cures" })
 	for _, g := range c.Overview().Groups {
 		if g.Trouble != "the cures" {
 			t.Errorf("a group says %q", g.Trouble)
@@ -160,12 +160,12 @@ func TestAnOldHolderCannotStopWhileItsGroupWaitsForItsDisk(t *testing.T) {
 	if c.Map, err = c.Map.Begin(topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}); err != nil {
 		t.Fatal(err)
 	}
-	c.Reports[4] = admin.NodeReport{Status: node.Status{Replicas: []node.ReplicaStatus{
-		{Group: 0, Term: 1, State: node.Behind}, {Group: 1, Term: 1, State: node.Behind},
+	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
+		{Group: 0, Term: 1, State: host.Behind}, {Group: 1, Term: 1, State: host.Behind},
 	}}}
-	c.Edit(3, func(s *node.ReplicaStatus) { s.State = node.Retired })
+	c.Edit(3, func(s *host.ReplicaStatus) { s.State = host.Retired })
 	expect(t, c, admin.Fragile, "n1 n2")
-	c.Edit(2, func(s *node.ReplicaStatus) { s.State = node.Unknown })
+	c.Edit(2, func(s *host.ReplicaStatus) { s.State = host.Unknown })
 	expect(t, c, admin.Stopped, "n1 n2 n3 n4")
 }
 

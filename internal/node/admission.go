@@ -5,6 +5,9 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
 // Admission has one rule. A node works on at most maxCalls calls at once. The others wait for a
@@ -27,7 +30,7 @@ const (
 	maxCalls = 2048
 	// maxQueueWait is all that Deadline can spare. A call that was let in later might be given up in the middle of
 	// its round, and an overload would then leave nobody with an answer.
-	maxQueueWait = Deadline - roundLasts
+	maxQueueWait = mesh.Deadline - host.RoundLasts
 	// busyCalls is how many make background work give way: repair, and the polls of waiting reads.
 	busyCalls = 64
 	// roomCheck is how often the links are looked at while calls wait for them.
@@ -53,7 +56,7 @@ type admission struct {
 func (a *admission) enter(c *call) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if c.req.large() && a.held.Len() > 0 || !c.hasRoom() {
+	if c.req.Large() && a.held.Len() > 0 || !c.hasRoom() {
 		if c.queued, c.heldSince = a.held.PushBack(c), time.Now(); !a.feeding {
 			a.feeding = true
 			go a.feed()
@@ -85,7 +88,7 @@ func (a *admission) feed() {
 		admitted := next != nil && a.takePlace(next)
 		a.mu.Unlock()
 		if admitted {
-			out := next.node.outbox.Begin()
+			out := next.node.mesh.Outbox.Begin()
 			next.admit(out)
 			out.End()
 		} else if next == nil {
@@ -133,7 +136,7 @@ func (a *admission) fill() {
 		a.working++
 		next := a.dequeue()
 		a.mu.Unlock()
-		out := next.node.outbox.Begin()
+		out := next.node.mesh.Outbox.Begin()
 		next.admit(out)
 		out.End()
 	}

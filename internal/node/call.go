@@ -17,6 +17,8 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -41,6 +43,10 @@ type Request struct {
 	// MakeWay has the request refused unless its decision is in memory, since others wait for its connection.
 	MakeWay bool
 }
+
+// refusalMargin is how much sooner a call is refused if its group has no majority. Callers then come in crowds,
+// and spend time on their dials that no node sees.
+const refusalMargin = 350 * time.Millisecond
 
 // Outcome is how a Request ended.
 type Outcome uint8
@@ -73,7 +79,7 @@ func (n *Node) Do(ctx context.Context, req Request) Result {
 		return n.wait(ctx, req)
 	}
 	result := make(chan Result, 1)
-	out := n.outbox.Begin()
+	out := n.mesh.Outbox.Begin()
 	n.submit(ctx, out, req, func(r Result) { result <- r })
 	out.End()
 	select {
@@ -81,7 +87,7 @@ func (n *Node) Do(ctx context.Context, req Request) Result {
 		return r
 	case <-ctx.Done():
 		return abandoned
-	case <-n.ctx.Done():
+	case <-n.mesh.Ctx.Done():
 		return stopping
 	}
 }
@@ -95,7 +101,7 @@ var (
 // Submit is Do without a goroutine. It calls done once, perhaps before it
 // returns. done runs on a goroutine that others wait for, and must not block.
 func (n *Node) Submit(req Request, done func(Result)) {
-	out := n.outbox.Begin()
+	out := n.mesh.Outbox.Begin()
 	n.submit(context.Background(), out, req, done)
 	out.End()
 }
@@ -105,11 +111,11 @@ func (n *Node) Submit(req Request, done func(Result)) {
 // which must not block before End.
 type Burst struct {
 	node *Node
-	out  *OutputBatch
+	out  *mesh.Batch
 }
 
 // Burst begins a burst.
-func (n *Node) Burst() Burst { return Burst{n, n.outbox.Begin()} }
+func (n *Node) Burst() Burst { return Burst{n, n.mesh.Outbox.Begin()} }
 
 // Submit is like [Node.Submit], but the request may go no further until End.
 func (b Burst) Submit(req Request, done func(Result)) {
@@ -119,13 +125,13 @@ func (b Burst) Submit(req Request, done func(Result)) {
 // End sends the burst's requests on their way.
 func (b Burst) End() { b.out.End() }
 
-func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, done func(Result)) {
-	if err := n.cannotAsk(); err != nil {
+func (n *Node) submit(caller context.Context, out *mesh.Batch, req Request, done func(Result)) {
+	if err := n.maps.CannotAsk(); err != nil {
 		done(Result{Outcome: Unavailable, Reason: err.Error()})
 		return
 	}
 	if !req.Propose && req.Wait > 0 {
-		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
+		go func(req Request) { done(n.wait(n.mesh.Ctx, req)) }(req)
 		return
 	}
 	if req.Propose && req.Proposal.Key == "" {
@@ -136,16 +142,16 @@ func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, don
 		req.Proposal.At = uint64(now.UnixMilli())
 	}
 	c := n.newCall(&req)
-	c.req = replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal}
+	c.req = host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal}
 	c.caller, c.deadline, c.direct, c.makeWay, c.done = caller, req.DeadlineFrom(now), req.Direct, req.MakeWay, done
-	c.refuseFrom = now.Add(max(req.left(now)-refusalMargin, Patience))
+	c.refuseFrom = now.Add(max(req.left(now)-refusalMargin, mesh.Patience))
 	c.start(out, maxQueueWait-req.Unread)
 }
 
 // DeadlineFrom returns the deadline of a call that begins now. However old the request is, it gets Patience, which
 // is enough to try one replica: it may have waited for a node that stood still, and is owed an answer all the same.
 func (req *Request) DeadlineFrom(now time.Time) time.Time {
-	limit := now.Add(max(req.left(now), Patience))
+	limit := now.Add(max(req.left(now), mesh.Patience))
 	if req.Deadline.IsZero() || req.Deadline.After(limit) {
 		return limit
 	}
@@ -154,7 +160,7 @@ func (req *Request) DeadlineFrom(now time.Time) time.Time {
 
 // left returns what remains of Deadline.
 func (req *Request) left(now time.Time) time.Duration {
-	return Deadline - now.Sub(cmp.Or(req.Arrived, now))
+	return mesh.Deadline - now.Sub(cmp.Or(req.Arrived, now))
 }
 
 // randomKey asks the kernel each time. A generator in the process would repeat itself in each copy of a virtual
@@ -182,7 +188,7 @@ func (n *Node) decided(ctx context.Context, slot string) (bool, error) {
 // in reach have refused, or at its deadline. docs/flow-control.md has the whole design.
 type call struct {
 	node     *Node
-	req      replicaRequest
+	req      host.Request
 	direct   bool            // as in Request
 	makeWay  bool            // likewise
 	caller   context.Context // ends when nobody waits for the result
@@ -199,7 +205,7 @@ type call struct {
 	admitted bool
 	attempts []attempt               // by seat, and from MaxSeats on one for each of formers
 	bySeat   [paxos.MaxSeats]attempt // is attempts, if there are no formers
-	timer    timer
+	timer    mesh.Timer
 	refusal  string // why another node's replica refused, if it said
 }
 
@@ -235,13 +241,13 @@ func (n *Node) replicasFor(req *Request) topology.Route {
 	layout := n.Map()
 	route := layout.Locate(req.Slot)
 	seats := layout.Groups[route.Group]
-	route = route.Nearest(req.Propose, func(s paxos.Seat) time.Duration { return n.peers.RoundTrip(seats[s].Node) })
+	route = route.Nearest(req.Propose, func(s paxos.Seat) time.Duration { return n.mesh.Peers.RoundTrip(seats[s].Node) })
 	if req.Propose && !req.Direct {
 		return route
 	}
 	// A read starts no round, so it need not go to the home.
 	order := route.Order[:route.Size]
-	if i := slices.IndexFunc(order, func(s paxos.Seat) bool { return seats[s].Node == n.id }); i > 0 {
+	if i := slices.IndexFunc(order, func(s paxos.Seat) bool { return seats[s].Node == n.mesh.ID }); i > 0 {
 		own := order[i]
 		copy(order[1:], order[:i])
 		order[0] = own
@@ -251,9 +257,9 @@ func (n *Node) replicasFor(req *Request) topology.Route {
 
 // start answers the call at once if the decision is in memory, since that costs no more than refusing it.
 // Otherwise it puts the call through admission control, where it may wait for mayWait.
-func (c *call) start(out *OutputBatch, mayWait time.Duration) {
+func (c *call) start(out *mesh.Batch, mayWait time.Duration) {
 	n := c.node
-	if c.attempts[0].call = c; n.replicas.askIfDecided(out, c.route.Group, &c.req, &c.attempts[0]) {
+	if c.attempts[0].call = c; n.replicas.AskIfDecided(out, c.route.Group, &c.req, &c.attempts[0]) {
 		return
 	}
 	if c.makeWay {
@@ -275,7 +281,7 @@ func (c *call) start(out *OutputBatch, mayWait time.Duration) {
 	}
 }
 
-func (c *call) admit(out *OutputBatch) {
+func (c *call) admit(out *mesh.Batch) {
 	c.mu.Lock()
 	c.admitted = true
 	c.mu.Unlock()
@@ -283,13 +289,13 @@ func (c *call) admit(out *OutputBatch) {
 }
 
 func (c *call) setTimer(delay time.Duration) {
-	if c.timer.expired == nil {
-		c.timer.expired = c.expired
+	if c.timer.Expired == nil {
+		c.timer.Expired = c.expired
 	}
-	c.node.timers.set(&c.timer, delay)
+	c.node.mesh.Timers.Set(&c.timer, delay)
 }
 
-func (c *call) expired(out *OutputBatch) {
+func (c *call) expired(out *mesh.Batch) {
 	if c.node.admission.withdraw(c) {
 		c.finish(out, c.shed())
 	} else {
@@ -298,19 +304,19 @@ func (c *call) expired(out *OutputBatch) {
 }
 
 // advance asks another replica if it is time to, and sets the timer; or it gives the call up.
-func (c *call) advance(out *OutputBatch) {
+func (c *call) advance(out *mesh.Batch) {
 	n, now := c.node, time.Now()
 	c.mu.Lock()
 	if c.done == nil || !c.admitted {
 		c.mu.Unlock()
 		return
 	}
-	wanted := now.Before(c.deadline) && c.caller.Err() == nil && n.ctx.Err() == nil && (now.Before(c.refuseFrom) || !c.inMinority())
+	wanted := now.Before(c.deadline) && c.caller.Err() == nil && n.mesh.Ctx.Err() == nil && (now.Before(c.refuseFrom) || !c.inMinority())
 	var next *attempt
 	if wanted && !c.hopeful(now) {
 		next = c.choose(now)
 	}
-	remote := next != nil && next.node != n.id
+	remote := next != nil && next.node != n.mesh.ID
 	if remote {
 		n.forwards.send(out, next)
 	}
@@ -323,7 +329,7 @@ func (c *call) advance(out *OutputBatch) {
 	if !wanted || !pending {
 		c.finish(out, c.unavailable())
 	} else if next != nil && !remote {
-		n.replicas.ask(out, c.route.Group, &c.req, next)
+		n.replicas.Ask(out, c.route.Group, &c.req, next)
 	}
 }
 
@@ -333,9 +339,9 @@ func (c *call) hopeful(now time.Time) (hopeful bool) {
 		a := &c.attempts[i]
 		switch waited := now.Sub(a.since); {
 		case a.state != waiting:
-		case a.node != c.node.id && c.node.peers.BrokeWithin(a.node, waited):
+		case a.node != c.node.mesh.ID && c.node.mesh.Peers.BrokeWithin(a.node, waited):
 			a.state = unasked
-		case waited < Patience && !c.avoids(a.node), c.waitsForLinks(a.node, waited):
+		case waited < mesh.Patience && !c.avoids(a.node), c.waitsForLinks(a.node, waited):
 			hopeful = true
 		}
 	}
@@ -345,13 +351,13 @@ func (c *call) hopeful(now time.Time) (hopeful bool) {
 // avoids reports whether a node is suspected, and the group can do without those that are. If it
 // cannot, as when this node's own links have slowed, no other replica would be quicker.
 func (c *call) avoids(id uint32) bool {
-	return c.node.suspects(id) && c.majorityIsWell() || c.behindSlowLink(id)
+	return c.node.replicas.Suspects(id) && c.majorityIsWell() || c.behindSlowLink(id)
 }
 
 func (c *call) majorityIsWell() bool {
 	well := 0
 	for _, seat := range c.node.Map().Groups[c.route.Group] {
-		if !c.node.suspects(seat.Node) {
+		if !c.node.replicas.Suspects(seat.Node) {
 			well++
 		}
 	}
@@ -366,7 +372,7 @@ func (c *call) choose(now time.Time) *attempt {
 	for _, lastResort := range [...]bool{false, true} {
 		for rank := range c.route.Size + len(c.formers) {
 			a, id := c.candidate(rank, seats)
-			if a.state != unasked || id != n.id && (alone || n.peers.Down(id)) || !lastResort && (c.avoids(id) || !a.since.IsZero()) {
+			if a.state != unasked || id != n.mesh.ID && (alone || n.mesh.Peers.Down(id)) || !lastResort && (c.avoids(id) || !a.since.IsZero()) {
 				continue
 			}
 			if slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.state == waiting }) {
@@ -397,7 +403,7 @@ func (c *call) candidate(rank int, seats []topology.Seat) (*attempt, uint32) {
 func (c *call) inMinority() bool {
 	reached := 0
 	for _, seat := range c.node.Map().Groups[c.route.Group] {
-		if seat.Moving() || (seat.Node == c.node.id || !c.node.peers.Down(seat.Node)) && !c.node.abstains(seat.Node) {
+		if seat.Moving() || (seat.Node == c.node.mesh.ID || !c.node.mesh.Peers.Down(seat.Node)) && !c.node.replicas.Abstains(seat.Node) {
 			reached++
 		}
 	}
@@ -409,25 +415,22 @@ func (n *Node) MajorityIsNew(slot string, while time.Duration) bool {
 	layout, old := n.Map(), 0
 	seats := layout.Groups[layout.Locate(slot).Group]
 	for _, seat := range seats {
-		if seat.Node == n.id || seat.Moving() || n.peers.UpFor(seat.Node, while) {
+		if seat.Node == n.mesh.ID || seat.Moving() || n.mesh.Peers.UpFor(seat.Node, while) {
 			old++
 		}
 	}
 	return old < paxos.Majority(len(seats))
 }
 
-// backlogDue is how long after an outage promise 4 wants the last of the waiting callers answered.
-const backlogDue = 7 * time.Second
-
-// mayHaveBacklog reports whether a link has come back within backlogDue, as one does after every outage.
+// mayHaveBacklog reports whether a link has come back within BacklogDue, as one does after every outage.
 func (n *Node) mayHaveBacklog() bool {
 	select {
-	case <-n.started:
+	case <-n.mesh.Started:
 	default:
 		return false // the store opens before the network
 	}
 	return slices.ContainsFunc(n.Map().Nodes, func(other topology.Node) bool {
-		return !n.peers.Down(other.ID) && (!n.peers.UpFor(other.ID, backlogDue) || n.peers.BrokeWithin(other.ID, backlogDue))
+		return !n.mesh.Peers.Down(other.ID) && (!n.mesh.Peers.UpFor(other.ID, host.BacklogDue) || n.mesh.Peers.BrokeWithin(other.ID, host.BacklogDue))
 	})
 }
 
@@ -435,7 +438,7 @@ func (n *Node) mayHaveBacklog() bool {
 // seat that is being handed to or from this node. The caller cannot know which of the two holders votes, and would
 // take a refusal to mean that the whole node is unhealthy.
 func (c *call) alone() bool {
-	settled := func(s topology.Seat) bool { return s.Node == c.node.id && !s.Moving() }
+	settled := func(s topology.Seat) bool { return s.Node == c.node.mesh.ID && !s.Moving() }
 	return c.direct && c.node.replicas.Has(c.route.Group) && slices.ContainsFunc(c.node.Map().Groups[c.route.Group], settled)
 }
 
@@ -450,11 +453,11 @@ func (c *call) nextLook(now time.Time) (delay time.Duration, pending bool) {
 			continue
 		}
 		waited := now.Sub(a.since)
-		if pending = true; waited < Patience {
-			delay = min(delay, Patience-waited)
+		if pending = true; waited < mesh.Patience {
+			delay = min(delay, mesh.Patience-waited)
 		}
-		if a.node != c.node.id {
-			delay = min(delay, backoff(c.node.peers.Timeout(a.node), waited))
+		if a.node != c.node.mesh.ID {
+			delay = min(delay, mesh.Backoff(c.node.mesh.Peers.Timeout(a.node), waited))
 		}
 	}
 	return delay, pending
@@ -463,7 +466,7 @@ func (c *call) nextLook(now time.Time) (delay time.Duration, pending bool) {
 var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided, replica.Conflict: Conflict}
 
 // Answered implements Asker.
-func (a *attempt) Answered(out *OutputBatch, outcome replica.Outcome, value string) {
+func (a *attempt) Answered(out *mesh.Batch, outcome replica.Outcome, value string) {
 	c := a.call
 	if outcome == replica.Unclear {
 		c.finish(out, c.node.unclear())
@@ -480,13 +483,13 @@ func (a *attempt) Answered(out *OutputBatch, outcome replica.Outcome, value stri
 }
 
 func (c *call) unavailable() Result {
-	if c.node.ctx.Err() != nil {
+	if c.node.mesh.Ctx.Err() != nil {
 		return stopping
 	}
 	c.mu.Lock()
 	reason := c.refusal
 	c.mu.Unlock()
-	if reason == linksFull {
+	if reason == mesh.LinksFull {
 		return Result{Outcome: Overloaded}
 	}
 	if reason == "" {
@@ -498,18 +501,18 @@ func (c *call) unavailable() Result {
 // shed returns the result of a call that was not admitted in time. If the group has no majority, that is
 // Unavailable and not Overloaded: the calls that fill the node are then stuck because of an outage.
 func (c *call) shed() Result {
-	if c.node.replicas.troubled(c.route.Group) {
+	if c.node.replicas.Troubled(c.route.Group) {
 		return c.unavailable()
 	}
 	return Result{Outcome: Overloaded}
 }
 
 // finish ends the call unless it has ended, and passes its place on.
-func (c *call) finish(out *OutputBatch, result Result) {
+func (c *call) finish(out *mesh.Batch, result Result) {
 	c.mu.Lock()
 	done, admitted := c.done, c.admitted
-	if c.done = nil; done != nil && c.timer.expired != nil {
-		c.node.timers.stop(&c.timer)
+	if c.done = nil; done != nil && c.timer.Expired != nil {
+		c.node.mesh.Timers.Stop(&c.timer)
 		c.node.forwards.remove(c.attempts)
 	}
 	c.mu.Unlock()
@@ -537,7 +540,7 @@ type forwards struct {
 func (f *forwards) init() { f.last, f.attempts = rand.Uint64()>>1, map[uint64]*attempt{} }
 
 // send passes an attempt's request to its node. One that is sent again keeps its id.
-func (f *forwards) send(out *OutputBatch, a *attempt) {
+func (f *forwards) send(out *mesh.Batch, a *attempt) {
 	if a.forward == 0 {
 		f.mu.Lock()
 		f.last++
@@ -545,7 +548,7 @@ func (f *forwards) send(out *OutputBatch, a *attempt) {
 		f.mu.Unlock()
 	}
 	req := &a.call.req
-	b := wire.AppendString(wire.AppendWord(out.Message(TagForward), a.forward), req.Slot)
+	b := wire.AppendString(wire.AppendWord(out.Message(mesh.TagForward), a.forward), req.Slot)
 	out.Send(a.node, peer.Urgent, req.Proposal.Append(wire.AppendBool(b, req.Propose)))
 }
 
@@ -560,46 +563,47 @@ func (f *forwards) remove(attempts []attempt) {
 }
 
 // receiveForward never forwards again, so a request cannot go round in circles.
-func (n *Node) receiveForward(out *OutputBatch, from uint32, r *wire.Reader) error {
+func (n *Node) receiveForward(out *mesh.Batch, from uint32, r *wire.Reader) error {
 	id := r.Word()
-	req := replicaRequest{Slot: r.Text(), Propose: r.Bool(), Proposal: paxos.ReadProposal(r)}
+	req := host.Request{Slot: r.Text(), Propose: r.Bool(), Proposal: paxos.ReadProposal(r)}
 	if err := r.Finish(); err != nil {
 		return err
 	}
 	group := n.Map().Locate(req.Slot).Group
 	if !n.replicas.Has(group) {
-		n.sendVersion(out, from) // one of the two may have a stale map
+		n.maps.SendVersion(out, from) // one of the two may have a stale map
 	}
-	asker := forwarder{links: n.links, node: from, id: id}
-	if _, seated := n.Map().SeatOf(group, from); !seated {
-		asker.group = n.replicas.group(group)
+	asker := forwarder{links: n.mesh.Links, node: from, id: id}
+	if _, seated := n.Map().SeatOf(group, from); !seated && n.replicas.Has(group) {
+		asker.replicas, asker.group = n.replicas, group
 	}
-	n.replicas.ask(out, group, &req, asker)
+	n.replicas.Ask(out, group, &req, asker)
 	return nil
 }
 
 // forwarder is another node that waits for an answer.
 type forwarder struct {
-	links failureDetector
+	links mesh.FailureDetector
 	node  uint32
 	id    uint64
 	// group is set if that node has no replica of it, and so must be told the reason for a refusal.
-	group *group
+	replicas *host.Replicas
+	group    uint32
 }
 
 // Answered implements Asker.
-func (f forwarder) Answered(out *OutputBatch, outcome replica.Outcome, value string) {
-	if outcome == replica.Refused && value == "" && f.group != nil {
-		value = f.group.node.replicas.WhyUnavailable(f.group.id)
+func (f forwarder) Answered(out *mesh.Batch, outcome replica.Outcome, value string) {
+	if outcome == replica.Refused && value == "" && f.replicas != nil {
+		value = f.replicas.WhyUnavailable(f.group)
 	}
-	if (outcome == replica.Chosen || outcome == replica.Lost) && len(value) >= peer.Large && jammed(f.links.Load(f.node)) {
-		outcome, value = replica.Refused, linksFull
+	if (outcome == replica.Chosen || outcome == replica.Lost) && len(value) >= peer.Large && mesh.Jammed(f.links.Load(f.node)) {
+		outcome, value = replica.Refused, mesh.LinksFull
 	}
-	b := wire.AppendUint(wire.AppendWord(out.Message(TagReply), f.id), uint64(outcome))
+	b := wire.AppendUint(wire.AppendWord(out.Message(mesh.TagReply), f.id), uint64(outcome))
 	out.Send(f.node, peer.Urgent, wire.AppendString(b, value))
 }
 
-func (f *forwards) receiveReply(out *OutputBatch, r *wire.Reader) error {
+func (f *forwards) receiveReply(out *mesh.Batch, r *wire.Reader) error {
 	id, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Unclear))), r.Text()
 	if r.Finish() != nil || outcome == 0 {
 		return wire.ErrMalformed

@@ -66,7 +66,7 @@ func TestARemovalThatCouldNeverEndIsRefusedAndAReplacementEnds(t *testing.T) {
 			c.join(size, 0)
 			dead := fmt.Sprint("n", size-1)
 			c.eventually(func() error {
-				progress, err := c.members[0].ChangeMembers(context.Background(), topology.Change{Remove: dead}, func() {})
+				progress, err := c.members[0].Members().Change(context.Background(), topology.Change{Remove: dead}, func() {})
 				if progress.Begun {
 					t.Fatal("the removal has begun")
 				}

@@ -18,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
 // unchecked returns a map's file as release 0.1.0 printed it, with some replacements.
@@ -171,7 +172,7 @@ func TestAMapWithOtherGroupsIsNotLearned(t *testing.T) {
 	c.start(0)
 	next := c.layout.EndMoves()
 	next.Groups = append(next.Groups, next.Groups[0])
-	c.standIn(outsider+1).settle(c, 0, wire.AppendString(wire.AppendUint([]byte{node.TagMap}, 1), string(next.Marshal())))
+	c.standIn(outsider+1).settle(c, 0, wire.AppendString(wire.AppendUint([]byte{mesh.TagMap}, 1), string(next.Marshal())))
 	if got := c.members[0].Map(); got.Version != 0 {
 		t.Errorf("it has version %d, with %d groups", got.Version, len(got.Groups))
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
 func TestCallsBeyondTheLimitWaitInOrderAndAreRefusedOnlyIfNoPlaceComes(t *testing.T) {
@@ -182,7 +183,7 @@ func TestACallGetsPastTwoReplicasThatTalkButDoNotAnswerAndNotAtOnce(t *testing.T
 		result := c.begin(outsider, read("slot"))
 		for rank, r := range replicas[:3] {
 			id, err := r.forwarded("slot")
-			if age := time.Since(began); err != nil || age < time.Duration(rank)*node.Patience {
+			if age := time.Since(began); err != nil || age < time.Duration(rank)*mesh.Patience {
 				<-result
 				return fmt.Errorf("replica %d was asked after %v, or not at all: %v", rank, age, err)
 			} else if rank == 2 {
@@ -254,7 +255,7 @@ func TestAFrozenHomeIsPassedOverAndIsAskedFirstAgainOnceItIsPrompt(t *testing.T)
 		home.frozen.Lock()
 		defer home.frozen.Unlock()
 		began := time.Now()
-		if c.expect(outsider, read("slot"), node.Decided, "value"); time.Since(began) > node.Patience/2 || askedFirst() {
+		if c.expect(outsider, read("slot"), node.Decided, "value"); time.Since(began) > mesh.Patience/2 || askedFirst() {
 			return errors.New("calls wait for the frozen home")
 		}
 		return nil
@@ -269,7 +270,7 @@ func TestAFrozenHomeIsPassedOverAndIsAskedFirstAgainOnceItIsPrompt(t *testing.T)
 }
 
 func TestACallThatHasQueuedOutsideTheNodeIsGivenUpSooner(t *testing.T) {
-	for queued, want := range map[time.Duration]time.Duration{0: node.Deadline, node.Patience: node.Deadline - node.Patience, time.Minute: node.Patience} {
+	for queued, want := range map[time.Duration]time.Duration{0: mesh.Deadline, mesh.Patience: mesh.Deadline - mesh.Patience, time.Minute: mesh.Patience} {
 		req := read("slot")
 		now := time.Now()
 		req.Arrived = now.Add(-queued)

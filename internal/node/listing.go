@@ -98,7 +98,7 @@ type excerptReply struct {
 }
 
 func (rd *RecordReader) excerptAt(ctx context.Context, holder uint32, r Range) excerptReply {
-	answer, err := rd.node.rpc.ask(ctx, holder, topicExcerpt, r.encode())
+	answer, err := rd.node.mesh.RPC.Ask(ctx, holder, topicExcerpt, r.encode())
 	e, malformed := decodeExcerpt(answer)
 	return excerptReply{e, holder, cmp.Or(err, malformed)}
 }
@@ -136,7 +136,7 @@ func (rd *RecordReader) resolve(ctx context.Context, e *replica.Entry) error {
 		return err
 	}
 	for _, id := range rd.byNearness(rd.holders(rd.node.Map().Locate(e.Slot).Group)) {
-		if _, record, err := decodeHolding(rd.node.rpc.ask(ctx, id, topicRecord, []byte(e.Slot))); err == nil && record.Decided {
+		if _, record, err := decodeHolding(rd.node.mesh.RPC.Ask(ctx, id, topicRecord, []byte(e.Slot))); err == nil && record.Decided {
 			e.Record = record
 			return nil
 		}
@@ -170,7 +170,7 @@ type excerpt struct {
 
 func (rd *RecordReader) answerExcerpt(question []byte) ([]byte, error) {
 	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
-		return rd.node.replicas.scan(r.Group, r.Prefix, r.After, visit)
+		return rd.node.replicas.Scan(r.Group, r.Prefix, r.After, visit)
 	})
 }
 

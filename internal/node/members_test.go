@@ -18,6 +18,9 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/members"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -42,10 +45,10 @@ func (c *cluster) join(i, from int) {
 }
 
 // changeUntil repeats a change at one node until its progress is as wanted.
-func (c *cluster) changeUntil(at int, change topology.Change, wanted func(node.Progress) bool) {
+func (c *cluster) changeUntil(at int, change topology.Change, wanted func(members.Progress) bool) {
 	c.t.Helper()
 	c.eventually(func() error {
-		progress, err := c.members[at].ChangeMembers(context.Background(), change, func() {})
+		progress, err := c.members[at].Members().Change(context.Background(), change, func() {})
 		if err == nil && !wanted(progress) {
 			err = fmt.Errorf("%+v is at %+v", change, progress)
 		}
@@ -53,8 +56,8 @@ func (c *cluster) changeUntil(at int, change topology.Change, wanted func(node.P
 	})
 }
 
-func begun(p node.Progress) bool { return p.Begun }
-func done(p node.Progress) bool  { return p.Done }
+func begun(p members.Progress) bool { return p.Begun }
+func done(p members.Progress) bool  { return p.Done }
 
 // follow waits until the nodes have the version, and vote exactly where it seats them.
 func (c *cluster) follow(version uint32, nodes ...int) {
@@ -67,7 +70,7 @@ func (c *cluster) follow(version uint32, nodes ...int) {
 			if self.ID != 0 {
 				want = layout.GroupsOf(self.ID)
 			}
-			votes := func(s node.ReplicaStatus, group uint32) bool { return s.Group == group && s.State == node.Voting }
+			votes := func(s host.ReplicaStatus, group uint32) bool { return s.Group == group && s.State == host.Voting }
 			if layout.Version != version || !slices.EqualFunc(status.Replicas, want, votes) {
 				return fmt.Errorf("at version %d of %d, with seats in %v: %+v", layout.Version, version, want, status)
 			}
@@ -106,7 +109,7 @@ func TestANodeThatMissedAChangeGivesTheMapThatNamesTheNewcomer(t *testing.T) {
 	c.start(2)
 	var layout *topology.Map
 	c.eventually(func() (err error) {
-		layout, err = c.members[2].LatestMap(t.Context())
+		layout, err = c.members[2].Maps().LatestMap(t.Context())
 		return err
 	})
 	if _, named := layout.NodeNamed(newcomer.Name); !named {
@@ -236,7 +239,7 @@ func TestANodeThatNeverCameHoldsUpOtherChangesUntilItIsRemoved(t *testing.T) {
 	c := startCluster(t, 6, 12)
 	c.decide(0, "s", 100)
 	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
-	c.changeUntil(1, topology.Change{Remove: "n5"}, func(p node.Progress) bool {
+	c.changeUntil(1, topology.Change{Remove: "n5"}, func(p members.Progress) bool {
 		return !p.Begun && slices.Equal(p.Silent, []string{"n6"})
 	})
 	c.changeUntil(2, topology.Change{Remove: "n6"}, done)
@@ -331,7 +334,7 @@ func TestANodeTellsItsVersionToAStrangerThatConnects(t *testing.T) {
 	defer stranger.Close()
 	stranger.Keep([]uint32{c.layout.Nodes[others[0]].ID})
 	c.eventually(func() error {
-		if len(heard) == 0 || <-heard != node.TagVersion {
+		if len(heard) == 0 || <-heard != mesh.TagVersion {
 			return errors.New("the stranger has heard no version")
 		}
 		return nil
@@ -392,7 +395,7 @@ func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 	defer mendOther()
 	c.join(3, 0)
 	c.eventually(func() error {
-		if s, _ := c.members[0].Replicas().StatusOf(0); s.State != node.Retired {
+		if s, _ := c.members[0].Replicas().StatusOf(0); s.State != host.Retired {
 			return errors.New("the old holder has not heard of the claim")
 		}
 		return nil

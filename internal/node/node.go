@@ -1,40 +1,26 @@
 // Package node is one machine of a cluster. It takes a request for any slot to a replica that
-// can answer, here or on another node, runs this node's own replicas, and keeps the cluster's map.
-//
-// A proposal passes through these files, in this order:
+// can answer, here or on another node.
 //
 //   - call.go: a request becomes a call, which tries the slot's replicas until one answers
-//   - admission.go: how many calls are at work at once
-//   - group.go: the call reaches a replica, and the replica's effects are carried out
-//   - outbox.go, message.go: messages leave in batches, and arrive at the other nodes
-//   - flusher.go: one goroutine makes the writes of all groups durable
-//
-// The others are:
-//
-//   - retry.go: when a round is tried again, and when it gives way to another
-//   - links.go: what is not begun while the links between nodes are full
-//   - security.go: what the core is told of TLS, to judge a retry whose key has gained or lost its owner
+//   - admission.go, links.go: how many calls are at work at once, and which wait for the links
 //   - wait.go: reads that wait for a decision
-//   - host.go, lookup.go: opening the store, and reading it without blocking a replica
-//   - copying.go, repair.go: copying what was missed, in the background
-//   - members.go, gossip.go, clusterfile.go, seating.go: how the map is changed, spread, believed and followed
-//   - status.go, trouble.go, records.go, listing.go, rpc.go: what an operator is told, and may do
+//   - records.go, listing.go: the records of any group, for listings, exports and operators
+//   - message.go: each message from another node goes to the part that reads it
+//
+// It joins four packages, each of which imports only those before it: mesh reaches the other nodes, gossip keeps
+// the cluster's map, host runs this node's own replicas, and members changes the cluster's nodes.
 //
 // Package replica decides what is safe. A mistake here in routing or timing costs time only;
 // docs/architecture.md lists what the replicas do take on trust.
-//
-// Beyond the words of package replica, a neighbour is a node that shares a group with this one, and a stranger
-// is any other. An heir is the replica to which a seat is being handed over. A rival is another replica's
-// round for the same slot.
 package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,6 +29,12 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node/gossip"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/members"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -69,77 +61,26 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Node is one running machine of a cluster.
 type Node struct {
-	cfg Config
-	id  uint32
-	log *slog.Logger
+	cfg      Config
+	mesh     *mesh.Mesh
+	maps     *gossip.Keeper
+	replicas *host.Replicas
+	members  *members.Changer
+	records  *RecordReader
 
-	layout        atomic.Pointer[topology.Map]
-	neighbourhood atomic.Pointer[neighbourhood]
-	gossip        gossip
-	ranWithoutTLS atomic.Bool // as the store has noted
-	peers         *peer.Network
-	links         failureDetector // peers, except in tests
-	outbox        *Outbox
-	replicas      *Replicas
-	abstentions   abstentions
-	inquiries     sync.Map // the latest inquiry, by node
-	damage        damage
-
-	timers    timers
 	admission admission
 	forwards  forwards
 	watches   *watches
 
-	rpc     *RPC
-	records *RecordReader
-
 	hedges, malformed prometheus.Counter
 
-	// started is closed once peers is set; the network may call in before that.
-	started chan struct{}
-	ctx     context.Context
-	stop    context.CancelFunc
-	tasks   sync.WaitGroup
-	failed  chan error
-}
-
-// failureDetector is what a [peer.Network] knows of the links to other nodes.
-type failureDetector interface {
-	Up(node uint32) bool
-	Suspects(node uint32, cost time.Duration) bool
-	BrokeWithin(node uint32, while time.Duration) bool
-	RoundTrip(node uint32) time.Duration
-	LongestTimeout() time.Duration
-	Load(node uint32) peer.Load
-	Crowded() bool
-	BulkReceived(node uint32) int64
-	Underway(node uint32, sent time.Time, patience time.Duration) bool
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
 }
 
 // Start opens the store and joins the cluster. It does not wait for any peer.
 func Start(cfg Config) (*Node, error) {
-	n, err := newNode(cfg)
-	if err != nil {
-		return nil, err
-	}
-	n.ctx, n.stop = context.WithCancel(context.Background())
-	if n.replicas, err = n.openReplicas(); err != nil {
-		n.stop()
-		return nil, err
-	}
-	n.records = newRecordReader(n)
-	n.connect()
-	n.tasks.Go(func() { n.keepMap(n.ctx) })
-	n.tasks.Go(func() { n.announceAbstention(n.ctx) })
-	n.tasks.Go(func() { n.replicas.run(n.ctx) })
-	n.replicas.awaitFilter()
-	return n, nil
-}
-
-// newNode returns a node with neither store nor network.
-func newNode(cfg Config) (*Node, error) {
 	self, ok := cfg.Map.NodeNamed(cfg.Name)
 	if !ok {
 		return nil, fmt.Errorf("the cluster file has no node named %q", cfg.Name)
@@ -150,50 +91,70 @@ func newNode(cfg Config) (*Node, error) {
 	if cfg.Metrics == nil {
 		cfg.Metrics = prometheus.NewRegistry()
 	}
-	n := &Node{cfg: cfg, id: self.ID, log: cfg.Logger, started: make(chan struct{}), failed: make(chan error, 1)}
-	n.layout.Store(cfg.Map)
-	n.gossip.init(cfg.Map)
+	n := newNode(cfg, self)
+	if err := n.replicas.Open(); err != nil {
+		n.stop()
+		return nil, err
+	}
+	n.connect()
+	n.tasks.Go(func() { n.maps.Run(n.mesh.Ctx, n.members.TryEnd) })
+	n.tasks.Go(func() { n.replicas.AnnounceAbstention(n.mesh.Ctx) })
+	n.tasks.Go(func() { n.replicas.Run(n.mesh.Ctx) })
+	n.replicas.AwaitFilter()
+	return n, nil
+}
+
+// newNode returns a node with neither store nor network.
+func newNode(cfg Config, self topology.Node) *Node {
+	ctx, stop := context.WithCancel(context.Background())
+	n := &Node{cfg: cfg, stop: stop, mesh: mesh.New(ctx, self, cfg.Guard, cfg.Logger)}
 	n.forwards.init()
 	n.watches = newWatches(n.remind)
-	n.outbox = NewOutbox()
-	n.timers.outbox = n.outbox
-	n.rpc = &RPC{node: n}
-	n.rpc.Handle(topicSeating, n.answerSeating)
-	n.rpc.Handle(topicCopies, n.answerCopies)
-	n.rpc.Handle(topicLagging, n.answerLagging)
-	n.rpc.Handle(topicSurvivor, n.answerSurvivor)
-	n.rpc.Handle(topicMap, n.answerMap)
-	n.abstentions.last = map[uint32]abstention{}
-	n.rpc.Handle(topicAbstains, n.abstentions.hear)
+	n.maps = gossip.New(n.mesh, cfg.Map, n.decideMap)
+	n.replicas = host.New(n.mesh, n.maps, host.Config{
+		Store: store.Options{
+			Dir: cfg.Dir, Cluster: cfg.Map.Cluster, Node: self.ID, NodeName: cfg.Name,
+			FS: cfg.FS, CounterDir: cfg.CounterDir, SyncCounter: cfg.SyncCounter, StateDirs: cfg.StateDirs, Logger: cfg.Logger,
+			Backlogged: n.mayHaveBacklog,
+		},
+		TrustDisk: cfg.TrustDisk, Calls: calls{n}, Metrics: cfg.Metrics,
+		Answering: func(ctx context.Context, nodes []uint32) []uint32 { return n.members.Answering(ctx, nodes) },
+	})
+	n.members = members.New(n.mesh, n.maps, n.replicas)
+	n.records = newRecordReader(n)
+	n.mesh.RPC.Handle(gossip.TopicMap, func([]byte) ([]byte, error) { return n.maps.AnswerMap(n.replicas.HasStore()) })
 
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	n.hedges = counter("verdict_hedges_total", "Requests sent to one more replica because another was slow.")
 	n.malformed = counter("verdict_malformed_messages_total", "Messages from peers that could not be decoded.")
-	return n, nil
+	return n
 }
+
+// calls is the node as a host.Calls.
+type calls struct{ *Node }
+
+func (n calls) BusyWithin(while time.Duration) bool { return n.admission.busyWithin(while) }
+func (n calls) HearOfDecision(slot string)          { n.hearOfDecision(slot) }
 
 // connect begins to accept the other nodes, and dials those that share a group with this one.
 func (n *Node) connect() {
-	n.peers = peer.New(peer.Config{
+	n.mesh.Connect(peer.New(peer.Config{
 		Cluster:     n.cfg.Map.Cluster,
 		Fingerprint: n.cfg.Map.Fingerprint(),
-		Self:        n.id,
+		Self:        n.mesh.ID,
 		Listener:    n.cfg.PeerListener,
 		Address:     n.peerAddress,
 		Dial:        n.cfg.Dial,
 		Guard:       n.cfg.Guard,
 		CheckName:   func(id uint32, name string) error { return n.Map().CheckClaim(id, name) },
-		Farewell:    n.farewell,
+		Farewell:    n.maps.Farewell,
 		Handler:     inbox{n},
-		Logger:      n.log,
+		Logger:      n.mesh.Log,
 		Metrics:     n.cfg.Metrics,
-	})
-	n.links = n.peers
-	n.outbox.Connect(n.peers)
-	close(n.started)
-	n.keepLinks()
+	}))
+	n.maps.KeepLinks()
 }
 
 // closePatience is how long Close waits for the disk.
@@ -203,7 +164,7 @@ const closePatience = 10 * time.Second
 // closePatience, as on a disk that hangs. The process should then exit, which to the protocol is a crash.
 func (n *Node) Close() error {
 	n.stop()
-	n.peers.Close() // first, so that no other node waits for this one while it waits for its disk
+	n.mesh.Peers.Close() // first, so that no other node waits for this one while it waits for its disk
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -219,14 +180,20 @@ func (n *Node) Close() error {
 
 // Failed delivers the error that stopped the node's replicas, such as a failed
 // flush. The process should then exit: what the disk holds is no longer known.
-func (n *Node) Failed() <-chan error { return n.failed }
+func (n *Node) Failed() <-chan error { return n.replicas.Failed() }
 
 // Map returns the newest cluster map that the node knows.
-func (n *Node) Map() *topology.Map { return n.layout.Load() }
+func (n *Node) Map() *topology.Map { return n.maps.Map() }
+
+// Maps returns the node's way to newer maps.
+func (n *Node) Maps() *gossip.Keeper { return n.maps }
+
+// Members returns the node's way to change the cluster's members.
+func (n *Node) Members() *members.Changer { return n.members }
 
 func (n *Node) peerAddress(id uint32) (string, bool) {
 	other, ok := n.Map().Node(id)
-	if !ok && id == n.id {
+	if !ok && id == n.mesh.ID {
 		other, ok = n.cfg.Map.Node(id) // it has left, and must tell the members where to answer it
 	}
 	if !ok {
@@ -236,24 +203,34 @@ func (n *Node) peerAddress(id uint32) (string, bool) {
 }
 
 // Replicas returns the node's own replicas, for their status and an operator's commands.
-func (n *Node) Replicas() *Replicas { return n.replicas }
+func (n *Node) Replicas() *host.Replicas { return n.replicas }
 
 // Records returns the node's way to the records of any group.
 func (n *Node) Records() *RecordReader { return n.records }
 
 // RPC returns the node's way to put questions to the others.
-func (n *Node) RPC() *RPC { return n.rpc }
+func (n *Node) RPC() *mesh.RPC { return n.mesh.RPC }
 
 // BatchGap returns the least time that this node now leaves between two writes to one connection: see [Outbox].
-func (n *Node) BatchGap() time.Duration { return n.outbox.Gap() }
+func (n *Node) BatchGap() time.Duration { return n.mesh.Outbox.Gap() }
 
 // DropLapsedPeers ends the connections to nodes whose certificates no longer hold.
-func (n *Node) DropLapsedPeers() { n.peers.DropLapsed() }
+func (n *Node) DropLapsedPeers() { n.mesh.Peers.DropLapsed() }
 
-func (n *Node) up(id uint32) bool { return n.links.Up(id) }
-
-// suspects reports whether a node is so late that another replica should take over its rounds. That replica must
-// first run phase one, which costs a flush, so the threshold is raised by this node's own flush time.
-func (n *Node) suspects(id uint32) bool {
-	return id != n.id && n.links.Suspects(id, n.replicas.flushTime())
+// decideMap is the node as a gossip.Decider.
+func (n *Node) decideMap(ctx context.Context, slot string, file []byte) ([]byte, error) {
+	req := Request{Slot: slot, Propose: file != nil, Proposal: paxos.Proposal{Value: string(file)}}
+	switch result := n.Do(ctx, req); result.Outcome {
+	case Undecided:
+		return nil, nil
+	case Conflict:
+		return nil, errors.New("the next map was decided more than once; see 'verdict conflicts'")
+	case Unavailable, Overloaded:
+		if err := n.maps.CannotAsk(); err != nil {
+			return nil, err
+		}
+		return nil, fmt.Errorf("the group that decides the next map is %s: %s", result.Outcome, result.Reason)
+	default:
+		return []byte(result.Value), nil
+	}
 }

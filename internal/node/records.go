@@ -2,13 +2,14 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
 // Operators can ask what a group's replicas hold: each replica's record of one slot, the slots that were decided
@@ -20,9 +21,9 @@ type RecordReader struct{ node *Node }
 // newRecordReader returns a node's RecordReader, and registers the handlers that answer those of other nodes.
 func newRecordReader(node *Node) *RecordReader {
 	rd := &RecordReader{node}
-	node.rpc.Handle(topicRecord, rd.answerRecord)
-	node.rpc.Handle(topicExcerpt, rd.answerExcerpt)
-	node.rpc.Handle(topicConflicts, rd.answerConflicts)
+	node.mesh.RPC.Handle(topicRecord, rd.answerRecord)
+	node.mesh.RPC.Handle(topicExcerpt, rd.answerExcerpt)
+	node.mesh.RPC.Handle(topicConflicts, rd.answerConflicts)
 	return rd
 }
 
@@ -48,9 +49,9 @@ func (rd *RecordReader) byNearness(ids []uint32) []uint32 {
 	var near, far []uint32
 	for _, id := range ids {
 		switch {
-		case id == rd.node.id:
+		case id == rd.node.mesh.ID:
 			near = slices.Insert(near, 0, id)
-		case rd.node.up(id):
+		case rd.node.mesh.Up(id):
 			near = append(near, id)
 		default:
 			far = append(far, id)
@@ -65,7 +66,7 @@ const topicRecord = "record"
 type Holding struct {
 	Node   string
 	Seat   paxos.Seat
-	State  ReplicaState
+	State  host.ReplicaState
 	Record paxos.Record
 	Err    error // why State and Record are not known
 }
@@ -76,27 +77,27 @@ func (rd *RecordReader) Inspect(ctx context.Context, slot string) []Holding {
 	group := rd.node.Map().Locate(slot).Group
 	var holdings []Holding
 	for _, got := range rd.askHolders(ctx, group, topicRecord, []byte(slot)) {
-		if seat, seated := rd.node.Map().SeatOf(group, got.from); seated {
-			h := Holding{Node: rd.nameOf(got.from), Seat: seat}
-			h.State, h.Record, h.Err = decodeHolding(got.body, got.err)
+		if seat, seated := rd.node.Map().SeatOf(group, got.From); seated {
+			h := Holding{Node: rd.nameOf(got.From), Seat: seat}
+			h.State, h.Record, h.Err = decodeHolding(got.Body, got.Err)
 			holdings = append(holdings, h)
 		}
 	}
 	return holdings
 }
 
-func decodeHolding(answer []byte, err error) (ReplicaState, paxos.Record, error) {
+func decodeHolding(answer []byte, err error) (host.ReplicaState, paxos.Record, error) {
 	if err != nil {
 		return "", paxos.Record{}, err
 	}
 	r := wire.NewReader(answer)
-	state, record := ReplicaState(r.Text()), paxos.ReadRecord(&r)
+	state, record := host.ReplicaState(r.Text()), paxos.ReadRecord(&r)
 	return state, record, r.Finish()
 }
 
 func (rd *RecordReader) answerRecord(question []byte) ([]byte, error) {
 	slot := string(question)
-	record, state, err := rd.node.replicas.record(rd.node.Map().Locate(slot).Group, slot)
+	record, state, err := rd.node.replicas.Record(rd.node.Map().Locate(slot).Group, slot)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +111,7 @@ const topicConflicts = "conflicts"
 func (rd *RecordReader) Conflicts(ctx context.Context, group uint32, after string) (found []replica.Entry, next string, err error) {
 	var excerpts []excerpt
 	for _, got := range rd.askHolders(ctx, group, topicConflicts, Range{Group: group, After: after}.encode()) {
-		if e, malformed := decodeExcerpt(got.body); got.err == nil && malformed == nil {
+		if e, malformed := decodeExcerpt(got.Body); got.Err == nil && malformed == nil {
 			excerpts = append(excerpts, e)
 		}
 	}
@@ -121,63 +122,14 @@ func (rd *RecordReader) Conflicts(ctx context.Context, group uint32, after strin
 	return slices.DeleteFunc(found, func(e replica.Entry) bool { return !e.Record.Conflicted() }), next, nil
 }
 
-func (rd *RecordReader) askHolders(ctx context.Context, group uint32, topic string, question []byte) []rpcAnswer {
-	return rd.node.rpc.askEach(ctx, rd.holders(group), topic, question)
+func (rd *RecordReader) askHolders(ctx context.Context, group uint32, topic string, question []byte) []mesh.Response {
+	return rd.node.mesh.RPC.AskEach(ctx, rd.holders(group), topic, question)
 }
 
 func (rd *RecordReader) answerConflicts(question []byte) ([]byte, error) {
 	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
-		return replica.Attestation{}, rd.node.replicas.scanConflicts(r.Group, r.After, visit)
+		return replica.Attestation{}, rd.node.replicas.ScanConflicts(r.Group, r.After, visit)
 	})
 }
 
 // The rest of this file is the answering side, on this node's own replicas. All of it waits for the disk.
-
-// record returns what the group's replica holds for a slot, and the replica's state.
-func (rs *Replicas) record(group uint32, slot string) (record paxos.Record, state ReplicaState, err error) {
-	h := rs.host.Load()
-	g := h.group(group)
-	switch {
-	case h == nil:
-		return record, "", errors.New("its store is not open")
-	case g == nil:
-		return record, "", errNoReplica
-	}
-	look := func() {
-		record, _ = g.replica.Record(slot)
-		state = g.state()
-	}
-	if g.host.records.behind() || !g.withRecords(look, slot) {
-		err = errors.New("it cannot read its disk")
-	}
-	return record, state, err
-}
-
-// scan is [store.Group.scan] on the disk of a replica that has caught up. The
-// attestation is taken first, so the records include all that it speaks for.
-func (rs *Replicas) scan(group uint32, prefix, after string, visit func(replica.Entry) bool) (replica.Attestation, error) {
-	g := rs.group(group)
-	if !g.enter() {
-		return replica.Attestation{}, errNoReplica
-	}
-	saved, _ := g.disk.Saved()
-	attestation, ok := g.replica.Attest(saved)
-	g.mu.Unlock()
-	if !ok {
-		return attestation, errors.New("its replica has not caught up")
-	}
-	err := g.disk.Scan(prefix, after, visit)
-	if rs.group(group) != g {
-		return attestation, errNoReplica // and its records may have been discarded meanwhile
-	}
-	return attestation, err
-}
-
-// scanConflicts is [store.Group.scanConflicts], whether or not the replica has caught up.
-func (rs *Replicas) scanConflicts(group uint32, after string, visit func(replica.Entry) bool) error {
-	g := rs.group(group)
-	if g == nil {
-		return errNoReplica
-	}
-	return g.disk.ScanConflicts(after, visit)
-}

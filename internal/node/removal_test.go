@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/members"
 )
 
 // lagBehind has a member miss many decisions, and come back on a slow link. It then needs half a minute.
@@ -34,8 +35,8 @@ func (w *wired) lagBehind(laggard, at int, rebooted bool) (holdsAll func()) {
 	}
 }
 
-func lagging(i int) func(node.Progress) bool {
-	return func(p node.Progress) bool { return slices.Contains(p.Lagging, fmt.Sprint("n", i)) }
+func lagging(i int) func(members.Progress) bool {
+	return func(p members.Progress) bool { return slices.Contains(p.Lagging, fmt.Sprint("n", i)) }
 }
 
 // So it seems to a member, too, that has yet to hear that the heir votes. It reaches the heir, which is enough.
@@ -102,7 +103,7 @@ func TestTheRemovalOfANewNodeWaitsForTheMembers(t *testing.T) {
 		return !slices.Contains(slices.Concat(layout.Formers(0), layout.Formers(1)), n.ID)
 	})
 	c.stop(away)
-	c.changeUntil(0, topology.Change{Remove: "n5"}, func(p node.Progress) bool {
+	c.changeUntil(0, topology.Change{Remove: "n5"}, func(p members.Progress) bool {
 		if p.Done {
 			t.Fatal("the removal has ended without asking a member")
 		}
@@ -142,7 +143,7 @@ func TestAnHeirWhoseDiskHangsIsNamedAndCanBeReplaced(t *testing.T) {
 	defer stall()()
 	c.unready(heir, "disk has not answered")
 	name := fmt.Sprint("n", heir)
-	c.changeUntil(at, topology.Change{Remove: fmt.Sprint("n", leaver)}, func(p node.Progress) bool { return slices.Contains(p.Faulty, name) })
+	c.changeUntil(at, topology.Change{Remove: fmt.Sprint("n", leaver)}, func(p members.Progress) bool { return slices.Contains(p.Faulty, name) })
 	change := topology.Change{Remove: name, Add: c.newcomer()}
 	c.changeUntil(at, change, begun)
 	c.join(6, at)
@@ -166,7 +167,7 @@ func TestANewNodeWhoseStoreNeverOpensIsNamedAndCanBeRemoved(t *testing.T) {
 	})
 	c.join(3, 0)
 	c.hasMap(1, 3)
-	c.changeUntil(0, add, func(p node.Progress) bool { return slices.Contains(p.Faulty, "n3") })
+	c.changeUntil(0, add, func(p members.Progress) bool { return slices.Contains(p.Faulty, "n3") })
 	c.changeUntil(0, topology.Change{Remove: "n3"}, done)
 }
 
@@ -215,7 +216,7 @@ func TestARemovalWaitsForAMemberWhoseReplicaHasYetToStart(t *testing.T) {
 	defer mend()
 	c.start(others...)
 	c.hasMap(2, late)
-	c.changeUntil(at, remove(1), func(p node.Progress) bool {
+	c.changeUntil(at, remove(1), func(p members.Progress) bool {
 		if p.Done {
 			t.Fatal("the removal has ended, and took a member without a replica for one that has every decision")
 		}
@@ -257,7 +258,7 @@ func removeWithADeadHeir(t *testing.T, size int) (c *cluster, change topology.Ch
 	heir = int(slices.Max(slices.Collect(maps.Keys(next.Arrivals())))) - 1
 	at = 1 + heir%(size-1)
 	c.stop(0, heir)
-	c.changeUntil(at, change, func(p node.Progress) bool { return slices.Contains(p.Silent, fmt.Sprint("n", heir)) })
+	c.changeUntil(at, change, func(p members.Progress) bool { return slices.Contains(p.Silent, fmt.Sprint("n", heir)) })
 	c.decide(at, "meanwhile/", 20)
 	return c, change, heir, at
 }

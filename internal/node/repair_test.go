@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
 )
 
 func TestAVoterIsCalledAFullCopyOnlyOnceItIsOne(t *testing.T) {
@@ -14,9 +14,9 @@ func TestAVoterIsCalledAFullCopyOnlyOnceItIsOne(t *testing.T) {
 	c.stop(0)
 	c.decide(1, "s", 2000)
 	c.start(0)
-	var s node.ReplicaStatus
+	var s host.ReplicaStatus
 	c.eventually(func() error {
-		if s, _ = c.members[0].Replicas().StatusOf(0); s.State != node.Voting || s.Repairing {
+		if s, _ = c.members[0].Replicas().StatusOf(0); s.State != host.Voting || s.Repairing {
 			return fmt.Errorf("%+v", s)
 		}
 		return nil
@@ -55,27 +55,6 @@ func TestRecordsThatWereHandedOverAreKeptUntilEverySeatHasACopy(t *testing.T) {
 	c.follow(4, 0, 1, 2, 3, 4)
 	c.stop(3, 4, 5)
 	c.challenge(0, "s", 300)
-}
-
-func TestRepairWaitsWhileABusyNodeClearsTheBacklogOfAnOutage(t *testing.T) {
-	c := startCluster(t, 3, 1)
-	repairs := func(want bool) {
-		c.eventually(func() error {
-			if !c.members[0].MayHaveBacklog() {
-				c.stop(2)
-				c.start(2)
-			}
-			if probes, fetches, known := c.members[0].ActsOnADifference(); !known || probes != want || fetches != want {
-				return fmt.Errorf("it probes: %v; it fetches: %v; known: %v", probes, fetches, known)
-			}
-			return nil
-		})
-	}
-	repairs(true)
-	release := c.members[0].Occupy(node.MaxCalls)
-	repairs(false)
-	release()
-	repairs(true)
 }
 
 func TestNoCopyFromBeforeANodeAskedLetsItDeleteRecords(t *testing.T) {

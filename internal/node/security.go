@@ -1,13 +1,5 @@
 package node
 
-import (
-	"errors"
-	"strings"
-
-	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/store"
-)
-
 // What replica.Judge is told of this node's use of TLS, and what a caller is told if its outcome is Unclear.
 
 const (
@@ -28,29 +20,4 @@ func (n *Node) unclear() Result {
 		return Result{Outcome: Unavailable, Reason: unknownWinnerWithoutTLS}
 	}
 	return Result{Outcome: Unavailable, Reason: unknownWinnerWithTLS}
-}
-
-// security returns the facts by which a proposal with this key is judged.
-func (n *Node) security(key string) replica.Security {
-	if n.cfg.Guard == nil {
-		return replica.WithoutTLS
-	}
-	if name, _, joined := strings.Cut(key, ":"); joined && !n.ranWithoutTLS.Load() && n.cfg.Guard.HasIdentity(name) {
-		return replica.AlwaysTLS
-	}
-	return replica.WithTLS
-}
-
-// storedPlainText is the key under which the store notes that it has run without TLS.
-const storedPlainText = "plain text"
-
-// recallPlainText reads that note, or writes it. A full disk leaves it for the next start.
-func (n *Node) recallPlainText(s *store.Store) error {
-	note, err := s.Meta(storedPlainText)
-	if n.ranWithoutTLS.Store(note != nil); err == nil && note == nil && n.cfg.Guard == nil {
-		if err = s.SetMeta(storedPlainText, []byte{1}); errors.Is(err, store.ErrFull) {
-			return nil
-		}
-	}
-	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -81,7 +82,7 @@ var errUnheard = errors.New("the stand-in did not hear what it waited for")
 
 // forwarded returns the id under which a request for the slot was passed on to s.
 func (s *standIn) forwarded(slot string) (id uint64, err error) {
-	for r := s.hears(node.TagForward); r != nil; r = s.hears(node.TagForward) {
+	for r := s.hears(mesh.TagForward); r != nil; r = s.hears(mesh.TagForward) {
 		if id := r.Word(); r.Text() == slot {
 			return id, nil
 		}
@@ -101,8 +102,8 @@ func (s *standIn) settle(c *cluster, member int, messages ...[]byte) {
 // are numbered, or a response that came too late for one would be taken for that of the next.
 func (s *standIn) ping(member int, messages ...[]byte) (before [][]byte, err error) {
 	s.pings++
-	s.tell(member, append(messages, append(wire.AppendWord([]byte{node.TagRPCRequest}, s.pings), 0, 0))...)
-	pong := wire.AppendWord([]byte{node.TagRPCResponse}, s.pings)
+	s.tell(member, append(messages, append(wire.AppendWord([]byte{mesh.TagRPCRequest}, s.pings), 0, 0))...)
+	pong := wire.AppendWord([]byte{mesh.TagRPCResponse}, s.pings)
 	for patience := time.After(time.Second); ; {
 		select {
 		case m := <-s.heard:
@@ -117,7 +118,7 @@ func (s *standIn) ping(member int, messages ...[]byte) (before [][]byte, err err
 }
 
 func reply(id uint64, outcome replica.Outcome, value string) []byte {
-	return wire.AppendString(wire.AppendUint(wire.AppendWord([]byte{node.TagReply}, id), uint64(outcome)), value)
+	return wire.AppendString(wire.AppendUint(wire.AppendWord([]byte{mesh.TagReply}, id), uint64(outcome)), value)
 }
 
 // outsider is the member of a cluster of six nodes and one group that holds no seat.
@@ -188,7 +189,7 @@ func TestAReplicaWhoseConnectionBrokeIsAskedAgainOnlyAfterTheOthers(t *testing.T
 		defer home.Close()
 		home.settle(c, outsider)
 		began := time.Now()
-		if _, err := third.forwarded("slot"); err != nil || time.Since(began) > node.Patience*3/2 {
+		if _, err := third.forwarded("slot"); err != nil || time.Since(began) > mesh.Patience*3/2 {
 			return errors.New("the third replica has had to wait for the first twice")
 		}
 		return nil
@@ -220,7 +221,7 @@ func TestACallIsPassedOnAsSoonAsItsConnectionBreaks(t *testing.T) {
 		if home.Close(); err != nil {
 			return err
 		}
-		if _, err := next.forwarded("slot"); err != nil || time.Since(began) >= node.Patience {
+		if _, err := next.forwarded("slot"); err != nil || time.Since(began) >= mesh.Patience {
 			return errors.New("the call waited for a request that was lost")
 		}
 		return nil
@@ -248,7 +249,7 @@ func TestACallIsPassedOnAsSoonAsItsConnectionBreaksInABareMajority(t *testing.T)
 			return err
 		}
 		others[order[1]].Close()
-		if _, err := others[order[2]].forwarded("slot"); err != nil || time.Since(began) >= node.Patience {
+		if _, err := others[order[2]].forwarded("slot"); err != nil || time.Since(began) >= mesh.Patience {
 			return errors.New("the call waited for a request that was lost")
 		}
 		return nil
@@ -289,7 +290,7 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 	}
 	c.eventually(func() error {
 		began := time.Now()
-		if served, _ := ask(refuse); served > 0 || time.Since(began) >= node.Patience {
+		if served, _ := ask(refuse); served > 0 || time.Since(began) >= mesh.Patience {
 			return errors.New("a whole crowd waits, though the neighbour has no majority either")
 		}
 		return nil
@@ -306,7 +307,7 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 func (s *standIn) allForwarded(member int) (ids []uint64) {
 	heard, _ := s.ping(member)
 	for _, m := range heard {
-		if m[0] == node.TagForward {
+		if m[0] == mesh.TagForward {
 			ids = append(ids, new(wire.NewReader(m[1:])).Word())
 		}
 	}
@@ -333,7 +334,7 @@ func TestACallAsksNoNodeThatIsKnownToBeDownUntilItIsBack(t *testing.T) {
 // wasAsked reports whether s has been passed a request, and forgets all that it has heard.
 func (s *standIn) wasAsked() (asked bool) {
 	for len(s.heard) > 0 {
-		asked = (<-s.heard)[0] == node.TagForward || asked
+		asked = (<-s.heard)[0] == mesh.TagForward || asked
 	}
 	return asked
 }
@@ -346,9 +347,9 @@ func TestANodeThatWatchesASlotIsWokenByItsDecision(t *testing.T) {
 	c.eventually(func() error {
 		tries++
 		slot := fmt.Sprint("slot/", tries)
-		watcher.settle(c, 0, wire.AppendString([]byte{node.TagWatch}, slot))
+		watcher.settle(c, 0, wire.AppendString([]byte{mesh.TagWatch}, slot))
 		c.expect(1, propose(slot, "key", "value"), node.Won, "value")
-		if woken := watcher.hears(node.TagWake); woken == nil || woken.Text() != slot {
+		if woken := watcher.hears(mesh.TagWake); woken == nil || woken.Text() != slot {
 			return errUnheard
 		}
 		return nil
@@ -366,7 +367,7 @@ func TestOnlyANewerMapOfTheSameClusterIsLearned(t *testing.T) {
 	offer := func(m *topology.Map, want uint32) {
 		t.Helper()
 		const claimed = 100 // the file's own version is what counts
-		other.settle(c, 0, wire.AppendString(wire.AppendUint([]byte{node.TagMap}, claimed), string(m.Marshal())))
+		other.settle(c, 0, wire.AppendString(wire.AppendUint([]byte{mesh.TagMap}, claimed), string(m.Marshal())))
 		if got := c.members[0].Map(); got.Version != want || got.Cluster != c.layout.Cluster {
 			t.Errorf("it has version %d of cluster %s, want %d of %s", got.Version, got.Cluster, want, c.layout.Cluster)
 		}
@@ -380,7 +381,7 @@ func TestMessagesThatMakeNoSenseHarmNobody(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	c.start(0, 1, 2, 3, 4)
 	nonsense := [][]byte{{}}
-	for tag := range node.TagRPCResponse + 2 {
+	for tag := range mesh.TagRPCResponse + 2 {
 		for size := range 40 {
 			nonsense = append(nonsense, append([]byte{tag}, make([]byte, size)...), append([]byte{tag}, bytes.Repeat([]byte{0xff}, size)...))
 		}

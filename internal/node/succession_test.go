@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
 )
 
 // decidesInTime checks that a node gets a new decision within the time of promise 4, with no operator.
@@ -61,7 +62,7 @@ func TestARemovedNewcomerThatVotesIsListedFrom(t *testing.T) {
 	c.start(3)
 	c.hasMap(2, 3)
 	c.eventually(func() error {
-		if s, _ := c.members[3].Replicas().StatusOf(0); s.State != node.Voting {
+		if s, _ := c.members[3].Replicas().StatusOf(0); s.State != host.Voting {
 			return errors.New("the removed newcomer does not vote")
 		}
 		return nil
@@ -164,7 +165,7 @@ func TestAnOldHolderTakesItsSeatBackFromANewcomerThatNeverVoted(t *testing.T) {
 		defer stalls[rebooted]()()
 		c.join(3, 0)
 		c.eventually(func() error {
-			if s, _ := c.members[old].Replicas().StatusOf(group); s.State != node.Retired {
+			if s, _ := c.members[old].Replicas().StatusOf(group); s.State != host.Retired {
 				return errors.New("the old holder has not heard of the claim")
 			}
 			return nil

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/gossip"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -47,7 +49,7 @@ func (n *Node) wait(ctx context.Context, req Request) Result {
 		return n.Do(ctx, last)
 	case <-ctx.Done():
 		return abandoned
-	case <-n.ctx.Done():
+	case <-n.mesh.Ctx.Done():
 		return stopping
 	}
 }
@@ -61,7 +63,7 @@ type waiter struct {
 // endsWith reports whether a read with this result ends the wait. A caller that
 // chose this node would rather try another than wait here for a majority, and a node that is shut out never gets one.
 func (w waiter) endsWith(r Result) bool {
-	return r.Outcome == Decided || r.Outcome == Conflict || r.Outcome == Unavailable && (w.direct || r.Reason == errShutOut.Error())
+	return r.Outcome == Decided || r.Outcome == Conflict || r.Outcome == Unavailable && (w.direct || r.Reason == gossip.ErrShutOut.Error())
 }
 
 // remind is called once in each pollInterval for each slot that reads wait for. slots is how many such slots there
@@ -87,7 +89,7 @@ func (n *Node) hearOfDecision(slot string) {
 		go n.poll(slot)
 	}
 	for _, other := range others {
-		n.sendSlot(other, TagWake, slot)
+		n.sendSlot(other, mesh.TagWake, slot)
 	}
 }
 
@@ -95,13 +97,13 @@ func (n *Node) hearOfDecision(slot string) {
 // group.
 func (n *Node) watchElsewhere(slot string) {
 	c := n.newCall(&Request{Slot: slot})
-	if first := c.choose(time.Now()); first != nil && first.node != n.id {
-		n.sendSlot(first.node, TagWatch, slot)
+	if first := c.choose(time.Now()); first != nil && first.node != n.mesh.ID {
+		n.sendSlot(first.node, mesh.TagWatch, slot)
 	}
 }
 
 func (n *Node) sendSlot(to uint32, tag byte, slot string) {
-	out := n.outbox.Begin()
+	out := n.mesh.Outbox.Begin()
 	defer out.End()
 	out.Send(to, peer.Urgent, wire.AppendString(out.Message(tag), slot))
 }
@@ -113,7 +115,7 @@ func (n *Node) receiveWatch(from uint32, tag byte, r *wire.Reader) error {
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	if tag == TagWatch {
+	if tag == mesh.TagWatch {
 		n.watches.subscribe(slot, from)
 	} else if awaited, _ := n.watches.interest(slot); awaited {
 		go n.poll(slot)

@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -72,14 +73,14 @@ func (b backend) DoAll(ctx context.Context, reqs []node.Request) []server.Answer
 	defer cancel()
 	silence := time.AfterFunc(time.Until(b.deadline.Add(b.upload.Took())), cancel)
 	defer silence.Stop()
-	b.deadline = time.Now().Add(time.Duration(len(reqs)) * node.Deadline)
+	b.deadline = time.Now().Add(time.Duration(len(reqs)) * mesh.Deadline)
 	answers := make([]server.Answer, len(reqs))
 	var calls sync.WaitGroup
 	for i, req := range reqs {
 		if b.memory.grow(callBytes) {
 			calls.Go(func() {
 				if answers[i].Result, answers[i].Problem = b.do(ctx, req); answers[i].Problem == nil {
-					silence.Reset(node.Deadline)
+					silence.Reset(mesh.Deadline)
 				}
 			})
 		} else {

@@ -26,6 +26,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -98,7 +99,7 @@ func listenUnix(path string) (net.Listener, error) {
 // Serve answers callers until ctx ends. Calls in progress are then given time to finish.
 func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
 	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx}}
-	go func() { _ = backend{client: c, deadline: time.Now().Add(node.Deadline)}.ping(ctx) }() // so that the first caller finds the client connected
+	go func() { _ = backend{client: c, deadline: time.Now().Add(mesh.Deadline)}.ping(ctx) }() // so that the first caller finds the client connected
 	// A caller of HTTP/1.1 dials just when answers are late, and growing the table of descriptors then stalls them all.
 	socket.MakeRoom()
 	server.ServeProxy(ctx, listener, maxConnections, slog.Default(), p.serve)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -100,7 +100,7 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error
 	if err := w.db.Commit(headers); err != nil {
 		return err
 	}
-	return w.db.SetMeta(node.StoredMap, []byte(p.Map))
+	return w.db.SetMeta(host.StoredMap, []byte(p.Map))
 }
 
 // commitBytes is about how much a writer collects for one commit.

@@ -19,7 +19,8 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/gossip"
+	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -94,7 +95,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 
 // read describes a database that has opened, and reports whether any of its replicas may have voted.
 func (s *Survey) read(db *store.Store) (voted bool, err error) {
-	file, err := db.Meta(node.StoredMap)
+	file, err := db.Meta(host.StoredMap)
 	if err != nil {
 		return true, err
 	}
@@ -105,7 +106,7 @@ func (s *Survey) read(db *store.Store) (voted bool, err error) {
 		header.Standing, header.Cursors = max(header.Standing, evidence), [paxos.MaxSeats]replica.Cursor{}
 		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count()}
 		voted = voted || header.Remains() == replica.AllRemains
-		if err := cmp.Or(group.Scan(node.MapSlotPrefix, "", s.note), group.ScanConflicts("", s.note)); err != nil {
+		if err := cmp.Or(group.Scan(gossip.SlotPrefix, "", s.note), group.ScanConflicts("", s.note)); err != nil {
 			return true, err
 		}
 	}
@@ -114,7 +115,7 @@ func (s *Survey) read(db *store.Store) (voted bool, err error) {
 
 // note looks for the two kinds of record that a plan must know of. It always returns true, so that a scan goes on.
 func (s *Survey) note(entry replica.Entry) bool {
-	if digits, isMap := strings.CutPrefix(entry.Slot, node.MapSlotPrefix); isMap {
+	if digits, isMap := strings.CutPrefix(entry.Slot, gossip.SlotPrefix); isMap {
 		version, _ := strconv.ParseUint(digits, 10, 32) // only nodes can name such a slot
 		s.LastVersion = max(s.LastVersion, uint32(version))
 		if entry.Record.Decided && uint32(version) > s.mapVersion {

@@ -25,6 +25,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
 )
 
 // This file serves the routes for operators: health, status and metrics, changes of members, vouching for a
@@ -46,7 +47,7 @@ func serveLive(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "aliv
 // a moment ago, perhaps through another node. Without a majority it serves the last map known, unless the caller
 // wants only the current one.
 func (a *api) serveCluster(w http.ResponseWriter, r *http.Request) {
-	layout, err := a.node.LatestMap(r.Context())
+	layout, err := a.node.Maps().LatestMap(r.Context())
 	if err != nil && r.URL.Query().Get("current") == "true" {
 		Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
@@ -134,7 +135,7 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 		BadChange.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
-	switch progress, err := a.node.ChangeMembers(r.Context(), change, proposing); {
+	switch progress, err := a.node.Members().Change(r.Context(), change, proposing); {
 	case errors.Is(err, topology.ErrMistaken):
 		BadChange.Because("%v", err).ServeHTTP(w, r)
 	case err != nil:
@@ -173,7 +174,7 @@ func (a *api) serveVouch(w http.ResponseWriter, r *http.Request) {
 		Misdirected.Because("this is node %s, not %s; send the command to that node's own address", own, meant).ServeHTTP(w, r)
 		return
 	}
-	writeJSON(w, node.Vouched{Replicas: a.node.Replicas().Vouch(r.URL.Query()["also"]...)})
+	writeJSON(w, host.Vouched{Replicas: a.node.Replicas().Vouch(r.URL.Query()["also"]...)})
 }
 
 func (a *api) serveConflicts(w http.ResponseWriter, r *http.Request) {

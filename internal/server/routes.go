@@ -81,7 +81,7 @@ func (a *api) handler() http.Handler {
 	sameOrigin := http.NewCrossOriginProtection()
 	sameOrigin.SetDenyHandler(Forbidden.Because("a page of another site may not change this node"))
 	return sameOrigin.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch err := a.node.Unconfirmed(); {
+		switch err := a.node.Maps().Unconfirmed(); {
 		case err != nil && r.URL.Path == "/readyz":
 			NotReady.Because("%v", err).ServeHTTP(w, r)
 		case err != nil && !needsNoMap.MatchString(r.URL.Path):

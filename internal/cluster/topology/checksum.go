@@ -11,7 +11,7 @@ import (
 
 // An edit of a founding file changes its fingerprint, which is computed from it. A later file only quotes that
 // fingerprint, so it also carries a checksum of all that must not be edited. That catches a mistake early. Anybody can
-// compute a checksum, so a node does not believe a file for it (node/clusterfile.go).
+// compute a checksum, so a node does not believe a file for it (gossip/clusterfile.go).
 
 // ChecksumLine returns the line that shows a file of this map to be unedited.
 func (m *Map) ChecksumLine() string { return fmt.Sprintf("checksum: %q", m.checksum()) }

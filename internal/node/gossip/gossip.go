@@ -1,0 +1,234 @@
+package gossip
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// How maps spread. A node tells another its version, and whichever of the two
+// has the newer map sends it. It does so when another node connects, when it is sent
+// something for a replica that it lacks, when it learns a map, and now and then.
+// A node sends only maps that were decided (members.go, clusterfile.go), so the newer one is always right.
+
+const (
+	// gossipInterval is how often a node tells its version to one other at random.
+	gossipInterval = 5 * time.Second
+	// gossipFanOut is how many nodes, chosen at random, each node tells of a new map besides its neighbours.
+	// Neighbours alone would not do: some sets of nodes share no group with the rest.
+	gossipFanOut = 3
+	// maxAskedAtRandom bounds how many nodes, chosen at random, a node without a map calls at once besides its neighbours.
+	maxAskedAtRandom = 32
+	// resendMapAfter keeps a burst of stale messages from costing a map each.
+	resendMapAfter = 500 * time.Millisecond
+)
+
+// version returns that of the newest map which the node believes, or 0 if there is none.
+func (k *Keeper) version() uint32 {
+	if k.Unconfirmed() != nil {
+		return 0
+	}
+	return k.Map().Version
+}
+
+// learn takes a decided map as the node's own, if it is newer.
+func (k *Keeper) learn(file []byte) error {
+	layout, err := k.file.ParseVersion(file)
+	if err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.Unconfirmed() != nil {
+		if ok, err := k.confirm(layout); !ok {
+			if err != nil && len(k.refuted) == 0 {
+				k.refuted <- err
+			}
+			return err
+		}
+	} else if layout.Version <= k.Map().Version {
+		return nil
+	} else if err := k.Map().CheckLater(layout); err != nil {
+		return err
+	}
+	k.adopt(layout)
+	return nil
+}
+
+// adopt has the node believe a map, and follow and spread it. The caller holds gossip.mu.
+func (k *Keeper) adopt(layout *topology.Map) {
+	if k.layout.Store(layout); k.Unconfirmed() != nil {
+		close(k.confirmed)
+	}
+	k.message = nil
+	clear(k.sent)
+	k.mesh.Log.Info("new cluster map", "version", layout.Version, "nodes", len(layout.Nodes), "handing_over", layout.Moving())
+	if _, member := layout.Node(k.mesh.ID); !member {
+		k.mesh.Log.Warn("this node has been removed from the cluster, and has no vote; stop it for good")
+	}
+	for _, signal := range []chan struct{}{k.spread, k.reseat} {
+		select {
+		case signal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Run spreads the map, and ends the changes in which this node takes seats.
+func (k *Keeper) Run(ctx context.Context, endChange func(context.Context, *topology.Map)) {
+	ticker := time.NewTicker(gossipInterval)
+	defer ticker.Stop()
+	for asked := 1; ; {
+		var poll <-chan time.Time
+		if layout := k.Map(); k.version() > 0 && len(layout.Arrivals()[k.mesh.ID]) > 0 {
+			endChange(ctx, layout)
+			poll = time.After(ChangePoll)
+		} else if k.Unconfirmed() != nil {
+			k.Announce(append(k.randomNodes(asked), k.Neighbours()...)...)
+			asked = min(4*asked, maxAskedAtRandom)
+			poll = time.After(resendMapAfter)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-poll:
+		case <-ticker.C:
+			if k.Map().Version > 0 && k.CannotAsk() == nil {
+				k.Announce(k.randomNodes(1)...)
+			}
+		case <-k.spread:
+			k.KeepLinks()
+			k.mesh.Peers.DropLapsed() // those of a removed node, which dials again and is told why
+			k.Announce(slices.Concat(k.Neighbours(), k.randomNodes(gossipFanOut))...)
+		}
+	}
+}
+
+func (k *Keeper) randomNodes(count int) (ids []uint32) {
+	nodes := k.Map().Nodes
+	for range count {
+		ids = append(ids, nodes[rand.N(len(nodes))].ID)
+	}
+	return ids
+}
+
+// Greet tells the map's version to a node that has connected, be it a stranger: after a start on an old map, all of
+// this node's real neighbours may be. The network also reports a dead stranger as up once it drops the idle link,
+// and a message to that one would start the dialling all over again.
+func (k *Keeper) Greet(id uint32) {
+	if k.mesh.Peers.Connected(id) {
+		k.Announce(id)
+	}
+}
+
+func (k *Keeper) Announce(to ...uint32) {
+	out := k.mesh.Outbox.Begin()
+	defer out.End()
+	for _, id := range to {
+		if id != k.mesh.ID {
+			k.SendVersion(out, id)
+		}
+	}
+}
+
+func (k *Keeper) SendVersion(out *mesh.Batch, to uint32) {
+	out.Send(to, peer.Urgent, wire.AppendUint(out.Message(mesh.TagVersion), uint64(k.version())))
+}
+
+// ReceiveVersion has whichever of the two nodes has the newer map send it.
+func (k *Keeper) ReceiveVersion(out *mesh.Batch, from uint32, r *wire.Reader) error {
+	theirs, ours := r.Uint32(), k.version()
+	switch err := r.Finish(); {
+	case err != nil:
+		return err
+	case theirs > ours:
+		k.SendVersion(out, from)
+	case theirs < ours:
+		k.sendMap(out, from)
+	}
+	return nil
+}
+
+func (k *Keeper) sendMap(out *mesh.Batch, to uint32) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if time.Since(k.sent[to]) < resendMapAfter {
+		return
+	}
+	k.sent[to] = time.Now()
+	out.Send(to, peer.Bulk, append(out.Message(mesh.TagMap), k.mapMessage()...))
+}
+
+// mapMessage returns the present map as it is sent, without the tag. The caller holds gossip.mu.
+func (k *Keeper) mapMessage() []byte {
+	if layout := k.Map(); k.message == nil {
+		k.message = wire.AppendString(wire.AppendUint(nil, uint64(layout.Version)), string(layout.Marshal()))
+	}
+	return k.message
+}
+
+// Farewell returns the map for a removed node, which with TLS gets no link over which to ask for it.
+func (k *Keeper) Farewell(name string) []byte {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.Unconfirmed() != nil || !k.Map().HasRemoved(name) {
+		return nil
+	}
+	return append([]byte{mesh.TagMap}, k.mapMessage()...)
+}
+
+var ErrShutOut = errors.New("this node has been removed from the cluster, and the others no longer take its certificate; ask another, and stop it for good")
+
+// CannotAsk says why the node can take no request to any group, or returns nil.
+func (k *Keeper) CannotAsk() error {
+	if err := k.Unconfirmed(); err != nil || k.mesh.Guard == nil {
+		return err
+	}
+	if _, member := k.Map().Node(k.mesh.ID); !member {
+		return ErrShutOut
+	}
+	return nil
+}
+
+func (k *Keeper) ReceiveMap(r *wire.Reader) error {
+	version, file := r.Uint32(), r.Text()
+	if err := r.Finish(); err != nil || version <= k.version() {
+		return err
+	}
+	return k.learn([]byte(file))
+}
+
+// neighbourhood is a node's neighbours by one map, which take a walk over all groups to find.
+type neighbourhood struct {
+	layout *topology.Map
+	nodes  []uint32
+}
+
+// Neighbours returns the nodes that share a group with this one. Any other is a stranger.
+func (k *Keeper) Neighbours() []uint32 {
+	known, layout := k.neighbourhood.Load(), k.Map()
+	if known == nil || known.layout != layout {
+		known = &neighbourhood{layout, layout.Neighbours(k.mesh.ID)}
+		k.neighbourhood.Store(known)
+	}
+	return known.nodes
+}
+
+func (k *Keeper) OtherMembers() (ids []uint32) {
+	for _, other := range k.Map().Nodes {
+		if other.ID != k.mesh.ID {
+			ids = append(ids, other.ID)
+		}
+	}
+	return ids
+}
+
+// KeepLinks has the network watch the neighbours.
+func (k *Keeper) KeepLinks() { k.mesh.Peers.Keep(k.Neighbours()) }

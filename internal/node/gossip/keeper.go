@@ -1,0 +1,77 @@
+// Package gossip keeps the cluster's map at one node.
+//
+//   - decide.go: each version of the map is decided in a slot
+//   - gossip.go: how a version spreads
+//   - clusterfile.go: when a cluster file, or a stored map, is believed
+//
+// A neighbour is a node that shares a group with this one.
+package gossip
+
+import (
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// Keeper holds the newest map that a node knows.
+type Keeper struct {
+	mesh   *mesh.Mesh
+	file   *topology.Map // the cluster file that the node was started with
+	decide Decider
+
+	layout        atomic.Pointer[topology.Map]
+	neighbourhood atomic.Pointer[neighbourhood]
+
+	// spread and reseat signal a new map, to Node.keepMap and to the replicas.
+	spread, reseat chan struct{}
+	// confirmed is closed once the node believes its map, and asking once it waits for that. refuted says why it never will.
+	confirmed, asking chan struct{}
+	refuted           chan error
+	// awaited is set from when it asks until that opening of the store has ended.
+	awaited atomic.Bool
+
+	mu      sync.Mutex
+	message []byte               // the present map as it is sent; made on first use
+	sent    map[uint32]time.Time // to whom, and when
+}
+
+// New returns a Keeper that begins with a cluster file.
+func New(m *mesh.Mesh, file *topology.Map, decide Decider) *Keeper {
+	k := &Keeper{
+		mesh: m, file: file, decide: decide, sent: map[uint32]time.Time{},
+		spread: make(chan struct{}, 1), reseat: make(chan struct{}, 1),
+		confirmed: make(chan struct{}), asking: make(chan struct{}), refuted: make(chan error, 1),
+	}
+	if k.layout.Store(file); file.Version == 0 {
+		close(k.confirmed)
+	}
+	return k
+}
+
+// Map returns the newest cluster map that the node knows.
+func (k *Keeper) Map() *topology.Map { return k.layout.Load() }
+
+// Changed tells its one receiver that there is a newer Map.
+func (k *Keeper) Changed() <-chan struct{} { return k.reseat }
+
+// NameOf returns a node's name, or its id if this node's map does not name it.
+func (k *Keeper) NameOf(id uint32) string {
+	if holder, known := k.Map().Node(id); known {
+		return holder.Name
+	}
+	return "#" + strconv.Itoa(int(id))
+}
+
+func (k *Keeper) Reaches(id uint32) bool { return id == k.mesh.ID || k.mesh.Up(id) && !k.hasLeft(id) }
+
+// hasLeft reports whether a node has been removed, and so runs no replica. An epoch may still name it, but this
+// node may never have had a link to it that could be down. Ids are given out in order, and never twice.
+func (k *Keeper) hasLeft(id uint32) bool {
+	layout := k.Map()
+	_, member := layout.Node(id)
+	return !member && int(id) <= len(layout.Nodes)+len(layout.Removed)
+}

@@ -1,0 +1,198 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// A node whose disk is full or has hung still answers probes as a voter, and one whose store is closed answers
+// none, so its last answer stands. Either would be counted towards a majority that does not exist. Such a node
+// therefore tells its neighbours that it abstains, for as long as it does. A healthy cluster sends nothing.
+// This may change when a call is refused or a seat is claimed, and never an answer.
+//
+// An idle node would not notice that its disk had hung or filled, so it probes the disk once a second.
+
+const (
+	// hungDisk is longer than any flush or read that a caller still waits for.
+	hungDisk = 2 * time.Second
+	// abstainInterval is how often a node says that it abstains, and abstentionLasts how long that is believed.
+	abstainInterval = 250 * time.Millisecond
+	abstentionLasts = 4 * abstainInterval
+	// abstentionHeard is how long a new neighbour must listen before it can take silence for health.
+	abstentionHeard = 2 * abstainInterval
+	// diskProbeInterval is the pause between two probes of a disk that is well.
+	diskProbeInterval = time.Second
+
+	topicAbstains = "abstains"
+)
+
+// abstention is the latest that a node has said of that.
+type abstention struct {
+	at          time.Time
+	cannotFlush bool
+	closed      time.Time // when it last said that its store was closed. What its replicas said before is out of date.
+}
+
+// abstentions holds them by node.
+type abstentions struct {
+	mu   sync.Mutex
+	last map[uint32]abstention
+}
+
+func (a *abstentions) of(node uint32) abstention {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.last[node]
+}
+
+func (a *abstentions) hear(question []byte) ([]byte, error) {
+	r := wire.NewReader(question)
+	node, closed, cannotFlush := r.Uint32(), r.Bool(), r.Bool()
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	said := a.last[node]
+	if said.at, said.cannotFlush = time.Now(), cannotFlush; closed {
+		said.closed = said.at
+	}
+	a.last[node] = said
+	return nil, nil
+}
+
+// Abstains reports whether a node, which may be this one, is known to have a disk that it cannot vote with.
+func (rs *Replicas) Abstains(id uint32) bool {
+	n := rs.node
+	if id != n.ID {
+		return time.Since(n.abstentions.of(id).at) < abstentionLasts
+	}
+	h := rs.host.Load()
+	return h == nil || h.full() || h.hung()
+}
+
+// full reports whether the disk has no room for a vote.
+func (h *host) full() bool { return h.flusher.full.Load() || h.probe.full.Load() }
+
+// cannotFlush reports whether a node, which may be this one, is known to have a disk whose flushes do not end.
+// One whose reads hang may still vote for new slots.
+func (n *machine) cannotFlush(id uint32) bool {
+	if id == n.ID {
+		h := n.replicas.host.Load()
+		return h != nil && h.flusher.running() > hungDisk
+	}
+	said := n.abstentions.of(id)
+	return said.cannotFlush && time.Since(said.at) < abstentionLasts
+}
+
+// hung reports whether the disk has long left a flush, the reads of records or a probe unanswered.
+func (h *host) hung() bool {
+	return max(h.flusher.running(), h.records.stuckFor(), h.probing()) > hungDisk && !h.full()
+}
+
+// diskProbe is what probeDisk has found.
+type diskProbe struct {
+	// began is when the call began that has yet to succeed, as a time since host.began, or 0 if there is none.
+	began atomic.Int64
+	full  atomic.Bool
+}
+
+// probing returns how long the disk has left a probe unanswered, or has failed it.
+func (h *host) probing() time.Duration {
+	if began := time.Duration(h.probe.began.Load()); began != 0 {
+		return time.Since(h.began) - began
+	}
+	return 0
+}
+
+// probeDisk reads the disk until ctx ends, and writes to it as well while nothing else does.
+func (h *host) probeDisk(ctx context.Context) {
+	probe := h.store.NewProbe()
+	defer probe.Close()
+	pass := func(call func() error) {
+		h.probe.began.Store(int64(time.Since(h.began)))
+		defer h.probe.began.Store(0)
+		for logged := false; ; {
+			err := call()
+			if h.probe.full.Store(errors.Is(err, store.ErrFull)); err == nil || !sleep(ctx, fullRetry) {
+				return
+			}
+			if !logged {
+				h.node.Log.Warn("a probe of the disk failed; this node counts as no voter for as long as that goes on", "error", err)
+				logged = true
+			}
+		}
+	}
+	for sleep(ctx, diskProbeInterval) {
+		if h.flusher.idleFor() > diskProbeInterval/2 {
+			pass(probe.Write)
+		}
+		pass(probe.Read)
+	}
+}
+
+// AnnounceAbstention tells the neighbours whenever this node abstains, until ctx ends.
+func (rs *Replicas) AnnounceAbstention(ctx context.Context) {
+	n := rs.node
+	for last := rs.host.Load(); sleep(ctx, abstainInterval); {
+		h := rs.host.Load()
+		closed := h == nil || h != last // perhaps only for a moment
+		if last = h; !closed && !rs.Abstains(n.ID) {
+			continue
+		}
+		question := wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, uint64(n.ID)), closed), n.cannotFlush(n.ID))
+		out := n.Outbox.Begin()
+		for _, id := range n.Neighbours() {
+			if id != n.ID && n.Up(id) {
+				n.RPC.Tell(out, id, topicAbstains, question)
+			}
+		}
+		out.End()
+	}
+}
+
+// unfitForClaim returns the seats whose copies must not count towards an heir's claim. The claim ends the old holder's
+// vote, and the heir then votes only once a majority has flushed it, which may include the old holder. So unless
+// that many are in reach and known to have working disks, the others count as if their links were down.
+func (g *group) unfitForClaim(now time.Time) (unfit paxos.Seats) {
+	header, fit := g.replica.Header(), 0
+	if old := header.Epoch[header.Seat]; old.Term >= header.Term || old.Holder == g.node.ID {
+		return 0 // no claim is to come that would end a vote
+	}
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		holder, linked := header.Epoch[seat].Holder, &g.copying.linked[seat]
+		if !g.node.Up(holder) {
+			*linked = time.Time{}
+		} else if linked.IsZero() || g.node.Links.BrokeWithin(holder, now.Sub(*linked)) {
+			*linked = now
+		}
+		switch {
+		case linked.IsZero() || now.Sub(*linked) < abstentionHeard || g.node.replicas.Abstains(holder):
+			unfit = unfit.With(seat)
+		case seat == header.Seat || g.copying.seats[seat].voting():
+			fit++
+		}
+	}
+	if fit >= paxos.Majority(header.Epoch.Size()) {
+		return 0
+	}
+	return unfit
+}
+
+// tellUnfit tells the replica which seats must not count towards its claim: those of unfitForClaim, and any whose link is down.
+func (g *group) tellUnfit(now time.Time) {
+	unfit := g.unfitForClaim(now)
+	for seat := range paxos.Seat(g.epoch.Size()) {
+		if g.replica.Copies(seat) && !g.node.Up(g.replica.Holder(seat)) {
+			unfit = unfit.With(seat)
+		}
+	}
+	g.replica.SetUnfit(unfit)
+}

@@ -1,0 +1,321 @@
+package host
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// group wraps a replica, which is a pure state machine, with a lock, timers, and a record of who waits for each
+// answer.
+type group struct {
+	host *host
+	node *machine
+	id   uint32
+	disk *store.Group
+
+	refusal atomic.Pointer[refusal]
+
+	mu      sync.Mutex
+	replica *replica.Replica
+	memory  *memory
+	closed  bool
+	queued  replica.Urgency // the urgency with which it is in the flusher's queue; Clean if it is not
+	// flushing is the batch of the flush in progress.
+	flushing []replica.Write
+	// epoch is the epoch in the last header that went into a flush. newEpoch is set until that flush ends.
+	epoch    replica.Epoch
+	newEpoch bool
+	// metVoters is the seats whose holders have shown the replica their epochs as voters since it started, and its own.
+	metVoters paxos.Seats
+
+	lastRequest replica.RequestID
+	asks        map[replica.RequestID]ask
+	open        map[string]*openSlot
+	rivals      rivals
+
+	copying       copying
+	displacements displacements
+}
+
+func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
+	own := paxos.Seats(0).With(r.Header().Seat)
+	return &group{
+		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch, metVoters: own,
+		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{}, rivals: rivals{rounds: map[string]rival{}},
+	}
+}
+
+// enter locks the group for an event, unless the group is nil or closed.
+func (g *group) enter() bool {
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	if g.closed {
+		g.mu.Unlock()
+		return false
+	}
+	return true
+}
+
+// leave carries out the effects of the events since enter, and unlocks.
+func (g *group) leave(out *mesh.Batch) {
+	g.apply(out)
+	g.mu.Unlock()
+}
+
+// apply carries out the replica's effects, and returns how many decisions it has
+// learned. What could block or come back to this group waits for the output batch's end.
+func (g *group) apply(out *mesh.Batch) (learned int) {
+	effects := g.replica.Effects()
+	for i := range effects.Messages {
+		g.send(out, &effects.Messages[i])
+	}
+	for _, answer := range effects.Answers {
+		g.answer(out, answer)
+	}
+	var settled []string // slots for which proposals are parked
+	for _, entry := range effects.Learned {
+		g.node.cfg.Calls.HearOfDecision(entry.Slot)
+		if s := g.open[entry.Slot]; s != nil && len(s.parked) > 0 {
+			settled = append(settled, entry.Slot)
+		}
+	}
+	for _, slot := range effects.Conflicts {
+		g.node.Log.Error("a slot has conflicting decisions, and is refused until a recovery; see 'verdict conflicts'", "slot", slot, "group", g.id)
+		g.node.cfg.Calls.HearOfDecision(slot)
+	}
+	if effects.Displaced {
+		g.noteDisplaced(time.Now())
+	}
+	if effects.Ballots > 0 {
+		g.host.metrics.ballots.Add(float64(effects.Ballots))
+	}
+	if effects.Err != nil && !errors.Is(effects.Err, errCold) {
+		g.host.fail(effects.Err)
+	}
+	if g.host.flusher.enqueue(g) {
+		out.NeedFlush(g.host.flusher)
+	}
+	for _, slot := range settled {
+		g.unpark(slot)
+		g.apply(out)
+	}
+	return len(effects.Learned)
+}
+
+// beginFlush and endFlush are those of the replica. The group must be entered.
+func (g *group) beginFlush() replica.Batch {
+	batch := g.replica.BeginFlush()
+	g.queued, g.flushing = replica.Clean, batch.Writes
+	if batch.Header != nil && batch.Header.Epoch != g.epoch {
+		g.epoch, g.newEpoch = batch.Header.Epoch, true
+	}
+	return batch
+}
+
+func (g *group) endFlush() {
+	g.memory.flushed(g.flushing)
+	g.flushing = nil
+	g.replica.EndFlush()
+	if g.newEpoch {
+		g.newEpoch = false
+		g.solicitAgain()
+	}
+}
+
+// close refuses all that waits, and every later event.
+func (g *group) close() {
+	out := g.node.Outbox.Begin()
+	defer out.End()
+	if !g.enter() {
+		return
+	}
+	defer g.mu.Unlock()
+	g.closed = true
+	for _, a := range g.asks {
+		out.Answer(a.asker, replica.Refused, "")
+	}
+	for slot, s := range g.open {
+		g.node.Timers.Stop(&s.timer)
+		g.sendAbandoned(out, slot) // the node's links may stay up, and then nothing else would show it
+		for _, p := range s.parked {
+			out.Answer(p.asker, replica.Refused, "")
+		}
+	}
+}
+
+// Request is a proposal, or else a read.
+type Request struct {
+	Slot     string
+	Propose  bool
+	Proposal paxos.Proposal
+}
+
+// Ask hands a request to the group's replica. If there is none, or it could not finish a round, it refuses at
+// once, so that the asker can try another. ask never blocks on the disk, but the answer may be delayed by it
+// without limit, so the asker needs a timer.
+func (rs *Replicas) Ask(out *mesh.Batch, group uint32, req *Request, from mesh.Asker) {
+	g := rs.group(group)
+	if !g.enter() {
+		out.Answer(from, replica.Refused, "")
+		return
+	}
+	defer g.leave(out)
+	g.take(out, req, from)
+}
+
+// take hands a request to the replica, now or once its record is in memory.
+func (g *group) take(out *mesh.Batch, req *Request, from mesh.Asker) {
+	if !g.replica.Voting() || g.inMemory(req.Slot) {
+		g.askOrRefuse(out, req, from)
+		return
+	}
+	later := *req
+	l := g.lookUp(func(out *mesh.Batch) { g.askOrRefuse(out, &later, from) }, req.Slot)
+	l.asker = from
+	l.start(out, g.host.records)
+}
+
+func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Asker) {
+	switch {
+	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.mayTell() && g.replica.Knows(req.Slot):
+		out.Answer(from, replica.Refused, "")
+	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
+		g.park(req, from)
+	case g.jams(req):
+		out.Answer(from, replica.Refused, mesh.LinksFull)
+	default:
+		g.ask(req, from)
+	}
+}
+
+// AskIfDecided is like ask if the replica has the slot's decision in memory. Otherwise it does nothing, and
+// returns false.
+func (rs *Replicas) AskIfDecided(out *mesh.Batch, group uint32, req *Request, from mesh.Asker) bool {
+	g := rs.group(group)
+	if !g.enter() {
+		return false
+	}
+	defer g.leave(out)
+	known := g.mayTell() && g.replica.Knows(req.Slot)
+	if known {
+		g.ask(req, from)
+	}
+	return known
+}
+
+// mayTell reports whether the replica may tell the decisions that it knows. Stored data may have a decision withdrawn
+// (paxos/conflict.go), and this disk may have missed that because another machine had taken its seat. A decision was
+// withdrawn only once that machine's claim was on a majority of the seats. So the epochs of any majority of voters
+// include the claim, and end this replica's vote. A catch-up that has ended has seen such a majority.
+func (g *group) mayTell() bool {
+	return g.metVoters.Len() >= paxos.Majority(g.epoch.Size()) || !g.replica.CatchingUp()
+}
+
+// deliver hands a message to the replica, whose records must be in memory.
+func (g *group) deliver(m *replica.Message) {
+	g.replica.Receive(m)
+	if g.metVoters.Has(m.Seat) || int(m.Seat) >= g.epoch.Size() {
+		return
+	}
+	// A node that has lost its seat knows nothing of later claims, so two such must not vouch for each other.
+	present := g.replica.Header().Epoch[m.Seat]
+	if present.Holder == m.From && sentByVoter(m) && m.Epoch[m.Seat] == present {
+		g.metVoters = g.metVoters.With(m.Seat)
+	}
+}
+
+// sentByVoter reports whether a message shows that its sender took itself for a voter.
+func sentByVoter(m *replica.Message) bool {
+	switch m.Kind {
+	case replica.Page:
+		return m.Page.Joined && m.Page.Standing == replica.Current
+	case replica.Prepare, replica.Accept, replica.Promise, replica.Accepted:
+		return true
+	}
+	return false
+}
+
+// canRunRound reports whether this replica's links and disk would let a round finish. A slow disk does not delay a
+// round, since the others' votes make a majority, except while all messages wait for a flush of the header
+// (replica.Replica.Gated). The group must be entered.
+func (g *group) canRunRound() bool {
+	flusher := g.host.flusher
+	if flusher.stalled() || g.replica.Gated() && flusher.flushTime() > mesh.Patience {
+		return false
+	}
+	return g.reachesMajority()
+}
+
+// reachesMajority reports whether a majority of the seats are in reach, leaving out those that said in their last
+// page that they do not vote, and those whose disks hang. The return of either is soon known.
+func (g *group) reachesMajority() bool {
+	epoch, reached := g.replica.Header().Epoch, 0
+	for seat, incarnation := range epoch[:epoch.Size()] {
+		s := &g.copying.seats[seat]
+		inReach := incarnation.Holder == g.node.ID || g.node.Up(incarnation.Holder) && (s.heard.IsZero() || s.voting())
+		if inReach && !g.node.cannotFlush(incarnation.Holder) {
+			reached++
+		}
+	}
+	return reached >= paxos.Majority(epoch.Size())
+}
+
+// ask is a request that the replica has not answered yet.
+type ask struct {
+	slot     string
+	proposes bool
+	proposal paxos.Proposal
+	asker    mesh.Asker
+	since    time.Time
+}
+
+// ask hands a request to the replica. The group must be entered, and the slot in memory.
+func (g *group) ask(req *Request, from mesh.Asker) {
+	g.lastRequest++
+	id := g.lastRequest
+	a := ask{slot: req.Slot, proposes: req.Propose, proposal: req.Proposal, asker: from, since: time.Now()}
+	if req.Propose {
+		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
+		g.replica.ProposeUnder(g.node.security(req.Proposal.Key), id, req.Slot, req.Proposal)
+	} else {
+		g.replica.Read(id, req.Slot)
+	}
+	if g.replica.Open(req.Slot) {
+		s := g.openSlot(req.Slot)
+		s.asks, s.prepared = append(s.asks, id), s.prepared || req.Propose
+	}
+	g.asks[id] = a
+}
+
+func (g *group) answer(out *mesh.Batch, answer replica.Answer) {
+	a := g.asks[answer.Request]
+	delete(g.asks, answer.Request)
+	out.Answer(a.asker, answer.Outcome, answer.Decision.Value)
+	g.closeIfDone(out, a.slot)
+}
+
+// Large reports whether the request's messages may be large. Their ballot and epoch take up to envelope bytes.
+func (r *Request) Large() bool {
+	const envelope = 160
+	return len(r.Slot)+len(r.Proposal.Owner)+len(r.Proposal.Key)+len(r.Proposal.Value)+envelope >= peer.Large
+}
+
+// jams reports whether a request would begin a round that the links have no room for. The group must be entered.
+func (g *group) jams(req *Request) bool {
+	return req.Large() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot) && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Jammed)
+}
+
+// waitsForLinks reports whether what a round has sent a while ago is more likely to be in a queue than lost.
+func (g *group) waitsForLinks(while time.Duration) bool {
+	return while < 2*mesh.Patience && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Queues)
+}

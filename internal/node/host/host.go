@@ -1,0 +1,320 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// A node's replicas run against its store, its peers and the clock. The code here carries out what
+// package replica decides, and decides nothing about safety itself.
+//
+// There is no central loop. Whichever goroutine has an event, be it a client's, a
+// peer's or a timer's, locks the group and runs the replica itself, because each
+// hand-over between goroutines would add to every caller's wait.
+//
+// So nothing may wait for the disk on such a goroutine, or under a group's lock. A replica reads only from memory,
+// and other goroutines load the records that it lacks (lookup.go).
+
+// Replicas are all the replicas of one node.
+type Replicas struct {
+	node    *machine
+	metrics *metrics
+	// host is nil while the store is closed: damaged, unreadable, on a full disk, or slow to open.
+	host    atomic.Pointer[host]
+	opened  chan struct{} // closed when the first opening has ended
+	openErr error         // of that opening
+	noRoom  atomic.Bool   // the latest opening failed for a full disk
+}
+
+// openPatience is how long a starting node waits for its store. After that it starts without, and forwards
+// requests: the other nodes may form a majority, and its clients are then owed answers.
+const openPatience = 2 * time.Second
+
+// Open opens the store and starts the replicas, which send nothing until Run or an
+// event. A disk that is full, slow or fails a read is no error: Run waits for it.
+func (rs *Replicas) Open() error {
+	go func() {
+		defer close(rs.opened)
+		rs.openErr = rs.open()
+	}()
+	select {
+	case <-rs.opened:
+		if rs.openErr != nil && !errors.Is(rs.openErr, store.ErrFull) && !errors.Is(rs.openErr, store.ErrUnreadable) {
+			return rs.openErr
+		}
+	case <-rs.node.Asking(): // the store waits for a map, which only the network can bring
+	case <-time.After(openPatience):
+		rs.node.Log.Warn("the store is slow to open; this node only passes requests on until it has")
+	}
+	return nil
+}
+
+// AwaitFilter returns once the store's filter is filled, or openPatience is used up. Until then each new slot costs a
+// look-up in Pebble. Alone, filling takes a few tenths of a second; beside the callers that have waited through an
+// outage it took four seconds, and their look-ups a quarter of the node.
+func (rs *Replicas) AwaitFilter() {
+	if h := rs.host.Load(); h != nil {
+		select {
+		case <-h.filtered:
+		case <-time.After(openPatience - time.Since(h.began)):
+		}
+	}
+}
+
+func (rs *Replicas) open() error {
+	h, err := openHost(rs.node, rs.metrics)
+	rs.host.Store(h)
+	rs.node.EndWait()
+	rs.noRoom.Store(errors.Is(err, store.ErrFull))
+	return err
+}
+
+// Run keeps the replicas going until ctx ends, and then closes the store. It opens the
+// store again after damage, a failed read or a full disk. Any other failure goes to the node, and ends it.
+func (rs *Replicas) Run(ctx context.Context) {
+	<-rs.opened
+	for err := rs.openErr; ; err = rs.open() {
+		h := rs.host.Load()
+		if err == nil {
+			err = h.run(ctx)
+			rs.host.Store(nil)
+		}
+		// The failure is told first, since closing may take as long as the disk hangs.
+		again := ctx.Err() == nil && rs.report(err)
+		if h != nil {
+			h.close()
+		}
+		if again && errors.Is(err, store.ErrFull) {
+			rs.node.removeDamagedFiles(ctx)
+		}
+		if !again || ctx.Err() != nil || !errors.Is(err, store.ErrDamaged) && !sleep(ctx, 4*fullRetry) {
+			return
+		}
+	}
+}
+
+// report tells of a failure of the store, and returns whether to open it again.
+func (rs *Replicas) report(err error) (again bool) {
+	switch {
+	case errors.Is(err, store.ErrDamaged):
+		rs.node.Log.Error("the store is damaged; setting it aside and catching up from the other nodes", "error", err)
+	case errors.Is(err, store.ErrFull):
+		rs.node.Log.Error("the disk is full; this node only passes requests on until there is room", "error", err)
+	case errors.Is(err, store.ErrUnreadable):
+		rs.node.Log.Error("a read failed; check the disk. This node only passes requests on until its store has opened again", "error", err)
+	default:
+		rs.node.failed <- fmt.Errorf("the store failed: %w", err)
+		return false
+	}
+	return true
+}
+
+// Has reports whether the node runs a replica of the group.
+func (rs *Replicas) Has(group uint32) bool { return rs.group(group) != nil }
+
+// WakeRepair says that there may be something to copy, as when a node has come into reach.
+func (rs *Replicas) WakeRepair() {
+	if h := rs.host.Load(); h != nil {
+		h.repair.wake()
+	}
+}
+
+// group returns the replica of a group, or nil.
+func (rs *Replicas) group(id uint32) *group { return rs.host.Load().group(id) }
+
+const (
+	// The first scrub comes soon, since nobody watched the disk while the node was down.
+	firstScrubPause     = 3 * time.Second
+	scrubPause          = time.Minute
+	scrubBytesPerSecond = 1 << 20
+)
+
+// host is the open store, with the replicas that run on it. When the store turns out to be damaged, the node drops
+// the host and opens a new one. To the protocol that is a crash and a restart; the node goes on forwarding
+// requests meanwhile.
+type host struct {
+	node    *machine
+	metrics *metrics
+	store   *store.Store
+	diskID  replica.DiskID
+	began   time.Time               // when the store began to open
+	groups  []atomic.Pointer[group] // by group id
+	flusher *flusher
+	repair  *repair
+	probe   diskProbe
+	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
+	// the other.
+	records, pages *reader
+	tasks          sync.WaitGroup
+	// storedVersion is that of the last map which this host has stored.
+	storedVersion atomic.Uint32
+	// filtered is closed once the store's filter is filled.
+	filtered chan struct{}
+	// damaged is set if there were damaged files when the store opened.
+	damaged bool
+	// fault receives the first error that requires the store to be closed.
+	fault chan error
+}
+
+func openHost(n *machine, m *metrics) (*host, error) {
+	began := time.Now()
+	s, err := n.openStore()
+	if errors.Is(err, store.ErrDamaged) {
+		s, err = n.openStore() // which sets the damaged files aside
+	}
+	if err != nil {
+		return nil, err
+	}
+	diskID, err := diskIDOf(s)
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	layout := n.Map()
+	h := &host{node: n, metrics: m, store: s, diskID: diskID, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
+	h.filtered = make(chan struct{})
+	h.damaged = s.HasDamagedFiles()
+	h.flusher, h.repair = newFlusher(h), newRepair(h)
+	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, pullTimeout)
+	for _, id := range layout.GroupsOf(n.ID) {
+		h.startReplica(layout, id, true)
+	}
+	return h, nil
+}
+
+func (n *machine) openStore() (*store.Store, error) {
+	s, err := store.Open(n.cfg.Store)
+	if err != nil {
+		return nil, err
+	}
+	if err = n.recallMap(s); err == nil {
+		err = n.recallPlainText(s)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// startReplica starts the node's replica of a group. Resuming says that the store
+// has just been opened, rather than the map changed.
+func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
+	disk := h.store.Group(id)
+	cfg, _ := h.seating(layout, id)
+	cfg.Boot = rand.Uint64() | 1
+	cfg.Trusted = h.node.cfg.TrustDisk
+	cfg.Disk = h.diskID
+	saved, evidence := disk.Saved()
+	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
+		cfg.Term = seat.FromTerm // resume in the old term; if the seat is coming back to this node, reseat restarts it when that is safe
+	}
+	memory := newMemory(disk)
+	r := replica.Start(cfg, memory, saved, evidence)
+	g := newGroup(h, id, memory, r)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	h.flusher.enqueue(g)
+	h.groups[id].Store(g)
+}
+
+// group returns the replica of a group, or nil. A nil host has none.
+func (h *host) group(id uint32) *group {
+	if h == nil || int(id) >= len(h.groups) {
+		return nil
+	}
+	return h.groups[id].Load()
+}
+
+func (h *host) all() []*group {
+	if h == nil {
+		return nil
+	}
+	var groups []*group
+	for i := range h.groups {
+		if g := h.groups[i].Load(); g != nil {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+func (h *host) fail(err error) {
+	select {
+	case h.fault <- err:
+	default:
+	}
+}
+
+// lastMapPatience is how long a stopping node waits to store a map that it has just learned. If that map removes it,
+// there may be nobody to tell it again.
+const lastMapPatience = 2 * time.Second
+
+// run keeps the replicas going until ctx ends or the store fails, and then stops them.
+func (h *host) run(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h.tasks.Go(func() { h.flusher.run(ctx) })
+	h.tasks.Go(func() { h.repair.run(ctx) })
+	h.tasks.Go(func() { h.scrub(ctx) })
+	h.tasks.Go(func() { h.probeDisk(ctx) })
+	h.tasks.Go(func() { h.mergeSurvivors(ctx) })
+	followed := make(chan struct{})
+	h.tasks.Go(func() { h.followMap(ctx); close(followed) })
+	h.tasks.Go(func() { h.makeRoomIfFull(ctx) })
+	select {
+	case <-ctx.Done():
+		select {
+		case <-followed:
+		case <-time.After(lastMapPatience):
+		}
+	case err = <-h.fault:
+	case err = <-h.store.Failed():
+	}
+	for _, g := range h.all() {
+		g.close()
+	}
+	return err
+}
+
+// close follows run. It waits for whatever is using the disk, which may take long.
+func (h *host) close() {
+	// The store is closed first, because that ends a commit's wait for compactions or for room.
+	if err := h.store.Close(); err != nil {
+		h.node.Log.Warn("closing the store", "error", err)
+	}
+	h.tasks.Wait()
+}
+
+// scrub fills the filter, and then reads the whole store over and over, slowly, to find rot
+// while the other replicas still have what it destroyed.
+func (h *host) scrub(ctx context.Context) {
+	err := h.store.FillFilter(ctx)
+	if close(h.filtered); err != nil {
+		h.fail(err)
+		return
+	}
+	for pause := firstScrubPause; sleep(ctx, pause); pause = scrubPause {
+		if err := h.store.Scrub(ctx, scrubBytesPerSecond); err != nil && ctx.Err() == nil {
+			h.fail(err)
+			return
+		}
+	}
+}
+
+// sleep reports whether ctx outlasted the delay.
+func sleep(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
+}

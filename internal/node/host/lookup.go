@@ -1,0 +1,414 @@
+package host
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// A replica runs under its group's lock, on a goroutine that others wait for, so it must never read the disk: one
+// read that hung would stop the node's heartbeats, and every request that the node could have forwarded. It reads
+// from [memory] instead. An event that needs a record which is not there is postponed until a [reader] has loaded
+// it.
+
+// errCold says that a record is not in memory. To the replica it is a failed read like
+// any other, so the event has no effect, and it is never taken for "no vote".
+var errCold = errors.New("the record is not in memory")
+
+// memory is the replica.Disk of a group, and never blocks. The group must be entered.
+type memory struct {
+	disk *store.Group
+	// pins are the slots that are open, or that a postponed event needs.
+	pins map[string]*pin
+	// last is the record that store.Group.Recall returned last. It is kept because the store's cache may evict it
+	// at any time, even between inMemory and the event that relies on that.
+	last replica.Entry
+}
+
+// pin keeps a slot's record in memory. Every flush of the slot updates it, and the result of a disk read is used
+// only if no flush has done so meanwhile, so it is never stale.
+type pin struct {
+	slot   string
+	users  int
+	known  bool
+	record paxos.Record
+}
+
+func newMemory(disk *store.Group) *memory { return &memory{disk: disk, pins: map[string]*pin{}} }
+
+// Record implements replica.Disk.
+func (m *memory) Record(slot string) (paxos.Record, error) {
+	if slot == m.last.Slot && slot != "" {
+		return m.last.Record, nil
+	}
+	if p := m.pins[slot]; p != nil && p.known {
+		return p.record, nil
+	}
+	record, ok := m.disk.Recall(slot)
+	if !ok {
+		return record, errCold
+	}
+	m.last = replica.Entry{Slot: slot, Record: record}
+	return record, nil
+}
+
+// Summary implements replica.Disk.
+func (m *memory) Summary(after replica.Cursor, probe bool) replica.Summary {
+	return m.disk.Summary(after, probe)
+}
+
+// Changes implements replica.Disk. Only a probe can be answered from memory. For any other pull it returns an
+// empty page, which blankPage fills from the disk before it is sent. The caller's summary, which blankPage needs,
+// travels in the field Next.
+func (m *memory) Changes(after replica.Cursor, have replica.Summary, probe bool) (replica.Changes, error) {
+	if probe {
+		return m.disk.Changes(after, have, probe)
+	}
+	return replica.Changes{Next: replica.Cursor(have)}, nil
+}
+
+// flushed takes in a batch that is durable. It must come before the replica's EndFlush.
+func (m *memory) flushed(writes []replica.Write) {
+	m.last = replica.Entry{}
+	if len(m.pins) == 0 {
+		return
+	}
+	for i := range writes {
+		if p := m.pins[writes[i].Slot]; p != nil {
+			p.record, p.known = writes[i].Now, true
+		}
+	}
+}
+
+// inMemory reports whether an event for the slot can run now. That holds until
+// the group is left.
+func (g *group) inMemory(slot string) bool {
+	_, ok := g.replica.Record(slot)
+	return ok
+}
+
+// pin keeps the slot's record in memory until unpin, from now or from when it is read.
+// That may be an unflushed record, but the replica looks here only once it is flushed.
+func (g *group) pin(slot string) *pin {
+	p := g.memory.pins[slot]
+	if p == nil {
+		p = &pin{slot: slot}
+		g.memory.pins[slot] = p
+	}
+	if p.users++; !p.known {
+		p.record, p.known = g.replica.Record(slot)
+	}
+	return p
+}
+
+func (g *group) unpin(p *pin) {
+	if p.users--; p.users == 0 {
+		delete(g.memory.pins, p.slot)
+	}
+}
+
+// A group gives two kinds of task to a reader: a lookup loads the records that an event needs, and a blankPage
+// those of a page. To the protocol, either is merely a message that was delayed or lost.
+
+// lookup is an event that waits for records.
+type lookup struct {
+	group *group
+	event func(*mesh.Batch) // runs with the group entered
+	asker mesh.Asker        // if set, is refused should the event never run
+	// needed is set if no other replica can take this one's place, so that a late result is better than none.
+	needed bool
+
+	pins []*pin
+	cold []coldRecord
+	err  error
+}
+
+type coldRecord struct {
+	pin    *pin
+	record paxos.Record
+}
+
+// lookUp pins the slots of an event. The group must be entered.
+func (g *group) lookUp(event func(*mesh.Batch), slots ...string) *lookup {
+	l := &lookup{group: g, event: event, pins: make([]*pin, len(slots))}
+	for i, slot := range slots {
+		if l.pins[i] = g.pin(slot); !l.pins[i].known {
+			l.cold = append(l.cold, coldRecord{pin: l.pins[i]})
+		}
+	}
+	return l
+}
+
+// start runs the event now if it lacks nothing, and otherwise leaves it to r.
+// The group must be entered.
+func (l *lookup) start(out *mesh.Batch, r *reader) {
+	if len(l.cold) == 0 || !r.add(l, l.needed) {
+		l.conclude(out, len(l.cold) == 0)
+	}
+}
+
+func (l *lookup) read() {
+	for i := 0; i < len(l.cold) && l.err == nil; i++ {
+		l.cold[i].record, l.err = l.group.disk.Record(l.cold[i].pin.slot)
+	}
+	if l.err != nil {
+		l.group.host.fail(l.err)
+	}
+}
+
+func (l *lookup) finish(out *mesh.Batch) {
+	if !l.group.enter() {
+		l.refuse(out)
+		return
+	}
+	defer l.group.leave(out)
+	for _, c := range l.cold {
+		if l.err == nil && !c.pin.known { // or else a flush has ended with a newer record
+			c.pin.record, c.pin.known = c.record, true
+		}
+	}
+	l.conclude(out, l.err == nil)
+}
+
+func (l *lookup) conclude(out *mesh.Batch, found bool) {
+	if found {
+		l.event(out)
+	} else {
+		l.refuse(out)
+	}
+	for _, p := range l.pins {
+		l.group.unpin(p)
+	}
+}
+
+func (l *lookup) refuse(out *mesh.Batch) {
+	if l.asker != nil {
+		out.Answer(l.asker, replica.Refused, "")
+	}
+}
+
+// withRecords runs an event once it has read the slots' records, and reports whether
+// it did. It waits for the disk, so it is for a goroutine that nobody waits for.
+func (g *group) withRecords(event func(), slots ...string) (ran bool) {
+	out := g.node.Outbox.Begin()
+	defer out.End()
+	if !g.enter() {
+		return false
+	}
+	l := g.lookUp(func(*mesh.Batch) { event(); ran = true }, slots...)
+	g.mu.Unlock()
+	l.read()
+	l.finish(out)
+	return ran
+}
+
+func slotsOf(entries []replica.Entry) []string {
+	slots := make([]string, len(entries))
+	for i := range entries {
+		slots[i] = entries[i].Slot
+	}
+	return slots
+}
+
+// blankPage is a page that the replica has sent, and whose records are still to be read. It must show all that was
+// flushed when the replica made it. A later read does show that, because records only grow for as long as their
+// replica runs.
+type blankPage struct {
+	group *group
+	replica.Message
+	err error
+}
+
+func (p *blankPage) read() {
+	p.Page.Changes, p.err = p.group.disk.Changes(p.Pull.After, replica.Summary(p.Page.Next), false)
+	if p.err != nil {
+		p.group.host.fail(p.err)
+	}
+}
+
+func (p *blankPage) finish(out *mesh.Batch) {
+	if p.err == nil && p.group.enter() {
+		p.group.mu.Unlock()
+		transmit(out, p.group.id, &p.Message)
+	}
+}
+
+const (
+	// recordReaders is how many look-ups may be at the disk at once. If all are busy and the queue is older than
+	// recordPatience, further ones are refused, since the other replicas will be quicker.
+	recordReaders  = 32
+	recordPatience = 250 * time.Millisecond
+	// quickRead is the longest that a read takes on a healthy disk. If reads are that quick, a queue is waiting
+	// for the processor.
+	quickRead = 10 * time.Millisecond
+	// pageReaders are fewer, since a page takes more of the processor and no caller waits.
+	pageReaders = 4
+	// maxFinished bounds how many tasks that have been read are collected into one output batch.
+	maxFinished = 32
+	// linger is how long an idle worker waits for more work before it exits.
+	linger = time.Second
+)
+
+// A readTask is work that needs the disk.
+type readTask interface {
+	// read is called with no lock held, and may take for ever.
+	read()
+	// finish acts on what was read, and does not block.
+	finish(out *mesh.Batch)
+}
+
+// reader runs tasks on a pool of goroutines. One worker does as many as it can, and finishes them in one output
+// batch. But before each read it makes sure that another worker has been started for the rest of the queue, so
+// that a slow read delays only its own task.
+type reader struct {
+	outbox   *mesh.Outbox
+	refused  prometheus.Counter
+	limit    int // of workers
+	patience time.Duration
+	recall   chan struct{}
+
+	mu       sync.Mutex
+	queue    []queued
+	finished []readTask
+	workers  int
+	summoned bool // one of the workers has yet to look at the queue
+	// slowLately counts up with each read that is not quick and down with each that is, from 0 to limit.
+	slowLately int
+	lastRead   time.Time // when one last ended
+	reading    int       // how many are at the disk
+	busySince  time.Time // when that last rose from 0
+}
+
+type queued struct {
+	readTask
+	since time.Time
+}
+
+func newReader(h *host, limit int, patience time.Duration) *reader {
+	return &reader{outbox: h.node.Outbox, refused: h.metrics.readsRefused, limit: limit, patience: patience, recall: make(chan struct{})}
+}
+
+// add queues a task, unless the disk is too far behind. That also bounds the memory that piles up behind a hung
+// disk. A task that is needed may queue for as long as a call lasts.
+func (r *reader) add(e readTask, needed bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.behindLocked() && (!needed || time.Since(r.queue[0].since) > mesh.Deadline) {
+		r.refused.Inc()
+		return false
+	}
+	r.queue = append(r.queue, queued{e, time.Now()})
+	r.summon()
+	return true
+}
+
+// behind reports whether add would refuse a task.
+func (r *reader) behind() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.behindLocked()
+}
+
+// behindLocked lets the queue wait up to Deadline while most reads are quick. The cause is then a busy processor,
+// as it probably is on the other replicas, and a refusal would only send the caller round them all.
+func (r *reader) behindLocked() bool {
+	if r.workers < r.limit || len(r.queue) == 0 {
+		return false
+	}
+	now := time.Now()
+	diskIsSlow := r.slowLately > r.limit/2 || now.Sub(r.lastRead) > r.patience
+	waited := now.Sub(r.queue[0].since)
+	return waited > r.patience && (diskIsSlow || waited > mesh.Deadline)
+}
+
+// stuckFor returns how long reads have been at the disk without any of them ending.
+func (r *reader) stuckFor() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.reading == 0 {
+		return 0
+	}
+	return min(time.Since(r.busySince), time.Since(r.lastRead))
+}
+
+func (r *reader) summon() {
+	if !r.summoned && r.workers < r.limit {
+		r.summoned = true
+		r.workers++
+		select {
+		case r.recall <- struct{}{}:
+		default:
+			go r.serve()
+		}
+	}
+}
+
+// serve is a worker. It waits a while for more work before it exits, because a read needs a deep stack, and
+// growing that on a new goroutine costs as much as the read.
+func (r *reader) serve() {
+	for {
+		r.work()
+		select {
+		case <-r.recall:
+		case <-time.After(linger):
+			return
+		}
+	}
+}
+
+func (r *reader) work() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.summoned = false; len(r.queue)+len(r.finished) > 0; {
+		last := r.workers == r.limit // the pool is full, so no other worker would finish what this one leaves
+		if len(r.queue) == 0 || len(r.finished) >= maxFinished || last && len(r.finished) > 0 {
+			r.finishAll()
+		} else {
+			r.readNext()
+		}
+	}
+	r.workers--
+}
+
+// readNext lets go of the lock meanwhile, as does finishAll.
+func (r *reader) readNext() {
+	e := r.queue[0].readTask
+	r.queue[0], r.queue = queued{}, r.queue[1:]
+	if len(r.queue)+len(r.finished) > 0 {
+		r.summon()
+	}
+	began := time.Now()
+	if r.reading++; r.reading == 1 {
+		r.busySince = began
+	}
+	r.mu.Unlock()
+	e.read()
+	ended := time.Now()
+	r.mu.Lock()
+	r.reading--
+	if r.lastRead = ended; ended.Sub(began) > quickRead {
+		r.slowLately = min(r.slowLately+1, r.limit)
+	} else {
+		r.slowLately = max(r.slowLately-1, 0)
+	}
+	r.finished = append(r.finished, e)
+}
+
+func (r *reader) finishAll() {
+	finished := r.finished
+	r.finished = nil
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	out := r.outbox.Begin()
+	defer out.End()
+	for _, e := range finished {
+		e.finish(out)
+	}
+}

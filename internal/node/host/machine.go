@@ -1,0 +1,91 @@
+// Package host runs the replicas of one node against its store, its peers and the clock.
+//
+// A proposal passes through these files, in this order:
+//
+//   - group.go: the request reaches a replica, and the replica's effects are carried out
+//   - message.go: the replica's messages arrive at the other nodes
+//   - flusher.go: one goroutine makes the writes of all groups durable
+//
+// The others are:
+//
+//   - retry.go: when a round is tried again, and when it gives way to a rival, another replica's round for the same slot
+//   - host.go, lookup.go: opening the store, and reading it without blocking a replica
+//   - copying.go, repair.go: copying what was missed, in the background
+//   - seating.go, copies.go: following the map, and deleting the records of seats that were handed over
+//   - abstain.go, namesake.go: a disk that hangs, and a second machine under this node's name
+//   - founding.go, recovery.go: the node's part in verdict bootstrap and verdict recover
+//   - status.go, trouble.go, records.go: what an operator is told, and may do
+//
+// Package replica decides what is safe. docs/architecture.md lists what the replicas take on trust from this one.
+package host
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/verdict-project/verdict/internal/node/gossip"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// Config is what the replicas need of the rest of their node.
+type Config struct {
+	Store     store.Options
+	TrustDisk bool // as in node.Config
+	Calls     Calls
+	// Answering returns those of some nodes that answer a question just now.
+	Answering func(ctx context.Context, nodes []uint32) []uint32
+	Metrics   prometheus.Registerer
+}
+
+// Calls is the part of a node that serves its clients.
+type Calls interface {
+	// Busy reports whether many calls are at work, and BusyWithin whether they have been lately.
+	Busy() bool
+	BusyWithin(while time.Duration) bool
+	// HearOfDecision is called with a group locked, and must not block.
+	HearOfDecision(slot string)
+}
+
+// machine is the node as its replicas see it. It outlasts each opening of the store.
+type machine struct {
+	*mesh.Mesh
+	*gossip.Keeper
+	cfg      Config
+	replicas *Replicas
+
+	abstentions   abstentions
+	inquiries     sync.Map // the latest inquiry, by node
+	damage        damage
+	ranWithoutTLS atomic.Bool // as the store has noted
+	failed        chan error
+}
+
+// New returns a node's replicas, with their store not yet open.
+func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
+	n := &machine{Mesh: m, Keeper: keeper, cfg: cfg, failed: make(chan error, 1)}
+	n.abstentions.last = map[uint32]abstention{}
+	n.replicas = &Replicas{node: n, opened: make(chan struct{})}
+	n.replicas.metrics = newMetrics(n.replicas, cfg.Metrics)
+	m.RPC.Handle(topicCopies, n.answerCopies)
+	m.RPC.Handle(topicSurvivor, n.answerSurvivor)
+	m.RPC.Handle(topicAbstains, n.abstentions.hear)
+	return n.replicas
+}
+
+// Failed delivers the error that stopped the replicas for good, such as a failed flush.
+func (rs *Replicas) Failed() <-chan error { return rs.node.failed }
+
+// HasStore reports whether the store is open.
+func (rs *Replicas) HasStore() bool { return rs.host.Load() != nil }
+
+// Suspects reports whether a node is so late that another replica should take over its rounds. That replica must
+// first run phase one, which costs a flush, so the threshold is raised by this node's own flush time.
+func (rs *Replicas) Suspects(id uint32) bool {
+	n := rs.node
+	return id != n.ID && n.Links.Suspects(id, rs.flushTime())
+}

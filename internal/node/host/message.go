@@ -1,0 +1,129 @@
+package host
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// groupBytes is the width of a group id, which topology.MaxGroups fits.
+const groupBytes = 2
+
+// ErrNoReplica says that the node runs no replica of a group.
+var ErrNoReplica = errors.New("it runs no replica of the group")
+
+func (g *group) send(out *mesh.Batch, m *replica.Message) {
+	if m.Kind == replica.Prepare && g.open[m.Slot] != nil {
+		g.open[m.Slot].prepared = true
+	}
+	if m.Kind == replica.Reject && g.rivals.rounds[m.Slot].ballot == m.Ballot {
+		delete(g.rivals.rounds, m.Slot) // such as that of a former home, which every seat rejects
+	}
+	if m.Kind == replica.Page && !m.Pull.Probe {
+		g.host.pages.add(&blankPage{group: g, Message: *m}, false)
+	} else {
+		transmit(out, g.id, m)
+	}
+}
+
+func transmit(out *mesh.Batch, group uint32, m *replica.Message) {
+	lane := peer.Urgent
+	if m.Kind == replica.Pull || m.Kind == replica.Page {
+		lane = peer.Bulk
+	}
+	out.Send(m.To, lane, m.Append(binary.LittleEndian.AppendUint16(out.Message(mesh.TagReplica), uint16(group))))
+}
+
+// Receive hands another node's message, without its tag, to the replica that it is for.
+func (rs *Replicas) Receive(out *mesh.Batch, from uint32, b []byte) error {
+	if len(b) < groupBytes {
+		return wire.ErrMalformed
+	}
+	m, err := replica.DecodeMessage(from, rs.node.ID, b[groupBytes:])
+	if err != nil {
+		return err
+	}
+	g := rs.group(uint32(binary.LittleEndian.Uint16(b)))
+	if !g.enter() {
+		return ErrNoReplica
+	}
+	defer g.leave(out)
+	empty := m.Kind == replica.Page && len(m.Page.Entries) == 0 // and so adds nothing to the backlog
+	if empty && !g.host.flusher.full.Load() || g.admit(m.Kind, len(b)) {
+		g.receive(out, &m)
+	}
+	return nil
+}
+
+// admit reports whether the disk can take what a message may lead to. If not, it
+// is as if the message were lost, and the group does without this replica.
+func (g *group) admit(kind replica.Kind, size int) bool {
+	switch kind {
+	case replica.Page:
+		// A page is taken whatever the backlog. No pull goes out during one (mayFetch), and a lost page costs pullTimeout.
+		if g.host.flusher.full.Load() {
+			return false
+		}
+		g.host.flusher.charge(size)
+	case replica.Prepare, replica.Accept, replica.Decided:
+		if g.host.flusher.stalled() {
+			if kind != replica.Prepare {
+				g.copying.dropped = time.Now()
+			}
+			return false
+		}
+		g.host.flusher.charge(size)
+	case replica.Query:
+		// While a new epoch waits for its flush each reply is held, so on a hung disk they would pile up without end.
+		return !g.replica.Gated() || g.host.flusher.flushTime() < mesh.Deadline
+	case replica.Pull:
+		return !g.host.pages.behind() // drop probes too, or the sender would choose this seat to fetch from
+	case replica.Promise, replica.Accepted, replica.Reject, replica.NoVote, replica.HasVote:
+	}
+	return true
+}
+
+// receive hands a message to the replica, now or once its records are in memory.
+func (g *group) receive(out *mesh.Batch, m *replica.Message) {
+	g.noteRival(m)
+	switch {
+	case m.Kind == replica.Page:
+		later := *m
+		g.lookUp(func(out *mesh.Batch) { g.takePage(out, &later) }, slotsOf(m.Page.Entries)...).start(out, g.host.pages)
+	case g.needsRecord(m.Kind) && !g.inMemory(m.Slot):
+		later := *m
+		l := g.lookUp(func(out *mesh.Batch) { g.receive(out, &later) }, m.Slot)
+		l.needed = m.Kind != replica.Decided && g.neededForMajority()
+		l.start(out, g.host.records)
+	default:
+		g.deliver(m)
+	}
+}
+
+// neededForMajority reports whether the other voters in reach are too few to decide without this replica.
+func (g *group) neededForMajority() bool {
+	header, others := g.replica.Header(), 0
+	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
+		if holder := incarnation.Holder; holder != g.node.ID && g.copying.seats[seat].voting() && g.node.Up(holder) && !g.node.replicas.Abstains(holder) {
+			others++
+		}
+	}
+	return others < paxos.Majority(header.Epoch.Size())
+}
+
+// needsRecord reports whether the replica reads a slot's record to handle a message of this kind. Replies need no
+// look-up: they count only for a slot that is open, whose record is pinned in memory.
+func (g *group) needsRecord(kind replica.Kind) bool {
+	switch kind {
+	case replica.Prepare, replica.Accept, replica.Query:
+		return g.replica.Voting()
+	case replica.Promise, replica.Accepted, replica.Reject, replica.Decided, replica.NoVote, replica.HasVote, replica.Pull, replica.Page:
+	}
+	return kind == replica.Decided
+}

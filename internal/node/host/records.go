@@ -1,0 +1,71 @@
+package host
+
+import (
+	"errors"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+)
+
+// Record returns what the group's replica holds for a slot, and the replica's state.
+func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, state ReplicaState, err error) {
+	h := rs.host.Load()
+	g := h.group(group)
+	switch {
+	case h == nil:
+		return record, "", errors.New("its store is not open")
+	case g == nil:
+		return record, "", ErrNoReplica
+	}
+	look := func() {
+		record, _ = g.replica.Record(slot)
+		state = g.state()
+	}
+	if g.host.records.behind() || !g.withRecords(look, slot) {
+		err = errors.New("it cannot read its disk")
+	}
+	return record, state, err
+}
+
+// Scan is [store.Group.scan] on the disk of a replica that has caught up. The
+// attestation is taken first, so the records include all that it speaks for.
+func (rs *Replicas) Scan(group uint32, prefix, after string, visit func(replica.Entry) bool) (replica.Attestation, error) {
+	g := rs.group(group)
+	if !g.enter() {
+		return replica.Attestation{}, ErrNoReplica
+	}
+	saved, _ := g.disk.Saved()
+	attestation, ok := g.replica.Attest(saved)
+	g.mu.Unlock()
+	if !ok {
+		return attestation, errors.New("its replica has not caught up")
+	}
+	err := g.disk.Scan(prefix, after, visit)
+	if rs.group(group) != g {
+		return attestation, ErrNoReplica // and its records may have been discarded meanwhile
+	}
+	return attestation, err
+}
+
+// ScanConflicts is [store.Group.scanConflicts], whether or not the replica has caught up.
+func (rs *Replicas) ScanConflicts(group uint32, after string, visit func(replica.Entry) bool) error {
+	g := rs.group(group)
+	if g == nil {
+		return ErrNoReplica
+	}
+	return g.disk.ScanConflicts(after, visit)
+}
+
+// Headers returns a replica's header as it is and as it is stored, and whether the replica has flushed its epoch and will
+// not change that by itself. With no replica of the group, only the stored header may be set.
+func (rs *Replicas) Headers(group uint32) (present, stored replica.Header, steady bool) {
+	h := rs.host.Load()
+	if h != nil {
+		stored, _ = h.store.Group(group).Saved()
+	}
+	if g := h.group(group); g.enter() {
+		defer g.mu.Unlock()
+		present, steady = g.replica.Header(), !g.replica.CatchingUp() && !g.replica.Gated()
+	}
+	return present, stored, steady
+}

@@ -1,0 +1,273 @@
+package host
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// A replica has no clock, so a timer looks at each slot for as long as somebody waits for it.
+//
+// A timeout alone is no reason to retry. A live TCP connection loses nothing, so on slow disks or a busy machine
+// the replies are still on their way, and a new ballot would preempt a round that is nearly over. A replica
+// therefore has two rules:
+//
+//   - It asks again when a connection has broken, or after Patience.
+//   - It begins no ballot while another replica's round is at work on the slot.
+//
+// A proposer sends to every seat, so a round that has not reached this replica lately is taken to be dead. That
+// tells the rounds which an outage left half done, and which must be finished, from those that are only slow. A
+// replica that drops its round undecided, as a read does that finds no vote, tells the others.
+
+// RoundLasts is how long a round counts as at work after it has asked this
+// replica. A phase may wait for the flush in progress, and then for its own.
+const RoundLasts = 2 * mesh.Patience
+
+// openSlot is a slot for which requests wait here.
+type openSlot struct {
+	timer mesh.Timer
+	began time.Time // when the replica began its latest round
+	asked time.Time // when it last asked the other seats
+	asks  []replica.RequestID
+	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
+	parked      []parked
+	pin         *pin         // so that no reply and no timeout has to wait for the disk
+	rejectedFor paxos.Ballot // the highest that a rejection has named
+	prepared    bool         // the replica has asked for promises or votes
+}
+
+type parked struct {
+	Request
+	asker mesh.Asker
+	since time.Time
+}
+
+// openSlot returns the slot's entry. It makes one, and sets its timer, if need be.
+func (g *group) openSlot(slot string) *openSlot {
+	s := g.open[slot]
+	if s == nil {
+		now := time.Now()
+		s = &openSlot{pin: g.pin(slot), began: now, asked: now}
+		s.timer.Expired = func(out *mesh.Batch) { g.look(out, slot, s) }
+		g.node.Timers.Set(&s.timer, g.nextLook(0))
+		g.open[slot] = s
+	}
+	return s
+}
+
+// nextLook has a random part, which lets one of two proposers that cannot hear each other get ahead.
+func (g *group) nextLook(waited time.Duration) time.Duration {
+	delay := mesh.Backoff(g.node.Links.LongestTimeout(), waited)
+	return delay + rand.N(delay/4)
+}
+
+// closeIfDone drops the slot's entry if nobody waits for the slot any more.
+func (g *group) closeIfDone(out *mesh.Batch, slot string) {
+	s := g.open[slot]
+	if s == nil || g.replica.Open(slot) {
+		return
+	}
+	if s.prepared && !g.replica.Knows(slot) {
+		g.sendAbandoned(out, slot)
+	}
+	if s.prepared = false; len(s.parked) == 0 {
+		g.node.Timers.Stop(&s.timer)
+		g.unpin(s.pin)
+		delete(g.open, slot)
+	}
+}
+
+// sendAbandoned tells the other seats to wait no longer for this replica's round.
+func (g *group) sendAbandoned(out *mesh.Batch, slot string) {
+	epoch := g.replica.Header().Epoch
+	for _, incarnation := range epoch[:epoch.Size()] {
+		if incarnation.Holder != g.node.ID {
+			out.Send(incarnation.Holder, peer.Urgent, wire.AppendString(wire.AppendUint(out.Message(mesh.TagAbandoned), uint64(g.id)), slot))
+		}
+	}
+}
+
+// ReceiveAbandoned takes in another node's word that it has dropped its round for a slot.
+func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
+	group, slot := r.Uint32(), r.Text()
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	if g := rs.group(group); g.enter() {
+		defer g.mu.Unlock()
+		if g.rivals.rounds[slot].node == from {
+			delete(g.rivals.rounds, slot)
+		}
+	}
+	return nil
+}
+
+func (g *group) look(out *mesh.Batch, slot string, s *openSlot) {
+	if !g.enter() {
+		return
+	}
+	defer g.leave(out)
+	if g.open[slot] != s {
+		return // the timer fired just as the slot was closed
+	}
+	now := time.Now()
+	if g.expire(slot, s, now); !g.canRunRound() {
+		g.refuseWaiting(out, slot, s)
+	}
+	needsBallot, waited, rivalLasts := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked), RoundLasts
+	switch {
+	case needsBallot && g.rivalAtWork(slot):
+		rivalLasts -= now.Sub(g.rivals.rounds[slot].heard)
+	case len(s.parked) > 0:
+		s.began, s.asked = now, now
+		g.unpark(slot)
+	case needsBallot || waited >= mesh.Patience && !g.waitsForLinks(waited) || g.linkBrokeWithin(waited):
+		if s.asked = now; needsBallot {
+			s.began = now
+		}
+		g.host.metrics.retries.Inc()
+		g.replica.Timeout(slot)
+	}
+	g.node.Timers.Set(&s.timer, min(g.nextLook(now.Sub(s.asked)), rivalLasts))
+	g.closeIfDone(out, slot)
+}
+
+func (g *group) linkBrokeWithin(while time.Duration) bool {
+	epoch := g.replica.Header().Epoch
+	for _, incarnation := range epoch[:epoch.Size()] {
+		// What is sent to a node that stays down is lost again.
+		if g.node.Links.BrokeWithin(incarnation.Holder, while) && g.node.Up(incarnation.Holder) {
+			return true
+		}
+	}
+	return false
+}
+
+// park sets a proposal aside until the slot is decided, or its rival is no longer at work.
+func (g *group) park(req *Request, from mesh.Asker) {
+	s := g.openSlot(req.Slot)
+	s.parked = append(s.parked, parked{*req, from, time.Now()})
+}
+
+// unpark hands the slot's parked proposals to the replica.
+func (g *group) unpark(slot string) {
+	s := g.open[slot]
+	for i := range s.parked {
+		g.ask(&s.parked[i].Request, s.parked[i].asker)
+	}
+	s.parked = nil
+}
+
+// solicitAgain follows a change of epoch, which strikes a seat's promises and votes
+// from the rounds under way, or a seat's return to voting. A bare majority needs that seat, and would wait for Patience.
+func (g *group) solicitAgain() {
+	for slot := range g.open {
+		if !g.replica.NeedsBallot(slot) || !g.rivalAtWork(slot) {
+			g.replica.Timeout(slot)
+		}
+	}
+}
+
+// proposes reports whether a proposal waits for the slot, which then has a round here.
+func (g *group) proposes(slot string) bool {
+	s := g.open[slot]
+	return s != nil && slices.ContainsFunc(s.asks, func(id replica.RequestID) bool { return g.asks[id].proposes })
+}
+
+// expire cancels the requests whose callers were told Unavailable long ago. Until
+// then the round goes on, so that on very slow disks a retry finds it finished.
+func (g *group) expire(slot string, s *openSlot, now time.Time) {
+	s.parked = slices.DeleteFunc(s.parked, func(p parked) bool { return now.Sub(p.since) >= mesh.Deadline })
+	s.asks = slices.DeleteFunc(s.asks, func(id replica.RequestID) bool {
+		a, waiting := g.asks[id]
+		if waiting && now.Sub(a.since) < 2*mesh.Deadline {
+			return false
+		}
+		delete(g.asks, id)
+		g.replica.Cancel(id, slot)
+		return true
+	})
+}
+
+// refuseWaiting refuses the slot's requests, as a new one would be. Their callers can then ask elsewhere, and hold
+// neither a place nor a connection until their deadline.
+func (g *group) refuseWaiting(out *mesh.Batch, slot string, s *openSlot) {
+	for _, p := range s.parked {
+		out.Answer(p.asker, replica.Refused, "")
+	}
+	for _, id := range s.asks {
+		out.Answer(g.asks[id].asker, replica.Refused, "")
+		delete(g.asks, id)
+		g.replica.Cancel(id, slot)
+	}
+	s.parked, s.asks = nil, nil
+}
+
+// rivals are the other replicas' rounds that have lately asked this one: the highest for each undecided slot.
+type rivals struct {
+	rounds map[string]rival
+	swept  time.Time
+}
+
+type rival struct {
+	ballot paxos.Ballot
+	node   uint32
+	heard  time.Time
+}
+
+func (rs *rivals) hear(m *replica.Message, now time.Time) {
+	if now.Sub(rs.swept) > RoundLasts {
+		rs.swept = now
+		maps.DeleteFunc(rs.rounds, func(_ string, r rival) bool { return now.Sub(r.heard) > RoundLasts })
+	}
+	if !m.Ballot.Less(rs.rounds[m.Slot].ballot) {
+		rs.rounds[m.Slot] = rival{m.Ballot, m.From, now}
+	}
+}
+
+// noteRival takes in what a message shows of other replicas' rounds.
+func (g *group) noteRival(m *replica.Message) {
+	switch m.Kind {
+	case replica.Prepare, replica.Accept:
+		g.rivals.hear(m, time.Now())
+	case replica.Decided:
+		delete(g.rivals.rounds, m.Slot)
+	case replica.Reject:
+		if s := g.open[m.Slot]; s != nil && s.rejectedFor.Less(m.Other) {
+			s.rejectedFor = m.Other
+			g.node.Timers.Set(&s.timer, g.afterRejection(m.Slot, s))
+		}
+	case replica.Promise, replica.Accepted, replica.Query, replica.NoVote, replica.HasVote, replica.Pull, replica.Page:
+	}
+}
+
+// afterRejection returns how soon to look at a slot whose round has been preempted. The rival may be alive though
+// this replica cannot hear it, and then needs about as long as this round took: a quicker retry would preempt it in
+// turn, for ever. A ballot that a dead round has left behind shows at once, and so costs no wait.
+func (g *group) afterRejection(slot string, s *openSlot) time.Duration {
+	if g.rivalAtWork(slot) {
+		return g.nextLook(0)
+	}
+	return max(g.nextLook(0), min(time.Since(s.began), mesh.Patience))
+}
+
+// rivalAtWork reports whether another replica's round is likely to decide the slot. A round does not count if its
+// ballot is below one that has preempted this replica's: it has been preempted too.
+func (g *group) rivalAtWork(slot string) bool {
+	r, heard := g.rivals.rounds[slot]
+	if s := g.open[slot]; !heard || s != nil && r.ballot.Less(s.rejectedFor) {
+		return false
+	}
+	silence := time.Since(r.heard)
+	// A round trip this long is a faulty link and not distance. The rival's round would outlast the calls that
+	// wait for it.
+	inTime := g.node.Links.RoundTrip(r.node) < mesh.Patience*3/4
+	return inTime && silence < RoundLasts && !g.node.replicas.Suspects(r.node) && !g.node.Links.BrokeWithin(r.node, silence)
+}

@@ -1,0 +1,34 @@
+package host
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// security returns the facts by which a proposal with this key is judged.
+func (n *machine) security(key string) replica.Security {
+	if n.Guard == nil {
+		return replica.WithoutTLS
+	}
+	if name, _, joined := strings.Cut(key, ":"); joined && !n.ranWithoutTLS.Load() && n.Guard.HasIdentity(name) {
+		return replica.AlwaysTLS
+	}
+	return replica.WithTLS
+}
+
+// storedPlainText is the key under which the store notes that it has run without TLS.
+const storedPlainText = "plain text"
+
+// recallPlainText reads that note, or writes it. A full disk leaves it for the next start.
+func (n *machine) recallPlainText(s *store.Store) error {
+	note, err := s.Meta(storedPlainText)
+	if n.ranWithoutTLS.Store(note != nil); err == nil && note == nil && n.Guard == nil {
+		if err = s.SetMeta(storedPlainText, []byte{1}); errors.Is(err, store.ErrFull) {
+			return nil
+		}
+	}
+	return err
+}

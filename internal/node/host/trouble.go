@@ -1,0 +1,378 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+)
+
+// Ready returns nil if every replica of the node votes and reaches a majority,
+// and otherwise says what is wrong.
+func (rs *Replicas) Ready() error {
+	h := rs.host.Load()
+	if h == nil {
+		return errors.New("the store is not open")
+	}
+	if _, member := rs.node.Map().Node(rs.node.ID); !member {
+		return errors.New("this node has been removed from the cluster; stop it for good")
+	}
+	if h.hung() {
+		return fmt.Errorf("this node's disk has not answered a flush or a read for over %v, so its votes do not count", hungDisk)
+	}
+	replicas := rs.Status().Replicas
+	if len(replicas) == 0 { // perhaps only by an old map, such as the one on a restored disk
+		if layout, err := rs.node.LatestMap(rs.node.Ctx); err != nil {
+			return fmt.Errorf("this node holds no seat, and cannot check that its map is current: %w", err)
+		} else if len(layout.GroupsOf(rs.node.ID)) > 0 {
+			return errors.New("this node's replicas are not running")
+		}
+	}
+	for _, s := range replicas {
+		if s.Trouble != "" && s.State != Retired && !rs.node.standsBy(s) {
+			return fmt.Errorf("group %d: %s", s.Group, s.Trouble)
+		}
+	}
+	return nil
+}
+
+// standsBy reports whether a replica is only preparing to take over a seat that another node still holds, while
+// this node holds other seats already. Such a replica does not make the node unready. Otherwise removing one node
+// would take all those that inherit its seats out of the load balancer at once.
+func (n *machine) standsBy(s ReplicaStatus) bool {
+	layout := n.Map()
+	return s.Heir && len(layout.GroupsOf(n.ID)) > len(layout.Arrivals()[n.ID])
+}
+
+// Why a group cannot decide, in words that tell an operator what to do.
+
+// refusal caches the result of WhyUnavailable. In an outage clients retry constantly, and working out the reason
+// each time would take processor time that catching up needs.
+type refusal struct {
+	reason string
+	at     time.Time
+}
+
+const refusalLasts = 100 * time.Millisecond
+
+// WhyUnavailable says why a request to a group went unanswered, and what an operator can do.
+func (rs *Replicas) WhyUnavailable(group uint32) string {
+	g := rs.group(group)
+	if g != nil {
+		if last := g.refusal.Load(); last != nil && time.Since(last.at) < refusalLasts {
+			return last.reason
+		}
+	}
+	trouble := "no majority of its voting replicas answered in time"
+	if s, ok := g.status(); ok && s.Trouble != "" {
+		trouble = s.Trouble
+	}
+	reason := fmt.Sprintf("group %d: %s", group, trouble)
+	if g != nil {
+		g.refusal.Store(&refusal{reason, time.Now()})
+	}
+	return reason
+}
+
+// census lists the addresses of a group's replicas in reach, by state. An heir
+// does not count itself: it has lost nothing, and the seat is still another's.
+type census map[ReplicaState][]string
+
+// The states that a replica has only in a census.
+const (
+	abstaining ReplicaState = "abstaining" // it would vote, but for a disk that is full or has hung
+	// arriving has claimed the seat from an earlier holder, who is in reach. If that one is not, it is orphaned.
+	arriving ReplicaState = "arriving"
+	orphaned ReplicaState = "orphaned"
+	// entitled has also copied that holder's disk, which was current. It votes once a majority is known to be.
+	entitled ReplicaState = "entitled"
+	// These two list the Unknown ones again: by the disks that are in doubt, and as the arguments of a vouch.
+	suspects, vouches ReplicaState = "suspects", "vouches"
+)
+
+// current counts the disks that are known to be current.
+func (c census) current() int { return len(c[Voting]) + len(c[entitled]) }
+
+func (g *group) census() census {
+	header, layout, reach := g.replica.Header(), g.node.Map(), census{}
+	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
+		s, own, handOver := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat, layout.Groups[g.id][seat]
+		state, heir, former := stateOf(s.joined, s.standing), s.heir, g.formerHolder(paxos.Seat(seat))
+		succession := &s.succession
+		if own {
+			state, heir, succession = g.state(), !header.Joined && handOver.Moving() && handOver.Node == g.node.ID, &header.Succession
+		}
+		inheritance, inherited := succession.Inheritance(paxos.Seat(seat))
+		switch {
+		case own && g.heir(), !own && !(g.node.Up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
+			continue
+		case !own && g.dismissed(paxos.Seat(seat), incarnation.Holder) && !layout.Lingers(g.id, paxos.Seat(seat), incarnation.Holder):
+			continue // it runs no replica any more, whatever its last page said
+		case heir && inherited: // it counts as the old holder's disk would
+			state = map[replica.Standing]ReplicaState{replica.Current: entitled, replica.Unknown: Unknown, replica.Behind: Behind}[inheritance]
+		case heir && former != 0 && g.node.Reaches(former):
+			state = arriving
+		case heir:
+			state = orphaned
+		case state == Voting && g.node.replicas.Abstains(incarnation.Holder):
+			state = abstaining
+		}
+		holder, _ := layout.Node(incarnation.Holder)
+		reach[state] = append(reach[state], holder.Address)
+		if names := g.node.alsoInDoubt(succession, incarnation.Holder); state == Unknown && heir && len(names) > 0 {
+			reach[suspects] = append(reach[suspects], holder.Address+" (or of "+strings.Join(names, " or ")+", whose seat it is taking over)")
+			reach[vouches] = append(reach[vouches], holder.Address+" --also "+strings.ReplaceAll(strings.Join(names, " --also "), "#", `\#`))
+		} else if state == Unknown {
+			reach[suspects], reach[vouches] = append(reach[suspects], holder.Address), append(reach[vouches], holder.Address)
+		}
+	}
+	return reach
+}
+
+// alsoInDoubt names the other nodes on whose disks an heir's inheritance rests.
+func (n *machine) alsoInDoubt(s *replica.Succession, heir uint32) (names []string) {
+	for _, other := range []uint32{s.Inherited.Holder, s.Passed.Holder} {
+		if other != 0 && other != heir {
+			names = append(names, n.NameOf(other))
+		}
+	}
+	return names
+}
+
+// formerHolder returns the node whose disk the heir of a seat has to copy, or 0.
+func (g *group) formerHolder(seat paxos.Seat) uint32 {
+	header := g.replica.Header()
+	known := header.Succession
+	if seat != header.Seat {
+		known.Passed = g.copying.seats[seat].succession.Passed
+	}
+	return cmp.Or(known.Predecessor(seat), g.node.Map().Groups[g.id][seat].From)
+}
+
+// claimedByHeir reports whether a seat's holder is known to have claimed it, and not to vote yet.
+func (g *group) claimedByHeir(seat paxos.Seat) bool {
+	if seat == g.replica.Header().Seat {
+		return g.replica.Inheriting() && !g.heir()
+	}
+	return g.copying.seats[seat].heir && g.heardFrom(seat)
+}
+
+// lastClaimant returns the node whose disk stands for a seat: its holder, or the former one until an heir has copied that.
+func (g *group) lastClaimant(seat paxos.Seat) uint32 {
+	header, succession := g.replica.Header(), &g.copying.seats[seat].succession
+	if seat == header.Seat {
+		succession = &header.Succession
+	}
+	if _, inherited := succession.Inheritance(seat); g.claimedByHeir(seat) && !inherited {
+		return g.formerHolder(seat)
+	}
+	return header.Epoch[seat].Holder
+}
+
+// dismissed reports whether a node has no part in a seat, by a map that is no older than the replica's epoch.
+func (g *group) dismissed(seat paxos.Seat, node uint32) bool {
+	mapped := g.node.Map().Groups[g.id][seat]
+	return node != 0 && node != mapped.Node && node != mapped.From && mapped.Term >= g.replica.Header().Epoch[seat].Term
+}
+
+// awaitsFounder reports whether a seat in reach was blank when last heard, and is still in the
+// incarnation in which the group formed. It has lost nothing, and joins as soon as it hears of that.
+func (g *group) awaitsFounder() bool {
+	header := g.replica.Header()
+	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
+		s := &g.copying.seats[seat]
+		if incarnation == header.Founders[seat] && !s.heard.IsZero() && stateOf(s.joined, s.standing) == Blank && g.node.Up(incarnation.Holder) {
+			return true
+		}
+	}
+	return false
+}
+
+// missing names the nodes that the group waits for.
+type missing struct {
+	away  []string // out of this node's reach
+	stuck []string // in reach, but their disks are full, have hung or are not open
+	// displaced are those that are away, and cannot start while the node that has their address runs.
+	displaced []string
+	// removed had claimed their seats, but the map has given those to others, and they run no replica to copy.
+	removed []string
+	// lingering are those of them that would run one, on their own disks.
+	lingering []string
+	// A replica which cannot vote has yet to copy these to their end.
+	inReach []string
+}
+
+func (g *group) missing() (m missing) {
+	header := g.replica.Header()
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		for _, node := range slices.Compact([]uint32{header.Epoch[seat].Holder, g.lastClaimant(seat)}) {
+			switch name := g.node.NameOf(node); {
+			case node == 0:
+			case g.dismissed(seat, node) && !g.node.Map().Lingers(g.id, seat, node):
+				m.removed = append(m.removed, name)
+			case g.dismissed(seat, node) && !(g.node.Reaches(node) && g.hearsOf(seat, node)):
+				m.removed, m.lingering = append(m.removed, name), append(m.lingering, name)
+			case !g.node.Reaches(node):
+				if m.away = append(m.away, name); g.node.isDisplaced(node) {
+					m.displaced = append(m.displaced, name)
+				}
+			case g.node.replicas.Abstains(node):
+				m.stuck = append(m.stuck, name)
+			}
+		}
+	}
+	if g.replica.Voting() || g.replica.Retired() {
+		return m
+	}
+	seats := g.replica.Missing()
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		if seats.Has(seat) && g.node.Reaches(g.replica.Holder(seat)) && g.replica.Copies(seat) {
+			m.inReach = append(m.inReach, g.holderName(seat))
+		}
+	}
+	return m
+}
+
+// isDisplaced reports whether a node is leaving, and a node in reach has been given its address.
+func (n *machine) isDisplaced(id uint32) bool {
+	layout := n.Map()
+	old, _ := layout.Node(id)
+	return old.Leaving && slices.ContainsFunc(layout.Nodes, func(other topology.Node) bool {
+		return other.ID > id && other.Address == old.Address && (other.ID == n.ID || n.Peers.Connected(other.ID))
+	})
+}
+
+// hearsOf reports whether a node that has been sent away from a seat is known to run that replica.
+func (g *group) hearsOf(seat paxos.Seat, node uint32) bool {
+	return node == g.node.ID || g.replica.Holder(seat) == node && g.heardFrom(seat)
+}
+
+// inDoubt reports whether enough replicas are in reach for a majority, but some of their disks may have been rolled
+// back, and only a node that is missing could show it. No timer ends that wait: see replica.Replica.TryEndCatchUp.
+func inDoubt(c census, m missing, size int) bool {
+	majority := paxos.Majority(size)
+	return c.current() < majority && c.current()+len(c[Unknown]) >= majority && len(m.away)+len(m.stuck)+len(m.removed) > 0
+}
+
+// cures says what ends the wait of a group that is in doubt, the safest first.
+func cures(c census, m missing, size int) string {
+	majority, awaited := paxos.Majority(size), slices.Concat(m.away, m.stuck, m.removed)
+	text := fmt.Sprintf("the disk of %s may have been rolled back, as after any reboot, so the group waits for %s.", commas(c[suspects]), commas(awaited))
+	if len(m.away) > 0 {
+		text += " Start or reconnect " + commas(m.away) + "."
+	}
+	if len(m.stuck) > 0 {
+		text += " Mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open."
+	}
+	if len(m.lingering) > 0 {
+		text += " Start " + commas(m.lingering) + " once more on its own disk, though it has been removed."
+	} else if len(m.removed) > 0 {
+		text += " The seat of " + commas(m.removed) + " has been given to another node since, so that wait will not end."
+	} else if c.current()+len(c[Unknown]) > majority {
+		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk."
+	}
+	enough := c[vouches][:majority-c.current()]
+	if len(enough) == 1 {
+		text += " Or, if one of those in doubt is certainly current, run for it:"
+	} else {
+		text += fmt.Sprintf(" Or, if %d of those in doubt are certainly current, run for each:", len(enough))
+	}
+	return text + " verdict node vouch --endpoints " + strings.Join(enough, "; verdict node vouch --endpoints ")
+}
+
+func commas(names []string) string { return strings.Join(names, ", ") }
+
+// adviseRecovery ends the advice for a group that has lost a majority of its disks.
+const adviseRecovery = "stop every node and run 'verdict recover', which gives the cluster a new id"
+
+// explain says why the group has no majority of voters. It names a command
+// that takes a risk only where no amount of waiting would end the trouble.
+func (g *group) explain(c census, m missing) string {
+	epoch := g.replica.Header().Epoch
+	size, majority := epoch.Size(), paxos.Majority(epoch.Size())
+	voting, unknown, lost := c.current(), len(c[Unknown]), append(c[Behind], c[Blank]...)
+	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", len(c[Voting]), size, majority)
+	if len(lost) > 0 { // hand-overs alone have lost nothing
+		lost = append(lost, c[orphaned]...)
+	}
+	allBlank := len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0
+	switch {
+	case allBlank && g.replica.AwaitsPermit() && g.node.Map().Version == 0:
+		return text + "; " + awaitsBootstrap
+	case allBlank && g.replica.Permitted():
+		return text + "; a new group forms once all its nodes have started, reach each other, and have heard from 'verdict bootstrap'. If that command was interrupted, run it again"
+	case g.awaitsFounder():
+		return text + "; the group has just formed, and the others are joining it"
+	case inDoubt(c, m, size):
+		return text + "; " + cures(c, m, size)
+	case len(m.inReach) > 0:
+		return text + "; this replica is catching up, and has yet to copy all that is on " + commas(m.inReach) +
+			". It waits for any node in reach, so mend one whose disk has hung or is full, or else stop it and look here again"
+	case len(lost) >= majority:
+		if len(c[orphaned]) > 0 {
+			text += "; first start or reconnect the old holders of the seats of " + commas(c[orphaned]) + ", whose disks count as lost only while they are away"
+		}
+		return text + fmt.Sprintf("; %d have lost their disks or run on copies, so decisions may be lost too. "+
+			"Check their --data, and that their volumes are mounted. Copies of nodes that have stayed stopped since lack nothing, as after a move to new disks. "+
+			"If no current disk can be brought back, %s", len(lost), adviseRecovery)
+	case voting >= majority, voting+unknown > majority:
+		return text + "; the others are catching up"
+	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
+		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too many others were lost to tell. "+
+			"If that disk is certainly current, run: verdict node vouch --endpoints %s", c[suspects][0], c[vouches][0])
+	case len(lost) > 0 && len(c[Behind])+len(c[Blank])+len(m.lingering) >= majority:
+		return text + "; first start " + commas(m.lingering) + " once more on its own disk, though it has been removed. " +
+			"If that disk is lost too, so may decisions be. To go on regardless, " + adviseRecovery
+	case len(m.stuck) > 0:
+		return text + "; mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open, and start or reconnect any that are down"
+	case len(m.displaced) > 0:
+		return text + "; start or reconnect the others. A new node has the address of " + commas(m.displaced) +
+			": if no other can be started, stop the new node while the old one runs, on an empty disk if its own is lost, and look here again"
+	case len(c[orphaned]) > 0:
+		return text + "; seats are changing hands, so start or reconnect the others, and the old holders of the seats of " + commas(c[orphaned])
+	case len(m.away) == 0:
+		return text + "; the others are catching up"
+	}
+	return text + "; start or reconnect the others"
+}
+
+// Vouched is what an operator is told after Vouch.
+type Vouched struct {
+	Replicas int `json:"replicas"` // how many were waiting for it
+}
+
+// Vouch takes an operator's word that this node's disk is current, where
+// nothing else shows it. It returns the number of replicas that were in doubt.
+// An heir stands for the disk that it has inherited too, so it takes the word only if that node is named as well.
+func (rs *Replicas) Vouch(also ...string) int {
+	count := rs.eachGroup(func(g *group) bool {
+		succession := g.replica.Header().Succession
+		unnamed := func(name string) bool { return !slices.Contains(also, name) }
+		return !slices.ContainsFunc(rs.node.alsoInDoubt(&succession, rs.node.ID), unnamed) && g.replica.Vouch()
+	})
+	rs.node.Log.Warn("an operator vouched for the disk", "replicas", count, "also", also)
+	return count
+}
+
+func (g *group) holderName(seat paxos.Seat) string { return g.node.NameOf(g.replica.Holder(seat)) }
+
+// eachGroup enters each group in turn, and counts those for which f is true.
+func (rs *Replicas) eachGroup(f func(*group) bool) (count int) {
+	out := rs.node.Outbox.Begin()
+	defer out.End()
+	for _, g := range rs.host.Load().all() {
+		if g.enter() {
+			if f(g) {
+				count++
+			}
+			g.leave(out)
+		}
+	}
+	return count
+}

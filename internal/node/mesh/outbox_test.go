@@ -1,0 +1,119 @@
+package mesh_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// machine counts how often its disk is told to flush, and its network to write.
+type machine struct {
+	*mesh.Outbox
+	roundTrip       time.Duration
+	flushes, writes atomic.Int64
+}
+
+func (m *machine) Wake()                          { m.flushes.Add(1) }
+func (m *machine) Send(uint32, peer.Lane, []byte) {}
+func (m *machine) Flush(uint32)                   { m.writes.Add(1) }
+func (m *machine) Nearest() time.Duration         { return m.roundTrip }
+
+func newMachine(roundTrip time.Duration) *machine {
+	m := &machine{Outbox: mesh.NewOutbox(), roundTrip: roundTrip}
+	m.Connect(m)
+	time.Sleep(time.Second)
+	return m
+}
+
+// busy ends batches that each need a write and a flush, a given time apart.
+func (m *machine) busy(batches int, apart time.Duration) {
+	for range batches {
+		time.Sleep(apart)
+		out := m.Begin()
+		out.Send(1, peer.Urgent, nil)
+		out.NeedFlush(m)
+		out.End()
+	}
+}
+
+func TestLightTrafficIsNeverHeldAndHeavyTrafficSharesItsFlushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(80 * time.Millisecond)
+		if m.busy(4, 0); m.flushes.Load() != 4 || m.writes.Load() != 4 {
+			t.Errorf("4 batches had %d flushes and %d writes at once", m.flushes.Load(), m.writes.Load())
+		}
+		m.busy(1000, 0)
+		flushes := m.flushes.Load()
+		if flushes > 10 {
+			t.Errorf("1,000 batches in one instant had %d flushes", flushes)
+		}
+		time.Sleep(5 * time.Millisecond)
+		if later := m.flushes.Load() - flushes; later != 1 || m.writes.Load() != flushes+1 {
+			t.Errorf("those that were held had %d flushes in 5 ms, want one flush and one write for all", later)
+		}
+	})
+}
+
+func TestTheSameTrafficIsBatchedOnlyWherePacketsAreSlow(t *testing.T) {
+	const batches, apart = 1000, 200 * time.Microsecond
+	synctest.Test(t, func(t *testing.T) {
+		quick, slow := newMachine(apart/2), newMachine(10*apart)
+		quick.busy(batches, apart)
+		slow.busy(batches, apart)
+		if quick.writes.Load() != batches || slow.writes.Load() > batches/8 {
+			t.Errorf("%d batches had %d writes on a quick network, and %d on a slow one", batches, quick.writes.Load(), slow.writes.Load())
+		}
+	})
+}
+
+// disk takes a while for each flush, and then has a vote to send.
+type disk struct {
+	*machine
+	hung             atomic.Bool
+	votes, leftAtEnd atomic.Int64
+}
+
+func (d *disk) Wake() {
+	const takes = 650 * time.Microsecond
+	if d.hung.Load() {
+		return
+	}
+	time.AfterFunc(takes, func() {
+		before, out := d.writes.Load(), d.Begin()
+		out.Flushed(takes)
+		out.Send(1, peer.Urgent, nil)
+		out.End()
+		d.votes.Add(1)
+		d.leftAtEnd.Add(d.writes.Load() - before)
+	})
+}
+
+// busy asks for a flush and a write ten times in each millisecond.
+func (d *disk) busy(milliseconds int) {
+	for range 10 * milliseconds {
+		time.Sleep(100 * time.Microsecond)
+		out := d.Begin()
+		out.Send(1, peer.Urgent, nil)
+		out.NeedFlush(d)
+		out.End()
+	}
+}
+
+func TestVotesLeaveAsTheirFlushEndsAndCostNoWriteOfTheirOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &disk{machine: newMachine(2 * time.Millisecond)}
+		d.busy(200)
+		if votes, left, writes := d.votes.Load(), d.leftAtEnd.Load(), d.writes.Load(); left < votes-5 || writes > 105 {
+			t.Errorf("in 100 gaps there were %d writes, and %d of %d votes left at once", writes, left, votes)
+		}
+		d.hung.Store(true)
+		before := d.writes.Load()
+		if d.busy(200); d.writes.Load()-before < 98 {
+			t.Errorf("with the disk hung, 100 gaps had only %d writes", d.writes.Load()-before)
+		}
+	})
+}

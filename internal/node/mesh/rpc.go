@@ -1,0 +1,177 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// RPCs carry the questions between nodes that no decision waits for, such as an operator's. Each is answered on a
+// goroutine of its own. Topics are strings, so a release can add one, and an older node replies that it does not
+// know it.
+
+const (
+	// RPCTimeout is how long a node has to answer before it is taken for down.
+	RPCTimeout = 1500 * time.Millisecond
+	// maxRPCs bounds the questions that a node answers at once.
+	maxRPCs = 256
+	// maxAsked is how many nodes AskAll asks at once. It is below the number of links that a node keeps to nodes
+	// outside its groups, so no link is closed to make room before its answer has come.
+	maxAsked = 128
+	// maxUrgentResponse is the size from which an answer would delay the votes behind it.
+	maxUrgentResponse = 32 << 10
+)
+
+var ErrSilent = errors.New("it does not answer")
+
+// An RPCHandler answers the questions of one topic.
+type RPCHandler func(question []byte) ([]byte, error)
+
+// RPC asks one node's questions, and answers those of the others.
+type RPC struct {
+	mesh *Mesh
+
+	handlers sync.Map // topic -> RPCHandler
+	waiting  sync.Map // id -> chan response
+	serving  atomic.Int64
+}
+
+// response is the answer to a question.
+type response struct {
+	body []byte
+	err  error
+}
+
+// Handle makes f the handler of a topic.
+func (rpc *RPC) Handle(topic string, f RPCHandler) { rpc.handlers.Store(topic, f) }
+
+// Ask puts a question to a node, which may be this one.
+func (rpc *RPC) Ask(ctx context.Context, to uint32, topic string, question []byte) ([]byte, error) {
+	if to == rpc.mesh.ID {
+		return rpc.answer(topic, question)
+	}
+	id, arrived := rand.Uint64(), make(chan response, 1)
+	rpc.waiting.Store(id, arrived)
+	defer rpc.waiting.Delete(id)
+
+	out := rpc.mesh.Outbox.Begin()
+	out.Send(to, peer.Urgent, rpcRequest(out, id, topic, question))
+	out.End()
+
+	ctx, cancel := context.WithTimeout(ctx, RPCTimeout)
+	defer cancel()
+	for {
+		select {
+		case f := <-arrived:
+			return f.body, f.err
+		case <-ctx.Done():
+			return nil, ErrSilent
+		case <-time.After(peer.Beat / 10):
+			if !rpc.mesh.Up(to) {
+				return nil, ErrSilent
+			}
+		}
+	}
+}
+
+func rpcRequest(out *Batch, id uint64, topic string, question []byte) []byte {
+	return wire.AppendString(wire.AppendString(wire.AppendWord(out.Message(TagRPCRequest), id), topic), string(question))
+}
+
+// AskAll puts a question to several nodes at once, and returns the answers of those that gave one.
+func (rpc *RPC) AskAll(ctx context.Context, nodes []uint32, topic string, question []byte) map[uint32][]byte {
+	answers := map[uint32][]byte{}
+	for _, got := range rpc.AskEach(ctx, nodes, topic, question) {
+		if got.Err == nil {
+			answers[got.From] = got.Body
+		}
+	}
+	return answers
+}
+
+// Response is one node's answer to an RPC.
+type Response struct {
+	From uint32
+	Body []byte
+	Err  error
+}
+
+// AskEach returns each node's answer or failure, in the order of the nodes.
+func (rpc *RPC) AskEach(ctx context.Context, nodes []uint32, topic string, question []byte) []Response {
+	var asking sync.WaitGroup
+	answers, places := make([]Response, len(nodes)), make(chan struct{}, maxAsked)
+	for i, id := range nodes {
+		places <- struct{}{}
+		asking.Go(func() {
+			body, err := rpc.Ask(ctx, id, topic, question)
+			<-places
+			answers[i] = Response{id, body, err}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func (rpc *RPC) answer(topic string, question []byte) ([]byte, error) {
+	f, known := rpc.handlers.Load(topic)
+	if !known {
+		return nil, fmt.Errorf("it cannot answer for %q; it is starting, or runs an older release", topic)
+	}
+	return f.(RPCHandler)(question)
+}
+
+// Receive acts on a question or on its answer. Both are an id and two
+// strings: the topic and the question, or an error and the answer.
+func (rpc *RPC) Receive(from uint32, tag byte, r *wire.Reader) error {
+	id, text, body := r.Word(), r.Text(), []byte(r.Text())
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	if tag == TagRPCResponse {
+		rpc.deliver(id, text, body)
+	} else if rpc.serving.Add(1) > maxRPCs {
+		rpc.serving.Add(-1) // drop the question, as the network might have
+	} else {
+		go rpc.serve(from, id, text, body)
+	}
+	return nil
+}
+
+func (rpc *RPC) serve(from uint32, id uint64, topic string, question []byte) {
+	defer rpc.serving.Add(-1)
+	var failure string
+	body, err := rpc.answer(topic, question)
+	if err != nil {
+		failure = err.Error()
+	}
+	lane := peer.Urgent
+	if len(body) > maxUrgentResponse {
+		lane = peer.Bulk
+	}
+	out := rpc.mesh.Outbox.Begin()
+	defer out.End()
+	b := wire.AppendString(wire.AppendWord([]byte{TagRPCResponse}, id), failure)
+	out.Send(from, lane, wire.AppendString(b, string(body)))
+}
+
+func (rpc *RPC) deliver(id uint64, failure string, body []byte) {
+	f := response{body: body}
+	if failure != "" {
+		f = response{err: errors.New(failure)}
+	}
+	if arrived, ok := rpc.waiting.LoadAndDelete(id); ok {
+		arrived.(chan response) <- f
+	}
+}
+
+// Tell sends a question whose answer nobody waits for.
+func (rpc *RPC) Tell(out *Batch, to uint32, topic string, question []byte) {
+	out.Send(to, peer.Urgent, rpcRequest(out, 0, topic, question))
+}
