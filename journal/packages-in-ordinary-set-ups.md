@@ -40,6 +40,9 @@ that, but the program's own `asyncio.run` would still fail, and a greenlet lives
 Node's `randomUUID` and Java's `UUID.randomUUID` draw from state in the process's memory, which a snapshot copies. Both packages now read `/dev/urandom` for each key. In Node that takes 9 µs,
 and a batch needs one read. Python asked the kernel already.
 
+With all the changes here, a single call costs Python's client as much processor as before, about 330 µs. Node's takes 319 to 349 µs in place of 295 to 298, and Java's 1,030 to 1,210 in place of 1,080 to 1,120.
+Old and new ran side by side with 64 callers each, two or three times.
+
 ## Batches
 
 `BenchmarkBatch`, one run of each, with the default timeout:
@@ -49,13 +52,13 @@ and a batch needs one read. Python asked the kernel already.
 | Python, blocking | 10, 11 ms | 101, 96 ms | 173,000, none | 25 s |
 | Python, asyncio | 12, 7 ms | 87, 76 ms | 172,000, none | 22 s |
 | Node | 10, 9 ms | 88, 71 ms | 186,000, none | 23 s |
-| Java | 18, 14 ms | 96, 95 ms | 186,000, none | 23 s |
+| Java | 18, 19 ms | 96, 118 ms | 186,000, none | 32 s |
 
-The differences in the first two columns are within the machine's noise.
+One run on a busy machine cannot tell the differences in the first two columns from noise. Java's second run was made later than the rest, under another load.
 
 **The deadline.** With a full timeout for each part, a batch of 300 parts would take 50 minutes to report an outage. So the timeout counts from the last answer.
 
-**Rate limits.** At a rate of 100, a node takes 50 calls of a part, and holds its refusal of the rest for up to 1.8 s. Of those 50, half were saved up. So parts of half of what was taken are never refused,
+**Rate limits.** At a rate of 100, a node takes 50 calls of a part, and holds its refusal of the rest for up to 1.8 s. Of those 50, half were saved up. So parts of half of what was taken are not refused while the client has that limit to itself,
 and each waits a quarter of a second for its turn. The client needs no setting, and is not told the rate.
 
 **Hedges.** Never to hedge a large part would make a frozen node cost it 4 to 11 s. Instead a part begins at 128 KiB, grows only if it was quick, and has up to 0.6 s more before its hedge.
