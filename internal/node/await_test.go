@@ -22,12 +22,6 @@ func (c *cluster) awaitUp(other int, nodes ...int) {
 	c.awaitEach(nodes, "does not reach the node that was started", func(m *member) bool { return m.Connected(uint32(other + 1)) })
 }
 
-// awaitAnswer is awaitUp for a stranger, to which no link is kept.
-func (c *cluster) awaitAnswer(other int, nodes ...int) {
-	c.t.Helper()
-	c.awaitEach(nodes, "gets no answer from the node that was started", func(m *member) bool { return m.Answers(uint32(other + 1)) })
-}
-
 func (c *cluster) awaitEach(nodes []int, otherwise string, holds func(*member) bool) {
 	c.t.Helper()
 	for _, i := range nodes {
