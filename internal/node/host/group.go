@@ -33,8 +33,7 @@ type group struct {
 	// epoch is the epoch in the last header that went into a flush. newEpoch is set until that flush ends.
 	epoch    replica.Epoch
 	newEpoch bool
-	// metVoters is the seats whose holders have shown the replica their epochs as voters since it started, and its own.
-	metVoters paxos.Seats
+	voters   replica.VotersMet
 
 	lastRequest replica.RequestID
 	asks        map[replica.RequestID]ask
@@ -46,9 +45,8 @@ type group struct {
 }
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
-	own := paxos.Seats(0).With(r.Header().Seat)
 	return &group{
-		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch, metVoters: own,
+		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch,
 		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{}, rivals: rivals{rounds: map[string]rival{}},
 	}
 }
@@ -187,7 +185,7 @@ func (g *group) take(out *mesh.Batch, req *Request, from mesh.Asker) {
 
 func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Asker) {
 	switch {
-	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.mayTell() && g.replica.Knows(req.Slot):
+	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.voters.MayTell(g.replica) && g.replica.Knows(req.Slot):
 		out.Answer(from, replica.Refused, "")
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
 		g.park(req, from)
@@ -206,43 +204,17 @@ func (rs *Replicas) AskIfDecided(out *mesh.Batch, group uint32, req *Request, fr
 		return false
 	}
 	defer g.leave(out)
-	known := g.mayTell() && g.replica.Knows(req.Slot)
+	known := g.voters.MayTell(g.replica) && g.replica.Knows(req.Slot)
 	if known {
 		g.ask(req, from)
 	}
 	return known
 }
 
-// mayTell reports whether the replica may tell the decisions that it knows. Stored data may have a decision withdrawn
-// (paxos/conflict.go), and this disk may have missed that because another machine had taken its seat. A decision was
-// withdrawn only once that machine's claim was on a majority of the seats. So the epochs of any majority of voters
-// include the claim, and end this replica's vote. A catch-up that has ended has seen such a majority.
-func (g *group) mayTell() bool {
-	return g.metVoters.Len() >= paxos.Majority(g.epoch.Size()) || !g.replica.CatchingUp()
-}
-
 // deliver hands a message to the replica, whose records must be in memory.
 func (g *group) deliver(m *replica.Message) {
 	g.replica.Receive(m)
-	if g.metVoters.Has(m.Seat) || int(m.Seat) >= g.epoch.Size() {
-		return
-	}
-	// A node that has lost its seat knows nothing of later claims, so two such must not vouch for each other.
-	present := g.replica.Header().Epoch[m.Seat]
-	if present.Holder == m.From && sentByVoter(m) && m.Epoch[m.Seat] == present {
-		g.metVoters = g.metVoters.With(m.Seat)
-	}
-}
-
-// sentByVoter reports whether a message shows that its sender took itself for a voter.
-func sentByVoter(m *replica.Message) bool {
-	switch m.Kind {
-	case replica.Page:
-		return m.Page.Joined && m.Page.Standing == replica.Current
-	case replica.Prepare, replica.Accept, replica.Promise, replica.Accepted:
-		return true
-	}
-	return false
+	g.voters.Meet(g.replica, m)
 }
 
 // canRunRound reports whether this replica's links and disk would let a round finish. A slow disk does not delay a
