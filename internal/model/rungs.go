@@ -171,6 +171,7 @@ var movingCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Claimed: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, Move: true, Claimed: true, Trusted: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Redirect: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Claimed: true, Redirect: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 2, Move: true, Claimed: true, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 5, Proposers: 2, Reboots: 2, Move: true, Claimed: true, Prompt: true, Progress: true},
 })
