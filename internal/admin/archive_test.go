@@ -207,9 +207,9 @@ func TestAnExportToAFileIsCompleteOrFailsWhateverRunsBesideIt(t *testing.T) {
 		beside   func(path, partial string)
 		succeeds bool
 	}{
-		"another export": {func(path, _ string) { interrupted.ToFile(t.Context(), path, false) }, true},
-		"a cut":          {func(_, partial string) { os.Truncate(partial, 0) }, false},
-		"another file":   {func(_, partial string) { os.Remove(partial); os.WriteFile(partial, nil, 0o600) }, false},
+		"another export": {func(path, _ string) { _, _ = interrupted.ToFile(t.Context(), path, false) }, true},
+		"a cut":          {func(_, partial string) { _ = os.Truncate(partial, 0) }, false},
+		"another file":   {func(_, partial string) { os.Remove(partial); _ = os.WriteFile(partial, nil, 0o600) }, false},
 	} {
 		dir, first, once := t.TempDir(), e, false
 		path := filepath.Join(dir, "out.jsonl")

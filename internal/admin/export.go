@@ -144,8 +144,8 @@ func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Posi
 	if err := os.Rename(partial, private); err != nil {
 		return at, err
 	}
-	defer os.Remove(private) // one with a gap must not be resumed
-	defer os.Remove(partial + outdated)
+	defer func() { _ = os.Remove(private) }() // one with a gap must not be resumed
+	defer func() { _ = os.Remove(partial + outdated) }()
 	if err := checkSum(private, written.Sum(nil)); err != nil {
 		return at, err
 	}

@@ -170,7 +170,7 @@ func TestOfTwoMachinesThatRunAsOneNodeOneGivesWay(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	stopSecond := sync.OnceFunc(func() { second.Close() })
+	stopSecond := sync.OnceFunc(func() { _ = second.Close() })
 	defer stopSecond()
 	slots, machines, lastLinked := 0, []*node.Node{c.members[0].Node, second}, []time.Time{time.Now(), time.Now()}
 	c.eventually(func() error {

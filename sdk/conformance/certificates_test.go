@@ -31,13 +31,6 @@ func write(t testing.TB, path string, parts ...[]byte) {
 	must(t, os.Rename(path+".new", path))
 }
 
-func contents(t testing.TB, path string) []byte {
-	t.Helper()
-	file, err := os.ReadFile(path)
-	must(t, err)
-	return file
-}
-
 func inPEM(label string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: label, Bytes: der})
 }

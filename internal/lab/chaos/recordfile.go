@@ -70,7 +70,7 @@ func (f *recordFile) write(line recordLine) {
 	text, _ := json.Marshal(line) // none of its types can fail to encode
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.out.Write(append(text, '\n'))
+	_, _ = f.out.Write(append(text, '\n')) // the buffer keeps its error for finish
 }
 
 func (f *recordFile) finish(s *summary) error {

@@ -151,7 +151,7 @@ func (w *world) kill(m *machine) {
 			c.unsent = nil
 			c.vanish()
 		} else {
-			c.Close()
+			_ = c.Close()
 		}
 	}
 	m.process = nil
