@@ -14,11 +14,11 @@ def go(*args, cwd=ROOT, **options):
     return subprocess.run(["go", *map(str, args)], cwd=cwd, **{"text": True, "stdout": subprocess.PIPE, **options})
 
 
-def first_release():
-    """Builds 0.1.0 from the repository's history."""
-    source = Path("data.0.1.0").resolve()
+def last_release():
+    """Builds the last release of peer protocol 4 from the repository's history."""
+    source = Path("data.release").resolve()
     source.mkdir()
-    subprocess.run(["tar", "-xC", source], input=subprocess.run(["git", "archive", "21d62ee"], cwd=ROOT, stdout=subprocess.PIPE, check=True).stdout, check=True)
+    subprocess.run(["tar", "-xC", source], input=subprocess.run(["git", "archive", "d01b7dfa"], cwd=ROOT, stdout=subprocess.PIPE, check=True).stdout, check=True)
     go("build", "-trimpath", "-buildvcs=false", "./cmd/verdict", cwd=source, check=True)
     return str(source / "verdict")
 

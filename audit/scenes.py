@@ -137,9 +137,9 @@ def reboot_during_a_change(size):
 
 
 def upgrade():
-    """P61: a cluster of 0.1.0 is upgraded under load. One node goes too early, and the rest are stopped or killed. Nodes are then killed as they convert, emptied, rebooted and frozen."""
+    """P61: a cluster of the last release is upgraded under load. One node goes too early, and the rest are stopped or killed. Nodes are then killed as they convert, emptied, rebooted and frozen."""
     new = os.environ["VERDICT_BIN"]
-    c = Cluster(binary=programs.first_release())
+    c = Cluster(binary=programs.last_release())
     c.fill(20_000)
     c.record(rate=1000, recorders=2)
 
@@ -152,10 +152,10 @@ def upgrade():
     c.start(0)
     time.sleep(2)
     probe("a new node takes no part among old ones", not c.ready(0))
-    c.stop(1, 2)
     c.kill(3, 4)
+    c.stop(1, 2)  # last, since a node still votes for a moment after the log has it stopped
     c.start(1, 2, 3, 4)
-    time.sleep(0.05)  # they are reading their records for the first time
+    time.sleep(0.05)  # they are opening their old data
     c.kill(2, 3)
     c.start(2, 3)
     expect_ready()
