@@ -6,14 +6,16 @@ out=$(mktemp -d)
 go build -tags baddisk -o "$out/verdict" ./cmd/verdict
 
 scripted=()
-for workload in old-disk rolled-back-machine split long-cut hung-at-start; do
+for workload in long-cut old-disk rolled-back-machine split hung-at-start; do
 	.ci/judged "$out/verdict" chaos "$workload" --out "$out/$workload" >"$out/$workload.txt" 2>&1 &
 	scripted+=($!)
 done
 
+# The first mostly waits, so it goes on beside the seeds.
 status=0
+for run in "${scripted[@]:1}"; do wait "$run" || status=1; done
 .ci/judged "$out/verdict" chaos --runs 24 --parallel $(($(nproc) / 4)) --duration 15s --out "$out" || status=1
 
-for run in "${scripted[@]}"; do wait "$run" || status=1; done
+wait "${scripted[0]}" || status=1
 cat "$out"/*.txt
 ((status == 0)) && rm -rf "$out"

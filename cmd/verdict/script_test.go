@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -38,6 +40,12 @@ func TestScripts(t *testing.T) {
 			env.Setenv("XDG_STATE_HOME", t.TempDir())
 			env.Values[storyKey{}] = &story{binary: binary}
 			return nil
+		},
+		Condition: func(name string) (bool, error) {
+			if name != "heavy" {
+				return false, fmt.Errorf("there is no condition %q", name)
+			}
+			return heavy.On, nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits":     command((*story).exits),

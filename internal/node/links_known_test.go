@@ -153,5 +153,5 @@ func TestKnownIssueARestartBesideSlowDisksCostsAnAnswer(t *testing.T) {
 	if got.answered < rate*seconds {
 		refused = fmt.Errorf("a majority is up all along: %v", got)
 	}
-	known.Race(t, refused, known.AtMost("calls without a decision", rate*seconds-got.answered, rate*seconds/10))
+	known.Race(t, refused, known.AtMost("calls without a decision", rate*seconds-got.answered, rate*seconds/20))
 }

@@ -81,10 +81,10 @@ func scene(t *testing.T, percent int, args ...string) {
 		f := report.Findings[p]
 		missed = append(missed, fmt.Sprintf("%d of %d (and %d in doubt) broke %q", f.Broken-f.InDoubt, f.Tested, f.InDoubt, p))
 	}
-	var late, timed int
+	var worst int
 	for _, p := range []history.Promise{history.Progress, history.ImpairedProgress, history.Prompt, history.ProxyPrompt} {
-		if f := report.Findings[p]; f != nil {
-			late, timed = late+f.Broken-f.InDoubt, timed+f.Tested
+		if f := report.Findings[p]; f != nil && f.Tested >= 1000 { // a share of fewer says nothing
+			worst = max(worst, 100*(f.Broken-f.InDoubt)/f.Tested)
 		}
 	}
 	var broken error
@@ -94,15 +94,15 @@ func scene(t *testing.T, percent int, args ...string) {
 		known.Inconclusive(t, report.Doubts())
 	}
 	known.Note(t, "MARGIN", report.Margin())
-	known.Race(t, broken, known.AtMost("missed deadlines", late, timed*percent/100))
+	known.Race(t, broken, known.AtMost("the percentage missed, of the worst kept deadline", worst, percent))
 }
 
 func TestKnownIssueCallersInHTTP2AreLateAfterALongFreeze(t *testing.T) {
-	scene(t, 35, "testdata/freeze-20.json", "--clients", "http2,grpc,proxy")
+	scene(t, 50, "testdata/freeze-20.json", "--clients", "http2,grpc,proxy")
 }
 
 func TestKnownIssueACrowdWaitsAfterAFreeze(t *testing.T) {
-	scene(t, 40, "testdata/freeze-8.json", "--clients", "all")
+	scene(t, 50, "testdata/freeze-8.json", "--clients", "all")
 }
 
 func TestKnownIssueSlowDisksCostAnswers(t *testing.T) {
