@@ -34,7 +34,12 @@ names and the credentials. `apply` renames the first, rewrites the second and be
   take the plan after the original had voted. So the state includes the inode and change time of a file, and `apply` refuses if the new
   id's counters exist already. A whole machine that is put back still passes.
 - *After a refusal, the operator just plans again.* Some disks have the abandoned plan's id by then. They may join a plan for the old
-  id, as long as none of their replicas has finished merging.
+  id.
+- *That is safe only if none of their replicas has finished merging.* A group with no record finishes at once. So if d took a plan and
+  started while e refused it, no cluster file would take both, and the error advised giving one up. The rule is now for each group: a
+  disk that has voted under another id and holds records is refused only if a disk of some other id holds records of that group too.
+- *The last commit is a disk's exact state.* A database that does not open has none. When its files were moved away after the survey, `apply`
+  went on, and all 1,000 decisions that the report had promised were lost. `apply` now counts what it can salvage before it changes anything.
 
 ## Figures
 

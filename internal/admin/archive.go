@@ -212,7 +212,8 @@ func ConflictOf(slot string, record paxos.Record) Conflict {
 
 // ChoiceID names one decision of one slot, in a form that is easy to type whatever its bytes.
 func ChoiceID(slot string, p paxos.Proposal) string {
-	sum := sha256.Sum256(wire.AppendString(wire.AppendString(wire.AppendString(nil, slot), p.Key), p.Value))
+	// Two identities may have won with the same key and value, so the owner counts too.
+	sum := sha256.Sum256(append(wire.AppendString(wire.AppendString(wire.AppendString(nil, slot), p.Key), p.Value), p.Owner...))
 	return fmt.Sprintf("%x", sum[:8])
 }
 

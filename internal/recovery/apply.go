@@ -46,8 +46,14 @@ func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (appl
 	if err != nil {
 		return false, fmt.Errorf("read %s: %w", opts.Dir, err)
 	}
-	if change := difference(p.Disks[i].State, now, begun, dir.Owner == owner); change != "" {
-		return false, fmt.Errorf("%s %s. If it is the right directory for node %s, survey every node again, and make a new plan", opts.Dir, change, name)
+	change := difference(p.Disks[i].State, now, begun, dir.Owner == owner)
+	if change == "" && !begun {
+		if change, err = p.Disks[i].shortfall(ctx, dir); err != nil {
+			return false, err
+		}
+	}
+	if change != "" {
+		return false, fmt.Errorf("%s %s. If it is the right directory for node %s, survey every node again, and make a new plan with another --out", opts.Dir, change, name)
 	}
 	db, err := dir.Reassign(p.From, owner, p.Disks[i].State)
 	if err != nil {
@@ -79,6 +85,20 @@ func difference(surveyed, now store.State, begun, renamed bool) string {
 		return "has changed since its survey, as it does when its node starts"
 	}
 	return ""
+}
+
+// shortfall says whether the directory has fewer records to salvage than at its survey, as when somebody has cleared a damaged
+// file away. A State cannot show that, since a database that does not open has no last commit.
+func (d Disk) shortfall(ctx context.Context, dir *store.Stopped) (string, error) {
+	found := 0
+	err := dir.Salvage(ctx, d.State, func(_ uint32, entries []replica.Entry) error {
+		found += len(entries)
+		return nil
+	})
+	if err != nil || found >= d.Salvaged {
+		return "", err
+	}
+	return fmt.Sprintf("has %d of the %d records that its survey could salvage, so put back any file that was moved away", found, d.Salvaged), nil
 }
 
 // write commits what is left to do after the salvage.

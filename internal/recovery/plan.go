@@ -30,6 +30,8 @@ type Disk struct {
 	State store.State `json:"state"`
 	// Groups are those of which it is a survivor, in order.
 	Groups []uint32 `json:"groups"`
+	// Salvaged is how many records the report has promised from its logs and damaged files.
+	Salvaged int `json:"salvaged,omitempty"`
 }
 
 // Choices are what an operator adds to the surveys.
@@ -43,6 +45,9 @@ type Choices struct {
 // NewPlan plans the recovery of the cluster that file describes. Each call draws another id.
 func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Report, error) {
 	surveys = slices.SortedFunc(slices.Values(surveys), func(a, b *Survey) int { return strings.Compare(a.Node, b.Node) })
+	if err := checkHistories(file.Cluster.String(), surveys); err != nil {
+		return nil, nil, err
+	}
 	old, version, err := newestMap(file, surveys)
 	if err != nil {
 		return nil, nil, err
@@ -56,8 +61,9 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 		if i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.State.Identity == s.State.Identity }); i >= 0 {
 			return nil, nil, fmt.Errorf("one directory was surveyed as both %s and %s; each node needs its own", p.Disks[i].Node, s.Node)
 		}
-		empty := func(group uint32) bool { return s.Groups[group].Records+s.Groups[group].Salvaged == 0 }
-		p.Disks = append(p.Disks, Disk{s.Node, s.State, slices.DeleteFunc(slices.Sorted(maps.Keys(s.Groups)), empty)})
+		empty := func(group uint32) bool { return s.Groups[group].empty() }
+		_, salvaged := s.total()
+		p.Disks = append(p.Disks, Disk{s.Node, s.State, slices.DeleteFunc(slices.Sorted(maps.Keys(s.Groups)), empty), salvaged})
 		names = append(names, s.Node)
 		for slot, record := range s.Conflicts {
 			conflicts.merge(slot, record)
@@ -85,16 +91,44 @@ func (p *Plan) Answers(file *topology.Map, nodes []string, choices Choices) bool
 		slices.EqualFunc(p.Disks, slices.Sorted(slices.Values(nodes)), func(d Disk, name string) bool { return d.Node == name })
 }
 
+// checkHistories requires that all records of each group come from one history, since the ballots of two cannot be compared.
+//
+// A directory that took an abandoned plan has another id, but holds just what the old cluster left of each group in which
+// it has not voted. Say that d took a plan and started, and e refused it. Then d waits in every group of which e had records,
+// and votes only in the rest, so a new plan can take both.
+func checkHistories(id string, surveys []*Survey) error {
+	for _, s := range surveys {
+		if s.Owner.Cluster == "" || s.Owner.Cluster == id {
+			continue
+		}
+		belongs := fmt.Sprintf("the directory of %s belongs to cluster %s, and the cluster file to %s", s.Node, s.Owner.Cluster, id)
+		others := slices.DeleteFunc(slices.Clone(surveys), func(o *Survey) bool { return o.Owner.Cluster == "" || o.Owner.Cluster == s.Owner.Cluster })
+		if s.RecoveredFrom != id {
+			for _, o := range others {
+				if from := o.RecoveredFrom; from != "" && (from == s.Owner.Cluster || from == s.RecoveredFrom) {
+					return fmt.Errorf("%s: a plan was applied to some directories only, so use the file of the cluster before it, %s", belongs, from)
+				}
+			}
+			return fmt.Errorf("%s: use the newest cluster file, and survey an empty directory in place of any other cluster's", belongs)
+		}
+		for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
+			held, rival := s.Groups[group], slices.IndexFunc(others, func(o *Survey) bool { return !o.Groups[group].empty() })
+			if held.Resumed && len(others) == 0 {
+				return fmt.Errorf("%s: use the newest cluster file", belongs)
+			} else if held.Resumed && !held.empty() && rival >= 0 {
+				return fmt.Errorf("%s. It may have voted in group %d without the records of %s, which can no longer be merged: "+
+					"use the newest cluster file, and survey an empty directory for %[3]s", belongs, group, others[rival].Node)
+			}
+		}
+	}
+	return nil
+}
+
 // newestMap returns the newest of the file and the stored maps, and the greatest version that anything has a trace of.
 // Any version would be safe, since a recovery gives out all seats afresh, and finds survivors by their records.
 func newestMap(file *topology.Map, surveys []*Survey) (newest *topology.Map, version uint32, err error) {
-	newest, id := file, file.Cluster.String()
+	newest = file
 	for _, s := range surveys {
-		// A directory that an abandoned plan was applied to still holds just what the old cluster left on it.
-		if s.Owner.Cluster != "" && s.Owner.Cluster != id && s.Unused != id {
-			return nil, 0, fmt.Errorf("the directory of %s belongs to cluster %s, and the cluster file to %s: "+
-				"use the newest cluster file, and survey an empty directory in place of any other cluster's", s.Node, s.Owner.Cluster, id)
-		}
 		for group := range s.Groups {
 			if int(group) >= len(file.Groups) {
 				return nil, 0, fmt.Errorf("the directory of %s holds group %d, which the cluster file lacks: restore the file", s.Node, group)

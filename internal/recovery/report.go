@@ -29,7 +29,8 @@ func newReport(p *Plan, old, layout *topology.Map, surveys []*Survey, conflicts 
 	headers := make([][]replica.Header, len(layout.Groups))
 	for _, s := range surveys {
 		for group, held := range s.Groups {
-			if held.Header == nil {
+			// The header that an abandoned plan wrote says nothing of what the old cluster had lost.
+			if held.Header == nil || s.Owner.Cluster != p.From {
 				continue
 			}
 			header, err := replica.DecodeHeader(held.Header)
@@ -76,16 +77,15 @@ func (r *Report) nodes() (lines []string) {
 }
 
 func (r *Report) describe(s *Survey) string {
-	var records, salvaged int
-	for _, held := range s.Groups {
-		records, salvaged = records+int(held.Records), salvaged+int(held.Salvaged)
-	}
+	records, salvaged := s.total()
 	text := count(records, "record", "records")
 	switch standing, joined := r.standings[s.Node]; {
 	case s.State.Damage != "":
 		text = "damaged"
 	case !joined && records == 0:
 		text = "empty"
+	case s.Owner.Cluster != r.plan.From:
+		text += ", not counted as current because it has taken an earlier plan; that plan's report says what it was"
 	case !joined:
 		text += ", had not caught up"
 	case standing == replica.Current:

@@ -30,8 +30,8 @@ type Survey struct {
 	Node  string      `json:"node"`
 	Owner store.Owner `json:"owner,omitzero"`
 	State store.State `json:"state"`
-	// Unused is the cluster that the directory was recovered from, if it has not voted since.
-	Unused string `json:"unused_since,omitempty"`
+	// RecoveredFrom is the cluster from which a plan moved the directory to its Owner, if one did.
+	RecoveredFrom string `json:"recovered_from,omitempty"`
 	// Map is the newest cluster file that the node had stored, or of which it holds the decision.
 	Map string `json:"map,omitempty"`
 	// LastVersion is the greatest version of the map of whose slot the directory has a record.
@@ -49,6 +49,18 @@ type Holdings struct {
 	Records uint64 `json:"records"`
 	// Salvaged counts the records in damaged files, where one slot may have several.
 	Salvaged uint64 `json:"salvaged,omitempty"`
+	// Resumed is set if the replica may have voted since the directory was recovered.
+	Resumed bool `json:"resumed,omitempty"`
+}
+
+func (h Holdings) empty() bool { return h.Records+h.Salvaged == 0 }
+
+// total adds up the records of all groups.
+func (s *Survey) total() (records, salvaged int) {
+	for _, held := range s.Groups {
+		records, salvaged = records+int(held.Records), salvaged+int(held.Salvaged)
+	}
+	return records, salvaged
 }
 
 // Take surveys a stopped node's directory, which may be empty or missing. It reads every record, to find damage. The
@@ -64,9 +76,15 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
 	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Conflicts: Records{}}
-	voted := true
-	s.State, err = dir.Examine(func(db *store.Store) (err error) {
-		if voted, err = s.read(db); err != nil {
+	recovered, damaged := false, true
+	for _, r := range dir.Recoveries {
+		if r.To == dir.Owner.Cluster {
+			s.RecoveredFrom, recovered = r.From, r.Ended
+		}
+	}
+	s.State, err = dir.Examine(func(db *store.Store) error {
+		damaged = db.HasDamagedFiles()
+		if err := s.read(db, recovered); err != nil {
 			return err
 		}
 		return db.Scrub(ctx, 0)
@@ -76,15 +94,12 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	if s.State.Damage != "" {
 		clear(s.Groups) // the headers speak for records that may be lost
-	}
-	for _, r := range dir.Recoveries {
-		if r.To == dir.Owner.Cluster && !(r.Ended && voted) {
-			s.Unused = r.From
-		}
+		damaged = true
 	}
 	return s, dir.Salvage(ctx, s.State, func(group uint32, entries []replica.Entry) error {
 		held := s.Groups[group]
 		held.Salvaged += uint64(len(entries))
+		held.Resumed = held.Resumed || recovered && damaged // no header says otherwise
 		s.Groups[group] = held
 		for _, entry := range entries {
 			s.note(entry)
@@ -93,24 +108,23 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	})
 }
 
-// read describes a database that has opened, and reports whether any of its replicas may have voted.
-func (s *Survey) read(db *store.Store) (voted bool, err error) {
+// read describes a database that has opened. Recovered says that a plan was applied to it, to the end.
+func (s *Survey) read(db *store.Store, recovered bool) error {
 	file, err := db.Meta(host.StoredMap)
 	if err != nil {
-		return true, err
+		return err
 	}
 	s.noteMap(string(file))
 	for _, id := range db.Groups() {
 		group := db.Group(id)
 		header, evidence := group.Saved()
 		header.Standing, header.Cursors = max(header.Standing, evidence), [paxos.MaxSeats]replica.Cursor{}
-		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count()}
-		voted = voted || header.Remains() == replica.AllRemains
+		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Resumed: recovered && header.Remains() == replica.AllRemains}
 		if err := cmp.Or(group.Scan(gossip.SlotPrefix, "", s.note), group.ScanConflicts("", s.note)); err != nil {
-			return true, err
+			return err
 		}
 	}
-	return voted, nil
+	return nil
 }
 
 // note looks for the two kinds of record that a plan must know of. It always returns true, so that a scan goes on.

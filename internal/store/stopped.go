@@ -106,10 +106,22 @@ func LockStopped(opts Options) (*Stopped, error) {
 	if d.lock, err = opts.FS.Lock(d.path(lockName)); err != nil {
 		return nil, fmt.Errorf("%s is in use (%w): stop its node first", opts.Dir, err)
 	}
-	if err := d.list(); err != nil {
+	if err := cmp.Or(d.list(), d.checkNoneNested()); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
+}
+
+// checkNoneNested refuses a directory that has another data directory inside it, as "cp -r backup DIR" leaves one.
+// A recovery would pass over those records for good.
+func (d *Stopped) checkNoneNested() error {
+	for _, name := range d.names {
+		inside, _ := d.opts.FS.List(d.path(name)) // it may be a file, or a lost+found that only root can read
+		if slices.ContainsFunc(inside, databaseName.MatchString) {
+			return fmt.Errorf("%s is a data directory inside %s, and its records would be left out: move it out, and survey it by itself", d.path(name), d.opts.Dir)
+		}
+	}
+	return nil
 }
 
 // Close releases the directory.

@@ -1,0 +1,111 @@
+package recovery_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/recovery"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// database returns the name of the live database.
+func (m *machine) database() string {
+	names, err := m.disk.List("/data")
+	must(m.t, err)
+	return names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "store-") })]
+}
+
+// resume stores what a node does that has merged every survivor of a plan, and has then made some writes.
+func (m *machine) resume(plan *recovery.Plan, name string, writes ...replica.Write) {
+	layout, err := topology.Parse([]byte(plan.Map))
+	must(m.t, err)
+	self, _ := layout.NodeNamed(name)
+	opts := m.options()
+	opts.Cluster, opts.Node, opts.NodeName = layout.Cluster, self.ID, name
+	s, err := store.Open(opts)
+	must(m.t, err)
+	header, _ := s.Group(0).Saved()
+	header.Unmerged = ""
+	must(m.t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Header: &header, Writes: writes}}}), s.Close()))
+}
+
+func TestNodesThatStartedOnAnAbandonedPlanJoinAnotherUnlessTwoHistoriesWouldMix(t *testing.T) {
+	a := newMachine(t, vfs.NewMem(), 1)
+	b, c := &machine{t, a.layout, vfs.NewMem(), t.TempDir()}, &machine{t, a.layout, vfs.NewMem(), t.TempDir()}
+	abandoned, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{b.survey("b"), c.survey("c")}, recovery.Choices{})
+	must(t, err)
+	for name, m := range map[string]*machine{"b": b, "c": c} {
+		_, err := abandoned.Apply(ctx, name, m.options())
+		must(t, err)
+		m.resume(abandoned, name)
+	}
+	plan := func(file *topology.Map) (*recovery.Plan, *recovery.Report, error) {
+		return recovery.NewPlan(file, []*recovery.Survey{a.survey("a"), b.survey("b"), c.survey("c")}, recovery.Choices{})
+	}
+
+	second, report, err := plan(a.layout)
+	must(t, err)
+	if len(second.Disks[0].Groups) != 1 || len(report.Groups[replica.Wounded]) != 1 {
+		t.Errorf("a must be a survivor, and the group has still lost two disks of three: %+v\n%s", second.Disks[0], report)
+	}
+	newer, err := topology.Parse([]byte(abandoned.Map))
+	must(t, err)
+	_, _, err = plan(newer)
+	refused(t, err, "use the file of the cluster before it, "+abandoned.From)
+
+	b.resume(abandoned, "b", replica.Write{Slot: "slot/0", Now: paxos.Decision(paxos.Proposal{Key: "later"})})
+	_, _, err = plan(a.layout)
+	refused(t, err, "may have voted in group 0 without the records of a")
+	b.spoil("MANIFEST")
+	_, _, err = plan(a.layout)
+	refused(t, err, "may have voted in group 0 without the records of a")
+}
+
+func TestAPlanIsNotAppliedWithoutTheDamagedFilesThatItCountedOn(t *testing.T) {
+	for _, part := range []string{"MANIFEST", ".sst"} {
+		m := newMachine(t, vfs.NewMem(), 1)
+		m.spoil(part)
+		plan, next := m.plan()
+		path := "/data/" + m.database()
+		must(t, m.disk.Rename(path, "/away"))
+		refused(t, m.apply(plan), "put back any file")
+		must(t, m.disk.Rename("/away", path))
+		must(t, m.apply(plan))
+		m.expectAll(next)
+	}
+}
+
+func TestDataThatWasRestoredOneLevelTooDeepIsNotTakenForEmpty(t *testing.T) {
+	m := newMachine(t, vfs.NewMem(), 1)
+	name := m.database()
+	must(t, errors.Join(m.disk.MkdirAll("/data/backup", 0o700), m.disk.Rename("/data/"+name, "/data/backup/"+name)))
+	_, err := recovery.Take(ctx, "a", m.options())
+	refused(t, err, "/data/backup is a data directory inside /data")
+}
+
+func TestAPlanKeepsTheChosenOfTwoIdentitiesThatWonWithOneKeyAndValue(t *testing.T) {
+	m := newMachine(t, vfs.NewMem(), 1)
+	win := func(owner string) paxos.Record {
+		return paxos.Decision(paxos.Proposal{Owner: owner, Key: "7", Value: "capture"})
+	}
+	twice := win("billing").Merge(win("refunds"))
+	s, err := m.open(m.layout)
+	must(t, err)
+	must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Writes: []replica.Write{{Slot: "twice", Now: twice}}}}}), s.Close()))
+
+	for _, choice := range admin.ConflictOf("twice", twice).Choices {
+		plan, _, err := recovery.NewPlan(m.layout, []*recovery.Survey{m.survey("a"), m.emptySurvey("b")}, recovery.Choices{Keep: []string{choice.ID}})
+		must(t, err)
+		if kept := plan.Kept["twice"].Proposal.Owner; kept != *choice.Owner {
+			t.Errorf("the id of the decision of %s keeps that of %q", *choice.Owner, kept)
+		}
+	}
+}
