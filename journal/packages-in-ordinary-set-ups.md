@@ -72,3 +72,4 @@ No snapshot of a JVM was tried. Nor were Windows, macOS, eventlet, or other vers
 
 - *A certificate always names its identity.* One from a firm's authority may get it from `access.yaml`, which the client cannot see. So the client asks a node, and states the answer in each request.
 - *New `SSLParameters` leave the JDK's defaults alone.* They name no version of TLS, and the JDK then falls back to HTTP/1.1 in silence. Every new story passed, and older ones caught it.
+- *A daemon thread may simply be left running at exit.* Under gevent 5 of 20 programs that ended with calls in flight crashed. With the thread ended first, none of 60 did.

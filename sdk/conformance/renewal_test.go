@@ -117,6 +117,20 @@ func TestARunningClientOutlivesTheRevocationOfItsEarlierToken(t *testing.T) {
 	}
 }
 
+// Such a client has had no chance to ask a node whose its token is.
+func TestANamelessTokenMayBeReplacedBeforeAClientsFirstCall(t *testing.T) {
+	f := startFirm(t)
+	renewed := rand.Text()
+	f.admit(t, renewed, f.tokenOf("other"))
+	forEach(t, clients, func(t *testing.T, name string) {
+		dir := t.TempDir()
+		d := f.driver(t, name, append(f.secretWith("revoked").mount(t, dir), f.pin())...)
+		d.read("").is(t, "Invalid") // so the client has been made, and has sent nothing
+		f.secretWith(renewed).mount(t, dir)
+		d.propose(name, "v").is(t, "won", "v")
+	})
+}
+
 // The first try wins, and its answer is lost. Under the identity that the file then names, the next try would lose.
 func TestACallKeepsItsIdentityThoughTheFileComesToNameAnother(t *testing.T) {
 	f := startFirm(t)

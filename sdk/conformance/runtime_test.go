@@ -28,6 +28,25 @@ for slot, propose in {"a": lambda slot: blocking.propose(slot, "v"), "b": lambda
 `)
 }
 
+func TestAPythonClientThatIsDroppedEndsItsThread(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
+import threading, time
+for i in range(10):
+    assert verdict.Client().propose(str(i), "v").won
+while threading.active_count() > 1:
+    time.sleep(0.05)
+`)
+}
+
+func TestPythonDoesNotReadEachCharacterOfANameAsASlot(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
+try:
+    raise SystemExit(f"it gave {verdict.Client().read_many('s/1')}")
+except verdict.Invalid:
+    pass
+`)
+}
+
 const underGevent = `
 import asyncio, gevent, os, time
 first, second = verdict.Client(), verdict.Client()
@@ -64,6 +83,22 @@ func TestPythonClientsWorkUnderGevent(t *testing.T) {
 		if said, err := commandWith(settings, "timeout", "60", filepath.Join(installed(t), "python/bin/python"), "-c", start+underGevent).CombinedOutput(); err != nil || strings.Contains(string(said), "Traceback") {
 			t.Errorf("%s%v: %s", start, err, said)
 		}
+	}
+}
+
+func TestAPythonProgramUnderGeventExitsCleanlyWithCallsInFlight(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	for range 12 {
+		c.runProgram(t, "python", `
+from gevent import monkey; monkey.patch_all(ssl=False)
+import gevent, os, random
+client = verdict.Client()
+def work():
+    for _ in range(25):
+        with gevent.Timeout(random.random() / 30, False):
+            client.propose(os.urandom(8).hex(), "v")
+gevent.joinall([gevent.spawn(work) for _ in range(30)], raise_error=True)
+`)
 	}
 }
 

@@ -39,6 +39,8 @@ export class Credentials {
   #authorities: string | undefined;
   #credential: Credential;
   #passedOver?: Credential;
+  /** No call has begun, so there is no identity to keep but one that the credential names. */
+  #unused = true;
   #readAt = performance.now();
 
   constructor(ca: string | undefined, credential: string | undefined) {
@@ -62,7 +64,8 @@ export class Credentials {
   }
 
   reloadIfDue(): void {
-    if (performance.now() >= this.#readAt + RELOAD_INTERVAL) this.reload();
+    if (this.#unused || performance.now() >= this.#readAt + RELOAD_INTERVAL) this.reload();
+    this.#unused = false;
   }
 
   /** Takes up each file by itself, so that one that is missing or half written holds up no other. */
@@ -76,8 +79,8 @@ export class Credentials {
     unlessUnreadable(() => this.#use(readAuthorities(this.#caFile), this.#credential));
     unlessUnreadable(() => {
       const renewed = readCredential(this.#credentialFile);
-      const isOurs = ['', this.cluster].includes(renewed.cluster) && ['', this.identity].includes(renewed.identity);
-      if (this.identity && isOurs && !renewed.token === !this.#credential.token) {
+      const isOurs = ['', this.cluster].includes(renewed.cluster) && (this.identity ? ['', this.identity].includes(renewed.identity) : this.#unused);
+      if (isOurs && !renewed.token === !this.#credential.token) {
         this.#use(this.#authorities, renewed);
       } else if (![this.#credential, this.#passedOver].some(known => isDeepStrictEqual(known, renewed))) {
         this.#passedOver = renewed;

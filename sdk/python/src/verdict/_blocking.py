@@ -1,11 +1,12 @@
 """The blocking client: an AsyncClient on a thread of its own."""
 import inspect
 import os
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
 
-from ._client import DEFAULT_TIMEOUT, AsyncClient, to_bytes
+from ._client import DEFAULT_TIMEOUT, AsyncClient, list_of_slots, to_bytes
 from ._once import Once
 from ._types import Abandon, Decision, Invalid, Listed, Outcome, Page, Proposal, Unavailable, VerdictError
 from ._worker import Worker
@@ -27,6 +28,7 @@ class Client:
     ) -> None:
         self._client = AsyncClient(endpoints, ca=ca, credential=credential, cluster=cluster)
         self._workers: dict[int, Worker] = {}  # by process: a fork inherits the sockets, but not the thread
+        weakref.finalize(self, _close_own, self._workers).atexit = False  # a handler at exit may still make calls
 
     @property
     def _worker(self) -> Worker:
@@ -63,7 +65,7 @@ class Client:
 
     def read_many(self, slots: Iterable[str], *, timeout: float = DEFAULT_TIMEOUT) -> list[bytes | VerdictError]:
         """Read in bulk. Each slot gets what `read` would return or raise, in order. See AsyncClient."""
-        listed = list(slots)
+        listed = list_of_slots(slots)
         return self._worker.run(lambda client: client.read_many(listed, timeout=timeout))
 
     def list_decisions(self, prefix: str, *, since: datetime | None = None, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Listed]:
@@ -109,3 +111,9 @@ class Client:
             return once.outcome() or worker.run(lambda _: once.follow())
         except Unavailable as closed:
             raise once.in_progress() from closed
+
+
+def _close_own(workers: dict[int, Worker]) -> None:
+    """End the thread and connections of a client that was dropped without being closed."""
+    if worker := workers.get(os.getpid()):
+        worker.close()

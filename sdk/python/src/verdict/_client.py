@@ -137,7 +137,7 @@ class AsyncClient:
 
     async def read_many(self, slots: Iterable[str], *, timeout: float = DEFAULT_TIMEOUT) -> list[bytes | VerdictError]:
         """Read in bulk. Each slot gets what `read` would return or raise, in order. The timeout is as in `propose_many`."""
-        checked = list(map(_name, slots))
+        checked = list(map(_name, list_of_slots(slots)))
         return (await run_batch(self._cluster, self._part_size, checked, _encode_read, _decode_read, timeout))[0]
 
     async def list_decisions(
@@ -236,6 +236,12 @@ def _proposal(given: Proposal | tuple[str, bytes | str]) -> Proposal:
     if not isinstance(given, (tuple, list)):  # a dict would be unpacked into its keys
         raise Invalid("give each proposal as a Proposal, or as a pair of slot and value")
     return Proposal(*given)
+
+
+def list_of_slots(slots: Iterable[str]) -> list[str]:
+    if isinstance(slots, str):  # each character would be taken for a name
+        raise Invalid("give the slots as a list, even if there is only one")
+    return list(slots)
 
 
 def _name(slot: str) -> str:

@@ -47,6 +47,7 @@ class Credentials:
         # If the credential names neither, a setting gives the cluster, and a node tells the identity.
         self.cluster, self.identity = self._credential.cluster, self._credential.identity
         self.tokens = [self._credential.token]  # the newest, and then the one before it, for nodes that have yet to hear of the newest
+        self._unused = True  # no call has begun, so there is no identity to keep but one that the credential names
         self._passed_over: _Credential | None = None
         self._read_at = monotonic()
 
@@ -54,8 +55,9 @@ class Credentials:
         return bool(self._credential_file) and not self.identity
 
     def reload_if_due(self) -> None:
-        if monotonic() >= self._read_at + _RELOAD_INTERVAL:
+        if self._unused or monotonic() >= self._read_at + _RELOAD_INTERVAL:
             self.reload()
+            self._unused = False
 
     def reload(self) -> None:
         """Take up each file by itself, so that one that is missing or half written holds up no other."""
@@ -67,8 +69,8 @@ class Credentials:
             self._use(_read_authorities(self._ca_file), self._credential)
         with contextlib.suppress(OSError, ValueError):
             new = _read_credential(self._credential_file)
-            is_ours = new.cluster in ("", self.cluster) and new.identity in ("", self.identity)
-            if self.identity and is_ours and bool(new.token) == bool(self._credential.token):
+            is_ours = new.cluster in ("", self.cluster) and (new.identity in ("", self.identity) if self.identity else self._unused)
+            if is_ours and bool(new.token) == bool(self._credential.token):
                 self._use(self._authorities, new)
             elif new not in (self._credential, self._passed_over):
                 self._passed_over = new

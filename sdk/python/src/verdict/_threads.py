@@ -3,10 +3,16 @@
 asyncio allows one running loop on each real thread. As a greenlet, a client's loop would keep any other from running, and would
 live on after a fork, reading the parent's connections.
 """
+import atexit
+import os
 import sys
 import threading
 from collections.abc import Callable
+from time import monotonic
 from typing import Any
+
+_EXIT_PATIENCE = 2.0  # seconds
+_running: dict[object, tuple[int, Callable[[], None]]] = {}  # for each thread under gevent: its process, and what ends it
 
 
 def _gevent() -> Any:
@@ -15,7 +21,7 @@ def _gevent() -> Any:
     return sys.modules["gevent"] if monkey and monkey.is_anything_patched() else None
 
 
-def start_thread(name: str, work: Callable[[], None]) -> None:
+def start_thread(name: str, work: Callable[[], None], stop: Callable[[], None] = lambda: None) -> None:
     """Start a thread that keeps no process alive."""
     if not (gevent := _gevent()):
         return threading.Thread(target=work, name=name, daemon=True).start()
@@ -25,8 +31,21 @@ def start_thread(name: str, work: Callable[[], None]) -> None:
             work()
         finally:
             gevent.get_hub().destroy(destroy_loop=True)  # each thread gets one, with descriptors of its own
+            del _running[run]
 
+    _running[run] = os.getpid(), stop
     gevent.monkey.get_original("_thread", "start_new_thread")(run, ())
+
+
+@atexit.register
+def _end_threads() -> None:
+    """A thread that still switches greenlets while Python shuts down can crash the process."""
+    deadline = monotonic() + _EXIT_PATIENCE
+    for thread, (process, stop) in list(_running.items()):
+        if process == os.getpid():
+            stop()
+            while thread in _running and monotonic() < deadline:
+                _gevent().monkey.get_original("time", "sleep")(0.005)
 
 
 class Latch:

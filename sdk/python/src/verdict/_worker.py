@@ -58,7 +58,7 @@ class Worker:
         if not next(_emptying(self._vacancy), False):
             return self._soon(self._take_jobs)
         try:
-            start_thread("verdict", self._serve)
+            start_thread("verdict", self._serve, self.close)
         except RuntimeError as error:
             self._retire(f"the client cannot start its thread: {error}")
 

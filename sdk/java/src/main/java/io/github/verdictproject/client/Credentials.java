@@ -45,6 +45,7 @@ final class Credentials {
   private List<X509Certificate> authorities;
   private Credential credential;
   private Credential passedOver;
+  private boolean unused = true; // no call has begun, so there is no identity to keep but one that the credential names
   private double readAt = Cluster.now();
 
   /** Either file may be null. */
@@ -69,8 +70,9 @@ final class Credentials {
   }
 
   void reloadIfDue() {
-    if (Cluster.now() >= readAt + RELOAD_INTERVAL) {
+    if (unused || Cluster.now() >= readAt + RELOAD_INTERVAL) {
       reload();
+      unused = false;
     }
   }
 
@@ -86,8 +88,8 @@ final class Credentials {
     unlessUnreadable(() -> use(readAuthorities(), credential));
     unlessUnreadable(() -> {
       Credential renewed = readCredential();
-      boolean isOurs = List.of("", cluster).contains(renewed.cluster) && List.of("", identity).contains(renewed.identity);
-      if (!identity.isEmpty() && isOurs && renewed.token.isEmpty() == credential.token.isEmpty()) {
+      boolean isOurs = List.of("", cluster).contains(renewed.cluster) && (identity.isEmpty() ? unused : List.of("", identity).contains(renewed.identity));
+      if (isOurs && renewed.token.isEmpty() == credential.token.isEmpty()) {
         use(authorities, renewed);
       } else if (!renewed.equals(credential) && !renewed.equals(passedOver)) {
         passedOver = renewed;
