@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -117,7 +119,7 @@ func TestANewHolderLearnsThatItsSpareHasVoted(t *testing.T) {
 }
 
 func TestAMachineWhoseSeatHasLeftAndReturnedWithoutItIsNoCurrentCopy(t *testing.T) {
-	c := startCluster(t, 3, 8)
+	c := startCluster(t, 3, 32)
 	goBack := c.useSpare(0)
 	c.ready(0, 1, 2)
 	add := topology.Change{Add: c.newcomer()}
@@ -131,32 +133,52 @@ func TestAMachineWhoseSeatHasLeftAndReturnedWithoutItIsNoCurrentCopy(t *testing.
 	c.stop(1)
 	c.wipe(1)
 	goBack()
-	c.start(1, 2, 0)
+	c.start(1, 2)
+	// The first machine soon learns the new map. So the empty disk has to lack nothing but its page by then.
+	c.stores(1, behind)
+	time.Sleep(500 * time.Millisecond)
+	c.start(0)
 	c.noRivalWins(2, "s", 32)
 	c.stores(0, behind)
 	c.stores(1, func(h replica.Header) bool { return !h.Joined })
 }
 
 func TestTwoRolledBackMachinesCopyTheLastHolderThoughItIsBehind(t *testing.T) {
-	const slots = 2000
-	c := startCluster(t, 5, 16)
+	heavy.Skip(t)
+	const slots = 12_000
+	prefix := strings.Repeat("s", 400) // so much that a catch-up could end before the copy does
+	c := startCluster(t, 5, 64)
 	c.stop(3, 4)
 	old := []*vfs.MemFS{c.snapshot(0), c.snapshot(1)}
-	c.decide(2, "s", slots)
+	c.decide(2, prefix, slots)
 	c.stop(0, 1, 2)
-	// After a start in the wrong directory, the real one counts as an old copy, though it lacks nothing.
-	whole := c.members[2].disk
-	c.wipe(2)
-	c.start(2)
+	// A spare machine claims the third node's seats, and never votes. The first is then behind, though it lacks nothing.
+	goBack := c.useSpare(2)
+	c.start(3)
+	c.stores(3, func(h replica.Header) bool {
+		return slices.ContainsFunc(h.Epoch[:], func(l replica.Incarnation) bool { return l.Count > 1 })
+	})
+	goBack()
+	c.start(2, 4)
 	c.stores(2, behind)
-	c.stop(2)
-	c.setDisk(2, whole)
 	for i, disk := range old {
 		c.setDisk(i, disk)
 		c.reboot(i)
 	}
-	c.start(2, 3, 4, 0, 1)
-	c.challenge(3, "s", slots)
+	c.start(0, 1)
+	last := c.members[2].Replicas().Status().Replicas
+	c.eventually(func() (waits error) {
+		for _, want := range last {
+			h := c.members[0].Stored(want.Group)
+			if h.Standing != replica.Current || h.Epoch[h.Seat].Count == 1 {
+				waits = fmt.Errorf("node 0 has not caught up in group %d", want.Group)
+			} else if got, _ := c.members[0].Replicas().StatusOf(want.Group); got.Records < want.Records {
+				t.Fatalf("node 0 has caught up in group %d with %d of %d records", want.Group, got.Records, want.Records)
+			}
+		}
+		return waits
+	})
+	c.challenge(3, prefix, slots)
 }
 
 func TestOfTwoMachinesThatRunAsOneNodeOneGivesWay(t *testing.T) {
