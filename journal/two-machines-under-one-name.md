@@ -61,6 +61,8 @@ Each row is one run of five processes with 200 groups, and a sixth under the fir
 ## Wrong guesses
 
 - *"The duel is between replicas."* It is between connections, so a back-off in the replica only made the recovery slow.
+- *"A machine that has yielded may dial nobody for as long as it has no link."* The table's last row was measured so. Three nodes that were each moved with a short overlap then never found each other
+  again after an outage. Now being dialled ends a yield, and so does a time that doubles from 4 s.
 - *"Any two claims of one count can tie."* Earlier releases let an empty disk vote in the count of the disk that it replaced. A node that was away through three such replacements would have
   brought back three old claims, and made a majority behind. Their boot ids are nearly all above the tie's, so they keep their old order.
 

@@ -4,8 +4,8 @@ import "time"
 
 // Two machines that run at once under one node's name take its links from each other, and fence each other in turn.
 // That is safe (replica/fence.go), but neither keeps its vote. So a node whose replica keeps being displaced drops
-// its links and waits to be dialled. The other machine then keeps the seats. If both machines do so, the one at the
-// address in the cluster's map gets them.
+// its links and waits to be dialled. Only the machine at the address in the cluster's map is, so that
+// machine keeps the seats, and the other tries ever more seldom.
 
 const (
 	// harmlessDisplacements is more than the forgotten claims that one machine hears of after losing its disk.

@@ -80,7 +80,7 @@ type Network struct {
 
 	nearest, farthest atomic.Int64 // the smoothed round trips to those neighbours
 	crowded           atomic.Int64 // the instant at which a link last had leastSmall in flight
-	yielded           atomic.Int64 // the instant of the last Yield, or 0
+	yielding          yielding
 
 	ctx     context.Context
 	cancel  context.CancelFunc

@@ -2,26 +2,37 @@ package peer
 
 import (
 	"errors"
+	"sync"
 	"time"
 )
 
 const (
-	// yieldInterval is the least time between two calls of Yield that take effect.
-	yieldInterval = 5 * time.Second
-	// yieldLasts is how long a node that has yielded dials no neighbour, even if some have dialled it.
-	yieldLasts = time.Minute
+	// firstYield is how long a node that has yielded dials no neighbour, unless it is dialled. That doubles with each
+	// further Yield of a node that has not been dialled, up to longestYield.
+	firstYield   = 4 * time.Second
+	longestYield = 24 * time.Hour
 )
 
 var errYielded = errors.New("another machine runs under this node's name, so this one waits to be dialled")
 
-// Yield ends every connection, and leaves it to the neighbours to dial. If two processes run as one node and both
-// yield, the process at the node's address gets the links. The other dials no neighbour for as long as it has none.
-// Yield does not block, and reports whether it took effect.
+// yielding is a node's last Yield.
+type yielding struct {
+	mu    sync.Mutex
+	at    time.Time
+	lasts time.Duration // 0 once the node has been dialled
+}
+
+// Yield ends every connection, and for a time leaves it to the neighbours to dial. Of two processes that run as one
+// node, only the one at the node's address is dialled. That one is at once as before, and the other stays away ever
+// longer. Yield does not block, and reports whether it took effect, which it does at most once in firstYield.
 func (n *Network) Yield() bool {
-	now, last := int64(n.now()), n.yielded.Load()
-	if last != 0 && time.Duration(now-last) < yieldInterval || !n.yielded.CompareAndSwap(last, now) {
+	y := &n.yielding
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	if time.Since(y.at) < firstYield {
 		return false
 	}
+	y.at, y.lasts = time.Now(), min(max(firstYield, 2*y.lasts), longestYield)
 	go func() {
 		for _, r := range n.all() {
 			r.links[Urgent].reset(errYielded)
@@ -30,21 +41,23 @@ func (n *Network) Yield() bool {
 	return true
 }
 
-// dialUnlessYielded is dial for a link.
-func (l *link) dialUnlessYielded() (*conn, error) {
-	n := l.network
-	if at := n.yielded.Load(); at != 0 && l.steady.Load() && (time.Duration(int64(n.now())-at) < yieldLasts || !n.hasNeighbour()) {
-		return nil, errYielded
-	}
-	return n.dial(l.remote, l.lane)
+// end notes that another node has dialled this process, which is therefore at its node's address.
+func (y *yielding) end() {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.lasts = 0
 }
 
-// hasNeighbour reports whether any neighbour is connected.
-func (n *Network) hasNeighbour() bool {
-	for _, r := range n.all() {
-		if r.state() == up && r.links[Urgent].steady.Load() {
-			return true
-		}
+func (y *yielding) holds() bool {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	return time.Since(y.at) < y.lasts
+}
+
+// dialUnlessYielded is dial for a link.
+func (l *link) dialUnlessYielded() (*conn, error) {
+	if l.steady.Load() && l.network.yielding.holds() {
+		return nil, errYielded
 	}
-	return false
+	return l.network.dial(l.remote, l.lane)
 }
