@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,7 +63,7 @@ func (c *Client) ReadMany(ctx context.Context, slots []string) []Answer {
 type batch struct {
 	client     *Client
 	began      time.Time
-	answeredAt atomic.Int64 // when a call was last answered, as a time.Duration since began
+	answeredAt atomic.Int64 // when one of its calls, or one ahead of them, was last answered, as a time.Duration since began
 }
 
 func (c *Client) runBatch(ctx context.Context, size int, requestAt func(i int) stream.Call) []Answer {
@@ -107,11 +108,18 @@ func (b *batch) do(ctx context.Context, request stream.Call) Answer {
 	return Answer{Decision: Decision{Value: []byte(call.reply.Value), Won: call.reply.Outcome == stream.Won}}
 }
 
-// giveUpIfStuck ends a call that has had its DefaultTimeout, if its group is out of reach or the whole batch stands still.
+// giveUpIfStuck ends a call that has had its DefaultTimeout, unless it is only waiting for room while other calls are
+// answered. Those may be of another batch: the client's older calls go first.
 func (b *batch) giveUpIfStuck(call *call) {
-	b.client.mu.Lock()
-	defer b.client.mu.Unlock()
-	outOfReach := errors.Is(call.cause, errRefused) || call.backedOff && !errors.Is(call.cause, ErrOverloaded)
+	c := b.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shed := errors.Is(call.cause, ErrOverloaded)
+	outOfReach := errors.Is(call.cause, errRefused) || call.backedOff && !shed
+	inLine := shed || slices.ContainsFunc(call.attempts, func(a *attempt) bool { return !a.withdrawn() && a.link.connected() })
+	if inLine && !outOfReach {
+		b.answeredAt.Store(int64(max(c.answeredAt.Sub(b.began), 0)))
+	}
 	if outOfReach || b.silence() >= DefaultTimeout/2 {
 		call.giveUp(context.DeadlineExceeded)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,20 @@ func TestABatchThatTakesManyTimeoutsCompletes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABatchWaitsItsTurnBehindAnother(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(behaviour{cost: 30 * time.Millisecond, distance: time.Millisecond})
+		var first sync.WaitGroup
+		first.Go(func() { s.proposeMany(t.Context(), batchWidth) })
+		defer first.Wait()
+		time.Sleep(time.Second)
+		began := time.Now()
+		if answer := s.ProposeMany(t.Context(), []Proposal{{Slot: "second"}})[0]; !answer.Won || time.Since(began) < DefaultTimeout {
+			t.Errorf("got %+v after %v", answer, time.Since(began))
+		}
+	})
 }
 
 func TestALargeBatchEndsSoonInAnOutage(t *testing.T) {

@@ -155,7 +155,7 @@ func (call *call) fail(a *attempt, cause error) {
 
 // answer ends the call with the reply to one of its attempts.
 func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
-	a.call = nil
+	a.call, call.client.answeredAt = nil, now
 	switch reply.Outcome {
 	case stream.Invalid:
 		call.end(stream.Reply{}, because(ErrInvalid, errors.New(reply.Value)))

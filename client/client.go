@@ -46,7 +46,8 @@ type Client struct {
 	mapAskedAt  time.Time
 	latency     latency // of all nodes
 	backoffs    map[int]*backoff
-	calls       uint64 // begun so far
+	calls       uint64    // begun so far
+	answeredAt  time.Time // when a node last answered one
 }
 
 // Option configures a Client.
