@@ -2,10 +2,13 @@ package proxy
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/client"
@@ -23,6 +26,8 @@ type backend struct {
 	memory   *reservation
 	deadline time.Time // a node's, for all that the request needs besides its upload and its wait
 	upload   *server.Upload
+	paced    bool           // see [server.MayBePaced]
+	answered *atomic.Uint64 // counts the answered calls of all the proxy's batches
 }
 
 func (b backend) ping(ctx context.Context) error {
@@ -66,29 +71,62 @@ func (b backend) do(ctx context.Context, req node.Request) (node.Result, *server
 	return node.Result{Outcome: outcome, Value: string(value)}, nil
 }
 
-// DoAll implements [server.Backend]. A rate limit may hold a batch back for long, so its calls share no fixed deadline.
-// They end once none of them has been answered for as long as one call may take.
+// DoAll implements [server.Backend]. A rate limit may hold a batch back for long, so its calls share no fixed deadline,
+// unless its caller declines pacing. A batch that has only been queueing behind others tries again while those move.
 func (b backend) DoAll(ctx context.Context, reqs []node.Request) []server.Answer {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(time.Until(b.deadline.Add(b.upload.Took())), cancel)
-	defer silence.Stop()
-	b.deadline = time.Now().Add(time.Duration(len(reqs)) * mesh.Deadline)
 	answers := make([]server.Answer, len(reqs))
-	var calls sync.WaitGroup
-	for i, req := range reqs {
+	var open []int
+	for i := range reqs {
+		if reqs[i].Propose && reqs[i].Proposal.Key == "" {
+			reqs[i].Proposal.Key = rand.Text() // so that no try loses to an earlier one
+		}
 		if b.memory.grow(callBytes) {
-			calls.Go(func() {
-				if answers[i].Result, answers[i].Problem = b.do(ctx, req); answers[i].Problem == nil {
-					silence.Reset(mesh.Deadline)
-				}
-			})
+			open = append(open, i)
 		} else {
 			answers[i].Problem = errBusy
 		}
 	}
+	patience := time.Until(b.deadline.Add(b.upload.Took()))
+	if b.deadline = time.Now().Add(patience); b.paced {
+		b.deadline = time.Now().Add(server.MaxPacing)
+	}
+	crowdedOut := func(i int) bool { return answers[i].Problem.Status == http.StatusTooManyRequests }
+	for ; ; patience = mesh.Deadline {
+		before := b.answered.Load()
+		b.tryAll(ctx, reqs, open, answers, patience)
+		open = slices.DeleteFunc(open, func(i int) bool { return !isWorthRetrying(answers[i].Problem) })
+		if !b.paced || ctx.Err() != nil || time.Now().After(b.deadline) || b.answered.Load() == before || !slices.ContainsFunc(open, crowdedOut) {
+			return answers
+		}
+	}
+}
+
+// isWorthRetrying is false of errBusy, since the batch itself holds the memory that is lacking.
+func isWorthRetrying(p *server.Problem) bool {
+	return p != nil && p != errBusy && (p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable)
+}
+
+// tryAll makes the open calls of a batch. It ends them if none is answered within patience, or after that for as long
+// as one call may take.
+func (b backend) tryAll(ctx context.Context, reqs []node.Request, open []int, answers []server.Answer, patience time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(patience, cancel)
+	defer silence.Stop()
+	var calls sync.WaitGroup
+	for _, i := range open {
+		calls.Go(func() {
+			result, problem := b.do(ctx, reqs[i])
+			if problem == nil {
+				b.answered.Add(1)
+				silence.Reset(mesh.Deadline)
+			} else if problem.Status == http.StatusForbidden && answers[i].Problem != nil {
+				return // a 403 would say that nothing has changed, but the earlier try may still win
+			}
+			answers[i] = server.Answer{Result: result, Problem: problem}
+		})
+	}
 	calls.Wait()
-	return answers
 }
 
 func (b backend) ask(ctx context.Context, req node.Request) (node.Outcome, []byte, error) {

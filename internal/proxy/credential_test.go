@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -151,16 +152,38 @@ func TestARetryWinsAgainAfterTheCredentialHasBecomeAnotherIdentitys(t *testing.T
 	direct.expect(401, "billing-2", "PUT", "/v1/slots/s", "v", key, "k", "Authorization", "Bearer "+second.Token(), access.IdentityHeader, "billing")
 }
 
-func TestABatchOverItsRateLimitCompletesThroughTheProxy(t *testing.T) {
+func batchOf(prefix string, size int) string {
+	calls := make([]string, size)
+	for i := range calls {
+		calls[i] = fmt.Sprintf(`{"propose": {"slot": "%s%d", "value": "v"}}`, prefix, i)
+	}
+	return `{"calls": [` + strings.Join(calls, ",") + `]}`
+}
+
+func TestBatchesOverTheirRateLimitCompleteThroughTheProxy(t *testing.T) {
 	o := startTenant(t)
 	file, _ := o.issue("limited", "--rate", "50")
-	calls := make([]string, 500)
-	for i := range calls {
-		calls[i] = fmt.Sprintf(`{"propose": {"slot": "%d", "value": "v"}}`, i)
+	const size = 500
+	sidecar := o.startProxy(file)
+	var batches sync.WaitGroup
+	for _, prefix := range []string{"a", "b", "c"} {
+		batches.Go(func() {
+			_, answer := sidecar.ask("POST", "/v2/batch", batchOf(prefix, size))
+			if won := strings.Count(answer, `"won":true`); won != size {
+				t.Errorf("%d of %d won in batch %s", won, size, prefix)
+			}
+		})
+		time.Sleep(100 * time.Millisecond) // so that each queues behind the whole of the last
 	}
-	_, answer := o.startProxy(file).ask("POST", "/v2/batch", `{"calls": [`+strings.Join(calls, ",")+`]}`)
-	if won := strings.Count(answer, `"won":true`); won != len(calls) {
-		t.Errorf("%d of %d won", won, len(calls))
+	batches.Wait()
+}
+
+func TestTheProxyDoesNotHoldABatchThatDeclinesPacing(t *testing.T) {
+	o := startTenant(t)
+	file, _ := o.issue("limited", "--rate", "5")
+	_, answer := o.startProxy(file).ask("POST", "/v2/batch", batchOf("", 400), "Prefer", "wait=0")
+	if !strings.Contains(answer, `"won":true`) || !strings.Contains(answer, `"status":429`) {
+		t.Errorf("want some wins and some refusals; got %.300s", answer)
 	}
 }
 

@@ -98,7 +98,7 @@ func listenUnix(path string) (net.Listener, error) {
 
 // Serve answers callers until ctx ends. Calls in progress are then given time to finish.
 func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
-	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx}}
+	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx, answered: new(atomic.Uint64)}}
 	go func() { _ = backend{client: c, deadline: time.Now().Add(mesh.Deadline)}.ping(ctx) }() // so that the first caller finds the client connected
 	// A caller of HTTP/1.1 dials just when answers are late, and growing the table of descriptors then stalls them all.
 	socket.MakeRoom()
@@ -118,6 +118,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	}
 	b := p.backend
 	b.deadline, b.upload = (&node.Request{Arrived: arrived}).DeadlineFrom(time.Now()), upload
+	b.paced = server.MayBePaced(r)
 	w = namingWriter{w, b.client}
 	if problem := b.checkCluster(r); problem != nil {
 		problem.ServeHTTP(w, r)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
@@ -20,16 +21,20 @@ const (
 	// maxPacedBatches is how many batches of one identity may wait at a node, each holding its memory. The calls of
 	// any more are delayed or refused as single calls are.
 	maxPacedBatches = 64
-	// maxPacing is how long a batch is paced if its caller has stated no timeout.
-	maxPacing = 20 * time.Minute
+	// MaxPacing is how long a batch is paced if its caller has stated no timeout.
+	MaxPacing = 20 * time.Minute
 	// answerMargin is kept of a caller's timeout, for the last slice to be decided and the answer to arrive.
 	answerMargin = 500 * time.Millisecond
 )
 
+// MayBePaced reports whether a batch may be held for as long as its calls need. The client packages decline that and
+// pace their batches themselves, since to them a request that is held looks like a frozen node.
+func MayBePaced(r *http.Request) bool { return !slices.Contains(r.Header["Prefer"], "wait=0") }
+
 // submitAll takes a batch's requests to the node, at their identity's pace. It calls done once for each.
 func (g *gate) submitAll(ctx context.Context, reqs []node.Request, done func(i int, _ node.Result, _ *Problem)) {
 	x := exchangeOf(ctx)
-	if id := x.identity; id != nil && id.Rate > 0 && !slices.Contains(x.request.Header["Prefer"], "wait=0") {
+	if id := x.identity; id != nil && id.Rate > 0 && MayBePaced(&x.request) {
 		tenant := g.tenants.of(id)
 		defer tenant.pacedBatches.Add(-1)
 		if tenant.pacedBatches.Add(1) <= maxPacedBatches {
@@ -46,7 +51,7 @@ func (g *gate) submitAll(ctx context.Context, reqs []node.Request, done func(i i
 }
 
 func (g *gate) submitPaced(ctx context.Context, tenant *tenant, reqs []node.Request, done func(i int, _ node.Result, _ *Problem)) {
-	x, allowed := exchangeOf(ctx), maxPacing
+	x, allowed := exchangeOf(ctx), MaxPacing
 	if deadline, stated := ctx.Deadline(); stated {
 		left := time.Until(deadline)
 		allowed = min(allowed, max(left-answerMargin, left/2))
