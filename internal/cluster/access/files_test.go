@@ -8,11 +8,13 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math/big"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -99,6 +101,8 @@ func TestCertificatesAreReadAsOtherAuthoritiesWriteThem(t *testing.T) {
 		"text between": func(b ...string) string { return "Bag Attributes\n" + strings.Join(b, "\n\nsubject=CN = x\n") },
 		"CRLF":         func(b ...string) string { return strings.ReplaceAll(strings.Join(b, ""), "\n", "\r\n") },
 		"CR":           func(b ...string) string { return strings.ReplaceAll(strings.Join(b, ""), "\n", "\r") },
+		"indented":     func(b ...string) string { return strings.ReplaceAll("\n"+strings.Join(b, ""), "\n", "\n    ") },
+		"one line":     func(b ...string) string { return strings.ReplaceAll(strings.Join(b, ""), "\n", " ") },
 		"a mark each":  func(b ...string) string { return "\uFEFF" + strings.Join(b, "\uFEFF") },
 		"no line ends": func(b ...string) string {
 			return strings.ReplaceAll(strings.TrimSpace(strings.Join(b, "")), "-\n-", "--")
@@ -132,6 +136,31 @@ func TestCertificatesAreReadAsOtherAuthoritiesWriteThem(t *testing.T) {
 					t.Errorf("%s, %T, %s: %v", name, key, file, err)
 				}
 			}
+		}
+	}
+}
+
+func TestAFingerprintRevokesACertificateThatSharesItsSerialNumberWithItsIssuer(t *testing.T) {
+	root, _ := firm()
+	issuer := root.sign("issuer", x509.Certificate{IsCA: true, SerialNumber: big.NewInt(0x1000)}, nil)
+	template := naming(1, clientRole, "billing")
+	kept, node := issuer.sign("", template, nil), issuer.sign("", naming(1, nodeRole, "a"), nil)
+	template.SerialNumber = issuer.SerialNumber
+	stolen := issuer.sign("", template, nil)
+	revoking := func(entry string) (*Guard, error) {
+		return NewGuard(folder(t, map[string]string{
+			CAFile:       root.certificatePEM(),
+			"node-a.pem": node.certificatePEM() + issuer.certificatePEM() + node.keyPEM(),
+			AccessFile:   "revoked: [" + entry + "]\nidentities: {billing: }",
+		}), topology.ClusterID{1}, "a")
+	}
+	if _, err := revoking("1000"); err == nil || !strings.Contains(err.Error(), "CN=issuer") || !strings.Contains(err.Error(), "fingerprint") {
+		t.Errorf("the serial number gives %v", err)
+	}
+	guard := ok(revoking(strings.ReplaceAll(fmt.Sprintf("% X", sha256.Sum256(stolen.Raw)), " ", ":")))
+	for c, valid := range map[*x509.Certificate]bool{kept.Certificate: true, stolen.Certificate: false} {
+		if _, err := guard.Identify("", NewChain([]*x509.Certificate{c, issuer.Certificate})); valid != (err == nil) {
+			t.Errorf("the certificate %X gives %v", c.SerialNumber, err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,7 +19,7 @@ import (
 
 // Reading certificates and keys, as "verdict certs", cert-manager, openssl and other authorities write them.
 
-const pemBegin = "-----BEGIN "
+var pemBoundary = regexp.MustCompile(`\s*(-----(?:BEGIN|END) [^-\n]+-----)\s*`)
 
 var (
 	errNotPEM = errors.New("it holds no certificate in PEM; convert one in DER with 'openssl x509 -inform der', " +
@@ -28,10 +29,10 @@ var (
 )
 
 // pemBlocks ignores whatever stands between the blocks. It also takes files that were joined with no line end between
-// them, or with a byte order mark each.
+// them, or with a byte order mark each, and blocks that were indented or folded into one line, as YAML does.
 func pemBlocks(file []byte) (blocks []*pem.Block) {
 	file = bytes.ReplaceAll(file, []byte("\uFEFF"), nil)
-	file = bytes.ReplaceAll(file, []byte(pemBegin), []byte("\n"+pemBegin))
+	file = pemBoundary.ReplaceAll(file, []byte("\n$1\n"))
 	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
 		blocks = append(blocks, block)
 	}

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/big"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"sync"
 	"time"
 
@@ -122,10 +122,14 @@ func (c *Client) refuseRevoked(path string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	listed := func(entry *big.Int) bool {
+		_, is := revoked.Load(entry.String())
+		return is
+	}
 	check := func(state tls.ConnectionState) error {
-		for _, c := range slices.Concat(state.VerifiedChains...) {
-			if _, is := revoked.Load(c.SerialNumber.String()); is {
-				return fmt.Errorf("its certificate is revoked in %s", path)
+		for _, chain := range state.VerifiedChains {
+			if err := checkRevocation(chain, listed); err != nil {
+				return fmt.Errorf("%s refuses the node: %w", path, err)
 			}
 		}
 		return nil
