@@ -42,11 +42,12 @@ func (a action) loseMajority() {
 	}
 	a.say(lost, "lose-majority", how, "away:", names(away))
 	a.killAll(slices.Concat(lost, away))
+	real := map[*machine]*inode{}
 	for _, m := range lost {
 		if how == "unmounted" {
 			m.counter.root, m.system.root = newDirectory(), newDirectory()
 		}
-		if m.harm = m.harm.and(harm{lossy: true}); how != "damaged" {
+		if m.harm, real[m] = m.harm.and(harm{lossy: true}), m.data.root; how != "damaged" {
 			m.data.root = newDirectory()
 			continue
 		}
@@ -61,7 +62,9 @@ func (a action) loseMajority() {
 	a.strike("wipe", lost...)
 	a.restoreService(a.allBut(away))
 	a.expectRefusal(lost)
-	a.recoverCluster(away, how == "damaged")
+	if how == "damaged" || !a.recoverRealDisks(real) {
+		a.recoverCluster(away, how == "damaged")
+	}
 }
 
 // expectRefusal asks for every slot again. No machine may become ready that sits in a group of which a majority is lost.

@@ -99,15 +99,18 @@ func (a action) bringOldDisksBack(all []*machine) {
 }
 
 // startAllSpoilt has every machine start on what spoil leaves it. None may become ready.
+// If the real files turn up afterwards, they are copies, as when a cluster has moved.
 func (a action) startAllSpoilt(spoil func()) {
-	all := a.members()
+	all, real := a.members(), map[*machine]*inode{}
 	a.killAll(all)
 	for _, m := range all {
-		m.harm = m.harm.and(harm{lossy: true})
+		m.harm, real[m] = m.harm.and(harm{lossy: true}), m.data.root.copy(true)
 	}
 	spoil()
 	a.strike("wipe", all...)
 	a.restoreService(all)
 	a.expectRefusal(all)
-	a.recoverCluster(nil, false)
+	if !a.recoverRealDisks(real) {
+		a.recoverCluster(nil, false)
+	}
 }

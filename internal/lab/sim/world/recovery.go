@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -20,16 +22,31 @@ import (
 // What "verdict recover" does, after a step from which the cluster cannot come back by itself. The record of requests
 // belongs to the old cluster, whose nodes it sees as killed for good. So the new cluster is judged here.
 
+// recoverRealDisks reports whether the data directories that seemed lost turn up again, as they do in half of the seeds:
+// a volume was not mounted, or a path was mistyped. If so it recovers the cluster from them, which must lose nothing.
+func (a action) recoverRealDisks(real map[*machine]*inode) bool {
+	if hook.Random("real disks").IntN(2) == 0 {
+		return false
+	}
+	a.say(a.members(), "real-disks-return")
+	a.killAll(a.members())
+	for _, m := range a.members() {
+		m.data.root = cmp.Or(real[m], m.data.root)
+	}
+	a.recoverCluster(nil, true)
+	return true
+}
+
 // recoverCluster recovers every member's disk, except those of the machines that are away. Those join empty.
-// If salvaged is set, the disks that were lost are only damaged, and every decision must come back.
-func (a action) recoverCluster(away []*machine, salvaged bool) {
+// If whole is set, every record is still on some disk, perhaps in damaged files, and every decision must come back.
+func (a action) recoverCluster(away []*machine, whole bool) {
 	surveyed := a.allBut(away)
 	a.say(surveyed, "recover")
 	a.killAll(a.members())
 	a.endCalls()
 	a.await(100*time.Millisecond, func() bool { return a.busy == 0 })
 	for _, s := range a.slots {
-		s.told = s.told && (salvaged || slices.ContainsFunc(surveyed, func(m *machine) bool {
+		s.told = s.told && (whole || slices.ContainsFunc(surveyed, func(m *machine) bool {
 			held := m.replicas[s.group]
 			return held != nil && held.root == m.data.root && held.records[s.name].Decided
 		}))
