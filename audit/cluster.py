@@ -153,6 +153,17 @@ class Cluster:
         for recorder in self.recorders:
             recorder.terminate()
 
+    def end_records_unread(self) -> None:
+        """Ends the load on a cluster that rightly refuses until it is recovered. Its nodes cannot become ready, or be read back, so the
+        recorders' own findings are dropped. Their requests stay, and judge() holds those to an export of the recovered cluster."""
+        for recorder in self.recorders:
+            recorder.terminate()
+        for i, recorder in enumerate(self.recorders, 1):
+            recorder.wait()
+            *requests, last = Path(f"record.{i}").read_bytes().splitlines()
+            summary = {**json.loads(last)["summary"], "Findings": {}}
+            Path(f"record.{i}").write_bytes(b"\n".join([*requests, json.dumps({"summary": summary}).encode()]))
+
     def judge(self):
         for recorder in self.recorders:
             recorder.wait()

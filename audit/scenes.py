@@ -85,25 +85,31 @@ def all_five_without_their_disks(backup):
     """All five reboot onto copies of a backup, or with their volumes not mounted. Later the cluster is recovered from their real disks."""
     c = Cluster()
     everyone = c.members
+    c.record(rate=1000)
+    time.sleep(3)
     if backup:
         c.pause(*everyone)
         for i in everyone:
             shutil.copytree(f"data.{i}", f"data.{i}.backup")
         c.resume(*everyone)
     decide(c, 0, SLOTS, b"first")
+    time.sleep(4)
     c.reboot(*everyone)
-    for i in everyone:
-        os.rename(f"data.{i}", f"data.{i}.real")
-        if backup:
-            shutil.copytree(f"data.{i}.backup", f"data.{i}")
+    with c.fault("wipe", *everyone):
+        for i in everyone:
+            os.rename(f"data.{i}", f"data.{i}.real")
+            if backup:
+                shutil.copytree(f"data.{i}.backup", f"data.{i}")
     c.start(*everyone)
     time.sleep(7)
     probe("five disks that were all emptied or restored do not vote", refuses(c) and not any(map(c.ready, everyone)))
+    c.end_records_unread()
     c.reboot(*everyone)
     for i in everyone:
         shutil.rmtree(f"data.{i}", ignore_errors=True)
         os.rename(f"data.{i}.real", f"data.{i}")
     recover(c)
+    c.judge()
 
 
 def reboot_during_a_change(size):
@@ -175,19 +181,25 @@ def upgrade():
 def mistyped_data():
     """P47: the three that alone hold some decisions run on empty directories. The cluster is then recovered from all five real ones."""
     c, three = Cluster(), (0, 1, 2)
+    c.record(rate=1000, recorders=2)
+    time.sleep(3)
     c.kill(3, 4)
     decide(c, 0, SLOTS, b"first")
+    time.sleep(3)
     c.kill(*three)
-    for i in three:
-        os.rename(f"data.{i}", f"data.{i}.real")
+    with c.fault("wipe", *three):
+        for i in three:
+            os.rename(f"data.{i}", f"data.{i}.real")
     c.start(*c.members)
     time.sleep(5)
     probe("three empty disks do not vote", refuses(c) and not any(map(c.ready, three)))
+    c.end_records_unread()
     c.kill(*three)
     for i in three:
         shutil.rmtree(f"data.{i}")
         os.rename(f"data.{i}.real", f"data.{i}")
     recover(c)
+    c.judge()
 
 
 def interrupted_changes():
@@ -395,14 +407,14 @@ ALL = "--clients", "all"
 SCENES = {
     # The faults behind wrong answers, losses and halts that have been found.
     "restored-with-its-counter.all": ("safety", restored_with_its_counter),
-    "all-five-restored": ("safety", partial(all_five_without_their_disks, backup=True)),
-    "all-five-unmounted": ("safety", partial(all_five_without_their_disks, backup=False)),
+    "all-five-restored.all": ("safety", partial(all_five_without_their_disks, backup=True)),
+    "all-five-unmounted.all": ("safety", partial(all_five_without_their_disks, backup=False)),
     "two-rollbacks-long-pause.all": ("safety", partial(chaos, AUDIT / "two-rollbacks-long-pause.json", *ALL)),
     "reboot-during-add.all": ("safety", partial(reboot_during_a_change, 5)),
     "reboot-during-replace.all": ("safety", partial(reboot_during_a_change, 3)),
     **{f"{name}.all": ("safety", partial(chaos, name, *ALL)) for name in ("old-disk", "rolled-back-machine", "blackout", "bad-blocks")},
     "upgrade.all": ("safety", upgrade),
-    "mistyped-data": ("safety", mistyped_data),
+    "mistyped-data.all": ("safety", mistyped_data),
     "interrupted-changes.all": ("safety", interrupted_changes),
     "clock-jumps.all": ("safety", clock_jumps),
     "fresh-seed.all": ("safety", lambda: chaos("--seed", os.environ["FRESH_SEED"], "--rate", 3000, *ALL)),
