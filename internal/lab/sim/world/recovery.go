@@ -97,8 +97,8 @@ func (a action) applyPlan(machines []*machine, rebooted map[*machine]bool, shaky
 	}
 	surveys := make([]*recovery.Survey, len(machines))
 	for i, m := range machines {
-		err := <-a.command(m, func() (err error) { surveys[i], err = recovery.Take(ctx, m.name, options(m)); return err })
-		if a.world.kill(m); err != nil {
+		survey := func() (err error) { surveys[i], err = recovery.Take(ctx, m.name, options(m)); return err }
+		if err := a.runPastOutage(m, "survey", survey); err != nil {
 			return nil, err
 		}
 	}
@@ -116,12 +116,28 @@ func (a action) applyPlan(machines []*machine, rebooted map[*machine]bool, shaky
 			}
 			a.world.kill(m)
 		}
-		err := <-a.command(m, apply)
-		if a.world.kill(m); err != nil {
+		if err := a.runPastOutage(m, "apply", apply); err != nil {
 			return nil, fmt.Errorf("node %s: %w", m.name, err)
 		}
 	}
 	return topology.Parse([]byte(plan.Map))
+}
+
+// runPastOutage runs a step of the recovery. In a third of the seeds, the files that were set aside cannot be read at
+// first. The step may then fail, and is repeated. If it succeeds, it must not have taken those files for empty.
+func (w *world) runPastOutage(m *machine, step string, f func() error) error {
+	if hook.Random("outage in "+step).IntN(3) == 0 {
+		const outage = 10 * time.Second
+		m.data.failReads(outage, func(f *file) bool { return strings.Contains(f.name, "damaged-") })
+		err := <-w.command(m, f)
+		if w.kill(m); err == nil {
+			m.data.failReads(0, nil)
+			return nil
+		}
+		time.Sleep(outage)
+	}
+	defer w.kill(m)
+	return <-w.command(m, f)
 }
 
 // command runs f as the machine's process, which the caller must kill.
