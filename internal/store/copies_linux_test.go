@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,14 +130,16 @@ func TestABackupThatIsSomeSecondsOldShowsHoweverItIsWrittenOverTheFiles(t *testi
 	for name, restore := range map[string]string{"dd": writeOver, "cp": "cp -a backup/. live", "rsync": "rsync -ac --inplace --delete backup/ live"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newMachine(t, t.TempDir())
-			m.backUp()
-			m.decide(10, 11)
-			m.OutwaitProgressName()
-			must(t, m.CloseAsIfKilled())
-			m.sh(restore + "; chown -R $(id -u) live")
-			m.open().expectEvidence(0, replica.Behind)
-			m.expectOneSeal()
+			synctest.Test(t, func(t *testing.T) {
+				m := newMachine(t, t.TempDir())
+				m.backUp()
+				time.Sleep(10 * time.Second) // so that the next commit itself renames the progress file
+				m.decide(10, 11)
+				must(t, m.CloseAsIfKilled())
+				m.sh(restore + "; chown -R $(id -u) live")
+				m.open().expectEvidence(0, replica.Behind)
+				m.expectOneSeal()
+			})
 		})
 	}
 }

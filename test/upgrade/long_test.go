@@ -3,6 +3,7 @@
 package upgrade
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -52,6 +53,7 @@ func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
 			t.Run("under load until "+signal.String(), func(t *testing.T) { upgradeUnderLoad(t, binary, signal) })
 		}
 		t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary) })
+		t.Run("old callers", func(t *testing.T) { keepOldCallers(t, binary) })
 	})
 }
 
@@ -105,4 +107,28 @@ func upgradeOneNode(t *testing.T, binary string) {
 	c.end(syscall.SIGKILL, "a")
 	c.binary = localtest.Binary(t)
 	c.expectUpgrade()
+}
+
+// keepOldCallers upgrades only the nodes. The old release's commands call them through its Go client.
+func keepOldCallers(t *testing.T, binary string) {
+	c := newCluster(t, binary)
+	c.found(false)
+	c.run("propose", "--key", "k", "before", "old")
+	c.end(syscall.SIGTERM, "abc")
+	c.binary = localtest.Binary(t)
+	c.start("abc")
+	c.awaitReady("abc")
+
+	c.binary = binary
+	c.run("propose", "--key", "k", "after", "new")
+	for slot, value := range map[string]string{"before": "old", "after": "new"} {
+		told, err := c.try('a', "propose", slot, "rival")
+		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 3 || strings.TrimSpace(told) != value {
+			t.Errorf("a rival for %s is told %q, with %v", slot, told, err)
+		}
+		if told := c.run("read", slot); strings.TrimSpace(told) != value {
+			t.Errorf("%s is read as %q", slot, told)
+		}
+		c.run("propose", "--key", "k", slot, value)
+	}
 }
