@@ -60,7 +60,10 @@ def rivals(c):
 
 
 def refuses(c):
-    return all(status == 503 or (status, body) == (200, b"first") for status, body in rivals(c))
+    others = {told for told in rivals(c) if told[0] != 503 and told != (200, b"first")}
+    if others:
+        print("neither a refusal nor the decision:", others, file=sys.stderr)
+    return not others
 
 
 def recover(c, *options):
