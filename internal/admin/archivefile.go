@@ -111,6 +111,8 @@ func (f *framing) next(text []byte) (isDecision bool, err error) {
 		return false, errCutShort
 	case found.Kind == header:
 		f.open, f.lines = true, 0
+	case found.Kind != trailer && bytes.HasPrefix(text, []byte(`{"verdict_export"`)):
+		return false, errors.New("the header or trailer has been edited, or does not end with a line feed: use the file as it was exported")
 	case found.Kind != trailer:
 		f.lines++
 		return true, nil
