@@ -9,6 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -60,7 +61,7 @@ func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (appl
 		return false, err
 	}
 	w := &writer{db: db, survives: p.Disks[i].Groups, found: map[uint32]Records{}}
-	if err = dir.Salvage(ctx, store.State{}, w.merge); err == nil {
+	if err = errors.Join(p.Disks[i].noteResumed(db, p.From), dir.Salvage(ctx, store.State{}, w.merge)); err == nil {
 		err = p.write(w, layout, self.ID)
 	}
 	if err := errors.Join(err, db.Close()); err != nil {
@@ -99,6 +100,17 @@ func (d Disk) shortfall(ctx context.Context, dir *store.Stopped) (string, error)
 		return "", err
 	}
 	return fmt.Sprintf("has %d of the %d records that its survey could salvage, so put back any file that was moved away", found, d.Salvaged), nil
+}
+
+func (d Disk) noteResumed(db *store.Store, from string) error {
+	if len(d.Resumed) == 0 {
+		return nil
+	}
+	var list []byte
+	for _, group := range d.Resumed {
+		list = wire.AppendUint(list, uint64(group))
+	}
+	return db.SetMeta(resumedKey+from, list)
 }
 
 // write commits what is left to do after the salvage.

@@ -64,6 +64,17 @@ func TestNodesThatStartedOnAnAbandonedPlanJoinAnotherUnlessTwoHistoriesWouldMix(
 	b.resume(abandoned, "b", replica.Write{Slot: "slot/0", Now: paxos.Decision(paxos.Proposal{Key: "later"})})
 	_, _, err = plan(a.layout)
 	refused(t, err, "may have voted in group 0 without the records of a")
+
+	// A further plan replaces the header that showed the vote.
+	fresh := &machine{t, a.layout, vfs.NewMem(), t.TempDir()}
+	fresh.restart()
+	further, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{fresh.survey("a"), b.survey("b")}, recovery.Choices{})
+	must(t, err)
+	_, err = further.Apply(ctx, "b", b.options())
+	must(t, err)
+	_, _, err = plan(a.layout)
+	refused(t, err, "may have voted in group 0 without the records of a")
+
 	b.spoil("MANIFEST")
 	_, _, err = plan(a.layout)
 	refused(t, err, "may have voted in group 0 without the records of a")

@@ -32,6 +32,8 @@ type Disk struct {
 	Groups []uint32 `json:"groups"`
 	// Salvaged is how many records the report has promised from its logs and damaged files.
 	Salvaged int `json:"salvaged,omitempty"`
+	// Resumed are those of Groups in which it may have voted under an abandoned plan.
+	Resumed []uint32 `json:"resumed,omitempty"`
 }
 
 // Choices are what an operator adds to the surveys.
@@ -61,9 +63,7 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 		if i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.State.Identity == s.State.Identity }); i >= 0 {
 			return nil, nil, fmt.Errorf("one directory was surveyed as both %s and %s; each node needs its own", p.Disks[i].Node, s.Node)
 		}
-		empty := func(group uint32) bool { return s.Groups[group].empty() }
-		_, salvaged := s.total()
-		p.Disks = append(p.Disks, Disk{s.Node, s.State, slices.DeleteFunc(slices.Sorted(maps.Keys(s.Groups)), empty), salvaged})
+		p.Disks = append(p.Disks, p.diskOf(s))
 		names = append(names, s.Node)
 		for slot, record := range s.Conflicts {
 			conflicts.merge(slot, record)
@@ -83,6 +83,20 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	}
 	report, err := newReport(p, old, layout, surveys, conflicts)
 	return p, report, err
+}
+
+func (p *Plan) diskOf(s *Survey) Disk {
+	d := Disk{Node: s.Node, State: s.State}
+	_, d.Salvaged = s.total()
+	for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
+		if s.Groups[group].empty() {
+			continue
+		}
+		if d.Groups = append(d.Groups, group); s.Groups[group].Resumed && s.RecoveredFrom == p.From {
+			d.Resumed = append(d.Resumed, group)
+		}
+	}
+	return d
 }
 
 // Answers reports whether the plan was made for the same cluster, nodes and choices.

@@ -13,12 +13,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
@@ -49,9 +51,13 @@ type Holdings struct {
 	Records uint64 `json:"records"`
 	// Salvaged counts the records in damaged files, where one slot may have several.
 	Salvaged uint64 `json:"salvaged,omitempty"`
-	// Resumed is set if the replica may have voted since the directory was recovered.
+	// Resumed is set if the replica may have voted since the directory left the cluster RecoveredFrom.
 	Resumed bool `json:"resumed,omitempty"`
 }
+
+// resumedKey, followed by a cluster's id, is where a store lists the groups that were Resumed under an abandoned plan.
+// The next plan replaces the headers that showed it.
+const resumedKey = "resumed since "
 
 func (h Holdings) empty() bool { return h.Records+h.Salvaged == 0 }
 
@@ -76,12 +82,13 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
 	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Conflicts: Records{}}
-	recovered, damaged := false, true
 	for _, r := range dir.Recoveries {
 		if r.To == dir.Owner.Cluster {
-			s.RecoveredFrom, recovered = r.From, r.Ended
+			s.RecoveredFrom = r.From
 		}
 	}
+	recovered := slices.ContainsFunc(dir.Recoveries, func(r store.Recovery) bool { return r.From == s.RecoveredFrom && r.Ended })
+	damaged := true
 	s.State, err = dir.Examine(func(db *store.Store) error {
 		damaged = db.HasDamagedFiles()
 		if err := s.read(db, recovered); err != nil {
@@ -115,11 +122,19 @@ func (s *Survey) read(db *store.Store, recovered bool) error {
 		return err
 	}
 	s.noteMap(string(file))
+	earlier, err := db.Meta(resumedKey + s.RecoveredFrom)
+	if err != nil {
+		return err
+	}
+	resumed := map[uint32]bool{}
+	for r := wire.NewReader(earlier); r.Len() > 0; {
+		resumed[r.Uint32()] = true
+	}
 	for _, id := range db.Groups() {
 		group := db.Group(id)
 		header, evidence := group.Saved()
 		header.Standing, header.Cursors = max(header.Standing, evidence), [paxos.MaxSeats]replica.Cursor{}
-		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Resumed: recovered && header.Remains() == replica.AllRemains}
+		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Resumed: resumed[id] || recovered && header.Remains() == replica.AllRemains}
 		if err := cmp.Or(group.Scan(gossip.SlotPrefix, "", s.note), group.ScanConflicts("", s.note)); err != nil {
 			return err
 		}
