@@ -1,5 +1,5 @@
 # The packages that have heavy tests, again and with those: see internal/lab/heavy.
 #: lane clusters
 #: cores 8
-#: needs chromium prometheus
+#: needs chromium prometheus rsync
 git grep -l -E 'internal/lab/heavy"|^//go:build.* heavy' -- '*_test.go' | xargs dirname | sort -u | sed 's|^|./|' | xargs go test -tags heavy -timeout 15m

@@ -1,4 +1,5 @@
 # The store's tests, at the sizes that the tag "long" gives them.
 #: lane computing
 #: least 8
+#: needs rsync
 .ci/test-long internal/store

@@ -1,7 +1,7 @@
 // Package heavy keeps the tests that take many seconds of processor out of a plain "go test ./...".
 //
 // The tag "heavy" adds them, and so do "long" and "known". They about double the time of the tests, so the tag is off
-// to keep that under three minutes on two cores. Turn it on for the packages that you change. CI does for
+// for the sake of small machines. Turn it on for the packages that you change. CI does for
 // all of them, also under the race detector (journal/faster-ci.md).
 package heavy
 

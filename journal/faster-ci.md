@@ -1,0 +1,68 @@
+# A faster gate that checks no less
+
+**The problem.** `.ci/run` took about an hour on 32 cores, and `go test ./...` ten minutes on two. Twelve jobs took turns on the whole machine and mostly
+waited for timers. Then five jobs competed for it. [An earlier attempt](believable-tests.md#at-33-minutes) had called twenty minutes out of reach.
+
+The figures below are single runs on a crowded machine, with a load of 60 to 200 on its 32 cores. Processor seconds there are more than on a quiet one.
+
+## Less work
+
+| change | before | after |
+|---|--:|--:|
+| Hunt each planted bug in its recorded rung (11 bugs) | over 580 s | 42 s |
+| Build it into a program with only the checker (one build) | 18 s | 3.5 s |
+| Both, for all bugs, in processor seconds | 18,600 for 93 | 1,880 for 110, and four hunts with the whole program |
+| Build the simulator without debugging tables (two bugs) | 11.2 and 7.2 s | 10.7 and 6.5 s |
+| Try first the seed that last found each of the simulator's bugs | up to 3,313 seeds | one, while that seed still finds it; not timed |
+| Link the tests' `verdict` once, through the cache of `go run` (for each package) | 5.0 s | 0.8 s |
+| Reuse a proof whose inputs have not changed | the job's cost | one `go list` |
+
+A hunt in one rung does not show that the bug lets the earlier rungs end. So `.ci/run all` still climbs the whole ladder with every bug. The record of rungs is the
+table in `docs/planted-bugs.md`. A line in each diff would have said the same thing twice.
+
+What a proof reads is listed in its job, and the imports are found by `go list`. The job `checker` runs the whole program, whose imports change with nearly every commit. It lists only the
+files of its two commands, and checks that those compile alone. The store's long tests use goroutines and real files, so they are never reused.
+
+## Lanes
+
+The jobs on a real clock keep few cores busy. These ran on three to five cores:
+
+| | wall, s | processor, s |
+|---|--:|--:|
+| `long`: `internal/lab/chaos` | 663 | 1,072 |
+| `long`: `test` | 428 | 588 |
+| `long`: `test/claims` | 254 | 338 |
+| `known`: eight packages, added up | 424 | 635 |
+| `race` | 520 | 1,385 |
+| `fuzz` | 417 | 809 |
+
+Our plan had three fixed lanes of 12, 12 and 8 cores. But the jobs with clusters add up to over half an hour, whatever their cores. So each takes eight cores from a pool, and the searches
+have what is left: four cores at first, and all at the end. The runner moves their threads with `sched_setaffinity`, which needs no cgroups. We did not let searches run at
+a low priority under the clusters. That would use idle cores, but a test that then failed would prove nothing.
+
+The lanes still share the disk, the memory bus and the caches. So `verdict chaos` now reports the longest wait for an answer that was owed, and the summary repeats it. `--in-turn` gives the figure to compare with.
+
+## `go test ./...`
+
+It took some 950 processor seconds, and two cores have 360 in three minutes. So the cost was computing, and `synctest` could not have removed it. Some 45 tests, and the model's larger
+scenarios, went behind the tag `heavy`. The tag `long` would not do: it also multiplies counts by 25, so the race detector could not have run these tests as before. The rest run twelve at a time in place of six.
+
+**Three minutes was not reached.** The last run took 412 processor seconds, and 348 s on two cores that other work shared. It has not been timed on a quiet machine.
+A third is system time. The largest waste that we saw is in `store.Open`, whose filter made up 14 GB of what the node's tests allocate.
+
+## Stricter
+
+- Each use of `known.Race` has a ceiling. The ceilings of `test/deadlines` come from the worst runs in the audits and in [this entry](bug-crowd-after-an-outage.md).
+- errcheck and exhaustive found some 140 places beyond the lists in `tools`. Three mattered, all in test tools: a snapshot that could leave its node paused, a thread that could stay pinned,
+  and the Raft example, which would have exited 0 after a doubtful search.
+- The job `chaos` plays 24 seeds on any machine. It had played fewer below 32 cores.
+- The job `ladder` runs a plain `verdict check` on the real code. The hunts had crossed those rungs in passing, and a second reader saw that nothing did any more.
+
+## What failed, and wrong guesses
+
+- *The simulator's 61 builds are its cost.* They are about 15 s each. Of 5,400 s for 56 bugs, most went to a dozen that take over a hundred seeds to find.
+- *Building the simulator without inlining.* It saved a fifth of each build, and made the seeds a fifth slower.
+- *The store's tests are slow because of the collector.* They took 22.9 s; 21.4 s with `GOGC=400`; and 22.1 s with memory never given back. Not kept.
+- *Half of the calls is a safe ceiling for an nginx that prefers cut-off nodes,* where one in a hundred is usual. With seven clusters on two cores, all 500 were late: a starved nginx is another known issue.
+  That ceiling is now the time until calls win again, as for the other proxies.
+- *Checkstyle for Java.* Debian's release stops with an exception on one of our files. `javac -Xlint:all -Werror` is the linter there.
