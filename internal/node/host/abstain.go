@@ -115,7 +115,7 @@ func (h *host) probing() time.Duration {
 // probeDisk reads the disk until ctx ends, and writes to it as well while nothing else does.
 func (h *host) probeDisk(ctx context.Context) {
 	probe := h.store.NewProbe()
-	defer probe.Close()
+	defer func() { _ = probe.Close() }()
 	pass := func(call func() error) {
 		h.probe.began.Store(int64(time.Since(h.began)))
 		defer h.probe.began.Store(0)
