@@ -63,6 +63,17 @@ func TestALargeBatchEndsSoonInAnOutage(t *testing.T) {
 	})
 }
 
+func TestOnceKeepsTryingUntilItsCallersDeadline(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(behaviour{down: true})
+		ctx, cancel := context.WithTimeout(t.Context(), 4*DefaultTimeout)
+		defer cancel()
+		if _, err := s.Once(ctx, "payment", nil, nil); ctx.Err() == nil {
+			t.Errorf("it gave up early: %v", err)
+		}
+	})
+}
+
 func TestABatchGoesOnPastAGroupThatHasStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := simulate(t, 9)

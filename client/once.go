@@ -204,6 +204,9 @@ func (o *once) readToEnd(ctx context.Context) error {
 			slots[i] = o.slot(n + i)
 		}
 		for _, answer := range o.client.ReadMany(ctx, slots) {
+			if _, limited := ctx.Deadline(); limited && ctx.Err() == nil && errors.Is(answer.Err, ErrUnavailable) {
+				answer.Value, answer.Err = o.client.Read(ctx, o.slot(n)) // a batch gives up after DefaultTimeout, though the caller allows more
+			}
 			if answer.Err == nil {
 				if err := o.advance(n, answer.Value); err != nil || o.last.isFinal() {
 					return err
