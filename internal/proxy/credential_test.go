@@ -21,6 +21,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/proxy"
 )
 
 // tenant is a cluster with TLS, and its operator.
@@ -205,5 +206,16 @@ func TestByDefaultOnlyItsOwnUserCanReachTheProxy(t *testing.T) {
 	}
 	if info, err := os.Stat(filepath.Join(dir, "verdict")); err != nil || info.Mode().Perm() != 0o700 {
 		t.Errorf("its directory is %v, error %v", info, err)
+	}
+}
+
+func TestTheDefaultSocketIsNotPutInAnotherUsersDirectory(t *testing.T) {
+	dir := t.TempDir()
+	if os.Chown(dir, os.Geteuid()+1, -1) != nil {
+		t.Skip("needs root")
+	}
+	t.Setenv("XDG_RUNTIME_DIR", dir)
+	if address, err := proxy.PrivateAddress(); err == nil || !strings.Contains(err.Error(), "another user") {
+		t.Errorf("got %q, error %v", address, err)
 	}
 }

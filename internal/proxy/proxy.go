@@ -6,6 +6,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +58,9 @@ func PrivateAddress() (address string, err error) {
 		base, err = os.UserCacheDir()
 	}
 	dir := filepath.Join(base, "verdict")
+	if err == nil {
+		err = cmp.Or(checkOwner(base), checkOwner(dir))
+	}
 	if err == nil {
 		err = os.MkdirAll(dir, 0o700)
 	}
