@@ -183,8 +183,8 @@ func checkRestatedName(r *http.Request, slot string) *Problem {
 	case meant == nil:
 		return BadName.Because("the name %q has an empty or a dot segment, which a proxy may remove; if you mean it so, "+
 			"add the header 'Verdict-Slot: %s'. Nothing was proposed", slot, encoded)
-	case strings.Join(meant, ",") != encoded:
-		return NameMismatch.Because("the path names the slot %q, and Verdict-Slot names another; "+
+	case strings.TrimRight(strings.Join(meant, ","), "=") != encoded:
+		return NameMismatch.Because("the path names the slot %q, and Verdict-Slot, which is read as base64url, names another; "+
 			"something on the way rewrites paths, as nginx does if proxy_pass has one. Nothing was proposed", slot)
 	}
 	return nil

@@ -239,3 +239,9 @@ func TestAStringThatALibraryHasQuotedIsRefused(t *testing.T) {
 	a.propose("owner", `"alice"`, "Content-Type: application/octet-stream").is(201, `"alice"`)
 	a.propose("object", `{"owner": "alice"}`, "Content-Type: application/json").is(201, `{"owner": "alice"}`)
 }
+
+func TestARestatedNameMayBePadded(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	a.propose("name", "v", "Verdict-Slot: bmFtZQ==").is(201, "v")
+}
