@@ -91,7 +91,7 @@ func WithAuthorities(authorities func() *x509.CertPool) Option {
 // It is off since a certificate does the same. Use it where none can be shown, as behind a balancer that ends TLS. The two
 // were not timed against each other (journal/who-may-decide.md).
 func WithToken(token func() string) Option {
-	return func(o *options) { o.dialer.Token = token }
+	return func(o *options) { o.dialer.Token, o.dialer.EarlierToken = token, nil }
 }
 
 // WithDialer makes the client open its connections with dial, as [net/http.Transport.DialContext] does.

@@ -1,17 +1,21 @@
 package conformance
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 // noticed is longer than a client takes to read its files again.
@@ -115,6 +119,22 @@ func TestARunningClientOutlivesTheRevocationOfItsEarlierToken(t *testing.T) {
 		f.admit(t, renewed, f.tokenOf("other"))
 		all.win(t, "after the revocation, "+kind)
 	}
+}
+
+func TestAClientMayGetItsNewTokenBeforeTheNodesDo(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	known, err := os.ReadFile(c.file(token))
+	must(t, err)
+	unknown := string(known[:bytes.LastIndexByte(known, '_')+1]) + rand.Text()
+	forEach(t, clients, func(t *testing.T, name string) {
+		file := filepath.Join(t.TempDir(), "token")
+		must(t, os.WriteFile(file, known, 0o600))
+		d := c.driver(t, name, "VERDICT_CREDENTIAL="+file)
+		d.read("").is(t, "Invalid") // so the client has been made, and has no connection yet
+		must(t, os.WriteFile(file, []byte(unknown), 0o600))
+		d.propose(name, "v").is(t, "won", "v")
+		d.begin("list", patience, name, "0").result().is(t, "end")
+	})
 }
 
 // Such a client has had no chance to ask a node whose its token is.

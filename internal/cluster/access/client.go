@@ -20,6 +20,8 @@ import (
 type Client struct {
 	TLS   *tls.Config
 	Token func() string // nil without one
+	// EarlierToken, unless nil, returns the one that Token returned before its last renewal, or else the empty string.
+	EarlierToken func() string
 	// Authorities, unless nil, is asked for each connection, and stands in for the RootCAs of TLS.
 	Authorities func() *x509.CertPool
 	// Recheck, unless nil, returns an error once the node at the other end of an open connection has been revoked.

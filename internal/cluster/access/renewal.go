@@ -101,11 +101,31 @@ func (c *Client) followCredential(path string) error {
 	switch {
 	case err != nil:
 	case first.token != "":
-		c.Token = func() string { return current().token }
+		c.Token, c.EarlierToken = withEarlier(func() string { return current().token })
 	default:
 		c.TLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(current().pair), nil }
 	}
 	return err
+}
+
+// withEarlier keeps the token before the newest, for nodes whose access file does not have the newest yet.
+func withEarlier(read func() string) (newest, earlier func() string) {
+	var mu sync.Mutex
+	last, before := read(), ""
+	newest = func() string {
+		mu.Lock()
+		defer mu.Unlock()
+		if now := read(); now != last {
+			last, before = now, last
+		}
+		return last
+	}
+	earlier = func() string {
+		mu.Lock()
+		defer mu.Unlock()
+		return before
+	}
+	return newest, earlier
 }
 
 // refuseRevoked has c check each node against an access file: before a token is sent, and again whenever c.Recheck is

@@ -189,6 +189,9 @@ func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (_ ListP
 		l.Close() // a kept connection may have shown a certificate that has been renewed since
 		response, body, err = l.get(ctx, url)
 	}
+	if earlier, renewed := l.dialer.beforeRenewal(); renewed && err == nil && response.StatusCode == http.StatusUnauthorized {
+		response, body, err = Lister{earlier, l.web}.get(ctx, url)
+	}
 	if err != nil {
 		return ListPage{}, "", err
 	}

@@ -67,6 +67,22 @@ func (d Dialer) connect(ctx context.Context, network, address string) (_ net.Con
 // Dial opens a stream to the node at address. It also returns the node's cluster, even with a refusal if that names
 // one, and the identity that the node takes the client for. The context limits only the opening.
 func (d Dialer) Dial(ctx context.Context, address string) (Caller, access.Binding, error) {
+	conn, named, err := d.dialOnce(ctx, address)
+	if earlier, renewed := d.beforeRenewal(); renewed && errors.Is(err, ErrDenied) {
+		if conn, named, err := earlier.dialOnce(ctx, address); !errors.Is(err, ErrDenied) {
+			return conn, named, err
+		}
+	}
+	return conn, named, err
+}
+
+// beforeRenewal returns d with its earlier token, and reports whether it has one.
+func (d Dialer) beforeRenewal() (Dialer, bool) {
+	d.Token = d.EarlierToken
+	return d, d.token() != ""
+}
+
+func (d Dialer) dialOnce(ctx context.Context, address string) (Caller, access.Binding, error) {
 	conn, header, err := d.dialUpgrade(ctx, address)
 	if !errors.Is(err, errNoUpgrade) {
 		return conn, bindingIn(header), err
