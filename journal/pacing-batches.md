@@ -23,3 +23,18 @@ All 8,192 win, even at five calls a second. On real nodes 300,000 took 15.6 s, 1
 
 **In gRPC,** a library fails an answer over 4 MiB with `RESOURCE_EXHAUSTED`, which is also the code of overload. A caller that pauses and retries never ends.
 To refuse the whole batch would hide its wins, and a streaming method would not help existing callers. So the node leaves out the results that do not fit, and gives each a problem of its own type.
+
+## Several batches at once
+
+All of the above was tried with one batch at a time, and each batch judged progress by its own answers. That guess was wrong: a batch that queues behind others of its client
+hears nothing, though the cluster is healthy. Now it goes by the client's answers while it is only waiting for room. The proxy also ignored `Prefer: wait=0`, so a package took it for frozen.
+These are single runs, with five nodes on three busy cores.
+
+| client | rate at each node | batches | won before | won now |
+|---|--:|---|--:|--:|
+| Go | 50 | 25 of 200 | 2,615 | 5,000 |
+| Node, Java | 20 | 80 of 30 | 2,340 and 2,377 | 2,400 |
+| Node, through the proxy | 20 | 1 of 2,000 | 0 | 2,000 |
+| Node, through the proxy | 50 | 25 of 200 | 4,130 | 5,000 |
+
+`once` reads ahead in a batch, but has one deadline. With the batch's renewed timeout, a call that was given 10 s took up to 24.

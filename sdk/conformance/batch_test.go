@@ -42,20 +42,67 @@ func (d *driver) winAll(t testing.TB, timeout time.Duration, pairs []string) {
 
 const defaultTimeout = 10 * time.Second
 
-func TestABatchUnderARateLimitIsPacedAndCompletes(t *testing.T) {
-	c := startCluster(t, local.Config{}, func(c *cluster) {
-		for _, name := range clients {
-			_, err := c.authority.IssueClient(name, access.Rights{Propose: []string{""}, Rate: 100}, tomorrow())
+// startLimited returns a cluster in which each client has an identity of its name, with a rate limit.
+func startLimited(t *testing.T, rate uint) *cluster {
+	return startCluster(t, local.Config{}, func(c *cluster) {
+		for _, name := range clientsAndProxy {
+			_, err := c.authority.IssueClient(name, access.Rights{Propose: []string{""}, Rate: rate}, tomorrow())
 			must(t, err)
 		}
 	})
-	forEach(t, clients, func(t *testing.T, name string) {
+}
+
+func TestABatchUnderARateLimitIsPacedAndCompletes(t *testing.T) {
+	c := startLimited(t, 100)
+	forEach(t, clientsAndProxy, func(t *testing.T, name string) {
 		d := c.driver(t, name, c.credential("client-"+name+".pem"))
 		d.read(name).is(t, "Undecided")
 		began := time.Now()
 		d.winAll(t, defaultTimeout, pairsUnder(name, 1000))
 		if took := time.Since(began); took > patience { // with no pace, each 50 calls would cost a refusal of 1.8 s
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// Together they take more than two timeouts, so some have no answer for longer than one.
+func TestManyBatchesAtOnceUnderARateLimitAllComplete(t *testing.T) {
+	c := startLimited(t, 20)
+	forEach(t, clientsAndProxy, func(t *testing.T, name string) {
+		d, timeout := c.driver(t, name, c.credential("client-"+name+".pem")), defaultTimeout
+		if d.read(name).is(t, "Undecided"); name == "go" {
+			timeout = time.Hour
+		}
+		var batches []*call
+		for i := range 80 {
+			batches = append(batches, d.begin("proposeMany", timeout, pairsUnder(fmt.Sprint(name, i), 30)...))
+		}
+		for _, batch := range batches {
+			for _, r := range batch.all() {
+				r.is(t, "won")
+			}
+		}
+	})
+}
+
+func TestOnceEndsByItsTimeoutThoughItsReadsArePaced(t *testing.T) {
+	const timeout, slack = 8 * time.Second, 3 * time.Second
+	c := startLimited(t, 20)
+	forEach(t, clients, func(t *testing.T, name string) {
+		d := c.driver(t, name, c.credential("client-"+name+".pem"))
+		d.read(name).is(t, "Undecided")
+		began := time.Now()
+		var calls []*call
+		for i := range 100 { // takeovers of runs that do not exist, so that each call only reads
+			calls = append(calls, d.begin("once", timeout, fmt.Sprint(name, i), "request", "1"))
+		}
+		for _, each := range calls {
+			if r := each.result(); r.kind() != "Invalid" {
+				r.is(t, "Unavailable")
+			}
+		}
+		if took := time.Since(began); took > timeout+slack {
+			t.Errorf("the last ended after %v", took)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -39,6 +40,7 @@ func TestClientsSendNothingToANodeWhoseCertificateIsRevoked(t *testing.T) {
 	serial := stolen.Leaf.SerialNumber
 	for i, file := range []string{
 		fmt.Sprintf("%srevoked: [\"1f\", %q]\n", rights, serial.Text(16)),
+		fmt.Sprintf("revoked: [%X]\n", sha256.Sum256(stolen.Leaf.Raw)),
 		fmt.Sprintf("# revoked: []\nrevoked: # stolen\n- 1F\n\n- '%s'\nidentities: [not valid\n", strings.ReplaceAll(fmt.Sprintf("% X", serial.Bytes()), " ", ":")),
 	} {
 		dir := t.TempDir()

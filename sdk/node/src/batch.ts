@@ -16,6 +16,9 @@ const HEADERS = {'content-type': 'application/json', prefer: 'wait=0'};
 export type BatchValue = {value: string; value_base64?: string};
 type BatchResult = {propose: BatchValue & {won: boolean}; read: BatchValue & {decided: boolean}; problem?: Problem};
 
+/** Some of a part's calls were answered or rejected; or the client's other batches may be using its rate; or neither. */
+type Fate = 'answered' | 'crowded out' | 'refused';
+
 interface BatchCall {
   item: object;
   result: BatchResult | VerdictError;
@@ -28,10 +31,13 @@ export class Batcher {
   #calls = MOST_CALLS;
   #bytes = LEAST_BYTES;
   #growAt = 0;
+  /** When calls of any batch were last let in, soon after a 429. */
+  #pacedAt = -Infinity;
 
   constructor(private readonly cluster: Cluster) {}
 
-  async run(items: object[], {deadline, signal}: Limit): Promise<BatchCall[]> {
+  /** Unless the timeout `renews` with each answer, it bounds the whole batch. */
+  async run(items: object[], {deadline, signal}: Limit, renews = true): Promise<BatchCall[]> {
     const timeout = deadline - performance.now();
     const unsent = new UnavailableError('the batch ended before the call was sent');
     const calls = items.map((item): BatchCall => ({item, result: unsent, inDoubt: false}));
@@ -39,15 +45,16 @@ export class Batcher {
     let later: BatchCall[] = []; // so that a group that has stopped holds up no other
     let progressAt = performance.now();
     while (pending.length && performance.now() < progressAt + timeout && !signal?.aborted && !this.cluster.closed) {
-      if (await this.#sendPart(pending, later, {deadline: progressAt + timeout, signal})) progressAt = performance.now();
-      else if (!signal?.aborted) await sleep(Math.max(0, Math.min(pauseAfter(performance.now() - progressAt), progressAt + timeout - performance.now())));
+      const fate = await this.#sendPart(pending, later, {deadline: progressAt + timeout, signal});
+      if (renews && fate !== 'refused') progressAt = fate === 'answered' ? performance.now() : Math.max(progressAt, this.#pacedAt);
+      if (fate !== 'answered' && !signal?.aborted) await sleep(Math.max(0, Math.min(pauseAfter(performance.now() - progressAt), progressAt + timeout - performance.now())));
       if (!pending.length) [pending, later] = [later.reverse(), []];
     }
     return calls;
   }
 
-  /** Takes some calls from `pending`, and puts back those to be sent again. Reports whether any was answered or rejected. */
-  async #sendPart(pending: BatchCall[], later: BatchCall[], limit: Limit): Promise<boolean> {
+  /** Takes some calls from `pending`, and puts back those to be sent again. */
+  async #sendPart(pending: BatchCall[], later: BatchCall[], limit: Limit): Promise<Fate> {
     const part: BatchCall[] = [];
     let text = '';
     while (pending.length && part.length < this.#calls && text.length < this.#bytes) {
@@ -65,7 +72,9 @@ export class Batcher {
     } catch (cause) {
       const error = cause instanceof VerdictError ? cause : new InvalidError(NOT_VERDICT, {cause});
       for (const call of part) [call.result, call.inDoubt] = [error, call.inDoubt || request.inDoubt > 0];
-      return !(error instanceof UnavailableError) && performance.now() < limit.deadline;
+      if (!(error instanceof UnavailableError)) return performance.now() < limit.deadline ? 'answered' : 'refused';
+      pending.push(...part.reverse());
+      return 'crowded out';
     }
     const shed: BatchCall[] = [];
     let refusals = 0;
@@ -81,7 +90,8 @@ export class Batcher {
     this.#resize(part.length, shed.length, text.length, performance.now() - sent);
     pending.push(...shed.reverse());
     if (refusals) request.answeredBy?.refused();
-    return refusals < part.length;
+    if (refusals < part.length) return 'answered';
+    return shed.length ? 'crowded out' : 'refused';
   }
 
   #resize(calls: number, shed: number, size: number, took: number): void {
@@ -92,5 +102,6 @@ export class Batcher {
     } else if (performance.now() >= this.#growAt) {
       this.#calls = Math.min(this.#calls + (this.#calls >> 2) + 1, MOST_CALLS);
     }
+    if (shed < calls && performance.now() < this.#growAt) this.#pacedAt = performance.now();
   }
 }

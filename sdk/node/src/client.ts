@@ -133,7 +133,11 @@ export class Client {
 
   /** Reads in bulk. Each slot gets what `read` would return or throw, in order. */
   async readMany(slots: readonly string[], options: CallOptions = {}): Promise<(Buffer | VerdictError)[]> {
-    const calls = await this.#batcher.run(slots.map(slot => ({read: {slot: nameOf(slot)}})), limitOf(options));
+    return this.#readMany(slots, limitOf(options), true);
+  }
+
+  async #readMany(slots: readonly string[], limit: Limit, renews: boolean): Promise<(Buffer | VerdictError)[]> {
+    const calls = await this.#batcher.run(slots.map(slot => ({read: {slot: nameOf(slot)}})), limit, renews);
     return calls.map(({result}, i) => {
       if (result instanceof VerdictError) return result;
       return result.read.decided ? valueIn(result.read) : new UndecidedError(`"${slots[i]}" is undecided`);
@@ -181,7 +185,8 @@ export class Client {
     // A takeover lets a name go on whose owner has died; there is no gain to measure. It is never made unasked, since the owner
     // may only be paused, and the action then runs twice. Ask for one only if the action heeds its fence
     // (journal/doing-something-once.md).
-    return once(this, name, bytesOf(request), action, options.takeOver, limitOf(options));
+    const limit = limitOf(options);
+    return once(this, name, bytesOf(request), action, options.takeOver, limit, slots => this.#readMany(slots, limit, false));
   }
 }
 

@@ -252,7 +252,7 @@ export class Node {
 function isRevoked(leaf: tls.DetailedPeerCertificate, {revoked}: Trust): boolean {
   const chain = new Set([leaf]);
   for (const certificate of chain) chain.add(certificate.issuerCertificate ?? certificate);
-  return [...chain].some(({serialNumber}) => revoked.includes(BigInt(`0x${serialNumber}`)));
+  return [...chain].flatMap(each => [each.serialNumber, each.fingerprint256.replaceAll(':', '')]).some(hex => revoked.includes(BigInt(`0x${hex}`)));
 }
 
 function collect(stream: http2.ClientHttp2Stream, end: (result: Response | Error) => void): void {

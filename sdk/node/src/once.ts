@@ -28,8 +28,11 @@ export interface Outcome {
   ran: boolean;
 }
 
+/** Reads a batch within the call's own limit. */
+type ReadMany = (slots: string[]) => Promise<(Buffer | VerdictError)[]>;
+
 export async function once(
-  client: Client, name: string, request: Buffer, action: Action, takeOver: number | undefined, limit: Limit,
+  client: Client, name: string, request: Buffer, action: Action, takeOver: number | undefined, limit: Limit, readMany: ReadMany,
 ): Promise<Outcome> {
   if (typeof name !== 'string' || !name || Buffer.byteLength(name) > MAX_NAME) {
     throw new InvalidError(`the name must be a string of 1 to ${MAX_NAME} bytes`);
@@ -38,7 +41,7 @@ export async function once(
     throw new InvalidError('takeOver must be the fence of a run in progress, which is at least 1');
   }
   const log = new Log(client, name, createHash('sha256').update(request).digest('hex'), limit);
-  await log.readToEnd();
+  await log.readToEnd(readMany);
   if (takeOver && takeOver > log.last.fence) throw new InvalidError(`"${name}" has no run ${takeOver} to take over`);
   while (!log.ended) {
     if (log.last.kind === 'claim' && log.last.fence !== takeOver) {
@@ -129,10 +132,10 @@ class Log {
   }
 
   /** Finds the last record, past any gaps. */
-  async readToEnd(): Promise<void> {
+  async readToEnd(readMany: ReadMany): Promise<void> {
     for (let number = 0; number < this.#next + LOOKAHEAD;) {
       const slots = Array.from({length: this.#next + LOOKAHEAD - number}, (_, i) => this.#slot(number + i));
-      for (const answer of await this.client.readMany(slots, this.timeLeft())) {
+      for (const answer of await readMany(slots)) {
         if (!(answer instanceof VerdictError)) this.advance(answer, number);
         else if (!(answer instanceof UndecidedError)) throw answer;
         if (this.ended) return;

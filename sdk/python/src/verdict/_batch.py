@@ -28,6 +28,7 @@ class PartSize:
     def __init__(self) -> None:
         self.calls, self.bytes = _MOST_CALLS, _LEAST_BYTES
         self._grow_at = -math.inf
+        self.paced_at = -math.inf  # when calls of any batch were last let in, soon after a 429
 
     def observe(self, calls: int, shed: int, size: int, took: float) -> None:
         if size >= self.bytes or took > _PART_TIME:
@@ -36,12 +37,18 @@ class PartSize:
             self.calls, self._grow_at = max((calls - shed or self.calls) // 2, 1), monotonic() + _CAUTION_LASTS
         elif monotonic() >= self._grow_at:
             self.calls = min(self.calls + self.calls // 4 + 1, _MOST_CALLS)
+        if shed < calls and monotonic() < self._grow_at:
+            self.paced_at = monotonic()
 
 
 async def run_batch(
-    cluster: Cluster, size: PartSize, items: Sequence[Item], encode: Callable[[Item], str], decode: Callable[[Any], Result], timeout: float
+    cluster: Cluster, size: PartSize, items: Sequence[Item], encode: Callable[[Item], str], decode: Callable[[Any], Result],
+    timeout: float, renews: bool = True,
 ) -> tuple[list[Result | VerdictError], set[int]]:
-    """Return each call's result or error, and the places of the calls that may take effect in spite of their error."""
+    """Return each call's result or error, and the places of the calls that may take effect in spite of their error.
+
+    Unless the timeout `renews` with each answer, it bounds the whole batch.
+    """
     results: list[Result | VerdictError] = [Unavailable("the batch ended before the call was sent")] * len(items)
     in_doubt: set[int] = set()
     pending, progress_at = deque(range(len(items))), monotonic()
@@ -60,7 +67,10 @@ async def run_batch(
             for i in part:
                 results[i] = error
             in_doubt.update(part if request.in_doubt else ())
-            if not isinstance(error, Unavailable) and monotonic() < progress_at + timeout:
+            if isinstance(error, Unavailable):
+                pending.extendleft(reversed(part))
+                progress_at = max(progress_at, size.paced_at) if renews else progress_at
+            elif renews and monotonic() < progress_at + timeout:
                 progress_at = monotonic()
             continue
         took = monotonic() - sent
@@ -81,8 +91,10 @@ async def run_batch(
         if (shed or refused) and request.answered_by:
             request.answered_by.refused()
         if len(shed) + len(refused) < len(part):
-            progress_at = monotonic()
+            progress_at = monotonic() if renews else progress_at
         else:
+            if shed and renews:  # the client's other batches are using its rate
+                progress_at = max(progress_at, size.paced_at)
             await asyncio.sleep(min(pause_after(monotonic() - progress_at), progress_at + timeout - monotonic()))
     return results, in_doubt
 

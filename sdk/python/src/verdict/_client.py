@@ -140,6 +140,10 @@ class AsyncClient:
         checked = list(map(_name, list_of_slots(slots)))
         return (await run_batch(self._cluster, self._part_size, checked, _encode_read, _decode_read, timeout))[0]
 
+    async def _read_within(self, slots: Iterable[str], timeout: float) -> list[bytes | VerdictError]:
+        """As `read_many`, but the timeout bounds the whole batch."""
+        return (await run_batch(self._cluster, self._part_size, list(map(_name, slots)), _encode_read, _decode_read, timeout, renews=False))[0]
+
     async def list_decisions(
         self, prefix: str, *, since: datetime | None = None, timeout: float = DEFAULT_TIMEOUT
     ) -> AsyncIterator[Listed]:

@@ -2,8 +2,10 @@
 import asyncio
 import concurrent.futures
 import functools
+import hashlib
 import math
 import socket
+import ssl
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from time import monotonic
@@ -184,15 +186,17 @@ class Connection(asyncio.Protocol):
 async def connect(name: str, ip: str, port: int, tls: Trust | None) -> Connection:
     dial = asyncio.get_running_loop().create_connection(Connection, ip, port, ssl=tls.context if tls else None, server_hostname=name if tls else None)
     transport, connection = await dial
-    if tls and tls.revoked and tls.revoked & _serials(transport):
+    if tls and tls.revoked and tls.revoked & _serials_and_fingerprints(transport):
         connection.close("its certificate is revoked")
         raise ConnectionError("its certificate is revoked")
     return connection
 
 
-def _serials(transport: asyncio.BaseTransport) -> set[int]:
+def _serials_and_fingerprints(transport: asyncio.BaseTransport) -> set[int]:
     """Return those of the node's certificate and its issuers. The ssl module has no public way to the chain before Python 3.13."""
-    return {int(each.get_info()["serialNumber"], 16) for each in transport.get_extra_info("ssl_object")._sslobj.get_verified_chain()}
+    chain = transport.get_extra_info("ssl_object")._sslobj.get_verified_chain()
+    fingerprints = [hashlib.sha256(ssl.PEM_cert_to_DER_cert(each.public_bytes())).hexdigest() for each in chain]
+    return {int(text, 16) for text in fingerprints + [each.get_info()["serialNumber"] for each in chain]}
 
 
 async def resolve(host: str) -> set[str]:

@@ -95,7 +95,7 @@ class Once:
         """Find the name's last record, past any gaps."""
         numbers = range(_LOOKAHEAD)
         while numbers:
-            for number, answer in zip(numbers, await self._client.read_many(map(self._slot, numbers), timeout=self._left()), strict=True):
+            for number, answer in zip(numbers, await self._client._read_within(map(self._slot, numbers), self._left()), strict=True):
                 if not isinstance(answer, VerdictError):
                     self._advance(number, answer)
                     if self._last.final:

@@ -30,6 +30,7 @@ final class Batch {
     private volatile int calls = MOST_CALLS;
     private volatile double bytes = LEAST_BYTES;
     private double growAt;
+    private volatile double pacedAt = Double.NEGATIVE_INFINITY; // when calls of any batch were last let in, soon after a 429
 
     private synchronized void observe(int sent, int shed, int size, double took) {
       if (size >= bytes || took > PART_TIME) {
@@ -40,6 +41,9 @@ final class Batch {
         growAt = Cluster.now() + CAUTION_LASTS;
       } else if (Cluster.now() >= growAt) {
         calls = Math.min(calls + calls / 4 + 1, MOST_CALLS);
+      }
+      if (shed < sent && Cluster.now() < growAt) {
+        pacedAt = Cluster.now();
       }
     }
   }
@@ -75,19 +79,24 @@ final class Batch {
     calls.forEach(call -> call.error = unsent);
   }
 
-  void run(double timeout) {
+  /** Unless the timeout renews with each answer, it bounds the whole batch. */
+  void run(double timeout, boolean renews) {
     double progressAt = Cluster.now();
     while (!pending.isEmpty() && Cluster.now() < progressAt + timeout && !Thread.currentThread().isInterrupted() && !cluster.closed) {
-      if (sendPart(cluster.new Limit(progressAt + timeout))) {
-        progressAt = Cluster.now();
-      } else {
+      Fate fate = sendPart(cluster.new Limit(progressAt + timeout));
+      if (renews && fate != Fate.REFUSED) {
+        progressAt = fate == Fate.ANSWERED ? Cluster.now() : Math.max(progressAt, cluster.partSize.pacedAt);
+      }
+      if (fate != Fate.ANSWERED) {
         LockSupport.parkNanos((long) (1e6 * Math.min(Cluster.pauseAfter(Cluster.now() - progressAt), progressAt + timeout - Cluster.now())));
       }
     }
   }
 
-  /** Reports whether any call was answered or rejected. */
-  private boolean sendPart(Cluster.Limit limit) {
+  /** Some of a part's calls were answered or rejected; or the client's other batches may be using its rate; or neither. */
+  private enum Fate { ANSWERED, CROWDED_OUT, REFUSED }
+
+  private Fate sendPart(Cluster.Limit limit) {
     List<Call> part = new ArrayList<>();
     for (int size = 0; !pending.isEmpty() && part.size() < cluster.partSize.calls && size < cluster.partSize.bytes; ) {
       size += pending.peek().json.length();
@@ -115,7 +124,11 @@ final class Batch {
         call.error = e instanceof VerdictException error ? error : Cluster.notVerdict();
         call.inDoubt |= reply.inDoubt() > 0;
       }
-      return !(e instanceof Unavailable) && Cluster.now() < limit.deadline;
+      if (!(e instanceof Unavailable)) {
+        return Cluster.now() < limit.deadline ? Fate.ANSWERED : Fate.REFUSED;
+      }
+      new ArrayDeque<>(part).descendingIterator().forEachRemaining(pending::addFirst);
+      return Fate.CROWDED_OUT;
     }
     cluster.partSize.observe(part.size(), shed.size(), body.length, took);
     shed.descendingIterator().forEachRemaining(pending::addFirst);
@@ -123,7 +136,10 @@ final class Batch {
     if (shed.size() + refused.size() > 0) {
       cluster.thread.execute(reply.node()::refused);
     }
-    return shed.size() + refused.size() < part.size();
+    if (shed.size() + refused.size() < part.size()) {
+      return Fate.ANSWERED;
+    }
+    return shed.isEmpty() ? Fate.REFUSED : Fate.CROWDED_OUT;
   }
 
   static boolean refusesEveryCall(byte[] body) {

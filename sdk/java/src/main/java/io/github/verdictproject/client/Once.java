@@ -85,8 +85,12 @@ final class Once {
     this.client = client;
     this.name = name;
     this.deadline = deadline;
+    digest = HexFormat.of().formatHex(sha256(request));
+  }
+
+  static byte[] sha256(byte[] data) {
     try {
-      digest = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(request));
+      return MessageDigest.getInstance("SHA-256").digest(data);
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }
@@ -121,7 +125,7 @@ final class Once {
     long number = 0;
     while (number < next + LOOKAHEAD) {
       List<String> slots = LongStream.range(number, next + LOOKAHEAD).mapToObj(this::slot).toList();
-      for (VerdictClient.Result<byte[]> answer : client.withTimeout(left()).readMany(slots)) {
+      for (VerdictClient.Result<byte[]> answer : client.withTimeout(left()).readMany(slots, false)) {
         try {
           advance(number, answer.get());
         } catch (Undecided expected) {

@@ -8,7 +8,6 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,7 +20,7 @@ import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 
-/** What a TLS connection is made with. {@code revoked} has the serial numbers of nodes' certificates. */
+/** What a TLS connection is made with. {@code revoked} has the serial numbers or fingerprints of nodes' certificates. */
 record Trust(X509TrustManager authorities, KeyManager[] identity, Set<BigInteger> revoked) {
   // The kinds of subject alternative name.
   private static final int DNS_NAME = 2;
@@ -73,8 +72,10 @@ record Trust(X509TrustManager authorities, KeyManager[] identity, Set<BigInteger
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
       authorities.checkServerTrusted(chain, type);
-      if (Arrays.stream(chain).map(X509Certificate::getSerialNumber).anyMatch(revoked::contains)) {
-        throw new CertificateException("its certificate is revoked");
+      for (X509Certificate each : chain) {
+        if (revoked.contains(each.getSerialNumber()) || revoked.contains(new BigInteger(1, Once.sha256(each.getEncoded())))) {
+          throw new CertificateException("its certificate is revoked");
+        }
       }
       if (Objects.requireNonNullElse(chain[0].getSubjectAlternativeNames(), List.<List<?>>of()).stream().noneMatch(this::isTheHost)) {
         throw new CertificateException("its certificate is not for " + host);

@@ -186,7 +186,7 @@ public final class VerdictClient implements AutoCloseable {
    * whenever some of the calls are answered, so a batch of any size can end.
    */
   public List<Result<Decision>> proposeMany(List<Proposal> proposals) {
-    return batch(proposals, Batch.Call::new, (proposal, call) -> {
+    return batch(proposals, true, Batch.Call::new, (proposal, call) -> {
       if (call.error != null) {
         throw proposalError(call.error, proposal, call.inDoubt);
       }
@@ -196,7 +196,11 @@ public final class VerdictClient implements AutoCloseable {
 
   /** Reads in bulk. The results are in the order of the slots. The timeout is as in {@link #proposeMany}. */
   public List<Result<byte[]>> readMany(List<String> slots) {
-    return batch(slots, Batch.Call::new, (slot, call) -> {
+    return readMany(slots, true);
+  }
+
+  List<Result<byte[]>> readMany(List<String> slots, boolean renews) {
+    return batch(slots, renews, Batch.Call::new, (slot, call) -> {
       if (call.error != null || !(Boolean) call.result.get("decided")) {
         throw call.error != null ? call.error : new Undecided(slot);
       }
@@ -204,10 +208,10 @@ public final class VerdictClient implements AutoCloseable {
     });
   }
 
-  private <I, T> List<Result<T>> batch(List<I> given, Function<I, Batch.Call> toCall, BiFunction<I, Batch.Call, T> toResult) {
+  private <I, T> List<Result<T>> batch(List<I> given, boolean renews, Function<I, Batch.Call> toCall, BiFunction<I, Batch.Call, T> toResult) {
     List<I> items = List.copyOf(given);
     List<Batch.Call> calls = items.stream().map(toCall).toList();
-    new Batch(cluster, calls).run(limit(timeout).deadline - Cluster.now());
+    new Batch(cluster, calls).run(limit(timeout).deadline - Cluster.now(), renews);
     return IntStream.range(0, calls.size()).<Result<T>>mapToObj(i -> () -> toResult.apply(items.get(i), calls.get(i))).toList();
   }
 
