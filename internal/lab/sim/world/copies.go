@@ -3,6 +3,8 @@ package main
 import (
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 )
 
@@ -37,7 +39,7 @@ func (a action) restoreFiles() {
 // restoreAllFiles gives every machine a backup.
 func (a action) restoreAllFiles() {
 	if all := a.members(); a.goBeyond() && a.say(all, "restore-all-files") {
-		a.startAllSpoilt(func() {
+		a.startAllSpoilt(false, func() {
 			a.copyBack(all)
 			for _, m := range all {
 				a.world.reboot(m, false)
@@ -57,7 +59,7 @@ func (a action) emptyAll() {
 		return
 	}
 	a.say(all, "empty-all", "lasting counters:", lasting)
-	a.startAllSpoilt(func() {
+	a.startAllSpoilt(lasting, func() {
 		for _, m := range all {
 			a.world.reboot(m, a.r.IntN(2) == 0)
 			m.data.root, m.counter.root = newDirectory(), newDirectory()
@@ -81,7 +83,7 @@ func (a action) bringOldDisksBack(all []*machine) {
 	}
 	a.crowd(5, time.Second, a.propose)
 	time.Sleep(2 * time.Second)
-	a.startAllSpoilt(func() {
+	a.startAllSpoilt(true, func() {
 		if bare {
 			for _, m := range all {
 				m.data.root = newDirectory()
@@ -98,9 +100,10 @@ func (a action) bringOldDisksBack(all []*machine) {
 	})
 }
 
-// startAllSpoilt has every machine start on what spoil leaves it. None may become ready.
+// startAllSpoilt has every machine start on what spoil leaves it. None may become ready. If the lasting counters
+// show the loss, each node must find that by itself: the other nodes, or the lack of a permit, would hide its mistake.
 // If the real files turn up afterwards, they are copies, as when a cluster has moved.
-func (a action) startAllSpoilt(spoil func()) {
+func (a action) startAllSpoilt(countersShowIt bool, spoil func()) {
 	all, real := a.members(), map[*machine]*inode{}
 	a.killAll(all)
 	for _, m := range all {
@@ -110,6 +113,13 @@ func (a action) startAllSpoilt(spoil func()) {
 	a.strike("wipe", all...)
 	a.restoreService(all)
 	a.expectRefusal(all)
+	for _, m := range those(all, func(*machine) bool { return countersShowIt }) {
+		for _, group := range a.layout.GroupsOf(uint32(m.number + 1)) {
+			if s := m.replicas[group]; s != nil && s.root == m.data.root {
+				a.judge(history.Remembers, s.startedAs == replica.Behind, "", "node %s starts group %d as %v, against its lasting counter", m.name, group, s.startedAs)
+			}
+		}
+	}
 	if !a.recoverRealDisks(real) {
 		a.recoverCluster(nil, false)
 	}

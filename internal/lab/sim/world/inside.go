@@ -32,6 +32,8 @@ type shadow struct {
 	host    reflect.Value // what runs it
 	header  replica.Header
 	records map[string]paxos.Record
+	// startedAs is the standing of its disk at its start, before any other replica could tell it.
+	startedAs replica.Standing
 	// whole says that the disk was read at the start, so that records are all that it holds.
 	whole bool
 	// forgot is when it started without its past, until it has caught up.
@@ -119,7 +121,7 @@ func covers(now, was paxos.Record) bool {
 func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Header, evidence replica.Standing) {
 	m := s.machine
 	old, standing := m.replicas[s.group], max(saved.Standing, evidence)
-	m.replicas[s.group], s.seat = s, cfg.Seat
+	m.replicas[s.group], s.seat, s.startedAs = s, cfg.Seat, standing
 	sameSeat := old != nil && old.header.Joined && old.header.Term == cfg.Term && old.header.Seat == cfg.Seat
 	remembers := sameSeat && (!m.harm.lossy || m.harm.moved || saved.Joined && standing == replica.Current)
 	if remembers {
