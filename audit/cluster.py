@@ -19,6 +19,11 @@ def address(node):
     return f"127.0.0.1:{17400 + 2 * node}"
 
 
+def can_pin():
+    """Says whether a core for each node would leave the recorders three."""
+    return len(os.sched_getaffinity(0)) >= 8
+
+
 def within(seconds, holds, pause=0.1):
     end = time.time() + seconds
     while not (held := holds()) and time.time() < end:
@@ -38,7 +43,10 @@ class Cluster:
         verdict("certs", "--client", "web", "--token", "--propose", "", binary=binary, check=True)
         os.environ.update(VERDICT_CA="certs/ca.pem", VERDICT_CREDENTIAL="certs/client-admin.pem", VERDICT_ENDPOINTS=self.endpoints)
         Path("faults.json").touch()
-        os.sched_setaffinity(0, self.cores[5:])
+        if can_pin():
+            os.sched_setaffinity(0, self.cores[5:])
+        else:
+            self.cores = [",".join(map(str, self.cores))] * 5
         self.start(*self.members, log=False)
         founding = verdict("bootstrap", "--cluster", "cluster.yaml", "--timeout", "60s", binary=binary)
         assert founding.returncode == 0 or binary and founding.returncode == 2, "bootstrap fails"  # an earlier release has no such command

@@ -8,6 +8,7 @@ from cluster import probe
 from packages import Package, drivers, numbers
 
 runs, told, odd, mismatches = collections.defaultdict(list), collections.defaultdict(set), [], []
+released, declared = collections.defaultdict(set), {}  # the runs that said that nothing happened, and how each run ended
 
 
 class Killable(Package):
@@ -28,11 +29,14 @@ async def once(package, job, fence, patience_ms, request=b"pay"):
     kind, *fields = await package.ask("once", f"job/{job}".encode(), request, b"%d" % fence, number=number, patience_ms=patience_ms)
     if kind == "running":
         runs[job].append(int(fields[0]))
+        declared[job, fields[0]] = how = random.choice([b"return", b"return", b"fail", b"abandon", b"release", b"error"])
+        if how == b"release":
+            released[job].add(int(fields[0]))
         await asyncio.sleep(random.random() / runs[job][-1])
-        kind, *fields = await package.ask("end", random.choice([b"return", b"return", b"fail", b"abandon"]), b"run " + fields[0].encode(), number=number)
+        kind, *fields = await package.ask("end", how, b"run " + fields[0].encode(), number=number)
     if kind in ("ran", "replayed", "Failed"):
         told[job].add((kind == "Failed", *fields))
-    elif kind not in ("InProgress", "Abandoned", "NotRecorded", "Unavailable", "OutcomeUnknown", "killed") and request == b"pay":
+    elif kind not in ("InProgress", "Abandoned", "Released", "NotRecorded", "Unavailable", "OutcomeUnknown", "killed") and request == b"pay":
         odd.append((package.name, job, kind, fields))
     return kind, fields
 
@@ -81,7 +85,10 @@ async def main(sdks):
     print(len(runs), "jobs,", sum(map(len, runs.values())), "runs,", len(ended), "ended", file=sys.stderr)
     for promise, wrong in {
         "once: all callers get the same result for ever": [(job, told[job]) for job in ended if len(told[job]) > 1] + odd,
-        "once: without a takeover the action runs at most once": [job for job in runs if job % 3 == 0 and runs[job] != [1]],
+        "once: without a takeover the action runs at most once, unless it declares that nothing happened":
+            [job for job in runs if job % 3 == 0 and (runs[job] != list(range(1, len(runs[job]) + 1)) or set(runs[job][:-1]) - released[job])],
+        "once: a failure is recorded only if the action declares one":
+            [(job, told[job]) for job in ended for failed, _, fence in told[job] if declared.get((job, fence)) != (b"fail" if failed else b"return")],
         "once: no fencing number is given twice": [(job, fences) for job, fences in runs.items() if len(set(fences)) < len(fences)],
         "once: what is recorded came from the highest run": [(job, runs[job], told[job]) for job in ended for last in [max(runs[job], default=0)]
                                                              if {answer[1:] for answer in told[job]} != {(f"run {last}", str(last))}],

@@ -3,12 +3,12 @@ import collections, concurrent.futures, contextlib, itertools, json, os, re, shu
 from functools import partial
 from pathlib import Path
 
-import probes, programs
-from cluster import AUDIT, Cluster, address, probe, report, verdict, within
+import identity, probes, programs
+from cluster import AUDIT, Cluster, address, can_pin, probe, report, verdict, within
 
 
 def chaos(*args):
-    report(*args, "--tls", "--pin", "--out", ".")
+    report(*args, "--tls", *["--pin"] * can_pin(), "--out", ".")
 
 
 def freeze(seconds, *nodes):
@@ -421,6 +421,12 @@ SCENES = {
     "interrupted-changes.all": ("safety", interrupted_changes),
     "clock-jumps.all": ("safety", clock_jumps),
     "fresh-seed.all": ("safety", lambda: chaos("--seed", os.environ["FRESH_SEED"], "--rate", 3000, *ALL)),
+    "spare-machine.all": ("identity", identity.spare_machine),
+    "twins": ("identity", identity.twins),
+    "recovery-under-load.all": ("identity", identity.recovery_under_load),
+    "bootstrap": ("identity", identity.bootstrap),
+    "lasting-counter": ("identity", identity.lasting_counter),
+    "another-cluster": ("identity", identity.another_cluster),
     "packages": ("clients", packages),
     "packages-nginx": ("clients", partial(packages, "nginx.conf")),
     "packages-haproxy": ("clients", partial(packages, "haproxy.cfg")),
