@@ -1,5 +1,5 @@
 """Scenes that try single cases on real processes, for the promises that no record reaches."""
-import base64, http.client, json, os, re, shutil, subprocess, sys, time
+import base64, http.client, json, os, re, shutil, subprocess, sys, tempfile, time
 from pathlib import Path
 
 from cluster import Cluster, address, probe, verdict, within
@@ -37,9 +37,17 @@ def doors():
     probe("the proxy refuses web pages", refuses_pages(7399))
     listens = [verdict("proxy", "--listen", where, timeout=10).returncode for where in ("0.0.0.0:7398", ":7398", "[::]:7398")]
     probe("the proxy listens only on this machine", all(listens), listens)
+    with tempfile.TemporaryDirectory() as runtime:
+        os.chmod(runtime, 0o755)
+        private = subprocess.Popen([binary, "proxy", "--credential", "proxy.pem"], env={**os.environ, "XDG_RUNTIME_DIR": runtime}, stdout=sys.stderr, umask=0)
+        curl = lambda user: subprocess.run(["curl", "-sf", "--unix-socket", f"{runtime}/verdict/proxy.sock", "localhost/v1/slots/s"], user=user, stdout=subprocess.PIPE)
+        probe("by default the proxy has a private socket", within(10, lambda: curl(0).stdout == value) and curl("nobody").returncode == 7)
+        private.kill()
     paths = re.findall(r"^  (/\S+):", (Path(__file__).parent.parent / "api/openapi.yaml").read_text(), re.M) + ["/v1/slots/../export", "/debug/pprof/heap"]
     others = [path for path in paths if not re.match(r"/v\d/(slots(/\{|$)|batch|decisions$|stream$)|/readyz|/livez", path)]
-    passed = [(method, path) for path in others for method in ("GET", "POST") if plain(7399, method, path) not in (404, 405)]
+    stated = {"/v1/slots/../export": {"Verdict-Slot": base64.urlsafe_b64encode(b"../export")}}  # it is a slot's name, and gets 400 unless it is stated twice
+    passed = [(method, path) for path in others for method in ("GET", "POST") if plain(7399, method, path, headers=stated.get(path, {})) not in (404, 405)]
+    passed += [path for path in stated if plain(7399, "GET", path) != 400]
     probe("the proxy passes on no administrator's route", len(others) > 8 and not passed, passed, others)
     verdict("certs", "--client", "meek", "--read", "", check=True)
     shutil.copy("certs/client-meek.pem", "proxy.pem")

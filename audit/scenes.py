@@ -105,8 +105,8 @@ def all_five_without_their_disks(backup):
                 shutil.copytree(f"data.{i}.backup", f"data.{i}")
     c.start(*everyone)
     time.sleep(7)
-    probe("five disks that were all emptied or restored do not vote", refuses(c) and not any(map(c.ready, everyone)))
     c.end_records_unread()
+    probe("five disks that were all emptied or restored do not vote", refuses(c) and not any(map(c.ready, everyone)))
     c.reboot(*everyone)
     for i in everyone:
         shutil.rmtree(f"data.{i}", ignore_errors=True)
@@ -195,8 +195,8 @@ def mistyped_data():
             os.rename(f"data.{i}", f"data.{i}.real")
     c.start(*c.members)
     time.sleep(5)
-    probe("three empty disks do not vote", refuses(c) and not any(map(c.ready, three)))
     c.end_records_unread()
+    probe("three empty disks do not vote", refuses(c) and not any(map(c.ready, three)))
     c.kill(*three)
     for i in three:
         shutil.rmtree(f"data.{i}")
