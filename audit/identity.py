@@ -107,8 +107,10 @@ def recovery_under_load() -> None:
     time.sleep(5)
     c.kill(0, 1, 2)
     time.sleep(3)
-    c.end_records_unread()
-    requests = [json.loads(line).get("request", {}) for line in open("record.1")]
+    c.recorders[0].kill()  # it would spend minutes trying to read back from dead nodes
+    c.recorders[0].wait()
+    requests = [json.loads(line).get("request", {}) for line in open("record.1") if line.endswith("\n")]
+    assert not any(r.get("Outcome") in ("won", "decided") for r in requests[-1000:]), "the record may lack its last answers"
     told = {(r["Slot"], base64.b64decode(r.get("Answer") or "")) for r in requests if r.get("Outcome") in ("won", "decided")}
     assert len(told) > 500, "too little was decided to show anything"
 
