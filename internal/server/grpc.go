@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -182,6 +183,9 @@ func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1
 			return nil, grpcError(BadRequest.Because("%s must be a number of bytes, from %d; nothing was proposed", answerBytesHeader, maxAnswerBytes))
 		}
 	}
+	x := exchangeOf(ctx)
+	x.answerRoom = new(atomic.Int64)
+	x.answerRoom.Store(int64(room))
 	calls := make([]batchCall, len(in.GetCalls()))
 	for i, call := range in.GetCalls() {
 		switch read := call.GetRead(); {

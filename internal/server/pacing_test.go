@@ -92,6 +92,25 @@ func TestNoSizeOfAGRPCMessageLooksLikeOverload(t *testing.T) {
 	}
 }
 
+func TestTheLargestGRPCAnswerDoesNotLookLikeOverload(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	a.propose("large", string(make([]byte, 64<<10))).is(201, string(make([]byte, 64<<10)))
+	var reads verdictv1.BatchRequest
+	for range 1000 {
+		reads.Calls = append(reads.Calls, &verdictv1.BatchCall{Call: &verdictv1.BatchCall_Read{Read: &verdictv1.ReadRequest{Slot: "large"}}})
+	}
+	out, err := verdictv1.NewVerdictServiceClient(a.dialGRPC()).Batch(t.Context(), &reads)
+	must(t, err)
+	problems := map[string]int{}
+	for _, result := range out.GetResults() {
+		problems[result.GetProblem().GetType()]++
+	}
+	if problems[""] == 0 || problems[""]+problems["urn:verdict:problem:answer-too-large"] != 1000 {
+		t.Errorf("the problems are %v", problems)
+	}
+}
+
 func TestANameThatAProxyWouldCleanMustBeStatedTwice(t *testing.T) {
 	inBothProtocols(t, func(t *testing.T, ask asker) {
 		for _, path := range []string{"a//b", "a%2F%2Fc", "/a", "a/", "a/./b", "a/../b", "a/%2E%2E", ".", ".."} {
