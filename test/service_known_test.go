@@ -21,7 +21,7 @@ import (
 // serviceProbe returns the path that a pod must pass for the chart's Service to lead clients there.
 func serviceProbe(t *testing.T) string {
 	services, err1 := os.ReadFile("../deploy/helm/templates/services.yaml")
-	pods, err2 := os.ReadFile("../deploy/helm/templates/nodes.yaml")
+	pods, err2 := os.ReadFile("../deploy/helm/templates/_node.tpl")
 	if err := errors.Join(err1, err2); err != nil {
 		t.Fatal(err)
 	}
