@@ -58,6 +58,11 @@ Each row is one run of five processes with 200 groups, and a sixth under the fir
 | A displaced replica is silent for a time that doubles | Each machine has some of the groups | 64 s |
 | **A displaced node drops its links and waits to be dialled** | One machine has every seat within 5 s, and keeps them | 0.02 s |
 
+Yielding comes too late when a majority has second machines. Three nodes were moved, one at a time, and later their old machines ran for 5 s beside the new ones.
+Each took its successor's links, heard that it was behind, and claimed. So three of five were behind at once, and the cluster refused until a recovery, though no disk had lost anything.
+Now a hello names its process, and a node refuses a neighbour's second process while the link to the first works. In the same case all five are then ready as soon as the old machines have stopped.
+The cost falls on a node that restarts without having closed its connections: it is refused until the old link fails, at most 1.5 s after the old process ended.
+
 ## Wrong guesses
 
 - *"The duel is between replicas."* It is between connections, so a back-off in the replica only made the recovery slow.
