@@ -147,11 +147,12 @@ class Cluster:
     def ready(self, *nodes):
         return all(self.ask(i, "GET", "/readyz")[0] == 200 for i in nodes or self.members)
 
-    def record(self, rate=3000, recorders=4, seconds=3600):
+    def record(self, rate=3000, recorders=4, seconds=3600, read_back=True):
         """Offers the load from every kind of client, shared among processes so that none runs out of files."""
         self.recorders = [subprocess.Popen(
             [os.environ["VERDICT_BIN"], "chaos", "--endpoints", self.endpoints, "--credential", "certs/client-audit.pem", "--clients", "all", "--patience", "10s",
-             "--rate", str(rate / recorders), "--seed", str(i), "--duration", f"{seconds}s", "--record", f"record.{i}", "--out", f"out.{i}"], stdout=sys.stderr)
+             "--rate", str(rate / recorders), "--seed", str(i), "--duration", f"{seconds}s", "--record", f"record.{i}", "--out", f"out.{i}",
+             *([] if read_back else ["--no-read-back"])], stdout=sys.stderr)
             for i in range(1, recorders + 1)]
 
     def wind_down(self):
@@ -161,16 +162,11 @@ class Cluster:
         for recorder in self.recorders:
             recorder.terminate()
 
-    def end_records_unread(self) -> None:
-        """Ends the load on a cluster that rightly refuses until it is recovered. Its nodes cannot become ready, or be read back, so the
-        recorders' own findings are dropped. Their requests stay, and judge() holds those to an export of the recovered cluster."""
+    def end_load(self) -> None:
         for recorder in self.recorders:
             recorder.terminate()
-        for i, recorder in enumerate(self.recorders, 1):
+        for recorder in self.recorders:
             recorder.wait()
-            *requests, last = Path(f"record.{i}").read_bytes().splitlines()
-            summary = {**json.loads(last)["summary"], "Findings": {}}
-            Path(f"record.{i}").write_bytes(b"\n".join([*requests, json.dumps({"summary": summary}).encode()]))
 
     def judge(self):
         for recorder in self.recorders:

@@ -88,7 +88,7 @@ def all_five_without_their_disks(backup):
     """All five reboot onto copies of a backup, or with their volumes not mounted. Later the cluster is recovered from their real disks."""
     c = Cluster()
     everyone = c.members
-    c.record(rate=1000)
+    c.record(rate=1000, read_back=False)
     time.sleep(3)
     if backup:
         c.pause(*everyone)
@@ -105,7 +105,7 @@ def all_five_without_their_disks(backup):
                 shutil.copytree(f"data.{i}.backup", f"data.{i}")
     c.start(*everyone)
     time.sleep(7)
-    c.end_records_unread()
+    c.end_load()
     probe("five disks that were all emptied or restored do not vote", refuses(c) and not any(map(c.ready, everyone)))
     c.reboot(*everyone)
     for i in everyone:
@@ -184,7 +184,7 @@ def upgrade():
 def mistyped_data():
     """P47: the three that alone hold some decisions run on empty directories. The cluster is then recovered from all five real ones."""
     c, three = Cluster(), (0, 1, 2)
-    c.record(rate=1000, recorders=2)
+    c.record(rate=1000, recorders=2, read_back=False)
     time.sleep(3)
     c.kill(3, 4)
     decide(c, 0, SLOTS, b"first")
@@ -195,7 +195,7 @@ def mistyped_data():
             os.rename(f"data.{i}", f"data.{i}.real")
     c.start(*c.members)
     time.sleep(5)
-    c.end_records_unread()
+    c.end_load()
     probe("three empty disks do not vote", refuses(c) and not any(map(c.ready, three)))
     c.kill(*three)
     for i in three:

@@ -32,6 +32,7 @@ type chaosOptions struct {
 	patience       time.Duration
 	goClient, json bool
 	tls, pin       bool
+	noReadBack     bool
 }
 
 func newChaosCommand() *cobra.Command {
@@ -91,6 +92,7 @@ since the recorder stalled, left requests unsent or ran out of files.`,
 	flags.StringVar(&o.out, "out", "", "the directory for what runs leave (default: a new temporary one)")
 	flags.BoolVar(&o.json, "json", false, "print each run's report as a line of JSON")
 	flags.StringVar(&o.record, "record", "", "with --endpoints, write every request to `FILE` for 'chaos judge'; Ctrl-C then ends only the load")
+	flags.BoolVar(&o.noReadBack, "no-read-back", false, "with --record, end with the load, since the cluster will need a recovery; judge the record against an export")
 	flags.StringSliceVar(&o.clients, "clients", nil, "send the load through a mix of these `KINDS`: "+strings.Join(chaos.Kinds, ", ")+"; or all")
 	flags.DurationVar(&o.patience, "patience", 0, "how long a request waits for one node (default 3s, and 10s with a mix of --clients)")
 	cmd.MarkFlagsMutuallyExclusive("clients", "go-client")
@@ -218,6 +220,9 @@ func mostNodes(workloads []*workload.Workload) (most int) {
 
 // target says which cluster the runs are about: one of their own, or a running one.
 func (o *chaosOptions) target() (cfg chaos.Config, err error) {
+	if o.noReadBack && o.record == "" {
+		return cfg, usagef("--no-read-back needs --record")
+	}
 	if o.cluster.flag == "" {
 		if o.faultLog != "" || o.record != "" {
 			return cfg, usagef("--fault-log and --record need --endpoints; a run judges its own cluster by itself")
@@ -229,7 +234,7 @@ func (o *chaosOptions) target() (cfg chaos.Config, err error) {
 	if cfg.Endpoints, err = o.cluster.addresses(); err != nil {
 		return cfg, err
 	}
-	cfg.FaultLog, cfg.Record = o.faultLog, o.record
+	cfg.FaultLog, cfg.Record, cfg.NoReadBack = o.faultLog, o.record, o.noReadBack
 	cfg.Client, err = o.cluster.credentials()
 	return cfg, err
 }

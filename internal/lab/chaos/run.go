@@ -54,6 +54,8 @@ type Config struct {
 	// Record, with Endpoints, is a file to write the record to, for Judge. The end of
 	// the run's context then ends only the load, and the run goes on to read back.
 	Record string
+	// NoReadBack ends the run with its load, for a cluster that will rightly refuse until it is recovered.
+	NoReadBack bool
 	// Clients is the mix of Kinds that sends the workload; by default, HTTP1 alone. Several
 	// kinds make a harsher load: it never avoids a failing node, and its slots are probed too.
 	Clients []string
@@ -174,7 +176,11 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 		return nil, err
 	}
 	defer stopWatching()
-	loadEnd, err := r.underLoad(loading, ctx)
+	probing := ctx
+	if r.NoReadBack {
+		probing = loading // the Go client would go on trying for minutes
+	}
+	loadEnd, err := r.underLoad(loading, probing)
 	if outOfFiles(err) && r.external == nil { // a fault was left half done, but the answers so far can be judged
 		stopWatching()
 		r.cutShort = err.Error()
@@ -191,14 +197,19 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 		if err := errors.Join(err, o.readLayout(ctx)); err != nil {
 			return nil, err
 		}
-		r.awaitMembers(ctx)
+		if !r.NoReadBack {
+			r.awaitMembers(ctx)
+		}
 		members = o.present()
 	}
 	confirmed := r.history.Confirmed()
 	r.decisions = len(confirmed)
-	r.say("reading %d decisions back from each node", len(confirmed))
-	r.dropIdle()
-	if r.readBack(ctx, confirmed, members); ctx.Err() != nil {
+	if !r.NoReadBack {
+		r.say("reading %d decisions back from each node", len(confirmed))
+		r.dropIdle()
+		r.readBack(ctx, confirmed, members)
+	}
+	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	end := r.now()
