@@ -66,6 +66,32 @@ A reader who wrote none of these compared each with the test that it replaced. W
 The new tests of `1b6b1bd`, `fa68a43`, `4c1acbd` and `9b275bc` fail when those fixes are undone, but for one. `TestAnOldHolderThatAcceptsALossRetiresIfItsHeirHasClaimed` is about
 the earlier `1a9fcf9`, and fails without that. None of them showed that an old holder waits for its own heir that is down, and `TestALossAtAnOldHolderWaitsForItsHeirThatIsDown` now does.
 
+## Since `d01b7dfa`: offline recovery, bootstrap, new formats and a faster CI
+
+A model that wrote none of these changes compared the two gates job by job, and listed the tests from the diff. Of 1,285 tests, 144 names had gone,
+most with `accept-loss`, the election of a cluster or mixed releases; those were judged by name and by their successors. The changed lines of 195 more were read.
+
+| what was weaker | now |
+|---|---|
+| No job climbed the ladder on the real code. The old hunts had done so in passing, and the new ones stop in one rung. | The job `ladder`. |
+| The ceilings of the deadline scenes summed four promises, so 40% allowed about twice that share of refusals. | Each promise has its own share. |
+| The simulator recovered from empty or restored disks only, of which little is demanded. It had given the real ones back, and demanded every decision. | It does so in half of those runs. |
+| Its read outage during a salvage had gone, with the planted bug `salvage-drops-errors`. | Both are back, in a survey and in `apply`. Seed 119 found the bug. |
+| Three scenes of the audit probed 200 slots, and recorded no load. | They do both. The record runs through the refusal, and is held to an export of the recovered cluster. |
+| The store's tests renamed the progress file themselves. | One lets the commit do it. A commit that passes a zero time fails it, and passed before. |
+| No test had a decision in damaged files meet another. | `TestADecisionInDamagedFilesDoesNotMeetAnotherQuietly`. |
+| No test had an old Go client call a new node. | "old callers" in `TestEveryReleaseIsUpgradedInPlace`. |
+| Three open faults were told only in the manual or the journal: `once` after a gap, a bootstrap without its record, and a plan applied twice. | Each is a known issue with a test. |
+
+A wrong guess: that a recorder could simply be ended on a cluster that refuses. Its probes and its reading back waited for over five minutes, hence `chaos --no-read-back`.
+
+These hold as they are:
+
+- **The rewritten stories.** Each of the 103 planted bugs that both commits have was run against both sets of stories, and each set catches 54. `founded-by-majority` and
+  `vote-dated-by-promise` were caught only by stories of `accept-loss`, and are now left to the checker. The two stories of the fence still catch `fenced-reply-kept`.
+- **The lemma that a majority knows each voter's incarnation** exempts only the first count of a recovery's term, which the plan writes to every disk, and a spare's claim from before the search.
+- **The tests behind `heavy`** all run in CI, under the race detector too. No input was found that a reused proof's hash lacks.
+
 ## Left
 
 | | what is still eased | |
@@ -73,9 +99,14 @@ the earlier `1a9fcf9`, and fails without that. None of them showed that an old h
 | 2 | The scenes at the peak that gate CI run without TLS. | Three with TLS now run as expected failures, whose safety checks gate. `audit/run` plays the rest. None gates on time. |
 | | `frozen-majority` as deployed in HTTP/1.1 gated CI on time, and now gates only on safety. | [Two attempts](bug-backlog-has-little-margin.md) left it late on a slow machine. It is an expected failure, with the same workload, seed and judge. |
 | | In seeds with a change of members, or with more nodes than a group has seats, the simulator's Go client chooses its cluster before the first fault, where it could do so during one. | With such a list a new client may now [have to wait](bug-left-over-map-chose-the-cluster.md), which is a known issue with its own test. In the other seeds it chooses under the faults again, but lists no spare machines. It is never pinned. |
-| | The planted bug `loss-counts-an-earlier-copy` now contains `loss-begins-no-generation`. A plain check may catch it for that part alone. | In the scenario that [the table](../docs/planted-bugs.md) names, the checker proves each part safe by itself, and finds a stale read with both. CI does not require that scenario. The original line alone fails three stories, but only since their transcripts lack a claim or a pull: no test shows a wrong answer from it. |
 | 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. The retry tests now allow no more than their rules take: a read takes an abandoned vote up within 1.5 round trips, and a silent rival's slot after 1 s. [A shorter wait](bug-failing-links-on-slow-disks.md) caused duels. |
 | 13 | Tests of outcomes under overload went with their rules. | Those about twice the capacity are back, for full links. Their limits on waiting are missed, and are known issues. That of groups without a majority beside others is back, and [found a bug](bug-hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
 | 9, 10 | The simulator draws no double rollback while a node may exit, and CI runs seeds 1 to 3,000. | The checker covers the first. [More seeds](../docs/simulation.md#when-a-seed-fails) are run by hand. |
 | 21 | One schedule for six machines was split. | It needs separate machines. |
 | 22 | Jobs skip on small machines. | CI's summary names each job that it skipped. |
+| | Only `.ci/run all` hunts each planted bug from the foot of the ladder. | Every run hunts it in its rung, with shrinking and replay. |
+| | The ceilings of known races are loose: half of the deadlines after a freeze, and for a proxy only that it recovers within two minutes. | They catch a collapse, and no smaller regression. |
+| | The simulator loses a majority only as a run's last step, and `old-disks-return` again takes the place of `empty-all` in some seeds. No fault follows a recovery, and no slot is decided twice there. | The checker has faults after a recovery, and `internal/node` has the slot. |
+| | Nine new settings of the checker, such as `spares` and `recovery`, do not meet every other on the ladder. | Each has rungs of its own. |
+| | The chart has no `preStop` hook, so `kubectl delete pod` does not wait for a majority. | That an update waits is shown only against a mock of the disruption budget. |
+| | Commands that only look, such as `status`, take the first cluster that answers if they are given no id. | Endpoints that disagreed had been an error. |
