@@ -116,6 +116,9 @@ func (call *call) denial() (reason error) {
 	links = append(links, endpoints[:min(len(endpoints), paxos.MaxSeats-len(links))]...)
 	denials := 0
 	for _, l := range links {
+		if errors.Is(l.fault, ErrDenied) && len(call.attempts) == 0 {
+			l.want(call.request.Slot, true) // a new dial replaces an old refusal, since the credential may have been renewed
+		}
 		if errors.Is(l.fault, ErrDenied) {
 			reason, denials = l.fault, denials+1
 		}
