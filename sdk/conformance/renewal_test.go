@@ -151,6 +151,20 @@ func TestANamelessTokenMayBeReplacedBeforeAClientsFirstCall(t *testing.T) {
 	})
 }
 
+func TestANamelessTokenThatWasNeverAcceptedMayBeReplaced(t *testing.T) {
+	f := startFirm(t)
+	renewed := rand.Text()
+	f.admit(t, renewed, f.tokenOf("other"))
+	forEach(t, clients, func(t *testing.T, name string) {
+		dir := t.TempDir()
+		d := f.driver(t, name, append(f.secretWith("expired").mount(t, dir), f.pin())...)
+		d.propose(name, "v").is(t, "Denied")
+		f.secretWith(renewed).mount(t, dir)
+		time.Sleep(noticed)
+		d.propose(name, "v").is(t, "won", "v")
+	})
+}
+
 // The first try wins, and its answer is lost. Under the identity that the file then names, the next try would lose.
 func TestACallKeepsItsIdentityThoughTheFileComesToNameAnother(t *testing.T) {
 	f := startFirm(t)

@@ -34,13 +34,13 @@ export class Credentials {
   trust: Trust;
   /** The newest, and then the one before it, for nodes that have yet to hear of the newest. */
   tokens: [string, ...string[]];
+  /** Proposals and batches sent, less those that got 401. At zero there is no unknown identity to keep. */
+  maybeAdmitted = 0;
   readonly #caFile: string | undefined;
   readonly #credentialFile: string | undefined;
   #authorities: string | undefined;
   #credential: Credential;
   #passedOver?: Credential;
-  /** No call has begun, so there is no identity to keep but one that the credential names. */
-  #unused = true;
   #readAt = performance.now();
 
   constructor(ca: string | undefined, credential: string | undefined) {
@@ -64,8 +64,7 @@ export class Credentials {
   }
 
   reloadIfDue(): void {
-    if (this.#unused || performance.now() >= this.#readAt + RELOAD_INTERVAL) this.reload();
-    this.#unused = false;
+    if (performance.now() >= this.#readAt + RELOAD_INTERVAL) this.reload();
   }
 
   /** Takes up each file by itself, so that one that is missing or half written holds up no other. */
@@ -79,7 +78,7 @@ export class Credentials {
     unlessUnreadable(() => this.#use(readAuthorities(this.#caFile), this.#credential));
     unlessUnreadable(() => {
       const renewed = readCredential(this.#credentialFile);
-      const isOurs = ['', this.cluster].includes(renewed.cluster) && (this.identity ? ['', this.identity].includes(renewed.identity) : this.#unused);
+      const isOurs = ['', this.cluster].includes(renewed.cluster) && (this.identity ? ['', this.identity].includes(renewed.identity) : !this.maybeAdmitted);
       if (isOurs && !renewed.token === !this.#credential.token) {
         this.#use(this.#authorities, renewed);
       } else if (![this.#credential, this.#passedOver].some(known => isDeepStrictEqual(known, renewed))) {
@@ -93,7 +92,8 @@ export class Credentials {
     if (authorities !== this.#authorities || credential.cert !== this.#credential.cert) {
       this.trust = {context: contextOf(authorities, credential), revoked: this.trust.revoked};
     }
-    if (credential.token !== this.tokens[0]) this.tokens = [credential.token, this.tokens[0]];
+    // Until the identity is known, the two tokens may be of different ones.
+    if (credential.token !== this.tokens[0]) this.tokens = this.identity ? [credential.token, this.tokens[0]] : [credential.token];
     this.#authorities = authorities;
     this.#credential = credential;
   }

@@ -191,6 +191,7 @@ export class Node {
     if (this.settings.cluster) headers['verdict-cluster'] = this.settings.cluster;
     const {credentials} = this.settings;
     if (credentials?.identity) headers['verdict-identity'] = credentials.identity; // a node refuses the request if its credential is another's
+    if (credentials && request.method !== 'GET') credentials.maybeAdmitted++;
     if (timeLeft < timeout) headers['verdict-timeout'] = `${Math.ceil(timeLeft)}ms`;
 
     const load = request.wait ? 0 : 1;
@@ -216,6 +217,7 @@ export class Node {
         const cluster = (this.settings.cluster ||= result.cluster);
         if (cluster !== result.cluster) this.trouble = `${this.address} belongs to cluster ${result.cluster}, and this client to ${cluster}`;
         else if (credentials?.lacksIdentity()) credentials.identity = result.identity;
+        if (credentials && request.method !== 'GET' && result.status === 401) credentials.maybeAdmitted--;
       }
       ended(result);
     };

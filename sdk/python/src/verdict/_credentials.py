@@ -47,7 +47,7 @@ class Credentials:
         # If the credential names neither, a setting gives the cluster, and a node tells the identity.
         self.cluster, self.identity = self._credential.cluster, self._credential.identity
         self.tokens = [self._credential.token]  # the newest, and then the one before it, for nodes that have yet to hear of the newest
-        self._unused = True  # no call has begun, so there is no identity to keep but one that the credential names
+        self.maybe_admitted = 0  # proposals and batches sent, less those that got 401; at zero there is no unknown identity to keep
         self._passed_over: _Credential | None = None
         self._read_at = monotonic()
 
@@ -55,9 +55,8 @@ class Credentials:
         return bool(self._credential_file) and not self.identity
 
     def reload_if_due(self) -> None:
-        if self._unused or monotonic() >= self._read_at + _RELOAD_INTERVAL:
+        if monotonic() >= self._read_at + _RELOAD_INTERVAL:
             self.reload()
-            self._unused = False
 
     def reload(self) -> None:
         """Take up each file by itself, so that one that is missing or half written holds up no other."""
@@ -69,7 +68,7 @@ class Credentials:
             self._use(_read_authorities(self._ca_file), self._credential)
         with contextlib.suppress(OSError, ValueError):
             new = _read_credential(self._credential_file)
-            is_ours = new.cluster in ("", self.cluster) and (new.identity in ("", self.identity) if self.identity else self._unused)
+            is_ours = new.cluster in ("", self.cluster) and (new.identity in ("", self.identity) if self.identity else not self.maybe_admitted)
             if is_ours and bool(new.token) == bool(self._credential.token):
                 self._use(self._authorities, new)
             elif new not in (self._credential, self._passed_over):
@@ -80,7 +79,7 @@ class Credentials:
         if (authorities, credential.pair) != (self._authorities, self._credential.pair):
             self.trust = Trust(_context(authorities, credential.pair), self.trust.revoked)
         if credential.token != self.tokens[0]:
-            self.tokens = [credential.token, self.tokens[0]]
+            self.tokens = [credential.token, self.tokens[0]] if self.identity else [credential.token]  # the two may be of different identities
         self._authorities, self._credential = authorities, credential
 
 

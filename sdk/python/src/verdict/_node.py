@@ -92,6 +92,8 @@ class Node:
             headers.append(("verdict-cluster", self._settings.cluster))
         if (credentials := self._settings.credentials) and credentials.identity:  # a node refuses the request if its credential is another's
             headers.append(("verdict-identity", credentials.identity))
+        if credentials and request.method != "GET":
+            credentials.maybe_admitted += 1
         timeout = _ATTEMPT_TIMEOUT + request.wait + len(request.body) / SLOWEST_UPLOAD
         if time_left < timeout:
             headers.append(("verdict-timeout", f"{math.ceil(time_left * 1000)}ms"))
@@ -115,6 +117,8 @@ class Node:
                     self.trouble = f"{self.address} belongs to cluster {cluster}, and this client to {self._settings.cluster}"
                 elif credentials and credentials.lacks_identity():
                     credentials.identity = reply.result().identity
+                    if request.method != "GET" and reply.result().status == 401:
+                        credentials.maybe_admitted -= 1
 
         reply = connection.request(headers, request.body, timeout, request.heard)
         reply.add_done_callback(ended)

@@ -40,12 +40,12 @@ final class Credentials {
   String identity;
   Trust trust;
   List<String> tokens; // the newest, and then the one before it, for nodes that have yet to hear of the newest
+  long maybeAdmitted; // proposals and batches sent, less those that got 401; at zero there is no unknown identity to keep
   private final Path caFile;
   private final Path credentialFile;
   private List<X509Certificate> authorities;
   private Credential credential;
   private Credential passedOver;
-  private boolean unused = true; // no call has begun, so there is no identity to keep but one that the credential names
   private double readAt = Cluster.now();
 
   /** Either file may be null. */
@@ -70,9 +70,8 @@ final class Credentials {
   }
 
   void reloadIfDue() {
-    if (unused || Cluster.now() >= readAt + RELOAD_INTERVAL) {
+    if (Cluster.now() >= readAt + RELOAD_INTERVAL) {
       reload();
-      unused = false;
     }
   }
 
@@ -88,7 +87,7 @@ final class Credentials {
     unlessUnreadable(() -> use(readAuthorities(), credential));
     unlessUnreadable(() -> {
       Credential renewed = readCredential();
-      boolean isOurs = List.of("", cluster).contains(renewed.cluster) && (identity.isEmpty() ? unused : List.of("", identity).contains(renewed.identity));
+      boolean isOurs = List.of("", cluster).contains(renewed.cluster) && (identity.isEmpty() ? maybeAdmitted == 0 : List.of("", identity).contains(renewed.identity));
       if (isOurs && renewed.token.isEmpty() == credential.token.isEmpty()) {
         use(authorities, renewed);
       } else if (!renewed.equals(credential) && !renewed.equals(passedOver)) {
@@ -111,7 +110,7 @@ final class Credentials {
       trust = Trust.of(anchors, own.chain, own.key, trust.revoked());
     }
     if (!own.token.equals(tokens.get(0))) {
-      tokens = List.of(own.token, tokens.get(0));
+      tokens = identity.isEmpty() ? List.of(own.token) : List.of(own.token, tokens.get(0)); // the two may be of different identities
     }
     authorities = anchors;
     credential = own;

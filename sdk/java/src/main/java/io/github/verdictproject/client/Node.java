@@ -273,6 +273,9 @@ final class Node {
       } else if (trust != null && cluster.settings.credentials.lacksIdentity()) {
         cluster.settings.credentials.identity = response.headers().firstValue("Verdict-Identity").orElse("");
       }
+      if (trust != null && !response.request().method().equals("GET") && response.statusCode() == 401) {
+        cluster.settings.credentials.maybeAdmitted--;
+      }
     }
     return response;
   }
@@ -304,6 +307,9 @@ final class Node {
     }
     if (trust != null && !cluster.settings.credentials.identity.isEmpty()) { // a node refuses the request if its credential is another's
       builder.header("Verdict-Identity", cluster.settings.credentials.identity);
+    }
+    if (trust != null && !request.method.equals("GET")) {
+      cluster.settings.credentials.maybeAdmitted++;
     }
     if (timeLeft < NEVER) {
       builder.header("Verdict-Timeout", (long) Math.ceil(timeLeft) + "ms");
