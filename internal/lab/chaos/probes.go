@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -169,9 +170,13 @@ func (r *run) readBack(ctx context.Context, confirmed []string, nodes []int) {
 		}
 		all.Wait()
 	}
-	onEach(func(_, node int) {
-		r.confirm(ctx, node, history.Durable, load.Decided, len(confirmed), func(i int) workload.Request { return read(confirmed[i]) })
+	answered := make([]bool, len(nodes))
+	onEach(func(i, node int) {
+		answered[i] = r.confirm(ctx, node, history.Durable, load.Decided, len(confirmed), func(i int) workload.Request { return read(confirmed[i]) })
 	})
+	if !slices.Contains(answered, true) {
+		return // the run has failed at every node, and each further request would only wait for its refusal
+	}
 	onEach(func(i, node int) {
 		share := r.winners[len(r.winners)*i/len(nodes) : len(r.winners)*(i+1)/len(nodes)]
 		r.confirm(ctx, node, history.OneWinner, load.Won, len(share), func(i int) workload.Request { return share[i].request() })
@@ -190,7 +195,8 @@ func (r *run) readBack(ctx context.Context, confirmed []string, nodes []int) {
 }
 
 // confirm sends a node so many requests in batches. Each must be told its slot's decision, with the wanted outcome.
-func (r *run) confirm(ctx context.Context, node int, p history.Promise, want load.Outcome, count int, request func(int) workload.Request) {
+// It returns false if the node has stopped answering.
+func (r *run) confirm(ctx context.Context, node int, p history.Promise, want load.Outcome, count int, request func(int) workload.Request) bool {
 	for next := 0; next < count && ctx.Err() == nil; {
 		var batch []workload.Request
 		for size := 0; next < count && len(batch) < batchCalls && size < batchBytes; next++ {
@@ -211,7 +217,7 @@ func (r *run) confirm(ctx context.Context, node int, p history.Promise, want loa
 			for began := time.Now(); a.Answer.Err != nil && ctx.Err() == nil; {
 				if time.Since(began) > local.RecoveryTime {
 					r.broke(history.Durable, batch[i].Slot, fmt.Sprintf("node %d did not answer for %v: %v", node, local.RecoveryTime, a.Answer.Err))
-					return
+					return false
 				}
 				if a = r.attempt(ctx, HTTP1, node, batch[i]); a.Answer.Err != nil {
 					sleep(ctx, 100*time.Millisecond)
@@ -225,4 +231,5 @@ func (r *run) confirm(ctx context.Context, node int, p history.Promise, want loa
 			}
 		}
 	}
+	return true
 }
