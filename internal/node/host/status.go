@@ -106,7 +106,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 	header, reach := g.replica.Header(), g.census()
 	s := ReplicaStatus{
 		Group: g.id, Seat: uint8(header.Seat), Term: header.Term,
-		State: g.state(), Records: g.disk.Count(), Voters: len(reach[Voting]),
+		State: g.state(), Voters: len(reach[Voting]),
 		Heir: g.heir(), Conflicts: g.disk.Conflicts(),
 	}
 	saved, evidence := g.disk.Saved()
@@ -122,6 +122,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 		s.Trouble = "this node's replica has caught up, and has yet to flush that" // a crash now would undo it
 	}
 	s.Repairing = s.State == Voting && !g.isFullCopy(time.Now())
+	s.Records = g.disk.Count() // only now, since the flush that makes the copy full may end at any moment
 	if g.host.full() && !s.InDoubt {
 		s.Trouble = "this node's disk is full; it votes again once there is room"
 	}
