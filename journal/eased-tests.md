@@ -110,3 +110,9 @@ These hold as they are:
 | | Nine new settings of the checker, such as `spares` and `recovery`, do not meet every other on the ladder. | Each has rungs of its own. |
 | | The chart has no `preStop` hook, so `kubectl delete pod` does not wait for a majority. | That an update waits is shown only against a mock of the disruption budget. |
 | | Commands that only look, such as `status`, take the first cluster that answers if they are given no id. | Endpoints that disagreed had been an error. |
+
+## A weak fence that ties had mended
+
+`TestTheProofOfALostDiskFailsOnAWeakFence` wanted the proof for five replicas to fail on `restart-outranks-fence`. At `d01b7dfa` it did, in 93 s, by a run in which an emptied disk
+claims count 1 a second time. That claim now ties with the first, so the run is gone, and the search went on for 23 minutes of processor until it was stopped. The bug still shows with other boot ids, in its own rung.
+The test now plants it together with `equal-claims-do-not-tie`. Its flags, and its demand for two winners, are unchanged.

@@ -63,9 +63,9 @@ func TestTheWholeProgramFindsAndReplaysABug(t *testing.T) {
 func TestTheProofOfALostDiskFailsOnAWeakFence(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string]string{
-		"fenced-reply-counted":   "--crashes 0",
-		"fenced-reply-kept":      "--crashes 0",
-		"restart-outranks-fence": "--crashes 1 --renewal --prompt --wipes",
+		"fenced-reply-counted":                        "--crashes 0",
+		"fenced-reply-kept":                           "--crashes 0",
+		"testdata/restart-outranks-untied-fence.diff": "--crashes 1 --renewal --prompt --wipes",
 	} {
 		t.Run(name, func(t *testing.T) {
 			bug, err := plant.Find(name)
