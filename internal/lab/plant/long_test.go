@@ -68,7 +68,7 @@ func TestTheProofOfALostDiskFailsOnAWeakFence(t *testing.T) {
 		"testdata/restart-outranks-untied-fence.diff": "--crashes 1 --renewal --prompt --wipes",
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug, err := plant.Find(name)
+			bug, err := plant.Load(name)
 			if err != nil {
 				t.Fatal(err)
 			}
