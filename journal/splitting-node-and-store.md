@@ -4,7 +4,7 @@
 seats are all to be rebuilt in them. Any function could reach any other, so none could be rebuilt alone.
 
 **How it was cut.** The type checker listed every name that a proposed part used from another. For the first plan (calls, host, members, and status in `admin`) that gave
-some 370 names, in both directions between every two parts.
+over 300 names, in both directions between every two parts.
 
 | option | what the list showed |
 |---|---|
@@ -14,7 +14,7 @@ some 370 names, in both directions between every two parts.
 
 What still leads upwards is `host.Calls` with three methods, and two functions: who answers, and how a map is decided.
 
-In the store, `evidence` has one pure `judge(facts)`, and opens no database. `failstop` is the file system as Pebble sees it.
+In the store, `evidence` has one pure `judge(facts)`, and opens no database. `failstop` is the file system as Pebble sees it, and `tables` treats its tables as plain files.
 
 **What went wrong.** Both cuts were made by script, so that they could be made again on a newer commit. One rename also changed the string `LINEAGE-`, which names files on disk.
 Reading the diff found that, and a comparison of all string literals before and after found no other. One call was lost, which removes old notes. No test failed, and staticcheck found the unused function.

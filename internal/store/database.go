@@ -20,6 +20,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
 const (
@@ -38,7 +39,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	s := &Store{
 		dir:     dir,
 		path:    path,
-		deletes: &failstop.DeferredDeletes{FS: listedTables{dir.fs}},
+		deletes: &failstop.DeferredDeletes{FS: tables.Listed{FS: dir.fs}},
 		closing: make(chan struct{}),
 		limits:  defaultLimits,
 		filter:  make(slotFilter, filterWords),
@@ -46,7 +47,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 
 		compactions: newCompactions(dir),
 	}
-	s.fuse = failstop.NewFuse(pacedTables{FS: s.deletes, committed: &s.committed}, path, s.notes().NoteFailure)
+	s.fuse = failstop.NewFuse(tables.Paced{FS: s.deletes, Committed: &s.committed}, path, s.notes().NoteFailure)
 	s.identity = evidence.NewIdentity(dir.fs, s.fuse, path, walNames, dir.log)
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)

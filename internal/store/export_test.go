@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
 // Shrink makes change logs and pages so short that a few writes overflow them.
@@ -89,10 +90,10 @@ func (s *Store) OutwaitBadSectors() {
 }
 
 // ScanTable visits what a salvage reads of a table.
-var ScanTable = scanTable
+var ScanTable = tables.Scan
 
 // BlockListOf returns the path of a table's list of blocks.
-var BlockListOf = blockListOf
+var BlockListOf = tables.BlockListOf
 
 // FrameOf returns a log's entry that commits a record of group 0.
 func FrameOf(lineage uint64, e replica.Entry) []byte {

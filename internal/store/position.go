@@ -9,6 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
 // position is rewritten by every commit.
@@ -56,7 +57,7 @@ func (s *Store) loadPosition() error {
 type tally uint64
 
 var tallyMerger = &pebble.Merger{
-	Name: "verdict.tally",
+	Name: tables.MergerName,
 	Merge: func(_, token []byte) (pebble.ValueMerger, error) {
 		sum := new(tally)
 		return sum, sum.MergeNewer(token)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
 // salvageBatchBytes is how much Salvage hands over at once.
@@ -76,7 +77,7 @@ func DamagedFiles(opts Options) (paths []string, err error) {
 			err = cmp.Or(err, failure)
 		}
 		for _, name := range names {
-			if failstop.IsTable(name) || failstop.IsLog(name) || isBlockList(name) {
+			if failstop.IsTable(name) || failstop.IsLog(name) || tables.IsBlockList(name) {
 				paths = append(paths, dir.fs.PathJoin(dir.damaged(n), name))
 			}
 		}
@@ -163,8 +164,8 @@ func lineageOf(log []byte) uint64 {
 
 func (sv *salvager) readTable(path string) error {
 	table, err := sv.readFile(path)
-	list, unread := sv.readFile(blockListOf(path))
-	complete := scanTable(table, list, func(key, value []byte) {
+	list, unread := sv.readFile(tables.BlockListOf(path))
+	complete := tables.Scan(table, list, func(key, value []byte) {
 		sv.add(key, value)
 		sv.noteLineage(key, value)
 	})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
 // speedUp multiplies the scrub's pace in two cases. One is the first check of the tables after a start, when
@@ -155,4 +157,32 @@ func (p *pacer) stopped() error {
 		return err
 	}
 	return p.ctx.Err()
+}
+
+// mendBlockList is for a table that has been found sound.
+func (s *Store) mendBlockList(path string, table *sstable.Reader) error {
+	blocks, err := tables.DataBlocks(table)
+	if err == nil && s.usable() == nil {
+		want := tables.EncodeBlockList(blocks)
+		if has, _ := failstop.ReadFile(s.dir.fs, tables.BlockListOf(path)); !bytes.Equal(has, want) {
+			tables.WriteBlockList(s.dir.fs, path, want)
+		}
+	}
+	return err
+}
+
+// removeStrayBlockLists removes those that have outlived their tables in a crash.
+func (s *Store) removeStrayBlockLists() {
+	names, _ := s.dir.fs.List(s.path)
+	wanted := map[string]bool{}
+	for _, name := range names {
+		if failstop.IsTable(name) {
+			wanted[tables.BlockListOf(name)] = true
+		}
+	}
+	for _, name := range names {
+		if tables.IsBlockList(name) && !wanted[name] {
+			_ = s.fuse.Remove(s.dir.fs.PathJoin(s.path, name))
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package store
+package tables
 
 import (
 	"sync/atomic"
@@ -20,27 +20,27 @@ const (
 	commitsPause = 20 * time.Millisecond
 )
 
-// pacedTables spreads the writing of Pebble's tables over time. In one piece a table takes half
+// Paced spreads the writing of Pebble's tables over time. In one piece a table takes half
 // of a core for a tenth of a second, and on a small machine every request of that time queues.
 // There is no pause while nothing is committed, as at a start, or while the commits are fast.
-type pacedTables struct {
+type Paced struct {
 	vfs.FS
-	committed *atomic.Int64 // the bytes of all commits so far
+	Committed *atomic.Int64 // the bytes of all commits so far
 }
 
-func (fs pacedTables) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs Paced) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if err != nil || !failstop.IsTable(name) {
 		return file, err
 	}
-	table := &pacedTable{File: file, committed: fs.committed, seen: fs.committed.Load(), lead: compactionLead}
+	table := &pacedTable{File: file, committed: fs.Committed, seen: fs.Committed.Load(), lead: compactionLead}
 	if category == "pebble-memtable-flush" {
 		table.lead = flushLead
 	}
 	return table, nil
 }
 
-func (fs pacedTables) Unwrap() vfs.FS { return fs.FS }
+func (fs Paced) Unwrap() vfs.FS { return fs.FS }
 
 type pacedTable struct {
 	vfs.File

@@ -1,8 +1,9 @@
-package store
+package tables
 
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -20,19 +21,19 @@ import (
 // no failure of the store. A scrub writes those that are missing or wrong, as for the tables of release 0.1.0.
 
 const (
-	blockListSuffix = ".blocks"
+	BlockListSuffix = ".blocks"
 	// An entry is an offset, a length and their checksum. The last has no length.
-	blockEntryBytes = 3 * wordBytes
+	blockEntryBytes = 3 * 8
 )
 
-func blockListOf(table string) string { return strings.TrimSuffix(table, ".sst") + blockListSuffix }
+func BlockListOf(table string) string { return strings.TrimSuffix(table, ".sst") + BlockListSuffix }
 
-func isBlockList(name string) bool { return strings.HasSuffix(name, blockListSuffix) }
+func IsBlockList(name string) bool { return strings.HasSuffix(name, BlockListSuffix) }
 
-func encodeBlockList(blocks []block.Handle) (list []byte) {
+func EncodeBlockList(blocks []block.Handle) (list []byte) {
 	for _, b := range append(blocks, block.Handle{}) {
-		list = walOrder.AppendUint64(walOrder.AppendUint64(list, b.Offset), b.Length)
-		list = walOrder.AppendUint64(list, xxhash.Sum64(list[len(list)-2*wordBytes:]))
+		list = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(list, b.Offset), b.Length)
+		list = binary.LittleEndian.AppendUint64(list, xxhash.Sum64(list[len(list)-2*8:]))
 	}
 	return list
 }
@@ -40,10 +41,10 @@ func encodeBlockList(blocks []block.Handle) (list []byte) {
 // decodeBlockList returns the entries that pass their checksums, and whether those are all.
 func decodeBlockList(list []byte) (blocks []block.Handle, whole bool) {
 	for entry := range slices.Chunk(list, blockEntryBytes) {
-		if len(entry) < blockEntryBytes || walOrder.Uint64(entry[2*wordBytes:]) != xxhash.Sum64(entry[:2*wordBytes]) {
+		if len(entry) < blockEntryBytes || binary.LittleEndian.Uint64(entry[2*8:]) != xxhash.Sum64(entry[:2*8]) {
 			continue
 		}
-		if b := (block.Handle{Offset: walOrder.Uint64(entry), Length: walOrder.Uint64(entry[wordBytes:])}); b.Length > 0 {
+		if b := (block.Handle{Offset: binary.LittleEndian.Uint64(entry), Length: binary.LittleEndian.Uint64(entry[8:])}); b.Length > 0 {
 			blocks = append(blocks, b)
 		} else {
 			whole = len(list) == (len(blocks)+1)*blockEntryBytes
@@ -52,45 +53,17 @@ func decodeBlockList(list []byte) (blocks []block.Handle, whole bool) {
 	return blocks, whole
 }
 
-func writeBlockList(disk vfs.FS, table string, list []byte) {
-	if file, err := disk.Create(blockListOf(table), vfs.WriteCategoryUnspecified); err == nil {
+func WriteBlockList(disk vfs.FS, table string, list []byte) {
+	if file, err := disk.Create(BlockListOf(table), vfs.WriteCategoryUnspecified); err == nil {
 		_, _ = file.Write(list)
 		_ = file.Close()
 	}
 }
 
-// mendBlockList is for a table that has been found sound.
-func (s *Store) mendBlockList(path string, table *sstable.Reader) error {
-	blocks, err := dataBlocks(table)
-	if err == nil && s.usable() == nil {
-		want := encodeBlockList(blocks)
-		if has, _ := failstop.ReadFile(s.dir.fs, blockListOf(path)); !bytes.Equal(has, want) {
-			writeBlockList(s.dir.fs, path, want)
-		}
-	}
-	return err
-}
+// Listed is a file system on which a table's list is written and removed with it.
+type Listed struct{ vfs.FS }
 
-// removeStrayBlockLists removes those that have outlived their tables, by a crash or a downgrade.
-func (s *Store) removeStrayBlockLists() {
-	names, _ := s.dir.fs.List(s.path)
-	tables := map[string]bool{}
-	for _, name := range names {
-		if failstop.IsTable(name) {
-			tables[blockListOf(name)] = true
-		}
-	}
-	for _, name := range names {
-		if isBlockList(name) && !tables[name] {
-			_ = s.fuse.Remove(s.dir.fs.PathJoin(s.path, name))
-		}
-	}
-}
-
-// listedTables is a file system on which a table's list is written and removed with it.
-type listedTables struct{ vfs.FS }
-
-func (disk listedTables) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (disk Listed) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := disk.FS.Create(name, category)
 	if err != nil || !failstop.IsTable(name) {
 		return file, err
@@ -98,15 +71,15 @@ func (disk listedTables) Create(name string, category vfs.DiskWriteCategory) (vf
 	return &listedTable{File: file, disk: disk.FS, name: name}, nil
 }
 
-func (disk listedTables) Remove(name string) error {
+func (disk Listed) Remove(name string) error {
 	err := disk.FS.Remove(name)
 	if failstop.IsTable(name) && err == nil {
-		_ = disk.FS.Remove(blockListOf(name))
+		_ = disk.FS.Remove(BlockListOf(name))
 	}
 	return err
 }
 
-func (disk listedTables) Unwrap() vfs.FS { return disk.FS }
+func (disk Listed) Unwrap() vfs.FS { return disk.FS }
 
 // listedTable keeps the end of what was written, where the index is, so that as a rule Close reads nothing from the disk.
 type listedTable struct {
@@ -134,7 +107,7 @@ func (t *listedTable) Close() error {
 		return err
 	}
 	if blocks, err := t.blocks(); err == nil { // or the table was given up
-		writeBlockList(t.disk, t.name, encodeBlockList(blocks))
+		WriteBlockList(t.disk, t.name, EncodeBlockList(blocks))
 	}
 	return nil
 }
@@ -149,7 +122,7 @@ func (t *listedTable) blocks() ([]block.Handle, error) {
 		return nil, errors.Join(err, readable.Close())
 	}
 	defer func() { _ = reader.Close() }()
-	return dataBlocks(reader)
+	return DataBlocks(reader)
 }
 
 // writtenTable reads a listedTable that has been closed.

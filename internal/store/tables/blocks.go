@@ -1,4 +1,6 @@
-package store
+// Package tables treats Pebble's tables as plain files. It paces their writing, keeps a list of blocks beside each,
+// and reads what is left of a damaged one.
+package tables
 
 import (
 	"bytes"
@@ -21,14 +23,17 @@ import (
 // remains of a table tells those from its own. So no block is searched for. One is read only where the table's list
 // (blocklist.go) or its index says that one begins, or at the end of a row of whole blocks from the table's start.
 
+// MergerName is written in every table of a store. A reader must know it, though nothing is merged here.
+const MergerName = "verdict.tally"
+
 var (
 	keySchema      = colblk.DefaultKeySchema(pebble.DefaultComparer, 16) // Pebble's default
-	salvageOptions = sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(&keySchema), Merger: tallyMerger}
+	salvageOptions = sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(&keySchema), Merger: &pebble.Merger{Name: MergerName}}
 )
 
-// scanTable visits the keys of every data block of a table that can be found and passes its checksum.
+// Scan visits the keys of every data block of a table that can be found and passes its checksum.
 // It reports whether the list or the index was whole, so that none was missed.
-func scanTable(table, list []byte, visit func(key, value []byte)) (complete bool) {
+func Scan(table, list []byte, visit func(key, value []byte)) (complete bool) {
 	// The list comes first, since a table that is cut short may end in a value that passes for a footer.
 	blocks, complete := decodeBlockList(list)
 	if !complete {
@@ -52,10 +57,10 @@ func indexedBlocks(table []byte) ([]block.Handle, error) {
 		return nil, err
 	}
 	defer func() { _ = reader.Close() }()
-	return dataBlocks(reader)
+	return DataBlocks(reader)
 }
 
-func dataBlocks(table *sstable.Reader) (blocks []block.Handle, err error) {
+func DataBlocks(table *sstable.Reader) (blocks []block.Handle, err error) {
 	layout, err := table.Layout()
 	if err != nil {
 		return nil, err

@@ -1,4 +1,4 @@
-package store
+package tables
 
 import (
 	"sync/atomic"
@@ -21,7 +21,7 @@ func TestATableIsWrittenWithPausesOnlyWhileCommitsAreFewAndGoOn(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var committed atomic.Int64
-			table, err := pacedTables{vfs.NewMem(), &committed}.Create("000001.sst", vfs.WriteCategoryUnspecified)
+			table, err := Paced{vfs.NewMem(), &committed}.Create("000001.sst", vfs.WriteCategoryUnspecified)
 			if err != nil {
 				t.Fatal(err)
 			}
