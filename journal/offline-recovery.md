@@ -52,3 +52,12 @@ Five processes and 200 groups on one machine, with three cores for all of them, 
 
 A survey file has 35 to 49 kB at either size. Decisions made one at a time took 0.96 to 0.98 flushes at each node before a recovery, and 0.97
 to 1.00 after two. With two flipped bits in the only table that held 20,000 decisions, 31 were lost; with a bad footer, none.
+
+## Two more ways to mix an abandoned plan's history with the old one
+
+Both were found by reading, and not played on real processes.
+
+- A replica that was still merging counted as holding old records only. But it may have copied a page from a replica that had finished and voted.
+  A store now notes the first such page of each group, which costs one flush. To count every recovered disk as resumed would have needed no note,
+  but would refuse a disk that is found after a plan was applied and before any node has started.
+- A second plan that was killed after it had set a damaged store aside left a sound, empty database, so the next survey took the damaged records for old ones.

@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -77,6 +78,36 @@ func TestNodesThatStartedOnAnAbandonedPlanJoinAnotherUnlessTwoHistoriesWouldMix(
 
 	b.spoil("MANIFEST")
 	_, _, err = plan(a.layout)
+	refused(t, err, "may have voted in group 0 without the records of a")
+
+	// Yet another plan is killed just after it has set the damaged files aside.
+	state := b.survey("b").State
+	dir, err := store.LockStopped(b.options())
+	must(t, err)
+	db, err := dir.Reassign(further.From, store.Owner{Cluster: second.To, Node: 2, Name: "b"}, state)
+	must(t, err)
+	must(t, errors.Join(db.Close(), dir.Close()))
+	_, _, err = plan(a.layout)
+	refused(t, err, "may have voted in group 0 without the records of a")
+}
+
+func TestAReplicaThatHasCopiedPartOfAnAbandonedHistoryIsNotMixedWithTheOldOne(t *testing.T) {
+	a := newMachine(t, vfs.NewMem(), 1)
+	b, c := &machine{t, a.layout, vfs.NewMem(), t.TempDir()}, &machine{t, a.layout, vfs.NewMem(), t.TempDir()}
+	abandoned, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{b.survey("b"), c.survey("c")}, recovery.Choices{})
+	must(t, err)
+	_, err = abandoned.Apply(ctx, "c", c.options())
+	must(t, err)
+	newer, err := topology.Parse([]byte(abandoned.Map))
+	must(t, err)
+	opts := c.options()
+	opts.Cluster, opts.Node, opts.NodeName = newer.Cluster, 3, "c"
+	db, err := store.Open(opts)
+	must(t, err)
+	page := replica.Batch{Writes: []replica.Write{{Slot: "slot/0", Now: paxos.Decision(paxos.Proposal{Key: "later"})}}}
+	must(t, errors.Join(db.SetMeta(host.NewRecordsKey(abandoned.To, 0), []byte{1}), db.Commit([]store.Update{{Group: db.Group(0), Batch: page}}), db.Close()))
+
+	_, _, err = recovery.NewPlan(a.layout, []*recovery.Survey{a.survey("a"), c.survey("c")}, recovery.Choices{})
 	refused(t, err, "may have voted in group 0 without the records of a")
 }
 

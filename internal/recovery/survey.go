@@ -51,7 +51,7 @@ type Holdings struct {
 	Records uint64 `json:"records"`
 	// Salvaged counts the records in damaged files, where one slot may have several.
 	Salvaged uint64 `json:"salvaged,omitempty"`
-	// Resumed is set if the replica may have voted since the directory left the cluster RecoveredFrom.
+	// Resumed is set if the replica may have voted, or copied a vote, since the directory left the cluster RecoveredFrom.
 	Resumed bool `json:"resumed,omitempty"`
 }
 
@@ -90,7 +90,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	recovered := slices.ContainsFunc(dir.Recoveries, func(r store.Recovery) bool { return r.From == s.RecoveredFrom && r.Ended })
 	damaged := true
 	s.State, err = dir.Examine(func(db *store.Store) error {
-		damaged = db.HasDamagedFiles()
+		damaged = db.HasDamagedFiles() || dir.HasUnsalvaged()
 		if err := s.read(db, recovered); err != nil {
 			return err
 		}
@@ -134,7 +134,12 @@ func (s *Survey) read(db *store.Store, recovered bool) error {
 		group := db.Group(id)
 		header, evidence := group.Saved()
 		header.Standing, header.Cursors = max(header.Standing, evidence), [paxos.MaxSeats]replica.Cursor{}
-		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Resumed: resumed[id] || recovered && header.Remains() == replica.AllRemains}
+		newRecords, err := db.Meta(host.NewRecordsKey(s.Owner.Cluster, id))
+		if err != nil {
+			return err
+		}
+		resumed[id] = resumed[id] || newRecords != nil || recovered && header.Remains() == replica.AllRemains
+		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Resumed: resumed[id]}
 		if err := cmp.Or(group.Scan(gossip.SlotPrefix, "", s.note), group.ScanConflicts("", s.note)); err != nil {
 			return err
 		}

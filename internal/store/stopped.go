@@ -124,6 +124,11 @@ func (d *Stopped) checkNoneNested() error {
 	return nil
 }
 
+// HasUnsalvaged reports whether an interrupted recovery has left damaged files to be merged.
+func (d *Stopped) HasUnsalvaged() bool {
+	return slices.ContainsFunc(d.aside, unsalvagedName.MatchString)
+}
+
 // Close releases the directory.
 func (d *Stopped) Close() error { return d.lock.Close() }
 

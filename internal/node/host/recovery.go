@@ -110,6 +110,11 @@ func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err er
 	if err != nil {
 		return false, err
 	}
+	if remains == replica.AllRemains && len(page.Entries) > 0 {
+		if err := m.noteNewRecords(); err != nil {
+			return false, err
+		}
+	}
 	merged := false
 	if m.withRecords(func() { merged = m.replica.MergeSurvivor(source, remains, page) }, slotsOf(page.Entries)...); !merged {
 		return false, nil
@@ -177,4 +182,19 @@ func (g *group) explainRecovering() string {
 	}
 	return fmt.Sprintf("after the recovery, this node's replica votes once it has merged the records of %s: start each on its "+
 		"recovered directory. If one of those is lost, run 'verdict recover' again", strings.Join(names, ", "))
+}
+
+// NewRecordsKey names a store's note that a group may hold records which were made under a cluster's id, though its
+// replica is still merging. Say that b has finished, and votes for y, and c stops after one of b's pages. A further
+// plan for the old cluster must not mix that vote with those of a disk which the first plan left out.
+func NewRecordsKey(cluster string, group uint32) string {
+	return fmt.Sprintf("records of %s in %d", cluster, group)
+}
+
+func (m merger) noteNewRecords() error {
+	key := NewRecordsKey(m.node.Map().Cluster.String(), m.id)
+	if note, err := m.host.store.Meta(key); note != nil || err != nil {
+		return err
+	}
+	return m.host.store.SetMeta(key, []byte{1})
 }
