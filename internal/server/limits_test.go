@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
@@ -89,7 +90,8 @@ func TestAnswersThatAreNotTakenAreBoundedOnEveryWayIn(t *testing.T) {
 	eventually(t, "the batches' memory is given back", allGivenBack)
 
 	read := &verdictv1.BatchCall{Call: &verdictv1.BatchCall_Read{Read: &verdictv1.ReadRequest{Slot: "large"}}}
-	out, err := verdictv1.NewVerdictServiceClient(a.dialGRPC()).Batch(t.Context(),
+	greedy := metadata.AppendToOutgoingContext(t.Context(), "verdict-max-answer-bytes", fmt.Sprint(1<<30))
+	out, err := verdictv1.NewVerdictServiceClient(a.dialGRPC()).Batch(greedy,
 		&verdictv1.BatchRequest{Calls: slices.Repeat([]*verdictv1.BatchCall{read}, 1000)}, grpc.MaxCallRecvMsgSize(1<<30))
 	if must(t, err); !slices.ContainsFunc(out.Results, func(r *verdictv1.BatchResult) bool { return r.GetProblem().GetStatus() == 429 }) {
 		t.Error("a gRPC batch was given 192 MiB")
