@@ -42,6 +42,15 @@ a low priority under the clusters. That would use idle cores, but a test that th
 
 The lanes still share the disk, the memory bus and the caches. So `verdict chaos` now reports the longest wait for an answer that was owed, and the summary repeats it. `--in-turn` gives the figure to compare with.
 
+## The first whole run
+
+On 32 quiet cores, with no proof to reuse, `.ci/run` took 28 min 39 s and 43,489 processor seconds. The jobs on a real clock had all ended after 15 min 27 s. The rest was
+`simulation` (9,342 processor seconds), `crosscheck` (5,850), `checker` (4,945) and `ladder` (4,532). Any change to the service repeats `simulation`, so that job is the one to make cheaper next.
+One of its bugs, `parked-slot-loses-timer`, took 6,637 seeds.
+
+The lanes caused one failure. `long` ran three packages on eight cores, where each had had eight before. A node then fell behind a burst of 66,000 waits, and closed two connections for memory.
+With eight cores for that test, a node peaked at 668 MiB at `d01b7dfa` and at 667 MiB now, so the node has not become worse. `test/claims` is now a job of its own.
+
 ## `go test ./...`
 
 It took some 950 processor seconds, and two cores have 360 in three minutes. So the cost was computing, and `synctest` could not have removed it. Some 45 tests, and the model's larger
