@@ -51,6 +51,16 @@ One of its bugs, `parked-slot-loses-timer`, took 6,637 seeds.
 The lanes caused one failure. `long` ran three packages on eight cores, where each had had eight before. A node then fell behind a burst of 66,000 waits, and closed two connections for memory.
 With eight cores for that test, a node peaked at 668 MiB at `d01b7dfa` and at 667 MiB now, so the node has not become worse. `test/claims` is now a job of its own.
 
+In the next run one proposal of the job `deployed` was late. Its surge offers more than the nodes can decide, so any slowing adds up, and the lanes share the disk and the caches.
+
+| the surge's longest wait for a proposal, of 2,000 ms allowed | two runs, ms | processor seconds for 1,000 decisions |
+|---|--:|--:|
+| `d01b7dfa`, alone | 1,029 and 1,310 | 0.88 and 0.89 |
+| now, alone, in turn with that | 1,486 and 1,102 | 0.89 and 0.89 |
+| now, beside the other lanes | 1,459 and 2,011 | 0.87 and 0.86 |
+
+Our guess that twelve cores of its own would do was wrong. That job has the whole machine again, as it had before, which adds about 100 s to a run. The scenes that stay in the lane waited 766 ms at most.
+
 ## `go test ./...`
 
 It took some 950 processor seconds, and two cores have 360 in three minutes. So the cost was computing, and `synctest` could not have removed it. Some 45 tests, and the model's larger

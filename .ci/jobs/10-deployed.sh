@@ -1,7 +1,7 @@
 # A surge and a frozen majority as users meet them: mutual TLS, a core for each node, and Go's stock
 # client. No proposal may be late for promise 4, or be given up. They take nearly all that the nodes' cores
-# can give. Over HTTP/1.1 both are known issues, which the job "known-deadlines" plays.
-#: lane deadlines
+# can give, so nothing runs beside them. Over HTTP/1.1 both are known issues, which the job "known-deadlines" plays.
+#: lane alone
 #: least 12
 . .ci/deployed-scene
 
