@@ -58,8 +58,11 @@ In the next run one proposal of the job `deployed` was late. Its surge offers mo
 | `d01b7dfa`, alone | 1,029 and 1,310 | 0.88 and 0.89 |
 | now, alone, in turn with that | 1,486 and 1,102 | 0.89 and 0.89 |
 | now, beside the other lanes | 1,459 and 2,011 | 0.87 and 0.86 |
+| now, alone, in the run of CI after those | 2,927 | 0.92 |
 
-Our guess that twelve cores of its own would do was wrong. That job has the whole machine again, as it had before, which adds about 100 s to a run. The scenes that stay in the lane waited 766 ms at most.
+After the first three rows we blamed the lanes, and gave the job the whole machine again, as it had before. That adds about 100 s to a run. **The last row shows that this is no cure:** 8,696 proposals were late, and
+2,103 in the frozen majority. The nodes and the load generator both used 3 to 7% more processor for the same work, so we suspect a slower host, but have not shown it. The scene is unchanged, and can fail again.
+What it lacks is spare capacity in a node of one core, which only a cheaper request will give.
 
 ## `go test ./...`
 
