@@ -64,6 +64,9 @@ After the first three rows we blamed the lanes, and gave the job the whole machi
 2,103 in the frozen majority. The nodes and the load generator both used 3 to 7% more processor for the same work, so we suspect a slower host, but have not shown it. The scene is unchanged, and can fail again.
 What it lacks is spare capacity in a node of one core, which only a cheaper request will give.
 
+On another machine of 32 cores, with steady processors, neither build was late in three runs each, taken in turn. In the surge `d01b7dfa` decided 11,508, 11,836 and 11,915 a second, with longest waits of 675, 308 and 435 ms.
+The present code decided 10,821, 12,041 and 11,242, with 1,021, 318 and 807 ms. The medians differ by 5% and the ranges overlap, so a small loss is possible.
+
 ## `go test ./...`
 
 It took some 950 processor seconds, and two cores have 360 in three minutes. So the cost was computing, and `synctest` could not have removed it. Some 45 tests, and the model's larger
