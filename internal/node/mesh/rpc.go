@@ -22,8 +22,7 @@ const (
 	RPCTimeout = 1500 * time.Millisecond
 	// maxRPCs bounds the questions that a node answers at once.
 	maxRPCs = 256
-	// maxAsked is how many nodes AskAll asks at once. It is below the number of links that a node keeps to nodes
-	// outside its groups, so no link is closed to make room before its answer has come.
+	// maxAsked is how many nodes AskAll asks at once. Each may cost a handshake, and too many of those would make answers late.
 	maxAsked = 128
 	// maxUrgentResponse is the size from which an answer would delay the votes behind it.
 	maxUrgentResponse = 32 << 10

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // Lane is a class of traffic. Each has its own connection, so that votes do not queue behind bulk copying.
@@ -303,16 +304,13 @@ func (r *remote) close() {
 // Beat is how often links are checked, and idle neighbours exchange a frame.
 const Beat = 250 * time.Millisecond
 
-// Links to nodes other than neighbours close when idle, or the stalest first
-// when there are too many, so that a node's cost does not grow with the cluster.
-const (
-	maxOnDemand = 256
-	idleAfter   = 30 * time.Second
-)
+// idleAfter is how long a link to a node other than a neighbour stays open unused. So a node's links grow with the nodes
+// that it talks to, and not with the cluster.
+const idleAfter = 30 * time.Second
 
 // watch gives every link its beat.
 func (n *Network) watch() {
-	ticker := time.NewTicker(Beat)
+	ticker, most := time.NewTicker(Beat), mostOnDemand()
 	defer ticker.Stop()
 	for {
 		select {
@@ -327,21 +325,26 @@ func (n *Network) watch() {
 			}
 		}
 		n.survey(remotes)
-		n.evict(remotes)
+		n.evict(remotes, most)
 	}
 }
 
-func (n *Network) evict(remotes []*remote) {
+// evict closes the links on demand that are idle, and the stalest if there are more than most. Only a shortage of
+// descriptors justifies the latter: most requests then cost a handshake, and what was on a closed link is lost.
+func (n *Network) evict(remotes []*remote, most int) {
 	remotes = slices.DeleteFunc(remotes, func(r *remote) bool { return r.links[Urgent].steady.Load() })
-	if len(remotes) > maxOnDemand {
+	if len(remotes) > most {
 		slices.SortFunc(remotes, func(a, b *remote) int { return cmp.Compare(b.used.Load(), a.used.Load()) })
 	}
 	for rank, r := range remotes {
-		if rank >= maxOnDemand || time.Duration(n.now()-instant(r.used.Load())) > idleAfter {
+		if rank >= most || time.Duration(n.now()-instant(r.used.Load())) > idleAfter {
 			n.forget(r)
 		}
 	}
 }
+
+// mostOnDemand leaves descriptors for the store, which stops the node if it cannot open a file.
+func mostOnDemand() int { return socket.MakeRoom() / 4 }
 
 func (n *Network) forget(r *remote) {
 	n.mu.Lock()

@@ -215,14 +215,18 @@ func TestAPageForANodeThatIsBackDoesNotWaitForADialFromBefore(t *testing.T) {
 	two.expect(t, message{1, peer.Bulk, "page"})
 }
 
-func TestLinksOnDemandAreCappedButNeighboursStay(t *testing.T) {
+func TestLinksOnDemandStayWhileInUseAndNeighboursForEver(t *testing.T) {
+	const callers = 300
 	var b book
 	hub, two := neighbours(t, &b)
-	for id := range uint32(300) {
+	for id := range uint32(callers) {
 		start(t, &b, 10+id).tell(1, peer.Urgent, "forward")
 		hub.next(t)
 	}
-	eventually(t, "the stalest links close", func() bool { return hub.metric("connections") <= 256+1 })
+	if kept := hub.EvictAfter(0); kept != callers+1 {
+		t.Errorf("%d links are kept, of %d that are in use", kept, callers+1)
+	}
+	eventually(t, "the idle links close", func() bool { return hub.EvictAfter(time.Hour) == 1 && hub.metric("connections") <= 1 })
 	hub.tell(2, peer.Urgent, "still here")
 	two.expect(t, message{1, peer.Urgent, "still here"})
 }
