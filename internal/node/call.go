@@ -110,20 +110,32 @@ func (n *Node) Submit(req Request, done func(Result)) {
 // write to each peer and one wake-up of the flusher. It is for one goroutine,
 // which must not block before End.
 type Burst struct {
-	node *Node
-	out  *mesh.Batch
+	node  *Node
+	out   *mesh.Batch
+	began time.Time
+}
+
+// A Caller waits for the result of one request.
+type Caller interface {
+	// Done is called once, on a goroutine that others wait for. It must not block.
+	Done(Result)
+	// Gone reports whether nobody waits for the result any more. It must not block, and is not called after Done.
+	Gone() bool
 }
 
 // Burst begins a burst.
-func (n *Node) Burst() Burst { return Burst{n, n.mesh.Outbox.Begin()} }
+func (n *Node) Burst() *Burst { return &Burst{n, n.mesh.Outbox.Begin(), time.Now()} }
+
+// Began returns when the burst began, which spares each of its requests a look at the clock.
+func (b *Burst) Began() time.Time { return b.began }
 
 // Submit is like [Node.Submit], but the request may go no further until End.
-func (b Burst) Submit(req Request, done func(Result)) {
-	b.node.submit(context.Background(), b.out, req, done)
+func (b *Burst) Submit(req *Request, from Caller) {
+	b.node.submit(context.Background(), b.out, *req, from.Done)
 }
 
 // End sends the burst's requests on their way.
-func (b Burst) End() { b.out.End() }
+func (b *Burst) End() { b.out.End() }
 
 func (n *Node) submit(caller context.Context, out *mesh.Batch, req Request, done func(Result)) {
 	if err := n.maps.CannotAsk(); err != nil {

@@ -31,26 +31,26 @@ const (
 // pace their batches themselves, since to them a request that is held looks like a frozen node.
 func MayBePaced(r *http.Request) bool { return !slices.Contains(r.Header["Prefer"], "wait=0") }
 
-// submitAll takes a batch's requests to the node, at their identity's pace. It calls done once for each.
-func (g *gate) submitAll(ctx context.Context, reqs []node.Request, done func(i int, _ node.Result, _ *Problem)) {
+// submitAll takes a batch's requests to the node, at their identity's pace. Each is answered to its own part.
+func (g *gate) submitAll(ctx context.Context, reqs []node.Request, to []batchPart) {
 	x := exchangeOf(ctx)
 	if id := x.identity; id != nil && id.Rate > 0 && MayBePaced(&x.request) {
 		tenant := g.tenants.of(id)
 		defer tenant.pacedBatches.Add(-1)
 		if tenant.pacedBatches.Add(1) <= maxPacedBatches {
-			g.submitPaced(ctx, tenant, reqs, done)
+			g.submitPaced(ctx, tenant, reqs, to)
 			return
 		}
 	}
 	burst, arrived := g.beginBurst(), x.arrived.Add(x.upload.Took())
 	for i, req := range reqs {
 		req.Arrived = arrived
-		burst.Submit(x.caller, req, func(result node.Result, p *Problem) { done(i, result, p) })
+		burst.Submit(x.caller, req, &to[i])
 	}
 	burst.End()
 }
 
-func (g *gate) submitPaced(ctx context.Context, tenant *tenant, reqs []node.Request, done func(i int, _ node.Result, _ *Problem)) {
+func (g *gate) submitPaced(ctx context.Context, tenant *tenant, reqs []node.Request, to []batchPart) {
 	x, allowed := exchangeOf(ctx), MaxPacing
 	if deadline, stated := ctx.Deadline(); stated {
 		left := time.Until(deadline)
@@ -77,15 +77,15 @@ func (g *gate) submitPaced(ctx context.Context, tenant *tenant, reqs []node.Requ
 		}
 		burst := g.beginBurst()
 		for ; next < end; next++ {
-			i, req := next, reqs[next]
+			req := reqs[next]
 			p := g.authorize(x.caller, id, &req)
-			burst.submit(tenant, req, began, p, func(result node.Result, p *Problem) { done(i, result, p) })
+			burst.pass(g.newCall(tenant, &req, began, p, &to[next]))
 		}
 		burst.End()
 	}
 	for ; next < len(reqs); next++ {
 		tenant.limited.Inc()
-		done(next, node.Result{}, refusal)
+		to[next].Answer(node.Result{}, refusal)
 	}
 }
 

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -26,6 +28,7 @@ type clientStream struct {
 	// Memory is reserved for each call until it ends, and for each reply until it is written.
 	calls, replies *reservation
 	waits          sync.Map // the function that cancels each read that waits, by its id
+	closed         atomic.Bool
 }
 
 // serveStream takes r's connection over, and serves it until the client hangs up or the node
@@ -45,6 +48,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 		return // the client has gone
 	}
 	s.deliver = conn.Send
+	defer s.closed.Store(true)
 	x.conn.served.switched.Store(true)
 	defer conn.Close()
 	defer context.AfterFunc(a.gate.stopping, conn.Close)()
@@ -100,7 +104,7 @@ func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *clientStream) serveCall(open context.Context, burst gateBurst, call *stream.Call) {
+func (s *clientStream) serveCall(open context.Context, burst *gateBurst, call *stream.Call) {
 	id := call.ID
 	switch {
 	case call.Kind == stream.GetMap:
@@ -123,7 +127,7 @@ func (s *clientStream) serveCall(open context.Context, burst gateBurst, call *st
 		Direct:   call.Direct,
 	}
 	if call.Timeout > 0 {
-		req.Deadline = time.Now().Add(call.Timeout)
+		req.Deadline = burst.burst.Began().Add(call.Timeout)
 	}
 	size := callBytes + bodyCopies*(len(call.Slot)+len(call.Key)+len(call.Value))
 	if call.Kind == stream.Read && call.Wait > 0 {
@@ -133,26 +137,55 @@ func (s *clientStream) serveCall(open context.Context, burst gateBurst, call *st
 		s.send(stream.Reply{ID: id, Outcome: stream.Overloaded, MapVersion: s.node.Map().Version})
 		return
 	}
-	answer := func(result node.Result, p *Problem) {
-		s.calls.shrink(size)
-		out := toReply(result, p)
-		out.ID, out.MapVersion = id, s.node.Map().Version
-		s.send(out)
-	}
+	c := streamCalls.Get().(*streamCall)
+	*c = streamCall{stream: s, id: id, bytes: size}
 	switch {
 	case call.Kind == stream.Probe:
-		burst.Probe(call.Slot, answer)
+		s.probe(call.Slot, c)
 	case req.Wait > 0:
 		ctx, cancel := context.WithTimeout(open, cmp.Or(call.Timeout, 2*stream.MaxWait))
 		s.waits.Store(id, cancel)
 		go func(req node.Request) {
 			defer cancel()
 			defer s.waits.Delete(id)
-			answer(s.gate.ask(ctx, s.from, req, size))
+			c.Answer(s.gate.ask(ctx, s.from, req, c.bytes))
 		}(req)
 	default:
-		burst.Submit(s.from, req, answer)
+		burst.Submit(s.from, req, c)
 	}
+}
+
+// probe reads a slot only to show that the node can. It needs no right, since its answer is the same whatever the
+// slot holds.
+func (s *clientStream) probe(slot string, to Answerer) {
+	req := node.Request{Slot: slot, Direct: true}
+	if checkLimits(req) != nil || !strings.HasPrefix(slot, stream.ProbePrefix) {
+		to.Answer(node.Result{}, BadName.Because("a probe is for a slot under %s", stream.ProbePrefix))
+		return
+	}
+	s.node.Submit(req, func(result node.Result) {
+		to.Answer(node.Result{Outcome: node.Undecided, Reason: result.Reason}, s.gate.refusal(req, result))
+	})
+}
+
+// streamCall is the [Answerer] of one call on a stream.
+type streamCall struct {
+	stream *clientStream
+	id     uint64
+	bytes  int // that it has reserved
+}
+
+var streamCalls = sync.Pool{New: func() any { return new(streamCall) }}
+
+func (c *streamCall) Gone() bool { return c.stream.closed.Load() }
+
+func (c *streamCall) Answer(result node.Result, p *Problem) {
+	s, reply := c.stream, toReply(result, p)
+	reply.ID, reply.MapVersion = c.id, s.node.Map().Version
+	s.calls.shrink(c.bytes)
+	*c = streamCall{}
+	streamCalls.Put(c)
+	s.send(reply)
 }
 
 // send queues a reply, or a refusal if there is no room for its value. Replies
