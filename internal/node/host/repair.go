@@ -58,7 +58,15 @@ type repair struct {
 	late        sync.Map    // when a page was last overdue, by node
 	backlogged  atomic.Bool // callers need the processor: see noteBacklog
 	heldSince   time.Time
+	calm        bool // no replica was catching up at the last tick
 }
+
+// A probe brings its group's set hash up to date, at both ends. For all groups at once that takes a core for
+// 5 to 15 ms, so a calm tick pauses after every few.
+const (
+	groupsAtOnce = 4
+	groupsPause  = 5 * time.Millisecond
+)
 
 // slow reports whether a node's pages have been late.
 func (r *repair) slow(node uint32, now time.Time) bool {
@@ -89,6 +97,7 @@ func (r *repair) run(ctx context.Context) {
 
 		r.noteBacklog(now, r.host.node.cfg.Calls.BusyWithin(idleTick) && r.host.node.cfg.Store.Backlogged())
 		delay := r.tick(now)
+		r.calm = delay > busyTick
 		report.update(now)
 		select {
 		case <-ctx.Done():
@@ -111,8 +120,13 @@ func (r *repair) noteBacklog(now time.Time, clearing bool) {
 func (r *repair) tick(now time.Time) (next time.Duration) {
 	next = idleTick
 	out := r.host.node.Outbox.Begin()
-	defer out.End()
-	for _, g := range r.host.all() {
+	defer func() { out.End() }()
+	for i, g := range r.host.all() {
+		if r.calm && i%groupsAtOnce == groupsAtOnce-1 && len(r.wakeUp) == 0 {
+			out.End()
+			time.Sleep(groupsPause)
+			out, now = r.host.node.Outbox.Begin(), time.Now()
+		}
 		if g.enter() {
 			next = min(next, g.tick(now))
 			g.leave(out)
