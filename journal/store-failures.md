@@ -12,6 +12,10 @@ write is dropped and reported as done, and every call of the store returns the f
 have left it, no sync is tried twice, and the database can be closed. Blocking the failed call for ever would do the
 first two, but not the third.
 
+With writes hidden, `Fatalf` is left with Pebble's broken invariants. It used to blow the fuse and return. No answer could be wrong, but Pebble
+is not written to go on from those lines. It now notes the damage and exits. To exit also when the fuse has blown already was rejected: Pebble reports
+a table that was cut short first as a background error and then as fatal, and a node mends that without a restart.
+
 A test fails each of a store's writes in turn, from opening to closing, with EIO and with ENOSPC, and cuts the power. It
 found two faults, both of which had a sound store treated as damaged:
 

@@ -133,7 +133,7 @@ func (s *Store) awaitCompactions() {
 	}
 }
 
-// pebbleLogger keeps Pebble from ending the process.
+// pebbleLogger passes on what Pebble says.
 type pebbleLogger struct {
 	fuse *failstop.Fuse
 	log  *slog.Logger
@@ -147,12 +147,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.log.Warn("pebble", "says", fmt.Sprintf(format, args...))
 }
 
-// Fatalf records the failure and returns, after which Pebble may report success for an operation that failed. That
-// is safe only because Store.use checks the fuse after every operation. The fuse has seen any failed call first,
-// so the cause here is a missing file or a broken invariant.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.fuse.Blow(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
-}
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.fuse.Fatalf(format, args...) }
 
 // get calls read with the value of key, if there is one.
 func (s *Store) get(key []byte, read func(value []byte) error) error {
