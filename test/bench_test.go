@@ -53,3 +53,13 @@ func TestBenchCutsANodeOffThroughTLS(t *testing.T) {
 		t.Errorf("%v", &r)
 	}
 }
+
+func TestTheCheapClientsOfBenchGetEveryAnswer(t *testing.T) {
+	c := startCluster(t)
+	for _, kind := range []string{"frames", "batch"} {
+		r := bench(t, "flat-mixed", "--clients", "64", "--slots", "500", "--http", kind, "--callers", "persistent", "--read-back", "--endpoints", c.Nodes[2].Addr)
+		if r.ReadBack.Unchanged != 500 || r.Missed.Count > 0 {
+			t.Errorf("%s: %v", kind, &r)
+		}
+	}
+}

@@ -84,10 +84,11 @@ func newBenchCommand() *cobra.Command {
 	// --go-client or --proxy for those callers (journal/client-stream.md).
 	flags.BoolVar(&b.config.GoClient, "go-client", false, "go through the Go client instead of plain HTTP")
 	flags.BoolVar(&b.proxy, "proxy", false, "go through a 'verdict proxy' in front of a local cluster")
-	flags.StringVar(&b.config.HTTP, "http", "", "go through Go's stock HTTP client, offering `VERSION` 2 or only 1.1")
+	flags.StringVar(&b.config.HTTP, "http", "", "the `CLIENT`: Go's own, offering HTTP 2 or only 1.1; frames, a cheap one of HTTP/2; or batch")
 	flags.StringVar(&b.callers, "callers", "balancer", "how requests are retried: balancer, persistent or patient")
 	flags.BoolVar(&b.deployed, "deployed", false, "measure as users run it: mutual TLS, small machines and a stock client")
 	flags.BoolVar(&b.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
+	flags.IntVar(&b.local.CoresEach, "cores", 1, "how many cores each node is given; implies --pin")
 	// --read-back shows a lost decision; there is no gain to measure. It is off since it lengthens the run. Give it if the
 	// workload has faults. No journal entry is about it.
 	flags.BoolVar(&b.config.ReadBack, "read-back", false, "end by reading every decided slot again")
@@ -151,8 +152,11 @@ func (b *benchCommand) chooseConditions() error {
 			b.callers = "persistent"
 		}
 	}
-	if !slices.Contains([]string{"", "2", "1.1"}, b.config.HTTP) {
-		return usagef("--http is 2 or 1.1, not %q", b.config.HTTP)
+	if b.pin = b.pin || given("cores"); b.local.CoresEach < 1 {
+		return usagef("--cores is 1 or more, not %d", b.local.CoresEach)
+	}
+	if !slices.Contains([]string{"", "2", "1.1", "frames", "batch"}, b.config.HTTP) {
+		return usagef("--http is 2, 1.1, frames or batch, not %q", b.config.HTTP)
 	}
 	policy, known := load.Callers[b.callers]
 	if !known {
@@ -196,7 +200,7 @@ func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err e
 		b.config.Proxy = self
 	}
 	if b.pin {
-		if b.local.Cores, err = local.SetAsideCores(b.config.Workload.Nodes); err != nil {
+		if b.local.Cores, err = local.SetAsideCores(b.config.Workload.Nodes * b.local.CoresEach); err != nil {
 			return nil, err
 		}
 		if os.Getenv("GOGC") == "" {

@@ -33,7 +33,7 @@ type BenchConfig struct {
 	// HTTP to a random endpoint.
 	GoClient bool
 	// HTTP, if it is "2" or "1.1", sends them through Go's stock HTTP client, which
-	// offers that version at most. The default is a lean client of HTTP/1.1.
+	// offers that version at most. "frames" is Frames, and "batch" is Gathered. The default is a lean client of HTTP/1.1.
 	HTTP string
 	// Client says whether to use TLS, and as whom. BenchLocal supplies its own.
 	Client access.Client
@@ -179,10 +179,18 @@ func (cs *callers) targets(cfg *BenchConfig, endpoints []string, options ...clie
 		return []Target{Client(c)}, nil
 	}
 	for _, endpoint := range endpoints {
-		if cfg.HTTP != "" {
+		switch cfg.HTTP {
+		case "frames":
+			frames := NewFrames(endpoint, cfg.Client)
+			targets, cs.closers = append(targets, frames), append(cs.closers, frames.Close)
+		case "batch":
+			gathered := &Gathered{HTTP: NewHTTP(endpoint)}
+			gathered.Client = cfg.Client
+			targets, cs.closers = append(targets, gathered), append(cs.closers, gathered.Close)
+		case "2", "1.1":
 			stock := NewStock(endpoint, cfg.Client, cfg.HTTP == "2")
 			targets, cs.closers = append(targets, stock), append(cs.closers, stock.Close)
-		} else {
+		default:
 			lean := NewHTTP(endpoint)
 			lean.Client = cfg.Client
 			targets, cs.closers = append(targets, lean), append(cs.closers, lean.Close)

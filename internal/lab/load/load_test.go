@@ -61,7 +61,7 @@ const (
 // patient gives a loaded machine no chance to cause a miss.
 var patient = load.Policy{Patience: time.Minute, Timeout: time.Minute}
 
-func run(t *testing.T, text string, cfg load.Config) *load.Report {
+func run(t testing.TB, text string, cfg load.Config) *load.Report {
 	t.Helper()
 	var err error
 	if cfg.Workload, err = workload.Parse([]byte(text)); err != nil {

@@ -54,6 +54,8 @@ type Config struct {
 
 	// Cores confines node i to the core Cores[i], going round if there are too few.
 	Cores []int
+	// CoresEach, if above 1, gives each node so many of Cores in turn. It must divide their number.
+	CoresEach int
 }
 
 // Cluster is a set of nodes on this machine.
@@ -111,7 +113,8 @@ func (c *Cluster) Add() (*Node, error) {
 		n.Env = []string{"GOMAXPROCS=1"}
 	}
 	if cores := c.cfg.Cores; len(cores) > 0 {
-		n.cores = []int{cores[len(c.Nodes)%len(cores)]}
+		each := max(1, c.cfg.CoresEach)
+		n.cores = cores[len(c.Nodes)*each%len(cores):][:each]
 	}
 	port := c.cfg.FirstPort + 2*len(c.Nodes)
 	if c.cfg.FirstPort == 0 {

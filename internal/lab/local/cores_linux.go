@@ -18,7 +18,7 @@ func SetAsideCores(n int) ([]int, error) {
 		return nil, err
 	}
 	if rest.Count() <= n {
-		return nil, fmt.Errorf("a core for each of %d nodes and one for the load needs more than the %d here", n, rest.Count())
+		return nil, fmt.Errorf("%d cores for the nodes and one for the load are more than the %d here", n, rest.Count())
 	}
 	var cores []int
 	for core := 0; len(cores) < n; core++ {
