@@ -27,12 +27,21 @@ func TestASecondProcessOfANodeGetsNoLinkWhileTheFirstAnswers(t *testing.T) {
 
 func TestANewProcessGetsTheLinkOfOneThatWentSilent(t *testing.T) {
 	t.Parallel()
-	b := new(book)
-	one, two := neighbours(t, b)
-	one.stall[peer.Urgent].Lock()
-	defer one.stall[peer.Urgent].Unlock()
+	// Every connection of the first process goes through the cable, so that it cannot speak on a new one either.
+	var wire cable
+	b, ofTheFirst := new(book), new(book)
+	two := start(t, b, 2)
+	ofTheFirst.Store(uint32(2), two.address)
+	wire.inFrontOf(t, ofTheFirst, 2)
+	one := start(t, b, 1, func(c *peer.Config) { c.Address = ofTheFirst.address })
+	wire.inFrontOf(t, b, 1)
+	one.Keep([]uint32{2})
+	two.Keep([]uint32{1})
+	one.sees(t, 2, true)
+	two.sees(t, 1, true)
+
+	wire.mute.Store(1)
 	second := start(t, b, 1)
-	two.tell(1, peer.Urgent, "the first reads nothing after this")
 	second.Keep([]uint32{2})
 	second.sees(t, 2, true)
 }
