@@ -86,6 +86,20 @@ func (s Sketch) Add(h Digest) { s.spread(h, cellOf(h)) }
 // Remove takes a hash out of the set.
 func (s Sketch) Remove(h Digest) { s.spread(h, cellOf(h).negated()) }
 
+// Plus puts in all the members of another set, whose sketch has the same width.
+func (s Sketch) Plus(other Sketch) {
+	for i, c := range other {
+		s[i] = s[i].plus(c)
+	}
+}
+
+// Minus takes out all the members of another set, whose sketch has the same width.
+func (s Sketch) Minus(other Sketch) {
+	for i, c := range other {
+		s[i] = s[i].plus(c.negated())
+	}
+}
+
 func (s Sketch) spread(h Digest, c cell) {
 	for row := range rows {
 		at := &s[s.place(h, row)]
@@ -125,9 +139,7 @@ type Difference struct {
 // Against subtracts a sketch of the same width from s, which it overwrites, and decodes the difference. It returns
 // false unless the difference accounts for every cell.
 func (s Sketch) Against(theirs Sketch) (Difference, bool) {
-	for i, c := range theirs {
-		s[i] = s[i].plus(c.negated())
-	}
+	s.Minus(theirs)
 	d := Difference{Ours: map[Digest]bool{}}
 	// Each hash empties a cell for good, so only rubbish could take more steps.
 	for steps, before := 0, -1; steps > before && steps <= len(s); {

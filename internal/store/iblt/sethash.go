@@ -35,24 +35,45 @@ func stretch(h Digest) *stretched {
 	return numbers
 }
 
+func sumOf(a, b uint64) uint64        { return (a&^tops + b&^tops) ^ (a^b)&tops }
+func differenceOf(a, b uint64) uint64 { return ((a | tops) - b&^tops) ^ (a^^b)&tops }
+
 // Add puts a hash into the set.
 func (s *SetHash) Add(h Digest) {
+	if s.addInRegisters(h, 1) {
+		return
+	}
 	numbers := stretch(h)
 	for i := range s {
-		a, b := s[i], binary.LittleEndian.Uint64(numbers[8*i:8*i+8])
-		s[i] = (a&^tops + b&^tops) ^ (a^b)&tops
+		s[i] = sumOf(s[i], binary.LittleEndian.Uint64(numbers[8*i:8*i+8]))
 	}
 	scratch.Put(numbers)
 }
 
 // Remove takes a hash out of the set.
 func (s *SetHash) Remove(h Digest) {
+	if s.addInRegisters(h, 1<<16-1) {
+		return
+	}
 	numbers := stretch(h)
 	for i := range s {
-		a, b := s[i], binary.LittleEndian.Uint64(numbers[8*i:8*i+8])
-		s[i] = ((a | tops) - b&^tops) ^ (a^^b)&tops
+		s[i] = differenceOf(s[i], binary.LittleEndian.Uint64(numbers[8*i:8*i+8]))
 	}
 	scratch.Put(numbers)
+}
+
+// Plus puts all the members of another set into this one.
+func (s *SetHash) Plus(other *SetHash) {
+	for i := range s {
+		s[i] = sumOf(s[i], other[i])
+	}
+}
+
+// Minus takes all the members of a subset out.
+func (s *SetHash) Minus(other *SetHash) {
+	for i := range s {
+		s[i] = differenceOf(s[i], other[i])
+	}
 }
 
 // Undo takes back an edit.

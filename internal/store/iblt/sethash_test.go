@@ -5,6 +5,8 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -38,6 +40,60 @@ func TestASetHashIsTheSumPlaceByPlaceOfWhatItsMembersAreStretchedTo(t *testing.T
 	// Stores keep set hashes and replicas exchange checks, so this must never change.
 	if got := fmt.Sprintf("%x", hash.Check()); got != "1e4dc3cd820bd40725443736f053e33746751be4f67688144b4c763ac37e3086" {
 		t.Errorf("the check is %s", got)
+	}
+}
+
+// A counter that is about to carry out of its low 64 bits takes the portable code on every processor.
+func TestEveryCounterIsStretchedAsTheLibraryDoesIt(t *testing.T) {
+	stretcher, err := aes.NewCipher([]byte("verdict set hash"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	rng := rand.New(rand.NewPCG(4, 4))
+	for i := range uint64(300) {
+		for _, low := range []uint64{rng.Uint64(), 1<<32 - i, -i} {
+			h, want := iblt.Digest{rng.Uint64(), bits.ReverseBytes64(low)}, make([]byte, 2048)
+			cipher.NewCTR(stretcher, h.Append(nil)).XORKeyStream(want, want)
+			var hash iblt.SetHash
+			if hash.Add(h); !slices.Equal(hash.Append(nil), want) {
+				t.Fatalf("%x is stretched to something else", h)
+			}
+			if hash.Remove(h); hash != (iblt.SetHash{}) {
+				t.Fatalf("%x is not taken out again", h)
+			}
+		}
+	}
+}
+
+func TestTheSumsOfARangeAreAddedAndTakenOutWithoutItsMembers(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 5))
+	whole, parts := iblt.Empty(), [2]*iblt.Live{iblt.Empty(), iblt.Empty()}
+	for i := range 1000 {
+		e := iblt.Edit{Now: iblt.Digest{rng.Uint64(), rng.Uint64()}}
+		whole.Apply(e)
+		parts[i%2].Apply(e)
+	}
+	sketch, hash := slices.Clone(whole.Sketch()), *whole.SetHash()
+	sketch.Minus(parts[0].Sketch())
+	if hash.Minus(parts[0].SetHash()); hash != *parts[1].SetHash() || !slices.Equal(sketch, parts[1].Sketch()) {
+		t.Error("what is left differs from the rest")
+	}
+	sketch.Plus(parts[0].Sketch())
+	if hash.Plus(parts[0].SetHash()); hash != *whole.SetHash() || !slices.Equal(sketch, whole.Sketch()) {
+		t.Error("the parts do not add up to the whole")
+	}
+}
+
+// BenchmarkRecord is all that a replica does for the digests of one decision of 100 bytes, among 200 groups.
+func BenchmarkRecord(b *testing.B) {
+	var groups [200]*iblt.Live
+	for i := range groups {
+		groups[i] = iblt.Empty()
+	}
+	slot, record := string(make([]byte, 40)), make([]byte, 60)
+	for i := uint64(0); b.Loop(); i++ {
+		binary.LittleEndian.PutUint64(record, i)
+		groups[i%200].Apply(iblt.Edit{Now: iblt.Hash(slot, record)})
 	}
 }
 

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package iblt
+
+func (s *SetHash) addInRegisters(Digest, uint16) bool { return false }
