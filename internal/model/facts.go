@@ -146,11 +146,15 @@ func (f facts) words(yield func(*word) bool) {
 	}
 }
 
-// firsts yields the words of a kind, but for those that repeat a slot, ballot and proposal.
+// firsts yields the words of a kind, but for those that repeat a slot, ballot and proposal. A mark counts as
+// the decision that it stands for.
 func (f facts) firsts(kind replica.Kind) iter.Seq[*word] {
 	return func(yield func(*word) bool) {
 		seen := make([]*word, 0, 8)
 		for w := range f.words {
+			if w.kind == replica.Mark && kind == replica.Decided {
+				w = f.spelledOut(w)
+			}
 			same := func(other *word) bool {
 				return other.slot == w.slot && other.ballot == w.ballot && other.proposal == w.proposal
 			}
@@ -162,6 +166,17 @@ func (f facts) firsts(kind replica.Kind) iter.Seq[*word] {
 			}
 		}
 	}
+}
+
+// spelledOut returns the decision that a mark announces: the proposal that went out in its ballot.
+func (f facts) spelledOut(mark *word) *word {
+	decided := &word{speaker: mark.speaker, kind: replica.Decided, slot: mark.slot, homes: mark.homes}
+	for w := range f.words {
+		if w.kind == replica.Accept && w.slot == mark.slot && w.ballot == mark.ballot {
+			decided.proposal = w.proposal
+		}
+	}
+	return decided
 }
 
 // backers returns those who have given the kind of reply to w's ballot, and the

@@ -163,14 +163,18 @@ func (n *node) handle(env *check.Env, event func()) {
 
 func (n *node) send(env *check.Env, m *replica.Message) {
 	switch {
-	case m.To == 0 || int(m.To) > n.group.nodes():
-		panic(fmt.Sprintf("a %v is addressed to nobody", m.Kind))
 	case m.Kind == replica.Reject:
 		env.Reach(goalPreempted)
 	case m.Kind == replica.Accept && !slices.ContainsFunc(n.requests, func(r request) bool { return r.proposal == m.Proposal }):
 		env.Reach(goalAdopted)
 	}
-	env.Send(int(m.To)-1, packet(m.Append(make([]byte, 0, 256))))
+	encoded := packet(m.Append(make([]byte, 0, 256)))
+	for to := range m.Recipients {
+		if to == 0 || int(to) > n.group.nodes() {
+			panic(fmt.Sprintf("a %v is addressed to nobody", m.Kind))
+		}
+		env.Send(int(to)-1, encoded)
+	}
 }
 
 func (n *node) answer(env *check.Env, r request, answer replica.Answer) {

@@ -101,6 +101,11 @@ func scramble(slot string) uint64 {
 	for i := range len(slot) {
 		h = (h ^ uint64(slot[i])) * 0x100000001b3
 	}
+	return Mix(h)
+}
+
+// Mix is the finaliser of SplitMix64. It is one-to-one, and each bit of its result depends on every bit of h.
+func Mix(h uint64) uint64 {
 	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
 	h = (h ^ h>>27) * 0x94d049bb133111eb
 	return h ^ h>>31

@@ -2,7 +2,7 @@ package replica
 
 import "github.com/verdict-project/verdict/internal/core/paxos"
 
-// serve answers a Prepare, an Accept or a Query.
+// serve answers a Prepare, an Accept, a Query or a Lack.
 func (r *Replica) serve(m *Message) {
 	if !r.Voting() {
 		return
@@ -16,6 +16,8 @@ func (r *Replica) serve(m *Message) {
 	switch {
 	case was.Decided:
 		reply.Proposal, reply.Dispute = was.Proposal, was.Dispute
+	case m.Kind == Lack:
+		return // a crash has lost the decision since the Mark was sent
 	case m.Kind == Query:
 		reply.Kind, reply.Query = NoVote, m.Query
 		if was.HasVote() {
@@ -26,14 +28,15 @@ func (r *Replica) serve(m *Message) {
 	case m.Ballot.Less(r.floor()):
 		reply.Kind, reply.Ballot, reply.Other = Reject, m.Ballot, r.floor()
 	default:
-		r.write(m.Slot, was, vote(was, m, &reply))
+		now := vote(&was, m, &reply)
+		r.write(m.Slot, &was, &now)
 	}
 	r.send(&reply)
 }
 
 // vote fills in the reply to a Prepare or an Accept, and returns the record
 // that the reply rests on.
-func vote(was paxos.Record, m, reply *Message) paxos.Record {
+func vote(was *paxos.Record, m, reply *Message) paxos.Record {
 	var now paxos.Record
 	var agreed bool
 	if m.Kind == Prepare {
@@ -61,13 +64,18 @@ func (r *Replica) merge(slot string, other paxos.Record) bool {
 		return false
 	}
 	now := was.Merge(other)
+	r.replace(slot, &was, &now)
+	return true
+}
+
+// replace writes a record that may hold a decision, and acts on that.
+func (r *Replica) replace(slot string, was, now *paxos.Record) {
 	r.write(slot, was, now)
 	if now.Dispute != was.Dispute {
-		r.announceDispute(slot, now)
+		r.announceDispute(slot, *now)
 	}
 	if now.Decided && !was.Decided && !now.Conflicted() {
-		r.effects.Learned = append(r.effects.Learned, Entry{slot, now})
+		r.effects.Learned = append(r.effects.Learned, Entry{slot, *now})
 		r.close(slot, Chosen, now.Proposal)
 	}
-	return true
 }

@@ -95,55 +95,103 @@ func readEpoch(r *wire.Reader) (e Epoch) {
 	return e
 }
 
+// Two flags share a byte with the sender's seat.
+const (
+	// withStamp: the epoch is given by its stamp (shorthand.go).
+	withStamp = 8 << iota
+	// withHomeBallot: Ballot is the home ballot of one of the epoch's incarnations, and is given by its seat and homes.
+	withHomeBallot
+)
+
 // Append appends the message's encoding to b. From and To are left to the
 // transport, which knows better than the sender's word who is at each end.
-func (m *Message) Append(b []byte) []byte {
-	b = m.Epoch.append(append(b, byte(m.Kind), byte(m.Seat)))
+func (m *Message) Append(b []byte) []byte { return m.encode(b, 0) }
+
+// encode writes the epoch out if the stamp is 0.
+func (m *Message) encode(b []byte, stamp uint64) []byte {
+	form := byte(m.Seat)
+	if m.Ballot.IsHome() && m.Ballot == m.Epoch.homeBallot(m.Ballot.Seat, m.Ballot.Homes) {
+		form |= withHomeBallot
+	}
+	if stamp != 0 {
+		b = wire.AppendWord(append(b, byte(m.Kind), form|withStamp), stamp)
+	} else {
+		b = m.Epoch.append(append(b, byte(m.Kind), form))
+	}
 	if m.Kind == Pull || m.Kind == Page {
 		return wire.AppendSizedFields(b, (&copyBody{m.Homes, m.Pull, m.Page}).fields)
 	}
 	b = wire.AppendString(b, m.Slot)
 	switch m.Kind {
-	case Prepare, Accepted:
-		b = m.Ballot.Append(b)
+	case Prepare, Accepted, Mark:
+		b = m.appendBallot(b, form)
 	case Promise:
-		b = m.Proposal.Append(m.Other.Append(m.Ballot.Append(b)))
+		b = m.Proposal.Append(m.Other.Append(m.appendBallot(b, form)))
 	case Accept:
-		b = m.Proposal.Append(m.Ballot.Append(b))
+		b = m.Proposal.Append(m.appendBallot(b, form))
 	case Reject:
-		b = m.Other.Append(m.Ballot.Append(b))
+		b = m.Other.Append(m.appendBallot(b, form))
 	case Decided:
 		b = paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute}.Append(b)
 	case Query, NoVote, HasVote:
 		b = wire.AppendUint(wire.AppendWord(b, m.Query.Boot), uint64(m.Query.Request))
-	case Pull, Page:
+	case Lack, Pull, Page:
 	}
 	return b
 }
 
+func (m *Message) appendBallot(b []byte, form byte) []byte {
+	if form&withHomeBallot == 0 {
+		return m.Ballot.Append(b)
+	}
+	return wire.AppendUint(append(b, byte(m.Ballot.Seat)), uint64(m.Ballot.Homes))
+}
+
+func (m *Message) readBallot(r *wire.Reader, form uint64) paxos.Ballot {
+	if form&withHomeBallot == 0 {
+		return paxos.ReadBallot(r)
+	}
+	return m.Epoch.homeBallot(paxos.ReadSeat(r), paxos.HomesID(r.Uint()))
+}
+
 // DecodeMessage decodes what Message.Append wrote.
 func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
-	r := wire.NewReader(b)
-	m := Message{From: from, To: to, Kind: Kind(r.UpTo(uint64(Page))), Seat: paxos.ReadSeat(&r), Epoch: readEpoch(&r)}
+	m, r := Message{From: from, To: to}, wire.NewReader(b)
+	err := m.decode(&r, nil)
+	return m, err
+}
+
+func (m *Message) decode(r *wire.Reader, known *Shorthand) error {
+	m.Kind = Kind(r.UpTo(uint64(Lack)))
+	form := r.UpTo(withHomeBallot | withStamp | (paxos.MaxSeats - 1))
+	if m.Seat = paxos.Seat(form % withStamp); m.Seat >= paxos.MaxSeats {
+		return wire.ErrMalformed
+	}
+	if form&withStamp == 0 {
+		m.Epoch = readEpoch(r)
+	} else if !known.expand(r.Word(), &m.Epoch) {
+		return ErrUnknownStamp
+	}
 	if m.Kind != Pull && m.Kind != Page {
 		m.Slot = r.Text()
 	}
 	switch m.Kind {
-	case Prepare, Accepted:
-		m.Ballot = paxos.ReadBallot(&r)
+	case Prepare, Accepted, Mark:
+		m.Ballot = m.readBallot(r, form)
 	case Promise:
-		m.Ballot, m.Other, m.Proposal = paxos.ReadBallot(&r), paxos.ReadBallot(&r), paxos.ReadProposal(&r)
+		m.Ballot, m.Other, m.Proposal = m.readBallot(r, form), paxos.ReadBallot(r), paxos.ReadProposal(r)
 	case Accept:
-		m.Ballot, m.Proposal = paxos.ReadBallot(&r), paxos.ReadProposal(&r)
+		m.Ballot, m.Proposal = m.readBallot(r, form), paxos.ReadProposal(r)
 	case Reject:
-		m.Ballot, m.Other = paxos.ReadBallot(&r), paxos.ReadBallot(&r)
+		m.Ballot, m.Other = m.readBallot(r, form), paxos.ReadBallot(r)
 	case Decided:
-		record := paxos.ReadRecord(&r)
+		record := paxos.ReadRecord(r)
 		if m.Proposal, m.Dispute = record.Proposal, record.Dispute; !record.Decided {
 			r.Fail()
 		}
 	case Query, NoVote, HasVote:
 		m.Query = QueryID{Boot: r.Word(), Request: RequestID(r.Uint())}
+	case Lack:
 	case Pull, Page:
 		var body copyBody
 		if m.Kind == Page {
@@ -151,11 +199,11 @@ func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
 		}
 		err := r.SizedFields(body.fields)
 		m.Homes, m.Pull, m.Page = body.homes, body.pull, body.page
-		return m, cmp.Or(err, r.Finish())
+		return cmp.Or(err, r.Finish())
 	default:
 		r.Fail()
 	}
-	return m, r.SkipFields()
+	return r.SkipFields()
 }
 
 // copyBody is what follows the epoch in a Pull, whose page is nil, or in a Page.

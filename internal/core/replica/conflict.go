@@ -2,7 +2,7 @@ package replica
 
 import "github.com/verdict-project/verdict/internal/core/paxos"
 
-// A slot that was decided twice: see paxos/conflict.go. Every decision reaches a replica
+// A slot that was decided twice: see paxos/conflict.go. Every second decision reaches a replica
 // through merge, be it from a message or a page, so that is the one place
 // where two can meet. None of this runs while the slot has one decision.
 
@@ -15,5 +15,5 @@ func (r *Replica) announceDispute(slot string, record paxos.Record) {
 	}
 	m := r.message(Decided, slot)
 	m.Proposal, m.Dispute = record.Proposal, record.Dispute
-	r.sendToOthers(m)
+	r.sendToOthers(&m)
 }

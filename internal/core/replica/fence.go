@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -103,7 +102,7 @@ func (r *Replica) adopt(other *Epoch) {
 	}
 	// Another replica knows of a later incarnation in this seat. Either the seat has passed to another node, or this
 	// node made a claim that its disk does not show, though a claim is flushed before anyone hears of it.
-	for _, slot := range slices.Sorted(maps.Keys(r.questions)) {
+	for _, slot := range slices.Sorted(slices.Values(r.questions.Slots())) {
 		r.close(slot, Refused, paxos.Proposal{})
 	}
 	if r.holdsSeat() {
@@ -114,7 +113,8 @@ func (r *Replica) adopt(other *Epoch) {
 
 // epochChanged strikes out the replies of the seats whose incarnation has ended.
 func (r *Replica) epochChanged(seats paxos.Seats) {
-	for _, q := range r.questions {
+	r.spellOutVotes()
+	for _, q := range r.questions.All {
 		q.round.Acks &^= seats
 		for i := range q.readers {
 			q.readers[i].noVotes &^= seats

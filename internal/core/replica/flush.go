@@ -33,7 +33,7 @@ const (
 // Urgency returns how soon BeginFlush should be called.
 func (r *Replica) Urgency() Urgency {
 	switch w := &r.waiting; {
-	case w.gate || len(w.held) > 0:
+	case w.gate || len(w.held) > 0 || w.writes.votes > 0:
 		return Urgent
 	case w.header || len(w.writes.list) > 0:
 		return Lazy
@@ -59,7 +59,9 @@ func (r *Replica) BeginFlush() Batch {
 // EndFlush reports that the last Batch is durable, and releases what waited.
 func (r *Replica) EndFlush() {
 	held := r.flushing.held
-	r.flushing = stage{writes: r.flushing.writes.emptied()}
+	r.flushing.header, r.flushing.gate, r.flushing.held = false, false, nil
+	r.releaseVotes()
+	r.flushing.writes.empty()
 	for _, m := range held {
 		r.release(m)
 	}
@@ -82,15 +84,11 @@ func (r *Replica) record(slot string) (paxos.Record, bool) {
 }
 
 // write replaces was, the slot's newest record.
-func (r *Replica) write(slot string, was, now paxos.Record) {
-	if now == was {
+func (r *Replica) write(slot string, was, now *paxos.Record) {
+	if *now == *was {
 		return
 	}
-	if earlier := r.waiting.writes.find(slot); earlier != nil {
-		earlier.Now = now
-	} else {
-		r.waiting.writes.add(Write{Slot: slot, Was: was, Now: now})
-	}
+	r.waiting.writes.put(slot, was, now)
 	if now.Decided {
 		r.waiting.dropReply(slot)
 		r.flushing.dropReply(slot)

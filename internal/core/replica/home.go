@@ -39,8 +39,12 @@ func (r *Replica) isHome(slot string) bool {
 
 // homeBallot is this incarnation's one ballot of round 0 under the present homes.
 func (r *Replica) homeBallot() paxos.Ballot {
-	incarnation := r.incarnation()
-	return paxos.Ballot{Homes: r.homes.ID(), Seat: r.header.Seat, Era: uint64(incarnation.Term)<<32 | uint64(incarnation.Count), Boot: incarnation.Boot}
+	return r.header.Epoch.homeBallot(r.header.Seat, r.homes.ID())
+}
+
+func (e *Epoch) homeBallot(seat paxos.Seat, homes paxos.HomesID) paxos.Ballot {
+	incarnation := &e[seat]
+	return paxos.Ballot{Homes: homes, Seat: seat, Era: uint64(incarnation.Term)<<32 | uint64(incarnation.Count), Boot: incarnation.Boot}
 }
 
 // Rehome tells the replica of a new assignment of homes. It goes on voting, but

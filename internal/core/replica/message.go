@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/verdict-project/verdict/internal/core/paxos"
+import (
+	"math"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
 
 // Kind says what a Message means and which of its fields are set.
 type Kind uint8
@@ -18,10 +22,12 @@ const (
 	HasVote                  // Slot, Query
 	Pull                     // Pull
 	Page                     // Pull, as it was asked but for Have; Page
+	Mark                     // Slot, Ballot: that ballot has chosen its proposal
+	Lack                     // Slot: the sender has had a Mark, and lacks that vote
 )
 
 var kindNames = [...]string{"invalid", "prepare", "promise", "accept", "accepted", "reject",
-	"decided", "query", "no-vote", "has-vote", "pull", "page"}
+	"decided", "query", "no-vote", "has-vote", "pull", "page", "mark", "lack"}
 
 func (k Kind) String() string { return kindNames[k] }
 
@@ -44,6 +50,22 @@ type Message struct {
 
 	Pull PullRequest
 	Page *PullReply
+}
+
+// Others, as the To of a message, stands for the holders of the other seats in the message's epoch.
+const Others NodeID = math.MaxUint32
+
+// Recipients yields the nodes to which the message goes.
+func (m *Message) Recipients(yield func(NodeID) bool) {
+	if m.To != Others {
+		yield(m.To)
+		return
+	}
+	for seat := range m.Epoch {
+		if to := m.Epoch[seat].Holder; to != 0 && to != m.From && !yield(to) {
+			return
+		}
+	}
 }
 
 // QueryID ties a reply to the one read that asked for it. An older reply would

@@ -53,7 +53,7 @@ func (r *Replica) prepare(slot string, q *question, record paxos.Record) {
 // so that it cannot be made again even if the round is cancelled at once.
 func (r *Replica) begin(slot string, q *question, record paxos.Record, round paxos.Round) {
 	promised, _ := record.Prepare(round.Ballot)
-	r.write(slot, record, promised)
+	r.write(slot, &record, &promised)
 	q.round = round
 	r.effects.Ballots++
 	r.solicit(slot, q)
@@ -66,7 +66,7 @@ func (r *Replica) solicit(slot string, q *question) {
 	if q.round.Phase == paxos.Accepting {
 		m.Kind, m.Proposal = Accept, q.round.Proposal
 	}
-	r.broadcast(m)
+	r.broadcast(&m)
 }
 
 // promised counts a promise, and with a majority goes on to ask for votes.
@@ -88,13 +88,9 @@ func (r *Replica) promised(q *question, m *Message) {
 	r.solicit(m.Slot, q)
 }
 
-// accepted counts a vote, and with a majority tells every seat the decision. That
-// includes this replica, which then answers those who wait (merge).
+// accepted counts a vote, and with a majority announces the decision.
 func (r *Replica) accepted(q *question, m *Message) {
-	if !q.round.Accepted(m.Seat, m.Ballot, r.size()) {
-		return
+	if q.round.Accepted(m.Seat, m.Ballot, r.size()) {
+		r.announce(m.Slot, q)
 	}
-	decided := r.message(Decided, m.Slot)
-	decided.Proposal = q.round.Proposal
-	r.broadcast(decided)
 }

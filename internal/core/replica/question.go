@@ -52,7 +52,7 @@ type question struct {
 }
 
 // Open reports whether any request waits for the slot.
-func (r *Replica) Open(slot string) bool { return r.questions[slot] != nil }
+func (r *Replica) Open(slot string) bool { return r.questions.Get(slot) != nil }
 
 // Knows reports whether the replica would answer for the slot at once.
 func (r *Replica) Knows(slot string) bool {
@@ -65,27 +65,27 @@ func (r *Replica) Knows(slot string) bool {
 
 // Cancel forgets a request without answering it. A proposal may still win.
 func (r *Replica) Cancel(id RequestID, slot string) {
-	q := r.questions[slot]
+	q := r.questions.Get(slot)
 	if q == nil {
 		return
 	}
 	q.proposers = slices.DeleteFunc(q.proposers, func(p proposer) bool { return p.id == id })
 	q.readers = slices.DeleteFunc(q.readers, func(rd reader) bool { return rd.id == id })
 	if len(q.proposers)+len(q.readers) == 0 {
-		delete(r.questions, slot)
+		r.questions.Delete(slot)
 	}
 }
 
 // NeedsBallot reports whether Timeout would begin a new ballot for the slot.
 func (r *Replica) NeedsBallot(slot string) bool {
-	q := r.questions[slot]
+	q := r.questions.Get(slot)
 	return q != nil && (q.round.Phase == paxos.Idle || q.round.Preempted()) && (len(q.proposers) > 0 || q.voteSeen)
 }
 
 // Timeout tells the replica that a slot has stayed open for too long. It asks again, or else tries a higher ballot.
 // It also asks those who have replied, since only they may know of a seat's new holder or of the decision.
 func (r *Replica) Timeout(slot string) {
-	q := r.questions[slot]
+	q := r.questions.Get(slot)
 	if q == nil {
 		return
 	}
@@ -117,10 +117,10 @@ func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool
 }
 
 func (r *Replica) open(slot string) *question {
-	q := r.questions[slot]
+	q := r.questions.Get(slot)
 	if q == nil {
 		q = &question{proposers: []proposer{}, readers: []reader{}}
-		r.questions[slot] = q
+		r.questions.Add(slot, q)
 		r.effects.Timers = append(r.effects.Timers, slot)
 	}
 	return q
@@ -128,11 +128,11 @@ func (r *Replica) open(slot string) *question {
 
 // close answers all who wait for the slot, with Chosen, Refused or Conflict.
 func (r *Replica) close(slot string, outcome Outcome, decision paxos.Proposal) {
-	q := r.questions[slot]
+	q := r.questions.Get(slot)
 	if q == nil {
 		return
 	}
-	delete(r.questions, slot)
+	r.questions.Delete(slot)
 	for _, p := range q.proposers {
 		if outcome == Chosen {
 			r.answer(p.id, p.outcome(decision), decision)
@@ -151,7 +151,7 @@ func (r *Replica) answer(id RequestID, outcome Outcome, decision paxos.Proposal)
 
 // count hands an acceptor's reply to the round or the read that asked for it.
 func (r *Replica) count(m *Message) {
-	q := r.questions[m.Slot]
+	q := r.questions.Get(m.Slot)
 	if q == nil || r.fenced(m) {
 		return
 	}
@@ -164,6 +164,6 @@ func (r *Replica) count(m *Message) {
 		q.round.Rejected(m.Ballot, m.Other)
 	case NoVote, HasVote:
 		r.queried(q, m)
-	case Prepare, Accept, Decided, Query, Pull, Page:
+	case Prepare, Accept, Decided, Query, Pull, Page, Mark, Lack:
 	}
 }

@@ -41,7 +41,7 @@ func (r *Replica) Read(id RequestID, slot string) {
 func (r *Replica) query(slot string, id RequestID) {
 	m := r.message(Query, slot)
 	m.Query = QueryID{Boot: r.boot, Request: id}
-	r.broadcast(m)
+	r.broadcast(&m)
 }
 
 func (r *Replica) queryAgain(slot string, q *question) {

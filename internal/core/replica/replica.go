@@ -5,6 +5,7 @@
 //
 //   - acceptor.go, proposer.go, reader.go: Paxos, for each slot
 //   - home.go: when phase one may be skipped
+//   - mark.go: how a decision is told without its value
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
@@ -30,6 +31,7 @@
 package replica
 
 import (
+	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
@@ -59,6 +61,14 @@ type Replica struct {
 	boot uint64
 	disk Disk
 
+	// What every decision touches comes first, so that it shares a few cache lines.
+
+	// effects is own, unless the caller has lent others.
+	effects, own *Effects
+	questions    byslot.Table[*question]
+	// Writes pass from waiting to flushing to the disk.
+	waiting, flushing stage
+
 	header Header
 	homes  paxos.Homes
 	// sources holds what a catch-up has heard from each seat in the present epoch.
@@ -79,17 +89,13 @@ type Replica struct {
 	permitted bool
 	diskID    DiskID
 
-	questions map[string]*question // by slot
-
-	// Writes pass from waiting to flushing to the disk.
-	waiting, flushing stage
-
-	effects Effects
+	// votedIn is header.Epoch, except while that changes: see spellOutVotes.
+	votedIn Epoch
 }
 
 // Effects is what the caller must do after an event.
 type Effects struct {
-	// Messages are to be sent. They may be lost, repeated or reordered.
+	// Messages are to be sent to their Recipients. They may be lost, repeated or reordered.
 	Messages []Message
 	Answers  []Answer
 	// Timers lists slots for which Timeout must be called a little later, unless
@@ -115,8 +121,9 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	r := &Replica{self: cfg.Self, boot: cfg.Boot % (Tied - mostRenewals), disk: disk, header: saved, diskID: cfg.Disk, trusted: cfg.Trusted}
 	// Buffers begin empty and not nil, as they are after use. To the model checker,
 	// which tells the two apart, a new replica is then one state with an idle one.
-	r.questions, r.waiting.writes, r.flushing.writes = map[string]*question{}, newWrites(), newWrites()
-	r.effects = Effects{Messages: []Message{}, Answers: []Answer{}, Timers: []string{}, Learned: []Entry{}}
+	r.questions, r.waiting.writes, r.flushing.writes = byslot.New[*question](), newWrites(), newWrites()
+	r.own = &Effects{Messages: []Message{}, Answers: []Answer{}, Timers: []string{}, Learned: []Entry{}}
+	r.effects = r.own
 	r.heir = cfg.Holders[cfg.Seat].Term < cfg.Term
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
@@ -146,16 +153,28 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	if r.trusted {
 		r.Vouch()
 	}
+	r.votedIn = h.Epoch
 	return r
 }
 
 // Effects returns what has come of the events since the last call. The slices
 // are valid until the next event.
 func (r *Replica) Effects() Effects {
-	e := r.effects
-	r.effects = Effects{Messages: e.Messages[:0], Answers: e.Answers[:0], Timers: e.Timers[:0], Learned: e.Learned[:0]}
+	e := *r.effects
+	*r.effects = Effects{Messages: e.Messages[:0], Answers: e.Answers[:0], Timers: e.Timers[:0], Learned: e.Learned[:0]}
 	return e
 }
+
+// Borrow has the replica gather its effects in the caller's memory, or with nil in its own again. A goroutine that
+// steps through a batch of events for many replicas thus uses one set of buffers, which stays in the cache.
+func (r *Replica) Borrow(effects *Effects) {
+	if r.effects = effects; effects == nil {
+		r.effects = r.own
+	}
+}
+
+// Epoch returns the epoch of Header. It is valid until the next event, and must not be changed.
+func (r *Replica) Epoch() *Epoch { return &r.header.Epoch }
 
 // Header returns the replica's header, which may not be flushed yet.
 func (r *Replica) Header() Header { return r.header }
@@ -172,12 +191,14 @@ func (r *Replica) Receive(m *Message) {
 	}
 	r.adopt(&m.Epoch)
 	switch m.Kind {
-	case Prepare, Accept, Query:
+	case Prepare, Accept, Query, Lack:
 		r.serve(m)
 	case Promise, Accepted, Reject, NoVote, HasVote:
 		r.count(m)
 	case Decided:
 		r.merge(m.Slot, paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute})
+	case Mark:
+		r.takeMark(m)
 	case Pull:
 		r.promiseHomes(m.Homes)
 		r.servePull(m)
@@ -196,17 +217,22 @@ func (r *Replica) message(kind Kind, slot string) Message {
 
 // broadcast sends m to every seat. This replica comes last,
 // because it handles m at once and may thereby finish what m belongs to.
-func (r *Replica) broadcast(m Message) {
+func (r *Replica) broadcast(m *Message) {
 	r.sendToOthers(m)
 	m.To = r.self
-	r.send(&m)
+	r.send(m)
 }
 
-func (r *Replica) sendToOthers(m Message) {
+// sendToOthers sends one message for all, unless it has to wait. Then each copy waits by itself: see held.go.
+func (r *Replica) sendToOthers(m *Message) {
+	if m.To = Others; !r.Gated() {
+		r.send(m)
+		return
+	}
 	for seat := range paxos.Seat(r.size()) {
 		if seat != r.header.Seat {
 			m.To = r.header.Epoch[seat].Holder
-			r.send(&m)
+			r.send(m)
 		}
 	}
 }

@@ -224,9 +224,11 @@ func (g *group) flush(which string) (flushed int) {
 func (g *group) collect(i int) {
 	m := &g.members[i]
 	effects, to := m.Effects(), ""
-	g.inFlight = append(g.inFlight, effects.Messages...)
 	for n, sent := range effects.Messages {
-		to += nameOf(sent.To)
+		for id := range effects.Messages[n].Recipients {
+			sent.To = id
+			g.inFlight, to = append(g.inFlight, sent), to+nameOf(id)
+		}
 		if n+1 == len(effects.Messages) || describe(effects.Messages[n+1]) != describe(sent) {
 			fmt.Fprintf(&g.transcript, "%c -> %s: %s\n", (names + heir)[i], to, describe(sent))
 			to = ""

@@ -1,53 +1,58 @@
 package replica
 
-const (
-	// keptWrites bounds the memory that a stage keeps for its next batch.
-	keptWrites = 64
-	// fewWrites are quicker to search one by one than through an index, and most batches have no more.
-	fewWrites = 8
+import (
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/byslot"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 )
+
+// keptWrites bounds the memory that a stage keeps for its next batch.
+const keptWrites = 96
 
 // writes is the records of one batch, in the order in which their slots came.
 // Its memory is used again and again, since every decision passes through here.
 type writes struct {
-	list  []Write
-	index map[string]int // nil unless there are more than fewWrites
+	list []Write
+	// voteFor has an entry for each write, with the same number: the node that is to be told of the write's vote, or 0.
+	voteFor byslot.Table[NodeID]
+	votes   int // the entries that are not 0
 }
 
-func newWrites() writes { return writes{list: []Write{}} }
+func newWrites() writes { return writes{list: []Write{}, voteFor: byslot.New[NodeID]()} }
 
-// find returns the slot's write, or nil. It is valid until the next add.
+// find returns the slot's write, or nil. It is valid until the next put.
 func (w *writes) find(slot string) *Write {
-	if w.index != nil {
-		if i, ok := w.index[slot]; ok {
-			return &w.list[i]
-		}
-		return nil
-	}
-	for i := range w.list {
-		if w.list[i].Slot == slot {
-			return &w.list[i]
-		}
+	if i := w.voteFor.Find(slot); i >= 0 {
+		return &w.list[i]
 	}
 	return nil
 }
 
-func (w *writes) add(write Write) {
-	if w.list = append(w.list, write); len(w.list) <= fewWrites {
-		return
+// put replaces was, the slot's newest record. Nobody is told of a vote in the record that it replaces.
+func (w *writes) put(slot string, was, now *paxos.Record) {
+	i := w.voteFor.Find(slot)
+	if i < 0 {
+		i, w.list = len(w.list), slices.Grow(w.list, 1)[:len(w.list)+1]
+		w.list[i].Slot, w.list[i].Was = slot, *was
+		w.voteFor.Add(slot, 0)
 	}
-	if w.index == nil {
-		w.index = make(map[string]int, 4*fewWrites)
-	}
-	for i := len(w.index); i < len(w.list); i++ {
-		w.index[w.list[i].Slot] = i
-	}
+	w.list[i].Now = *now
+	w.tellVote(i, 0)
 }
 
-func (w *writes) emptied() writes {
+// tellVote sets an entry of voteFor.
+func (w *writes) tellVote(i int, node NodeID) {
+	entry := w.voteFor.At(i)
+	w.votes += int(min(node, 1)) - int(min(*entry, 1))
+	*entry = node
+}
+
+func (w *writes) empty() {
 	if len(w.list) > keptWrites {
-		return newWrites()
+		w.list = []Write{}
 	}
 	clear(w.list)
-	return writes{list: w.list[:0]}
+	w.list, w.votes = w.list[:0], 0
+	w.voteFor.Clear()
 }

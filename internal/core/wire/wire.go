@@ -32,11 +32,16 @@ func AppendBool(b []byte, v bool) []byte {
 // every method returns zero, so a decoder checks once, with Finish.
 type Reader struct {
 	rest   []byte
+	text   string // a copy of the whole input, or empty
 	failed bool
 }
 
-// NewReader reads from b. Nothing that it returns refers to b.
+// NewReader reads from b. Only what Bytes returns refers to b.
 func NewReader(b []byte) Reader { return Reader{rest: b} }
+
+// NewSharingReader reads from b, of which text is a copy. The strings that it returns are parts of text, and so cost
+// no allocation. Each of them keeps all of text's memory alive.
+func NewSharingReader(b []byte, text string) Reader { return Reader{rest: b, text: text} }
 
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.rest, r.failed = nil, true }
@@ -54,6 +59,11 @@ func (r *Reader) Finish() error {
 
 // Uint reads a varint.
 func (r *Reader) Uint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		v := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(v)
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {
 		r.Fail()
@@ -102,9 +112,21 @@ func (r *Reader) Word() uint64 {
 }
 
 // Text reads what AppendString wrote.
-func (r *Reader) Text() string {
+func (r *Reader) Text() (s string) {
 	n := r.Count()
-	s := string(r.rest[:n])
+	if r.text == "" {
+		s = string(r.rest[:n])
+	} else if n > 0 {
+		s = r.text[len(r.text)-len(r.rest):][:n]
+	}
 	r.rest = r.rest[n:]
 	return s
+}
+
+// Bytes is Text without a copy: it returns a part of the input.
+func (r *Reader) Bytes() []byte {
+	n := r.Count()
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
 }

@@ -37,7 +37,10 @@ func transmit(out *mesh.Batch, group uint32, m *replica.Message) {
 	if m.Kind == replica.Pull || m.Kind == replica.Page {
 		lane = peer.Bulk
 	}
-	out.Send(m.To, lane, m.Append(binary.LittleEndian.AppendUint16(out.Message(mesh.TagReplica), uint16(group))))
+	b := m.Append(binary.LittleEndian.AppendUint16(out.Message(mesh.TagReplica), uint16(group)))
+	for to := range m.Recipients {
+		out.Send(to, lane, b)
+	}
 }
 
 // Receive hands another node's message, without its tag, to the replica that it is for.
@@ -71,7 +74,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 			return false
 		}
 		g.host.flusher.charge(size)
-	case replica.Prepare, replica.Accept, replica.Decided:
+	case replica.Prepare, replica.Accept, replica.Decided, replica.Mark:
 		if g.host.flusher.stalled() {
 			if kind != replica.Prepare {
 				g.copying.dropped = time.Now()
@@ -79,7 +82,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 			return false
 		}
 		g.host.flusher.charge(size)
-	case replica.Query:
+	case replica.Query, replica.Lack:
 		// While a new epoch waits for its flush each reply is held, so on a hung disk they would pile up without end.
 		return !g.replica.Gated() || g.host.flusher.flushTime() < mesh.Deadline
 	case replica.Pull:
@@ -91,7 +94,9 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 
 // receive hands a message to the replica, now or once its records are in memory.
 func (g *group) receive(out *mesh.Batch, m *replica.Message) {
-	g.noteRival(m)
+	if g.noteRival(m); m.Kind == replica.Mark {
+		delete(g.rivals.rounds, m.Slot)
+	}
 	switch {
 	case m.Kind == replica.Page:
 		later := *m
@@ -99,7 +104,7 @@ func (g *group) receive(out *mesh.Batch, m *replica.Message) {
 	case g.needsRecord(m.Kind) && !g.inMemory(m.Slot):
 		later := *m
 		l := g.lookUp(func(out *mesh.Batch) { g.receive(out, &later) }, m.Slot)
-		l.needed = m.Kind != replica.Decided && g.neededForMajority()
+		l.needed = m.Kind != replica.Decided && m.Kind != replica.Mark && g.neededForMajority()
 		l.start(out, g.host.records)
 	default:
 		g.deliver(m)
@@ -121,9 +126,11 @@ func (g *group) neededForMajority() bool {
 // look-up: they count only for a slot that is open, whose record is pinned in memory.
 func (g *group) needsRecord(kind replica.Kind) bool {
 	switch kind {
-	case replica.Prepare, replica.Accept, replica.Query:
+	case replica.Prepare, replica.Accept, replica.Query, replica.Lack:
 		return g.replica.Voting()
-	case replica.Promise, replica.Accepted, replica.Reject, replica.Decided, replica.NoVote, replica.HasVote, replica.Pull, replica.Page:
+	case replica.Promise, replica.Accepted, replica.Reject, replica.NoVote, replica.HasVote, replica.Pull, replica.Page:
+	case replica.Decided, replica.Mark:
+		return true
 	}
-	return kind == replica.Decided
+	return false
 }

@@ -95,7 +95,7 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		after = func() { w.flushBegins(w.shadows[*argument[*replica.Replica](args)], *argument[replica.Batch](args)) }
 	case "Replica.EndFlush":
 		w.flushEnds(w.shadows[*argument[*replica.Replica](args)])
-	case "Message.Append":
+	case "Message.encode":
 		w.messageLeaves(m, *argument[*replica.Message](args))
 	case "Group.Changes":
 		after = w.pageIsRead(m, *argument[*store.Group](args), argument[replica.Changes](args))
@@ -294,8 +294,10 @@ func (w *world) caughtUp(s *shadow) {
 func (w *world) trace(m *machine, message *replica.Message) {
 	defer func(countdown int) { hook.Countdown = countdown }(hook.Countdown)
 	hook.Countdown = 1 << 30
-	print(fmt.Sprintf("at=%v TRACE %s to n%d: %v ballot=%v other=%v %.20q\n", time.Since(w.origin).Round(time.Microsecond),
-		m.name, message.To-1, message.Kind, message.Ballot, message.Other, message.Proposal.Value))
+	for to := range message.Recipients {
+		print(fmt.Sprintf("at=%v TRACE %s to n%d: %v ballot=%v other=%v %.20q\n", time.Since(w.origin).Round(time.Microsecond),
+			m.name, to-1, message.Kind, message.Ballot, message.Other, message.Proposal.Value))
+	}
 }
 
 func (w *world) messageLeaves(m *machine, message *replica.Message) {
