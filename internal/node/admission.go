@@ -1,192 +1,284 @@
 package node
 
 import (
-	"container/list"
+	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
-// Admission has one rule. A node works on at most maxCalls calls at once. The others wait for a
-// place in order of arrival, and one that has waited for maxQueueWait is refused as overloaded.
+// Admission has one rule. A node has a fixed number of places, and works on one call in each. The other calls wait in
+// order of arrival, and are refused as overloaded by how long they have waited. Until a call has a place, nothing is
+// done for it, and it has no timer.
 //
-// The first baseCalls places are given out at once. The rest exist for when calls are slow because of disks or
-// distance. On a node that is short of processor time, more calls at once would only make every one late, so those
-// places are given out only as fast as the scheduler has time to spare (see fill).
+// A burst is not an overload, so a call may wait for maxQueueWait. But once some have waited in vain, more will, and
+// those that have waited for promptWait are refused as well: see [line.shed].
 //
-// A call first waits until the links have room for it (links.go), within the same maxQueueWait.
-//
-// A call keeps its place until the replicas have answered, so the rule holds whichever machine or
-// disk is the slow one. A refusal comes late on purpose. It costs a node nearly as much as an
-// answer, and a caller that is refused at once asks again at once.
+// A call keeps its place until the replicas have answered, so the rule holds whichever machine or disk is the slow
+// one. A call first waits until the links have room for it (links.go), in a line of its own with the same limits.
 const (
-	// baseCalls is few enough that one core finishes them within Deadline, even while it spends most of its time
-	// on new connections.
-	baseCalls = 512
-	// maxCalls is more than the planned peak has in flight when every flush takes 450 ms.
+	// maxCalls is the number of places for every two threads. It is more than the planned peak has in flight when every
+	// flush takes 450 ms, and few enough that one core finishes them well within mesh.Patience.
 	maxCalls = 2048
 	// maxQueueWait is all that Deadline can spare. A call that was let in later might be given up in the middle of
 	// its round, and an overload would then leave nobody with an answer.
 	maxQueueWait = mesh.Deadline - host.RoundLasts
+	// promptWait is how long calls wait in a lasting overload.
+	promptWait = 150 * time.Millisecond
+	// refusalsPerCall is how many calls may be refused early for each that is let in.
+	refusalsPerCall = 2
 	// busyCalls is how many make background work give way: repair, and the polls of waiting reads.
 	busyCalls = 64
-	// roomCheck is how often the links are looked at while calls wait for them.
-	roomCheck = time.Millisecond
-	// heldInOrder and heldLookedAt are explained at nextWithRoom.
+
+	// One timer serves all calls. It looks at the places in every lookPeriod, at the lines in every shedPeriod, and
+	// in every roomPeriod at the links, if calls wait for them.
+	lookPeriod = 4 * time.Millisecond
+	shedPeriod = 20 * time.Millisecond
+	roomPeriod = time.Millisecond
+
+	// heldInOrder and heldLookedAt are explained at feed.
 	heldInOrder  = 100 * time.Millisecond
 	heldLookedAt = 64
 )
 
-// admission counts the calls at work, and queues the rest. The server bounds their memory.
+// admission gives out the places, and queues the calls that have none. The server bounds their memory.
 type admission struct {
-	mu      sync.Mutex
-	working int
-	queue   list.List // of *call
-	filling bool      // fill is running
-	eased   time.Time // when working last fell below busyCalls
+	places  []place
+	looks   []atomic.Int64 // for each place, the instant at which its call is to be looked at, or 0
+	working atomic.Int64   // how many places are taken
+	holding atomic.Bool    // held is not empty
 
-	held    list.List // of the calls that wait for room on the links
-	feeding bool      // feed is running
+	mu      sync.Mutex // is taken once for a burst
+	free    []int      // the places that have been used and are vacant
+	used    int        // no place from this one on has ever been taken
+	queue   line       // of the calls that wait for a place
+	held    line       // of those that wait for room on the links
+	shedAt  instant    // when the lines were last looked at
+	eased   time.Time  // when working last fell below busyCalls
+	timer   *time.Timer
+	ticking bool // the timer is set, or its function runs
 }
 
-// enter reports whether c has a place. If not it is queued, until leave returns it or it is withdrawn.
-func (a *admission) enter(c *call) bool {
+func placeCount() int { return min(maxCalls*max(runtime.GOMAXPROCS(0)/2, 1), 1<<placeBits) }
+
+func (a *admission) init(tick func()) {
+	size := placeCount()
+	a.places, a.looks = make([]place, size), make([]atomic.Int64, size)
+	// The tags start at random, so that a late reply to an earlier process is not taken for the answer to another call.
+	first := rand.Uint64() << placeBits
+	for i := range a.places {
+		a.places[i].tag = first + uint64(i)
+	}
+	a.timer = time.AfterFunc(time.Hour, tick)
+	a.timer.Stop()
+}
+
+// admitted is a call that has been given a place.
+type admitted struct {
+	call  call
+	place *place
+}
+
+// trade takes a burst's new calls and vacant places, and gives it the calls that now have one.
+func (a *admission) trade(b *Burst) {
+	a.mu.Lock()
+	a.free, a.queue.calls = append(a.free, b.vacated...), append(a.queue.calls, b.entering...)
+	for !a.queue.empty() {
+		p := a.vacant()
+		if p == nil {
+			break
+		}
+		b.admitted = append(b.admitted, admitted{a.queue.calls[a.queue.first], p})
+		a.queue.admit(a.queue.first)
+	}
+	a.count(b.began)
+	if !a.ticking && (len(b.admitted) > 0 || !a.queue.empty()) {
+		a.ticking = true
+		a.timer.Reset(lookPeriod)
+	}
+	a.mu.Unlock()
+	b.entering, b.vacated = emptied(b.entering), b.vacated[:0]
+}
+
+// vacant takes a place, if there is one. That which was used last is the likeliest to be in the processor's cache.
+func (a *admission) vacant() (p *place) {
+	if last := len(a.free) - 1; last >= 0 {
+		p, a.free = &a.places[a.free[last]], a.free[:last]
+	} else if a.used < len(a.places) {
+		p = &a.places[a.used]
+		a.used++
+	}
+	return p
+}
+
+// count brings working up to date.
+func (a *admission) count(now time.Time) {
+	if working := a.used - len(a.free); int(a.working.Swap(int64(working))) >= busyCalls && working < busyCalls {
+		a.eased = now
+	}
+}
+
+// hold has a call wait until the links have room for it.
+func (a *admission) hold(c *call) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if c.req.Large() && a.held.Len() > 0 || !c.hasRoom() {
-		if c.queued, c.heldSince = a.held.PushBack(c), time.Now(); !a.feeding {
-			a.feeding = true
-			go a.feed()
-		}
-		return false
-	}
-	return a.takePlace(c)
-}
-
-func (a *admission) takePlace(c *call) bool {
-	if a.working < baseCalls && a.queue.Len() == 0 {
-		a.working++
-		return true
-	}
-	c.queued = a.queue.PushBack(c)
-	a.startFilling()
-	return false
-}
-
-// feed lets the calls that wait for the links go on, one at a time, since each uses up room.
-func (a *admission) feed() {
-	for {
-		a.mu.Lock()
-		if a.feeding = a.held.Len() > 0; !a.feeding {
-			a.mu.Unlock()
-			return
-		}
-		next := a.nextWithRoom()
-		admitted := next != nil && a.takePlace(next)
-		a.mu.Unlock()
-		if admitted {
-			out := next.node.mesh.Outbox.Begin()
-			next.admit(out)
-			out.End()
-		} else if next == nil {
-			time.Sleep(roomCheck)
-		}
+	if a.held.calls = append(a.held.calls, *c); !a.holding.Swap(true) {
+		a.ticking = true
+		a.timer.Reset(roomPeriod)
 	}
 }
 
-// nextWithRoom dequeues the oldest call whose links have room. Once that has waited for heldInOrder it takes the newest:
-// some must then be refused, and the links are better spent on those that have the time to cross them.
+// tick moves on the calls whose time has come. It runs for as long as the node has any calls.
+func (n *Node) tick() {
+	a, b := &n.admission, n.Burst()
+	refused, used := a.overdue(b.now)
+	for i := range refused {
+		refused[i].shed()
+	}
+	for time.Since(b.began) < lookPeriod && a.feed(b) {
+		b.sendSoFar()
+	}
+	for i := range used {
+		if at := instant(a.looks[i].Load()); at != 0 && at <= b.now {
+			p := &a.places[i]
+			if p.mu.Lock(); p.caller != nil {
+				b.advance(p)
+			} else {
+				p.mu.Unlock()
+			}
+		}
+	}
+	b.End()
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.ticking = a.holding.Load() || a.working.Load() > 0; a.holding.Load() {
+		a.timer.Reset(roomPeriod)
+	} else if a.ticking {
+		a.timer.Reset(lookPeriod)
+	}
+}
+
+// overdue takes the calls that are to be refused out of the lines. It also returns how many places have been used.
+func (a *admission) overdue(now instant) (refused []call, used int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if now-a.shedAt >= shedPeriod {
+		a.shedAt, refused = now, a.held.shed(a.queue.shed(nil, now), now)
+		a.holding.Store(!a.held.empty())
+	}
+	return refused, a.used
+}
+
+// feed gives a burst up to a linkStep of the held calls whose links have room, and reports whether there were any.
 //
-// It looks at only so many, which is enough that calls for a full link do not hold up those for the others.
-func (a *admission) nextWithRoom() *call {
-	e, step := a.held.Front(), (*list.Element).Next
-	if time.Since(e.Value.(*call).heldSince) > heldInOrder {
-		e, step = a.held.Back(), (*list.Element).Prev
-	}
-	for left := heldLookedAt; e != nil && left > 0; e, left = step(e), left-1 {
-		if c := e.Value.(*call); c.hasRoom() {
-			a.held.Remove(e)
-			c.queued = nil
-			return c
-		}
-	}
-	return nil
-}
-
-func (a *admission) startFilling() {
-	if !a.filling && a.working < maxCalls && a.queue.Len() > 0 {
-		a.filling = true
-		go a.fill()
-	}
-}
-
-// fill gives the free places to queued calls. Before each it yields to the other runnable goroutines. With a core
-// idle that takes no time. On a saturated node it takes so long that calls end faster than fill admits them.
-func (a *admission) fill() {
-	for {
-		runtime.Gosched()
-		a.mu.Lock()
-		if a.filling = a.working < maxCalls && a.queue.Len() > 0; !a.filling {
-			a.mu.Unlock()
-			return
-		}
-		a.working++
-		next := a.dequeue()
-		a.mu.Unlock()
-		out := next.node.mesh.Outbox.Begin()
-		next.admit(out)
-		out.End()
-	}
-}
-
-func (a *admission) dequeue() *call {
-	next := a.queue.Remove(a.queue.Front()).(*call)
-	next.queued = nil
-	return next
-}
-
-// withdraw reports whether c was still queued.
-func (a *admission) withdraw(c *call) bool {
+// It takes the oldest first. Once that has waited for heldInOrder it takes the newest: some must then be refused, and the
+// links are better spent on those that have the time to cross them. It looks at only so many, which is enough that
+// calls for a full link do not hold up those for the others.
+func (a *admission) feed(b *Burst) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if c.queued == nil {
-		return false
+	l := &a.held
+	i, step := l.first, 1
+	if !l.empty() && b.now-l.calls[i].began > heldInOrder {
+		i, step = len(l.calls)-1, -1
 	}
-	a.queue.Remove(c.queued) // each does nothing unless c is in that list
-	a.held.Remove(c.queued)
-	c.queued = nil
-	return true
+	for left := heldLookedAt; left > 0 && i >= l.first && i < len(l.calls) && b.largeBytes < linkStep; i += step {
+		c := &l.calls[i]
+		if c.caller == nil {
+			continue
+		}
+		if left--; c.hasRoom() {
+			b.letThrough(c)
+			b.entering = append(b.entering, *c)
+			l.admit(i)
+		}
+	}
+	a.holding.Store(!l.empty())
+	return len(b.entering) > 0
 }
 
-// leave gives a place up, and returns the call that it passes to, if any.
-func (a *admission) leave() *call {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.queue.Len() > 0 && a.working <= baseCalls {
-		return a.dequeue()
+// line is calls that wait, in order of arrival.
+type line struct {
+	// calls[first:] wait, but for those without a caller, which have left. The two at the ends have not.
+	calls []call
+	first int
+
+	admitted        int // since shed last ran
+	overloadedUntil instant
+}
+
+func (l *line) empty() bool { return len(l.calls) == 0 }
+
+func (l *line) admit(i int) {
+	l.admitted++
+	l.remove(i)
+}
+
+func (l *line) remove(i int) {
+	l.calls[i] = call{}
+	for l.first < len(l.calls) && l.calls[l.first].caller == nil {
+		l.first++
 	}
-	if a.working--; a.working == busyCalls-1 {
-		a.eased = time.Now()
+	if l.first == len(l.calls) {
+		l.calls, l.first = l.calls[:0], 0
 	}
-	a.startFilling()
-	return nil
+	for !l.empty() && l.calls[len(l.calls)-1].caller == nil {
+		l.calls = l.calls[:len(l.calls)-1]
+	}
+}
+
+// shed moves the calls that are to be refused from the line to the end of a slice, and returns that.
+//
+// The line is overloaded once a call has waited in vain for longer than promptWait, and stays so until it has refused
+// none for maxQueueWait. Meanwhile calls are refused after promptWait, but only refusalsPerCall for each that is let in.
+// That keeps all waits short at up to three times the node's capacity. Callers that ask again at once soon offer far more,
+// and then wait longer for their refusals, since to read their requests would otherwise take all of the node's time.
+func (l *line) shed(refused []call, now instant) []call {
+	early := refusalsPerCall * l.admitted
+	for i := l.first; i < len(l.calls); i++ {
+		c := &l.calls[i]
+		if c.caller == nil {
+			continue
+		}
+		old := now-c.began >= promptWait
+		inVain, inOverload := now >= c.admitBy || old && c.caller.Gone(), old && early > 0 && now < l.overloadedUntil
+		if !inVain && !inOverload {
+			continue
+		}
+		if early--; old {
+			l.overloadedUntil = now + maxQueueWait
+		}
+		refused = append(refused, *c)
+		l.remove(i)
+	}
+	l.admitted = 0
+	l.compact()
+	return refused
+}
+
+// compact frees the room of the calls that have left the front, and the memory of an overload that is over.
+func (l *line) compact() {
+	if l.first > len(l.calls)/2 {
+		waiting := copy(l.calls, l.calls[l.first:])
+		clear(l.calls[l.first:])
+		l.calls, l.first = l.calls[:waiting], 0
+	}
+	if l.empty() && cap(l.calls) > 2*maxCalls {
+		l.calls = nil
+	}
 }
 
 // Busy reports whether many calls are at work.
-func (n *Node) Busy() bool { return n.admission.busy() }
-
-func (a *admission) busy() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.working >= busyCalls
-}
+func (n *Node) Busy() bool { return int(n.admission.working.Load()) >= busyCalls }
 
 // busyWithin reports whether the node has been busy at any time in the last while.
 func (a *admission) busyWithin(while time.Duration) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.working >= busyCalls || time.Since(a.eased) < while
+	return int(a.working.Load()) >= busyCalls || time.Since(a.eased) < while
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -8,7 +9,7 @@ import (
 )
 
 // MaxCalls is how many calls a node works on at once.
-const MaxCalls = maxCalls
+var MaxCalls = placeCount()
 
 // Waiting returns how many reads wait.
 func (n *Node) Waiting() int {
@@ -29,8 +30,9 @@ func (n *Node) Reaches(id uint32) bool { return n.mesh.Up(id) }
 
 // Candidates returns the nodes that a read of the slot would ask.
 func (n *Node) Candidates(slot string) (ids []uint32) {
-	c := n.newCall(&Request{Slot: slot})
-	for a := c.choose(time.Now()); a != nil; a = c.choose(time.Now()) {
+	var p place
+	p.take(&call{node: n, route: n.replicasFor(&Request{Slot: slot})})
+	for a := p.choose(0); a != nil; a = p.choose(0) {
 		ids = append(ids, a.node)
 	}
 	return ids
@@ -38,17 +40,19 @@ func (n *Node) Candidates(slot string) (ids []uint32) {
 
 // Occupy takes so many of the places for calls, until the function that it returns is called.
 func (n *Node) Occupy(places int) (release func()) {
-	n.admission.mu.Lock()
-	defer n.admission.mu.Unlock()
-	n.admission.working += places
-	return func() {
-		out := n.mesh.Outbox.Begin()
-		defer out.End()
-		for range places {
-			if next := n.admission.leave(); next != nil {
-				next.admit(out)
-			}
+	var taken []int
+	for a := &n.admission; len(taken) < places; runtime.Gosched() { // a call that has just ended may still have its place
+		a.mu.Lock()
+		for len(taken) < places && a.used-len(a.free) < len(a.places) {
+			taken = append(taken, placeOf(a.vacant().tag))
 		}
+		a.count(time.Now())
+		a.mu.Unlock()
+	}
+	return func() {
+		b := n.Burst()
+		b.vacated = append(b.vacated, taken...)
+		b.End()
 	}
 }
 

@@ -15,10 +15,10 @@ type inbox struct{ *Node }
 // Receive implements peer.Handler.
 func (n inbox) Receive(from uint32, _ peer.Lane, messages [][]byte) {
 	<-n.mesh.Started
-	out := n.mesh.Outbox.Begin()
-	defer out.End()
+	b := n.Burst()
+	defer b.End()
 	for _, message := range messages {
-		if err := n.receive(out, from, message); err != nil {
+		if err := n.receive(b, from, message); err != nil {
 			n.malformed.Inc()
 		}
 	}
@@ -34,7 +34,8 @@ func (n inbox) Changed(node uint32, up bool) {
 }
 
 // receive passes a message on by its tag. Each receiver acts only if it understands all of it.
-func (n *Node) receive(out *mesh.Batch, from uint32, message []byte) error {
+func (n *Node) receive(b *Burst, from uint32, message []byte) error {
+	out := b.out
 	if len(message) == 0 {
 		return wire.ErrMalformed
 	}
@@ -49,9 +50,9 @@ func (n *Node) receive(out *mesh.Batch, from uint32, message []byte) error {
 	case mesh.TagAbandoned:
 		return n.replicas.ReceiveAbandoned(from, &r)
 	case mesh.TagForward:
-		return n.receiveForward(out, from, &r)
+		return b.receiveForward(from, &r)
 	case mesh.TagReply:
-		return n.forwards.receiveReply(out, &r)
+		return b.receiveReply(from, &r)
 	case mesh.TagWatch, mesh.TagWake:
 		return n.receiveWatch(from, tag, &r)
 	case mesh.TagVersion:

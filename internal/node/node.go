@@ -1,7 +1,8 @@
 // Package node is one machine of a cluster. It takes a request for any slot to a replica that
 // can answer, here or on another node.
 //
-//   - call.go: a request becomes a call, which tries the slot's replicas until one answers
+//   - request.go, burst.go: requests come in, many at a time, and become calls
+//   - call.go, forward.go: a call tries the slot's replicas, here or on other nodes, until one answers
 //   - admission.go, links.go: how many calls are at work at once, and which wait for the links
 //   - wait.go: reads that wait for a decision
 //   - records.go, listing.go: the records of any group, for listings, exports and operators
@@ -69,6 +70,7 @@ type Node struct {
 	members  *members.Changer
 	records  *RecordReader
 
+	started   time.Time
 	admission admission
 	forwards  forwards
 	watches   *watches
@@ -107,8 +109,8 @@ func Start(cfg Config) (*Node, error) {
 // newNode returns a node with neither store nor network.
 func newNode(cfg Config, self topology.Node) *Node {
 	ctx, stop := context.WithCancel(context.Background())
-	n := &Node{cfg: cfg, stop: stop, mesh: mesh.New(ctx, self, cfg.Guard, cfg.Logger)}
-	n.forwards.init()
+	n := &Node{cfg: cfg, started: time.Now(), stop: stop, mesh: mesh.New(ctx, self, cfg.Guard, cfg.Logger)}
+	n.admission.init(n.tick)
 	n.watches = newWatches(n.remind)
 	n.maps = gossip.New(n.mesh, cfg.Map, n.decideMap)
 	n.replicas = host.New(n.mesh, n.maps, host.Config{

@@ -72,7 +72,7 @@ func (n *Node) remind(slot string, slots int) {
 	n.watchElsewhere(slot)
 	// Poll about maxPolls slots in each interval. On a busy node with many waiting reads poll none, or the polls
 	// would crowd proposals out of admission.
-	if rand.N(slots) < maxPolls && (slots <= busyCalls || !n.admission.busy()) {
+	if rand.N(slots) < maxPolls && (slots <= busyCalls || !n.Busy()) {
 		n.poll(slot)
 	}
 }
@@ -96,8 +96,9 @@ func (n *Node) hearOfDecision(slot string) {
 // watchElsewhere subscribes to the slot's decision at a node of its group, unless this node has a replica of that
 // group.
 func (n *Node) watchElsewhere(slot string) {
-	c := n.newCall(&Request{Slot: slot})
-	if first := c.choose(time.Now()); first != nil && first.node != n.mesh.ID {
+	var p place
+	p.take(&call{node: n, route: n.replicasFor(&Request{Slot: slot})})
+	if first := p.choose(0); first != nil && first.node != n.mesh.ID {
 		n.sendSlot(first.node, mesh.TagWatch, slot)
 	}
 }

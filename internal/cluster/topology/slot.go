@@ -58,14 +58,18 @@ type Route struct {
 	Zoned int
 }
 
-// Locate returns the slot's route. Its group is the same in every version of the
-// map. The hash must never change: a slot sent to another group would be
-// decided again.
+// GroupOf returns the slot's group, which is the same in every version of the map. The hash must never change: a slot
+// sent to another group would be decided again.
+func (m *Map) GroupOf(slot string) uint32 {
+	return uint32(xxhash.Sum64String(slot) % uint64(len(m.Groups)))
+}
+
+// Locate returns the slot's route.
 func (m *Map) Locate(slot string) Route {
-	group := xxhash.Sum64String(slot) % uint64(len(m.Groups))
+	group := m.GroupOf(slot)
 	size := len(m.Groups[group])
 	order, zoned := m.homes[group].Order(slot, size)
-	return Route{Group: uint32(group), Order: order, Size: size, Zoned: zoned}
+	return Route{Group: group, Order: order, Size: size, Zoned: zoned}
 }
 
 // OtherRegion is the margin by which a seat's round trip must exceed the shortest for the seat to count as being

@@ -158,21 +158,29 @@ type Request struct {
 	Proposal paxos.Proposal
 }
 
-// Ask hands a request to the group's replica. If there is none, or it could not finish a round, it refuses at
-// once, so that the asker can try another. ask never blocks on the disk, but the answer may be delayed by it
-// without limit, so the asker needs a timer.
-func (rs *Replicas) Ask(out *mesh.Batch, group uint32, req *Request, from mesh.Asker) {
-	g := rs.group(group)
-	if !g.enter() {
-		out.Answer(from, replica.Refused, "")
-		return
+// Ask is a request to the replica of one group, and where its answer goes.
+type Ask struct {
+	Request
+	mesh.Ticket
+}
+
+// AskAll hands each request to its group's replica, and may reorder them. If there is no replica, or it could not
+// finish a round, the request is refused at once, so that the asker can try another. AskAll never blocks on the disk,
+// but an answer may be delayed by it without limit or never come, so the asker needs a timer.
+func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
+	for i := range asks {
+		a := &asks[i]
+		if g := rs.group(a.Group); g.enter() {
+			g.take(out, &a.Request, a.Ticket)
+			g.leave(out)
+		} else {
+			out.Answer(a.Ticket, replica.Refused, "")
+		}
 	}
-	defer g.leave(out)
-	g.take(out, req, from)
 }
 
 // take hands a request to the replica, now or once its record is in memory.
-func (g *group) take(out *mesh.Batch, req *Request, from mesh.Asker) {
+func (g *group) take(out *mesh.Batch, req *Request, from mesh.Ticket) {
 	if !g.replica.Voting() || g.inMemory(req.Slot) {
 		g.askOrRefuse(out, req, from)
 		return
@@ -183,7 +191,7 @@ func (g *group) take(out *mesh.Batch, req *Request, from mesh.Asker) {
 	l.start(out, g.host.records)
 }
 
-func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Asker) {
+func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Ticket) {
 	switch {
 	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.voters.MayTell(g.replica) && g.replica.Knows(req.Slot):
 		out.Answer(from, replica.Refused, "")
@@ -196,10 +204,10 @@ func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Asker) {
 	}
 }
 
-// AskIfDecided is like ask if the replica has the slot's decision in memory. Otherwise it does nothing, and
+// AskIfDecided is like AskAll if the replica has the slot's decision in memory. Otherwise it does nothing, and
 // returns false.
-func (rs *Replicas) AskIfDecided(out *mesh.Batch, group uint32, req *Request, from mesh.Asker) bool {
-	g := rs.group(group)
+func (rs *Replicas) AskIfDecided(out *mesh.Batch, req *Request, from mesh.Ticket) bool {
+	g := rs.group(from.Group)
 	if !g.enter() {
 		return false
 	}
@@ -247,12 +255,12 @@ type ask struct {
 	slot     string
 	proposes bool
 	proposal paxos.Proposal
-	asker    mesh.Asker
+	asker    mesh.Ticket
 	since    time.Time
 }
 
 // ask hands a request to the replica. The group must be entered, and the slot in memory.
-func (g *group) ask(req *Request, from mesh.Asker) {
+func (g *group) ask(req *Request, from mesh.Ticket) {
 	g.lastRequest++
 	id := g.lastRequest
 	a := ask{slot: req.Slot, proposes: req.Propose, proposal: req.Proposal, asker: from, since: time.Now()}

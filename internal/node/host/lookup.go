@@ -121,7 +121,7 @@ func (g *group) unpin(p *pin) {
 type lookup struct {
 	group *group
 	event func(*mesh.Batch) // runs with the group entered
-	asker mesh.Asker        // if set, is refused should the event never run
+	asker mesh.Ticket       // if set, is refused should the event never run
 	// needed is set if no other replica can take this one's place, so that a late result is better than none.
 	needed bool
 
@@ -189,7 +189,7 @@ func (l *lookup) conclude(out *mesh.Batch, found bool) {
 }
 
 func (l *lookup) refuse(out *mesh.Batch) {
-	if l.asker != nil {
+	if l.asker.To != nil {
 		out.Answer(l.asker, replica.Refused, "")
 	}
 }

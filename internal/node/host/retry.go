@@ -45,7 +45,7 @@ type openSlot struct {
 
 type parked struct {
 	Request
-	asker mesh.Asker
+	asker mesh.Ticket
 	since time.Time
 }
 
@@ -151,7 +151,7 @@ func (g *group) linkBrokeWithin(while time.Duration) bool {
 }
 
 // park sets a proposal aside until the slot is decided, or its rival is no longer at work.
-func (g *group) park(req *Request, from mesh.Asker) {
+func (g *group) park(req *Request, from mesh.Ticket) {
 	s := g.openSlot(req.Slot)
 	s.parked = append(s.parked, parked{*req, from, time.Now()})
 }

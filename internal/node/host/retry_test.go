@@ -42,7 +42,7 @@ func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
 		return slices.ContainsFunc(g.replica.Effects().Messages, func(m replica.Message) bool { return m.Kind == replica.Prepare })
 	}
 
-	g.ask(&Request{Slot: "slot", Propose: true}, nil)
+	g.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{})
 	g.node.Timers.Stop(&g.open["slot"].timer)
 	if preparesAfterFlush() {
 		t.Error("a round asks again, though it has lost nothing")
@@ -109,9 +109,9 @@ func (noListener) Close() error              { return nil }
 
 type nobody struct{}
 
-func (nobody) Answered(*mesh.Batch, replica.Outcome, string) {}
-func (nobody) Receive(uint32, peer.Lane, [][]byte)           {}
-func (nobody) Changed(uint32, bool)                          {}
+func (nobody) Answered(*mesh.Batch, []mesh.Answer) {}
+func (nobody) Receive(uint32, peer.Lane, [][]byte) {}
+func (nobody) Changed(uint32, bool)                {}
 
 func (r distantReplica) event(event func(*mesh.Batch)) {
 	out := r.node.Outbox.Begin()
@@ -122,7 +122,7 @@ func (r distantReplica) event(event func(*mesh.Batch)) {
 }
 
 func (r distantReplica) read() {
-	r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot"}, nobody{}) })
+	r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot"}, mesh.Ticket{To: nobody{}}) })
 }
 
 // hear delivers a message from another seat.
@@ -211,7 +211,7 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 func TestARoundDoesNotWaitForARivalThatIsAsStuck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDistantReplica(t)
-		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, nobody{}) })
+		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
 		own := paxos.Ballot{Round: 1, Seat: r.replica.Header().Seat, Boot: 1}
 		r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 2}})
 		time.Sleep(roundTrip)
@@ -283,7 +283,11 @@ func TestAReadLeavesARivalAtWorkTimeForTwoSlowFlushes(t *testing.T) {
 // replicaOutcomes is an Asker that keeps what it is told.
 type replicaOutcomes chan replica.Outcome
 
-func (o replicaOutcomes) Answered(_ *mesh.Batch, outcome replica.Outcome, _ string) { o <- outcome }
+func (o replicaOutcomes) Answered(_ *mesh.Batch, answers []mesh.Answer) {
+	for _, a := range answers {
+		o <- a.Outcome
+	}
+}
 
 func TestAProposalWaitsForARivalAtWorkAndNoLonger(t *testing.T) {
 	theirs := paxos.Proposal{Key: "theirs"}
@@ -291,7 +295,7 @@ func TestAProposalWaitsForARivalAtWorkAndNoLonger(t *testing.T) {
 		r, told := newDistantReplica(t), make(replicaOutcomes, 1)
 		r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}, Proposal: theirs})
 		r.event(func(out *mesh.Batch) {
-			r.take(out, &Request{Slot: "slot", Propose: true, Proposal: theirs}, told)
+			r.take(out, &Request{Slot: "slot", Propose: true, Proposal: theirs}, mesh.Ticket{To: told})
 		})
 		if r.roundAfter(5*roundTrip) != 1 {
 			t.Error("a proposal undoes a round that is at work")
@@ -323,7 +327,7 @@ func TestARoundAsksAgainOnlyIfAConnectionBrokeOrAfterLong(t *testing.T) {
 			r.event(func(*mesh.Batch) { again = r.open["slot"].asked.After(began) })
 			return again
 		}
-		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, nobody{}) })
+		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
 		if askedAgainIn(mesh.Patience - time.Millisecond) {
 			t.Error("it repeats what a live connection will deliver")
 		}
@@ -363,7 +367,7 @@ func TestNobodyWaitsForARoundThatAReadHasDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDistantReplica(t)
 		r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 1}})
-		r.event(func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot", Propose: true}, nobody{}) })
+		r.event(func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
 		var rs Replicas
 		rs.host.Store(r.host)
 		r.host.groups = make([]atomic.Pointer[group], r.id+1)
@@ -384,7 +388,7 @@ func TestAReplicaThatCannotFinishItsRoundTellsTheOthers(t *testing.T) {
 			var sent outgoing
 			r := newDistantReplica(t)
 			r.node.Outbox.Connect(&sent)
-			r.event(func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot", Propose: true}, nobody{}) })
+			r.event(func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
 			fail(r)
 			time.Sleep(aLook)
 			if synctest.Wait(); !slices.ContainsFunc(sent, func(m []byte) bool { return m[0] == mesh.TagAbandoned }) {
@@ -407,7 +411,7 @@ func TestNoRequestWaitsForAMajorityThatIsKnownToBeMissing(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			r, told := newDistantReplica(t), make(replicaOutcomes, 3)
 			take := func(propose bool) {
-				r.event(func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot", Propose: propose}, told) })
+				r.event(func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot", Propose: propose}, mesh.Ticket{To: told}) })
 			}
 			r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 1}})
 			take(true) // which is parked behind that round

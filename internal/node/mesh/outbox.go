@@ -18,27 +18,43 @@ import (
 
 // Batch gathers the output of a burst of events on one goroutine.
 type Batch struct {
-	outbox  *Outbox
-	scratch []byte
-	peers   []uint32 // those with messages queued
-	answers []answer
-	flusher Flusher       // set if it has urgent work
-	flushed time.Duration // how long the flush took whose replies these are, if any
+	outbox    *Outbox
+	scratch   []byte
+	peers     []uint32 // those with messages queued
+	answers   []delivery
+	delivered int           // how many of those have been made
+	flusher   Flusher       // set if it has urgent work
+	flushed   time.Duration // how long the flush took whose replies these are, if any
 }
 
-// An Asker waits for a replica's answer: a local call, or another node.
+// An Asker waits for replicas' answers. It stands for all the calls of this node, or of one other.
 type Asker interface {
-	// Answered is called with no lock held.
-	Answered(out *Batch, outcome replica.Outcome, value string)
+	// Answered is called with no lock held. It must not keep the slice.
+	Answered(out *Batch, answers []Answer)
+}
+
+// A Ticket says where the answer to one request goes.
+type Ticket struct {
+	To    Asker
+	Group uint32
+	Tag   uint64 // by which the asker knows the request
+}
+
+// Answer is a replica's answer to the request with some [Ticket].
+type Answer struct {
+	Tag     uint64
+	Group   uint32
+	Outcome replica.Outcome
+	Value   string // the decision, or perhaps the reason for a refusal
 }
 
 // A Flusher makes the replicas' writes durable.
 type Flusher interface{ Wake() }
 
-type answer struct {
+// delivery is the answers for one asker.
+type delivery struct {
 	to      Asker
-	outcome replica.Outcome
-	value   string
+	answers []Answer
 }
 
 var outputBatches = sync.Pool{New: func() any { return new(Batch) }}
@@ -64,8 +80,17 @@ func (out *Batch) Send(to uint32, lane peer.Lane, message []byte) {
 }
 
 // Answer queues an answer.
-func (out *Batch) Answer(to Asker, outcome replica.Outcome, value string) {
-	out.answers = append(out.answers, answer{to, outcome, value})
+func (out *Batch) Answer(t Ticket, outcome replica.Outcome, value string) {
+	i := out.delivered
+	for i < len(out.answers) && out.answers[i].to != t.To {
+		i++
+	}
+	if i == len(out.answers) {
+		out.answers = slices.Grow(out.answers, 1)[:i+1] // with the memory of an earlier batch's answers
+		out.answers[i].to = t.To
+	}
+	d := &out.answers[i]
+	d.answers = append(d.answers, Answer{t.Tag, t.Group, outcome, value})
 }
 
 // NeedFlush has f woken after the output batch.
@@ -76,15 +101,17 @@ func (out *Batch) Flushed(took time.Duration) { out.flushed = max(took, 1) }
 
 // End lets the output batch's output go. It must be called with no lock held.
 func (out *Batch) End() {
-	// A refusal makes its call try elsewhere, which may add to t.answers.
-	for i := 0; i < len(out.answers); i++ {
-		a := out.answers[i]
-		a.to.Answered(out, a.outcome, a.value)
+	// A refusal makes its call try elsewhere, which may add to out.answers.
+	for out.delivered < len(out.answers) {
+		i, d := out.delivered, out.answers[out.delivered]
+		out.delivered++
+		d.to.Answered(out, d.answers)
+		clear(d.answers)
+		out.answers[i] = delivery{answers: d.answers[:0]}
 	}
 	if len(out.peers) > 0 || out.flusher != nil || out.flushed > 0 {
 		out.outbox.release(out)
 	}
-	clear(out.answers)
 	*out = Batch{scratch: out.scratch, peers: out.peers[:0], answers: out.answers[:0]}
 	outputBatches.Put(out)
 }

@@ -4,8 +4,8 @@ package mesh
 // whose numbers are part of the wire format. The file that sends a message also reads it.
 const (
 	TagReplica     byte = iota + 1 // host/message.go: group, replica.Message
-	TagForward                     // node/call.go: id, slot, whether to propose, proposal
-	TagReply                       // node/call.go: id, outcome, value or the reason for a refusal
+	TagForward                     // node/forward.go: id, slot, whether to propose, proposal
+	TagReply                       // node/forward.go: id, outcome, the value unless it won, or the reason for a refusal
 	TagWatch                       // node/wait.go: slot
 	TagWake                        // node/wait.go: slot
 	TagVersion                     // gossip/gossip.go: the version of the sender's map

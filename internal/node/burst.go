@@ -1,0 +1,187 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// Burst moves calls on, many at a time: those that arrived together, those whose answers did, or those whose time has
+// come. They share one reading of the clock, one visit to admission, one write to each peer and one wake-up of the
+// flusher, and none of them allocates anything. A burst is for one goroutine, which must not block before End.
+type Burst struct {
+	node  *Node
+	out   *mesh.Batch
+	began time.Time
+	now   instant // the same
+
+	entering []call     // new calls, for admission
+	vacated  []int      // the places of calls that have ended, for admission
+	admitted []admitted // from admission
+	asks     []host.Ask // for this node's replicas
+	// largeBytes is the size of the values that have been let through since the links last showed their load.
+	largeBytes int
+	known      *knownCalls // nil until one is needed
+}
+
+// linkStep is how many bytes of large values a burst lets through before it looks again at how full the links are.
+const linkStep = 16 << 10
+
+var bursts = sync.Pool{New: func() any { return new(Burst) }}
+
+// Burst begins a burst.
+func (n *Node) Burst() *Burst { return n.burstIn(n.mesh.Outbox.Begin()) }
+
+// burstIn begins a burst within an output batch. It must be left before that ends.
+func (n *Node) burstIn(out *mesh.Batch) *Burst {
+	b := bursts.Get().(*Burst)
+	b.node, b.out, b.began = n, out, time.Now()
+	b.now = b.began.Sub(n.started)
+	return b
+}
+
+// Began returns when the burst began, which spares each of its requests a look at the clock.
+func (b *Burst) Began() time.Time { return b.began }
+
+// Submit begins a call, which may go no further until End.
+func (b *Burst) Submit(req *Request, from Caller) {
+	n := b.node
+	if err := n.maps.CannotAsk(); err != nil {
+		from.Done(Result{Outcome: Unavailable, Reason: err.Error()})
+		return
+	}
+	if !req.Propose && req.Wait > 0 {
+		go func(req Request) { from.Done(n.wait(n.mesh.Ctx, req)) }(*req)
+		return
+	}
+	deadline := b.now + req.timeLeft(b.began)
+	b.entering = append(b.entering, call{
+		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
+		direct: req.Direct, caller: from, route: n.replicasFor(req), began: b.now, deadline: deadline,
+		refuseFrom: b.now + max(req.left(b.began)-refusalMargin, mesh.Patience),
+		admitBy:    min(b.now+maxQueueWait-req.Unread, deadline),
+	})
+	last := len(b.entering) - 1
+	c := &b.entering[last]
+	if req.Propose && req.Proposal.Key == "" {
+		c.req.Proposal.Key = randomKey()
+	}
+	if req.Propose && req.Proposal.At == 0 {
+		c.req.Proposal.At = uint64(b.began.UnixMilli())
+	}
+	if !b.needsPlace(c, req) {
+		*c, b.entering = call{}, b.entering[:last]
+	} else if b.letThrough(c); b.largeBytes >= linkStep {
+		b.sendSoFar()
+	}
+}
+
+// needsPlace reports whether a new call is ready for admission. If not, it has been answered, refused, or put among
+// those that wait for the links.
+func (b *Burst) needsPlace(c *call, req *Request) bool {
+	n, a := b.node, &b.node.admission
+	stale, held := req.Unread >= maxQueueWait, c.req.Large() && a.holding.Load() || !c.hasRoom()
+	delayed := req.MakeWay || stale || held || int(a.working.Load())+len(b.entering) > len(a.places)
+	elsewhere := n.Map().Groups[c.route.Group][c.route.Order[0]].Node != n.mesh.ID
+	switch {
+	case (delayed || elsewhere) && b.answerIfKnown(c): // otherwise this node's replica is about to be asked anyway
+	case req.MakeWay:
+		c.caller.Done(madeWay)
+	case stale:
+		c.shed()
+	case held:
+		a.hold(c)
+	default:
+		return true
+	}
+	return false
+}
+
+// knownCalls is the [mesh.Asker] of a burst's calls whose decisions are in memory. Those need no place: each is answered
+// when the output batch ends. A call's tag is its index in callers.
+type knownCalls struct {
+	node    *Node
+	callers []Caller
+}
+
+var spareKnownCalls = sync.Pool{New: func() any { return new(knownCalls) }}
+
+// answerIfKnown answers a call if its decision is in memory, since that costs no more than refusing it.
+func (b *Burst) answerIfKnown(c *call) bool {
+	if b.known == nil {
+		b.known = spareKnownCalls.Get().(*knownCalls)
+	}
+	k := b.known
+	known := b.node.replicas.AskIfDecided(b.out, &c.req, mesh.Ticket{To: k, Group: c.route.Group, Tag: uint64(len(k.callers))})
+	if known {
+		k.node, k.callers = b.node, append(k.callers, c.caller)
+	}
+	return known
+}
+
+func (k *knownCalls) Answered(_ *mesh.Batch, answers []mesh.Answer) {
+	for _, a := range answers {
+		k.callers[a.Tag].Done(k.node.resultOf(a.Outcome, a.Value))
+	}
+	if len(answers) == len(k.callers) { // so no answer can follow, and find another burst's caller
+		k.node, k.callers = nil, emptied(k.callers)
+		spareKnownCalls.Put(k)
+	}
+}
+
+// letThrough notes that a call has been found to have room on the links, and will use some of it.
+func (b *Burst) letThrough(c *call) {
+	if c.req.Large() {
+		b.largeBytes += len(c.req.Slot) + len(c.req.Proposal.Value)
+	}
+}
+
+// sendSoFar sends the burst's calls on their way, and lets the burst go on.
+func (b *Burst) sendSoFar() {
+	b.dispatch()
+	b.out.End()
+	b.out = b.node.mesh.Outbox.Begin()
+}
+
+// dispatch trades places with admission, starts the calls that it lets in, and asks this node's replicas.
+func (b *Burst) dispatch() {
+	for len(b.entering)+len(b.vacated) > 0 { // a call may end as it starts, and make room for another
+		b.node.admission.trade(b)
+		for i := range b.admitted {
+			p := b.admitted[i].place
+			p.mu.Lock()
+			p.take(&b.admitted[i].call)
+			b.advance(p)
+		}
+		b.admitted = emptied(b.admitted)
+	}
+	if len(b.asks) > 0 {
+		b.node.replicas.AskAll(b.out, b.asks)
+	}
+	b.asks, b.largeBytes = emptied(b.asks), 0
+	if b.known != nil && len(b.known.callers) > 0 {
+		b.known = nil // it now belongs to the output batch
+	}
+}
+
+// leave ends the burst, but not its output batch.
+func (b *Burst) leave() {
+	b.dispatch()
+	b.node, b.out = nil, nil
+	bursts.Put(b)
+}
+
+// End sends the burst's calls on their way.
+func (b *Burst) End() {
+	out := b.out
+	b.leave()
+	out.End()
+}
+
+// emptied returns a slice's memory for use again, with no references left in it.
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}

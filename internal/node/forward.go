@@ -1,0 +1,86 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// This file is a call's hop to another node's replica, and the answer's way back. Neither node keeps anything for the
+// hop: the call's tag travels with it.
+
+// forwards is what a node knows of the hops to and from it.
+type forwards struct {
+	refused atomic.Bool // the latest reply was a refusal
+	askers  sync.Map    // the *forwarder of each node that has asked this one
+}
+
+// forward sends a call to another node. If it is sent again it has the same tag.
+func (b *Burst) forward(to uint32, p *place) {
+	message := wire.AppendString(wire.AppendWord(b.out.Message(mesh.TagForward), p.tag), p.req.Slot)
+	b.out.Send(to, peer.Urgent, p.req.Proposal.Append(wire.AppendBool(message, p.req.Propose)))
+}
+
+// receiveForward never forwards again, so a request cannot go round in circles.
+func (b *Burst) receiveForward(from uint32, r *wire.Reader) error {
+	n, tag := b.node, r.Word()
+	req := host.Request{Slot: r.Text(), Propose: r.Bool(), Proposal: paxos.ReadProposal(r)}
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	group := n.Map().GroupOf(req.Slot)
+	if !n.replicas.Has(group) {
+		n.maps.SendVersion(b.out, from) // one of the two may have a stale map
+	}
+	asker, known := n.forwards.askers.Load(from)
+	if !known {
+		asker, _ = n.forwards.askers.LoadOrStore(from, &forwarder{n, from})
+	}
+	b.asks = append(b.asks, host.Ask{Request: req, Ticket: mesh.Ticket{To: asker.(*forwarder), Group: group, Tag: tag}})
+	return nil
+}
+
+// forwarder is the [mesh.Asker] of the calls from one other node.
+type forwarder struct {
+	node *Node
+	from uint32
+}
+
+func (f *forwarder) Answered(out *mesh.Batch, answers []mesh.Answer) {
+	for _, a := range answers {
+		switch {
+		case a.Outcome == replica.Refused && a.Value == "":
+			a.Value = f.reason(a.Group)
+		case (a.Outcome == replica.Chosen || a.Outcome == replica.Lost) && len(a.Value) >= peer.Large && mesh.Jammed(f.node.mesh.Links.Load(f.from)):
+			a.Outcome, a.Value = replica.Refused, mesh.LinksFull
+		}
+		message := wire.AppendUint(wire.AppendWord(out.Message(mesh.TagReply), a.Tag), uint64(a.Outcome))
+		out.Send(f.from, peer.Urgent, wire.AppendString(message, a.Value))
+	}
+}
+
+// reason returns why this node's replica has refused a call, if the other node has no replica that could tell it.
+func (f *forwarder) reason(group uint32) string {
+	if _, seated := f.node.Map().SeatOf(group, f.from); seated || !f.node.replicas.Has(group) {
+		return ""
+	}
+	return f.node.replicas.WhyUnavailable(group)
+}
+
+func (b *Burst) receiveReply(from uint32, r *wire.Reader) error {
+	tag, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Unclear))), r.Text()
+	if r.Finish() != nil || outcome == 0 {
+		return wire.ErrMalformed
+	}
+	if refused := &b.node.forwards.refused; refused.Load() != (outcome == replica.Refused) { // a store would cost every core its copy
+		refused.Store(outcome == replica.Refused)
+	}
+	b.answered(from, tag, outcome, value)
+	return nil
+}
