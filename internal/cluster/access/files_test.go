@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
@@ -180,6 +181,19 @@ func TestACredentialThatCannotBeUsedIsRefusedWithItsCause(t *testing.T) {
 		if _, err := LoadClient("", filepath.Join(folder(t, map[string]string{"c.pem": content}), "c.pem")); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("want %q, got %v", cause, err)
 		}
+	}
+}
+
+func TestAKeyForRSAPSSIsRefusedByItsName(t *testing.T) {
+	key, template := ok(rsa.GenerateKey(rand.Reader, 1024)), &x509.Certificate{SerialNumber: big.NewInt(1)}
+	asPSS := func(der []byte) []byte {
+		const pkcs1 = "\x2a\x86\x48\x86\xf7\x0d\x01\x01" // the identifiers of the two algorithms differ in the next byte
+		return bytes.Replace(der, []byte(pkcs1+"\x01"), []byte(pkcs1+"\x0a"), 1)
+	}
+	file := block("CERTIFICATE", asPSS(ok(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)))) +
+		block("PRIVATE KEY", asPSS(ok(x509.MarshalPKCS8PrivateKey(key))))
+	if _, err := parseKeyPair([]byte(file)); err == nil || !strings.Contains(err.Error(), "RSA-PSS") {
+		t.Errorf("the error is %v", err)
 	}
 }
 

@@ -25,7 +25,9 @@ var (
 	errNotPEM = errors.New("it holds no certificate in PEM; convert one in DER with 'openssl x509 -inform der', " +
 		"PKCS#7 with 'openssl pkcs7 -print_certs', and PKCS#12 with 'openssl pkcs12 -noenc'")
 	errEncryptedKey = errors.New("its key is encrypted, and there is nobody to ask for the passphrase; decrypt it with 'openssl pkey -in KEY -out NEW'")
-	errNoKey        = errors.New("it holds a certificate but no key; add the key to the file, or put it beside NAME.crt or NAME.pem as NAME.key")
+	errKindOfKey    = errors.New("its certificate is for a kind of key that is not supported, such as RSA-PSS or Ed448; " +
+		"have one issued for an RSA, ECDSA or Ed25519 key. The issuer may still sign with PSS")
+	errNoKey = errors.New("it holds a certificate but no key; add the key to the file, or put it beside NAME.crt or NAME.pem as NAME.key")
 )
 
 // pemBlocks ignores whatever stands between the blocks. It also takes files that were joined with no line end between
@@ -100,7 +102,9 @@ func parseKeyPair(file []byte) (tls.Certificate, error) {
 			pair.Certificate = chainFrom(leaf, certificates)
 			return pair, nil
 		}
-		refusal = cmp.Or(refusal, err)
+		if refusal = cmp.Or(refusal, err); leaf.PublicKeyAlgorithm == x509.UnknownPublicKeyAlgorithm {
+			refusal = errKindOfKey
+		}
 	}
 	return tls.Certificate{}, refusal
 }
