@@ -16,10 +16,10 @@ COPY --from=build /verdict /usr/local/bin/verdict
 USER verdict
 # Give /rollback-counter a volume too. The default place for the rollback counter, /dev/shm, ends with the
 # container, and a node would take every restart for a reboot.
-# In /state the node notes that it has run, so that an empty /data cannot pass for a new disk. Give it a named
-# volume: an anonymous one ends with the container.
-ENV XDG_STATE_HOME=/state
-VOLUME /data /rollback-counter /state
+# In /state the node notes that it has run, so that an empty /data cannot pass for a new disk. It does not start
+# until /state has a volume. None is declared here, since an anonymous one ends with the container.
+ENV XDG_STATE_HOME=/state VERDICT_IN_IMAGE=1
+VOLUME /data /rollback-counter
 # Mount the directory of --tls, not its files, or renewed ones will not be seen.
 EXPOSE 7400 7401
 ENTRYPOINT ["verdict"]

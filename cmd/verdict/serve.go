@@ -70,6 +70,9 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	o.cfg.Node.StateDirs = evidence.StateDirs()
+	if err := evidence.CheckStateLasts(o.cfg.Node.Dir, o.cfg.Node.StateDirs); err != nil {
+		return err
+	}
 	o.cfg.Node.Logger = log.With("node", o.cfg.Node.Name)
 	if o.auditFile != "" {
 		file, err := os.OpenFile(o.auditFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

@@ -37,9 +37,8 @@ func writeImage(binary, arch, tag, output string) error {
 		OS: "linux", Architecture: arch, RootFS: v1.RootFS{Type: "layers"},
 		Config: v1.Config{
 			User:         "7400:7400",
-			Env:          []string{"PATH=/usr/local/bin", "XDG_STATE_HOME=/state"},
+			Env:          []string{"PATH=/usr/local/bin", "XDG_STATE_HOME=/state", "VERDICT_IN_IMAGE=1"},
 			Entrypoint:   []string{"verdict"},
-			Volumes:      map[string]struct{}{"/state": {}},
 			ExposedPorts: map[string]struct{}{"7400/tcp": {}, "7401/tcp": {}},
 		},
 	})
