@@ -69,7 +69,7 @@ func (c *cluster) expectAllToWait() {
 func TestEmptyDisksWaitForBootstrapWhichFoundsTheClusterOnce(t *testing.T) {
 	c := startUnfounded(t)
 	c.expectAllToWait()
-	c.exits(3, waitsForBootstrap, "status", "--endpoints", c.Nodes[0].Addr)
+	c.exits(3, waitsForBootstrap, "status", "--cluster-id", c.ID(), "--endpoints", c.Nodes[0].Addr)
 	var runs sync.WaitGroup
 	for range 3 {
 		runs.Go(func() { c.bootstrap(0, "all 5 groups have formed") })

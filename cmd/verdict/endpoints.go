@@ -50,16 +50,6 @@ func (e *endpoints) admin() (*admin.Client, error) {
 	return c, err
 }
 
-// observer is admin for a command that only shows the state of the nodes. It also works without the cluster's id,
-// since it is how an operator finds out what is running at an address.
-func (e *endpoints) observer(cmd *cobra.Command) (*admin.Client, error) {
-	c, err := e.anyCluster()
-	if err == nil && c.Cluster == "" && e.given() != "" {
-		cmd.PrintErrln("warning: this shows whichever cluster answers first; name yours in VERDICT_CLUSTER or --cluster-id")
-	}
-	return c, err
-}
-
 // anyCluster returns a client that keeps to the first cluster that answers, unless a setting or the credential names one.
 func (e *endpoints) anyCluster() (*admin.Client, error) {
 	if e.timeout <= 0 {

@@ -22,7 +22,7 @@ Exit codes:
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			cluster, err := nodes.observer(cmd)
+			cluster, err := nodes.admin()
 			if err != nil {
 				return err
 			}

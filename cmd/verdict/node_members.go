@@ -172,7 +172,7 @@ func newMapCommand(use, short string, show func(*topology.Map) []byte) *cobra.Co
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cluster, err := nodes.observer(cmd)
+			cluster, err := nodes.admin()
 			if err != nil {
 				return err
 			}

@@ -46,11 +46,7 @@ Exit codes:
 
 func (o *statusOptions) run(cmd *cobra.Command) error {
 	ctx := cmd.Context()
-	connect := o.admin
-	if o.canStop == "" {
-		connect = func() (*admin.Client, error) { return o.observer(cmd) }
-	}
-	cluster, err := connect()
+	cluster, err := o.admin()
 	if err != nil {
 		return err
 	}

@@ -28,8 +28,9 @@ func TestCommandsMustBeToldTheirClusterAndKeepToIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	both := stranger.Nodes[0].Addr + "," + ours.Nodes[0].Addr
-	commands := [][]string{{"propose", "s", "v"}, {"read", "s"}, {"list", "s"}, {"import", file}, {"export"}}
-	for _, args := range commands {
+	commands := [][]string{{"propose", "s", "v"}, {"read", "s"}, {"list", "s"}, {"import", file}, {"export"},
+		{"inspect", "s"}, {"node", "map"}, {"home", "list"}}
+	for _, args := range append(commands, []string{"status"}) {
 		if said := run(2, stranger.Nodes[0].Addr, args...); !strings.Contains(said, "VERDICT_CLUSTER") || !strings.Contains(said, "--cluster-id") {
 			t.Errorf("with no id, verdict %v says %s", args, said)
 		}
@@ -41,9 +42,6 @@ func TestCommandsMustBeToldTheirClusterAndKeepToIt(t *testing.T) {
 		run(0, both, append(args, "--cluster-id", ours.ID())...)
 	}
 	run(1, stranger.Nodes[0].Addr, "import", file, "--cluster-id", ours.ID())
-	if said := run(0, ours.Nodes[0].Addr, "node", "map"); !strings.Contains(said, ours.ID()) || !strings.Contains(said, "warning") {
-		t.Errorf("with no id, node map says %s", said)
-	}
 	run(2, both, "read", "s", "--cluster-id", "production")
 	if listed := run(0, stranger.Nodes[0].Addr, "list", "", "--cluster-id", stranger.ID()); listed != "" {
 		t.Errorf("the stranger has decided %s", listed)
