@@ -63,7 +63,8 @@ func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) err
 
 func (k Keys) findOwner(d *Decision, exists func(identity string) bool) error {
 	prefix, _, looksOwned := paxos.SplitJoinedKey(d.Key)
-	likeOldExport := d.OwnerUnstated && looksOwned && d.At != 0 && (exists == nil || exists(prefix))
+	// An exported line has no time if it was itself imported without one. With TLS, such a line needs a flag in any case.
+	likeOldExport := d.OwnerUnstated && looksOwned && (exists == nil || d.At != 0 && exists(prefix))
 	switch {
 	case d.Owner != "", k.Plain:
 	case k.Joined && d.OwnerUnstated:
@@ -109,7 +110,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		return err
 	}
 	done = skip
-	logs := longLogs{}
+	logs := LongLogs{}
 	for l, bad := range readLines(from, skip, logs.noteSkipped) {
 		if bad == nil {
 			logs.note(l.Decision)

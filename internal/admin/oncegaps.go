@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"iter"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,27 +21,63 @@ const onceLookahead = 16
 
 var onceSlot = regexp.MustCompile(`^(.+/once/)([1-9][0-9]{1,5})$`)
 
-// longLogs holds the last record of each log that is longer than onceLookahead, by the prefix of its slots.
-type longLogs map[string]lastRecord
+// LongLogs holds the last record of each log that is longer than onceLookahead, by the prefix of its slots.
+type LongLogs map[string]lastRecord
 
 type lastRecord struct {
 	number int
-	value  string
+	paxos.Record
 }
 
-func (logs longLogs) note(d Decision) {
-	if !strings.HasPrefix(d.Value, "once/1 ") && !strings.HasPrefix(d.Value, "once/2 ") {
+func isOnceRecord(p paxos.Proposal) bool {
+	return strings.HasPrefix(p.Value, "once/1 ") || strings.HasPrefix(p.Value, "once/2 ")
+}
+
+// Note takes any slot's record. A slot may come more than once.
+func (logs LongLogs) Note(slot string, record paxos.Record) {
+	if !isOnceRecord(record.Proposal) && !(record.Conflicted() && slices.ContainsFunc(record.Decisions(), isOnceRecord)) {
 		return
 	}
-	if m := onceSlot.FindStringSubmatch(d.Slot); m != nil {
-		if n, err := strconv.Atoi(m[2]); err == nil && n >= onceLookahead && n > logs[m[1]].number {
-			logs[m[1]] = lastRecord{n, d.Value}
+	m := onceSlot.FindStringSubmatch(slot)
+	if m == nil {
+		return
+	}
+	n, _ := strconv.Atoi(m[2]) // it has six digits at most
+	switch last := logs[m[1]]; {
+	case n == last.number:
+		logs[m[1]] = lastRecord{n, last.Merge(record)}
+	case n > last.number && n >= onceLookahead:
+		logs[m[1]] = lastRecord{n, record}
+	}
+}
+
+// Ends returns the last record of each log, by its slot.
+func (logs LongLogs) Ends() map[string]paxos.Record {
+	ends := map[string]paxos.Record{}
+	for prefix, last := range logs {
+		ends[prefix+strconv.Itoa(last.number)] = last.Record
+	}
+	return ends
+}
+
+// Bridges yields the slots that are offered a copy. The copy of a conflict is empty, and makes the name invalid.
+func (logs LongLogs) Bridges() iter.Seq2[string, paxos.Proposal] {
+	return func(yield func(string, paxos.Proposal) bool) {
+		for prefix, last := range logs {
+			for n := last.number - onceLookahead; n >= 0; n -= onceLookahead {
+				// With a colon in its key, a line states that it has no owner, which every cluster accepts.
+				if !yield(prefix+strconv.Itoa(n), paxos.Proposal{Key: "import:gap", Value: last.Proposal.Value}) {
+					return
+				}
+			}
 		}
 	}
 }
 
+func (logs LongLogs) note(d Decision) { logs.Note(d.Slot, paxos.Decision(d.Proposal)) }
+
 // noteSkipped takes a line that an earlier import has dealt with, and that is not checked again.
-func (logs longLogs) noteSkipped(text []byte) {
+func (logs LongLogs) noteSkipped(text []byte) {
 	var d Decision
 	if d.UnmarshalJSON(text) == nil {
 		logs.note(d)
@@ -47,17 +85,14 @@ func (logs longLogs) noteSkipped(text []byte) {
 }
 
 // bridgeGaps must follow the file's last line, or a copy could take the slot of a real record.
-func (im Importer) bridgeGaps(ctx context.Context, logs longLogs) error {
-	for prefix, last := range logs {
-		for n := last.number - onceLookahead; n >= 0; n -= onceLookahead {
-			// With a colon in its key, the line states that it has no owner, which every cluster accepts.
-			batch, err := json.Marshal([]Decision{{Slot: prefix + strconv.Itoa(n), Proposal: paxos.Proposal{Key: "import:gap", Value: last.value}}})
-			if err != nil {
-				return err
-			}
-			if _, err := im.Send(ctx, batch); err != nil {
-				return err
-			}
+func (im Importer) bridgeGaps(ctx context.Context, logs LongLogs) error {
+	for slot, proposal := range logs.Bridges() {
+		batch, err := json.Marshal([]Decision{{Slot: slot, Proposal: proposal}})
+		if err != nil {
+			return err
+		}
+		if _, err := im.Send(ctx, batch); err != nil {
+			return err
 		}
 	}
 	return nil

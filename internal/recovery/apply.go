@@ -18,7 +18,7 @@ import (
 // a directory that is in use, or is not as it was surveyed. If it is interrupted, no node starts on the directory until
 // Apply has been called again.
 //
-// Apply writes the map and a header for each group. The only records that it writes are the kept ones, and those from
+// Apply writes the map and a header for each group. The only records that it writes are the plan's own, and those from
 // damaged files that the database lacks.
 func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (applied bool, err error) {
 	layout, err := topology.Parse([]byte(p.Map))
@@ -115,8 +115,9 @@ func (d Disk) noteResumed(db *store.Store, from string) error {
 
 // write commits what is left to do after the salvage.
 func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error {
-	for _, slot := range slices.Sorted(maps.Keys(p.Kept)) {
-		if err := w.merge(layout.Locate(slot).Group, []replica.Entry{{Slot: slot, Record: p.Kept[slot]}}); err != nil {
+	records := p.records()
+	for _, slot := range slices.Sorted(maps.Keys(records)) {
+		if err := w.merge(layout.Locate(slot).Group, []replica.Entry{{Slot: slot, Record: records[slot]}}); err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,11 @@ func (m *machine) database() string {
 
 // resume stores what a node does that has merged every survivor of a plan, and has then made some writes.
 func (m *machine) resume(plan *recovery.Plan, name string, writes ...replica.Write) {
+	m.run(plan, name, func(h *replica.Header) { h.Unmerged = "" }, writes...)
+}
+
+// run stores a change of the header and some writes, under a plan's id.
+func (m *machine) run(plan *recovery.Plan, name string, change func(*replica.Header), writes ...replica.Write) {
 	layout, err := topology.Parse([]byte(plan.Map))
 	must(m.t, err)
 	self, _ := layout.NodeNamed(name)
@@ -34,7 +39,7 @@ func (m *machine) resume(plan *recovery.Plan, name string, writes ...replica.Wri
 	s, err := store.Open(opts)
 	must(m.t, err)
 	header, _ := s.Group(0).Saved()
-	header.Unmerged = ""
+	change(&header)
 	must(m.t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Header: &header, Writes: writes}}}), s.Close()))
 }
 
@@ -106,6 +111,30 @@ func TestAReplicaThatHasCopiedPartOfAnAbandonedHistoryIsNotMixedWithTheOldOne(t 
 	must(t, err)
 	page := replica.Batch{Writes: []replica.Write{{Slot: "slot/0", Now: paxos.Decision(paxos.Proposal{Key: "later"})}}}
 	must(t, errors.Join(db.SetMeta(host.NewRecordsKey(abandoned.To, 0), []byte{1}), db.Commit([]store.Update{{Group: db.Group(0), Batch: page}}), db.Close()))
+
+	_, _, err = recovery.NewPlan(a.layout, []*recovery.Survey{a.survey("a"), c.survey("c")}, recovery.Choices{})
+	refused(t, err, "may have voted in group 0 without the records of a")
+
+	// A second plan is killed just after it has renamed the database.
+	state := c.survey("c").State
+	dir, err := store.LockStopped(c.options())
+	must(t, err)
+	db, err = dir.Reassign(abandoned.From, store.Owner{Cluster: strings.Repeat("2", 32), Node: 3, Name: "c"}, state)
+	must(t, err)
+	must(t, errors.Join(db.Close(), dir.Close()))
+	_, _, err = recovery.NewPlan(a.layout, []*recovery.Survey{a.survey("a"), c.survey("c")}, recovery.Choices{})
+	refused(t, err, "may have voted in group 0 without the records of a")
+}
+
+func TestALearnerUnderAnAbandonedPlanIsNotMixedWithTheOldHistory(t *testing.T) {
+	a := newMachine(t, vfs.NewMem(), 1)
+	b, c := &machine{t, a.layout, vfs.NewMem(), t.TempDir()}, &machine{t, a.layout, vfs.NewMem(), t.TempDir()}
+	abandoned, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{b.survey("b"), c.survey("c")}, recovery.Choices{})
+	must(t, err)
+	_, err = abandoned.Apply(ctx, "c", c.options())
+	must(t, err)
+	learning := func(h *replica.Header) { h.Unmerged, h.Joined, h.Term = "", false, h.Term+1 }
+	c.run(abandoned, "c", learning, replica.Write{Slot: "slot/0", Now: paxos.Decision(paxos.Proposal{Key: "later"})})
 
 	_, _, err = recovery.NewPlan(a.layout, []*recovery.Survey{a.survey("a"), c.survey("c")}, recovery.Choices{})
 	refused(t, err, "may have voted in group 0 without the records of a")

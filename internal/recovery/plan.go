@@ -22,6 +22,8 @@ type Plan struct {
 	Choices Choices `json:"choices"`
 	// Kept has the records of the slots that were decided twice, and of which the operator has kept one decision.
 	Kept Records `json:"kept,omitempty"`
+	// Bridges has votes for the slots that keep the gaps in a log of once short: see once.go.
+	Bridges Records `json:"bridges,omitempty"`
 }
 
 // Disk is a data directory that a plan recovers.
@@ -81,6 +83,7 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	if p.Kept, err = keep(conflicts, choices.Keep); err != nil {
 		return nil, nil, err
 	}
+	p.bridgeGaps(layout, surveys)
 	report, err := newReport(p, old, layout, surveys, conflicts)
 	return p, report, err
 }

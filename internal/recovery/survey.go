@@ -9,7 +9,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -26,7 +26,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store"
 )
 
-// Survey describes one data directory. It holds no record, except those of slots that were decided twice.
+// Survey describes one data directory. It holds no record, except those in Conflicts and LogEnds.
 type Survey struct {
 	// Node is the name under which the directory is to go on.
 	Node  string      `json:"node"`
@@ -40,8 +40,11 @@ type Survey struct {
 	LastVersion uint32              `json:"last_version"`
 	Groups      map[uint32]Holdings `json:"groups"`
 	Conflicts   Records             `json:"conflicts,omitempty"`
+	// LogEnds has the directory's last record of each long log of once: see once.go.
+	LogEnds Records `json:"log_ends,omitempty"`
 
 	mapVersion uint32
+	logs       admin.LongLogs
 }
 
 // Holdings is what one directory has of one group.
@@ -81,7 +84,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
-	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Conflicts: Records{}}
+	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Conflicts: Records{}, logs: admin.LongLogs{}}
 	for _, r := range dir.Recoveries {
 		if r.To == dir.Owner.Cluster {
 			s.RecoveredFrom = r.From
@@ -91,7 +94,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	damaged := true
 	s.State, err = dir.Examine(func(db *store.Store) error {
 		damaged = db.HasDamagedFiles() || dir.HasUnsalvaged()
-		if err := s.read(db, recovered); err != nil {
+		if err := s.read(db, dir.Recoveries, recovered); err != nil {
 			return err
 		}
 		return db.Scrub(ctx, 0)
@@ -103,20 +106,22 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 		clear(s.Groups) // the headers speak for records that may be lost
 		damaged = true
 	}
-	return s, dir.Salvage(ctx, s.State, func(group uint32, entries []replica.Entry) error {
+	err = dir.Salvage(ctx, s.State, func(group uint32, entries []replica.Entry) error {
 		held := s.Groups[group]
 		held.Salvaged += uint64(len(entries))
-		held.Resumed = held.Resumed || recovered && damaged // no header says otherwise
+		held.Resumed = held.Resumed || recovered && (damaged || held.Header == nil) // no header says otherwise
 		s.Groups[group] = held
 		for _, entry := range entries {
 			s.note(entry)
 		}
 		return nil
 	})
+	s.LogEnds = s.logs.Ends()
+	return s, err
 }
 
 // read describes a database that has opened. Recovered says that a plan was applied to it, to the end.
-func (s *Survey) read(db *store.Store, recovered bool) error {
+func (s *Survey) read(db *store.Store, plans []store.Recovery, recovered bool) error {
 	file, err := db.Meta(host.StoredMap)
 	if err != nil {
 		return err
@@ -134,21 +139,25 @@ func (s *Survey) read(db *store.Store, recovered bool) error {
 		group := db.Group(id)
 		header, evidence := group.Saved()
 		header.Standing, header.Cursors = max(header.Standing, evidence), [paxos.MaxSeats]replica.Cursor{}
-		newRecords, err := db.Meta(host.NewRecordsKey(s.Owner.Cluster, id))
-		if err != nil {
-			return err
+		// A plan that was killed may have renamed the database, and not yet have listed what the one before it had resumed.
+		for _, plan := range plans {
+			if recovered && plan.From == s.RecoveredFrom && !resumed[id] {
+				if resumed[id], err = host.HasNewRecords(db, plan.To, id); err != nil {
+					return err
+				}
+			}
 		}
-		resumed[id] = resumed[id] || newRecords != nil || recovered && header.Remains() == replica.AllRemains
 		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Resumed: resumed[id]}
-		if err := cmp.Or(group.Scan(gossip.SlotPrefix, "", s.note), group.ScanConflicts("", s.note)); err != nil {
+		if err := group.Scan("", "", s.note); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// note looks for the two kinds of record that a plan must know of. It always returns true, so that a scan goes on.
+// note looks for the kinds of record that a plan must know of. It always returns true, so that a scan goes on.
 func (s *Survey) note(entry replica.Entry) bool {
+	s.logs.Note(entry.Slot, entry.Record)
 	if digits, isMap := strings.CutPrefix(entry.Slot, gossip.SlotPrefix); isMap {
 		version, _ := strconv.ParseUint(digits, 10, 32) // only nodes can name such a slot
 		s.LastVersion = max(s.LastVersion, uint32(version))

@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 // The first start after a recovery. Each replica merges its group's survivors before it takes part
@@ -106,11 +107,11 @@ func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err er
 	if err != nil {
 		return false, err
 	}
-	remains, page, err := decodeSurvivorPage(answer)
+	remains, newRecords, page, err := decodeSurvivorPage(answer)
 	if err != nil {
 		return false, err
 	}
-	if remains == replica.AllRemains && len(page.Entries) > 0 {
+	if newRecords && len(page.Entries) > 0 {
 		if err := m.noteNewRecords(); err != nil {
 			return false, err
 		}
@@ -157,7 +158,11 @@ func (n *machine) answerSurvivor(question []byte) ([]byte, error) {
 		return nil, err
 	}
 	since, _ := disk.Saved()
-	b := wire.AppendUint(nil, uint64(min(before.Remains(), since.Remains())))
+	newRecords, err := HasNewRecords(h.store, n.Map().Cluster.String(), uint32(id))
+	if err != nil {
+		return nil, err
+	}
+	b := wire.AppendBool(wire.AppendUint(nil, uint64(min(before.Remains(), since.Remains()))), newRecords)
 	b = wire.AppendBool(wire.AppendString(b, string(page.Next)), page.End)
 	for _, entry := range page.Entries {
 		b = entry.Record.Append(wire.AppendString(b, entry.Slot))
@@ -165,13 +170,14 @@ func (n *machine) answerSurvivor(question []byte) ([]byte, error) {
 	return b, nil
 }
 
-func decodeSurvivorPage(b []byte) (remains replica.Remains, page replica.Changes, err error) {
+func decodeSurvivorPage(b []byte) (remains replica.Remains, newRecords bool, page replica.Changes, err error) {
 	r := wire.NewReader(b)
-	remains, page.Next, page.End = replica.Remains(r.UpTo(uint64(replica.AllRemains))), replica.Cursor(r.Text()), r.Bool()
+	remains, newRecords = replica.Remains(r.UpTo(uint64(replica.AllRemains))), r.Bool()
+	page.Next, page.End = replica.Cursor(r.Text()), r.Bool()
 	for r.Len() > 0 {
 		page.Entries = append(page.Entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
 	}
-	return remains, page, r.Finish()
+	return remains, newRecords, page, r.Finish()
 }
 
 // explainRecovering says whom the replica waits for. The group must be entered.
@@ -189,6 +195,17 @@ func (g *group) explainRecovering() string {
 // plan for the old cluster must not mix that vote with those of a disk which the first plan left out.
 func NewRecordsKey(cluster string, group uint32) string {
 	return fmt.Sprintf("records of %s in %d", cluster, group)
+}
+
+// HasNewRecords reports whether a group of a store that was recovered as cluster may hold records that were made under
+// that id. It may if a replica has run that had nothing left to merge, even as a learner. It also may if it has merged
+// a page of a group that may: c can pass b's vote on to d, while both are still merging.
+func HasNewRecords(db *store.Store, cluster string, group uint32) (bool, error) {
+	if header, _ := db.Group(group).Saved(); header.Unmerged == "" && header.Epoch.Size() > 0 {
+		return true, nil
+	}
+	note, err := db.Meta(NewRecordsKey(cluster, group))
+	return note != nil, err
 }
 
 func (m merger) noteNewRecords() error {

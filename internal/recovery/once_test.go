@@ -1,0 +1,62 @@
+package recovery_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/recovery"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+func voteFor(value string, ballot paxos.Ballot) paxos.Record {
+	return paxos.Record{Promised: ballot, Voted: ballot, Proposal: paxos.Proposal{Key: "k", Value: value}}
+}
+
+func TestABridgeInALogOfOnceReplacesNoRealRecord(t *testing.T) {
+	m := newMachine(t, vfs.NewMem(), 1)
+	s, err := m.open(m.layout)
+	must(t, err)
+	log := replica.Batch{Writes: []replica.Write{
+		{Slot: "pay/once/65", Now: voteFor("once/2 result", paxos.Ballot{Round: 1})},
+		{Slot: "pay/once/49", Now: paxos.Decision(paxos.Proposal{Key: "k", Value: "once/2 release"})},
+		{Slot: "pay/once/33", Now: voteFor("once/2 claim", paxos.Ballot{Era: 1, Boot: 1})},
+		{Slot: "pay/once/17", Now: paxos.Record{Promised: paxos.Ballot{Round: 3}}},
+	}}
+	must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: log}}), s.Close()))
+	plan, next := m.plan()
+	must(t, m.apply(plan))
+
+	s, err = m.open(next)
+	must(t, err)
+	for n, want := range map[int]string{49: "once/2 release", 33: "once/2 claim", 17: "once/2 result", 2: "", 1: "once/2 result"} {
+		if got, err := s.Group(0).Record(fmt.Sprint("pay/once/", n)); err != nil || got.Proposal.Value != want {
+			t.Errorf("slot %d has %+v, want %q: %v", n, got, want, err)
+		}
+	}
+	must(t, s.Close())
+}
+
+func TestABridgeCopiesTheVoteThatWillWinEvenIntoAGroupOfWhichNothingIsLeft(t *testing.T) {
+	layout, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 8)
+	must(t, err)
+	m := &machine{t: t}
+	a, b, c := m.emptySurvey("a"), m.emptySurvey("b"), m.emptySurvey("c")
+	a.LogEnds = recovery.Records{"pay/once/17": voteFor("once/2 result", paxos.Ballot{Round: 2})}
+	b.LogEnds = recovery.Records{"pay/once/17": voteFor("once/2 claim", paxos.Ballot{Round: 1})}
+	c.LogEnds = recovery.Records{"pay/once/16": voteFor("once/2 claim", paxos.Ballot{Round: 3})}
+	plan, _, err := recovery.NewPlan(layout, []*recovery.Survey{a, b, c}, recovery.Choices{})
+	must(t, err)
+	if len(plan.Bridges) != 1 || plan.Bridges["pay/once/1"].Proposal.Value != "once/2 result" {
+		t.Errorf("the bridges are %+v", plan.Bridges)
+	}
+	if !slices.Contains(plan.Disks[0].Groups, layout.Locate("pay/once/1").Group) {
+		t.Errorf("no disk holds the bridge: %+v", plan.Disks)
+	}
+}
