@@ -55,6 +55,18 @@ func factsOf(path string, info fs.FileInfo) fileFacts {
 	return facts
 }
 
+// copyUp has overlayfs copy a file from its lower layer now, and not at the first write. That layer is a snapshot, such as
+// an image, and so counts as a copy. Otherwise the snapshot would pass for the original, and the next start for a copy.
+func copyUp(path string) {
+	var system unix.Statfs_t
+	if unix.Statfs(path, &system) != nil || uint32(system.Type) != unix.OVERLAYFS_SUPER_MAGIC {
+		return
+	}
+	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil { // a directory cannot be opened so, and need not be
+		_ = file.Close() // nothing was written
+	}
+}
+
 // originOf returns 0 for what the kernel does not tell.
 func originOf(path string) (born int64, subvolume uint64) {
 	var stat unix.Statx_t

@@ -9,3 +9,5 @@ func identityOf(fs.FileInfo) FileID { return Unidentified }
 func factsOf(string, fs.FileInfo) fileFacts { return fileFacts{} }
 
 func devicesOf(string) []string { return nil }
+
+func copyUp(string) {}

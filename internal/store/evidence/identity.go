@@ -27,6 +27,7 @@ import (
 //   - A clean stop renames the identity file, so a backup of the running store brings back a name that was gone.
 //   - After a kill, the progress file shows that the store had gone further (progress.go).
 //   - A volume that is restored as a new device has another serial number, and a snapshot another id.
+//   - Files in a lower layer of overlayfs are made anew before they are looked at (copyUp).
 //
 // A rename, a reboot and a remount change none of this. chown -R and its kin change the time of change, and only that,
 // of the identity file and the logs alike. A mistake in either direction is bounded: a sound disk catches up, and a copy that
@@ -93,6 +94,7 @@ func (id *Identity) pathOf(number uint64) string {
 
 // factsAbout returns no facts of a missing file.
 func (id *Identity) factsAbout(path string) (fileFacts, error) {
+	copyUp(path)
 	info, err := id.fs.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fileFacts{}, nil
