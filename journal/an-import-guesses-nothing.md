@@ -23,7 +23,7 @@ such a file would have needed every name in memory.
 | store that the owner is in doubt | nobody, but the winner gets `503` for ever |
 | **refuse until the operator says which** | nobody; it costs one flag |
 
-Without TLS nearly every file is a foreign one or has no owners, so there the refusal is only for lines that also have a time, as exported ones do.
-An older export with TLS, of a line that was itself imported without a time, still passes into a cluster without TLS with its identity in the key.
+Without TLS nearly every file is a foreign one or has no owners, so there the refusal was at first only for lines that also have a time.
+But a line that was itself imported without a time is exported without one. It passed with its identity in the key, and the winner's retry lost. So the time no longer matters there.
 
 **Tests.** `TestAnExportThatLacksAnythingDoesNotPassForWhole` cuts at every byte from both ends, `TestAmongImportedLinesForOneSlotTheFirstWins`, `TestAnImportNeverGuessesAnOwner`.

@@ -31,3 +31,9 @@ A write to a deleted file succeeds, so the node also looks once a second whether
 second mismatch: logind empties a user's part of `/dev/shm` at the last logout, and the next restart counted as a reboot.
 
 **Tests.** `TestADiskDoesNotComeToVoteUnlessTheLastingCounterSaysSo`, `TestARunningStoreFailsOnceItsLastingCounterCannotBeKept`, `TestCountersThatAreDeletedUnderARunningStoreComeBack`.
+
+## In a container
+
+The image declared `/state` as a volume, so a bare `docker run` got an anonymous one: writable, and new at each run. To refuse every overlay or tmpfs would have
+stopped `verdict serve` in a development container. To know an anonymous volume by its path depends on the engine. So the image declares no such volume, and says by a
+variable that its root does not last. The rule is tested on lists of mounts, and has not been run under a container engine.

@@ -61,3 +61,22 @@ Both were found by reading, and not played on real processes.
   A store now notes the first such page of each group, which costs one flush. To count every recovered disk as resumed would have needed no note,
   but would refuse a disk that is found after a plan was applied and before any node has started.
 - A second plan that was killed after it had set a damaged store aside left a sound, empty database, so the next survey took the damaged records for old ones.
+
+A second reading found three more, each now with a test on stores:
+
+- A replica that had copied such a page passed it on as old records, to another that was still merging. A page now says whether its source may hold new records.
+- A learner under the abandoned plan had copied votes, and counted as not resumed because it had not joined.
+- A second plan that was killed just after its rename hid the note, which was looked for under the newest id only.
+
+## Gaps in a log of `once`
+
+Lost disks could leave 16 undecided slots before a kept result, and the action then ran again.
+
+| option | verdict |
+|---|---|
+| tell the operator to export and import afterwards | what we had; nothing enforces it |
+| have the nodes fill the gaps after their start | a caller can come first |
+| write decisions into the gaps | every survey would have to list the first 16 slots of every name, since another disk may hold a later one |
+| **write votes with a ballot below all real ones** | kept: the merge prefers any real record, and a read completes the rest |
+
+A survey now decodes every record, and carries the last one of each long log.

@@ -19,3 +19,9 @@ ran with that file is not among the things that they can see. A file of 0.1.0 th
 
 **A node that lies** can tell each of two majorities that share only itself that it voted with them. Quorums must then share two nodes, which takes four of
 five, and two failures would stop a group.
+
+**A plan that is applied again to a machine that was put back whole.** Of a, b and c, only a has records. In one run a and c take the plan and start, and b is late: they owe answers.
+In the other, a and b have decided a slot first, and a was then put back and given the plan again. Nodes a and c hold the same in both. To wait for every planned node would mend that, but
+one machine that dies after `apply` would then stop every recovery. Like `vouch`, `apply` is an operator's statement that a disk is current.
+
+**Plain HTTP after a recovery.** A request with no `Verdict-Cluster` is the same bytes whether its caller knows of the recovery or not, and such requests must work.
