@@ -42,11 +42,15 @@ type abstention struct {
 
 // abstentions holds them by node.
 type abstentions struct {
+	any  atomic.Bool // spares every request the lock until some node has abstained
 	mu   sync.Mutex
 	last map[uint32]abstention
 }
 
 func (a *abstentions) of(node uint32) abstention {
+	if !a.any.Load() {
+		return abstention{}
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.last[node]
@@ -65,6 +69,7 @@ func (a *abstentions) hear(question []byte) ([]byte, error) {
 		said.closed = said.at
 	}
 	a.last[node] = said
+	a.any.Store(true)
 	return nil, nil
 }
 

@@ -50,6 +50,32 @@ func (f *frame) add(message []byte, limit int) bool {
 	return true
 }
 
+func (f *frame) addPack(p *Pack, limit int) bool {
+	if f.start(); len(f.bytes)+len(p.bytes) > limit {
+		return false
+	}
+	f.bytes, f.messages = append(f.bytes, p.bytes...), f.messages+p.messages
+	return true
+}
+
+// Pack is small messages for one node, laid out as in a frame. A goroutine fills it without a lock.
+type Pack struct {
+	bytes    []byte
+	messages int
+}
+
+// Add appends a copy of a message.
+func (p *Pack) Add(message []byte) {
+	p.bytes = append(binary.AppendUvarint(p.bytes, uint64(len(message))), message...)
+	p.messages++
+}
+
+// Size returns the number of bytes.
+func (p *Pack) Size() int { return len(p.bytes) }
+
+// Clear removes the messages, and keeps their memory.
+func (p *Pack) Clear() { p.bytes, p.messages = p.bytes[:0], 0 }
+
 func (f *frame) start() {
 	if len(f.bytes) == 0 {
 		f.bytes = append(f.bytes, make([]byte, headerSize)...)

@@ -42,13 +42,24 @@ type link struct {
 	writing  bool   // someone is in write's loop, and will see due
 }
 
+// room returns how large the queue may grow.
+func (l *link) room() int {
+	if l.conn == nil {
+		return maxFrame
+	}
+	return maxFrame - l.conn.outlet.Backlog()
+}
+
+func (l *link) enqueuePack(p *Pack) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.closed && l.queue.addPack(p, l.room())
+}
+
 func (l *link) enqueue(message []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	w, room := &l.window, maxFrame
-	if l.conn != nil {
-		room -= l.conn.outlet.Backlog()
-	}
+	w, room := &l.window, l.room()
 	switch {
 	case l.closed:
 		return false

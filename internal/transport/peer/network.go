@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -87,8 +88,9 @@ type Network struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu      sync.RWMutex
-	remotes map[uint32]*remote // nil once closed
+	// remotes is replaced and never changed, under mu, so that a message takes no lock to find its link. The map is nil once closed.
+	mu      sync.Mutex
+	remotes atomic.Pointer[map[uint32]*remote]
 }
 
 // New starts to accept connections. The Handler may be called before it returns.
@@ -97,7 +99,8 @@ func New(config Config) *Network {
 	if config.LookUp == nil {
 		config.LookUp = net.DefaultResolver.LookupHost
 	}
-	n := &Network{config: config, start: time.Now().Add(-1), metrics: newMetrics(config.Metrics), remotes: map[uint32]*remote{}}
+	n := &Network{config: config, start: time.Now().Add(-1), metrics: newMetrics(config.Metrics)}
+	n.remotes.Store(&map[uint32]*remote{})
 	n.reports = newReports(config.Logger, n.metrics.refusals)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.running.Go(n.accept)
@@ -123,6 +126,14 @@ func (n *Network) Send(to uint32, lane Lane, message []byte) {
 	r := n.open(to)
 	if r == nil || r.state() == down || !r.links[lane].enqueue(message) {
 		n.metrics.lanes[lane].dropped.Inc()
+	}
+}
+
+// SendPack is Send on the Urgent lane for many messages, none of which waits for the window.
+func (n *Network) SendPack(to uint32, p *Pack) {
+	r := n.open(to)
+	if r == nil || r.state() == down || !r.links[Urgent].enqueuePack(p) {
+		n.metrics.lanes[Urgent].dropped.Add(float64(p.messages))
 	}
 }
 
@@ -177,8 +188,7 @@ func (n *Network) BrokeWithin(node uint32, while time.Duration) bool {
 // Close ends every connection, and returns once the Handler will be called no more.
 func (n *Network) Close() {
 	n.mu.Lock()
-	remotes := n.remotes
-	n.remotes = nil
+	remotes := *n.remotes.Swap(new(map[uint32]*remote))
 	n.mu.Unlock()
 	for _, r := range remotes {
 		r.close()
@@ -188,11 +198,7 @@ func (n *Network) Close() {
 	n.running.Wait()
 }
 
-func (n *Network) find(node uint32) *remote {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	return n.remotes[node]
-}
+func (n *Network) find(node uint32) *remote { return (*n.remotes.Load())[node] }
 
 // open returns the node's remote, making one if need be; or nil after Close.
 func (n *Network) open(node uint32) *remote {
@@ -201,17 +207,17 @@ func (n *Network) open(node uint32) *remote {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.remotes != nil && n.remotes[node] == nil {
-		n.remotes[node] = newRemote(n, node)
+	if remotes := maps.Clone(*n.remotes.Load()); remotes != nil && remotes[node] == nil {
+		remotes[node] = newRemote(n, node)
+		n.remotes.Store(&remotes)
 	}
-	return n.remotes[node]
+	return n.find(node)
 }
 
 func (n *Network) all() []*remote {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	all := make([]*remote, 0, len(n.remotes))
-	for _, r := range n.remotes {
+	remotes := *n.remotes.Load()
+	all := make([]*remote, 0, len(remotes))
+	for _, r := range remotes {
 		all = append(all, r)
 	}
 	return all
@@ -352,7 +358,9 @@ func (n *Network) forget(r *remote) {
 	if r.links[Urgent].steady.Load() {
 		return // Keep came in between
 	}
-	delete(n.remotes, r.id)
+	remotes := maps.Clone(*n.remotes.Load())
+	delete(remotes, r.id)
+	n.remotes.Store(&remotes)
 	if r.close(); r.state() == down {
 		n.reports.changed(r.id, true)
 	}
