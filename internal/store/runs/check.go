@@ -1,0 +1,110 @@
+package runs
+
+import (
+	"bytes"
+	"strconv"
+)
+
+// Scrub checks the table with the least number after the given one, and returns its number, or 0 if there is none. It
+// calls pace after each block. If that returns false, Scrub stops and returns after.
+//
+// It checks the file on the disk against its checksums, and the filter and the index in memory against the file.
+func (s *Set) Scrub(after uint64, pace func(bytes int) bool) (next uint64, err error) {
+	v := s.View()
+	var t *table
+	for f := range v.files() {
+		if f.number > after && (t == nil || f.number < t.number) {
+			t = f.table
+		}
+	}
+	if t == nil {
+		v.Release()
+		return 0, v.err
+	}
+	only := s.newView(layout{stack: []run{{files: []file{{table: t}}}}})
+	defer only.Release()
+	v.Release()
+
+	s.handles.forget(t) // an open file would hide that it has been deleted or replaced
+	if whole, err := t.checkRecords(pace); err != nil || !whole {
+		return after, err
+	}
+	if _, err := t.readBlock(make([]byte, t.filterBytes()), t.filterAt, filterBlock); err != nil {
+		return after, err
+	}
+	if _, err := t.readSample(); err != nil {
+		return after, err
+	}
+	stored := make([]byte, t.indexBytes())
+	if _, err := t.readBlock(stored, t.indexAt, indexBlock); err != nil {
+		return after, err
+	}
+	if !bytes.Equal(stored, t.index.memory.bytes) {
+		return after, damaged("the index of %s has changed in memory", t.path())
+	}
+	return t.number, nil
+}
+
+// LastNumber returns a number that no present table exceeds, and every later one does.
+func (s *Set) LastNumber() uint64 { return s.lastNumber.Load() }
+
+func (t *table) checkRecords(pace func(bytes int) bool) (whole bool, err error) {
+	var r blockReader
+	var count int64
+	for group := range t.groups() {
+		start, end := t.section(group)
+		for r.open(t, group, start, end, longestRead); r.nextBlock(); {
+			size, passed := headerBytes+len(r.rest), true
+			t.set.mu.RLock()
+			for ; r.records.next(); count++ {
+				passed = t.filter.passes(t.set.hash(group, r.slot)) && passed
+			}
+			t.set.mu.RUnlock()
+			if !passed {
+				return false, damaged("%s holds a slot that its filter lacks", t.path())
+			}
+			if !pace(size) {
+				return false, nil
+			}
+		}
+		if r.err != nil {
+			return false, r.err
+		}
+	}
+	if count != t.records {
+		return false, damaged("%s holds %d records, and should hold %d", t.path(), count, t.records)
+	}
+	return true, nil
+}
+
+// Salvage shows visit the records of every sound block in what is left of a table. Name is the file's base name.
+func Salvage(name string, content []byte, visit func(group uint32, slot, value []byte)) {
+	match := tableName.FindStringSubmatch(name)
+	if match == nil {
+		return
+	}
+	id, _ := strconv.ParseUint(match[1], 16, 64)
+	salvage(id, content, visit)
+	// The file may have been given another table's name. No client's bytes lie in the first header.
+	if len(content) >= headerBytes && order.Uint64(content) != id {
+		if _, _, ok := checkBlock(content, order.Uint64(content), 0, recordBlock); ok {
+			salvage(order.Uint64(content), content, visit)
+		}
+	}
+}
+
+func salvage(id uint64, content []byte, visit func(group uint32, slot, value []byte)) {
+	marker := order.AppendUint64(nil, id)
+	for at := 0; ; at++ {
+		skip := bytes.Index(content[at:], marker)
+		if skip < 0 {
+			return
+		}
+		at += skip
+		block, group, _ := checkBlock(content[at:], id, int64(at), recordBlock)
+		for r := (records{rest: block}); r.next(); {
+			visit(group, r.slot, r.value)
+		}
+		at += len(block)
+	}
+}

@@ -1,0 +1,5 @@
+//go:build !long
+
+package runs
+
+const modelSeeds = 12

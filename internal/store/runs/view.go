@@ -1,0 +1,240 @@
+package runs
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+)
+
+// span is the names from one up to, but not including, another. An empty end is no bound.
+type span struct{ from, to string }
+
+func (s span) endsAfter(slot string) bool { return s.to == "" || slot < s.to }
+func (s span) has(slot string) bool       { return slot >= s.from && s.endsAfter(slot) }
+
+// file is a table, less what has been deleted from it since it was written.
+type file struct {
+	*table
+	dropped []uint32 // groups, in order
+	cut     []span
+}
+
+func (f *file) isDropped(group uint32) bool {
+	_, found := slices.BinarySearch(f.dropped, group)
+	return found
+}
+
+func (f *file) isCut(slot string) bool {
+	return slices.ContainsFunc(f.cut, func(s span) bool { return s.has(slot) })
+}
+
+func (f *file) holds(group uint32) bool {
+	start, end := f.section(group)
+	return start < end && !f.isDropped(group)
+}
+
+// liveBytes leaves out the groups that were dropped.
+func (f *file) liveBytes() int64 {
+	bytes := f.filterAt
+	for _, group := range f.dropped {
+		start, end := f.section(group)
+		bytes -= end - start
+	}
+	return bytes
+}
+
+// run is files with separate ranges of names, in order. The slice is never changed.
+type run struct {
+	files []file
+	// from hides the names before it, which a merge in progress has already moved.
+	from string
+	// level is the number of merges that the records have been through.
+	level int
+	// inputs is how many of the next newer runs are being merged into this one.
+	inputs int
+}
+
+// seek returns the index of the first file that has the name or a later one.
+func (r *run) seek(slot string) int {
+	return sort.Search(len(r.files), func(i int) bool { return r.files[i].last >= slot })
+}
+
+// fileFor returns the only file that can hold a slot, or nil.
+func (r *run) fileFor(slot string) *file {
+	if i := r.seek(slot); i < len(r.files) && slot >= r.files[i].first && slot >= r.from {
+		return &r.files[i]
+	}
+	return nil
+}
+
+func (r *run) bytes() (bytes int64) {
+	for i := range r.files {
+		bytes += r.files[i].size
+	}
+	return bytes
+}
+
+// layout is what a manifest describes.
+type layout struct {
+	stack []run // the oldest first
+	base  []run // in the order of their arrival; an earlier one hides a later one
+	// deletions counts the edits since Open that deleted records. A merge that overlaps one would bring them back.
+	deletions int
+}
+
+// runs yields each run before those that it hides.
+func (l *layout) runs() iter.Seq[*run] {
+	return func(yield func(*run) bool) {
+		for i := range slices.Backward(l.stack) {
+			if !yield(&l.stack[i]) {
+				return
+			}
+		}
+		for i := range l.base {
+			if !yield(&l.base[i]) {
+				return
+			}
+		}
+	}
+}
+
+// files yields the files in the order of runs.
+func (l *layout) files() iter.Seq[*file] {
+	return func(yield func(*file) bool) {
+		for r := range l.runs() {
+			for i := range r.files {
+				if !yield(&r.files[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// View is the records of a Set at one moment. Until it is released, no table that it shows is deleted.
+type View struct {
+	layout
+	set      *Set
+	baseOf   map[uint32][]*run // the base runs that hold each group
+	users    atomic.Int32
+	replaced chan struct{}
+	err      error // ErrClosed, or nil
+}
+
+func (s *Set) newView(l layout) *View {
+	v := &View{layout: l, set: s, baseOf: map[uint32][]*run{}, replaced: make(chan struct{})}
+	v.users.Store(1)
+	for f := range v.files() {
+		f.views.Add(1)
+	}
+	for i := range v.base {
+		first := &v.base[i].files[0] // a base run is one file, or files of one group
+		for group := range first.groups() {
+			if !first.isDropped(group) {
+				v.baseOf[group] = append(v.baseOf[group], &v.base[i])
+			}
+		}
+	}
+	return v
+}
+
+// View returns the present records. Release it soon.
+func (s *Set) View() *View {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.current.users.Add(1)
+	return s.current
+}
+
+// Release ends the use of the view, and of its iterators.
+func (v *View) Release() {
+	if v.users.Add(-1) > 0 {
+		return
+	}
+	for f := range v.files() {
+		if f.views.Add(-1) == 0 {
+			f.free()
+		}
+	}
+}
+
+// usualRuns is more than a look-up usually has to ask.
+const usualRuns = 48
+
+// candidates appends the files that may hold a slot, the newest first. The caller holds set.mu.
+func (v *View) candidates(files []*file, group uint32, slot string) []*file {
+	for i := range slices.Backward(v.stack) {
+		if f := v.stack[i].fileFor(slot); f != nil {
+			files = append(files, f)
+		}
+	}
+	for _, r := range v.baseOf[group] {
+		if f := r.fileFor(slot); f != nil {
+			files = append(files, f)
+		}
+	}
+	// Each filter misses the processor's cache three times. In a loop of their own, the misses overlap.
+	hash, passed := v.set.hash(group, bytesOf(slot)), files[:0]
+	for _, f := range files {
+		if f.filter.passes(hash) && !f.isDropped(group) && !f.isCut(slot) {
+			passed = append(passed, f)
+		}
+	}
+	return passed
+}
+
+// MayContain returns false only if there is no record of the slot. It never waits for the disk.
+func (s *Set) MayContain(group uint32, slot string) bool {
+	var files [usualRuns]*file
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.current.err != nil || len(s.current.candidates(files[:0], group, slot)) > 0
+}
+
+// Holds returns false only if the group has no record. It never waits for the disk.
+func (s *Set) Holds(group uint32) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for f := range s.current.files() {
+		if f.holds(group) {
+			return true
+		}
+	}
+	return s.current.err != nil
+}
+
+// Get is [View.Get] for the present records.
+func (s *Set) Get(group uint32, slot string, read func(value []byte) error) error {
+	v := s.View()
+	defer v.Release()
+	return v.Get(group, slot, read)
+}
+
+var spareReaders = sync.Pool{New: func() any { return new(blockReader) }}
+
+// Get calls read with the slot's newest value, if it has one. The value is valid until read returns.
+func (v *View) Get(group uint32, slot string, read func(value []byte) error) error {
+	var room [usualRuns]*file
+	v.set.mu.RLock()
+	files := v.candidates(room[:0], group, slot)
+	v.set.mu.RUnlock()
+	r := spareReaders.Get().(*blockReader)
+	defer spareReaders.Put(r)
+	for _, f := range files {
+		start, end := f.locate(group, slot, &r.records)
+		if start < end {
+			v.set.reads.Add(1)
+		}
+		for r.open(f.table, group, start, end, end-start); r.next() && string(r.slot) <= slot; {
+			if string(r.slot) == slot {
+				return read(r.value)
+			}
+		}
+		if r.err != nil {
+			return r.err
+		}
+	}
+	return v.err
+}
