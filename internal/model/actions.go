@@ -50,6 +50,7 @@ func (n *node) offers(offer offer) {
 	n.offerExport(offer)
 	n.offerFlush(offer)
 	n.offerCopying(offer)
+	n.offerIngest(offer)
 	n.offerMerging(offer)
 	n.offerCrashes(offer)
 	n.offerFounding(offer)

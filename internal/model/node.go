@@ -47,6 +47,8 @@ type process struct {
 	shown bool
 	// rehomed is set once it has learned of the new homes.
 	rehomed bool
+	// table is the page that it is putting on its disk as a table, if any.
+	table packet
 
 	lastID   replica.RequestID
 	requests []request // those not yet answered
@@ -114,6 +116,9 @@ func (n *node) close(id replica.RequestID) request {
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
 	if n.group.Recovery && n.receiveMerging(env, from, message.(packet)) {
+		return
+	}
+	if n.group.Tables && n.receiveTable(message.(packet)) {
 		return
 	}
 	if n.group.waits() && !n.calm && n.savingHeader() {

@@ -34,6 +34,7 @@ func standard() []rung {
 		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:3]), rungs(pairSamples/4, recoveries[3:]),
+		narrow(pairSamples, shipments),
 		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(6*swarmSamples, lastCopy), rungs(calmSamples, []Scenario{spareCalm}),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
@@ -156,6 +157,12 @@ func withoutJoins(scenarios []Scenario) []Scenario {
 	}
 	return scenarios
 }
+
+// shipments put tables on a disk that is being filled, which must come to the same as a merge.
+var shipments = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 2, DiskLosses: 1, Wipes: true, Paged: true, Tables: true, Prompt: true},
+	{Replicas: 3, Proposers: 2, Slots: 2, Reads: 1, Crashes: 1, Move: true, Paged: true, Tables: true},
+})
 
 // wideCalms mix too much to be searched completely.
 var wideCalms = withoutJoins([]Scenario{

@@ -129,6 +129,9 @@ type Scenario struct {
 	// disk that may show a batch before it is durable.
 	// No entry.
 	Paged bool
+	// Tables has a replica that does not vote put copied records straight on its disk, wherever the core allows it.
+	// See shipping-tables.md.
+	Tables bool
 	// Prompt flushes every write in the step that makes it. That hides the bugs of
 	// the flush gate, and so proves less, but brings long catch-ups within reach.
 	// It narrows the search: a renewal at five replicas is proved only with it and Wipes (proof-by-cases.md).
@@ -197,6 +200,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "one-reader", Flag: &s.OneReader, Help: "let only the last node read"},
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, guided by summaries, from disks that may show unflushed writes"},
+		{Name: "tables", Flag: &s.Tables, Help: "with paged: a replica that does not vote takes records as tables, which overwrite"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
 		{Name: "wipes", Flag: &s.Wipes, Help: "let a lost disk only be one that is emptied, and known to be"},
 		{Name: "restarted", Flag: &s.Restarted, Help: "restart every replica but the home first, which hides bugs of a first start but is cheaper"},
@@ -261,6 +265,8 @@ func (s Scenario) Validate() error {
 		return errors.New("claimed needs move, and cannot go with forming")
 	case s.AllEmptied && (s.Progress || s.Move || s.DiskLosses > 0):
 		return errors.New("all-emptied cannot go with progress, move or disk losses")
+	case s.Tables && (!s.Paged || s.Progress || s.DiskLosses == 0 && !s.Move):
+		return errors.New("tables needs paged, and a disk loss or move, and cannot go with progress")
 	case s.OldVotes && !s.Recovery:
 		return errors.New("old-votes needs recovery")
 	case s.Recovery && (s.Forming || s.Move || s.Progress):

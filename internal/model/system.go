@@ -36,6 +36,7 @@ const (
 	goalUndecided = "a read undecided"
 	goalRead      = "a read decided"
 	goalShared    = "two slots in one batch"
+	goalIngested  = "a table ingested"
 	goalCaughtUp  = "a replica began to vote"
 	goalRetired   = "a holder retired"
 )
@@ -127,6 +128,7 @@ func (s *Scenario) goals() []string {
 	when(s.Crashes+s.Reboots > 0 && !s.Prompt, goalWriteLost)
 	when(s.Reads > 0, goalUndecided, goalRead)
 	when(s.Slots > 1, goalShared)
+	when(s.Tables, goalIngested)
 	when(s.Reboots+s.DiskLosses+s.Spares+s.Copies > 0 || s.Move || s.Forming, goalCaughtUp)
 	when(s.Move, goalRetired)
 	return goals

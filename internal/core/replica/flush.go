@@ -69,6 +69,9 @@ func (r *Replica) EndFlush() {
 
 // record returns the slot's newest record, flushed or not.
 func (r *Replica) record(slot string) (paxos.Record, bool) {
+	if r.ingesting {
+		return paxos.Record{}, false // see ingest.go
+	}
 	if w := r.waiting.writes.find(slot); w != nil {
 		return w.Now, true
 	}

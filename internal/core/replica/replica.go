@@ -9,6 +9,7 @@
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
+//   - ingest.go: when a copy may put whole tables on the disk
 //   - succession.go: whose disk counts while a seat changes hands
 //   - founding.go: why a group forms only once
 //   - floor.go: the floor that stored data may put under ballots
@@ -85,6 +86,8 @@ type Replica struct {
 	trusted bool
 	// heir is set if the process began under a map that still names the seat's previous holder.
 	heir bool
+	// ingesting is set while the caller puts a table on the disk.
+	ingesting bool
 	// permitted is set once this process has been given the permit for diskID.
 	permitted bool
 	diskID    DiskID
