@@ -4,7 +4,6 @@ package node_test
 
 import (
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -77,49 +76,6 @@ func TestKnownIssueOneLargeValueFillsAVerySlowLink(t *testing.T) {
 		}
 	})
 	known.Race(t, stuck, known.AtMost("the longest wait for an answer or a refusal", longest, history.Patience))
-}
-
-// Each page comes within pullTimeout, and nothing compares the sources that answer in time.
-func TestKnownIssueACatchUpStaysWithASourceWhoseReadsAreSlow(t *testing.T) {
-	var slow error
-	onWires(t, 5, 1, func(t *testing.T, w *wired) {
-		const slots, size = 1000, 32 << 10
-		if got := w.offer(slots, time.Second, w.all(), values(size))(); got.answered != slots {
-			t.Fatal(got)
-		}
-		time.Sleep(10 * time.Second)
-		w.stop(0, 4)
-		var impaired atomic.Bool
-		w.members[0].fs = errorfs.Wrap(w.members[0].fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && impaired.Load() {
-				time.Sleep(80 * time.Millisecond)
-			}
-			return nil
-		}))
-		w.start(0)
-		w.ready(0)
-		impaired.Store(true)
-
-		w.setDisk(4, vfs.NewMem())
-		for i := 1; i < 4; i++ {
-			w.cuts.Store([2]int{i, 4}, true) // so that the fetch begins at the slow one, as it would at the nearest
-		}
-		time.AfterFunc(2*time.Second, w.cuts.Clear)
-		w.start(4)
-		time.Sleep(time.Minute)
-		if err := w.members[4].Replicas().Ready(); err != nil {
-			slow = fmt.Errorf("after a minute: %w", err)
-		}
-		if !w.members[4].Connected(w.layout.Nodes[1].ID) {
-			t.Error("no quick source is in reach")
-		}
-		impaired.Store(false)
-		time.Sleep(10 * time.Second)
-		if err := w.members[4].Replicas().Ready(); err != nil {
-			t.Errorf("it is not ready with quick reads either: %v", err)
-		}
-	})
-	known.Issue(t, slow)
 }
 
 // Each start changes the epoch, and the others' messages then wait for up to two more flushes.

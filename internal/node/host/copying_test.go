@@ -58,7 +58,11 @@ func loneReplica(t *testing.T, fs vfs.FS) *group {
 	}
 	self := layout.Nodes[0]
 	m := mesh.New(t.Context(), self, nil, slog.New(slog.DiscardHandler))
-	m.Links = &fakeLinks{up: func(uint32) bool { return false }, brokeWithin: func(uint32, time.Duration) bool { return false }}
+	m.Links = &fakeLinks{
+		up:          func(uint32) bool { return false },
+		brokeWithin: func(uint32, time.Duration) bool { return false },
+		roundTrip:   func(uint32) time.Duration { return 0 },
+	}
 	rs := New(m, gossip.New(m, layout, nil), Config{
 		Store: store.Options{Dir: t.TempDir(), Cluster: layout.Cluster, Node: self.ID, NodeName: self.Name, FS: fs, CounterDir: t.TempDir(), Logger: m.Log},
 		Calls: fakeCalls{}, Metrics: prometheus.NewRegistry(),
@@ -100,13 +104,45 @@ func TestOnlyARoutineProbeWaitsForABusyNodeAndNotForEver(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatCannotVoteSoonRepeatsAProbeThatWasDropped(t *testing.T) {
+// A node whose store is still opening drops probes, and the group's majority may depend on this replica's catching up.
+func TestAProbeThatWasDroppedIsRepeatedAsSoonAsItsNodeHasNews(t *testing.T) {
 	g, began := loneReplica(t, vfs.Default), time.Now()
 	other := (g.replica.Header().Seat + 1) % 3
-	for _, now := range []time.Time{began, began.Add(pullTimeout / 4)} {
-		if g.tickSource(other, now); g.copying.seats[other].asked != now {
-			t.Errorf("no probe goes out after %v", now.Sub(began))
-		}
+	probed := func(after time.Duration) bool {
+		g.tickSource(other, began.Add(after))
+		return g.copying.seats[other].asked.Equal(began.Add(after))
+	}
+	if !probed(0) || probed(busyTick) {
+		t.Error("there is not just one probe before the news")
+	}
+	var told news
+	told.add(g.replica.Holder(other), g.node.ID, g.id)
+	if _, err := g.node.hearNews(told.groups[g.node.ID]); err != nil || !probed(2*busyTick) {
+		t.Errorf("no probe follows the news: %v", err)
+	}
+	if !probed(2*busyTick + pullTimeout) {
+		t.Error("without news, a probe that was lost is never repeated")
+	}
+}
+
+func TestAReplicaHasNewsForEachSeatThatComesIntoReachAndWhenItChanges(t *testing.T) {
+	g := loneReplica(t, vfs.NewMem())
+	told := func() int {
+		g.host.repair.news = news{}
+		g.spreadNews()
+		return len(g.host.repair.news.groups)
+	}
+	if told() != 0 {
+		t.Error("news goes to nodes that are down")
+	}
+	if g.fakeLinks().up = func(uint32) bool { return true }; told() != 2 || told() != 0 {
+		t.Error("the two others are not told just once")
+	}
+	for seat := range paxos.Seat(3) {
+		g.pageFrom(seat, replica.PullReply{Joined: true})
+	}
+	if !g.replica.Voting() || told() != 2 {
+		t.Error("they are not told that it votes")
 	}
 }
 
@@ -208,7 +244,7 @@ func TestACatchUpFetchesFromTheSeatsThatItHasYetToCopy(t *testing.T) {
 		t.Fatal("the catch-up has not copied just the first seat")
 	}
 	for _, seat := range []paxos.Seat{first, second} {
-		g.copying.seats[seat] = source{joined: true, standing: replica.Current, misses: 1}
+		g.copying.seats[seat] = source{joined: true, standing: replica.Current, differs: true}
 	}
 	if best, _ := g.bestSource(time.Now()); best != second {
 		t.Error("it fetches again from the seat that it has copied")
@@ -236,8 +272,14 @@ func scanStory(t *testing.T) (g *group, far, other paxos.Seat, answer func(seat 
 	if g.copying.fetching != &g.copying.seats[far] || !store.AheadOfScan(g.replica.Header().Cursors[far], scanningFrom("w")) {
 		t.Fatal("no scan is under way")
 	}
-	g.giveUp(&g.copying.seats[far])
+	g.copying.seats[far].giveUp()
 	return g, far, other, answer
+}
+
+// waitInVain gives up a fetch that has brought nothing.
+func (g *group) waitInVain(seat paxos.Seat) {
+	g.host.repair.stream(g.replica.Holder(seat)).timed(time.Now().Add(-pullTimeout)).measure(time.Now(), false)
+	g.copying.seats[seat].giveUp()
 }
 
 // scanningFrom writes a cursor as a store does.
@@ -248,7 +290,8 @@ func scanningFrom(slot string) replica.Cursor {
 
 func TestACopyThatWasCutShortGoesOnThoughAnotherSeatAnswersFirst(t *testing.T) {
 	g, far, other, answer := scanStory(t)
-	g.host.repair.late.Store(g.replica.Holder(far), time.Now()) // the break made its page late
+	g.waitInVain(far)
+	g.fakeLinks().brokeWithin = func(uint32, time.Duration) bool { return true }
 	answer(other, "")
 	answer(other, "b")
 	if answer(far, ""); g.copying.fetching != &g.copying.seats[far] {
@@ -259,10 +302,8 @@ func TestACopyThatWasCutShortGoesOnThoughAnotherSeatAnswersFirst(t *testing.T) {
 // Such is a seat whose reads hang, since a probe reads nothing.
 func TestACopyDoesNotGoBackForEverToASeatThatAnswersOnlyProbes(t *testing.T) {
 	g, far, other, answer := scanStory(t)
-	for range maxReturns {
-		answer(far, "")
-		g.giveUp(&g.copying.seats[far])
-	}
+	answer(far, "")
+	g.waitInVain(far)
 	answer(other, "")
 	if answer(far, ""); g.copying.fetching != &g.copying.seats[other] {
 		t.Error("it leaves a seat that sends pages")
@@ -276,7 +317,7 @@ func TestAPageIsTakenDuringABacklogButNoneIsAskedFor(t *testing.T) {
 	if !g.admit(replica.Page, 100) {
 		t.Error("a page that was under way is dropped")
 	}
-	if g.host.repair.mayFetch(true) || g.admit(replica.Accept, 100) {
+	if g.host.repair.hasRoom() || g.admit(replica.Accept, 100) {
 		t.Error("nothing bounds the backlog")
 	}
 	if g.host.flusher.full.Store(true); g.admit(replica.Page, 100) {
@@ -301,12 +342,12 @@ func TestRepairWaitsWhileABusyNodeClearsTheBacklogOfAnOutage(t *testing.T) {
 		g.node.cfg.Calls, g.node.cfg.Store.Backlogged = fakeCalls{state.busy}, func() bool { return state.backlog }
 		g.host.repair.run(onePass)
 		s, now := &g.copying.seats[seat], time.Now()
-		s.misses, s.due, s.asked = 1, time.Time{}, time.Time{}
+		s.differs, s.due, s.asked = true, time.Time{}, time.Time{}
 		g.tickSource(seat, now)
 		probes := !s.asked.IsZero()
 		s.asked = time.Time{}
-		g.beginFetch(now)
-		if fetches, want := g.copying.fetching != nil, !state.busy || !state.backlog; probes != want || fetches != want {
+		g.fetchNext(now)
+		if fetches, want := s.fetch != nil, !state.busy || !state.backlog; probes != want || fetches != want {
 			t.Errorf("with %+v it probes: %t; it fetches: %t", state, probes, fetches)
 		}
 		g.stopFetching()

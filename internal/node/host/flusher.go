@@ -29,7 +29,6 @@ type flusher struct {
 	host    *host
 	wakeUp  chan struct{}
 	backlog atomic.Int64 // bytes taken in since the last flush began
-	charges atomic.Int64 // messages and requests taken in since the repair loop last looked
 	full    atomic.Bool
 	// began is when the flush in progress began, as a time since host.began, or 0 if there is none. took is how
 	// long the last one took.
@@ -108,7 +107,6 @@ func (f *flusher) idleFor() time.Duration {
 // charge counts a message or request that may lead to a write.
 func (f *flusher) charge(size int) {
 	f.backlog.Add(int64(size + writeOverhead))
-	f.charges.Add(1)
 }
 
 // stalled reports whether the replicas should take on no more writes.

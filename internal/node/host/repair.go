@@ -18,47 +18,28 @@ import (
 )
 
 const (
-	// busyTick paces the repair loop while any replica is catching up, and
+	// busyTick paces the repair loop while any replica is catching up or fetching, and
 	// idleTick while none differs from its peers.
 	busyTick = 20 * time.Millisecond
 	idleTick = time.Second
-	// maxFetches is how many groups may fetch records at once. Each gets one page for each round trip, so this
-	// bounds how fast a distant node catches up.
-	maxFetches = 48
-	// maxVotingFetches leaves most of that to the replicas that cannot vote.
-	maxVotingFetches = 8
 	// fetchBacklog is the backlog of writes at which fetching pauses, so that
 	// the votes that share a flush with copied records do not wait long.
 	fetchBacklog = 1 << 20
-	// wastePerSecond and wasteBurst are a token bucket for records that background repair fetches and turns out to
-	// hold already. That happens when two replicas differ by more than a sketch can decode. The burst lets a
-	// replica work through a change log from a new cursor to the part that it missed.
-	wastePerSecond = 2000
-	wasteBurst     = 200_000
-	// floodBurst replaces wasteBurst while more than floodPerSecond messages cause writes. Replicas then differ by
-	// the messages in transit, which are pointless to fetch, and the slowest node differs most and has the least
-	// time to spare.
-	floodBurst     = 5000
-	floodPerSecond = 20_000
-	// scanSpeedUp divides the waste that is charged for a scan of a whole group, on a node that is not busy. A
-	// scan is finite, and until it ends the replica lacks decisions, so it is worth hurrying.
-	scanSpeedUp = 20
 )
 
 // repair drives the copying of all groups (copying.go), and keeps it from
 // crowding out decisions.
 type repair struct {
-	host        *host
-	wakeUp      chan struct{}
-	fetches     atomic.Int64
-	fetchDenied atomic.Bool  // some group found no place to fetch in
-	waste       atomic.Int64 // in records; drains at wastePerSecond
-	copied      atomic.Int64 // records fetched since the start
-	flooded     atomic.Bool
-	late        sync.Map    // when a page was last overdue, by node
-	backlogged  atomic.Bool // callers need the processor: see noteBacklog
-	heldSince   time.Time
-	calm        bool // no replica was catching up at the last tick
+	host       *host
+	wakeUp     chan struct{}
+	streams    sync.Map     // *stream, by node
+	copied     atomic.Int64 // records fetched since the start
+	backlogged atomic.Bool  // callers need the processor: see noteBacklog
+	calm       atomic.Bool  // no replica was copying at the last tick
+	hurried    atomic.Bool  // since the last tick began
+
+	news      news
+	heldSince time.Time
 }
 
 // A probe brings its group's set hash up to date, at both ends. For all groups at once that takes a core for
@@ -67,12 +48,6 @@ const (
 	groupsAtOnce = 4
 	groupsPause  = 5 * time.Millisecond
 )
-
-// slow reports whether a node's pages have been late.
-func (r *repair) slow(node uint32, now time.Time) bool {
-	last, ok := r.late.Load(node)
-	return ok && now.Sub(last.(time.Time)) < slowLasts
-}
 
 func newRepair(h *host) *repair { return &repair{host: h, wakeUp: make(chan struct{}, 1)} }
 
@@ -83,26 +58,29 @@ func (r *repair) wake() {
 	}
 }
 
+// hurry asks for a tick within busyTick. Unlike wake, it may be called for every page.
+func (r *repair) hurry() {
+	if r.hurried.Store(true); r.calm.Load() {
+		r.wake()
+	}
+}
+
 func (r *repair) run(ctx context.Context) {
-	last, report := time.Now(), catchUpReporter{host: r.host}
-	gauged := last
+	report := catchUpReporter{host: r.host}
 	for {
 		now := time.Now()
-		r.waste.Store(max(0, r.waste.Load()-int64(now.Sub(last).Seconds()*wastePerSecond)))
-		last = now
-		if period := now.Sub(gauged); period >= idleTick/2 {
-			r.flooded.Store(float64(r.host.flusher.charges.Swap(0)) > period.Seconds()*floodPerSecond)
-			gauged = now
-		}
-
 		r.noteBacklog(now, r.host.node.cfg.Calls.BusyWithin(idleTick) && r.host.node.cfg.Store.Backlogged())
+		r.hurried.Store(false)
 		delay := r.tick(now)
-		r.calm = delay > busyTick
+		if r.calm.Store(delay > busyTick); r.hurried.Load() {
+			delay = busyTick
+		}
 		report.update(now)
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.wakeUp:
+			r.calm.Store(false)
 		case <-time.After(delay):
 		}
 	}
@@ -122,7 +100,7 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 	out := r.host.node.Outbox.Begin()
 	defer func() { out.End() }()
 	for i, g := range r.host.all() {
-		if r.calm && i%groupsAtOnce == groupsAtOnce-1 && len(r.wakeUp) == 0 {
+		if r.calm.Load() && i%groupsAtOnce == groupsAtOnce-1 && len(r.wakeUp) == 0 {
 			out.End()
 			time.Sleep(groupsPause)
 			out, now = r.host.node.Outbox.Begin(), time.Now()
@@ -132,45 +110,18 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 			g.leave(out)
 		}
 	}
+	r.news.send(out, r.host.node.RPC)
 	return next
 }
 
-// beginFetch takes one of the places to fetch in, if one is free.
-func (r *repair) beginFetch(voting bool) bool {
-	if taken := r.fetches.Add(1); taken > maxFetches || voting && taken > maxVotingFetches {
-		r.fetchDenied.Store(true)
-		r.fetches.Add(-1)
-		return false
-	}
-	return true
-}
-
-func (r *repair) endFetch() {
-	r.fetches.Add(-1)
-	if r.fetchDenied.Swap(false) {
-		r.wake()
-	}
-}
-
-// charge counts records that were fetched only to be found here already.
-func (r *repair) charge(wasted int64, scanning bool) {
-	if scanning && !r.flooded.Load() && !r.host.node.cfg.Calls.Busy() {
-		wasted /= scanSpeedUp
-	}
-	r.waste.Add(wasted)
-}
-
-// mayFetch reports whether there is room for another page now.
-func (r *repair) mayFetch(urgent bool) bool {
+// hasRoom reports whether the disk has room for another page now.
+func (r *repair) hasRoom() bool {
 	flusher := r.host.flusher
 	if flusher.backlog.Load() > fetchBacklog || flusher.stalled() {
 		flusher.Wake()
 		return false
 	}
-	if r.flooded.Load() {
-		return urgent || r.waste.Load() < floodBurst
-	}
-	return urgent || r.waste.Load() < wasteBurst
+	return true
 }
 
 // reportInterval is how often the progress of catching up is logged.
@@ -273,3 +224,5 @@ func (n *machine) removeDamagedFiles(ctx context.Context) {
 
 // BacklogDue is how long after an outage promise 4 wants the last of the waiting callers answered.
 const BacklogDue = 7 * time.Second
+
+func (r *repair) mayFetch(bool) bool { return r.hasRoom() }

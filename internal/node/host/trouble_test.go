@@ -100,11 +100,19 @@ func TestASeatThatBeginsToVoteIsAskedAgainAtOnce(t *testing.T) {
 }
 
 func TestAFlushThatHungDoesNotPutOffTheNextFetch(t *testing.T) {
-	g, b, _ := loneVoter(t)
+	g, b, other := loneVoter(t)
 	c, now := &g.copying, time.Now()
 	g.host.flusher.took.Store(int64(35 * time.Second))
 	c.fetching, c.brought = &c.seats[b], fewEntries+1
-	if g.reachedEnd(c.fetching, now); c.notUntil.Sub(now) > 2*time.Second {
-		t.Errorf("the next fetch waits %v", c.notUntil.Sub(now))
+	g.reachedEnd(c.fetching, now, true)
+	next := &c.seats[other]
+	next.endPull()
+	next.differs, next.joined = true, true
+	if g.fetchNext(now); next.fetch != nil {
+		t.Error("the next fetch does not wait for the flush of the last")
+	}
+	g.host.flusher.ended.Add(2)
+	if g.fetchNext(now); next.fetch == nil {
+		t.Error("the next fetch waits for more than that flush")
 	}
 }
