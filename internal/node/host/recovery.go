@@ -96,7 +96,7 @@ func (m merger) mergeAll(ctx context.Context) (late error) {
 
 // mergePage merges a node's next page, and reports whether another follows.
 func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err error) {
-	for !m.host.repair.mayFetch(true) {
+	for !m.host.repair.hasRoom() {
 		if !sleep(ctx, busyTick) {
 			return false, ctx.Err()
 		}

@@ -225,4 +225,8 @@ func (n *machine) removeDamagedFiles(ctx context.Context) {
 // BacklogDue is how long after an outage promise 4 wants the last of the waiting callers answered.
 const BacklogDue = 7 * time.Second
 
-func (r *repair) mayFetch(bool) bool { return r.hasRoom() }
+// Only the list of the simulator still names these.
+const (
+	maxFetches       = 48
+	maxVotingFetches = 8
+)
