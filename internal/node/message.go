@@ -47,6 +47,8 @@ func (n *Node) receive(b *Burst, from uint32, message []byte) error {
 			return nil
 		}
 		return err
+	case mesh.TagUnknownStamp:
+		return n.replicas.ReceiveUnknownStamp(from, &r)
 	case mesh.TagAbandoned:
 		return n.replicas.ReceiveAbandoned(from, &r)
 	case mesh.TagForward:

@@ -192,7 +192,7 @@ func (f *flusher) release(groups []*group) {
 	defer out.End()
 	out.Flushed(time.Duration(f.took.Load()))
 	for _, g := range groups {
-		if g.enter() {
+		if g.enterFor(out) {
 			g.endFlush()
 			g.leave(out)
 		}

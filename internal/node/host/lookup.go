@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
@@ -26,7 +27,7 @@ var errCold = errors.New("the record is not in memory")
 type memory struct {
 	disk *store.Group
 	// pins are the slots that are open, or that a postponed event needs.
-	pins map[string]*pin
+	pins byslot.Table[*pin]
 	// last is the record that store.Group.Recall returned last. It is kept because the store's cache may evict it
 	// at any time, even between inMemory and the event that relies on that.
 	last replica.Entry
@@ -41,14 +42,14 @@ type pin struct {
 	record paxos.Record
 }
 
-func newMemory(disk *store.Group) *memory { return &memory{disk: disk, pins: map[string]*pin{}} }
+func newMemory(disk *store.Group) *memory { return &memory{disk: disk} }
 
 // Record implements replica.Disk.
 func (m *memory) Record(slot string) (paxos.Record, error) {
 	if slot == m.last.Slot && slot != "" {
 		return m.last.Record, nil
 	}
-	if p := m.pins[slot]; p != nil && p.known {
+	if p := m.pins.Get(slot); p != nil && p.known {
 		return p.record, nil
 	}
 	record, ok := m.disk.Recall(slot)
@@ -77,11 +78,11 @@ func (m *memory) Changes(after replica.Cursor, have replica.Summary, probe bool)
 // flushed takes in a batch that is durable. It must come before the replica's EndFlush.
 func (m *memory) flushed(writes []replica.Write) {
 	m.last = replica.Entry{}
-	if len(m.pins) == 0 {
+	if m.pins.Len() == 0 {
 		return
 	}
 	for i := range writes {
-		if p := m.pins[writes[i].Slot]; p != nil {
+		if p := m.pins.Get(writes[i].Slot); p != nil {
 			p.record, p.known = writes[i].Now, true
 		}
 	}
@@ -97,10 +98,10 @@ func (g *group) inMemory(slot string) bool {
 // pin keeps the slot's record in memory until unpin, from now or from when it is read.
 // That may be an unflushed record, but the replica looks here only once it is flushed.
 func (g *group) pin(slot string) *pin {
-	p := g.memory.pins[slot]
+	p := g.memory.pins.Get(slot)
 	if p == nil {
 		p = &pin{slot: slot}
-		g.memory.pins[slot] = p
+		g.memory.pins.Add(slot, p)
 	}
 	if p.users++; !p.known {
 		p.record, p.known = g.replica.Record(slot)
@@ -110,7 +111,7 @@ func (g *group) pin(slot string) *pin {
 
 func (g *group) unpin(p *pin) {
 	if p.users--; p.users == 0 {
-		delete(g.memory.pins, p.slot)
+		g.memory.pins.Delete(p.slot)
 	}
 }
 

@@ -48,7 +48,7 @@ func TestAReadThatAFlushOvertakesDoesNotBringBackTheOlderRecord(t *testing.T) {
 	if !seen.Decided {
 		t.Error("the event did not see the decision")
 	}
-	if len(g.memory.pins) > 0 {
+	if g.memory.pins.Len() > 0 {
 		t.Error("the record is kept in memory for ever")
 	}
 }

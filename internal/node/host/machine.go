@@ -2,7 +2,7 @@
 //
 // A proposal passes through these files, in this order:
 //
-//   - group.go: the request reaches a replica, and the replica's effects are carried out
+//   - asks.go, group.go: the request reaches a replica, and the replica's effects are carried out
 //   - message.go: the replica's messages arrive at the other nodes
 //   - flusher.go: one goroutine makes the writes of all groups durable
 //

@@ -26,8 +26,8 @@ func TestInAnyOrderOfReadsAndFlushesAReplicaSeesWhatItLastWrote(t *testing.T) {
 	if overtaken == 0 {
 		t.Error("no read of the disk was out of date by the time of its event, so nothing was shown")
 	}
-	if len(g.memory.pins) > 0 {
-		t.Errorf("%d records are kept in memory for ever", len(g.memory.pins))
+	if g.memory.pins.Len() > 0 {
+		t.Errorf("%d records are kept in memory for ever", g.memory.pins.Len())
 	}
 }
 

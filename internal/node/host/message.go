@@ -19,49 +19,92 @@ const groupBytes = 2
 var ErrNoReplica = errors.New("it runs no replica of the group")
 
 func (g *group) send(out *mesh.Batch, m *replica.Message) {
-	if m.Kind == replica.Prepare && g.open[m.Slot] != nil {
-		g.open[m.Slot].prepared = true
+	if m.Kind == replica.Prepare && g.open.Get(m.Slot) != nil {
+		g.open.Get(m.Slot).prepared = true
 	}
-	if m.Kind == replica.Reject && g.rivals.rounds[m.Slot].ballot == m.Ballot {
-		delete(g.rivals.rounds, m.Slot) // such as that of a former home, which every seat rejects
+	if m.Kind == replica.Reject && g.rivals.rounds.Get(m.Slot).ballot == m.Ballot {
+		g.rivals.rounds.Delete(m.Slot) // such as that of a former home, which every seat rejects
 	}
 	if m.Kind == replica.Page && !m.Pull.Probe {
 		g.host.pages.add(&blankPage{group: g, Message: *m}, false)
 	} else {
-		transmit(out, g.id, m)
+		g.transmitStamped(out, m)
+	}
+}
+
+func beginMessage(out *mesh.Batch, group uint32) []byte {
+	return binary.LittleEndian.AppendUint16(out.Message(mesh.TagReplica), uint16(group))
+}
+
+// transmitStamped encodes a message once for all who can read its epoch's stamp, and writes the epoch out for the rest.
+func (g *group) transmitStamped(out *mesh.Batch, m *replica.Message) {
+	var b []byte
+	readers, stamped := g.shorthand.Readers(g.replica, m), false
+	for to := range m.Recipients {
+		if readers&m.Epoch.SeatsOf(to) == 0 {
+			b, stamped = m.Append(beginMessage(out, g.id)), false
+		} else if !stamped {
+			b, stamped = g.shorthand.Append(beginMessage(out, g.id), m), true
+		}
+		post(out, to, m.Kind, b)
+	}
+}
+
+// post queues an encoded message in the way that suits its kind.
+func post(out *mesh.Batch, to uint32, kind replica.Kind, b []byte) {
+	switch {
+	case kind == replica.Pull || kind == replica.Page:
+		out.Send(to, peer.Bulk, b)
+	case len(b) >= peer.Large || kind == replica.Prepare: // which the word that it was abandoned must not overtake
+		out.Send(to, peer.Urgent, b)
+	default:
+		out.SendSmall(to, b)
 	}
 }
 
 func transmit(out *mesh.Batch, group uint32, m *replica.Message) {
-	lane := peer.Urgent
-	if m.Kind == replica.Pull || m.Kind == replica.Page {
-		lane = peer.Bulk
-	}
-	b := m.Append(binary.LittleEndian.AppendUint16(out.Message(mesh.TagReplica), uint16(group)))
-	for to := range m.Recipients {
-		out.Send(to, lane, b)
-	}
+	post(out, m.To, m.Kind, m.Append(beginMessage(out, group)))
 }
 
 // Receive hands another node's message, without its tag, to the replica that it is for.
-func (rs *Replicas) Receive(out *mesh.Batch, from uint32, b []byte) error {
+func (rs *Replicas) Receive(out *mesh.Batch, from uint32, b []byte) (err error) {
 	if len(b) < groupBytes {
 		return wire.ErrMalformed
 	}
-	m, err := replica.DecodeMessage(from, rs.node.ID, b[groupBytes:])
-	if err != nil {
-		return err
+	g, b := rs.group(uint32(binary.LittleEndian.Uint16(b))), b[groupBytes:]
+	m, stamped := replica.Message{From: from, To: rs.node.ID}, replica.IsStamped(b)
+	if !stamped { // it may be a page, which is too long to decode under the lock
+		if m, err = replica.DecodeMessage(from, rs.node.ID, b); err != nil {
+			return err
+		}
 	}
-	g := rs.group(uint32(binary.LittleEndian.Uint16(b)))
-	if !g.enter() {
+	if !g.enterFor(out) {
 		return ErrNoReplica
 	}
 	defer g.leave(out)
+	if stamped {
+		in := out.Reader(b)
+		if err = g.shorthand.Decode(&m, &in); errors.Is(err, replica.ErrUnknownStamp) {
+			out.SendSmall(from, wire.AppendUint(out.Message(mesh.TagUnknownStamp), uint64(g.id)))
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 	empty := m.Kind == replica.Page && len(m.Page.Entries) == 0 // and so adds nothing to the backlog
 	if empty && !g.host.flusher.full.Load() || g.admit(m.Kind, len(b)) {
 		g.receive(out, &m)
 	}
 	return nil
+}
+
+// ReceiveUnknownStamp takes in another node's word that it could not read the stamp of a message.
+func (rs *Replicas) ReceiveUnknownStamp(from uint32, r *wire.Reader) error {
+	if g := rs.group(r.Uint32()); r.Finish() == nil && g.enter() {
+		defer g.mu.Unlock()
+		g.shorthand.Forget(from)
+	}
+	return r.Finish()
 }
 
 // admit reports whether the disk can take what a message may lead to. If not, it
@@ -94,9 +137,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 
 // receive hands a message to the replica, now or once its records are in memory.
 func (g *group) receive(out *mesh.Batch, m *replica.Message) {
-	if g.noteRival(m); m.Kind == replica.Mark {
-		delete(g.rivals.rounds, m.Slot)
-	}
+	g.noteRival(out, m)
 	switch {
 	case m.Kind == replica.Page:
 		later := *m
@@ -109,6 +150,13 @@ func (g *group) receive(out *mesh.Batch, m *replica.Message) {
 	default:
 		g.deliver(m)
 	}
+}
+
+// deliver hands a message to the replica, whose records must be in memory.
+func (g *group) deliver(m *replica.Message) {
+	g.replica.Receive(m)
+	g.voters.Meet(g.replica, m)
+	g.shorthand.Hear(g.replica, m)
 }
 
 // neededForMajority reports whether the other voters in reach are too few to decide without this replica.

@@ -1,11 +1,11 @@
 package host
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -13,7 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
-// A replica has no clock, so a timer looks at each slot for as long as somebody waits for it.
+// A replica has no clock, so its group's timer looks at each slot for as long as somebody waits for it.
 //
 // A timeout alone is no reason to retry. A live TCP connection loses nothing, so on slow disks or a busy machine
 // the replies are still on their way, and a new ballot would preempt a round that is nearly over. A replica
@@ -32,15 +32,17 @@ const RoundLasts = 2 * mesh.Patience
 
 // openSlot is a slot for which requests wait here.
 type openSlot struct {
-	timer mesh.Timer
-	began time.Time // when the replica began its latest round
-	asked time.Time // when it last asked the other seats
-	asks  []replica.RequestID
+	lookAt   time.Time
+	began    time.Time // when the replica began its latest round
+	asked    time.Time // when it last asked the other seats
+	asks     []replica.RequestID
+	firstAsk [1]replica.RequestID // the memory of asks, at first
 	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
 	parked      []parked
 	pin         *pin         // so that no reply and no timeout has to wait for the disk
 	rejectedFor paxos.Ballot // the highest that a rejection has named
-	prepared    bool         // the replica has asked for promises or votes
+	closed      bool
+	prepared    bool // the replica has asked for promises or votes
 }
 
 type parked struct {
@@ -49,17 +51,49 @@ type parked struct {
 	since time.Time
 }
 
-// openSlot returns the slot's entry. It makes one, and sets its timer, if need be.
-func (g *group) openSlot(slot string) *openSlot {
-	s := g.open[slot]
+// openSlot returns the slot's entry, and makes one if need be.
+func (g *group) openSlot(slot string, now time.Time) *openSlot {
+	s := g.open.Get(slot)
 	if s == nil {
-		now := time.Now()
 		s = &openSlot{pin: g.pin(slot), began: now, asked: now}
-		s.timer.Expired = func(out *mesh.Batch) { g.look(out, slot, s) }
-		g.node.Timers.Set(&s.timer, g.nextLook(0))
-		g.open[slot] = s
+		s.asks = s.firstAsk[:0]
+		g.open.Add(slot, s)
+		g.planLook(s, now.Add(g.nextLook(0)))
 	}
 	return s
+}
+
+// planLook says when to look at a slot next. The timer is moved only to make it earlier, which a new slot seldom does.
+func (g *group) planLook(s *openSlot, at time.Time) {
+	if s.lookAt = at; g.lookAt.IsZero() || at.Before(g.lookAt) {
+		g.lookAt = at
+		g.node.Timers.SetAt(&g.timer, at)
+	}
+}
+
+// lookAtOpenSlots looks at those that are due. A pass takes time for each open slot, so the next one waits at least
+// passPause for each.
+func (g *group) lookAtOpenSlots(out *mesh.Batch) {
+	const passPause = time.Microsecond
+	if !g.enterFor(out) {
+		return
+	}
+	defer g.leave(out)
+	now := time.Now()
+	g.lookAt = now // so that the pass does not move the timer
+	next := now.Add(RoundLasts)
+	for slot, s := range g.open.All {
+		if !s.lookAt.After(now) {
+			g.look(out, slot, s, now)
+		}
+		if s.lookAt.Before(next) {
+			next = s.lookAt
+		}
+	}
+	if g.lookAt = (time.Time{}); g.open.Len() > 0 {
+		g.lookAt = now.Add(max(next.Sub(now), time.Duration(g.open.Len())*passPause))
+		g.node.Timers.SetAt(&g.timer, g.lookAt)
+	}
 }
 
 // nextLook has a random part, which lets one of two proposers that cannot hear each other get ahead.
@@ -69,24 +103,28 @@ func (g *group) nextLook(waited time.Duration) time.Duration {
 }
 
 // closeIfDone drops the slot's entry if nobody waits for the slot any more.
-func (g *group) closeIfDone(out *mesh.Batch, slot string) {
-	s := g.open[slot]
-	if s == nil || g.replica.Open(slot) {
+func (g *group) closeIfDone(out *mesh.Batch, s *openSlot) {
+	slot := s.pin.slot
+	if s.closed || g.replica.Open(slot) {
 		return
 	}
 	if s.prepared && !g.replica.Knows(slot) {
 		g.sendAbandoned(out, slot)
 	}
 	if s.prepared = false; len(s.parked) == 0 {
-		g.node.Timers.Stop(&s.timer)
+		s.closed = true
 		g.unpin(s.pin)
-		delete(g.open, slot)
+		g.open.Delete(slot)
+	}
+	if g.open.Len() == 0 {
+		g.lookAt = time.Time{}
+		g.node.Timers.Stop(&g.timer)
 	}
 }
 
 // sendAbandoned tells the other seats to wait no longer for this replica's round.
 func (g *group) sendAbandoned(out *mesh.Batch, slot string) {
-	epoch := g.replica.Header().Epoch
+	epoch := g.replica.Epoch()
 	for _, incarnation := range epoch[:epoch.Size()] {
 		if incarnation.Holder != g.node.ID {
 			out.Send(incarnation.Holder, peer.Urgent, wire.AppendString(wire.AppendUint(out.Message(mesh.TagAbandoned), uint64(g.id)), slot))
@@ -102,32 +140,24 @@ func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
 	}
 	if g := rs.group(group); g.enter() {
 		defer g.mu.Unlock()
-		if g.rivals.rounds[slot].node == from {
-			delete(g.rivals.rounds, slot)
+		if g.rivals.rounds.Get(slot).node == from {
+			g.rivals.rounds.Delete(slot)
 		}
 	}
 	return nil
 }
 
-func (g *group) look(out *mesh.Batch, slot string, s *openSlot) {
-	if !g.enter() {
-		return
-	}
-	defer g.leave(out)
-	if g.open[slot] != s {
-		return // the timer fired just as the slot was closed
-	}
-	now := time.Now()
+func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 	if g.expire(slot, s, now); !g.canRunRound() {
 		g.refuseWaiting(out, slot, s)
 	}
 	needsBallot, waited, rivalLasts := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked), RoundLasts
 	switch {
 	case needsBallot && g.rivalAtWork(slot):
-		rivalLasts -= now.Sub(g.rivals.rounds[slot].heard)
+		rivalLasts -= now.Sub(g.rivals.rounds.Get(slot).heard)
 	case len(s.parked) > 0:
 		s.began, s.asked = now, now
-		g.unpark(slot)
+		g.unpark(s)
 	case needsBallot || waited >= mesh.Patience && !g.waitsForLinks(waited) || g.linkBrokeWithin(waited):
 		if s.asked = now; needsBallot {
 			s.began = now
@@ -135,12 +165,12 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot) {
 		g.host.metrics.retries.Inc()
 		g.replica.Timeout(slot)
 	}
-	g.node.Timers.Set(&s.timer, min(g.nextLook(now.Sub(s.asked)), rivalLasts))
-	g.closeIfDone(out, slot)
+	g.planLook(s, now.Add(min(g.nextLook(now.Sub(s.asked)), rivalLasts)))
+	g.closeIfDone(out, s)
 }
 
 func (g *group) linkBrokeWithin(while time.Duration) bool {
-	epoch := g.replica.Header().Epoch
+	epoch := g.replica.Epoch()
 	for _, incarnation := range epoch[:epoch.Size()] {
 		// What is sent to a node that stays down is lost again.
 		if g.node.Links.BrokeWithin(incarnation.Holder, while) && g.node.Up(incarnation.Holder) {
@@ -152,13 +182,12 @@ func (g *group) linkBrokeWithin(while time.Duration) bool {
 
 // park sets a proposal aside until the slot is decided, or its rival is no longer at work.
 func (g *group) park(req *Request, from mesh.Ticket) {
-	s := g.openSlot(req.Slot)
+	s := g.openSlot(req.Slot, time.Now())
 	s.parked = append(s.parked, parked{*req, from, time.Now()})
 }
 
 // unpark hands the slot's parked proposals to the replica.
-func (g *group) unpark(slot string) {
-	s := g.open[slot]
+func (g *group) unpark(s *openSlot) {
 	for i := range s.parked {
 		g.ask(&s.parked[i].Request, s.parked[i].asker)
 	}
@@ -168,7 +197,7 @@ func (g *group) unpark(slot string) {
 // solicitAgain follows a change of epoch, which strikes a seat's promises and votes
 // from the rounds under way, or a seat's return to voting. A bare majority needs that seat, and would wait for Patience.
 func (g *group) solicitAgain() {
-	for slot := range g.open {
+	for slot := range g.open.All {
 		if !g.replica.NeedsBallot(slot) || !g.rivalAtWork(slot) {
 			g.replica.Timeout(slot)
 		}
@@ -177,8 +206,8 @@ func (g *group) solicitAgain() {
 
 // proposes reports whether a proposal waits for the slot, which then has a round here.
 func (g *group) proposes(slot string) bool {
-	s := g.open[slot]
-	return s != nil && slices.ContainsFunc(s.asks, func(id replica.RequestID) bool { return g.asks[id].proposes })
+	s := g.open.Get(slot)
+	return s != nil && slices.ContainsFunc(s.asks, func(id replica.RequestID) bool { return g.asks.get(id).proposes })
 }
 
 // expire cancels the requests whose callers were told Unavailable long ago. Until
@@ -186,11 +215,10 @@ func (g *group) proposes(slot string) bool {
 func (g *group) expire(slot string, s *openSlot, now time.Time) {
 	s.parked = slices.DeleteFunc(s.parked, func(p parked) bool { return now.Sub(p.since) >= mesh.Deadline })
 	s.asks = slices.DeleteFunc(s.asks, func(id replica.RequestID) bool {
-		a, waiting := g.asks[id]
-		if waiting && now.Sub(a.since) < 2*mesh.Deadline {
+		if a := g.asks.get(id); a.id != 0 && now.Sub(a.since) < 2*mesh.Deadline {
 			return false
 		}
-		delete(g.asks, id)
+		g.asks.end(id)
 		g.replica.Cancel(id, slot)
 		return true
 	})
@@ -203,8 +231,7 @@ func (g *group) refuseWaiting(out *mesh.Batch, slot string, s *openSlot) {
 		out.Answer(p.asker, replica.Refused, "")
 	}
 	for _, id := range s.asks {
-		out.Answer(g.asks[id].asker, replica.Refused, "")
-		delete(g.asks, id)
+		out.Answer(g.asks.end(id).asker, replica.Refused, "")
 		g.replica.Cancel(id, slot)
 	}
 	s.parked, s.asks = nil, nil
@@ -212,7 +239,7 @@ func (g *group) refuseWaiting(out *mesh.Batch, slot string, s *openSlot) {
 
 // rivals are the other replicas' rounds that have lately asked this one: the highest for each undecided slot.
 type rivals struct {
-	rounds map[string]rival
+	rounds byslot.Table[rival]
 	swept  time.Time
 }
 
@@ -225,26 +252,32 @@ type rival struct {
 func (rs *rivals) hear(m *replica.Message, now time.Time) {
 	if now.Sub(rs.swept) > RoundLasts {
 		rs.swept = now
-		maps.DeleteFunc(rs.rounds, func(_ string, r rival) bool { return now.Sub(r.heard) > RoundLasts })
+		for slot, r := range rs.rounds.All {
+			if now.Sub(r.heard) > RoundLasts {
+				rs.rounds.Delete(slot)
+			}
+		}
 	}
-	if !m.Ballot.Less(rs.rounds[m.Slot].ballot) {
-		rs.rounds[m.Slot] = rival{m.Ballot, m.From, now}
+	if i := rs.rounds.Find(m.Slot); i < 0 {
+		rs.rounds.Add(m.Slot, rival{m.Ballot, m.From, now})
+	} else if r := rs.rounds.At(i); !m.Ballot.Less(r.ballot) {
+		*r = rival{m.Ballot, m.From, now}
 	}
 }
 
 // noteRival takes in what a message shows of other replicas' rounds.
-func (g *group) noteRival(m *replica.Message) {
+func (g *group) noteRival(out *mesh.Batch, m *replica.Message) {
 	switch m.Kind {
 	case replica.Prepare, replica.Accept:
-		g.rivals.hear(m, time.Now())
-	case replica.Decided:
-		delete(g.rivals.rounds, m.Slot)
+		g.rivals.hear(m, out.Now())
+	case replica.Decided, replica.Mark:
+		g.rivals.rounds.Delete(m.Slot)
 	case replica.Reject:
-		if s := g.open[m.Slot]; s != nil && s.rejectedFor.Less(m.Other) {
+		if s := g.open.Get(m.Slot); s != nil && s.rejectedFor.Less(m.Other) {
 			s.rejectedFor = m.Other
-			g.node.Timers.Set(&s.timer, g.afterRejection(m.Slot, s))
+			g.planLook(s, time.Now().Add(g.afterRejection(m.Slot, s)))
 		}
-	case replica.Promise, replica.Accepted, replica.Query, replica.NoVote, replica.HasVote, replica.Pull, replica.Page:
+	case replica.Promise, replica.Accepted, replica.Query, replica.NoVote, replica.HasVote, replica.Pull, replica.Page, replica.Lack:
 	}
 }
 
@@ -261,8 +294,8 @@ func (g *group) afterRejection(slot string, s *openSlot) time.Duration {
 // rivalAtWork reports whether another replica's round is likely to decide the slot. A round does not count if its
 // ballot is below one that has preempted this replica's: it has been preempted too.
 func (g *group) rivalAtWork(slot string) bool {
-	r, heard := g.rivals.rounds[slot]
-	if s := g.open[slot]; !heard || s != nil && r.ballot.Less(s.rejectedFor) {
+	r := g.rivals.rounds.Get(slot)
+	if s := g.open.Get(slot); r.heard.IsZero() || s != nil && r.ballot.Less(s.rejectedFor) {
 		return false
 	}
 	silence := time.Since(r.heard)

@@ -43,7 +43,7 @@ func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
 	}
 
 	g.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{})
-	g.node.Timers.Stop(&g.open["slot"].timer)
+	g.node.Timers.Stop(&g.timer)
 	if preparesAfterFlush() {
 		t.Error("a round asks again, though it has lost nothing")
 	}
@@ -130,7 +130,7 @@ func (r distantReplica) hear(m replica.Message) {
 	r.event(func(out *mesh.Batch) {
 		header := r.replica.Header()
 		m.Slot, m.Seat, m.Epoch = "slot", (header.Seat+1)%3, header.Epoch
-		m.From, m.Query = header.Epoch[m.Seat].Holder, replica.QueryID{Boot: 1, Request: r.lastRequest}
+		m.From, m.Query = header.Epoch[m.Seat].Holder, replica.QueryID{Boot: 1, Request: r.asks.last}
 		r.receive(out, &m)
 	})
 }
@@ -171,7 +171,7 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 	for vote, cast := range map[string]func(distantReplica){
 		"from before a restart": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*mesh.Batch) { clear(r.rivals.rounds) })
+			r.event(func(*mesh.Batch) { r.rivals.rounds.Clear() })
 		},
 		"from before an outage": func(r distantReplica) {
 			r.hear(accept)
@@ -250,7 +250,7 @@ func TestRoundsThatAreOverAreForgotten(t *testing.T) {
 		time.Sleep(2 * mesh.Deadline)
 		r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
 		r.hear(replica.Message{Kind: replica.Decided})
-		if len(r.rivals.rounds) > 0 {
+		if r.rivals.rounds.Len() > 0 {
 			t.Errorf("the replica still keeps %v", r.rivals.rounds)
 		}
 	})
@@ -305,7 +305,7 @@ func TestAProposalWaitsForARivalAtWorkAndNoLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, told := meet(t)
 		r.hear(replica.Message{Kind: replica.Decided, Proposal: theirs})
-		if len(told) == 0 || <-told != replica.Won || len(r.open) > 0 {
+		if len(told) == 0 || <-told != replica.Won || r.open.Len() > 0 {
 			t.Error("a retry that waited for its own first try is not told at once that it won")
 		}
 	})
@@ -324,7 +324,7 @@ func TestARoundAsksAgainOnlyIfAConnectionBrokeOrAfterLong(t *testing.T) {
 		askedAgainIn := func(while time.Duration) (again bool) {
 			began := time.Now()
 			r.roundAfter(while)
-			r.event(func(*mesh.Batch) { again = r.open["slot"].asked.After(began) })
+			r.event(func(*mesh.Batch) { again = r.open.Get("slot").asked.After(began) })
 			return again
 		}
 		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
@@ -345,6 +345,7 @@ func TestARoundAsksAgainOnlyIfAConnectionBrokeOrAfterLong(t *testing.T) {
 type outgoing [][]byte
 
 func (o *outgoing) Send(_ uint32, _ peer.Lane, m []byte) { *o = append(*o, slices.Clone(m)) }
+func (*outgoing) SendPack(uint32, *peer.Pack)            {}
 func (*outgoing) Flush(uint32)                           {}
 func (*outgoing) Nearest() time.Duration                 { return 0 }
 
@@ -373,7 +374,7 @@ func TestNobodyWaitsForARoundThatAReadHasDropped(t *testing.T) {
 		r.host.groups = make([]atomic.Pointer[group], r.id+1)
 		r.host.groups[r.id].Store(r.group)
 		notice := wire.NewReader(sent[i][1:])
-		if err := rs.ReceiveAbandoned(r.rivals.rounds["slot"].node, &notice); err != nil || r.roundAfter(aLook) != 2 {
+		if err := rs.ReceiveAbandoned(r.rivals.rounds.Get("slot").node, &notice); err != nil || r.roundAfter(aLook) != 2 {
 			t.Errorf("a proposal goes on waiting for the round; error %v", err)
 		}
 	})
@@ -423,8 +424,8 @@ func TestNoRequestWaitsForAMajorityThatIsKnownToBeMissing(t *testing.T) {
 			if take(false); len(told) != 1 {
 				t.Errorf("%s: a new request is not refused at once", name)
 			}
-			if r.roundAfter(aLook * 5 / 4); len(told) != 3 || len(r.open) > 0 || len(r.asks) > 0 {
-				t.Errorf("%s: %d of 3 requests have ended, and %d slots are open", name, len(told), len(r.open))
+			if r.roundAfter(aLook * 5 / 4); len(told) != 3 || r.open.Len() > 0 || r.asks.waiting > 0 {
+				t.Errorf("%s: %d of 3 requests have ended, and %d slots are open", name, len(told), r.open.Len())
 			}
 			for range len(told) {
 				if outcome := <-told; outcome != replica.Refused {

@@ -91,7 +91,7 @@ func TestASeatThatBeginsToVoteIsAskedAgainAtOnce(t *testing.T) {
 	g.beginFlush()
 	g.replica.EndFlush()
 	g.replica.Read(1, "slot")
-	g.open["slot"] = &openSlot{}
+	g.open.Add("slot", &openSlot{})
 	g.replica.Effects() // the others drop these
 	g.pageFrom(b, replica.PullReply{Joined: true})
 	if !slices.ContainsFunc(g.replica.Effects().Messages, func(m replica.Message) bool { return m.Kind == replica.Query }) {

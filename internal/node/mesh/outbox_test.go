@@ -19,6 +19,7 @@ type machine struct {
 
 func (m *machine) Wake()                          { m.flushes.Add(1) }
 func (m *machine) Send(uint32, peer.Lane, []byte) {}
+func (m *machine) SendPack(uint32, *peer.Pack)    {}
 func (m *machine) Flush(uint32)                   { m.writes.Add(1) }
 func (m *machine) Nearest() time.Duration         { return m.roundTrip }
 

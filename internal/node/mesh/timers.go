@@ -26,8 +26,11 @@ type Timer struct {
 	place   int // its index in the heap plus one, or 0
 }
 
-func (ts *Timers) Set(t *Timer, delay time.Duration) {
-	at := time.Now().Add(delay)
+// Set has the timer expire after a delay.
+func (ts *Timers) Set(t *Timer, delay time.Duration) { ts.SetAt(t, time.Now().Add(delay)) }
+
+// SetAt has the timer expire at some time.
+func (ts *Timers) SetAt(t *Timer, at time.Time) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if t.at = at; t.place == 0 {

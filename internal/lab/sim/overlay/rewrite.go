@@ -34,7 +34,7 @@ var productFolders, testingFolders = []string{"client", "internal"}, []string{"i
 // found by name, in whichever package, with PACKAGE. in front if two have the name.
 var watched = []string{
 	"replica.Start", "Replica.BeginFlush", "Replica.EndFlush", "Message.encode",
-	"host.startReplica", "newMemory", "Group.Changes", "Store.SetMeta", "openRollbackCounter", "admission.enter", "newGroup", "processMemoryIsShort",
+	"host.startReplica", "newMemory", "Group.Changes", "Store.SetMeta", "openRollbackCounter", "admission.trade", "newGroup", "processMemoryIsShort",
 	"socket.Inspect",
 }
 

@@ -66,7 +66,7 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		after = func() { *argument[bool](args) = false }
 	case "socket.Inspect": // the kernel's least round trip to a client
 		after = func() { argument[socket.State](args).RoundTrip = 2 * w.setup.Latency }
-	case "admission.enter":
+	case "admission.trade":
 		p.admission = reflect.ValueOf(args[0]).Elem().Elem()
 	case "Store.SetMeta":
 		after = func() {
@@ -333,11 +333,11 @@ func (w *world) converge() bool {
 // leak names a count of calls that has not come back to zero. In time it would refuse every call.
 func (w *world) leak() string {
 	for _, m := range w.members() {
-		if a := m.process.admission; a.IsValid() && a.FieldByName("working").Int() != 0 {
+		if a := m.process.admission; a.IsValid() && int(a.FieldByName("used").Int()) != a.FieldByName("free").Len() {
 			return "node " + m.name + " still counts calls that have ended"
 		}
 		for _, group := range w.layout.GroupsOf(uint32(m.number + 1)) {
-			if m.replicas[group].host.FieldByName("open").Len() > 0 {
+			if m.replicas[group].host.FieldByName("open").FieldByName("entries").Len() > 0 {
 				return "node " + m.name + " keeps a slot open for which nobody waits"
 			}
 		}

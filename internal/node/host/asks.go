@@ -1,0 +1,202 @@
+package host
+
+import (
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// Request is a proposal, or else a read.
+type Request struct {
+	Slot     string
+	Propose  bool
+	Proposal paxos.Proposal
+}
+
+// Ask is a request to the replica of one group, and where its answer goes.
+type Ask struct {
+	Request
+	mesh.Ticket
+}
+
+// AskAll hands each request to its group's replica, and may reorder them. If there is no replica, or it could not
+// finish a round, the request is refused at once, so that the asker can try another. AskAll never blocks on the disk,
+// but an answer may be delayed by it without limit or never come, so the asker needs a timer.
+func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
+	for i := range asks {
+		a := &asks[i]
+		if g := rs.group(a.Group); g.enterFor(out) {
+			g.take(out, &a.Request, a.Ticket)
+			g.leave(out)
+		} else {
+			out.Answer(a.Ticket, replica.Refused, "")
+		}
+	}
+}
+
+// take hands a request to the replica, now or once its record is in memory.
+func (g *group) take(out *mesh.Batch, req *Request, from mesh.Ticket) {
+	if !g.replica.Voting() || g.inMemory(req.Slot) {
+		g.askOrRefuse(out, req, from)
+		return
+	}
+	later := *req
+	l := g.lookUp(func(out *mesh.Batch) { g.askOrRefuse(out, &later, from) }, req.Slot)
+	l.asker = from
+	l.start(out, g.host.records)
+}
+
+func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Ticket) {
+	switch {
+	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.voters.MayTell(g.replica) && g.replica.Knows(req.Slot):
+		out.Answer(from, replica.Refused, "")
+	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
+		g.park(req, from)
+	case g.jams(req):
+		out.Answer(from, replica.Refused, mesh.LinksFull)
+	default:
+		g.ask(req, from)
+	}
+}
+
+// AskIfDecided is like AskAll if the replica has the slot's decision in memory. Otherwise it does nothing, and
+// returns false.
+func (rs *Replicas) AskIfDecided(out *mesh.Batch, req *Request, from mesh.Ticket) bool {
+	g := rs.group(from.Group)
+	if !g.enterFor(out) {
+		return false
+	}
+	defer g.leave(out)
+	known := g.voters.MayTell(g.replica) && g.replica.Knows(req.Slot)
+	if known {
+		g.ask(req, from)
+	}
+	return known
+}
+
+// canRunRound reports whether this replica's links and disk would let a round finish. A slow disk does not delay a
+// round, since the others' votes make a majority, except while all messages wait for a flush of the header
+// (replica.Replica.Gated). The group must be entered.
+func (g *group) canRunRound() bool {
+	flusher := g.host.flusher
+	if flusher.stalled() || g.replica.Gated() && flusher.flushTime() > mesh.Patience {
+		return false
+	}
+	return g.reachesMajority()
+}
+
+// reachesMajority reports whether a majority of the seats are in reach, leaving out those that said in their last
+// page that they do not vote, and those whose disks hang. The return of either is soon known.
+func (g *group) reachesMajority() bool {
+	epoch, reached := g.replica.Epoch(), 0
+	for seat, incarnation := range epoch[:epoch.Size()] {
+		s := &g.copying.seats[seat]
+		inReach := incarnation.Holder == g.node.ID || g.node.Up(incarnation.Holder) && (s.heard.IsZero() || s.voting())
+		if inReach && !g.node.cannotFlush(incarnation.Holder) {
+			reached++
+		}
+	}
+	return reached >= paxos.Majority(epoch.Size())
+}
+
+// ask is a request that the replica has not answered yet.
+type ask struct {
+	id       replica.RequestID // 0 in a free place
+	open     *openSlot         // nil if it is answered at once
+	proposes bool
+	asker    mesh.Ticket
+	since    time.Time
+}
+
+// asks holds each request at the place that its id gives, modulo the table's size. Ids whose place is taken are skipped.
+type asks struct {
+	last    replica.RequestID
+	waiting int
+	places  []ask // a power of two, and at most half full
+}
+
+// keptAsks bounds the places that an idle group keeps.
+const keptAsks = 64
+
+func (as *asks) place(id replica.RequestID) *ask { return &as.places[int(id)&(len(as.places)-1)] }
+
+// add returns a new request, with an id that has never been used. It is valid until the next add.
+func (as *asks) add() *ask {
+	if as.waiting++; 2*as.waiting > len(as.places) {
+		old := as.places
+		as.places = make([]ask, max(2*len(old), 2))
+		for _, a := range old {
+			if a.id != 0 {
+				*as.place(a.id) = a
+			}
+		}
+	}
+	for as.last++; as.place(as.last).id != 0; {
+		as.last++
+	}
+	a := as.place(as.last)
+	a.id = as.last
+	return a
+}
+
+// get returns a request, or the zero ask if it has ended.
+func (as *asks) get(id replica.RequestID) ask {
+	if as.waiting == 0 || as.place(id).id != id {
+		return ask{}
+	}
+	return *as.place(id)
+}
+
+// end is get, and forgets the request.
+func (as *asks) end(id replica.RequestID) ask {
+	a := as.get(id)
+	if a.id != 0 {
+		*as.place(id) = ask{}
+		if as.waiting--; as.waiting == 0 && len(as.places) > keptAsks {
+			as.places = nil
+		}
+	}
+	return a
+}
+
+// ask hands a request to the replica. The group must be entered, and the slot in memory.
+func (g *group) ask(req *Request, from mesh.Ticket) {
+	a := g.asks.add()
+	if a.proposes, a.asker = req.Propose, from; req.Propose {
+		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
+		g.replica.ProposeUnder(g.node.security(req.Proposal.Key), a.id, req.Slot, req.Proposal)
+	} else {
+		g.replica.Read(a.id, req.Slot)
+	}
+	if g.replica.Open(req.Slot) {
+		a.since = time.Now()
+		s := g.openSlot(req.Slot, a.since)
+		a.open, s.asks, s.prepared = s, append(s.asks, a.id), s.prepared || req.Propose
+	}
+}
+
+func (g *group) answer(out *mesh.Batch, answer *replica.Answer) {
+	a := g.asks.end(answer.Request)
+	if out.Answer(a.asker, answer.Outcome, answer.Decision.Value); a.open != nil {
+		g.closeIfDone(out, a.open)
+	}
+}
+
+// Large reports whether the request's messages may be large. Their ballot and epoch take up to envelope bytes.
+func (r *Request) Large() bool {
+	const envelope = 160
+	return len(r.Slot)+len(r.Proposal.Owner)+len(r.Proposal.Key)+len(r.Proposal.Value)+envelope >= peer.Large
+}
+
+// jams reports whether a request would begin a round that the links have no room for. The group must be entered.
+func (g *group) jams(req *Request) bool {
+	return req.Large() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot) && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Jammed)
+}
+
+// waitsForLinks reports whether what a round has sent a while ago is more likely to be in a queue than lost.
+func (g *group) waitsForLinks(while time.Duration) bool {
+	return while < 2*mesh.Patience && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Queues)
+}

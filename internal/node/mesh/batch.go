@@ -1,0 +1,192 @@
+package mesh
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// An output batch carries what a node's events cause: messages to peers, answers to
+// callers, and a wake-up of the flusher.
+//
+// A goroutine that has events begins an [Batch], handles them all, and ends it. Only
+// then, with no lock held, does anything leave, so a burst of events costs one write
+// to each peer and one flush. The [Outbox] decides when an output batch's writes go out.
+
+// Batch gathers the output of a burst of events on one goroutine.
+type Batch struct {
+	// Effects is for the replicas to borrow, one after the other.
+	Effects replica.Effects
+
+	now       time.Time
+	packs     []pack          // in order of first use; those beyond the length keep their memory
+	texts     strings.Builder // see Reader
+	outbox    *Outbox
+	scratch   []byte
+	peers     []uint32 // those with messages queued
+	answers   []delivery
+	delivered int           // how many of those have been made
+	flusher   Flusher       // set if it has urgent work
+	flushed   time.Duration // how long the flush took whose replies these are, if any
+}
+
+// pack is the small messages for one node.
+type pack struct {
+	to uint32
+	peer.Pack
+}
+
+const (
+	// maxPack is the size at which a pack goes to its link, which bounds the memory of a batch.
+	maxPack = 32 << 10
+	// textChunk is the memory that the strings of several messages share. One string that is kept holds on to all of it.
+	textChunk = 4 << 10
+)
+
+// An Asker waits for replicas' answers. It stands for all the calls of this node, or of one other.
+type Asker interface {
+	// Answered is called with no lock held. It must not keep the slice.
+	Answered(out *Batch, answers []Answer)
+}
+
+// A Ticket says where the answer to one request goes.
+type Ticket struct {
+	To    Asker
+	Group uint32
+	Tag   uint64 // by which the asker knows the request
+}
+
+// Answer is a replica's answer to the request with some [Ticket].
+type Answer struct {
+	Tag     uint64
+	Group   uint32
+	Outcome replica.Outcome
+	Value   string // the decision, or perhaps the reason for a refusal
+}
+
+// A Flusher makes the replicas' writes durable.
+type Flusher interface{ Wake() }
+
+// delivery is the answers for one asker.
+type delivery struct {
+	to      Asker
+	answers []Answer
+}
+
+var outputBatches = sync.Pool{New: func() any { return new(Batch) }}
+
+// Begin begins an output batch, which the same goroutine must end.
+func (o *Outbox) Begin() *Batch {
+	out := outputBatches.Get().(*Batch)
+	out.outbox = o
+	return out
+}
+
+// Message begins a message in the output batch's own buffer. Append the rest, and Send it
+// before beginning another.
+func (out *Batch) Message(tag byte) []byte { return append(out.scratch, tag) }
+
+// Send queues a message for a node, and keeps its memory for the next.
+func (out *Batch) Send(to uint32, lane peer.Lane, message []byte) {
+	out.scratch = message[:0]
+	out.outbox.network.Send(to, lane, message)
+	out.needWrite(to)
+}
+
+// SendSmall is Send on the urgent lane for a message that need not wait for the link's window. The batch gathers those,
+// and takes each link's lock once for all. So a later message may overtake this one, even from another batch.
+func (out *Batch) SendSmall(to uint32, message []byte) {
+	out.scratch = message[:0]
+	i := 0
+	for i < len(out.packs) && out.packs[i].to != to {
+		i++
+	}
+	if i == len(out.packs) {
+		out.packs = slices.Grow(out.packs, 1)[:i+1]
+		out.packs[i].to = to
+		out.needWrite(to)
+	}
+	if out.packs[i].Add(message); out.packs[i].Size() >= maxPack {
+		out.queuePacks()
+	}
+}
+
+func (out *Batch) queuePacks() {
+	for i := range out.packs {
+		p := &out.packs[i]
+		out.outbox.network.SendPack(p.to, &p.Pack)
+		p.Clear()
+	}
+	out.packs = out.packs[:0]
+}
+
+func (out *Batch) needWrite(to uint32) {
+	if !slices.Contains(out.peers, to) {
+		out.peers = append(out.peers, to)
+	}
+}
+
+// Now returns the time at which the batch was first asked for it, which spares its other events the clock.
+func (out *Batch) Now() time.Time {
+	if out.now.IsZero() {
+		out.now = time.Now()
+	}
+	return out.now
+}
+
+// Reader returns a reader of a message, whose strings share memory with those of other messages. They stay valid, but
+// one that is kept for long should be cloned.
+func (out *Batch) Reader(message []byte) wire.Reader {
+	if len(message) > textChunk/4 {
+		return wire.NewSharingReader(message, string(message))
+	}
+	if out.texts.Cap()-out.texts.Len() < len(message) {
+		out.texts.Reset()
+		out.texts.Grow(textChunk)
+	}
+	out.texts.Write(message)
+	return wire.NewSharingReader(message, out.texts.String()[out.texts.Len()-len(message):])
+}
+
+// Answer queues an answer.
+func (out *Batch) Answer(t Ticket, outcome replica.Outcome, value string) {
+	i := out.delivered
+	for i < len(out.answers) && out.answers[i].to != t.To {
+		i++
+	}
+	if i == len(out.answers) {
+		out.answers = slices.Grow(out.answers, 1)[:i+1] // with the memory of an earlier batch's answers
+		out.answers[i].to = t.To
+	}
+	d := &out.answers[i]
+	d.answers = append(d.answers, Answer{t.Tag, t.Group, outcome, value})
+}
+
+// NeedFlush has f woken after the output batch.
+func (out *Batch) NeedFlush(f Flusher) { out.flusher = f }
+
+// Flushed says that the output batch holds the replies of a flush, which took so long.
+func (out *Batch) Flushed(took time.Duration) { out.flushed = max(took, 1) }
+
+// End lets the output batch's output go. It must be called with no lock held.
+func (out *Batch) End() {
+	// A refusal makes its call try elsewhere, which may add to out.answers.
+	for out.delivered < len(out.answers) {
+		i, d := out.delivered, out.answers[out.delivered]
+		out.delivered++
+		d.to.Answered(out, d.answers)
+		clear(d.answers)
+		out.answers[i] = delivery{answers: d.answers[:0]}
+	}
+	if out.queuePacks(); len(out.peers) > 0 || out.flusher != nil || out.flushed > 0 {
+		out.outbox.release(out)
+	}
+	out.peers, out.answers, out.delivered = out.peers[:0], out.answers[:0], 0
+	out.outbox, out.now, out.flusher, out.flushed = nil, time.Time{}, nil, 0
+	outputBatches.Put(out)
+}
