@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -185,5 +188,48 @@ func TestNorDoTheyForLongBehindALoadBalancer(t *testing.T) {
 		first.Wait()
 		later.Wait()
 		atMost(t, "the longest wait in a group that has its majority", later.longest, 200*time.Millisecond)
+	})
+}
+
+// The least window would let each node answer 5,000 calls a second.
+func TestTheWindowGrowsToThePaceOfAFastNode(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(behaviour{cost: 10 * time.Microsecond, sync: 50 * time.Millisecond})
+		s.balanceTo(t, 0)
+		calls := s.offer(20000, time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 300*time.Millisecond)
+	})
+}
+
+func TestALastingOverloadLeavesNoCallsInTheQueueThatWereGivenUp(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		const rate = 1000
+		s.set(behaviour{cost: 20 * time.Millisecond})
+		defer s.offer(rate, 10*time.Second, time.Second).Wait()
+		s.Client.mu.Lock()
+		defer s.Client.mu.Unlock()
+		queued := 0
+		for _, l := range s.links {
+			queued += len(l.queue)
+		}
+		atMost(t, "queued attempts", queued, 2*rate)
+	})
+}
+
+func TestEachCallWithoutADeadlineGetsTheWholeDefaultTimeout(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down)
+		var calls sync.WaitGroup
+		for range 5 {
+			calls.Go(func() {
+				began := time.Now()
+				if _, err := s.Read(t.Context(), "slot"); !errors.Is(err, context.DeadlineExceeded) || time.Since(began) != DefaultTimeout {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+			})
+			time.Sleep(DefaultTimeout / 3)
+		}
+		calls.Wait()
 	})
 }

@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -19,6 +17,8 @@ import (
 const (
 	// batchWidth fills the windows of some sixteen nodes.
 	batchWidth = 16 * baseWindow
+	// batchStep is how many calls begin under the lock at a time.
+	batchStep = 64
 	// After batchPatience with no answer at all, a batch begins no more calls. It is more than DefaultTimeout, since the
 	// calls that are under way may all be for one group that has stopped.
 	batchPatience = DefaultTimeout * 3 / 2
@@ -59,68 +59,121 @@ func (c *Client) ReadMany(ctx context.Context, slots []string) []Answer {
 	return c.runBatch(ctx, len(slots), func(i int) stream.Call { return stream.Call{Kind: stream.Read, Slot: slots[i]} })
 }
 
-// batch is what the calls of one batch know of each other.
+// batch is the calls of one batch. The goroutine that made it begins them all, and takes their answers.
 type batch struct {
-	client     *Client
-	began      time.Time
-	answeredAt atomic.Int64 // when one of its calls, or one ahead of them, was last answered, as a time.Duration since began
+	client *Client
+	wake   signal
+
+	// The client's lock guards the rest.
+	calls      []*call // by their index; nil unless under way
+	underWay   int
+	ended      []*call   // whose answers have not been taken
+	wakeAt     int       // the goroutine is woken when fewer calls than this are under way
+	answeredAt time.Time // when one of its calls, or one ahead of them, was last answered
 }
 
 func (c *Client) runBatch(ctx context.Context, size int, requestAt func(i int) stream.Call) []Answer {
-	b, answers := &batch{client: c, began: time.Now()}, make([]Answer, size)
-	var taken atomic.Int64
-	var workers sync.WaitGroup
-	for range min(size, batchWidth) {
-		workers.Go(func() {
-			for i := int(taken.Add(1)) - 1; i < size; i = int(taken.Add(1)) - 1 {
-				answers[i] = b.do(ctx, requestAt(i))
+	b, answers := &batch{client: c, wake: make(signal, 1), calls: make([]*call, size), answeredAt: time.Now()}, make([]Answer, size)
+	deadline, _ := ctx.Deadline()
+	for first := 0; first < size; first += batchStep {
+		calls := make([]call, min(batchStep, size-first))
+		for i := range calls {
+			calls[i] = call{client: c, request: requestAt(first + i), deadline: deadline, batch: b, index: first + i}
+			if err := check(calls[i].request); err != nil {
+				calls[i].err = because(ErrInvalid, err)
 			}
-		})
+		}
+		for len(calls) > 0 {
+			b.await(ctx, batchWidth, answers)
+			calls = calls[b.begin(calls, ctx.Err()):]
+		}
 	}
-	workers.Wait()
+	b.await(ctx, 1, answers)
 	return answers
 }
 
-// silence returns how long no call has been answered.
-func (b *batch) silence() time.Duration {
-	return time.Since(b.began) - time.Duration(b.answeredAt.Load())
+// begin begins as many of the calls as there is room for, and returns their number. over is the error of the batch's context.
+func (b *batch) begin(calls []call, over error) int {
+	b.client.mu.Lock()
+	defer b.client.unlock()
+	count, stopped := min(len(calls), batchWidth-b.underWay), time.Since(b.answeredAt) >= batchPatience
+	for i := range count {
+		call := &calls[i]
+		b.calls[call.index] = call
+		switch b.underWay++; {
+		case call.err != nil:
+			call.end(stream.Reply{}, call.err)
+		case over != nil:
+			call.giveUp(over)
+		case stopped:
+			call.end(stream.Reply{}, errBatchStopped)
+		default:
+			b.client.startTimeout(call)
+			call.begin()
+		}
+	}
+	return count
 }
 
-func (b *batch) do(ctx context.Context, request stream.Call) Answer {
-	switch err := check(request); {
-	case err != nil:
-		return Answer{Err: because(ErrInvalid, err)}
-	case ctx.Err() != nil:
-		return Answer{Err: because(ErrUnavailable, ctx.Err())}
-	case b.silence() >= batchPatience:
-		return Answer{Err: errBatchStopped}
-	}
-	call := b.client.begin(ctx, request)
-	for !call.await(ctx, time.After(DefaultTimeout)) {
-		b.giveUpIfStuck(call)
-	}
-	if call.err != nil {
-		return Answer{Err: call.err}
-	}
-	if b.answeredAt.Store(int64(time.Since(b.began))); call.reply.Outcome == stream.Undecided {
-		return Answer{Err: ErrUndecided}
-	}
-	return Answer{Decision: Decision{Value: []byte(call.reply.Value), Won: call.reply.Outcome == stream.Won}}
-}
-
-// giveUpIfStuck ends a call that has had its DefaultTimeout, unless it is only waiting for room while other calls are
-// answered. Those may be of another batch: the client's older calls go first.
-func (b *batch) giveUpIfStuck(call *call) {
+// await waits until fewer than so many calls are under way, and fills in the answers of those that have ended. It gives
+// all the calls up if ctx ends meanwhile.
+func (b *batch) await(ctx context.Context, fewerThan int, answers []Answer) {
 	c := b.client
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	if b.underWay >= fewerThan {
+		b.wakeAt = fewerThan
+		c.unlock()
+		select {
+		case <-b.wake:
+		case <-ctx.Done():
+			b.giveUp(ctx.Err())
+			<-b.wake
+		}
+		c.mu.Lock()
+	}
+	ended := b.ended
+	b.ended = nil
+	c.unlock()
+	for _, call := range ended {
+		switch {
+		case call.err != nil:
+			answers[call.index].Err = call.err
+		case call.reply.Outcome == stream.Undecided:
+			answers[call.index].Err = ErrUndecided
+		default:
+			answers[call.index].Decision = Decision{Value: []byte(call.reply.Value), Won: call.reply.Outcome == stream.Won}
+		}
+	}
+}
+
+func (b *batch) giveUp(reason error) {
+	b.client.mu.Lock()
+	defer b.client.unlock()
+	for _, call := range b.calls {
+		if call != nil {
+			call.giveUp(reason)
+		}
+	}
+}
+
+func (b *batch) noteEnd(call *call) {
+	if call.err == nil {
+		b.answeredAt = b.client.answeredAt
+	}
+	b.calls[call.index], b.ended = nil, append(b.ended, call)
+	if b.underWay--; b.underWay < b.wakeAt {
+		b.wakeAt, b.client.toWake = 0, append(b.client.toWake, b.wake)
+	}
+}
+
+// isStuck reports whether a call that has had its DefaultTimeout is to end. It is not if it is only waiting for room
+// while other calls are answered. Those may be of another batch: the client's older calls go first.
+func (b *batch) isStuck(call *call) bool {
 	shed := errors.Is(call.cause, ErrOverloaded)
 	outOfReach := errors.Is(call.cause, errRefused) || call.backedOff && !shed
 	inLine := shed || slices.ContainsFunc(call.attempts, func(a *attempt) bool { return !a.withdrawn() && a.link.connected() })
-	if inLine && !outOfReach {
-		b.answeredAt.Store(int64(max(c.answeredAt.Sub(b.began), 0)))
+	if inLine && !outOfReach && b.client.answeredAt.After(b.answeredAt) {
+		b.answeredAt = b.client.answeredAt
 	}
-	if outOfReach || b.silence() >= DefaultTimeout/2 {
-		call.giveUp(context.DeadlineExceeded)
-	}
+	return outOfReach || time.Since(b.answeredAt) >= DefaultTimeout/2
 }

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"container/heap"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -28,8 +30,13 @@ type call struct {
 	request  stream.Call
 	rank     uint64 // calls are numbered as they begin, and the lowest goes first in a queue
 	deadline time.Time
+	route    topology.Route
+	routedBy *layout // the map that route is from
+	timeout  timeout
 
-	attempts  []*attempt // since it last backed off, and older ones still in flight
+	attempts  []*attempt  // since it last backed off, and older ones still in flight
+	first     attempt     // most calls make no other, and so are one allocation
+	onlyFirst [1]*attempt // likewise, the memory of attempts
 	backedOff bool
 	trialFor  *backoff // set if this call is the half-open probe of that circuit breaker
 
@@ -39,7 +46,10 @@ type call struct {
 	ended bool
 	reply stream.Reply
 	err   error
-	done  chan struct{} // closed when those three are set
+	// Once those three are set, the call's batch is told if it has one, and otherwise done is.
+	done  signal
+	batch *batch
+	index int // in the batch
 }
 
 // attempt is one sending of a request to one node.
@@ -48,6 +58,7 @@ type attempt struct {
 	link   *link
 	direct bool   // see [stream.Call]
 	rank   uint64 // in the link's queue
+	queued int    // its index in the link's queue plus one, or 0
 	hedge  bool   // another attempt of the call was in flight when this one began
 
 	since     time.Time // when it was queued, and then when it was sent
@@ -61,40 +72,40 @@ type attempt struct {
 
 func (a *attempt) withdrawn() bool { return a.call == nil }
 
-// ask sends the request to one node after another, until one answers or ctx
-// ends. The reply's outcome is Won, Decided or Undecided.
-func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, error) {
+// A signal wakes the one goroutine that waits for it. It has room for one element.
+type signal chan struct{}
+
+// ask sends the request to one node after another, until one answers or ctx ends. If limited is set, DefaultTimeout
+// stands in for a deadline that ctx lacks. The reply's outcome is Won, Decided or Undecided.
+func (c *Client) ask(ctx context.Context, request stream.Call, limited bool) (stream.Reply, error) {
 	if err := ctx.Err(); err != nil {
 		return stream.Reply{}, because(ErrUnavailable, err)
 	}
-	call := c.begin(ctx, request)
-	call.await(ctx, nil)
+	call := &call{client: c, request: request, done: c.signals.Get().(signal)}
+	call.deadline, _ = ctx.Deadline()
+	c.mu.Lock()
+	if limited && call.deadline.IsZero() {
+		c.startTimeout(call)
+		call.deadline = call.timeout.at
+	}
+	call.begin()
+	c.unlock()
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		c.mu.Lock()
+		call.giveUp(ctx.Err())
+		c.unlock()
+		<-call.done
+	}
+	c.signals.Put(call.done)
 	return call.reply, call.err
 }
 
-func (c *Client) begin(ctx context.Context, request stream.Call) *call {
-	call := &call{client: c, request: request, done: make(chan struct{})}
-	call.deadline, _ = ctx.Deadline()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.calls++
-	call.rank = c.calls
+func (call *call) begin() {
+	call.client.calls++
+	call.rank, call.attempts = call.client.calls, call.onlyFirst[:0]
 	call.advance()
-	return call
-}
-
-// await reports whether the call has ended before the timer, which may be nil. It gives the call up when ctx ends.
-func (call *call) await(ctx context.Context, timer <-chan time.Time) bool {
-	select {
-	case <-timer:
-		return false
-	case <-call.done:
-	case <-ctx.Done():
-		call.client.mu.Lock()
-		defer call.client.mu.Unlock()
-		call.giveUp(ctx.Err())
-	}
-	return true
 }
 
 // advance makes the call's next attempt, or backs off if no node is left to take it.
@@ -122,7 +133,11 @@ func (call *call) advance() {
 }
 
 func (call *call) try(l *link, direct bool) {
-	a := &attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0, immediate: call.request.Wait == 0}
+	a := &call.first
+	if a.link != nil { // a link may still know of it
+		a = new(attempt)
+	}
+	*a = attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0, immediate: call.request.Wait == 0}
 	call.attempts = append(call.attempts, a)
 	l.enqueue(a)
 }
@@ -201,10 +216,16 @@ func (call *call) unlessSent(err, reason error) error {
 }
 
 func (call *call) end(reply stream.Reply, err error) {
-	if !call.ended {
-		call.withdraw()
-		call.ended, call.reply, call.err = true, reply, err
-		close(call.done)
+	if call.ended {
+		return
+	}
+	c := call.client
+	call.withdraw()
+	c.stopTimeout(call)
+	if call.ended, call.reply, call.err = true, reply, err; call.batch != nil {
+		call.batch.noteEnd(call)
+	} else {
+		c.toWake = append(c.toWake, call.done)
 	}
 }
 
@@ -219,7 +240,9 @@ func (call *call) withdraw() {
 		case a.link.connected():
 			call.cause = fmt.Errorf("queueing for %s: %w", a.link.address, ErrOverloaded)
 		}
-		a.call = nil
+		if a.call = nil; a.queued != 0 {
+			heap.Remove(&a.link.queue, a.queued-1)
+		}
 	}
 }
 

@@ -36,6 +36,7 @@ type Client struct {
 	open    context.Context // ends with Close
 	close   context.CancelFunc
 	running sync.WaitGroup // the streams
+	signals sync.Pool      // for calls. One for all clients would carry a channel out of a test's synctest bubble
 
 	mu          sync.Mutex
 	links       map[string]*link // by address
@@ -48,6 +49,8 @@ type Client struct {
 	backoffs    map[int]*backoff
 	calls       uint64    // begun so far
 	answeredAt  time.Time // when a node last answered one
+	timeouts    timeouts
+	toWake      []signal // when the lock is released
 }
 
 // Option configures a Client.
@@ -146,6 +149,7 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	for _, i := range rand.Perm(len(endpoints)) {
 		c.endpoints = append(c.endpoints, c.linkTo(endpoints[i]))
 	}
+	c.signals.New = func() any { return make(signal, 1) }
 	c.open, c.close = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -183,16 +187,31 @@ func (c *Client) Close() error {
 	for _, b := range c.backoffs {
 		b.release()
 	}
-	c.mu.Unlock()
+	c.unlock()
 	c.running.Wait()
 	return nil
+}
+
+// unlock releases the lock, and then wakes those whose calls have ended. Woken sooner, they would come back with their
+// next calls and find it still taken.
+func (c *Client) unlock() {
+	if len(c.toWake) == 0 {
+		c.mu.Unlock()
+		return
+	}
+	toWake := append(make([]signal, 0, 64), c.toWake...)
+	c.toWake = c.toWake[:0]
+	c.mu.Unlock()
+	for _, s := range toWake {
+		s <- struct{}{}
+	}
 }
 
 // after runs f under the lock after the delay, unless the client is closed by then.
 func (c *Client) after(delay time.Duration, f func()) {
 	time.AfterFunc(delay, func() {
 		c.mu.Lock()
-		defer c.mu.Unlock()
+		defer c.unlock()
 		if c.open.Err() == nil {
 			f()
 		}

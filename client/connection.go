@@ -124,7 +124,7 @@ func (l *link) run() {
 func (l *link) dialled(conn stream.Caller, err error) bool {
 	c := l.client
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.unlock()
 	if l.setState(l.conn, false); l.connected() {
 		return false // the silent stream has spoken meanwhile
 	}
@@ -150,7 +150,7 @@ func (l *link) dialled(conn stream.Caller, err error) bool {
 // received takes what a stream has brought, and reports whether the stream is still in use.
 func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) bool {
 	l.client.mu.Lock()
-	defer l.client.mu.Unlock()
+	defer l.client.unlock()
 	if conn != l.conn {
 		return false
 	}

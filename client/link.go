@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"container/heap"
 	"errors"
 	"maps"
 	"math"
@@ -15,12 +16,15 @@ import (
 // where they delay none of the node's other callers, and where one that is given up is never sent.
 //
 // The window is at least baseWindow. Where distance or slow disks make calls take long, it grows to what nodeRate
-// calls a second need (Little's law). When a node sheds calls the window shrinks, as TCP's does on a loss.
+// calls a second need (Little's law). For a node that has shown itself faster than that, it grows to what the node
+// answers in queueAllowance. When a node sheds calls the window shrinks, as TCP's does on a loss.
 const (
 	baseWindow = 256
-	nodeRate   = 3200 // calls a second, which a node on one core can serve
+	nodeRate   = 3200 // calls a second, which even a starved node can serve
 	minWindow  = 16   // after any answer that is not a shed
 	maxWindow  = 2048 // all that a node works on at once
+	// queueAllowance is about how long this client's calls may make a node's other callers wait.
+	queueAllowance = 40 * time.Millisecond
 	// answersPerShed is how many answers widen the window by one, while the node has shed lately. Each call that
 	// it sheds narrows the window by at least one.
 	answersPerShed = 32
@@ -43,8 +47,12 @@ type link struct {
 
 	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
 	lastID   uint64
-	inFlight int        // how many of those are immediate
-	queue    []*attempt // by rank
+	inFlight int // how many of those are immediate
+	queue    queue
+
+	pace         float64 // how many calls the node has lately answered in a second
+	counted      int     // answers, since countedSince
+	countedSince time.Time
 
 	allowed float64 // the congestion window: how many may be in flight, given what the node has shed
 	shedAt  time.Time
@@ -60,7 +68,39 @@ func (l *link) hasRoom() bool {
 	// A replica that stands in for a slot's home needs two round trips to a majority. Twice that leaves room to
 	// clear a backlog.
 	slowness := max(l.unloaded, 4*l.toMajority)
-	return l.connected() && l.inFlight < int(min(max(baseWindow, nodeRate*slowness.Seconds()), l.allowed))
+	window := max(baseWindow, nodeRate*slowness.Seconds(), l.pace*(2*l.unloaded+queueAllowance).Seconds())
+	return l.connected() && l.inFlight < int(min(window, l.allowed))
+}
+
+// countAnswer keeps the node's pace up to date. One stall only halves it, since a backlog then needs the window.
+func (l *link) countAnswer(now time.Time) {
+	l.counted++
+	if span := now.Sub(l.countedSince); span >= queueAllowance {
+		l.pace, l.counted, l.countedSince = max(float64(l.counted)/span.Seconds(), l.pace/2), 0, now
+	}
+}
+
+// queue implements heap.Interface, with the lowest rank first. It holds no attempt that is withdrawn.
+type queue []*attempt
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].rank < q[j].rank }
+
+func (q queue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].queued, q[j].queued = i+1, j+1
+}
+
+func (q *queue) Push(a any) {
+	*q = append(*q, a.(*attempt))
+	a.(*attempt).queued = len(*q)
+}
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	a := (*q)[last]
+	(*q)[last], *q, a.queued = nil, (*q)[:last], 0
+	return a
 }
 
 // shedsAll reports whether the node has shed everything. It then gets one attempt in each retryInterval.
@@ -96,8 +136,7 @@ func (l *link) enqueue(a *attempt) {
 		return
 	}
 	a.since = time.Now()
-	i, _ := slices.BinarySearchFunc(l.queue, a.rank, func(b *attempt, rank uint64) int { return cmp.Compare(b.rank, rank) })
-	l.queue = slices.Insert(l.queue, i, a)
+	heap.Push(&l.queue, a)
 	if l.connected() && !l.shedsAll() {
 		l.probeIfDue(a.call.request.Slot) // to learn whether distance is what fills the window
 	}
@@ -107,10 +146,8 @@ func (l *link) enqueue(a *attempt) {
 // drain sends from the queue while there is room.
 func (l *link) drain(now time.Time) {
 	for len(l.queue) > 0 && l.hasRoom() {
-		a, call := l.queue[0], l.queue[0].call
-		if l.queue[0], l.queue = nil, l.queue[1:]; a.withdrawn() {
-			continue
-		}
+		a := heap.Pop(&l.queue).(*attempt)
+		call := a.call
 		if a.rank == call.rank && !call.deadline.IsZero() && call.deadline.Sub(now) < l.lateAfter {
 			// In a lasting overload the oldest calls have too little time left to succeed. They move to the back
 			// of the queue, in reverse order, so the queue is served last in, first out.
@@ -223,6 +260,7 @@ func (l *link) noteReach(outcome stream.Outcome, now time.Time) {
 func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 	switch {
 	case outcome != stream.Overloaded:
+		l.countAnswer(now)
 		growth := 1.0
 		if now.Sub(l.shedAt) < pingInterval {
 			growth /= answersPerShed
@@ -241,7 +279,10 @@ func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 // abandon fails every attempt, the oldest first, so that its call moves on.
 func (l *link) abandon(cause error) {
 	attempts := slices.SortedFunc(maps.Values(l.pending), func(a, b *attempt) int { return cmp.Compare(a.id, b.id) })
-	attempts, l.queue, l.watched = append(attempts, l.queue...), nil, nil
+	for len(l.queue) > 0 {
+		attempts = append(attempts, heap.Pop(&l.queue).(*attempt))
+	}
+	l.watched = nil
 	for _, a := range attempts {
 		if !a.withdrawn() {
 			a.call.fail(a, cause)

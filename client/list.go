@@ -157,3 +157,10 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 		due = time.After(retryInterval)
 	}
 }
+
+func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, limited := ctx.Deadline(); limited {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, DefaultTimeout)
+}

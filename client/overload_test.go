@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -168,4 +169,20 @@ func BenchmarkPropose(b *testing.B) {
 			}
 		}
 	})
+}
+
+func BenchmarkProposeMany(b *testing.B) {
+	c, err := client.New(standIn(b, func(string) stream.Outcome { return stream.Won }), client.WithCluster(clusterID))
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer c.Close()
+	proposals := slices.Repeat([]client.Proposal{{Slot: "batch/2025-03-14-1", Value: make([]byte, 32)}}, b.N)
+	b.ReportAllocs()
+	b.ResetTimer()
+	for _, answer := range c.ProposeMany(b.Context(), proposals) {
+		if answer.Err != nil {
+			b.Fatal(answer.Err)
+		}
+	}
 }

@@ -27,9 +27,11 @@ func (call *call) replicas(links []*link) []*link {
 	if m == nil {
 		return links
 	}
-	route := m.Locate(call.request.Slot)
-	holders := m.holders[route.Group]
-	route = route.Nearest(call.request.Kind == stream.Propose, func(seat paxos.Seat) time.Duration { return holders[seat].roundTrip })
+	if call.routedBy != m {
+		call.route, call.routedBy = m.Locate(call.request.Slot), m
+	}
+	holders := m.holders[call.route.Group]
+	route := call.route.Nearest(call.request.Kind == stream.Propose, func(seat paxos.Seat) time.Duration { return holders[seat].roundTrip })
 	for _, seat := range route.Order[:route.Size] {
 		links = append(links, holders[seat])
 	}
@@ -39,7 +41,7 @@ func (call *call) replicas(links []*link) []*link {
 // formers returns the links to the nodes that may still vote in the slot's group, though their seats are others'.
 func (call *call) formers() []*link {
 	if m := call.client.layout; m != nil && m.formers != nil {
-		return m.formers[m.Locate(call.request.Slot).Group]
+		return m.formers[m.GroupOf(call.request.Slot)]
 	}
 	return nil
 }
@@ -134,7 +136,7 @@ func (c *Client) groupOf(slot string) int {
 	if c.layout == nil {
 		return -1
 	}
-	return int(c.layout.Locate(slot).Group)
+	return int(c.layout.GroupOf(slot))
 }
 
 // unusedSlot returns a name that nobody has proposed for. If possible the name is in a group in which l's node
@@ -171,7 +173,7 @@ func (l *link) refreshMap(version uint32, now time.Time) {
 
 func (c *Client) adopt(m *topology.Map) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.unlock()
 	if c.layout != nil && m.Version < c.layout.Version {
 		return
 	}

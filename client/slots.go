@@ -51,9 +51,7 @@ func (c *Client) Propose(ctx context.Context, slot string, value []byte, opts ..
 	if err := check(r); err != nil {
 		return Decision{}, because(ErrInvalid, err)
 	}
-	ctx, cancel := withDefaultTimeout(ctx)
-	defer cancel()
-	reply, err := c.ask(ctx, r)
+	reply, err := c.ask(ctx, r, true)
 	if err != nil {
 		return Decision{}, err
 	}
@@ -64,9 +62,7 @@ func (c *Client) Propose(ctx context.Context, slot string, value []byte, opts ..
 //
 // It fails with [ErrUndecided], [ErrInvalid], [ErrDenied], [ErrConflict] or [ErrUnavailable].
 func (c *Client) Read(ctx context.Context, slot string) ([]byte, error) {
-	ctx, cancel := withDefaultTimeout(ctx)
-	defer cancel()
-	return c.read(ctx, slot, 0)
+	return c.read(ctx, slot, 0, true)
 }
 
 // Wait returns a slot's decided value as soon as it has one, and waits through
@@ -75,9 +71,9 @@ func (c *Client) Read(ctx context.Context, slot string) ([]byte, error) {
 // When the context ends first, Wait fails with [ErrUndecided] if it saw the slot
 // undecided, and else with [ErrUnavailable]. Both wrap the context's error.
 func (c *Client) Wait(ctx context.Context, slot string) ([]byte, error) {
-	value, err := c.read(ctx, slot, 0)
+	value, err := c.read(ctx, slot, 0, false)
 	for errors.Is(err, ErrUndecided) {
-		value, err = c.read(ctx, slot, longPoll)
+		value, err = c.read(ctx, slot, longPoll, false)
 		if err != nil && ctx.Err() != nil {
 			return nil, because(ErrUndecided, ctx.Err())
 		}
@@ -89,18 +85,16 @@ func (c *Client) Wait(ctx context.Context, slot string) ([]byte, error) {
 //
 // It fails with [ErrDenied] or [ErrUnavailable].
 func (c *Client) Ping(ctx context.Context) error {
-	ctx, cancel := withDefaultTimeout(ctx)
-	defer cancel()
-	_, err := c.ask(ctx, stream.Call{Kind: stream.Probe, Slot: stream.ProbePrefix + rand.Text()})
+	_, err := c.ask(ctx, stream.Call{Kind: stream.Probe, Slot: stream.ProbePrefix + rand.Text()}, true)
 	return err
 }
 
-func (c *Client) read(ctx context.Context, slot string, wait time.Duration) ([]byte, error) {
+func (c *Client) read(ctx context.Context, slot string, wait time.Duration, limited bool) ([]byte, error) {
 	r := stream.Call{Kind: stream.Read, Slot: slot, Wait: wait}
 	if err := check(r); err != nil {
 		return nil, because(ErrInvalid, err)
 	}
-	reply, err := c.ask(ctx, r)
+	reply, err := c.ask(ctx, r, limited)
 	switch {
 	case err != nil:
 		return nil, err
@@ -108,13 +102,6 @@ func (c *Client) read(ctx context.Context, slot string, wait time.Duration) ([]b
 		return nil, ErrUndecided
 	}
 	return []byte(reply.Value), nil
-}
-
-func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	if _, limited := ctx.Deadline(); limited {
-		return ctx, func() {}
-	}
-	return context.WithTimeout(ctx, DefaultTimeout)
 }
 
 func check(r stream.Call) error {

@@ -21,7 +21,9 @@ const (
 	maxReplyBytes = 16 << 20  // room for the largest cluster file
 
 	// maxBurst bounds the work that one Receive brings.
-	maxBurst = 128
+	maxBurst = 256
+	// busyReadBytes is the buffer of a stream that has once had busyCalls at a time: the largest record of TLS, and some.
+	busyReadBytes = 20 << 10
 
 	// busyCalls in flight make it likely that one message has others behind it.
 	busyCalls = 8
@@ -153,6 +155,9 @@ func (c *Conn[Out, In]) Receive() ([]In, error) {
 		c.received = append(c.received, m)
 	}
 	c.balance.Add(-int64(len(c.received)))
+	if len(c.received) > busyCalls {
+		c.reader = bufio.NewReaderSize(c.reader, busyReadBytes) // which returns a reader of that size as it is
+	}
 	return c.received, nil
 }
 
