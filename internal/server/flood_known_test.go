@@ -28,11 +28,9 @@ func TestKnownIssueAFloodInHTTP2CanEvadeItsPace(t *testing.T) {
 	}
 	cases := []struct {
 		name, first, rest string
-		pings             bool
 	}{
 		{name: "two identities", first: token("other"), rest: token("flooder")},
 		{name: "no credential", first: token("anonymous")},
-		{name: "pings", first: token("pinger"), pings: true},
 	}
 	client := l.token("unused", almighty, tomorrow)
 	client.TLS = client.TLS.Clone()
@@ -59,7 +57,7 @@ func TestKnownIssueAFloodInHTTP2CanEvadeItsPace(t *testing.T) {
 				go io.Copy(conn, bytes.NewReader(bytes.Clone(out.Bytes())))
 				for out.Reset(); answers > 0; {
 					frame, err := frames.ReadFrame()
-					if must(t, err); frame.Header().Type == http2.FrameHeaders || frame.Header().Type == http2.FramePing {
+					if must(t, err); frame.Header().Type == http2.FrameHeaders {
 						answers--
 					}
 				}
@@ -81,11 +79,7 @@ func TestKnownIssueAFloodInHTTP2CanEvadeItsPace(t *testing.T) {
 				waited = time.Since(began)
 			})
 			for i := range uint32(count) {
-				if c.pings {
-					must(t, frames.WritePing(false, [8]byte{}))
-				} else {
-					request(2*i+3, c.rest)
-				}
+				request(2*i+3, c.rest)
 				if i%100 == 99 {
 					exchange(100)
 				}

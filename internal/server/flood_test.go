@@ -102,3 +102,35 @@ func TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows(t *testing.T) {
 		})
 	}
 }
+
+// A load balancer may carry one identity's requests and strangers' on the same connection. If these were charged to the
+// identity, they would take 30 s, and the connection would be closed after 10.
+func TestStrangersOnAnIdentitysConnectionDoNotSpendItsIntake(t *testing.T) {
+	t.Parallel()
+	const requests = 10_000
+	l := layOutLocked(t)
+	token := l.token("modest", access.Rights{Rate: 100}, tomorrow).Token()
+	l.start()
+	c := l.members[0].dial()
+	var out, block bytes.Buffer
+	out.WriteString(http2.ClientPreface)
+	frames, encoder := http2.NewFramer(&out, c.answers), hpack.NewEncoder(&block)
+	must(t, frames.WriteSettings())
+	must(t, frames.WriteWindowUpdate(0, 1<<30))
+	fields := []string{":method", "GET", ":scheme", "https", ":authority", "verdict", ":path", "/v1/slots/s", "authorization", "Bearer " + token}
+	for i := range uint32(requests) {
+		block.Reset()
+		for field := range slices.Chunk(fields, 2) {
+			must(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+		}
+		must(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true}))
+		fields = fields[:8]
+	}
+	go c.Write(out.Bytes())
+	for answered := 0; answered < requests; {
+		frame, err := frames.ReadFrame()
+		if must(t, err); frame.Header().Type == http2.FrameHeaders {
+			answered++
+		}
+	}
+}

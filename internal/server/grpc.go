@@ -23,6 +23,7 @@ import (
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/edge"
 )
 
 // This file serves the gRPC api of api/verdict/v1, with the standard health check and
@@ -61,7 +62,7 @@ func (a *api) grpcHandler() http.Handler {
 			to = anyone
 		}
 		x.answerCopies = grpcCopies
-		if p := a.deny(to, x, "gRPC"); p != nil {
+		if p := a.deny(to, &x.origin, "gRPC"); p != nil {
 			refuse(w, r, p)
 		} else if method := methods[r.URL.Path]; method == nil {
 			refuse(w, r, NoSuchRoute.Because("there is no such method; see verdict.v1.VerdictService"))
@@ -170,7 +171,7 @@ func answerCall[Out any](ctx context.Context, g *gate, call batchCall, respond f
 
 func (a *api) getCluster(ctx context.Context, _ *verdictv1.GetClusterRequest) (*verdictv1.GetClusterResponse, error) {
 	file := a.node.Map().Marshal()
-	if !exchangeOf(ctx).memory.grow(grpcCopies * len(file)) {
+	if !exchangeOf(ctx).memory.Grow(grpcCopies * len(file)) {
 		return nil, grpcError(errOverloaded)
 	}
 	return &verdictv1.GetClusterResponse{ClusterFile: file}, nil
@@ -342,8 +343,8 @@ func (reflectionStream) GetServiceInfo() map[string]grpc.ServiceInfo {
 
 func (a *api) serveReflection(ctx context.Context, bidi *connect.BidiStream[reflectionv1.ServerReflectionRequest, reflectionv1.ServerReflectionResponse]) error {
 	x := exchangeOf(ctx)
-	x.allowMoreTime(idleTimeout) // a tool may keep the stream open while its user thinks
-	_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(idleTimeout))
+	x.allowMoreTime(edge.IdleTimeout) // a tool may keep the stream open while its user thinks
+	_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(edge.IdleTimeout))
 	ctx, cancel := a.gate.whileWanted(ctx)
 	defer cancel()
 	// A stream's writer must not be touched once its handler has returned.

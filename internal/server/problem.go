@@ -80,8 +80,8 @@ func (p *Problem) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	io.WriteString(w, p.body)
 }
 
-// lastResponse returns p in HTTP/1.1, as the last answer on a connection that reaches no handler.
-func (p *Problem) lastResponse() []byte {
+// LastResponse returns p in HTTP/1.1, as the last answer on a connection that reaches no handler.
+func (p *Problem) LastResponse() []byte {
 	answer := http.Response{StatusCode: p.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true, Header: http.Header{},
 		ContentLength: int64(len(p.body)), Body: io.NopCloser(strings.NewReader(p.body))}
 	p.describe(answer.Header)
@@ -91,10 +91,14 @@ func (p *Problem) lastResponse() []byte {
 }
 
 func (p *Problem) describe(header http.Header) {
-	header.Set("Content-Type", "application/problem+json")
+	p.Kind.describe(header)
 	header.Set("Content-Length", strconv.Itoa(len(p.body)))
+}
+
+func (k Kind) describe(header http.Header) {
+	header.Set("Content-Type", "application/problem+json")
 	header.Set("Cache-Control", "no-store")
-	switch p.Kind {
+	switch k {
 	case Overloaded:
 		header.Set("Retry-After", "1")
 	case Unauthenticated:

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -77,15 +78,10 @@ func (a *api) handler() http.Handler {
 	slots := a.restrict(identified, SlotHandler{Backend: a.gate, Rejected: a.gate.reject}.ServeHTTP)
 	rpc, others := a.grpcHandler(), a.router()
 
-	// A page in an operator's browser can reach loopback, and POST to it.
-	sameOrigin := http.NewCrossOriginProtection()
-	sameOrigin.SetDenyHandler(Forbidden.Because("a page of another site may not change this node"))
-	return sameOrigin.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch err := a.node.Maps().Unconfirmed(); {
-		case err != nil && r.URL.Path == "/readyz":
-			NotReady.Because("%v", err).ServeHTTP(w, r)
-		case err != nil && !needsNoMap.MatchString(r.URL.Path):
-			refuse(w, r, Unavailable.Because("%v", err)) // or a client would route, list or export by the file
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch p := a.admit(r, r.URL.Path); {
+		case p != nil:
+			refuse(w, r, p)
 		case isSlotRequest(r):
 			slots(w, r)
 		case isGRPC(r):
@@ -93,7 +89,26 @@ func (a *api) handler() http.Handler {
 		default:
 			others.ServeHTTP(w, r)
 		}
-	}))
+	})
+}
+
+var (
+	// A page in an operator's browser can reach loopback, and POST to it.
+	sameOrigin     http.CrossOriginProtection
+	errCrossOrigin = Forbidden.Because("a page of another site may not change this node")
+)
+
+// admit returns the problem of a request that must reach no route, or nil.
+func (a *api) admit(r *http.Request, path string) *Problem {
+	switch err := a.node.Maps().Unconfirmed(); {
+	case sameOrigin.Check(r) != nil:
+		return errCrossOrigin
+	case err != nil && path == "/readyz":
+		return NotReady.Because("%v", err)
+	case err != nil && !needsNoMap.MatchString(path):
+		return Unavailable.Because("%v", err) // or a client would route, list or export by the file
+	}
+	return nil
 }
 
 // router serves the routes, and answers anything else with a problem.
@@ -151,12 +166,12 @@ const (
 func (a *api) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		x := exchangeOf(r.Context())
-		if p := a.deny(to, x, r.Pattern); p != nil {
+		if p := a.deny(to, &x.origin, r.Pattern); p != nil {
 			p.ServeHTTP(w, r)
 			return
 		}
 		if to == admins {
-			x.allowMoreTime(idleTimeout) // an import or a copy may take long
+			x.allowMoreTime(edge.IdleTimeout) // an import or a copy may take long
 			a.auditCommand(r)
 			ctx, cancel := a.gate.whileWanted(r.Context())
 			defer cancel()
@@ -167,7 +182,7 @@ func (a *api) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
 }
 
 // deny returns the problem of a caller who is not of the audience, or nil.
-func (a *api) deny(to audience, x *exchange, route string) *Problem {
+func (a *api) deny(to audience, x *origin, route string) *Problem {
 	switch {
 	case a.gate.guard == nil || to == anyone:
 	case x.identity == nil:
@@ -206,7 +221,7 @@ func adminEvent(kind string, r *http.Request) auditEvent {
 // withRoomForAReport reserves memory for a route whose answer is large, such as the metrics or a page of an export.
 func withRoomForAReport(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !exchangeOf(r.Context()).memory.grow(reportBytes) {
+		if !exchangeOf(r.Context()).memory.Grow(reportBytes) {
 			errOverloaded.ServeHTTP(w, r)
 			return
 		}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -20,6 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/h2"
 )
 
 // The slots' HTTP interface: PUT and GET of a slot here, batches in batch.go, and the errors that clients are told
@@ -78,14 +78,14 @@ func (h SlotHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	ctx := r.Context()
-	if stated := r.Header["Verdict-Timeout"]; stated != nil {
-		timeout, err := time.ParseDuration(strings.Join(stated, ","))
-		if err != nil {
-			BadRequest.Because("Verdict-Timeout is not a duration; write a number and its unit, such as 2500ms").ServeHTTP(w, r)
-			return
-		}
+	deadline, p := statedDeadline(r)
+	if p != nil {
+		p.ServeHTTP(w, r)
+		return
+	}
+	if !deadline.IsZero() {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
+		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
 	if name, query, slot := cutSlotTarget(r.RequestURI); slot {
@@ -95,30 +95,71 @@ func (h SlotHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// statedDeadline returns when the caller stops waiting, or zero if it has not said.
+func statedDeadline(r *http.Request) (time.Time, *Problem) {
+	stated := r.Header["Verdict-Timeout"]
+	if stated == nil {
+		return time.Time{}, nil
+	}
+	timeout, err := time.ParseDuration(strings.Join(stated, ","))
+	if err != nil {
+		return time.Time{}, BadRequest.Because("Verdict-Timeout is not a duration; write a number and its unit, such as 2500ms")
+	}
+	return time.Now().Add(timeout), nil
+}
+
+func isSlotMethod(method string) bool {
+	return method == http.MethodPut || method == http.MethodGet || method == http.MethodHead
+}
+
+// slotRequest is a PUT or GET of a slot. It is filled in by readHead and then takeBody, and answered by statusOf: by
+// serveSlot on a request's own goroutine, or by a [slotCall] without one.
+type slotRequest struct {
+	node.Request
+	contentType string
+	conditional bool // a loser is to get 412
+}
+
 var errUndecided = Undecided.Because("nothing is decided yet; this is no licence to act, for a proposal in flight may still win")
 
+// statusOf returns the status with which to send a result's value, or else the problem to send.
+func (req *slotRequest) statusOf(result node.Result, p *Problem) (int, *Problem) {
+	switch {
+	case p != nil:
+		return 0, p
+	case result.Outcome == node.Undecided:
+		return 0, errUndecided
+	case result.Outcome == node.Won:
+		return http.StatusCreated, nil
+	case req.conditional:
+		return http.StatusPreconditionFailed, nil
+	}
+	return http.StatusOK, nil
+}
+
 func (h SlotHandler) serveSlot(ctx context.Context, w http.ResponseWriter, r *http.Request, name, query string) {
-	req := node.Request{Propose: r.Method == http.MethodPut}
-	if !req.Propose && r.Method != http.MethodGet && r.Method != http.MethodHead {
+	if !isSlotMethod(r.Method) {
 		RefuseMethod(w, r, "GET, HEAD, PUT")
 		return
 	}
-	if p := readRequest(&req, w, r, name, query); p != nil {
-		h.reject(req, p).ServeHTTP(w, r)
+	var req slotRequest
+	var body []byte
+	p := req.readHead(r, name, query)
+	if p == nil && req.Propose {
+		body, p = readWhole(w, r, topology.MaxValue, errValueTooLarge)
+	}
+	if p == nil {
+		p = req.takeBody(string(body))
+	}
+	if p != nil {
+		h.reject(req.Request, p).ServeHTTP(w, r)
 		return
 	}
-	switch result, p := h.Backend.Do(ctx, req); {
-	case p != nil:
+	result, p := h.Backend.Do(ctx, req.Request)
+	if status, p := req.statusOf(result, p); p != nil {
 		p.ServeHTTP(w, r)
-	case result.Outcome == node.Undecided:
-		errUndecided.ServeHTTP(w, r)
-	case result.Outcome == node.Won:
-		writeValue(w, http.StatusCreated, result.Value)
-	case req.Propose && r.Header["If-None-Match"] != nil:
-		w.Header().Set("Cache-Control", "no-store")
-		writeValue(w, http.StatusPreconditionFailed, result.Value)
-	default:
-		writeValue(w, http.StatusOK, result.Value)
+	} else {
+		writeValue(w, status, result.Value)
 	}
 }
 
@@ -129,11 +170,25 @@ func (h SlotHandler) reject(req node.Request, p *Problem) *Problem {
 	return h.Rejected(req, p)
 }
 
+// valueLengths are the headers that give a value's length. A proxy may drop Content-Length, and then end an answer that was
+// cut short as if it were whole.
+var valueLengths = []string{"Content-Length", "Verdict-Length"}
+
+var anyBytes = []string{"application/octet-stream"} // which a browser must not take for a page
+
+func describeValue(header http.Header, status int) {
+	header["Content-Type"] = anyBytes
+	if status == http.StatusPreconditionFailed {
+		header.Set("Cache-Control", "no-store")
+	}
+}
+
 func writeValue(w http.ResponseWriter, status int, value string) {
-	w.Header().Set("Content-Type", "application/octet-stream") // any bytes, which a browser must not take for a page
-	// A proxy may drop Content-Length, and then end an answer that was cut short as if it were whole.
-	length := []string{strconv.Itoa(len(value))}
-	w.Header()["Content-Length"], w.Header()["Verdict-Length"] = length, length
+	header, length := w.Header(), []string{strconv.Itoa(len(value))}
+	describeValue(header, status)
+	for _, name := range valueLengths {
+		header[name] = length
+	}
 	w.WriteHeader(status)
 	io.WriteString(w, value)
 }
@@ -154,20 +209,35 @@ func cutSlotTarget(target string) (name, query string, ok bool) {
 	return name, query, ok
 }
 
-// readRequest fills req in from r, and checks it.
-func readRequest(req *node.Request, w http.ResponseWriter, r *http.Request, name, query string) *Problem {
-	if p := decodeTarget(req, name, query); p != nil {
+// readHead fills req in from r's method, headers and target, and checks those. It does not use r's URL or body.
+func (req *slotRequest) readHead(r *http.Request, name, query string) (p *Problem) {
+	req.Propose = r.Method == http.MethodPut
+	if p = decodeTarget(&req.Request, name, query); p != nil {
 		return p
 	}
-	if p := checkRestatedName(r, req.Slot); p != nil {
+	if p = checkRestatedName(r, req.Slot); p != nil || !req.Propose {
 		return p
 	}
-	if req.Propose {
-		if p := readProposal(req, w, r); p != nil {
-			return p
-		}
+	if req.Proposal.Key, p = keyOf(r); p != nil {
+		return p
 	}
-	return checkLimits(*req)
+	unless := r.Header["If-None-Match"]
+	if unless != nil && strings.Join(unless, ",") != "*" || r.Header["If-Match"] != nil {
+		return BadRequest.Because("a slot is written once, so the only condition is If-None-Match: *. Nothing was proposed")
+	}
+	req.conditional = unless != nil
+	if kinds := r.Header["Content-Type"]; kinds != nil {
+		req.contentType = kinds[0]
+	}
+	return checkBodyHeaders(r)
+}
+
+// takeBody completes req with its whole body, which is empty for a read, and checks it.
+func (req *slotRequest) takeBody(body string) *Problem {
+	if req.Proposal.Value = body; isJSONString(req.contentType, body) {
+		return errQuoted
+	}
+	return checkLimits(req.Request)
 }
 
 // checkRestatedName compares the name in a request's path with the header Verdict-Slot.
@@ -228,69 +298,69 @@ func keyOf(r *http.Request) (string, *Problem) {
 	return strings.Join(keys, ""), nil
 }
 
-func readProposal(req *node.Request, w http.ResponseWriter, r *http.Request) *Problem {
-	key, p := keyOf(r)
-	if p != nil {
-		return p
-	}
-	unless := r.Header["If-None-Match"]
-	if unless != nil && strings.Join(unless, ",") != "*" || r.Header["If-Match"] != nil {
-		return BadRequest.Because("a slot is written once, so the only condition is If-None-Match: *. Nothing was proposed")
-	}
-	value, p := readBody(w, r, topology.MaxValue, errValueTooLarge)
-	req.Proposal.Key, req.Proposal.Value = key, string(value)
-	if isJSONString(r, value) {
-		return errQuoted
-	}
-	return p
-}
-
 var errQuoted = BadRequest.Because("the body is a JSON string, whose quotes would become part of the value; send the value's own bytes "+
 	"as application/octet-stream (with openapi-fetch, set bodySerializer), or use %s. Nothing was proposed", batchPath)
 
 // isJSONString reports whether a body is what many libraries make of a string unless they are told not to.
-func isJSONString(r *http.Request, body []byte) bool {
-	if !bytes.HasPrefix(body, []byte(`"`)) {
+func isJSONString(contentType, body string) bool {
+	if !strings.HasPrefix(body, `"`) {
 		return false
 	}
-	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
-	return kind == "application/json" && json.Valid(body)
+	kind, _, _ := mime.ParseMediaType(contentType)
+	return kind == "application/json" && json.Valid([]byte(body))
 }
 
 // readBody returns the whole of what the caller meant to send, or a problem. A part,
 // or an encoding of it, would be decided for ever.
 func readBody(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *Problem) ([]byte, *Problem) {
+	if p := checkBodyHeaders(r); p != nil {
+		return nil, p
+	}
+	return readWhole(w, r, limit, tooLarge)
+}
+
+func checkBodyHeaders(r *http.Request) *Problem {
 	switch encoding := strings.Join(r.Header["Content-Encoding"], ","); {
 	case r.Header["Content-Range"] != nil:
-		return nil, BadRequest.Because("a value cannot be written in parts; send all of it, without Content-Range. Nothing was proposed")
+		return BadRequest.Because("a value cannot be written in parts; send all of it, without Content-Range. Nothing was proposed")
 	case encoding != "" && encoding != "identity":
-		return nil, BadRequest.Because("a body is taken as it is; send it without Content-Encoding. Nothing was proposed")
+		return BadRequest.Because("a body is taken as it is; send it without Content-Encoding. Nothing was proposed")
 	case !r.ProtoAtLeast(1, 1) && r.Header["Content-Length"] == nil: // net/http would take a body in chunks for an empty one
-		return nil, BadRequest.Because("in HTTP/1.0 a body needs a Content-Length. Nothing was proposed")
+		return BadRequest.Because("in HTTP/1.0 a body needs a Content-Length. Nothing was proposed")
 	}
+	return nil
+}
+
+// readWhole relies on net/http and package h2 to give an error for a body that ends early.
+func readWhole(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *Problem) ([]byte, *Problem) {
 	var body []byte
 	var err error
 	if r.ContentLength <= limit {
 		body, err = io.ReadAll(io.LimitReader(r.Body, limit+1))
 	}
 	switch {
-	case errors.Is(err, errOverloaded):
-		return nil, errOverloaded
 	case err != nil:
-		return nil, BadRequest.Because("the body is broken, or did not arrive in time; nothing was proposed")
+		return nil, bodyProblem(err, tooLarge)
 	case r.ContentLength > limit || int64(len(body)) > limit:
 		if r.ProtoMajor == 1 {
 			w.Header().Set("Connection", "close") // so that the answer need not wait for the rest
 		}
 		return nil, tooLarge
 	}
-	// In HTTP/2, net/http does not hold a request without any data to its length, nor any to a second length.
-	for _, stated := range r.Header["Content-Length"] {
-		if length, err := strconv.Atoi(stated); err != nil || length != len(body) {
-			return nil, BadRequest.Because("the body does not have the length that Content-Length states; nothing was proposed")
-		}
-	}
 	return body, nil
+}
+
+// bodyProblem returns the problem of a body that could not be read.
+func bodyProblem(err error, tooLarge *Problem) *Problem {
+	switch {
+	case errors.Is(err, errOverloaded) || err == h2.ErrNoRoom:
+		return errOverloaded
+	case err == h2.ErrTooLarge:
+		return tooLarge
+	case err == h2.ErrLength:
+		return BadRequest.Because("%v; nothing was proposed", err)
+	}
+	return BadRequest.Because("the body is broken, or did not arrive in time; nothing was proposed")
 }
 
 var errValueTooLarge = ValueTooLarge.Because(

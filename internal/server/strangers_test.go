@@ -28,7 +28,7 @@ import (
 )
 
 // begunInHTTP2 sends many requests at once and takes no answer's body. It returns how many of them the node begins to
-// answer, up to all or until it hangs up.
+// answer with 200.
 func (m *member) begunInHTTP2(requests int, fields ...string) (begun int) {
 	client := m.client
 	client.TLS = client.TLS.Clone()
@@ -45,27 +45,41 @@ func (m *member) begunInHTTP2(requests int, fields ...string) (begun int) {
 		}
 		must(m.t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true}))
 	}
-	c.send(out.String())
-	for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
-		if frame.Header().Type == http2.FrameHeaders {
-			if begun++; begun == requests {
-				break
+	go c.Write(out.Bytes())
+	frames.ReadMetaHeaders = hpack.NewDecoder(4<<10, nil)
+	for answered := 0; answered < requests; {
+		frame, err := frames.ReadFrame()
+		must(m.t, err)
+		if head, ok := frame.(*http2.MetaHeadersFrame); ok {
+			if answered++; head.PseudoValue("status") == "200" {
+				begun++
 			}
 		}
 	}
 	return begun
 }
 
-func TestAConnectionBeginsFewRequestsUntilItHasShownACredential(t *testing.T) {
+// A node that fails its probes is restarted, and whoever fills one node's memory can fill them all.
+func TestStrangersBeginOnlyWhatTheirRoomHoldsAndKeepNoCallerOrProbeOut(t *testing.T) {
 	t.Parallel()
+	const requests, half = 3000, 2048
 	l := layOutLocked(t)
 	a, token := l.members[0], l.token("app", access.Rights{}, tomorrow).Token()
-	a.start()
-	if begun := a.begunInHTTP2(500, "authorization", "Bearer "+token); begun != 500 {
-		t.Errorf("a caller with a token had %d of its 500 requests begun", begun)
+	viewer := a.as(l.token("viewer", access.Rights{Observe: true}, tomorrow))
+	l.start()
+	eventually(t, "no earlier request holds memory", func() bool { return viewer.reserved() == 0 })
+	for i, want := range []int{half, half, 16} { // the last are probes that pass without memory
+		if begun := a.begunInHTTP2(requests); begun != want {
+			t.Errorf("stranger %d had %d requests begun, want %d", i+1, begun, want)
+		}
 	}
-	if begun := a.begunInHTTP2(500); begun == 0 || begun > 16 {
-		t.Errorf("a stranger had %d requests begun", begun)
+	if begun := a.begunInHTTP2(requests, "authorization", "Bearer "+token); begun != requests {
+		t.Errorf("a caller with a token had %d of its %d requests begun", begun, requests)
+	}
+	for path, want := range map[string]int{"/livez": 200, "/readyz": 200, "/status": 429} {
+		eventually(t, fmt.Sprint(path, " gets ", want), func() bool {
+			return a.get(path).StatusCode == want && a.askInHTTP2("GET", path, "").StatusCode == want
+		})
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -26,7 +27,7 @@ type clientStream struct {
 	deliver func(stream.Reply)
 	from    credentials
 	// Memory is reserved for each call until it ends, and for each reply until it is written.
-	calls, replies *reservation
+	calls, replies *edge.Reservation
 	waits          sync.Map // the function that cancels each read that waits, by its id
 	closed         atomic.Bool
 }
@@ -40,24 +41,24 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	x := exchangeOf(r.Context())
-	x.memory.shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
-	s := &clientStream{api: a, from: x.caller, calls: &x.memory, replies: x.memory.sibling()}
-	defer s.replies.release()
+	x.memory.Shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
+	s := &clientStream{api: a, from: x.caller, calls: &x.memory, replies: x.memory.Sibling()}
+	defer s.replies.Release()
 	conn, err := stream.Accept(meteredHijacker{w, s.replies}, access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)})
 	if err != nil {
 		return // the client has gone
 	}
 	s.deliver = conn.Send
 	defer s.closed.Store(true)
-	x.conn.served.switched.Store(true)
+	x.conn.Switch()
 	defer conn.Close()
 	defer context.AfterFunc(a.gate.stopping, conn.Close)()
 	open, cancel := a.gate.whileWanted(r.Context())
 	defer cancel()
 	defer context.AfterFunc(open, conn.Close)()
 	for deadline := time.Now(); ; {
-		if time.Until(deadline) < idleTimeout/2 {
-			deadline = time.Now().Add(idleTimeout)
+		if time.Until(deadline) < edge.IdleTimeout/2 {
+			deadline = time.Now().Add(edge.IdleTimeout)
 			conn.SetReadDeadline(deadline)
 		}
 		conn.AwaitRoom()
@@ -68,7 +69,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 		if _, lapsed := a.gate.identify(s.from); lapsed != nil {
 			return // the client dials again, perhaps with a newer credential
 		}
-		x.conn.settle()
+		x.conn.Settle()
 		burst := a.gate.beginBurst()
 		for i := range calls {
 			s.serveCall(open, burst, &calls[i])
@@ -133,7 +134,7 @@ func (s *clientStream) serveCall(open context.Context, burst *gateBurst, call *s
 	if call.Kind == stream.Read && call.Wait > 0 {
 		req.Wait, size = call.Wait, size+waitBytes
 	}
-	if !s.calls.grow(size) {
+	if !s.calls.Grow(size) {
 		s.send(stream.Reply{ID: id, Outcome: stream.Overloaded, MapVersion: s.node.Map().Version})
 		return
 	}
@@ -182,7 +183,7 @@ func (c *streamCall) Gone() bool { return c.stream.closed.Load() }
 func (c *streamCall) Answer(result node.Result, p *Problem) {
 	s, reply := c.stream, toReply(result, p)
 	reply.ID, reply.MapVersion = c.id, s.node.Map().Version
-	s.calls.shrink(c.bytes)
+	s.calls.Shrink(c.bytes)
 	*c = streamCall{}
 	streamCalls.Put(c)
 	s.send(reply)
@@ -191,7 +192,7 @@ func (c *streamCall) Answer(result node.Result, p *Problem) {
 // send queues a reply, or a refusal if there is no room for its value. Replies
 // without a value need no reservation, since AwaitRoom bounds them.
 func (s *clientStream) send(reply stream.Reply) {
-	if !s.replies.grow(replyCopies * len(reply.Value)) {
+	if !s.replies.Grow(replyCopies * len(reply.Value)) {
 		reply.Outcome, reply.Value = stream.Overloaded, ""
 	}
 	s.deliver(reply)
@@ -200,7 +201,7 @@ func (s *clientStream) send(reply stream.Reply) {
 // meteredHijacker hands over a connection that gives back the memory of what it has written.
 type meteredHijacker struct {
 	http.ResponseWriter
-	unwritten *reservation
+	unwritten *edge.Reservation
 }
 
 func (h meteredHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
@@ -210,12 +211,12 @@ func (h meteredHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 type meteredConn struct {
 	net.Conn
-	unwritten *reservation
+	unwritten *edge.Reservation
 }
 
 func (c meteredConn) Write(b []byte) (int, error) {
-	defer c.unwritten.shrink(replyCopies * len(b))
-	c.SetWriteDeadline(time.Now().Add(writeTimeout))
+	defer c.unwritten.Shrink(replyCopies * len(b))
+	c.SetWriteDeadline(time.Now().Add(edge.WriteTimeout))
 	return c.Conn.Write(b)
 }
 

@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -15,14 +13,14 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/edge"
 )
 
 // An identity's rate limit works like the node's admission control: a call over the rate is delayed, and one that
 // would wait too long is refused, but only after a delay. A refusal costs the node nearly as much as an answer,
 // and callers that were refused at once would retry at once. A caller with thousands of requests in flight is not
-// slowed enough by that, so [backpressure] reads a connection in HTTP/2 no faster than its identity's intake: the
-// rate, and a few refusals. That is decided before each request begins. By the time that a handler has seen the first
-// request of a flood, net/http may have begun thousands.
+// slowed enough by that, so a connection in HTTP/2 is read no faster than its identity's intake: the
+// rate, and a few refusals. That is decided before each request begins.
 const (
 	// maxRateWait is the longest that the rate limit delays a call. It also sets the burst: an idle identity saves
 	// up this much of its rate.
@@ -148,8 +146,8 @@ func timeToRepay(id *access.Identity, debt float64) time.Duration {
 // refusalDelay returns how long to hold the identity's next request back, for one more refusal. The debt is bounded,
 // or a flood would be paid for long after its end.
 func (t *tenant) refusalDelay() time.Duration {
-	if -t.refusals.Tokens() >= refusalsPerSecond*requestTimeout.Seconds() {
-		return requestTimeout
+	if -t.refusals.Tokens() >= refusalsPerSecond*edge.RequestTimeout.Seconds() {
+		return edge.RequestTimeout
 	}
 	return t.refusals.Reserve().Delay()
 }
@@ -165,8 +163,8 @@ func (t *tenant) intakeDelay(id *access.Identity, requests int) time.Duration {
 		t.intake.SetBurstAt(now, 2*max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost)+refusalsPerSecond/10)
 		t.intake.SetLimitAt(now, limit)
 	}
-	if -t.intake.TokensAt(now) >= float64(limit)*requestTimeout.Seconds() {
-		return requestTimeout
+	if -t.intake.TokensAt(now) >= float64(limit)*edge.RequestTimeout.Seconds() {
+		return edge.RequestTimeout
 	}
 	return t.intake.ReserveN(now, min(requests, t.intake.Burst())).DelayFrom(now)
 }
@@ -183,81 +181,11 @@ func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Durat
 	}
 }
 
-// backpressure leaves a flood in its sender's socket, where it costs the node nothing.
-type backpressure struct {
-	caller atomic.Pointer[access.Identity] // the latest seen on the connection
-	shared atomic.Bool                     // there has been another, as behind a load balancer, who must not suffer
-	paused atomic.Pointer[pauses]
-	credit atomic.Int64 // requests that were counted as the caller's, and turned out to be strangers'
-}
-
-// pauses is a run of them, each within a second of the one before.
-type pauses struct{ since, until time.Time }
-
-func (p *pauses) active() bool { return p != nil && time.Since(p.until) <= time.Second }
-
-var errFlooding = errors.New("the connection has long been far over its identity's rate limit")
-
-func (b *backpressure) noteCaller(id *access.Identity) {
-	if b.caller.Load() == id {
-		return
-	}
-	if before := b.caller.Swap(id); before != nil && before.Name != id.Name {
-		b.shared.Store(true)
-	}
-}
-
 // pace counts requests that are about to begin in HTTP/2, and pauses the connection if its identity has had too many.
-func (c *conn) pace(requests int) {
-	if id := c.backpressure.caller.Load(); id != nil && id.Rate > 0 && !c.backpressure.shared.Load() {
-		c.backpressure.pause(c.set.tenants.of(id).intakeDelay(id, requests-c.backpressure.takeCredit(requests)))
+func (ts *tenants) pace(c *edge.Conn, requests int) {
+	if id := c.SoleCaller(); id != nil && id.Rate > 0 {
+		c.Pause(ts.of(id).intakeDelay(id, requests))
 	}
-}
-
-// takeCredit returns how many of the requests have been paid for.
-func (b *backpressure) takeCredit(requests int) int {
-	for {
-		credit := b.credit.Load()
-		if taken := min(credit, int64(requests)); b.credit.CompareAndSwap(credit, credit-taken) {
-			return int(taken)
-		}
-	}
-}
-
-// active reports whether the connection is paused, or was a moment ago.
-func (b *backpressure) active() bool { return b.paused.Load().active() }
-
-func (b *backpressure) pause(delay time.Duration) {
-	if delay > 0 && !b.shared.Load() {
-		now := time.Now()
-		run := pauses{since: now, until: now.Add(delay)}
-		if before := b.paused.Load(); before.active() {
-			run.since = before.since
-		}
-		b.paused.Store(&run)
-	}
-}
-
-// await sleeps until the present pause ends, and returns how many bytes may then be read: few, so that the
-// requests arrive evenly. It returns false once a connection has been throttled for requestTimeout. Its socket
-// then holds a backlog of requests that their callers have abandoned, which would delay new ones long after the
-// flood.
-func (b *backpressure) await(closed <-chan struct{}) (most int, ok bool) {
-	const sip = 1 << 10
-	run := b.paused.Load()
-	if !run.active() {
-		return math.MaxInt, true
-	}
-	if run.until.Sub(run.since) > requestTimeout {
-		return 0, false
-	}
-	if rest := time.Until(run.until); rest > 0 {
-		select {
-		case <-time.After(rest):
-		case <-closed:
-		}
-	}
-	return sip, true
 }
 
 // sleep returns after the delay, or sooner if ctx ends.

@@ -1,6 +1,7 @@
-package server
+package edge
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/process"
+	"github.com/verdict-project/verdict/internal/server/h2"
 )
 
 // A reader that does not come back stands for a parse that has been preempted.
@@ -22,7 +24,7 @@ func TestOnlyAFewLargeHandshakesAreParsedAtOnce(t *testing.T) {
 		set.memoryIsShort = func() bool { return false }
 		defer set.closeAll()
 		var parsing atomic.Int64
-		parsed := make(chan *conn, 200)
+		parsed := make(chan *Conn, 200)
 		arrive := func(bytes int) {
 			near, far := net.Pipe()
 			c := set.add(near)
@@ -81,9 +83,7 @@ func TestHeadersThatAreCompletedAtOnceCountBeforeTheyAreParsed(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(process.MemoryLimit))
 	trailer := "Transfer-Encoding: chunked\r\nTrailer: " + strings.Repeat("abc,", 4000) + "\r\n\r"
 	for name, input := range map[string]string{
-		"HTTP/1":                "POST / HTTP/1.1\r\n" + trailer + "\n",
-		"HTTP/2":                http2Preface + "\x00\x00\x01\x01\x04\x00\x00\x00\x01\xbe",
-		"HTTP/2, in two frames": http2Preface + "\x00\x00\x01\x01\x00\x00\x00\x00\x01\xbe" + "\x00\x00\x00\x09\x04\x00\x00\x00\x01",
+		"HTTP/1": "POST / HTTP/1.1\r\n" + trailer + "\n",
 	} {
 		set := newConnSet(slog.New(slog.DiscardHandler))
 		watch := set.memoryIsShort
@@ -125,21 +125,25 @@ func TestNothingIsExpectedOfAConnectionWhoseRequestsHaveBeenParsed(t *testing.T)
 		t.Fatal(err)
 	}
 	log := slog.New(slog.DiscardHandler)
-	clients := newAcceptor(listener, nil, 10, log)
-	clients.conns.batchGap, clients.conns.busy = func() time.Duration { return 0 }, func() bool { return true }
+	var clients *acceptor
 	settles := func(when string) {
-		for end := time.Now().Add(requestTimeout / 2); clients.conns.expected.Load() != 0; time.Sleep(time.Millisecond) {
+		for end := time.Now().Add(RequestTimeout / 2); clients.conns.expected.Load() != 0; time.Sleep(time.Millisecond) {
 			if time.Now().After(end) {
 				t.Errorf("%s, %d bytes are expected", when, clients.conns.expected.Load())
 				return
 			}
 		}
 	}
-	go serveClients(t.Context(), newHTTPServer(log, func(w http.ResponseWriter, r *http.Request) {
-		_ = connOf(r).begin(w, r)
+	handler := func(_ *Conn, _ http.ResponseWriter, r *http.Request) {
 		io.Copy(io.Discard, r.Body)
 		settles("in a handler of " + r.Proto)
-	}), clients)
+	}
+	port := NewPort(listener, Config{
+		MaxConns: 10, Log: log, BatchGap: func() time.Duration { return 0 }, Busy: func() bool { return true },
+		HTTP1: handler, HTTP2: func(c *Conn) h2.Handler { return ordinary{c, handler} },
+	})
+	clients = port.clients
+	go port.Serve(t.Context())
 	for _, http2 := range []bool{false, true} {
 		transport := &http.Transport{Protocols: new(http.Protocols)}
 		defer transport.CloseIdleConnections()
@@ -154,3 +158,17 @@ func TestNothingIsExpectedOfAConnectionWhoseRequestsHaveBeenParsed(t *testing.T)
 		}
 	}
 }
+
+// ordinary gives every request in HTTP/2 a goroutine.
+type ordinary struct {
+	conn  *Conn
+	serve func(*Conn, http.ResponseWriter, *http.Request)
+}
+
+func (o ordinary) Open(s *h2.Stream, _ *http.Request) {
+	s.Charge(o.conn.reserveFor(nil))
+	go s.Prepare(context.Background(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { o.serve(o.conn, w, r) }))()
+}
+
+func (ordinary) Oversized(s *h2.Stream) { s.Answer(h2.NewHead(http.StatusBadRequest, nil), "") }
+func (ordinary) Pause()                 {}

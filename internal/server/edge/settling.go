@@ -1,4 +1,4 @@
-package server
+package edge
 
 import "time"
 
@@ -7,13 +7,13 @@ import "time"
 // promise 4 owes them only a prompt refusal. So in that time a node with a crowd at its port refuses the calls that would
 // hold the connections. Those are free for the next calls, the dials end, and the crowd's own calls are answered.
 
-// newMajority is for how long calls make way after a majority has come back. That outlasts the second for which a
+// NewMajority is for how long calls make way after a majority has come back. That outlasts the second for which a
 // balancer shuns a node. Any longer, and callers that retry a refusal at once keep the node from clearing its backlog.
-const newMajority = 2 * time.Second
+const NewMajority = 2 * time.Second
 
-// mustMakeWay reports whether a call should be refused rather than hold this connection while the replicas decide.
+// MustMakeWay reports whether a call should be refused rather than hold this connection while the replicas decide.
 // Each call that comes meanwhile would dial another, and join the crowd.
-func (c *conn) mustMakeWay(majorityIsNew func() bool) bool {
+func (c *Conn) MustMakeWay(majorityIsNew func() bool) bool {
 	hs := c.set.handshakes
 	if !hs.pools.crowded(c.address()) || !majorityIsNew() {
 		return false

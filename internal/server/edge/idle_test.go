@@ -1,4 +1,4 @@
-package server
+package edge
 
 import (
 	"io"
@@ -34,7 +34,7 @@ func TestAConnectionIsClosedAfterFiveIdleMinutes(t *testing.T) {
 		c.served = &servedConn{Conn: c, base: c}
 		listener <- c.served
 		defer close(listener)
-		server := newHTTPServer(log, func(w http.ResponseWriter, r *http.Request) { _ = c.begin(w, r) })
+		server := newHTTP1Server(log, func(*Conn, http.ResponseWriter, *http.Request) {})
 		go func() { _ = server.Serve(listener) }()
 
 		began := time.Now()

@@ -1,4 +1,4 @@
-package server
+package edge
 
 import (
 	"crypto/tls"
@@ -13,14 +13,11 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-var (
-	errHandshakeTooLarge = errors.New("the client's handshake is too large")
-	errNeedsTLS          = BadRequest.Because("this node speaks only TLS; use https://, or give a command --ca and --credential")
-)
+var errHandshakeTooLarge = errors.New("the client's handshake is too large")
 
-func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
+func (a *acceptor) handshake(c *Conn) (*tls.Conn, error) {
 	defer c.yieldHandshake()
-	c.SetDeadline(time.Now().Add(requestTimeout))
+	c.SetDeadline(time.Now().Add(RequestTimeout))
 	defer c.SetDeadline(time.Time{})
 	secure := tls.Server(c, a.tls)
 	c.handshaking = true
@@ -29,7 +26,7 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 		c.measured = c.set.handshakes.storm.measure(c.admitted, socket.Inspect(c.Conn).RoundTrip)
 	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
-		_, _ = c.Write(errNeedsTLS.lastResponse())
+		_, _ = c.Write(c.set.refusals.NeedsTLS.LastResponse())
 		_ = linger(c)
 	}
 	c.chain = access.NewChain(secure.ConnectionState().PeerCertificates)
@@ -83,7 +80,7 @@ func (hs *handshakes) awaitRoom() {
 
 // admit is called once a client's hello has been read, and waits for its turn.
 func (hs *handshakes) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c, queue := hello.Conn.(*conn), hs.pools
+	c, queue := hello.Conn.(*Conn), hs.pools
 	c.endParsing()
 	if slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, stream.ALPN) {
 		queue = hs.others
@@ -94,7 +91,7 @@ func (hs *handshakes) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 }
 
 // address returns where the client is, without its port.
-func (c *conn) address() netip.Addr {
+func (c *Conn) address() netip.Addr {
 	from, _ := c.RemoteAddr().(*net.TCPAddr)
 	return from.AddrPort().Addr()
 }
@@ -106,7 +103,7 @@ const (
 	maxParsing     = 16
 )
 
-func (c *conn) beginParsing() error {
+func (c *Conn) beginParsing() error {
 	if c.received.Load() <= largeHandshake {
 		return nil
 	}
@@ -119,14 +116,14 @@ func (c *conn) beginParsing() error {
 	}
 }
 
-func (c *conn) endParsing() {
+func (c *Conn) endParsing() {
 	if c.parsing {
 		c.parsing = false
 		<-c.set.parsing
 	}
 }
 
-func (c *conn) yieldHandshake() {
+func (c *Conn) yieldHandshake() {
 	c.endParsing()
 	if c.endHandshakeWork != nil {
 		c.endHandshakeWork()

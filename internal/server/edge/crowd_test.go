@@ -1,4 +1,4 @@
-package server
+package edge
 
 import (
 	"crypto/tls"
@@ -177,7 +177,7 @@ func TestCallsMakeWayOnlyForACrowdOfTheirOwnAddressAndOnlyWhileNothingIsOwed(t *
 			pool := (&crowd{dials: c.dials, accepted: true}).arrive()
 			time.Sleep(c.since)
 			synctest.Wait()
-			if got := pool.set.add(dialledFrom{address: c.from}).mustMakeWay(func() bool { return c.newMajority }); got != c.want {
+			if got := pool.set.add(dialledFrom{address: c.from}).MustMakeWay(func() bool { return c.newMajority }); got != c.want {
 				t.Errorf("%s: a call makes way: %v", name, got)
 			}
 			<-pool.gone
@@ -217,7 +217,7 @@ func TestNoHelloWaitsLongerThanARequestMayTakeToArrive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := &crowd{dials: 1500, accepted: true, requests: 8, atWork: 450, queues: 20 * time.Millisecond}
 		paused := pool.pausesAccepting()
-		if last := time.Duration(pool.took.Load()); paused > requestTimeout || last > requestTimeout+time.Millisecond {
+		if last := time.Duration(pool.took.Load()); paused > RequestTimeout || last > RequestTimeout+time.Millisecond {
 			t.Errorf("accepting paused for %v, and the last hello waited for %v", paused, last)
 		}
 		if q := pool.limit.pools; len(q.lines)+q.turns.Len()+q.waiting > 0 {

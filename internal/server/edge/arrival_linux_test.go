@@ -1,9 +1,8 @@
-package server
+package edge
 
 import (
 	"log/slog"
 	"net"
-	"net/http"
 	"testing"
 	"time"
 
@@ -18,7 +17,7 @@ func TestARequestsDeadlineCountsItsTimeInTheSocketAndInTheHandshake(t *testing.T
 		caller.Write([]byte{0})
 		c.Conn.Read(make([]byte, 1))
 		time.Sleep(inSocket)
-		arrived := c.arrival(&http.Request{ProtoMajor: version})
+		arrived := c.Arrival(version)
 		return time.Since(arrived), time.Since(sent) + 3*socket.Inspect(c.Conn).RoundTrip + tick
 	}
 
@@ -44,7 +43,7 @@ func TestAConnectionThatHasLainInAPoolIsNotChargedForItsHandshake(t *testing.T) 
 		c.Write([]byte{0})
 		c.handshaking, c.shookHands = false, c.shookHands.Add(-idle)
 		c.queued.Store(int64(time.Hour))
-		if age := time.Since(c.arrival(&http.Request{ProtoMajor: 1})); age >= time.Hour != charged {
+		if age := time.Since(c.Arrival(1)); age >= time.Hour != charged {
 			t.Errorf("%v after its handshake, a request is %v old", idle, age)
 		}
 	}
@@ -54,18 +53,17 @@ func TestAConnectionThatHasLainInAPoolIsNotChargedForItsHandshake(t *testing.T) 
 func TestAPipelinedRequestIsNotChargedForTheAnswersBeforeIt(t *testing.T) {
 	caller, c := accepted(t)
 	const tick, pause = 20 * time.Millisecond, 300 * time.Millisecond
-	request := &http.Request{ProtoMajor: 1}
 	caller.Write([]byte("12"))
 	c.Conn.Read(make([]byte, 1))
-	c.arrival(request)
+	c.Arrival(1)
 	time.Sleep(pause)
 
 	answered := time.Now()
 	_, _ = (&servedConn{Conn: c, base: c}).Write([]byte("the first answer"))
-	if early := answered.Sub(c.arrival(request)); early > socket.Inspect(c.Conn).RoundTrip+tick {
+	if early := answered.Sub(c.Arrival(1)); early > socket.Inspect(c.Conn).RoundTrip+tick {
 		t.Errorf("the second request is counted from %v before the first was answered", early)
 	}
-	if time.Sleep(pause); time.Since(c.arrival(request)) < pause-tick {
+	if time.Sleep(pause); time.Since(c.Arrival(1)) < pause-tick {
 		t.Error("a wait in the socket after that answer is not counted")
 	}
 }
@@ -125,7 +123,7 @@ func TestTheKernelIsNotAskedAboutEachRequestOfABacklog(t *testing.T) {
 }
 
 // accepted returns both ends of a connection.
-func accepted(t *testing.T) (*net.TCPConn, *conn) {
+func accepted(t *testing.T) (*net.TCPConn, *Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

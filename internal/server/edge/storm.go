@@ -1,4 +1,4 @@
-package server
+package edge
 
 import (
 	"math"
@@ -51,6 +51,12 @@ const (
 	// sampleLasts is how long a handshake tells of the present.
 	sampleLasts = 3 * time.Second
 )
+
+// BeginCall counts a request in HTTP/1.1 that has a valid credential, and is no read that waits. EndCall must follow.
+func (c *Conn) BeginCall() { c.set.handshakes.storm.begun.Add(1) }
+
+// EndCall counts the end of such a request.
+func (c *Conn) EndCall() { c.set.handshakes.storm.ended.Add(1) }
 
 // stormMark is the moment at which a handshake got its token.
 type stormMark struct {

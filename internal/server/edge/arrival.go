@@ -1,72 +1,29 @@
-package server
+package edge
 
 import (
 	"io"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
-// Go's scheduler has no priorities. After an outage thousands of connections have input at once, and each of their
-// goroutines would stand in the run queue ahead of the few that finish calls: the readers of the peers' links, and
-// the flusher. Those go to the back of that queue whenever they meet a lock, so the node would start calls and never
-// end them. So clients' input takes turns, and waits outside the run queue meanwhile.
-
-// turnBytes is how much input is let in for each pass through the run queue: about a hundred requests. With a
-// quarter of that, the pass itself cost so much that a backlog was never cleared.
-const turnBytes = 16 << 10
-
-// turns lets connections go on with their input in order of arrival. After every turnBytes, the next waits until the
-// goroutines that are ready have run. With a core idle that takes no time.
-type turns struct {
-	line  chan struct{} // holds an element while a connection is being let through
-	spent int           // bytes, since the last yield
-}
-
-func newTurns() *turns { return &turns{line: make(chan struct{}, 1)} }
-
-func (t *turns) take(bytes int) {
-	t.line <- struct{}{}
-	if t.spent += bytes; t.spent >= turnBytes {
-		t.spent = 0
-		runtime.Gosched()
-	}
-	<-t.line
-}
-
-// awaitTurn follows a read of n bytes; more says that it may have left some in the kernel. A turn lasts for turnBytes
-// of such reads, so that a connection's share does not depend on the size of its buffer.
-//
-// Connections that carry one request at a time have a line of their own. There may be thousands of them, and they
-// would leave next to nothing to one that carries thousands of requests.
-func (c *conn) awaitTurn(n int, more bool) {
-	if c.unpaid += n; !c.midTurn || c.unpaid >= turnBytes {
-		line := c.set.multiplexed
-		if c.served != nil && !c.agreedHTTP2 && !c.served.switched.Load() {
-			line = c.set.pooled
-		}
-		line.take(c.unpaid)
-		c.unpaid = 0
-	}
-	c.midTurn = more
-}
+// A request's deadline counts from when it reached the machine. This file works that time out.
 
 // pooledAfter is how long after its handshake a connection counts as having lain in a pool. Its first request has then
 // not waited for that handshake.
 const pooledAfter = time.Second
 
-// arrival returns when a request that has just reached its handler had reached the machine, at the latest. For a
+// Arrival returns when a request that has just been read, in that version of HTTP, had reached the machine, at the latest. For a
 // distant caller it is earlier still, by the round trips that the caller counts and the node cannot use.
-func (c *conn) arrival(r *http.Request) time.Time {
+func (c *Conn) Arrival(version int) time.Time {
 	waited, first := time.Duration(c.queued.Swap(0)), !c.used.Swap(true)
-	state := c.inspect(r.ProtoMajor)
+	state := c.inspect(version)
 	if first && !c.shookHands.IsZero() && time.Since(c.shookHands)-state.Silence > pooledAfter {
 		waited, first = 0, false
 	}
-	waited += c.inputWait(r.ProtoMajor, state)
+	waited += c.inputWait(version, state)
 	trips := time.Duration(1)
 	if first && c.set.guarded {
 		trips = 3 // TCP's handshake, that of TLS, and the request
@@ -91,7 +48,7 @@ type inspection struct {
 
 // inspect returns as much of the socket's state as arrival needs. A node that clears a backlog cannot afford to ask
 // the kernel for each request, and need not: none in HTTP/1 has waited since before the last answer.
-func (c *conn) inspect(version int) socket.State {
+func (c *Conn) inspect(version int) socket.State {
 	if last := c.inspected.Load(); last != nil && time.Since(last.at) < roundTripLasts {
 		if answered := c.answered.Load(); version != 1 || answered != nil && time.Since(*answered) < justAnswered {
 			return socket.State{RoundTrip: last.roundTrip}
@@ -107,7 +64,7 @@ const abandonedAfter = 500 * time.Millisecond
 
 // abandoned reports whether the input just read is from a pool in HTTP/1 that closed the connection long ago. A node
 // that was frozen finds thousands of those, and their refusals would stand before the answers that it owes.
-func (c *conn) abandoned() bool {
+func (c *Conn) abandoned() bool {
 	answered := c.answered.Load()
 	if answered == nil || c.served.switched.Load() || time.Since(*answered) < abandonedAfter {
 		return false
@@ -116,10 +73,16 @@ func (c *conn) abandoned() bool {
 	return state.Closed && state.Silence >= abandonedAfter
 }
 
+// Used reports whether a request has asked for its Arrival.
+func (c *Conn) Used() bool { return c.used.Load() }
+
+// Unread returns how long the input that was read last has waited in the socket, behind other input.
+func (c *Conn) Unread() time.Duration { return time.Duration(c.backlog.wait.Load()) }
+
 // inputWait returns how long ago the input that was read last reached the machine.
-func (c *conn) inputWait(version int, state socket.State) time.Duration {
+func (c *Conn) inputWait(version int, state socket.State) time.Duration {
 	if version != 1 {
-		return time.Duration(c.backlog.wait.Load())
+		return c.Unread()
 	}
 	// As a rule nothing follows a request until it is answered. One that does waits for its caller to take that answer.
 	if answered := c.answered.Load(); answered != nil {
@@ -132,9 +95,14 @@ func (c *conn) inputWait(version int, state socket.State) time.Duration {
 // has not reached the machine until all of it has.
 type Upload struct {
 	io.ReadCloser
-	conn    *conn
+	conn    *Conn
 	version int // of HTTP
 	blocked time.Duration
+}
+
+// Upload returns the body of a request on c.
+func (c *Conn) Upload(r *http.Request) Upload {
+	return Upload{ReadCloser: r.Body, conn: c, version: r.ProtoMajor}
 }
 
 func (u *Upload) Read(p []byte) (int, error) {

@@ -1,6 +1,6 @@
 //go:build known
 
-package server
+package edge
 
 import (
 	"fmt"

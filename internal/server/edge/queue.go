@@ -1,4 +1,4 @@
-package server
+package edge
 
 import (
 	"container/list"
@@ -44,7 +44,7 @@ func (l *line) oldest() *hello {
 
 // hello is a handshake that waits for its turn.
 type hello struct {
-	conn     *conn
+	conn     *Conn
 	line     *line
 	arrived  time.Time  // at the machine
 	in       *list.List // nil once it has left its line
@@ -80,12 +80,12 @@ func newHandshakeQueue(cores int, pace func()) *handshakeQueue {
 
 // await returns when it is c's turn to compute. That lasts until c next reads or writes, so no turn is held while a
 // client is awaited.
-func (q *handshakeQueue) await(c *conn) (err error) {
+func (q *handshakeQueue) await(c *Conn) (err error) {
 	h := &hello{conn: c, arrived: time.Now().Add(-socket.Inspect(c.Conn).Silence), turn: make(chan error, 1), computed: make(chan struct{})}
 	q.join(h)
 	select {
 	case err = <-h.turn:
-	case <-time.After(requestTimeout):
+	case <-time.After(RequestTimeout):
 		err = errNoTurn
 	case <-c.closed:
 		err = net.ErrClosed

@@ -1,7 +1,6 @@
-package server
+package edge
 
 import (
-	"bytes"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -195,7 +194,7 @@ func TestOnlyConnectionsThatHaveShownACredentialCanMakeAStorm(t *testing.T) {
 			storm.ended.Add(1e6)
 			return nil
 		}}
-		dial := func(config *tls.Config) *conn {
+		dial := func(config *tls.Config) *Conn {
 			near, far := net.Pipe()
 			go func() { io.Copy(io.Discard, tls.Client(far, config)) }()
 			c := a.conns.add(near)
@@ -297,68 +296,11 @@ func TestNoHandshakeIsComputedForAClientThatHasGone(t *testing.T) {
 	}
 }
 
-func TestACoalescerJoinsWritesHoldsFewAndReportsAFailure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		near, far := net.Pipe()
-		c, sent := newCoalescer(near, func() time.Duration { return 0 }), []byte{}
-		var failure error
-		go func() {
-			for i := 0; failure == nil; i++ {
-				frame := bytes.Repeat([]byte{byte(i)}, 100)
-				sent = append(sent, frame...)
-				_, failure = c.Write(frame)
-			}
-		}()
-		if synctest.Wait(); len(sent) > 3*maxQueued {
-			t.Errorf("%d bytes were taken for a client that reads none", len(sent))
-		}
-		got := make([]byte, 4*maxQueued)
-		first, _ := far.Read(got)
-		synctest.Wait()
-		second, _ := far.Read(got[first:])
-		_, _ = io.ReadFull(far, got[first+second:])
-		if synctest.Wait(); second < maxQueued || !bytes.HasPrefix(sent, got) {
-			t.Errorf("the second write had %d bytes, or the bytes are out of order", second)
-		}
-		far.Close()
-		if synctest.Wait(); failure == nil {
-			t.Error("the writer was not told that the client has gone")
-		}
-	})
-}
-
-func TestACoalescerSpacesItsPacketsOnlyOnABusyConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		near, far := net.Pipe()
-		defer far.Close()
-		c, packets := newCoalescer(near, func() time.Duration { return 2 * time.Millisecond }), make(chan int, 1000)
-		go func() {
-			for n, err := 0, error(nil); err == nil; packets <- n {
-				n, err = far.Read(make([]byte, maxQueued))
-			}
-		}()
-		write := func(times int, apart time.Duration) {
-			for range times {
-				_, _ = c.Write([]byte("frame"))
-				time.Sleep(apart)
-				synctest.Wait()
-			}
-		}
-		if write(2, 0); len(packets) != 2 {
-			t.Errorf("%d of the two frames of a lone answer left at once", len(packets))
-		}
-		write(200, 100*time.Microsecond)
-		if time.Sleep(time.Second); len(packets) > 14 {
-			t.Errorf("20 ms of answers took %d packets", len(packets))
-		}
-	})
-}
-
 func TestOnlyABusyNodeTakesTheEndOfInputForAClientThatHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for busy, want := range map[bool]time.Duration{true: 0, false: requestTimeout} {
+		for busy, want := range map[bool]time.Duration{true: 0, false: RequestTimeout} {
 			near, far := net.Pipe()
-			c := &servedConn{Conn: near, base: &conn{set: &connSet{busy: func() bool { return busy }}}}
+			c := &servedConn{Conn: near, base: &Conn{set: &connSet{busy: func() bool { return busy }}}}
 			withConn(t.Context(), c)
 			c.SetReadDeadline(time.Now()) // as net/http does after each request
 			_, _ = c.Read(make([]byte, 1))

@@ -1,0 +1,49 @@
+package edge
+
+import (
+	"runtime"
+)
+
+// Go's scheduler has no priorities. After an outage thousands of connections have input at once, and each of their
+// goroutines would stand in the run queue ahead of the few that finish calls: the readers of the peers' links, and
+// the flusher. Those go to the back of that queue whenever they meet a lock, so the node would start calls and never
+// end them. So clients' input takes turns, and waits outside the run queue meanwhile.
+
+// turnBytes is how much input is let in for each pass through the run queue: about a hundred requests. With a
+// quarter of that, the pass itself cost so much that a backlog was never cleared.
+const turnBytes = 16 << 10
+
+// turns lets connections go on with their input in order of arrival. After every turnBytes, the next waits until the
+// goroutines that are ready have run. With a core idle that takes no time.
+type turns struct {
+	line  chan struct{} // holds an element while a connection is being let through
+	spent int           // bytes, since the last yield
+}
+
+func newTurns() *turns { return &turns{line: make(chan struct{}, 1)} }
+
+func (t *turns) take(bytes int) {
+	t.line <- struct{}{}
+	if t.spent += bytes; t.spent >= turnBytes {
+		t.spent = 0
+		runtime.Gosched()
+	}
+	<-t.line
+}
+
+// awaitTurn follows a read of n bytes; more says that it may have left some in the kernel. A turn lasts for turnBytes
+// of such reads, so that a connection's share does not depend on the size of its buffer.
+//
+// Connections that carry one request at a time have a line of their own. There may be thousands of them, and they
+// would leave next to nothing to one that carries thousands of requests.
+func (c *Conn) awaitTurn(n int, more bool) {
+	if c.unpaid += n; !c.midTurn || c.unpaid >= turnBytes {
+		line := c.set.multiplexed
+		if c.served != nil && !c.Switched() {
+			line = c.set.pooled
+		}
+		line.take(c.unpaid)
+		c.unpaid = 0
+	}
+	c.midTurn = more
+}

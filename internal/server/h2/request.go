@@ -1,0 +1,167 @@
+package h2
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// headerBlock decodes the headers or trailers of one request after another, and checks them by section 8 of RFC 9113.
+// It uses the same http.Request for all, so only a value that is new to the connection is allocated.
+type headerBlock struct {
+	decoder *hpack.Decoder
+	limit   int
+	names   map[string]string // the canonical forms of some valid names that the connection has used
+
+	request    http.Request
+	values     [usualFields]string // the first value of each name in request.Header
+	scheme     string
+	stream     uint32
+	endsStream bool
+	malformed  bool
+	pseudo     uint8 // a bit for each pseudo-header that has come
+	fields     int   // the other headers
+	size       int   // decoded, as SETTINGS_MAX_HEADER_LIST_SIZE counts
+	sent       int   // as it came, with the frames' own headers
+}
+
+const (
+	// usualFields and usualName bound what a connection keeps from one request to the next.
+	usualFields = 32
+	usualName   = 64
+	// A block of up to oversizeFactor times the limit is decoded and refused, which costs only its own request. A larger one
+	// ends the connection, since no later block can be decoded without it.
+	oversizeFactor = 4
+)
+
+func (b *headerBlock) init(limit int, remote string) {
+	b.limit, b.names = limit, map[string]string{}
+	b.decoder = hpack.NewDecoder(headerTableBytes, b.add)
+	b.decoder.SetMaxStringLength(oversizeFactor * limit)
+	b.request = http.Request{Proto: "HTTP/2.0", ProtoMajor: 2, Header: http.Header{}, RemoteAddr: remote}
+}
+
+func (b *headerBlock) begin(f *http2.HeadersFrame) {
+	b.stream, b.endsStream, b.malformed = f.StreamID, f.StreamEnded(), f.Priority.StreamDep == f.StreamID
+	b.pseudo, b.fields, b.size, b.sent = 0, 0, 0, 0
+	b.decoder.SetEmitEnabled(true)
+}
+
+// forget lets go of the block that was decoded last.
+func (b *headerBlock) forget() {
+	r := &b.request
+	r.Method, r.RequestURI, r.Host, b.scheme = "", "", "", ""
+	clear(b.values[:min(b.fields, usualFields)])
+	if clear(r.Header); b.fields > usualFields {
+		r.Header = http.Header{}
+	}
+}
+
+func (b *headerBlock) decode(fragment []byte, last bool) error {
+	const frameHeaderBytes = 9
+	if b.sent += frameHeaderBytes + len(fragment); b.sent > oversizeFactor*b.limit {
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	_, err := b.decoder.Write(fragment)
+	if err == nil && last {
+		err = b.decoder.Close()
+	}
+	if err != nil {
+		return http2.ConnectionError(http2.ErrCodeCompression)
+	}
+	return nil
+}
+
+func (b *headerBlock) oversized() bool { return b.size > b.limit }
+
+func (b *headerBlock) add(f hpack.HeaderField) {
+	switch b.size += int(f.Size()); {
+	case b.oversized() || b.malformed:
+		b.decoder.SetEmitEnabled(false)
+	case !httpguts.ValidHeaderFieldValue(f.Value):
+		b.malformed = true
+	case f.IsPseudo():
+		b.malformed = !b.addPseudo(f)
+	default:
+		b.malformed = !b.addOrdinary(f)
+	}
+}
+
+func (b *headerBlock) addPseudo(f hpack.HeaderField) (ok bool) {
+	var bit uint8
+	switch r := &b.request; f.Name {
+	case ":method":
+		r.Method, bit = f.Value, 1
+	case ":scheme":
+		b.scheme, bit = f.Value, 2
+	case ":authority":
+		r.Host, bit = f.Value, 4
+	case ":path":
+		r.RequestURI, bit = f.Value, 8
+	}
+	ok = bit != 0 && b.pseudo&bit == 0 && b.fields == 0
+	b.pseudo |= bit
+	return ok
+}
+
+func (b *headerBlock) addOrdinary(f hpack.HeaderField) (ok bool) {
+	name, known := b.names[f.Name]
+	if !known {
+		if !httpguts.ValidHeaderFieldName(f.Name) || strings.ToLower(f.Name) != f.Name || isForHTTP1(f.Name) {
+			return false
+		}
+		if name = http.CanonicalHeaderKey(f.Name); len(b.names) < usualFields && len(name) <= usualName {
+			b.names[f.Name] = name
+		}
+	}
+	values := b.request.Header[name]
+	if values == nil && b.fields < usualFields {
+		values = b.values[b.fields : b.fields : b.fields+1]
+	}
+	b.request.Header[name] = append(values, f.Value)
+	b.fields++
+	return f.Name != "te" || (f.Value == "trailers" || f.Value == "") && len(values) == 0
+}
+
+// isForHTTP1 reports whether HTTP/2 forbids a header, whose name is in lower case.
+func isForHTTP1(name string) bool {
+	switch name {
+	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+		return true
+	}
+	return false
+}
+
+// complete fills in the rest of the request, and reports whether it has all that it must. CONNECT is not served.
+func (b *headerBlock) complete() bool {
+	r := &b.request
+	if r.Host == "" {
+		r.Host = r.Header.Get("Host")
+	}
+	return httpguts.ValidHeaderFieldName(r.Method) && r.Method != http.MethodConnect &&
+		(b.scheme == "https" || b.scheme == "http") && httpguts.ValidHostHeader(r.Host) &&
+		(strings.HasPrefix(r.RequestURI, "/") || r.RequestURI == "*") && !strings.Contains(r.RequestURI, "\t")
+}
+
+// statedLength returns the length that the request gives its body, or -1 if it gives none. It is not ok if no body could
+// have that length.
+func (b *headerBlock) statedLength() (length int64, ok bool) {
+	stated := b.request.Header["Content-Length"]
+	if stated == nil {
+		return -1, true
+	}
+	for _, other := range stated[1:] {
+		if other != stated[0] {
+			return -1, false
+		}
+	}
+	n, err := strconv.ParseUint(stated[0], 10, 63)
+	if err != nil {
+		return -1, false
+	}
+	return int64(n), true
+}

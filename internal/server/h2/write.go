@@ -1,0 +1,268 @@
+package h2
+
+import (
+	"bytes"
+	"container/list"
+	"net/http"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// Whoever has an answer puts its frames into the connection's buffer, and the writer sends that. An answer for which the
+// buffer or the client's windows have no room stays with its stream, whose Memory covers it.
+const (
+	// Answers that have waited, and large ones, fill the buffer up to bulkRoom.
+	bulkRoom = 48 << 10
+	// From readerRoom on, no frame is read.
+	readerRoom = 96 << 10
+	// Answers of up to smallAnswer bytes may pass the others, and fill the buffer up to smallRoom. That is more than
+	// readerRoom, so a refusal by the reader never waits for the buffer.
+	smallRoom   = 128 << 10
+	smallAnswer = 1 << 10
+)
+
+// output is what a connection has to send. The connection's lock guards it.
+type output struct {
+	out     buffer
+	frames  *http2.Framer // writes to out
+	filled  sync.Cond     // the writer has work
+	emptied sync.Cond     // it has taken out
+
+	window        int64     // the client's, for the connection
+	streamsWindow int64     // what its settings give each stream
+	waiting       list.List // the streams that can send once out and window have room
+
+	encoder *hpack.Encoder
+	encoded *bytes.Buffer    // the block of headers that is being made
+	known   map[*Head][]byte // blocks that are valid until the encoder's table or the date changes
+}
+
+type buffer []byte
+
+func (b *buffer) Write(p []byte) (int, error) {
+	*b = append(*b, p...)
+	return len(p), nil
+}
+
+// Head is the status and the headers that many answers share. Make each once.
+type Head struct {
+	status  int
+	header  http.Header
+	lengths [][]byte // each encodes a header up to its value
+}
+
+// NewHead returns a Head, to which each answer adds its body's length under the given names.
+func NewHead(status int, header http.Header, lengths ...string) *Head {
+	h := &Head{status: status, header: header}
+	for _, name := range lengths {
+		// Lengths are kept out of the table of headers, from which they would push those that do repeat.
+		var field bytes.Buffer
+		_ = hpack.NewEncoder(&field).WriteField(hpack.HeaderField{Name: strings.ToLower(name), Sensitive: true})
+		h.lengths = append(h.lengths, field.Bytes()[:field.Len()-1])
+	}
+	return h
+}
+
+// Answer ends a request. It may be called on any goroutine and under any lock, and never waits for the client.
+func (s *Stream) Answer(head *Head, body string) {
+	c := s.conn
+	c.mu.Lock()
+	defer c.unlock()
+	first := !s.workEnded
+	if s.endWork(); first && !s.closed.Load() {
+		s.head, s.writeBy = head, c.after(c.config.WriteTimeout)
+		s.send(body, true)
+	}
+}
+
+// send begins to send a part of the answer's body, after the part before it has gone.
+func (s *Stream) send(part string, last bool) {
+	c := s.conn
+	s.unsent, s.last = part, last
+	if len(part) <= smallAnswer && len(c.out) < smallRoom || len(c.out) < bulkRoom {
+		s.sendFrame()
+	}
+	if s.queue(); s.queued != nil {
+		c.sendQueued()
+	}
+}
+
+func (s *Stream) window() int64 { return s.conn.streamsWindow + s.credit }
+
+// queue has the stream wait for its turn, if it has something to send and its own window allows that.
+func (s *Stream) queue() {
+	if s.queued == nil && (s.head != nil || s.unsent != "" && s.window() > 0) {
+		s.queued = s.conn.waiting.PushBack(s)
+		if s.unsent == "" || s.headOnly { // it needs no window, so it must not stand behind those that do
+			s.conn.waiting.MoveToFront(s.queued)
+		}
+	}
+}
+
+func (s *Stream) unqueue() {
+	if s.queued != nil {
+		s.conn.waiting.Remove(s.queued)
+		s.queued = nil
+	}
+}
+
+// sendQueued gives the waiting streams a frame each in turn, while there is room.
+func (c *Conn) sendQueued() {
+	for c.waiting.Len() > 0 && len(c.out) < bulkRoom {
+		s := c.waiting.Front().Value.(*Stream)
+		if c.window <= 0 && s.unsent != "" && !s.headOnly {
+			return
+		}
+		s.unqueue()
+		s.sendFrame()
+		s.queue()
+	}
+}
+
+// sendFrame sends the head if that is due, and as much of the body as one frame and the windows allow.
+func (s *Stream) sendFrame() {
+	c := s.conn
+	if s.head != nil {
+		c.encodeHead(s.head, len(s.unsent))
+		if s.head = nil; s.headOnly || s.unsent == "" {
+			s.unsent = ""
+			s.sendHeaders(true)
+			return
+		}
+		s.sendHeaders(false)
+	}
+	n := max(min(int64(len(s.unsent)), frameBytes, c.window, s.window()), 0)
+	if n == 0 && s.unsent != "" {
+		return
+	}
+	end := s.last && int(n) == len(s.unsent)
+	_ = c.frames.WriteData(s.id, end, []byte(s.unsent[:n]))
+	c.window, s.credit, s.unsent = c.window-n, s.credit-n, s.unsent[n:]
+	if n >= smallAnswer || s.unsent == "" { // a client that opens its window by single bytes earns nothing
+		c.noteUsefulFrame()
+	}
+	if s.unsent == "" {
+		s.notify()
+	}
+	if end {
+		s.endAnswer()
+	}
+}
+
+func (c *Conn) encodeHead(h *Head, length int) {
+	if block, ok := c.known[h]; ok {
+		c.encoded.Write(block)
+	} else if c.encodeAnswer(h.status, h.header) {
+		c.known[h] = bytes.Clone(c.encoded.Bytes())
+	}
+	var room [20]byte
+	digits := strconv.AppendInt(room[:0], int64(length), 10)
+	for _, name := range h.lengths {
+		c.encoded.Write(name)
+		c.encoded.WriteByte(byte(len(digits)))
+		c.encoded.Write(digits)
+	}
+}
+
+// encodeAnswer reports whether it found all fields in the table, so that the same bytes can be sent again.
+func (c *Conn) encodeAnswer(status int, header http.Header) (repeatable bool) {
+	repeatable = c.encodeStatus(status)
+	for name, values := range header {
+		repeatable = c.encodeValues(name, values) && repeatable
+	}
+	return c.encodeField("date", c.date) && repeatable
+}
+
+func (c *Conn) encodeStatus(status int) bool { return c.encodeField(":status", strconv.Itoa(status)) }
+
+// encodeValues leaves out what HTTP/2 cannot carry, as net/http does.
+func (c *Conn) encodeValues(name string, values []string) (repeatable bool) {
+	name, repeatable = strings.ToLower(name), true
+	for _, value := range values {
+		if httpguts.ValidHeaderFieldName(name) && !isForHTTP1(name) && httpguts.ValidHeaderFieldValue(value) {
+			repeatable = c.encodeField(name, value) && repeatable
+		}
+	}
+	return repeatable
+}
+
+// encodeField reports whether the field took one byte. Only a reference to the table does, and it changes nothing there.
+func (c *Conn) encodeField(name, value string) (repeatable bool) {
+	before := c.encoded.Len()
+	_ = c.encoder.WriteField(hpack.HeaderField{Name: name, Value: value})
+	if repeatable = c.encoded.Len() == before+1; !repeatable {
+		clear(c.known)
+	}
+	return repeatable
+}
+
+// sendHeaders sends the fields that have just been encoded.
+func (s *Stream) sendHeaders(end bool) {
+	c := s.conn
+	part := c.encoded.Next(frameBytes)
+	_ = c.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: part, EndStream: end, EndHeaders: c.encoded.Len() == 0})
+	for c.encoded.Len() > 0 {
+		part = c.encoded.Next(frameBytes)
+		_ = c.frames.WriteContinuation(s.id, c.encoded.Len() == 0, part)
+	}
+	c.encoded.Reset()
+	if end {
+		s.endAnswer()
+	}
+}
+
+func (c *Conn) hasWork() bool {
+	return c.ending || len(c.out) >= bulkRoom || len(c.out) > 0 && !c.reading
+}
+
+func (c *Conn) wakeWriter() {
+	if c.hasWork() {
+		c.filled.Signal()
+	}
+}
+
+// fullWrite is a write large enough that the next need not keep a gap.
+const fullWrite = 4 << 10
+
+// write sends the buffer whenever it holds something, until the connection ends.
+func (c *Conn) write() {
+	var batch buffer
+	var next time.Time
+	for last := false; !last; {
+		c.mu.Lock()
+		for !c.hasWork() {
+			c.filled.Wait()
+		}
+		if len(c.out) < fullWrite { // whoever brought the first answer is likely to have more
+			c.mu.Unlock()
+			time.Sleep(time.Until(next))
+			runtime.Gosched()
+			c.mu.Lock()
+		}
+		batch, c.out, last = c.out, batch[:0], c.ending
+		c.sendQueued()
+		c.emptied.Broadcast()
+		c.unlock()
+
+		now := time.Now()
+		if gap := c.config.Gap(); len(batch) < fullWrite { // after a quiet spell, two may go at once
+			next = now.Add(max(next.Sub(now), -gap) + gap)
+		}
+		c.socket.SetWriteDeadline(now.Add(c.config.WriteTimeout))
+		if _, err := c.socket.Write(batch); err != nil {
+			c.abort()
+			return
+		}
+	}
+	c.socket.SetReadDeadline(time.Now().Add(lingerTime))
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite() // the reader ends either way
+	}
+}

@@ -1,0 +1,306 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/edge"
+	"github.com/verdict-project/verdict/internal/server/h2"
+)
+
+// In HTTP/2, a PUT or GET of a slot has no goroutine. The connection's reader checks it with the functions of slots.go, and
+// takes all that arrived together to the node as one burst. Whichever goroutine learns the result then answers it.
+// Every other request gets a goroutine, and the same handlers as in HTTP/1.
+
+// multiplexer is a node's [h2.Handler] for one connection. Only the connection's reader uses it.
+type multiplexer struct {
+	*front
+	conn *edge.Conn
+
+	// These last until the reader pauses.
+	burst   *gateBurst // nil until a request needs it
+	arrived time.Time  // when the requests of the burst reached the machine
+	latest  *origin    // so that a credential is checked once for all of them
+}
+
+// Pause implements h2.Handler.
+func (m *multiplexer) Pause() {
+	burst := m.burst
+	m.burst, m.arrived, m.latest = nil, time.Time{}, nil
+	if burst != nil {
+		burst.End()
+	}
+}
+
+func (m *multiplexer) arrival() time.Time {
+	if m.arrived.IsZero() {
+		m.arrived = m.conn.Arrival(2)
+	}
+	return m.arrived
+}
+
+// Open implements h2.Handler.
+func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
+	if s.Others() == 0 {
+		m.conn.Settle()
+	}
+	if from := credentialsOf(m.conn, r); m.latest == nil || m.latest.caller != from {
+		m.latest = new(m.originOf(m.conn, from))
+	}
+	who := m.latest
+	if who.identity != nil {
+		if m.gate.tenants.pace(m.conn, 1); !m.conn.AwaitPause() {
+			m.shed(s, r)
+			return
+		}
+	}
+	p := m.screen(r, who.identity)
+	name, query, isSlot := cutSlotTarget(r.RequestURI)
+	if !isSlot || !isSlotMethod(r.Method) {
+		m.openOrdinary(s, r, who, p)
+		return
+	}
+
+	call := &slotCall{on: m, stream: s, from: who}
+	call.memory.Open(m.conn, who.identity)
+	if !call.memory.Grow(slotBytes + max(s.HeaderBytes()-smallBytes, 0)) {
+		m.shed(s, r)
+		return
+	}
+	s.Charge(&call.memory)
+	if p == nil {
+		p = m.admit(r, slotsPath)
+	}
+	if p == nil {
+		p = m.deny(identified, who, "")
+	}
+	if p != nil {
+		call.Answer(node.Result{}, p)
+		return
+	}
+	call.begin(r, name, query)
+}
+
+// fewRequests is how many a connection may have open, if a probe is to pass without any memory.
+const fewRequests = 16
+
+func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *origin, p *Problem) {
+	x := &exchange{conn: m.conn, origin: *who, arrived: m.arrival(), unread: m.conn.Unread()}
+	if !x.reserve(r) && (!isProbe(r.RequestURI) || s.Others() >= fewRequests) {
+		m.shed(s, r)
+		return
+	}
+	s.Charge(&x.memory)
+	serveOnGoroutine(s, m.conn, m.log, func(w http.ResponseWriter, r *http.Request) { m.serve(x, w, r, p) })
+}
+
+func serveOnGoroutine(s *h2.Stream, c *edge.Conn, log *slog.Logger, handler http.HandlerFunc) {
+	go s.Prepare(context.Background(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer edge.ContainPanic(log, c)
+		growStack(0)
+		handler(w, r)
+	}))()
+}
+
+// growStack gives the calling goroutine the stack that a request needs, while there is little on it. It would otherwise be
+// doubled and copied several times on the way to a replica.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [6 << 10]byte
+	return frame[i]
+}
+
+// slotCall is a request about a slot that is answered by callback.
+type slotCall struct {
+	slotRequest
+	on     *multiplexer
+	stream *h2.Stream
+	from   *origin
+	memory edge.Reservation
+	wait   *slotWait // nil unless it is a read that waits
+}
+
+func (c *slotCall) begin(r *http.Request, name, query string) {
+	deadline, p := statedDeadline(r)
+	if p != nil {
+		c.Answer(node.Result{}, p)
+		return
+	}
+	c.Deadline = deadline
+	switch p := c.readHead(r, name, query); {
+	case p != nil:
+		c.reject(p)
+	case c.Propose:
+		c.stream.Collect(topology.MaxValue, c)
+	default:
+		c.Body("", nil)
+	}
+}
+
+// Body implements h2.Receiver.
+func (c *slotCall) Body(body string, err error) {
+	switch {
+	case err != nil: // perhaps not on the reader's goroutine
+		c.reject(bodyProblem(err, errValueTooLarge))
+	case !c.memory.Grow(bodyCopies*len(body) - smallBytes):
+		c.reject(errOverloaded)
+	default:
+		if p := c.takeBody(body); p != nil {
+			c.reject(p)
+		} else {
+			c.submit()
+		}
+	}
+}
+
+func (c *slotCall) reject(p *Problem) {
+	c.Answer(node.Result{}, SlotHandler{Rejected: c.on.gate.reject}.reject(c.Request, p))
+}
+
+func (c *slotCall) submit() {
+	m := c.on
+	if m.burst == nil {
+		m.burst = m.gate.beginBurst()
+	}
+	if c.Arrived = m.arrival(); c.Wait > 0 {
+		c.beginWait()
+		return
+	}
+	c.Unread = m.conn.Unread()
+	m.burst.Submit(c.from.caller, c.Request, c)
+}
+
+// Gone implements Answerer.
+func (c *slotCall) Gone() bool { return c.stream.Gone() }
+
+// Answer implements Answerer.
+func (c *slotCall) Answer(result node.Result, p *Problem) {
+	if c.wait != nil {
+		c.endWait()
+	}
+	status, p := c.statusOf(result, p)
+	head, body := c.on.values[status], result.Value
+	if p != nil {
+		head, body = c.on.headOf(p.Kind), p.body
+	}
+	if status != http.StatusCreated && !c.memory.Grow(len(body)-smallBytes) { // a winner's value was reserved with the request
+		head, body = c.on.overloaded, errOverloaded.body
+	}
+	c.stream.Answer(head, body)
+}
+
+// slotWait ends a read that waits, if its caller's deadline passes or its credential lapses.
+type slotWait struct {
+	reserved int
+
+	mu    sync.Mutex
+	timer *time.Timer
+	ended bool
+}
+
+func (c *slotCall) beginWait() {
+	w := &slotWait{reserved: c.memory.Bytes() + waitBytes}
+	if !c.memory.Grow(waitBytes) || !c.memory.BeginWait(w.reserved) {
+		c.on.gate.metrics.of(&c.Request).observe(node.Overloaded, 0)
+		c.Answer(node.Result{}, errOverloaded)
+		return
+	}
+	c.wait = w
+	cancel := c.on.burst.Wait(c.from.caller, c.Request, c)
+	c.stream.OnGone(cancel)
+	c.watchWait(cancel)
+}
+
+func (c *slotCall) watchWait(cancel func()) {
+	next, last := edge.RecheckPeriod, false
+	if left := time.Until(c.Deadline); !c.Deadline.IsZero() && left < next {
+		next, last = left, true
+	}
+	w := c.wait
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ended {
+		return
+	}
+	w.timer = time.AfterFunc(next, func() {
+		if last || !c.on.isValid(c.from.caller) {
+			cancel()
+		} else {
+			c.watchWait(cancel)
+		}
+	})
+}
+
+func (c *slotCall) endWait() {
+	w := c.wait
+	c.memory.EndWait(w.reserved)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ended = true; w.timer != nil {
+		w.timer.Stop()
+	}
+}
+
+// heads has the headers of the answers that are given by callback, each set encoded once.
+type heads struct {
+	common         http.Header // of all answers
+	values         map[int]*h2.Head
+	overloaded     *h2.Head
+	grpcOverloaded *h2.Head
+	problems       sync.Map // by the name of their Kind
+}
+
+func newHeads(common http.Header) *heads {
+	h := &heads{common: common, values: map[int]*h2.Head{}}
+	for _, status := range []int{http.StatusOK, http.StatusCreated, http.StatusPreconditionFailed} {
+		header := maps.Clone(common)
+		describeValue(header, status)
+		h.values[status] = h2.NewHead(status, header, valueLengths...)
+	}
+	h.overloaded = h.newProblemHead(Overloaded)
+	header := maps.Clone(common)
+	header.Set("Content-Type", "application/grpc")
+	header.Set("Grpc-Status", strconv.Itoa(int(connect.CodeOf(grpcError(errOverloaded)))))
+	header.Set("Grpc-Message", errOverloaded.Detail)
+	h.grpcOverloaded = h2.NewHead(http.StatusOK, header)
+	return h
+}
+
+func (h *heads) newProblemHead(k Kind) *h2.Head {
+	header := maps.Clone(h.common)
+	k.describe(header)
+	return h2.NewHead(k.Status, header, "Content-Length")
+}
+
+func (h *heads) headOf(k Kind) *h2.Head {
+	if k == Overloaded {
+		return h.overloaded
+	}
+	head, known := h.problems.Load(k.Name)
+	if !known {
+		head, _ = h.problems.LoadOrStore(k.Name, h.newProblemHead(k))
+	}
+	return head.(*h2.Head)
+}
+
+// shed refuses a request for which there is no memory, in its own protocol.
+func (h *heads) shed(s *h2.Stream, r *http.Request) {
+	if isGRPC(r) {
+		s.Answer(h.grpcOverloaded, "")
+	} else {
+		s.Answer(h.overloaded, errOverloaded.body)
+	}
+}
+
+// Oversized implements h2.Handler.
+func (h *heads) Oversized(s *h2.Stream) { s.Answer(h.headOf(errUnparsable.Kind), errUnparsable.body) }
