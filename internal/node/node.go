@@ -102,7 +102,6 @@ func Start(cfg Config) (*Node, error) {
 	n.tasks.Go(func() { n.maps.Run(n.mesh.Ctx, n.members.TryEnd) })
 	n.tasks.Go(func() { n.replicas.AnnounceAbstention(n.mesh.Ctx) })
 	n.tasks.Go(func() { n.replicas.Run(n.mesh.Ctx) })
-	n.replicas.AwaitFilter()
 	return n, nil
 }
 

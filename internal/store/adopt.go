@@ -26,20 +26,20 @@ import (
 
 // inventory is the files and directories that the store rests on, all of them flushed.
 type inventory struct {
-	// Guarded by store.writing.
+	// Guarded by the turn of checkpoints.
 	tables map[string]evidence.FileID // by path
 	others []evidence.FileID
 
-	outdated atomic.Bool // the stored inventory must be written again
+	unrecorded atomic.Pointer[[]byte] // what the next commit is to store
 }
 
 // flushesAtOnce is how many files are synced in parallel, so that the kernel can merge their requests to the
 // device.
 const flushesAtOnce = 64
 
-// flushedElsewhere matches the files that are synced or replaced in other ways before Open returns. The live
-// tables are listed by Pebble, beginWAL syncs the logs, no vote rests on a list of blocks, and the rest are written anew.
-var flushedElsewhere = regexp.MustCompile(`\.(sst|log|blocks)$|^(MANIFEST-|OPTIONS-|SEAL-|marker\.manifest\.|LOCK$)`)
+// flushedElsewhere matches the files that are synced or replaced in other ways before Open returns. The live tables
+// have a list of their own, beginWAL syncs the logs, no vote rests on the change log, and the rest are written anew.
+var flushedElsewhere = regexp.MustCompile(`\.(sst|log|changes)$|^(MANIFEST|SEAL-)|` + format4File.String())
 
 // flushFoundFiles syncs the database's files, and the directories on the path to them. A database that Open has
 // just built is synced already, so only those directories are left.
@@ -73,10 +73,10 @@ func (s *Store) flushFoundFiles(built bool) error {
 	for _, path := range others {
 		inv.others = append(inv.others, take(path, built, s.flushFound))
 	}
-	for _, path := range failstop.AncestorDirs(slices.Concat(tables, others)) {
-		inv.others = append(inv.others, take(path, path == s.path, s.dir.flushAncestor)) // Pebble has flushed its own
+	for _, path := range failstop.AncestorDirs(slices.Concat(tables, others, []string{s.dir.fs.PathJoin(s.path, manifestName)})) {
+		inv.others = append(inv.others, take(path, path == s.path, s.dir.flushAncestor)) // the first checkpoint flushes that one
 	}
-	inv.outdated.Store(true)
+	s.takeInventory()
 	return errors.Join(flushes.Wait(), s.fuse.Err())
 }
 
@@ -89,8 +89,7 @@ func (s *Store) lastingFiles() (tables, others []string, err error) {
 	for _, name := range slices.DeleteFunc(names, flushedElsewhere.MatchString) {
 		others = append(others, s.dir.fs.PathJoin(s.path, name))
 	}
-	tables, err = s.tables()
-	return tables, others, err
+	return s.tables.Files(), others, nil
 }
 
 // flushFound leaves a note of each file whose sync fails, since only writing it again can make it durable.
@@ -122,24 +121,19 @@ func (d *directory) flushAncestor(path string) error {
 
 func (s *Store) loadInventory() (map[evidence.FileID]bool, error) {
 	known := map[evidence.FileID]bool{}
-	return known, s.get(inventoryKey, func(b []byte) error {
-		r := wire.NewReader(b)
-		for r.Len() > 0 {
-			known[evidence.FileID(r.Word())] = true
-		}
-		return r.Finish()
-	})
+	r := wire.NewReader(s.value(inventoryKey))
+	for r.Len() > 0 {
+		known[evidence.FileID(r.Word())] = true
+	}
+	return known, r.Finish()
 }
 
-// stageInventory stores the inventory if the tables have changed. A table that Open did not find was written by
-// Pebble since, and is synced: Pebble lists no table before it has synced it.
-func (st *stager) stageInventory() {
-	s, inv := st.store, &st.store.inventory
-	if !inv.outdated.Swap(false) {
-		return
-	}
-	paths, _ := s.tables() // an inventory that lacks tables is safe
-	tables, b := make(map[string]evidence.FileID, len(paths)), st.value[:0]
+// takeInventory has the next commit store the inventory. A table that Open did not find was written since, and no
+// table is listed before it is synced.
+func (s *Store) takeInventory() {
+	inv, paths := &s.inventory, s.tables.Files()
+	tables := make(map[string]evidence.FileID, len(paths))
+	var b []byte
 	for _, path := range paths {
 		id, seen := inv.tables[path]
 		if !seen {
@@ -151,5 +145,5 @@ func (st *stager) stageInventory() {
 		b = wire.AppendWord(b, uint64(id))
 	}
 	inv.tables = tables
-	set(st.batch, inventoryKey, b)
+	inv.unrecorded.Store(&b)
 }

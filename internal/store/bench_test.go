@@ -118,7 +118,7 @@ func BenchmarkFullStore(b *testing.B) {
 	b.Run("Scrub", func(b *testing.B) { must(b, s.Scrub(b.Context(), 0)) })
 	b.Run("Salvage", func(b *testing.B) {
 		must(b, s.Close())
-		manifests, _ := filepath.Glob(filepath.Join(s.opts.Dir, "*", "MANIFEST-*"))
+		manifests, _ := filepath.Glob(filepath.Join(s.opts.Dir, "*", "MANIFEST"))
 		must(b, os.Remove(slices.Max(manifests)))
 		s.open()
 		b.ResetTimer()

@@ -2,293 +2,419 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
-// A group's change log has an entry for each write. Pebble's cost depends on the number of keys more than on their
-// size, so entries are stored in chunks of many. The tail, which is the entries that are not yet in a chunk, is
-// kept in memory and made durable by the journal, at the end of this file.
+// A group's change log names the slot of each write. Its newest part is the group's recent entries, which cost a commit
+// nothing more. Each checkpoint stores those of all groups in one file, and deletes the oldest files.
+//
+// The log only saves time: a reader whose place is not in it scans the group. So a file that is lost, damaged or
+// unreadable counts as deleted, and does not fail the store.
 
-// point is a moment in a group's history. Its digest says which records the
-// group held; its seq, the number of writes until then, only says where in the
-// change log to look for that digest.
+// point is a moment in a group's history. Its seq is the number of changes until then. Its mark is drawn at random by the
+// commit, so two histories that have parted differ in their marks at the same seq.
 type point struct {
-	seq    uint64
-	digest iblt.Digest
+	seq  uint64
+	mark uint32
 }
 
-func (p point) append(b []byte) []byte { return p.digest.Append(wire.AppendUint(b, p.seq)) }
+func (p point) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, p.seq), uint64(p.mark))
+}
 
-func readPoint(r *wire.Reader) point { return point{r.Uint(), iblt.ReadDigest(r)} }
+func readPoint(r *wire.Reader) point { return point{r.Uint(), r.Uint32()} }
 
-// change is an entry of a change log. The last one is never pruned, and is
-// where the group's digest and count are stored.
+// change is an entry of a change log.
 type change struct {
-	point        // after the write
-	count uint64 // records held after the write
-	slot  string
-	hash  iblt.Digest // of the record written
+	point   // after the write
+	slot    string
+	decided bool
+	hash    iblt.Digest // of the record written; zero unless the group's sums have taken it in
 }
 
-func (c *change) append(b []byte) []byte {
-	return c.hash.Append(wire.AppendString(wire.AppendUint(c.point.append(b), c.count), c.slot))
-}
-
-func readChange(r *wire.Reader) change {
-	return change{point: readPoint(r), count: r.Uint(), slot: r.Text(), hash: iblt.ReadDigest(r)}
-}
-
-// appendChanges decodes a chunk or a tail.
-func appendChanges(to []change, encoded []byte) ([]change, error) {
-	r := wire.NewReader(encoded)
-	for r.Len() > 0 {
-		to = append(to, readChange(&r))
+func (t *recent) change(i int) change {
+	e := &t.entries[i]
+	c := change{point: t.pointBefore(i + 1), decided: e.traits&decided != 0}
+	if e.traits&blank == 0 {
+		c.slot = t.slotOf(e)
 	}
-	return to, r.Finish()
-}
-
-// changeLog is the part of a group's change log that is kept in memory.
-type changeLog struct {
-	head    change
-	chunked uint64 // the seq at which the last chunk ends
-	// tail holds the changes after chunked. It is only appended to or replaced,
-	// so a copy of the changeLog stays true.
-	tail []byte
-}
-
-func (l *changeLog) add(c change) { l.head, l.tail = c, c.append(l.tail) }
-
-// loadChangeLog reads a group's last chunk.
-func (s *Store) loadChangeLog(group uint32) (l changeLog, err error) {
-	err = s.iterate(groupBounds(logSpace, group), func(it *pebble.Iterator) error {
-		if !it.Last() {
-			return nil
-		}
-		changes, err := appendChanges(nil, it.Value())
-		for _, c := range changes {
-			l.head, l.chunked = c, c.seq
-		}
-		return err
-	})
-	return l, err
-}
-
-// since returns the change at seq and those after it, about limit in all. It
-// returns none if that change is not in the log.
-func (l *changeLog) since(s *Store, group uint32, seq uint64, limit int) (changes []change, err error) {
-	if seq == 0 || seq > l.head.seq {
-		return nil, nil
+	if e.traits&summed != 0 {
+		c.hash = e.hash
 	}
-	if seq <= l.chunked {
-		if changes, err = l.chunksSince(s, group, seq, limit); err != nil || len(changes) == 0 {
-			return nil, err
+	return c
+}
+
+// blockChanges is how many changes are read at once.
+const blockChanges = 512
+
+// block returns the changes around the one that follows seq, and the point before the first of them. It returns none if
+// that change is not in the log.
+func (g *Group) block(seq uint64) (base point, changes []change) {
+	g.mu.Lock()
+	t := g.young
+	if seq < t.base.seq {
+		t = g.older
+	}
+	known, inMemory := seq >= g.floor && seq < g.head.seq, seq >= t.base.seq
+	if known && inMemory {
+		first := int(seq-t.base.seq) / sumStep * sumStep
+		base, changes = t.pointBefore(first), make([]change, min(sumStep, len(t.entries)-first))
+		for i := range changes {
+			changes[i] = t.change(first + i)
 		}
 	}
-	if len(changes) == 0 || changes[len(changes)-1].seq == l.chunked {
-		if changes, err = appendChanges(changes, l.tail); err != nil {
-			return nil, err
-		}
+	if g.mu.Unlock(); known && !inMemory {
+		return g.store.changes.read(g.id, seq)
 	}
-	first := changes[0].seq
-	if changes[len(changes)-1].seq != first+uint64(len(changes))-1 {
-		return nil, fmt.Errorf("%w: group %d lacks changes after %d", ErrDamaged, group, first)
-	}
-	if first > seq {
-		return nil, nil
-	}
-	return changes[seq-first:], nil
+	return base, changes
 }
 
-func (l *changeLog) chunksSince(s *Store, group uint32, seq uint64, limit int) (changes []change, err error) {
-	// Later chunks may not be synced, and repeat the tail.
-	bounds := &pebble.IterOptions{LowerBound: logKey(nil, group, seq), UpperBound: logKey(nil, group, l.chunked+1)}
-	err = s.iterate(bounds, func(it *pebble.Iterator) (err error) {
-		for ok := it.First(); ok; ok = it.Next() {
-			if changes, err = appendChanges(changes, it.Value()); err != nil || seqOf(it.Key())-seq+1 >= uint64(limit) {
-				break
+// since returns up to limit changes that follow a point, or false if that point is not in the log. The log then keeps
+// them for changeLife.
+func (g *Group) since(at point, limit int) (after []change, known bool) {
+	g.mu.Lock()
+	head := g.head
+	g.mu.Unlock()
+	if at.seq == 0 || at == head {
+		return nil, at.seq != 0
+	}
+	for len(after) < limit {
+		found, changes := g.block(at.seq)
+		if len(changes) == 0 {
+			break
+		}
+		if past := at.seq - found.seq; past > 0 {
+			found, changes = changes[past-1].point, changes[past:]
+		}
+		if found != at {
+			break
+		}
+		after = append(after, changes[:min(len(changes), limit-len(after))]...)
+		at = after[len(after)-1].point
+	}
+	return after, len(after) > 0
+}
+
+// backwards shows visit the changes up to a point, the last first, until it returns false or the log ends.
+func (g *Group) backwards(from point, visit func(change) bool) {
+	for seq := from.seq; seq > 0; {
+		base, changes := g.block(seq - 1)
+		if len(changes) == 0 {
+			return
+		}
+		for _, c := range slices.Backward(changes[:seq-base.seq]) {
+			if !visit(c) {
+				return
 			}
 		}
-		return err
-	})
-	return changes, err
-}
-
-// backwards shows visit the changes from the head back, until it returns false.
-func (l *changeLog) backwards(s *Store, group uint32, visit func(change) bool) (err error) {
-	var changes []change
-	visitAll := func(encoded []byte) bool {
-		changes, err = appendChanges(changes[:0], encoded)
-		for _, c := range slices.Backward(changes) {
-			if err != nil || !visit(c) {
-				return false
-			}
-		}
-		return true
+		seq = base.seq
 	}
-	if !visitAll(l.tail) {
-		return err
-	}
-	bounds := &pebble.IterOptions{LowerBound: logKey(nil, group, 0), UpperBound: logKey(nil, group, l.chunked+1)}
-	return s.iterate(bounds, func(it *pebble.Iterator) error {
-		for ok := it.Last(); ok && visitAll(it.Value()); {
-			ok = it.Prev()
-		}
-		return err
-	})
 }
 
-// limits bounds a change log and the pages that are made from it.
-type limits struct {
-	logChanges   uint64 // kept even in a small group, and between stored sketches
-	chunkChanges uint64
-	// journalEntries is also how many commits go to Pebble at once. On one core, requests wait while they do.
-	journalEntries uint32
-	// A page ends once it reaches either of these.
-	pageEntries, pageBytes int
-	// searchChanges and siftRecords bound how many log entries and records one page may read without sending them,
-	// so that making a page takes a millisecond or two.
-	searchChanges uint64
-	siftRecords   int
-}
-
-var defaultLimits = limits{
-	logChanges: 1024, chunkChanges: 32, journalEntries: 24,
-	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048,
-}
-
-// A change log's length is proportional to its group's size. A replica whose cursor has been pruned from the log
+// The log's length is proportional to the store's size. A replica whose cursor is no longer in the log
 // must scan the whole group, but by then it has missed so many writes that the scan reads only recordsPerChange
-// records for each of them. Beyond longLog entries the log grows more slowly, to limit the disk space that it adds
-// to each record.
+// records for each of them. Beyond longLog changes a group the log grows more slowly, to limit the disk space that it
+// adds to each record.
 const (
 	recordsPerChange     = 4
 	longLog              = 8192
 	recordsPerLongChange = 12
 )
 
-// pruneBefore returns the seq below which to prune a log that was last pruned below pruned, or 0 for not yet. Each
-// pruning leaves a range tombstone in Pebble, so it waits until the log is half as long again as it need be.
-func (l *limits) pruneBefore(head change, pruned uint64) uint64 {
-	keep := max(l.logChanges, min(head.count/recordsPerChange, longLog), head.count/recordsPerLongChange)
-	if head.seq-pruned < keep+keep/2 {
-		return 0
+// retention says which files of the log to keep.
+type retention struct {
+	least uint64 // changes
+	// A file is also kept for life after it was last written or read, so that a scan which takes longer than the log
+	// lasts can end. But none is kept that is more changes behind than most, since a new scan then costs no more.
+	life time.Duration
+	most uint64
+	// perFile is the fewest changes that a file counts for, so that restarts do not pile up small ones.
+	perFile uint64
+}
+
+func (l *limits) retention(groups []*frozenGroup) retention {
+	r := retention{life: l.changeLife, perFile: l.logChanges / 4}
+	for _, g := range groups {
+		r.least += max(l.logChanges, min(g.count/recordsPerChange, longLog), g.count/recordsPerLongChange)
+		r.most += 2 * g.count // a vote and a decision
 	}
-	return head.seq - keep
+	return r
 }
 
-// readers remembers how far back in a log the copies in progress are. A scan whose starting point is pruned must begin
-// again, so without this, one that takes longer than the log lasts would never end.
-type readers struct {
-	began        time.Time // when the present period did
-	now, earlier uint64    // the least seq that a page began at, in this period and the one before. 0 if none did
+// changeFiles is the part of the log that is on the disk.
+type changeFiles struct {
+	store *Store
+	mu    sync.Mutex
+	files []*changeFile // the oldest first; replaced, and never changed
 }
 
-// readerPeriod is how long, at least, a copy may pause between pages and keep its place.
-const readerPeriod = 30 * time.Second
+const changesSuffix = ".changes"
 
-func (r *readers) note(seq uint64, now time.Time) {
-	r.age(now)
-	r.now = min(cmp.Or(r.now, seq), seq)
+// changeFile is blocks of changes, and then an index of them. The manifest has the index's checksum, and the index
+// those of the blocks.
+type changeFile struct {
+	name    string
+	changes uint64
+	written time.Time
+	index   extent
+
+	blocks atomic.Pointer[[]changeBlock] // the index, once it has been read
+	read   atomic.Pointer[time.Time]     // when a block last was
+	warned atomic.Bool
 }
 
-func (r *readers) age(now time.Time) {
-	switch since := now.Sub(r.began); {
-	case since >= 2*readerPeriod:
-		*r = readers{began: now}
-	case since >= readerPeriod:
-		*r = readers{began: now, earlier: r.now}
+// extent is a part of a file.
+type extent struct{ offset, length, checksum uint64 }
+
+func (e extent) append(b []byte) []byte {
+	return wire.AppendWord(wire.AppendUint(wire.AppendUint(b, e.offset), e.length), e.checksum)
+}
+
+func readExtent(r *wire.Reader) extent { return extent{r.Uint(), r.Uint(), r.Word()} }
+
+// changeBlock holds a group's changes after base, up to last.
+type changeBlock struct {
+	group uint32
+	base  point
+	last  uint64
+	extent
+}
+
+func (f *changeFile) append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendString(b, f.name), f.changes)
+	return f.index.append(wire.AppendUint(b, uint64(f.written.UnixMilli())))
+}
+
+func readChangeFile(r *wire.Reader) *changeFile {
+	return &changeFile{name: r.Text(), changes: r.Uint(), written: time.UnixMilli(int64(r.Uint())), index: readExtent(r)}
+}
+
+func (l *changeFiles) list() []*changeFile {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.files
+}
+
+func (l *changeFiles) pathOf(name string) string { return l.store.fuse.PathJoin(l.store.path, name) }
+
+// keptWith returns the files that are to be kept once a new one has been added.
+func (l *changeFiles) keptWith(added *changeFile, r retention) []*changeFile {
+	files := slices.Clone(l.list())
+	if added.changes > 0 {
+		files = append(files, added)
 	}
-}
-
-// spare lowers a seq below which to prune to what the readers need. It gives up on one that is more changes behind than
-// the group has records, since a new scan then costs no more. That bounds the log.
-func (r *readers) spare(seq uint64, head change, now time.Time) uint64 {
-	r.age(now)
-	for _, needed := range [...]uint64{r.now, r.earlier} {
-		if needed != 0 && head.seq-needed <= head.count {
-			seq = min(seq, needed)
+	oldest, later := len(files), uint64(0)
+	for i, file := range slices.Backward(files) {
+		used := *cmp.Or(file.read.Load(), &file.written)
+		if later < r.least || later <= r.most && time.Since(used) < r.life {
+			oldest = i
 		}
+		later += max(file.changes, r.perFile)
 	}
-	return seq
+	return files[oldest:]
 }
 
-// journal makes the tails of all change logs durable with one key for each commit, however many groups the commit
-// touches. When it is full, one commit stores every tail as a chunk, and its keys are used again from the first.
-// So every change is in a chunk or in the journal.
-type journal struct {
-	written uint32   // entries, since it was last emptied
-	groups  []*Group // those with changes in them
+// replace follows the manifest that names the files, and deletes the others.
+func (l *changeFiles) replace(files []*changeFile) {
+	l.mu.Lock()
+	was := l.files
+	l.files = files
+	l.mu.Unlock()
+	for _, file := range was {
+		if len(files) > 0 && file == files[0] {
+			break
+		}
+		_ = l.store.fuse.Remove(l.pathOf(file.name)) // the next Open tries again
+	}
 }
 
-// journalTails writes an entry with what this commit added to the tails of groups.
-func (st *stager) journalTails(updates []Update) {
-	j, entry := &st.store.journal, st.value[:0]
-	for _, u := range updates {
-		g := u.Group
-		if added := g.staged.log.tail[g.journaled:]; len(added) > 0 {
-			if g.journaled == 0 {
-				j.groups = append(j.groups, g)
+// isStray reports whether a name is that of a file of changes which is not part of the log.
+func (l *changeFiles) isStray(name string) bool {
+	return strings.HasSuffix(name, changesSuffix) && !slices.ContainsFunc(l.list(), func(f *changeFile) bool { return f.name == name })
+}
+
+// read is Group.block for the changes on the disk.
+func (l *changeFiles) read(group uint32, seq uint64) (point, []change) {
+	for _, file := range slices.Backward(l.list()) {
+		blocks, err := l.blocksOf(file)
+		i, _ := slices.BinarySearchFunc(blocks, seq, func(b changeBlock, seq uint64) int {
+			return cmp.Or(cmp.Compare(b.group, group), cmp.Compare(b.last, seq+1))
+		})
+		if i < len(blocks) && blocks[i].group == group && blocks[i].base.seq <= seq {
+			file.read.Store(new(time.Now()))
+			var changes []change
+			if changes, err = l.readBlock(file, blocks[i]); err == nil {
+				return blocks[i].base, changes
 			}
-			entry = append(wire.AppendUint(wire.AppendUint(entry, uint64(g.id)), uint64(len(added))), added...)
-			g.journaled += len(added)
 		}
-	}
-	if st.value = entry; len(entry) > 0 {
-		set(st.batch, journalKey(j.written), entry)
-		j.written++
-	}
-}
-
-// emptyJournal stands in for journalTails, and stores every tail as a chunk.
-func (st *stager) emptyJournal(updates []Update) {
-	j := &st.store.journal
-	for _, u := range updates {
-		st.chunk(u.Group)
-	}
-	for _, g := range j.groups {
-		st.chunk(g)
-	}
-	*j = journal{groups: j.groups[:0]}
-}
-
-// readJournal returns each group's changes in the journal, in order.
-func (s *Store) readJournal() (changes map[uint32][]change, err error) {
-	changes = map[uint32][]change{}
-	err = s.iterate(spaceBounds(journalSpace), func(it *pebble.Iterator) (err error) {
-		for ok := it.First(); ok; ok = it.Next() {
-			r := wire.NewReader(it.Value())
-			for r.Len() > 0 && err == nil {
-				id := r.Uint32()
-				changes[id], err = appendChanges(changes[id], []byte(r.Text()))
+		if err != nil {
+			if slices.Contains(l.list(), file) && !file.warned.Swap(true) {
+				l.store.dir.log.Warn("cannot read a part of the change log, so a replica that needs it scans its group", "file", l.pathOf(file.name), "error", err)
 			}
-			if err = cmp.Or(err, r.Finish()); err != nil {
-				break
-			}
+			break
 		}
-		return err
-	})
-	for _, group := range changes {
-		slices.SortFunc(group, func(a, b change) int { return cmp.Compare(a.seq, b.seq) })
 	}
-	return changes, err
+	return point{}, nil
 }
 
-// recoverTail adds the journal's changes that are not in a chunk.
-func (l *changeLog) recoverTail(journaled []change) error {
-	for _, c := range journaled {
-		if c.seq > l.head.seq+1 {
-			return fmt.Errorf("%w: the journal lacks change %d", ErrDamaged, l.head.seq+1)
+func (l *changeFiles) readExtent(from *changeFile, e extent) (wire.Reader, error) {
+	file, err := l.store.dir.fs.Open(l.pathOf(from.name))
+	if err != nil {
+		return wire.Reader{}, err
+	}
+	defer file.Close()
+	b := make([]byte, e.length)
+	if n, err := file.ReadAt(b, int64(e.offset)); n < len(b) || xxhash.Sum64(b) != e.checksum {
+		return wire.Reader{}, cmp.Or(err, errors.New("it fails its checksum"))
+	}
+	return wire.NewSharingReader(b, textOf(b)), nil
+}
+
+func (l *changeFiles) blocksOf(file *changeFile) ([]changeBlock, error) {
+	if blocks := file.blocks.Load(); blocks != nil {
+		return *blocks, nil
+	}
+	r, err := l.readExtent(file, file.index)
+	var blocks []changeBlock
+	for r.Len() > 0 {
+		blocks = append(blocks, changeBlock{r.Uint32(), readPoint(&r), r.Uint(), readExtent(&r)})
+	}
+	if err = cmp.Or(err, r.Finish()); err != nil {
+		return nil, err
+	}
+	file.blocks.Store(&blocks)
+	return blocks, nil
+}
+
+// A stored change begins with these bits, which say what follows.
+const (
+	storedDecided = 1 << iota
+	storedMark    // its mark, which is not that of the change before
+	storedBack    // how many changes ago the block named its slot; without this bit, the slot
+	storedHash
+	storedBits = storedHash<<1 - 1
+)
+
+// appendChange appends entry i to a block that begins with entry first.
+func (t *recent) appendChange(b []byte, first, i int) []byte {
+	e, at := &t.entries[i], len(b)
+	if b = append(b, 0); e.traits&decided != 0 {
+		b[at] |= storedDecided
+	}
+	if e.mark != t.pointBefore(i).mark {
+		b = wire.AppendUint(b, uint64(e.mark))
+		b[at] |= storedMark
+	}
+	switch {
+	case e.back > 0 && int(e.back) <= i-first:
+		b = wire.AppendUint(b, uint64(e.back))
+		b[at] |= storedBack
+	case e.traits&blank != 0:
+		b = wire.AppendString(b, "")
+	default:
+		b = wire.AppendString(b, t.slotOf(e))
+	}
+	if e.traits&summed != 0 {
+		b = e.hash.Append(b)
+		b[at] |= storedHash
+	}
+	return b
+}
+
+func (l *changeFiles) readBlock(file *changeFile, block changeBlock) ([]change, error) {
+	r, err := l.readExtent(file, block.extent)
+	changes, at := make([]change, block.last-block.base.seq), block.base
+	for i := range changes {
+		c, bits := &changes[i], r.UpTo(storedBits)
+		if at.seq++; bits&storedMark != 0 {
+			at.mark = r.Uint32()
 		}
-		if c.seq > l.head.seq {
-			l.add(c)
+		if c.point, c.decided = at, bits&storedDecided != 0; bits&storedBack != 0 {
+			c.slot = changes[i-int(r.UpTo(uint64(i)))].slot
+		} else {
+			c.slot = r.Text()
+		}
+		if bits&storedHash != 0 {
+			c.hash = iblt.ReadDigest(&r)
+		}
+	}
+	return changes, cmp.Or(err, r.Finish())
+}
+
+// changeWriter writes one checkpoint's file.
+type changeWriter struct {
+	log    *changeFiles
+	file   *changeFile
+	out    vfs.File // nil until there is something to write
+	offset uint64   // of buffer in the file
+	buffer []byte
+	index  []byte
+}
+
+// changeBufferBytes is about how much of the file is written at once.
+const changeBufferBytes = 256 << 10
+
+func (l *changeFiles) newWriter(at *position) *changeWriter {
+	name := fmt.Sprintf("%d-%016x%s", at.Flushes, at.token, changesSuffix)
+	return &changeWriter{log: l, file: &changeFile{name: name, written: time.Now()}}
+}
+
+// add must be given the groups in order.
+func (w *changeWriter) add(group uint32, t *recent) error {
+	w.file.changes += uint64(len(t.entries))
+	for first := 0; first < len(t.entries); first += blockChanges {
+		start, end := len(w.buffer), min(first+blockChanges, len(t.entries))
+		for i := first; i < end; i++ {
+			w.buffer = t.appendChange(w.buffer, first, i)
+		}
+		w.index = t.pointBefore(first).append(wire.AppendUint(w.index, uint64(group)))
+		w.index = w.extentFrom(start).append(wire.AppendUint(w.index, t.pointBefore(end).seq))
+		if len(w.buffer) >= changeBufferBytes {
+			if err := w.flush(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (w *changeWriter) extentFrom(start int) extent {
+	return extent{w.offset + uint64(start), uint64(len(w.buffer) - start), xxhash.Sum64(w.buffer[start:])}
+}
+
+func (w *changeWriter) flush() (err error) {
+	if w.out == nil {
+		if w.out, err = w.log.store.fuse.Create(w.log.pathOf(w.file.name), vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+	}
+	_, err = w.out.Write(w.buffer)
+	w.offset, w.buffer = w.offset+uint64(len(w.buffer)), w.buffer[:0]
+	return err
+}
+
+// finish syncs the file, if it has any changes.
+func (w *changeWriter) finish() error {
+	if w.file.changes == 0 {
+		return nil
+	}
+	start := len(w.buffer)
+	w.buffer = append(w.buffer, w.index...)
+	w.file.index = w.extentFrom(start)
+	if err := w.flush(); err != nil {
+		return err
+	}
+	return errors.Join(w.out.Sync(), w.out.Close())
 }

@@ -1,11 +1,7 @@
 package store
 
 import (
-	"fmt"
 	"maps"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -34,11 +30,9 @@ func (g *Group) beginPage(after replica.Cursor, summary replica.Summary) *page {
 		p.at = cursor{width: p.at.width}
 	}
 	p.began = p.at
-	var state groupState
-	state, p.lacks, p.compared = g.compare(p.have)
-	p.log, p.origin = state.log, g.store.history.At(state.flush)
+	p.compare()
 	if p.compared && len(p.lacks.Ours) == 0 {
-		p.at.moveTo(p.log.head.point)
+		p.at.moveTo(p.head)
 	}
 	return p
 }
@@ -53,7 +47,7 @@ func (p *page) finish(probe bool) (replica.Changes, error) {
 	if err != nil {
 		return replica.Changes{}, err
 	}
-	p.at.lagging = p.have.count > p.log.head.count+uint64(iblt.Full.Capacity())
+	p.at.lagging = p.have.count > p.count+uint64(iblt.Full.Capacity())
 	p.at.origin = p.nextOrigin()
 	return replica.Changes{Entries: p.entries, Next: p.at.encode(), End: p.done()}, nil
 }
@@ -72,7 +66,8 @@ func (p *page) nextOrigin() evidence.Stamp {
 // page is the state of one call of Changes.
 type page struct {
 	group  *Group
-	log    changeLog
+	head   point
+	count  uint64         // of the records at the head
 	origin evidence.Stamp // a commit by which the log had its head
 	have   summary
 	// If compared is set, the caller holds every record at the log's head but those in lacks.
@@ -86,7 +81,7 @@ type page struct {
 	bytes     int
 }
 
-func (p *page) done() bool { return p.at.point == p.log.head.point && !p.at.scanning }
+func (p *page) done() bool { return p.at.point == p.head && !p.at.scanning }
 
 func (p *page) full() bool {
 	limits := &p.group.store.limits
@@ -102,7 +97,7 @@ func (p *page) add(slot string, record paxos.Record) {
 // records until then, because a wider sketch will probably show exactly which are missing.
 func (p *page) askForWider() bool {
 	have := &p.have
-	gap := max(have.count, p.log.head.count) - min(have.count, p.log.head.count)
+	gap := max(have.count, p.count) - min(have.count, p.count)
 	switch {
 	case p.compared:
 		p.at.width = iblt.WidthFor(len(p.lacks.Ours) + len(p.lacks.Theirs))
@@ -123,21 +118,19 @@ func (p *page) fill() error {
 			return err
 		}
 	}
-	valid, err := p.inLog(p.at.point)
-	if err != nil {
-		return err
+	limit := 2 * p.group.store.limits.pageEntries
+	if p.at.scanning {
+		limit = 1
 	}
-	if !valid {
-		p.at.moveTo(p.log.head.point)
+	changes, valid := p.group.since(p.at.point, limit)
+	if !valid || p.at.seq > p.head.seq {
+		p.at.moveTo(p.head)
 		p.at.scanning = true
 	}
-	p.group.mu.Lock()
-	p.group.readers.note(p.at.seq, time.Now())
-	p.group.mu.Unlock()
 	if p.at.scanning {
-		return p.group.store.iterate(groupBounds(recordSpace, p.group.id), p.scan)
+		return p.group.iterate(p.at.from, p.scan)
 	}
-	return p.follow()
+	return p.follow(changes)
 }
 
 // pick adds exactly the records that the sketches showed the caller to lack, and moves the cursor to the head of
@@ -147,15 +140,15 @@ func (p *page) fill() error {
 func (p *page) pick() error {
 	g, unnamed := p.group, maps.Clone(p.lacks.Ours)
 	var slots []string
-	err := p.log.backwards(g.store, g.id, func(c change) bool {
+	g.backwards(p.head, func(c change) bool {
 		if unnamed[c.hash] {
 			delete(unnamed, c.hash)
 			slots = append(slots, c.slot)
 		}
-		return len(unnamed) > 0 && p.log.head.seq-c.seq < g.store.limits.searchChanges
+		return len(unnamed) > 0 && p.head.seq-c.seq < g.store.limits.searchChanges
 	})
-	if err != nil || len(unnamed) > 0 {
-		return err
+	if len(unnamed) > 0 {
+		return nil
 	}
 	p.lacking = map[string]bool{}
 	for _, slot := range slots {
@@ -169,22 +162,17 @@ func (p *page) pick() error {
 		}
 		p.add(slot, record)
 	}
-	p.at.moveTo(p.log.head.point)
+	p.at.moveTo(p.head)
 	return nil
-}
-
-func (p *page) inLog(at point) (bool, error) {
-	changes, err := p.log.since(p.group.store, p.group.id, at.seq, 1)
-	return len(changes) > 0 && changes[0].point == at, err
 }
 
 // scan adds the next records in order of slot. It skips those that the sketches showed the caller to hold, unless
 // the group was written since the comparison: the iterator may then show newer records.
-func (p *page) scan(records *pebble.Iterator) error {
-	sift := p.compared && p.group.lastStaged.Load() == p.log.head.seq
+func (p *page) scan(records *records) error {
+	sift := p.compared && records.head == p.head
 	read := 0
-	for ok := records.SeekGE(recordKey(nil, p.group.id, p.at.from)); ok; ok = records.Next() {
-		slot := slotOf(records.Key())
+	for records.Next() {
+		slot := string(records.Slot())
 		if read++; p.full() || read > p.group.store.limits.siftRecords {
 			p.at.from = slot
 			return nil
@@ -205,11 +193,9 @@ func (p *page) scan(records *pebble.Iterator) error {
 // follow adds the present record of each slot that was written after p.at, unless the caller is known to hold the
 // record at the log's head, which includes every earlier one. Otherwise a slot that is often written would be sent for
 // each of its changes, which a slow link may never keep up with.
-// If that point has just been pruned it adds nothing, and the next page scans.
-func (p *page) follow() error {
-	changes, err := p.log.since(p.group.store, p.group.id, p.at.seq, 2*p.group.store.limits.pageEntries)
+func (p *page) follow(changes []change) error {
 	added := map[string]bool{}
-	for i := 1; i < len(changes) && !p.full(); i++ {
+	for i := 0; i < len(changes) && !p.full() && !p.done(); i++ {
 		if slot := changes[i].slot; !added[slot] && (p.lacking == nil || p.lacking[slot]) {
 			record, err := p.group.lookUp(slot)
 			if err != nil {
@@ -220,13 +206,13 @@ func (p *page) follow() error {
 		}
 		p.at.point = changes[i].point
 	}
-	return err
+	return nil
 }
 
 // cursor stands for the records that a group held at a point or, while
 // scanning, for those of them that sort before the slot from.
 //
-// A cursor is honoured only if this store descends from its origin, and the change log has that digest at that seq.
+// A cursor is honoured only if this store descends from its origin, and the change log has that mark at that seq.
 // The disk then held exactly that set of records, and since records only grow (paxos.Record.Merge), its present
 // records include them. So a cursor outlasts a restart of its source, but not a rollback to before its origin.
 type cursor struct {
@@ -287,9 +273,6 @@ func AheadOfScan(other, scan replica.Cursor) bool {
 // than a sketch can decode. Copying from that replica is mostly wasted until it has caught up.
 func Lagging(encoded replica.Cursor) bool { return decodeCursor(encoded).lagging }
 
-// Each group keeps a sketch and a set hash of its synced records in memory. Now and then they
-// are stored, and Open brings them up to date from the change log.
-
 // summary is what one replica tells another of its records.
 type summary struct {
 	digest iblt.Digest
@@ -303,12 +286,12 @@ func (g *Group) Summary(after replica.Cursor, probe bool) replica.Summary {
 	at := decodeCursor(after)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	head := &g.synced.log.head
-	b := wire.AppendUint(head.digest.Append(nil), head.count)
+	sums := g.settle()
+	b := wire.AppendUint(sums.digest.Append(nil), g.count)
 	if !probe {
-		b = g.sketch.Sketch().Fold(at.width).Append(b)
+		b = sums.sketch.Sketch().Fold(at.width).Append(b)
 	}
-	return replica.Summary(wire.AppendString(b, g.sketch.SetHash().Check()))
+	return replica.Summary(wire.AppendString(b, sums.sketch.SetHash().Check()))
 }
 
 // decodeSummary takes what it cannot read for a replica that holds nothing.
@@ -324,109 +307,25 @@ func decodeSummary(encoded replica.Summary) summary {
 	return s
 }
 
-// compare returns the synced state, and how its records differ from the summary's if that can be told.
-func (g *Group) compare(have summary) (state groupState, d iblt.Difference, known bool) {
+// compare notes the group's head, and how its records there differ from the summary's if that can be told.
+func (p *page) compare() {
+	g, have := p.group, &p.have
 	var ours iblt.Sketch
 	g.mu.Lock()
-	if state = g.synced; have.sketch != nil {
-		ours = g.sketch.Sketch().Fold(have.sketch.Width())
+	sums := g.settle()
+	if p.head, p.count, p.origin = g.head, g.count, g.store.history.At(g.flush); have.sketch != nil {
+		ours = sums.sketch.Sketch().Fold(have.sketch.Width())
 	}
-	hash := *g.sketch.SetHash()
+	digest, hash := sums.digest, *sums.sketch.SetHash()
 	g.mu.Unlock()
-	head := &state.log.head
-	if have.digest == head.digest && have.count == head.count && have.confirms(d, &hash) {
-		return state, d, true
+	if p.compared = have.digest == digest && have.count == p.count && have.confirms(p.lacks, &hash); p.compared || ours == nil {
+		return
 	}
-	if ours == nil {
-		return state, d, false
-	}
-	d, known = ours.Against(have.sketch)
-	return state, d, known && have.count+uint64(len(d.Ours)) == head.count+uint64(len(d.Theirs)) && have.confirms(d, &hash)
+	d, known := ours.Against(have.sketch)
+	p.lacks, p.compared = d, known && have.count+uint64(len(d.Ours)) == p.count+uint64(len(d.Theirs)) && have.confirms(d, &hash)
 }
 
 // confirms reports whether the summary's check bears out a difference from the set with that hash.
 func (s *summary) confirms(d iblt.Difference, ours *iblt.SetHash) bool {
 	return ours.Confirms(d, s.check)
-}
-
-// storeSketch stores the sketch and the set hash of a group's records at a point.
-func (st *stager) storeSketch(g *Group, at point, records *iblt.Live) {
-	st.value = records.Sketch().Append(at.append(st.value[:0]))
-	set(st.batch, groupKey(st.key[:0], sketchSpace, g.id), st.value)
-	st.value = records.SetHash().Append(at.append(st.value[:0]))
-	set(st.batch, groupKey(st.key[:0], setHashSpace, g.id), st.value)
-	g.sketched = at.seq
-}
-
-// storeRebuiltSetHash spares the next Open the work of loadSetHash.
-func (st *stager) storeRebuiltSetHash(g *Group) {
-	if g.rebuilt != nil {
-		set(st.batch, groupKey(st.key[:0], setHashSpace, g.id), g.rebuilt)
-		g.rebuilt = nil
-	}
-}
-
-// loadSetHash returns the set hash of the records at the point of the stored sketch, given the edits since. Version
-// 0.1.0 stores a sketch without one, and then it is made from the records.
-func (g *Group) loadSetHash(sketched point, since []iblt.Edit) (hash iblt.SetHash, err error) {
-	var at point
-	err = g.store.get(groupKey(nil, setHashSpace, g.id), func(b []byte) error {
-		r := wire.NewReader(b)
-		at, hash = readPoint(&r), iblt.ReadSetHash(&r)
-		return r.Finish()
-	})
-	if err != nil || at == sketched {
-		return hash, err
-	}
-	hash = iblt.SetHash{}
-	err = g.store.iterate(groupBounds(recordSpace, g.id), func(it *pebble.Iterator) error {
-		for ok := it.First(); ok; ok = it.Next() {
-			hash.Add(iblt.Hash(slotOf(it.Key()), it.Value()))
-		}
-		return nil
-	})
-	for _, e := range since {
-		hash.Undo(e)
-	}
-	g.rebuilt = hash.Append(sketched.append(nil))
-	return hash, err
-}
-
-// loadSketch reads the stored sketch and set hash, if any, and applies the changes since to them and to the roll.
-func (g *Group) loadSketch() error {
-	sketched, sketch := point{}, iblt.New(iblt.Full)
-	err := g.store.get(groupKey(nil, sketchSpace, g.id), func(b []byte) error {
-		r := wire.NewReader(b)
-		sketched, sketch = readPoint(&r), iblt.Read(&r)
-		return r.Finish()
-	})
-	if err != nil {
-		return err
-	}
-	log := &g.staged.log
-	changes, err := log.since(g.store, g.id, sketched.seq+1, int(log.head.seq))
-	if err != nil {
-		return err
-	}
-	g.sketched = sketched.seq
-	at, edits := sketched, make([]iblt.Edit, len(changes))
-	for i, c := range changes {
-		if edits[i] = (iblt.Edit{Was: at.digest.Plus(c.hash).Minus(c.digest), Now: c.hash}); edits[i].Was == (iblt.Digest{}) {
-			g.noteNewSlot(c.slot)
-		}
-		at = c.point
-	}
-	hash, err := g.loadSetHash(sketched, edits)
-	if err != nil {
-		return err
-	}
-	g.sketch = iblt.NewLive(sketch, hash)
-	for _, e := range edits {
-		g.sketch.Apply(e)
-	}
-	g.opened = slotListTotal{g.sketched, log.head.count - uint64(len(g.newSlots)/fingerprintBytes)}
-	if s := g.sketch.Sketch(); at != log.head.point || s.Width() != iblt.Full || !s.SumsTo(at.digest) {
-		return fmt.Errorf("%w: the sketch of group %d does not match its change log", ErrDamaged, g.id)
-	}
-	return nil
 }

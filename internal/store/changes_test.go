@@ -60,13 +60,36 @@ func TestACursorThatHasFallenOffTheLogStartsOver(t *testing.T) {
 	source, n := newNode(t), newNode(t)
 	source.decide(0, 10)
 	cursor, _ := n.pull(source, "")
+	source.OutwaitChanges()
 	source.decide(10, 1500)
+	must(t, source.FlushTables())
 	source.decide(1500, 3000)
+	must(t, source.FlushTables())
 	if next := n.pullPage(source, cursor, false).Next; store.Scanning(cursor) || !store.Scanning(next) {
 		t.Error("a scan is not told from a place in the log")
 	}
 	n.pull(source, cursor)
 	n.expectDecided(0, 3000)
+}
+
+func TestAChangeLogThatIsLostOrRottenCostsOnlyAScan(t *testing.T) {
+	for how, spoil := range map[string]func(*node, string){
+		"lost": func(n *node, file string) { must(t, n.disk.Remove(file)) },
+		"cut":  func(n *node, file string) { n.writeFile(file, n.readFile(file)[:100]) },
+		"in a block": func(n *node, file string) {
+			n.flip(file, strings.Index(string(n.readFile(file)), decision(700).Slot), 0)
+		},
+	} {
+		source, n := workingNode(t), newNode(t)
+		cursor, _ := n.pull(source, "")
+		source.decide(10, 1500)
+		source.stop()
+		spoil(source, source.largest(".changes"))
+		source.open().expectEvidence(0, replica.Current)
+		if n.pull(source, cursor); n.Group(0).Digest() != source.Group(0).Digest() {
+			t.Errorf("%s: the copy differs from its source", how)
+		}
+	}
 }
 
 func TestACopyThatTakesLongerThanTheLogLastsEnds(t *testing.T) {
@@ -75,7 +98,9 @@ func TestACopyThatTakesLongerThanTheLogLastsEnds(t *testing.T) {
 	source.decide(0, held)
 	for page := (replica.Changes{}); !page.End; {
 		source.decide(held, held+150) // while a page of 256 is on its way
-		held += 150
+		if held += 150; held%600 == 100 {
+			must(t, source.FlushTables())
+		}
 		page = n.pullPage(source, page.Next, false)
 		if sent += len(page.Entries); sent > 2*held || held > 60000 {
 			t.Fatalf("%d entries were sent of a group of %d, and the copy has not ended", sent, held)
@@ -95,6 +120,7 @@ func TestACopyThatStandsStillDoesNotKeepTheLogForEver(t *testing.T) {
 			t.Fatal("the log of a group of 21 records still reaches back 100 changes")
 		}
 		source.merge(0, replica.Entry{Slot: "~", Record: paxos.Record{Promised: paxos.Ballot{Round: round}}})
+		source.AwaitCheckpoint()
 	}
 }
 

@@ -60,7 +60,7 @@ func TestACopyLeavesNothingOutThoughTwoSetsOfRecordsShareADigest(t *testing.T) {
 		"as written":      func(*node) {},
 		"after a restart": func(n *node) { n.crash().open() },
 		"in data of 0.1.0": func(n *node) {
-			must(n.t, n.Group(0).LoseSetHash())
+			must(n.t, n.CloseAsFormat4(false))
 			n.crash().open()
 		},
 	} {
@@ -157,22 +157,16 @@ func TestTheSetHashIsThatOfTheRecordsWhateverWasStored(t *testing.T) {
 			t.Fatalf("%s, equal stores seem to differ", when)
 		}
 	}
-	for i := range 24 {
-		entries := []replica.Entry{decision(i), {Slot: decision(i + 1).Slot, Record: paxos.Record{Promised: paxos.Ballot{Round: 1}}}}
+	for i := range 24 { // a small group stores its records' hashes, and a larger one their set hash
+		entries := []replica.Entry{{Slot: decision(10*i + 10).Slot, Record: paxos.Record{Promised: paxos.Ballot{Round: 1}}}}
+		for j := range 10 {
+			entries = append(entries, decision(10*i+j))
+		}
 		source.merge(0, entries...)
 		twin.merge(0, entries...)
-		switch i % 5 {
-		case 1:
-			must(t, source.Group(0).LoseSetHash())
-		case 2:
-			must(t, source.Group(0).OutdateSetHash())
-		}
 		for range 2 {
 			source.crash().open().Shrink()
 			expectLevel(fmt.Sprint("after commit ", i))
-		}
-		if i > 10 && !source.Group(0).HasStoredSetHash() {
-			t.Fatal("the next Open would read every record again")
 		}
 	}
 	for _, n := range []*node{source, twin} {

@@ -1,16 +1,14 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
 // Update is one group's share of a commit.
@@ -23,154 +21,136 @@ type Update struct {
 // ErrFull it may be called again. After any other error it is unknown whether
 // they were written, and the store has failed for good.
 func (s *Store) Commit(updates []Update) error {
+	s.awaitCheckpoint()
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	s.awaitCompactions()
 	if err := s.checkRoom(reserveBytes, sizeOf(updates)); err != nil {
 		return err
 	}
-	checkpoint := s.journal.written >= s.limits.journalEntries || s.pending.size() >= pendingBytes
-	err := s.write(func(st *stager) {
-		for _, u := range updates {
-			st.stage(u.Group, u.Batch)
-		}
-		if checkpoint {
-			st.emptyJournal(updates)
-		} else {
-			st.journalTails(updates)
+	return s.write(func(f *frame) {
+		for i := range updates {
+			u := &updates[i]
+			if f.group(u.Group); u.Batch.Header != nil {
+				s.fuse.Blow(s.counters.BeforeHeader(*u.Batch.Header)) // after which the commit does not reach the disk
+				f.header(u.Batch.Header)
+			}
+			f.writes(u.Group, u.Batch.Writes)
 		}
 	})
-	if err == nil && checkpoint {
-		s.pending.dropJournal()
-		err = s.use(s.applyPending)
-	}
-	if err != nil {
-		return err
-	}
-	cacheSize := s.cacheSize()
-	for _, u := range updates {
-		u.Group.remember(u.Batch.Writes, cacheSize)
-	}
-	for _, u := range updates {
-		u.Group.publish()
-	}
-	return nil
 }
 
-// write is the only way to the disk: it syncs what fill adds, together with the
-// next position, and then moves the rollback counter. The caller holds s.writing.
-func (s *Store) write(fill func(*stager)) error {
+// write is the only way to change the store: it syncs what fill adds, together with the next position, then moves the
+// rollback counter, and only then shows the commit to readers. The caller holds s.writing.
+func (s *Store) write(fill func(*frame)) error {
 	return s.use(func() error {
-		token := rand.Uint64()
-		s.position.Flushes++
-		s.position.tally += token
-
-		st := &s.stager
-		st.store, st.batch = s, s.db.NewBatch()
-		defer func() { _ = st.batch.Close() }()
-		fill(st)
-		st.stageInventory()
-		if record := s.identity.TakeRecord(); record != nil {
-			set(st.batch, metaKey(identityKey), record)
-		}
-		set(st.batch, positionKey, s.position.append(st.value[:0]))
-		_ = st.batch.Merge(tallyKey, wire.AppendWord(st.value[:0], token), nil) // as for set
-		s.committed.Add(int64(st.batch.Len()))
-		if err := s.persist(st.batch); err != nil {
+		frame := s.encode(fill)
+		if err := cmp.Or(s.log.append(s.position.Flushes, frame), s.fuse.Err()); err != nil {
 			return err
 		}
-		if s.counters != nil && s.fuse.Err() == nil {
-			s.fuse.Blow(s.counters.Advance(s.position.Stamp))
-			s.identity.NoteProgress(s.position.Flushes, time.Now())
+		s.fuse.Blow(s.counters.Advance(s.position.Stamp))
+		s.identity.NoteProgress(s.position.Flushes, time.Now())
+		if err := s.fuse.Err(); err != nil {
+			return err
 		}
+		if err := s.apply(frame); err != nil {
+			return err
+		}
+		s.checkpointIfDue()
 		return nil
 	})
 }
 
-// stager turns updates into Pebble's writes.
-type stager struct {
-	store      *Store
-	batch      *pebble.Batch
-	key, value []byte // scratch
+// encode moves on to the next position, and returns its frame, which is valid until the next call.
+func (s *Store) encode(fill func(*frame)) []byte {
+	s.position.Flushes++
+	s.position.token = rand.Uint64()
+	f := &s.frame
+	if cap(f.bytes) > keptLogBytes {
+		*f = frame{}
+	}
+	f.begin(&s.position)
+	if record := s.inventory.unrecorded.Swap(nil); record != nil {
+		f.value(inventoryKey, *record)
+	}
+	if record := s.identity.TakeRecord(); record != nil {
+		f.value(metaKey(identityKey), record)
+	}
+	fill(f)
+	return f.bytes
 }
 
-func (st *stager) stage(g *Group, batch replica.Batch) {
-	if batch.Header != nil {
-		st.stageHeader(g, *batch.Header)
-	}
-	// Only a writer moves the head, so it needs no lock to read it.
-	if head := g.synced.log.head.point; head.seq-g.sketched >= st.store.limits.logChanges {
-		st.storeSlotList(g, g.sketched, head.seq)
-		g.mu.Lock()
-		st.storeSketch(g, head, g.sketch)
-		g.mu.Unlock()
-	}
-	log := &g.staged.log
-	for i := range batch.Writes {
-		if w := &batch.Writes[i]; w.Was != w.Now {
-			log.add(st.stageRecord(g, w, log.head))
-			g.staged.flush = st.store.position.Flushes
-			st.stageConflict(g, w)
-			if log.head.seq-log.chunked >= st.store.limits.chunkChanges {
-				st.chunk(g)
+// apply shows a durable commit to readers.
+func (s *Store) apply(frame []byte) (err error) {
+	var f frameReader
+	f.begin(s.arena.keep(frame))
+	var g *Group // locked
+	weight := len(frame)
+	for err == nil && f.next() {
+		weight += entryBytes
+		switch f.kind {
+		case opValue:
+			s.mu.Lock()
+			s.values[string(f.key)] = bytes.Clone(f.value)
+			s.mu.Unlock()
+		case opTables:
+			s.noteTables(f.tables)
+		case opGroup:
+			g.leaveCommit()
+			g = s.Group(f.group)
+			g.mu.Lock()
+			if g.young.frames = s.arena.frames; g.head.seq != f.seq {
+				err = fmt.Errorf("a commit follows change %d of group %d, which is at %d", f.seq, g.id, g.head.seq)
 			}
+		case opHeader:
+			g.saved.flush = f.position.Flushes
+			g.saved.Header, err = replica.DecodeHeader(f.value)
+		case opRestate:
+			g.applyRestatement(&f)
+		case opNew, opReplace, opRewrite, opMark:
+			err = g.applyWrite(&f)
 		}
 	}
-	g.lastStaged.Store(log.head.seq)
+	g.leaveCommit()
+	s.checkpoints.weight.Add(int64(weight))
+	return cmp.Or(err, f.Finish())
 }
 
-func (st *stager) stageHeader(g *Group, header replica.Header) {
-	g.staged.saved = &savedHeader{header, st.store.position.Flushes}
-	if counters := st.store.counters; counters != nil {
-		st.store.fuse.Blow(counters.BeforeHeader(header)) // after which the commit does not reach the disk
+func (g *Group) applyWrite(f *frameReader) error {
+	t, slot := g.young, textOf(f.key)
+	e := entry{hash: f.was, frame: uint32(len(t.frames) - 1), offset: uint32(f.offset), mark: f.position.mark(), traits: f.traits}
+	if f.kind == opNew {
+		g.count++
+	} else if f.kind == opMark {
+		if f.back-1 >= uint64(len(t.entries)) {
+			return fmt.Errorf("a decision of group %d has no vote", g.id)
+		}
+		vote := &t.entries[len(t.entries)-int(f.back)]
+		slot, e.frame, e.offset, e.skip = t.slotOf(vote), vote.frame, vote.offset, f.skip
 	}
-	set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
-}
-
-// stageRecord writes a record, and returns the change that follows c.
-func (st *stager) stageRecord(g *Group, w *replica.Write, c change) change {
-	var e iblt.Edit
-	if w.Was == (paxos.Record{}) {
-		c.count++
-		g.noteNewSlot(w.Slot)
-	} else {
-		st.value = w.Was.Append(st.value[:0])
-		e.Was = iblt.Hash(w.Slot, st.value)
+	t.add(slot, e)
+	if e.traits&conflicted != 0 || len(g.conflicts) > 0 {
+		g.conflicts.set(slot, e.traits&conflicted != 0)
 	}
-	st.key, st.value = recordKey(st.key[:0], g.id, w.Slot), w.Now.Append(st.value[:0])
-	set(st.batch, st.key, st.value)
-	e.Now = iblt.Hash(w.Slot, st.value)
-	g.edits = append(g.edits, e)
-	c.seq, c.slot, c.hash, c.digest = c.seq+1, w.Slot, e.Now, c.digest.Minus(e.Was).Plus(e.Now)
-	return c
+	g.head, g.flush = point{f.seq, e.mark}, f.position.Flushes
+	return nil
 }
 
-// chunk moves a group's tail into a chunk, and prunes old ones.
-func (st *stager) chunk(g *Group) {
-	log := &g.staged.log
-	if len(log.tail) == 0 {
+// leaveCommit unlocks a group, if there is one, whose part of a commit has been applied.
+func (g *Group) leaveCommit() {
+	if g == nil {
 		return
 	}
-	st.key = logKey(st.key[:0], g.id, log.head.seq)
-	set(st.batch, st.key, log.tail)
-	log.chunked, log.tail, g.journaled = log.head.seq, make([]byte, 0, len(log.tail)), 0
-	// Open needs the changes since the stored sketch.
-	seq := min(st.store.limits.pruneBefore(log.head, g.pruned), g.sketched)
-	if seq > g.pruned {
-		g.mu.Lock()
-		seq = g.readers.spare(seq, log.head, time.Now())
-		g.mu.Unlock()
-	}
-	if seq > g.pruned {
-		_ = st.batch.DeleteRange(logKey(nil, g.id, 0), logKey(nil, g.id, seq), nil) // as for set
-		g.pruned = seq
+	due := !g.queued && g.young.hasStepToSum()
+	g.queued = g.queued || due
+	if g.mu.Unlock(); due {
+		g.store.toSum.add(g)
 	}
 }
 
-// Free space that is reserved for Pebble's flushes and compactions. On a small disk both reserves are scaled down,
+// Free space that is reserved for checkpoints and merges. On a small disk both reserves are scaled down,
 // so that reserveBytes is at most a quarter of the disk.
 const (
-	reserveBytes     = 256 << 20 // new logs, flushes and the compactions in progress
+	reserveBytes     = 256 << 20 // longer logs, checkpoints and the merge in progress
 	openReserveBytes = 32 << 20  // the table that the logs become
 )
 
@@ -210,48 +190,4 @@ func sizeOf(updates []Update) (size int) {
 // sizeOfRecord is a little more than a record takes with its slot, ballots included.
 func sizeOfRecord(slot string, r paxos.Record) int {
 	return len(slot) + len(r.Proposal.Owner) + len(r.Proposal.Key) + len(r.Proposal.Value) + len(r.Dispute) + 48
-}
-
-// A slot with conflicting decisions also has a key in an index, written in the same
-// commit as its record, so that such slots are counted and listed without a scan.
-
-// stageConflict keeps the index in step with a write.
-func (st *stager) stageConflict(g *Group, w *replica.Write) {
-	switch was, now := w.Was.Conflicted(), w.Now.Conflicted(); {
-	case now && !was:
-		set(st.batch, conflictKey(g.id, w.Slot), nil)
-		g.staged.conflicts++
-	case was && !now:
-		_ = st.batch.Delete(conflictKey(g.id, w.Slot), nil) // as for set
-		g.staged.conflicts--
-	}
-}
-
-func (s *Store) countConflicts(group uint32) (count int, err error) {
-	err = s.iterate(groupBounds(conflictSpace, group), func(it *pebble.Iterator) error {
-		for ok := it.First(); ok; ok = it.Next() {
-			count++
-		}
-		return nil
-	})
-	return count, err
-}
-
-// Conflicts returns the number of slots that have conflicting decisions.
-func (g *Group) Conflicts() int { return g.state().conflicts }
-
-// ScanConflicts is Scan for those slots alone.
-func (g *Group) ScanConflicts(after string, visit func(replica.Entry) bool) error {
-	return g.store.use(func() error {
-		return g.store.iterate(groupBounds(conflictSpace, g.id), func(it *pebble.Iterator) error {
-			for ok := it.SeekGE(conflictKey(g.id, after+"\x00")); ok; ok = it.Next() {
-				slot := slotOf(it.Key())
-				record, err := g.lookUp(slot)
-				if err != nil || !visit(replica.Entry{Slot: slot, Record: record}) {
-					return err
-				}
-			}
-			return nil
-		})
-	})
 }

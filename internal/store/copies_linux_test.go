@@ -204,7 +204,7 @@ func TestAStoreFromBeforeSealsIsToldFromItsBackups(t *testing.T) {
 			if !store.TellsBirths(m.opts.Dir) {
 				t.Skip("the file system keeps no times of birth")
 			}
-			must(t, m.CloseUnsealed())
+			must(t, m.CloseAsFormat4(false))
 			m.sh(script)
 			m.open().expectEvidence(0, want)
 		})
@@ -216,7 +216,7 @@ func TestAStoreThatWasMovedAndThenRanWithoutSealsIsNoCopy(t *testing.T) {
 	m.stop()
 	m.sh("mv live old; cp -a old live")
 	m.open().join(0)
-	must(t, m.CloseUnsealed())
+	must(t, m.CloseAsFormat4(false))
 	m.sh("chown -R $(id -u) live")
 	m.open().expectEvidence(0, replica.Current)
 }

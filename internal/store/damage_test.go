@@ -162,7 +162,7 @@ func TestAManifestThatLosesTablesIsNoticedWithoutACounter(t *testing.T) {
 	}
 	manifest := aged.largest("MANIFEST")
 	whole := aged.readFile(manifest)
-	for cut := 0; cut < len(whole); cut += 13 {
+	for cut := 0; cut < len(whole); cut += max(13, (cut-400)/4) { // most of it is a sketch
 		n := newNodeIn(t, t.TempDir()).swap(aged.disk)
 		n.writeFile(manifest, whole[:cut])
 

@@ -29,18 +29,6 @@ func (s *Store) CloseAsIfKilled() error {
 	return s.Close()
 }
 
-// CloseUnsealed leaves no identity file and no record of one, as release 0.1.0 does.
-func (s *Store) CloseUnsealed() error {
-	s.writing.Lock()
-	s.identity.TakeRecord()
-	err := s.write(func(st *stager) { _ = st.batch.Delete(metaKey(identityKey), nil) })
-	s.writing.Unlock()
-	for _, path := range s.identityFiles() {
-		err = errors.Join(err, os.Remove(path))
-	}
-	return errors.Join(err, s.CloseAsIfKilled())
-}
-
 // TellsBirths reports whether the kernel says when a file was made.
 func TellsBirths(path string) bool {
 	var stat unix.Statx_t

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,7 +66,7 @@ func TestAFailedSyncIsReportedAndNeverRetried(t *testing.T) {
 	n.expectDecided(0, 1)
 }
 
-// Each run fails one write of a run that fills several memtables, and then cuts the power.
+// Each run fails one write of a run that has ten checkpoints and a merge, and then cuts the power.
 func TestNoSingleFailedWriteLosesACommitOrEndsTheProcess(t *testing.T) {
 	heavy.Skip(t)
 	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
@@ -92,9 +93,11 @@ func liveWithOneFailedWrite(t *testing.T, nth int32, failure error) (reached boo
 	})
 	confirmed := 0
 	if n.tryOpen() == nil {
-		for confirmed < 3000 && n.tryDecide(confirmed, confirmed+500) == nil {
+		n.Shrink()
+		for confirmed < 5000 && n.tryDecide(confirmed, confirmed+500) == nil {
 			confirmed += 500
 		}
+		_ = n.MergeTables()
 	}
 	n.wrap = nil
 	n.swap(n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(nth), 0))}))
@@ -151,7 +154,7 @@ func TestNoFailedReadCostsASoundStore(t *testing.T) {
 }
 
 func TestAFileThatStaysUnreadableIsDamage(t *testing.T) {
-	for _, kind := range []string{".sst", ".log", "MANIFEST-0"} {
+	for _, kind := range []string{".sst", ".log", "MANIFEST"} {
 		n := agedNode(t)
 		file := n.largest(kind)
 		var moved atomic.Bool
@@ -173,7 +176,7 @@ func TestAFileThatStaysUnreadableIsDamage(t *testing.T) {
 
 func TestOneFailedReadCostsASalvageNothing(t *testing.T) {
 	n := agedNode(t)
-	n.writeFile(n.largest("MANIFEST-0"), nil)
+	n.writeFile(n.largest("MANIFEST"), nil)
 	var failed sync.Map
 	n.inject(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "damaged-") {
@@ -348,83 +351,52 @@ func TestADiskThatLacksAConfirmedWriteIsNeverCurrent(t *testing.T) {
 	})
 }
 
-// stuckCompactions is a disk on which compactions hang, and then fail.
-type stuckCompactions struct {
-	vfs.FS
-	fail chan struct{}
-}
-
-func (fs stuckCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-compaction" {
-		<-fs.fail
-		return nil, syscall.EIO
-	}
-	return fs.FS.Create(name, category)
-}
-
-func TestACommitThatWaitsForCompactionsEndsWhenTheStoreFails(t *testing.T) {
-	n, fail := newNodeIn(t, t.TempDir()), make(chan struct{})
-	n.wrap = func(fs vfs.FS) vfs.FS { return stuckCompactions{fs, fail} }
-	n.open()
-	ended := make(chan error, 1)
-	go func() {
-		var err error
-		for i := 0; err == nil; i += 500 { // enough that a compaction has yet to read some when it fails
-			err = errors.Join(n.tryDecide(i, i+500), n.FlushTables())
+// stuckMerges returns a node whose merges hang at their first read, and then fail. It counts them.
+func stuckMerges(t *testing.T) (n *node, begun *atomic.Int32, fail func()) {
+	failed := make(chan struct{})
+	begun, fail = new(atomic.Int32), sync.OnceFunc(func() { close(failed) })
+	n = newNodeIn(t, t.TempDir()).inject(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+			begun.Add(1)
+			<-failed
+			return syscall.EIO
 		}
-		ended <- err
-	}()
-	for n.Level0() < 64 {
-		time.Sleep(time.Millisecond)
-	}
-	time.Sleep(100 * time.Millisecond) // enough for many more tables
-	if depth := n.Level0(); depth > 65 {
-		t.Errorf("commits went on until level 0 was %d deep", depth)
-	}
-	close(fail)
-	select {
-	case err := <-ended:
-		if !errors.Is(err, syscall.EIO) {
-			t.Errorf("Commit: %v", err)
+		return nil
+	}).open()
+	t.Cleanup(fail)
+	return n, begun, fail
+}
+
+func TestACommitThatWaitsForTheOneMergeEndsWhenTheStoreFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, begun, fail := stuckMerges(t)
+		ended := make(chan error, 1)
+		go func() {
+			var err error
+			for i := 0; err == nil && i < 100; i++ {
+				n.SayCheckpointsAreFarBehind()
+				err = n.tryDecide(100*i, 100*(i+1))
+			}
+			ended <- err
+		}()
+		time.Sleep(time.Minute)
+		if runs := n.Runs(); runs > 65 || len(ended) > 0 {
+			t.Fatalf("commits went on until there were %d runs", runs)
 		}
-	case <-time.After(30 * time.Second):
-		n.Store = nil // Close would hang too
-		t.Fatal("the commit still waits")
-	}
-}
-
-// countedCompactions is a disk that counts the tables that compactions begin.
-type countedCompactions struct {
-	vfs.FS
-	begun *atomic.Int32
-}
-
-func (fs countedCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-compaction" {
-		fs.begun.Add(1)
-	}
-	return fs.FS.Create(name, category)
-}
-
-func TestANearlyFullDiskHasOneCompactionAtATime(t *testing.T) {
-	var free atomic.Uint64
-	var begun atomic.Int32
-	free.Store(300 << 20)
-	n, fail := newNodeIn(t, t.TempDir()), make(chan struct{})
-	defer close(fail)
-	n.wrap = func(fs vfs.FS) vfs.FS { return countedCompactions{stuckCompactions{roomFS{fs, &free}, fail}, &begun} }
-	n.open()
-	for i := range 50 {
-		n.decide(10*i, 10*i+10)
-		must(t, n.FlushTables())
-	}
-	for begun.Load() == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	time.Sleep(100 * time.Millisecond) // enough for another to begin
-	if begun.Load() > 1 {
-		t.Errorf("%d compactions share the room for one", begun.Load())
-	}
+		if begun.Load() != 1 {
+			t.Errorf("%d merges share the room for one", begun.Load())
+		}
+		fail()
+		select {
+		case err := <-ended:
+			if !errors.Is(err, syscall.EIO) {
+				t.Errorf("Commit: %v", err)
+			}
+		case <-time.After(30 * time.Second):
+			n.Store = nil // Close would hang too
+			t.Fatal("the commit still waits")
+		}
+	})
 }
 
 // What was just written is read back from a cache, of the kernel or of the device.

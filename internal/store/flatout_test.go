@@ -45,9 +45,8 @@ func BenchmarkFlatOut(b *testing.B) {
 		}
 		must(b, s.Commit(updates))
 	}
-	for s.Busy() {
-		time.Sleep(100 * time.Millisecond)
-	}
+	s.AwaitCheckpoint()
+	must(b, s.MergeTables())
 	b.ReportMetric(float64(processorTime(b)-before)/float64(b.N), "cpu-ns/op")
 }
 

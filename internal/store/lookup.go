@@ -1,18 +1,16 @@
 package store
 
 import (
-	"context"
-	"encoding/binary"
-	"hash/maphash"
+	"cmp"
+	"container/heap"
+	"slices"
 	"strings"
-	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/runs"
 )
 
 // Record returns the slot's record, or the zero Record if there is none.
@@ -24,35 +22,35 @@ func (g *Group) Record(slot string) (record paxos.Record, err error) {
 	return record, err
 }
 
-// Recall returns the slot's record if that takes no read of the disk, and otherwise false. It never blocks. It
-// covers the two cases on the path of a decision: a slot that was written a moment ago, which is in the cache, and
-// one that was never written, which the filter rules out.
-func (g *Group) Recall(slot string) (paxos.Record, bool) {
+// Recall returns the slot's record if that takes no read of the disk, and otherwise false. It never waits for the disk,
+// and allocates nothing. It covers the two cases on the path of a decision: a slot that was written a moment ago, and
+// one that was never written, which the tables' filters rule out.
+func (g *Group) Recall(slot string) (record paxos.Record, known bool) {
 	if g.store.fuse.Err() != nil {
-		return paxos.Record{}, false
+		return record, false
 	}
-	if g.filtered.Load() && g.store.filter.lacks(g.id, fingerprintOf(slot)) {
-		return paxos.Record{}, true
-	}
+	hash := hashOf(slot)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.written.get(slot)
+	switch tables := g.store.tables; {
+	case g.young.get(slot, hash, &record):
+		known = true
+	case g.frozen != nil:
+		known = g.older.get(slot, hash, &record) || !tables.MayContain(g.id, slot)
+	default:
+		known = !tables.MayContain(g.id, slot) || g.older.get(slot, hash, &record)
+	}
+	return record, known
 }
 
 func (g *Group) lookUp(slot string) (record paxos.Record, err error) {
 	if record, ok := g.Recall(slot); ok {
 		return record, nil
 	}
-	key := recordKey(make([]byte, 0, groupKeyLen+len(slot)), g.id, slot)
-	decode := func(value []byte) (err error) {
+	err = g.store.tables.Get(g.id, slot, func(value []byte) (err error) {
 		record, err = decodeRecord(value)
 		return err
-	}
-	if g.filtered.Load() {
-		err = g.store.get(key, decode)
-	} else {
-		err = g.store.getUnlikely(key, decode)
-	}
+	})
 	return record, err
 }
 
@@ -66,12 +64,11 @@ func decodeRecord(b []byte) (paxos.Record, error) {
 // given slot, in order, until it returns false. They include all that was
 // committed before the call.
 func (g *Group) Scan(prefix, after string, visit func(replica.Entry) bool) error {
-	first := recordKey(nil, g.id, max(prefix, after+"\x00"))
 	return g.store.use(func() error {
-		return g.store.iterate(groupBounds(recordSpace, g.id), func(it *pebble.Iterator) error {
-			for ok := it.SeekGE(first); ok; ok = it.Next() {
-				slot := slotOf(it.Key())
-				record, err := decodeRecord(it.Value())
+		return g.iterate(max(prefix, after+"\x00"), func(r *records) error {
+			for r.Next() {
+				slot := string(r.Slot())
+				record, err := decodeRecord(r.Value())
 				if err != nil || !strings.HasPrefix(slot, prefix) || !visit(replica.Entry{Slot: slot, Record: record}) {
 					return err
 				}
@@ -81,188 +78,121 @@ func (g *Group) Scan(prefix, after string, visit func(replica.Entry) bool) error
 	})
 }
 
-// writeCache holds a group's latest writes, in two generations. Every write goes to the young one, and when that is
-// full it replaces the old one. A look-up asks the young one first, and reads never fill the cache, so it is never
-// stale. It may be emptied at any time.
-//
-// The records are kept encoded, because the garbage collector need not look inside bytes. As Go values they were
-// two thirds of its work, for which every request on a small machine waits.
-type writeCache struct{ young, old generation }
-
-// generation is a hash table with linear probing, which is never more than half full.
-type generation struct {
-	index []cached
-	slots int
-	bytes []byte // for each write, its slot and then its record
+// Conflicts returns the number of slots that have conflicting decisions.
+func (g *Group) Conflicts() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.conflicts)
 }
 
-// cached says where a slot's latest write is. The zero value is a free place.
-type cached struct {
-	tag    uint16 // of the slot's hash, to spare comparing its name
-	record uint16 // its length; one that is too large has none, and hides any older record
-	name   uint32 // its length
-	end    uint32
+// ScanConflicts is Scan for those slots alone.
+func (g *Group) ScanConflicts(after string, visit func(replica.Entry) bool) error {
+	g.mu.Lock()
+	slots := g.conflicts.after(after)
+	g.mu.Unlock()
+	return g.visitEach(slots, visit)
 }
 
-const (
-	// cachedWrites is how many slots the young generations of a store hold, in total because a node has as many
-	// slots in flight with 20 groups as with 200, and a slot's vote should still be cached when its decision arrives.
-	cachedWrites         = 200 * minCached
-	minCached, maxCached = 128, 2048
-	// maxCachedBytes bounds a record, and bytesPerCached a generation's mean, which keeps the caches near 30 MiB at most.
-	maxCachedBytes = 1 << 10
-	bytesPerCached = 512
-)
-
-var slotSeed = maphash.MakeSeed()
-
-// cacheSize returns how many slots a generation should hold.
-func (s *Store) cacheSize() int {
-	s.groupsMu.Lock()
-	defer s.groupsMu.Unlock()
-	return min(max(cachedWrites/max(len(s.groups), 1), minCached), maxCached)
+// ScanUndecided is Scan for the slots that held a promise or a vote, and no decision, when it was called. It reads no
+// other record. A slot that has been decided since is shown as decided.
+func (g *Group) ScanUndecided(after string, visit func(replica.Entry) bool) error {
+	g.mu.Lock()
+	slots := g.settle().undecided.after(after)
+	g.mu.Unlock()
+	return g.visitEach(slots, visit)
 }
 
-// find returns the slot's place, which is free if the generation lacks it.
-func (g *generation) find(slot string, hash uint64) *cached {
-	for i := uint32(hash) % uint32(len(g.index)); ; i = (i + 1) % uint32(len(g.index)) {
-		c := &g.index[i]
-		if c.end == 0 || c.tag == uint16(hash>>48) && string(g.name(c)) == slot {
-			return c
+func (g *Group) visitEach(slots []string, visit func(replica.Entry) bool) error {
+	slices.Sort(slots)
+	return g.store.use(func() error {
+		for _, slot := range slots {
+			record, err := g.lookUp(slot)
+			if err != nil || !visit(replica.Entry{Slot: slot, Record: record}) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// records is a group's records as they were at one moment, in order of slot.
+type records struct {
+	// These are of that moment, and of the whole group.
+	head   point
+	count  uint64
+	digest iblt.Digest
+
+	recent    [2]heldHeap // the young and the older
+	tables    *runs.Iterator
+	inTables  bool // tables is at a record
+	tookTable bool // which has been shown, or hidden
+
+	slot, value, name, scratch []byte
+}
+
+// iterate calls read with the records of the slots from some name on. An error of the tables is reported, so read may
+// take one for the end of the records.
+func (g *Group) iterate(from string, read func(*records) error) error {
+	g.editing.Lock()
+	g.mu.Lock()
+	r := &records{head: g.head, count: g.count, digest: g.settle().digest, tookTable: true}
+	if r.recent[0] = g.young.appendHeld(nil, from); g.frozen != nil {
+		r.recent[1] = g.older.appendHeld(nil, from)
+	}
+	view := g.store.tables.View()
+	g.mu.Unlock()
+	g.editing.Unlock()
+	defer view.Release()
+
+	// A heap, because most callers read only a page, and that need not wait for all the rest to be sorted.
+	heap.Init(&r.recent[0])
+	heap.Init(&r.recent[1])
+	r.tables = view.Iterate(g.id, from)
+	err := read(r)
+	return cmp.Or(r.tables.Close(), err)
+}
+
+// Next moves to the next record, and reports whether there is one.
+func (r *records) Next() bool {
+	if r.tookTable {
+		r.inTables = r.tables.Next()
+	}
+	first := &r.recent[0]
+	if older := &r.recent[1]; len(*older) > 0 && (len(*first) == 0 || (*older)[0].slot < (*first)[0].slot) {
+		first = older
+	}
+	if len(*first) == 0 || r.inTables && string(r.tables.Slot()) < (*first)[0].slot {
+		if r.tookTable = r.inTables; r.inTables {
+			r.slot, r.value = r.tables.Slot(), r.tables.Value()
+		}
+		return r.inTables
+	}
+	next := (*first)[0]
+	for i := range r.recent {
+		if h := &r.recent[i]; len(*h) > 0 && (*h)[0].slot == next.slot {
+			heap.Pop(h)
 		}
 	}
+	r.name = append(r.name[:0], next.slot...)
+	r.slot, r.value = r.name, next.encoded(&r.scratch)
+	r.tookTable = r.inTables && string(r.tables.Slot()) == next.slot
+	return true
 }
 
-func (g *generation) name(c *cached) []byte {
-	return g.bytes[c.end-uint32(c.record)-c.name:][:c.name]
-}
+// Slot and Value, which is the encoded record, are valid until the next call of Next.
+func (r *records) Slot() []byte  { return r.slot }
+func (r *records) Value() []byte { return r.value }
 
-func (c *writeCache) get(slot string) (paxos.Record, bool) {
-	hash := maphash.String(slotSeed, slot)
-	for _, g := range [...]*generation{&c.young, &c.old} {
-		if g.slots == 0 {
-			continue
-		}
-		if at := g.find(slot, hash); at.end != 0 {
-			record, err := decodeRecord(g.bytes[at.end-uint32(at.record) : at.end])
-			return record, err == nil
-		}
-	}
-	return paxos.Record{}, false
-}
+// heldHeap has the least slot on top.
+type heldHeap []held
 
-func (c *writeCache) put(w *replica.Write, size int) {
-	g, hash := &c.young, maphash.String(slotSeed, w.Slot)
-	if 2*g.slots >= len(g.index) || len(g.bytes) >= size*bytesPerCached {
-		c.old, c.young = c.young, generation{index: append(c.old.index[:0], make([]cached, 2*size)...), bytes: c.old.bytes[:0]}
-	}
-	at := g.find(w.Slot, hash)
-	if at.end == 0 {
-		g.slots++
-	}
-	g.bytes = append(append(g.bytes, 0), w.Slot...) // the zero keeps even an empty name's place from looking free
-	start := len(g.bytes)
-	if sizeOfRecord(w.Slot, w.Now) <= maxCachedBytes {
-		g.bytes = w.Now.Append(g.bytes)
-	}
-	*at = cached{uint16(hash >> 48), uint16(len(g.bytes) - start), uint32(len(w.Slot)), uint32(len(g.bytes))}
-}
+func (h *heldHeap) Len() int           { return len(*h) }
+func (h *heldHeap) Less(i, j int) bool { return (*h)[i].slot < (*h)[j].slot }
+func (h *heldHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *heldHeap) Push(x any)         { *h = append(*h, x.(held)) }
 
-// slotFilter is a Bloom filter of the store's slots, so that a new one is looked
-// up without Pebble. Writes add to it, and FillFilter adds the slots that were
-// there before Open. Its size is fixed at 8 MiB; beyond ten million slots or so
-// it fills up, and more and more look-ups go to Pebble again.
-type slotFilter []atomic.Uint64
-
-const filterWords = 1 << 20 // a power of two
-
-// A fingerprint is all that the filter needs of a slot's name. It is stored, so it must never change.
-type fingerprint uint32
-
-const fingerprintBytes = 4
-
-func fingerprintOf(slot string) fingerprint { return fingerprint(xxhash.Sum64String(slot)) }
-
-// place returns a slot's word, and its four bits in that word.
-func (f slotFilter) place(group uint32, slot fingerprint) (word *atomic.Uint64, bits uint64) {
-	h := maphash.Comparable(slotSeed, uint64(group)<<32|uint64(slot))
-	for range 4 {
-		bits, h = bits|1<<(h%64), h/64
-	}
-	return &f[h&uint64(len(f)-1)], bits
-}
-
-// add must come before the slot is written.
-func (f slotFilter) add(group uint32, slot fingerprint) {
-	word, bits := f.place(group, slot)
-	word.Or(bits)
-}
-
-// lacks reports that the slot was never added.
-func (f slotFilter) lacks(group uint32, slot fingerprint) bool {
-	word, bits := f.place(group, slot)
-	return word.Load()&bits != bits
-}
-
-// Each time a group stores its sketch, it also stores a slot list: the seq of the previous sketch, and the
-// fingerprints of the slots that were created since. These lists are a thirtieth of the size of the records, so a
-// start rebuilds the Bloom filter from them far sooner than it could from the records.
-
-// slotListTotal is what a group's slot lists must add up to.
-type slotListTotal struct{ seq, slots uint64 }
-
-// noteNewSlot notes a slot's first record, for the filter and for the next slot list.
-func (g *Group) noteNewSlot(slot string) {
-	f := fingerprintOf(slot)
-	g.store.filter.add(g.id, f)
-	g.newSlots = binary.LittleEndian.AppendUint32(g.newSlots, uint32(f))
-}
-
-// storeSlotList stores the slots that are new after the change at from, up to that at seq.
-func (st *stager) storeSlotList(g *Group, from, seq uint64) {
-	st.value = append(binary.LittleEndian.AppendUint64(st.value[:0], from), g.newSlots...)
-	set(st.batch, slotListKey(st.key[:0], g.id, seq), st.value)
-	g.newSlots = g.newSlots[:0]
-}
-
-// FillFilter makes look-ups of new slots cheap. It trusts a group's slot lists only if they follow
-// each other up to the sketch that Open found, and name as many slots as it had. Otherwise,
-// as for a store that was written without slot lists, the group is left to the first Scrub.
-func (s *Store) FillFilter(ctx context.Context) error {
-	for _, g := range s.allGroups() {
-		if g.filtered.Load() || ctx.Err() != nil {
-			continue
-		}
-		var got slotListTotal
-		err := s.use(func() error {
-			bounds := &pebble.IterOptions{LowerBound: slotListKey(nil, g.id, 0), UpperBound: slotListKey(nil, g.id, g.opened.seq+1)}
-			return s.iterate(bounds, func(it *pebble.Iterator) error {
-				got = g.loadSlotLists(it)
-				return nil
-			})
-		})
-		if err != nil {
-			return err
-		}
-		if got == g.opened {
-			g.filtered.Store(true)
-		}
-	}
+// Pop returns nothing, since its caller has read the top.
+func (h *heldHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
 	return nil
-}
-
-// loadSlotLists adds the slots of slot lists to the filter, as far as none is missing.
-func (g *Group) loadSlotLists(it *pebble.Iterator) (got slotListTotal) {
-	for ok := it.First(); ok; ok = it.Next() {
-		list := it.Value()
-		if len(list) < 8 || binary.LittleEndian.Uint64(list) != got.seq {
-			break
-		}
-		for list = list[8:]; len(list) >= fingerprintBytes; list = list[fingerprintBytes:] {
-			g.store.filter.add(g.id, fingerprint(binary.LittleEndian.Uint32(list)))
-			got.slots++
-		}
-		got.seq = seqOf(it.Key())
-	}
-	return got
 }

@@ -32,7 +32,7 @@ type Options struct {
 	// StateDirs each hold a lasting counter, and one of them must be writable. With none, there is no such counter.
 	StateDirs []string
 	Logger    *slog.Logger
-	// Backlogged, if set, reports whether callers need all of the processor just now. Compactions then wait for a while.
+	// Backlogged, if set, reports whether callers need all of the processor just now. Merges of tables then wait for a while.
 	Backlogged func() bool
 }
 
@@ -68,8 +68,7 @@ func Open(opts Options) (*Store, error) {
 		return nil, errors.Join(err, counters.Close(), lock.Close())
 	}
 	s.lock = lock
-	s.deletes.Release()
-	s.fuse.WaitForRoom(s.closing)
+	s.fuse.WaitForRoom(s.running.Done())
 	return s, nil
 }
 
@@ -87,11 +86,11 @@ func (d *directory) openCounters() (*evidence.Counters, error) {
 
 // start opens the database, judges it, makes it durable, and begins a new lineage in it.
 func start(dir *directory, counters *evidence.Counters) (*Store, error) {
-	// An attempt that runs out of room leaves files behind, and attempts are repeated.
-	if err := dir.checkRoom(openReserveBytes, 0); err != nil {
+	if err := dir.convert(); err != nil {
 		return nil, err
 	}
-	if err := dir.convert(); err != nil {
+	// An attempt that runs out of room leaves files behind, and attempts are repeated.
+	if err := dir.checkRoom(openReserveBytes, 0); err != nil {
 		return nil, err
 	}
 	found, err := dir.survey()
@@ -104,14 +103,8 @@ func start(dir *directory, counters *evidence.Counters) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := openDatabase(dir, dir.live())
-	if err != nil {
-		return nil, err
-	}
-	if !found.live {
-		s.compactions.resume() // none was cut short
-	}
-	go s.warm()
+	s := newStore(dir, dir.live())
+	s.built = !found.live
 	finding, err := s.inspect(counters)
 	if err == nil && found.live && finding.Standing == replica.Behind {
 		dir.copyLogsAside(found.lastDamaged + 1)
@@ -128,19 +121,22 @@ func start(dir *directory, counters *evidence.Counters) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.run()
 	return s, nil
 }
 
 // inspect loads the database, checks that it is whole, and judges it.
 func (s *Store) inspect(counters *evidence.Counters) (evidence.Finding, error) {
-	err := cmp.Or(s.use(s.replay), s.use(s.loadHistory), s.use(s.loadGroups))
+	err := cmp.Or(s.use(s.load), s.use(s.loadHistory))
 	return counters.Judge(s.position.Position, &s.history, len(s.groups) == 0), err
 }
 
 func (s *Store) loadHistory() error {
 	for i, decode := range s.history.Decoders() {
-		if err := s.get(historyKeys[i], decode); err != nil {
-			return err
+		if b := s.value(historyKeys[i]); b != nil {
+			if err := decode(b); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -174,19 +170,18 @@ func (s *Store) beginLineage(counters *evidence.Counters, f evidence.Finding) er
 		return err
 	}
 	s.noteOwnLineage()
-	err := s.write(func(st *stager) {
+	err := s.writeFirst(func(f *frame) {
 		for i, part := range s.history.Encode() {
-			set(st.batch, historyKeys[i], part)
-		}
-		for _, g := range s.groups {
-			st.chunk(g) // so that the journal can start afresh
-			st.storeRebuiltSetHash(g)
+			f.value(historyKeys[i], part)
 		}
 	})
 	if err != nil {
 		return err
 	}
 	s.removeOtherLineageNotes()
+	if err := s.removeFormat4(); err != nil {
+		return err
+	}
 	if err := s.identity.Recorded(first); err != nil {
 		return err
 	}
@@ -196,6 +191,21 @@ func (s *Store) beginLineage(counters *evidence.Counters, f evidence.Finding) er
 	s.counters = counters
 	s.dir.log.Info("opened the store", "dir", s.dir.path, "evidence", f.Standing.String(), "because", f.Reason)
 	return nil
+}
+
+// writeFirst makes the first commit of a lineage durable by a checkpoint, with all that was replayed before it. The log
+// can then start afresh, with no torn commit of its lineage in it.
+func (s *Store) writeFirst(fill func(*frame)) error {
+	return s.use(func() (err error) {
+		if s.log, err = beginWAL(s.fuse, s.path, s.position.Lineage); err != nil {
+			return err
+		}
+		if err := s.apply(s.encode(fill)); err != nil {
+			return err
+		}
+		s.converted = false
+		return s.checkpointNow()
+	})
 }
 
 func (s *Store) hasVoter() bool {
@@ -213,15 +223,14 @@ func build(dir *directory, afterDamage bool) error {
 	if err := dir.fs.RemoveAll(dir.unfinished()); err != nil {
 		return err
 	}
-	s, err := openDatabase(dir, dir.unfinished())
-	if err != nil {
+	s := newStore(dir, dir.unfinished())
+	if err := s.fuse.MkdirAll(s.path, 0o755); err != nil {
 		return err
 	}
-	s.deletes.Release()
 	if afterDamage {
 		s.position.ReplaceDamaged()
 	}
-	if err = errors.Join(s.write(func(*stager) {}), s.Close()); err != nil {
+	if err := errors.Join(cmp.Or(s.use(s.openTables), s.writeFirst(func(*frame) {})), s.Close()); err != nil {
 		return err
 	}
 	return dir.rename(dir.unfinished(), dir.live())

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -80,17 +79,19 @@ func TestALogIsNotOverwrittenWhileItsTableIsStillBeingWritten(t *testing.T) {
 	held.Store(true)
 	must(t, n.BeginFlushingTables())
 	<-reached
-	n.decide(20, 30) // there too, and not in the table
+	n.decide(20, 30) // in the first again, and not in the table
+	n.SayACheckpointIsDue()
+	n.decide(30, 40) // the next checkpoint is due, and must wait
+	n.decide(40, 50)
 	during := n.backup()
 	close(resume)
-	n.awaitRest()
-	n.decide(30, 40) // in the first again
-	n.SayTablesGrew()
-	n.decide(40, 100)
+	n.AwaitCheckpoint()
+	n.decide(50, 60) // which begins it
+	n.decide(60, 100)
 
 	n.crash().open().expectEvidence(0, replica.Current)
 	n.expectDecided(0, 100)
-	n.swap(during).open().expectDecided(0, 30)
+	n.swap(during).open().expectDecided(0, 50)
 }
 
 func TestOnceTheLogsHaveGrownACommitIsOneWriteAndOneSync(t *testing.T) {
@@ -123,7 +124,7 @@ func TestOnceTheLogsHaveGrownACommitIsOneWriteAndOneSync(t *testing.T) {
 	}
 }
 
-func TestACommitThatIsLargerThanAMemtableSurvivesACrash(t *testing.T) {
+func TestACommitThatIsLargerThanACheckpointSurvivesACrash(t *testing.T) {
 	n := newNode(t)
 	n.join(0)
 	entries := make([]replica.Entry, 300)
@@ -148,14 +149,8 @@ func TestRestartsLeaveNoLogsBehind(t *testing.T) {
 		n.open()
 	}
 	n.stop()
-	if logs := n.logs(); len(logs) > 4 { // Pebble makes an empty one at each Open
+	if logs := n.logs(); len(logs) != 2 {
 		t.Errorf("%v", logs)
-	}
-}
-
-func (n *node) awaitRest() {
-	for n.Busy() {
-		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/runs"
 	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
@@ -131,6 +131,10 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 			sv.done[path], unread = err == nil, cmp.Or(unread, err)
 		}
 	}
+	manifest, _ := sv.readFile(disk.PathJoin(from, manifestName)) // it holds no record, so nothing waits for it
+	if p, _, whole := openManifest(manifest); whole {
+		sv.lineages = append(sv.lineages, p.Lineage)
+	}
 	var logs [2][]byte
 	for i, name := range walNames {
 		logs[i], err = sv.readFile(disk.PathJoin(from, name))
@@ -139,8 +143,13 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 	for _, log := range logs {
 		sv.lineages = append(sv.lineages, lineageOf(log))
 	}
+	votes := map[changeID][2][]byte{}
 	for _, commit := range commitsIn(logs, sv.lineages...) {
-		sv.readCommit(commit.batch)
+		if len(commit.batch) > 0 && commit.batch[0] == frameFormat {
+			sv.readFrame(commit, votes)
+		} else {
+			sv.readFormat4Commit(commit.batch)
+		}
 	}
 	sv.handOver()
 	sv.done[from] = unread == nil
@@ -164,9 +173,13 @@ func lineageOf(log []byte) uint64 {
 
 func (sv *salvager) readTable(path string) error {
 	table, err := sv.readFile(path)
+	if name := sv.dir.fs.PathBase(path); runs.IsTable(name) {
+		runs.Salvage(name, table, sv.add)
+		return err
+	}
 	list, unread := sv.readFile(tables.BlockListOf(path))
 	complete := tables.Scan(table, list, func(key, value []byte) {
-		sv.add(key, value)
+		sv.addFormat4(key, value)
 		sv.noteLineage(key, value)
 	})
 	if complete {
@@ -245,7 +258,7 @@ func unsoundGroups(names []string) map[uint32]bool {
 }
 
 func (sv *salvager) noteLineage(key, value []byte) {
-	if !bytes.Equal(key, positionKey) {
+	if string(key) != string(positionSpace) {
 		return
 	}
 	if p := new(position); p.decode(value) == nil {
@@ -253,27 +266,56 @@ func (sv *salvager) noteLineage(key, value []byte) {
 	}
 }
 
-func (sv *salvager) readCommit(batch []byte) {
+// changeID names one change in the logs.
+type changeID struct {
+	lineage uint64
+	group   uint32
+	seq     uint64
+}
+
+// readFrame keeps each vote's slot and record for its mark. A mark whose vote is lost gives nothing.
+func (sv *salvager) readFrame(commit walEntry, votes map[changeID][2][]byte) {
+	var f frameReader
+	for f.begin(commit.batch); f.next(); {
+		switch f.kind {
+		case opNew, opReplace, opRewrite:
+			votes[changeID{commit.lineage, f.group, f.seq}] = [2][]byte{f.key, f.value}
+			sv.add(f.group, f.key, f.value)
+		case opMark:
+			if vote, found := votes[changeID{commit.lineage, f.group, f.seq - f.back}]; found && int(f.skip) <= len(vote[1]) {
+				sv.add(f.group, vote[0], appendMarked(nil, vote[1], f.skip))
+			}
+		case opValue, opTables, opGroup, opHeader, opRestate:
+		}
+	}
+}
+
+func (sv *salvager) readFormat4Commit(batch []byte) {
 	for writes := batchrepr.Read(batch); ; {
 		_, key, value, ok, _ := writes.Next() // it has passed its checksum
 		if !ok {
 			return
 		}
-		sv.add(key, value)
+		sv.addFormat4(key, value)
 	}
 }
 
-func (sv *salvager) add(key, value []byte) {
-	if sv.err != nil || len(key) < groupKeyLen || key[0] != recordSpace || sv.unsound[groupOf(key)] {
+func (sv *salvager) addFormat4(key, value []byte) {
+	if len(key) >= groupKeyLen && key[0] == recordSpace {
+		sv.add(groupOf(key), key[groupKeyLen:], value)
+	}
+}
+
+func (sv *salvager) add(id uint32, slot, value []byte) {
+	if sv.err != nil || sv.unsound[id] {
 		return
 	}
 	found, err := decodeRecord(value)
 	if err != nil {
 		return
 	}
-	id := groupOf(key)
-	sv.pending[id] = append(sv.pending[id], replica.Entry{Slot: slotOf(key), Record: found})
-	if sv.bytes += len(key) + len(value); sv.bytes >= salvageBatchBytes {
+	sv.pending[id] = append(sv.pending[id], replica.Entry{Slot: string(slot), Record: found})
+	if sv.bytes += len(slot) + len(value); sv.bytes >= salvageBatchBytes {
 		sv.handOver()
 	}
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store"
 )
 
-// tableOf returns a table with a decision of each of the values, in order of their slots, and its list of blocks.
+// tableOf returns a table of format 4 with a decision of each of the values, in order of their slots, and its list of blocks.
 func tableOf(t *testing.T, prefix string, values []string) (table, list []byte) {
 	n := nodeWith(t, prefix, values)
 	return n.readFile(n.largest(".sst")), n.readFile(store.BlockListOf(n.largest(".sst")))
@@ -33,7 +33,7 @@ func nodeWith(t *testing.T, prefix string, values []string) *node {
 		entries = append(entries, replica.Entry{Slot: fmt.Sprintf("%s/%06d", prefix, i), Record: paxos.Decision(paxos.Proposal{Key: "k", Value: value})})
 	}
 	n.merge(0, entries...)
-	must(t, n.FlushTables())
+	must(t, n.CloseAsFormat4(true))
 	return n
 }
 
@@ -113,7 +113,7 @@ func TestASalvageThatMetErrorsHasNotEnded(t *testing.T) {
 	for _, failing := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileRead, errorfs.OpList} {
 		for _, kind := range []string{".sst", ".log", "-a"} {
 			n := agedNode(t)
-			n.writeFile(n.largest("MANIFEST-0"), nil)
+			n.writeFile(n.largest("MANIFEST"), nil)
 			var out, met atomic.Bool
 			n.inject(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileReadAt {
@@ -145,7 +145,7 @@ func TestASalvageDoesWithoutASectorThatStaysBadAndReadsTheRest(t *testing.T) {
 	n := agedNode(t)
 	table := n.largest(".sst")
 	bad := int64(len(n.readFile(table))*3/4) &^ 511
-	n.writeFile(n.largest("MANIFEST-0"), nil)
+	n.writeFile(n.largest("MANIFEST"), nil)
 	n.wrap = func(disk vfs.FS) vfs.FS { return badSectors{disk, n.disk.PathBase(table), bad, bad + 1} }
 	n.open()
 	for range 2 {
@@ -239,7 +239,7 @@ func TestNoDamageToATableMakesASalvageTakeARecordFromInsideAValue(t *testing.T) 
 		table := n.largest(".sst")
 		n.flip(table, bytes.Index(n.readFile(table), forged)-100, 0)
 		n.flip(table, len(n.readFile(table))-30, 0)
-		n.writeFile(n.largest("MANIFEST-0"), nil)
+		n.writeFile(n.largest("MANIFEST"), nil)
 		for _, log := range n.logs() {
 			n.writeFile(log, nil)
 		}
@@ -293,9 +293,6 @@ func TestNoCutOfTheLogsMakesASalvageTakeARecordFromInsideAValue(t *testing.T) {
 		n.crash()
 		for _, log := range n.logs() {
 			b := n.readFile(log)
-			if len(b) == 0 {
-				continue // Pebble's own
-			}
 			at := bytes.Index(b[block:], marker)
 			if at < 0 {
 				t.Fatalf("%s does not hold the value", log)
@@ -309,20 +306,7 @@ func TestNoCutOfTheLogsMakesASalvageTakeARecordFromInsideAValue(t *testing.T) {
 	}
 }
 
-func TestAScrubMendsTheListsOfBlocksAndRemovesThoseOfNoTable(t *testing.T) {
-	n := agedNode(t).open()
-	list, orphan := store.BlockListOf(n.largest(".sst")), store.BlockListOf(n.disk.PathJoin(n.disk.PathDir(n.largest(".sst")), "999999.sst"))
-	must(t, n.Scrub(t.Context(), 0))
-	whole := n.readFile(list)
-	n.writeFile(orphan, whole)
-	n.flip(list, 0, 0)
-	must(t, n.Scrub(t.Context(), 0))
-	if !bytes.Equal(n.readFile(list), whole) || slices.Contains(n.files(dataDir), orphan) {
-		t.Errorf("the list is not mended, or another is left: %v", n.files(dataDir))
-	}
-}
-
-// No table names the lineage then, so only the log's first word, its note or a counter does.
+// No manifest names the lineage then, so only the log's first word, its note or a counter does.
 func TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost(t *testing.T) {
 	for name, c := range map[string]struct {
 		at, cut   int
@@ -350,7 +334,7 @@ func TestASalvageAfterARestartFindsALogWhoseFirstBytesAreBad(t *testing.T) {
 	}
 }
 
-// spoilFirstCommit returns a stopped node that has lost its tables, a bit and some last bytes of each log, and all but one of the
+// spoilFirstCommit returns a stopped node that has lost its tables and manifest, a bit and some last bytes of each log, and all but one of the
 // counters and the note that name their lineage.
 func spoilFirstCommit(t *testing.T, at, cut int, left string) *node {
 	n := newNodeIn(t, t.TempDir())
@@ -361,7 +345,7 @@ func spoilFirstCommit(t *testing.T, at, cut int, left string) *node {
 	}
 	n.crash()
 	for _, path := range n.files(dataDir) {
-		if strings.HasSuffix(path, ".sst") {
+		if strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, "MANIFEST") {
 			n.writeFile(path, nil)
 		}
 	}

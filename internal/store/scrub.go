@@ -1,27 +1,18 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"slices"
-	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
-	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
-// speedUp multiplies the scrub's pace in two cases. One is the first check of the tables after a start, when
-// corruption is likeliest; that takes little processor time. The other is a group whose slots are not yet in the
-// filter. Until they are, each new slot is looked up in every level of Pebble, which halves the node's throughput.
+// speedUp multiplies the scrub's pace in the first check of the tables after a start, when
+// corruption is likeliest. That takes little processor time.
 const speedUp = 32
 
 // Scrub makes one pass over the store, reading about pace bytes a second, or
@@ -36,10 +27,8 @@ func (s *Store) Scrub(ctx context.Context, pace int) error {
 	if err := cmp.Or(s.use(func() error { return s.scrubTables(p) }), p.stopped()); err != nil {
 		return err
 	}
+	p.bytesPerSecond = pace
 	for _, g := range s.allGroups() {
-		if p.bytesPerSecond = pace; !g.filtered.Load() {
-			p.bytesPerSecond *= speedUp
-		}
 		if err := cmp.Or(g.scrub(p), p.stopped()); err != nil {
 			return err
 		}
@@ -47,84 +36,43 @@ func (s *Store) Scrub(ctx context.Context, pace int) error {
 	return nil
 }
 
-// scrubTables reads the files themselves: the cache would hide rot in the
-// blocks that it holds, and no scan reads a filter.
-func (s *Store) scrubTables(p *pacer) error {
-	tables, err := s.tables()
-	if err != nil {
-		return err
-	}
-	s.removeStrayBlockLists()
-	for _, path := range tables {
-		err := s.readTable(s.fuse, path, p.spend, func(table *sstable.Reader) error {
-			if err := table.ValidateBlockChecksums(); err != nil {
-				return err
-			}
-			return s.mendBlockList(path, table)
-		})
-		if errors.Is(err, fs.ErrNotExist) {
-			if now, listErr := s.tables(); listErr == nil && !slices.Contains(now, path) {
-				continue // compacted meanwhile
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		if p.stopped() != nil {
-			break
+func (s *Store) scrubTables(p *pacer) (err error) {
+	for table, last := uint64(0), s.tables.LastNumber(); ; {
+		if table, err = s.tables.Scrub(table, p.spend); err != nil || table == 0 || table >= last || p.stopped() != nil {
+			return err
 		}
 	}
-	return nil
 }
 
-// scrub blocks commits only while it opens an iterator, so that the records and the digest that they are checked
-// against are from the same commit.
+// scrub compares a group's records with its count and digest.
 func (g *Group) scrub(p *pacer) error {
-	s := g.store
-	s.writing.Lock()
-	resume := sync.OnceFunc(s.writing.Unlock)
-	defer resume()
-	head := g.staged.log.head
-	return s.use(func() error {
-		return s.iterate(groupBounds(recordSpace, g.id), func(it *pebble.Iterator) error {
-			resume()
-			return g.checkRecords(it, head, p)
+	return g.store.use(func() error {
+		var all *records
+		var count uint64
+		var digest iblt.Digest
+		err := g.iterate("", func(r *records) error {
+			for r.Next() {
+				count, digest = count+1, digest.Plus(iblt.Hash(textOf(r.Slot()), r.Value()))
+				if !p.spend(len(r.Slot()) + len(r.Value())) {
+					return nil
+				}
+			}
+			all = r
+			return nil
 		})
+		if err == nil && all != nil && (count != all.count || digest != all.digest) {
+			return g.unsound(count, digest, all.count, all.digest)
+		}
+		return err
 	})
 }
 
-// checkRecords compares a group's records with the count and digest in want. It also adds their slots to the
-// filter, which it marks as complete only if that comparison passes. If the filter was complete already, a slot
-// that it lacks is damage.
-func (g *Group) checkRecords(it *pebble.Iterator, want change, p *pacer) error {
-	var got change
-	filter, trusted, lacking := g.store.filter, g.filtered.Load(), false
-	for ok := it.First(); ok; ok = it.Next() {
-		slot := slotOf(it.Key())
-		if f := fingerprintOf(slot); filter.lacks(g.id, f) {
-			filter.add(g.id, f)
-			lacking = true
-		}
-		got.count++
-		got.digest = got.digest.Plus(iblt.Hash(slot, it.Value()))
-		if !p.spend(len(it.Key()) + len(it.Value())) {
-			return nil
-		}
-	}
-	if err := it.Error(); err != nil {
-		return err
-	}
-	if got.count != want.count || got.digest != want.digest {
-		return errors.Join(
-			fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
-				ErrDamaged, g.id, got.count, got.digest, want.count, want.digest),
-			failstop.Note(g.store.dir.fs, g.store.path, fmt.Sprintf(unsoundNote, g.id)))
-	}
-	if trusted && lacking {
-		return fmt.Errorf("%w: group %d holds a slot that is in none of its slot lists", ErrDamaged, g.id)
-	}
-	g.filtered.Store(true)
-	return nil
+// unsound reports a group whose records pass their checksums and are wrong all the same. No salvage will take them.
+func (g *Group) unsound(count uint64, digest iblt.Digest, wantCount uint64, wantDigest iblt.Digest) error {
+	return errors.Join(
+		fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
+			ErrDamaged, g.id, count, digest, wantCount, wantDigest),
+		failstop.Note(g.store.dir.fs, g.store.path, fmt.Sprintf(unsoundNote, g.id)))
 }
 
 // pacer spreads a scrub over time.
@@ -145,7 +93,7 @@ func (p *pacer) spend(bytes int) bool {
 		select {
 		case <-time.After(time.Duration(p.owed) * time.Second / time.Duration(p.bytesPerSecond)):
 		case <-p.ctx.Done():
-		case <-p.store.closing:
+		case <-p.store.running.Done():
 		}
 	}
 	p.owed = 0
@@ -157,32 +105,4 @@ func (p *pacer) stopped() error {
 		return err
 	}
 	return p.ctx.Err()
-}
-
-// mendBlockList is for a table that has been found sound.
-func (s *Store) mendBlockList(path string, table *sstable.Reader) error {
-	blocks, err := tables.DataBlocks(table)
-	if err == nil && s.usable() == nil {
-		want := tables.EncodeBlockList(blocks)
-		if has, _ := failstop.ReadFile(s.dir.fs, tables.BlockListOf(path)); !bytes.Equal(has, want) {
-			tables.WriteBlockList(s.dir.fs, path, want)
-		}
-	}
-	return err
-}
-
-// removeStrayBlockLists removes those that have outlived their tables in a crash.
-func (s *Store) removeStrayBlockLists() {
-	names, _ := s.dir.fs.List(s.path)
-	wanted := map[string]bool{}
-	for _, name := range names {
-		if failstop.IsTable(name) {
-			wanted[tables.BlockListOf(name)] = true
-		}
-	}
-	for _, name := range names {
-		if tables.IsBlockList(name) && !wanted[name] {
-			_ = s.fuse.Remove(s.dir.fs.PathJoin(s.path, name))
-		}
-	}
 }

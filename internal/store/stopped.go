@@ -211,16 +211,13 @@ func (d *Stopped) examineLive(state *State, look func(*Store) error) (err error)
 	if err := d.live.liveDatabase().ReadNotes(); err != nil {
 		return err
 	}
-	s, err := openDatabase(d.live, d.live.live())
-	if err != nil {
-		return err
-	}
+	s := newStore(d.live, d.live.live())
 	finding, err := s.inspect(counters)
 	if err == nil && finding.Standing != replica.Behind {
 		finding, err = s.checkOriginal(finding)
 	}
 	if err == nil {
-		state.Commit = fmt.Sprintf("%016x-%d-%016x", s.position.Lineage, s.position.Flushes, s.position.tally)
+		state.Commit = fmt.Sprintf("%016x-%d-%016x", s.position.Lineage, s.position.Flushes, s.position.token)
 		state.Standing, state.Reason = finding.Standing, finding.Reason
 		err = look(s)
 	}
@@ -314,7 +311,6 @@ func (d *Stopped) Reassign(from string, to Owner, state State) (*Store, error) {
 		return nil, errors.Join(failstop.ExplainFull(err), counters.Close())
 	}
 	s.lock = io.NopCloser(nil) // the lock stays with d
-	s.deletes.Release()
 	if err := d.list(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

@@ -1,27 +1,28 @@
-// Package store keeps all the replicas of one node in one Pebble database, so
-// that they share each fsync. It does three things:
+// Package store keeps all the replicas of one node in one database, so that they share each fsync. It does three things:
 //
-//   - It holds records. Start with commit.go, the only path to the disk, and wal.go, the write-ahead log.
-//     pending.go passes commits on to Pebble, lookup.go reads records back, and this file shows the layout of the keys.
+//   - It holds records. Start with commit.go, the only way to change one. A commit is a frame (frame.go) in the
+//     write-ahead log (wal.go), and look-ups (lookup.go) read it from memory (recent.go) until a checkpoint
+//     (checkpoint.go, manifest.go) has moved its records to the sorted tables of package runs.
 //   - It works out which records another replica lacks (changes.go), from a log of each group's changes
-//     (changelog.go) and a sketch of its records: an invertible Bloom lookup table (package iblt).
-//   - It detects lost writes, even if Pebble opens without an error (open.go). A running sum shows that no commit
-//     is missing from the middle of its history (position.go), package evidence that none is missing from the
-//     end, and checksums cover the rest (scrub.go). It syncs the files that it finds at a start (adopt.go).
-//     Package failstop ends all writing after any failure, and tells a failed call from lost data.
+//     (changelog.go) and the sums of its records (sums.go, package iblt).
+//   - It detects lost writes (open.go). Commits are numbered, so none can be missing from the middle of its history.
+//     Package evidence shows that none is missing from the end, and checksums cover the rest (scrub.go). It syncs the
+//     files that it finds at a start (adopt.go). Package failstop ends all writing after any failure, and tells a failed
+//     call from lost data.
 package store
 
 import (
-	"encoding/binary"
+	"bytes"
+	"context"
 	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/runs"
 )
 
 var (
@@ -44,40 +45,60 @@ var (
 type Store struct {
 	dir      *directory
 	path     string // of the database
-	db       *pebble.DB
+	limits   limits
 	fuse     *failstop.Fuse
-	deletes  *failstop.DeferredDeletes
 	counters *evidence.Counters // nil while the database is being built or inspected
 	lock     io.Closer          // of dir; nil likewise
+	history  evidence.History   // fixed once Open has returned
+	built    bool               // Open found no database
+	// converted is set while the tables are made from a database of format 4, and no manifest names them.
+	converted bool
 
-	// inUse is held for reading by each call, because Pebble panics if it is
-	// closed under one.
-	inUse   sync.RWMutex
-	closing chan struct{}
-	close   func() error
+	// inUse is held for reading by each call, so that Close can wait for them.
+	inUse      sync.RWMutex
+	running    context.Context // ends as Close begins
+	stop       context.CancelFunc
+	close      func() error
+	background sync.WaitGroup
 
 	writing  sync.Mutex // guards the five below
 	log      *wal       // nil until a lineage has begun
 	position position
-	journal  journal
-	stager   stager
+	frame    frame
+	arena    arena
 	identity *evidence.Identity
 
-	pending pending
-
-	tablesGrew atomic.Bool  // since the log was last told
-	scrubbed   atomic.Bool  // a scrub has begun since Open
-	committed  atomic.Int64 // bytes, since Open
-	limits     limits
-	filter     slotFilter
-
-	compactions *compactions
+	tables      *runs.Set
+	listed      tableList // see nextEdition
+	changes     changeFiles
+	checkpoints checkpoints
+	toSum       sumQueue
 	inventory   inventory
+	scrubbed    atomic.Bool // a scrub has begun since Open
 
-	history evidence.History // fixed once Open has returned
+	mu     sync.Mutex // guards the two maps. No other lock is taken under it
+	groups map[uint32]*Group
+	values map[string][]byte // the small state that belongs to no group
+}
 
-	groupsMu sync.Mutex
-	groups   map[uint32]*Group
+// limits are the sizes that tests shrink.
+type limits struct {
+	// checkpointBytes is about how much memory the young writes take when a checkpoint begins.
+	checkpointBytes int64
+	// logChanges are kept in the change log even for a small group, and each for changeLife: see retention.
+	logChanges uint64
+	changeLife time.Duration
+	// A page ends once it reaches either of these.
+	pageEntries, pageBytes int
+	// searchChanges and siftRecords bound how many log entries and records one page may read without sending them,
+	// so that making a page takes a millisecond or two.
+	searchChanges uint64
+	siftRecords   int
+}
+
+var defaultLimits = limits{
+	checkpointBytes: 16 << 20, logChanges: 1024, changeLife: time.Minute,
+	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048,
 }
 
 // Failed delivers the first failure, whether a call met it or it was found in
@@ -88,15 +109,23 @@ func (s *Store) Failed() <-chan error { return s.fuse.Failed() }
 // It reports no failure that Failed has, and may be called more than once.
 func (s *Store) Close() error { return s.close() }
 
-func (s *Store) shutDown() error {
-	close(s.closing)
+func (s *Store) shutDown() (err error) {
+	s.stop()
 	s.inUse.Lock()
 	defer s.inUse.Unlock()
+	s.background.Wait()
 	if s.lock != nil {
-		s.flushLog()
+		if s.fuse.Err() == nil && len(s.arena.frames) > 0 {
+			_ = s.checkpointNow() // like any failure, one here is left in the fuse
+		}
 		s.identity.MarkStopped()
 	}
-	err := s.db.Close()
+	if s.tables != nil {
+		s.tables.Close()
+	}
+	if s.converted {
+		err = s.dir.abandonConversion(s.path)
+	}
 	if s.log != nil {
 		err = errors.Join(err, s.log.Close())
 	}
@@ -110,117 +139,65 @@ func (s *Store) shutDown() error {
 	return err
 }
 
-// use runs f, which may use the database. Its result counts only if the store
-// has not failed by the time it ends, and any error that it returns is a failure.
+// use runs f, which may use the database, and may call use. Its result counts only if the store
+// has not failed by the time it ends, and any error that it returns, but ErrClosed, is a failure.
 func (s *Store) use(f func() error) error {
-	s.inUse.RLock()
+	if !s.inUse.TryRLock() {
+		return ErrClosed
+	}
 	defer s.inUse.RUnlock()
 	if err := s.usable(); err != nil {
 		return err
 	}
-	if err := f(); err != nil {
+	err := f()
+	if s.fail(err); s.fuse.Err() != nil {
+		return s.fuse.Err()
+	}
+	return err
+}
+
+// fail ends all use of the store, unless err is nil or only says that it is closing.
+func (s *Store) fail(err error) {
+	if err != nil && !errors.Is(err, ErrClosed) {
 		s.fuse.Blow(failstop.Classify(err))
+	}
+}
+
+func (s *Store) usable() error {
+	if s.running.Err() != nil {
+		return ErrClosed
 	}
 	return s.fuse.Err()
 }
 
-func (s *Store) usable() error {
-	select {
-	case <-s.closing:
-		return ErrClosed
-	default:
-		return s.fuse.Err()
-	}
-}
-
-// FormatVersion covers the log, the keys below and their values. It is part of the
+// FormatVersion covers the log, the manifest, the tables and the change log. It is part of the
 // database's name, so an unknown version is refused before anything is opened. format4.go converts the last one.
 const FormatVersion = 5
 
-// The first byte of a key. Numbers in keys are big-endian, so that they sort.
+// The keys of Store.values are those of format 4.
 const (
-	ancestrySpace = 'a' //              -> the last commit of each earlier lineage
-	countersSpace = 'b' //              -> values of lasting counters that are accounted for
-	conflictSpace = 'c' // group, slot  -> nothing; the slot's record is Conflicted
-	markedSpace   = 'e' //              -> the last lineage whose logs have end markers
-	flushedSpace  = 'f' //              -> the identities of files that are flushed
-	headerSpace   = 'h' // group        -> flush that wrote it, replica.Header
-	journalSpace  = 'j' // place        -> for each group, its id and changes
-	logSpace      = 'l' // group, seq   -> the changes up to seq
-	metaSpace     = 'm' // name         -> value
-	slotListSpace = 'n' // group, seq   -> the slots that are new up to seq
-	partingsSpace = 'o' //              -> the last commit of each lineage whose rollback counter went out of use
-	positionSpace = 'p' //              -> position
-	setHashSpace  = 'q' // group        -> a point, and the iblt.SetHash of the records there
-	recordSpace   = 'r' // group, slot  -> paxos.Record
-	sketchSpace   = 's' // group        -> a point, and the sketch of the records there
-	tallySpace    = 't' //              -> sum of every commit's token
-	_             = 'u' //              -> nothing that is read; format 4 may have left a value
+	inventoryKey = "f"
+	metaPrefix   = "m"
 )
 
-const groupKeyLen = 1 + 4
+// historyKeys hold the parts of an evidence.History.
+var historyKeys = [...]string{"a", "b", "o"}
 
-var (
-	inventoryKey = []byte{flushedSpace}
-	markedKey    = []byte{markedSpace}
-	// historyKeys hold the parts of an evidence.History.
-	historyKeys = [...][]byte{{ancestrySpace}, {countersSpace}, {partingsSpace}}
-	positionKey = []byte{positionSpace}
-	tallyKey    = []byte{tallySpace}
-)
+func metaKey(name string) string { return metaPrefix + name }
 
-func metaKey(name string) []byte { return append([]byte{metaSpace}, name...) }
-
-func journalKey(place uint32) []byte {
-	return binary.BigEndian.AppendUint32([]byte{journalSpace}, place)
-}
-
-func groupKey(to []byte, space byte, group uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(to, space), group)
-}
-
-func recordKey(to []byte, group uint32, slot string) []byte {
-	return append(groupKey(to, recordSpace, group), slot...)
-}
-
-func conflictKey(group uint32, slot string) []byte {
-	return append(groupKey(nil, conflictSpace, group), slot...)
-}
-
-func logKey(to []byte, group uint32, seq uint64) []byte {
-	return binary.BigEndian.AppendUint64(groupKey(to, logSpace, group), seq)
-}
-
-func slotListKey(to []byte, group uint32, seq uint64) []byte {
-	return binary.BigEndian.AppendUint64(groupKey(to, slotListSpace, group), seq)
-}
-
-func groupOf(key []byte) uint32 { return binary.BigEndian.Uint32(key[1:]) }
-func slotOf(key []byte) string  { return string(key[groupKeyLen:]) }
-func seqOf(key []byte) uint64   { return binary.BigEndian.Uint64(key[groupKeyLen:]) }
-
-func spaceBounds(space byte) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: []byte{space}, UpperBound: []byte{space + 1}}
-}
-
-func groupBounds(space byte, group uint32) *pebble.IterOptions {
-	bounds := spaceBounds(space)
-	bounds.LowerBound = groupKey(nil, space, group)
-	if next := group + 1; next != 0 {
-		bounds.UpperBound = groupKey(nil, space, next)
-	}
-	return bounds
+// value returns bytes that must not be changed, or nil.
+func (s *Store) value(key string) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.values[key]
 }
 
 // Meta returns what SetMeta stored under key, or nil.
 func (s *Store) Meta(key string) (value []byte, err error) {
-	err = s.use(func() error {
-		return s.get(metaKey(key), func(b []byte) error {
-			value = append([]byte{}, b...)
-			return nil
-		})
-	})
-	return value, err
+	if err := s.usable(); err != nil {
+		return nil, err
+	}
+	return bytes.Clone(s.value(metaKey(key))), nil
 }
 
 // SetMeta durably stores a small value that belongs to the node, not to a group.
@@ -230,5 +207,5 @@ func (s *Store) SetMeta(key string, value []byte) error {
 	if err := s.checkRoom(openReserveBytes, len(value)); err != nil {
 		return err
 	}
-	return s.write(func(st *stager) { set(st.batch, metaKey(key), value) })
+	return s.write(func(f *frame) { f.value(metaKey(key), value) })
 }

@@ -10,18 +10,16 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 // The write-ahead log is two files that are overwritten alternately.
 //
 // Overwriting a file and syncing its data is the cheapest durable write. Creating, renaming or extending a file
-// costs three times as much, since the file system must also commit its own journal. Pebble's log does that
-// whenever a memtable fills, and starts small after every restart. These two files are never renamed or truncated.
+// costs three times as much, since the file system must also commit its own journal. So
+// these two files are never renamed or truncated.
 // journal/the-cheapest-flush.md has the measurements. For the same reason each is filled with zeros ahead of its
 // last commit.
 //
@@ -43,10 +41,9 @@ type wal struct {
 	lineage uint64
 
 	file     vfs.File
-	current  int       // which of names that is
-	written  int64     // where its next commit goes
-	last     [2]uint64 // the number of the last commit in each file
-	size     [2]int64  // of each file, up to the end of its last marker
+	current  int      // which of names that is
+	written  int64    // where its next commit goes
+	size     [2]int64 // of each file, up to the end of its last marker
 	syncTook time.Duration
 	buffer   []byte
 }
@@ -82,7 +79,7 @@ func (l *wal) rewind() (err error) {
 	return err
 }
 
-// switchFile goes on in the other file.
+// switchFile goes on in the other file, whose commits must all be in the tables.
 func (l *wal) switchFile() error {
 	if err := l.Close(); err != nil {
 		return err
@@ -97,7 +94,6 @@ func (l *wal) append(number uint64, batch []byte) error {
 	if cap(frame) <= keptLogBytes {
 		l.buffer = frame
 	}
-	l.last[l.current] = number
 	l.written += int64(len(frame))
 	var err error
 	switch size, step := l.size[l.current], l.growth(int64(len(frame))); {
@@ -157,15 +153,6 @@ func (l *wal) extendDurably(at, zeros int64) error {
 		return err
 	}
 	return l.sync()
-}
-
-// release says that the commits up to a number are in the tables. If the other file
-// holds no later one, the log goes on there; if it does, this one grows, and no commit waits.
-func (l *wal) release(upTo uint64) error {
-	if l.last[1-l.current] > upTo {
-		return nil
-	}
-	return l.switchFile()
 }
 
 // Close writes nothing: a log ends where its last whole commit does.
@@ -250,81 +237,10 @@ func appendCommits(commits []walEntry, b []byte, lineage uint64) []walEntry {
 	return commits
 }
 
-// Pebble's own write-ahead log is disabled. A commit is durable once it is in the store's log, and is later applied
-// to Pebble (pending.go), which moves whole commits to its tables, the oldest first. So the position that is stored in the
-// tables says which commits Open must replay, and which the log may overwrite.
-
-// persist makes the commit at s.position durable, and visible to reads.
-func (s *Store) persist(batch *pebble.Batch) error {
-	if s.log == nil {
-		return s.persistFirst(batch)
-	}
-	if err := s.appendToLog(batch); err != nil {
-		return err
-	}
-	return s.pending.add(batch.Repr())
-}
-
-// appendToLog is the part of a commit that waits for the disk.
-func (s *Store) appendToLog(batch *pebble.Batch) error {
-	if s.tablesGrew.Swap(false) {
-		if err := s.releaseLog(); err != nil {
-			return err
-		}
-	}
-	return s.log.append(s.position.Flushes, batch.Repr())
-}
-
-// persistFirst moves the first commit of a lineage to the tables, and all that was replayed with it. The log can
-// then start afresh, with no torn commit of its lineage in it. Pebble syncs the directory for its table.
-func (s *Store) persistFirst(batch *pebble.Batch) (err error) {
-	if s.log, err = beginWAL(s.fuse, s.path, s.position.Lineage); err != nil {
-		return err
-	}
-	set(batch, markedKey, walOrder.AppendUint64(nil, s.position.Lineage))
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	defer s.tablesGrew.Store(false)
-	return s.db.Flush()
-}
-
-// flushLog moves the commits that are only in the log to the tables. Like any failure, one here is left in the fuse.
-func (s *Store) flushLog() {
-	if s.fuse.Err() == nil {
-		if err := errors.Join(s.applyPending(), s.db.Flush()); err != nil {
-			s.fuse.Blow(failstop.Classify(err))
-		}
-	}
-}
-
-// releaseLog tells the log how far the tables go.
-func (s *Store) releaseLog() error {
-	var stored position
-	err := s.iterate(&pebble.IterOptions{OnlyReadGuaranteedDurable: true}, func(it *pebble.Iterator) error {
-		if !it.SeekPrefixGE(positionKey) {
-			return errors.New("its tables hold no position")
-		}
-		return stored.decode(it.Value())
-	})
-	if err != nil {
-		return err
-	}
-	return s.log.release(stored.Flushes)
-}
-
-// readLogs returns the contents of the logs, and fails if one is missing or cut short.
-func (s *Store) readLogs() (contents [2][]byte, err error) {
-	// Release 0.1.0 writes no end markers, and makes its logs only after its first lineage has begun.
-	lineage, marked := s.position.Lineage, false
-	err = s.get(markedKey, func(b []byte) error {
-		r := wire.NewReader(b)
-		marked = r.Word() == lineage
-		return r.Finish()
-	})
-	if err != nil {
-		return contents, err
-	}
+// readLogs returns the contents of the logs, and fails if one is missing or cut short. They are marked unless release
+// 0.1.0 wrote them, which wrote no end markers, and made its logs only after its first lineage had begun.
+func (s *Store) readLogs(marked bool) (contents [2][]byte, err error) {
+	lineage := s.position.Lineage
 	for i, name := range walNames {
 		b, err := failstop.ReadFile(s.fuse, s.fuse.PathJoin(s.path, name))
 		switch contents[i] = b; {
@@ -339,16 +255,13 @@ func (s *Store) readLogs() (contents [2][]byte, err error) {
 	return contents, nil
 }
 
-// replay applies the commits that follow the tables' last, and loads the position after them.
+// laterCommits returns the commits that follow s.position.
 // Each was synced before the next was written, so only the last can be torn, and a gap is
 // damage. Whether that last one had been confirmed is for the rollback counter to say.
-func (s *Store) replay() error {
-	if err := s.loadPosition(); err != nil {
-		return err
-	}
-	contents, err := s.readLogs()
+func (s *Store) laterCommits(marked bool) ([]walEntry, error) {
+	contents, err := s.readLogs(marked)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	lineages := []uint64{s.position.Lineage}
 	for _, b := range contents {
@@ -360,16 +273,8 @@ func (s *Store) replay() error {
 	commits = slices.DeleteFunc(commits, func(c walEntry) bool { return c.number <= s.position.Flushes })
 	for i, c := range commits {
 		if next := s.position.Flushes + 1 + uint64(i); c.number != next || c.lineage != s.position.Lineage {
-			return fmt.Errorf("%w: commit %d is in neither its tables nor its logs", ErrDamaged, next)
+			return nil, fmt.Errorf("%w: commit %d is in neither its tables nor its logs", ErrDamaged, next)
 		}
 	}
-	for _, c := range commits {
-		if err = s.pending.add(c.batch); err == nil && s.pending.size() >= pendingBytes {
-			err = s.applyPending()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return cmp.Or(s.applyPending(), s.loadPosition())
+	return commits, nil
 }

@@ -284,7 +284,7 @@ func (g *group) waitInVain(seat paxos.Seat) {
 
 // scanningFrom writes a cursor as a store does.
 func scanningFrom(slot string) replica.Cursor {
-	b := iblt.Digest{}.Append(wire.AppendUint(nil, 1))
+	b := wire.AppendUint(wire.AppendUint(nil, 1), 0)
 	return replica.Cursor(wire.AppendBool(wire.AppendUint(wire.AppendString(wire.AppendBool(b, true), slot), uint64(iblt.Narrow)), false))
 }
 

@@ -58,18 +58,6 @@ func (rs *Replicas) Open() error {
 	return nil
 }
 
-// AwaitFilter returns once the store's filter is filled, or openPatience is used up. Until then each new slot costs a
-// look-up in Pebble. Alone, filling takes a few tenths of a second; beside the callers that have waited through an
-// outage it took four seconds, and their look-ups a quarter of the node.
-func (rs *Replicas) AwaitFilter() {
-	if h := rs.host.Load(); h != nil {
-		select {
-		case <-h.filtered:
-		case <-time.After(openPatience - time.Since(h.began)):
-		}
-	}
-}
-
 func (rs *Replicas) open() error {
 	h, err := openHost(rs.node, rs.metrics)
 	rs.host.Store(h)
@@ -157,8 +145,6 @@ type host struct {
 	tasks          sync.WaitGroup
 	// storedVersion is that of the last map which this host has stored.
 	storedVersion atomic.Uint32
-	// filtered is closed once the store's filter is filled.
-	filtered chan struct{}
 	// damaged is set if there were damaged files when the store opened.
 	damaged bool
 	// fault receives the first error that requires the store to be closed.
@@ -180,7 +166,6 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	}
 	layout := n.Map()
 	h := &host{node: n, metrics: m, store: s, diskID: diskID, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
-	h.filtered = make(chan struct{})
 	h.damaged = s.HasDamagedFiles()
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
 	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, pullTimeout)
@@ -286,21 +271,16 @@ func (h *host) run(ctx context.Context) (err error) {
 
 // close follows run. It waits for whatever is using the disk, which may take long.
 func (h *host) close() {
-	// The store is closed first, because that ends a commit's wait for compactions or for room.
+	// The store is closed first, because that ends a commit's wait for a checkpoint or for room.
 	if err := h.store.Close(); err != nil {
 		h.node.Log.Warn("closing the store", "error", err)
 	}
 	h.tasks.Wait()
 }
 
-// scrub fills the filter, and then reads the whole store over and over, slowly, to find rot
+// scrub reads the whole store over and over, slowly, to find rot
 // while the other replicas still have what it destroyed.
 func (h *host) scrub(ctx context.Context) {
-	err := h.store.FillFilter(ctx)
-	if close(h.filtered); err != nil {
-		h.fail(err)
-		return
-	}
 	for pause := firstScrubPause; sleep(ctx, pause); pause = scrubPause {
 		if err := h.store.Scrub(ctx, scrubBytesPerSecond); err != nil && ctx.Err() == nil {
 			h.fail(err)

@@ -30,11 +30,21 @@ func keep(t *testing.T, g *group, slot string, record paxos.Record) {
 	}
 }
 
+// forgetRecords leaves every stored record only on the disk.
+func forgetRecords(t *testing.T, g *group) {
+	for range 2 {
+		if err := g.host.store.Checkpoint(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAReadThatAFlushOvertakesDoesNotBringBackTheOlderRecord(t *testing.T) {
 	g := loneReplica(t, vfs.Default)
-	tooLargeToCache := paxos.Proposal{Key: "key", Value: strings.Repeat("v", 32<<10)}
-	vote, _ := paxos.Record{}.Accept(paxos.Ballot{Round: 1}, tooLargeToCache)
+	proposal := paxos.Proposal{Key: "key", Value: strings.Repeat("v", 32<<10)}
+	vote, _ := paxos.Record{}.Accept(paxos.Ballot{Round: 1}, proposal)
 	keep(t, g, "slot", vote)
+	forgetRecords(t, g)
 
 	var seen paxos.Record
 	slow := g.lookUp(func(*mesh.Batch) { seen, _ = g.replica.Record("slot") }, "slot")
@@ -42,7 +52,7 @@ func TestAReadThatAFlushOvertakesDoesNotBringBackTheOlderRecord(t *testing.T) {
 	if len(slow.cold) != 1 || slow.cold[0].record != vote {
 		t.Fatal("the vote was not read from the disk")
 	}
-	keep(t, g, "slot", paxos.Decision(tooLargeToCache))
+	keep(t, g, "slot", paxos.Decision(proposal))
 	slow.finish(g.node.Outbox.Begin())
 
 	if !seen.Decided {

@@ -16,7 +16,7 @@ import (
 // The checker's proofs suppose that a replica always sees the last record that it wrote. Here the
 // steps of look-ups and flushes, which run on goroutines of their own, are taken in any order.
 func TestInAnyOrderOfReadsAndFlushesAReplicaSeesWhatItLastWrote(t *testing.T) {
-	g := loneReplica(t, vfs.Default)
+	g := loneReplica(t, vfs.NewMem())
 	overtaken := 0
 	for seed := range uint64(300) {
 		s := &shuffle{t: t, g: g, seed: seed, chance: rand.New(rand.NewPCG(seed, 0)), written: map[string]paxos.Record{}}
@@ -76,7 +76,7 @@ func (s *shuffle) beginEvent(slot string) {
 	}})
 }
 
-// event looks at the slot's record, and may vote at a higher ballot. The store caches only small votes.
+// event looks at the slot's record, and may vote at a higher ballot.
 func (s *shuffle) event(slot string) {
 	want := s.written[slot]
 	if got, ok := s.g.replica.Record(slot); !ok || got != want {
@@ -101,6 +101,9 @@ func (s *shuffle) beginFlush() {
 		func() {
 			if err := f.commit(s.t.Context(), groups, updates); err != nil {
 				s.t.Fatal(err)
+			}
+			if s.chance.IntN(2) == 0 {
+				forgetRecords(s.t, s.g)
 			}
 		},
 		func() { f.release(groups); s.flushing = false },

@@ -47,8 +47,9 @@ func TestALongQueueIsTurnedAwaySoonOnlyIfTheDiskIsWhatItWaitsFor(t *testing.T) {
 
 func TestAPrepareWaitsBehindSlowReadsIfTheGroupNeedsThisReplica(t *testing.T) {
 	g, b, c := loneVoter(t)
-	vote, _ := paxos.Record{}.Accept(paxos.Ballot{Round: 1}, paxos.Proposal{Key: "key", Value: strings.Repeat("too large to cache", 2<<10)})
+	vote, _ := paxos.Record{}.Accept(paxos.Ballot{Round: 1}, paxos.Proposal{Key: "key", Value: strings.Repeat("only on the disk", 2<<10)})
 	keep(t, g, "slot", vote)
+	forgetRecords(t, g)
 	synctest.Test(t, func(t *testing.T) { // in which no time passes
 		r := g.host.records
 		kept := func(behindBy time.Duration) bool {

@@ -1,8 +1,7 @@
-// Package failstop lies between Pebble and the real file system, and knows nothing of what Pebble's files contain.
+// Package failstop lies between the store and the real file system, and knows nothing of what the files contain.
 //
 //   - [Fuse] stops all writing at the first failure, so the disk stays as a crash would have left it.
 //   - [Database] leaves notes of that failure, by which the next opening tells a failed call from lost data.
-//   - [DeferredDeletes] deletes nothing until the database is known to be whole.
 package failstop
 
 import (
@@ -19,12 +18,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Fuse is the file system as Pebble sees it, and makes the store fail-stop. The first failure blows it. From then
-// on it drops every write and reports success to Pebble, while the store returns the failure from every call.
+// Fuse is the file system as the store sees it, and makes the store fail-stop. The first failure blows it. From then
+// on it drops every write and reports success to the writer, while the store returns the failure from every call.
 //
-// The failure is hidden from Pebble because Pebble answers a failed write with an exit, an unrecoverable panic or
-// a tight loop of retries, depending on the file. This way the disk stays as a crash would have left it, a failed
-// sync is never retried, and the database can still be closed.
+// This way the disk stays as a crash would have left it, whatever each goroutine was in the middle of, a failed
+// sync is never retried, and the database can still be closed. Whoever relies on a write must ask [Fuse.Err] afterwards.
 type Fuse struct {
 	vfs.FS
 	path   string // of the database
@@ -34,8 +32,8 @@ type Fuse struct {
 	failure atomic.Pointer[error]
 	blown   chan error
 
-	giveUp  atomic.Pointer[chan struct{}] // nil until waitForRoom
-	waiting atomic.Int32                  // writes that are waiting for room
+	giveUp  atomic.Pointer[<-chan struct{}] // nil until waitForRoom
+	waiting atomic.Int32                    // writes that are waiting for room
 }
 
 const roomPollInterval = 100 * time.Millisecond
@@ -73,7 +71,7 @@ func (f *Fuse) Blow(err error) {
 }
 
 // WaitForRoom lets background writes wait out a full disk until giveUp is closed.
-func (f *Fuse) WaitForRoom(giveUp chan struct{}) { f.giveUp.Store(&giveUp) }
+func (f *Fuse) WaitForRoom(giveUp <-chan struct{}) { f.giveUp.Store(&giveUp) }
 
 // do changes the disk, unless the fuse has blown. It reports whether it did.
 func (f *Fuse) do(change func() error) bool {
@@ -138,7 +136,7 @@ func (f *Fuse) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts .
 	return f.open(name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, opts...) })
 }
 
-// MkdirAll and Lock are called only by pebble.Open, which handles errors well, so they return the failure.
+// MkdirAll and Lock are called only while a database is opened, and they return the failure.
 func (f *Fuse) MkdirAll(dir string, perm os.FileMode) error {
 	f.do(func() error { return f.FS.MkdirAll(dir, perm) })
 	return f.Err()
@@ -165,7 +163,7 @@ func (f *Fuse) Remove(name string) error {
 	return f.FS.Remove(name)
 }
 
-// GetDiskUsage is only advice to Pebble, whose failure must not pass for damage.
+// GetDiskUsage is only advice, and its failure must not pass for damage.
 func (f *Fuse) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := f.FS.GetDiskUsage(path)
 	if err != nil {
@@ -226,7 +224,7 @@ func (f *fusedFile) Close() error {
 	return nil
 }
 
-// The fuse's reads. A failed one blows the fuse, and is returned to Pebble too.
+// The fuse's reads. A failed one blows the fuse, and is returned to the reader too.
 
 // checkRead returns err. The end of a file and a missing file are answers, which the caller judges.
 func (f *Fuse) checkRead(path string, err error) error {

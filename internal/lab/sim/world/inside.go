@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/store"
@@ -213,12 +214,22 @@ func (w *world) decisionIsTold(s *slot) {
 	w.judge(history.Chosen, voters > w.tolerance(), s.name, "a caller is told %.40q, for which only %d seats have written a vote", s.value, voters)
 }
 
-// flushEnds requires that each slot's name has reached the device since the flush began.
+// lastCommit returns the first bytes of the commit that last wrote to a group: its lineage and its number.
+func lastCommit(disk *store.Group) string {
+	group := reflect.ValueOf(disk).Elem()
+	lineage := group.FieldByName("store").Elem().FieldByName("position").FieldByName("Lineage").Uint()
+	return string(wire.AppendWord(wire.AppendWord(nil, lineage), group.FieldByName("flush").Uint()))
+}
+
+// flushEnds requires that the commit, and each slot's name, has reached the device since the flush began. A decision
+// for the replica's own vote is stored without the name.
 func (w *world) flushEnds(s *shadow) {
 	m := s.machine
 	for _, write := range s.flushing.Writes {
 		if write.Was != write.Now && !m.harm.rotten {
-			w.judge(history.FlushedFirst, m.data.hasSaved(write.Slot, s.savedAtFlush), write.Slot, "node %s ends a flush whose write is not durable", m.name)
+			marked := write.Now.Decided && write.Now.Proposal == write.Was.Proposal
+			saved := m.data.hasSaved(lastCommit(s.disk), s.savedAtFlush) && (marked || m.data.hasSaved(write.Slot, s.savedAtFlush))
+			w.judge(history.FlushedFirst, saved, write.Slot, "node %s ends a flush whose write is not durable", m.name)
 		}
 		if was := s.records[write.Slot]; !covers(write.Now, was) {
 			w.judge(history.Remembers, false, write.Slot, "node %s writes %+v over %+v", m.name, write.Now, was)

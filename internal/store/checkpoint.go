@@ -1,0 +1,251 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/store/runs"
+)
+
+// A checkpoint moves all that is only in the log to the tables, so that the log can be overwritten:
+//
+//  1. Between two commits, each group's young writes become its older ones, and the log goes on in its other file.
+//     That is all that commits wait for.
+//  2. In the background, each group's last records are sorted into one new run of tables, and its changes go to one
+//     new file of the change log.
+//  3. A new manifest names those files, and the commit up to which they go.
+//
+// There is one checkpoint at a time. So when the log returns to a file, every commit in that file is in the tables.
+
+const (
+	// entryBytes is the memory of an entry, with its share of the index.
+	entryBytes = 44
+	// backlogBytes is how much more may be written, once a checkpoint is due and must wait for the last, before commits wait too.
+	backlogBytes = 48 << 20
+	// paceRecords is how many records a checkpoint handles between pauses. They take a fifth of a millisecond.
+	paceRecords = 256
+)
+
+// checkpoints says when the next is due.
+type checkpoints struct {
+	// turn is full throughout a checkpoint, and an edit of a group's tables. It is taken before store.writing, or else
+	// without waiting.
+	turn    chan struct{}
+	waiting atomic.Int32 // for the turn
+	weight  atomic.Int64 // of the young writes
+	due     atomic.Int64 // the weight at which a checkpoint begins
+}
+
+func (c *checkpoints) endTurn() { <-c.turn }
+
+// takeTurn waits for the checkpoint in progress, unless that is waiting for room.
+func (s *Store) takeTurn() error {
+	c := &s.checkpoints
+	c.waiting.Add(1)
+	defer c.waiting.Add(-1)
+	for {
+		select {
+		case c.turn <- struct{}{}:
+			return nil
+		case <-time.After(100 * time.Millisecond):
+			if err := s.checkRoom(openReserveBytes, 0); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// awaitCheckpoint holds a commit back while checkpoints are far behind. The commit will meet any error again.
+func (s *Store) awaitCheckpoint() {
+	if c := &s.checkpoints; c.weight.Load() >= c.due.Load()+backlogBytes && s.takeTurn() == nil {
+		c.endTurn()
+	}
+}
+
+// planCheckpoint sets when the next is due. With thousands of groups the manifest is large, and is written less often.
+//
+// A group's nodes take in the same writes. With checkpoints of one size they would all be busy at the same moment, and
+// no majority would be left to hide that.
+func (s *Store) planCheckpoint(manifestBytes int) {
+	least := s.limits.checkpointBytes
+	due := min(max(least, 2*int64(manifestBytes)), 4*least)
+	s.checkpoints.due.Store(due + due/16*int64(s.dir.opts.Node%5))
+}
+
+// checkpointIfDue follows a commit. The caller holds s.writing.
+func (s *Store) checkpointIfDue() {
+	if c := &s.checkpoints; c.weight.Load() >= c.due.Load() {
+		select {
+		case c.turn <- struct{}{}:
+			s.beginCheckpoint()
+		default:
+		}
+	}
+}
+
+// beginCheckpoint takes over the turn from its caller, who holds s.writing too.
+func (s *Store) beginCheckpoint() {
+	c := s.freeze()
+	s.fail(s.log.switchFile())
+	s.background.Go(func() {
+		defer s.checkpoints.endTurn()
+		if err := s.tables.AwaitMerges(s.running); !errors.Is(err, context.Canceled) {
+			s.fail(err)
+		}
+		s.fail(c.write(s.pauseCheckpoint))
+	})
+}
+
+// Checkpoint moves all that has been committed to the tables, as happens by itself every few megabytes. Those records
+// stay in memory too, until the next checkpoint.
+func (s *Store) Checkpoint() error {
+	if err := s.forceCheckpoint(); err != nil {
+		return err
+	}
+	if err := s.takeTurn(); err != nil {
+		return err
+	}
+	s.checkpoints.endTurn()
+	return s.fuse.Err()
+}
+
+// forceCheckpoint begins one, whether or not it is due.
+func (s *Store) forceCheckpoint() error {
+	if err := s.takeTurn(); err != nil {
+		return err
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	begun := false
+	err := s.use(func() error {
+		s.beginCheckpoint()
+		begun = true
+		return nil
+	})
+	if !begun {
+		s.checkpoints.endTurn()
+	}
+	return err
+}
+
+// checkpointNow is for Open and Close, when there are no commits.
+func (s *Store) checkpointNow() error {
+	s.fail(s.freeze().write(func() {}))
+	return s.fuse.Err()
+}
+
+// pauseCheckpoint spreads a checkpoint over time. In one piece it takes a core for 50 ms, and on a small machine every
+// request of that time would queue. It only yields if the next is half due, or somebody waits.
+func (s *Store) pauseCheckpoint() {
+	if c := &s.checkpoints; c.weight.Load() < c.due.Load()/2 && c.waiting.Load() == 0 && s.usable() == nil {
+		time.Sleep(time.Millisecond)
+	} else {
+		runtime.Gosched()
+	}
+}
+
+// checkpoint is the store as it was after one commit.
+type checkpoint struct {
+	store    *Store
+	position position
+	values   map[string][]byte
+	groups   []*frozenGroup // in order, without those that have never held anything
+}
+
+// frozenGroup is a group as it was then.
+type frozenGroup struct {
+	group *Group
+	groupState
+	writes *recent // which no longer change once sums is set
+	sums   []byte  // guarded by group.mu: see settleOlder
+}
+
+func (s *Store) freeze() *checkpoint {
+	s.mu.Lock()
+	c := &checkpoint{store: s, position: s.position, values: maps.Clone(s.values)}
+	s.mu.Unlock()
+	for _, g := range s.allGroups() {
+		g.mu.Lock()
+		if g.head.seq > 0 || g.saved.flush > 0 {
+			g.frozen = &frozenGroup{group: g, groupState: g.groupState, writes: g.young}
+			g.frozen.conflicts = maps.Clone(g.conflicts)
+			g.older, g.young = g.young, &recent{base: g.head, expected: len(g.young.entries)}
+			c.groups = append(c.groups, g.frozen)
+		}
+		g.mu.Unlock()
+	}
+	s.arena = arena{}
+	s.checkpoints.weight.Store(0)
+	return c
+}
+
+func (c *checkpoint) write(pause func()) error {
+	s := c.store
+	run := s.tables.NewWriter()
+	defer run.Abort()
+	run.Pause = pause
+	changes := s.changes.newWriter(&c.position)
+	err := c.writeGroups(run, changes, pause)
+	if err = cmp.Or(err, changes.finish(), run.Finish()); err != nil {
+		return err
+	}
+	files := s.changes.keptWith(changes.file, s.limits.retention(c.groups))
+	err = s.tables.Add(run, func(manifest []byte) error { return c.saveManifest(s.nextEdition(manifest), files) })
+	if err != nil {
+		return err
+	}
+	s.changes.replace(files)
+	for _, f := range c.groups {
+		f.group.mu.Lock()
+		f.group.frozen = nil
+		f.group.mu.Unlock()
+	}
+	s.takeInventory()
+	return nil
+}
+
+func (c *checkpoint) writeGroups(run *runs.Writer, changes *changeWriter, pause func()) error {
+	var records []held
+	var slot, scratch []byte
+	work := 0
+	spend := func(records int) {
+		if work += records; work >= paceRecords {
+			work = 0
+			pause()
+		}
+	}
+	for _, f := range c.groups {
+		g := f.group
+		g.mu.Lock()
+		g.settleOlder()
+		g.mu.Unlock()
+		spend(min(len(f.writes.entries), sumStep))
+
+		records = f.writes.appendHeld(records[:0], "")
+		comparisons := 0
+		slices.SortFunc(records, func(a, b held) int {
+			if comparisons++; comparisons%1024 == 0 {
+				spend(32)
+			}
+			return strings.Compare(a.slot, b.slot)
+		})
+		for i := range records {
+			slot = append(slot[:0], records[i].slot...)
+			if err := run.Append(g.id, slot, records[i].encoded(&scratch)); err != nil {
+				return err
+			}
+			spend(1)
+		}
+		if err := changes.add(g.id, f.writes); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/tables"
+)
+
+// CloseAsFormat4 leaves what the store holds as an earlier release would have, if that was killed. Without an identity
+// it leaves no identity file and no record of one, like release 0.1.0. For those releases' own files, see test/upgrade.
+func (s *Store) CloseAsFormat4(identity bool) error {
+	disk := s.dir.fs
+	db, err := pebble.Open(s.path, &pebble.Options{
+		FS: tables.Listed{FS: disk}, FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true, MemTableSize: 64 << 20,
+		Merger: tallyMerger, Logger: pebbleLogger{s.fuse, s.dir.log}, TargetFileSizes: [7]int64{16 << 20},
+	})
+	if err != nil {
+		return err
+	}
+	batch := db.NewBatch()
+	set := func(key string, value []byte) { err = errors.Join(err, batch.Set([]byte(key), value, nil)) }
+	for _, g := range s.allGroups() {
+		id := string(binary.BigEndian.AppendUint32(nil, g.id))
+		if g.saved.flush != 0 {
+			set(string(headerSpace)+id, g.saved.Append(wire.AppendWord(nil, g.saved.flush)))
+		}
+		failure := g.iterate("", func(r *records) error {
+			for r.Next() {
+				set(string(recordSpace)+id+string(r.Slot()), r.Value())
+			}
+			last := wire.AppendUint(r.digest.Append(wire.AppendUint(nil, r.head.seq)), r.count)
+			set(string(logSpace)+id, r.digest.Append(wire.AppendString(last, "")))
+			return nil
+		})
+		err = errors.Join(err, failure)
+	}
+	s.identity.Close()
+	s.identity = evidence.NewIdentity(disk, s.fuse, s.path, walNames, s.dir.log) // which knows of no file to rename
+	err = errors.Join(err, s.Close())
+
+	names, failure := disk.List(s.path)
+	s.values[inventoryKey] = nil
+	for _, name := range names {
+		if path := disk.PathJoin(s.path, name); name == manifestName || runs.IsTable(name) || strings.HasSuffix(name, changesSuffix) ||
+			!identity && strings.HasPrefix(name, "SEAL-") {
+			err = errors.Join(err, disk.Remove(path))
+		} else {
+			s.values[inventoryKey] = wire.AppendWord(s.values[inventoryKey], uint64(evidence.Identify(disk, path)))
+		}
+	}
+	for key, value := range s.values {
+		if identity || key != metaKey(identityKey) {
+			set(key, value)
+		}
+	}
+	set(string(positionSpace), s.position.append(nil))
+	set(string(tallySpace), wire.AppendWord(nil, s.position.token))
+	return errors.Join(err, failure, batch.Commit(pebble.NoSync), db.Flush(), db.Close(), failstop.SyncDir(disk, s.path),
+		s.dir.rename(s.path, disk.PathJoin(s.dir.path, s.dir.format4Name())))
+}
+
+// ScanTable visits what a salvage reads of a table of format 4.
+var ScanTable = tables.Scan
+
+// BlockListOf returns the path of such a table's list of blocks.
+var BlockListOf = tables.BlockListOf

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+)
+
+// A frame is the bytes of one commit: frameFormat, the position, and then operations. It is written to the log, and
+// the same bytes stay in memory, where look-ups read them. A commit and a replay both take effect by Store.apply.
+
+// frameFormat tells a frame from a commit of format 4, which begins with a zero.
+const frameFormat = 5
+
+// op is the first byte of an operation.
+type op uint8
+
+const (
+	opValue   op = iota // key, value: see Store.values
+	opTables            // edition, the manifest of the tables
+	opGroup             // id, seq of its head. The operations up to the next opGroup are this group's
+	opHeader            // replica.Header
+	opRestate           // restatement
+
+	// The rest write a record. Each is followed by the record's traits.
+	opNew     // slot, record
+	opReplace // the hash of the record that a checkpoint has taken; slot, record
+	opRewrite // slot, record, in place of a record that no checkpoint has taken
+	// opMark is a decision that follows this replica's own vote. It says how many changes ago the vote was, and how
+	// many of the vote's first bytes to replace by decidedByte. So neither the name nor the value is written again.
+	opMark
+)
+
+// decidedByte begins an encoded decision.
+const decidedByte = 1
+
+// traits are what the store needs to know of a record without decoding it.
+type traits uint8
+
+const (
+	decided traits = 1 << iota
+	conflicted
+	loggedTraits = decided | conflicted
+)
+
+func traitsOf(r *paxos.Record) traits {
+	switch {
+	case !r.Decided:
+		return 0
+	case r.Dispute != "" && r.Conflicted():
+		return decided | conflicted
+	}
+	return decided
+}
+
+// frame is a commit that is being encoded.
+type frame struct {
+	number  uint64
+	bytes   []byte
+	scratch []byte
+}
+
+func (f *frame) begin(p *position) {
+	f.number, f.bytes = p.Flushes, p.append(append(f.bytes[:0], frameFormat))
+}
+
+func appendBytes(to, b []byte) []byte { return append(wire.AppendUint(to, uint64(len(b))), b...) }
+
+func (f *frame) value(key string, value []byte) {
+	f.bytes = appendBytes(wire.AppendString(append(f.bytes, byte(opValue)), key), value)
+}
+
+func (f *frame) tables(list tableList) { f.bytes = list.append(append(f.bytes, byte(opTables))) }
+
+func (f *frame) group(g *Group) {
+	if g.encodedFor != f.number {
+		g.encoded, g.encodedFor = 0, f.number
+	}
+	f.bytes = wire.AppendUint(wire.AppendUint(append(f.bytes, byte(opGroup)), uint64(g.id)), g.head.seq+uint64(g.encoded))
+}
+
+func (f *frame) header(h *replica.Header) {
+	f.scratch = h.Append(f.scratch[:0])
+	f.bytes = appendBytes(append(f.bytes, byte(opHeader)), f.scratch)
+}
+
+func (f *frame) restate(r *restatement) { f.bytes = r.append(append(f.bytes, byte(opRestate))) }
+
+// writes encodes a group's writes. It reads only what a writer alone changes, so it needs no lock but store.writing.
+func (f *frame) writes(g *Group, writes []replica.Write) {
+	for i := range writes {
+		if w := &writes[i]; w.Was != w.Now {
+			f.write(g.young, len(g.young.entries)+g.encoded, w)
+			g.encoded++
+		}
+	}
+}
+
+// write encodes a write whose entry will have the index next.
+func (f *frame) write(young *recent, next int, w *replica.Write) {
+	b, traits := f.bytes, byte(traitsOf(&w.Now))
+	f.scratch = w.Now.Append(f.scratch[:0])
+	now := f.scratch
+	if w.Was == (paxos.Record{}) {
+		b = append(b, byte(opNew), traits)
+	} else if i := young.find(w.Slot, hashOf(w.Slot)); i < 0 {
+		f.scratch = w.Was.Append(f.scratch)
+		b = iblt.Hash(w.Slot, f.scratch[len(now):]).Append(append(b, byte(opReplace), traits))
+	} else if _, vote := young.bytesOf(&young.entries[i]); isMarkOf(vote, now) {
+		f.bytes = append(wire.AppendUint(append(b, byte(opMark), traits), uint64(next-i)), byte(len(vote)-len(now)+1))
+		return
+	} else {
+		b = append(b, byte(opRewrite), traits)
+	}
+	f.bytes = appendBytes(wire.AppendString(b, w.Slot), now)
+}
+
+// isMarkOf reports whether an opMark can make an encoded record out of an earlier one.
+func isMarkOf(vote, now []byte) bool {
+	return now[0] == decidedByte && len(vote) >= len(now) && len(vote)-len(now) < math.MaxInt8 && bytes.HasSuffix(vote, now[1:])
+}
+
+// appendMarked appends the decision that an opMark makes of a vote.
+func appendMarked(to, vote []byte, skip uint8) []byte {
+	return append(append(to, decidedByte), vote[skip:]...)
+}
+
+// operation is a decoded one. Which fields it has depends on its kind, and its bytes are parts of the frame.
+type operation struct {
+	kind op
+
+	group uint32 // of the last opGroup
+	seq   uint64 // of that group's head, after this operation
+
+	key, value []byte // also a slot and its record, and a header
+	tables     tableList
+	restated   *restatement
+
+	traits traits
+	offset int         // of the slot in the frame
+	was    iblt.Digest // opReplace
+	back   uint64      // opMark
+	skip   uint8       // opMark
+}
+
+// frameReader decodes a frame.
+type frameReader struct {
+	wire.Reader
+	size     int
+	position position
+	operation
+}
+
+func (f *frameReader) begin(frame []byte) {
+	f.Reader, f.size = wire.NewReader(frame), len(frame)
+	if f.Uint() != frameFormat {
+		f.Fail()
+	}
+	f.position.read(&f.Reader)
+}
+
+// next decodes an operation. Once it returns false, Finish says whether the frame was well formed.
+func (f *frameReader) next() bool {
+	if f.Len() == 0 {
+		return false
+	}
+	r := &f.Reader
+	switch f.kind = op(r.UpTo(uint64(opMark))); f.kind {
+	case opValue:
+		f.key, f.value = r.Bytes(), r.Bytes()
+	case opTables:
+		f.tables = readTableList(r)
+	case opGroup:
+		f.group, f.seq = r.Uint32(), r.Uint()
+	case opHeader:
+		f.value = r.Bytes()
+	case opRestate:
+		f.seq, f.restated = f.seq+1, readRestatement(r)
+	case opNew, opReplace, opRewrite:
+		if f.seq, f.traits, f.was = f.seq+1, traits(r.UpTo(uint64(loggedTraits))), (iblt.Digest{}); f.kind == opReplace {
+			f.was = iblt.ReadDigest(r)
+		}
+		f.offset = f.size - r.Len()
+		f.key, f.value = r.Bytes(), r.Bytes()
+	case opMark:
+		f.seq, f.traits, f.back, f.skip = f.seq+1, traits(r.UpTo(uint64(loggedTraits))), r.Uint(), uint8(r.UpTo(math.MaxInt8))
+	}
+	return r.Len() > 0 || r.Finish() == nil
+}

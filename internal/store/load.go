@@ -1,0 +1,109 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/runs"
+)
+
+// newStore returns an empty Store for the database at path, and touches no file.
+func newStore(dir *directory, path string) *Store {
+	s := &Store{dir: dir, path: path, limits: defaultLimits, groups: map[uint32]*Group{}, values: map[string][]byte{}}
+	s.running, s.stop = context.WithCancel(context.Background())
+	s.fuse = failstop.NewFuse(dir.fs, path, s.notes().NoteFailure)
+	s.identity = evidence.NewIdentity(dir.fs, s.fuse, path, walNames, dir.log)
+	s.close = sync.OnceValue(s.shutDown)
+	s.checkpoints.turn, s.toSum.grew, s.changes.store = make(chan struct{}, 1), make(chan struct{}, 1), s
+	return s
+}
+
+// notes is where failures are recorded for the next Open.
+func (s *Store) notes() failstop.Database { return failstop.Database{FS: s.dir.fs, Path: s.path} }
+
+// load reads the manifest and the commits after it, and opens the tables. It changes nothing that a later load would read.
+func (s *Store) load() error {
+	manifest, err := failstop.ReadFile(s.fuse, s.fuse.PathJoin(s.path, manifestName))
+	if err != nil {
+		return err
+	}
+	if manifest == nil {
+		if names, err := s.fuse.List(s.path); err != nil {
+			return err
+		} else if isFormat4(names) {
+			return s.loadFormat4()
+		}
+	}
+	if err := s.loadManifest(manifest); err != nil {
+		return err
+	}
+	commits, err := s.laterCommits(true)
+	if err != nil {
+		return err
+	}
+	for _, c := range commits {
+		var f frameReader
+		f.begin(c.batch)
+		s.position = f.position
+		if err := s.apply(c.batch); err != nil {
+			return fmt.Errorf("commit %d: %w", c.number, err)
+		}
+	}
+	return s.openTables()
+}
+
+// tableBytes is the size of a table.
+const tableBytes = 16 << 20
+
+func (s *Store) openTables() (err error) {
+	s.tables, err = runs.Open(runs.Options{
+		FS: s.fuse, Dir: s.path, Save: s.commitTables, Hold: s.holdMerges(), Logger: s.dir.log, FileBytes: tableBytes,
+	}, s.listed.manifest)
+	return err
+}
+
+// mergePause leaves the disk and the processors, after a start, to the callers that have waited for it. A merge that
+// a loss of power interrupted is due again at once.
+const mergePause = 10 * time.Second
+
+// holdMerges returns a function that says whether a merge should wait: after a start, and for a backlog of calls. Their
+// writes bring a merge on, just when the answers are owed. Merges make way for a backlog for half of the time at most,
+// so a link that keeps breaking cannot stop them.
+func (s *Store) holdMerges() func() bool {
+	opened, backlogged := time.Now(), s.dir.opts.Backlogged
+	heldSince := opened.Add(-mergePause) // or repeated restarts would hold them back for ever
+	return func() bool {
+		if time.Since(opened) < mergePause && !s.built {
+			return true
+		}
+		if backlogged == nil || !backlogged() {
+			return false
+		}
+		if time.Since(heldSince) >= 2*mergePause {
+			heldSince = time.Now()
+		}
+		return time.Since(heldSince) < mergePause
+	}
+}
+
+// run deletes what no manifest names, and starts the background work. It follows the first commit of a lineage.
+func (s *Store) run() {
+	s.removeStrays()
+	s.background.Go(func() { s.toSum.run(s.running) })
+	s.background.Go(func() { s.fail(s.tables.Maintain(s.running)) })
+}
+
+// removeStrays may fail, and then the next Open tries again.
+func (s *Store) removeStrays() {
+	_ = s.tables.RemoveStrays()
+	names, _ := s.dir.fs.List(s.path)
+	for _, name := range names {
+		if s.changes.isStray(name) {
+			_ = s.fuse.Remove(s.fuse.PathJoin(s.path, name))
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/failstop"
+)
+
+// The manifest is one file with all that a checkpoint stores besides records and changes:
+//
+//	position, tables, files of the change log, values, groups, room for tagged fields, checksum of all those
+//
+// Each checkpoint writes it anew, and renames it into place. So it is whole or it is damaged, and the store is exactly
+// the manifest and the commits that follow its position in the log.
+const (
+	manifestName     = "MANIFEST"
+	nextManifestName = "MANIFEST.next"
+)
+
+// tableList is the manifest of package runs. A checkpoint stores one, and so does the commit of each merge or other
+// edit. A checkpoint's list may be later than that of a commit after its position, so the highest edition counts.
+type tableList struct {
+	edition  uint64
+	manifest []byte
+}
+
+func (l tableList) append(b []byte) []byte {
+	return appendBytes(wire.AppendUint(b, l.edition), l.manifest)
+}
+
+func readTableList(r *wire.Reader) tableList { return tableList{r.Uint(), r.Bytes()} }
+
+// nextEdition is called within an edit of the tables, of which there is one at a time.
+func (s *Store) nextEdition(manifest []byte) tableList {
+	s.listed = tableList{edition: s.listed.edition + 1}
+	return tableList{s.listed.edition, manifest}
+}
+
+// noteTables takes in the list of a commit, which matters only in a replay.
+func (s *Store) noteTables(list tableList) {
+	if s.tables == nil && list.edition > s.listed.edition {
+		s.listed = list
+	}
+}
+
+// commitTables makes the result of a merge durable.
+func (s *Store) commitTables(manifest []byte) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.write(func(f *frame) { f.tables(s.nextEdition(manifest)) })
+}
+
+func (c *checkpoint) encode(tables tableList, changes []*changeFile) []byte {
+	size := len(tables.manifest)
+	for _, g := range c.groups {
+		size += len(g.sums) + 512
+	}
+	b := wire.AppendUint(tables.append(c.position.append(make([]byte, 0, size))), uint64(len(changes)))
+	for _, file := range changes {
+		b = file.append(b)
+	}
+	b = wire.AppendUint(b, uint64(len(c.values)))
+	for _, key := range slices.Sorted(maps.Keys(c.values)) {
+		b = appendBytes(wire.AppendString(b, key), c.values[key])
+	}
+	b = wire.AppendUint(b, uint64(len(c.groups)))
+	for _, g := range c.groups {
+		for _, n := range [...]uint64{uint64(g.group.id), g.floor, g.count, g.saved.flush} {
+			b = wire.AppendUint(b, n)
+		}
+		b = append(appendBytes(g.conflicts.append(g.head.append(b)), g.saved.Append(nil)), g.sums...)
+	}
+	return wire.AppendWord(b, xxhash.Sum64(b))
+}
+
+// saveManifest also makes the name of the new file of changes durable.
+func (c *checkpoint) saveManifest(tables tableList, changes []*changeFile) error {
+	s, b := c.store, c.encode(tables, changes)
+	s.planCheckpoint(len(b))
+	next := s.fuse.PathJoin(s.path, nextManifestName)
+	file, err := s.fuse.Create(next, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(b)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(s.fuse.Rename(next, s.fuse.PathJoin(s.path, manifestName)), failstop.SyncDir(s.fuse, s.path), s.fuse.Err())
+}
+
+// openManifest returns a manifest's position and a reader of the rest, or false unless it passes its checksum.
+func openManifest(b []byte) (p position, rest wire.Reader, whole bool) {
+	end := len(b) - wordBytes
+	if end <= 0 || walOrder.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
+		return p, rest, false
+	}
+	rest = wire.NewReader(b[:end])
+	p.read(&rest)
+	return p, rest, true
+}
+
+// loadManifest gives an empty Store the contents of a manifest.
+func (s *Store) loadManifest(b []byte) (err error) {
+	position, r, whole := openManifest(b)
+	if !whole {
+		return fmt.Errorf("%w: its manifest is missing, or fails its checksum", ErrDamaged)
+	}
+	s.position, s.listed = position, readTableList(&r)
+	for range r.Count() {
+		s.changes.files = append(s.changes.files, readChangeFile(&r))
+	}
+	for range r.Count() {
+		key := r.Text()
+		s.values[key] = bytes.Clone(r.Bytes())
+	}
+	for range r.Count() {
+		id := r.Uint32()
+		state := groupState{floor: r.Uint(), count: r.Uint(), saved: savedHeader{flush: r.Uint()}, head: readPoint(&r), conflicts: readNames(&r)}
+		if state.saved.Header, err = replica.DecodeHeader(r.Bytes()); err != nil {
+			return err
+		}
+		s.addGroup(id, state, readSums(&r))
+	}
+	return r.SkipFields()
+}

@@ -1,0 +1,217 @@
+package store
+
+import (
+	"hash/maphash"
+	"math"
+	"math/bits"
+	"unsafe"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+)
+
+// recent is one group's writes between two checkpoints. It is at once the newest part of the group's change log, a
+// hash table of its latest records, and the queue of what its sums have yet to take in.
+//
+// The records themselves stay in the frames that brought them. Neither an entry nor the index holds a pointer, so the
+// garbage collector does not look inside them.
+type recent struct {
+	frames  [][]byte // of all groups, up to the last that this group has a part in
+	base    point    // before the first entry
+	entries []entry  // one for each change, in order
+
+	// index is a hash table with linear probing, at most half full. A place holds the upper half of a slot's hash, and
+	// 1 + the index of its last entry.
+	index []uint64
+	slots int
+	// expected is how many entries the group had before the last checkpoint, so that the table seldom has to grow.
+	expected int
+
+	// The sums have taken in the decisions before summedDecisions, and every record before summedAll: see sums.go.
+	summedDecisions, summedAll int
+}
+
+// entry is one change of a slot.
+type entry struct {
+	// hash is what the group's sums held for the slot when this entry was last its latest. Until the entry is summed,
+	// that is the hash of an earlier record, or zero.
+	hash          iblt.Digest
+	frame, offset uint32 // of the slot, which the record follows
+	mark          uint32 // see point
+	back          uint16 // how many entries ago the slot was last changed; 0 if never, or too many
+	skip          uint8  // as in opMark; 0 if the record is stored as it is
+	traits        traits
+}
+
+// The traits that an entry gains in memory.
+const (
+	superseded = conflicted << (iota + 1) // the slot has a later entry, or none at all
+	summed
+	blank // it names no slot: see restatement
+)
+
+var slotSeed = maphash.MakeSeed()
+
+func hashOf(slot string) uint32 { return uint32(maphash.String(slotSeed, slot) >> 32) }
+
+// textOf returns bytes that will never change as a string.
+func textOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// bytesOf returns an entry's slot and its stored record, which for a mark is the vote.
+func (t *recent) bytesOf(e *entry) (slot string, record []byte) {
+	r := wire.NewReader(t.frames[e.frame][e.offset:])
+	return textOf(r.Bytes()), r.Bytes()
+}
+
+func (t *recent) slotOf(e *entry) string {
+	r := wire.NewReader(t.frames[e.frame][e.offset:])
+	return textOf(r.Bytes())
+}
+
+// place returns the slot's place in the index, which holds 0 if the slot has no entry.
+func (t *recent) place(slot string, hash uint32) *uint64 {
+	mask := uint32(len(t.index) - 1)
+	for i := hash; ; i++ {
+		at := &t.index[i&mask]
+		if *at == 0 || uint32(*at>>32) == hash && t.slotOf(&t.entries[uint32(*at)-1]) == slot {
+			return at
+		}
+	}
+}
+
+// find returns the index of the slot's last entry, or -1.
+func (t *recent) find(slot string, hash uint32) int {
+	if t.slots == 0 {
+		return -1
+	}
+	return int(uint32(*t.place(slot, hash))) - 1
+}
+
+// get reads the slot's record, if it has one here. The record's strings are parts of a frame.
+func (t *recent) get(slot string, hash uint32, record *paxos.Record) bool {
+	i := t.find(slot, hash)
+	if i < 0 {
+		return false
+	}
+	e := &t.entries[i]
+	_, b := t.bytesOf(e)
+	b = b[e.skip:]
+	r := wire.NewSharingReader(b, textOf(b))
+	if e.skip > 0 {
+		*record = paxos.Decision(paxos.ReadProposal(&r))
+	} else {
+		*record = paxos.ReadRecord(&r)
+	}
+	return true
+}
+
+// add makes e the slot's last entry.
+func (t *recent) add(slot string, e entry) {
+	if 2*t.slots >= len(t.index) {
+		t.grow()
+	}
+	hash := hashOf(slot)
+	at := t.place(slot, hash)
+	if *at == 0 {
+		t.slots++
+	} else {
+		i := int(uint32(*at)) - 1
+		last := &t.entries[i]
+		last.traits |= superseded
+		if e.hash = last.hash; len(t.entries)-i <= math.MaxUint16 {
+			e.back = uint16(len(t.entries) - i)
+		}
+	}
+	t.entries = append(t.entries, e)
+	*at = uint64(hash)<<32 | uint64(len(t.entries))
+}
+
+func (t *recent) grow() {
+	if t.entries == nil {
+		t.entries = make([]entry, 0, t.expected+t.expected/4)
+	}
+	old := t.index
+	t.index = make([]uint64, max(2*len(old), 8, 1<<bits.Len(uint(t.expected))))
+	mask := uint64(len(t.index) - 1)
+	for _, at := range old {
+		if at == 0 {
+			continue
+		}
+		i := at >> 32
+		for t.index[i&mask] != 0 {
+			i++
+		}
+		t.index[i&mask] = at
+	}
+}
+
+// forget leaves no slot a record. The entries stay, so that each keeps its seq.
+func (t *recent) forget() {
+	for i := range t.entries {
+		t.entries[i].traits |= superseded
+	}
+	t.index, t.slots = nil, 0
+}
+
+// pointBefore returns the point before the entry with index i, which may be one beyond the last.
+func (t *recent) pointBefore(i int) point {
+	if i == 0 {
+		return t.base
+	}
+	return point{t.base.seq + uint64(i), t.entries[i-1].mark}
+}
+
+// held is a slot's last record, apart from the entry, which may change.
+type held struct {
+	slot   string
+	stored []byte
+	skip   uint8
+}
+
+// encoded returns the record. It may use scratch.
+func (h *held) encoded(scratch *[]byte) []byte {
+	if h.skip == 0 {
+		return h.stored
+	}
+	*scratch = appendMarked((*scratch)[:0], h.stored, h.skip)
+	return *scratch
+}
+
+// appendHeld appends the records of the slots from some name on, in no order.
+func (t *recent) appendHeld(to []held, from string) []held {
+	for i := range t.entries {
+		if e := &t.entries[i]; e.traits&superseded == 0 {
+			if slot, stored := t.bytesOf(e); slot >= from {
+				to = append(to, held{slot, stored, e.skip})
+			}
+		}
+	}
+	return to
+}
+
+// arena keeps the frames since the last checkpoint. Their memory is never used again, so a record that refers to a
+// frame may be kept for any time.
+type arena struct {
+	frames [][]byte
+	spare  []byte
+}
+
+// chunkBytes is how much an arena allocates at once for small frames. A string that is kept keeps its whole chunk.
+const chunkBytes = 32 << 10
+
+// keep returns a copy of a frame.
+func (a *arena) keep(frame []byte) []byte {
+	var kept []byte
+	if len(frame) > chunkBytes/8 {
+		kept = append(kept, frame...)
+	} else {
+		if len(frame) > len(a.spare) {
+			a.spare = make([]byte, chunkBytes)
+		}
+		n := copy(a.spare, frame)
+		kept, a.spare = a.spare[:n:n], a.spare[n:]
+	}
+	a.frames = append(a.frames, kept)
+	return kept
+}
