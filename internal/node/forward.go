@@ -24,13 +24,23 @@ type forwards struct {
 // forward sends a call to another node. If it is sent again it has the same tag.
 func (b *Burst) forward(to uint32, p *place) {
 	message := wire.AppendString(wire.AppendWord(b.out.Message(mesh.TagForward), p.tag), p.req.Slot)
-	b.out.Send(to, peer.Urgent, p.req.Proposal.Append(wire.AppendBool(message, p.req.Propose)))
+	send(b.out, to, p.req.Proposal.Append(wire.AppendBool(message, p.req.Propose)))
+}
+
+// send has only a large message wait for its link's window.
+func send(out *mesh.Batch, to uint32, message []byte) {
+	if len(message) < peer.Large {
+		out.SendSmall(to, message)
+	} else {
+		out.Send(to, peer.Urgent, message)
+	}
 }
 
 // receiveForward never forwards again, so a request cannot go round in circles.
-func (b *Burst) receiveForward(from uint32, r *wire.Reader) error {
+func (b *Burst) receiveForward(from uint32, message []byte) error {
+	r := b.out.Reader(message)
 	n, tag := b.node, r.Word()
-	req := host.Request{Slot: r.Text(), Propose: r.Bool(), Proposal: paxos.ReadProposal(r)}
+	req := host.Request{Slot: r.Text(), Propose: r.Bool(), Proposal: paxos.ReadProposal(&r)}
 	if err := r.Finish(); err != nil {
 		return err
 	}
@@ -55,13 +65,15 @@ type forwarder struct {
 func (f *forwarder) Answered(out *mesh.Batch, answers []mesh.Answer) {
 	for _, a := range answers {
 		switch {
+		case a.Outcome == replica.Won:
+			a.Value = "" // the call has it
 		case a.Outcome == replica.Refused && a.Value == "":
 			a.Value = f.reason(a.Group)
 		case (a.Outcome == replica.Chosen || a.Outcome == replica.Lost) && len(a.Value) >= peer.Large && mesh.Jammed(f.node.mesh.Links.Load(f.from)):
 			a.Outcome, a.Value = replica.Refused, mesh.LinksFull
 		}
 		message := wire.AppendUint(wire.AppendWord(out.Message(mesh.TagReply), a.Tag), uint64(a.Outcome))
-		out.Send(f.from, peer.Urgent, wire.AppendString(message, a.Value))
+		send(out, f.from, wire.AppendString(message, a.Value))
 	}
 }
 
@@ -73,7 +85,8 @@ func (f *forwarder) reason(group uint32) string {
 	return f.node.replicas.WhyUnavailable(group)
 }
 
-func (b *Burst) receiveReply(from uint32, r *wire.Reader) error {
+func (b *Burst) receiveReply(from uint32, message []byte) error {
+	r := b.out.Reader(message)
 	tag, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Unclear))), r.Text()
 	if r.Finish() != nil || outcome == 0 {
 		return wire.ErrMalformed

@@ -52,9 +52,9 @@ func (n *Node) receive(b *Burst, from uint32, message []byte) error {
 	case mesh.TagAbandoned:
 		return n.replicas.ReceiveAbandoned(from, &r)
 	case mesh.TagForward:
-		return b.receiveForward(from, &r)
+		return b.receiveForward(from, message[1:])
 	case mesh.TagReply:
-		return b.receiveReply(from, &r)
+		return b.receiveReply(from, message[1:])
 	case mesh.TagWatch, mesh.TagWake:
 		return n.receiveWatch(from, tag, &r)
 	case mesh.TagVersion:
