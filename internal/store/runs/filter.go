@@ -18,14 +18,22 @@ import (
 // built in about a millisecond. With fingerprints of 8 bits it takes 1.2 bytes a slot and passes one absent slot in
 // 256. With 16 bits it takes twice that and passes one in 65,536. The zero filter passes everything.
 type filter struct {
-	narrow []xorfilter.BinaryFuse[uint8]
-	wide   []xorfilter.BinaryFuse[uint16]
+	shards []shard
 	memory memory
+}
+
+// shard is one binary fuse filter. A slot passes if three fingerprints, which its hash chooses, XOR to its own.
+type shard struct {
+	seed          uint64
+	segmentLength uint32
+	segments      uint32
+	width         uint32 // of a fingerprint, in bytes
+	prints        []byte
 }
 
 const (
 	shardSlots = 60_000
-	// shardHeaderBytes hold a shard's seed, the length and the count of its segments, and its number of fingerprints.
+	// shardHeaderBytes hold a shard's seed, the length and the count of its segments, and its width.
 	shardHeaderBytes = 20
 	// narrowRuns is how many of the oldest runs of the stack may have 8-bit fingerprints. With a base run that makes
 	// seven, which together pass 2.7% of new slots.
@@ -52,44 +60,71 @@ func shardOf(hash uint64, shards int) uint64 {
 
 func (f *filter) loaded() bool { return f.memory.bytes != nil }
 
+// probe is a question to a filter. Each of its three fingerprints misses the processor's cache. A look-up aims at all of
+// its filters first and then fetches from them all, so that the misses overlap, which the library's Contains prevents.
+type probe struct {
+	shard *shard // nil if the filter passes everything
+	at    [3]uint32
+	rest  uint16 // the slot's fingerprint, less what has been fetched
+}
+
+func (f *filter) aim(p *probe, hash uint64) {
+	if len(f.shards) == 0 {
+		*p = probe{}
+		return
+	}
+	f.shards[shardOf(hash, len(f.shards))].aim(p, hash)
+}
+
+func (s *shard) aim(p *probe, hash uint64) {
+	hash += s.seed
+	hash = (hash ^ hash>>33) * 0xff51afd7ed558ccd
+	hash = (hash ^ hash>>33) * 0xc4ceb9fe1a85ec53
+	hash ^= hash >> 33
+	high, _ := bits.Mul64(hash, uint64(s.segments*s.segmentLength))
+	first, length := uint32(high), s.segmentLength
+	p.at[0] = s.width * first
+	p.at[1] = s.width * ((first + length) ^ uint32(hash>>18)&(length-1))
+	p.at[2] = s.width * ((first + 2*length) ^ uint32(hash)&(length-1))
+	p.shard, p.rest = s, uint16(hash^hash>>32)
+}
+
+func (p *probe) xor(i uint32) uint16 {
+	prints := p.shard.prints
+	return uint16(prints[p.at[0]+i] ^ prints[p.at[1]+i] ^ prints[p.at[2]+i])
+}
+
+// fetch reads the low byte of each fingerprint.
+func (p *probe) fetch() {
+	if p.shard != nil {
+		p.rest ^= p.xor(0)
+	}
+}
+
+// passed follows fetch.
+func (p *probe) passed() bool {
+	return byte(p.rest) == 0 && (p.shard == nil || p.shard.width == 1 || p.rest>>8 == p.xor(1))
+}
+
 func (f *filter) passes(hash uint64) bool {
-	switch {
-	case len(f.narrow) > 0:
-		return f.narrow[shardOf(hash, len(f.narrow))].Contains(hash)
-	case len(f.wide) > 0:
-		return f.wide[shardOf(hash, len(f.wide))].Contains(hash)
-	}
-	return true
+	var p probe
+	f.aim(&p, hash)
+	p.fetch()
+	return p.passed()
 }
 
-// decode reads the content of a filter block that lies in f.memory: the bytes of a fingerprint, and then the shards.
-// Fingerprints are in the byte order of the machine. So is their size, which makes another machine refuse them.
-func (f *filter) decode(content []byte) (ok bool) {
-	switch binary.NativeEndian.Uint16(content) {
-	case 0:
-		ok = true
-	case 1:
-		f.narrow, ok = decodeShards[uint8](content[2:])
-	case 2:
-		f.wide, ok = decodeShards[uint16](content[2:])
-	}
-	return ok
-}
-
-func decodeShards[T uint8 | uint16](b []byte) (shards []xorfilter.BinaryFuse[T], ok bool) {
+// decode reads the shards in the content of a filter block.
+func (f *filter) decode(b []byte) (ok bool) {
 	for len(b) > shardHeaderBytes {
-		length, count, prints := order.Uint32(b[8:]), order.Uint32(b[12:]), order.Uint32(b[16:])
-		end := shardHeaderBytes + int(prints)*int(unsafe.Sizeof(T(0)))
+		s := shard{seed: order.Uint64(b), segmentLength: order.Uint32(b[8:]), segments: order.Uint32(b[12:]), width: order.Uint32(b[16:])}
+		end := shardHeaderBytes + int((s.segments+2)*s.segmentLength*s.width)
 		if end > len(b) {
 			break
 		}
-		shards = append(shards, xorfilter.BinaryFuse[T]{
-			Seed: order.Uint64(b), SegmentLength: length, SegmentLengthMask: length - 1, SegmentCount: count, SegmentCountLength: count * length,
-			Fingerprints: unsafe.Slice((*T)(unsafe.Pointer(&b[shardHeaderBytes])), prints),
-		})
-		b = b[end:]
+		s.prints, b = b[shardHeaderBytes:end], b[end:]
+		f.shards = append(f.shards, s)
 	}
-	return shards, len(b) == 0
+	return len(b) == 0
 }
 
 // filterBuilder collects the hashes of a table that is being written.
@@ -119,16 +154,16 @@ func (b *filterBuilder) finish(to []byte, narrow bool, pause func()) []byte {
 // appendShards tries each hash on the finished shard. If one fails, or a shard cannot be built, the table gets the
 // filter that passes everything.
 func appendShards[T uint8 | uint16](to []byte, b *filterBuilder, pause func()) []byte {
-	width, start := int(unsafe.Sizeof(T(0))), len(to)
-	to = binary.NativeEndian.AppendUint16(to, uint16(width))
+	start := len(to)
 	for _, hashes := range b.shards {
-		shard, err := xorfilter.BuildBinaryFuse[T](&b.fuse, hashes)
-		if err != nil || slices.ContainsFunc(hashes, func(hash uint64) bool { return !shard.Contains(hash) }) {
-			return append(to[:start], 0, 0)
+		built, err := xorfilter.BuildBinaryFuse[T](&b.fuse, hashes)
+		at := len(to)
+		to = order.AppendUint32(order.AppendUint32(order.AppendUint64(to, built.Seed), built.SegmentLength), built.SegmentCount)
+		to, _ = binary.Append(order.AppendUint32(to, uint32(binary.Size(T(0)))), order, built.Fingerprints) // any integers will do
+		var stored filter
+		if err != nil || !stored.decode(to[at:]) || slices.ContainsFunc(hashes, func(hash uint64) bool { return !stored.passes(hash) }) {
+			return to[:start]
 		}
-		to = order.AppendUint32(order.AppendUint32(order.AppendUint64(to, shard.Seed), shard.SegmentLength), shard.SegmentCount)
-		to = order.AppendUint32(to, uint32(len(shard.Fingerprints)))
-		to = append(to, unsafe.Slice((*byte)(unsafe.Pointer(&shard.Fingerprints[0])), len(shard.Fingerprints)*width)...)
 		if len(hashes) > shardSlots/8 {
 			pause()
 		}

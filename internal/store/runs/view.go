@@ -1,9 +1,12 @@
 package runs
 
 import (
+	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -54,6 +57,31 @@ type run struct {
 	level int
 	// inputs is how many of the next newer runs are being merged into this one.
 	inputs int
+
+	// Every name of the run begins with prefix, and ends has the next eight bytes of each file's last name.
+	// They spare a look-up most comparisons of names. Only a View's runs have them.
+	prefix string
+	ends   []uint64
+}
+
+// leadingWord returns a name's first eight bytes. If that of one name is less than another's, so is the name.
+func leadingWord(name string) uint64 {
+	if len(name) >= 8 {
+		return binary.BigEndian.Uint64(bytesOf(name))
+	}
+	var padded [8]byte
+	copy(padded[:], name)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+func (r *run) prepare() {
+	if r.prefix, r.ends = "", make([]uint64, len(r.files)); len(r.files) > 0 {
+		first, last := r.files[0].first, r.files[len(r.files)-1].last
+		r.prefix = first[:sharedPrefix(bytesOf(first), bytesOf(last))]
+	}
+	for i := range r.files {
+		r.ends[i] = leadingWord(r.files[i].last[len(r.prefix):])
+	}
 }
 
 // seek returns the index of the first file that has the name or a later one.
@@ -63,10 +91,22 @@ func (r *run) seek(slot string) int {
 
 // fileFor returns the only file that can hold a slot, or nil.
 func (r *run) fileFor(slot string) *file {
-	if i := r.seek(slot); i < len(r.files) && slot >= r.files[i].first && slot >= r.from {
-		return &r.files[i]
+	rest, within := strings.CutPrefix(slot, r.prefix)
+	if !within || len(r.ends) == 0 || r.from != "" && slot < r.from {
+		return nil
 	}
-	return nil
+	i, word := 0, leadingWord(rest)
+	for n := len(r.ends) + 1; n > 1; n -= n / 2 { // a binary search with no branch to mispredict
+		_, before := bits.Sub64(r.ends[i+n/2-1], word, 0)
+		i += n / 2 & -int(before)
+	}
+	if i < len(r.ends) && r.ends[i] == word {
+		i = r.seek(slot)
+	}
+	if i == len(r.files) {
+		return nil
+	}
+	return &r.files[i]
 }
 
 func (r *run) bytes() (bytes int64) {
@@ -129,6 +169,9 @@ func (s *Set) newView(l layout) *View {
 	for f := range v.files() {
 		f.views.Add(1)
 	}
+	for r := range v.runs() {
+		r.prepare()
+	}
 	for i := range v.base {
 		first := &v.base[i].files[0] // a base run is one file, or files of one group
 		for group := range first.groups() {
@@ -165,7 +208,7 @@ const usualRuns = 48
 
 // candidates appends the files that may hold a slot, the newest first. The caller holds set.mu.
 func (v *View) candidates(files []*file, group uint32, slot string) []*file {
-	for i := range slices.Backward(v.stack) {
+	for i := len(v.stack) - 1; i >= 0; i-- {
 		if f := v.stack[i].fileFor(slot); f != nil {
 			files = append(files, f)
 		}
@@ -175,11 +218,20 @@ func (v *View) candidates(files []*file, group uint32, slot string) []*file {
 			files = append(files, f)
 		}
 	}
-	// Each filter misses the processor's cache three times. In a loop of their own, the misses overlap.
+	var probes [16]probe
 	hash, passed := v.set.hash(group, bytesOf(slot)), files[:0]
-	for _, f := range files {
-		if f.filter.passes(hash) && !f.isDropped(group) && !f.isCut(slot) {
-			passed = append(passed, f)
+	for from := 0; from < len(files); from += len(probes) {
+		some := files[from:min(from+len(probes), len(files))]
+		for i, f := range some {
+			f.filter.aim(&probes[i], hash)
+		}
+		for i := range some {
+			probes[i].fetch()
+		}
+		for i, f := range some {
+			if probes[i].passed() && slot >= f.first && f.holds(group) && !f.isCut(slot) {
+				passed = append(passed, f)
+			}
 		}
 	}
 	return passed
