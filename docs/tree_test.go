@@ -7,6 +7,7 @@ import (
 	"path"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -18,6 +19,14 @@ type tree struct {
 }
 
 func readTree(t *testing.T) tree {
+	found, err := readTreeOnce()
+	if err != nil || len(found.pages["README.md"].links) == 0 || len(found.pages["README.md"].code) == 0 {
+		t.Fatal("cannot read the README's links and code:", err)
+	}
+	return found
+}
+
+var readTreeOnce = sync.OnceValues(func() (tree, error) {
 	root, found := os.DirFS(".."), tree{pages: map[string]page{}}
 	var source strings.Builder
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
@@ -38,12 +47,9 @@ func readTree(t *testing.T) tree {
 		}
 		return err
 	})
-	if err != nil || len(found.pages["README.md"].links) == 0 || len(found.pages["README.md"].code) == 0 {
-		t.Fatal("cannot read the README's links and code:", err)
-	}
 	found.source = source.String()
-	return found
-}
+	return found, err
+})
 
 // currentCode yields each piece of code with the name of its page. It leaves out
 // the journal, which rightly speaks of things that have since been removed.

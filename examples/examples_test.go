@@ -26,7 +26,7 @@ func TestExamples(t *testing.T) {
 	t.Setenv("VERDICT_CA", cluster.Flags[1])
 	t.Setenv("VERDICT_CREDENTIAL", cluster.Flags[3])
 	built := t.TempDir()
-	program{"go", "build", "-o", built, "./..."}.run(t)
+	program{"go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", built, "./..."}.run(t)
 	inGo := func(name string) program { return program{filepath.Join(built, name)} }
 
 	for language, p := range map[string]program{"go": inGo("batch-owner"), "node": {"node", installed("node/main.mjs")}} {

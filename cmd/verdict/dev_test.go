@@ -127,7 +127,8 @@ func TestNodesDoNotOutliveADevThatIsKilled(t *testing.T) {
 		t.Skip("only Linux ends the children of a killed process")
 	}
 	r := newDevRig(t)
-	for _, launcher := range [][]string{{r.binary}, {"go", "run", "."}} {
+	// With the flags of localtest.Binary, "go run" need not link the program again.
+	for _, launcher := range [][]string{{r.binary}, {"go", "run", "-tags=baddisk", "-buildvcs=false", "."}} {
 		dev, _ := r.start(launcher...)
 		dev.Process.Kill()
 		for deadline := time.Now().Add(patience); r.listening() || r.storesOpen(); time.Sleep(10 * time.Millisecond) {

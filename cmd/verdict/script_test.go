@@ -83,7 +83,8 @@ func (s *story) until(ts *testscript.TestScript, args []string) {
 }
 
 func (s *story) run(ts *testscript.TestScript, args []string, retryUntil time.Time) {
-	for ; ; time.Sleep(50 * time.Millisecond) {
+	// Each try starts a process, which takes 20 ms of processor, so the pauses grow.
+	for pause := 50 * time.Millisecond; ; pause = min(pause*3/2, 400*time.Millisecond) {
 		code := 0
 		switch err := ts.Exec(s.binary, args[1:]...).(type) {
 		case interface{ ExitCode() int }:
@@ -97,6 +98,7 @@ func (s *story) run(ts *testscript.TestScript, args []string, retryUntil time.Ti
 		if time.Now().After(retryUntil) {
 			ts.Fatalf("exit code %d, want %s", code, args[0])
 		}
+		time.Sleep(pause)
 	}
 }
 

@@ -14,8 +14,8 @@ func TestEveryBugStillFitsTheSource(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, bug := range bugs {
-		if _, err := bug.Overlay(t.Context(), t.TempDir()); err != nil {
-			t.Error(err)
+		if err := bug.Apply("../../..", map[string]string{}); err != nil {
+			t.Errorf("make bugs/%s.diff match the source: %v", bug.Name, err)
 		}
 	}
 }
