@@ -17,7 +17,10 @@ func (n inbox) Receive(from uint32, _ peer.Lane, messages [][]byte) {
 	<-n.mesh.Started
 	b := n.Burst()
 	defer b.End()
-	for _, message := range messages {
+	for i, message := range messages {
+		if i%host.Run == 0 {
+			n.replicas.Warm(messages[i:min(i+host.Run, len(messages))])
+		}
 		if err := n.receive(b, from, message); err != nil {
 			n.malformed.Inc()
 		}

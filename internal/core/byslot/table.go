@@ -10,10 +10,11 @@ const few = 64
 //
 // A node has hundreds of groups, each with a handful of slots in flight, and comes back to a group only after its
 // memory has left the processor's cache. So a Table is laid out to touch little memory: looking for a slot that it
-// lacks reads four bytes for each entry, and no name. It allocates nothing once it has grown.
+// lacks mostly reads one word, and otherwise four bytes for each entry. It allocates nothing once it has grown.
 //
 // Entries are numbered from 0 in the order in which they were added, until one is deleted.
 type Table[V any] struct {
+	present uint64 // has the bit of each tag
 	tags    []uint32
 	entries []entry[V]
 	index   map[string]int // nil unless there have been more than few since the table was last empty
@@ -28,8 +29,8 @@ type entry[V any] struct {
 // nil slice from an empty one, the two are then one state.
 func New[V any]() Table[V] { return Table[V]{tags: []uint32{}, entries: []entry[V]{}} }
 
-// tagOf hashes a name, eight bytes at a time. Names with equal tags cost only a comparison, of which there are few.
-func tagOf(slot string) uint32 {
+// Tag hashes a name, eight bytes at a time. Names with equal tags cost only a comparison, of which there are few.
+func Tag(slot string) uint32 {
 	const odd = 0x9e3779b97f4a7c15
 	h := uint64(len(slot))
 	if len(slot) < 8 {
@@ -44,6 +45,8 @@ func tagOf(slot string) uint32 {
 	}
 	return uint32(h * odd >> 32)
 }
+
+func bitOf(tag uint32) uint64 { return 1 << (tag >> 26) }
 
 func word(s string) uint64 {
 	_ = s[7]
@@ -64,7 +67,10 @@ func (t *Table[V]) Find(slot string) int {
 		}
 		return -1
 	}
-	tag := tagOf(slot)
+	tag := Tag(slot)
+	if t.present&bitOf(tag) == 0 {
+		return -1
+	}
 	for i, other := range t.tags {
 		if other == tag && t.entries[i].slot == slot {
 			return i
@@ -86,7 +92,9 @@ func (t *Table[V]) Get(slot string) (value V) {
 
 // Add adds an entry for a slot that has none.
 func (t *Table[V]) Add(slot string, value V) {
-	t.tags, t.entries = append(t.tags, tagOf(slot)), append(t.entries, entry[V]{slot, value})
+	tag := Tag(slot)
+	t.present |= bitOf(tag)
+	t.tags, t.entries = append(t.tags, tag), append(t.entries, entry[V]{slot, value})
 	if t.index == nil && len(t.tags) > few {
 		t.index = make(map[string]int, 4*few)
 	}
@@ -109,6 +117,12 @@ func (t *Table[V]) Delete(slot string) {
 	t.entries[last] = entry[V]{}
 	if t.tags, t.entries = t.tags[:last], t.entries[:last]; last == 0 {
 		t.Clear()
+	} else if t.index == nil {
+		var present uint64
+		for _, tag := range t.tags {
+			present |= bitOf(tag)
+		}
+		t.present = present
 	}
 }
 
@@ -119,7 +133,7 @@ func (t *Table[V]) Clear() {
 		return
 	}
 	clear(t.entries)
-	t.tags, t.entries = t.tags[:0], t.entries[:0]
+	t.present, t.tags, t.entries = 0, t.tags[:0], t.entries[:0]
 }
 
 // All yields the entries from the last to the first. The loop may delete the entry that it was given, and no other.

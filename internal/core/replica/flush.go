@@ -80,6 +80,9 @@ func (r *Replica) record(slot string) (paxos.Record, bool) {
 	}
 	record, err := r.disk.Record(slot)
 	if err != nil {
+		if q := r.questions.Get(slot); q != nil {
+			return q.record, true
+		}
 		r.effects.Err = err
 		return paxos.Record{}, false
 	}
@@ -92,6 +95,9 @@ func (r *Replica) write(slot string, was, now *paxos.Record) {
 		return
 	}
 	r.waiting.writes.put(slot, was, now)
+	if q := r.questions.Get(slot); q != nil {
+		q.record = *now
+	}
 	if now.Decided {
 		r.waiting.dropReply(slot)
 		r.flushing.dropReply(slot)

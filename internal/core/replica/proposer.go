@@ -29,7 +29,7 @@ func (r *Replica) ProposeUnder(security Security, id RequestID, slot string, p p
 		r.answer(id, request.outcome(record.Proposal), record.Proposal)
 		return
 	}
-	q := r.open(slot)
+	q := r.open(slot, &record)
 	q.proposers = append(q.proposers, request)
 	switch {
 	case q.round.Phase != paxos.Idle:

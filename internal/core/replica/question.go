@@ -49,6 +49,8 @@ type question struct {
 	// voteSeen is set once a reader has met a vote that may have been chosen.
 	voteSeen bool
 	round    paxos.Round
+	// record is the slot's newest, so that no reply and no timeout depends on a read of the disk.
+	record paxos.Record
 }
 
 // Open reports whether any request waits for the slot.
@@ -116,10 +118,10 @@ func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool
 	return record, ok
 }
 
-func (r *Replica) open(slot string) *question {
+func (r *Replica) open(slot string, record *paxos.Record) *question {
 	q := r.questions.Get(slot)
 	if q == nil {
-		q = &question{proposers: []proposer{}, readers: []reader{}}
+		q = &question{proposers: []proposer{}, readers: []reader{}, record: *record}
 		r.questions.Add(slot, q)
 		r.effects.Timers = append(r.effects.Timers, slot)
 	}

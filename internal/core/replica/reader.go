@@ -29,7 +29,7 @@ func (r *Replica) Read(id RequestID, slot string) {
 		r.answer(id, Chosen, record.Proposal)
 		return
 	}
-	q := r.open(slot)
+	q := r.open(slot, &record)
 	q.readers = append(q.readers, reader{id: id})
 	if record.HasVote() {
 		q.voteSeen = true // most others will have it too, so asking is no use yet

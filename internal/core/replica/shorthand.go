@@ -62,6 +62,16 @@ func (s *Shorthand) Append(b []byte, m *Message) []byte { return m.encode(b, s.s
 // IsStamped reports whether an encoded message needs a Shorthand to decode it.
 func IsStamped(b []byte) bool { return len(b) > 1 && b[1]&withStamp != 0 }
 
+// Peek returns the kind and the slot of a stamped message, and nothing for any other. It does not check the message.
+func Peek(b []byte) (kind Kind, slot []byte) {
+	if !IsStamped(b) {
+		return 0, nil
+	}
+	r := wire.NewReader(b[2:])
+	r.Word()
+	return Kind(b[0]), r.Bytes()
+}
+
 // Decode decodes a message into m, which must be zero but for From and To.
 func (s *Shorthand) Decode(m *Message, in *wire.Reader) error { return m.decode(in, s) }
 

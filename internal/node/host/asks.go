@@ -27,6 +27,9 @@ type Ask struct {
 // but an answer may be delayed by it without limit or never come, so the asker needs a timer.
 func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 	for i := range asks {
+		if i%Run == 0 {
+			rs.warmAsks(asks[i:min(i+Run, len(asks))])
+		}
 		a := &asks[i]
 		if g := rs.group(a.Group); g.enterFor(out) {
 			g.take(out, &a.Request, a.Ticket)

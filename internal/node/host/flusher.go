@@ -175,7 +175,10 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 	f.mu.Unlock()
 
 	groups, updates = queue[:0], make([]store.Update, 0, len(queue))
-	for _, g := range queue {
+	for i, g := range queue {
+		if i%Run == 0 {
+			warmGroups(queue[i:min(i+Run, len(queue))])
+		}
 		if g.enter() {
 			batch := g.beginFlush()
 			g.mu.Unlock()
@@ -191,7 +194,10 @@ func (f *flusher) release(groups []*group) {
 	out := f.host.node.Outbox.Begin()
 	defer out.End()
 	out.Flushed(time.Duration(f.took.Load()))
-	for _, g := range groups {
+	for i, g := range groups {
+		if i%Run == 0 {
+			warmGroups(groups[i:min(i+Run, len(groups))])
+		}
 		if g.enterFor(out) {
 			g.endFlush()
 			g.leave(out)

@@ -171,7 +171,7 @@ func (g *group) neededForMajority() bool {
 }
 
 // needsRecord reports whether the replica reads a slot's record to handle a message of this kind. Replies need no
-// look-up: they count only for a slot that is open, whose record is pinned in memory.
+// look-up: they count only for a slot that is open, whose record the replica keeps.
 func (g *group) needsRecord(kind replica.Kind) bool {
 	switch kind {
 	case replica.Prepare, replica.Accept, replica.Query, replica.Lack:

@@ -5,12 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
-	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // A replica has no clock, so its group's timer looks at each slot for as long as somebody waits for it.
@@ -32,6 +29,7 @@ const RoundLasts = 2 * mesh.Patience
 
 // openSlot is a slot for which requests wait here.
 type openSlot struct {
+	slot     string
 	lookAt   time.Time
 	began    time.Time // when the replica began its latest round
 	asked    time.Time // when it last asked the other seats
@@ -39,7 +37,6 @@ type openSlot struct {
 	firstAsk [1]replica.RequestID // the memory of asks, at first
 	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
 	parked      []parked
-	pin         *pin         // so that no reply and no timeout has to wait for the disk
 	rejectedFor paxos.Ballot // the highest that a rejection has named
 	closed      bool
 	prepared    bool // the replica has asked for promises or votes
@@ -55,7 +52,7 @@ type parked struct {
 func (g *group) openSlot(slot string, now time.Time) *openSlot {
 	s := g.open.Get(slot)
 	if s == nil {
-		s = &openSlot{pin: g.pin(slot), began: now, asked: now}
+		s = &openSlot{slot: slot, began: now, asked: now}
 		s.asks = s.firstAsk[:0]
 		g.open.Add(slot, s)
 		g.planLook(s, now.Add(g.nextLook(0)))
@@ -104,7 +101,7 @@ func (g *group) nextLook(waited time.Duration) time.Duration {
 
 // closeIfDone drops the slot's entry if nobody waits for the slot any more.
 func (g *group) closeIfDone(out *mesh.Batch, s *openSlot) {
-	slot := s.pin.slot
+	slot := s.slot
 	if s.closed || g.replica.Open(slot) {
 		return
 	}
@@ -113,38 +110,12 @@ func (g *group) closeIfDone(out *mesh.Batch, s *openSlot) {
 	}
 	if s.prepared = false; len(s.parked) == 0 {
 		s.closed = true
-		g.unpin(s.pin)
 		g.open.Delete(slot)
 	}
 	if g.open.Len() == 0 {
 		g.lookAt = time.Time{}
 		g.node.Timers.Stop(&g.timer)
 	}
-}
-
-// sendAbandoned tells the other seats to wait no longer for this replica's round.
-func (g *group) sendAbandoned(out *mesh.Batch, slot string) {
-	epoch := g.replica.Epoch()
-	for _, incarnation := range epoch[:epoch.Size()] {
-		if incarnation.Holder != g.node.ID {
-			out.Send(incarnation.Holder, peer.Urgent, wire.AppendString(wire.AppendUint(out.Message(mesh.TagAbandoned), uint64(g.id)), slot))
-		}
-	}
-}
-
-// ReceiveAbandoned takes in another node's word that it has dropped its round for a slot.
-func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
-	group, slot := r.Uint32(), r.Text()
-	if err := r.Finish(); err != nil {
-		return err
-	}
-	if g := rs.group(group); g.enter() {
-		defer g.mu.Unlock()
-		if g.rivals.rounds.Get(slot).node == from {
-			g.rivals.rounds.Delete(slot)
-		}
-	}
-	return nil
 }
 
 func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
@@ -154,7 +125,7 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 	needsBallot, waited, rivalLasts := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked), RoundLasts
 	switch {
 	case needsBallot && g.rivalAtWork(slot):
-		rivalLasts -= now.Sub(g.rivals.rounds.Get(slot).heard)
+		rivalLasts -= now.Sub(g.rival(slot).heard)
 	case len(s.parked) > 0:
 		s.began, s.asked = now, now
 		g.unpark(s)
@@ -235,72 +206,4 @@ func (g *group) refuseWaiting(out *mesh.Batch, slot string, s *openSlot) {
 		g.replica.Cancel(id, slot)
 	}
 	s.parked, s.asks = nil, nil
-}
-
-// rivals are the other replicas' rounds that have lately asked this one: the highest for each undecided slot.
-type rivals struct {
-	rounds byslot.Table[rival]
-	swept  time.Time
-}
-
-type rival struct {
-	ballot paxos.Ballot
-	node   uint32
-	heard  time.Time
-}
-
-func (rs *rivals) hear(m *replica.Message, now time.Time) {
-	if now.Sub(rs.swept) > RoundLasts {
-		rs.swept = now
-		for slot, r := range rs.rounds.All {
-			if now.Sub(r.heard) > RoundLasts {
-				rs.rounds.Delete(slot)
-			}
-		}
-	}
-	if i := rs.rounds.Find(m.Slot); i < 0 {
-		rs.rounds.Add(m.Slot, rival{m.Ballot, m.From, now})
-	} else if r := rs.rounds.At(i); !m.Ballot.Less(r.ballot) {
-		*r = rival{m.Ballot, m.From, now}
-	}
-}
-
-// noteRival takes in what a message shows of other replicas' rounds.
-func (g *group) noteRival(out *mesh.Batch, m *replica.Message) {
-	switch m.Kind {
-	case replica.Prepare, replica.Accept:
-		g.rivals.hear(m, out.Now())
-	case replica.Decided, replica.Mark:
-		g.rivals.rounds.Delete(m.Slot)
-	case replica.Reject:
-		if s := g.open.Get(m.Slot); s != nil && s.rejectedFor.Less(m.Other) {
-			s.rejectedFor = m.Other
-			g.planLook(s, time.Now().Add(g.afterRejection(m.Slot, s)))
-		}
-	case replica.Promise, replica.Accepted, replica.Query, replica.NoVote, replica.HasVote, replica.Pull, replica.Page, replica.Lack:
-	}
-}
-
-// afterRejection returns how soon to look at a slot whose round has been preempted. The rival may be alive though
-// this replica cannot hear it, and then needs about as long as this round took: a quicker retry would preempt it in
-// turn, for ever. A ballot that a dead round has left behind shows at once, and so costs no wait.
-func (g *group) afterRejection(slot string, s *openSlot) time.Duration {
-	if g.rivalAtWork(slot) {
-		return g.nextLook(0)
-	}
-	return max(g.nextLook(0), min(time.Since(s.began), mesh.Patience))
-}
-
-// rivalAtWork reports whether another replica's round is likely to decide the slot. A round does not count if its
-// ballot is below one that has preempted this replica's: it has been preempted too.
-func (g *group) rivalAtWork(slot string) bool {
-	r := g.rivals.rounds.Get(slot)
-	if s := g.open.Get(slot); r.heard.IsZero() || s != nil && r.ballot.Less(s.rejectedFor) {
-		return false
-	}
-	silence := time.Since(r.heard)
-	// A round trip this long is a faulty link and not distance. The rival's round would outlast the calls that
-	// wait for it.
-	inTime := g.node.Links.RoundTrip(r.node) < mesh.Patience*3/4
-	return inTime && silence < RoundLasts && !g.node.replicas.Suspects(r.node) && !g.node.Links.BrokeWithin(r.node, silence)
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"net"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -431,6 +432,29 @@ func TestNoRequestWaitsForAMajorityThatIsKnownToBeMissing(t *testing.T) {
 				if outcome := <-told; outcome != replica.Refused {
 					t.Errorf("%s: a request ends as %v", name, outcome)
 				}
+			}
+		})
+	}
+}
+
+func TestAReadWaitsForAHomesRoundUntilThatIsAbandonedOrOld(t *testing.T) {
+	for name, end := range map[string]func(r distantReplica, home uint32){
+		"abandoned": func(r distantReplica, home uint32) { r.event(func(*mesh.Batch) { r.rivals.abandon("slot", home) }) },
+		"old":       func(distantReplica, uint32) { time.Sleep(RoundLasts) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDistantReplica(t)
+			home := (r.replica.Header().Seat + 1) % 3
+			node := r.replica.Epoch()[home].Holder
+			r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Seat: home, Era: 1}})
+			for i := range 1000 {
+				r.rivals.hearHome(&replica.Message{Slot: strconv.Itoa(i), From: node}, time.Since(r.host.began))
+			}
+			if r.read(); r.roundAfter(2*aLook) != 0 {
+				t.Fatal("a read undoes the round of the slot's home")
+			}
+			if end(r, node); r.roundAfter(aLook*5/4) != 1 {
+				t.Errorf("a read goes on waiting for a round that is %s", name)
 			}
 		})
 	}

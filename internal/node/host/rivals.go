@@ -1,0 +1,161 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/byslot"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// What a replica knows of other replicas' rounds, so that it can give way to them (retry.go). A mistake here costs only time.
+
+// rivals are the other replicas' rounds that have lately asked this one: the highest for each undecided slot.
+type rivals struct {
+	rounds byslot.Table[rival]
+	swept  time.Time
+	// homes has the rounds of home ballots instead, oldest first. Nearly all rounds are such, and nearly none is ever looked
+	// for. So they are only appended, and it takes the slot's record to show whether one is still at work.
+	homes []homeRound
+}
+
+type homeRound struct {
+	abandoned bool
+	tag, node uint32        // the slot's byslot.Tag, and its home
+	heard     time.Duration // since host.began
+}
+
+// maxHomeRounds bounds the search for one.
+const maxHomeRounds = 1 << 14
+
+func (rs *rivals) hearHome(m *replica.Message, now time.Duration) {
+	if half := len(rs.homes) / 2; half > 0 && len(rs.homes) == cap(rs.homes) && (2*half >= maxHomeRounds || now-rs.homes[half].heard > RoundLasts) {
+		rs.homes = slices.Delete(rs.homes, 0, half)
+	}
+	rs.homes = append(rs.homes, homeRound{tag: byslot.Tag(m.Slot), node: m.From, heard: now})
+}
+
+// home returns the latest round in which a node has asked for the slot as its home, or nil.
+func (rs *rivals) home(slot string, node uint32) *homeRound {
+	tag := byslot.Tag(slot)
+	for i := len(rs.homes) - 1; i >= 0; i-- {
+		if r := &rs.homes[i]; r.tag == tag && r.node == node {
+			return r
+		}
+	}
+	return nil
+}
+
+// rival returns the highest round of another replica that has asked for an undecided slot, or the zero rival.
+func (g *group) rival(slot string) rival {
+	if i := g.rivals.rounds.Find(slot); i >= 0 {
+		return *g.rivals.rounds.At(i)
+	}
+	if record, _ := g.replica.Record(slot); record.Promised.IsHome() {
+		if r := g.rivals.home(slot, g.replica.Epoch()[record.Promised.Seat].Holder); r != nil && !r.abandoned {
+			return rival{record.Promised, r.node, g.host.began.Add(r.heard)}
+		}
+	}
+	return rival{}
+}
+
+type rival struct {
+	ballot paxos.Ballot
+	node   uint32
+	heard  time.Time
+}
+
+func (rs *rivals) hear(m *replica.Message, now time.Time) {
+	if now.Sub(rs.swept) > RoundLasts {
+		rs.swept = now
+		for slot, r := range rs.rounds.All {
+			if now.Sub(r.heard) > RoundLasts {
+				rs.rounds.Delete(slot)
+			}
+		}
+	}
+	if i := rs.rounds.Find(m.Slot); i < 0 {
+		rs.rounds.Add(m.Slot, rival{m.Ballot, m.From, now})
+	} else if r := rs.rounds.At(i); !m.Ballot.Less(r.ballot) {
+		*r = rival{m.Ballot, m.From, now}
+	}
+}
+
+// noteRival takes in what a message shows of other replicas' rounds.
+func (g *group) noteRival(out *mesh.Batch, m *replica.Message) {
+	switch m.Kind {
+	case replica.Prepare, replica.Accept:
+		if m.Ballot.IsHome() {
+			g.rivals.hearHome(m, out.Now().Sub(g.host.began))
+		} else {
+			g.rivals.hear(m, out.Now())
+		}
+	case replica.Decided, replica.Mark:
+		g.rivals.rounds.Delete(m.Slot)
+	case replica.Reject:
+		if s := g.open.Get(m.Slot); s != nil && s.rejectedFor.Less(m.Other) {
+			s.rejectedFor = m.Other
+			g.planLook(s, time.Now().Add(g.afterRejection(m.Slot, s)))
+		}
+	case replica.Promise, replica.Accepted, replica.Query, replica.NoVote, replica.HasVote, replica.Pull, replica.Page, replica.Lack:
+	}
+}
+
+// afterRejection returns how soon to look at a slot whose round has been preempted. The rival may be alive though
+// this replica cannot hear it, and then needs about as long as this round took: a quicker retry would preempt it in
+// turn, for ever. A ballot that a dead round has left behind shows at once, and so costs no wait.
+func (g *group) afterRejection(slot string, s *openSlot) time.Duration {
+	if g.rivalAtWork(slot) {
+		return g.nextLook(0)
+	}
+	return max(g.nextLook(0), min(time.Since(s.began), mesh.Patience))
+}
+
+// rivalAtWork reports whether another replica's round is likely to decide the slot. A round does not count if its
+// ballot is below one that has preempted this replica's: it has been preempted too.
+func (g *group) rivalAtWork(slot string) bool {
+	r := g.rival(slot)
+	if s := g.open.Get(slot); r.heard.IsZero() || s != nil && r.ballot.Less(s.rejectedFor) {
+		return false
+	}
+	silence := time.Since(r.heard)
+	// A round trip this long is a faulty link and not distance. The rival's round would outlast the calls that
+	// wait for it.
+	inTime := g.node.Links.RoundTrip(r.node) < mesh.Patience*3/4
+	return inTime && silence < RoundLasts && !g.node.replicas.Suspects(r.node) && !g.node.Links.BrokeWithin(r.node, silence)
+}
+
+// sendAbandoned tells the other seats to wait no longer for this replica's round.
+func (g *group) sendAbandoned(out *mesh.Batch, slot string) {
+	epoch := g.replica.Epoch()
+	for _, incarnation := range epoch[:epoch.Size()] {
+		if incarnation.Holder != g.node.ID {
+			out.Send(incarnation.Holder, peer.Urgent, wire.AppendString(wire.AppendUint(out.Message(mesh.TagAbandoned), uint64(g.id)), slot))
+		}
+	}
+}
+
+// ReceiveAbandoned takes in another node's word that it has dropped its round for a slot.
+func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
+	group, slot := r.Uint32(), r.Text()
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	if g := rs.group(group); g.enter() {
+		defer g.mu.Unlock()
+		g.rivals.abandon(slot, from)
+	}
+	return nil
+}
+
+func (rs *rivals) abandon(slot string, node uint32) {
+	if rs.rounds.Get(slot).node == node {
+		rs.rounds.Delete(slot)
+	} else if r := rs.home(slot, node); r != nil {
+		r.abandoned = true
+	}
+}

@@ -1,0 +1,81 @@
+package host
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/prefetch"
+)
+
+// The events of a batch are for many groups, and most of the time that each takes is spent waiting for its group's
+// memory. So they are taken a Run at a time, and all that a run will read is prefetched first.
+
+const (
+	// Run is as many events as have room in the processor's nearest cache.
+	Run = 24
+	// leastRun is the fewest for which prefetching pays.
+	leastRun = 4
+	// A Replica and a Shorthand begin with the fields that every event uses, which take about so many bytes.
+	replicaFront, shorthandFront = 576, 136
+)
+
+// warmGroups prefetches what every event reads of its group, which may be nil.
+func warmGroups(groups []*group) {
+	for _, g := range groups {
+		if g != nil {
+			prefetch.Start(g, unsafe.Offsetof(g.shorthand)+shorthandFront)
+		}
+	}
+	for _, g := range groups {
+		if g != nil {
+			prefetch.Start(g.replica, replicaFront)
+			prefetch.Start(g.memory, unsafe.Sizeof(*g.memory))
+		}
+	}
+}
+
+// Warm prepares for a run of messages from another node, with their tags.
+func (rs *Replicas) Warm(messages [][]byte) {
+	if len(messages) < leastRun {
+		return
+	}
+	var groups [Run]*group
+	for i, b := range messages {
+		if len(b) > groupBytes && b[0] == mesh.TagReplica {
+			groups[i] = rs.group(uint32(binary.LittleEndian.Uint16(b[1:])))
+		}
+	}
+	warmGroups(groups[:])
+	hints := make([]store.Hint, 0, Run)
+	for i, g := range groups {
+		if g == nil {
+			continue
+		}
+		if kind, slot := replica.Peek(messages[i][1+groupBytes:]); kind == replica.Accept || kind == replica.Mark || kind == replica.Query {
+			hints = append(hints, g.disk.HintBytes(slot))
+		}
+	}
+	store.Warm(hints)
+}
+
+// warmAsks prepares for a run of requests.
+func (rs *Replicas) warmAsks(asks []Ask) {
+	if len(asks) < leastRun {
+		return
+	}
+	var groups [Run]*group
+	for i := range asks {
+		groups[i] = rs.group(asks[i].Group)
+	}
+	warmGroups(groups[:])
+	hints := make([]store.Hint, 0, Run)
+	for i, g := range groups {
+		if g != nil {
+			hints = append(hints, g.disk.Hint(asks[i].Slot))
+		}
+	}
+	store.Warm(hints)
+}

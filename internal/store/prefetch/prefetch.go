@@ -1,0 +1,11 @@
+// Package prefetch asks the processor to bring memory into its cache, without waiting for it.
+//
+// A slot's way through a node is a chain of reads, each of which misses the cache, and takes as long as several hundred
+// instructions. For a batch of slots those waits can overlap. A prefetch has no effect that a program can see, so it
+// needs no lock, and any address will do.
+package prefetch
+
+import "unsafe"
+
+// Start prefetches the first bytes of a value, and always at least one.
+func Start[T any](value *T, bytes uintptr) { lines(unsafe.Pointer(value), bytes) }
