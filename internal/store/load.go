@@ -107,3 +107,6 @@ func (s *Store) removeStrays() {
 		}
 	}
 }
+
+// TableStats describes the tables. It never waits for the disk.
+func (s *Store) TableStats() runs.Stats { return s.tables.Stats() }
