@@ -97,6 +97,14 @@ groups:
           summary: "Flushes take {{ $value | humanizeDuration }} on {{ $labels.instance }}."
           description: Callers do not wait for it while three others are quick. Replace the disk before that changes.
 
+      - alert: VerdictFiltersOutgrowMemory
+        expr: verdict_store_filter_wanted_bytes > 0.9 * verdict_store_filter_limit_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has too little memory for its records, or soon will."
+          description: Beyond the limit, each new slot costs a read of the disk. Give the node more memory, or add nodes.
+
       - alert: VerdictPeersRefused
         expr: increase(verdict_peer_refusals_total[5m]) > 0 or increase(verdict_malformed_messages_total[5m]) > 0
         for: 10m

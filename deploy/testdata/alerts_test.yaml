@@ -132,3 +132,20 @@ tests:
             exp_annotations:
               summary: The certificate of a expires in 29d 0h 0m 0s.
               description: The other nodes will then refuse it. Run 'verdict certs --renew' and copy the new file; no restart is needed.
+
+  - name: the filters of one node come near their limit
+    interval: 1m
+    input_series:
+      - {series: 'verdict_store_filter_wanted_bytes{instance="a"}', values: 91x15}
+      - {series: 'verdict_store_filter_wanted_bytes{instance="b"}', values: 89x15}
+      - {series: 'verdict_store_filter_limit_bytes{instance="a"}', values: 100x15}
+      - {series: 'verdict_store_filter_limit_bytes{instance="b"}', values: 100x15}
+    alert_rule_test:
+      - {alertname: VerdictFiltersOutgrowMemory, eval_time: 9m}
+      - alertname: VerdictFiltersOutgrowMemory
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: a has too little memory for its records, or soon will.
+              description: Beyond the limit, each new slot costs a read of the disk. Give the node more memory, or add nodes.

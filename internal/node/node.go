@@ -48,11 +48,12 @@ type Config struct {
 	Guard        *access.Guard                          // nil for plain text
 	Dial         func(address string) (net.Conn, error) // as in peer.Config
 
-	// FS, CounterDir, SyncCounter and StateDirs are as in store.Options.
-	FS          vfs.FS
-	CounterDir  string
-	SyncCounter bool
-	StateDirs   []string
+	// FS, CounterDir, SyncCounter, StateDirs and FilterMemory are as in store.Options.
+	FS           vfs.FS
+	CounterDir   string
+	SyncCounter  bool
+	StateDirs    []string
+	FilterMemory int64
 	// TrustDisk takes a disk of unknown standing to be current at every start, as if an operator had vouched for
 	// it.
 	// It is off by default: see --trust-disk in cmd/verdict/serve.go, and journal/bug-waiting-after-reboots.md.
@@ -116,7 +117,7 @@ func newNode(cfg Config, self topology.Node) *Node {
 		Store: store.Options{
 			Dir: cfg.Dir, Cluster: cfg.Map.Cluster, Node: self.ID, NodeName: cfg.Name,
 			FS: cfg.FS, CounterDir: cfg.CounterDir, SyncCounter: cfg.SyncCounter, StateDirs: cfg.StateDirs, Logger: cfg.Logger,
-			Backlogged: n.mayHaveBacklog,
+			Backlogged: n.mayHaveBacklog, FilterMemory: cfg.FilterMemory,
 		},
 		TrustDisk: cfg.TrustDisk, Calls: calls{n}, Metrics: cfg.Metrics,
 		Answering: func(ctx context.Context, nodes []uint32) []uint32 { return n.members.Answering(ctx, nodes) },

@@ -62,6 +62,7 @@ const tableBytes = 16 << 20
 func (s *Store) openTables() (err error) {
 	s.tables, err = runs.Open(runs.Options{
 		FS: s.fuse, Dir: s.path, Save: s.commitTables, Hold: s.holdMerges(), Logger: s.dir.log, FileBytes: tableBytes,
+		Memory: s.dir.opts.FilterMemory,
 	}, s.listed.manifest)
 	return err
 }

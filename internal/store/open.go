@@ -32,6 +32,8 @@ type Options struct {
 	// StateDirs each hold a lasting counter, and one of them must be writable. With none, there is no such counter.
 	StateDirs []string
 	Logger    *slog.Logger
+	// FilterMemory bounds the bytes of the tables' filters and indexes, unless it is 0. Beyond it, new slots cost reads.
+	FilterMemory int64
 	// Backlogged, if set, reports whether callers need all of the processor just now. Merges of tables then wait for a while.
 	Backlogged func() bool
 }

@@ -171,7 +171,7 @@ func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
 	histogram := func(name, help string, buckets []float64) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
-	registry.MustRegister(statusCollector{rs})
+	registry.MustRegister(statusCollector{rs}, tableCollector{rs})
 	return &metrics{
 		ballots:      counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
 		retries:      counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),

@@ -196,9 +196,6 @@ func (t *table) setFilter(f filter) {
 // costs a new slot one read, whatever its size, and the oldest runs are the largest.
 func (v *View) beyondBudget() map[*table]bool {
 	left, beyond := v.set.opts.Memory, map[*table]bool{}
-	if left == 0 {
-		return nil
-	}
 	for f := range v.files() {
 		left -= f.indexBytes()
 	}

@@ -90,6 +90,7 @@ func (t turn) giveUp() { <-t }
 
 const (
 	defaultFileBytes = 16 << 20
+	unlimitedMemory  = 1 << 60
 	// opensAtOnce is how many tables are read in parallel at a start.
 	opensAtOnce = 16
 	// openFilterBytes is how much of the filters Open waits for: those of some fifty million records.
@@ -99,6 +100,7 @@ const (
 // Open opens the tables that a manifest lists. A nil manifest lists none. It writes nothing.
 func Open(opts Options, manifest []byte) (*Set, error) {
 	opts.FileBytes, opts.Logger = cmp.Or(opts.FileBytes, defaultFileBytes), cmp.Or(opts.Logger, slog.Default())
+	opts.Memory = cmp.Or(opts.Memory, unlimitedMemory)
 	s := &Set{
 		opts: opts, seed: rand.Uint64(), names: map[string]bool{},
 		editing: make(turn, 1), working: make(turn, 1), changed: make(chan struct{}, 1),
@@ -166,8 +168,8 @@ type Stats struct {
 	Runs, Files int // Runs leaves out the base runs
 	// Records and Bytes include the records that are hidden, but still take room.
 	Records, Bytes int64
-	// MemoryBytes is what filters and indexes take, and WantedBytes what they would take without a budget.
-	MemoryBytes, WantedBytes int64
+	// MemoryBytes is what filters and indexes take, and WantedBytes what they would take without LimitBytes.
+	MemoryBytes, WantedBytes, LimitBytes int64
 	// Unfiltered is how many of the records are in tables whose filters are not in memory.
 	Unfiltered int64
 	// Reads counts the blocks that look-ups have read since Open, and WrittenBytes the tables written.
@@ -178,7 +180,7 @@ type Stats struct {
 func (s *Set) Stats() Stats {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	stats := Stats{Runs: len(s.current.stack), Reads: s.reads.Load(), WrittenBytes: s.written.Load()}
+	stats := Stats{Runs: len(s.current.stack), LimitBytes: s.opts.Memory, Reads: s.reads.Load(), WrittenBytes: s.written.Load()}
 	for f := range s.current.files() {
 		stats.Files++
 		stats.Records += f.records
