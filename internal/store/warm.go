@@ -30,6 +30,9 @@ func Warm(hints []Hint) {
 		deeper := hints[:0]
 		for _, h := range hints {
 			h.group.mu.Lock()
+			if depth == 0 {
+				h.group.older.warm(h.hash, 0) // where a new slot is looked for too
+			}
 			if h.group.young.warm(h.hash, depth) {
 				deeper = append(deeper, h)
 			}

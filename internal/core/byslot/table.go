@@ -149,3 +149,19 @@ func (t *Table[V]) Slots() (slots []string) {
 	}
 	return slots
 }
+
+// Memory is where a table's tags and entries begin, and where the next entry goes. It is for prefetching, and any may be nil.
+type Memory struct {
+	Tags        *uint32
+	First, Next *string
+}
+
+// Memory returns the table's.
+func (t *Table[V]) Memory() Memory {
+	n := len(t.entries)
+	if n == cap(t.entries) {
+		return Memory{}
+	}
+	entries := t.entries[:n+1]
+	return Memory{&t.tags[:1][0], &entries[0].slot, &entries[n].slot}
+}

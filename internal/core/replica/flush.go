@@ -68,7 +68,7 @@ func (r *Replica) EndFlush() {
 }
 
 // record returns the slot's newest record, flushed or not.
-func (r *Replica) record(slot string) (paxos.Record, bool) {
+func (r *Replica) record(slot string) (record paxos.Record, ok bool) {
 	if r.ingesting {
 		return paxos.Record{}, false // see ingest.go
 	}

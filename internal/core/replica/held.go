@@ -63,10 +63,12 @@ func (s *stage) holdMessage(m *Message) {
 
 // dropReply forgets the promise or vote for a slot that is now decided.
 func (s *stage) dropReply(slot string) {
+	if s.dropMessage(slot); s.writes.votes == 0 {
+		return
+	}
 	if i := s.writes.voteFor.Find(slot); i >= 0 {
 		s.writes.tellVote(i, 0)
 	}
-	s.dropMessage(slot)
 }
 
 func (s *stage) dropMessage(slot string) {
@@ -96,7 +98,11 @@ func (w *writes) takeVote(i int, vote *Message) bool {
 
 // releaseVotes sends the votes of the batch whose flush has ended.
 func (r *Replica) releaseVotes() {
-	vote, batch := r.message(Accepted, ""), &r.flushing.writes
+	batch := &r.flushing.writes
+	if batch.votes == 0 {
+		return
+	}
+	vote := r.message(Accepted, "")
 	for i := 0; batch.votes > 0; i++ {
 		if batch.takeVote(i, &vote) {
 			r.release(&vote)

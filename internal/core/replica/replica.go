@@ -64,6 +64,8 @@ type Replica struct {
 
 	// What every decision touches comes first, so that it shares a few cache lines.
 
+	// ingesting is set while the caller puts a table on the disk.
+	ingesting bool
 	// effects is own, unless the caller has lent others.
 	effects, own *Effects
 	questions    byslot.Table[*question]
@@ -86,8 +88,6 @@ type Replica struct {
 	trusted bool
 	// heir is set if the process began under a map that still names the seat's previous holder.
 	heir bool
-	// ingesting is set while the caller puts a table on the disk.
-	ingesting bool
 	// permitted is set once this process has been given the permit for diskID.
 	permitted bool
 	diskID    DiskID
@@ -164,8 +164,17 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 // are valid until the next event.
 func (r *Replica) Effects() Effects {
 	e := *r.effects
-	*r.effects = Effects{Messages: e.Messages[:0], Answers: e.Answers[:0], Timers: e.Timers[:0], Learned: e.Learned[:0]}
+	r.effects.Clear()
 	return e
+}
+
+// Pending is Effects without the copy. The caller must Clear the result.
+func (r *Replica) Pending() *Effects { return r.effects }
+
+// Clear forgets the effects, and keeps their memory.
+func (e *Effects) Clear() {
+	e.Messages, e.Answers, e.Timers, e.Learned = e.Messages[:0], e.Answers[:0], e.Timers[:0], e.Learned[:0]
+	e.Conflicts, e.Displaced, e.Ballots, e.Err = nil, false, 0, nil
 }
 
 // Borrow has the replica gather its effects in the caller's memory, or with nil in its own again. A goroutine that
@@ -173,6 +182,20 @@ func (r *Replica) Effects() Effects {
 func (r *Replica) Borrow(effects *Effects) {
 	if r.effects = effects; effects == nil {
 		r.effects = r.own
+	}
+}
+
+// Memory is where a replica keeps its slots in flight, for a caller that prefetches.
+type Memory struct {
+	Questions, Waiting byslot.Memory
+	NextWrite          *Write // or nil
+}
+
+// Memory fills in the replica's.
+func (r *Replica) Memory(m *Memory) {
+	w := &r.waiting.writes
+	if m.Questions, m.Waiting = r.questions.Memory(), w.voteFor.Memory(); len(w.list) < cap(w.list) {
+		m.NextWrite = &w.list[:len(w.list)+1][len(w.list)]
 	}
 }
 

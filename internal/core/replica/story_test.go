@@ -60,7 +60,7 @@ const (
 )
 
 type group struct {
-	t          *testing.T
+	t          testing.TB
 	members    [len(names + heir)]member
 	inFlight   []replica.Message
 	requests   replica.RequestID
@@ -77,7 +77,7 @@ type member struct {
 	voting bool
 }
 
-func formGroup(t *testing.T) *group {
+func formGroup(t testing.TB) *group {
 	g, all := &group{t: t}, strings.Split(names, "")
 	for _, name := range all {
 		g.command("restart", []string{name, "empty"})

@@ -87,7 +87,7 @@ func (g *group) leave(out *mesh.Batch) {
 // apply carries out the replica's effects, and returns how many decisions it has
 // learned. What could block or come back to this group waits for the output batch's end.
 func (g *group) apply(out *mesh.Batch) (learned int) {
-	effects := g.replica.Effects()
+	effects := g.replica.Pending()
 	for i := range effects.Messages {
 		g.send(out, &effects.Messages[i])
 	}
@@ -115,7 +115,8 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 	if effects.Err != nil && !errors.Is(effects.Err, errCold) {
 		g.host.fail(effects.Err)
 	}
-	if g.host.flusher.enqueue(g) {
+	learned = len(effects.Learned)
+	if effects.Clear(); g.host.flusher.enqueue(g) {
 		out.NeedFlush(g.host.flusher)
 	}
 	for _, s := range settled {
@@ -123,7 +124,7 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 		g.apply(out)
 		g.closeIfDone(out, s)
 	}
-	return len(effects.Learned)
+	return learned
 }
 
 // beginFlush and endFlush are those of the replica. The group must be entered.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"unsafe"
 
+	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
@@ -37,6 +38,29 @@ func warmGroups(groups []*group) {
 	}
 }
 
+// warmFor prefetches the tables that a kind of message uses. A request uses the same as a vote.
+func (g *group) warmFor(kind replica.Kind) {
+	const fewEntries = 96
+	var m replica.Memory
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.replica.Memory(&m)
+	if kind == replica.Accept || kind == replica.Mark || kind == replica.Accepted {
+		prefetch.Start(m.Waiting.Tags, 1)
+		prefetch.Start(m.Waiting.Next, 24)
+		prefetch.Start(m.NextWrite, unsafe.Sizeof(*m.NextWrite))
+	}
+	if homes := g.rivals.homes; kind == replica.Accept && len(homes) > 0 {
+		prefetch.Start(&homes[len(homes)-1], 2*unsafe.Sizeof(homes[0]))
+	}
+	if kind == replica.Accepted || kind == replica.NoVote {
+		for _, table := range [...]byslot.Memory{m.Questions, g.open.Memory()} {
+			prefetch.Start(table.Tags, 1)
+			prefetch.Start(table.First, fewEntries)
+		}
+	}
+}
+
 // Warm prepares for a run of messages from another node, with their tags.
 func (rs *Replicas) Warm(messages [][]byte) {
 	if len(messages) < leastRun {
@@ -54,7 +78,8 @@ func (rs *Replicas) Warm(messages [][]byte) {
 		if g == nil {
 			continue
 		}
-		if kind, slot := replica.Peek(messages[i][1+groupBytes:]); kind == replica.Accept || kind == replica.Mark || kind == replica.Query {
+		kind, slot := replica.Peek(messages[i][1+groupBytes:])
+		if g.warmFor(kind); kind == replica.Accept || kind == replica.Mark || kind == replica.Query {
 			hints = append(hints, g.disk.HintBytes(slot))
 		}
 	}
@@ -74,6 +99,7 @@ func (rs *Replicas) warmAsks(asks []Ask) {
 	hints := make([]store.Hint, 0, Run)
 	for i, g := range groups {
 		if g != nil {
+			g.warmFor(replica.Accepted)
 			hints = append(hints, g.disk.Hint(asks[i].Slot))
 		}
 	}
