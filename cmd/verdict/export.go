@@ -65,7 +65,7 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	groups, meter := len(layout.Groups), newMeter(cmd)
-	exporter := admin.Exporter{Map: layout, Prefix: o.prefix, Fetch: cluster.Export, Progress: func(at admin.Position) {
+	exporter := admin.Exporter{Map: layout, Prefix: o.prefix, Fetch: cluster.Export, Ahead: 4, Progress: func(at admin.Position) {
 		meter.set(int64(at.Group), int64(groups), fmt.Sprintf("%d of %d groups, %d decisions", at.Group, groups, at.Written))
 	}}
 	var at admin.Position

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -21,7 +22,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/members"
 )
 
-// Client reaches a cluster through some of its nodes. It is for one goroutine.
+// Client reaches a cluster through some of its nodes. Until its Cluster is set, it is for one goroutine.
 type Client struct {
 	Addresses []string
 	Access    access.Client
@@ -32,7 +33,7 @@ type Client struct {
 	// Hint is added to the error when no node can be reached at all.
 	Hint string
 
-	chosen string // the address to try first, if one has been found
+	chosen atomic.Pointer[string] // the address to try first, if one has been found
 }
 
 const (
@@ -172,7 +173,8 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 	var refusedWith error // a node's own words say more than a failure to reach the next
 	tries, began := map[string]int{}, time.Now()
 	for ; ctx.Err() == nil; time.Sleep(retryGap) {
-		if c.chosen == "" {
+		chosen := c.chosen.Load()
+		if chosen == nil {
 			address, unreachable := c.readiest(ctx, tries)
 			if errors.Is(unreachable, access.ErrWrongCluster) {
 				return nil, unreachable
@@ -182,9 +184,10 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 			} else if unreachable != nil {
 				continue
 			}
-			c.chosen = address
+			chosen = &address
+			c.chosen.Store(chosen)
 		}
-		answer, err = c.call(ctx, method, c.chosen, path, body)
+		answer, err = c.call(ctx, method, *chosen, path, body)
 		if errors.Is(err, access.ErrWrongCluster) && len(c.Addresses) == 1 {
 			return nil, err
 		}
@@ -193,15 +196,15 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 		} else if refused {
 			refusedWith = err
 		}
-		tries[c.chosen]++
-		c.chosen = ""
+		tries[*chosen]++
+		c.chosen.CompareAndSwap(chosen, nil)
 	}
 	return nil, UnavailableError{cmp.Or(refusedWith, fmt.Errorf("%w%s", cmp.Or(err, ctx.Err()), c.Hint))}
 }
 
 // ChooseAgain has the next call look for the readiest node. A command that watches the cluster needs that, since a
 // node that has been cut off still answers, and takes all the others for down.
-func (c *Client) ChooseAgain() { c.chosen = "" }
+func (c *Client) ChooseAgain() { c.chosen.Store(nil) }
 
 // readyPatience is how long readiest waits for a better node, once one has answered.
 const readyPatience = time.Second
@@ -221,7 +224,7 @@ func (c *Client) readiest(ctx context.Context, tries map[string]int) (best strin
 	}
 	replies := make(chan reply, len(c.Addresses))
 	for _, address := range c.Addresses {
-		asker := *c // these calls outlive this function
+		asker := Client{Access: c.Access, Cluster: c.Cluster, Timeout: c.Timeout} // these calls outlive this function
 		go func() {
 			_, err := asker.call(ctx, http.MethodGet, address, "/readyz", nil)
 			replies <- reply{address, err}

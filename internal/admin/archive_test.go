@@ -257,3 +257,14 @@ func TestAnExportThatWasRefusedIsNotResumedFromTheOneThatHeldItsFile(t *testing.
 		t.Errorf("it left %v", left)
 	}
 }
+
+func TestAnExportThatFetchesAheadWritesTheSameFile(t *testing.T) {
+	e := exporter(t)
+	var files [4]bytes.Buffer
+	for e.Ahead = range files {
+		at, err := e.Export(t.Context(), admin.Position{}, &files[e.Ahead])
+		if got := files[e.Ahead].String(); err != nil || at.Written != 20 || got != files[0].String() {
+			t.Errorf("%d groups ahead: %v, and it wrote\n%s", e.Ahead, err, got)
+		}
+	}
+}

@@ -48,6 +48,8 @@ type Exporter struct {
 	// Fetch returns the page of a group that follows a slot.
 	Fetch    func(ctx context.Context, group uint32, prefix, after string) (Page, error)
 	Progress func(Position)
+	// Ahead is how many further groups are fetched beside the one that is being written.
+	Ahead int
 }
 
 // Export writes the decisions from a position on, and returns where it stopped.
@@ -61,8 +63,13 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 		}
 		at.begun = true
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pages := Lookahead[Page]{Groups: len(e.Map.Groups), Fetch: func(ctx context.Context, group uint32, after string) (Page, error) {
+		return e.Fetch(ctx, group, e.Prefix, after)
+	}}
 	for int(at.Group) < len(e.Map.Groups) {
-		page, err := e.Fetch(ctx, at.Group, e.Prefix, at.After)
+		page, err := pages.Page(ctx, at.Group, at.After, e.Ahead)
 		if err != nil {
 			return at, err
 		}

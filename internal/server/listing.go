@@ -26,6 +26,9 @@ const (
 	pageTime  = 100 * time.Millisecond
 )
 
+// maxGroupsAhead bounds how many further groups a listing reads at once.
+const maxGroupsAhead = 8
+
 func (a *api) serveListing(w http.ResponseWriter, r *http.Request) {
 	page, p := a.list(r.Context(), r.URL.RawQuery)
 	if p != nil {
@@ -49,6 +52,12 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 		return page, BadRequest.Because("the cursor is not the next of a page with this prefix, from this cluster")
 	}
 
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	groups, ahead := admin.Lookahead[node.Listing]{Groups: len(layout.Groups)}, 0
+	groups.Fetch = func(ctx context.Context, group uint32, after string) (node.Listing, error) {
+		return a.node.Records().List(ctx, node.Range{Group: group, Prefix: q.Prefix, After: after})
+	}
 	page.Decisions = []stream.Listed{}
 	tenant, began, size, cost := a.gate.tenants.of(x.identity), time.Now(), 0, 1
 	for first := true; int(at.Group) < len(layout.Groups); first = false {
@@ -62,7 +71,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 			break
 		}
 		sleep(ctx, hold)
-		found, err := a.node.Records().List(ctx, at)
+		found, err := groups.Page(ctx, at.Group, at.After, ahead)
 		if err != nil {
 			return page, Unavailable.Because("%v; ask again with the same cursor", err)
 		}
@@ -81,8 +90,17 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 		if at.After, cost = found.Next, 1+len(found.Decisions)/recordsPerCall; found.Next == "" {
 			at.Group++
 		}
+		// Read only as many groups ahead as the page has room for, if they are like this one.
+		ahead = min(2*ahead+1, maxGroupsAhead, (q.Limit-len(page.Decisions))/(len(found.Decisions)+1), (pageBytes-size)/(bytesOf(found)+1))
 	}
 	return page, nil
+}
+
+func bytesOf(found node.Listing) (size int) {
+	for _, entry := range found.Decisions {
+		size += len(entry.Slot) + len(entry.Record.Proposal.Value)
+	}
+	return size
 }
 
 // listed shows a key only to the identity that chose it.

@@ -195,8 +195,8 @@ func (a *api) serveConflicts(w http.ResponseWriter, r *http.Request) {
 }
 
 const (
-	// maxImporting keeps an import from crowding out the clients.
-	maxImporting = 128
+	// maxImporting keeps an import from crowding out the clients: it takes a quarter of the places of a small node.
+	maxImporting = 512
 	// importPause is how long an import stands back when the node sheds load.
 	importPause = 50 * time.Millisecond
 )
