@@ -103,6 +103,10 @@ paths:
           in: header
           description: With `wait=0`, calls over the identity's rate limit get 429 as single calls do, and the batch is not paced.
           schema: {type: string}
+        - name: Verdict-Max-Answer-Bytes
+          in: header
+          description: The most bytes of values to answer with, besides those that win. A call whose value does not fit gets the problem `answer-too-large`.
+          schema: {type: integer, minimum: 65536}
       summary: Make up to 1,000 proposals and reads at once
       description: |
         Much cheaper than one request each, but no transaction: each call is answered as if it had come alone,
@@ -604,7 +608,7 @@ components:
             - urn:verdict:problem:unavailable
             - urn:verdict:problem:conflicting-decisions
             - urn:verdict:problem:overloaded
-            - urn:verdict:problem:answer-too-large # only for a call of a batch in gRPC
+            - urn:verdict:problem:answer-too-large # only for a call of a batch
             - urn:verdict:problem:not-ready
             - urn:verdict:problem:bad-name
             - urn:verdict:problem:name-mismatch

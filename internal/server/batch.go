@@ -1,15 +1,20 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
-	"io"
+	"math"
 	"net/http"
+	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -33,6 +38,25 @@ var (
 	errKeyLentTwice = BadKey.Because(`another call proposes this value for this slot with the batch's Idempotency-Key; give each its own "key"`)
 	errNoValue      = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
 )
+
+// answerBytesHeader is the header, or gRPC's metadata, in which a caller says how large an answer it takes.
+const answerBytesHeader = "verdict-max-answer-bytes"
+
+var errAnswerTooLarge = AnswerTooLarge.Because(
+	"the values of this batch do not fit one answer; send this call again at once, with the same key, in a smaller batch")
+
+// statedRoom returns the size in a request's answerBytesHeader, or the usual one if it has none.
+func statedRoom(r *http.Request, least, usual int) (int, *Problem) {
+	stated := r.Header.Get(answerBytesHeader)
+	if stated == "" {
+		return usual, nil
+	}
+	room, err := strconv.Atoi(stated)
+	if err != nil || room < least {
+		return 0, BadRequest.Because("%s must be a number of bytes, from %d; nothing was proposed", answerBytesHeader, least)
+	}
+	return room, nil
+}
 
 // batchCall is one call of a batch: a request, or the problem that keeps it from being one.
 type batchCall struct {
@@ -68,24 +92,36 @@ func (h SlotHandler) serveBatch(ctx context.Context, w http.ResponseWriter, r *h
 		return
 	}
 	calls, p := readBatch(w, r)
-	if p != nil {
+	room, badRoom := statedRoom(r, topology.MaxValue, math.MaxInt)
+	if p = cmp.Or(p, badRoom); p != nil {
 		p.ServeHTTP(w, r)
 		return
 	}
 	answers := h.doBatch(ctx, calls)
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
-	// One result at a time, since in JSON a value may take six times its size.
-	io.WriteString(w, `{"results":[`)
+	// The answer is written in pieces, since in JSON a value may take six times its size.
+	const pieceBytes = 16 << 10
+	piece := append(make([]byte, 0, min(64*len(answers), 2*pieceBytes)), `{"results":[`...)
 	for i, answer := range answers {
-		if i > 0 {
-			io.WriteString(w, ",")
+		switch size := len(answer.Result.Value); {
+		case answer.Result.Outcome == node.Won: // its caller sent as much, and without a key could not learn of the win later
+		case size > room:
+			answer = Answer{Problem: errAnswerTooLarge}
+		default:
+			room -= size
 		}
-		if json.MarshalWrite(w, resultOf(answer)) != nil {
-			panic(http.ErrAbortHandler) // the client has gone
+		if i > 0 {
+			piece = append(piece, ',')
+		}
+		if piece = appendResult(piece, answer); len(piece) >= pieceBytes {
+			if _, err := w.Write(piece); err != nil {
+				panic(http.ErrAbortHandler) // the client has gone
+			}
+			piece = piece[:0]
 		}
 	}
-	io.WriteString(w, "]}\n")
+	w.Write(append(piece, "]}\n"...))
 }
 
 // readBatch uses a decoder that refuses what encoding/json would repair: a name
@@ -207,34 +243,20 @@ func decodeBytes(text *string, binary *[]byte) (string, *Problem) {
 	return *text, nil
 }
 
-type jsonResult struct {
-	Propose *jsonValue     `json:"propose,omitzero"`
-	Read    *jsonValue     `json:"read,omitzero"`
-	Problem jsontext.Value `json:"problem,omitzero"`
-}
-
-type jsonValue struct {
-	Value       *string `json:"value,omitzero"`
-	ValueBase64 []byte  `json:"value_base64,omitzero"`
-	Won         *bool   `json:"won,omitzero"`
-	Decided     *bool   `json:"decided,omitzero"`
-}
-
-func resultOf(answer Answer) jsonResult {
+// appendResult appends one call's result in JSON.
+func appendResult(b []byte, answer Answer) []byte {
 	if answer.Problem != nil {
-		return jsonResult{Problem: jsontext.Value(answer.Problem.body)}
+		return append(append(append(b, `{"problem":`...), strings.TrimSpace(answer.Problem.body)...), '}')
 	}
-	var out jsonValue
-	switch value := answer.Result.Value; {
-	case utf8.ValidString(value):
-		out.Value = &value
-	default:
-		out.ValueBase64 = []byte(value)
+	outcome, value := answer.Result.Outcome, answer.Result.Value
+	opening, flag := `{"read":{`, `,"decided":`
+	if outcome == node.Won || outcome == node.Lost {
+		opening, flag = `{"propose":{`, `,"won":`
 	}
-	if outcome := answer.Result.Outcome; outcome == node.Won || outcome == node.Lost {
-		out.Won = new(outcome == node.Won)
-		return jsonResult{Propose: &out}
+	if b = append(b, opening...); utf8.ValidString(value) {
+		b, _ = jsontext.AppendQuote(append(b, `"value":`...), value) // which fails only for what is not UTF-8
+	} else {
+		b = append(base64.StdEncoding.AppendEncode(append(b, `"value_base64":"`...), []byte(value)), '"')
 	}
-	out.Decided = new(answer.Result.Outcome == node.Decided)
-	return jsonResult{Read: &out}
+	return append(strconv.AppendBool(append(b, flag...), outcome == node.Won || outcome == node.Decided), "}}"...)
 }

@@ -157,3 +157,23 @@ func TestNoBatchTakesTextForBase64(t *testing.T) {
 		ask("GET", "/v1/slots/owner", "").is(200, "worker/1")
 	})
 }
+
+func TestABatchLeavesOutTheValuesBeyondTheRoomThatItsCallerStatesButNoWin(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	large := strings.Repeat("v", 40<<10)
+	a.propose("large", large).is(201, large)
+	body := `{"calls": [{"read": {"slot": "large"}}, {"read": {"slot": "large"}}, {"read": {"slot": "never"}},
+		{"propose": {"slot": "new", "value": "` + large + `"}}]}`
+	within := func(room string) answer {
+		return a.ask(head("POST", "/v2/batch", "Verdict-Max-Answer-Bytes: "+room, fmt.Sprint("Content-Length: ", len(body))) + body)
+	}
+	within("65535").isProblem(400, "bad-request")
+	within("much").isProblem(400, "bad-request")
+	var got struct{ Results []map[string]map[string]any }
+	must(t, json.Unmarshal([]byte(within("65536").body), &got))
+	if r := got.Results; r[0]["read"]["value"] != large || r[1]["problem"]["type"] != "urn:verdict:problem:answer-too-large" ||
+		r[2]["read"]["decided"] != false || r[3]["propose"]["won"] != true {
+		t.Errorf("got %.40v", r)
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -178,13 +177,11 @@ func (a *api) getCluster(ctx context.Context, _ *verdictv1.GetClusterRequest) (*
 }
 
 func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, error) {
-	room := maxAnswerBytes
-	if stated := exchangeOf(ctx).request.Header.Get(answerBytesHeader); stated != "" {
-		if room, _ = strconv.Atoi(stated); room < maxAnswerBytes { // as is the zero that comes with an error
-			return nil, grpcError(BadRequest.Because("%s must be a number of bytes, from %d; nothing was proposed", answerBytesHeader, maxAnswerBytes))
-		}
-	}
 	x := exchangeOf(ctx)
+	room, p := statedRoom(&x.request, maxAnswerBytes, maxAnswerBytes)
+	if p != nil {
+		return nil, grpcError(p)
+	}
 	x.answerRoom = new(atomic.Int64)
 	x.answerRoom.Store(int64(room))
 	calls := make([]batchCall, len(in.GetCalls()))
@@ -211,12 +208,6 @@ func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1
 // maxAnswerBytes is what gRPC's libraries receive by default. They fail a larger answer with RESOURCE_EXHAUSTED, the code of
 // overload, so its caller would pause and send the same batch for ever.
 const maxAnswerBytes = 4 << 20
-
-// answerBytesHeader is the metadata in which a caller says that it takes larger answers.
-const answerBytesHeader = "verdict-max-answer-bytes"
-
-var errAnswerTooLarge = AnswerTooLarge.Because(
-	"the values of this batch do not fit one answer in gRPC; send this call again at once, with the same key, in a smaller batch")
 
 // fitAnswer replaces results with problems, from the end, until the answer is small enough. It spares the wins if it
 // can, since a proposal without a key cannot learn of its win later.

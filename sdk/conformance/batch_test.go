@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -150,37 +151,7 @@ func TestABatchGoesOnWhileCallsAreAnsweredAndEndsOneTimeoutAfterTheLast(t *testi
 func TestTheHedgesOfALargeBatchDoNotFillASlowUplink(t *testing.T) {
 	const calls, size, perByte = 700, 1000, 4 * time.Microsecond
 	c := startCluster(t, local.Config{Nodes: 3})
-	var uplink sync.Mutex
-	var addresses []string
-	for _, node := range c.Nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		t.Cleanup(func() { listener.Close() })
-		addresses = append(addresses, listener.Addr().String())
-		go func() {
-			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-				far, err := net.Dial("tcp", node.Addr)
-				if err != nil {
-					near.Close()
-					continue
-				}
-				go func() {
-					defer near.Close()
-					_, _ = io.Copy(near, far) // either way, the connection has ended
-				}()
-				go func() {
-					defer far.Close()
-					part := make([]byte, 8<<10)
-					for n, err := near.Read(part); err == nil; n, err = near.Read(part) {
-						uplink.Lock()
-						time.Sleep(time.Duration(n) * perByte)
-						uplink.Unlock()
-						far.Write(part[:n])
-					}
-				}()
-			}
-		}()
-	}
+	addresses := c.behindSlowLink(t, perByte, 0)
 	for _, name := range packages {
 		t.Run(name, func(t *testing.T) {
 			d := c.driver(t, name, endpoints(addresses...))
@@ -195,4 +166,51 @@ func TestTheHedgesOfALargeBatchDoNotFillASlowUplink(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The one answer to all these reads would take longer than their timeout.
+func TestReadsOfLargeValuesComeInPartsOverASlowLink(t *testing.T) {
+	const reads, size, perByte, timeout = 100, 64 << 10, time.Microsecond, 5 * time.Second
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		d, value := c.driver(t, name, endpoints(c.behindSlowLink(t, 0, perByte)...)), strings.Repeat("v", size)
+		d.propose(name, value).is(t, "won", value)
+		results := d.begin("readMany", timeout, slices.Repeat([]string{name}, reads)...).all()
+		if read := slices.DeleteFunc(results, func(r result) bool { return r[len(r)-1] != value }); len(read) != reads {
+			t.Errorf("%d of %d were read", len(read), reads)
+		}
+	})
+}
+
+// behindSlowLink returns addresses of the nodes whose connections all share one link, with so much time for each byte.
+func (c *cluster) behindSlowLink(t *testing.T, up, down time.Duration) (addresses []string) {
+	var uplink, downlink sync.Mutex
+	carry := func(from, to net.Conn, link *sync.Mutex, perByte time.Duration) {
+		defer to.Close()
+		part := make([]byte, 8<<10)
+		for n, err := from.Read(part); err == nil; n, err = from.Read(part) {
+			link.Lock()
+			time.Sleep(time.Duration(n) * perByte)
+			link.Unlock()
+			to.Write(part[:n])
+		}
+	}
+	for _, node := range c.Nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { listener.Close() })
+		addresses = append(addresses, listener.Addr().String())
+		go func() {
+			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+				far, err := net.Dial("tcp", node.Addr)
+				if err != nil {
+					near.Close()
+					continue
+				}
+				go carry(near, far, &uplink, up)
+				go carry(far, near, &downlink, down)
+			}
+		}()
+	}
+	return addresses
 }

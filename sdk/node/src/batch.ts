@@ -12,6 +12,7 @@ const PART_TIME = 250; // milliseconds that a part of more than the least bytes 
 const CAUTION_LASTS = 5000; // milliseconds after a 429 before parts grow again
 // With this preference a node refuses the calls over a rate limit. Otherwise it would hold the request, and look frozen.
 const HEADERS = {'content-type': 'application/json', prefer: 'wait=0'};
+const LEFT_OUT = 'urn:verdict:problem:answer-too-large';
 
 export type BatchValue = {value: string; value_base64?: string};
 type BatchResult = {propose: BatchValue & {won: boolean}; read: BatchValue & {decided: boolean}; problem?: Problem};
@@ -43,9 +44,10 @@ export class Batcher {
     const calls = items.map((item): BatchCall => ({item, result: unsent, inDoubt: false}));
     let pending = calls.toReversed(); // the next is last
     let later: BatchCall[] = []; // so that a group that has stopped holds up no other
+    const fitting = {calls: MOST_CALLS}; // how many of this batch's results are likely to fit one answer
     let progressAt = performance.now();
     while (pending.length && performance.now() < progressAt + timeout && !signal?.aborted && !this.cluster.closed) {
-      const fate = await this.#sendPart(pending, later, {deadline: progressAt + timeout, signal});
+      const fate = await this.#sendPart(pending, later, fitting, {deadline: progressAt + timeout, signal});
       if (renews && fate !== 'refused') progressAt = fate === 'answered' ? performance.now() : Math.max(progressAt, this.#pacedAt);
       if (fate !== 'answered' && !signal?.aborted) await sleep(Math.max(0, Math.min(pauseAfter(performance.now() - progressAt), progressAt + timeout - performance.now())));
       if (!pending.length) [pending, later] = [later.reverse(), []];
@@ -54,20 +56,23 @@ export class Batcher {
   }
 
   /** Takes some calls from `pending`, and puts back those to be sent again. */
-  async #sendPart(pending: BatchCall[], later: BatchCall[], limit: Limit): Promise<Fate> {
+  async #sendPart(pending: BatchCall[], later: BatchCall[], fitting: {calls: number}, limit: Limit): Promise<Fate> {
     const part: BatchCall[] = [];
     let text = '';
-    while (pending.length && part.length < this.#calls && text.length < this.#bytes) {
+    while (pending.length && part.length < Math.min(this.#calls, fitting.calls) && text.length < this.#bytes) {
       const call = pending.pop()!;
       text += (part.length ? ',' : '') + JSON.stringify(call.item);
       part.push(call);
     }
     const body = Buffer.from(`{"calls":[${text}]}`);
-    const request: Request = {method: 'POST', path: '/v2/batch', headers: HEADERS, body, inDoubt: 0};
+    const headers = {...HEADERS, 'verdict-max-answer-bytes': this.#bytes.toFixed()};
+    const request: Request = {method: 'POST', path: '/v2/batch', headers, body, inDoubt: 0};
     const sent = performance.now();
     let results: BatchResult[];
+    let answer: Buffer;
     try {
-      ({results} = JSON.parse(holding(await this.cluster.ask(request, limit), 'application/json').body.toString()));
+      answer = holding(await this.cluster.ask(request, limit), 'application/json').body;
+      ({results} = JSON.parse(answer.toString()));
       if (results.length !== part.length) throw new InvalidError(NOT_VERDICT);
     } catch (cause) {
       const error = cause instanceof VerdictError ? cause : new InvalidError(NOT_VERDICT, {cause});
@@ -77,20 +82,25 @@ export class Batcher {
       return 'crowded out';
     }
     const shed: BatchCall[] = [];
+    const leftOut: BatchCall[] = [];
     let refusals = 0;
     part.forEach((call, i) => {
       const {problem} = results[i]!;
       call.result = problem ? errorOf(problem) : results[i]!;
       const again = call.result instanceof UnavailableError;
       call.inDoubt ||= again || request.inDoubt > 1;
-      if (!again) return;
-      refusals++;
-      (problem?.status === 429 ? shed : later).push(call);
+      if (problem?.type === LEFT_OUT) {
+        leftOut.push(call);
+      } else if (again) {
+        refusals++;
+        (problem?.status === 429 ? shed : later).push(call);
+      }
     });
-    this.#resize(part.length, shed.length, text.length, performance.now() - sent);
-    pending.push(...shed.reverse());
+    this.#resize(part.length, shed.length, Math.max(text.length, answer.length, leftOut.length ? this.#bytes : 0), performance.now() - sent);
+    fitting.calls = (leftOut.length ? part.length - leftOut.length : Math.min(2 * fitting.calls, MOST_CALLS)) + 1;
+    pending.push(...leftOut.reverse(), ...shed.reverse());
     if (refusals) request.answeredBy?.refused();
-    if (refusals < part.length) return 'answered';
+    if (refusals + leftOut.length < part.length) return 'answered';
     return shed.length ? 'crowded out' : 'refused';
   }
 

@@ -164,8 +164,9 @@ export class Node {
 
   #connect(): void {
     this.#redialAt = Infinity;
+    const settings = {initialWindowSize: 1 << 21}; // so that a large answer needs no further round trip
     // Each request states its own authority.
-    this.#session = http2.connect(`${this.#trust ? 'https' : 'http'}://verdict`, {createConnection: () => this.#dial(), maxSessionMemory: 1024})
+    this.#session = http2.connect(`${this.#trust ? 'https' : 'http'}://verdict`, {createConnection: () => this.#dial(), maxSessionMemory: 1024, settings})
       .on('error', () => {}) // each stream reports it
       .on('connect', (session: http2.ClientHttp2Session) => session.destroyed || session.setLocalWindowSize(1 << 24));
     this.#session.unref(); // it is the timers of calls that keep the process alive

@@ -20,6 +20,7 @@ _PART_TIME = 0.25  # seconds that a part of more than the least bytes should tak
 _CAUTION_LASTS = 5.0  # seconds after a 429 before parts grow again
 # With this preference a node refuses the calls over a rate limit. Otherwise it would hold the request, and look frozen.
 _HEADERS = [("content-type", "application/json"), ("prefer", "wait=0")]
+_LEFT_OUT = "urn:verdict:problem:answer-too-large"
 
 
 class PartSize:
@@ -52,17 +53,19 @@ async def run_batch(
     results: list[Result | VerdictError] = [Unavailable("the batch ended before the call was sent")] * len(items)
     in_doubt: set[int] = set()
     pending, progress_at = deque(range(len(items))), monotonic()
+    fitting = _MOST_CALLS  # how many of this batch's results are likely to fit one answer
     while pending and monotonic() < progress_at + timeout and not cluster.closed:
         part: list[int] = []
         texts, length = [], 0
-        while pending and len(part) < size.calls and length < size.bytes:
+        while pending and len(part) < min(size.calls, fitting) and length < size.bytes:
             part.append(pending.popleft())
             texts.append(encode(items[part[-1]]))
             length += len(texts[-1])
-        request = Request("POST", "/v2/batch", _HEADERS, ('{"calls":[' + ",".join(texts) + "]}").encode())
+        headers = [*_HEADERS, ("verdict-max-answer-bytes", str(size.bytes))]
+        request = Request("POST", "/v2/batch", headers, ('{"calls":[' + ",".join(texts) + "]}").encode())
         sent = monotonic()
         try:
-            answers = await _ask(cluster, request, len(part), progress_at + timeout)
+            answers, received = await _ask(cluster, request, len(part), progress_at + timeout)
         except VerdictError as error:
             for i in part:
                 results[i] = error
@@ -76,21 +79,23 @@ async def run_batch(
         took = monotonic() - sent
         shed: list[int] = []
         refused: list[int] = []
+        left_out: list[int] = []
         for i, answer in zip(part, answers):
             if "problem" not in answer:
                 results[i] = decode(answer)
                 continue
             results[i] = error_of(answer["problem"])
             if again := isinstance(results[i], Unavailable):
-                (shed if answer["problem"]["status"] == 429 else refused).append(i)
+                (left_out if answer["problem"]["type"] == _LEFT_OUT else shed if answer["problem"]["status"] == 429 else refused).append(i)
             if again or request.in_doubt > 1:
                 in_doubt.add(i)
-        size.observe(len(part), len(shed), length, took)
-        pending.extendleft(reversed(shed))
+        size.observe(len(part), len(shed), max(length, received, size.bytes if left_out else 0), took)
+        fitting = (len(part) - len(left_out) if left_out else min(2 * fitting, _MOST_CALLS)) + 1
+        pending.extendleft(reversed(shed + left_out))
         pending.extend(refused)  # last, so that a group that has stopped holds up no other
         if (shed or refused) and request.answered_by:
             request.answered_by.refused()
-        if len(shed) + len(refused) < len(part):
+        if len(shed) + len(refused) + len(left_out) < len(part):
             progress_at = monotonic() if renews else progress_at
         else:
             if shed and renews:  # the client's other batches are using its rate
@@ -99,12 +104,13 @@ async def run_batch(
     return results, in_doubt
 
 
-async def _ask(cluster: Cluster, request: Request, calls: int, deadline: float) -> list[Any]:
+async def _ask(cluster: Cluster, request: Request, calls: int, deadline: float) -> tuple[list[Any], int]:
+    """Return the results, and the size of the answer that held them."""
     response = holding(await cluster.ask(request, deadline), b"application/json")
     try:
         answers: list[Any] = json.loads(response.body)["results"]
         if len(answers) == calls:
-            return answers
+            return answers, len(response.body)
     except (ValueError, LookupError, TypeError):
         pass
     raise Invalid(NOT_VERDICT)

@@ -15,11 +15,13 @@ import h2.config
 import h2.connection
 import h2.events
 import h2.exceptions
+import h2.settings
 
 from ._credentials import Trust
 from ._threads import start_thread
 
 _RECEIVE_WINDOW = 1 << 24
+_STREAM_WINDOW = 1 << 21  # so that a large answer needs no further round trip
 _CANCEL = 8  # the error code of a stream that is no longer needed
 
 
@@ -99,6 +101,7 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._h2.initiate_connection()
+        self._h2.update_settings({h2.settings.SettingCodes.INITIAL_WINDOW_SIZE: _STREAM_WINDOW})
         self._h2.increment_flow_control_window(_RECEIVE_WINDOW)
 
     def connection_lost(self, error: Exception | None) -> None:

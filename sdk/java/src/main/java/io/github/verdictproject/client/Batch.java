@@ -22,8 +22,7 @@ final class Batch {
   private static final int MOST_BYTES = 1 << 20;
   private static final double PART_TIME = 250; // milliseconds that a part of more than the least bytes should take
   private static final double CAUTION_LASTS = 5000; // milliseconds after a 429 before parts grow again
-  // With this preference a node refuses the calls over a rate limit. Otherwise it would hold the request, and look frozen.
-  private static final Map<String, String> HEADERS = Map.of("Content-Type", "application/json", "Prefer", "wait=0");
+  private static final String LEFT_OUT = "urn:verdict:problem:answer-too-large";
 
   /** How much a client puts in one request. All its batches share that, as they share its rate limit and its link. */
   static final class PartSize {
@@ -71,6 +70,7 @@ final class Batch {
 
   private final Cluster cluster;
   private final Deque<Call> pending;
+  private int fitting = MOST_CALLS; // how many of this batch's results are likely to fit one answer
 
   Batch(Cluster cluster, List<Call> calls) {
     this.cluster = cluster;
@@ -98,25 +98,31 @@ final class Batch {
 
   private Fate sendPart(Cluster.Limit limit) {
     List<Call> part = new ArrayList<>();
-    for (int size = 0; !pending.isEmpty() && part.size() < cluster.partSize.calls && size < cluster.partSize.bytes; ) {
+    for (int size = 0; !pending.isEmpty() && part.size() < Math.min(cluster.partSize.calls, fitting) && size < cluster.partSize.bytes; ) {
       size += pending.peek().json.length();
       part.add(pending.poll());
     }
     byte[] body = part.stream().map(call -> call.json).collect(Collectors.joining(",", "{\"calls\":[", "]}")).getBytes(UTF_8);
+    int room = (int) Math.ceil(cluster.partSize.bytes);
+    // With this preference a node refuses the calls over a rate limit. Otherwise it would hold the request, and look frozen.
+    var headers = Map.of("Content-Type", "application/json", "Prefer", "wait=0", "Verdict-Max-Answer-Bytes", Integer.toString(room));
     double sent = Cluster.now();
-    Reply reply = VerdictClient.block(limit, limit.ask(new Request("POST", "/v2/batch", HEADERS, body, 0)));
+    Reply reply = VerdictClient.block(limit, limit.ask(new Request("POST", "/v2/batch", headers, body, 0)));
     double took = Cluster.now() - sent;
     Deque<Call> shed = new ArrayDeque<>();
     List<Call> refused = new ArrayList<>();
+    Deque<Call> leftOut = new ArrayDeque<>();
+    byte[] answer;
     try {
-      var results = (List<?>) Json.parse(new String(reply.body("application/json"), UTF_8)).get("results");
+      answer = reply.body("application/json");
+      var results = (List<?>) Json.parse(new String(answer, UTF_8)).get("results");
       if (results.size() != part.size()) {
         throw Cluster.notVerdict();
       }
       for (int i = 0; i < part.size(); i++) {
         Problem problem = note(part.get(i), (Map<?, ?>) results.get(i), reply.inDoubt());
         if (part.get(i).error instanceof Unavailable) {
-          (problem.status() == 429 ? shed : refused).add(part.get(i));
+          (LEFT_OUT.equals(problem.type()) ? leftOut : problem.status() == 429 ? shed : refused).add(part.get(i));
         }
       }
     } catch (RuntimeException e) {
@@ -130,13 +136,15 @@ final class Batch {
       new ArrayDeque<>(part).descendingIterator().forEachRemaining(pending::addFirst);
       return Fate.CROWDED_OUT;
     }
-    cluster.partSize.observe(part.size(), shed.size(), body.length, took);
+    cluster.partSize.observe(part.size(), shed.size(), Math.max(Math.max(body.length, answer.length), leftOut.isEmpty() ? 0 : room), took);
+    fitting = (leftOut.isEmpty() ? Math.min(2 * fitting, MOST_CALLS) : part.size() - leftOut.size()) + 1;
+    leftOut.descendingIterator().forEachRemaining(pending::addFirst);
     shed.descendingIterator().forEachRemaining(pending::addFirst);
     pending.addAll(refused); // last, so that a group that has stopped holds up no other
     if (shed.size() + refused.size() > 0) {
       cluster.thread.execute(reply.node()::refused);
     }
-    if (shed.size() + refused.size() < part.size()) {
+    if (shed.size() + refused.size() + leftOut.size() < part.size()) {
       return Fate.ANSWERED;
     }
     return shed.isEmpty() ? Fate.REFUSED : Fate.CROWDED_OUT;
