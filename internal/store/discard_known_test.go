@@ -18,7 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-// The newest tables hold records of every group, and are written again as a whole before any of them is deleted.
+// A table holds records of every group, and is written again before it is deleted. Here one table is the whole store.
 func TestKnownIssueADiscardNeedsRoomToMakeRoom(t *testing.T) {
 	const groups, groupBytes = 4, 1 << 20
 	var limit atomic.Int64

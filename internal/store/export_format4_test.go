@@ -5,7 +5,11 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/evidence"
@@ -19,7 +23,7 @@ import (
 func (s *Store) CloseAsFormat4(identity bool) error {
 	disk := s.dir.fs
 	db, err := pebble.Open(s.path, &pebble.Options{
-		FS: tables.Listed{FS: disk}, FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true, MemTableSize: 64 << 20,
+		FS: disk, FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true, MemTableSize: 64 << 20,
 		Merger: tallyMerger, Logger: pebbleLogger{s.fuse, s.dir.log}, TargetFileSizes: [7]int64{16 << 20},
 	})
 	if err != nil {
@@ -63,8 +67,41 @@ func (s *Store) CloseAsFormat4(identity bool) error {
 	}
 	set(string(positionSpace), s.position.append(nil))
 	set(string(tallySpace), wire.AppendWord(nil, s.position.token))
-	return errors.Join(err, failure, batch.Commit(pebble.NoSync), db.Flush(), db.Close(), failstop.SyncDir(disk, s.path),
+	return errors.Join(err, failure, batch.Commit(pebble.NoSync), db.Flush(), db.Close(), writeBlockLists(disk, s.path), failstop.SyncDir(disk, s.path),
 		s.dir.rename(s.path, disk.PathJoin(s.dir.path, s.dir.format4Name())))
+}
+
+// writeBlockLists puts a list of its blocks beside each table.
+func writeBlockLists(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if failstop.IsTable(name) {
+			err = errors.Join(err, writeBlockList(disk, disk.PathJoin(dir, name)))
+		}
+	}
+	return err
+}
+
+func writeBlockList(disk vfs.FS, path string) error {
+	content, unread := failstop.ReadFile(disk, path)
+	opts := &pebble.Options{Merger: tallyMerger}
+	opts.EnsureDefaults()
+	table, err := sstable.NewMemReader(content, opts.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(unread, err)
+	}
+	blocks, unread := tables.DataBlocks(table)
+	var list []byte
+	for _, b := range append(blocks, block.Handle{}) {
+		list = wire.AppendWord(wire.AppendWord(list, b.Offset), b.Length)
+		list = wire.AppendWord(list, xxhash.Sum64(list[len(list)-2*8:]))
+	}
+	file, err := disk.Create(tables.BlockListOf(path), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.Write(list)
+		err = errors.Join(err, file.Close())
+	}
+	return errors.Join(unread, err, table.Close())
 }
 
 // ScanTable visits what a salvage reads of a table of format 4.

@@ -257,6 +257,62 @@ func TestNoDamageToATableMakesASalvageTakeARecordFromInsideAValue(t *testing.T) 
 	}
 }
 
+// Everything that says where records are is lost: the manifest, the logs, and each table's index.
+func TestASalvageFindsEveryRecordOfMergedTablesAndNoneInsideAValue(t *testing.T) {
+	const runs, each = 11, 200
+	forger, n := newNode(t), newNode(t)
+	forger.merge(0, replica.Entry{Slot: "victim", Record: decision(0).Record})
+	must(t, forger.FlushTables())
+	n.merge(0, replica.Entry{Slot: "slot", Record: paxos.Decision(paxos.Proposal{Key: "k", Value: string(forger.readFile(forger.largest(".sst")))})})
+	for run := range runs {
+		n.decide(run*each, (run+1)*each)
+		must(t, n.FlushTables())
+	}
+	if must(t, n.MergeTables()); n.Runs() >= runs {
+		t.Fatal("nothing was merged")
+	}
+	n.stop()
+	for _, path := range n.files(dataDir) {
+		if content := n.readFile(path); strings.HasSuffix(path, ".sst") {
+			n.writeFile(path, content[:len(content)-200])
+		} else {
+			n.writeFile(path, nil)
+		}
+	}
+	if forged := n.open().forgedSlots(); len(forged) > 0 {
+		t.Errorf("the salvage took %q", forged)
+	}
+	n.salvage().expectDecided(0, runs*each)
+}
+
+// With the counter gone, only the store's own checks can tell.
+func TestAMissingShortOrSwappedTableNeverPassesForASoundStore(t *testing.T) {
+	for name, spoil := range map[string]func(n *node, one, other string){
+		"missing": func(n *node, one, _ string) { must(t, n.disk.Remove(one)) },
+		"short":   func(n *node, one, _ string) { n.writeFile(one, n.readFile(one)[:len(n.readFile(one))-1]) },
+		"swapped": func(n *node, one, other string) {
+			must(t, errors.Join(n.disk.Rename(one, "/spare"), n.disk.Rename(other, one), n.disk.Rename("/spare", other)))
+		},
+	} {
+		n := newNode(t)
+		n.join(0)
+		for _, from := range []int{100, 200} { // so that the two tables have the same size
+			n.decide(from, from+100)
+			must(t, n.FlushTables())
+		}
+		n.stop()
+		tables := slices.DeleteFunc(n.files(dataDir), func(path string) bool { return !strings.HasSuffix(path, ".sst") })
+		spoil(n, tables[0], tables[1])
+		n.opts.CounterDir = t.TempDir()
+		if n.open().expectEvidence(0, replica.Behind); !n.HasDamagedFiles() {
+			t.Errorf("%s: nothing was set aside", name)
+		}
+		if n.salvage().expectDecided(200, 300); name != "missing" {
+			n.expectDecided(100, 200)
+		}
+	}
+}
+
 // Flash that has been erased reads as ones.
 func TestNoDamageToALogMakesASalvageTakeARecordFromInsideAValue(t *testing.T) {
 	victim := replica.Entry{Slot: "victim", Record: paxos.Decision(paxos.Proposal{Key: "k", Value: "forged"})}

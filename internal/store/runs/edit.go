@@ -153,7 +153,7 @@ func (s *Set) delete(save func([]byte) error, apply func(*file) fate) error {
 }
 
 // DropGroup deletes a group's records, and writes only the manifest. Where the group shares a table with others, its
-// space returns with the next merge, or once a quarter of the table has been dropped.
+// space returns with the next merge, once a quarter of the table has been dropped, or once the disk runs short.
 func (s *Set) DropGroup(group uint32, save func(manifest []byte) error) error {
 	return s.delete(save, func(f *file) fate {
 		if !f.holds(group) {

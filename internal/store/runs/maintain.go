@@ -2,6 +2,7 @@ package runs
 
 import (
 	"context"
+	"math"
 	"time"
 )
 
@@ -10,6 +11,8 @@ const (
 	pressingDebt, crowdedDebt = 4, 8
 	// retryInterval is how soon a merge that made way, or found no room, is considered again.
 	retryInterval = 500 * time.Millisecond
+	// roomInterval is how often the free space is looked at while deleted records take room.
+	roomInterval = 5 * time.Second
 	// filterStepBytes is how much of the filters is loaded before other work gets a turn.
 	filterStepBytes = 256 << 20
 )
@@ -33,6 +36,8 @@ func (s *Set) Maintain(ctx context.Context) error {
 			continue
 		case madeWay, noRoom:
 			retry = time.After(retryInterval)
+		case deferred:
+			retry = time.After(roomInterval)
 		case idle:
 		}
 		select {
@@ -77,7 +82,8 @@ const (
 	idle outcome = iota
 	worked
 	madeWay
-	noRoom
+	noRoom   // for a merge that is due
+	deferred // deleted records take room, which may become worth freeing
 )
 
 // work takes the most urgent step.
@@ -92,17 +98,23 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	}
 	v := s.View()
 	defer v.Release()
-	debt, next := v.debt(), v.nextRewrite()
-	if merge := v.nextMerge(); merge != nil && (next == nil || debt >= pressingDebt && s.hasRoom(merge)) {
+	free := int64(math.MaxInt64)
+	if usage, err := s.opts.FS.GetDiskUsage(s.opts.Dir); err == nil { // not every file system can tell
+		free = int64(min(usage.AvailBytes, math.MaxInt64))
+	}
+	debt, next, merge := v.debt(), v.nextRewrite(free), v.nextMerge()
+	switch {
+	case merge != nil && merge.fits(free) && (next == nil || debt >= pressingDebt):
 		if next = merge; polite && debt < pressingDebt && s.opts.Hold != nil && s.opts.Hold() {
 			return madeWay, nil
 		}
-	}
-	switch {
-	case next == nil:
-		return idle, v.err
-	case !s.hasRoom(next):
+	case next != nil:
+	case merge != nil:
 		return noRoom, nil
+	case v.hasDeleted():
+		return deferred, nil
+	default:
+		return idle, v.err
 	}
 	// On one core, callers are served only while the merge sleeps. It works for about a sixth of the time, and for
 	// twice as long at a stretch with each run of debt.
@@ -114,18 +126,21 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	})
 }
 
-// hasRoom reports whether the step's table fits on the disk. A merge frees nothing, so it leaves as much again.
-func (s *Set) hasRoom(next *step) bool {
-	var need int64
-	if next.bytes == 0 {
-		f := &next.inputs[0].files[0]
-		need = f.size - f.filterAt + f.liveBytes()
-	} else {
-		for i := range next.inputs {
-			need += next.inputs[i].bytes()
-		}
-		need = 2 * min(need, next.bytes*3/2)
+// fits reports whether a merge's next table fits into the disk's free bytes, and leaves as much again.
+func (s *step) fits(free int64) bool {
+	var left int64
+	for i := range s.inputs {
+		left += s.inputs[i].bytes()
 	}
-	usage, err := s.opts.FS.GetDiskUsage(s.opts.Dir)
-	return err != nil || usage.AvailBytes > uint64(need)
+	return 2*min(left, s.bytes*3/2) < free
+}
+
+// hasDeleted reports whether any table still holds records that were dropped or cut.
+func (l *layout) hasDeleted() bool {
+	for f := range l.files() {
+		if len(f.cut)+len(f.dropped) > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -26,10 +26,15 @@ type step struct {
 // to ask. The large runs are kept fewer, so that nearly all records are in the narrowRuns.
 func fanIn(level int) int {
 	if level < 2 {
-		return 8
+		return smallFanIn
 	}
-	return 4
+	return largeFanIn
 }
+
+const (
+	smallFanIn = 8
+	largeFanIn = 4
+)
 
 // debt counts the runs that would not be there if merges took no time.
 func (l *layout) debt() (debt int) {
@@ -45,12 +50,22 @@ func (l *layout) debt() (debt int) {
 	return debt
 }
 
-// nextRewrite returns the step that frees deleted records from a table, or nil. A dropped group is worth writing at most
-// three times its size for. Names that were cut are always erased.
-func (v *View) nextRewrite() *step {
+// droppedBytes returns the room that dropped groups still take.
+func (l *layout) droppedBytes() (bytes int64) {
+	for f := range l.files() {
+		bytes += f.filterAt - f.liveBytes()
+	}
+	return bytes
+}
+
+// nextRewrite returns a step that frees deleted records from a table and fits into the disk's free bytes, or nil. Names that
+// were cut are always erased. Dropped groups are worth writing three times their size for, or more if room is short.
+func (v *View) nextRewrite(free int64) *step {
+	short := v.droppedBytes() > free/4
 	for r := range v.runs() {
 		for i, f := range r.files {
-			if len(f.cut) == 0 && 4*f.liveBytes() > 3*f.filterAt {
+			dead := f.filterAt - f.liveBytes()
+			if worthwhile := len(f.cut) > 0 || 4*dead >= f.filterAt || short && dead > 0; !worthwhile || f.size-dead >= free {
 				continue
 			}
 			narrow := f.filterBytes() < 2*f.records // as it was

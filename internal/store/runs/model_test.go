@@ -182,7 +182,7 @@ func TestTheTablesHoldWhatAMapWouldWhateverHappens(t *testing.T) {
 				}
 			case 5, 6:
 				v := f.View()
-				if next := [...]*step{v.nextMerge(), v.nextRewrite()}[f.random.IntN(2)]; next != nil {
+				if next := [...]*step{v.nextMerge(), v.nextRewrite(1 << 40)}[f.random.IntN(2)]; next != nil {
 					f.edit()
 					f.must(v.take(t.Context(), next, func() {}))
 					overtaken++

@@ -161,6 +161,23 @@ func TestAMergeNeedsRoomForOnlyAFewTables(t *testing.T) {
 	f.check(0, 1)
 }
 
+func TestASmallDroppedGroupIsFreedOnceTheDiskRunsShort(t *testing.T) {
+	const fileBytes = 16 << 10
+	f := newFixture(t, 1, fileBytes)
+	f.grow(8, 800, 10)
+	before := f.Stats().Bytes
+	disk := &smallDisk{FS: f.disk, size: uint64(2 * before)}
+	f.opts.FS = disk
+	f.must(errors.Join(f.DropGroup(0, nil), f.Settle(t.Context())))
+	if f.Stats().Bytes != before {
+		t.Error("tables were rewritten on a disk with plenty of room")
+	}
+	disk.size = uint64(before + 3*fileBytes)
+	if f.must(f.Settle(t.Context())); f.Stats().Bytes > before*96/100 || disk.peak > disk.size {
+		t.Errorf("%d of %d bytes are left, and the disk of %d held %d", f.Stats().Bytes, before, disk.size, disk.peak)
+	}
+}
+
 func TestAMissingShortOrSwappedTableIsDamage(t *testing.T) {
 	for name, spoil := range map[string]func(f *fixture, path, twin string){
 		"missing": func(f *fixture, path, _ string) { f.must(f.disk.Remove(path)) },

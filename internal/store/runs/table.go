@@ -31,7 +31,9 @@ const (
 	headerBytes = 24
 	// A block ends once it has blockBytes and blockRecords, which keeps the index near a tenth of a byte a record.
 	// Large records end it at largeBlockBytes, so that a look-up reads little that it does not need.
-	blockBytes, blockRecords, largeBlockBytes = 4 << 10, 64, 32 << 10
+	blockBytes      = 4 << 10
+	blockRecords    = 64
+	largeBlockBytes = 32 << 10
 )
 
 type blockKind uint32

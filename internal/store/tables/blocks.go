@@ -1,5 +1,4 @@
-// Package tables treats Pebble's tables as plain files. It paces their writing, keeps a list of blocks beside each,
-// and reads what is left of a damaged one.
+// Package tables reads what is left of a damaged table of format 4, which Pebble wrote.
 package tables
 
 import (
