@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
@@ -27,7 +28,12 @@ func (n *node) pull(source *node, after replica.Cursor) (_ replica.Cursor, sent 
 
 func (n *node) pullPage(source *node, after replica.Cursor, probe bool) replica.Changes {
 	n.t.Helper()
-	page, err := source.Group(0).Changes(after, n.Group(0).Summary(after, probe), probe)
+	return n.pullWith(n.Group(0).Summary(after, probe), source, after, probe)
+}
+
+func (n *node) pullWith(summary replica.Summary, source *node, after replica.Cursor, probe bool) replica.Changes {
+	n.t.Helper()
+	page, err := source.Group(0).Changes(after, summary, probe)
 	must(n.t, err)
 	n.merge(0, page.Entries...)
 	return page
@@ -274,11 +280,11 @@ func (m *modelled) note(entries []replica.Entry) {
 }
 
 // drawEntry draws from few slots and ballots, so that nodes often come to hold
-// the same.
-func drawEntry(t *rapid.T) replica.Entry {
+// the same. Some of the proposals are ripe, and some stay unripe for a few seconds.
+func drawEntry(t *rapid.T, now time.Time) replica.Entry {
 	slot := rapid.SampledFrom([]string{"a", "a/", "ab", "b", "c", "d", "e", "f"}).Draw(t, "slot")
 	ballot := paxos.Ballot{Round: rapid.Uint64Range(1, 5).Draw(t, "round")}
-	proposal := paxos.Proposal{Value: slot}
+	proposal := paxos.Proposal{Value: slot, At: uint64(now.UnixMilli() + [...]int64{-60_000, -4000, 3000, 4000}[slot[0]%4])}
 	kinds := []paxos.Record{{Promised: ballot}, {Promised: ballot, Voted: ballot, Proposal: proposal}, paxos.Decision(proposal)}
 	return replica.Entry{Slot: slot, Record: kinds[rapid.IntRange(0, 2).Draw(t, "kind")]}
 }
@@ -299,10 +305,11 @@ func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
 			nodes[i] = &modelled{newNodeIn(t, counterDirs[i]).open(), records{}, []replica.Cursor{"", "rubbish"}}
 			nodes[i].Shrink()
 		}
-		pick := rapid.IntRange(0, len(nodes)-1)
+		pick, now := rapid.IntRange(0, len(nodes)-1), time.Now()
+		entry := rapid.Custom(func(t *rapid.T) replica.Entry { return drawEntry(t, now) })
 		write := func(t *rapid.T) {
 			m := nodes[pick.Draw(t, "node")]
-			entries := rapid.SliceOfNDistinct(rapid.Custom(drawEntry), 1, 5, func(e replica.Entry) string { return e.Slot }).Draw(t, "entries")
+			entries := rapid.SliceOfNDistinct(entry, 1, 5, func(e replica.Entry) string { return e.Slot }).Draw(t, "entries")
 			m.merge(0, entries...)
 			m.note(entries)
 		}
@@ -318,6 +325,12 @@ func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
 		pull := func(t *rapid.T) {
 			to, from := nodes[pick.Draw(t, "to")], nodes[pick.Draw(t, "from")]
 			cursor := to.cursors[len(to.cursors)-1-rapid.IntRange(0, len(to.cursors)-1).Draw(t, "age")]
+			if rapid.IntRange(0, 2).Draw(t, "ripe only") == 0 {
+				var entries []replica.Entry
+				cursor, entries = to.pullRipe(from.node, cursor)
+				to.note(entries)
+				to.cursors = append(to.cursors, cursor)
+			}
 			to.pullAndCheck(from, cursor, rapid.Bool().Draw(t, "probe"), rapid.SampledFrom([]int{1, 2, 3, 5, 10, enoughPages}).Draw(t, "pages"))
 		}
 		t.Repeat(map[string]func(*rapid.T){

@@ -92,7 +92,7 @@ func TestACopyLeavesNothingOutThoughTwoSetsOfRecordsShareASketch(t *testing.T) {
 		n.decide(50, 150)
 		var page replica.Changes
 		for pages := 0; !page.End; pages++ {
-			sums, own := twin.Group(0).Summary(page.Next, false), n.Group(0).Summary(page.Next, false)
+			sums, own := twin.Group(0).RipeSummary(page.Next, false), n.Group(0).RipeSummary(page.Next, false)
 			var err error
 			page, err = source.Group(0).Changes(page.Next, sums[:len(sums)-iblt.CheckBytes]+own[len(own)-iblt.CheckBytes:], false)
 			must(t, err)

@@ -13,7 +13,7 @@ import (
 // Shrink makes checkpoints, change logs and pages so short that a few writes overflow them.
 func (s *Store) Shrink() {
 	s.setLimits(func(l *limits) {
-		*l = limits{checkpointBytes: 1000, logChanges: 6, changeLife: l.changeLife, pageEntries: 2, pageBytes: 1000, searchChanges: 5, siftRecords: 3}
+		*l = limits{checkpointBytes: 1000, logChanges: 6, changeLife: l.changeLife, pageEntries: 2, pageBytes: 1000, searchChanges: 5, siftRecords: 3, shipRecords: 8}
 	})
 }
 
@@ -141,3 +141,6 @@ func (s *Store) Salvage(take func(uint32, []replica.Entry) error) error {
 	}
 	return err
 }
+
+// SetPieceBytes sets the size of a page, and of a piece of a shipment.
+func (s *Store) SetPieceBytes(size int) { s.setLimits(func(l *limits) { l.pageBytes = size }) }

@@ -94,11 +94,13 @@ type limits struct {
 	// so that making a page takes a millisecond or two.
 	searchChanges uint64
 	siftRecords   int
+	// shipRecords is how many records a replica must lack to be sent tables. Each table is a file, and a commit of its own.
+	shipRecords uint64
 }
 
 var defaultLimits = limits{
 	checkpointBytes: 16 << 20, logChanges: 1024, changeLife: time.Minute,
-	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048,
+	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048, shipRecords: 2048,
 }
 
 // Failed delivers the first failure, whether a call met it or it was found in

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -17,8 +18,11 @@ import (
 // record is taken in only if it is still its slot's last when somebody asks for the sums, so a vote that is soon decided
 // costs them nothing.
 type sums struct {
-	digest    iblt.Digest
-	sketch    *iblt.Live
+	digest iblt.Digest
+	sketch iblt.Sketch
+	// The set hash of all the records is that of the ripe ones, plus that of each second in unripe: see ripe.go.
+	ripe      iblt.SetHash
+	unripe    []*second
 	undecided names
 	// few has the hash of each record, in no order, and is stored in place of the sketch. It is nil once there have been
 	// more than fewRecords, and must be set to nil by whatever changes the sketch other than by add.
@@ -28,33 +32,59 @@ type sums struct {
 // fewRecords have hashes that take much less room than a sketch.
 const fewRecords = 128
 
-func newSums() sums { return sums{sketch: iblt.Empty(), few: []iblt.Digest{}} }
+func newSums() sums { return sums{sketch: iblt.New(iblt.Full), few: []iblt.Digest{}} }
 
 // add takes in a record, in place of the one with the hash was, or of none if that is zero. It returns the record's hash.
 func (s *sums) add(slot string, record []byte, t traits, was iblt.Digest) iblt.Digest {
+	return s.addTo(nil, slot, record, t, was)
+}
+
+// addTo is add for a record of an unripe second, or for a ripe one if that is nil.
+func (s *sums) addTo(sec *second, slot string, record []byte, t traits, was iblt.Digest) iblt.Digest {
 	now := iblt.Hash(slot, record)
-	s.edit(iblt.Edit{Was: was, Now: now})
+	if sec == nil {
+		s.edit(was, now, &s.ripe)
+	} else {
+		s.edit(was, now, &sec.hash)
+		sec.note(now, t)
+	}
 	if t&decided == 0 || was != (iblt.Digest{}) {
 		s.undecided.set(slot, t&decided == 0)
 	}
 	return now
 }
 
-func (s *sums) edit(e iblt.Edit) {
-	s.digest = s.digest.Minus(e.Was).Plus(e.Now)
-	s.sketch.Apply(e)
-	if i := slices.Index(s.few, e.Was); i >= 0 {
-		s.few[i] = e.Now
+func (s *sums) edit(was, now iblt.Digest, into *iblt.SetHash) {
+	if was != (iblt.Digest{}) {
+		s.digest = s.digest.Minus(was)
+		s.sketch.Remove(was)
+		s.takeOut(was).Remove(was)
+	}
+	s.digest = s.digest.Plus(now)
+	s.sketch.Add(now)
+	into.Add(now)
+	if i := slices.Index(s.few, was); i >= 0 {
+		s.few[i] = now
 	} else if s.few != nil && len(s.few) < fewRecords {
-		s.few = append(s.few, e.Now)
+		s.few = append(s.few, now)
 	} else {
 		s.few = nil
 	}
 }
 
+// plus takes in the sums of records of other slots.
+func (s *sums) plus(other *sums) {
+	s.digest, s.few = s.digest.Plus(other.digest), nil
+	s.sketch.Plus(other.sketch)
+	s.ripe.Plus(other.setHash())
+	for slot := range other.undecided {
+		s.undecided.set(slot, true)
+	}
+}
+
 func (s *sums) append(b []byte) []byte {
 	if b = wire.AppendBool(s.undecided.append(b), s.few != nil); s.few == nil {
-		return s.sketch.SetHash().Append(s.sketch.Sketch().Append(s.digest.Append(b)))
+		return s.setHash().Append(s.sketch.Append(s.digest.Append(b)))
 	}
 	b = wire.AppendUint(b, uint64(len(s.few)))
 	for _, hash := range s.few {
@@ -66,12 +96,12 @@ func (s *sums) append(b []byte) []byte {
 func readSums(r *wire.Reader) sums {
 	undecided := readNames(r)
 	if !r.Bool() {
-		return sums{undecided: undecided, digest: iblt.ReadDigest(r), sketch: iblt.NewLive(iblt.Read(r), iblt.ReadSetHash(r))}
+		return sums{undecided: undecided, digest: iblt.ReadDigest(r), sketch: iblt.Read(r), ripe: iblt.ReadSetHash(r)}
 	}
 	s := newSums()
 	s.undecided = undecided
 	for range r.Count() {
-		s.edit(iblt.Edit{Now: iblt.ReadDigest(r)})
+		s.edit(iblt.Digest{}, iblt.ReadDigest(r), &s.ripe)
 	}
 	return s
 }
@@ -127,22 +157,23 @@ func (g *Group) settleOlder() {
 }
 
 func (g *Group) sumAll(t *recent) {
-	g.sum(t, t.entries[t.summedAll:], 0)
+	g.sum(t, t.summedAll, len(t.entries), 0)
 	t.summedAll, t.summedDecisions = len(t.entries), len(t.entries)
 }
 
 // sum takes in those of some entries that have all the given traits.
-func (g *Group) sum(t *recent, entries []entry, only traits) {
+func (g *Group) sum(t *recent, from, to int, only traits) {
 	var small [256]byte
-	scratch := small[:0]
-	for i := range entries {
-		if e := &entries[i]; e.traits&(superseded|summed|only) == only {
+	scratch, now := small[:0], time.Now().Unix()
+	g.sums.ripen(now)
+	for i := from; i < to; i++ {
+		if e := &t.entries[i]; e.traits&(superseded|summed|only) == only {
 			slot, record := t.bytesOf(e)
 			if e.skip > 0 {
 				scratch = appendMarked(scratch[:0], record, e.skip)
 				record = scratch
 			}
-			e.hash = g.sums.add(slot, record, e.traits, e.hash)
+			e.hash = g.sums.addTo(g.sums.secondOf(record, t.pointBefore(i), now), slot, record, e.traits, e.hash)
 			e.traits |= summed
 		}
 	}
@@ -159,7 +190,7 @@ func (g *Group) sumSome() bool {
 	t := g.young
 	if g.queued = t.hasStepToSum(); g.queued {
 		g.settleOlder()
-		g.sum(t, t.entries[t.summedDecisions:][:sumStep], decided)
+		g.sum(t, t.summedDecisions, t.summedDecisions+sumStep, decided)
 		t.summedDecisions += sumStep
 	}
 	return g.queued

@@ -28,12 +28,16 @@ type Table struct {
 // TakesTables reports whether the replica is of the kind that may be sent tables.
 func (r *Replica) TakesTables() bool { return !r.Voting() && !r.Retired() && !r.Recovering() }
 
+// HasUnflushedRecords reports whether the disk may lack some of what the replica holds.
+func (r *Replica) HasUnflushedRecords() bool {
+	return len(r.waiting.writes.list)+len(r.flushing.writes.list) > 0
+}
+
 // BeginIngest reports whether the caller may now put a table on the disk. Last is the greatest slot that the disk
-// holds, or empty if it holds none. If so, the caller makes the table durable and calls EndIngest, or AbandonIngest if
-// it has written nothing.
+// holds, and may be left empty if that is below the table. If so, the caller makes the table durable and calls
+// EndIngest, or AbandonIngest if it has written nothing.
 func (r *Replica) BeginIngest(t Table, last string) bool {
-	unflushed := len(r.waiting.writes.list) + len(r.flushing.writes.list)
-	empty := unflushed == 0 && last < t.First
+	empty := !r.HasUnflushedRecords() && last < t.First
 	if !empty || r.ingesting || !r.TakesTables() || !r.Copies(t.Seat) || t.After != r.header.Cursors[t.Seat] {
 		return false
 	}

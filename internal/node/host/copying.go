@@ -21,10 +21,6 @@ import (
 const (
 	// probeInterval is how often a voting replica compares itself with each other.
 	probeInterval = 5 * time.Second
-	// busyProbeInterval replaces probeInterval while many calls are in flight. Replicas then always differ by the
-	// messages in transit, so each probe leads to a fetch, and those take a tenth of a small node's processor. It
-	// must stay well below syncLasts.
-	busyProbeInterval = 2 * probeInterval
 	// unsettledInterval replaces it while the two differ, or either is catching up.
 	unsettledInterval = time.Second
 	// fewEntries is the size up to which a copy is small. After a larger one the replica waits for a flush, so
@@ -46,6 +42,8 @@ type copying struct {
 	awaitedFlush int64
 	portrait     portrait  // as the others were last told
 	dropped      time.Time // when a vote or a decision was last dropped, because the disk was behind
+	demanded     time.Time // the latest moment that copiedSince was asked about
+	shipping     shipping
 	// terms is the sum of the seats' terms, and handedOver when that last changed.
 	terms      uint64
 	handedOver time.Time
@@ -58,11 +56,13 @@ type source struct {
 	node    uint32         // that the latest pull went to
 	asked   time.Time      // zero if no pull is out
 	after   replica.Cursor // of the latest pull
-	fetch   *fetch         // set if the pull that is out is a fetch
+	fetch   *fetch         // set if the pull that is out is a fetch, or a shipment
+	cancel  func()         // set for a shipment
 	due     time.Time      // of the next probe
 	differs bool           // its latest page was not the last
 	told    bool           // it has this replica's news
-	synced  syncTimes
+	// synced is an estimate, which trusts the clocks. Only a page that ends a copy moves copied.
+	synced, copied syncTimes
 	// unanswered is when the oldest pull was sent that may still be answered. A page shows the seat as of no earlier.
 	unanswered time.Time
 	behind     time.Time // when a page last showed that it does not vote, or lags far behind this replica
@@ -77,12 +77,6 @@ type source struct {
 
 func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
 
-// canWait reports whether a probe may be put off on a busy node: the seat votes, and this replica was in sync with
-// it a short while ago.
-func (s *source) canWait(now time.Time) bool {
-	return s.voting() && !s.differs && now.Sub(s.synced.reached) < busyProbeInterval
-}
-
 func (s *source) lost() bool { return !s.joined || s.standing == replica.Behind }
 
 // endPull ends the wait for the pull that is out, if any.
@@ -90,7 +84,10 @@ func (s *source) endPull() {
 	if s.fetch != nil {
 		s.fetch.release()
 	}
-	s.asked, s.fetch = time.Time{}, nil
+	if s.cancel != nil {
+		s.cancel()
+	}
+	s.asked, s.fetch, s.cancel = time.Time{}, nil, nil
 }
 
 // giveUp forgets that the seat has anything to fetch, until it answers a probe.
@@ -115,6 +112,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 		return idleTick
 	}
 	g.noteHandOver(&header.Epoch, now)
+	c.shipping.byPages = c.shipping.byPages || header.Joined && c.shipping.from == nil
 	next = idleTick
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		s := &c.seats[seat]
@@ -162,7 +160,7 @@ func (g *group) needs(seat paxos.Seat) bool {
 func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) {
 	c, urgent := &g.copying, g.replica.CatchingUp()
 	s := &c.seats[seat]
-	if !s.asked.IsZero() && now.Sub(s.asked) >= pullTimeout {
+	if !s.asked.IsZero() && s.cancel == nil && now.Sub(s.asked) >= pullTimeout {
 		if s.fetch != nil {
 			s.fetch.measure(now, false)
 		}
@@ -173,8 +171,7 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 	if s.differs && s.voting() && g.makesWay() {
 		return idleTick
 	}
-	due := !now.Before(s.due) && (urgent || !s.canWait(now) || !s.synced.reached.After(c.handedOver) || !g.node.cfg.Calls.Busy())
-	if s.asked.IsZero() && (due || g.needs(seat) && !s.differs && !g.unfitForClaim(now).Has(seat)) {
+	if s.asked.IsZero() && (!now.Before(s.due) || g.needs(seat) && !s.differs && !g.unfitForClaim(now).Has(seat)) {
 		g.pull(seat, now)
 	}
 	if urgent && !g.replica.AwaitsPermit() { // for which it may wait for days, and which wakes the loop
@@ -200,6 +197,10 @@ func (g *group) fetchNext(now time.Time) bool {
 	s, from := &c.seats[seat], g.host.repair.stream(g.replica.Holder(seat))
 	switch {
 	case !s.asked.IsZero():
+	case c.shipping.from != nil: // it has to end first, and keeps what it has brought
+		if c.shipping.from.cancel != nil {
+			c.shipping.from.endPull()
+		}
 	case voting && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Queues): // most of what it lacks is in those queues
 	case g.host.flusher.ended.Load() < c.awaitedFlush:
 		g.host.flusher.Wake()
@@ -207,7 +208,10 @@ func (g *group) fetchNext(now time.Time) bool {
 		if g.replica.CatchingUp() {
 			from.wanted.Store(true)
 		}
-	case g.host.repair.hasRoom():
+	case !g.host.repair.hasRoom():
+	case g.prefersTables(seat):
+		g.beginShipment(seat, from, now)
+	default:
 		c.fetching, s.fetch = s, from.spend(now)
 		g.pull(seat, now)
 	}
@@ -253,8 +257,7 @@ func (a candidate) compare(b candidate, severalSlow bool) int {
 		prefer(a.needed, b.needed), // under load, a seat that has been copied soon differs again
 		prefer(!a.lost, !b.lost),   // a seat that is itself catching up differs in much, and has little to give
 		prefer(a.pace.outpaces(b.pace, severalSlow), b.pace.outpaces(a.pace, severalSlow)),
-		// Each seat has its own cursor, so a copy that kept changing seats might never end.
-		prefer(store.AheadOfScan(a.cursor, b.cursor), store.AheadOfScan(b.cursor, a.cursor)),
+		store.CompareProgress(a.cursor, b.cursor), // each seat has its own cursor, so a copy that kept changing seats might never end
 		prefer(a.present, b.present),
 		prefer(a.hasCredit, b.hasCredit),
 	)
@@ -278,7 +281,27 @@ func (g *group) pull(seat paxos.Seat, now time.Time) {
 	if s.unanswered.IsZero() || g.brokeSince(seat, s.unanswered) {
 		s.unanswered = now
 	}
+	g.memory.ripeOnly = !g.wantsAll(seat)
 	g.replica.Pull(seat, s.fetch == nil)
+}
+
+// wantsAll reports whether a pull asks for all that a seat holds. Otherwise it leaves out the last few seconds, whose
+// decisions are probably on their way. After a break they are probably not, but a busy node would spend much on the rest.
+func (g *group) wantsAll(seat paxos.Seat) bool {
+	return g.awaited(seat) || g.outOfDate(seat) && !g.node.cfg.Calls.Busy()
+}
+
+// awaited reports whether a catch-up, or another node, waits for this replica to copy a seat to its end.
+func (g *group) awaited(seat paxos.Seat) bool {
+	c := &g.copying
+	return g.replica.CatchingUp() || !c.demanded.IsZero() && !c.seats[seat].copied.reached.After(c.demanded)
+}
+
+// outOfDate reports whether decisions may have been lost since this replica was last in sync with a seat.
+func (g *group) outOfDate(seat paxos.Seat) bool {
+	c := &g.copying
+	at := c.seats[seat].synced.reached
+	return at.IsZero() || at.Before(c.handedOver) || at.Before(c.dropped) || g.brokeSince(seat, at)
 }
 
 // takePage hands a page to the replica, and fetches the next.
@@ -292,32 +315,35 @@ func (g *group) takePage(out *mesh.Batch, m *replica.Message) {
 	c, now := &g.copying, time.Now()
 	s, voted := &c.seats[m.Seat], g.replica.Voting()
 	// The answer to an earlier pull must not lead to another, or two pulls would be out from then on.
-	earlier := s.fetch != nil && (m.Pull.Probe || m.Pull.After != s.after)
-	s.synced.flushed = g.syncedWith(m.Seat) // before its cursor moves
+	earlier := s.fetch != nil && (s.cancel != nil || m.Pull.Probe || m.Pull.After != s.after)
+	s.synced.flushed, s.copied.flushed = g.syncedWith(m.Seat), g.onDisk(m.Seat, s.copied) // before its cursor moves
 	merges := m.Pull.After == g.replica.Header().Cursors[m.Seat]
 	g.tellUnfit(now) // the replica may claim at the end of this page
 	g.deliver(m)
 	g.countEntries(m.Page, g.apply(out))
 	g.noteSource(s, m.Page, now)
 
-	synced := m.Page.End && merges && s.voting() && !s.unanswered.IsZero() && !g.brokeSince(m.Seat, s.unanswered)
-	if synced {
-		s.synced.reached = s.unanswered
+	last := m.Page.End || store.Level(m.Page.Next)
+	synced := last && merges && s.voting() && !s.unanswered.IsZero() && !g.brokeSince(m.Seat, s.unanswered)
+	if synced && m.Page.End {
+		s.synced.reached, s.copied.reached = s.unanswered, s.unanswered
+	} else if ripe := s.unanswered.Add(-store.Ripening); synced && ripe.After(s.synced.reached) {
+		s.synced.reached = ripe
 	}
 	if !earlier {
 		if s.fetch != nil {
-			s.fetch.measure(now, !m.Page.End && len(m.Page.Entries) > 0)
+			s.fetch.measure(now, !last && len(m.Page.Entries) > 0)
 			defer s.fetch.offerCredit()
 		}
 		s.endPull()
 		s.unanswered = time.Time{}
 	}
-	found := !s.differs && !m.Page.End
-	if s.differs = !m.Page.End; m.Page.End {
-		g.reachedEnd(s, now, synced && !s.synced.reached.Before(c.handedOver))
+	found := !s.differs && !last
+	if s.differs = !last; last {
+		g.reachedEnd(s, now, synced && !g.outOfDate(m.Seat) && !g.awaited(m.Seat))
 	}
 	// On a busy node, a replica that nobody waits for leaves its next fetch to the next tick.
-	if g.replica.CatchingUp() || !g.node.cfg.Calls.Busy() {
+	if g.awaited(m.Seat) || !g.node.cfg.Calls.Busy() {
 		g.fetchNext(now)
 	}
 	if found && s.voting() && !g.makesWay() || voted != g.replica.Voting() {
@@ -334,7 +360,7 @@ func (g *group) countEntries(page *replica.PullReply, learned int) {
 	c.brought += len(page.Entries) + size/entryBytes
 	g.host.flusher.backlog.Add(int64(len(page.Entries)) * writeOverhead)
 	g.host.repair.copied.Add(int64(len(page.Entries)))
-	if learned > fewEntries && !page.End {
+	if learned > fewEntries && !page.End && !store.Level(page.Next) {
 		for i := range c.seats {
 			c.seats[i].synced = syncTimes{}
 		}
@@ -354,12 +380,13 @@ func (g *group) noteSource(s *source, page *replica.PullReply, now time.Time) {
 	}
 }
 
-// reachedEnd notes that a seat holds nothing more to copy. Synced says that this counts towards a full copy.
-func (g *group) reachedEnd(s *source, now time.Time, synced bool) {
+// reachedEnd notes that a seat holds nothing more to copy. Settled says that the next probe is a routine one.
+func (g *group) reachedEnd(s *source, now time.Time, settled bool) {
 	c := &g.copying
-	if synced && !g.replica.CatchingUp() && !s.due.IsZero() { // which it is if news has come since the pull
+	if settled && !s.due.IsZero() { // which it is if news has come since the pull
 		s.due = now.Add(probeInterval/2 + rand.N(probeInterval))
 	}
+	c.shipping.byPages = c.shipping.byPages || !s.lost() && c.shipping.from == nil
 	if c.fetching == s {
 		if c.brought > fewEntries {
 			g.awaitFlush()

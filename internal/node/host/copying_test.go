@@ -91,19 +91,6 @@ func TestAPageFromAReplicasOwnSeatDoesNotKeepItFromFetching(t *testing.T) {
 	}
 }
 
-func TestOnlyARoutineProbeWaitsForABusyNodeAndNotForEver(t *testing.T) {
-	seat, level := source{joined: true, standing: replica.Current}, time.Now()
-	if seat.canWait(level) {
-		t.Error("a seat that was never level can wait")
-	}
-	if seat.synced.reached = level; !seat.canWait(level.Add(probeInterval)) {
-		t.Error("a seat that was level cannot wait")
-	}
-	if seat.canWait(level.Add(syncLasts - probeInterval)) {
-		t.Error("a lasting crowd keeps the seat from being compared in time")
-	}
-}
-
 // A node whose store is still opening drops probes, and the group's majority may depend on this replica's catching up.
 func TestAProbeThatWasDroppedIsRepeatedAsSoonAsItsNodeHasNews(t *testing.T) {
 	g, began := loneReplica(t, vfs.Default), time.Now()
@@ -269,7 +256,7 @@ func scanStory(t *testing.T) (g *group, far, other paxos.Seat, answer func(seat 
 	}
 	answer(far, "")
 	answer(far, "x")
-	if g.copying.fetching != &g.copying.seats[far] || !store.AheadOfScan(g.replica.Header().Cursors[far], scanningFrom("w")) {
+	if g.copying.fetching != &g.copying.seats[far] || store.CompareProgress(g.replica.Header().Cursors[far], scanningFrom("w")) <= 0 {
 		t.Fatal("no scan is under way")
 	}
 	g.copying.seats[far].giveUp()
@@ -285,7 +272,8 @@ func (g *group) waitInVain(seat paxos.Seat) {
 // scanningFrom writes a cursor as a store does.
 func scanningFrom(slot string) replica.Cursor {
 	b := wire.AppendUint(wire.AppendUint(nil, 1), 0)
-	return replica.Cursor(wire.AppendBool(wire.AppendUint(wire.AppendString(wire.AppendBool(b, true), slot), uint64(iblt.Narrow)), false))
+	b = wire.AppendUint(wire.AppendString(wire.AppendBool(b, true), slot), uint64(iblt.Narrow))
+	return replica.Cursor(append(b, 0, 0, 0, 0)) // no advice
 }
 
 func TestACopyThatWasCutShortGoesOnThoughAnotherSeatAnswersFirst(t *testing.T) {

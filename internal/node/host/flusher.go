@@ -36,7 +36,8 @@ type flusher struct {
 	wrote       atomic.Int64 // when the last one ended, likewise
 	ended       atomic.Int64 // flushes so far, empty ones included
 
-	flushing sync.Mutex // held throughout a flush, except while it waits for room
+	flushing  sync.Mutex // held throughout a flush, except while it waits for room
+	ingesting sync.Mutex // held throughout the ingestion of a table
 
 	mu    sync.Mutex
 	queue []*group
@@ -133,8 +134,10 @@ func (f *flusher) run(ctx context.Context) {
 	}
 }
 
-// between calls change when no flush is writing, and starts none meanwhile.
+// between calls change when no flush is writing and no table is being ingested, and starts neither meanwhile.
 func (f *flusher) between(change func()) {
+	f.ingesting.Lock()
+	defer f.ingesting.Unlock()
 	f.flushing.Lock()
 	defer f.flushing.Unlock()
 	change()

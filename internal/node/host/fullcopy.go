@@ -5,6 +5,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 // This file tracks whether a voting replica is a full copy: whether it has every decision of its
@@ -12,20 +13,24 @@ import (
 // delete records asks for more: a copy that began after it first asked (copiedSince).
 
 // syncLasts is how long a replica counts as a full copy after it has copied another to its end.
-const syncLasts = 3 * probeInterval
+const syncLasts = 3*probeInterval + store.Ripening
 
 // syncTimes says as of when this replica holds all of a voter's records: in memory, and as far as is known to
 // be flushed. Both are zero if it has missed much since.
 type syncTimes struct{ reached, flushed time.Time }
 
-// syncedWith returns when the disk last held all that a seat did. It relies on a
-// cursor's being flushed with the records that it stands for.
 func (g *group) syncedWith(seat paxos.Seat) time.Time {
+	return g.onDisk(seat, g.copying.seats[seat].synced)
+}
+
+// onDisk returns when the disk last held all that a seat did. It relies on a
+// cursor's being flushed with the records that it stands for.
+func (g *group) onDisk(seat paxos.Seat, times syncTimes) time.Time {
 	saved, _ := g.disk.Saved()
 	if saved.Cursors[seat] == g.replica.Header().Cursors[seat] {
-		return g.copying.seats[seat].synced.reached
+		return times.reached
 	}
-	return g.copying.seats[seat].synced.flushed
+	return times.flushed
 }
 
 // isFullCopy reports whether the disk has recently been in sync with a majority, and is not known to have missed
@@ -36,13 +41,21 @@ func (g *group) isFullCopy(now time.Time) bool {
 	})
 }
 
-// copiedSince reports whether the disk has every decision that was made before a moment.
+// copiedSince reports whether the disk has every decision that was made before a moment. If not, it begins such a copy.
 func (g *group) copiedSince(moment time.Time) bool {
 	if !g.enter() {
 		return false
 	}
 	defer g.mu.Unlock()
-	return g.syncedWithMajority(func(_ paxos.Seat, at time.Time) bool { return at.After(moment) })
+	c := &g.copying
+	if moment.After(c.demanded) {
+		c.demanded = moment
+		for i := range c.seats {
+			c.seats[i].due = time.Time{}
+		}
+		g.host.repair.hurry()
+	}
+	return g.syncedWithMajority(func(seat paxos.Seat, _ time.Time) bool { return g.onDisk(seat, c.seats[seat].copied).After(moment) })
 }
 
 // noteHandOver has every seat compared anew once one has changed hands.

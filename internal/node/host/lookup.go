@@ -31,6 +31,8 @@ type memory struct {
 	// last is the record that store.Group.Recall returned last. It is kept because the store's cache may evict it
 	// at any time, even between inMemory and the event that relies on that.
 	last replica.Entry
+	// ripeOnly says that the next pull leaves out the last few seconds.
+	ripeOnly bool
 }
 
 // pin keeps a slot's record in memory. Every flush of the slot updates it, and the result of a disk read is used
@@ -62,6 +64,9 @@ func (m *memory) Record(slot string) (paxos.Record, error) {
 
 // Summary implements replica.Disk.
 func (m *memory) Summary(after replica.Cursor, probe bool) replica.Summary {
+	if m.ripeOnly {
+		return m.disk.RipeSummary(after, probe)
+	}
 	return m.disk.Summary(after, probe)
 }
 
@@ -86,6 +91,12 @@ func (m *memory) flushed(writes []replica.Write) {
 			p.record, p.known = writes[i].Now, true
 		}
 	}
+}
+
+// forget reports whether memory now holds no record, which is so unless one is pinned.
+func (m *memory) forget() bool {
+	m.last = replica.Entry{}
+	return m.pins.Len() == 0
 }
 
 // inMemory reports whether an event for the slot can run now. That holds until

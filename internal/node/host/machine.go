@@ -11,6 +11,7 @@
 //   - retry.go: when a round is tried again, and when it gives way to a rival, another replica's round for the same slot
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
 //   - repair.go, copying.go, stream.go, news.go, fullcopy.go: copying what was missed, in the background
+//   - shipment.go: copying by whole tables, to a replica that lacks very much
 //   - seating.go, copies.go: following the map, and deleting the records of seats that were handed over
 //   - abstain.go, namesake.go: a disk that hangs, and a second machine under this node's name
 //   - founding.go, recovery.go: the node's part in verdict bootstrap and verdict recover
@@ -73,6 +74,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	n.replicas.metrics = newMetrics(n.replicas, cfg.Metrics)
 	m.RPC.Handle(topicCopies, n.answerCopies)
 	m.RPC.Handle(topicNews, n.hearNews)
+	m.RPC.Handle(topicPiece, n.answerPiece)
 	m.RPC.Handle(topicSurvivor, n.answerSurvivor)
 	m.RPC.Handle(topicAbstains, n.abstentions.hear)
 	return n.replicas

@@ -112,12 +112,15 @@ func (rs *Replicas) ReceiveUnknownStamp(from uint32, r *wire.Reader) error {
 func (g *group) admit(kind replica.Kind, size int) bool {
 	switch kind {
 	case replica.Page:
-		// A page is taken whatever the backlog. No pull goes out during one (mayFetch), and a lost page costs pullTimeout.
+		// A page is taken whatever the backlog. No pull goes out during one (hasRoom), and a lost page costs pullTimeout.
 		if g.host.flusher.full.Load() {
 			return false
 		}
 		g.host.flusher.charge(size)
 	case replica.Prepare, replica.Accept, replica.Decided, replica.Mark:
+		if g.awaitsTables() {
+			return false
+		}
 		if g.host.flusher.stalled() {
 			if kind != replica.Prepare {
 				g.copying.dropped = time.Now()

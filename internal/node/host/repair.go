@@ -34,6 +34,9 @@ type repair struct {
 	wakeUp     chan struct{}
 	streams    sync.Map     // *stream, by node
 	copied     atomic.Int64 // records fetched since the start
+	shipments  atomic.Int64 // in progress
+	reading    atomic.Int64 // pieces for the shipments of other nodes
+	writing    sync.Mutex   // held by the shipment that is writing a piece
 	backlogged atomic.Bool  // callers need the processor: see noteBacklog
 	calm       atomic.Bool  // no replica was copying at the last tick
 	hurried    atomic.Bool  // since the last tick began
@@ -224,9 +227,3 @@ func (n *machine) removeDamagedFiles(ctx context.Context) {
 
 // BacklogDue is how long after an outage promise 4 wants the last of the waiting callers answered.
 const BacklogDue = 7 * time.Second
-
-// Only the list of the simulator still names these.
-const (
-	maxFetches       = 48
-	maxVotingFetches = 8
-)

@@ -53,6 +53,11 @@ func (rpc *RPC) Handle(topic string, f RPCHandler) { rpc.handlers.Store(topic, f
 
 // Ask puts a question to a node, which may be this one.
 func (rpc *RPC) Ask(ctx context.Context, to uint32, topic string, question []byte) ([]byte, error) {
+	return rpc.AskWhile(ctx, to, topic, question, func(waited time.Duration) bool { return waited < RPCTimeout })
+}
+
+// AskWhile is Ask, but waits for as long as patient says. It calls that some forty times a second.
+func (rpc *RPC) AskWhile(ctx context.Context, to uint32, topic string, question []byte, patient func(waited time.Duration) bool) ([]byte, error) {
 	if to == rpc.mesh.ID {
 		return rpc.answer(topic, question)
 	}
@@ -64,16 +69,14 @@ func (rpc *RPC) Ask(ctx context.Context, to uint32, topic string, question []byt
 	out.Send(to, peer.Urgent, rpcRequest(out, id, topic, question))
 	out.End()
 
-	ctx, cancel := context.WithTimeout(ctx, RPCTimeout)
-	defer cancel()
-	for {
+	for asked := time.Now(); ; {
 		select {
 		case f := <-arrived:
 			return f.body, f.err
 		case <-ctx.Done():
 			return nil, ErrSilent
 		case <-time.After(peer.Beat / 10):
-			if !rpc.mesh.Up(to) {
+			if !rpc.mesh.Up(to) || !patient(time.Since(asked)) {
 				return nil, ErrSilent
 			}
 		}

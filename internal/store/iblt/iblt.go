@@ -100,16 +100,20 @@ func (s Sketch) Minus(other Sketch) {
 	}
 }
 
+// spread is on the path of every decision. It adds word by word, because the compiler keeps no array in registers.
 func (s Sketch) spread(h Digest, c cell) {
+	low, high, tag := c.sum[0], c.sum[1], c.tag
 	for row := range rows {
-		at := &s[s.place(h, row)]
-		*at = at.plus(c)
+		at, carry := &s[s.place(h[0], row)], uint64(0)
+		at.sum[0], carry = bits.Add64(at.sum[0], low, 0)
+		at.sum[1] += high + carry
+		at.tag += tag
 	}
 }
 
-func (s Sketch) place(h Digest, row int) int {
+func (s Sketch) place(lowWord uint64, row int) int {
 	width := len(s) / rows
-	return row*width + int(h[0]>>(16*row))&(width-1)
+	return row*width + int(lowWord>>(16*row))&(width-1)
 }
 
 // Fold returns a new sketch of the same set, which is no wider.
@@ -164,7 +168,7 @@ func (s Sketch) Against(theirs Sketch) (Difference, bool) {
 
 // holdsOnly reports whether c is a single hash, of those that belong in cell i.
 func (s Sketch) holdsOnly(i int, c cell) bool {
-	return c == cellOf(c.sum) && s.place(c.sum, i/int(s.Width())) == i
+	return c == cellOf(c.sum) && s.place(c.sum[0], i/int(s.Width())) == i
 }
 
 // Append appends the sketch's encoding to b.
@@ -183,66 +187,6 @@ func Read(r *wire.Reader) Sketch {
 		s[i] = cell{ReadDigest(r), r.Word()}
 	}
 	return s
-}
-
-// Edit replaces one hash of a set by another. A zero Was only adds.
-type Edit struct{ Was, Now Digest }
-
-const (
-	// maxPending is how many edits wait to be made together.
-	maxPending = 64
-	// lookBack is how far an edit looks for the one that it undoes.
-	lookBack = 16
-)
-
-// Live is the full sketch, and the SetHash, of a set that changes often and is seldom looked at.
-//
-// A node has hundreds, so each cell that an edit touches is a miss in the processor's cache. Edits are therefore
-// buffered. Meanwhile most votes are replaced by their decisions, and need never touch a cell.
-type Live struct {
-	cells   Sketch
-	hash    SetHash
-	pending []Edit
-}
-
-// NewLive begins with a set's sketch, which it keeps, and its hash.
-func NewLive(s Sketch, hash SetHash) *Live { return &Live{cells: s, hash: hash} }
-
-// Empty returns the Live of the empty set.
-func Empty() *Live { return NewLive(New(Full), SetHash{}) }
-
-// Apply makes an edit.
-func (l *Live) Apply(e Edit) {
-	for i := len(l.pending) - 1; e.Was != (Digest{}) && i >= max(0, len(l.pending)-lookBack); i-- {
-		if l.pending[i].Now == e.Was {
-			l.pending[i].Now = e.Now
-			return
-		}
-	}
-	if len(l.pending) == maxPending {
-		l.Sketch()
-	}
-	l.pending = append(l.pending, e)
-}
-
-// Sketch returns the sketch of the set. It is valid until the next Apply.
-func (l *Live) Sketch() Sketch {
-	for _, e := range l.pending {
-		if e.Was != (Digest{}) {
-			l.cells.Remove(e.Was)
-			l.hash.Remove(e.Was)
-		}
-		l.cells.Add(e.Now)
-		l.hash.Add(e.Now)
-	}
-	l.pending = l.pending[:0]
-	return l.cells
-}
-
-// SetHash returns the hash of the set. It is valid until the next Apply.
-func (l *Live) SetHash() *SetHash {
-	l.Sketch()
-	return &l.hash
 }
 
 // Digest is the hash of a record, or the sum of the hashes of a set of them. A sum

@@ -3,7 +3,6 @@ package iblt_test
 import (
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -58,30 +57,6 @@ func TestTheWidthForADifferenceNearlyAlwaysReadsIt(t *testing.T) {
 		}
 		if failed > 15 {
 			t.Errorf("%d of 500 differences of %d could not be read", failed, size)
-		}
-	}
-}
-
-func TestEditsThatWaitGiveTheSketchOfTheSetThatTheyLeave(t *testing.T) {
-	rng := rand.New(rand.NewPCG(3, 3))
-	live := iblt.Empty()
-	var held [300]iblt.Digest // by slot
-	for range 100 {
-		for range rng.IntN(200) {
-			slot := &held[rng.IntN(1+rng.IntN(len(held)))]
-			e := iblt.Edit{Was: *slot, Now: iblt.Digest{rng.Uint64(), rng.Uint64()}}
-			live.Apply(e)
-			*slot = e.Now
-		}
-		want, hash := iblt.New(iblt.Full), iblt.SetHash{}
-		for _, h := range held {
-			if h != (iblt.Digest{}) {
-				want.Add(h)
-				hash.Add(h)
-			}
-		}
-		if *live.SetHash() != hash || !slices.Equal(live.Sketch(), want) {
-			t.Fatal("it differs from a sketch made afresh")
 		}
 	}
 }

@@ -76,13 +76,6 @@ func (s *SetHash) Minus(other *SetHash) {
 	}
 }
 
-// Undo takes back an edit.
-func (s *SetHash) Undo(e Edit) {
-	if s.Remove(e.Now); e.Was != (Digest{}) {
-		s.Add(e.Was)
-	}
-}
-
 // CheckBytes is the length of what Check returns.
 const CheckBytes = sha256.Size
 

@@ -67,33 +67,45 @@ func TestEveryCounterIsStretchedAsTheLibraryDoesIt(t *testing.T) {
 
 func TestTheSumsOfARangeAreAddedAndTakenOutWithoutItsMembers(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 5))
-	whole, parts := iblt.Empty(), [2]*iblt.Live{iblt.Empty(), iblt.Empty()}
+	whole, parts := newSums(), [2]*sums{newSums(), newSums()}
 	for i := range 1000 {
-		e := iblt.Edit{Now: iblt.Digest{rng.Uint64(), rng.Uint64()}}
-		whole.Apply(e)
-		parts[i%2].Apply(e)
+		h := iblt.Digest{rng.Uint64(), rng.Uint64()}
+		whole.add(h)
+		parts[i%2].add(h)
 	}
-	sketch, hash := slices.Clone(whole.Sketch()), *whole.SetHash()
-	sketch.Minus(parts[0].Sketch())
-	if hash.Minus(parts[0].SetHash()); hash != *parts[1].SetHash() || !slices.Equal(sketch, parts[1].Sketch()) {
+	sketch, hash := slices.Clone(whole.sketch), whole.hash
+	sketch.Minus(parts[0].sketch)
+	if hash.Minus(&parts[0].hash); hash != parts[1].hash || !slices.Equal(sketch, parts[1].sketch) {
 		t.Error("what is left differs from the rest")
 	}
-	sketch.Plus(parts[0].Sketch())
-	if hash.Plus(parts[0].SetHash()); hash != *whole.SetHash() || !slices.Equal(sketch, whole.Sketch()) {
+	sketch.Plus(parts[0].sketch)
+	if hash.Plus(&parts[0].hash); hash != whole.hash || !slices.Equal(sketch, whole.sketch) {
 		t.Error("the parts do not add up to the whole")
 	}
 }
 
-// BenchmarkRecord is all that a replica does for the digests of one decision of 100 bytes, among 200 groups.
+type sums struct {
+	sketch iblt.Sketch
+	hash   iblt.SetHash
+}
+
+func newSums() *sums { return &sums{sketch: iblt.New(iblt.Full)} }
+
+func (s *sums) add(h iblt.Digest) {
+	s.sketch.Add(h)
+	s.hash.Add(h)
+}
+
+// BenchmarkRecord hashes and sums decisions of 100 bytes, 64 of a group at a time, among 200 groups.
 func BenchmarkRecord(b *testing.B) {
-	var groups [200]*iblt.Live
+	var groups [200]*sums
 	for i := range groups {
-		groups[i] = iblt.Empty()
+		groups[i] = newSums()
 	}
 	slot, record := string(make([]byte, 40)), make([]byte, 60)
 	for i := uint64(0); b.Loop(); i++ {
 		binary.LittleEndian.PutUint64(record, i)
-		groups[i%200].Apply(iblt.Edit{Now: iblt.Hash(slot, record)})
+		groups[i/64%200].add(iblt.Hash(slot, record))
 	}
 }
 

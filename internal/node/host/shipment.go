@@ -1,0 +1,259 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// A replica that lacks very much, on an empty disk or for a new seat, fetches the scan of its source as tables. Such a
+// shipment is one long fetch: it holds a credit of the stream from that node, and is left for a better source like any
+// other. Each table moves the replica's cursor, so whatever ends a shipment, the next goes on from the last table.
+// Pages then bring what was written meanwhile. replica/ingest.go has the rules, and store/shipment.go the format.
+const topicPiece = "piece"
+
+const (
+	// maxShipments bounds the memory of a node's unfinished tables, and the work that a restart loses.
+	maxShipments = 8
+	// A table is ingested once it has shippedTableBytes, or has taken tablePatience on a slow link.
+	shippedTableBytes = 15 << 20
+	tablePatience     = 30 * time.Second
+)
+
+// shipping is what a replica knows of its shipments.
+type shipping struct {
+	from *source // of the one in progress, until its goroutine has ended
+	// last is the greatest slot that the disk was found to hold. Up to there, a scan has to be merged.
+	last string
+	// failed is set after a shipment that brought nothing. The next fetch is then a page, so that the copy goes on.
+	failed bool
+	// byPages is set while the replica expects no tables.
+	byPages bool
+}
+
+// awaitsTables reports whether the replica should pass by the decisions that it is told of. One of them would be enough
+// to make the rest of the names no empty range. It will find them in its source's change log.
+func (g *group) awaitsTables() bool { return !g.copying.shipping.byPages && g.replica.TakesTables() }
+
+// prefersTables decides how to make the fetch that is about to go to a seat.
+func (g *group) prefersTables(seat paxos.Seat) bool {
+	sh := &g.copying.shipping
+	from, worth := store.WorthShipping(g.replica.Header().Cursors[seat])
+	failed := sh.failed
+	sh.byPages, sh.failed = !worth, false
+	return worth && !failed && g.replica.TakesTables() && (sh.last == "" || from > sh.last)
+}
+
+// shipment is the state of one shipment's goroutine.
+type shipment struct {
+	*group
+	seat   paxos.Seat
+	stream *stream
+	count  uint64 // of the disk's records, when the range ahead was found empty
+	tables int    // ingested so far
+}
+
+// beginShipment does nothing if the node has enough of them. The group must be entered.
+func (g *group) beginShipment(seat paxos.Seat, from *stream, now time.Time) {
+	c, repair := &g.copying, g.host.repair
+	if repair.shipments.Add(1) > maxShipments {
+		repair.shipments.Add(-1)
+		return
+	}
+	ctx, cancel := context.WithCancel(g.node.Ctx)
+	s, after := &c.seats[seat], g.replica.Header().Cursors[seat]
+	s.asked, s.fetch, s.cancel = now, from.spend(now), cancel
+	c.fetching, c.shipping.from = s, s
+	g.host.tasks.Go(func() {
+		sh := shipment{group: g, seat: seat, stream: from}
+		last, err := sh.run(ctx, after)
+		if cancel(); errors.Is(err, store.ErrBadPiece) {
+			g.node.Log.Warn("a shipment has ended early", "group", g.id, "source", from.node, "error", err)
+		}
+		g.mu.Lock() // even if it is closed, so that the credit comes back
+		if s.cancel != nil {
+			s.endPull()
+		}
+		c.shipping = shipping{last: max(last, c.shipping.last), failed: sh.tables == 0}
+		g.mu.Unlock()
+		repair.shipments.Add(-1)
+		repair.wake()
+	})
+}
+
+var errNotIngested = errors.New("the replica may not ingest the table")
+
+// run ships what follows a cursor. If the disk holds slots from there on, it only returns the last of them. A failure of the
+// store reaches the host by itself, and any other is mended by the next fetch.
+func (sh *shipment) run(ctx context.Context, after replica.Cursor) (last string, err error) {
+	if !sh.flushed(ctx) {
+		return "", ctx.Err()
+	}
+	from, _ := store.WorthShipping(after)
+	if last, sh.count, err = sh.disk.LastFrom(from); last != "" || err != nil {
+		return last, err
+	}
+	pieces := make(chan store.Piece) // the next is fetched while the last is written
+	var fetchErr error
+	go func() {
+		defer close(pieces)
+		fetchErr = sh.fetchPieces(ctx, after, pieces)
+	}()
+	for next, more := after, true; more; {
+		if next, more, err = sh.receiveTable(next, pieces); err != nil {
+			return "", err
+		}
+	}
+	return "", fetchErr
+}
+
+// flushed waits until the disk shows what the replica has merged so far, and is false if ctx ends first or the replica stops.
+func (sh *shipment) flushed(ctx context.Context) bool {
+	for sh.enter() {
+		waits := sh.replica.HasUnflushedRecords()
+		if sh.mu.Unlock(); !waits {
+			return true
+		}
+		if sh.host.flusher.Wake(); !sleep(ctx, busyTick/4) {
+			break
+		}
+	}
+	return false
+}
+
+// fetchPieces ends with the scan.
+func (sh *shipment) fetchPieces(ctx context.Context, after replica.Cursor, pieces chan<- store.Piece) error {
+	for more := true; more; {
+		f := sh.stream.timed(time.Now())
+		question := wire.AppendString(wire.AppendUint(nil, uint64(sh.id)), string(after))
+		answer, err := sh.node.RPC.AskWhile(ctx, f.node, topicPiece, question, func(waited time.Duration) bool {
+			if waited < pullTimeout {
+				return true
+			}
+			f.measure(time.Now(), false)
+			return sh.node.Links.Underway(f.node, f.asked, pullTimeout)
+		})
+		if err != nil {
+			return err
+		}
+		piece, err := store.OpenPiece(answer)
+		if err != nil {
+			return err
+		}
+		after = piece.Next
+		_, more = store.WorthShipping(after)
+		f.measure(time.Now(), more)
+		select {
+		case pieces <- piece:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// receiveTable makes one table of the next pieces, and ingests it. It reports whether more pieces may follow.
+func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece) (next replica.Cursor, more bool, err error) {
+	table, began := sh.disk.NewTable(sh.seat, after), time.Now()
+	defer table.Close()
+	for piece := range pieces {
+		if err := sh.write(table, piece); err != nil {
+			return after, false, err
+		}
+		if more = table.Bytes >= shippedTableBytes || time.Since(began) >= tablePatience; more {
+			break
+		}
+	}
+	if table.Records == 0 {
+		return after, more, nil
+	}
+	if err := table.Sync(); err != nil {
+		return after, false, err
+	}
+	return table.Next, more, sh.ingest(table)
+}
+
+// write takes one processor at most for all the node's shipments, and yields it often.
+func (sh *shipment) write(table *store.Table, piece store.Piece) error {
+	repair, before := sh.host.repair, table.Records
+	repair.writing.Lock()
+	defer repair.writing.Unlock()
+	err := table.Add(piece, runtime.Gosched)
+	repair.copied.Add(int64(table.Records - before))
+	return err
+}
+
+// ingest puts a table on the disk if the replica allows it.
+func (sh *shipment) ingest(table *store.Table) error {
+	sh.host.flusher.ingesting.Lock() // no other replica may start on this disk meanwhile
+	defer sh.host.flusher.ingesting.Unlock()
+	if !sh.enter() {
+		return errNotIngested
+	}
+	last := ""
+	if sh.disk.Count() != sh.count {
+		last = table.First // a late page has brought some slot, which may be any
+	}
+	allowed := sh.replica.BeginIngest(table.Table, last)
+	if sh.mu.Unlock(); !allowed {
+		return errNotIngested
+	}
+
+	err := table.Ingest()
+	if err != nil && !errors.Is(err, store.ErrFull) {
+		sh.host.fail(err) // the table may be on the disk or not, so the replica must stay as it is
+		return err
+	}
+	if !sh.enterWithNoRecordInMemory() {
+		return errNotIngested
+	}
+	out := sh.node.Outbox.Begin()
+	defer out.End()
+	defer sh.leave(out)
+	if err != nil {
+		sh.replica.AbandonIngest()
+		return err
+	}
+	sh.replica.EndIngest(table.Table)
+	sh.count, sh.tables = sh.count+uint64(table.Records), sh.tables+1
+	out.NeedFlush(sh.host.flusher) // for the cursor
+	return nil
+}
+
+// enterWithNoRecordInMemory waits out the look-ups in progress. One that began before a table was ingested would say that
+// its slot is new.
+func (g *group) enterWithNoRecordInMemory() bool {
+	for g.enter() {
+		if g.memory.forget() {
+			return true
+		}
+		g.mu.Unlock()
+		time.Sleep(time.Millisecond)
+	}
+	return false
+}
+
+// answerPiece reads the next piece of another node's shipment.
+func (n *machine) answerPiece(question []byte) ([]byte, error) {
+	r := wire.NewReader(question)
+	g, after := n.replicas.group(r.Uint32()), replica.Cursor(r.Text())
+	if r.Finish() != nil || !g.enter() {
+		return nil, ErrNoReplica
+	}
+	recovering := g.replica.Recovering() // and so sends nothing at all
+	if g.mu.Unlock(); recovering {
+		return nil, ErrNoReplica
+	}
+	// Behind a disk that hangs, the questions would pile up until the node answered no other.
+	defer g.host.repair.reading.Add(-1)
+	if g.host.repair.reading.Add(1) > 4*maxShipments {
+		return nil, errors.New("its disk is behind")
+	}
+	return g.disk.Ship(after)
+}

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+)
+
+// Under load two replicas never hold the same, since some decisions are always on their way. But a proposal bears the
+// time at which it was made, which is the same on every replica. So they can compare just their ripe records: those
+// from before some second, a few seconds ago. In a healthy group these are equal, whatever the load.
+//
+// For that, the sums keep the records of each recent second apart. No answer rests on a clock here. A wrong one makes
+// two replicas leave out different records, and the comparison then shows a difference.
+
+const (
+	// ripeSeconds is how old a proposal must be, at least, to be ripe. By then its call has ended.
+	ripeSeconds = 2
+	// keptSeconds is how far from the present a second is kept apart. The rest of it is for clocks that differ.
+	keptSeconds = 5
+	// Ripening is the longest that a record stays unripe.
+	Ripening = (ripeSeconds + 1) * time.Second
+)
+
+// second is the records whose proposals were made in one second.
+type second struct {
+	unix int64
+	// since is a point of the change log before all their writes.
+	since              point
+	hash               iblt.SetHash
+	decided, undecided []iblt.Digest
+}
+
+func (sec *second) note(hash iblt.Digest, t traits) {
+	if t&decided != 0 {
+		sec.decided = append(sec.decided, hash)
+	} else {
+		sec.undecided = append(sec.undecided, hash)
+	}
+}
+
+func isRecent(unix, now int64) bool { return now-keptSeconds <= unix && unix <= now+keptSeconds }
+
+// secondOf returns the second of a record that was written just after a point, or nil if that is not recent.
+func (s *sums) secondOf(record []byte, after point, now int64) *second {
+	r := wire.NewSharingReader(record, textOf(record))
+	decoded := paxos.ReadRecord(&r)
+	unix := int64(decoded.Proposal.At / 1000)
+	if !decoded.Decided && !decoded.HasVote() {
+		unix = now // a promise bears no time
+	}
+	if !isRecent(unix, now) {
+		return nil
+	}
+	for _, sec := range slices.Backward(s.unripe) {
+		if sec.unix == unix {
+			if after.seq < sec.since.seq { // a vote is summed after the decisions that follow it
+				sec.since = after
+			}
+			return sec
+		}
+	}
+	sec := &second{unix: unix, since: after}
+	if n := len(s.unripe); n > 0 {
+		sec.decided = make([]iblt.Digest, 0, len(s.unripe[n-1].decided)*5/4)
+	}
+	s.unripe = append(s.unripe, sec)
+	return sec
+}
+
+// ripen stops keeping apart the seconds that are no longer recent.
+func (s *sums) ripen(now int64) {
+	s.unripe = slices.DeleteFunc(s.unripe, func(sec *second) bool {
+		if isRecent(sec.unix, now) {
+			return false
+		}
+		s.ripe.Plus(&sec.hash)
+		return true
+	})
+}
+
+// takeOut forgets a record that is replaced, and returns the set hash to remove it from. A decision is replaced only by
+// a conflict, and is not looked for. Until its second ripens, comparisons of the ripe records may then fail.
+func (s *sums) takeOut(hash iblt.Digest) *iblt.SetHash {
+	for _, sec := range s.unripe {
+		if i := slices.Index(sec.undecided, hash); i >= 0 {
+			sec.undecided[i] = sec.undecided[0]
+			sec.undecided = sec.undecided[1:]
+			return &sec.hash
+		}
+	}
+	return &s.ripe
+}
+
+// setHash returns the set hash of all the records.
+func (s *sums) setHash() *iblt.SetHash {
+	all := s.ripe
+	for _, sec := range s.unripe {
+		all.Plus(&sec.hash)
+	}
+	return &all
+}
+
+// part is a group's records, without those of the recent seconds from some one on.
+type part struct {
+	count  uint64
+	digest iblt.Digest
+	hash   iblt.SetHash
+	sketch iblt.Sketch // nil if none was asked for
+	// upTo is a point after which every record that is left out was written: the head, if none is.
+	upTo point
+}
+
+// partBefore returns the records from before a second, with a sketch of some width unless that is 0. The caller holds g.mu.
+func (g *Group) partBefore(unix int64, width iblt.Width) *part {
+	s := g.settle()
+	p := &part{count: g.count, digest: s.digest, hash: s.ripe, upTo: g.head}
+	if width > 0 {
+		p.sketch = s.sketch.Fold(width)
+	}
+	for _, sec := range s.unripe {
+		if sec.unix < unix {
+			p.hash.Plus(&sec.hash)
+			continue
+		}
+		if sec.since.seq < p.upTo.seq {
+			p.upTo = sec.since
+		}
+		p.leaveOut(sec.decided)
+		p.leaveOut(sec.undecided)
+	}
+	return p
+}
+
+func (p *part) leaveOut(hashes []iblt.Digest) {
+	p.count -= uint64(len(hashes))
+	for _, hash := range hashes {
+		if p.digest = p.digest.Minus(hash); p.sketch != nil {
+			p.sketch.Remove(hash)
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/runs"
+)
+
+// A shipment is the scan of Changes, with the same cursors, but the records stay encoded and go straight into a table of
+// the receiver. They pass neither its replica, nor its log, nor a merge. It comes in pieces:
+//
+//	group, the slot from which it goes on, the cursor after it, its slots and records in order, checksum of all those
+//
+// Package replica says when a table may be ingested.
+
+// Ship returns the piece that follows a cursor. It has no records unless the cursor is Scanning.
+func (g *Group) Ship(after replica.Cursor) (piece []byte, err error) {
+	at := g.store.honour(after)
+	err = g.store.use(func() error {
+		if _, valid := g.since(at.point, 1); !valid {
+			g.mu.Lock()
+			at = cursor{point: g.head, origin: g.store.history.At(g.flush), scanning: true, width: at.width, large: true}
+			g.mu.Unlock()
+		}
+		from, limit := at.from, g.store.limits.pageBytes
+		body := make([]byte, 0, limit+limit/16)
+		err := g.iterate(from, func(r *records) error {
+			for at.scanning && r.Next() {
+				if len(body) >= limit {
+					at.from = string(r.Slot())
+					return nil
+				}
+				body = appendBytes(appendBytes(body, r.Slot()), r.Value())
+			}
+			at.scanning, at.from, at.large = false, "", false
+			return nil
+		})
+		head := wire.AppendString(wire.AppendString(wire.AppendUint(nil, uint64(g.id)), from), string(at.encode()))
+		piece = append(append(make([]byte, 0, len(head)+len(body)+wordBytes), head...), body...)
+		return err
+	})
+	return wire.AppendWord(piece, xxhash.Sum64(piece)), err
+}
+
+// ErrBadPiece says that a piece of a shipment was damaged, or does not follow the last. Nothing of it was taken.
+var ErrBadPiece = errors.New("a piece of a shipment was refused")
+
+// Piece is what Ship returned, once it has passed its checksum.
+type Piece struct {
+	Next replica.Cursor
+
+	group uint32
+	from  string
+	body  []byte
+}
+
+// OpenPiece keeps b, which must not change afterwards.
+func OpenPiece(b []byte) (Piece, error) {
+	end := len(b) - wordBytes
+	if end <= 0 || walOrder.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
+		return Piece{}, fmt.Errorf("%w: it fails its checksum", ErrBadPiece)
+	}
+	r := wire.NewReader(b[:end])
+	p := Piece{group: r.Uint32(), from: r.Text(), Next: replica.Cursor(r.Text())}
+	p.body = b[end-r.Len() : end]
+	return p, nil
+}
+
+// check returns an error unless the piece is of a group, and holds whole records in order, from one slot up to its cursor.
+func (p *Piece) check(group uint32, from string) error {
+	if p.group != group || p.from != from {
+		return fmt.Errorf("%w: it does not follow the last, as when its source has begun again", ErrBadPiece)
+	}
+	r, last, next := wire.NewReader(p.body), "", decodeCursor(p.Next)
+	for r.Len() > 0 {
+		slot, value := textOf(r.Bytes()), r.Bytes()
+		record := wire.NewSharingReader(value, textOf(value))
+		if paxos.ReadRecord(&record); record.Finish() != nil || slot <= last || slot < from || next.scanning && slot >= next.from {
+			return fmt.Errorf("%w: a record is malformed, or out of order", ErrBadPiece)
+		}
+		last = slot
+	}
+	return nil
+}
+
+// Table is shipped records that are being written, and that no reader sees yet. It is for one goroutine, and must be closed.
+type Table struct {
+	replica.Table
+	Records, Bytes int
+
+	group     *Group
+	writer    *runs.Writer
+	sums      sums
+	conflicts names
+}
+
+// NewTable begins a table of what a seat ships after a cursor.
+func (g *Group) NewTable(seat paxos.Seat, after replica.Cursor) *Table {
+	return &Table{Table: replica.Table{Seat: seat, After: after, Next: after}, group: g, writer: g.store.tables.NewBaseWriter(), sums: newSums()}
+}
+
+// Add checks the next piece and writes it, and calls pause now and then. After ErrBadPiece or ErrFull the table is as it was.
+//
+// The sums are made here, from the very bytes that are written. So the comparisons that follow a shipment hold the
+// table to the set hashes of the other seats.
+func (t *Table) Add(p Piece, pause func()) error {
+	g := t.group
+	if err := p.check(g.id, decodeCursor(t.Next).from); err != nil {
+		return err
+	}
+	if err := g.store.checkRoom(reserveBytes, len(p.body)); err != nil {
+		return err
+	}
+	t.Next, t.Bytes = p.Next, t.Bytes+len(p.body)
+	return g.store.use(func() error {
+		for r := wire.NewReader(p.body); r.Len() > 0; {
+			name, value := r.Bytes(), r.Bytes()
+			if err := t.writer.Append(g.id, name, value); err != nil {
+				return err
+			}
+			if t.count(textOf(name), value); t.Records%paceRecords == 0 {
+				pause()
+			}
+		}
+		return nil
+	})
+}
+
+func (t *Table) count(slot string, value []byte) {
+	traits := decided
+	if value[0] != decidedByte {
+		record, _ := decodeRecord(value) // it has been checked
+		traits = traitsOf(&record)
+	}
+	if t.sums.add(slot, value, traits, iblt.Digest{}); traits&conflicted != 0 {
+		t.conflicts.set(slot, true)
+	}
+	if t.Records++; t.Records == 1 {
+		t.First = strings.Clone(slot)
+	}
+}
+
+// Sync makes the table's files durable, so that Ingest takes only a commit. Nothing can be added afterwards.
+func (t *Table) Sync() error { return t.group.store.use(t.writer.Finish) }
+
+// Ingest makes the table part of its group, with one commit. The group must hold no record in the table's range, and gain
+// none meanwhile: see replica.Replica.BeginIngest. After ErrFull the group is as it was, or the store has failed.
+func (t *Table) Ingest() error {
+	ingest := func(save func([]byte) error) error { return t.group.store.tables.Ingest(t.writer, save) }
+	return t.group.editTables(ingest, func(r *restatement) {
+		r.count += uint64(t.Records)
+		r.sums.plus(&t.sums)
+		for slot := range t.conflicts {
+			r.conflicts.set(slot, true)
+		}
+	})
+}
+
+// Close deletes the table's files, unless it was ingested.
+func (t *Table) Close() { t.writer.Abort() }
+
+// LastFrom returns the greatest slot held, or "" if that sorts before from, and the Count at that moment. It reads
+// every record from there on.
+func (g *Group) LastFrom(from string) (last string, count uint64, err error) {
+	err = g.store.use(func() error {
+		return g.iterate(from, func(r *records) error {
+			var name []byte
+			for r.Next() && g.store.running.Err() == nil {
+				name = append(name[:0], r.Slot()...)
+			}
+			last, count = string(name), r.count
+			return g.store.usable()
+		})
+	})
+	return last, count, err
+}

@@ -1,0 +1,220 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// shipper is an aged node that ships its records in about ten pieces.
+func shipper(t *testing.T) *node {
+	source := agedNode(t).open()
+	source.SetPieceBytes(4 << 10)
+	return source
+}
+
+func (n *node) piece(after replica.Cursor) []byte {
+	n.t.Helper()
+	piece, err := n.Group(0).Ship(after)
+	must(n.t, err)
+	return piece
+}
+
+func addPiece(table *store.Table, encoded []byte) error {
+	piece, err := store.OpenPiece(encoded)
+	if err != nil {
+		return err
+	}
+	return table.Add(piece, func() {})
+}
+
+// tryShipTable ingests a table of up to three pieces.
+func (n *node) tryShipTable(source *node, after replica.Cursor) (replica.Cursor, error) {
+	table := n.Group(0).NewTable(0, after)
+	defer table.Close()
+	for i := 0; i < 3 && store.Scanning(table.Next); i++ {
+		if err := addPiece(table, source.piece(table.Next)); err != nil {
+			return after, err
+		}
+	}
+	if err := table.Sync(); err != nil {
+		return after, err
+	}
+	return table.Next, table.Ingest()
+}
+
+func (n *node) ship(source *node, after replica.Cursor) replica.Cursor {
+	n.t.Helper()
+	for store.Scanning(after) {
+		var err error
+		after, err = n.tryShipTable(source, after)
+		must(n.t, err)
+	}
+	return after
+}
+
+func TestAShipmentGoesOnAfterBothEndsRestartAndLeavesOnlyWhatWasWrittenMeanwhile(t *testing.T) {
+	source, n := shipper(t), newNode(t)
+	conflict := paxos.Decision(paxos.Proposal{Key: "a"}).Merge(paxos.Decision(paxos.Proposal{Key: "b"}))
+	odd := append(votesFor([]replica.Entry{decision(agedSlots)}), replica.Entry{Slot: "disputed", Record: conflict})
+	source.merge(0, odd...)
+	cursor, err := n.tryShipTable(source, "")
+	must(t, err)
+
+	source.crash().open().merge(0, replica.Entry{Slot: "behind the scan", Record: decision(0).Record})
+	from, _ := store.WorthShipping(cursor)
+	if last, count, err := n.crash().open().Group(0).LastFrom(from); last != "" || count == 0 || err != nil {
+		t.Fatalf("%d records are left, and the range ahead holds %q: %v", count, last, err)
+	}
+	if last, _, _ := n.Group(0).LastFrom(""); last == "" || last >= from {
+		t.Errorf("the last slot before %q is said to be %q", from, last)
+	}
+	if _, sent := n.pull(source, n.ship(source, cursor)); sent != 1 {
+		t.Errorf("the last pass took %d entries", sent)
+	}
+	for range 2 {
+		n.expectDecided(0, agedSlots)
+		n.expectHeld(odd)
+		undecided := 0
+		must(t, n.Group(0).ScanUndecided("", func(replica.Entry) bool { undecided++; return true }))
+		if undecided != 1 || n.Group(0).Conflicts() != 1 || !source.pullPage(n, "", true).End {
+			t.Errorf("the copy's totals differ from its source's: %d undecided, %d conflicts", undecided, n.Group(0).Conflicts())
+		}
+		must(t, n.Scrub(t.Context(), 0))
+		n.crash().open()
+	}
+}
+
+// A table is in no change log.
+func TestWhoeverFollowedAReplicasLogStillFindsWhatWasShippedToIt(t *testing.T) {
+	source, n, follower := shipper(t), newNode(t), newNode(t)
+	n.merge(0, replica.Entry{Slot: "a", Record: decision(0).Record})
+	cursor, _ := follower.pull(n, "")
+	n.ship(source, "")
+	follower.pull(n, cursor)
+	follower.expectDecided(0, agedSlots)
+}
+
+func TestOnlyALongScanIsWorthShipping(t *testing.T) {
+	source, n := newNode(t), newNode(t)
+	worth := func(after replica.Cursor) bool {
+		_, worth := store.WorthShipping(n.pullPage(source, after, true).Next)
+		return worth
+	}
+	if source.decide(0, 100); worth("") {
+		t.Error("a hundred records are")
+	}
+	cursor, _ := n.pull(source, "")
+	if source.decide(100, 5000); !worth("") || worth(cursor) {
+		t.Errorf("thousands are without a cursor: %t; and with one in the log: %t", worth(""), worth(cursor))
+	}
+}
+
+func TestAPieceThatIsDamagedOrOutOfPlaceIsRefusedAndSpoilsNothing(t *testing.T) {
+	source, n := shipper(t), newNode(t)
+	source.merge(1, decision(0))
+	table := n.Group(0).NewTable(0, "")
+	defer table.Close()
+	first := source.piece("")
+	opened, err := store.OpenPiece(first)
+	must(t, err)
+	otherGroup, err := source.Group(1).Ship("")
+	must(t, err)
+	// resealed is damage from before the checksum was made.
+	resealed := func(old, now string) []byte {
+		b := bytes.Replace(first[:len(first)-8], []byte(old), []byte(now), 1)
+		return wire.AppendWord(b, xxhash.Sum64(b))
+	}
+	bad := [][]byte{
+		otherGroup, source.piece(opened.Next),
+		resealed(decision(5).Slot, decision(4).Slot), resealed(decision(5).Slot, decision(9).Slot), resealed("\x06value5", "\x07value5"),
+	}
+	for i := 0; i < len(first); i += 7 {
+		flipped := bytes.Clone(first)
+		flipped[i] ^= 1 << (i % 8)
+		bad = append(bad, flipped, first[:i])
+	}
+	for i, piece := range bad {
+		if err := addPiece(table, piece); !errors.Is(err, store.ErrBadPiece) || table.Records != 0 {
+			t.Fatalf("piece %d brought %d records: %v", i, table.Records, err)
+		}
+	}
+	must(t, addPiece(table, first))
+	if err := addPiece(table, shipper(t).piece(table.Next)); !errors.Is(err, store.ErrBadPiece) {
+		t.Errorf("a piece from another disk: %v", err)
+	}
+	must(t, table.Ingest())
+	n.pull(source, n.ship(source, table.Next))
+	n.expectDecided(0, agedSlots)
+	must(t, n.Scrub(t.Context(), 0))
+}
+
+// Each run fails one write of a shipment, and then cuts the power.
+func TestALossOfPowerLeavesEachShippedTableWholeOrAbsent(t *testing.T) {
+	source := shipper(t)
+	for nth, reached := int32(1), true; reached; nth++ {
+		var writes atomic.Int32
+		var armed atomic.Bool
+		n := newNodeIn(t, t.TempDir()).inject(func(op errorfs.Op) error {
+			if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) >= nth {
+				return syscall.EIO
+			}
+			return nil
+		}).open()
+		n.join(0)
+		armed.Store(true)
+		var cursor replica.Cursor
+		confirmed := uint64(0)
+		for reached = false; store.Scanning(cursor) && !reached; {
+			next, err := n.tryShipTable(source, cursor)
+			if reached = err != nil; !reached {
+				cursor, confirmed = next, n.Group(0).Count()
+			}
+		}
+		left := n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(nth), 0))})
+		armed.Store(false)
+		n.swap(left).open().expectEvidence(0, replica.Current)
+		count := n.Group(0).Count()
+		if missing, err := n.audit(); count < confirmed || missing != agedSlots-int(count) || err != nil {
+			t.Fatalf("after write %d failed, %d records of %d are counted, and %d are missing: %v", nth, count, confirmed, missing, err)
+		}
+		must(t, n.Scrub(t.Context(), 0))
+		n.pull(source, cursor)
+		n.expectDecided(0, agedSlots)
+		n.stop()
+	}
+}
+
+// A filter that wrongly said "new" would give two winners.
+func TestRotInAShippedTableNeverMakesASlotNew(t *testing.T) {
+	filled := newNode(t)
+	filled.join(0)
+	filled.ship(shipper(t), "")
+	disk, file := filled.backup(), filled.largest(".sst")
+	size := len(filled.readFile(file))
+	for offset := 0; offset < size; offset += max(1, (size-offset)/8) { // most densely in the index, the filter and the footer
+		n := newNodeIn(t, t.TempDir()).swap(disk)
+		n.flip(file, offset, uint(offset%8))
+		if n.tryOpen() == nil && n.evidence(0) != replica.Behind {
+			if missing, err := n.audit(); missing > 0 {
+				t.Fatalf("with byte %d of %d flipped, %d slots are new: %v", offset, size, missing, err)
+			}
+			if err := n.Scrub(t.Context(), 0); !errors.Is(err, store.ErrDamaged) {
+				t.Fatalf("with byte %d of %d flipped, the scrub says: %v", offset, size, err)
+			}
+		}
+		n.stop()
+	}
+}
