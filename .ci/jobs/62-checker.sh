@@ -23,6 +23,8 @@ export -f check certify
 
 # Without these restrictions a proof costs two or three times as much. The first takes them by itself.
 cheaper='--restarted --no-joins'
+# A new holder dies at any point, and its seat moves on.
+dying='--proposers 1 --reads 1 --one-reader --crashes 0 --move --steps --prompt --no-joins'
 
 # One search alone leaves many cores idle, but each needs gigabytes. It counts its threads as it starts, and more cores may come later.
 GOMAXPROCS=16 .ci/together $((VERDICT_CI_CORES / 10)) <<-END
@@ -32,6 +34,8 @@ GOMAXPROCS=16 .ci/together $((VERDICT_CI_CORES / 10)) <<-END
 	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1
 	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1 --rehome --prompt
 	check --replicas 3 --proposers 2 --crashes 0 --move
+	check --replicas 3 $dying --redirect
+	check --replicas 3 $dying --back
 	check --replicas 3 --proposers 2 --crashes 0 --slots 2 $cheaper
 	check --replicas 3 --proposers 2 --crashes 0 --forming
 	check --replicas 3 --proposers 2 --crashes 1 --stateless

@@ -105,7 +105,7 @@ func changeMembers(cmd *cobra.Command, cluster *admin.Client, change topology.Ch
 			}
 			return err
 		}
-		if progress.Done || progress.Begun && detach {
+		if progress.Done || detach {
 			view.finish(progress, change)
 			return nil
 		}
@@ -117,7 +117,8 @@ func changeMembers(cmd *cobra.Command, cluster *admin.Client, change topology.Ch
 // changeView shows the progress of a change, and what it is waiting for.
 type changeView struct {
 	*meter
-	hint string
+	hint  string
+	seats int // the most that were left to move
 }
 
 func (v *changeView) show(p members.Progress) {
@@ -127,23 +128,18 @@ func (v *changeView) show(p members.Progress) {
 		v.hint = hint
 	}
 	// The last step is the map that says so.
-	v.set(int64(p.Seated), int64(p.Seats)+1, fmt.Sprintf("%d of %d replicas moved, %d records copied", p.Seated, p.Seats, p.Copied))
+	v.seats = max(v.seats, p.Seats)
+	moved := v.seats - p.Seats + p.Seated
+	v.set(int64(moved), int64(v.seats)+1, fmt.Sprintf("%d of %d replicas moved, %d records copied for the rest", moved, v.seats, p.Copied))
 }
 
 func waitingFor(p members.Progress) (hint string) {
-	if !p.Begun {
-		hint = "Waiting for an earlier change to end.\n"
-	}
 	for _, name := range p.Silent {
 		hint += fmt.Sprintf("Waiting for node %s, which does not answer. If it is new, start it:\n%s\n"+
 			"If it will not come, remove or replace it.\n", name, startingANode)
 	}
 	for _, name := range p.Faulty {
 		hint += fmt.Sprintf("Waiting for node %s, whose disk is full, hangs or is not open. If that lasts, remove or replace it.\n", name)
-	}
-	if len(p.Lagging) > 0 {
-		hint += fmt.Sprintf("Waiting for %s to copy the leaving node's last decisions. A node that is stopped is soon done without.\n",
-			strings.Join(p.Lagging, ", "))
 	}
 	return hint
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/host"
@@ -87,11 +88,32 @@ type Overview struct {
 	Conflicts int `json:"conflicts"`
 	// Counts says how many groups have each Health.
 	Counts  map[Health]int `json:"counts"`
+	Control Control        `json:"control"`
 	Traffic Traffic        `json:"traffic"`
 	// Homes are the home rules, sorted by prefix.
 	Homes  []paxos.HomeRule `json:"homes,omitempty"`
 	Nodes  []Node           `json:"nodes"`
 	Groups []Group          `json:"groups"` // by number
+}
+
+// Control describes the group that decides changes of the map.
+type Control struct {
+	Group  int      `json:"group"`
+	Health Health   `json:"health"`
+	Nodes  []string `json:"nodes"` // its holders
+	// Cure is set while it has stopped, and says what an operator can do.
+	Cure string `json:"cure,omitempty"`
+}
+
+func (a assessment) control(layout *topology.Map, g Group) Control {
+	c := Control{Group: topology.ControlGroup, Health: g.Health}
+	for _, seat := range layout.Groups[topology.ControlGroup] {
+		c.Nodes = append(c.Nodes, a.nodes[seat.Node].Name)
+	}
+	if g.Health == Stopped {
+		c.Cure = cmp.Or(g.Trouble, "start or reconnect its nodes. If most of their disks are lost, stop every node and run 'verdict recover'")
+	}
+	return c
 }
 
 // Health says how many of a group's seats vote.
@@ -134,15 +156,17 @@ func (g Group) repairing() bool {
 	return slices.ContainsFunc(g.Replicas, func(r Replica) bool { return r.Repairing })
 }
 
-// aboutToPause counts the seats, but for one, whose vote a new holder may end at any moment by claiming them.
-func (g Group) aboutToPause(except int) (seats int) {
-	for i := 1; i < len(g.Replicas); i++ {
-		from, to := g.Replicas[i-1], g.Replicas[i]
-		if from.Seat == to.Seat && to.Seat != except && from.State == host.Voting && to.State != Down && to.State != host.Voting {
-			seats++
+// aboutToPause returns 1 if a learner or a new holder may at any moment end the vote of a seat other than the given one,
+// by claiming it, and otherwise 0. A group is granted one seat at a time.
+func (g Group) aboutToPause(except int) int {
+	for i, from := range g.Replicas {
+		for _, to := range g.Replicas[i+1:] {
+			if from.Seat == to.Seat && to.Seat != except && from.State == host.Voting && to.State != Down && to.State != host.Voting {
+				return 1
+			}
 		}
 	}
-	return seats
+	return 0
 }
 
 // Replica is one node's part in a group.
@@ -229,6 +253,7 @@ func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport
 		o.Counts[g.Health]++
 		o.Conflicts += g.Conflicts
 	}
+	o.Control = a.control(layout, o.Groups[topology.ControlGroup])
 	o.Health = worstFirst[slices.IndexFunc(worstFirst, func(h Health) bool { return o.Counts[h] > 0 })]
 	o.Traffic, o.Summary = total.traffic(), o.summarise()+o.nameTheDown()
 	if o.Conflicts > 0 {
@@ -269,8 +294,8 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 	var holders []uint32
 	var voting paxos.Seats
 	var inReach []int // for each replica, how many voters it reaches if it votes itself
-	for i := range layout.Groups[id] {
-		for _, holder := range a.holders(layout, id, paxos.Seat(i)) {
+	for i, seat := range layout.Groups[id] {
+		for _, holder := range seat.Replicas() {
 			status := a.status(id, holder)
 			if inReach = append(inReach, 0); status.State == host.Voting {
 				voting, inReach[len(inReach)-1] = voting.With(paxos.Seat(i)), status.Voters
@@ -293,37 +318,11 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 		left := min(g.Voters, slices.Max(slices.Delete(slices.Clone(inReach), i, i+1)))
 		a.credit(a.nodes[holder], &g, g.Replicas[i], left)
 	}
-	// Only its own report shows whether a removed newcomer has a replica. One that is silent may be voting.
-	for _, former := range layout.Formers(id) {
-		if _, answered := a.reports[former]; !answered && !slices.Contains(holders, former) {
-			a.nodes[former].weigh(a.health(g.Voters - g.aboutToPause(-1)))
-		}
-	}
 	return g
 }
 
-// holders returns those who run a replica in a seat, or should, the oldest first.
-func (a assessment) holders(layout *topology.Map, group uint32, i paxos.Seat) []topology.Seat {
-	seat := layout.Groups[group][i]
-	holders := []topology.Seat{seat.Incumbent()}
-	if !seat.Moving() {
-		return holders
-	}
-	for _, n := range layout.Nodes {
-		if !n.Leaving || !layout.Lingers(group, i, n.ID) {
-			continue
-		}
-		for _, s := range a.reports[n.ID].Replicas {
-			if s.Group == group && paxos.Seat(s.Seat) == i {
-				holders = append(holders, topology.Seat{Node: n.ID, Term: s.Term})
-			}
-		}
-	}
-	return append(holders, topology.Seat{Node: seat.Node, Term: seat.Term})
-}
-
 // status returns what a seat's holder reports of its replica.
-func (a assessment) status(group uint32, holder topology.Seat) host.ReplicaStatus {
+func (a assessment) status(group uint32, holder moves.Tenure) host.ReplicaStatus {
 	report, answered := a.reports[holder.Node]
 	i, found := slices.BinarySearchFunc(report.Replicas, group, func(s host.ReplicaStatus, id uint32) int { return cmp.Compare(s.Group, id) })
 	switch {

@@ -9,6 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/admin/admintest"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/node/host"
 )
 
@@ -64,10 +65,7 @@ func TestVotersThatCannotReachEachOtherDoNotCount(t *testing.T) {
 
 func TestASeatThatIsBeingHandedOverHasOneVote(t *testing.T) {
 	c := admintest.New(t, 3, 2)
-	var err error
-	if c.Map, err = c.Map.Begin(topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}); err != nil {
-		t.Fatal(err)
-	}
+	c.Map = replacingN3(t, c.Map)
 	if view := expect(t, c, admin.Full, ""); view.Well() {
 		t.Error("all is said to be well, though the new node has not started")
 	}
@@ -84,7 +82,7 @@ func TestAThousandNodesFitAScreenWithTheTroubleFirst(t *testing.T) {
 	c := admintest.New(t, 1000, 200)
 	delete(c.Reports, 900)
 	text := expect(t, c, admin.Short, "").String()
-	if lines := strings.Split(text, "\n"); len(lines) > 25 || !strings.HasPrefix(lines[8], "n900 ") {
+	if lines := strings.Split(text, "\n"); len(lines) > 25 || !strings.HasPrefix(lines[9], "n900 ") {
 		t.Errorf("got\n%s", text)
 	}
 }
@@ -131,10 +129,7 @@ func TestTheOnlyNodeThatReachesAMajorityCannotStop(t *testing.T) {
 
 func TestAVoteThatANewHolderIsAboutToEndLetsNoOtherNodeStop(t *testing.T) {
 	c := admintest.New(t, 3, 2)
-	var err error
-	if c.Map, err = c.Map.Begin(topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}); err != nil {
-		t.Fatal(err)
-	}
+	c.Map = replacingN3(t, c.Map)
 	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
 		{Group: 0, Term: 1, State: host.Behind, Heir: true}, {Group: 1, Term: 1, State: host.Behind, Heir: true},
 	}}}
@@ -156,10 +151,7 @@ func TestTheCuresOfAGroupInDoubtComeBeforeAnyOtherTrouble(t *testing.T) {
 
 func TestAnOldHolderCannotStopWhileItsGroupWaitsForItsDisk(t *testing.T) {
 	c := admintest.New(t, 3, 2)
-	var err error
-	if c.Map, err = c.Map.Begin(topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}); err != nil {
-		t.Fatal(err)
-	}
+	c.Map = replacingN3(t, c.Map)
 	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
 		{Group: 0, Term: 1, State: host.Behind}, {Group: 1, Term: 1, State: host.Behind},
 	}}}
@@ -175,7 +167,7 @@ func TestASilentRemovedNewcomerMayStopOnlyIfAMajorityIsSeenWithoutIt(t *testing.
 	layout.Nodes = append(slices.Clone(layout.Nodes), topology.Node{ID: 4, Name: "removed", Leaving: true}, topology.Node{ID: 5, Name: "next"})
 	for _, seats := range layout.Groups {
 		i := slices.IndexFunc(seats, func(s topology.Seat) bool { return s.Node == 3 })
-		seats[i] = topology.Seat{Node: 5, Term: 2, From: 3}
+		seats[i] = topology.Seat{Node: 5, Term: 2, From: 3, Skipped: moves.Tenure{Node: 4, Term: 1}}
 	}
 	c.Map = &layout
 	for _, silent := range []uint32{3, 2} {
@@ -184,5 +176,33 @@ func TestASilentRemovedNewcomerMayStopOnlyIfAMajorityIsSeenWithoutIt(t *testing.
 		if n, _ := view.Node("removed"); n.CanStop != (silent == 3) {
 			t.Errorf("with %d nodes in reach: %s", len(c.Reports), n.Advice())
 		}
+	}
+}
+
+// replacingN3 returns the next map, in which n4 has been granted every seat of n3.
+func replacingN3(t *testing.T, m *topology.Map) *topology.Map {
+	t.Helper()
+	d, err := m.Plan(topology.Decision{Change: topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}}, nil)
+	for _, step := range d.Steps {
+		step.Kind = moves.Grant
+		d.Steps = append(d.Steps, step)
+	}
+	if err == nil {
+		m, err = m.Apply(d)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestTheStatusShowsTheControlGroupAndItsCureOnceItHasStopped(t *testing.T) {
+	c := admintest.New(t, 3, 2)
+	if view := c.Overview(); view.Control.Cure != "" || !strings.Contains(view.String(), "group 0, on n1 n2 n3") {
+		t.Errorf("%+v\n%s", view.Control, view)
+	}
+	clear(c.Reports)
+	if text := c.Overview().String(); !strings.Contains(text, "The control group has stopped") || !strings.Contains(text, "start or reconnect") {
+		t.Error(text)
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // These limits make an overview fit on a screen at any size of cluster.
 const (
-	maxNodeRows   = 15
+	maxNodeRows   = 14
 	maxGroupsSaid = 8
 )
 
@@ -37,10 +37,13 @@ func (o Overview) String() string {
 				row("", fmt.Sprintf("%d %s: %s", o.Counts[h], healthWords[h], o.numbersOf(h)))
 			}
 		}
+		row("control", fmt.Sprintf("group %d, on %s", o.Control.Group, strings.Join(o.Control.Nodes, " ")))
 	})
 	b.WriteString("\n")
 	o.writeNodes(&b)
-	if i := slices.IndexFunc(o.Groups, func(g Group) bool { return g.Trouble != "" }); i >= 0 {
+	if o.Control.Cure != "" {
+		fmt.Fprintf(&b, "\nThe control group has stopped, so no seat can move. Other groups decide without it.\nGroup %d: %s\n", o.Control.Group, o.Control.Cure)
+	} else if i := slices.IndexFunc(o.Groups, func(g Group) bool { return g.Trouble != "" }); i >= 0 {
 		fmt.Fprintf(&b, "\nGroup %d: %s\n", i, o.Groups[i].Trouble)
 	}
 	return b.String()

@@ -46,6 +46,11 @@ func (n *node) Act(env *check.Env, action string) {
 }
 
 func (n *node) offers(offer offer) {
+	if n.group.Steps {
+		if n.offerSteps(offer); n.idle {
+			return
+		}
+	}
 	n.offerRequests(offer)
 	n.offerExport(offer)
 	n.offerFlush(offer)
@@ -242,10 +247,10 @@ func (n *node) offerCrashes(offer offer) {
 	g := n.group
 	if g.Crashes > 0 {
 		crash("crash and restart", crashes, replica.Current, n.settled)
-		if g.Move && n.id != 0 && !n.settled {
+		if g.Move && !g.Steps && n.id != 0 && !n.settled {
 			crash("crash and restart with a map that lacks the old holder", crashes, replica.Current, true)
 		}
-		if g.Move && n.id == 0 && !n.returned {
+		if g.Move && !g.Steps && n.id == 0 && !n.returned {
 			giveBack := func(name string, settled bool) {
 				offer(name, crashes, func(*check.Env) {
 					n.returned, n.settled = true, settled
@@ -253,7 +258,7 @@ func (n *node) offerCrashes(offer offer) {
 				})
 			}
 			giveBack("restart with a map that gives the seat back", true)
-			giveBack("restart with a map that calls the change off", false)
+			giveBack("restart with a map by which the seat moves on to this node", false)
 		}
 	}
 	if g.Copies > 0 && (!g.Snapshots || n.id == g.Replicas || !g.Move && n.id == 0 && n.holdsRecord()) {

@@ -72,6 +72,7 @@ type calm struct {
 	random    *rand.Rand
 
 	nodes    []*node
+	steward  *node // with Scenario.Steps
 	now      time.Duration
 	agenda   []appointment // by time
 	steps    int
@@ -89,7 +90,7 @@ func (c *calm) play(g *group) *check.Violation {
 	for _, id := range c.connected.ids() {
 		c.nodes = append(c.nodes, c.run.Nodes[id].(*node))
 	}
-	if !g.owesProgress(c.nodes) {
+	if g.Steps && !c.spreadMap(g) || !g.owesProgress(c.nodes, len(c.connected.ids()) == g.nodes()) {
 		return nil
 	}
 	for _, n := range c.nodes {
@@ -102,7 +103,7 @@ func (c *calm) play(g *group) *check.Violation {
 			c.want(n, greet, func() time.Duration { return pullInterval })
 		}
 	}
-	for c.waiting() != nil || !c.decided || g.Export && !mayExport(c.nodes) {
+	for c.waiting() != nil || !c.decided || c.moving() || g.Export && !mayExport(c.nodes) {
 		if c.waiting() == nil && !c.decided {
 			c.propose()
 		}
@@ -132,7 +133,7 @@ func (n *node) disconnected() (seats paxos.Seats) {
 // waiting returns a connected node that has yet to answer a request, or to vote.
 func (c *calm) waiting() *node {
 	for _, n := range c.nodes {
-		if n.isLeftBehind(c.nodes) {
+		if n.idle || n.isLeftBehind(c.nodes) {
 			continue
 		}
 		if len(n.requests) > 0 || !n.replica.Voting() && !n.replica.Retired() {
@@ -158,6 +159,8 @@ func (c *calm) verdict() *check.Violation {
 		what = fmt.Sprintf("the %v at %s has had no answer", n.requests[0], nodeName(n.id))
 	} else if n != nil {
 		what = nodeName(n.id) + " does not vote"
+	} else if c.moving() {
+		what = "the move has not ended"
 	} else if c.decided {
 		what = "an export cannot end"
 	}
@@ -169,6 +172,9 @@ func (c *calm) verdict() *check.Violation {
 }
 
 func (c *calm) take(step check.Step) *check.Violation {
+	if step.Action == decideDue {
+		c.survey()
+	}
 	effects, err := c.run.Do(step)
 	if errors.Is(err, check.ErrNotEnabled) {
 		return nil // a timer whose slot has closed
@@ -195,6 +201,12 @@ func (c *calm) take(step check.Step) *check.Violation {
 
 // plan books what a server would do next for the node.
 func (c *calm) plan(n *node) {
+	if n.idle {
+		return
+	}
+	if n == c.steward && c.moving() {
+		c.want(n, decideDue, func() time.Duration { return pullInterval })
+	}
 	if n.disk.flushing != nil {
 		c.want(n, endFlush, c.delay)
 	} else if n.replica.Urgency() != replica.Clean {

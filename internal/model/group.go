@@ -98,6 +98,9 @@ func (g *group) newNode(id int) *node {
 	if g.Recovery {
 		n.disk.durable = g.recoveredDisk(id)
 	}
+	if g.Steps {
+		n.edition, n.control.decided = g.firstEdition(), g.firstEdition()
+	}
 	n.start(replica.Current)
 	for _, step := range g.formation[id] {
 		step(n)

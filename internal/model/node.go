@@ -25,6 +25,9 @@ type node struct {
 	settled bool
 	// returned is set at the old holder once a later map has given it its seat back.
 	returned bool
+	// edition is the map that the node has stored, and control is the steward's alone: see moves.go.
+	edition edition
+	control control
 	// restored is set once the disk has gone back to its snapshot.
 	restored bool
 	// proposed and reads count what clients have asked here, in any process.
@@ -45,6 +48,8 @@ type process struct {
 	replica *replica.Replica
 	// shown is set once anything outside the process may hold its boot id.
 	shown bool
+	// idle is set if the map gives the node no replica.
+	idle bool
 	// rehomed is set once it has learned of the new homes.
 	rehomed bool
 	// table is the page that it is putting on its disk as a table, if any.
@@ -69,6 +74,14 @@ func (n *node) start(evidence replica.Standing) {
 	cfg := n.group.config(n.id, n.settled)
 	if n.returned {
 		cfg.Term = returnTerm
+	}
+	if n.group.Steps {
+		mapped, runs := n.group.row(n.edition).Replica(cfg.Self)
+		if !runs {
+			n.startIdle()
+			return
+		}
+		cfg.Term, cfg.Holders, cfg.Learner = mapped.Term, mapped.Holders, mapped.Learner
 	}
 	cfg.Boot = bootID(n.boots)
 	saved := &n.disk.durable
@@ -119,6 +132,9 @@ func (n *node) Receive(env *check.Env, from int, message any) {
 		return
 	}
 	if n.group.Tables && n.receiveTable(message.(packet)) {
+		return
+	}
+	if n.group.Steps && (n.receiveStep(env, from, message.(packet)) || n.idle) {
 		return
 	}
 	if n.group.waits() && !n.calm && n.savingHeader() {

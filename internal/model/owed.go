@@ -9,12 +9,12 @@ import (
 
 // owesProgress reports whether the connected nodes are a majority in the sense of
 // the promise. Any others may refuse for as long as they are alone.
-func (g *group) owesProgress(connected []*node) bool {
+func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 	whole := g.DiskLosses+g.Spares+g.Copies == 0
 	if g.Forming && whole && len(connected) == g.Replicas {
 		return true
 	}
-	if g.Move && !g.Forming && whole && len(connected) == g.nodes() && !slices.ContainsFunc(connected, func(n *node) bool { return n.isOrphan(connected) }) {
+	if g.Move && !g.Forming && whole && everyMachine && !slices.ContainsFunc(connected, func(n *node) bool { return n.isOrphan(connected) }) {
 		return true // with every machine up and every disk whole, a change of members must end
 	}
 	if g.Crossing && !slices.ContainsFunc(connected, func(n *node) bool { return n.knowsAnotherOf(connected) }) {
@@ -68,19 +68,15 @@ func (n *node) isSucceededIn(other *node) bool {
 }
 
 // isOrphan reports whether n's seat may have no disk to inherit, although none was lost. Either a map has dropped the
-// old holder before the new one voted, which a cluster does not do. Or the seat has been sent on from two new holders
-// that had claimed it and never voted, and an heir passes over only one.
+// old holder before the new one voted, which a cluster does not do. Or the seat has moved on from a new holder that had not
+// finished, which then counts as a lost disk.
 func (n *node) isOrphan(all []*node) bool {
-	passed := 0
-	for _, other := range all {
-		sentOn := func(later *node) bool {
-			return later.replica.Header().Seat == other.replica.Header().Seat && later.replica.Header().Term > other.replica.Header().Term
-		}
-		if h := other.replica.Header(); !h.Joined && h.Epoch[h.Seat].Term >= h.Term && slices.ContainsFunc(all, sentOn) {
-			passed++
-		}
+	if n.group.Steps {
+		return n.edition.seat.Skipped.Node != 0
 	}
-	return n.settled || passed > 1
+	own := n.replica.Header()
+	follows := func(other *node) bool { h := other.replica.Header(); return h.Seat == own.Seat && h.Term > own.Term }
+	return n.settled || !own.Joined && slices.ContainsFunc(all, follows)
 }
 
 // isLeftBehind reports whether n's seat has passed on, and too few of the holders that it knows are connected to make
@@ -97,7 +93,7 @@ func (n *node) isLeftBehind(connected []*node) bool {
 // inherited, or can inherit from the connected. It is Behind for any other node, and where another heir or a spare machine may have voted.
 func (n *node) inheritance(connected []*node) replica.Standing {
 	own := n.replica.Header()
-	if !n.replica.Inheriting() || own.Epoch[own.Seat].Term != own.Term || n.group.Redirect || n.group.Spares > 0 || n.returned || slices.ContainsFunc(connected, n.givesWayTo) {
+	if !n.replica.Inheriting() || own.Epoch[own.Seat].Term != own.Term || n.group.Redirect || n.group.Back || n.group.Spares > 0 || n.returned || slices.ContainsFunc(connected, n.givesWayTo) {
 		return replica.Behind
 	}
 	standing, inherited := own.Succession.Inheritance(own.Seat)

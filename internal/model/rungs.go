@@ -31,7 +31,8 @@ func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		rungs(0, small), rungs(pairSamples, foundings), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
+		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(0, steps), rungs(2*pairCalms, stepCalms), rungs(pairSamples, troubledSteps),
+		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:3]), rungs(pairSamples/4, recoveries[3:]),
 		narrow(pairSamples, shipments),
@@ -181,6 +182,28 @@ var movingCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Claimed: true, Redirect: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 2, Move: true, Claimed: true, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 5, Proposers: 2, Reboots: 2, Move: true, Claimed: true, Prompt: true, Progress: true},
+})
+
+// steps take a seat from its learner's enrolment to the old holder's discard.
+var steps = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Steps: true, Prompt: true},
+	{Replicas: 3, Proposers: 1, Move: true, Steps: true, Prompt: true, Progress: true},
+})
+
+// stepCalms require every move to end, also once its new holder has died and the seat has to move on.
+var stepCalms = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reboots: 1, Move: true, Steps: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Steps: true, Redirect: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Steps: true, Back: true, Prompt: true, Progress: true},
+})
+
+// troubledSteps mix too much to be searched completely.
+var troubledSteps = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Move: true, Steps: true},
+	{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Move: true, Steps: true, Redirect: true, Prompt: true},
+	{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Move: true, Steps: true, Back: true, Prompt: true},
+	{Replicas: 3, Proposers: 1, Reads: 1, Spares: 1, Move: true, Steps: true, Back: true, Prompt: true},
+	{Replicas: 5, Proposers: 2, Reads: 1, Reboots: 1, Move: true, Steps: true, Redirect: true, Prompt: true},
 })
 
 // inheritances test when an heir may stand for the old holder.

@@ -11,7 +11,7 @@ import (
 // A setting that is added to the model, and to no list of features, would go unchecked by default.
 func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
 	// These narrow a scenario, or mean something only beside a certain other setting.
-	apart := []string{"each", "claimed", "redirect", "crossing", "vouches", "trusted", "snapshots", "hurried", "any-boot", "one-reader",
+	apart := []string{"each", "steps", "back", "claimed", "redirect", "crossing", "vouches", "trusted", "snapshots", "hurried", "any-boot", "one-reader",
 		"spares", "copies", "overlap", "spared", "reseated", "unfit", "prompt", "wipes", "restarted", "no-joins", "all-emptied", "recovery", "old-votes", "tables"}
 	met := map[[2]string]bool{}
 	for _, r := range standard() {

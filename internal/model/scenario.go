@@ -54,6 +54,12 @@ type Scenario struct {
 	// Move adds a node that takes over the first seat, while the old holder lives on.
 	// See finding-deep-bugs.md.
 	Move bool
+	// Steps makes that node a learner, and moves the seat by the rules of package moves. Without it the seat is granted from the start.
+	// See moving-a-seat.md.
+	Steps bool
+	// Back lets the seat move on from that node to its old holder.
+	// See moving-a-seat.md.
+	Back bool
 	// Claimed narrows Move: that node has claimed the seat before the search begins, and nobody has heard of that yet.
 	// See bug-calms-during-a-move.md.
 	Claimed bool
@@ -177,6 +183,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
+		{Name: "steps", Flag: &s.Steps, Help: "with move: the new node begins as a learner, may be removed, and each step is decided"},
+		{Name: "back", Flag: &s.Back, Help: "with steps: once the new node is removed, the seat moves on to its old holder"},
 		{Name: "claimed", Flag: &s.Claimed, Help: "with move: start just after the new holder's claim, which is cheaper"},
 		{Name: "redirect", Flag: &s.Redirect, Help: "with move: a later map sends the seat to yet another node"},
 		{Name: "crossing", Flag: &s.Crossing, Help: "with move: a second seat changes hands at the same time"},
@@ -259,6 +267,10 @@ func (s Scenario) Validate() error {
 		return errors.New("proposers must be from 1 to the number of replicas")
 	case (s.Redirect || s.Crossing) && (!s.Move || s.Redirect == s.Crossing):
 		return errors.New("redirect and crossing need move, and cannot go with each other")
+	case s.Steps && (!s.Move || s.Claimed || s.Crossing || s.Forming):
+		return errors.New("steps needs move, and cannot go with claimed, crossing or forming")
+	case s.Back && (!s.Steps || s.Redirect):
+		return errors.New("back needs steps, and cannot go with redirect")
 	case s.Unfit && !s.Move:
 		return errors.New("unfit needs move")
 	case s.Claimed && (!s.Move || s.Forming):

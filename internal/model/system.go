@@ -131,6 +131,8 @@ func (s *Scenario) goals() []string {
 	when(s.Tables, goalIngested)
 	when(s.Reboots+s.DiskLosses+s.Spares+s.Copies > 0 || s.Move || s.Forming, goalCaughtUp)
 	when(s.Move, goalRetired)
+	when(s.Steps, goalFinished, goalDiscarded)
+	when(s.Steps && (s.Redirect || s.Back), goalMovedOn)
 	return goals
 }
 
@@ -173,9 +175,12 @@ func (s *Scenario) bounds() []string {
 	add(s.Reseated, "a spare machine holds its node's seat in a later term")
 	add(s.Overlap, fmt.Sprintf("both machines of a node run, and messages reach one of them, which changes up to %d times", turnsOfOverlap))
 	add(s.Rehome, "one change of homes, from the second seat to the first; a node forgets the new map whenever it restarts")
-	add(s.Move, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
+	add(s.Move && !s.Steps, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
 	add(s.Claimed, "the new holder has claimed the seat before the search begins, and has told nobody")
-	add(s.Redirect, "a second new node is given the same seat by a later map, which the first never learns")
+	add(s.Steps, "a learner is enrolled for the first seat, and may be removed at any time; the last founder decides the steps, and forgets none")
+	add(s.Steps && s.Redirect, "its removal enrols a second new node")
+	add(s.Back, "its removal enrols the old holder")
+	add(s.Redirect && !s.Steps, "a second new node is given the same seat by a later map, which the first never learns")
 	add(s.Crossing, "a second new node takes over the second seat")
 	return bounds
 }

@@ -15,7 +15,7 @@ var glossary = []check.Term{
 	{Pattern: `home-([a-g])#([0-9a-f]+)\.([0-9a-f]+)`, Meaning: "The ballot with which seat $1, as the slot's home, skips asking for promises. " +
 		"It is below every numbered ballot. $2 counts that seat's incarnations, and $3 is the id of the process."},
 	{Pattern: `\b([0-9]+)([a-g])\.([0-9a-f]+)`, Meaning: "A ballot of round $1, made by seat $2 in the process whose id is $3. A higher round wins, and then a later seat."},
-	{Pattern: `\b([a-g])'?#([0-9]+)\.([0-9a-f]+)`, Meaning: "Incarnation $2 of node $1 in its seat, begun by the process whose id is $3. Replies of earlier incarnations no longer count."},
+	{Pattern: `\b([a-g])'*#([0-9]+)\.([0-9a-f]+)`, Meaning: "Incarnation $2 of node $1 in its seat, begun by the process whose id is $3. Replies of earlier incarnations no longer count."},
 	{Pattern: `(formerly|inherited) ([a-g])#([0-9]+)/([0-9]+)/([0-9a-f]+)`, Meaning: "Node $2 held its seat before the present holder: in term $3, as incarnation $4, begun by the process whose id is $5."},
 	{Pattern: `boot:? ([0-9a-f]+)`, Meaning: "$1 is the id of a process. A real node draws a random one at each start; here the first is 50, and then they go down and up."},
 	{Pattern: `\b([xy])-([a-g])([0-9]+)`, Meaning: "The value that client $3 of node $2 proposed for the slot $1."},
@@ -30,7 +30,7 @@ type packet string
 // String prints every field that the message's kind uses, because a trace
 // knows a message only by this text.
 func (p packet) String() string {
-	if text := p.survivorText(); text != "" {
+	if text := p.survivorText() + p.moveText(); text != "" {
 		return text
 	}
 	m, err := replica.DecodeMessage(0, 0, []byte(p))
@@ -132,9 +132,7 @@ func successionText(prefix string, s replica.Succession) string {
 	}
 	for seat := range s.Former {
 		add("formerly ", s.Former[seat])
-		add("before that ", s.Earlier[seat])
 	}
-	add("no vote by ", s.Passed)
 	if s.Trusted {
 		add("has inherited ", s.Inherited)
 	} else {
@@ -161,8 +159,8 @@ func epochText(prefix string, epoch replica.Epoch) string {
 	var incarnations []string
 	for seat, incarnation := range epoch[:epoch.Size()] {
 		holder := nodeName(int(incarnation.Holder) - 1)
-		if incarnation.Term == returnTerm {
-			holder += "'" // it has been given its seat back
+		if incarnation.Term > 1 {
+			holder += strings.Repeat("'", int(incarnation.Term)-1) // one node may get the seat in either of two terms
 		}
 		switch {
 		case incarnation.Count == 0:

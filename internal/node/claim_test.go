@@ -1,12 +1,9 @@
 package node_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,6 +37,7 @@ func TestAnHeirThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim(t
 			c.unready(hung, "disk has not answered")
 
 			c.changeUntil(sound, change, begun)
+			c.grant(sound)
 			c.join(heir, sound)
 			c.awaitUp(heir, hung, sound)
 			time.Sleep(3 * time.Second)
@@ -55,30 +53,18 @@ func TestAnHeirThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim(t
 	}
 }
 
-// Where the new node is taking a live node's seat, it waits to copy a dead one, whose own seat nobody is left to take.
-func TestARemovalThatCouldNeverEndIsRefusedAndAReplacementEnds(t *testing.T) {
+// Where the new node is taking a live node's seat, it waits to copy a dead one.
+func TestALearnerThatWaitsForADeadNodeTakesItsSeatOnceThatIsRemoved(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c := startCluster(t, size, 8)
 			c.decide(0, "slot/", 20)
 			c.stop(c.all()[size/2+1:]...)
 			c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+			remove := topology.Change{Remove: fmt.Sprint("n", size-1)}
+			c.changeUntil(0, remove, begun)
 			c.join(size, 0)
-			dead := fmt.Sprint("n", size-1)
-			c.eventually(func() error {
-				progress, err := c.members[0].Members().Change(context.Background(), topology.Change{Remove: dead}, func() {})
-				if progress.Begun {
-					t.Fatal("the removal has begun")
-				}
-				if !errors.Is(err, topology.ErrMistaken) || !strings.Contains(err.Error(), "verdict node replace "+dead) {
-					return fmt.Errorf("the removal got %v", err)
-				}
-				return nil
-			})
-			replace := topology.Change{Remove: dead, Add: c.newcomer()}
-			c.changeUntil(0, replace, begun)
-			c.join(size+1, 0)
-			c.changeUntil(0, replace, done)
+			c.changeUntil(0, remove, done)
 			c.challenge(size, "slot/", 20)
 		})
 	}

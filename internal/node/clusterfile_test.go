@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -24,7 +25,7 @@ import (
 // unchecked returns a map's file as release 0.1.0 printed it, with some replacements.
 func (c *cluster) unchecked(m *topology.Map, oldNew ...string) *topology.Map {
 	c.t.Helper()
-	file := strings.NewReplacer(m.ChecksumLine()+"\n", "", "format: 2", "format: 1").Replace(string(m.Marshal()))
+	file := strings.NewReplacer(m.ChecksumLine()+"\n", "", "format: 3", "format: 1").Replace(string(m.Marshal()))
 	edited, err := topology.Parse([]byte(strings.NewReplacer(oldNew...).Replace(file)))
 	if err != nil {
 		c.t.Fatal(err)
@@ -40,7 +41,7 @@ func replaced(t *testing.T) (c *cluster, decided *topology.Map) {
 	c.changeUntil(1, change, begun)
 	c.join(3, 1)
 	c.changeUntil(1, change, done)
-	c.follow(2, 1, 2, 3)
+	c.settle(1, 2, 3)
 	c.stop(0, 3)
 	c.reboot(3)
 	c.setDisk(3, vfs.NewCrashableMem())
@@ -52,7 +53,7 @@ func TestANodeOnAnEmptyDiskStopsIfTheClustersMapContradictsItsFile(t *testing.T)
 	lastGroup := regexp.MustCompile(`(?m)^  1: .*\n`).FindString(string(decided.Marshal()))
 	for what, edits := range map[string][]string{
 		"fewer groups":                    {lastGroup, "", "groups: 2", "groups: 1"},
-		"fewer groups in a later version": {lastGroup, "", "groups: 2", "groups: 1", "version: 2", "version: 3"},
+		"fewer groups in a later version": {lastGroup, "", "groups: 2", "groups: 1", "version: ", "version: 1"},
 		"other seats":                     {`["n1"`, `["n2"`, `, "n1"`, `, "n2"`, `["n2"`, `["n1"`, `, "n2"`, `, "n1"`},
 	} {
 		file := c.unchecked(decided, edits...)
@@ -89,7 +90,7 @@ func TestANodeOnAnEmptyDiskStopsIfTheClustersMapContradictsItsFile(t *testing.T)
 	// Nothing of that was stored or spread.
 	c.members[3].file = c.unchecked(decided)
 	c.start(3)
-	c.follow(2, 1, 2, 3)
+	c.settle(1, 2, 3)
 	c.challenge(3, "s", 40)
 }
 
@@ -142,20 +143,20 @@ func TestWithEveryDiskLostFilesThatAgreeAreNotBelieved(t *testing.T) {
 // The node through which the change was decided died before it had stored or spread the map.
 func TestANewNodeGetsAMapThatIsDecidedAndThatNoNodeHasLearned(t *testing.T) {
 	c := startCluster(t, 3, 2)
-	next, err := c.layout.Begin(topology.Change{Add: c.newcomer()})
-	if err != nil {
-		t.Fatal(err)
+	d, err := c.layout.Plan(topology.Decision{Change: topology.Change{Add: c.newcomer()}}, nil)
+	next, refused := c.layout.Apply(d)
+	if err != nil || refused != nil {
+		t.Fatal(err, refused)
 	}
-	file := string(next.Marshal())
-	c.expect(0, propose("\x00map/1", "k", file), node.Won, file)
+	c.expect(0, propose(c.layout.NextSlot(), "k", string(d.Marshal())), node.Won, string(d.Marshal()))
 	c.members[3].file = next
 	c.start(3)
-	c.follow(2, c.all()...)
+	c.settle(c.all()...)
 }
 
 func TestAFileThatClaimsALaterVersionGivesWayToTheDecidedMap(t *testing.T) {
 	c, decided := replaced(t)
-	forged := c.unchecked(decided, "version: 2", "version: 7", `"n3/1"`, `"n3/7"`)
+	forged := c.unchecked(decided, "version: ", "version: 7", `"n3/1"`, `"n3/7"`)
 	c.stop(1, 2)
 	c.members[2].file, c.members[3].file = forged, forged
 	c.start(3)
@@ -163,14 +164,14 @@ func TestAFileThatClaimsALaterVersionGivesWayToTheDecidedMap(t *testing.T) {
 		t.Errorf("alone with its file, it says %+v", got)
 	}
 	c.start(2, 1) // n2 has the decided map in its store
-	c.follow(2, 1, 2, 3)
+	c.settle(1, 2, 3)
 	c.challenge(3, "s", 40)
 }
 
 func TestAMapWithOtherGroupsIsNotLearned(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	c.start(0)
-	next := c.layout.EndMoves()
+	next := c.layout.Raised()
 	next.Groups = append(next.Groups, next.Groups[0])
 	c.standIn(outsider+1).settle(c, 0, wire.AppendString(wire.AppendUint([]byte{mesh.TagMap}, 1), string(next.Marshal())))
 	if got := c.members[0].Map(); got.Version != 0 {
@@ -182,13 +183,15 @@ func TestAMapWithOtherGroupsIsNotLearned(t *testing.T) {
 func TestAStaleAddressInAFileSpoilsNoMap(t *testing.T) {
 	c := newCluster(t, 3, 4)
 	heir, first := c.newcomer(), c.layout
-	c.layout = c.unchecked(first, first.Nodes[2].Address, heir.Address)
+	edited := *first
+	edited.Nodes = slices.Clone(first.Nodes)
+	edited.Nodes[2].Address, c.layout = heir.Address, &edited
 	heir.Address = first.Nodes[2].Address
 	c.start(0, 1, 2)
 	c.ready(0, 1, 2)
 	c.changeUntil(0, topology.Change{Add: heir}, begun)
 	c.join(3, 0)
-	c.follow(2, c.all()...)
+	c.settle(c.all()...)
 
 	c.stop(1)
 	c.members[1].file = first
@@ -199,10 +202,27 @@ func TestAStaleAddressInAFileSpoilsNoMap(t *testing.T) {
 	c.changeUntil(1, topology.Change{Remove: "n0"}, done)
 	c.stop(1)
 	c.start(1)
-	c.follow(4, 1, 2, 3)
+	c.settle(1, 2, 3)
 }
 
-// Where n5 takes a seat from a node that stays, that node cannot take n6's seat in the same version.
+// An earlier release decided a version in a slot of its own kind, and stopped before any node had stored it.
+func TestStepsBeginOnlyAfterTheLastMapThatWasDecidedWhole(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	c.layout = c.unchecked(c.layout)
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
+	next, err := c.layout.Apply(topology.Decision{Change: topology.Change{Add: c.newcomer()}})
+	if err != nil || next.TakesSteps() {
+		t.Fatal(next, err)
+	}
+	c.expect(0, propose("\x00map/1", "k", string(next.Marshal())), node.Won, string(next.Marshal()))
+	c.replace(0, 1)
+	if _, kept := c.members[1].Map().NodeNamed("n3"); !kept || !c.members[1].Map().TakesSteps() {
+		t.Errorf("%s", c.members[1].Map().Marshal())
+	}
+}
+
+// Where n5 is to take a seat from a node that stays, it has to take that of n1 instead.
 func TestANewcomerThatNeverCameIsRemovedInTheMiddleOfAnotherChange(t *testing.T) {
 	c := startCluster(t, 5, 12)
 	c.decide(0, "s", 50)
@@ -210,9 +230,6 @@ func TestANewcomerThatNeverCameIsRemovedInTheMiddleOfAnotherChange(t *testing.T)
 	c.stop(1)
 	c.changeUntil(0, topology.Change{Remove: "n1", Add: c.newcomer()}, begun)
 	c.changeUntil(0, topology.Change{Remove: "n6"}, begun)
-	if absent, _ := c.members[0].Map().NodeNamed("n6"); len(c.members[0].Map().Arrivals()[absent.ID]) == 0 {
-		t.Fatal("n6 was left no seat, so this shows nothing")
-	}
 	c.join(5, 0)
 	c.changeUntil(0, topology.Change{Remove: "n6"}, done)
 	c.eventually(func() error {

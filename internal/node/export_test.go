@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/node/gossip"
 )
 
 // MaxCalls is how many calls a node works on at once.
@@ -65,15 +64,10 @@ func (n *Node) MayHaveBacklog() bool { return n.mayHaveBacklog() }
 // CutLinks takes the node off the network for good, without waiting for its disk.
 func (n *Node) CutLinks() { n.mesh.Peers.Close() }
 
-// Answers reports whether another node answers a question.
-func (n *Node) Answers(id uint32) bool { return len(n.members.Answering(n.mesh.Ctx, []uint32{id})) > 0 }
-
 // FullCopies returns the groups that each of some nodes has in full, as this one is told before it deletes records.
 func (n *Node) FullCopies(nodes ...uint32) map[uint32][]uint32 {
 	return n.replicas.FullCopies(n.mesh.Ctx, n.Map(), nodes)
 }
-
-var MapSlot = gossip.Slot
 
 // Holders returns the nodes that hold a group's seats, as this node's replica knows them.
 func (n *Node) Holders(group uint32) (holders []uint32) {
@@ -95,9 +89,6 @@ func (n *Node) SettledEpoch(group uint32) (epoch replica.Epoch, settled bool) {
 	header, _, steady := n.replicas.Headers(group)
 	return header.Epoch, steady
 }
-
-// Lacks reports whether the node tells a removal that it may lack a decision of a leaving node.
-func (n *Node) Lacks() bool { return n.members.Lacks(n.mesh.Ctx, n.mesh.ID) }
 
 // HasStore reports whether the store is open.
 func (n *Node) HasStore() bool { return n.replicas.HasStore() }

@@ -17,8 +17,9 @@ func claimInSecret(t *testing.T) *cluster {
 	c.start(0, 1, 2)
 	c.ready(0, 1, 2)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-	c.follow(1, 0, 1, 2)
-	c.holds(1, 0, 1, 2) // the map's own slot
+	c.grant(0)
+	c.follow(2, 0, 1, 2)
+	c.holds(2, 0, 1, 2) // the map's own slot
 	var disks []*vfs.MemFS
 	func() {
 		for _, stall := range stalls {

@@ -10,12 +10,16 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/moves"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/host"
@@ -58,6 +62,32 @@ func (c *cluster) changeUntil(at int, change topology.Change, wanted func(member
 
 func begun(p members.Progress) bool { return p.Begun }
 func done(p members.Progress) bool  { return p.Done }
+
+// grant gives the learners their seats, one in each group, as a steward would if they had learned and then gone away.
+func (c *cluster) grant(at int) {
+	c.t.Helper()
+	layout := c.members[at].Map()
+	var d topology.Decision
+	for group, seats := range layout.Groups {
+		if i := slices.IndexFunc(seats, func(s topology.Seat) bool { return s.Learner.Node != 0 }); i >= 0 {
+			d.Steps = append(d.Steps, topology.Step{Group: uint32(group), Step: moves.Step{Kind: moves.Grant, Seat: paxos.Seat(i), Node: seats[i].Learner.Node}})
+		}
+	}
+	c.eventually(func() error { return c.members[at].Maps().Propose(context.Background(), layout, d) })
+}
+
+// settle waits until every move has ended, and the nodes follow that map.
+func (c *cluster) settle(nodes ...int) {
+	c.t.Helper()
+	var layout *topology.Map
+	c.eventually(func() (err error) {
+		if layout, err = c.members[nodes[0]].Maps().LatestMap(context.Background()); err == nil && layout.Moving() {
+			err = fmt.Errorf("seats are moving:\n%s", layout.Marshal())
+		}
+		return err
+	})
+	c.follow(layout.Version, nodes...)
+}
 
 // follow waits until the nodes have the version, and vote exactly where it seats them.
 func (c *cluster) follow(version uint32, nodes ...int) {
@@ -124,7 +154,7 @@ func TestAChangeEndsWithNobodyWatchingAndSurvivesARestartOfAll(t *testing.T) {
 	c.join(5, 0)
 	c.stop(c.all()...)
 	c.start(c.all()...)
-	c.follow(2, c.all()...)
+	c.settle(c.all()...)
 
 	c.stop(0, 1)
 	c.challenge(5, "s", 200)
@@ -134,6 +164,7 @@ func TestAChangeEndsWithNobodyWatchingAndSurvivesARestartOfAll(t *testing.T) {
 func TestANodeThatIsHandingOverAnswersThoseWhoChoseIt(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.grant(0)
 	each("s", 32, func(slot string) {
 		req := propose(slot, "k", "v")
 		req.Direct = true
@@ -146,7 +177,8 @@ func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-	c.holds(21, 0) // the other two could have decided without it
+	c.grant(0)
+	c.holds(22, 0) // the other two could have decided without it
 	c.members[3].file = c.members[0].Map()
 	c.stop(0, 1, 2)
 	c.reboot(1, 2)
@@ -164,12 +196,13 @@ func TestAnHeirAdvisesNoRecoveryWhileTheOldHolderIsUp(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-	c.holds(21, 0) // the other two could have decided without it
+	c.grant(0)
+	c.holds(22, 0) // the other two could have decided without it
 	c.stop(1, 2)
 	c.setDisk(1, vfs.NewCrashableMem())
 	c.start(1)
 	c.join(3, 0)
-	c.holds(21, 1, 3) // with the map's own slot
+	c.holds(22, 1, 3) // with the map's own slot
 
 	heir := c.members[3].Replicas()
 	if advice := heir.WhyUnavailable(0); strings.Contains(advice, "verdict recover") {
@@ -177,14 +210,15 @@ func TestAnHeirAdvisesNoRecoveryWhileTheOldHolderIsUp(t *testing.T) {
 	}
 
 	c.start(2)
-	c.follow(2, 1, 2, 3)
+	c.settle(1, 2, 3)
 	c.challenge(3, "s", 20)
 }
 
 func TestTheOldHolderVotesUntilTheNewOneHasCome(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-	c.follow(1, 0, 1, 2)
+	c.grant(0)
+	c.follow(2, 0, 1, 2)
 	c.stop(0, 1, 2, 3, 4)
 	c.start(0, 1, 2)
 	c.decide(1, "s", 20)
@@ -203,7 +237,7 @@ func TestADeadNodeIsReplacedAndLearnsOfItWhenItReturns(t *testing.T) {
 	c.start(4)
 	c.challenge(4, "before", 100)
 	c.challenge(4, "after", 100)
-	c.follow(2, 4)
+	c.settle(4)
 	if c.members[4].Replicas().Ready() == nil {
 		t.Error("a removed node says that it is ready")
 	}
@@ -230,22 +264,69 @@ func TestChangesMadeAtOnceAreEachMadeOnce(t *testing.T) {
 		operators.Go(func() { c.changeUntil(at, topology.Change{Remove: name}, done) })
 	}
 	operators.Wait()
-	c.follow(4, c.all()...)
+	c.settle(c.all()...)
 	c.stop(5, 6, 0, 1)
 	c.challenge(2, "s", 100)
 }
 
-func TestANodeThatNeverCameHoldsUpOtherChangesUntilItIsRemoved(t *testing.T) {
+func TestANodeThatNeverCameIsNamedAndHoldsUpNoOtherChange(t *testing.T) {
 	c := startCluster(t, 6, 12)
 	c.decide(0, "s", 100)
-	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
-	c.changeUntil(1, topology.Change{Remove: "n5"}, func(p members.Progress) bool {
-		return !p.Begun && slices.Equal(p.Silent, []string{"n6"})
-	})
-	c.changeUntil(2, topology.Change{Remove: "n6"}, done)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, func(p members.Progress) bool { return slices.Equal(p.Silent, []string{"n6"}) })
 	c.changeUntil(1, topology.Change{Remove: "n5"}, done)
+	c.changeUntil(2, topology.Change{Remove: "n6"}, done)
 	c.stop(5, 0, 1)
 	c.challenge(2, "s", 100)
+}
+
+func TestAStoppedGroupHoldsUpNoMoveInAnotherAndNoDecisionNeedsTheControlGroup(t *testing.T) {
+	c := startCluster(t, 15, 3)
+	var holders [3][]int
+	for group, seats := range c.layout.Groups {
+		for _, seat := range seats {
+			holders[group] = append(holders[group], int(seat.Node)-1)
+		}
+	}
+	at := holders[2][0]
+	c.stop(holders[1][:3]...)
+	c.changeUntil(at, topology.Change{Remove: fmt.Sprint("n", holders[1][0]), Add: c.newcomer()}, begun)
+	c.join(15, at)
+	c.stop(holders[2][1])
+	c.replace(holders[2][1], at)
+
+	c.stop(holders[topology.ControlGroup]...)
+	each("s", 30, func(slot string) {
+		if c.layout.Locate(slot).Group == 2 {
+			c.expect(at, propose(slot, "k", "v"), node.Won, "v")
+		}
+	})
+}
+
+// The disk of the new node takes so many writes, and then no more.
+func TestASeatMovesOnWheneverItsNewNodeDies(t *testing.T) {
+	heavy.Skip(t)
+	for writes := range int32(9) {
+		t.Run(fmt.Sprint(writes), func(t *testing.T) {
+			c := startCluster(t, 3, 1)
+			c.decide(0, "s", 20)
+			c.changeUntil(1, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+			var taken atomic.Int32
+			c.beforeSync(3, func() error {
+				if c.members[1].Connected(4) && taken.Add(1) > writes {
+					return errors.New("the machine has died")
+				}
+				return nil
+			})
+			c.join(3, 1)
+			c.awaitEach([]int{1}, "sees the move neither end nor fail", func(m *member) bool { return taken.Load() > writes || !m.Map().Moving() })
+			c.stop(3)
+			c.decide(1, "meanwhile", 20)
+			c.replace(3, 1)
+			c.stop(0, 1)
+			c.challenge(4, "s", 20)
+			c.challenge(4, "meanwhile", 20)
+		})
+	}
 }
 
 // The newcomer needs three other seats to copy from, and only two are left.
@@ -267,19 +348,20 @@ func TestAChangeThatTwoDeathsHaveStalledEndsOnceOneIsReplaced(t *testing.T) {
 	c.challenge(2, "during", 50)
 }
 
-func TestASeatIsNotTakenBackAfreshWhileItsGroupNeedsIt(t *testing.T) {
+func TestALearnerIsDroppedAtNoCostToABareMajority(t *testing.T) {
 	c := startCluster(t, 5, 12)
 	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
 	c.stop(3, 4)
-	c.changeUntil(0, topology.Change{Remove: "n5"}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n5"}, done)
 	c.decide(0, "s", 100)
 	c.start(3, 4)
-	c.follow(3, 0, 1, 2, 3, 4)
+	c.settle(0, 1, 2, 3, 4)
 }
 
-func TestNorIsASeatTakenBackAfreshByARestart(t *testing.T) {
+func TestAnOldHolderDoesNotStartAfreshWhileItsGroupNeedsItsVote(t *testing.T) {
 	c := startCluster(t, 5, 12)
 	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.grant(0)
 	c.stop(3, 4)
 	c.changeUntil(0, topology.Change{Remove: "n5"}, begun)
 	c.decide(0, "before", 100)
@@ -287,7 +369,7 @@ func TestNorIsASeatTakenBackAfreshByARestart(t *testing.T) {
 	c.start(0, 1, 2)
 	c.decide(0, "after", 30)
 	c.start(3, 4)
-	c.follow(3, 0, 1, 2, 3, 4)
+	c.settle(0, 1, 2, 3, 4)
 }
 
 // seatless returns the node that holds no seat in a cluster of four with one group, and the others.
@@ -343,12 +425,20 @@ func TestANodeTellsItsVersionToAStrangerThatConnects(t *testing.T) {
 
 // The newcomer has copied n0 and n1, and waits for a third. By the time that comes, the group needs the old holder.
 func TestANewcomerDoesNotEndAVoteThatTheGroupNeeds(t *testing.T) {
+	t.Run("as a learner", func(t *testing.T) { keepsAVoteThatIsNeeded(t, false) })
+	t.Run("as a new holder", func(t *testing.T) { keepsAVoteThatIsNeeded(t, true) })
+}
+
+func keepsAVoteThatIsNeeded(t *testing.T, granted bool) {
 	c := startCluster(t, 5, 4)
 	c.stop(3, 4)
 	c.decide(0, "s", 50)
 	c.changeUntil(0, topology.Change{Remove: "n2", Add: c.newcomer()}, begun)
+	if granted {
+		c.grant(0)
+	}
 	c.join(5, 0)
-	c.holds(50+1, 5) // with the map
+	c.holds(50+uint64(c.members[0].Map().Version), 5) // with the map
 	c.voters(2, 5)
 	c.stop(0, 1)
 	c.voters(0, 5)
@@ -358,7 +448,7 @@ func TestANewcomerDoesNotEndAVoteThatTheGroupNeeds(t *testing.T) {
 	c.ready(2, 3, 4)
 	c.decide(2, "meanwhile", 50)
 	c.start(0, 1)
-	c.follow(2, 0, 1, 3, 4, 5)
+	c.settle(0, 1, 3, 4, 5)
 	c.challenge(5, "meanwhile", 50)
 }
 
@@ -387,8 +477,9 @@ func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 	c.ready(0, 1, 2)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-	c.follow(1, 0, 1, 2)
-	c.holds(21, 0, 1, 2) // with the map's own slot
+	c.grant(0)
+	c.follow(2, 0, 1, 2)
+	c.holds(22, 0, 1, 2) // with the map's own slot
 	c.shareAnEpoch(0, 1, 2)
 	mendOld, mendOther := stallOld(), stallOther()
 	defer mendOld()
@@ -438,7 +529,7 @@ func TestARebootWhileASeatChangesHandsNeedsNoOperator(t *testing.T) {
 	c.stop(1)
 	c.reboot(1, 3)
 	c.start(1, 3)
-	c.follow(2, 1, 2, 3)
+	c.settle(1, 2, 3)
 	c.challenge(3, "s", 20)
 }
 
@@ -475,12 +566,13 @@ func TestWithTheOldHolderDeadEveryNodeAdvisesARecovery(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.grant(0)
 	c.layout = c.members[0].Map()
-	c.holds(21, 0) // with the map's own slot
+	c.holds(22, 0) // with the map's own slot
 	c.stop(1, 2)
 	c.wipe(1, 2)
 	c.start(1, 2)
-	c.holds(21, 1, 2)
+	c.holds(22, 1, 2)
 	c.stop(0)
 	c.start(3)
 	for _, at := range []int{1, 2, 3} {

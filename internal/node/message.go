@@ -62,6 +62,8 @@ func (n *Node) receive(b *Burst, from uint32, message []byte) error {
 		return n.receiveWatch(from, tag, &r)
 	case mesh.TagVersion:
 		return n.maps.ReceiveVersion(out, from, &r)
+	case mesh.TagDecisions:
+		return n.maps.ReceiveDecisions(out, from, &r)
 	case mesh.TagMap:
 		return n.maps.ReceiveMap(&r)
 	case mesh.TagRPCRequest, mesh.TagRPCResponse:

@@ -100,7 +100,8 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.connect()
-	n.tasks.Go(func() { n.maps.Run(n.mesh.Ctx, n.members.TryEnd) })
+	n.tasks.Go(func() { n.maps.Run(n.mesh.Ctx) })
+	n.tasks.Go(func() { n.members.Run(n.mesh.Ctx) })
 	n.tasks.Go(func() { n.replicas.AnnounceAbstention(n.mesh.Ctx) })
 	n.tasks.Go(func() { n.replicas.Run(n.mesh.Ctx) })
 	return n, nil
@@ -120,7 +121,6 @@ func newNode(cfg Config, self topology.Node) *Node {
 			Backlogged: n.mayHaveBacklog, FilterMemory: cfg.FilterMemory,
 		},
 		TrustDisk: cfg.TrustDisk, Calls: calls{n}, Metrics: cfg.Metrics,
-		Answering: func(ctx context.Context, nodes []uint32) []uint32 { return n.members.Answering(ctx, nodes) },
 	})
 	n.members = members.New(n.mesh, n.maps, n.replicas)
 	n.records = newRecordReader(n)
@@ -231,7 +231,7 @@ func (n *Node) decideMap(ctx context.Context, slot string, file []byte) ([]byte,
 		if err := n.maps.CannotAsk(); err != nil {
 			return nil, err
 		}
-		return nil, fmt.Errorf("the group that decides the next map is %s: %s", result.Outcome, result.Reason)
+		return nil, fmt.Errorf("the control group, which decides the next map, is %s: %s", result.Outcome, result.Reason)
 	default:
 		return []byte(result.Value), nil
 	}

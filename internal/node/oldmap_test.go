@@ -22,7 +22,7 @@ func (c *cluster) replace(old, at int) {
 func loseAllButANewcomer(t *testing.T) *cluster {
 	c := startCluster(t, 3, 2)
 	c.replace(2, 0)
-	c.follow(2, 0, 1, 3)
+	c.settle(0, 1, 3)
 	c.stop(1) // the newcomer's vote is now needed
 	c.decide(3, "s", 20)
 	c.stop(c.all()...)
@@ -41,6 +41,6 @@ func TestEmptyDisksDoNotFoundAClusterBesideAMemberThatTheirFileLacks(t *testing.
 	c.start(2)
 	c.keepsRefusing(0, "s0")
 	mend()
-	c.hasMap(2, 0, 1)
+	c.awaitEach([]int{0, 1}, "lacks the map", func(m *member) bool { return m.Map().HasRemoved("n2") })
 	c.refuses(0, read("s0"), "verdict recover")
 }

@@ -27,16 +27,16 @@ func newRecordReader(node *Node) *RecordReader {
 	return rd
 }
 
-// holders returns the nodes that hold a group's seats, are handing one over, or may have claimed one before they were removed.
+// holders returns the nodes that hold a group's seats, or may still vote in one that they have held.
 func (rd *RecordReader) holders(group uint32) (ids []uint32) {
-	layout := rd.node.Map()
-	for _, seat := range layout.Groups[group] {
-		ids = append(ids, seat.Node)
-		if seat.Moving() {
-			ids = append(ids, seat.From)
+	for _, seat := range rd.node.Map().Groups[group] {
+		for _, holder := range slices.Backward(seat.Replicas()) {
+			if holder != seat.Learner {
+				ids = append(ids, holder.Node)
+			}
 		}
 	}
-	return append(ids, slices.DeleteFunc(layout.Formers(group), func(id uint32) bool { return slices.Contains(ids, id) })...)
+	return ids
 }
 
 func (rd *RecordReader) nameOf(id uint32) string {

@@ -15,7 +15,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -297,7 +296,7 @@ func TestAfterARecoveryTheHomeBallotAndChangesOfMembersWorkAgain(t *testing.T) {
 	c.stop(c.all()...)
 	// The old cluster had begun to decide two more versions of its map.
 	ballot := paxos.Ballot{Round: 1, Boot: 1}
-	c.plant(1, map[string]paxos.Record{gossip.SlotPrefix + "3": {Promised: ballot, Voted: ballot, Proposal: paxos.Proposal{Key: "k", Value: "no map"}}})
+	c.plant(1, map[string]paxos.Record{topology.DecisionPrefix + "3": {Promised: ballot, Voted: ballot, Proposal: paxos.Proposal{Key: "k", Value: "no map"}}})
 	c.emptyDisks(0, 2)
 	c.recover(recovery.Choices{}, 1, 2, 3)
 	if !c.layout.HasRemoved("n0") || c.layout.Moving() {

@@ -34,7 +34,7 @@ func TestRecordsThatWereHandedOverAreKeptUntilEverySeatHasACopy(t *testing.T) {
 	c.changeUntil(0, change, begun)
 	c.join(5, 0)
 	c.changeUntil(0, change, done)
-	c.follow(2, 0, 1, 2, 3, 5)
+	c.settle(0, 1, 2, 3, 5)
 	c.challenge(0, "s", 300)
 	if c.members[0].Replicas().Status().Spare == 0 {
 		t.Fatal("they are gone, though a node of their groups is down")
@@ -52,7 +52,7 @@ func TestRecordsThatWereHandedOverAreKeptUntilEverySeatHasACopy(t *testing.T) {
 	c.stop(0)
 	c.start(0)
 	c.changeUntil(1, topology.Change{Remove: "n5"}, done)
-	c.follow(4, 0, 1, 2, 3, 4)
+	c.settle(0, 1, 2, 3, 4)
 	c.stop(3, 4, 5)
 	c.challenge(0, "s", 300)
 }

@@ -372,16 +372,16 @@ func TestOnlyANewerMapOfTheSameClusterIsLearned(t *testing.T) {
 			t.Errorf("it has version %d of cluster %s, want %d of %s", got.Version, got.Cluster, want, c.layout.Cluster)
 		}
 	}
-	offer(stranger.EndMoves(), 0)
-	offer(c.layout.EndMoves().EndMoves(), 2)
-	offer(c.layout.EndMoves(), 2)
+	offer(stranger.Raised(), 0)
+	offer(c.layout.Raised().Raised(), 2)
+	offer(c.layout.Raised(), 2)
 }
 
 func TestMessagesThatMakeNoSenseHarmNobody(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	c.start(0, 1, 2, 3, 4)
 	nonsense := [][]byte{{}}
-	for tag := range mesh.TagRPCResponse + 2 {
+	for tag := range mesh.TagDecisions + 2 {
 		for size := range 40 {
 			nonsense = append(nonsense, append([]byte{tag}, make([]byte, size)...), append([]byte{tag}, bytes.Repeat([]byte{0xff}, size)...))
 		}

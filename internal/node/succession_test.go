@@ -33,16 +33,11 @@ func TestOldHoldersThatAreTheOnlyMajorityAnswer(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c := startCluster(t, size, 1)
 			all, majority := c.all(), paxos.Majority(size)
-			c.stop(0) // a change may overlap another only to replace a node that is down
-			c.changeUntil(size-1, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-			c.start(0)
-			for i := 1; i < majority; i++ {
-				c.ready(all...)
-				c.stop(i)
+			for i := range majority {
 				c.changeUntil(size-1, topology.Change{Remove: fmt.Sprint("n", i), Add: c.newcomer()}, begun)
-				c.start(i)
 			}
-			c.hasMap(uint32(majority), all...)
+			c.grant(size - 1)
+			c.hasMap(uint32(majority+1), all...)
 			c.ready(all...)
 			c.shareAnEpoch(all...)
 			c.stop(all[majority:]...)
@@ -60,7 +55,6 @@ func TestARemovedNewcomerThatVotesIsListedFrom(t *testing.T) {
 	c := stopAfterTheClaim(t)
 	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
 	c.start(3)
-	c.hasMap(2, 3)
 	c.eventually(func() error {
 		if s, _ := c.members[3].Replicas().StatusOf(0); s.State != host.Voting {
 			return errors.New("the removed newcomer does not vote")
@@ -114,9 +108,10 @@ func stopNewcomersAfterTheirClaims(t *testing.T, count int) *cluster {
 	stalls := []func() func(){c.stallable(0), c.stallable(1), c.stallable(2)}
 	c.start(0, 1, 2)
 	c.claimAndStop(stalls[0], stalls[1])
-	for version := 2; version <= count; version++ {
+	for version := 4; version <= 2*count; version += 2 {
 		next := len(c.members)
 		c.changeUntil(2, topology.Change{Remove: fmt.Sprint("n", next-1), Add: c.newcomer()}, begun)
+		c.grant(2)
 		c.follow(uint32(version), 1, 2)
 		c.holds(20+uint64(version), 1, 2)
 		func() {
@@ -134,30 +129,36 @@ func stopNewcomersAfterTheirClaims(t *testing.T, count int) *cluster {
 	return c
 }
 
-// The first newcomer comes back only when the second has claimed the seat, so it can never vote.
-func TestANewHolderPassesOverANewcomerThatNeverVoted(t *testing.T) {
-	c := stopNewcomersAfterTheirClaims(t, 2)
-	c.stop(1)
-	c.reboot(1)
-	c.start(1, 4)
-	c.refuses(2, read("fresh"), "Start n3 once more")
-	c.start(3)
-	c.decidesInTime(2)
-	c.ready(1, 2, 4)
-	c.challenge(4, "s", 20)
+// The first new holder comes back only when the second has claimed the seat, so it can never vote, and counts as a lost disk.
+func TestASeatMovesOnFromANewHolderThatNeverVotedAndARebootThenNeedsAVouch(t *testing.T) {
+	for _, rebooted := range []bool{false, true} {
+		t.Run(fmt.Sprint("rebooted=", rebooted), func(t *testing.T) {
+			c := stopNewcomersAfterTheirClaims(t, 2)
+			if c.stop(1); rebooted {
+				c.reboot(1)
+			}
+			if c.start(1, 4, 3); rebooted {
+				c.refuses(2, read("fresh"), "verdict node vouch --endpoints "+c.layout.Nodes[1].Address)
+				c.members[1].Replicas().Vouch()
+			}
+			c.settle(1, 2, 4)
+			c.challenge(4, "s", 20)
+		})
+	}
 }
 
-func TestAnOldHolderTakesItsSeatBackFromANewcomerThatNeverVoted(t *testing.T) {
+func TestASeatMovesOnToItsOldHolderThoughANodeReboots(t *testing.T) {
 	c := newCluster(t, 3, 2)
 	stalls := []func() func(){c.stallable(0), c.stallable(1), c.stallable(2)}
 	c.start(0, 1, 2)
 	c.ready(0, 1, 2)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
-	c.follow(1, 0, 1, 2)
-	c.holds(21, 0, 1, 2)
+	c.grant(0)
+	c.follow(2, 0, 1, 2)
+	c.holds(22, 0, 1, 2)
 	layout := c.members[0].Map()
-	group := layout.Arrivals()[4][0]
+	group := layout.Moves()[0].Group
 	old := int(layout.Groups[group][slices.IndexFunc(layout.Groups[group], topology.Seat.Moving)].From) - 1
 	rebooted, sound := (old+1)%3, (old+2)%3
 	func() {

@@ -165,7 +165,28 @@ func newestMap(file *topology.Map, surveys []*Survey) (newest *topology.Map, ver
 			newest = stored
 		}
 	}
+	newest = followDecisions(newest, surveys).WithAddressesOf(file)
 	return newest, max(version, newest.Version), nil
+}
+
+// followDecisions returns the latest version to which the decisions on the disks lead from a map.
+func followDecisions(layout *topology.Map, surveys []*Survey) *topology.Map {
+	decided := Records{}
+	for _, s := range surveys {
+		for slot, record := range s.Decisions {
+			if s.Owner.Cluster == layout.Cluster.String() {
+				decided.merge(slot, record)
+			}
+		}
+	}
+	for {
+		record := decided[layout.NextSlot()]
+		next, err := layout.Follow([]byte(record.Proposal.Value))
+		if !record.Decided || record.Conflicted() || err != nil {
+			return layout
+		}
+		layout = next
+	}
 }
 
 func checkName(s *Survey, old *topology.Map, taken []string, choices Choices) error {

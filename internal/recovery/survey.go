@@ -21,7 +21,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -36,6 +35,8 @@ type Survey struct {
 	RecoveredFrom string `json:"recovered_from,omitempty"`
 	// Map is the newest cluster file that the node had stored, or of which it holds the decision.
 	Map string `json:"map,omitempty"`
+	// Decisions has the decided slots of the versions after Map.
+	Decisions Records `json:"decisions,omitempty"`
 	// LastVersion is the greatest version of the map of whose slot the directory has a record.
 	LastVersion uint32              `json:"last_version"`
 	Groups      map[uint32]Holdings `json:"groups"`
@@ -84,7 +85,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
-	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Conflicts: Records{}, logs: admin.LongLogs{}}
+	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, logs: admin.LongLogs{}}
 	for _, r := range dir.Recoveries {
 		if r.To == dir.Owner.Cluster {
 			s.RecoveredFrom = r.From
@@ -158,11 +159,17 @@ func (s *Survey) read(db *store.Store, plans []store.Recovery, recovered bool) e
 // note looks for the kinds of record that a plan must know of. It always returns true, so that a scan goes on.
 func (s *Survey) note(entry replica.Entry) bool {
 	s.logs.Note(entry.Slot, entry.Record)
-	if digits, isMap := strings.CutPrefix(entry.Slot, gossip.SlotPrefix); isMap {
+	if digits, isMap := strings.CutPrefix(entry.Slot, topology.FilePrefix); isMap {
 		version, _ := strconv.ParseUint(digits, 10, 32) // only nodes can name such a slot
 		s.LastVersion = max(s.LastVersion, uint32(version))
 		if entry.Record.Decided && uint32(version) > s.mapVersion {
 			s.noteMap(entry.Record.Proposal.Value)
+		}
+	} else if digits, isDecision := strings.CutPrefix(entry.Slot, topology.DecisionPrefix); isDecision {
+		version, _ := strconv.ParseUint(digits, 10, 32)
+		s.LastVersion = max(s.LastVersion, uint32(version))
+		if entry.Record.Decided && uint32(version) > s.mapVersion {
+			s.Decisions.merge(entry.Slot, entry.Record)
 		}
 	} else if entry.Record.Conflicted() {
 		s.Conflicts.merge(entry.Slot, entry.Record)

@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/moves"
 )
 
-// A change of members takes at least two versions. The first, from Begin,
-// records the change and starts handing seats over. Each later one, from
-// EndMoves, notes that those hand-overs have ended and starts any that had to
-// wait. So the map alone says what is left to do, and any node can carry on.
+// An operator's change takes effect in one version of the map, which also enrols the learners that it calls for. Later
+// versions grant and finish their seats, each group at its own pace. So the map alone says what is left to do, any node can
+// carry on, and no change waits for another.
 
 // Change adds a node, removes one, or does both to replace one. Or it changes a home rule.
 type Change struct {
@@ -51,95 +52,93 @@ func (r ChangeRequest) Parse() (change Change, err error) {
 // ErrMistaken marks a Change that cannot be made, however long one waits.
 var ErrMistaken = errors.New("cannot change the map")
 
-// Moving reports whether any seat is being handed over.
-func (m *Map) Moving() bool { return len(m.Arrivals()) > 0 }
+// Move is a seat on its way to a node, which is its learner or its new holder.
+type Move struct {
+	Group uint32
+	Seat  int
+	To    moves.Tenure
+}
 
-// Arrivals returns, for each node that is taking seats over, their groups.
-func (m *Map) Arrivals() map[uint32][]uint32 {
-	arrivals := map[uint32][]uint32{}
+// Moves returns those that are under way.
+func (m *Map) Moves() (all []Move) {
 	for group, seats := range m.Groups {
-		for _, seat := range seats {
+		for i, seat := range seats {
 			if seat.Moving() {
-				arrivals[seat.Node] = append(arrivals[seat.Node], uint32(group))
+				all = append(all, Move{uint32(group), i, seat.Holder()})
+			}
+			if seat.Learner.Node != 0 {
+				all = append(all, Move{uint32(group), i, seat.Learner})
 			}
 		}
 	}
-	return arrivals
+	return all
 }
 
-// Begin returns the next version, which makes the change; or m itself if the
-// change has been made or begun already.
-//
-// If m is Moving, only seats of the removed node move, although their groups
-// may be handing another seat over. That is for a node that is down: its seats
-// have no vote to lose, and the other hand-overs may be waiting for them.
-func (m *Map) Begin(change Change) (*Map, error) {
-	next := m.successor()
-	err := errors.Join(next.remove(change.Remove), next.add(change.Add))
-	if size, left := len(m.Groups[0]), len(staying(next.Nodes)); err == nil && left < size {
+// Moving reports whether any move is under way, or a node has yet to leave.
+func (m *Map) Moving() bool {
+	return len(m.Moves()) > 0 || slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Leaving })
+}
+
+// Seated reports whether the node is known to have voted in a seat that it still has a replica for.
+func (m *Map) Seated(node uint32) bool {
+	return slices.ContainsFunc(m.Groups, func(seats []Seat) bool {
+		return slices.ContainsFunc(seats, func(s Seat) bool { return s.Incumbent().Node == node })
+	})
+}
+
+// Awaited returns the moves that a change which has begun still waits for, and whether it is done. They are
+// those of the seats that concern it, and any grant that holds one of those up.
+func (m *Map) Awaited(change Change) (awaited []Move, done bool) {
+	added, _ := m.NodeNamed(change.Add.Name)
+	removed, present := m.NodeNamed(change.Remove)
+	inHome := func(id uint32) bool {
+		n, _ := m.Node(id)
+		return n.Zone == change.Home.Zone
+	}
+	concerns := func(s Seat) bool {
+		arrives := s.Names(added.ID) && s.Incumbent().Node != added.ID
+		comesHome := change.Home.Zone != "" && !inHome(s.Incumbent().Node) && (inHome(s.Node) || inHome(s.Learner.Node))
+		return arrives || comesHome || s.Names(removed.ID)
+	}
+	awaited = slices.DeleteFunc(m.Moves(), func(move Move) bool {
+		seats := m.Groups[move.Group]
+		return !concerns(seats[move.Seat]) && (move.To != seats[move.Seat].Holder() || !slices.ContainsFunc(seats, concerns))
+	})
+	return awaited, len(awaited) == 0 && !present
+}
+
+// Begin returns the decision that begins a change, without its steps: see Plan. It returns false if the change has been
+// made or begun already.
+func (m *Map) Begin(change Change) (_ Decision, needed bool, _ error) {
+	next, err := m.Apply(Decision{Change: change})
+	if err != nil {
+		return Decision{}, false, fmt.Errorf("%w: %w", ErrMistaken, err)
+	}
+	same := slices.Equal(staying(next.Nodes), staying(m.Nodes)) && slices.Equal(next.HomeRules, m.HomeRules)
+	return Decision{Change: change}, !same, nil
+}
+
+// change makes an operator's change in place.
+func (m *Map) change(change Change) error {
+	err := errors.Join(m.remove(change.Remove), m.add(change.Add))
+	if size, left := len(m.Groups[0]), len(staying(m.Nodes)); err == nil && left < size {
 		err = fmt.Errorf("each group needs %d nodes, and %d would be left; use `verdict node replace`", size, left)
 	}
-	if change.SetsHome {
-		next.setHome(change.Home)
-	}
-	if err == nil {
-		err = errors.Join(checkNodes(next.Nodes), next.checkHomes(len(m.Groups[0])))
-	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMistaken, err)
+		return err
 	}
-	if slices.Equal(next.Nodes, m.Nodes) && slices.Equal(next.HomeRules, m.HomeRules) {
-		return m, nil
+	if change.SetsHome {
+		m.setHome(change.Home)
 	}
-	if p := newPlanner(next); m.Moving() {
-		lost, _ := m.NodeNamed(change.Remove)
-		p.rescue(lost.ID)
-	} else {
-		p.plan()
-	}
-	next.dropLeavers(m)
-	next.assignHomes()
-	return next, nil
+	return errors.Join(checkNodes(m.Nodes), m.checkHomes(len(m.Groups[0])))
 }
 
-// Awaited is Arrivals without the nodes that are leaving. Such a node was removed while it took seats over, when
-// no other could take them yet. It may never come, so the next version does not wait for it.
-func (m *Map) Awaited() map[uint32][]uint32 {
-	arrivals := m.Arrivals()
-	maps.DeleteFunc(arrivals, func(id uint32, _ []uint32) bool {
-		n, _ := m.Node(id)
-		return n.Leaving
-	})
-	return arrivals
-}
-
-// EndMoves returns the version that follows once every Awaited node votes.
-func (m *Map) EndMoves() *Map {
-	next := m.successor()
-	for _, seats := range next.Groups {
-		for i := range seats {
-			if holder, _ := m.Node(seats[i].Node); !holder.Leaving {
-				seats[i].From, seats[i].FromTerm = 0, 0
-			}
-		}
-	}
-	newPlanner(next).plan()
-	next.dropLeavers(m)
-	next.assignHomes()
-	return next
-}
-
-// successor returns a copy of m with the next version, to be edited.
+// successor returns a copy of m with the next version, to be edited. It shares each group's seats with m.
 func (m *Map) successor() *Map {
 	next := *m
 	next.Version++
-	if len(m.HomeRules) > 0 {
-		next.HomesVersion = next.Version // a seat may pass to another zone
-	}
 	next.Nodes, next.Removed, next.Groups = slices.Clone(m.Nodes), slices.Clone(m.Removed), slices.Clone(m.Groups)
-	for group, seats := range m.Groups {
-		next.Groups[group] = slices.Clone(seats)
-	}
+	next.Rehomed, next.homes = maps.Clone(m.Rehomed), slices.Clone(m.homes)
 	return &next
 }
 
@@ -169,18 +168,16 @@ func (m *Map) remove(name string) error {
 	return nil
 }
 
-// dropLeavers removes the leaving nodes that have handed everything over. It keeps them while a hand-over of the
-// previous version goes on. One of them may have claimed that seat, which no map shows, and the group may need its disk.
-func (m *Map) dropLeavers(previous *Map) {
-	for group, seats := range m.Groups {
-		for i, seat := range seats {
-			if was := previous.Groups[group][i]; was.Moving() && seat.Moving() && was.Incumbent() == seat.Incumbent() {
-				return
-			}
+// dropLeavers removes the leaving nodes that run no replica any more.
+func (m *Map) dropLeavers() {
+	needed := make([]bool, m.nextID())
+	for _, seats := range m.Groups {
+		for _, s := range seats {
+			needed[s.Node], needed[s.From], needed[s.Skipped.Node], needed[s.Learner.Node] = true, true, true, true
 		}
 	}
 	m.Nodes = slices.DeleteFunc(m.Nodes, func(n Node) bool {
-		gone := n.Leaving && len(m.GroupsOf(n.ID)) == 0
+		gone := n.Leaving && !needed[n.ID]
 		if gone {
 			m.Removed = append(m.Removed, n.Name)
 		}

@@ -10,66 +10,106 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/moves"
 )
 
 func newcomer(name, zone string) topology.Node {
 	return topology.Node{Name: name, Address: name + ":7400", Zone: zone}
 }
 
-func begin(t *testing.T, m *topology.Map, change topology.Change) *topology.Map {
+// decide plans and applies a decision, as its slot would hold it, and checks the version that it leads to.
+func decide(t *testing.T, m *topology.Map, d topology.Decision, down ...uint32) *topology.Map {
 	t.Helper()
-	next, err := m.Begin(change)
+	isDown := map[uint32]bool{}
+	for _, id := range down {
+		isDown[id] = true
+	}
+	d, err := m.Plan(d, isDown)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return next
-}
-
-// carryOut takes a change to its end, checks each version on the way, and
-// counts the seats that moved.
-func carryOut(t *testing.T, m *topology.Map, change topology.Change) (_ *topology.Map, moved int) {
-	t.Helper()
-	for next, first := begin(t, m, change), m.Version; ; next = m.EndMoves() {
-		moved += checkStep(t, m, next)
-		if m = next; !m.Moving() {
-			return m, moved
-		}
-		if m.Version > first+6 {
-			t.Fatalf("%+v does not end", change)
-		}
+	next, err := m.Follow(d.Marshal())
+	if err != nil {
+		t.Fatal(err)
 	}
-}
-
-func checkStep(t *testing.T, m, next *topology.Map) (moved int) {
-	t.Helper()
 	if back, err := topology.Parse(next.Marshal()); err != nil || !reflect.DeepEqual(back, next) {
 		t.Fatalf("version %d does not read back: %v", next.Version, err)
 	}
 	if next.Version != m.Version+1 || next.Fingerprint() != m.Fingerprint() {
 		t.Fatalf("version %d follows %d, or its fingerprint differs", next.Version, m.Version)
 	}
-	for group, seats := range next.Groups {
-		before := moved
-		for i, seat := range seats {
-			was := m.Groups[group][i]
-			stays := topology.Seat{Node: was.Node, Term: was.Term}
-			if seat == stays {
-				continue
+	return next
+}
+
+func begin(t *testing.T, m *topology.Map, change topology.Change, down ...uint32) *topology.Map {
+	t.Helper()
+	d, needed, err := m.Begin(change)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !needed {
+		return m
+	}
+	return decide(t, m, d, down...)
+}
+
+// advance takes the steps that are due if all nodes but those that are down do their part at once. It returns m if there are none.
+func advance(t *testing.T, m *topology.Map, down ...uint32) *topology.Map {
+	t.Helper()
+	var d topology.Decision
+	for group := range uint32(len(m.Groups)) {
+		stage := func(of moves.Tenure) moves.Stage {
+			if slices.Contains(down, of.Node) {
+				return moves.Away
 			}
-			moved++
-			member := slices.ContainsFunc(m.Groups[group], func(s topology.Seat) bool { return s.Node == seat.Node })
-			if seat.Term != next.Version || seat.Incumbent() != stays || member || moved > before+1 {
-				t.Fatalf("group %d went from %v to %v", group, m.Groups[group], seats)
+			if cfg, _ := m.Group(group).Replica(of.Node); cfg.Learner {
+				return moves.Learned
 			}
+			return moves.Voting
+		}
+		for _, step := range m.Group(group).Due(stage) {
+			d.Steps = append(d.Steps, topology.Step{Group: group, Step: step})
 		}
 	}
-	return moved
+	if d.Steps == nil {
+		return m
+	}
+	return decide(t, m, d, down...)
+}
+
+// finish advances for as long as it can, and counts the seats that were granted.
+func finish(t *testing.T, m *topology.Map, down ...uint32) (_ *topology.Map, moved int) {
+	t.Helper()
+	for range 20 {
+		next := advance(t, m, down...)
+		if next == m {
+			if down == nil && m.Moving() {
+				break
+			}
+			return m, moved
+		}
+		for group, seats := range next.Groups {
+			for i, seat := range seats {
+				if seat.Term != m.Groups[group][i].Term {
+					moved++
+				}
+			}
+		}
+		m = next
+	}
+	t.Fatalf("the moves do not end:\n%s", m.Marshal())
+	return nil, 0
+}
+
+func carryOut(t *testing.T, m *topology.Map, change topology.Change) (_ *topology.Map, moved int) {
+	t.Helper()
+	return finish(t, begin(t, m, change))
 }
 
 func TestANewNodeTakesItsShareAndNothingElseMoves(t *testing.T) {
 	for _, size := range []int{3, 5, 7, 50} {
 		m, moved := carryOut(t, found(t, 200, size), topology.Change{Add: newcomer("new", "")})
-		if held := len(m.GroupsOf(uint32(size + 1))); shapeOf(t, m).spread > 1 || moved != held || m.Version != 2 {
+		if held := len(m.GroupsOf(uint32(size + 1))); shapeOf(t, m).spread > 1 || moved != held || m.Version != 3 {
 			t.Errorf("%d nodes: %d moves in %d versions gave it %d seats; %+v", size, moved, m.Version, held, shapeOf(t, m))
 		}
 	}
@@ -127,30 +167,74 @@ func TestARepeatedChangeChangesNothing(t *testing.T) {
 	}
 }
 
-func TestRemovingANodeThatNeverCameGivesItsSeatsBack(t *testing.T) {
+func TestRemovingANodeThatNeverCameLeavesEverySeatAsItWas(t *testing.T) {
 	before := found(t, 20, 5)
 	m := begin(t, begin(t, before, topology.Change{Add: newcomer("new", "")}), topology.Change{Remove: "new"})
+	if !m.SamePlacement(before) || m.Moving() || !slices.Equal(m.Removed, []string{"new"}) {
+		t.Errorf("%s", m.Marshal())
+	}
+}
+
+func TestTheSeatsOfANewHolderThatDiedMoveOnInALaterTerm(t *testing.T) {
+	before := found(t, 20, 5)
+	granted := advance(t, begin(t, before, topology.Change{Add: newcomer("new", "")}))
+	m := advance(t, begin(t, granted, topology.Change{Remove: "new"}, 6), 6)
+	if leaver, _ := m.NodeNamed("new"); !leaver.Leaving || !slices.Contains(m.Neighbours(1), leaver.ID) {
+		t.Errorf("the new holder, whose disk may be needed, is %+v", leaver)
+	}
+	if m = advance(t, m, 6); m.Moving() || !slices.Equal(m.Removed, []string{"new"}) {
+		t.Errorf("moving: %v, removed: %v", m.Moving(), m.Removed)
+	}
 	for group, seats := range m.Groups {
 		for i, seat := range seats {
-			// The newcomer may have claimed the seat unseen, so it takes a new term.
-			if seat.Node != before.Groups[group][i].Node || seat.Moving() != (seat.Term == 2) {
+			if seat.Node != before.Groups[group][i].Node || granted.Groups[group][i].Moving() != (seat.Term == 3) {
 				t.Fatalf("group %d is %v", group, seats)
 			}
 		}
 	}
-	if leaver, _ := m.NodeNamed("new"); !m.Moving() || !leaver.Leaving || !slices.Contains(m.Neighbours(1), leaver.ID) {
-		t.Errorf("moving: %v, and the newcomer, whose disk may be needed, is %+v", m.Moving(), leaver)
+}
+
+func TestAChangeWaitsNeitherForAnotherNorForANodeThatIsDown(t *testing.T) {
+	add, remove := topology.Change{Add: newcomer("absent", "")}, topology.Change{Remove: "n1"}
+	m, _ := finish(t, begin(t, begin(t, found(t, 40, 7), add), remove, 1, 2, 8), 1, 2, 8)
+	if _, done := m.Awaited(remove); !done {
+		t.Errorf("the removal is not done:\n%s", m.Marshal())
 	}
-	if m = m.EndMoves(); m.Moving() || !slices.Equal(m.Removed, []string{"new"}) {
-		t.Errorf("moving: %v, removed: %v", m.Moving(), m.Removed)
+	if awaited, done := m.Awaited(add); done || len(awaited) != len(m.GroupsOf(8)) {
+		t.Errorf("the node that never came waits for %v", awaited)
+	}
+}
+
+func TestAMovedSeatRehomesOnlyItsOwnGroupAndOnlyIfItsZoneChanges(t *testing.T) {
+	before, _ := carryOut(t, found(t, 40, 4, 4, 4), topology.Change{SetsHome: true, Home: topology.HomeRule{Zone: "z0"}})
+	for zone, differs := range map[string]bool{"z2": false, "z3": true} {
+		after, _ := carryOut(t, before, topology.Change{Remove: "n12", Add: newcomer("new", zone)})
+		for group := range uint32(len(after.Groups)) {
+			_, moved := after.SeatOf(group, 13)
+			if was, is := before.HomesOf(group), after.HomesOf(group); (is.ID() > was.ID()) != (moved && differs) || is.ID() < was.ID() {
+				t.Errorf("in zone %s, the homes of group %d went from %x to %x", zone, group, was.ID(), is.ID())
+			}
+		}
+	}
+}
+
+func TestADecisionStaysSmallInTheLargestCluster(t *testing.T) {
+	m := found(t, topology.MaxGroups, topology.MaxNodes)
+	d, err := m.Plan(topology.Decision{Change: topology.Change{Remove: "n1", Add: newcomer("new", "")}}, nil)
+	if seats := len(m.GroupsOf(1)); err != nil || len(d.Steps) != seats || len(d.Marshal()) > 10*seats {
+		t.Errorf("%d steps in %d bytes move %d seats: %v", len(d.Steps), len(d.Marshal()), seats, err)
 	}
 }
 
 func TestADeadNodeCanBeReplacedInTheMiddleOfAnotherChange(t *testing.T) {
 	first := begin(t, found(t, 20, 5), topology.Change{Remove: "n1", Add: newcomer("f", "")})
 	second := begin(t, first, topology.Change{Remove: "n2", Add: newcomer("g", "")})
-	if arrivals := second.Arrivals(); len(arrivals[6]) != 20 || len(arrivals[7]) != 20 || second.EndMoves().Moving() {
-		t.Errorf("arrivals: %v", arrivals)
+	m, _ := finish(t, second, 2, 6)
+	if !m.HasRemoved("n2") || len(m.GroupsOf(7)) != 20 {
+		t.Errorf("without f:\n%s", m.Marshal())
+	}
+	if m, moved := finish(t, m); !m.HasRemoved("n1") || moved != 20 {
+		t.Errorf("with f, after %d moves:\n%s", moved, m.Marshal())
 	}
 }
 
@@ -164,7 +248,7 @@ func TestMistakenChangesAreExplained(t *testing.T) {
 		"there is a node n2=":   {Add: newcomer("n2", "")},
 		"ports of n1=127.0.0.1": {Add: topology.Node{Name: "new", Address: "127.0.0.1:7399"}},
 	} {
-		if _, err := m.Begin(change); !errors.Is(err, topology.ErrMistaken) || !strings.Contains(err.Error(), want) {
+		if _, _, err := m.Begin(change); !errors.Is(err, topology.ErrMistaken) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: %v, want %q", change, err, want)
 		}
 	}
@@ -175,22 +259,6 @@ func TestOverlappingChangesEndWithoutTheNodesThatWereRemoved(t *testing.T) {
 	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m := found(t, 8, 3+random.IntN(5))
-		advance := func(next *topology.Map) {
-			if _, err := topology.Parse(next.Marshal()); err != nil {
-				t.Fatalf("seed %d: version %d does not read back: %v", seed, next.Version, err)
-			}
-			for group, seats := range next.Groups {
-				for i, seat := range seats {
-					was := m.Groups[group][i]
-					if heir, _ := m.Node(was.Node); heir.Leaving && seat.Incumbent() != was.Incumbent() && seat.Moving() {
-						t.Fatalf("seed %d: group %d counts on %s, which need not have come: %v, then %v", seed, group, heir.Name, m.Groups[group], seats)
-					}
-				}
-			}
-			if m = next; m.Moving() && len(m.Awaited()) == 0 {
-				t.Fatalf("seed %d: nobody is left to end version %d", seed, m.Version)
-			}
-		}
 		for step := range 6 {
 			var change topology.Change
 			if m.Moving() || random.IntN(2) == 0 {
@@ -199,17 +267,15 @@ func TestOverlappingChangesEndWithoutTheNodesThatWereRemoved(t *testing.T) {
 			if change.Remove == "" || random.IntN(2) == 0 {
 				change.Add = newcomer(fmt.Sprint("s", step), "")
 			}
-			if next, err := m.Begin(change); err == nil {
-				advance(next)
+			down := m.Nodes[random.IntN(len(m.Nodes))].ID
+			if _, _, err := m.Begin(change); err == nil {
+				m = begin(t, m, change, down)
 			}
-			if m.Moving() && random.IntN(4) == 0 {
-				advance(m.EndMoves())
+			if random.IntN(2) == 0 {
+				m = advance(t, m, down)
 			}
 		}
-		for last := m.Version + 10; m.Moving() && m.Version < last; {
-			advance(m.EndMoves())
-		}
-		if m.Moving() || slices.ContainsFunc(m.Nodes, func(n topology.Node) bool { return n.Leaving }) {
+		if m, _ = finish(t, m); slices.ContainsFunc(m.Nodes, func(n topology.Node) bool { return n.Leaving }) {
 			t.Fatalf("seed %d does not end:\n%s", seed, m.Marshal())
 		}
 	}

@@ -24,7 +24,7 @@ func (m *Map) verify(checksum string) error {
 	return nil
 }
 
-// checksum covers the members and their seats, and not their addresses. What it covers must never change.
+// checksum covers the members and their seats, and not their addresses. What it covers at a level must never change.
 func (m *Map) checksum() string {
 	b := wire.AppendWord(wire.AppendString(nil, string(m.Cluster[:])), m.fingerprint)
 	numbers := func(numbers ...uint32) {
@@ -48,7 +48,13 @@ func (m *Map) checksum() string {
 			numbers(s.Node, s.Term, s.From, s.FromTerm)
 		}
 	}
-	sum := sha256.Sum256(b)
+	for group := 0; m.TakesSteps() && group < len(m.Groups); group++ {
+		numbers(m.Rehomed[uint32(group)])
+		for _, s := range m.Groups[group] {
+			numbers(s.Skipped.Node, s.Skipped.Term, s.Learner.Node, s.Learner.Term)
+		}
+	}
+	sum := sha256.Sum256(m.appendLevel(b))
 	return fmt.Sprintf("%x", sum[:8])
 }
 

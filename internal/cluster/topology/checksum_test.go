@@ -9,11 +9,12 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
-// later returns a map with something of everything: a removed node, a hand-over, zones and a home rule.
+// later returns a map with something of everything: a removed node, a hand-over, a learner, zones and a home rule.
 func later(t *testing.T) *topology.Map {
 	m, _ := carryOut(t, found(t, 2, 3, 3), topology.Change{Remove: "n6"})
 	m = begin(t, m, topology.Change{SetsHome: true, Home: topology.HomeRule{Prefix: "eu/", Zone: "z0"}})
-	return begin(t, m, topology.Change{Remove: "n1", Add: newcomer("new", "z0")})
+	m = advance(t, begin(t, m, topology.Change{Remove: "n1", Add: newcomer("new", "z2")}))
+	return begin(t, m, topology.Change{Remove: "n4", Add: newcomer("next", "z1")})
 }
 
 func TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {
@@ -29,6 +30,8 @@ func TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {
 		"no checksum":      strings.Replace(file, m.ChecksumLine(), "", 1),
 		"another name":     strings.ReplaceAll(file, `"n2`, `"m2`),
 		"another zone":     strings.Replace(file, `"z1"`, `"z2"`, 1),
+		"no learners":      regexp.MustCompile(`(?m)^(learners:|  \d+: \{).*\n`).ReplaceAllString(file, ""),
+		"no group rehomed": regexp.MustCompile(`(?s)rehomed:.*`).ReplaceAllString(file, ""),
 		"another home":     strings.Replace(file, `"eu/"`, `"us/"`, 1),
 	} {
 		if _, err := topology.Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), "has been edited") {
@@ -42,7 +45,8 @@ func TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {
 }
 
 func TestAFileOfFormat1IsRaisedAndCheckedByItsCommentIfItHasOne(t *testing.T) {
-	m := later(t)
+	m, _ := carryOut(t, found(t, 2, 3, 3), topology.Change{Remove: "n6"})
+	m.Level = 2
 	for comment, valid := range map[string]bool{"": true, "# " + strings.ReplaceAll(m.ChecksumLine(), `"`, ""): true, "# checksum: 00": false} {
 		old := strings.NewReplacer("format: 2", "format: 1", m.ChecksumLine(), comment).Replace(string(m.Marshal()))
 		if read, err := topology.Parse([]byte(old)); (err == nil) != valid || valid && !bytes.Equal(read.Marshal(), m.Marshal()) {
@@ -53,7 +57,7 @@ func TestAFileOfFormat1IsRaisedAndCheckedByItsCommentIfItHasOne(t *testing.T) {
 
 func TestOnlyAClientReadsALaterLevelAndNoMapLowersIt(t *testing.T) {
 	m := later(t)
-	file := []byte(strings.NewReplacer("format: 2", "format: 3\nsealed: [a/]", "{id: 2,", "{id: 2, spare: true,").Replace(string(m.Marshal())))
+	file := []byte(strings.NewReplacer("format: 3", "format: 4\nsealed: [a/]", "{id: 2,", "{id: 2, spare: true,").Replace(string(m.Marshal())))
 	if _, err := m.ParseVersion(file); err == nil || !strings.Contains(err.Error(), "upgrade verdict") {
 		t.Errorf("a node gets %v", err)
 	}

@@ -3,11 +3,13 @@ package topology
 import (
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/cluster/textfile"
+	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
@@ -25,6 +27,8 @@ type file struct {
 	HomesSince  uint32 `yaml:"homes_since"`
 	Groups      int
 	Placement   map[int][]string
+	Learners    map[int]map[int]string // by group and seat
+	Rehomed     map[uint32]uint32
 }
 
 // Marshal returns the cluster file. Equal maps give equal bytes.
@@ -58,13 +62,35 @@ func (m *Map) Marshal() []byte {
 		b = fmt.Appendf(b, "homes_since: %d\n", m.HomesVersion)
 	}
 	b = fmt.Appendf(b, "groups: %d\n", len(m.Groups))
-	b = append(b, "placement: # who holds each seat of each group; NAME/V was given it in version V, and A>B is a hand-over\n"...)
+	b = append(b, "placement: # who holds each seat of each group; NAME/V was chosen in version V, and A>B is a hand-over\n"...)
 	for group, seats := range m.Groups {
 		holders := make([]string, len(seats))
 		for i, seat := range seats {
 			holders[i] = m.seatText(seat)
 		}
 		b = fmt.Appendf(b, "  %d: %s\n", group, list(holders))
+	}
+	if b = m.appendLearners(b); len(m.Rehomed) > 0 {
+		b = append(b, "rehomed:\n"...)
+	}
+	for _, group := range slices.Sorted(maps.Keys(m.Rehomed)) {
+		b = fmt.Appendf(b, "  %d: %d\n", group, m.Rehomed[group])
+	}
+	return b
+}
+
+func (m *Map) appendLearners(b []byte) []byte {
+	heading := "learners: # who copies each group, and for which seat\n"
+	for group, seats := range m.Groups {
+		var learners []string
+		for i, seat := range seats {
+			if seat.Learner.Node != 0 {
+				learners = append(learners, fmt.Sprintf("%d: %q", i, m.tenureText(seat.Learner)))
+			}
+		}
+		if learners != nil {
+			b, heading = fmt.Appendf(b, "%s  %d: {%s}\n", heading, group, strings.Join(learners, ", ")), ""
+		}
 	}
 	return b
 }
@@ -78,15 +104,22 @@ func list(items []string) string {
 	return "[" + strings.Join(quoted, ", ") + "]"
 }
 
-func (m *Map) seatText(seat Seat) string {
+func (m *Map) seatText(seat Seat) (text string) {
 	if seat.Moving() {
-		return m.seatText(seat.Incumbent()) + ">" + m.seatText(Seat{Node: seat.Node, Term: seat.Term})
+		text = m.tenureText(seat.Incumbent()) + ">"
 	}
-	n, _ := m.Node(seat.Node)
-	if seat.Term == 0 {
+	if seat.Skipped.Node != 0 {
+		text += m.tenureText(seat.Skipped) + ">"
+	}
+	return text + m.tenureText(seat.Holder())
+}
+
+func (m *Map) tenureText(t moves.Tenure) string {
+	n, _ := m.Node(t.Node)
+	if t.Term == 0 {
 		return n.Name
 	}
-	return fmt.Sprintf("%s/%d", n.Name, seat.Term)
+	return fmt.Sprintf("%s/%d", n.Name, t.Term)
 }
 
 // Load reads the cluster file at path.
@@ -156,6 +189,10 @@ func (f *file) layout(addresses *Map) (*Map, error) {
 	if m.HomeRules, m.HomesVersion = sortedRules(f.Homes), f.HomesSince; m.HomesVersion > m.Version {
 		return nil, fmt.Errorf("homes_since is %d, which is after its version", m.HomesVersion)
 	}
+	m.Rehomed = f.Rehomed
+	if !m.TakesSteps() && len(f.Rehomed)+len(f.Learners) > 0 {
+		return nil, fmt.Errorf("format %d has no learners, and no rehomed groups", f.Format)
+	}
 	if err := m.checkHomes(len(m.Groups[0])); err != nil {
 		return nil, err
 	}
@@ -182,13 +219,15 @@ func (f *file) seats() ([][]Seat, error) {
 		if size := len(holders); size != len(f.Placement[0]) || size != MinNodes && size != paxos.MaxSeats {
 			return nil, fmt.Errorf("group %d has %d seats, but all groups must have 5, or all 3", group, size)
 		}
-		for _, holder := range holders {
-			seat, err := f.seat(holder, ids)
+		for i, holder := range holders {
+			seat, err := f.seat(holder, f.Learners[group][i], ids)
 			if err != nil {
 				return nil, fmt.Errorf("group %d: %w", group, err)
 			}
-			if slices.ContainsFunc(groups[group], func(s Seat) bool { return s.names(seat.Node) || s.names(seat.Incumbent().Node) }) {
-				return nil, fmt.Errorf("group %d: %s holds two seats", group, holder)
+			for _, replica := range seat.Replicas() {
+				if _, seated := moves.Group(groups[group]).SeatOf(replica.Node); seated {
+					return nil, fmt.Errorf("group %d: %s holds two seats", group, holder)
+				}
 			}
 			groups[group] = append(groups[group], seat)
 		}
@@ -196,28 +235,41 @@ func (f *file) seats() ([][]Seat, error) {
 	return groups, nil
 }
 
-func (f *file) seat(text string, ids map[string]uint32) (Seat, error) {
-	first, second, moving := strings.Cut(text, ">")
-	from, err := f.holder(first, ids)
-	if err != nil || !moving {
-		return from, err
+// seat reads up to three holders, the oldest first, and a learner unless that is empty.
+func (f *file) seat(text, learner string, ids map[string]uint32) (seat Seat, _ error) {
+	parts := strings.SplitN(text, ">", 3)
+	holders := len(parts)
+	if learner != "" {
+		parts = append(parts, learner)
 	}
-	to, err := f.holder(second, ids)
-	if err == nil && to.Term <= from.Term {
-		err = fmt.Errorf("%q hands the seat back in time", text)
+	var all [4]moves.Tenure
+	for i, part := range parts {
+		t, err := f.tenure(part, ids)
+		if err != nil {
+			return seat, err
+		}
+		if all[i] = t; i > 0 && t.Term <= all[i-1].Term {
+			return seat, fmt.Errorf("%q hands the seat back in time", strings.Join(parts, ">"))
+		}
 	}
-	to.From, to.FromTerm = from.Node, from.Term
-	return to, err
+	seat = Seat{Node: all[holders-1].Node, Term: all[holders-1].Term, Learner: all[holders]}
+	if holders > 1 {
+		seat.From, seat.FromTerm = all[0].Node, all[0].Term
+	}
+	if holders > 2 {
+		seat.Skipped = all[1]
+	}
+	return seat, nil
 }
 
-func (f *file) holder(holder string, ids map[string]uint32) (Seat, error) {
+func (f *file) tenure(holder string, ids map[string]uint32) (moves.Tenure, error) {
 	name, digits, moved := strings.Cut(holder, "/")
 	term, err := strconv.ParseUint(digits, 10, 32)
 	if moved && (err != nil || uint32(term) > f.Version) {
-		return Seat{}, fmt.Errorf("%q does not end in a version up to %d", holder, f.Version)
+		return moves.Tenure{}, fmt.Errorf("%q does not end in a version up to %d", holder, f.Version)
 	}
 	if ids[name] == 0 {
-		return Seat{}, fmt.Errorf("%q is not among the nodes", name)
+		return moves.Tenure{}, fmt.Errorf("%q is not among the nodes", name)
 	}
-	return Seat{Node: ids[name], Term: uint32(term)}, nil
+	return moves.Tenure{Node: ids[name], Term: uint32(term)}, nil
 }

@@ -34,14 +34,31 @@ func (m *Map) HomesOf(group uint32) paxos.Homes { return m.homes[group] }
 // assignHomes works out every group's homes, once the map is otherwise complete.
 func (m *Map) assignHomes() {
 	m.homes = make([]paxos.Homes, len(m.Groups))
-	for group, seats := range m.Groups {
-		var zones [paxos.MaxSeats]string
-		for i, seat := range seats {
-			n, _ := m.Node(seat.Node)
-			zones[i] = n.Zone
-		}
-		m.homes[group] = paxos.NewHomes(m.HomesVersion, m.HomeRules, zones)
+	for group := range uint32(len(m.Groups)) {
+		m.assignHomesOf(group)
 	}
+}
+
+func (m *Map) assignHomesOf(group uint32) {
+	m.homes[group] = paxos.NewHomes(max(m.HomesVersion, m.Rehomed[group]), m.HomeRules, m.zonesOf(group))
+}
+
+// zonesOf returns the zones of the group's holders.
+func (m *Map) zonesOf(group uint32) (zones [paxos.MaxSeats]string) {
+	for i, seat := range m.Groups[group] {
+		n, _ := m.Node(seat.Node)
+		zones[i] = n.Zone
+	}
+	return zones
+}
+
+// rehome gives one group's homes a new id, after a seat has passed to another zone.
+func (m *Map) rehome(group uint32) {
+	if m.Rehomed == nil {
+		m.Rehomed = map[uint32]uint32{}
+	}
+	m.Rehomed[group] = m.Version
+	m.assignHomesOf(group)
 }
 
 // setHome adds the rule or replaces that of its prefix. A rule with no zone removes it.
@@ -52,7 +69,8 @@ func (m *Map) setHome(rule HomeRule) {
 	} else if len(m.HomeRules) == 0 {
 		m.HomeRules = nil
 	}
-	m.HomesVersion = m.Version
+	m.HomesVersion, m.Rehomed = m.Version, nil
+	m.assignHomes()
 }
 
 func sortedRules(rules []HomeRule) []HomeRule {

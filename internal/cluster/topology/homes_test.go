@@ -100,7 +100,7 @@ func TestRulesThatCannotBeHonouredAreRefusedWithTheReason(t *testing.T) {
 			t.Errorf("%q: got %v, want %q", rules, err, reason)
 		}
 	}
-	if _, err := withHomes(t, "aabbbc", "=c").Begin(topology.Change{Remove: "n5"}); !errors.Is(err, topology.ErrMistaken) {
+	if _, _, err := withHomes(t, "aabbbc", "=c").Begin(topology.Change{Remove: "n5"}); !errors.Is(err, topology.ErrMistaken) {
 		t.Errorf("removing a home zone's last node: %v", err)
 	}
 }
@@ -110,7 +110,10 @@ func TestAFileWithEditedRulesOrZonesNeverSharesTheOriginalsHomesID(t *testing.T)
 	later, _ := carryOut(t, founded, setHome("us/", "b"))
 	for _, m := range []*topology.Map{founded, later} {
 		for _, edit := range [][2]string{{`"eu/"`, `"asia/"`}, {`zone: "c"`, `zone: "a"`}} {
-			file := strings.NewReplacer(m.ChecksumLine(), "", "format: 2", "format: 1").Replace(string(m.Marshal())) // with a checksum, no edit would be read at all
+			file := strings.NewReplacer(m.ChecksumLine(), "", "format: 3", "format: 1").Replace(string(m.Marshal())) // with a checksum, no edit would be read at all
+			if m == founded {
+				file = string(m.Marshal()) // it has none, and its format is part of its fingerprint
+			}
 			edited, err := topology.Parse([]byte(strings.Replace(file, edit[0], edit[1], 1)))
 			if err != nil {
 				t.Fatal(err)
@@ -141,21 +144,11 @@ func TestHomeZonesHaveASeatInEveryGroupWhateverChanges(t *testing.T) {
 				setHome(fmt.Sprint(random.IntN(3), "/"), zone()), setHome(fmt.Sprint(random.IntN(3), "/"), ""),
 				{Add: newcomer(fmt.Sprint("new", step), zone())}, {Remove: m.Nodes[random.IntN(len(m.Nodes))].Name},
 			}[random.IntN(4)]
-			next, err := m.Begin(change)
-			if err != nil || next == m {
+			if _, needed, _ := m.Begin(change); !needed {
 				continue
 			}
 			before := m.HomesOf(0)
-			// Zones this unequal can take a dozen versions to even the loads out.
-			for last := m.Version + 30; m.Version < next.Version; {
-				checkStep(t, m, next)
-				if m = next; m.Moving() {
-					next = m.EndMoves()
-				}
-				if m.Version > last {
-					t.Fatalf("seed %d: %v does not end", seed, change)
-				}
-			}
+			m, _ = carryOut(t, m, change)
 			if after := m.HomesOf(0); change.SetsHome && after.ID() <= before.ID() {
 				t.Fatalf("seed %d: %v has not raised the id of the homes", seed, change)
 			}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // The map's level, which the cluster file calls its format, says which fields the nodes may write: in the map, on their
@@ -13,7 +15,9 @@ import (
 
 const (
 	// Level is the highest that this release understands, and that of a new cluster.
-	Level = 2
+	Level = 3
+	// stepsLevel brought learners, and the control group. Below it each version was decided whole, in a slot of any group.
+	stepsLevel = 3
 	// leastLevel came with peer protocol 5. Every node that speaks that protocol has it, so an older map is raised to it as it is read.
 	leastLevel = 2
 )
@@ -46,4 +50,23 @@ func (m *Map) CheckLater(later *Map) error {
 		return fmt.Errorf("version %d of the map lowers its format from %d to %d", later.Version, m.Level, later.Level)
 	}
 	return nil
+}
+
+// TakesSteps reports whether the next version is a Decision of the control group. If not, it can only be Raised.
+func (m *Map) TakesSteps() bool { return m.Level >= stepsLevel }
+
+// Raised returns the next version of a map that takes no steps, which differs only in that it does.
+func (m *Map) Raised() *Map {
+	next := m.successor()
+	next.Level = stepsLevel
+	return next
+}
+
+// appendLevel adds the level to what a checksum or a fingerprint covers. The level says which slot decides the
+// next version, so a file with an edited level could have that version decided twice.
+func (m *Map) appendLevel(b []byte) []byte {
+	if !m.TakesSteps() {
+		return b
+	}
+	return wire.AppendUint(b, uint64(m.Level))
 }

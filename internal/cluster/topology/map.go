@@ -14,6 +14,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
@@ -32,27 +33,7 @@ type ClusterID [16]byte
 func (c ClusterID) String() string { return hex.EncodeToString(c[:]) }
 
 // Seat says who holds one seat of a group.
-type Seat struct {
-	Node uint32
-	// Term is the version of the map that gave Node the seat; 0 for founders.
-	Term uint32
-	// From and FromTerm name the previous holder while the seat is being handed
-	// over. That node goes on voting until Node has copied the group.
-	From, FromTerm uint32
-}
-
-// Moving reports whether the seat is being handed over.
-func (s Seat) Moving() bool { return s.From != 0 }
-
-// Incumbent returns the previous holder while the seat is being handed over, and otherwise the present one.
-func (s Seat) Incumbent() Seat {
-	if s.Moving() {
-		return Seat{Node: s.From, Term: s.FromTerm}
-	}
-	return s
-}
-
-func (s Seat) names(node uint32) bool { return s.Node == node || s.From == node }
+type Seat = moves.Seat
 
 // Map is one version of a cluster's layout. It is immutable once built.
 type Map struct {
@@ -65,9 +46,11 @@ type Map struct {
 	// command that is repeated long after cannot hit another machine.
 	Removed []string
 	// HomeRules are sorted by prefix. HomesVersion is the latest version that may
-	// have moved a slot's home, and stays 0 in a cluster that never has a rule.
+	// have moved homes in every group, and stays 0 in a cluster that never has a rule.
 	HomeRules    []HomeRule
 	HomesVersion uint32
+	// Rehomed has a later such version for each group in which a seat has since passed to another zone.
+	Rehomed map[uint32]uint32
 
 	homes       []paxos.Homes // by group
 	fingerprint uint64
@@ -135,38 +118,27 @@ func (m *Map) CheckClaim(id uint32, name string) error {
 	return nil
 }
 
-// SeatOf returns the node's seat in the group, if it holds one or is handing one over.
-func (m *Map) SeatOf(group, node uint32) (paxos.Seat, bool) {
-	i := slices.IndexFunc(m.Groups[group], func(s Seat) bool { return s.names(node) })
-	return paxos.Seat(max(i, 0)), i >= 0
-}
+// SeatOf returns the seat for which the node runs a replica of the group: as its holder, an earlier holder or a learner.
+func (m *Map) SeatOf(group, node uint32) (paxos.Seat, bool) { return m.Group(group).SeatOf(node) }
 
-// Lingers reports whether a node is leaving, and is kept for the sake of a seat that it may have claimed before
-// that was sent elsewhere. If it has, it runs that replica until the hand-over ends.
-func (m *Map) Lingers(group uint32, seat paxos.Seat, node uint32) bool {
-	n, _ := m.Node(node)
-	_, seated := m.SeatOf(group, node)
-	return n.Leaving && !seated && m.Groups[group][seat].Moving()
-}
+// Group returns a group's seats, with the rules for moving them.
+func (m *Map) Group(group uint32) moves.Group { return m.Groups[group] }
 
-// Formers returns the nodes that may still vote in a group though its seats are others': the previous holders of those
-// that are being handed over, and then the nodes that [Map.Lingers] keeps for them.
+// Formers returns the nodes that may still vote in a group, though their seats have been granted to others.
 func (m *Map) Formers(group uint32) (nodes []uint32) {
-	moving := -1
-	for i, seat := range m.Groups[group] {
-		if seat.Moving() {
-			nodes, moving = append(nodes, seat.From), i
+	for i := range m.Groups[group] {
+		seat := &m.Groups[group][i]
+		if seat.From != 0 {
+			nodes = append(nodes, seat.From)
 		}
-	}
-	for i := 0; moving >= 0 && i < len(m.Nodes); i++ {
-		if n := m.Nodes[i]; n.Leaving && m.Lingers(group, paxos.Seat(moving), n.ID) {
-			nodes = append(nodes, n.ID)
+		if seat.Skipped.Node != 0 {
+			nodes = append(nodes, seat.Skipped.Node)
 		}
 	}
 	return nodes
 }
 
-// GroupsOf returns the groups in which the node has a seat, in order.
+// GroupsOf returns the groups of which the node runs a replica, in order.
 func (m *Map) GroupsOf(node uint32) []uint32 {
 	var groups []uint32
 	for group := range uint32(len(m.Groups)) {
@@ -177,25 +149,14 @@ func (m *Map) GroupsOf(node uint32) []uint32 {
 	return groups
 }
 
-// Neighbours returns the other nodes with which the node shares a group, in order. A node that is leaving counts
-// for every group in which a seat is changing hands, since it may have claimed that.
+// Neighbours returns the other nodes with which the node shares a group, in order.
 func (m *Map) Neighbours(node uint32) []uint32 {
-	var others, leaving []uint32
-	for _, n := range m.Nodes {
-		if n.Leaving {
-			leaving = append(leaving, n.ID)
-		}
-	}
-	for _, seats := range m.Groups {
-		before := len(others)
-		for _, seat := range seats {
-			others = append(others, seat.Node, seat.Incumbent().Node)
-		}
-		if slices.ContainsFunc(seats, Seat.Moving) {
-			others = append(others, leaving...)
-		}
-		if !slices.Contains(others[before:], node) {
-			others = others[:before]
+	var others []uint32
+	for _, group := range m.GroupsOf(node) {
+		for _, seat := range m.Groups[group] {
+			for _, replica := range seat.Replicas() {
+				others = append(others, replica.Node)
+			}
 		}
 	}
 	slices.Sort(others)
@@ -237,5 +198,5 @@ func (m *Map) hashPlacement() uint64 {
 			b = wire.AppendUint(b, uint64(seat.Node))
 		}
 	}
-	return xxhash.Sum64(b)
+	return xxhash.Sum64(m.appendLevel(b))
 }

@@ -3,22 +3,29 @@ package topology
 import (
 	"cmp"
 	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/moves"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
-// planner starts the hand-overs of one version. It edits a map in place.
+// planner chooses the learners. It edits a target, which says who is to hold each seat once every move has ended. A
+// learner costs nothing to drop, so the target may differ from that of the last plan in any seat.
 //
-// A seat that changes hands cannot vote for a moment, so a group moves one seat at a time. Each move serves one of
-// these goals, in order of priority: to empty a leaving node, to give a home zone a seat in a group, to keep a
-// zone from holding too many seats of a group, and to balance the nodes' loads. No move harms an earlier goal, so
-// versions cannot undo each other, and every change comes to an end.
+// Each move serves one of these goals, in order of priority: to empty a leaving node, to give a home zone a seat in a group,
+// to keep a zone from holding too many seats of a group, and to balance the nodes' loads. No move harms an earlier goal, so
+// plans cannot undo each other, and every change comes to an end.
 type planner struct {
 	m       *Map
+	target  [][]uint32 // by group and seat
 	staying []Node
-	nodes   map[uint32]Node
-	limit   int      // of one zone's seats in a group
-	homes   []string // the zones that need a seat in every group
-	load    map[uint32]int
-	met     map[[2]uint32]bool // pairs of nodes that share a group
+	nodes   []Node // by id, as is load
+	load    []int
+	added   uint32 // the node that this version adds, or 0
+	down    map[uint32]bool
+	limit   int                // of one zone's seats in a group
+	homes   []string           // the zones that need a seat in every group
+	met     map[[2]uint32]bool // pairs of nodes that share a group; made on first use
+	made    int                // moves so far
 }
 
 // move gives one seat to a node.
@@ -27,97 +34,180 @@ type move struct {
 	to          uint32
 }
 
-func newPlanner(m *Map) *planner {
-	p := &planner{m: m, staying: staying(m.Nodes), homes: m.homeZones(), nodes: map[uint32]Node{}, load: m.load(), met: map[[2]uint32]bool{}}
+// Plan returns the decision with further steps, which enrol and drop learners as the map after it calls for. The nodes
+// that are down get only seats that no other node can take.
+func (m *Map) Plan(d Decision, down map[uint32]bool) (Decision, error) {
+	next, err := m.Apply(d)
+	if err != nil {
+		return d, err
+	}
+	p := newPlanner(next, down)
+	if added, ok := next.NodeNamed(d.Change.Add.Name); ok {
+		p.added = added.ID
+	}
+	removed, _ := next.NodeNamed(d.Change.Remove)
+	p.release(removed.ID)
+	p.plan()
+	d.Steps = slices.Concat(d.Steps, p.steps())
+	return d, nil
+}
+
+func newPlanner(m *Map, down map[uint32]bool) *planner {
+	p := &planner{m: m, staying: staying(m.Nodes), homes: m.homeZones(), nodes: make([]Node, m.nextID()), load: make([]int, m.nextID()), down: down}
 	p.limit = zoneLimit(byZone(p.staying), len(m.Groups[0]))
 	for _, n := range m.Nodes {
 		p.nodes[n.ID] = n
 	}
-	for group := range m.Groups {
-		p.introduce(group)
+	for _, seats := range m.Groups {
+		holders := make([]uint32, len(seats))
+		for i, seat := range seats {
+			if holders[i] = seat.Learner.Node; holders[i] == 0 || p.nodes[holders[i]].Leaving {
+				holders[i] = seat.Node
+			}
+			p.load[holders[i]]++
+		}
+		p.target = append(p.target, holders)
 	}
 	return p
 }
 
-func (p *planner) plan() {
-	for group := range p.m.Groups {
-		if seat, ok := p.misplaced(group); ok {
-			p.vacate(group, seat)
-		}
-		if !slices.ContainsFunc(p.m.Groups[group], Seat.Moving) {
-			p.seatHomeZone(group)
-		}
-	}
-	p.balance()
-	if !p.m.Moving() {
-		p.relay()
-	}
-}
-
-// rescue moves every seat of one node, whatever else its group is doing.
-func (p *planner) rescue(node uint32) {
+// release frees the seats of a node that has just been removed from learners that are down, or the removal would wait for them.
+func (p *planner) release(node uint32) {
 	for group, seats := range p.m.Groups {
-		if seat := slices.IndexFunc(seats, func(s Seat) bool { return s.Node == node }); seat >= 0 {
-			p.vacate(group, seat)
+		for i, seat := range seats {
+			if seat.Node == node && p.down[seat.Learner.Node] {
+				p.make(move{group, i, node})
+			}
 		}
 	}
 }
 
-// misplaced returns a seat whose node is leaving, or else the seat of the
-// busiest node in a zone that has too many.
-func (p *planner) misplaced(group int) (worst int, found bool) {
-	seats := p.m.Groups[group]
-	for i, seat := range seats {
-		if p.nodes[seat.Node].Leaving {
-			return i, true
+func (p *planner) plan() {
+	for before := -1; before < p.made; {
+		before = p.made
+		for group, holders := range p.target {
+			for seat := range holders {
+				if p.nodes[holders[seat]].Leaving {
+					p.vacate(group, seat)
+				}
+			}
+			p.seatHomeZone(group)
+			p.spread(group)
 		}
-		if p.crowd(move{group, i, seat.Node}) > p.limit && (!found || p.load[seat.Node] > p.load[seats[worst].Node]) {
-			worst, found = i, true
+		if p.balance(); before == p.made {
+			p.relay()
 		}
 	}
-	return worst, found
 }
 
-// vacate gives the seat to the best node that can take it, if there is one.
-func (p *planner) vacate(group, seat int) {
-	var moves []move
-	for _, n := range p.staying {
-		if m := (move{group, seat, n.ID}); p.possible(m) {
-			moves = append(moves, m)
+// steps returns what it takes to give each seat the learner that the target calls for.
+func (p *planner) steps() (steps []Step) {
+	for group, seats := range p.m.Groups {
+		for i, seat := range seats {
+			add := func(kind moves.Kind, node uint32) {
+				steps = append(steps, Step{uint32(group), moves.Step{Kind: kind, Seat: paxos.Seat(i), Node: node}})
+			}
+			to := p.target[group][i]
+			if seat.Learner.Node != 0 && to != seat.Learner.Node {
+				add(moves.Drop, seat.Learner.Node)
+			}
+			if to != seat.Node && to != seat.Learner.Node {
+				add(moves.Enrol, to)
+			}
 		}
 	}
-	if len(moves) == 0 {
+	// A node must be dropped for one seat before it can be enrolled for another.
+	slices.SortStableFunc(steps, func(a, b Step) int { return falseFirst(a.Kind == moves.Enrol, b.Kind == moves.Enrol) })
+	return steps
+}
+
+// spread moves the seat of the busiest node in a zone that has too many, if another zone can take it.
+func (p *planner) spread(group int) {
+	holders, worst := p.target[group], -1
+	for i, node := range holders {
+		if p.crowd(move{group, i, node}) > p.limit && (worst < 0 || p.load[node] > p.load[holders[worst]]) {
+			worst = i
+		}
+	}
+	if worst < 0 {
 		return
 	}
-	p.make(slices.MinFunc(moves, func(a, b move) int {
-		return cmp.Or(
+	if m, ok := p.best(group, worst, p.harmless); ok {
+		p.make(m)
+	}
+}
+
+// vacate gives a leaving node's seat to the best node that can take it, if there is one. That may be a node which
+// was to take another seat of the group, from a holder that can as well keep it.
+func (p *planner) vacate(group, seat int) {
+	if m, ok := p.best(group, seat, p.possible); !ok || p.down[m.to] {
+		for i, s := range p.m.Groups[group] {
+			if !p.nodes[s.Node].Leaving && p.target[group][i] != s.Node {
+				p.make(move{group, i, s.Node})
+			}
+		}
+	}
+	if m, ok := p.best(group, seat, p.possible); ok {
+		p.make(m)
+	}
+}
+
+// best returns the best of a seat's moves that are allowed.
+func (p *planner) best(group, seat int, allowed func(move) bool) (best move, found bool) {
+	was := p.m.Groups[group][seat]
+	better := func(a, b move) bool {
+		order := cmp.Or(
+			falseFirst(p.down[a.to], p.down[b.to]),
+			falseFirst(a.to == was.From, b.to == was.From), // the old holder would have to give up its vote, and start afresh
 			cmp.Compare(p.homeZonesSeated(b), p.homeZonesSeated(a)),
 			cmp.Compare(max(p.crowd(a), p.limit), max(p.crowd(b), p.limit)),
+			falseFirst(a.to != p.added, b.to != p.added),
 			cmp.Compare(p.load[a.to], p.load[b.to]),
-			p.compareTies(a, b),
 		)
-	}))
+		return order < 0 || order == 0 && p.compareTies(a, b) < 0
+	}
+	for _, n := range p.staying {
+		if m := (move{group, seat, n.ID}); allowed(m) && (!found || better(m, best)) {
+			best, found = m, true
+		}
+	}
+	return best, found
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
 }
 
 // seatHomeZone gives a home zone a seat in the group, if one has none. It goes from
 // the busiest node that can spare it to the idlest.
 func (p *planner) seatHomeZone(group int) {
-	seats := p.m.Groups[group]
-	seated := p.homeZonesSeated(move{group, 0, seats[0].Node})
+	seats := p.target[group]
+	seated := p.homeZonesSeated(move{group, 0, seats[0]})
 	if seated == len(p.homes) {
 		return
 	}
-	var moves []move
+	var choices []move
 	for seat := range seats {
 		for _, n := range p.staying {
-			if m := (move{group, seat, n.ID}); p.possible(m) && p.homeZonesSeated(m) > seated {
-				moves = append(moves, m)
+			if m := (move{group, seat, n.ID}); p.optional(m) && p.homeZonesSeated(m) > seated {
+				choices = append(choices, m)
 			}
 		}
 	}
-	if len(moves) > 0 {
-		p.make(slices.MinFunc(moves, func(a, b move) int {
-			return cmp.Or(cmp.Compare(p.load[a.to], p.load[b.to]), cmp.Compare(p.load[seats[b.seat].Node], p.load[seats[a.seat].Node]), p.compareTies(a, b))
+	if len(choices) > 0 {
+		p.make(slices.MinFunc(choices, func(a, b move) int {
+			return cmp.Or(
+				falseFirst(p.down[a.to], p.down[b.to]),
+				cmp.Compare(p.load[a.to], p.load[b.to]),
+				cmp.Compare(p.load[seats[b.seat]], p.load[seats[a.seat]]),
+				p.compareTies(a, b),
+			)
 		}))
 	}
 }
@@ -125,11 +215,11 @@ func (p *planner) seatHomeZone(group int) {
 // homeZonesSeated returns how many home zones would have a seat in the group after the move.
 func (p *planner) homeZonesSeated(m move) (count int) {
 	for _, zone := range p.homes {
-		for i, seat := range p.m.Groups[m.group] {
+		for i, node := range p.target[m.group] {
 			if i == m.seat {
-				seat.Node = m.to
+				node = m.to
 			}
-			if p.nodes[seat.Node].Zone == zone {
+			if p.nodes[node].Zone == zone {
 				count++
 				break
 			}
@@ -138,9 +228,26 @@ func (p *planner) homeZonesSeated(m move) (count int) {
 	return count
 }
 
-// harmless reports whether the move can be made for the sake of load alone.
+// optional reports whether the move can be made though no node has to leave the seat. It leaves a new holder to
+// finish, and takes no node that a leaving node's seat may need.
+func (p *planner) optional(m move) bool {
+	leaving := func(node uint32) bool { return p.nodes[node].Leaving }
+	return p.possible(m) && !p.m.Groups[m.group][m.seat].Moving() && !slices.ContainsFunc(p.target[m.group], leaving)
+}
+
+// harmless reports whether the move can be made for the sake of load alone. A group's moves end in any order, so the
+// zone must have room even if none of those that leave it has ended.
 func (p *planner) harmless(m move) bool {
-	return p.possible(m) && p.crowd(m) <= p.limit && p.homeZonesSeated(m) == len(p.homes)
+	if p.down[m.to] || !p.optional(m) {
+		return false
+	}
+	zone, crowd := p.nodes[m.to].Zone, p.crowd(m)
+	for i, seat := range p.m.Groups[m.group] {
+		if i != m.seat && zone != "" && p.nodes[seat.Node].Zone == zone && p.nodes[p.target[m.group][i]].Zone != zone {
+			crowd++
+		}
+	}
+	return crowd <= p.limit && p.homeZonesSeated(m) == len(p.homes)
 }
 
 // balance moves seats from the nodes with the most to the node with the fewest, for as long as that evens them
@@ -149,6 +256,9 @@ func (p *planner) balance() {
 	hungry := slices.Clone(p.staying)
 	for len(hungry) > 0 {
 		idlest := slices.MinFunc(hungry, func(a, b Node) int { return cmp.Compare(p.load[a.ID], p.load[b.ID]) })
+		if p.load[idlest.ID]+2 > slices.Max(p.load) {
+			return
+		}
 		if m, ok := p.feed(idlest.ID); ok {
 			p.make(m)
 		} else {
@@ -160,12 +270,9 @@ func (p *planner) balance() {
 // feed returns the best move to the node from one with at least two seats more.
 func (p *planner) feed(node uint32) (best move, found bool) {
 	most := p.load[node] + 2
-	for group, seats := range p.m.Groups {
-		if slices.ContainsFunc(seats, Seat.Moving) {
-			continue
-		}
-		for i, seat := range seats {
-			m, load := move{group, i, node}, p.load[seat.Node]
+	for group, holders := range p.target {
+		for i, holder := range holders {
+			m, load := move{group, i, node}, p.load[holder]
 			if load < most || !p.harmless(m) {
 				continue
 			}
@@ -193,24 +300,24 @@ func (p *planner) relay() {
 // chain returns the shortest run of moves, each in a group of its own, that
 // passes a seat on to the node from one with at least two more.
 func (p *planner) chain(node uint32, reached map[uint32]bool) []move {
-	if reached[node] {
+	if reached[node] || p.load[node]+2 > slices.Max(p.load) {
 		return nil
 	}
 	reached[node] = true
 	chains := map[uint32][]move{}
 	for queue := []uint32{node}; len(queue) > 0; queue = queue[1:] {
 		taker := queue[0]
-		for group, seats := range p.m.Groups {
-			if slices.ContainsFunc(seats, Seat.Moving) || slices.ContainsFunc(chains[taker], func(m move) bool { return m.group == group }) {
+		for group, holders := range p.target {
+			if slices.ContainsFunc(chains[taker], func(m move) bool { return m.group == group }) {
 				continue
 			}
-			for i, seat := range seats {
-				if m := (move{group, i, taker}); !reached[seat.Node] && p.harmless(m) {
-					chains[seat.Node] = append(slices.Clone(chains[taker]), m)
-					if p.load[seat.Node] >= p.load[node]+2 {
-						return chains[seat.Node]
+			for i, holder := range holders {
+				if m := (move{group, i, taker}); !reached[holder] && p.harmless(m) {
+					chains[holder] = append(slices.Clone(chains[taker]), m)
+					if p.load[holder] >= p.load[node]+2 {
+						return chains[holder]
 					}
-					reached[seat.Node], queue = true, append(queue, seat.Node)
+					reached[holder], queue = true, append(queue, holder)
 				}
 			}
 		}
@@ -224,11 +331,10 @@ func (p *planner) compareTies(a, b move) int {
 	return cmp.Or(cmp.Compare(p.crowd(a), p.crowd(b)), cmp.Compare(p.strangers(a), p.strangers(b)))
 }
 
-// possible is false if the node holds the seat, or has another in the group. A
-// node may take back the seat that it was handing over.
+// possible is false if the node is to hold a seat of the group already, or holds another or is handing it over.
 func (p *planner) possible(m move) bool {
 	for i, seat := range p.m.Groups[m.group] {
-		if seat.Node == m.to || seat.From == m.to && i != m.seat {
+		if seat.Learner = (moves.Tenure{}); p.target[m.group][i] == m.to || i != m.seat && seat.Names(m.to) {
 			return false
 		}
 	}
@@ -238,8 +344,8 @@ func (p *planner) possible(m move) bool {
 // crowd returns how many seats the node's zone would have after the move.
 func (p *planner) crowd(m move) int {
 	zone, count := p.nodes[m.to].Zone, 1
-	for i, seat := range p.m.Groups[m.group] {
-		if i != m.seat && zone != "" && p.nodes[seat.Node].Zone == zone {
+	for i, node := range p.target[m.group] {
+		if i != m.seat && zone != "" && p.nodes[node].Zone == zone {
 			count++
 		}
 	}
@@ -248,8 +354,14 @@ func (p *planner) crowd(m move) int {
 
 // strangers returns how many new neighbours the move would give the node.
 func (p *planner) strangers(m move) (count int) {
-	for i, seat := range p.m.Groups[m.group] {
-		if i != m.seat && !p.met[[2]uint32{m.to, seat.Node}] {
+	if p.met == nil {
+		p.met = map[[2]uint32]bool{}
+		for group := range p.target {
+			p.introduce(group)
+		}
+	}
+	for i, node := range p.target[m.group] {
+		if i != m.seat && !p.met[[2]uint32{m.to, node}] {
 			count++
 		}
 	}
@@ -257,18 +369,19 @@ func (p *planner) strangers(m move) (count int) {
 }
 
 func (p *planner) make(m move) {
-	seat := &p.m.Groups[m.group][m.seat]
-	p.load[seat.Node]--
+	holder := &p.target[m.group][m.seat]
+	p.load[*holder]--
 	p.load[m.to]++
-	from := seat.Incumbent()
-	*seat = Seat{Node: m.to, Term: p.m.Version, From: from.Node, FromTerm: from.Term}
-	p.introduce(m.group)
+	*holder = m.to
+	if p.made++; p.met != nil {
+		p.introduce(m.group)
+	}
 }
 
 func (p *planner) introduce(group int) {
-	for _, a := range p.m.Groups[group] {
-		for _, b := range p.m.Groups[group] {
-			p.met[[2]uint32{a.Node, b.Node}] = true
+	for _, a := range p.target[group] {
+		for _, b := range p.target[group] {
+			p.met[[2]uint32{a, b}] = true
 		}
 	}
 }

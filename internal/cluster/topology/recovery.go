@@ -12,13 +12,18 @@ import (
 // Disks names the nodes whose disks are recovered. Each node in addresses replaces the address of the member of its
 // name, or else becomes a member without a seat.
 //
-// A change of members that was under way ends where it is. A seat that was being handed over goes to its new holder,
-// unless that node is leaving, or only the old holder's disk is recovered. A node that was leaving stays a member if it
+// A change of members that was under way ends where it is. A seat that was moving stays with its holder, unless
+// another node that ran a replica for it is fitter: a recovered disk counts most, and then that the node is not leaving.
+// A node that was leaving stays a member if it
 // has a seat or its disk is recovered.
 func (m *Map) Recovered(version uint32, disks []string, addresses []Node) (*Map, error) {
 	last := *m
 	last.Version = version - 1
 	next := last.successor()
+	next.Level, next.Rehomed = Level, nil
+	if len(m.HomeRules) > 0 {
+		next.HomesVersion = version
+	}
 	_, _ = rand.Read(next.Cluster[:]) // it never fails
 	fitness := func(id uint32) (points int) {
 		n, _ := m.Node(id)
@@ -30,11 +35,16 @@ func (m *Map) Recovered(version uint32, disks []string, addresses []Node) (*Map,
 		}
 		return points
 	}
-	for _, seats := range next.Groups {
-		for i, seat := range seats {
-			if seats[i] = (Seat{Node: seat.Node, Term: version}); seat.Moving() && fitness(seat.From) > fitness(seat.Node) {
-				seats[i].Node = seat.From
+	for group, seats := range m.Groups {
+		next.Groups[group] = nil
+		for _, seat := range seats {
+			fittest := seat.Node
+			for _, other := range seat.Replicas() {
+				if fitness(other.Node) > fitness(fittest) {
+					fittest = other.Node
+				}
 			}
+			next.Groups[group] = append(next.Groups[group], Seat{Node: fittest, Term: version})
 		}
 	}
 	next.Nodes = nil

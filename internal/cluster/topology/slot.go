@@ -61,6 +61,9 @@ type Route struct {
 // GroupOf returns the slot's group, which is the same in every version of the map. The hash must never change: a slot
 // sent to another group would be decided again.
 func (m *Map) GroupOf(slot string) uint32 {
+	if strings.HasPrefix(slot, DecisionPrefix) {
+		return ControlGroup
+	}
 	return uint32(xxhash.Sum64String(slot) % uint64(len(m.Groups)))
 }
 

@@ -53,8 +53,6 @@ func readCursors(r *wire.Reader) (cursors [paxos.MaxSeats]Cursor) {
 
 func (s *Succession) fields(f *wire.Fields) {
 	wire.Nested(f, 1, &s.Former, incarnationsBySeat)
-	wire.Nested(f, 2, &s.Earlier, incarnationsBySeat)
-	wire.Compact(f, 3, &s.Passed, (*Incarnation).append, readIncarnation)
 	wire.Compact(f, 4, &s.Inherited, (*Incarnation).append, readIncarnation)
 	wire.UpTo(f, 5, &s.Standing, Behind)
 	wire.Bool(f, 6, &s.Trusted)

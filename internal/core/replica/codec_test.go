@@ -23,7 +23,7 @@ var (
 
 	someSuccession = replica.Succession{
 		Former: [paxos.MaxSeats]replica.Incarnation{1: {Term: 1, Holder: 2, Count: 4, Boot: 6}}, Inherited: replica.Incarnation{Holder: 2, Count: 1}, Standing: replica.Unknown,
-		Earlier: [paxos.MaxSeats]replica.Incarnation{1: {Holder: 9, Count: 1}}, Trusted: true,
+		Trusted: true,
 	}
 )
 
@@ -111,14 +111,6 @@ func FuzzHeader(f *testing.F) {
 	})
 }
 
-func TestAHolderThatWasPassedOverIsStored(t *testing.T) {
-	saved := replica.Header{Seat: 1, Term: 2, Epoch: someEpoch, Succession: someSuccession}
-	saved.Succession.Passed = saved.Succession.Former[1]
-	if got, err := replica.DecodeHeader(saved.Append(nil)); err != nil || got != saved {
-		t.Errorf("got %+v, %v", got, err)
-	}
-}
-
 // headerInFormat4 is of seat 1, whose last holder had begun a generation. Its succession was stored in the given term.
 func headerInFormat4(term byte) []byte {
 	incarnation := func(term, holder byte, count uint64) []byte {
@@ -204,7 +196,7 @@ func TestEncodingsNeverChange(t *testing.T) {
 	for _, m := range messageOfEachKind() {
 		b = m.Append(b)
 	}
-	if got := fmt.Sprintf("%x", sha256.Sum256(b)); got != "789ea6b1604193cf4b542308ee871dc83f175d0ed2fe905110b1b78342ce2382" {
+	if got := fmt.Sprintf("%x", sha256.Sum256(b)); got != "7deced963beb705be8103c9d7a909fda0e3f0a8f9f15343254554691ed9488ce" {
 		t.Errorf("the encodings have the hash %s, and are\n%x", got, b)
 	}
 }

@@ -75,7 +75,7 @@ func (r *Replica) claim() {
 	if r.holdsSeat() {
 		incarnation.Count = r.incarnation().Count + 1
 	} else {
-		r.header.Succession.endTerm(r.header.Seat, r.incarnation())
+		r.header.Succession.Former[r.header.Seat] = r.incarnation()
 	}
 	r.header.Epoch[r.header.Seat] = incarnation
 	r.epochChanged(paxos.Seats(0).With(r.header.Seat))

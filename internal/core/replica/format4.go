@@ -45,7 +45,7 @@ func (h *Header) unwrapSuccession() error {
 			continue
 		}
 		r := wire.NewReader([]byte(inside))
-		term, epoch, succession := r.Uint32(), readEpoch(&r), readFormat4Succession(&r, h.Seat)
+		term, epoch, succession := r.Uint32(), readEpoch(&r), readFormat4Succession(&r)
 		if h.Cursors[seat] = Cursor(r.Text()); paxos.Seat(seat) == h.Seat && term == h.Term && epoch == h.Epoch {
 			h.Succession = succession
 		}
@@ -56,14 +56,11 @@ func (h *Header) unwrapSuccession() error {
 	return nil
 }
 
-// readFormat4Succession reads a list for each seat: Former, Earlier and, in the own seat, Passed.
+// readFormat4Succession reads a list for each seat, of which only the first entry, Former, is still used.
 // A last list has Inherited, twice if it is Trusted.
-func readFormat4Succession(r *wire.Reader, own paxos.Seat) (s Succession) {
+func readFormat4Succession(r *wire.Reader) (s Succession) {
 	for seat := range paxos.Seat(paxos.MaxSeats) {
-		list := readEpoch(r)
-		if s.Former[seat], s.Earlier[seat] = list[0], list[1]; seat == own {
-			s.Passed = list[2]
-		}
+		s.Former[seat] = readEpoch(r)[0]
 	}
 	inherited := readEpoch(r)
 	s.Inherited, s.Trusted, s.Standing = inherited[0], inherited.Size() > 1, Standing(r.UpTo(uint64(Behind)))

@@ -48,6 +48,8 @@ type Config struct {
 	// holder of Seat, that one goes on voting until this replica has copied
 	// the bulk of the group.
 	Holders Epoch
+	// Learner is set while Seat has not been granted to Self. The replica only copies: see Grant.
+	Learner bool
 	// Homes is the assignment of the newest map that the process knows: see Rehome.
 	Homes paxos.Homes
 	// Trusted is an operator's standing word that this node's disk is never put back: see Vouch and heedTrust.
@@ -88,6 +90,8 @@ type Replica struct {
 	trusted bool
 	// heir is set if the process began under a map that still names the seat's previous holder.
 	heir bool
+	// learner is set while the replica may not make the first claim of its term.
+	learner bool
 	// permitted is set once this process has been given the permit for diskID.
 	permitted bool
 	diskID    DiskID
@@ -127,7 +131,7 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	r.questions, r.waiting.writes, r.flushing.writes = byslot.New[*question](), newWrites(), newWrites()
 	r.own = &Effects{Messages: []Message{}, Answers: []Answer{}, Timers: []string{}, Learned: []Entry{}}
 	r.effects = r.own
-	r.heir = cfg.Holders[cfg.Seat].Term < cfg.Term
+	r.heir, r.learner = cfg.Holders[cfg.Seat].Term < cfg.Term, cfg.Learner
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
 		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}
@@ -150,8 +154,8 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	}
 	if r.holdsSeat() && r.claimsAtStart(&saved) {
 		r.claim()
-	} else if r.incarnation().Term < h.Term && (r.incarnation().Holder == r.self || cfg.Holders[cfg.Seat].Holder == r.self) {
-		r.takeBack(&saved, evidence)
+	} else if r.incarnation().Term < h.Term && r.incarnation().Holder == r.self {
+		r.inheritOwnDisk(&saved, evidence)
 	}
 	if r.trusted {
 		r.Vouch()

@@ -21,51 +21,30 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // is the one inherited, no other has voted. For the third, the heir's disk has a standing of its own from the claim on.
 // Two machines of one heir cannot both count the same inheritance: their claims meet at the old holder (fence.go).
 //
-// The last holder may itself have been an heir that lost the seat before it voted. If its disk says so, it is passed
-// over, and the holder before it is inherited, by the same rule one term back. So each replica remembers two terms.
-// But no majority need have flushed the claims of the one passed over. Should it lose its disk, it may vote in a lesser
-// incarnation, which the greater hides. The seat is therefore of unknown standing at best: a catch-up that counts it
-// copies every other seat, and takes it for one of the minority that may have forgotten.
+// The last holder may itself have lost the seat before it voted. Nothing is inherited from such a holder, since the
+// seat's votes may be on the disk of the holder before it. A catch-up then needs a current majority of the other seats.
 //
-// The same goes for the claim that an old holder makes after a reboot. So a word for its disk, be it an operator's
-// or Config.Trusted, takes effect only at the heir, once a majority has flushed the heir's claim.
+// No majority need have flushed the claim that an old holder makes after a reboot. So a vouch for its disk, or
+// Config.Trusted there, takes effect only at the heir, once a majority has flushed the heir's claim.
 
 // Succession is what a replica knows of the seats that have changed hands.
 type Succession struct {
 	// Former has, for each seat, the greatest incarnation known of a term before the present one. It is zero
 	// if there is no telling, as when a source of the last catch-up did not know. Nothing is then inherited.
 	Former [paxos.MaxSeats]Incarnation
-	// Earlier is the same for the terms before that of Former.
-	Earlier [paxos.MaxSeats]Incarnation
-	// Passed is the last incarnation of a holder of this replica's seat that never voted in it. That is the
-	// one that an heir has passed over or, once the heir has lost the seat in turn, its own.
-	Passed Incarnation
 	// Inherited is the incarnation whose disk an heir has copied to its end. Standing is the worse of that
 	// disk's and the heir's own. Trusted is set if that disk was current, by evidence or by Config.Trusted there.
-	// These and Passed are cleared when the heir joins.
+	// These are cleared when the heir joins.
 	Inherited Incarnation
 	Standing  Standing
 	Trusted   bool
 }
 
 // holders returns what is known of earlier holders, without any inheritance.
-func (s *Succession) holders() Succession { return Succession{Former: s.Former, Earlier: s.Earlier} }
-
-// endTerm notes the last incarnation of a term that a later one has replaced.
-func (s *Succession) endTerm(seat paxos.Seat, last Incarnation) {
-	s.Earlier[seat], s.Former[seat] = s.Former[seat], last
-}
-
-// predecessor returns the incarnation that the heir of a seat has to inherit, given the one that it has passed over.
-func (s *Succession) predecessor(seat paxos.Seat, passed Incarnation) Incarnation {
-	if passed.Holder != 0 && passed.Term == s.Former[seat].Term && s.Earlier[seat].Holder != 0 {
-		return s.Earlier[seat]
-	}
-	return s.Former[seat]
-}
+func (s *Succession) holders() Succession { return Succession{Former: s.Former} }
 
 // Predecessor returns the node whose disk an heir, whose Succession this is, has to copy after its claim, or 0.
-func (s *Succession) Predecessor(seat paxos.Seat) NodeID { return s.predecessor(seat, s.Passed).Holder }
+func (s *Succession) Predecessor(seat paxos.Seat) NodeID { return s.Former[seat].Holder }
 
 // Inheriting reports whether the replica is taking its seat over, and has yet to vote.
 func (r *Replica) Inheriting() bool { return r.heir && !r.header.Joined }
@@ -94,11 +73,8 @@ func (r *Replica) learn(other *Epoch) (changed paxos.Seats) {
 	changed = h.Epoch.merge(other)
 	for seat := range was {
 		if was[seat].Term < h.Epoch[seat].Term {
-			h.Succession.endTerm(paxos.Seat(seat), was[seat])
+			h.Succession.Former[seat] = was[seat]
 		}
-	}
-	if own := was[h.Seat]; r.Retired() && !h.Joined && h.Term > 0 && own.Term == h.Term {
-		h.Succession.Passed = own
 	}
 	if own := r.incarnation(); changed.Has(h.Seat) && own.Holder == r.self && own.Term >= h.Term && (own.Term > 0 || own.Count > 0) {
 		// This node has held the seat without this disk, and may have voted: rule 3 of fence.go.
@@ -115,29 +91,24 @@ func (r *Replica) doubtInheritance(standing Standing) {
 	}
 }
 
-// takeBack makes a replica the heir of its own disk, when a seat that it was handing over returns to its node.
-// Another heir may have claimed the seat meanwhile.
-func (r *Replica) takeBack(saved *Header, evidence Standing) {
-	last := r.incarnation()
-	if last.Holder != r.self {
-		if last = r.header.Succession.Former[r.header.Seat]; last.Holder != r.self || !saved.Joined {
-			return // there is nothing to inherit here, but there may be at that heir
-		}
+// Learned reports whether a learner has copied a majority of current disks, none of them in the seat that it is to take.
+func (r *Replica) Learned() bool {
+	return r.learner && !r.holdsSeat() && r.tally().current >= paxos.Majority(r.size())
+}
+
+// Grant tells a learner that the seat is its own for good. It claims the seat as soon as it has Learned.
+func (r *Replica) Grant() {
+	learned := r.Learned()
+	if r.learner = false; learned {
+		r.claim()
 	}
-	if !saved.Joined || saved.Seat != r.header.Seat || saved.Epoch[saved.Seat] != r.incarnation() || saved.Term != last.Term {
-		r.doubtInheritance(Behind)
-		return
-	}
-	r.header.Succession.Inherited, r.header.Succession.Trusted = last, true // one word covers both, since they are one disk
-	r.doubtInheritance(max(saved.Standing, evidence))
-	r.claim() // the old incarnation has stopped voting already, so there is nothing to wait for
 }
 
 // compareFormer takes in what a source of the present epoch remembers.
 func (r *Replica) compareFormer(theirs *Succession) {
 	s, was := &r.header.Succession, r.header.Succession
 	for seat := range s.Former {
-		s.Former[seat], s.Earlier[seat] = lastTwoTerms(was.Former[seat], was.Earlier[seat], theirs.Former[seat], theirs.Earlier[seat])
+		s.Former[seat] = lastHolder(was.Former[seat], theirs.Former[seat])
 	}
 	if own := r.header.Seat; s.Predecessor(own) != was.Predecessor(own) {
 		r.sources[own] = source{} // it was the wrong node's copy
@@ -145,46 +116,22 @@ func (r *Replica) compareFormer(theirs *Succession) {
 	r.waiting.header = r.waiting.header || *s != was
 }
 
-// lastTwoTerms merges what two replicas remember of a seat's former holders.
-func lastTwoTerms(former, earlier, otherFormer, otherEarlier Incarnation) (Incarnation, Incarnation) {
-	if former.Less(otherFormer) {
-		former, earlier, otherFormer, otherEarlier = otherFormer, otherEarlier, former, earlier
+// lastHolder merges what two replicas remember of a seat's former holder.
+func lastHolder(former, other Incarnation) Incarnation {
+	if former.Holder == 0 || other.Holder == 0 {
+		return Incarnation{}
 	}
-	if otherFormer.Term < former.Term {
-		otherEarlier = otherFormer
+	if former.Less(other) {
+		former, other = other, former
 	}
-	switch former = former.over(otherFormer); {
-	case former.Holder == 0 || otherFormer.Holder == 0:
-		return Incarnation{}, Incarnation{}
-	case earlier.Holder == 0 || otherEarlier.Holder == 0:
-		return former, Incarnation{}
-	case earlier.Less(otherEarlier):
-		return former, otherEarlier.over(earlier)
-	}
-	return former, earlier.over(otherEarlier)
-}
-
-// passOver acts on the last page of a former holder that never voted, and reports whether it was one.
-func (r *Replica) passOver(m *Message) bool {
-	s, theirs := &r.header.Succession, &m.Page.Succession
-	if theirs.Passed.Holder != m.From || theirs.Passed != s.Former[m.Seat] || s.Earlier[m.Seat].Holder == 0 ||
-		theirs.Passed == s.Passed || theirs.Standing == Behind {
-		return false
-	}
-	s.Passed, r.sources[m.Seat] = theirs.Passed, source{}
-	r.doubtInheritance(Unknown)
-	r.saveHeader()
-	return true
+	return former.over(other)
 }
 
 // inherit notes that the seat's former holder has been copied to its end.
 func (r *Replica) inherit(m *Message) {
 	last := m.Page.Succession.Former[m.Seat]
-	if last.Holder != m.From {
-		last = m.Page.Succession.Earlier[m.Seat]
-	}
 	if m.Page.Heir || last.Holder != m.From {
-		return // it was not one of the last to hold the seat, or never came to vote in it
+		return // it was not the last to hold the seat, or never came to vote in it
 	}
 	if last == r.header.Succession.Inherited {
 		return // what has become of that disk since the first copy does not matter
@@ -193,6 +140,19 @@ func (r *Replica) inherit(m *Message) {
 	if r.doubtInheritance(m.Page.Standing); !m.Page.Joined {
 		r.doubtInheritance(Behind)
 	}
+}
+
+// inheritOwnDisk is inherit for a node that was itself the seat's last holder, as far as it knows. The seat has moved on
+// to it from a node whose claim, if any, it has not heard. This start has ended its old vote, so it claims at once.
+func (r *Replica) inheritOwnDisk(saved *Header, evidence Standing) {
+	last, s := r.incarnation(), &r.header.Succession
+	if !saved.Joined || saved.Seat != r.header.Seat || saved.Term != last.Term || saved.Epoch[saved.Seat] != last {
+		r.doubtInheritance(Behind)
+		return
+	}
+	s.Inherited, s.Trusted = last, true // one vouch covers both, since they are one disk
+	r.doubtInheritance(max(saved.Standing, evidence))
+	r.claim()
 }
 
 // vouchForInheritance takes an operator's word for both disks, the heir's and the former holder's. Unlike other
@@ -209,7 +169,7 @@ func (r *Replica) vouchForInheritance() bool {
 
 // heedTrust vouches for an inheritance if the operator trusts every disk that it rests on.
 func (r *Replica) heedTrust() {
-	if s := &r.header.Succession; r.trusted && s.Trusted && s.Passed.Holder == 0 && r.Inheriting() && r.holdsSeat() {
+	if s := &r.header.Succession; r.trusted && s.Trusted && r.Inheriting() && r.holdsSeat() {
 		r.vouchForInheritance()
 	}
 }
@@ -217,21 +177,21 @@ func (r *Replica) heedTrust() {
 // Inheritance returns the standing in which an heir, whose Succession this is, counts for its
 // seat. It returns Behind and false while what was said there is on the former holder's disk alone.
 func (s *Succession) Inheritance(seat paxos.Seat) (Standing, bool) {
-	return s.inheritance(seat, s.Passed, s.Inherited, s.Standing)
+	return s.inheritance(seat, s.Inherited, s.Standing)
 }
 
 // heirStanding is Inheritance for a source, by all that this replica has heard of the seat's former holders.
 func (r *Replica) heirStanding(seat paxos.Seat, s *source) (Standing, bool) {
-	return r.header.Succession.inheritance(seat, s.passed, s.inherited, s.heirStanding)
+	return r.header.Succession.inheritance(seat, s.inherited, s.heirStanding)
 }
 
-func (s *Succession) inheritance(seat paxos.Seat, passed, inherited Incarnation, standing Standing) (Standing, bool) {
-	switch former := s.predecessor(seat, passed); {
+func (s *Succession) inheritance(seat paxos.Seat, inherited Incarnation, standing Standing) (Standing, bool) {
+	switch former := s.Former[seat]; {
 	case standing == Behind:
 		return Behind, true
 	case !inherited.sharesTerm(former):
 		return Behind, false
-	case inherited != former, former != s.Former[seat] && passed != s.Former[seat]:
+	case inherited != former:
 		return Behind, true // a former holder has forgotten one of its own claims
 	}
 	return standing, true

@@ -3,50 +3,76 @@ package gossip
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
-// Decider proposes the file of a map for a slot or, given nil, reads the slot. It returns the decided file, or nil if there is none.
-type Decider func(ctx context.Context, slot string, file []byte) ([]byte, error)
-
-// ChangePoll is how often a node that takes seats over sees whether all have.
-const ChangePoll = 200 * time.Millisecond
-
-// Slot names the slot that decides a version. No client can name it, as it
-// starts with a control character.
-func Slot(version uint32) string { return fmt.Sprint(SlotPrefix, version) }
-
-const SlotPrefix = "\x00map/"
+// Decider proposes a value for a slot or, given nil, reads the slot. It returns the decided value, or nil if there is none.
+type Decider func(ctx context.Context, slot string, value []byte) ([]byte, error)
 
 // LatestMap returns a map that was the newest at some time during the call.
 // With an error, it returns the newest that this node knows.
 func (k *Keeper) LatestMap(ctx context.Context) (*topology.Map, error) {
 	for {
 		layout := k.Map()
-		if newer, err := k.askMap(ctx, Slot(layout.Version+1), nil); !newer {
+		if newer, err := k.askNext(ctx, layout, nil); !newer {
 			return layout, err
 		}
 	}
 }
 
-// ProposeMap proposes a version, and learns whichever is decided. A decided map that nobody could read would be the last.
-func (k *Keeper) ProposeMap(ctx context.Context, next *topology.Map) error {
-	file := next.Marshal()
-	if _, err := topology.Parse(file); err != nil {
-		return fmt.Errorf("%w: version %d could not be read back: %w", topology.ErrMistaken, next.Version, err)
+// Propose proposes what follows a map, and learns whatever is decided. A map that takes no steps is raised instead, so
+// the caller finds that its decision has lost.
+func (k *Keeper) Propose(ctx context.Context, layout *topology.Map, d topology.Decision) error {
+	value := d.Marshal()
+	if !layout.TakesSteps() {
+		value = layout.Raised().Marshal()
+	} else if _, err := layout.Follow(value); err != nil {
+		return fmt.Errorf("%w: %w", topology.ErrMistaken, err) // a decision that nobody could follow would be the last
 	}
-	_, err := k.askMap(ctx, Slot(next.Version), file)
+	_, err := k.askNext(ctx, layout, value)
 	return err
 }
 
-// askMap learns the map that a slot has decided, and reports whether there is one.
-func (k *Keeper) askMap(ctx context.Context, slot string, proposed []byte) (decided bool, err error) {
-	file, err := k.decide(ctx, slot, proposed)
-	if file == nil {
+// askNext learns the version that follows a map, and reports whether one is decided.
+func (k *Keeper) askNext(ctx context.Context, layout *topology.Map, proposed []byte) (decided bool, err error) {
+	if err := k.Unconfirmed(); err != nil {
 		return false, err
 	}
-	err = k.learn(file)
+	if layout != k.Map() {
+		return true, nil // it may be the cluster file, which nothing follows
+	}
+	value, err := k.decide(ctx, layout.NextSlot(), proposed)
+	if value == nil {
+		return false, err
+	}
+	if layout.TakesSteps() {
+		err = k.follow(layout.Version+1, value)
+	} else {
+		err = k.learn(value)
+	}
 	return err == nil, err
+}
+
+// maxRecent is how many of the latest decisions a node keeps, to send in place of the whole map.
+const maxRecent = 32
+
+// follow applies the decision of a version, if the node has the version before it.
+func (k *Keeper) follow(version uint32, decision []byte) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err := k.Unconfirmed(); err != nil || version <= k.Map().Version {
+		return err
+	}
+	if version > k.Map().Version+1 {
+		return fmt.Errorf("this node lacks version %d of the map", version-1)
+	}
+	next, err := k.Map().Follow(decision)
+	if err != nil {
+		return fmt.Errorf("this node cannot follow version %d of the map; check the addresses in its cluster file: %w", version, err)
+	}
+	recent := append(k.recent[max(0, len(k.recent)+1-maxRecent):], string(decision))
+	k.adopt(next.WithAddressesOf(k.file))
+	k.recent = recent
+	return nil
 }

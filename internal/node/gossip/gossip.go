@@ -16,7 +16,8 @@ import (
 // How maps spread. A node tells another its version, and whichever of the two
 // has the newer map sends it. It does so when another node connects, when it is sent
 // something for a replica that it lacks, when it learns a map, and now and then.
-// A node sends only maps that were decided (members.go, clusterfile.go), so the newer one is always right.
+// A node sends only maps that were decided (decide.go, clusterfile.go), so the newer one is always right. To a node that
+// is only a few versions behind it sends the decisions between the two.
 
 const (
 	// gossipInterval is how often a node tells its version to one other at random.
@@ -67,13 +68,13 @@ func (k *Keeper) adopt(layout *topology.Map) {
 	if k.layout.Store(layout); k.Unconfirmed() != nil {
 		close(k.confirmed)
 	}
-	k.message = nil
+	k.message, k.recent = nil, nil
 	clear(k.sent)
 	k.mesh.Log.Info("new cluster map", "version", layout.Version, "nodes", len(layout.Nodes), "handing_over", layout.Moving())
 	if _, member := layout.Node(k.mesh.ID); !member {
 		k.mesh.Log.Warn("this node has been removed from the cluster, and has no vote; stop it for good")
 	}
-	for _, signal := range []chan struct{}{k.spread, k.reseat} {
+	for _, signal := range []chan struct{}{k.spread, k.reseat, k.steer} {
 		select {
 		case signal <- struct{}{}:
 		default:
@@ -81,16 +82,13 @@ func (k *Keeper) adopt(layout *topology.Map) {
 	}
 }
 
-// Run spreads the map, and ends the changes in which this node takes seats.
-func (k *Keeper) Run(ctx context.Context, endChange func(context.Context, *topology.Map)) {
+// Run spreads the map until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
 	ticker := time.NewTicker(gossipInterval)
 	defer ticker.Stop()
 	for asked := 1; ; {
 		var poll <-chan time.Time
-		if layout := k.Map(); k.version() > 0 && len(layout.Arrivals()[k.mesh.ID]) > 0 {
-			endChange(ctx, layout)
-			poll = time.After(ChangePoll)
-		} else if k.Unconfirmed() != nil {
+		if k.Unconfirmed() != nil {
 			k.Announce(append(k.randomNodes(asked), k.Neighbours()...)...)
 			asked = min(4*asked, maxAskedAtRandom)
 			poll = time.After(resendMapAfter)
@@ -151,19 +149,47 @@ func (k *Keeper) ReceiveVersion(out *mesh.Batch, from uint32, r *wire.Reader) er
 	case theirs > ours:
 		k.SendVersion(out, from)
 	case theirs < ours:
-		k.sendMap(out, from)
+		k.sendMap(out, from, theirs)
 	}
 	return nil
 }
 
-func (k *Keeper) sendMap(out *mesh.Batch, to uint32) {
+func (k *Keeper) sendMap(out *mesh.Batch, to, theirs uint32) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if time.Since(k.sent[to]) < resendMapAfter {
+	lacks := int(k.Map().Version - theirs)
+	d := delivery{to, theirs == 0 || lacks > len(k.recent)}
+	if time.Since(k.sent[d]) < resendMapAfter {
 		return
 	}
-	k.sent[to] = time.Now()
-	out.Send(to, peer.Bulk, append(out.Message(mesh.TagMap), k.mapMessage()...))
+	if k.sent[d] = time.Now(); d.whole {
+		out.Send(to, peer.Bulk, append(out.Message(mesh.TagMap), k.mapMessage()...))
+		return
+	}
+	b := wire.AppendUint(out.Message(mesh.TagDecisions), uint64(theirs))
+	for _, decision := range k.recent[len(k.recent)-lacks:] {
+		b = wire.AppendString(b, decision)
+	}
+	out.Send(to, peer.Bulk, b)
+}
+
+// ReceiveDecisions follows the decisions that another node has sent. If it cannot, it asks for the whole map. That
+// happens when this node's cluster file still gives one node the address at which another has been added.
+func (k *Keeper) ReceiveDecisions(out *mesh.Batch, from uint32, r *wire.Reader) error {
+	version, decisions := r.Uint32(), []string(nil)
+	for r.Len() > 0 {
+		decisions = append(decisions, r.Text())
+	}
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	for _, decision := range decisions {
+		if version++; k.follow(version, []byte(decision)) != nil {
+			out.Send(from, peer.Urgent, wire.AppendUint(out.Message(mesh.TagVersion), 0))
+			break
+		}
+	}
+	return nil
 }
 
 // mapMessage returns the present map as it is sent, without the tag. The caller holds gossip.mu.

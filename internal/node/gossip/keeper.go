@@ -1,6 +1,6 @@
 // Package gossip keeps the cluster's map at one node.
 //
-//   - decide.go: each version of the map is decided in a slot
+//   - decide.go: each version of the map is decided in a slot of the control group
 //   - gossip.go: how a version spreads
 //   - clusterfile.go: when a cluster file, or a stored map, is believed
 //
@@ -26,8 +26,8 @@ type Keeper struct {
 	layout        atomic.Pointer[topology.Map]
 	neighbourhood atomic.Pointer[neighbourhood]
 
-	// spread and reseat signal a new map, to Node.keepMap and to the replicas.
-	spread, reseat chan struct{}
+	// spread, reseat and steer signal a new map: to Run, to the replicas, and to package members.
+	spread, reseat, steer chan struct{}
 	// confirmed is closed once the node believes its map, and asking once it waits for that. refuted says why it never will.
 	confirmed, asking chan struct{}
 	refuted           chan error
@@ -35,15 +35,22 @@ type Keeper struct {
 	awaited atomic.Bool
 
 	mu      sync.Mutex
-	message []byte               // the present map as it is sent; made on first use
-	sent    map[uint32]time.Time // to whom, and when
+	message []byte   // the present map as it is sent; made on first use
+	recent  []string // the decisions that led to it, the latest last
+	sent    map[delivery]time.Time
+}
+
+// delivery is the sending of the whole map to a node, or of the decisions that it lacks.
+type delivery struct {
+	to    uint32
+	whole bool
 }
 
 // New returns a Keeper that begins with a cluster file.
 func New(m *mesh.Mesh, file *topology.Map, decide Decider) *Keeper {
 	k := &Keeper{
-		mesh: m, file: file, decide: decide, sent: map[uint32]time.Time{},
-		spread: make(chan struct{}, 1), reseat: make(chan struct{}, 1),
+		mesh: m, file: file, decide: decide, sent: map[delivery]time.Time{},
+		spread: make(chan struct{}, 1), reseat: make(chan struct{}, 1), steer: make(chan struct{}, 1),
 		confirmed: make(chan struct{}), asking: make(chan struct{}), refuted: make(chan error, 1),
 	}
 	if k.layout.Store(file); file.Version == 0 {
@@ -57,6 +64,9 @@ func (k *Keeper) Map() *topology.Map { return k.layout.Load() }
 
 // Changed tells its one receiver that there is a newer Map.
 func (k *Keeper) Changed() <-chan struct{} { return k.reseat }
+
+// Moved is Changed for a second receiver.
+func (k *Keeper) Moved() <-chan struct{} { return k.steer }
 
 // NameOf returns a node's name, or its id if this node's map does not name it.
 func (k *Keeper) NameOf(id uint32) string {

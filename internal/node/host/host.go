@@ -170,7 +170,7 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
 	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, pullTimeout)
 	for _, id := range layout.GroupsOf(n.ID) {
-		h.startReplica(layout, id, true)
+		h.startReplica(layout, id)
 	}
 	return h, nil
 }
@@ -189,18 +189,15 @@ func (n *machine) openStore() (*store.Store, error) {
 	return s, nil
 }
 
-// startReplica starts the node's replica of a group. Resuming says that the store
-// has just been opened, rather than the map changed.
-func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
+// startReplica starts the node's replica of a group.
+func (h *host) startReplica(layout *topology.Map, id uint32) {
 	disk := h.store.Group(id)
-	cfg, _ := h.seating(layout, id)
+	cfg, _ := layout.Group(id).Replica(h.node.ID)
+	cfg.Homes = layout.HomesOf(id)
 	cfg.Boot = rand.Uint64() | 1
 	cfg.Trusted = h.node.cfg.TrustDisk
 	cfg.Disk = h.diskID
 	saved, evidence := disk.Saved()
-	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
-		cfg.Term = seat.FromTerm // resume in the old term; if the seat is coming back to this node, reseat restarts it when that is safe
-	}
 	memory := newMemory(disk)
 	r := replica.Start(cfg, memory, saved, evidence)
 	g := newGroup(h, id, memory, r)

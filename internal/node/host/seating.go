@@ -4,18 +4,16 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
-// A node runs a replica wherever its map names it, as a seat's holder or as the
-// one handing it over, and where it has claimed a seat that has since been sent elsewhere. To stop one is, to the protocol, a crash. Its records
-// stay on the disk for the time being (seating.go).
+// A node runs the replicas that its stored map calls for, by the rules of package moves. To stop one is, to the protocol,
+// a crash. Its records stay on the disk until those rules let them go.
 
 // StoredMap is the key under which the store keeps the newest map.
 const StoredMap = "map"
@@ -40,37 +38,6 @@ func (n *machine) recallMap(s *store.Store) error {
 	return n.Recall(file, n.cfg.Store.Dir)
 }
 
-// seating returns the replica that the map gives a node in a group, if any.
-func seating(layout *topology.Map, group, node uint32) (cfg replica.Config, ok bool) {
-	cfg.Self, cfg.Homes = node, layout.HomesOf(group)
-	seats := layout.Groups[group]
-	for i, seat := range seats {
-		// Name the previous holder of a seat that is being handed over. Naming the new one would fence the
-		// previous one before its records were copied.
-		cfg.Holders[i] = replica.Incarnation{Term: seat.Incumbent().Term, Holder: seat.Incumbent().Node}
-	}
-	if cfg.Seat, ok = layout.SeatOf(group, node); !ok {
-		return cfg, false
-	}
-	if cfg.Term = seats[cfg.Seat].Term; seats[cfg.Seat].Node != node {
-		cfg.Term = seats[cfg.Seat].FromTerm
-	}
-	return cfg, true
-}
-
-// seating adds the seats that this node had claimed when it was removed. It may have voted in them, and
-// until the next holder does, only its disk can show whether it has.
-func (h *host) seating(layout *topology.Map, group uint32) (cfg replica.Config, ok bool) {
-	cfg, ok = seating(layout, group, h.node.ID)
-	if self, _ := layout.Node(h.node.ID); ok || !self.Leaving || !slices.Contains(h.store.Groups(), group) {
-		return cfg, ok
-	}
-	saved, _ := h.store.Group(group).Saved()
-	cfg.Seat, cfg.Term = saved.Seat, saved.Term
-	seat, claimed := layout.Groups[group][saved.Seat], saved.Epoch[saved.Seat].Term >= saved.Term
-	return cfg, claimed && seat.Moving() && seat.FromTerm < saved.Term && saved.Term < seat.Term
-}
-
 // followMap stores each new map, and starts and stops replicas to match it.
 func (h *host) followMap(ctx context.Context) {
 	defer func() {
@@ -86,15 +53,13 @@ func (h *host) followMap(ctx context.Context) {
 			}
 		}
 		if err == nil {
-			err = h.reseat(ctx, layout)
-		}
-		if err == nil {
+			h.reseat(layout)
 			err = h.reclaim(ctx, layout)
 		}
 		var retry <-chan time.Time
 		if errors.Is(err, errSpareNeeded) {
 			retry = time.After(reclaimRetry)
-		} else if errors.Is(err, store.ErrFull) || errors.Is(err, errVoterNeeded) {
+		} else if errors.Is(err, store.ErrFull) {
 			retry = time.After(reseatRetry)
 		} else if err != nil {
 			h.fail(err)
@@ -109,32 +74,23 @@ func (h *host) followMap(ctx context.Context) {
 	}
 }
 
-var errVoterNeeded = errors.New("a replica that should start afresh is needed for its group's majority")
-
-func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
-	// The failure detector takes a moment to notice that a node has stopped, so ask the neighbours directly.
-	answering := sync.OnceValue(func() []uint32 { return h.node.cfg.Answering(ctx, layout.Neighbours(h.node.ID)) })
+func (h *host) reseat(layout *topology.Map) {
 	var missing []uint32
 	var surplus []*group
 	for id := range uint32(len(h.groups)) {
-		want, wanted := h.seating(layout, id)
+		want, wanted := layout.Group(id).Replica(h.node.ID)
 		g := h.groups[id].Load()
-		has, running := g.status()
+		continues, running := g.continues(want)
 		switch {
 		case g != nil && !running:
-			return nil // the host is stopping
-		case running && wanted && has.Term >= want.Term && !g.inheritsInVain(want):
-			h.rehome(g, want.Homes)
-			continue
-		case running && wanted && has.State == Voting && !g.dispensable(answering()):
-			// This node takes back a seat that it was handing over, so its replica must restart in the new term
-			// and catch up. Too few others vote for that now, and the group would lose its majority.
-			err = errVoterNeeded
+			return // the host is stopping
+		case wanted && continues:
+			g.follow(layout, want)
 			continue
 		case running:
 			surplus = append(surplus, g)
 		}
-		if wanted || running {
+		if wanted {
 			missing = append(missing, id)
 		}
 	}
@@ -145,47 +101,33 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 		}
 	})
 	for _, id := range missing {
-		if _, wanted := h.seating(layout, id); wanted { // its last flush may have held a claim
-			h.startReplica(layout, id, false)
-		}
+		h.startReplica(layout, id)
 	}
 	h.flusher.Wake()
 	h.repair.wake()
-	return err
 }
 
-// inheritsInVain reports whether the replica began as an heir, under an old map, although that hand-over has ended
-// and its disk has since forgotten. It must start afresh, or it would wait for a former holder that runs no replica.
-func (g *group) inheritsInVain(want replica.Config) bool {
+// continues reports whether the replica can serve as the one that is wanted, and whether it runs at all.
+func (g *group) continues(want replica.Config) (can, running bool) {
 	if !g.enter() {
-		return false
+		return false, false
 	}
 	defer g.mu.Unlock()
-	return g.replica.Inheriting() && g.replica.Header().Term == want.Holders[want.Seat].Term
+	return moves.Continues(g.replica, want), true
 }
 
-func (h *host) rehome(g *group, homes paxos.Homes) {
-	out := h.node.Outbox.Begin()
+// follow tells a replica that goes on running what a map has changed for it.
+func (g *group) follow(layout *topology.Map, want replica.Config) {
+	out := g.node.Outbox.Begin()
 	defer out.End()
-	if g.enter() {
-		g.replica.Rehome(homes)
-		g.leave(out)
-	}
-}
-
-// dispensable reports whether the other voters, of the given nodes, are a majority.
-func (g *group) dispensable(nodes []uint32) bool {
 	if !g.enter() {
-		return false
+		return
 	}
-	defer g.mu.Unlock()
-	epoch, voters := g.replica.Header().Epoch, 0
-	for seat, incarnation := range epoch[:epoch.Size()] {
-		if incarnation.Holder != g.node.ID && slices.Contains(nodes, incarnation.Holder) && g.copying.seats[seat].voting() {
-			voters++
-		}
+	defer g.leave(out)
+	if g.replica.Rehome(layout.HomesOf(g.id)); !want.Learner && g.heir() && want.Term == g.replica.Header().Term {
+		g.tellUnfit(time.Now()) // it may claim at once
+		g.replica.Grant()
 	}
-	return voters >= paxos.Majority(epoch.Size())
 }
 
 func (h *host) stopReplica(g *group) {
@@ -195,10 +137,6 @@ func (h *host) stopReplica(g *group) {
 	defer g.mu.Unlock()
 	g.stopFetching()
 }
-
-// The protocol no longer needs the records of a seat that has been handed over: the new holder has copied from a
-// majority after its claim, and if the seat comes back it catches up from scratch. They are still a copy of last
-// resort, so they are kept until every seat of the group reports a full copy.
 
 // reclaimRetry is how soon a host asks again whether it may discard records.
 const reclaimRetry = 5 * time.Second
@@ -228,8 +166,7 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 	slices.Sort(holders)
 	full := h.node.replicas.FullCopies(ctx, layout, slices.Compact(holders))
 	for _, id := range spare {
-		lacking := func(seat topology.Seat) bool { return seat.Moving() || !slices.Contains(full[seat.Node], id) }
-		if slices.ContainsFunc(layout.Groups[id], lacking) {
+		if !layout.Group(id).MayDiscard(h.node.ID, func(holder uint32) bool { return slices.Contains(full[holder], id) }) {
 			err = errSpareNeeded
 			continue
 		}
@@ -243,20 +180,29 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 	return err
 }
 
-// HasCopied reports whether the replica needs nothing more from the heir of a seat. For a voter a majority does as
-// well as the heir. One that does not vote may have forgotten, and so is no part of a majority.
-func (rs *Replicas) HasCopied(group uint32, moved paxos.Seat, term uint32) bool {
-	g := rs.group(group)
+// ReplicaStage says how far one replica has come.
+type ReplicaStage struct {
+	Group, Term uint32
+	Stage       moves.Stage
+	Records     uint64
+}
+
+// Stages returns that of each replica that the node runs.
+func (rs *Replicas) Stages() (stages []ReplicaStage) {
+	for _, g := range rs.host.Load().all() {
+		if s, ok := g.stage(); ok {
+			stages = append(stages, s)
+		}
+	}
+	return stages
+}
+
+func (g *group) stage() (ReplicaStage, bool) {
 	if !g.enter() {
-		return false
+		return ReplicaStage{}, false
 	}
 	defer g.mu.Unlock()
-	header := g.replica.Header()
-	if moved == header.Seat || g.replica.Retired() {
-		return true
-	}
-	g.noteHandOver(&header.Epoch, time.Now())
-	recent := func(_ paxos.Seat, at time.Time) bool { return !at.IsZero() && !at.Before(g.copying.handedOver) }
-	copied := recent(moved, g.syncedWith(moved)) || g.replica.Voting() && g.syncedWithMajority(recent)
-	return copied && header.Epoch[moved].Term >= term
+	saved, evidence := g.disk.Saved()
+	saved.Standing = max(saved.Standing, evidence)
+	return ReplicaStage{g.id, g.replica.Header().Term, moves.StageOf(g.replica, saved), g.disk.Count()}, true
 }

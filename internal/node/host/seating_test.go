@@ -34,14 +34,12 @@ func TestAReplicaIsNotReplacedInTheMiddleOfItsFlush(t *testing.T) {
 	layout.Groups[0] = slices.Clone(layout.Groups[0])
 	seat := g.replica.Header().Seat
 	layout.Groups[0][seat] = topology.Seat{Node: g.node.ID, Term: 2, From: 99} // handed back to it
-	reseated := make(chan error, 1)
-	go func() { reseated <- h.reseat(t.Context(), &layout) }()
+	reseated := make(chan struct{})
+	go func() { h.reseat(&layout); close(reseated) }()
 	time.Sleep(100 * time.Millisecond) // for it to go wrong in
 	close(mend)
 	h.tasks.Wait()
-	if err := <-reseated; err != nil {
-		t.Fatal(err)
-	}
+	<-reseated
 
 	next := h.group(0)
 	if got := next.replica.Header().Epoch[seat]; next == g || got != claimed[seat] {
@@ -57,7 +55,7 @@ func TestANodeThatIsStoppingStartsNoReplicaAfresh(t *testing.T) {
 	layout.Groups = [][]topology.Seat{slices.Clone(layout.Groups[0])}
 	layout.Groups[0][g.replica.Header().Seat] = topology.Seat{Node: g.node.ID, Term: 2, From: g.node.ID}
 	g.close()
-	if _ = g.host.reseat(t.Context(), &layout); g.host.group(0) != g || g.dispensable(nil) {
-		t.Error("a replica that was closed is taken for one that its group can do without")
+	if g.host.reseat(&layout); g.host.group(0) != g {
+		t.Error("a replica that was closed has been started afresh")
 	}
 }

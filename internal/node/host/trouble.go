@@ -46,8 +46,7 @@ func (rs *Replicas) Ready() error {
 // this node holds other seats already. Such a replica does not make the node unready. Otherwise removing one node
 // would take all those that inherit its seats out of the load balancer at once.
 func (n *machine) standsBy(s ReplicaStatus) bool {
-	layout := n.Map()
-	return s.Heir && len(layout.GroupsOf(n.ID)) > len(layout.Arrivals()[n.ID])
+	return s.Heir && n.Map().Seated(n.ID)
 }
 
 // Why a group cannot decide, in words that tell an operator what to do.
@@ -112,7 +111,7 @@ func (g *group) census() census {
 		switch {
 		case own && g.heir(), !own && !(g.node.Up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
 			continue
-		case !own && g.dismissed(paxos.Seat(seat), incarnation.Holder) && !layout.Lingers(g.id, paxos.Seat(seat), incarnation.Holder):
+		case !own && g.dismissed(paxos.Seat(seat), incarnation.Holder):
 			continue // it runs no replica any more, whatever its last page said
 		case heir && inherited: // it counts as the old holder's disk would
 			state = map[replica.Standing]ReplicaState{replica.Current: entitled, replica.Unknown: Unknown, replica.Behind: Behind}[inheritance]
@@ -137,10 +136,8 @@ func (g *group) census() census {
 
 // alsoInDoubt names the other nodes on whose disks an heir's inheritance rests.
 func (n *machine) alsoInDoubt(s *replica.Succession, heir uint32) (names []string) {
-	for _, other := range []uint32{s.Inherited.Holder, s.Passed.Holder} {
-		if other != 0 && other != heir {
-			names = append(names, n.NameOf(other))
-		}
+	if other := s.Inherited.Holder; other != 0 && other != heir {
+		names = append(names, n.NameOf(other))
 	}
 	return names
 }
@@ -148,11 +145,7 @@ func (n *machine) alsoInDoubt(s *replica.Succession, heir uint32) (names []strin
 // formerHolder returns the node whose disk the heir of a seat has to copy, or 0.
 func (g *group) formerHolder(seat paxos.Seat) uint32 {
 	header := g.replica.Header()
-	known := header.Succession
-	if seat != header.Seat {
-		known.Passed = g.copying.seats[seat].succession.Passed
-	}
-	return cmp.Or(known.Predecessor(seat), g.node.Map().Groups[g.id][seat].From)
+	return cmp.Or(header.Succession.Predecessor(seat), g.node.Map().Groups[g.id][seat].From)
 }
 
 // claimedByHeir reports whether a seat's holder is known to have claimed it, and not to vote yet.
@@ -178,7 +171,7 @@ func (g *group) lastClaimant(seat paxos.Seat) uint32 {
 // dismissed reports whether a node has no part in a seat, by a map that is no older than the replica's epoch.
 func (g *group) dismissed(seat paxos.Seat, node uint32) bool {
 	mapped := g.node.Map().Groups[g.id][seat]
-	return node != 0 && node != mapped.Node && node != mapped.From && mapped.Term >= g.replica.Header().Epoch[seat].Term
+	return node != 0 && !mapped.Names(node) && mapped.Term >= g.replica.Header().Epoch[seat].Term
 }
 
 // awaitsFounder reports whether a seat in reach was blank when last heard, and is still in the
@@ -200,7 +193,7 @@ type missing struct {
 	stuck []string // in reach, but their disks are full, have hung or are not open
 	// displaced are those that are away, and cannot start while the node that has their address runs.
 	displaced []string
-	// removed had claimed their seats, but the map has given those to others, and they run no replica to copy.
+	// removed had claimed their seats, but the map has given those to others, and there may be no replica to copy.
 	removed []string
 	// lingering are those of them that would run one, on their own disks.
 	lingering []string
@@ -214,10 +207,12 @@ func (g *group) missing() (m missing) {
 		for _, node := range slices.Compact([]uint32{header.Epoch[seat].Holder, g.lastClaimant(seat)}) {
 			switch name := g.node.NameOf(node); {
 			case node == 0:
-			case g.dismissed(seat, node) && !g.node.Map().Lingers(g.id, seat, node):
+			case g.dismissed(seat, node):
 				m.removed = append(m.removed, name)
-			case g.dismissed(seat, node) && !(g.node.Reaches(node) && g.hearsOf(seat, node)):
+			case g.leftUnfinished(seat, node) && !g.node.Reaches(node):
 				m.removed, m.lingering = append(m.removed, name), append(m.lingering, name)
+			case g.leftUnfinished(seat, node) && node != header.Epoch[seat].Holder:
+				m.removed = append(m.removed, name) // if it never voted, the next holder cannot inherit from it
 			case !g.node.Reaches(node):
 				if m.away = append(m.away, name); g.node.isDisplaced(node) {
 					m.displaced = append(m.displaced, name)
@@ -248,9 +243,12 @@ func (n *machine) isDisplaced(id uint32) bool {
 	})
 }
 
-// hearsOf reports whether a node that has been sent away from a seat is known to run that replica.
-func (g *group) hearsOf(seat paxos.Seat, node uint32) bool {
-	return node == g.node.ID || g.replica.Holder(seat) == node && g.heardFrom(seat)
+// leftUnfinished reports whether a node was granted a seat, and was removed before it was known to vote there.
+func (g *group) leftUnfinished(seat paxos.Seat, node uint32) bool {
+	layout := g.node.Map()
+	n, _ := layout.Node(node)
+	mapped := layout.Groups[g.id][seat]
+	return node == mapped.Skipped.Node || n.Leaving && mapped.Moving() && node == mapped.Node
 }
 
 // inDoubt reports whether enough replicas are in reach for a majority, but some of their disks may have been rolled
@@ -273,7 +271,7 @@ func cures(c census, m missing, size int) string {
 	if len(m.lingering) > 0 {
 		text += " Start " + commas(m.lingering) + " once more on its own disk, though it has been removed."
 	} else if len(m.removed) > 0 {
-		text += " The seat of " + commas(m.removed) + " has been given to another node since, so that wait will not end."
+		text += " The seat of " + commas(m.removed) + " has been given to another node since, so that wait may never end."
 	} else if c.current()+len(c[Unknown]) > majority {
 		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk."
 	}

@@ -14,4 +14,5 @@ const (
 	TagRPCResponse                  // rpc.go: id, error, answer
 	TagAbandoned                    // host/retry.go: group, slot
 	TagUnknownStamp                 // host/message.go: group
+	TagDecisions                    // gossip/gossip.go: a version of the map, and the decisions that follow it
 )

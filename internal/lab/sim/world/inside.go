@@ -73,11 +73,13 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		after = func() {
 			if layout, err := topology.Parse(*argument[[]byte](args)); err == nil && *argument[error](args) == nil {
 				m.storedMap = layout.Version
+				w.noteGrants(layout)
 			}
 		}
 	case "host.startReplica":
+		first := p.starting == nil
 		p.starting = &shadow{machine: m, group: *argument[uint32](args), records: map[string]paxos.Record{}}
-		if version := (*argument[*topology.Map](args)).Version; !m.harm.lossy && *argument[bool](args) {
+		if version := (*argument[*topology.Map](args)).Version; !m.harm.lossy && first {
 			w.judge(history.Remembers, version >= m.storedMap, "", "node %s starts with version %d of the map, and had stored %d", m.name, version, m.storedMap)
 		} else if m.harm.lossy {
 			m.storedMap = 0

@@ -34,6 +34,7 @@ type machine struct {
 
 	harm      harm
 	replicas  map[uint32]*shadow // by group
+	granted   bool               // a map has granted it a seat
 	seated    map[uint32]bool    // the groups that it has ever joined
 	storedMap uint32             // the last version
 	// spareVoted has the last header of each group in which a spare voted, until this machine says that it is behind there.

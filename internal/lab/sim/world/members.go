@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -40,6 +42,8 @@ func (a action) changeMembers() {
 	}
 	if a.r.IntN(2) == 0 {
 		a.strikeAtClaim()
+	} else if c.joining != nil && !c.late && a.r.IntN(2) == 0 {
+		a.loseNewNode(c.joining)
 	}
 	for patience := pick(a.r, 0, 0, 50); patience > 0 && !c.done; patience-- {
 		time.Sleep(100 * time.Millisecond)
@@ -71,7 +75,8 @@ func (a action) strikeAtClaim() {
 	select {
 	case heir := <-a.claimed:
 		if a.r.IntN(4) == 0 && a.joining(heir) && !a.leaving(heir) {
-			a.removeAtClaim(heir)
+			a.result.Faults["removed-at-a-claim"]++
+			a.removeNewNode(heir)
 			return
 		}
 		if a.nodes = []*machine{heir}; a.r.IntN(3) > 0 {
@@ -102,10 +107,32 @@ func (a action) strikeAtClaim() {
 	a.perhapsStart(a.nodes)
 }
 
-// removeAtClaim kills a newcomer that has just claimed a seat, and removes or replaces it. It may be back soon,
+// loseNewNode waits until a new node has come to some point of a move, and has it die there.
+func (a action) loseNewNode(m *machine) {
+	runs := func(shows func(replica.Header) bool) func() bool {
+		return func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(m.replicas)), func(s *shadow) bool { return shows(s.header) })
+		}
+	}
+	points := map[string]func() bool{
+		"as-a-learner":    runs(func(replica.Header) bool { return true }),
+		"at-its-grant":    func() bool { return m.granted },
+		"before-a-finish": runs(func(h replica.Header) bool { return h.Joined }),
+	}
+	point := pick(a.r, "as-a-learner", "at-its-grant", "at-its-grant", "before-a-finish")
+	for range 5000 {
+		if points[point]() {
+			a.result.Faults["removed-"+point]++
+			a.removeNewNode(m)
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// removeNewNode kills a new node, and removes or replaces it. It may be back soon,
 // and a fault may strike the next claim.
-func (a action) removeAtClaim(heir *machine) {
-	a.result.Faults["removed-at-a-claim"]++
+func (a action) removeNewNode(heir *machine) {
 	a.killAll([]*machine{heir})
 	c := a.askForChange(pick(a.r, "remove", "replace"), heir, a.r.IntN(2) == 0)
 	if c == nil || !a.awaitBegun() {
@@ -185,9 +212,7 @@ func (w *world) pursue(command *admin.Client, c *change) {
 	if err != nil || layout.Version < progress.Version || c.done {
 		return
 	}
-	if layout.Version > w.layout.Version {
-		w.layout = layout
-	}
+	w.learnMap(layout)
 	if !c.begun && c.joining != nil {
 		if c.joining.file = layout; !c.late {
 			w.startAll([]*machine{c.joining})
@@ -201,10 +226,55 @@ func (w *world) pursue(command *admin.Client, c *change) {
 	}
 }
 
+// movesHaveEnded reports whether the newest map has no learner, no new holder and no leaving node. A change waits
+// only for its own moves, so that takes more than that every change is done.
+func (w *world) movesHaveEnded() bool {
+	layout, err := w.admin().CurrentMap(context.Background())
+	if err != nil {
+		return false
+	}
+	w.learnMap(layout)
+	return !w.layout.Moving()
+}
+
+// learnMap keeps the newest map, and checks that no group has been granted two seats at once.
+func (w *world) learnMap(layout *topology.Map) {
+	if layout.Version <= w.layout.Version {
+		return
+	}
+	w.layout = layout
+	for group, seats := range layout.Groups {
+		if i := slices.IndexFunc(seats, topology.Seat.Moving); i >= 0 {
+			w.judge(history.Recovers, !slices.ContainsFunc(seats[i+1:], topology.Seat.Moving), "", "group %d moves two seats at once: %+v", group, seats)
+			if seats[i].Skipped.Node != 0 {
+				w.result.Faults["moved-on"]++
+			}
+		}
+	}
+}
+
+// noteGrants marks the machines to which a map that some node has stored grants a seat. If the seat has moved on from a
+// new holder between its claim and its vote, that holder counts as a lost disk: see docs/members.md.
+func (w *world) noteGrants(layout *topology.Map) {
+	for _, move := range layout.Moves() {
+		seat := layout.Groups[move.Group][move.Seat]
+		if seat.Holder() == move.To {
+			w.machines[move.To.Node-1].granted = true
+		}
+		if seat.Skipped.Node == 0 {
+			continue
+		}
+		m := w.machines[seat.Skipped.Node-1]
+		if s := m.replicas[move.Group]; s != nil && !s.header.Joined && s.header.Epoch[move.Seat].Term == seat.Skipped.Term && w.leaving(m) {
+			m.harm.lossy, w.skippedAClaim = true, true
+		}
+	}
+}
+
 // endChanges stops the removed nodes if every change is done, and reports whether it did. Now and
 // then somebody starts one once more, and callers who missed the change ask it.
 func (w *world) endChanges() bool {
-	if len(w.changes) == 0 || slices.ContainsFunc(w.changes, func(c *change) bool { return !c.done }) {
+	if len(w.changes) == 0 || slices.ContainsFunc(w.changes, func(c *change) bool { return !c.done }) || !w.movesHaveEnded() {
 		return false
 	}
 	removed := those(w.machines, w.leaving)
@@ -234,8 +304,12 @@ func (w *world) perhapsEdited(m *machine) *topology.Map {
 	if m.lastFile != nil || m.file.Version == 0 || (hook.Ordered.Seed+uint64(m.number))%3 != 0 {
 		return m.file
 	}
-	undecided := m.file.EndMoves()
+	undecided := m.file.Raised()
 	undecided.Version += 1000
+	for _, move := range m.file.Moves() {
+		undecided.Groups[move.Group] = slices.Clone(undecided.Groups[move.Group])
+		undecided.Groups[move.Group][move.Seat] = topology.Seat{Node: move.To.Node, Term: move.To.Term}
+	}
 	edited, err := topology.Parse(undecided.Marshal())
 	if err != nil {
 		panic(err)

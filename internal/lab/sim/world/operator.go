@@ -74,6 +74,7 @@ func (w *world) mend() bool {
 	for _, m := range w.machines {
 		m.harm = harm{}
 	}
+	w.skippedAClaim = false
 	return true
 }
 
@@ -149,7 +150,8 @@ func (w *world) awaitReady() bool {
 	// left to outvote a rollback, or two or more have rebooted and the one that they wait for is gone for good.
 	lossy, _ := w.losses()
 	rebooted := len(those(w.machines, func(m *machine) bool { return m.harm.rebooted && !m.harm.lossy }))
-	needsWord := lossy >= w.tolerance() || rebooted >= 2 && slices.ContainsFunc(w.machines, func(m *machine) bool { return w.leaving(m) && m.file == nil })
+	gone := func(m *machine) bool { return w.leaving(m) && m.file == nil }
+	needsWord := lossy >= w.tolerance() || rebooted >= 2 && (w.skippedAClaim || slices.ContainsFunc(w.machines, gone))
 	var trouble string
 	wasReady := map[*machine]bool{}
 	ready := w.await(100*time.Millisecond, func() bool {
@@ -179,6 +181,9 @@ func (w *world) awaitReady() bool {
 		}
 		if trouble == "" && w.rehoming > 0 {
 			trouble = "a change of home has not been made"
+		}
+		if trouble == "" && (len(w.changes) > 0 || w.rehomed && !w.movesHaveEnded()) {
+			trouble = fmt.Sprintf("these moves have not ended: %+v", w.layout.Moves())
 		}
 		return trouble == ""
 	})
@@ -210,7 +215,6 @@ func (w *world) mayVouchFor(m *machine) bool {
 	rebooted := m.harm.rebooted
 	for _, s := range m.replicas {
 		if h := &s.header; h.Term > 0 && !h.Joined {
-			rebooted = rebooted || h.Succession.Passed.Holder != 0 // which counts like a reboot
 			for _, old := range []uint32{h.Succession.Former[h.Seat].Holder, h.Succession.Inherited.Holder} {
 				rebooted = rebooted || old != 0 && w.machines[old-1].harm.rebooted
 			}

@@ -1,0 +1,152 @@
+package moves
+
+import (
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// Kind is what a Step does. The numbers are stored.
+type Kind uint8
+
+// The steps of a move: see the package's comment.
+const (
+	Enrol Kind = iota
+	Drop
+	Grant
+	Finish
+)
+
+func (k Kind) String() string { return [...]string{"enrol", "drop", "grant", "finish"}[k] }
+
+// Step changes one seat. Node is the learner or the new holder.
+type Step struct {
+	Kind Kind
+	Seat paxos.Seat
+	Node uint32
+}
+
+// Append appends the step's encoding to b.
+func (s Step) Append(b []byte) []byte {
+	return wire.AppendUint(append(b, byte(s.Kind), byte(s.Seat)), uint64(s.Node))
+}
+
+// ReadStep decodes what Step.Append wrote.
+func ReadStep(r *wire.Reader) Step {
+	return Step{Kind(r.UpTo(uint64(Finish))), paxos.ReadSeat(r), r.Uint32()}
+}
+
+// Take returns the group after a step that is part of the given version of the map, or false if the rules forbid it.
+func (g Group) Take(step Step, version uint32) (Group, bool) {
+	if int(step.Seat) >= len(g) || step.Node == 0 || !g.allows(step, version) {
+		return g, false
+	}
+	next := slices.Clone(g)
+	switch s := &next[step.Seat]; step.Kind {
+	case Enrol:
+		s.Learner = Tenure{step.Node, version}
+	case Drop:
+		s.Learner = Tenure{}
+	case Grant:
+		old, skipped := s.Incumbent(), Tenure{}
+		if s.Moving() {
+			skipped = s.Holder()
+		}
+		*s = Seat{Node: s.Learner.Node, Term: s.Learner.Term, From: old.Node, FromTerm: old.Term, Skipped: skipped}
+	case Finish:
+		*s = Seat{Node: s.Node, Term: s.Term, Learner: s.Learner}
+	}
+	return next, true
+}
+
+func (g Group) allows(step Step, version uint32) bool {
+	switch s := g[step.Seat]; step.Kind {
+	case Enrol:
+		seat, named := g.SeatOf(step.Node)
+		return s.Learner.Node == 0 && step.Node != s.Node && version > s.Term && (!named || seat == step.Seat)
+	case Drop:
+		return step.Node == s.Learner.Node
+	case Grant:
+		return step.Node == s.Learner.Node && (s.Moving() || !slices.ContainsFunc(g, Seat.Moving))
+	case Finish:
+		return step.Node == s.Node && s.Moving()
+	}
+	return false
+}
+
+// Stage is how far a replica has come.
+type Stage uint8
+
+const (
+	// Away is the stage of a node that does not answer, or has no disk to vote with.
+	Away Stage = iota
+	// Copying is that of any other replica that does not vote, or has yet to start.
+	Copying
+	// Learned is that of a learner that has copied a majority without its seat, which can therefore spare its vote.
+	Learned
+	// Voting is that of a replica that votes, and would after a crash.
+	Voting
+)
+
+// StageOf returns the stage of a replica, given the header that is now on its disk.
+func StageOf(r *replica.Replica, saved replica.Header) Stage {
+	if _, durable := r.Attest(saved); durable {
+		return Voting
+	}
+	if r.Learned() {
+		return Learned
+	}
+	return Copying
+}
+
+// Witnesses returns the nodes for whose stages Due asks.
+func (g Group) Witnesses() (nodes []uint32) {
+	all := slices.ContainsFunc(g, Seat.Returning)
+	for _, s := range g {
+		if s.Moving() || all {
+			nodes = append(nodes, s.Node)
+		}
+		if s.Learner.Node != 0 {
+			nodes = append(nodes, s.Learner.Node)
+		}
+	}
+	return nodes
+}
+
+// Due returns the grants and finishes that the replicas' stages call for, in order. A stage may be old: a replica that
+// has voted in a term has finished for good, and a grant that comes too early costs only time.
+func (g Group) Due(stage func(Tenure) Stage) (steps []Step) {
+	try := func(step Step) {
+		if next, ok := g.Take(step, 0); ok {
+			g, steps = next, append(steps, step)
+		}
+	}
+	for i, s := range g {
+		if s.Moving() && stage(s.Holder()) == Voting {
+			try(Step{Finish, paxos.Seat(i), s.Node})
+		}
+	}
+	for i, s := range g {
+		// A new holder that is at work is left to finish. If it were skipped after its claim, nobody could inherit the seat.
+		if s.Learner.Node != 0 && g.ready(i, stage) && (!s.Moving() || stage(s.Holder()) == Away) {
+			try(Step{Grant, paxos.Seat(i), s.Learner.Node})
+		}
+	}
+	return steps
+}
+
+// ready reports whether a seat's learner would soon vote, if it were granted the seat.
+func (g Group) ready(seat int, stage func(Tenure) Stage) bool {
+	if !g[seat].Returning() {
+		return stage(g[seat].Learner) == Learned
+	}
+	voters := 0
+	for i, s := range g {
+		if i != seat && stage(s.Holder()) == Voting {
+			voters++
+		}
+	}
+	return voters >= paxos.Majority(len(g)) && stage(g[seat].Learner) != Away
+}

@@ -1,0 +1,91 @@
+package members
+
+import (
+	"context"
+
+	"github.com/verdict-project/verdict/internal/core/moves"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/host"
+)
+
+const topicStages = "stages"
+
+// condition is what a survey has found of a node.
+type condition uint8
+
+const (
+	unasked condition = iota
+	silent
+	faulty // its disk is full or has hung, or its store is closed
+	sound
+)
+
+// survey holds what some nodes have said of their replicas.
+type survey struct {
+	nodes    map[uint32]condition
+	replicas map[replicaID]host.ReplicaStage
+}
+
+type replicaID struct {
+	group  uint32
+	tenure moves.Tenure
+}
+
+func newSurvey() *survey {
+	return &survey{map[uint32]condition{}, map[replicaID]host.ReplicaStage{}}
+}
+
+// replica returns how far a node has come in a term. What it says of any other term does not count.
+func (s *survey) replica(group uint32, t moves.Tenure) host.ReplicaStage {
+	replica := s.replicas[replicaID{group, t}]
+	if replica.Stage = max(replica.Stage, moves.Copying); s.nodes[t.Node] != sound {
+		replica.Stage = moves.Away
+	}
+	return replica
+}
+
+// away returns the nodes that were asked, and are silent or faulty.
+func (s *survey) away() map[uint32]bool {
+	away := map[uint32]bool{}
+	for id, found := range s.nodes {
+		if found != sound {
+			away[id] = true
+		}
+	}
+	return away
+}
+
+func (c *Changer) answerStages([]byte) ([]byte, error) {
+	b := wire.AppendBool(nil, c.replicas.Abstains(c.mesh.ID))
+	for _, s := range c.replicas.Stages() {
+		for _, number := range []uint64{uint64(s.Group), uint64(s.Term), uint64(s.Stage), s.Records} {
+			b = wire.AppendUint(b, number)
+		}
+	}
+	return b, nil
+}
+
+// ask adds those of the nodes to a survey that it does not have yet.
+func (c *Changer) ask(ctx context.Context, s *survey, nodes []uint32) {
+	var asked []uint32
+	for _, id := range nodes {
+		if s.nodes[id] == unasked {
+			s.nodes[id], asked = silent, append(asked, id)
+		}
+	}
+	c.maps.Announce(asked...) // a node that lacks the map does not know what it has to do
+	for id, answer := range c.mesh.RPC.AskAll(ctx, asked, topicStages, nil) {
+		r := wire.NewReader(answer)
+		found := sound
+		if r.Bool() {
+			found = faulty
+		}
+		for r.Len() > 0 {
+			replica := host.ReplicaStage{Group: r.Uint32(), Term: r.Uint32(), Stage: moves.Stage(r.UpTo(uint64(moves.Voting))), Records: r.Uint()}
+			s.replicas[replicaID{replica.Group, moves.Tenure{Node: id, Term: replica.Term}}] = replica
+		}
+		if r.Finish() == nil {
+			s.nodes[id] = found
+		}
+	}
+}
