@@ -181,7 +181,6 @@ func (s *Store) freeze() *checkpoint {
 		}
 		g.mu.Unlock()
 	}
-	s.arena = arena{}
 	s.checkpoints.weight.Store(0)
 	return c
 }

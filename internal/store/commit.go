@@ -28,7 +28,10 @@ func (s *Store) Commit(updates []Update) error {
 		return err
 	}
 	return s.write(func(f *frame) {
-		for i := range updates {
+		for i, warmed := 0, 0; i < len(updates); i++ {
+			if i == warmed {
+				warmed += f.warm(updates[i:])
+			}
 			u := &updates[i]
 			if f.group(u.Group); u.Batch.Header != nil {
 				s.fuse.Blow(s.counters.BeforeHeader(*u.Batch.Header)) // after which the commit does not reach the disk
@@ -82,9 +85,9 @@ func (s *Store) encode(fill func(*frame)) []byte {
 // apply shows a durable commit to readers.
 func (s *Store) apply(frame []byte) (err error) {
 	var f frameReader
-	f.begin(s.arena.keep(frame))
+	f.begin(frame)
 	var g *Group // locked
-	weight := len(frame)
+	weight, targets := len(frame), s.frame.targets[min(warmAhead, len(s.frame.targets)):]
 	for err == nil && f.next() {
 		weight += entryBytes
 		switch f.kind {
@@ -98,7 +101,7 @@ func (s *Store) apply(frame []byte) (err error) {
 			g.leaveCommit()
 			g = s.Group(f.group)
 			g.mu.Lock()
-			if g.young.frames = s.arena.frames; g.head.seq != f.seq {
+			if g.head.seq != f.seq {
 				err = fmt.Errorf("a commit follows change %d of group %d, which is at %d", f.seq, g.id, g.head.seq)
 			}
 		case opHeader:
@@ -107,6 +110,10 @@ func (s *Store) apply(frame []byte) (err error) {
 		case opRestate:
 			g.applyRestatement(&f)
 		case opNew, opReplace, opRewrite, opMark:
+			if len(targets) > 0 {
+				targets[0].warm()
+				targets = targets[1:]
+			}
 			err = g.applyWrite(&f)
 		}
 	}
@@ -117,15 +124,18 @@ func (s *Store) apply(frame []byte) (err error) {
 
 func (g *Group) applyWrite(f *frameReader) error {
 	t, slot := g.young, textOf(f.key)
-	e := entry{hash: f.was, frame: uint32(len(t.frames) - 1), offset: uint32(f.offset), mark: f.position.mark(), traits: f.traits}
+	e := entry{hash: f.was, mark: f.position.mark(), traits: f.traits}
 	if f.kind == opNew {
 		g.count++
-	} else if f.kind == opMark {
+	}
+	if f.kind != opMark {
+		e.chunk, e.offset = t.keep(f.both)
+	} else {
 		if f.back-1 >= uint64(len(t.entries)) {
 			return fmt.Errorf("a decision of group %d has no vote", g.id)
 		}
 		vote := &t.entries[len(t.entries)-int(f.back)]
-		slot, e.frame, e.offset, e.skip = t.slotOf(vote), vote.frame, vote.offset, f.skip
+		slot, e.chunk, e.offset, e.skip = t.slotOf(vote), vote.chunk, vote.offset, f.skip
 	}
 	t.add(slot, e)
 	if e.traits&conflicted != 0 || len(g.conflicts) > 0 {
@@ -181,7 +191,8 @@ func (d *directory) checkRoom(reserve, size uint64) error {
 func sizeOf(updates []Update) (size int) {
 	for _, u := range updates {
 		for i := range u.Batch.Writes {
-			size += sizeOfRecord(u.Batch.Writes[i].Slot, u.Batch.Writes[i].Now)
+			w := &u.Batch.Writes[i]
+			size += len(w.Slot) + len(w.Now.Proposal.Value) + len(w.Now.Dispute) + 128 // for a usual key and ballots
 		}
 	}
 	return size

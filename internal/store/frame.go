@@ -11,7 +11,8 @@ import (
 )
 
 // A frame is the bytes of one commit: frameFormat, the position, and then operations. It is written to the log, and
-// the same bytes stay in memory, where look-ups read them. A commit and a replay both take effect by Store.apply.
+// each record's bytes stay in memory as they are, where look-ups read them.
+// A commit and a replay both take effect by Store.apply.
 
 // frameFormat tells a frame from a commit of format 4, which begins with a zero.
 const frameFormat = 5
@@ -62,10 +63,13 @@ type frame struct {
 	number  uint64
 	bytes   []byte
 	scratch []byte
+	hints   []Hint   // scratch too
+	targets []target // of each write
 }
 
 func (f *frame) begin(p *position) {
-	f.number, f.bytes = p.Flushes, p.append(append(f.bytes[:0], frameFormat))
+	clear(f.targets)
+	f.number, f.targets, f.bytes = p.Flushes, f.targets[:0], p.append(append(f.bytes[:0], frameFormat))
 }
 
 func appendBytes(to, b []byte) []byte { return append(wire.AppendUint(to, uint64(len(b))), b...) }
@@ -93,25 +97,30 @@ func (f *frame) restate(r *restatement) { f.bytes = r.append(append(f.bytes, byt
 // writes encodes a group's writes. It reads only what a writer alone changes, so it needs no lock but store.writing.
 func (f *frame) writes(g *Group, writes []replica.Write) {
 	for i := range writes {
-		if w := &writes[i]; w.Was != w.Now {
-			f.write(g.young, len(g.young.entries)+g.encoded, w)
+		if w := &writes[i]; w.Was.Decided != w.Now.Decided || w.Was != w.Now {
+			f.write(g, w)
 			g.encoded++
 		}
 	}
 }
 
-// write encodes a write whose entry will have the index next.
-func (f *frame) write(young *recent, next int, w *replica.Write) {
-	b, traits := f.bytes, byte(traitsOf(&w.Now))
+func (f *frame) write(g *Group, w *replica.Write) {
+	young, hash, last := g.young, hashOf(w.Slot), -1
+	isNew := w.Was.Promised.Boot == 0 && w.Was == paxos.Record{} // the first test only saves time
+	if !isNew {
+		last = young.find(w.Slot, hash)
+	}
+	f.targets = append(f.targets, g.targetOf(hash, last))
 	f.scratch = w.Now.Append(f.scratch[:0])
-	now := f.scratch
-	if w.Was == (paxos.Record{}) {
+	b, now, traits := f.bytes, f.scratch, byte(traitsOf(&w.Now))
+	if isNew {
 		b = append(b, byte(opNew), traits)
-	} else if i := young.find(w.Slot, hashOf(w.Slot)); i < 0 {
+	} else if last < 0 {
 		f.scratch = w.Was.Append(f.scratch)
 		b = iblt.Hash(w.Slot, f.scratch[len(now):]).Append(append(b, byte(opReplace), traits))
-	} else if _, vote := young.bytesOf(&young.entries[i]); isMarkOf(vote, now) {
-		f.bytes = append(wire.AppendUint(append(b, byte(opMark), traits), uint64(next-i)), byte(len(vote)-len(now)+1))
+	} else if _, vote := young.bytesOf(&young.entries[last]); isMarkOf(vote, now) {
+		back := len(young.entries) + g.encoded - last
+		f.bytes = append(wire.AppendUint(append(b, byte(opMark), traits), uint64(back)), byte(len(vote)-len(now)+1))
 		return
 	} else {
 		b = append(b, byte(opRewrite), traits)
@@ -141,7 +150,7 @@ type operation struct {
 	restated   *restatement
 
 	traits traits
-	offset int         // of the slot in the frame
+	both   []byte      // the slot and the record, as they are encoded
 	was    iblt.Digest // opReplace
 	back   uint64      // opMark
 	skip   uint8       // opMark
@@ -150,13 +159,13 @@ type operation struct {
 // frameReader decodes a frame.
 type frameReader struct {
 	wire.Reader
-	size     int
+	frame    []byte
 	position position
 	operation
 }
 
 func (f *frameReader) begin(frame []byte) {
-	f.Reader, f.size = wire.NewReader(frame), len(frame)
+	f.Reader, f.frame = wire.NewReader(frame), frame
 	if f.Uint() != frameFormat {
 		f.Fail()
 	}
@@ -184,8 +193,9 @@ func (f *frameReader) next() bool {
 		if f.seq, f.traits, f.was = f.seq+1, traits(r.UpTo(uint64(loggedTraits))), (iblt.Digest{}); f.kind == opReplace {
 			f.was = iblt.ReadDigest(r)
 		}
-		f.offset = f.size - r.Len()
+		start := len(f.frame) - r.Len()
 		f.key, f.value = r.Bytes(), r.Bytes()
+		f.both = f.frame[start : len(f.frame)-r.Len()]
 	case opMark:
 		f.seq, f.traits, f.back, f.skip = f.seq+1, traits(r.UpTo(uint64(loggedTraits))), r.Uint(), uint8(r.UpTo(math.MaxInt8))
 	}

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -14,12 +15,15 @@ import (
 // recent is one group's writes between two checkpoints. It is at once the newest part of the group's change log, a
 // hash table of its latest records, and the queue of what its sums have yet to take in.
 //
-// The records themselves stay in the frames that brought them. Neither an entry nor the index holds a pointer, so the
-// garbage collector does not look inside them.
+// Neither an entry nor the index holds a pointer, so the garbage collector does not look inside them.
 type recent struct {
-	frames  [][]byte // of all groups, up to the last that this group has a part in
-	base    point    // before the first entry
-	entries []entry  // one for each change, in order
+	// chunks hold each slot and its record, as a frame has them. A group's records lie side by side, because memory is
+	// ten times as quick to read in order. Those bytes are never used again, so a record that refers to them may be kept.
+	chunks [][]byte
+	tail   []byte // the used part of the last chunk
+
+	base    point   // before the first entry
+	entries []entry // one for each change, in order
 
 	// index is a hash table with linear probing, at most half full. A place holds the upper half of a slot's hash, and
 	// 1 + the index of its last entry.
@@ -37,7 +41,7 @@ type entry struct {
 	// hash is what the group's sums held for the slot when this entry was last its latest. Until the entry is summed,
 	// that is the hash of an earlier record, or zero.
 	hash          iblt.Digest
-	frame, offset uint32 // of the slot, which the record follows
+	chunk, offset uint32 // of the slot, which the record follows
 	mark          uint32 // see point
 	back          uint16 // how many entries ago the slot was last changed; 0 if never, or too many
 	skip          uint8  // as in opMark; 0 if the record is stored as it is
@@ -60,12 +64,12 @@ func textOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b))
 
 // bytesOf returns an entry's slot and its stored record, which for a mark is the vote.
 func (t *recent) bytesOf(e *entry) (slot string, record []byte) {
-	r := wire.NewReader(t.frames[e.frame][e.offset:])
+	r := wire.NewReader(t.chunks[e.chunk][e.offset:])
 	return textOf(r.Bytes()), r.Bytes()
 }
 
 func (t *recent) slotOf(e *entry) string {
-	r := wire.NewReader(t.frames[e.frame][e.offset:])
+	r := wire.NewReader(t.chunks[e.chunk][e.offset:])
 	return textOf(r.Bytes())
 }
 
@@ -88,7 +92,7 @@ func (t *recent) find(slot string, hash uint32) int {
 	return int(uint32(*t.place(slot, hash))) - 1
 }
 
-// get reads the slot's record, if it has one here. The record's strings are parts of a frame.
+// get reads the slot's record, if it has one here. The record's strings are parts of a chunk.
 func (t *recent) get(slot string, hash uint32, record *paxos.Record) bool {
 	i := t.find(slot, hash)
 	if i < 0 {
@@ -190,28 +194,15 @@ func (t *recent) appendHeld(to []held, from string) []held {
 	return to
 }
 
-// arena keeps the frames since the last checkpoint. Their memory is never used again, so a record that refers to a
-// frame may be kept for any time.
-type arena struct {
-	frames [][]byte
-	spare  []byte
-}
+// chunkBytes is the most that is allocated at once for small records. A string that is kept keeps its whole chunk.
+const chunkBytes = 16 << 10
 
-// chunkBytes is how much an arena allocates at once for small frames. A string that is kept keeps its whole chunk.
-const chunkBytes = 32 << 10
-
-// keep returns a copy of a frame.
-func (a *arena) keep(frame []byte) []byte {
-	var kept []byte
-	if len(frame) > chunkBytes/8 {
-		kept = append(kept, frame...)
-	} else {
-		if len(frame) > len(a.spare) {
-			a.spare = make([]byte, chunkBytes)
-		}
-		n := copy(a.spare, frame)
-		kept, a.spare = a.spare[:n:n], a.spare[n:]
+// keep copies an encoded slot and record, and returns their place.
+func (t *recent) keep(b []byte) (chunk, offset uint32) {
+	if len(b) > cap(t.tail)-len(t.tail) {
+		t.tail = slices.Grow([]byte(nil), max(len(b), min(max(2*cap(t.tail), 16*t.expected), chunkBytes)))
+		t.chunks = append(t.chunks, t.tail[:cap(t.tail)])
 	}
-	a.frames = append(a.frames, kept)
-	return kept
+	t.tail = append(t.tail, b...)
+	return uint32(len(t.chunks) - 1), uint32(len(t.tail) - len(b))
 }

@@ -61,11 +61,10 @@ type Store struct {
 	close      func() error
 	background sync.WaitGroup
 
-	writing  sync.Mutex // guards the five below
+	writing  sync.Mutex // guards the four below
 	log      *wal       // nil until a lineage has begun
 	position position
 	frame    frame
-	arena    arena
 	identity *evidence.Identity
 
 	tables      *runs.Set
@@ -117,7 +116,7 @@ func (s *Store) shutDown() (err error) {
 	defer s.inUse.Unlock()
 	s.background.Wait()
 	if s.lock != nil {
-		if s.fuse.Err() == nil && len(s.arena.frames) > 0 {
+		if s.fuse.Err() == nil && s.checkpoints.weight.Load() > 0 {
 			_ = s.checkpointNow() // like any failure, one here is left in the fuse
 		}
 		s.identity.MarkStopped()

@@ -3,8 +3,12 @@ package store
 import (
 	"unsafe"
 
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store/prefetch"
 )
+
+// usualRecord is how many bytes of a slot and its record are prefetched.
+const usualRecord = 160
 
 // A Hint names a slot that is about to be recalled.
 type Hint struct {
@@ -33,6 +37,9 @@ func Warm(hints []Hint) {
 			if depth == 0 {
 				h.group.older.warm(h.hash, 0) // where a new slot is looked for too
 			}
+			if depth == 0 && h.group.frozen != nil {
+				h.group.older.warm(h.hash, depth)
+			}
 			if h.group.young.warm(h.hash, depth) {
 				deeper = append(deeper, h)
 			}
@@ -44,7 +51,6 @@ func Warm(hints []Hint) {
 
 // warm takes one step of Warm, and reports whether there is another.
 func (t *recent) warm(hash uint32, depth int) bool {
-	const usualRecord = 128
 	if t.slots == 0 {
 		return false
 	}
@@ -59,10 +65,83 @@ func (t *recent) warm(hash uint32, depth int) bool {
 			if depth == 1 {
 				prefetch.Start(&e.offset, 12)
 			} else {
-				prefetch.Start(&t.frames[e.frame][e.offset], usualRecord)
+				prefetch.Start(&t.chunks[e.chunk][e.offset], usualRecord)
 			}
 			return depth == 1
 		}
 	}
 	return false
+}
+
+// warmWrites is about how many writes are prepared at once, so that all that they need stays in the nearest cache.
+const warmWrites = 48
+
+// warm is Warm for encoding the first few of some updates, and returns how many. The caller holds store.writing.
+func (f *frame) warm(updates []Update) (count int) {
+	for writes := 0; count < len(updates) && writes < warmWrites; count++ {
+		u := &updates[count]
+		prefetch.Start(u.Group, 1)
+		prefetch.Start(&u.Group.head, 1)
+		prefetch.Start(&u.Group.young, 1)
+		prefetch.Start(unsafe.SliceData(u.Batch.Writes), uintptr(len(u.Batch.Writes))*unsafe.Sizeof(replica.Write{}))
+		writes += len(u.Batch.Writes)
+	}
+	for _, u := range updates[:count] {
+		prefetch.Start(u.Group.young, unsafe.Sizeof(recent{}))
+		for i := range u.Batch.Writes {
+			w := &u.Batch.Writes[i]
+			prefetch.Start(unsafe.StringData(w.Slot), uintptr(len(w.Slot)))
+			prefetch.Start(unsafe.StringData(w.Now.Proposal.Value), 1)
+		}
+	}
+	hints := f.hints[:0]
+	for _, u := range updates[:count] {
+		for i := range u.Batch.Writes {
+			if w := &u.Batch.Writes[i]; w.Was.HasVote() {
+				hints = append(hints, Hint{u.Group, hashOf(w.Slot)})
+			}
+		}
+	}
+	for depth := range 3 {
+		for _, h := range hints {
+			h.group.young.warm(h.hash, depth)
+		}
+	}
+	f.hints = hints
+	return count
+}
+
+// target is about where applying a write will touch memory. The sync lies between, and other work empties the cache.
+type target struct {
+	group *Group
+	young *recent
+	place *uint64
+	entry *entry
+	bytes *byte
+}
+
+// targetOf returns that of a write whose slot's last entry has index i, or -1.
+func (g *Group) targetOf(hash uint32, i int) target {
+	t := g.young
+	if t.slots == 0 {
+		return target{group: g}
+	}
+	place := &t.index[hash&uint32(len(t.index)-1)]
+	if i < 0 {
+		return target{g, t, place, &t.entries[len(t.entries)-1], &t.tail[len(t.tail)-1]}
+	}
+	e := &t.entries[i]
+	return target{g, t, place, e, &t.chunks[e.chunk][e.offset]}
+}
+
+// warmAhead is how many writes before its own turn a target is prefetched.
+const warmAhead = 6
+
+func (t *target) warm() {
+	prefetch.Start(&t.group.mu, 1)
+	prefetch.Start(&t.group.head, 64)
+	prefetch.Start(t.young, unsafe.Sizeof(recent{}))
+	prefetch.Start(t.place, 16)
+	prefetch.Start(t.entry, 2*unsafe.Sizeof(entry{}))
+	prefetch.Start(t.bytes, usualRecord)
 }
