@@ -76,6 +76,9 @@ func (s *Store) awaitCheckpoint() {
 func (s *Store) planCheckpoint(manifestBytes int) {
 	least := s.limits.checkpointBytes
 	due := min(max(least, 2*int64(manifestBytes)), 4*least)
+	if usage, err := s.dir.fs.GetDiskUsage(s.dir.path); err == nil && usage.TotalBytes > 0 {
+		due = min(due, int64(usage.TotalBytes/32)) // a checkpoint must fit into a small disk's reserve
+	}
 	s.checkpoints.due.Store(due + due/16*int64(s.dir.opts.Node%5))
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -24,10 +25,12 @@ func (s *Store) Commit(updates []Update) error {
 	s.awaitCheckpoint()
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if err := s.checkRoom(reserveBytes, sizeOf(updates)); err != nil {
+	size := sizeOf(updates)
+	if err := s.checkRoom(reserveBytes, size); err != nil {
 		return err
 	}
 	return s.write(func(f *frame) {
+		f.bytes = slices.Grow(f.bytes, size)
 		for i, warmed := 0, 0; i < len(updates); i++ {
 			if i == warmed {
 				warmed += f.warm(updates[i:])

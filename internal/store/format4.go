@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -104,7 +106,7 @@ func (d *directory) convert() error {
 	return nil
 }
 
-// checkRoomToConvert refuses a database of format 4 unless there is room for a second copy of its tables.
+// checkRoomToConvert refuses a database of format 4 unless there is room for a second copy of its tables, uncompressed.
 func (d *directory) checkRoomToConvert(path string) error {
 	names, err := d.fs.List(path)
 	if err != nil || !isFormat4(names) {
@@ -115,14 +117,38 @@ func (d *directory) checkRoomToConvert(path string) error {
 	}
 	var size uint64
 	for _, name := range names {
-		if info, err := d.fs.Stat(d.fs.PathJoin(path, name)); err == nil && failstop.IsTable(name) {
-			size += uint64(info.Size())
+		if failstop.IsTable(name) {
+			size += d.uncompressedBytes(d.fs.PathJoin(path, name))
 		}
 	}
 	if err := d.checkRoom(openReserveBytes, size); err != nil {
 		return fmt.Errorf("converting data of format 4 needs room for a second copy of it: %w", err)
 	}
 	return nil
+}
+
+// uncompressedBytes returns the size of what one of Pebble's tables holds, or 0 if the table cannot be read. The
+// conversion will then meet that failure, and judge it.
+func (d *directory) uncompressedBytes(path string) uint64 {
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return 0
+	}
+	var opened io.Closer = file
+	defer func() { _ = opened.Close() }()
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return 0
+	}
+	opts := &pebble.Options{FS: d.fs, Merger: tallyMerger}
+	opts.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), readable, opts.MakeReaderOptions())
+	if err != nil {
+		return 0
+	}
+	opened = table
+	properties, _ := table.ReadPropertiesBlock(context.Background(), nil)
+	return properties.RawKeySize + properties.RawValueSize
 }
 
 // abandonConversion deletes the tables of a conversion that has not ended.

@@ -105,6 +105,22 @@ func TestAConversionWithoutRoomChangesNothing(t *testing.T) {
 	n.open()
 }
 
+func TestAConversionAsksForTheRoomThatCompressedRecordsWillTake(t *testing.T) {
+	var free atomic.Uint64
+	free.Store(32<<20 + 500<<10)
+	n := newNode(t)
+	for i := range 20 {
+		e := decision(i)
+		e.Record.Proposal.Value = strings.Repeat("v", 64<<10)
+		n.merge(0, e)
+	}
+	must(t, n.CloseAsFormat4(true))
+	n.wrap = func(fs vfs.FS) vfs.FS { return roomFS{fs, &free} }
+	if err := n.tryOpen(); !errors.Is(err, store.ErrFull) {
+		t.Fatalf("Open: %v", err)
+	}
+}
+
 func TestAConversionIndexesTheUndecidedSlotsAndTheConflicts(t *testing.T) {
 	n, held := workingNode(t), records{}
 	rival := decision(3)

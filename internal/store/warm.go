@@ -37,9 +37,6 @@ func Warm(hints []Hint) {
 			if depth == 0 {
 				h.group.older.warm(h.hash, 0) // where a new slot is looked for too
 			}
-			if depth == 0 && h.group.frozen != nil {
-				h.group.older.warm(h.hash, depth)
-			}
 			if h.group.young.warm(h.hash, depth) {
 				deeper = append(deeper, h)
 			}

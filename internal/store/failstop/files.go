@@ -16,7 +16,7 @@ import (
 // IsLog reports whether a file is a write-ahead log.
 func IsLog(name string) bool { return strings.HasSuffix(name, ".log") }
 
-// IsTable reports whether a file is one of Pebble's tables.
+// IsTable reports whether a file is a table, of this format or of format 4.
 func IsTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // MakeDir creates path and its missing parents so that they survive a power loss.

@@ -10,7 +10,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -124,11 +123,6 @@ func (f *Fuse) open(name string, open func() (vfs.File, error)) (vfs.File, error
 }
 
 func (f *Fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	// Pebble names a new manifest in a marker file and syncs the directory only
-	// after both. A power loss could keep the marker alone, which reads as damage.
-	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
-		f.do(func() error { return SyncDir(f.FS, f.path) })
-	}
 	return f.open(name, func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
@@ -154,7 +148,7 @@ func (f *Fuse) Rename(old, name string) error {
 	return nil
 }
 
-// Remove does nothing once the fuse has blown, since Pebble may be removing a file whose replacement was never
+// Remove does nothing once the fuse has blown, since the store may be removing a file whose replacement was never
 // written. Its own failure is harmless, and does not blow the fuse.
 func (f *Fuse) Remove(name string) error {
 	if f.Err() != nil {
