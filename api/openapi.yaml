@@ -440,7 +440,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200":
-          description: How far the change has come, or the earlier one for which it waits.
+          description: How far the change has come.
           content:
             application/json:
               schema:
@@ -448,14 +448,13 @@ paths:
                 required: [version, begun, done, seats, seated, copied]
                 properties:
                   version: {type: integer, description: Of the cluster's map.}
-                  begun: {type: boolean, description: False while an earlier change must end first.}
+                  begun: {type: boolean, description: "Always true, since no change waits for another."}
                   done: {type: boolean}
-                  seats: {type: integer, description: How many are being handed over.}
+                  seats: {type: integer, description: How many have yet to move for this change.}
                   seated: {type: integer, description: In how many of those the new holder votes.}
-                  copied: {type: integer, description: Records that the new holders have of those groups.}
-                  silent: {type: array, items: {type: string}, description: New holders that do not answer.}
-                  faulty: {type: array, items: {type: string}, description: "New holders whose disks are full, hang or are not open."}
-                  lagging: {type: array, items: {type: string}, description: Members that have yet to copy the last decisions of a leaving node.}
+                  copied: {type: integer, description: Records that the learners and new holders have of those groups.}
+                  silent: {type: array, items: {type: string}, description: Learners and new holders that do not answer.}
+                  faulty: {type: array, items: {type: string}, description: "Those whose disks are full, hang or are not open."}
                   warnings: {type: array, items: {type: string}, description: About the placement when done.}
         "400":
           description: The change makes no sense for this cluster. Nothing has changed.

@@ -94,7 +94,8 @@ func (g Group) SeatOf(node uint32) (paxos.Seat, bool) {
 	return 0, false
 }
 
-// Replica returns the replica that the node has to run, if any. It says who may claim: all but a learner.
+// Replica returns the replica that the node has to run, if any. It says who may make the first claim of a term: neither
+// a learner, nor a skipped holder, whose claim would only keep the next holder from inheriting the seat.
 func (g Group) Replica(node uint32) (cfg replica.Config, runs bool) {
 	if cfg.Seat, runs = g.SeatOf(node); !runs {
 		return cfg, false
@@ -104,7 +105,7 @@ func (g Group) Replica(node uint32) (cfg replica.Config, runs bool) {
 		cfg.Holders[i] = replica.Incarnation{Term: seat.Incumbent().Term, Holder: seat.Incumbent().Node}
 	}
 	own := g[cfg.Seat].tenureOf(node)
-	cfg.Self, cfg.Term, cfg.Learner = node, own.Term, own == g[cfg.Seat].Learner
+	cfg.Self, cfg.Term, cfg.Learner = node, own.Term, own == g[cfg.Seat].Learner || own == g[cfg.Seat].Skipped
 	return cfg, true
 }
 

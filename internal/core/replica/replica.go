@@ -48,7 +48,7 @@ type Config struct {
 	// holder of Seat, that one goes on voting until this replica has copied
 	// the bulk of the group.
 	Holders Epoch
-	// Learner is set while Seat has not been granted to Self. The replica only copies: see Grant.
+	// Learner is set unless the map grants Seat to Self. The replica only copies: see Grant.
 	Learner bool
 	// Homes is the assignment of the newest map that the process knows: see Rehome.
 	Homes paxos.Homes

@@ -21,7 +21,6 @@
 package host
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,8 +37,6 @@ type Config struct {
 	Store     store.Options
 	TrustDisk bool // as in node.Config
 	Calls     Calls
-	// Answering returns those of some nodes that answer a question just now.
-	Answering func(ctx context.Context, nodes []uint32) []uint32
 	Metrics   prometheus.Registerer
 }
 

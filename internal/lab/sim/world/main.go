@@ -123,21 +123,21 @@ type world struct {
 	findings history.Findings
 	result   hook.Result
 
-	calls         context.Context // of every caller, which endCalls ends
-	endCalls      context.CancelFunc
-	slotNamed     map[string]*slot
-	slots         []*slot
-	busy          int           // callers that have not ended
-	skippedAClaim bool          // in this round, a seat has moved on from a new holder that had claimed it and not voted
-	reseated      bool          // a change of members has been asked for
-	rehomed       bool          // or one of home rules
-	rehoming      int           // changes of home rules that have not ended
-	changes       []*change     // of members, until all of them have ended
-	claimed       chan *machine // gets a new holder that has just flushed its claim, if a step waits for that
-	finale        func()        // the step that ends the run, or nil: see last
-	roundOver     bool          // its last step allows no other
-	lastHit       []*machine
-	everyHit      []*machine // in this round
+	calls          context.Context // of every caller, which endCalls ends
+	endCalls       context.CancelFunc
+	slotNamed      map[string]*slot
+	slots          []*slot
+	busy           int           // callers that have not ended
+	skippedAHolder bool          // in this round, a seat has moved on from a new holder that had not voted
+	reseated       bool          // a change of members has been asked for
+	rehomed        bool          // or one of home rules
+	rehoming       int           // changes of home rules that have not ended
+	changes        []*change     // of members, until all of them have ended
+	claimed        chan *machine // gets a new holder that has just flushed its claim, if a step waits for that
+	finale         func()        // the step that ends the run, or nil: see last
+	roundOver      bool          // its last step allows no other
+	lastHit        []*machine
+	everyHit       []*machine // in this round
 
 	interrupted   time.Time // when the last interrupt was
 	branchesSince int       // since the clock last moved

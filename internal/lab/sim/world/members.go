@@ -253,20 +253,24 @@ func (w *world) learnMap(layout *topology.Map) {
 	}
 }
 
-// noteGrants marks the machines to which a map that some node has stored grants a seat. If the seat has moved on from a
-// new holder between its claim and its vote, that holder counts as a lost disk: see docs/members.md.
+// noteGrants marks the machines to which a map that some node has stored grants a seat. A new holder that is removed
+// between its claim and its vote counts as a lost disk (docs/members.md). So does one that may yet claim a seat which has moved on.
 func (w *world) noteGrants(layout *topology.Map) {
 	for _, move := range layout.Moves() {
 		seat := layout.Groups[move.Group][move.Seat]
-		if seat.Holder() == move.To {
-			w.machines[move.To.Node-1].granted = true
-		}
-		if seat.Skipped.Node == 0 {
+		if seat.Holder() != move.To {
 			continue
 		}
-		m := w.machines[seat.Skipped.Node-1]
-		if s := m.replicas[move.Group]; s != nil && !s.header.Joined && s.header.Epoch[move.Seat].Term == seat.Skipped.Term && w.leaving(m) {
-			m.harm.lossy, w.skippedAClaim = true, true
+		w.machines[seat.Node-1].granted = true
+		for _, holder := range seat.Replicas() {
+			m, header := w.machines[holder.Node-1], replica.Header{}
+			if s := m.replicas[move.Group]; s != nil && s.header.Term == holder.Term {
+				header = s.header
+			}
+			claimed := holder == move.To && header.Epoch[move.Seat].Term == holder.Term
+			if w.leaving(m) && !header.Joined && (claimed || holder == seat.Skipped) {
+				m.harm.lossy, w.skippedAHolder = true, w.skippedAHolder || !claimed
+			}
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (w *world) mend() bool {
 	for _, m := range w.machines {
 		m.harm = harm{}
 	}
-	w.skippedAClaim = false
+	w.skippedAHolder = false
 	return true
 }
 
@@ -151,7 +151,7 @@ func (w *world) awaitReady() bool {
 	lossy, _ := w.losses()
 	rebooted := len(those(w.machines, func(m *machine) bool { return m.harm.rebooted && !m.harm.lossy }))
 	gone := func(m *machine) bool { return w.leaving(m) && m.file == nil }
-	needsWord := lossy >= w.tolerance() || rebooted >= 2 && (w.skippedAClaim || slices.ContainsFunc(w.machines, gone))
+	needsWord := lossy >= w.tolerance() || rebooted >= 2 && (w.skippedAHolder || slices.ContainsFunc(w.machines, gone))
 	var trouble string
 	wasReady := map[*machine]bool{}
 	ready := w.await(100*time.Millisecond, func() bool {
