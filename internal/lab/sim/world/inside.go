@@ -41,6 +41,9 @@ type shadow struct {
 	forgot time.Time
 	root   *inode // of the data device, which is another once a step has put other files there
 
+	// shipped has the records of the tables that the replica has been sent since it last ingested one.
+	shipped map[*store.Table][]replica.Entry
+
 	flushing     replica.Batch
 	savedAtFlush int // how many writes the disk had saved when that began
 }
@@ -98,6 +101,10 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		after = func() { w.flushBegins(w.shadows[*argument[*replica.Replica](args)], *argument[replica.Batch](args)) }
 	case "Replica.EndFlush":
 		w.flushEnds(w.shadows[*argument[*replica.Replica](args)])
+	case "Table.count":
+		m.recordIsShipped(*argument[*store.Table](args), *argument[string](args), *argument[[]byte](args))
+	case "Replica.EndIngest":
+		w.tableIsIngested(w.shadows[*argument[*replica.Replica](args)], *argument[replica.Table](args))
 	case "Message.encode":
 		w.messageLeaves(m, *argument[*replica.Message](args))
 	case "Group.Changes":

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"reflect"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// recordIsShipped notes a record that is written to a shipped table.
+func (m *machine) recordIsShipped(table *store.Table, slot string, encoded []byte) {
+	s := m.replicas[uint32(reflect.ValueOf(table).Elem().FieldByName("group").Elem().FieldByName("id").Uint())]
+	if s.shipped == nil {
+		s.shipped = map[*store.Table][]replica.Entry{}
+	}
+	r := wire.NewReader(encoded)
+	s.shipped[table] = append(s.shipped[table], replica.Entry{Slot: strings.Clone(slot), Record: paxos.ReadRecord(&r)})
+}
+
+// tableIsIngested requires that the table met no record. From then on its own count as flushed.
+func (w *world) tableIsIngested(s *shadow, ingested replica.Table) {
+	for table, entries := range s.shipped {
+		if table.Table != ingested {
+			continue // it was given up
+		}
+		for _, e := range entries {
+			was := s.records[e.Slot]
+			w.judge(history.Remembers, was == paxos.Record{}, e.Slot, "node %s ingests %+v where it holds %+v", s.machine.name, e.Record, was)
+			s.records[e.Slot] = e.Record
+		}
+		break
+	}
+	s.shipped = nil
+}
