@@ -39,6 +39,9 @@ func messageOfEachKind() []replica.Message {
 		{Kind: replica.Query, Slot: "s", Query: query},
 		{Kind: replica.NoVote, Slot: "s", Query: query},
 		{Kind: replica.HasVote, Slot: "s", Query: query},
+		{Kind: replica.Mark, Slot: "s", Ballot: paxos.Ballot{Homes: 1 << 33, Seat: 2, Era: 1, Boot: 9}}, // of someEpoch
+		{Kind: replica.Mark, Slot: "s", Ballot: paxos.Ballot{Seat: 2, Era: 1, Boot: 8}},
+		{Kind: replica.Lack, Slot: "s"},
 		{Kind: replica.Pull, Pull: somePull},
 		{Kind: replica.Page, Pull: replica.PullRequest{Boot: 8, After: "cursor", Probe: true, Blank: true}, Page: &replica.PullReply{
 			Succession: someSuccession,
@@ -196,7 +199,7 @@ func TestEncodingsNeverChange(t *testing.T) {
 	for _, m := range messageOfEachKind() {
 		b = m.Append(b)
 	}
-	if got := fmt.Sprintf("%x", sha256.Sum256(b)); got != "7deced963beb705be8103c9d7a909fda0e3f0a8f9f15343254554691ed9488ce" {
+	if got := fmt.Sprintf("%x", sha256.Sum256(b)); got != "07b73b470070b261e77ec9bdc20c13672a2b05d0a65bf57f6a80b280eef309fc" {
 		t.Errorf("the encodings have the hash %s, and are\n%x", got, b)
 	}
 }

@@ -83,7 +83,12 @@ func (rs *Replicas) Receive(out *mesh.Batch, from uint32, b []byte) (err error) 
 	}
 	defer g.leave(out)
 	if stamped {
-		in := out.Reader(b)
+		var in wire.Reader
+		if kind, _ := replica.Peek(b); kind == replica.Accept || kind == replica.Mark {
+			in = out.ReaderOfWrite(b)
+		} else {
+			in = out.Reader(b)
+		}
 		if err = g.shorthand.Decode(&m, &in); errors.Is(err, replica.ErrUnknownStamp) {
 			out.SendSmall(from, wire.AppendUint(out.Message(mesh.TagUnknownStamp), uint64(g.id)))
 			return nil
@@ -145,21 +150,25 @@ func (g *group) receive(out *mesh.Batch, m *replica.Message) {
 	case m.Kind == replica.Page:
 		later := *m
 		g.lookUp(func(out *mesh.Batch) { g.takePage(out, &later) }, slotsOf(m.Page.Entries)...).start(out, g.host.pages)
-	case g.needsRecord(m.Kind) && !g.inMemory(m.Slot):
+	case !g.deliver(m):
 		later := *m
 		l := g.lookUp(func(out *mesh.Batch) { g.receive(out, &later) }, m.Slot)
 		l.needed = m.Kind != replica.Decided && m.Kind != replica.Mark && g.neededForMajority()
 		l.start(out, g.host.records)
-	default:
-		g.deliver(m)
 	}
 }
 
-// deliver hands a message to the replica, whose records must be in memory.
-func (g *group) deliver(m *replica.Message) {
+// deliver hands a message to the replica. It returns false if the slot's record was needed and is not in memory, so that
+// the message had no effect on the slot. A reply never needs one: it counts only for an open slot, whose record the replica keeps.
+func (g *group) deliver(m *replica.Message) bool {
+	effects := g.replica.Pending()
+	if errors.Is(effects.Err, errCold) {
+		effects.Err = nil
+	}
 	g.replica.Receive(m)
 	g.voters.Meet(g.replica, m)
 	g.shorthand.Hear(g.replica, m)
+	return !errors.Is(effects.Err, errCold)
 }
 
 // neededForMajority reports whether the other voters in reach are too few to decide without this replica.
@@ -171,17 +180,4 @@ func (g *group) neededForMajority() bool {
 		}
 	}
 	return others < paxos.Majority(header.Epoch.Size())
-}
-
-// needsRecord reports whether the replica reads a slot's record to handle a message of this kind. Replies need no
-// look-up: they count only for a slot that is open, whose record the replica keeps.
-func (g *group) needsRecord(kind replica.Kind) bool {
-	switch kind {
-	case replica.Prepare, replica.Accept, replica.Query, replica.Lack:
-		return g.replica.Voting()
-	case replica.Promise, replica.Accepted, replica.Reject, replica.NoVote, replica.HasVote, replica.Pull, replica.Page:
-	case replica.Decided, replica.Mark:
-		return true
-	}
-	return false
 }

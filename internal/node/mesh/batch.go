@@ -23,16 +23,16 @@ type Batch struct {
 	// Effects is for the replicas to borrow, one after the other.
 	Effects replica.Effects
 
-	now       time.Time
-	packs     []pack          // in order of first use; those beyond the length keep their memory
-	texts     strings.Builder // see Reader
-	outbox    *Outbox
-	scratch   []byte
-	peers     []uint32 // those with messages queued
-	answers   []delivery
-	delivered int           // how many of those have been made
-	flusher   Flusher       // set if it has urgent work
-	flushed   time.Duration // how long the flush took whose replies these are, if any
+	now           time.Time
+	packs         []pack          // in order of first use; those beyond the length keep their memory
+	texts, writes strings.Builder // see Reader
+	outbox        *Outbox
+	scratch       []byte
+	peers         []uint32 // those with messages queued
+	answers       []delivery
+	delivered     int           // how many of those have been made
+	flusher       Flusher       // set if it has urgent work
+	flushed       time.Duration // how long the flush took whose replies these are, if any
 }
 
 // pack is the small messages for one node.
@@ -141,16 +141,24 @@ func (out *Batch) Now() time.Time {
 
 // Reader returns a reader of a message, whose strings share memory with those of other messages. They stay valid, but
 // one that is kept for long should be cloned.
-func (out *Batch) Reader(message []byte) wire.Reader {
+func (out *Batch) Reader(message []byte) wire.Reader { return sharingReader(&out.texts, message) }
+
+// ReaderOfWrite is Reader for a message whose strings will wait for a flush. Those share memory only with their like, so
+// that a stalled disk holds on to no more than was counted for it.
+func (out *Batch) ReaderOfWrite(message []byte) wire.Reader {
+	return sharingReader(&out.writes, message)
+}
+
+func sharingReader(chunk *strings.Builder, message []byte) wire.Reader {
 	if len(message) > textChunk/4 {
 		return wire.NewSharingReader(message, string(message))
 	}
-	if out.texts.Cap()-out.texts.Len() < len(message) {
-		out.texts.Reset()
-		out.texts.Grow(textChunk)
+	if chunk.Cap()-chunk.Len() < len(message) {
+		chunk.Reset()
+		chunk.Grow(textChunk)
 	}
-	out.texts.Write(message)
-	return wire.NewSharingReader(message, out.texts.String()[out.texts.Len()-len(message):])
+	chunk.Write(message)
+	return wire.NewSharingReader(message, chunk.String()[chunk.Len()-len(message):])
 }
 
 // Answer queues an answer.
