@@ -26,9 +26,10 @@ type Group struct {
 	young *recent // the writes since the last checkpoint began
 	older *recent // the writes that it took
 	// frozen is set until the tables have all that older has.
-	frozen *frozenGroup
-	sums   sums
-	queued bool // in store.toSum
+	frozen  *frozenGroup
+	sums    sums
+	queued  bool // in store.toSum
+	watches []*watch
 
 	// editing is held while the tables may lag behind a restatement. It is locked before mu.
 	editing sync.Mutex
@@ -136,7 +137,11 @@ func readRestatement(r *wire.Reader) *restatement {
 // editTables makes one commit of an edit of the tables, and of what restate does to a copy of the group's totals.
 // No other commit comes between that copy and this commit.
 func (g *Group) editTables(edit func(save func([]byte) error) error, restate func(*restatement)) error {
-	s := g.store
+	return g.store.editTables([]*Group{g}, edit, func() error { return nil }, func(_ *Group, r *restatement) { restate(r) })
+}
+
+// editTables is that for several groups. Just before the commit, check may refuse it with an error that is no failure.
+func (s *Store) editTables(groups []*Group, edit func(save func([]byte) error) error, check func() error, restate func(*Group, *restatement)) error {
 	if err := s.checkRoom(openReserveBytes, 0); err != nil {
 		return err
 	}
@@ -144,25 +149,38 @@ func (g *Group) editTables(edit func(save func([]byte) error) error, restate fun
 		return err
 	}
 	defer s.checkpoints.endTurn()
-	g.editing.Lock()
-	defer g.editing.Unlock()
-	return s.use(func() error {
-		defer s.takeInventory()
-		return edit(func(manifest []byte) error {
-			s.writing.Lock()
-			defer s.writing.Unlock()
-			r := g.totals()
-			restate(r)
-			return s.write(func(f *frame) {
-				f.tables(s.nextEdition(manifest))
+	for _, g := range groups {
+		g.editing.Lock()
+		defer g.editing.Unlock()
+	}
+	var refusal error
+	commit := func(manifest []byte) error {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		if refusal = check(); refusal != nil {
+			return refusal
+		}
+		return s.write(func(f *frame) {
+			f.tables(s.nextEdition(manifest))
+			for _, g := range groups {
+				r := g.totals()
+				restate(g, r)
 				f.group(g)
 				if f.restate(r); r.header != nil {
 					s.fuse.Blow(s.counters.BeforeHeader(*r.header))
 					f.header(r.header)
 				}
-			})
+			}
 		})
+	}
+	err := s.use(func() error {
+		defer s.takeInventory()
+		if err := edit(commit); refusal == nil {
+			return err
+		}
+		return nil
 	})
+	return cmp.Or(err, refusal)
 }
 
 // totals returns a restatement that changes nothing, and shares no memory with the group.

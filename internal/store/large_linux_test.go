@@ -152,5 +152,14 @@ func BenchmarkLargeStore(b *testing.B) {
 		s.measure("stored slot, uncached", 5000, func() { s.lookUp(5000, 0) })
 	}
 	s.measure("scrub", s.records, func() { must(b, s.Scrub(b.Context(), 0)) })
+	var quarter *store.Range
+	s.measure("sum a quarter", s.records/4, func() {
+		var err error
+		quarter, err = s.SumRange(b.Context(), "payment/4", "payment/8", 0)
+		must(b, err)
+	})
+	defer quarter.Close()
+	s.measure("cut it", s.records/4, func() { must(b, quarter.Cut()) })
+	s.measure("rewrite its edges", s.records/4, s.merge)
 	s.measure("discard a group", int(s.groups[0].Count()), func() { must(b, s.groups[0].Discard()); s.merge() })
 }

@@ -7,64 +7,148 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
-// speedUp multiplies the scrub's pace in the first check of the tables after a start, when
-// corruption is likeliest. That takes little processor time.
-const speedUp = 32
+const (
+	// speedUp multiplies the pace of the first check of the tables after a start, when corruption is likeliest. That
+	// takes little processor time. It covers the newest quickBytes, which take a minute at the usual pace.
+	speedUp    = 32
+	quickBytes = 2 << 30
+	// longestPass raises the pace for a large store, so that rot is found while the other replicas are still sound.
+	longestPass = 48 * time.Hour
+	// placeInterval is how often a pass stores its place. A shorter pass commits nothing.
+	placeInterval = time.Minute
+	// scrubKey is the key of that place in Store.values.
+	scrubKey = "k"
+)
 
-// Scrub makes one pass over the store, reading about pace bytes a second, or
-// as fast as it can if pace is 0. It checks every block of every table on the disk,
-// and then each group's records against its digest and count. It returns
-// ErrDamaged if it finds rot, and ends early with ctx or with Close.
+// scrubPlace says how far a pass has come. The zero place is the beginning.
+type scrubPlace struct {
+	table     uint64 // the number of the last table that was checked
+	lastTable uint64 // later tables are left to the next pass
+	group     uint64 // the id from which groups have yet to be checked
+}
+
+// scrubber is one call of Scrub.
+type scrubber struct {
+	pacer
+	scrubPlace
+	storedAt time.Time
+}
+
+// Scrub completes a pass over the store. It checks every block of every table on the disk, and then each group's
+// records against its digest and count. It returns ErrDamaged if it finds rot, and ends early with ctx or with Close.
+//
+// It reads about pace bytes a second, or more if the store is large, and goes on where the last call ended, even
+// after a restart. If pace is 0 it makes a whole pass as fast as it can, and commits nothing.
 func (s *Store) Scrub(ctx context.Context, pace int) error {
-	p := &pacer{ctx: ctx, store: s, bytesPerSecond: pace}
-	if !s.scrubbed.Swap(true) {
-		p.bytesPerSecond *= speedUp
-	}
-	if err := cmp.Or(s.use(func() error { return s.scrubTables(p) }), p.stopped()); err != nil {
-		return err
-	}
-	p.bytesPerSecond = pace
-	for _, g := range s.allGroups() {
-		if err := cmp.Or(g.scrub(p), p.stopped()); err != nil {
+	sc := &scrubber{pacer: pacer{ctx: ctx, store: s}, storedAt: time.Now()}
+	sc.lastTable = s.tables.LastNumber()
+	if pace > 0 {
+		if r := wire.NewReader(s.value(scrubKey)); r.Len() > 0 {
+			sc.scrubPlace = scrubPlace{r.Uint(), r.Uint(), r.Uint()}
+		}
+		if err := sc.checkNewestOnce(speedUp * pace); err != nil {
 			return err
 		}
+		sc.bytesPerSecond = max(pace, int(2*s.tables.Stats().Bytes/int64(longestPass.Seconds()))) // a pass reads each record twice
+	}
+	if err := sc.checkTables(&sc.table, sc.lastTable); err != nil {
+		return err
+	}
+	for _, g := range s.allGroups() {
+		if uint64(g.id) < sc.group {
+			continue
+		}
+		if err := sc.checkGroup(g); err != nil && !errors.Is(err, errRestated) {
+			return err
+		}
+		sc.group = uint64(g.id) + 1
+		sc.storePlaceIfDue()
+	}
+	if pace > 0 && len(s.value(scrubKey)) > 0 {
+		sc.storePlace(nil)
+	}
+	return sc.stopped()
+}
+
+// checkNewestOnce is the quick check after a start.
+func (sc *scrubber) checkNewestOnce(pace int) error {
+	tables := sc.store.tables
+	if sc.store.scrubbed.Swap(true) {
+		return nil
+	}
+	after, last := tables.BeforeNewest(quickBytes), tables.LastNumber()
+	sc.bytesPerSecond = pace
+	if err := sc.checkTables(new(after), last); err != nil {
+		return err
+	}
+	sc.lastTable = min(sc.lastTable, after)
+	return nil
+}
+
+// checkTables checks the tables with numbers after *at and up to last, and moves *at along.
+func (sc *scrubber) checkTables(at *uint64, last uint64) error {
+	for *at < last {
+		var checked uint64
+		err := sc.store.use(func() (err error) {
+			checked, err = sc.store.tables.Scrub(*at, sc.spend)
+			return err
+		})
+		if err = cmp.Or(err, sc.stopped()); err != nil {
+			return err
+		}
+		*at = cmp.Or(checked, last)
+		sc.storePlaceIfDue()
 	}
 	return nil
 }
 
-func (s *Store) scrubTables(p *pacer) (err error) {
-	for table, last := uint64(0), s.tables.LastNumber(); ; {
-		if table, err = s.tables.Scrub(table, p.spend); err != nil || table == 0 || table >= last || p.stopped() != nil {
-			return err
+// checkGroup compares a group's records with its count and digest. At each snapshot it first brings what it has added
+// up so far to that moment. So in the end its totals are all of the last snapshot.
+func (sc *scrubber) checkGroup(g *Group) error {
+	w := g.beginWatch("", "")
+	defer g.endWatch(w)
+	var count, wantCount uint64
+	var digest, wantDigest iblt.Digest
+	catchUp := func(r *records, from string) {
+		wantCount, wantDigest = r.count, r.digest
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		for ; len(w.edits) > 0 && w.edits[0].seq <= r.head.seq; w.edits = w.edits[1:] {
+			if e := w.edits[0]; e.slot < from {
+				if digest = digest.Minus(e.was).Plus(e.now); e.was == (iblt.Digest{}) {
+					count++
+				}
+			}
 		}
+	}
+	err := g.readStretches(w, &sc.pacer, catchUp, func(slot string, value []byte) {
+		count, digest = count+1, digest.Plus(iblt.Hash(slot, value))
+	})
+	if err == nil && (count != wantCount || digest != wantDigest) {
+		return sc.store.use(func() error { return g.unsound(count, digest, wantCount, wantDigest) })
+	}
+	return err
+}
+
+func (sc *scrubber) storePlaceIfDue() {
+	if sc.bytesPerSecond > 0 && time.Since(sc.storedAt) >= placeInterval {
+		sc.storePlace(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, sc.table), sc.lastTable), sc.group))
 	}
 }
 
-// scrub compares a group's records with its count and digest.
-func (g *Group) scrub(p *pacer) error {
-	return g.store.use(func() error {
-		var all *records
-		var count uint64
-		var digest iblt.Digest
-		err := g.iterate("", func(r *records) error {
-			for r.Next() {
-				count, digest = count+1, digest.Plus(iblt.Hash(textOf(r.Slot()), r.Value()))
-				if !p.spend(len(r.Slot()) + len(r.Value())) {
-					return nil
-				}
-			}
-			all = r
-			return nil
-		})
-		if err == nil && all != nil && (count != all.count || digest != all.digest) {
-			return g.unsound(count, digest, all.count, all.digest)
-		}
-		return err
-	})
+// storePlace does nothing on a full disk. Any other failure is left in the fuse.
+func (sc *scrubber) storePlace(place []byte) {
+	s := sc.store
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if sc.storedAt = time.Now(); s.checkRoom(reserveBytes, 0) == nil {
+		_ = s.write(func(f *frame) { f.value(scrubKey, place) })
+	}
 }
 
 // unsound reports a group whose records pass their checksums and are wrong all the same. No salvage will take them.

@@ -82,6 +82,13 @@ func (s *sums) plus(other *sums) {
 	}
 }
 
+// minus takes out the hashes of some of the records. It does not know their seconds, so all seconds become ripe.
+func (s *sums) minus(part *sums) {
+	s.digest, s.few, s.ripe, s.unripe = s.digest.Minus(part.digest), nil, *s.setHash(), nil
+	s.sketch.Minus(part.sketch)
+	s.ripe.Minus(part.setHash())
+}
+
 func (s *sums) append(b []byte) []byte {
 	if b = wire.AppendBool(s.undecided.append(b), s.few != nil); s.few == nil {
 		return s.setHash().Append(s.sketch.Append(s.digest.Append(b)))
@@ -173,7 +180,9 @@ func (g *Group) sum(t *recent, from, to int, only traits) {
 				scratch = appendMarked(scratch[:0], record, e.skip)
 				record = scratch
 			}
-			e.hash = g.sums.addTo(g.sums.secondOf(record, t.pointBefore(i), now), slot, record, e.traits, e.hash)
+			was := e.hash
+			e.hash = g.sums.addTo(g.sums.secondOf(record, t.pointBefore(i), now), slot, record, e.traits, was)
+			g.tellWatches(slot, was, e.hash)
 			e.traits |= summed
 		}
 	}

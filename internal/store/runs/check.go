@@ -2,6 +2,8 @@ package runs
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"strconv"
 )
 
@@ -47,6 +49,18 @@ func (s *Set) Scrub(after uint64, pace func(bytes int) bool) (next uint64, err e
 
 // LastNumber returns a number that no present table exceeds, and every later one does.
 func (s *Set) LastNumber() uint64 { return s.lastNumber.Load() }
+
+// BeforeNewest returns the least number after which the tables have at most so many bytes.
+func (s *Set) BeforeNewest(bytes int64) uint64 {
+	v := s.View()
+	defer v.Release()
+	for _, f := range slices.SortedFunc(v.files(), func(a, b *file) int { return cmp.Compare(b.number, a.number) }) {
+		if bytes -= f.size; bytes < 0 {
+			return f.number
+		}
+	}
+	return 0
+}
 
 func (t *table) checkRecords(pace func(bytes int) bool) (whole bool, err error) {
 	var r blockReader
