@@ -12,7 +12,7 @@ func newInitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init [--groups N] [--home PREFIX=ZONE]... NAME=HOST:PORT[@ZONE]...",
 		Short: "Print the cluster file for a new cluster",
-		Long: `Print the cluster file for a new cluster of 3 to 1,000 nodes. Run this once, and
+		Long: `Print the cluster file for a new cluster of 3 to 2,000 nodes. Run this once, and
 give every node the same file: each run makes a different cluster. Start the
 nodes, and then found the cluster with 'verdict bootstrap'.
 

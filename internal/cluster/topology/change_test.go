@@ -135,6 +135,25 @@ func TestAThirdZoneEndsAZonesMajority(t *testing.T) {
 	}
 }
 
+func TestAClusterThatGrowsOverFiveZonesKeepsOneSeatInEach(t *testing.T) {
+	m := found(t, 200, 1, 1, 1, 1, 1)
+	for i := range 10 {
+		if m, _ = carryOut(t, m, topology.Change{Add: newcomer(fmt.Sprint("new", i), fmt.Sprint("z", i%5))}); shapeOf(t, m).inOneZone != 1 {
+			t.Fatalf("with %d nodes: %+v", len(m.Nodes), shapeOf(t, m))
+		}
+	}
+	if s := shapeOf(t, m); s.spread > 1 {
+		t.Errorf("%+v", s)
+	}
+}
+
+func TestTheFirstNodeOfAFifthZoneIsNotOverloaded(t *testing.T) {
+	m, _ := carryOut(t, found(t, 200, 10, 10, 10, 10), topology.Change{Add: newcomer("new", "z4")})
+	if s := shapeOf(t, m); s.spread > 1 {
+		t.Errorf("%+v", s)
+	}
+}
+
 func TestAnyRunOfChangesEndsAsWellPlacedAsANewCluster(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -22,7 +22,7 @@ import (
 // The sizes that a cluster may have.
 const (
 	MinNodes      = 3
-	MaxNodes      = 1000
+	MaxNodes      = 2000
 	DefaultGroups = 200
 	MaxGroups     = 10000
 )

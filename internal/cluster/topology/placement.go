@@ -46,9 +46,21 @@ func byZone(nodes []Node) [][]uint32 {
 	return zones
 }
 
-// zoneLimit returns how many seats of a group one zone may hold: a minority,
-// or else the fewest with which these zones can fill a group.
+// mostOverload is how many times the average load a node may get, for the sake of one seat in each zone. Without a bound, the
+// first node of a fifth zone would get a seat in every group of a large cluster.
+const mostOverload = 2
+
+// zoneLimit returns how many seats of a group one zone may hold. That is one if the zones are many and even enough, so
+// that a group of five survives the loss of a zone and one more node. Otherwise it is a minority, or else the fewest with
+// which these zones can fill a group.
 func zoneLimit(zones [][]uint32, size int) int {
+	nodes, capacity := len(slices.Concat(zones...)), 0 // capacity is in seats of a group, times nodes
+	for _, zone := range zones {
+		capacity += min(nodes, mostOverload*size*len(zone))
+	}
+	if capacity >= size*nodes {
+		return 1
+	}
 	for limit := paxos.Majority(size) - 1; limit < size; limit++ {
 		room := 0
 		for _, zone := range zones {

@@ -25,6 +25,7 @@ type planner struct {
 	limit   int                // of one zone's seats in a group
 	homes   []string           // the zones that need a seat in every group
 	met     map[[2]uint32]bool // pairs of nodes that share a group; made on first use
+	next    int                // the group at which feed begins
 	made    int                // moves so far
 }
 
@@ -235,12 +236,14 @@ func (p *planner) optional(m move) bool {
 	return p.possible(m) && !p.m.Groups[m.group][m.seat].Moving() && !slices.ContainsFunc(p.target[m.group], leaving)
 }
 
-// harmless reports whether the move can be made for the sake of load alone. A group's moves end in any order, so the
+// harmless reports whether the move can be made for the sake of load alone.
+func (p *planner) harmless(m move) bool { return p.suitsZone(m) && p.suitsNode(m) }
+
+func (p *planner) suitsNode(m move) bool { return p.optional(m) && !p.down[m.to] }
+
+// suitsZone is the part of harmless that is the same for all nodes of a zone. A group's moves end in any order, so the
 // zone must have room even if none of those that leave it has ended.
-func (p *planner) harmless(m move) bool {
-	if p.down[m.to] || !p.optional(m) {
-		return false
-	}
+func (p *planner) suitsZone(m move) bool {
 	zone, crowd := p.nodes[m.to].Zone, p.crowd(m)
 	for i, seat := range p.m.Groups[m.group] {
 		if i != m.seat && zone != "" && p.nodes[seat.Node].Zone == zone && p.nodes[p.target[m.group][i]].Zone != zone {
@@ -259,39 +262,49 @@ func (p *planner) balance() {
 		if p.load[idlest.ID]+2 > slices.Max(p.load) {
 			return
 		}
-		if m, ok := p.feed(idlest.ID); ok {
+		if m, ok, zoneCan := p.feed(idlest.ID); ok {
 			p.make(m)
 		} else {
-			hungry = slices.DeleteFunc(hungry, func(n Node) bool { return n.ID == idlest.ID })
+			hungry = slices.DeleteFunc(hungry, func(n Node) bool { return n.ID == idlest.ID || !zoneCan && n.Zone == idlest.Zone })
 		}
 	}
 }
 
-// feed returns the best move to the node from one with at least two seats more.
-func (p *planner) feed(node uint32) (best move, found bool) {
-	most := p.load[node] + 2
-	for group, holders := range p.target {
-		for i, holder := range holders {
-			m, load := move{group, i, node}, p.load[holder]
-			if load < most || !p.harmless(m) {
+// comparedPerNode, times the number of nodes, is in how many groups feed compares moves. The fewer the nodes, the more
+// seats each takes, and without a bound a plan for six nodes and 10,000 groups would take minutes.
+const comparedPerNode = 50
+
+// feed returns the best move to the node from one with at least two seats more. It also reports whether another node of
+// the same zone might find one.
+func (p *planner) feed(node uint32) (best move, found, zoneCan bool) {
+	most, compared := p.load[node]+2, 0
+	for range p.target {
+		for i, holder := range p.target[p.next] {
+			m, load := move{p.next, i, node}, p.load[holder]
+			if load < most || !p.suitsZone(m) {
 				continue
 			}
-			if !found || load > most || p.compareTies(m, best) < 0 {
+			if zoneCan = true; p.suitsNode(m) && (!found || load > most || p.compareTies(m, best) < 0) {
 				best, found, most = m, true, load
 			}
 		}
+		if p.next = (p.next + 1) % len(p.target); found {
+			if compared++; compared > comparedPerNode*len(p.staying) {
+				break
+			}
+		}
 	}
-	return best, found
+	return best, found, zoneCan
 }
 
 // relay evens out loads where the limits on zones forbid every direct move. The lightly loaded node takes a seat
 // from a second node, which takes one from a third, and so on up to a heavily loaded one.
 func (p *planner) relay() {
-	// The searches share this set. If a node led to no move for a lightly loaded node, it leads to none for a
-	// busier one.
-	reached := map[uint32]bool{}
+	// The searches share these sets. If a node led to no move for a lightly loaded node, it leads to none for a
+	// busier one. A zone is spent once every holder has been reached from which its nodes could take a seat.
+	reached, spent := make([]bool, len(p.nodes)), map[string]bool{}
 	for _, n := range slices.SortedStableFunc(slices.Values(p.staying), func(a, b Node) int { return cmp.Compare(p.load[a.ID], p.load[b.ID]) }) {
-		for _, m := range p.chain(n.ID, reached) {
+		for _, m := range p.chain(n.ID, reached, spent) {
 			p.make(m)
 		}
 	}
@@ -299,20 +312,26 @@ func (p *planner) relay() {
 
 // chain returns the shortest run of moves, each in a group of its own, that
 // passes a seat on to the node from one with at least two more.
-func (p *planner) chain(node uint32, reached map[uint32]bool) []move {
+func (p *planner) chain(node uint32, reached []bool, spent map[string]bool) []move {
 	if reached[node] || p.load[node]+2 > slices.Max(p.load) {
 		return nil
 	}
 	reached[node] = true
 	chains := map[uint32][]move{}
 	for queue := []uint32{node}; len(queue) > 0; queue = queue[1:] {
-		taker := queue[0]
+		taker, zone := queue[0], p.nodes[queue[0]].Zone
+		if spent[zone] {
+			continue
+		}
+		spent[zone] = true
 		for group, holders := range p.target {
-			if slices.ContainsFunc(chains[taker], func(m move) bool { return m.group == group }) {
-				continue
-			}
+			used := slices.ContainsFunc(chains[taker], func(m move) bool { return m.group == group })
 			for i, holder := range holders {
-				if m := (move{group, i, taker}); !reached[holder] && p.harmless(m) {
+				switch m := (move{group, i, taker}); {
+				case reached[holder] || !p.suitsZone(m):
+				case used || !p.suitsNode(m):
+					spent[zone] = false
+				default:
 					chains[holder] = append(slices.Clone(chains[taker]), m)
 					if p.load[holder] >= p.load[node]+2 {
 						return chains[holder]

@@ -54,8 +54,12 @@ func (k *Keeper) askNext(ctx context.Context, layout *topology.Map, proposed []b
 	return err == nil, err
 }
 
-// maxRecent is how many of the latest decisions a node keeps, to send in place of the whole map.
-const maxRecent = 32
+// A node keeps maxRecent of the latest decisions, to send in place of the whole map. A decision of more than
+// maxRecentBytes would save little, and is not kept.
+const (
+	maxRecent      = 32
+	maxRecentBytes = 16 << 10
+)
 
 // follow applies the decision of a version, if the node has the version before it.
 func (k *Keeper) follow(version uint32, decision []byte) error {
@@ -72,7 +76,8 @@ func (k *Keeper) follow(version uint32, decision []byte) error {
 		return fmt.Errorf("this node cannot follow version %d of the map; check the addresses in its cluster file: %w", version, err)
 	}
 	recent := append(k.recent[max(0, len(k.recent)+1-maxRecent):], string(decision))
-	k.adopt(next.WithAddressesOf(k.file))
-	k.recent = recent
+	if k.adopt(next.WithAddressesOf(k.file)); len(decision) <= maxRecentBytes {
+		k.recent = recent
+	}
 	return nil
 }
