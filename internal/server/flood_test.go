@@ -106,6 +106,16 @@ func TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows(t *testing.T) {
 // A load balancer may carry one identity's requests and strangers' on the same connection. If these were charged to the
 // identity, they would take 30 s, and the connection would be closed after 10.
 func TestStrangersOnAnIdentitysConnectionDoNotSpendItsIntake(t *testing.T) {
+	isReadUnpaced(t, func(fields []string) []string { return fields[:8] })
+}
+
+// Its next request may be another identity's, which the node learns only by reading it.
+func TestABalancersConnectionIsNotPausedForAFlooder(t *testing.T) {
+	isReadUnpaced(t, func(fields []string) []string { return append(fields[:10], "x-forwarded-for", "10.0.0.9") })
+}
+
+// isReadUnpaced sends one request with a limited identity's token, and then many whose headers are changed by next.
+func isReadUnpaced(t *testing.T, next func(fields []string) []string) {
 	t.Parallel()
 	const requests = 10_000
 	l := layOutLocked(t)
@@ -124,7 +134,7 @@ func TestStrangersOnAnIdentitysConnectionDoNotSpendItsIntake(t *testing.T) {
 			must(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 		}
 		must(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true}))
-		fields = fields[:8]
+		fields = next(fields)
 	}
 	go c.Write(out.Bytes())
 	for answered := 0; answered < requests; {

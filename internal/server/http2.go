@@ -5,11 +5,8 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
@@ -19,7 +16,7 @@ import (
 
 // In HTTP/2, a PUT or GET of a slot has no goroutine. The connection's reader checks it with the functions of slots.go, and
 // takes all that arrived together to the node as one burst. Whichever goroutine learns the result then answers it.
-// Every other request gets a goroutine, and the same handlers as in HTTP/1.
+// So it is for Propose and Read in gRPC. Every other request gets a goroutine, and the same handlers as in HTTP/1.
 
 // multiplexer is a node's [h2.Handler] for one connection. Only the connection's reader uses it.
 type multiplexer struct {
@@ -31,6 +28,8 @@ type multiplexer struct {
 	arrived time.Time  // when the requests of the burst reached the machine
 	latest  *origin    // so that a credential is checked once for all of them
 }
+
+func (f *front) newMultiplexer(c *edge.Conn) h2.Handler { return &multiplexer{front: f, conn: c} }
 
 // Pause implements h2.Handler.
 func (m *multiplexer) Pause() {
@@ -57,7 +56,10 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 		m.latest = new(m.originOf(m.conn, from))
 	}
 	who := m.latest
-	if who.identity != nil {
+	if who.identity != nil && who.identity.Rate > 0 {
+		if r.Header["X-Forwarded-For"] != nil {
+			m.conn.Share()
+		}
 		if m.gate.tenants.pace(m.conn, 1); !m.conn.AwaitPause() {
 			m.shed(s, r)
 			return
@@ -65,12 +67,14 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	}
 	p := m.screen(r, who.identity)
 	name, query, isSlot := cutSlotTarget(r.RequestURI)
-	if !isSlot || !isSlotMethod(r.Method) {
+	deadline, unary := plainUnary(r)
+	if !unary && (!isSlot || !isSlotMethod(r.Method)) {
 		m.openOrdinary(s, r, who, p)
 		return
 	}
 
-	call := &slotCall{on: m, stream: s, from: who}
+	call := &slotCall{on: m, stream: s, from: who, unary: unary}
+	call.Deadline = deadline
 	call.memory.Open(m.conn, who.identity)
 	if !call.memory.Grow(slotBytes + max(s.HeaderBytes()-smallBytes, 0)) {
 		m.shed(s, r)
@@ -83,11 +87,14 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	if p == nil {
 		p = m.deny(identified, who, "")
 	}
-	if p != nil {
+	switch {
+	case p != nil:
 		call.Answer(node.Result{}, p)
-		return
+	case unary:
+		call.beginUnary(r)
+	default:
+		call.begin(r, name, query)
 	}
-	call.begin(r, name, query)
 }
 
 // fewRequests is how many a connection may have open, if a probe is to pass without any memory.
@@ -128,6 +135,7 @@ type slotCall struct {
 	from   *origin
 	memory edge.Reservation
 	wait   *slotWait // nil unless it is a read that waits
+	unary  bool      // it came in gRPC: see unary.go
 }
 
 func (c *slotCall) begin(r *http.Request, name, query string) {
@@ -149,17 +157,23 @@ func (c *slotCall) begin(r *http.Request, name, query string) {
 
 // Body implements h2.Receiver.
 func (c *slotCall) Body(body string, err error) {
+	var p *Problem
 	switch {
-	case err != nil: // perhaps not on the reader's goroutine
-		c.reject(bodyProblem(err, errValueTooLarge))
+	case err != nil && c.unary: // with an error, this may not be the reader's goroutine
+		p = bodyProblem(err, errMessageTooLarge)
+	case err != nil:
+		p = bodyProblem(err, errValueTooLarge)
 	case !c.memory.Grow(bodyCopies*len(body) - smallBytes):
-		c.reject(errOverloaded)
+		p = errOverloaded
+	case c.unary:
+		p = c.takeMessage(body)
 	default:
-		if p := c.takeBody(body); p != nil {
-			c.reject(p)
-		} else {
-			c.submit()
-		}
+		p = c.takeBody(body)
+	}
+	if p != nil {
+		c.reject(p)
+	} else {
+		c.submit()
 	}
 }
 
@@ -188,15 +202,22 @@ func (c *slotCall) Answer(result node.Result, p *Problem) {
 	if c.wait != nil {
 		c.endWait()
 	}
-	status, p := c.statusOf(result, p)
-	head, body := c.on.values[status], result.Value
-	if p != nil {
-		head, body = c.on.headOf(p.Kind), p.body
-	}
-	if status != http.StatusCreated && !c.memory.Grow(len(body)-smallBytes) { // a winner's value was reserved with the request
-		head, body = c.on.overloaded, errOverloaded.body
+	head, body := c.word(result, p)
+	if result.Outcome != node.Won && !c.memory.Grow(len(body)-smallBytes) { // a winner's value was reserved with the request
+		head, body = c.word(node.Result{}, errOverloaded)
 	}
 	c.stream.Answer(head, body)
+}
+
+func (c *slotCall) word(result node.Result, p *Problem) (head *h2.Head, body string) {
+	if c.unary {
+		return c.wordUnary(result, p)
+	}
+	status, p := c.statusOf(result, p)
+	if p != nil {
+		return c.on.headOf(p.Kind), p.body
+	}
+	return c.on.values[status], result.Value
 }
 
 // slotWait ends a read that waits, if its caller's deadline passes or its credential lapses.
@@ -209,8 +230,8 @@ type slotWait struct {
 }
 
 func (c *slotCall) beginWait() {
-	w := &slotWait{reserved: c.memory.Bytes() + waitBytes}
-	if !c.memory.Grow(waitBytes) || !c.memory.BeginWait(w.reserved) {
+	w := &slotWait{reserved: max(c.memory.Bytes(), requestBytes)} // so that every way in holds the same number
+	if !c.memory.Grow(w.reserved-c.memory.Bytes()) || !c.memory.BeginWait(w.reserved) {
 		c.on.gate.metrics.of(&c.Request).observe(node.Overloaded, 0)
 		c.Answer(node.Result{}, errOverloaded)
 		return
@@ -256,6 +277,7 @@ type heads struct {
 	common         http.Header // of all answers
 	values         map[int]*h2.Head
 	overloaded     *h2.Head
+	grpcOK         *h2.Head
 	grpcOverloaded *h2.Head
 	problems       sync.Map // by the name of their Kind
 }
@@ -268,11 +290,8 @@ func newHeads(common http.Header) *heads {
 		h.values[status] = h2.NewHead(status, header, valueLengths...)
 	}
 	h.overloaded = h.newProblemHead(Overloaded)
-	header := maps.Clone(common)
-	header.Set("Content-Type", "application/grpc")
-	header.Set("Grpc-Status", strconv.Itoa(int(connect.CodeOf(grpcError(errOverloaded)))))
-	header.Set("Grpc-Message", errOverloaded.Detail)
-	h.grpcOverloaded = h2.NewHead(http.StatusOK, header)
+	h.grpcOK = h2.NewHead(http.StatusOK, h.grpcHeader()).WithTrailers(http.Header{"Grpc-Status": {"0"}})
+	h.grpcOverloaded = h.grpcHeadOf(errOverloaded)
 	return h
 }
 

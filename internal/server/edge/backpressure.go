@@ -38,6 +38,9 @@ func (c *Conn) NoteCaller(id *access.Identity) {
 	c.backpressure.noteCaller(id)
 }
 
+// Share notes that the connection is a load balancer's, which may give it another identity's request at any time.
+func (c *Conn) Share() { c.backpressure.shared.Store(true) }
+
 // SoleCaller returns the identity that uses the connection, or nil if none has or several have.
 func (c *Conn) SoleCaller() *access.Identity {
 	if c.backpressure.shared.Load() {

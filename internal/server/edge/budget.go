@@ -134,7 +134,7 @@ func (r *Reservation) EndWait(n int) { r.caller.waiting.Add(-int64(n)) }
 func (r *Reservation) fits(n int64) bool {
 	b, onConn := &r.conn.set.budget, r.conn.reserved.Load()+n
 	switch {
-	case onConn > maxConnBytes:
+	case onConn > maxConnBytes && !r.conn.backpressure.shared.Load(): // or one caller could fill a load balancer's
 		return false
 	case r.caller == nil:
 		return r.bytes.Load()+n <= maxStrangerRequestBytes && b.strangers.Load()+n <= maxStrangersBytes &&

@@ -66,11 +66,12 @@ type Stream struct {
 	bodyErr    error
 	receiver   Receiver // until it has been called
 
-	head   *Head         // of an answer by callback, until it is sent
-	unsent string        // of the answer's body
-	last   bool          // the answer ends with unsent
-	credit int64         // the client's window for this stream, less the one that its settings give
-	queued *list.Element // among the connection's streams that wait to send
+	head     *Head         // of an answer by callback, until it is sent
+	trailers *Head         // of that answer, from then on
+	unsent   string        // of the answer's body
+	last     bool          // the answer ends with unsent
+	credit   int64         // the client's window for this stream, less the one that its settings give
+	queued   *list.Element // among the connection's streams that wait to send
 
 	readBy, writeBy ticks
 	onGone          func()
@@ -197,7 +198,7 @@ func (s *Stream) receive(data []byte, end bool) (whole collected) {
 		s.failBody(ErrNoRoom)
 	default:
 		s.body = append(s.body, data...)
-		s.returnWindow() // for padding
+		s.returnWindow()
 		s.notify()
 	}
 	return whole
@@ -208,7 +209,11 @@ const bufferCopies = 2
 
 // returnWindow lets the client send as much more as has been taken out of the stream.
 func (s *Stream) returnWindow() {
-	if taken := s.unreturned - int32(len(s.body)); taken >= streamWindow/4 && !s.requestEnded {
+	taken := s.unreturned
+	if s.receiver == nil { // which takes all
+		taken -= int32(len(s.body))
+	}
+	if taken >= streamWindow/4 && !s.requestEnded {
 		s.unreturned -= taken
 		_ = s.conn.frames.WriteWindowUpdate(s.id, uint32(taken))
 	}

@@ -51,11 +51,12 @@ func (b *buffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Head is the status and the headers that many answers share. Make each once.
+// Head is the status and the headers that many answers share. One that is used again costs least.
 type Head struct {
-	status  int
-	header  http.Header
-	lengths [][]byte // each encodes a header up to its value
+	status   int
+	header   http.Header
+	lengths  [][]byte // each encodes a header up to its value
+	trailers *Head    // which have no status
 }
 
 // NewHead returns a Head, to which each answer adds its body's length under the given names.
@@ -67,6 +68,12 @@ func NewHead(status int, header http.Header, lengths ...string) *Head {
 		_ = hpack.NewEncoder(&field).WriteField(hpack.HeaderField{Name: strings.ToLower(name), Sensitive: true})
 		h.lengths = append(h.lengths, field.Bytes()[:field.Len()-1])
 	}
+	return h
+}
+
+// WithTrailers has h's answers end with these fields, and returns h. Those answers must have a body.
+func (h *Head) WithTrailers(trailers http.Header) *Head {
+	h.trailers = &Head{header: trailers}
 	return h
 }
 
@@ -131,7 +138,7 @@ func (s *Stream) sendFrame() {
 	c := s.conn
 	if s.head != nil {
 		c.encodeHead(s.head, len(s.unsent))
-		if s.head = nil; s.headOnly || s.unsent == "" {
+		if s.head, s.trailers = nil, s.head.trailers; s.headOnly || s.unsent == "" {
 			s.unsent = ""
 			s.sendHeaders(true)
 			return
@@ -143,7 +150,7 @@ func (s *Stream) sendFrame() {
 		return
 	}
 	end := s.last && int(n) == len(s.unsent)
-	_ = c.frames.WriteData(s.id, end, []byte(s.unsent[:n]))
+	_ = c.frames.WriteData(s.id, end && s.trailers == nil, []byte(s.unsent[:n]))
 	c.window, s.credit, s.unsent = c.window-n, s.credit-n, s.unsent[n:]
 	if n >= smallAnswer || s.unsent == "" { // a client that opens its window by single bytes earns nothing
 		c.noteUsefulFrame()
@@ -151,7 +158,10 @@ func (s *Stream) sendFrame() {
 	if s.unsent == "" {
 		s.notify()
 	}
-	if end {
+	if end && s.trailers != nil {
+		c.encodeHead(s.trailers, 0)
+		s.sendHeaders(true)
+	} else if end {
 		s.endAnswer()
 	}
 }
@@ -159,7 +169,7 @@ func (s *Stream) sendFrame() {
 func (c *Conn) encodeHead(h *Head, length int) {
 	if block, ok := c.known[h]; ok {
 		c.encoded.Write(block)
-	} else if c.encodeAnswer(h.status, h.header) {
+	} else if c.encodeAnswer(h.status, h.header) && len(c.known) < usualFields {
 		c.known[h] = bytes.Clone(c.encoded.Bytes())
 	}
 	var room [20]byte
@@ -173,11 +183,11 @@ func (c *Conn) encodeHead(h *Head, length int) {
 
 // encodeAnswer reports whether it found all fields in the table, so that the same bytes can be sent again.
 func (c *Conn) encodeAnswer(status int, header http.Header) (repeatable bool) {
-	repeatable = c.encodeStatus(status)
+	repeatable = status == 0 || c.encodeStatus(status)
 	for name, values := range header {
 		repeatable = c.encodeValues(name, values) && repeatable
 	}
-	return c.encodeField("date", c.date) && repeatable
+	return (status == 0 || c.encodeField("date", c.date)) && repeatable
 }
 
 func (c *Conn) encodeStatus(status int) bool { return c.encodeField(":status", strconv.Itoa(status)) }
