@@ -124,6 +124,9 @@ func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	// --host lets a load balancer's name through. It is off since a web page could point any other name at the node. Give it if
 	// honest callers get 421. There is no gain to measure (journal/serving-http.md).
 	flags.StringSliceVar(&o.cfg.Hosts, "host", nil, "without TLS, also answer requests for this host `NAME`, such as a load balancer's")
+	// --cores keeps a crowd of handshakes from taking all of a container's share of a large host. It is off since a limit on
+	// CPU or an affinity is found without it. Give it where there is only a request, as the chart does (journal/handshake-storms.md).
+	flags.UintVar(&o.cfg.Cores, "cores", 0, "pace TLS handshakes for `N` cores, if the node can count on fewer than it sees")
 	flags.StringVar(&o.cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
 	flags.StringVar(&o.cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
 	flags.StringVar(&o.cfg.Node.CounterDir, "rollback-counter-dir", "", "the `DIR` for the rollback counter that shows the data to be current; never back it up or restore it")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -237,5 +238,19 @@ func TestTheChartRefusesToRunBesideTheStatefulSetOfAnEarlierOne(t *testing.T) {
 	installed := objects{&appsv1.StatefulSet{ObjectMeta: metav1.ObjectMeta{Name: "verdict", Namespace: namespace}}}
 	if _, _, err := render(valuesOf(found(t, 0, 1, 2, 3, 4), ""), installed); err == nil || !strings.Contains(err.Error(), "stop every node first") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A pod without a limit sees every core of its host.
+func TestANodeIsToldHowManyCoresItsPodHasAskedFor(t *testing.T) {
+	t.Parallel()
+	cluster := found(t, 0, 1, 2, 3, 4)
+	for cpu, want := range map[string]string{"4": "--cores=4", "1.5": "--cores=2", "500m": "--cores=1", "2500m": "--cores=3", "null": ""} {
+		o, _, err := render(valuesOf(cluster, "resources: {requests: {cpu: "+cpu+"}}"), nil)
+		check(err)
+		args := find[*appsv1.ReplicaSet](o, podName(0)).Spec.Template.Spec.Containers[0].Args
+		if got := regexp.MustCompile(`--cores\S*`).FindString(strings.Join(args, " ")); got != want {
+			t.Errorf("a request of %s gives %q", cpu, got)
+		}
 	}
 }

@@ -22,7 +22,7 @@ import (
 
 // Config describes a node's process.
 //
-// TLSDir, Insecure, Hosts and Audit are off by default. Their flags in cmd/verdict/serve.go say why, and name the journal's
+// TLSDir, Insecure, Hosts, Cores and Audit are off by default. Their flags in cmd/verdict/serve.go say why, and name the journal's
 // entries.
 type Config struct {
 	Node node.Config // Run supplies its PeerListener, Guard and Metrics
@@ -32,6 +32,7 @@ type Config struct {
 	TLSDir             string       // holds the files of package access; empty for plain text
 	Insecure           bool         // allow plain text beyond loopback
 	Hosts              []string     // as in Server
+	Cores              uint         // likewise
 	Audit              *slog.Logger // takes the audit log; by default the node's own log does
 }
 
@@ -82,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
-	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: audit, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts}
+	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: audit, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts, Cores: cfg.Cores}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
 	return errors.Join(failure, n.Close())

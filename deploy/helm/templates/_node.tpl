@@ -35,6 +35,10 @@ containers:
       {{- if .Values.rollbackCounter.ownVolume }}
       - --sync-rollback-counter
       {{- end }}
+      {{- with ((.Values.resources).requests).cpu }}
+      {{- $cpu := toString . }}
+      - --cores={{ divf (trimSuffix "m" $cpu) (ternary 1000 1 (hasSuffix "m" $cpu)) | ceil | int }}
+      {{- end }}
       - --log-format=json
       {{- range .Values.extraArgs }}
       - {{ quote . }}

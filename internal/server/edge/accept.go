@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server/h2"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 )
@@ -39,12 +40,19 @@ type acceptor struct {
 func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, log *slog.Logger) *acceptor {
 	a := &acceptor{Listener: listener, guard: guard, maxConns: maxConns, conns: newConnSet(log), log: log, ready: make(chan net.Conn)}
 	a.open, a.stop = context.WithCancel(context.Background())
-	a.conns.handshakes.storm.setBacklog = func(dials int) { socket.SetBacklog(listener, dials) }
 	if guard != nil {
 		a.tls, a.conns.guarded = guard.ForClients(), true
-		a.tls.GetConfigForClient = a.conns.handshakes.admit
 	}
+	a.paceHandshakesFor(process.Cores)
 	return a
+}
+
+func (a *acceptor) paceHandshakesFor(cores int) {
+	hs := newHandshakes(cores, a.conns.pooled)
+	hs.storm.setBacklog = func(dials int) { socket.SetBacklog(a.Listener, dials) }
+	if a.conns.handshakes = hs; a.tls != nil {
+		a.tls.GetConfigForClient = hs.admit
+	}
 }
 
 // MaxConns leaves descriptors for the store and the peers, since a store that

@@ -340,3 +340,13 @@ func TestTheSpareDialsOfAnHTTP2ClientKeepNobodyFromBeingAccepted(t *testing.T) {
 		<-spare.gone
 	})
 }
+
+func TestANodeThatCanCountOnFewOfItsHostsCoresShakesHandsAsASmallOneDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := NewPort(nil, Config{Cores: 2, Log: slog.New(slog.DiscardHandler)}).clients.conns
+		pool := (&crowd{dials: 100, accepted: true, set: set}).arrive()
+		if <-pool.gone; time.Duration(pool.took.Load()) != 100*time.Millisecond {
+			t.Errorf("a hundred handshakes of a millisecond took %v", time.Duration(pool.took.Load()))
+		}
+	})
+}

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server/h2"
 )
 
@@ -46,6 +47,7 @@ const (
 type Config struct {
 	Guard    *access.Guard // nil for plain text and no credentials
 	MaxConns int
+	Cores    uint // unless zero, handshakes are paced for no more
 	Log      *slog.Logger
 	Refusals Refusals
 
@@ -82,6 +84,9 @@ type Port struct {
 // NewPort returns a Port that does not serve yet.
 func NewPort(listener net.Listener, cfg Config) *Port {
 	a := newAcceptor(listener, cfg.Guard, cfg.MaxConns, cfg.Log)
+	if cfg.Cores > 0 {
+		a.paceHandshakesFor(int(min(cfg.Cores, uint(process.Cores))))
+	}
 	a.http2, a.conns.refusals, a.conns.batchGap, a.conns.busy = cfg.HTTP2, cfg.Refusals, cfg.BatchGap, cfg.Busy
 	return &Port{a, newHTTP1Server(cfg.Log, cfg.HTTP1)}
 }
