@@ -15,8 +15,8 @@ import (
 // order of arrival, and are refused as overloaded by how long they have waited. Until a call has a place, nothing is
 // done for it, and it has no timer.
 //
-// A burst is not an overload, so a call may wait for maxQueueWait. But once some have waited in vain, more will, and
-// those that have waited for promptWait are refused as well: see [line.shed].
+// A call may wait for maxQueueWait, since a stall is no overload. But while the line moves, and is longer than it moves
+// in promptWait, new calls are refused as they arrive: see [line.judge].
 //
 // A call keeps its place until the replicas have answered, so the rule holds whichever machine or disk is the slow
 // one. A call first waits until the links have room for it (links.go), in a line of its own with the same limits.
@@ -29,7 +29,7 @@ const (
 	maxQueueWait = mesh.Deadline - host.RoundLasts
 	// promptWait is how long calls wait in a lasting overload.
 	promptWait = 150 * time.Millisecond
-	// refusalsPerCall is how many calls may be refused early for each that is let in.
+	// refusalsPerCall is how many calls may be refused as they arrive, for each that is let in.
 	refusalsPerCall = 2
 	// busyCalls is how many make background work give way: repair, and the polls of waiting reads.
 	busyCalls = 64
@@ -86,15 +86,17 @@ type admitted struct {
 // trade takes a burst's new calls and vacant places, and gives it the calls that now have one.
 func (a *admission) trade(b *Burst) {
 	a.mu.Lock()
-	a.free, a.queue.calls = append(a.free, b.vacated...), append(a.queue.calls, b.entering...)
+	a.free = append(a.free, b.vacated...)
+	a.queue.add(b.entering...)
 	for !a.queue.empty() {
 		p := a.vacant()
 		if p == nil {
 			break
 		}
 		b.admitted = append(b.admitted, admitted{a.queue.calls[a.queue.first], p})
-		a.queue.admit(a.queue.first)
+		a.queue.admit(a.queue.first, b.now)
 	}
+	a.queue.judge(b.now)
 	a.count(b.began)
 	if !a.ticking && (len(b.admitted) > 0 || !a.queue.empty()) {
 		a.ticking = true
@@ -126,7 +128,7 @@ func (a *admission) count(now time.Time) {
 func (a *admission) hold(c *call) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.held.calls = append(a.held.calls, *c); !a.holding.Swap(true) {
+	if a.held.add(*c); !a.holding.Swap(true) {
 		a.ticking = true
 		a.timer.Reset(roomPeriod)
 	}
@@ -195,9 +197,10 @@ func (a *admission) feed(b *Burst) bool {
 		if left--; c.hasRoom() {
 			b.letThrough(c)
 			b.entering = append(b.entering, *c)
-			l.admit(i)
+			l.admit(i, b.now)
 		}
 	}
+	l.judge(b.now)
 	a.holding.Store(!l.empty())
 	return len(b.entering) > 0
 }
@@ -205,21 +208,57 @@ func (a *admission) feed(b *Burst) bool {
 // line is calls that wait, in order of arrival.
 type line struct {
 	// calls[first:] wait, but for those without a caller, which have left. The two at the ends have not.
-	calls []call
-	first int
+	calls   []call
+	first   int
+	waiting int
 
-	admitted        int // since shed last ran
-	overloadedUntil instant
+	moved    float64 // about how many have been let in during the last promptWait
+	judgedAt instant
+	tooLong  atomic.Bool
+	refusals atomic.Int64 // how many calls may be refused as they arrive
 }
 
 func (l *line) empty() bool { return len(l.calls) == 0 }
 
-func (l *line) admit(i int) {
-	l.admitted++
+// stands reports whether the oldest call has waited for long enough to show the line's pace.
+func (l *line) stands(now instant) bool {
+	return !l.empty() && now-l.calls[l.first].began > promptWait/2
+}
+
+// judge decides whether new calls are to be refused at once, which is when a refusal costs least.
+//
+// A line refuses only refusalsPerCall for each call that it has let in while it stood. So one that does not move, as behind
+// a long flush, refuses nothing that it may yet serve. And callers that ask again at once soon wait in line, where they
+// would otherwise take all of the node's time for their refusals.
+func (l *line) judge(now instant) {
+	l.moved *= max(1-float64(max(now-l.judgedAt, 0))/float64(promptWait), 0)
+	l.judgedAt = max(l.judgedAt, now)
+	if tooLong := l.stands(now) && float64(l.waiting) > l.moved; tooLong != l.tooLong.Load() {
+		l.tooLong.Store(tooLong)
+	}
+	if l.empty() && l.refusals.Load() != 0 {
+		l.refusals.Store(0)
+	}
+}
+
+// refuses reports whether a new call is to be refused. It needs no lock.
+func (l *line) refuses() bool {
+	return l.tooLong.Load() && l.refusals.Load() > 0 && l.refusals.Add(-1) >= 0
+}
+
+func (l *line) add(calls ...call) {
+	l.calls, l.waiting = append(l.calls, calls...), l.waiting+len(calls)
+}
+
+func (l *line) admit(i int, now instant) {
+	if l.moved++; l.stands(now) && int(l.refusals.Load()) < 2*refusalsPerCall*l.waiting {
+		l.refusals.Add(refusalsPerCall)
+	}
 	l.remove(i)
 }
 
 func (l *line) remove(i int) {
+	l.waiting--
 	l.calls[i] = call{}
 	for l.first < len(l.calls) && l.calls[l.first].caller == nil {
 		l.first++
@@ -232,31 +271,15 @@ func (l *line) remove(i int) {
 	}
 }
 
-// shed moves the calls that are to be refused from the line to the end of a slice, and returns that.
-//
-// The line is overloaded once a call has waited in vain for longer than promptWait, and stays so until it has refused
-// none for maxQueueWait. Meanwhile calls are refused after promptWait, but only refusalsPerCall for each that is let in.
-// That keeps all waits short at up to three times the node's capacity. Callers that ask again at once soon offer far more,
-// and then wait longer for their refusals, since to read their requests would otherwise take all of the node's time.
+// shed moves the calls that have waited too long from the line to the end of a slice, and returns that.
 func (l *line) shed(refused []call, now instant) []call {
-	early := refusalsPerCall * l.admitted
 	for i := l.first; i < len(l.calls); i++ {
-		c := &l.calls[i]
-		if c.caller == nil {
-			continue
+		if c := &l.calls[i]; now >= c.admitBy && c.caller != nil {
+			refused = append(refused, *c)
+			l.remove(i)
 		}
-		old := now-c.began >= promptWait
-		inVain, inOverload := now >= c.admitBy || old && c.caller.Gone(), old && early > 0 && now < l.overloadedUntil
-		if !inVain && !inOverload {
-			continue
-		}
-		if early--; old {
-			l.overloadedUntil = now + maxQueueWait
-		}
-		refused = append(refused, *c)
-		l.remove(i)
 	}
-	l.admitted = 0
+	l.judge(now)
 	l.compact()
 	return refused
 }

@@ -56,6 +56,10 @@ func (b *Burst) Submit(req *Request, from Caller) {
 		go func(req Request) { from.Done(n.wait(n.mesh.Ctx, req)) }(*req)
 		return
 	}
+	if n.admission.queue.refuses() {
+		b.refuse(req, from)
+		return
+	}
 	deadline := b.now + req.timeLeft(b.began)
 	b.entering = append(b.entering, call{
 		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
@@ -78,6 +82,13 @@ func (b *Burst) Submit(req *Request, from Caller) {
 	}
 }
 
+// refuse turns a request away before anything has been done for it, unless it is a read whose answer is in memory.
+func (b *Burst) refuse(req *Request, from Caller) {
+	if req.Propose || !b.answerIfKnown(&host.Request{Slot: req.Slot}, b.node.Map().GroupOf(req.Slot), from) {
+		from.Done(Result{Outcome: Overloaded})
+	}
+}
+
 // needsPlace reports whether a new call is ready for admission. If not, it has been answered, refused, or put among
 // those that wait for the links.
 func (b *Burst) needsPlace(c *call, req *Request) bool {
@@ -86,10 +97,10 @@ func (b *Burst) needsPlace(c *call, req *Request) bool {
 	delayed := req.MakeWay || stale || held || int(a.working.Load())+len(b.entering) > len(a.places)
 	elsewhere := n.Map().Groups[c.route.Group][c.route.Order[0]].Node != n.mesh.ID
 	switch {
-	case (delayed || elsewhere) && b.answerIfKnown(c): // otherwise this node's replica is about to be asked anyway
+	case (delayed || elsewhere) && b.answerIfKnown(&c.req, c.route.Group, c.caller): // otherwise this node's replica is about to be asked anyway
 	case req.MakeWay:
 		c.caller.Done(madeWay)
-	case stale:
+	case stale, held && a.held.refuses():
 		c.shed()
 	case held:
 		a.hold(c)
@@ -109,14 +120,14 @@ type knownCalls struct {
 var spareKnownCalls = sync.Pool{New: func() any { return new(knownCalls) }}
 
 // answerIfKnown answers a call if its decision is in memory, since that costs no more than refusing it.
-func (b *Burst) answerIfKnown(c *call) bool {
+func (b *Burst) answerIfKnown(req *host.Request, group uint32, from Caller) bool {
 	if b.known == nil {
 		b.known = spareKnownCalls.Get().(*knownCalls)
 	}
 	k := b.known
-	known := b.node.replicas.AskIfDecided(b.out, &c.req, mesh.Ticket{To: k, Group: c.route.Group, Tag: uint64(len(k.callers))})
+	known := b.node.replicas.AskIfDecided(b.out, req, mesh.Ticket{To: k, Group: group, Tag: uint64(len(k.callers))})
 	if known {
-		k.node, k.callers = b.node, append(k.callers, c.caller)
+		k.node, k.callers = b.node, append(k.callers, from)
 	}
 	return known
 }
