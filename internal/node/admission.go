@@ -15,15 +15,21 @@ import (
 // order of arrival, and are refused as overloaded by how long they have waited. Until a call has a place, nothing is
 // done for it, and it has no timer.
 //
+// The first baseCalls places are always open. The rest are for when calls are slow because of disks or distance. Where
+// processors are full, more calls at once would only pile up at the slowest node, so those open only while the
+// neighbours keep up with their input: see [admission.resize].
+//
 // A call may wait for maxQueueWait, since a stall is no overload. But while the line moves, and is longer than it moves
 // in promptWait, new calls are refused as they arrive: see [line.judge].
 //
 // A call keeps its place until the replicas have answered, so the rule holds whichever machine or disk is the slow
 // one. A call first waits until the links have room for it (links.go), in a line of its own with the same limits.
 const (
-	// maxCalls is the number of places for every two threads. It is more than the planned peak has in flight when every
-	// flush takes 450 ms, and few enough that one core finishes them well within mesh.Patience.
-	maxCalls = 2048
+	// These three are for every two threads. One core finishes baseCalls in a tenth of a second. maxCalls is more than
+	// the planned peak has in flight when every flush takes 450 ms. stepCalls places open or close in each shedPeriod.
+	baseCalls = 1024
+	maxCalls  = 4096
+	stepCalls = 128
 	// maxQueueWait is all that Deadline can spare. A call that was let in later might be given up in the middle of
 	// its round, and an overload would then leave nobody with an answer.
 	maxQueueWait = mesh.Deadline - host.RoundLasts
@@ -47,9 +53,11 @@ const (
 
 // admission gives out the places, and queues the calls that have none. The server bounds their memory.
 type admission struct {
+	scale   int
 	places  []place
 	looks   []atomic.Int64 // for each place, the instant at which its call is to be looked at, or 0
 	working atomic.Int64   // how many places are taken
+	open    atomic.Int64   // how many may be
 	holding atomic.Bool    // held is not empty
 
 	mu      sync.Mutex // is taken once for a burst
@@ -63,10 +71,13 @@ type admission struct {
 	ticking bool // the timer is set, or its function runs
 }
 
-func placeCount() int { return min(maxCalls*max(runtime.GOMAXPROCS(0)/2, 1), 1<<placeBits) }
+// scale returns how many times the smallest node's places this one has.
+func scale() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
 
 func (a *admission) init(tick func()) {
-	size := placeCount()
+	a.scale = scale()
+	a.queue.harmless = 2 * baseCalls * a.scale // as a stall of a busy node leaves behind
+	size := maxCalls * a.scale
 	a.places, a.looks = make([]place, size), make([]atomic.Int64, size)
 	// The tags start at random, so that a late reply to an earlier process is not taken for the answer to another call.
 	first := rand.Uint64() << placeBits
@@ -75,6 +86,7 @@ func (a *admission) init(tick func()) {
 	}
 	a.timer = time.AfterFunc(time.Hour, tick)
 	a.timer.Stop()
+	a.resize(func() bool { return false })
 }
 
 // admitted is a call that has been given a place.
@@ -88,12 +100,8 @@ func (a *admission) trade(b *Burst) {
 	a.mu.Lock()
 	a.free = append(a.free, b.vacated...)
 	a.queue.add(b.entering...)
-	for !a.queue.empty() {
-		p := a.vacant()
-		if p == nil {
-			break
-		}
-		b.admitted = append(b.admitted, admitted{a.queue.calls[a.queue.first], p})
+	for open := int(a.open.Load()); !a.queue.empty() && a.used-len(a.free) < open; {
+		b.admitted = append(b.admitted, admitted{a.queue.calls[a.queue.first], a.vacant()})
 		a.queue.admit(a.queue.first, b.now)
 	}
 	a.queue.judge(b.now)
@@ -106,15 +114,24 @@ func (a *admission) trade(b *Burst) {
 	b.entering, b.vacated = emptied(b.entering), b.vacated[:0]
 }
 
-// vacant takes a place, if there is one. That which was used last is the likeliest to be in the processor's cache.
-func (a *admission) vacant() (p *place) {
+// vacant takes a place, of which there must be one. That which was used last is the likeliest to be in the processor's cache.
+func (a *admission) vacant() *place {
+	index := a.used
 	if last := len(a.free) - 1; last >= 0 {
-		p, a.free = &a.places[a.free[last]], a.free[:last]
-	} else if a.used < len(a.places) {
-		p = &a.places[a.used]
+		index, a.free = a.free[last], a.free[:last]
+	} else {
 		a.used++
 	}
-	return p
+	return &a.places[index]
+}
+
+// resize opens a step more places than are taken, or a step fewer if the neighbours are behind.
+func (a *admission) resize(behind func() bool) {
+	base, open := baseCalls*a.scale, int(a.working.Load())+stepCalls*a.scale
+	if open > base && behind() {
+		open -= 2 * stepCalls * a.scale
+	}
+	a.open.Store(int64(min(max(open, base), len(a.places))))
 }
 
 // count brings working up to date.
@@ -137,7 +154,11 @@ func (a *admission) hold(c *call) {
 // tick moves on the calls whose time has come. It runs for as long as the node has any calls.
 func (n *Node) tick() {
 	a, b := &n.admission, n.Burst()
-	refused, used := a.overdue(b.now)
+	refused, used, due := a.overdue(b.now)
+	if due {
+		a.resize(n.neighboursAreBehind)
+		a.trade(b)
+	}
 	for i := range refused {
 		refused[i].shed()
 	}
@@ -165,15 +186,16 @@ func (n *Node) tick() {
 	}
 }
 
-// overdue takes the calls that are to be refused out of the lines. It also returns how many places have been used.
-func (a *admission) overdue(now instant) (refused []call, used int) {
+// overdue takes the calls that are to be refused out of the lines, if a shedPeriod has passed, and reports whether one
+// has. It also returns how many places have been used.
+func (a *admission) overdue(now instant) (refused []call, used int, due bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if now-a.shedAt >= shedPeriod {
+	if due = now-a.shedAt >= shedPeriod; due {
 		a.shedAt, refused = now, a.held.shed(a.queue.shed(nil, now), now)
 		a.holding.Store(!a.held.empty())
 	}
-	return refused, a.used
+	return refused, a.used, due
 }
 
 // feed gives a burst up to a linkStep of the held calls whose links have room, and reports whether there were any.
@@ -212,6 +234,7 @@ type line struct {
 	first   int
 	waiting int
 
+	harmless int     // a line of no more calls is never too long
 	moved    float64 // about how many have been let in during the last promptWait
 	judgedAt instant
 	tooLong  atomic.Bool
@@ -233,7 +256,7 @@ func (l *line) stands(now instant) bool {
 func (l *line) judge(now instant) {
 	l.moved *= max(1-float64(max(now-l.judgedAt, 0))/float64(promptWait), 0)
 	l.judgedAt = max(l.judgedAt, now)
-	if tooLong := l.stands(now) && float64(l.waiting) > l.moved; tooLong != l.tooLong.Load() {
+	if tooLong := l.stands(now) && l.waiting > max(int(l.moved), l.harmless); tooLong != l.tooLong.Load() {
 		l.tooLong.Store(tooLong)
 	}
 	if l.empty() && l.refusals.Load() != 0 {

@@ -94,7 +94,7 @@ func (b *Burst) refuse(req *Request, from Caller) {
 func (b *Burst) needsPlace(c *call, req *Request) bool {
 	n, a := b.node, &b.node.admission
 	stale, held := req.Unread >= maxQueueWait, c.req.Large() && a.holding.Load() || !c.hasRoom()
-	delayed := req.MakeWay || stale || held || int(a.working.Load())+len(b.entering) > len(a.places)
+	delayed := req.MakeWay || stale || held || int(a.working.Load())+len(b.entering) > int(a.open.Load())
 	elsewhere := n.Map().Groups[c.route.Group][c.route.Order[0]].Node != n.mesh.ID
 	switch {
 	case (delayed || elsewhere) && b.answerIfKnown(&c.req, c.route.Group, c.caller): // otherwise this node's replica is about to be asked anyway
@@ -158,7 +158,7 @@ func (b *Burst) sendSoFar() {
 
 // dispatch trades places with admission, starts the calls that it lets in, and asks this node's replicas.
 func (b *Burst) dispatch() {
-	for len(b.entering)+len(b.vacated) > 0 { // a call may end as it starts, and make room for another
+	for len(b.entering)+len(b.vacated)+len(b.admitted) > 0 { // a call may end as it starts, and make room for another
 		b.node.admission.trade(b)
 		for i := range b.admitted {
 			p := b.admitted[i].place

@@ -48,7 +48,8 @@ type place struct {
 	refusal  string                  // why another node's replica refused, if it said
 }
 
-const placeBits = 13
+// placeBits hold the index of any place of the largest node.
+const placeBits = 14
 
 func placeOf(tag uint64) int { return int(tag % (1 << placeBits)) }
 

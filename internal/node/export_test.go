@@ -8,7 +8,7 @@ import (
 )
 
 // MaxCalls is how many calls a node works on at once.
-var MaxCalls = placeCount()
+var MaxCalls = maxCalls * scale()
 
 // Waiting returns how many reads wait.
 func (n *Node) Waiting() int {
@@ -46,6 +46,7 @@ func (n *Node) Occupy(places int) (release func()) {
 			taken = append(taken, placeOf(a.vacant().tag))
 		}
 		a.count(time.Now())
+		a.resize(func() bool { return false })
 		a.mu.Unlock()
 	}
 	return func() {

@@ -50,3 +50,20 @@ func (c *call) waitsForLinks(id uint32, waited time.Duration) bool {
 func (c *call) majorityNeeds(state func(peer.Load) bool) bool {
 	return c.node.mesh.MajorityNeeds(c.node.Map().Groups[c.route.Group], state)
 }
+
+// lateEcho is how much longer than a link's distance an echo takes when either end has a backlog of input.
+const lateEcho = 25 * time.Millisecond
+
+// neighboursAreBehind reports whether a fifth of the nodes in reach are late to echo what this one has sent them. An
+// echo needs no disk, so only a full processor or link delays it.
+func (n *Node) neighboursAreBehind() bool {
+	reached, behind := 0, 0
+	for _, other := range n.Map().Nodes {
+		if other.ID != n.mesh.ID && n.mesh.Up(other.ID) {
+			if reached++; n.mesh.Links.Load(other.ID).Delay > lateEcho {
+				behind++
+			}
+		}
+	}
+	return 5*behind > reached
+}
