@@ -29,19 +29,25 @@ type entry[V any] struct {
 // nil slice from an empty one, the two are then one state.
 func New[V any]() Table[V] { return Table[V]{tags: []uint32{}, entries: []entry[V]{}} }
 
-// Tag hashes a name, eight bytes at a time. Names with equal tags cost only a comparison, of which there are few.
+// Tag hashes a name. Names with equal tags cost only a comparison, of which there are few. The last 32 bytes are read as
+// four words that may overlap, because the end of a loop over names of mixed lengths cannot be predicted.
 func Tag(slot string) uint32 {
 	const odd = 0x9e3779b97f4a7c15
 	h := uint64(len(slot))
+	add := func(word uint64) { h = bits.RotateLeft64((h^word)*odd, 29) }
 	if len(slot) < 8 {
 		for i := range len(slot) {
 			h = h<<8 | uint64(slot[i])
 		}
 	} else {
-		for rest := slot; len(rest) > 8; rest = rest[8:] {
-			h = bits.RotateLeft64((h^word(rest))*odd, 29)
+		for ; len(slot) > 32; slot = slot[8:] {
+			add(word(slot))
 		}
-		h ^= word(slot[len(slot)-8:])
+		last := len(slot) - 8
+		add(word(slot))
+		add(word(slot[last/3:]))
+		add(word(slot[2*last/3:]))
+		add(word(slot[last:]))
 	}
 	return uint32(h * odd >> 32)
 }

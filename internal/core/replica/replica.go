@@ -191,13 +191,14 @@ func (r *Replica) Borrow(effects *Effects) {
 
 // Memory is where a replica keeps its slots in flight, for a caller that prefetches.
 type Memory struct {
-	Questions, Waiting byslot.Memory
-	NextWrite          *Write // or nil
+	Questions, Waiting, Flushing byslot.Memory
+	NextWrite                    *Write // or nil
 }
 
 // Memory fills in the replica's.
 func (r *Replica) Memory(m *Memory) {
 	w := &r.waiting.writes
+	m.Flushing = r.flushing.writes.voteFor.Memory()
 	if m.Questions, m.Waiting = r.questions.Memory(), w.voteFor.Memory(); len(w.list) < cap(w.list) {
 		m.NextWrite = &w.list[:len(w.list)+1][len(w.list)]
 	}

@@ -53,10 +53,12 @@ func (g *group) take(out *mesh.Batch, req *Request, from mesh.Ticket) {
 }
 
 func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Ticket) {
-	switch {
-	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.voters.MayTell(g.replica) && g.replica.Knows(req.Slot):
+	switch known := g.replica.Knows(req.Slot); {
+	case known && g.voters.MayTell(g.replica):
+		g.ask(req, from)
+	case known || !g.canRunRound():
 		out.Answer(from, replica.Refused, "")
-	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
+	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.proposes(req.Slot):
 		g.park(req, from)
 	case g.jams(req):
 		out.Answer(from, replica.Refused, mesh.LinksFull)
@@ -196,7 +198,7 @@ func (r *Request) Large() bool {
 
 // jams reports whether a request would begin a round that the links have no room for. The group must be entered.
 func (g *group) jams(req *Request) bool {
-	return req.Large() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot) && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Jammed)
+	return req.Large() && !g.proposes(req.Slot) && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Jammed)
 }
 
 // waitsForLinks reports whether what a round has sent a while ago is more likely to be in a queue than lost.

@@ -201,6 +201,9 @@ func (f *flusher) release(groups []*group) {
 		if i%Run == 0 {
 			warmGroups(groups[i:min(i+Run, len(groups))])
 		}
+		if i+1 < len(groups) {
+			groups[i+1].warmFlushing()
+		}
 		if g.enterFor(out) {
 			g.endFlush()
 			g.leave(out)

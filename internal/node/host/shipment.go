@@ -39,7 +39,7 @@ type shipping struct {
 
 // awaitsTables reports whether the replica should pass by the decisions that it is told of. One of them would be enough
 // to make the rest of the names no empty range. It will find them in its source's change log.
-func (g *group) awaitsTables() bool { return !g.copying.shipping.byPages && g.replica.TakesTables() }
+func (g *group) awaitsTables() bool { return g.replica.TakesTables() && !g.copying.shipping.byPages }
 
 // prefersTables decides how to make the fetch that is about to go to a seat.
 func (g *group) prefersTables(seat paxos.Seat) bool {

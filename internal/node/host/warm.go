@@ -58,6 +58,22 @@ func (g *group) warmFor(kind replica.Kind) {
 			prefetch.Start(table.Tags, 1)
 			prefetch.Start(table.First, fewEntries)
 		}
+		if len(g.asks.places) > 0 {
+			prefetch.Start(g.asks.place(g.asks.last), 2*unsafe.Sizeof(ask{}))
+		}
+	}
+}
+
+// warmFlushing prefetches the batch whose flush has ended.
+func (g *group) warmFlushing() {
+	const most, entryBytes = 8, 24
+	var m replica.Memory
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if n := uintptr(min(len(g.flushing), most)); n > 0 {
+		g.replica.Memory(&m)
+		prefetch.Start(m.Flushing.First, n*entryBytes)
+		prefetch.Start(&g.flushing[0], n*unsafe.Sizeof(g.flushing[0]))
 	}
 }
 
