@@ -17,7 +17,6 @@ func (n inbox) Receive(from uint32, _ peer.Lane, messages [][]byte) {
 	<-n.mesh.Started
 	b := n.Burst()
 	defer b.End()
-	host.SortByGroup(messages)
 	for i, message := range messages {
 		if i%host.Run == 0 {
 			n.replicas.Warm(messages[i:min(i+host.Run, len(messages))])

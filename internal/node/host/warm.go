@@ -121,28 +121,3 @@ func (rs *Replicas) warmAsks(asks []Ask) {
 	}
 	store.Warm(hints)
 }
-
-// SortByGroup brings the messages for each group together, in their order, so that a group's memory is fetched once
-// for a frame. All other messages come first.
-func SortByGroup(messages [][]byte) {
-	if len(messages) < 2*Run {
-		return
-	}
-	bucket := func(b []byte) int {
-		if len(b) > groupBytes && b[0] == mesh.TagReplica {
-			return 1 + int(b[1])
-		}
-		return 0
-	}
-	var next [258]int32
-	for _, b := range messages {
-		next[bucket(b)+1]++
-	}
-	for i := range len(next) - 1 {
-		next[i+1] += next[i]
-	}
-	for _, b := range append(make([][]byte, 0, 1024), messages...) {
-		messages[next[bucket(b)]] = b
-		next[bucket(b)]++
-	}
-}
