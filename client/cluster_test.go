@@ -71,7 +71,7 @@ func newCluster(size int) (c *cluster, err error) {
 	if c.dir, err = os.MkdirTemp("", "verdict-client-"); err != nil {
 		return nil, err
 	}
-	if c.ports, err = local.Reserve(3 * (size + 1)); err != nil { // with room for a newcomer
+	if c.ports, err = local.Reserve(3 * (size + 1)); err != nil { // with room for a new node
 		return nil, err
 	}
 	var nodes []topology.Node
@@ -114,8 +114,8 @@ func (c *cluster) add(n topology.Node) (err error) {
 
 // replace has the cluster give a node's seats to a new node, and starts that.
 func (c *cluster) replace(old *member) error {
-	newcomer := topology.Node{Name: "newcomer", Address: c.address(3 * len(c.nodes))}
-	change := fmt.Sprintf(`{"add": %q, "remove": %q}`, newcomer, old.config.Node.Name)
+	newNode := topology.Node{Name: "added", Address: c.address(3 * len(c.nodes))}
+	change := fmt.Sprintf(`{"add": %q, "remove": %q}`, newNode, old.config.Node.Name)
 	err := eventually(func() (err error) {
 		if _, err = c.nodes[0].call("POST", "/v1/members", change); err != nil {
 			return err
@@ -132,7 +132,7 @@ func (c *cluster) replace(old *member) error {
 	if err != nil {
 		return err
 	}
-	return c.add(newcomer)
+	return c.add(newNode)
 }
 
 // call makes an HTTP request that no gate sees.

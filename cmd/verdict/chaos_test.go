@@ -12,6 +12,6 @@ func TestPinSetsACoreAsideForEachNodeThatWillJoin(t *testing.T) {
 		t.Fatal(err)
 	}
 	if got := mostNodes([]*workload.Workload{w}); got != 6 {
-		t.Errorf("five nodes and an heir get %d cores", got)
+		t.Errorf("five nodes and a new holder get %d cores", got)
 	}
 }

@@ -131,7 +131,7 @@ func TestAVoteThatANewHolderIsAboutToEndLetsNoOtherNodeStop(t *testing.T) {
 	c := admintest.New(t, 3, 2)
 	c.Map = replacingN3(t, c.Map)
 	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
-		{Group: 0, Term: 1, State: host.Behind, Heir: true}, {Group: 1, Term: 1, State: host.Behind, Heir: true},
+		{Group: 0, Term: 1, State: host.Behind, Unclaimed: true}, {Group: 1, Term: 1, State: host.Behind, Unclaimed: true},
 	}}}
 	expect(t, c, admin.Full, "n1 n2")
 }
@@ -161,7 +161,7 @@ func TestAnOldHolderCannotStopWhileItsGroupWaitsForItsDisk(t *testing.T) {
 	expect(t, c, admin.Stopped, "n1 n2 n3 n4")
 }
 
-func TestASilentRemovedNewcomerMayStopOnlyIfAMajorityIsSeenWithoutIt(t *testing.T) {
+func TestASilentRemovedNewNodeMayStopOnlyIfAMajorityIsSeenWithoutIt(t *testing.T) {
 	c := admintest.New(t, 3, 2)
 	layout := *c.Map
 	layout.Nodes = append(slices.Clone(layout.Nodes), topology.Node{ID: 4, Name: "removed", Leaving: true}, topology.Node{ID: 5, Name: "next"})

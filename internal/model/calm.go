@@ -120,7 +120,7 @@ func (c *calm) play(g *group) *check.Violation {
 }
 
 // disconnected returns the seats that are copied from a node that takes no part in the calm. As in
-// a server, that is the former holder in the seat that an heir has claimed.
+// a server, that is the former holder in the seat that a new holder has claimed.
 func (n *node) disconnected() (seats paxos.Seats) {
 	for seat := range paxos.Seat(n.group.Replicas) {
 		if !n.connected.has(int(n.replica.Holder(seat)) - 1) {

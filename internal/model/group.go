@@ -87,8 +87,8 @@ func (g *group) form() [][]func(*node) {
 			catchUp(0)
 		}
 	}
-	for heir, tries := g.Replicas, 0; g.Claimed && nodes[heir].replica.Header().Epoch[0].Term == 0 && tries < patience; tries++ {
-		catchUp(heir)
+	for newHolder, tries := g.Replicas, 0; g.Claimed && nodes[newHolder].replica.Header().Epoch[0].Term == 0 && tries < patience; tries++ {
+		catchUp(newHolder)
 	}
 	return steps
 }

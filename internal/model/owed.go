@@ -90,7 +90,7 @@ func (n *node) isLeftBehind(connected []*node) bool {
 }
 
 // inheritance returns the standing in which n will count for a seat that it has claimed: that of what it has
-// inherited, or can inherit from the connected. It is Behind for any other node, and where another heir or a spare machine may have voted.
+// inherited, or can inherit from the connected. It is Behind for any other node, and where another new holder or a spare machine may have voted.
 func (n *node) inheritance(connected []*node) replica.Standing {
 	own := n.replica.Header()
 	if !n.replica.Inheriting() || own.Epoch[own.Seat].Term != own.Term || n.group.Redirect || n.group.Back || n.group.Spares > 0 || n.returned || slices.ContainsFunc(connected, n.givesWayTo) {

@@ -206,19 +206,19 @@ var troubledSteps = withoutJoins([]Scenario{
 	{Replicas: 5, Proposers: 2, Reads: 1, Reboots: 1, Move: true, Steps: true, Redirect: true, Prompt: true},
 })
 
-// inheritances test when an heir may stand for the old holder.
+// inheritances test when a new holder may stand for the old holder.
 var inheritances = withoutJoins([]Scenario{
-	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Redirect: true, Prompt: true},               // another heir has voted
+	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Redirect: true, Prompt: true},               // another new holder has voted
 	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Claimed: true, DiskLosses: 1, Prompt: true}, // either holder has forgotten
 })
 
-// lateWords let a disk be lost after an heir has taken another's word for it, or the operator's.
+// lateWords let a disk be lost after a new holder has taken another's word for it, or the operator's.
 var lateWords = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1, DiskLosses: 1, Move: true, Claimed: true, Redirect: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 1, DiskLosses: 1, Wipes: true, Move: true, Claimed: true, Trusted: true, Prompt: true},
 })
 
-// slowInheritance lets an heir's page outrun the flush of what it has inherited. If hurried, the search does not end.
+// slowInheritance lets a new holder's page outrun the flush of what it has inherited. If hurried, the search does not end.
 var slowInheritance = Scenario{Replicas: 3, Proposers: 1, Reads: 1, Move: true, Claimed: true, DiskLosses: 1, Wipes: true, NoJoins: true}
 
 var costlyCalms = withoutJoins([]Scenario{
@@ -238,13 +238,13 @@ var twoRollbacks = []Scenario{
 var spareMachines = withOneRead([]Scenario{
 	{Replicas: 3, Spares: 1, Spared: true, Trusted: true, Reboots: 1},                  // a claim that hides the spare's
 	{Replicas: 3, Spares: 1, Spared: true, Reseated: true, DiskLosses: 1, Wipes: true}, // a page from the wrong machine
-	{Replicas: 3, Spares: 1, Spared: true, Trusted: true, Move: true},                  // an heir inherits the wrong machine
+	{Replicas: 3, Spares: 1, Spared: true, Trusted: true, Move: true},                  // a new holder inherits the wrong machine
 })
 
 // moreMachines mix too much to be searched completely.
 var moreMachines = withOneRead([]Scenario{
 	{Replicas: 3, Move: true, Unfit: true},
-	{Replicas: 3, Spares: 1, Move: true, Claimed: true, Wipes: true}, // two machines of one heir
+	{Replicas: 3, Spares: 1, Move: true, Claimed: true, Wipes: true}, // two machines of one new holder
 	{Replicas: 3, Spares: 1, Move: true, Claimed: true, Overlap: true},
 	{Replicas: 3, Spares: 1, Spared: true, Trusted: true, Reboots: 1, DiskLosses: 1, Wipes: true}, // a replica has forgotten the spare
 	{Replicas: 5, DiskLosses: 2, Snapshots: true, Copies: 1, Move: true, Claimed: true},

@@ -103,7 +103,7 @@ func pageText(p *replica.PullReply) string {
 		text += " and more"
 	}
 	text += ", " + standingText(p.Standing, p.Joined)
-	if p.Heir {
+	if p.Inheriting {
 		text += ", taking the seat over"
 	}
 	if p.Trusted {
@@ -139,7 +139,7 @@ func successionText(prefix string, s replica.Succession) string {
 		add("has inherited the doubtful ", s.Inherited)
 	}
 	if s.Standing != replica.Current {
-		parts = append(parts, "an heir's disk that is "+s.Standing.String())
+		parts = append(parts, "a new holder's disk that is "+s.Standing.String())
 	}
 	if len(parts) == 0 {
 		return ""

@@ -34,7 +34,7 @@ func (c *churn) change() (change topology.Change) {
 		}
 	}
 	if verb < 2 || len(c.present) < 5 {
-		change.Add = c.newcomer()
+		change.Add = c.newNode()
 	}
 	c.changeUntil(c.present[0], change, begun)
 	if change.Add.Name != "" {

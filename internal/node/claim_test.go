@@ -12,14 +12,14 @@ import (
 )
 
 // The hung member still serves its records, but could never flush the claim.
-func TestAnHeirThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim(t *testing.T) {
+func TestANewHolderThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			const old, hung, sound = 0, 1, 2
 			c := newCluster(t, size, 1)
-			change, heir := topology.Change{Remove: "n0", Add: c.newcomer()}, size
+			change, newHolder := topology.Change{Remove: "n0", Add: c.newNode()}, size
 			var mended atomic.Bool
-			for i, other := range map[int]topology.Node{old: change.Add, heir: c.layout.Nodes[old]} {
+			for i, other := range map[int]topology.Node{old: change.Add, newHolder: c.layout.Nodes[old]} {
 				c.members[i].dial = func(address string) (net.Conn, error) {
 					if address == other.PeerAddress() && !mended.Load() {
 						return nil, net.ErrClosed
@@ -38,17 +38,17 @@ func TestAnHeirThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim(t
 
 			c.changeUntil(sound, change, begun)
 			c.grant(sound)
-			c.join(heir, sound)
-			c.awaitUp(heir, hung, sound)
+			c.join(newHolder, sound)
+			c.awaitUp(newHolder, hung, sound)
 			time.Sleep(3 * time.Second)
-			if slices.Contains(c.members[sound].Holders(0), uint32(heir+1)) {
-				t.Fatal("the heir has ended a vote that the group needs")
+			if slices.Contains(c.members[sound].Holders(0), uint32(newHolder+1)) {
+				t.Fatal("the new holder has ended a vote that the group needs")
 			}
 			c.decide(sound, "meanwhile", 20)
 
 			mended.Store(true)
 			c.changeUntil(sound, change, done)
-			c.challenge(heir, "meanwhile", 20)
+			c.challenge(newHolder, "meanwhile", 20)
 		})
 	}
 }
@@ -60,7 +60,7 @@ func TestALearnerThatWaitsForADeadNodeTakesItsSeatOnceThatIsRemoved(t *testing.T
 			c := startCluster(t, size, 8)
 			c.decide(0, "slot/", 20)
 			c.stop(c.all()[size/2+1:]...)
-			c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+			c.changeUntil(0, topology.Change{Add: c.newNode()}, begun)
 			remove := topology.Change{Remove: fmt.Sprint("n", size-1)}
 			c.changeUntil(0, remove, begun)
 			c.join(size, 0)
@@ -73,7 +73,7 @@ func TestALearnerThatWaitsForADeadNodeTakesItsSeatOnceThatIsRemoved(t *testing.T
 func TestADeadNodeOfFiveCanBeRemovedDuringAnAdd(t *testing.T) {
 	c := startCluster(t, 5, 8)
 	c.stop(4)
-	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Add: c.newNode()}, begun)
 	remove := topology.Change{Remove: "n4"}
 	c.changeUntil(0, remove, begun)
 	c.join(5, 0)

@@ -37,7 +37,7 @@ func (c *cluster) unchecked(m *topology.Map, oldNew ...string) *topology.Map {
 func replaced(t *testing.T) (c *cluster, decided *topology.Map) {
 	c = startCluster(t, 3, 2)
 	c.decide(0, "s", 40)
-	change := topology.Change{Remove: "n0", Add: c.newcomer()}
+	change := topology.Change{Remove: "n0", Add: c.newNode()}
 	c.changeUntil(1, change, begun)
 	c.join(3, 1)
 	c.changeUntil(1, change, done)
@@ -143,7 +143,7 @@ func TestWithEveryDiskLostFilesThatAgreeAreNotBelieved(t *testing.T) {
 // The node through which the change was decided died before it had stored or spread the map.
 func TestANewNodeGetsAMapThatIsDecidedAndThatNoNodeHasLearned(t *testing.T) {
 	c := startCluster(t, 3, 2)
-	d, err := c.layout.Plan(topology.Decision{Change: topology.Change{Add: c.newcomer()}}, nil)
+	d, err := c.layout.Plan(topology.Decision{Change: topology.Change{Add: c.newNode()}}, nil)
 	next, refused := c.layout.Apply(d)
 	if err != nil || refused != nil {
 		t.Fatal(err, refused)
@@ -182,14 +182,14 @@ func TestAMapWithOtherGroupsIsNotLearned(t *testing.T) {
 // n2 moves, and its address is given to a new node. Then n1 starts with the first file, and ends a change.
 func TestAStaleAddressInAFileSpoilsNoMap(t *testing.T) {
 	c := newCluster(t, 3, 4)
-	heir, first := c.newcomer(), c.layout
+	newHolder, first := c.newNode(), c.layout
 	edited := *first
 	edited.Nodes = slices.Clone(first.Nodes)
-	edited.Nodes[2].Address, c.layout = heir.Address, &edited
-	heir.Address = first.Nodes[2].Address
+	edited.Nodes[2].Address, c.layout = newHolder.Address, &edited
+	newHolder.Address = first.Nodes[2].Address
 	c.start(0, 1, 2)
 	c.ready(0, 1, 2)
-	c.changeUntil(0, topology.Change{Add: heir}, begun)
+	c.changeUntil(0, topology.Change{Add: newHolder}, begun)
 	c.join(3, 0)
 	c.settle(c.all()...)
 
@@ -211,7 +211,7 @@ func TestStepsBeginOnlyAfterTheLastMapThatWasDecidedWhole(t *testing.T) {
 	c.layout = c.unchecked(c.layout)
 	c.start(0, 1, 2)
 	c.ready(0, 1, 2)
-	next, err := c.layout.Apply(topology.Decision{Change: topology.Change{Add: c.newcomer()}})
+	next, err := c.layout.Apply(topology.Decision{Change: topology.Change{Add: c.newNode()}})
 	if err != nil || next.TakesSteps() {
 		t.Fatal(next, err)
 	}
@@ -223,12 +223,12 @@ func TestStepsBeginOnlyAfterTheLastMapThatWasDecidedWhole(t *testing.T) {
 }
 
 // Where n5 is to take a seat from a node that stays, it has to take that of n1 instead.
-func TestANewcomerThatNeverCameIsRemovedInTheMiddleOfAnotherChange(t *testing.T) {
+func TestANewNodeThatNeverCameIsRemovedInTheMiddleOfAnotherChange(t *testing.T) {
 	c := startCluster(t, 5, 12)
 	c.decide(0, "s", 50)
-	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Add: c.newNode()}, begun)
 	c.stop(1)
-	c.changeUntil(0, topology.Change{Remove: "n1", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n1", Add: c.newNode()}, begun)
 	c.changeUntil(0, topology.Change{Remove: "n6"}, begun)
 	c.join(5, 0)
 	c.changeUntil(0, topology.Change{Remove: "n6"}, done)

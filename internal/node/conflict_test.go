@@ -211,7 +211,7 @@ func TestTwoReplacedNodesThatMeetTellNoDecision(t *testing.T) {
 	c.decide(1, "s", 1)
 	for old := range 2 {
 		c.stop(old)
-		change := topology.Change{Remove: fmt.Sprint("n", old), Add: c.newcomer()}
+		change := topology.Change{Remove: fmt.Sprint("n", old), Add: c.newNode()}
 		c.changeUntil(2, change, begun)
 		c.join(3+old, 2)
 		c.changeUntil(2, change, done)

@@ -108,7 +108,7 @@ func TestANodeWhoseDiskIsFullDiscardsTheSeatsThatItHasHandedOver(t *testing.T) {
 	full.Store(true)
 	c.decide(1, "more/", 50) // so that a flush waits for room
 
-	change := topology.Change{Add: c.newcomer()}
+	change := topology.Change{Add: c.newNode()}
 	c.changeUntil(1, change, begun)
 	c.join(5, 1)
 	c.changeUntil(1, change, done)

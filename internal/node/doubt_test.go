@@ -142,8 +142,8 @@ func TestAVouchIsAdvisedAtTheNewHolderOfARebootedNodesSeat(t *testing.T) {
 	c.reboot(0)
 	c.setDisk(1, vfs.NewCrashableMem())
 	c.start(0, 1, 3)
-	heir, _ := c.members[3].Map().NodeNamed("n3")
-	c.refuses(2, read("fresh"), "verdict node vouch --endpoints "+heir.Address+" --also n0")
+	newHolder, _ := c.members[3].Map().NodeNamed("n3")
+	c.refuses(2, read("fresh"), "verdict node vouch --endpoints "+newHolder.Address+" --also n0")
 	c.eventually(func() error {
 		c.members[3].Replicas().Vouch("n0")
 		return c.members[3].Replicas().Ready()

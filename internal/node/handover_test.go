@@ -16,7 +16,7 @@ func claimInSecret(t *testing.T) *cluster {
 	stalls := []func() func(){c.stallable(0), c.stallable(1), c.stallable(2)}
 	c.start(0, 1, 2)
 	c.ready(0, 1, 2)
-	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newNode()}, begun)
 	c.grant(0)
 	c.follow(2, 0, 1, 2)
 	c.holds(2, 0, 1, 2) // the map's own slot
@@ -66,10 +66,10 @@ func TestAVouchForANewHolderIsNoWordForTheOldOne(t *testing.T) {
 	c.challenge(3, "late", 20)
 }
 
-// With the newcomer's, two disks of three are gone, and no wait would end that.
-func TestAGroupThatLacksADiskAndARemovedNewcomerNamesBothCures(t *testing.T) {
+// With the new node's, two disks of three are gone, and no wait would end that.
+func TestAGroupThatLacksADiskAndARemovedNewNodeNamesBothCures(t *testing.T) {
 	c := stopAfterTheClaim(t)
-	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
+	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newNode()}, begun)
 	c.stop(1)
 	c.wipe(1)
 	c.start(1)

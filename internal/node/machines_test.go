@@ -122,7 +122,7 @@ func TestAMachineWhoseSeatHasLeftAndReturnedWithoutItIsNoCurrentCopy(t *testing.
 	c := startCluster(t, 3, 32)
 	goBack := c.useSpare(0)
 	c.ready(0, 1, 2)
-	add := topology.Change{Add: c.newcomer()}
+	add := topology.Change{Add: c.newNode()}
 	c.changeUntil(1, add, begun)
 	c.join(3, 1)
 	c.changeUntil(1, add, done)

@@ -14,7 +14,7 @@ import (
 )
 
 func TestKnownIssueARebootNeedsAVouchAsASeatMovesOnFromADeadNewHolder(t *testing.T) {
-	c := stopNewcomersAfterTheirClaims(t, 2)
+	c := stopNewNodesAfterTheirClaims(t, 2)
 	c.stop(1)
 	c.reboot(1)
 	c.start(1, 4, 3)
@@ -34,7 +34,7 @@ func TestKnownIssueARebootNeedsAVouchAsASeatMovesOnFromADeadNewHolder(t *testing
 func TestKnownIssueAnAddWaitsForADeadNodeThatItHasToCopy(t *testing.T) {
 	c := startCluster(t, 3, 8)
 	c.stop(2)
-	add := topology.Change{Add: c.newcomer()}
+	add := topology.Change{Add: c.newNode()}
 	c.changeUntil(0, add, begun)
 	c.join(3, 0)
 	time.Sleep(2 * (history.Settling + history.Patience))

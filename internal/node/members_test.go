@@ -28,8 +28,8 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
-// newcomer describes one more machine, which is no member yet.
-func (c *cluster) newcomer() topology.Node {
+// newNode describes one more machine, which is no member yet.
+func (c *cluster) newNode() topology.Node {
 	ports, err := local.Reserve(2)
 	if err != nil {
 		c.t.Fatal(err)
@@ -42,7 +42,7 @@ func (c *cluster) newcomer() topology.Node {
 	return topology.Node{Name: "n" + strconv.Itoa(i), Address: ports.Addr()}
 }
 
-// join starts a newcomer with the map of another node as its cluster file.
+// join starts a new node with the map of another node as its cluster file.
 func (c *cluster) join(i, from int) {
 	c.members[i].file = c.members[from].Map()
 	c.start(i)
@@ -113,7 +113,7 @@ func TestDecisionsOutliveEveryFounder(t *testing.T) {
 	c := startCluster(t, 3, 4)
 	for old := range 3 {
 		c.decide(old, fmt.Sprint("before", old, "/"), 50)
-		change := topology.Change{Remove: fmt.Sprint("n", old), Add: c.newcomer()}
+		change := topology.Change{Remove: fmt.Sprint("n", old), Add: c.newNode()}
 		c.changeUntil(old, change, begun)
 		c.join(3+old, old)
 		c.changeUntil(old, change, done)
@@ -131,26 +131,26 @@ func TestDecisionsOutliveEveryFounder(t *testing.T) {
 	}
 }
 
-func TestANodeThatMissedAChangeGivesTheMapThatNamesTheNewcomer(t *testing.T) {
+func TestANodeThatMissedAChangeGivesTheMapThatNamesTheNewNode(t *testing.T) {
 	c := startCluster(t, 3, 4)
 	c.stop(2)
-	newcomer := c.newcomer()
-	c.changeUntil(0, topology.Change{Add: newcomer}, begun)
+	newNode := c.newNode()
+	c.changeUntil(0, topology.Change{Add: newNode}, begun)
 	c.start(2)
 	var layout *topology.Map
 	c.eventually(func() (err error) {
 		layout, err = c.members[2].Maps().LatestMap(t.Context())
 		return err
 	})
-	if _, named := layout.NodeNamed(newcomer.Name); !named {
-		t.Errorf("version %d of the map lacks %s", layout.Version, newcomer.Name)
+	if _, named := layout.NodeNamed(newNode.Name); !named {
+		t.Errorf("version %d of the map lacks %s", layout.Version, newNode.Name)
 	}
 }
 
 func TestAChangeEndsWithNobodyWatchingAndSurvivesARestartOfAll(t *testing.T) {
 	c := startCluster(t, 5, 12)
 	c.decide(0, "s", 200)
-	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Add: c.newNode()}, begun)
 	c.join(5, 0)
 	c.stop(c.all()...)
 	c.start(c.all()...)
@@ -163,7 +163,7 @@ func TestAChangeEndsWithNobodyWatchingAndSurvivesARestartOfAll(t *testing.T) {
 // A Go client that finds fault with the other nodes turns to the one that is leaving.
 func TestANodeThatIsHandingOverAnswersThoseWhoChoseIt(t *testing.T) {
 	c := startCluster(t, 5, 4)
-	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newNode()}, begun)
 	c.grant(0)
 	each("s", 32, func(slot string) {
 		req := propose(slot, "k", "v")
@@ -172,11 +172,11 @@ func TestANodeThatIsHandingOverAnswersThoseWhoChoseIt(t *testing.T) {
 	})
 }
 
-// The heir and the emptied disks have never joined, but the old holder has.
+// The new holder and the emptied disks have never joined, but the old holder has.
 func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.decide(0, "s", 20)
-	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newNode()}, begun)
 	c.grant(0)
 	c.holds(22, 0) // the other two could have decided without it
 	c.members[3].file = c.members[0].Map()
@@ -192,10 +192,10 @@ func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
 	}
 }
 
-func TestAnHeirAdvisesNoRecoveryWhileTheOldHolderIsUp(t *testing.T) {
+func TestANewHolderAdvisesNoRecoveryWhileTheOldHolderIsUp(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.decide(0, "s", 20)
-	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newNode()}, begun)
 	c.grant(0)
 	c.holds(22, 0) // the other two could have decided without it
 	c.stop(1, 2)
@@ -204,9 +204,9 @@ func TestAnHeirAdvisesNoRecoveryWhileTheOldHolderIsUp(t *testing.T) {
 	c.join(3, 0)
 	c.holds(22, 1, 3) // with the map's own slot
 
-	heir := c.members[3].Replicas()
-	if advice := heir.WhyUnavailable(0); strings.Contains(advice, "verdict recover") {
-		t.Errorf("one disk is lost, and the heir says: %s", advice)
+	newHolder := c.members[3].Replicas()
+	if advice := newHolder.WhyUnavailable(0); strings.Contains(advice, "verdict recover") {
+		t.Errorf("one disk is lost, and the new holder says: %s", advice)
 	}
 
 	c.start(2)
@@ -216,7 +216,7 @@ func TestAnHeirAdvisesNoRecoveryWhileTheOldHolderIsUp(t *testing.T) {
 
 func TestTheOldHolderVotesUntilTheNewOneHasCome(t *testing.T) {
 	c := startCluster(t, 5, 4)
-	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newNode()}, begun)
 	c.grant(0)
 	c.follow(2, 0, 1, 2)
 	c.stop(0, 1, 2, 3, 4)
@@ -228,7 +228,7 @@ func TestADeadNodeIsReplacedAndLearnsOfItWhenItReturns(t *testing.T) {
 	c := startCluster(t, 5, 8)
 	c.decide(0, "before", 100)
 	c.stop(4)
-	change := topology.Change{Remove: "n4", Add: c.newcomer()}
+	change := topology.Change{Remove: "n4", Add: c.newNode()}
 	c.changeUntil(0, change, begun)
 	c.join(5, 0)
 	c.changeUntil(0, change, done)
@@ -272,7 +272,7 @@ func TestChangesMadeAtOnceAreEachMadeOnce(t *testing.T) {
 func TestANodeThatNeverCameIsNamedAndHoldsUpNoOtherChange(t *testing.T) {
 	c := startCluster(t, 6, 12)
 	c.decide(0, "s", 100)
-	c.changeUntil(0, topology.Change{Add: c.newcomer()}, func(p members.Progress) bool { return slices.Equal(p.Silent, []string{"n6"}) })
+	c.changeUntil(0, topology.Change{Add: c.newNode()}, func(p members.Progress) bool { return slices.Equal(p.Silent, []string{"n6"}) })
 	c.changeUntil(1, topology.Change{Remove: "n5"}, done)
 	c.changeUntil(2, topology.Change{Remove: "n6"}, done)
 	c.stop(5, 0, 1)
@@ -289,7 +289,7 @@ func TestAStoppedGroupHoldsUpNoMoveInAnotherAndNoDecisionNeedsTheControlGroup(t 
 	}
 	at := holders[2][0]
 	c.stop(holders[1][:3]...)
-	c.changeUntil(at, topology.Change{Remove: fmt.Sprint("n", holders[1][0]), Add: c.newcomer()}, begun)
+	c.changeUntil(at, topology.Change{Remove: fmt.Sprint("n", holders[1][0]), Add: c.newNode()}, begun)
 	c.join(15, at)
 	c.stop(holders[2][1])
 	c.replace(holders[2][1], at)
@@ -309,7 +309,7 @@ func TestASeatMovesOnWheneverItsNewNodeDies(t *testing.T) {
 		t.Run(fmt.Sprint(writes), func(t *testing.T) {
 			c := startCluster(t, 3, 1)
 			c.decide(0, "s", 20)
-			c.changeUntil(1, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+			c.changeUntil(1, topology.Change{Remove: "n0", Add: c.newNode()}, begun)
 			var taken atomic.Int32
 			c.beforeSync(3, func() error {
 				if c.members[1].Connected(4) && taken.Add(1) > writes {
@@ -329,17 +329,17 @@ func TestASeatMovesOnWheneverItsNewNodeDies(t *testing.T) {
 	}
 }
 
-// The newcomer needs three other seats to copy from, and only two are left.
+// The new node needs three other seats to copy from, and only two are left.
 func TestAChangeThatTwoDeathsHaveStalledEndsOnceOneIsReplaced(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.decide(0, "before", 50)
 	c.stop(3, 4)
-	first := topology.Change{Remove: "n0", Add: c.newcomer()}
+	first := topology.Change{Remove: "n0", Add: c.newNode()}
 	c.changeUntil(1, first, begun)
 	c.join(5, 1)
 	c.decide(5, "during", 50)
 
-	second := topology.Change{Remove: "n4", Add: c.newcomer()}
+	second := topology.Change{Remove: "n4", Add: c.newNode()}
 	c.changeUntil(1, second, begun)
 	c.join(6, 1)
 	c.changeUntil(1, first, done)
@@ -350,7 +350,7 @@ func TestAChangeThatTwoDeathsHaveStalledEndsOnceOneIsReplaced(t *testing.T) {
 
 func TestALearnerIsDroppedAtNoCostToABareMajority(t *testing.T) {
 	c := startCluster(t, 5, 12)
-	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Add: c.newNode()}, begun)
 	c.stop(3, 4)
 	c.changeUntil(0, topology.Change{Remove: "n5"}, done)
 	c.decide(0, "s", 100)
@@ -360,7 +360,7 @@ func TestALearnerIsDroppedAtNoCostToABareMajority(t *testing.T) {
 
 func TestAnOldHolderDoesNotStartAfreshWhileItsGroupNeedsItsVote(t *testing.T) {
 	c := startCluster(t, 5, 12)
-	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Add: c.newNode()}, begun)
 	c.grant(0)
 	c.stop(3, 4)
 	c.changeUntil(0, topology.Change{Remove: "n5"}, begun)
@@ -423,8 +423,8 @@ func TestANodeTellsItsVersionToAStrangerThatConnects(t *testing.T) {
 	})
 }
 
-// The newcomer has copied n0 and n1, and waits for a third. By the time that comes, the group needs the old holder.
-func TestANewcomerDoesNotEndAVoteThatTheGroupNeeds(t *testing.T) {
+// The new node has copied n0 and n1, and waits for a third. By the time that comes, the group needs the old holder.
+func TestANewNodeDoesNotEndAVoteThatTheGroupNeeds(t *testing.T) {
 	t.Run("as a learner", func(t *testing.T) { keepsAVoteThatIsNeeded(t, false) })
 	t.Run("as a new holder", func(t *testing.T) { keepsAVoteThatIsNeeded(t, true) })
 }
@@ -433,7 +433,7 @@ func keepsAVoteThatIsNeeded(t *testing.T, granted bool) {
 	c := startCluster(t, 5, 4)
 	c.stop(3, 4)
 	c.decide(0, "s", 50)
-	c.changeUntil(0, topology.Change{Remove: "n2", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n2", Add: c.newNode()}, begun)
 	if granted {
 		c.grant(0)
 	}
@@ -476,7 +476,7 @@ func stopAfterTheClaim(t *testing.T) *cluster {
 func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 	c.ready(0, 1, 2)
 	c.decide(0, "s", 20)
-	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newNode()}, begun)
 	c.grant(0)
 	c.follow(2, 0, 1, 2)
 	c.holds(22, 0, 1, 2) // with the map's own slot
@@ -541,7 +541,7 @@ func TestANodeThatIsStoppedKeepsTheMapThatItHasJustLearned(t *testing.T) {
 	mend := stall()
 	defer mend()
 	for i, old := range []string{"n0", "n3"} { // its disk is busy with the first map when the second comes
-		c.changeUntil(2, topology.Change{Remove: old, Add: c.newcomer()}, begun)
+		c.changeUntil(2, topology.Change{Remove: old, Add: c.newNode()}, begun)
 		c.eventually(func() error {
 			if version := c.members[0].Map().Version; version != uint32(i+1) {
 				return fmt.Errorf("it has version %d", version)
@@ -561,11 +561,11 @@ func TestANodeThatIsStoppedKeepsTheMapThatItHasJustLearned(t *testing.T) {
 	})
 }
 
-// The emptied disks have copied the old holder, which dies before the newcomer first starts.
+// The emptied disks have copied the old holder, which dies before the new node first starts.
 func TestWithTheOldHolderDeadEveryNodeAdvisesARecovery(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.decide(0, "s", 20)
-	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newNode()}, begun)
 	c.grant(0)
 	c.layout = c.members[0].Map()
 	c.holds(22, 0) // with the map's own slot

@@ -80,7 +80,7 @@ func (c *cluster) plantDecisions(i int, prefix string, count int) {
 // beginReplacing starts to hand n0's seats to a new node, which is not started.
 func (c *cluster) beginReplacing() {
 	members := c.all()
-	c.changeUntil(1, topology.Change{Add: c.newcomer(), Remove: "n0"}, begun)
+	c.changeUntil(1, topology.Change{Add: c.newNode(), Remove: "n0"}, begun)
 	c.hasMap(1, members...)
 }
 

@@ -58,7 +58,7 @@ func TestARemovalEndsWhileAMembersDiskHangs(t *testing.T) {
 			c.ready(c.all()...)
 			c.decide(0, "slot/", 20)
 			defer stall()()
-			change := topology.Change{Remove: "n0", Add: c.newcomer()}
+			change := topology.Change{Remove: "n0", Add: c.newNode()}
 			c.changeUntil(2, change, begun)
 			c.join(size, 2)
 			c.changeUntil(2, change, done)
@@ -67,19 +67,19 @@ func TestARemovalEndsWhileAMembersDiskHangs(t *testing.T) {
 	}
 }
 
-func TestAnHeirWhoseDiskHangsIsNamedAndCanBeReplaced(t *testing.T) {
+func TestANewHolderWhoseDiskHangsIsNamedAndCanBeReplaced(t *testing.T) {
 	c := newCluster(t, 6, 1)
-	heir := slices.IndexFunc(c.layout.Nodes, func(n topology.Node) bool { _, seated := c.layout.SeatOf(0, n.ID); return !seated })
-	leaver, at := (heir+1)%6, (heir+2)%6
-	stall := c.stallable(heir)
+	newHolder := slices.IndexFunc(c.layout.Nodes, func(n topology.Node) bool { _, seated := c.layout.SeatOf(0, n.ID); return !seated })
+	leaver, at := (newHolder+1)%6, (newHolder+2)%6
+	stall := c.stallable(newHolder)
 	c.start(c.all()...)
 	c.ready(c.all()...)
 	c.decide(at, "slot/", 20)
 	defer stall()()
-	c.unready(heir, "disk has not answered")
-	name := fmt.Sprint("n", heir)
+	c.unready(newHolder, "disk has not answered")
+	name := fmt.Sprint("n", newHolder)
 	c.changeUntil(at, topology.Change{Remove: fmt.Sprint("n", leaver)}, func(p members.Progress) bool { return slices.Contains(p.Faulty, name) })
-	change := topology.Change{Remove: name, Add: c.newcomer()}
+	change := topology.Change{Remove: name, Add: c.newNode()}
 	c.changeUntil(at, change, begun)
 	c.join(6, at)
 	c.changeUntil(at, change, done)
@@ -88,7 +88,7 @@ func TestAnHeirWhoseDiskHangsIsNamedAndCanBeReplaced(t *testing.T) {
 
 func TestANewNodeWhoseStoreNeverOpensIsNamedAndCanBeRemoved(t *testing.T) {
 	c := startCluster(t, 3, 4)
-	add := topology.Change{Add: c.newcomer()}
+	add := topology.Change{Add: c.newNode()}
 	c.changeUntil(0, add, begun)
 	var hangs sync.RWMutex
 	hangs.Lock()
@@ -126,14 +126,14 @@ func TestARemovalThatOnlyADeadNodeCanEndNamesItAndEndsOnceThatIsReplaced(t *test
 }
 
 // beginHandOver has the first seat of the only group pass to the one node without a seat, which it leaves stopped.
-func (w *wired) beginHandOver() (holders []int, heir int) {
+func (w *wired) beginHandOver() (holders []int, newHolder int) {
 	for _, seat := range w.layout.Groups[0] {
 		holders = append(holders, int(seat.Node)-1)
 	}
-	heir = slices.IndexFunc(w.all(), func(i int) bool { return !slices.Contains(holders, i) })
-	w.stop(heir)
+	newHolder = slices.IndexFunc(w.all(), func(i int) bool { return !slices.Contains(holders, i) })
+	w.stop(newHolder)
 	w.changeUntil(holders[1], topology.Change{Remove: fmt.Sprint("n", holders[0])}, begun)
 	w.hasMap(1, holders...)
 	time.Sleep(time.Second)
-	return holders, heir
+	return holders, newHolder
 }

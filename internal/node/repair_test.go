@@ -30,7 +30,7 @@ func TestRecordsThatWereHandedOverAreKeptUntilEverySeatHasACopy(t *testing.T) {
 	c := startCluster(t, 5, 12)
 	c.decide(0, "s", 300)
 	c.stop(4)
-	change := topology.Change{Add: c.newcomer()}
+	change := topology.Change{Add: c.newNode()}
 	c.changeUntil(0, change, begun)
 	c.join(5, 0)
 	c.changeUntil(0, change, done)

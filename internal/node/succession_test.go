@@ -34,7 +34,7 @@ func TestOldHoldersThatAreTheOnlyMajorityAnswer(t *testing.T) {
 			c := startCluster(t, size, 1)
 			all, majority := c.all(), paxos.Majority(size)
 			for i := range majority {
-				c.changeUntil(size-1, topology.Change{Remove: fmt.Sprint("n", i), Add: c.newcomer()}, begun)
+				c.changeUntil(size-1, topology.Change{Remove: fmt.Sprint("n", i), Add: c.newNode()}, begun)
 			}
 			c.grant(size - 1)
 			c.hasMap(uint32(majority+1), all...)
@@ -51,13 +51,13 @@ func TestOldHoldersThatAreTheOnlyMajorityAnswer(t *testing.T) {
 	}
 }
 
-func TestARemovedNewcomerThatVotesIsListedFrom(t *testing.T) {
+func TestARemovedNewNodeThatVotesIsListedFrom(t *testing.T) {
 	c := stopAfterTheClaim(t)
-	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
+	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newNode()}, begun)
 	c.start(3)
 	c.eventually(func() error {
 		if s, _ := c.members[3].Replicas().StatusOf(0); s.State != host.Voting {
-			return errors.New("the removed newcomer does not vote")
+			return errors.New("the removed new node does not vote")
 		}
 		return nil
 	})
@@ -67,9 +67,9 @@ func TestARemovedNewcomerThatVotesIsListedFrom(t *testing.T) {
 	}
 }
 
-func TestARebootNeedsNoOperatorThoughANewcomerWasRemovedAfterItsClaim(t *testing.T) {
+func TestARebootNeedsNoOperatorThoughANewNodeWasRemovedAfterItsClaim(t *testing.T) {
 	c := stopAfterTheClaim(t)
-	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
+	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newNode()}, begun)
 	c.stop(1)
 	c.reboot(1)
 	c.start(1, 3)
@@ -80,15 +80,15 @@ func TestARebootNeedsNoOperatorThoughANewcomerWasRemovedAfterItsClaim(t *testing
 	c.unready(3, "has been removed")
 }
 
-// The newcomer is away, and may have decided slots with the rebooted node alone.
-func TestAGroupThatWaitsForARemovedNewcomerNamesBothCures(t *testing.T) {
+// The new node is away, and may have decided slots with the rebooted node alone.
+func TestAGroupThatWaitsForARemovedNewNodeNamesBothCures(t *testing.T) {
 	for name, cure := range map[string]func(*cluster){
 		"it returns": func(c *cluster) { c.start(3) },
 		"a vouch":    func(c *cluster) { c.members[1].Replicas().Vouch() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := stopAfterTheClaim(t)
-			c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
+			c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newNode()}, begun)
 			c.stop(1)
 			c.reboot(1)
 			c.start(1)
@@ -102,15 +102,15 @@ func TestAGroupThatWaitsForARemovedNewcomerNamesBothCures(t *testing.T) {
 	}
 }
 
-// stopNewcomersAfterTheirClaims has each newcomer claim the seat of n0, stop before it votes, and be replaced by the next.
-func stopNewcomersAfterTheirClaims(t *testing.T, count int) *cluster {
+// stopNewNodesAfterTheirClaims has each new node claim the seat of n0, stop before it votes, and be replaced by the next.
+func stopNewNodesAfterTheirClaims(t *testing.T, count int) *cluster {
 	c := newCluster(t, 3, 1)
 	stalls := []func() func(){c.stallable(0), c.stallable(1), c.stallable(2)}
 	c.start(0, 1, 2)
 	c.claimAndStop(stalls[0], stalls[1])
 	for version := 4; version <= 2*count; version += 2 {
 		next := len(c.members)
-		c.changeUntil(2, topology.Change{Remove: fmt.Sprint("n", next-1), Add: c.newcomer()}, begun)
+		c.changeUntil(2, topology.Change{Remove: fmt.Sprint("n", next-1), Add: c.newNode()}, begun)
 		c.grant(2)
 		c.follow(uint32(version), 1, 2)
 		c.holds(20+uint64(version), 1, 2)
@@ -133,7 +133,7 @@ func stopNewcomersAfterTheirClaims(t *testing.T, count int) *cluster {
 func TestASeatMovesOnFromANewHolderThatNeverVotedAndARebootThenNeedsAVouch(t *testing.T) {
 	for _, rebooted := range []bool{false, true} {
 		t.Run(fmt.Sprint("rebooted=", rebooted), func(t *testing.T) {
-			c := stopNewcomersAfterTheirClaims(t, 2)
+			c := stopNewNodesAfterTheirClaims(t, 2)
 			if c.stop(1); rebooted {
 				c.reboot(1)
 			}
@@ -153,7 +153,7 @@ func TestASeatMovesOnToItsOldHolderThoughANodeReboots(t *testing.T) {
 	c.start(0, 1, 2)
 	c.ready(0, 1, 2)
 	c.decide(0, "s", 20)
-	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Add: c.newNode()}, begun)
 	c.grant(0)
 	c.follow(2, 0, 1, 2)
 	c.holds(22, 0, 1, 2)

@@ -65,7 +65,7 @@ func TestAFrozenOrKilledNodeCostsNoCallItsAnswer(t *testing.T) {
 				drivers[name].begin("propose", lessThanAnAttempt, fmt.Sprint(name, fault, i), "v", "").result().is(t, "won", "v")
 				defer func() { waiting.result().is(t, "value", "v") }()
 			}
-			c.driver(t, name).propose(name+fault+"newcomer", "v").is(t, "won", "v")
+			c.driver(t, name).propose(name+fault+"added", "v").is(t, "won", "v")
 		})
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/moves"
 )
 
-func newcomer(name, zone string) topology.Node {
+func newNode(name, zone string) topology.Node {
 	return topology.Node{Name: name, Address: name + ":7400", Zone: zone}
 }
 
@@ -108,7 +108,7 @@ func carryOut(t *testing.T, m *topology.Map, change topology.Change) (_ *topolog
 
 func TestANewNodeTakesItsShareAndNothingElseMoves(t *testing.T) {
 	for _, size := range []int{3, 5, 7, 50} {
-		m, moved := carryOut(t, found(t, 200, size), topology.Change{Add: newcomer("new", "")})
+		m, moved := carryOut(t, found(t, 200, size), topology.Change{Add: newNode("new", "")})
 		if held := len(m.GroupsOf(uint32(size + 1))); shapeOf(t, m).spread > 1 || moved != held || m.Version != 3 {
 			t.Errorf("%d nodes: %d moves in %d versions gave it %d seats; %+v", size, moved, m.Version, held, shapeOf(t, m))
 		}
@@ -117,9 +117,9 @@ func TestANewNodeTakesItsShareAndNothingElseMoves(t *testing.T) {
 
 func TestAReplacementTakesExactlyTheOldSeatsEvenAtTheOldAddress(t *testing.T) {
 	before := found(t, 200, 10, 10, 10, 10, 10)
-	heir := before.Nodes[12]
-	heir.Name = "heir"
-	after, moved := carryOut(t, before, topology.Change{Remove: "n13", Add: heir})
+	newHolder := before.Nodes[12]
+	newHolder.Name = "next"
+	after, moved := carryOut(t, before, topology.Change{Remove: "n13", Add: newHolder})
 	if !slices.Equal(after.GroupsOf(51), before.GroupsOf(13)) || moved != 20 {
 		t.Errorf("%d moves gave it %v", moved, after.GroupsOf(51))
 	}
@@ -129,7 +129,7 @@ func TestAReplacementTakesExactlyTheOldSeatsEvenAtTheOldAddress(t *testing.T) {
 }
 
 func TestAThirdZoneEndsAZonesMajority(t *testing.T) {
-	m, _ := carryOut(t, found(t, 200, 3, 3), topology.Change{Add: newcomer("new", "z2")})
+	m, _ := carryOut(t, found(t, 200, 3, 3), topology.Change{Add: newNode("new", "z2")})
 	if s := shapeOf(t, m); s.inOneZone != 2 {
 		t.Errorf("%+v", s)
 	}
@@ -138,7 +138,7 @@ func TestAThirdZoneEndsAZonesMajority(t *testing.T) {
 func TestAClusterThatGrowsOverFiveZonesKeepsOneSeatInEach(t *testing.T) {
 	m := found(t, 200, 1, 1, 1, 1, 1)
 	for i := range 10 {
-		if m, _ = carryOut(t, m, topology.Change{Add: newcomer(fmt.Sprint("new", i), fmt.Sprint("z", i%5))}); shapeOf(t, m).inOneZone != 1 {
+		if m, _ = carryOut(t, m, topology.Change{Add: newNode(fmt.Sprint("new", i), fmt.Sprint("z", i%5))}); shapeOf(t, m).inOneZone != 1 {
 			t.Fatalf("with %d nodes: %+v", len(m.Nodes), shapeOf(t, m))
 		}
 	}
@@ -148,7 +148,7 @@ func TestAClusterThatGrowsOverFiveZonesKeepsOneSeatInEach(t *testing.T) {
 }
 
 func TestTheFirstNodeOfAFifthZoneIsNotOverloaded(t *testing.T) {
-	m, _ := carryOut(t, found(t, 200, 10, 10, 10, 10), topology.Change{Add: newcomer("new", "z4")})
+	m, _ := carryOut(t, found(t, 200, 10, 10, 10, 10), topology.Change{Add: newNode("new", "z4")})
 	if s := shapeOf(t, m); s.spread > 1 {
 		t.Errorf("%+v", s)
 	}
@@ -165,7 +165,7 @@ func TestAnyRunOfChangesEndsAsWellPlacedAsANewCluster(t *testing.T) {
 				change.Remove = m.Nodes[random.IntN(len(m.Nodes))].Name
 			}
 			if verb < 2 || len(m.Nodes) == 5 {
-				change.Add = newcomer(fmt.Sprint("s", step), fmt.Sprint("z", random.IntN(4)))
+				change.Add = newNode(fmt.Sprint("s", step), fmt.Sprint("z", random.IntN(4)))
 			}
 			m, _ = carryOut(t, m, change)
 			fresh, _, _ := topology.New(m.Nodes, 40)
@@ -177,7 +177,7 @@ func TestAnyRunOfChangesEndsAsWellPlacedAsANewCluster(t *testing.T) {
 }
 
 func TestARepeatedChangeChangesNothing(t *testing.T) {
-	for _, change := range []topology.Change{{Add: newcomer("new", "")}, {Remove: "n2"}, {Remove: "n2", Add: newcomer("new", "")}} {
+	for _, change := range []topology.Change{{Add: newNode("new", "")}, {Remove: "n2"}, {Remove: "n2", Add: newNode("new", "")}} {
 		during := begin(t, found(t, 20, 6), change)
 		after, _ := carryOut(t, found(t, 20, 6), change)
 		if begin(t, during, change) != during || begin(t, after, change) != after {
@@ -188,7 +188,7 @@ func TestARepeatedChangeChangesNothing(t *testing.T) {
 
 func TestRemovingANodeThatNeverCameLeavesEverySeatAsItWas(t *testing.T) {
 	before := found(t, 20, 5)
-	m := begin(t, begin(t, before, topology.Change{Add: newcomer("new", "")}), topology.Change{Remove: "new"})
+	m := begin(t, begin(t, before, topology.Change{Add: newNode("new", "")}), topology.Change{Remove: "new"})
 	if !m.SamePlacement(before) || m.Moving() || !slices.Equal(m.Removed, []string{"new"}) {
 		t.Errorf("%s", m.Marshal())
 	}
@@ -196,7 +196,7 @@ func TestRemovingANodeThatNeverCameLeavesEverySeatAsItWas(t *testing.T) {
 
 func TestTheSeatsOfANewHolderThatDiedMoveOnInALaterTerm(t *testing.T) {
 	before := found(t, 20, 5)
-	granted := advance(t, begin(t, before, topology.Change{Add: newcomer("new", "")}))
+	granted := advance(t, begin(t, before, topology.Change{Add: newNode("new", "")}))
 	m := advance(t, begin(t, granted, topology.Change{Remove: "new"}, 6), 6)
 	if leaver, _ := m.NodeNamed("new"); !leaver.Leaving || !slices.Contains(m.Neighbours(1), leaver.ID) {
 		t.Errorf("the new holder, whose disk may be needed, is %+v", leaver)
@@ -214,7 +214,7 @@ func TestTheSeatsOfANewHolderThatDiedMoveOnInALaterTerm(t *testing.T) {
 }
 
 func TestAChangeWaitsNeitherForAnotherNorForANodeThatIsDown(t *testing.T) {
-	add, remove := topology.Change{Add: newcomer("absent", "")}, topology.Change{Remove: "n1"}
+	add, remove := topology.Change{Add: newNode("absent", "")}, topology.Change{Remove: "n1"}
 	m, _ := finish(t, begin(t, begin(t, found(t, 40, 7), add), remove, 1, 2, 8), 1, 2, 8)
 	if _, done := m.Awaited(remove); !done {
 		t.Errorf("the removal is not done:\n%s", m.Marshal())
@@ -227,7 +227,7 @@ func TestAChangeWaitsNeitherForAnotherNorForANodeThatIsDown(t *testing.T) {
 func TestAMovedSeatRehomesOnlyItsOwnGroupAndOnlyIfItsZoneChanges(t *testing.T) {
 	before, _ := carryOut(t, found(t, 40, 4, 4, 4), topology.Change{SetsHome: true, Home: topology.HomeRule{Zone: "z0"}})
 	for zone, differs := range map[string]bool{"z2": false, "z3": true} {
-		after, _ := carryOut(t, before, topology.Change{Remove: "n12", Add: newcomer("new", zone)})
+		after, _ := carryOut(t, before, topology.Change{Remove: "n12", Add: newNode("new", zone)})
 		for group := range uint32(len(after.Groups)) {
 			_, moved := after.SeatOf(group, 13)
 			if was, is := before.HomesOf(group), after.HomesOf(group); (is.ID() > was.ID()) != (moved && differs) || is.ID() < was.ID() {
@@ -239,15 +239,15 @@ func TestAMovedSeatRehomesOnlyItsOwnGroupAndOnlyIfItsZoneChanges(t *testing.T) {
 
 func TestADecisionStaysSmallInTheLargestCluster(t *testing.T) {
 	m := found(t, topology.MaxGroups, topology.MaxNodes)
-	d, err := m.Plan(topology.Decision{Change: topology.Change{Remove: "n1", Add: newcomer("new", "")}}, nil)
+	d, err := m.Plan(topology.Decision{Change: topology.Change{Remove: "n1", Add: newNode("new", "")}}, nil)
 	if seats := len(m.GroupsOf(1)); err != nil || len(d.Steps) != seats || len(d.Marshal()) > 10*seats {
 		t.Errorf("%d steps in %d bytes move %d seats: %v", len(d.Steps), len(d.Marshal()), seats, err)
 	}
 }
 
 func TestADeadNodeCanBeReplacedInTheMiddleOfAnotherChange(t *testing.T) {
-	first := begin(t, found(t, 20, 5), topology.Change{Remove: "n1", Add: newcomer("f", "")})
-	second := begin(t, first, topology.Change{Remove: "n2", Add: newcomer("g", "")})
+	first := begin(t, found(t, 20, 5), topology.Change{Remove: "n1", Add: newNode("f", "")})
+	second := begin(t, first, topology.Change{Remove: "n2", Add: newNode("g", "")})
 	m, _ := finish(t, second, 2, 6)
 	if !m.HasRemoved("n2") || len(m.GroupsOf(7)) != 20 {
 		t.Errorf("without f:\n%s", m.Marshal())
@@ -262,9 +262,9 @@ func TestMistakenChangesAreExplained(t *testing.T) {
 	for want, change := range map[string]topology.Change{
 		"no node is named":      {Remove: "typo"},
 		"verdict node replace":  {Remove: "n1"},
-		"not used twice":        {Add: newcomer("n6", "")},
-		"such as n1-2":          {Remove: "n1", Add: newcomer("n1", "")},
-		"there is a node n2=":   {Add: newcomer("n2", "")},
+		"not used twice":        {Add: newNode("n6", "")},
+		"such as n1-2":          {Remove: "n1", Add: newNode("n1", "")},
+		"there is a node n2=":   {Add: newNode("n2", "")},
 		"ports of n1=127.0.0.1": {Add: topology.Node{Name: "new", Address: "127.0.0.1:7399"}},
 	} {
 		if _, _, err := m.Begin(change); !errors.Is(err, topology.ErrMistaken) || !strings.Contains(err.Error(), want) {
@@ -281,10 +281,10 @@ func TestOverlappingChangesEndWithoutTheNodesThatWereRemoved(t *testing.T) {
 		for step := range 6 {
 			var change topology.Change
 			if m.Moving() || random.IntN(2) == 0 {
-				change.Remove = m.Nodes[len(m.Nodes)-1-random.IntN(1+random.IntN(len(m.Nodes)))].Name // often a newcomer
+				change.Remove = m.Nodes[len(m.Nodes)-1-random.IntN(1+random.IntN(len(m.Nodes)))].Name // often a new node
 			}
 			if change.Remove == "" || random.IntN(2) == 0 {
-				change.Add = newcomer(fmt.Sprint("s", step), "")
+				change.Add = newNode(fmt.Sprint("s", step), "")
 			}
 			down := m.Nodes[random.IntN(len(m.Nodes))].ID
 			if _, _, err := m.Begin(change); err == nil {

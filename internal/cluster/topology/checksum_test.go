@@ -13,8 +13,8 @@ import (
 func later(t *testing.T) *topology.Map {
 	m, _ := carryOut(t, found(t, 2, 3, 3), topology.Change{Remove: "n6"})
 	m = begin(t, m, topology.Change{SetsHome: true, Home: topology.HomeRule{Prefix: "eu/", Zone: "z0"}})
-	m = advance(t, begin(t, m, topology.Change{Remove: "n1", Add: newcomer("new", "z2")}))
-	return begin(t, m, topology.Change{Remove: "n4", Add: newcomer("next", "z1")})
+	m = advance(t, begin(t, m, topology.Change{Remove: "n1", Add: newNode("new", "z2")}))
+	return begin(t, m, topology.Change{Remove: "n4", Add: newNode("next", "z1")})
 }
 
 func TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {

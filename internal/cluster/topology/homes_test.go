@@ -16,7 +16,7 @@ import (
 // inZones returns a node for each letter, in the zone of that name.
 func inZones(zones string) (nodes []topology.Node) {
 	for i, zone := range zones {
-		nodes = append(nodes, newcomer(fmt.Sprint("n", i), string(zone)))
+		nodes = append(nodes, newNode(fmt.Sprint("n", i), string(zone)))
 	}
 	return nodes
 }
@@ -84,7 +84,7 @@ func TestASlotThatNoRuleCoversKeepsItsRoute(t *testing.T) {
 			t.Fatalf("a rule for eu/ has moved %s", slot)
 		}
 	}
-	if grown, _ := carryOut(t, plain, topology.Change{Add: newcomer("new", "c")}); grown.HomesVersion != 0 {
+	if grown, _ := carryOut(t, plain, topology.Change{Add: newNode("new", "c")}); grown.HomesVersion != 0 {
 		t.Error("a change of members has renewed the homes of a cluster that has no rules")
 	}
 }
@@ -142,7 +142,7 @@ func TestHomeZonesHaveASeatInEveryGroupWhateverChanges(t *testing.T) {
 			}
 			change := []topology.Change{
 				setHome(fmt.Sprint(random.IntN(3), "/"), zone()), setHome(fmt.Sprint(random.IntN(3), "/"), ""),
-				{Add: newcomer(fmt.Sprint("new", step), zone())}, {Remove: m.Nodes[random.IntN(len(m.Nodes))].Name},
+				{Add: newNode(fmt.Sprint("new", step), zone())}, {Remove: m.Nodes[random.IntN(len(m.Nodes))].Name},
 			}[random.IntN(4)]
 			if _, needed, _ := m.Begin(change); !needed {
 				continue

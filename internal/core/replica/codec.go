@@ -225,7 +225,7 @@ func (c *copyBody) fields(f *wire.Fields) {
 		wire.UpTo(f, 10, &p.Standing, Behind)
 		wire.Bool(f, 11, &p.Joined)
 		wire.Compact(f, 12, &p.Founders, (*Epoch).append, readEpoch)
-		wire.Bool(f, 13, &p.Heir)
+		wire.Bool(f, 13, &p.Inheriting)
 		wire.Nested(f, 14, &p.Succession, (*Succession).fields)
 		wire.Bool(f, 15, &p.Unpermitted)
 		wire.Bool(f, 16, &p.Trusted)

@@ -45,7 +45,7 @@ func messageOfEachKind() []replica.Message {
 		{Kind: replica.Pull, Pull: somePull},
 		{Kind: replica.Page, Pull: replica.PullRequest{Boot: 8, After: "cursor", Probe: true, Blank: true}, Page: &replica.PullReply{
 			Succession: someSuccession,
-			Standing:   replica.Unknown, Joined: true, Founders: someEpoch, Heir: true, Unpermitted: true, Trusted: true,
+			Standing:   replica.Unknown, Joined: true, Founders: someEpoch, Inheriting: true, Unpermitted: true, Trusted: true,
 			Changes: replica.Changes{Next: "next", End: true, Entries: []replica.Entry{
 				{Slot: "s", Record: paxos.Decision(someProposal)},
 				{Slot: "t", Record: paxos.Record{Promised: someBallot, Voted: otherBallot, Proposal: someProposal}},

@@ -40,7 +40,7 @@ func (r *Replica) servePull(m *Message) {
 	page.To, page.Pull = m.From, m.Pull
 	page.Pull.Have = "" // it may be long, and the sender does not need it back
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined}
-	page.Page.Heir, page.Page.Succession = r.Inheriting(), r.header.Succession
+	page.Page.Inheriting, page.Page.Succession = r.Inheriting(), r.header.Succession
 	page.Page.Unpermitted = r.lacksPermit()
 	page.Page.Floor = r.header.Floor
 	page.Page.Trusted = r.trusted && r.Retired() && r.header.Standing == Unknown

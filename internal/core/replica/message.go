@@ -95,8 +95,8 @@ type PullReply struct {
 	Joined   bool
 	Founders Epoch
 	Floor    uint64
-	// Heir is set if the source is taking its seat over, and has yet to vote.
-	Heir       bool
+	// Inheriting is set if the source is taking its seat over, and has yet to vote.
+	Inheriting bool
 	Succession Succession
 	// Unpermitted is set if the source has never joined, and has no permit to form the group.
 	Unpermitted bool

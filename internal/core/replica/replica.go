@@ -24,7 +24,8 @@
 //     seat over, claims a greater incarnation, and that fences the earlier ones: their replies stop counting.
 //   - epoch: the greatest incarnation known in each seat.
 //   - standing: whether a disk is current, behind, or not known to be either.
-//   - heir: a replica that is taking a seat over, and has yet to vote.
+//   - learner: a replica that copies the group before it is granted a seat (package moves).
+//   - new holder: a replica that has been granted a seat, and has yet to vote.
 //   - blank: a disk that has never been part of the group. The blanks that form it are its founders.
 //   - home: the seat that ranks first for a slot.
 //
@@ -88,8 +89,8 @@ type Replica struct {
 	// vouched is set while an operator's word for the disk waits to take effect.
 	vouched bool
 	trusted bool
-	// heir is set if the process began under a map that still names the seat's previous holder.
-	heir bool
+	// inheriting is set if the process began under a map that still names the seat's previous holder.
+	inheriting bool
 	// learner is set while the replica may not make the first claim of its term.
 	learner bool
 	// permitted is set once this process has been given the permit for diskID.
@@ -131,7 +132,7 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	r.questions, r.waiting.writes, r.flushing.writes = byslot.New[*question](), newWrites(), newWrites()
 	r.own = &Effects{Messages: []Message{}, Answers: []Answer{}, Timers: []string{}, Learned: []Entry{}}
 	r.effects = r.own
-	r.heir, r.learner = cfg.Holders[cfg.Seat].Term < cfg.Term, cfg.Learner
+	r.inheriting, r.learner = cfg.Holders[cfg.Seat].Term < cfg.Term, cfg.Learner
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
 		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}

@@ -50,9 +50,9 @@ func TestStories(t *testing.T) {
 }
 
 const (
-	names = "abcde"
-	heir  = "fg"
-	slot  = "batch/3" // its home is a
+	names     = "abcde"
+	newHolder = "fg"
+	slot      = "batch/3" // its home is a
 
 	firstDisk replica.DiskID = 1
 	// bootShift keeps boot ids as far apart as random ones are.
@@ -61,7 +61,7 @@ const (
 
 type group struct {
 	t          testing.TB
-	members    [len(names + heir)]member
+	members    [len(names + newHolder)]member
 	inFlight   []replica.Message
 	requests   replica.RequestID
 	transcript strings.Builder
@@ -92,9 +92,9 @@ func formGroup(t testing.TB) *group {
 	return g
 }
 
-func index(name string) int { return strings.Index(names+heir, name) }
+func index(name string) int { return strings.Index(names+newHolder, name) }
 
-func nameOf(id replica.NodeID) string { return (names + heir)[id-1 : id] }
+func nameOf(id replica.NodeID) string { return (names + newHolder)[id-1 : id] }
 
 func seats(named []string) (set paxos.Seats) {
 	for _, name := range named {
@@ -108,7 +108,7 @@ func (g *group) command(verb string, args []string) {
 	case "drop":
 		g.inFlight = nil
 	case "deliver":
-		g.deliver(names+heir, strings.Join(args, ""))
+		g.deliver(names+newHolder, strings.Join(args, ""))
 	case "flush":
 		g.flush(strings.Join(args, ""))
 	case "run":
@@ -230,16 +230,16 @@ func (g *group) collect(i int) {
 			g.inFlight, to = append(g.inFlight, sent), to+nameOf(id)
 		}
 		if n+1 == len(effects.Messages) || describe(effects.Messages[n+1]) != describe(sent) {
-			fmt.Fprintf(&g.transcript, "%c -> %s: %s\n", (names + heir)[i], to, describe(sent))
+			fmt.Fprintf(&g.transcript, "%c -> %s: %s\n", (names + newHolder)[i], to, describe(sent))
 			to = ""
 		}
 	}
 	for _, answer := range effects.Answers {
-		fmt.Fprintln(&g.transcript, strings.TrimSpace(fmt.Sprintf("%c answers %v %s", (names + heir)[i], answer.Outcome, answer.Decision.Value)))
+		fmt.Fprintln(&g.transcript, strings.TrimSpace(fmt.Sprintf("%c answers %v %s", (names + newHolder)[i], answer.Outcome, answer.Decision.Value)))
 	}
 	if m.voting != m.Voting() {
 		m.voting = m.Voting()
-		fmt.Fprintf(&g.transcript, "%c votes: %v\n", (names + heir)[i], m.voting)
+		fmt.Fprintf(&g.transcript, "%c votes: %v\n", (names + newHolder)[i], m.voting)
 	}
 }
 

@@ -2,39 +2,39 @@ package replica
 
 import "github.com/verdict-project/verdict/internal/core/paxos"
 
-// While a seat changes hands. An heir's claim ends the old holder's vote before the heir can vote, and in between
+// While a seat changes hands. A new holder's claim ends the old holder's vote before the new holder can vote, and in between
 // the seat's votes are on the old disk alone. A catch-up cannot simply do without that disk: it may hold the last
-// copy of a decision, and with one reboot, or with several heirs at once, too few other seats are left.
+// copy of a decision, and with one reboot, or with several new holders at once, too few other seats are left.
 //
-// So the heir copies the old holder too, once that has flushed the claim and can vote no more. It has then inherited
+// So the new holder copies the old holder too, once that has flushed the claim and can vote no more. It has then inherited
 // the old holder's last incarnation, and every catch-up counts its disk as it would have counted the old one.
 //
 // That is sound only if nothing has voted in the seat since that incarnation. Three things might have:
 //
-//   - another heir, to which an earlier map gave the seat;
+//   - another new holder, to which an earlier map gave the seat;
 //   - the old holder, if its disk was rolled back after the copy, and forgot the claim;
-//   - the heir itself, if it has voted on another machine, or its disk has forgotten.
+//   - the new holder itself, if it has voted on another machine, or its disk has forgotten.
 //
-// Each of the first two votes only in an incarnation that a majority flushed before it heard of this heir (fence.go).
+// Each of the first two votes only in an incarnation that a majority flushed before it heard of this new holder (fence.go).
 // Every replica therefore remembers which incarnation the seat's present term replaced, and a catch-up takes the
 // greatest that its sources remember. Enough sources for a catch-up include one of that majority, so if the greatest
-// is the one inherited, no other has voted. For the third, the heir's disk has a standing of its own from the claim on.
-// Two machines of one heir cannot both count the same inheritance: their claims meet at the old holder (fence.go).
+// is the one inherited, no other has voted. For the third, the new holder's disk has a standing of its own from the claim on.
+// Two machines of one new holder cannot both count the same inheritance: their claims meet at the old holder (fence.go).
 //
 // The last holder may itself have lost the seat before it voted. Nothing is inherited from such a holder, since the
 // seat's votes may be on the disk of the holder before it. A catch-up then needs a current majority of the other seats.
 //
 // No majority need have flushed the claim that an old holder makes after a reboot. So a vouch for its disk, or
-// Config.Trusted there, takes effect only at the heir, once a majority has flushed the heir's claim.
+// Config.Trusted there, takes effect only at the new holder, once a majority has flushed the new holder's claim.
 
 // Succession is what a replica knows of the seats that have changed hands.
 type Succession struct {
 	// Former has, for each seat, the greatest incarnation known of a term before the present one. It is zero
 	// if there is no telling, as when a source of the last catch-up did not know. Nothing is then inherited.
 	Former [paxos.MaxSeats]Incarnation
-	// Inherited is the incarnation whose disk an heir has copied to its end. Standing is the worse of that
-	// disk's and the heir's own. Trusted is set if that disk was current, by evidence or by Config.Trusted there.
-	// These are cleared when the heir joins.
+	// Inherited is the incarnation whose disk a new holder has copied to its end. Standing is the worse of that
+	// disk's and the new holder's own. Trusted is set if that disk was current, by evidence or by Config.Trusted there.
+	// These are cleared when the new holder joins.
 	Inherited Incarnation
 	Standing  Standing
 	Trusted   bool
@@ -43,14 +43,14 @@ type Succession struct {
 // holders returns what is known of earlier holders, without any inheritance.
 func (s *Succession) holders() Succession { return Succession{Former: s.Former} }
 
-// Predecessor returns the node whose disk an heir, whose Succession this is, has to copy after its claim, or 0.
+// Predecessor returns the node whose disk a new holder, whose Succession this is, has to copy after its claim, or 0.
 func (s *Succession) Predecessor(seat paxos.Seat) NodeID { return s.Former[seat].Holder }
 
 // Inheriting reports whether the replica is taking its seat over, and has yet to vote.
-func (r *Replica) Inheriting() bool { return r.heir && !r.header.Joined }
+func (r *Replica) Inheriting() bool { return r.inheriting && !r.header.Joined }
 
-// Holder returns the node from which a seat is copied. That is its present holder, except in an
-// heir's own seat after the claim: there it is the former one. A replica has nothing to copy from itself.
+// Holder returns the node from which a seat is copied. That is its present holder, except in a
+// new holder's own seat after the claim: there it is the former one. A replica has nothing to copy from itself.
 func (r *Replica) Holder(seat paxos.Seat) NodeID {
 	if former := r.header.Succession.Predecessor(seat); seat == r.header.Seat && r.Inheriting() && r.holdsSeat() && former != 0 {
 		return former
@@ -84,7 +84,7 @@ func (r *Replica) learn(other *Epoch) (changed paxos.Seats) {
 	return changed
 }
 
-// doubtInheritance lowers the standing of an heir's disk.
+// doubtInheritance lowers the standing of a new holder's disk.
 func (r *Replica) doubtInheritance(standing Standing) {
 	if h := &r.header; h.Term > 0 && !h.Joined {
 		h.Succession.Standing = max(h.Succession.Standing, standing)
@@ -130,7 +130,7 @@ func lastHolder(former, other Incarnation) Incarnation {
 // inherit notes that the seat's former holder has been copied to its end.
 func (r *Replica) inherit(m *Message) {
 	last := m.Page.Succession.Former[m.Seat]
-	if m.Page.Heir || last.Holder != m.From {
+	if m.Page.Inheriting || last.Holder != m.From {
 		return // it was not the last to hold the seat, or never came to vote in it
 	}
 	if last == r.header.Succession.Inherited {
@@ -155,7 +155,7 @@ func (r *Replica) inheritOwnDisk(saved *Header, evidence Standing) {
 	r.claim()
 }
 
-// vouchForInheritance takes an operator's word for both disks, the heir's and the former holder's. Unlike other
+// vouchForInheritance takes an operator's word for both disks, the new holder's and the former holder's. Unlike other
 // words it cannot wait to take effect: until a majority has flushed the claim, the former holder may yet vote again.
 func (r *Replica) vouchForInheritance() bool {
 	s := &r.header.Succession
@@ -174,15 +174,15 @@ func (r *Replica) heedTrust() {
 	}
 }
 
-// Inheritance returns the standing in which an heir, whose Succession this is, counts for its
+// Inheritance returns the standing in which a new holder, whose Succession this is, counts for its
 // seat. It returns Behind and false while what was said there is on the former holder's disk alone.
 func (s *Succession) Inheritance(seat paxos.Seat) (Standing, bool) {
 	return s.inheritance(seat, s.Inherited, s.Standing)
 }
 
-// heirStanding is Inheritance for a source, by all that this replica has heard of the seat's former holders.
-func (r *Replica) heirStanding(seat paxos.Seat, s *source) (Standing, bool) {
-	return r.header.Succession.inheritance(seat, s.inherited, s.heirStanding)
+// inheritedStanding is Inheritance for a source, by all that this replica has heard of the seat's former holders.
+func (r *Replica) inheritedStanding(seat paxos.Seat, s *source) (Standing, bool) {
+	return r.header.Succession.inheritance(seat, s.inherited, s.inheritedStanding)
 }
 
 func (s *Succession) inheritance(seat paxos.Seat, inherited Incarnation, standing Standing) (Standing, bool) {

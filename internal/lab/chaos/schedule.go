@@ -396,17 +396,17 @@ func (s *script) replace(n cast) {
 		s.do("kill", n.a)
 	}
 	s.wait(0, 1)
-	heir := s.newcomer()
-	s.do("replace", n.a).To = []int{heir}
+	newHolder := s.newNode()
+	s.do("replace", n.a).To = []int{newHolder}
 	s.members = s.except(n.a)
-	s.harass(heir, n.c)
+	s.harass(newHolder, n.c)
 	s.do("settle")
 	s.wait(0.5, 2)
-	s.do("kill", n.a, n.c, n.d, n.e, heir)
+	s.do("kill", n.a, n.c, n.d, n.e, newHolder)
 	s.do("wipe", n.c)
 	s.do("start", n.a, n.b, n.c)
 	s.wait(1, 3)
-	s.do("start", n.d, heir)
+	s.do("start", n.d, newHolder)
 	s.hold()
 	s.do("start", n.e)
 	s.do("kill", n.a)
@@ -414,7 +414,7 @@ func (s *script) replace(n cast) {
 
 // growAndShrink goes through six nodes, where groups differ in their members.
 func (s *script) growAndShrink(n cast) {
-	sixth := s.newcomer()
+	sixth := s.newNode()
 	s.do("add", sixth)
 	s.harass(sixth, n.b)
 	s.do("settle")
@@ -429,7 +429,7 @@ func (s *script) growAndShrink(n cast) {
 	s.do("kill", n.a)
 }
 
-func (s *script) newcomer() int {
+func (s *script) newNode() int {
 	s.members = append(s.members, s.nodes)
 	s.nodes++
 	return s.nodes - 1

@@ -172,8 +172,8 @@ func (s situation) connected(a, b int) bool {
 // joins or leaves. If there is one node more than a majority, rebooted nodes count too, unless they are held back.
 func (s situation) served(client int, holders, few []int) bool {
 	needed := func(node int) bool {
-		heirStandsForIt := s.orImpaired && s.replaced>>node&1 == 1
-		return s.faults[node].Role != local.Outside && !slices.Contains(few, node) && !heirStandsForIt
+		newHolderStandsForIt := s.orImpaired && s.replaced>>node&1 == 1
+		return s.faults[node].Role != local.Outside && !slices.Contains(few, node) && !newHolderStandsForIt
 	}
 	if client != history.AnyNode && !s.awake(client) {
 		return false

@@ -217,7 +217,7 @@ const (
 	Outside // not added yet, or removed
 )
 
-// newcomers returns the nodes that a fault brings in.
+// new nodes returns the nodes that a fault brings in.
 func newcomers(f workload.Fault) []int {
 	switch f.Do {
 	case "add":
@@ -240,7 +240,7 @@ func settled(n *NodeState, _ workload.Fault) {
 	}
 }
 
-// beginChange also starts the newcomers, each with a cluster file of its own.
+// beginChange also starts the new nodes, each with a cluster file of its own.
 func (r *Rig) beginChange(ctx context.Context, f workload.Fault) error {
 	change := []string{"node", f.Do}
 	if f.Do != "add" {

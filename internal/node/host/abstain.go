@@ -163,8 +163,8 @@ func (rs *Replicas) AnnounceAbstention(ctx context.Context) {
 	}
 }
 
-// unfitForClaim returns the seats whose copies must not count towards an heir's claim. The claim ends the old holder's
-// vote, and the heir then votes only once a majority has flushed it, which may include the old holder. So unless
+// unfitForClaim returns the seats whose copies must not count towards a new holder's claim. The claim ends the old holder's
+// vote, and the new holder then votes only once a majority has flushed it, which may include the old holder. So unless
 // that many are in reach and known to have working disks, the others count as if their links were down.
 func (g *group) unfitForClaim(now time.Time) (unfit paxos.Seats) {
 	header, fit := g.replica.Header(), 0

@@ -47,7 +47,7 @@ type copying struct {
 	// terms is the sum of the seats' terms, and handedOver when that last changed.
 	terms      uint64
 	handedOver time.Time
-	// linked is since when an heir that has yet to claim has had a link to each seat's holder, or zero.
+	// linked is since when a new holder that has yet to claim has had a link to each seat's holder, or zero.
 	linked [paxos.MaxSeats]time.Time
 }
 
@@ -67,11 +67,11 @@ type source struct {
 	unanswered time.Time
 	behind     time.Time // when a page last showed that it does not vote, or lags far behind this replica
 
-	heard    time.Time
-	joined   bool
-	standing replica.Standing
-	heir     bool // it has claimed the seat from an earlier holder, and has yet to vote
-	// succession says what an heir has inherited.
+	heard      time.Time
+	joined     bool
+	standing   replica.Standing
+	inheriting bool // it has claimed the seat from an earlier holder, and has yet to vote
+	// succession says what a new holder has inherited.
 	succession replica.Succession
 }
 
@@ -371,7 +371,7 @@ func (g *group) countEntries(page *replica.PullReply, learned int) {
 func (g *group) noteSource(s *source, page *replica.PullReply, now time.Time) {
 	voted := s.voting()
 	s.heard, s.joined, s.standing = now, page.Joined, page.Standing
-	s.heir, s.succession = page.Heir, page.Succession
+	s.inheriting, s.succession = page.Inheriting, page.Succession
 	if !voted && s.voting() {
 		g.solicitAgain() // it has dropped what it was asked until now
 	}

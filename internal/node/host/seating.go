@@ -124,7 +124,7 @@ func (g *group) follow(layout *topology.Map, want replica.Config) {
 		return
 	}
 	defer g.leave(out)
-	if g.replica.Rehome(layout.HomesOf(g.id)); !want.Learner && g.heir() && want.Term == g.replica.Header().Term {
+	if g.replica.Rehome(layout.HomesOf(g.id)); !want.Learner && g.unclaimed() && want.Term == g.replica.Header().Term {
 		g.tellUnfit(time.Now()) // it may claim at once
 		g.replica.Grant()
 	}

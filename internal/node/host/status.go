@@ -53,8 +53,8 @@ type ReplicaStatus struct {
 	// Repairing is set while a voter may lack decisions that were made without it.
 	// It gives no wrong answer for that, but is not a full copy.
 	Repairing bool `json:"repairing,omitempty"`
-	// Heir is set until a replica claims the seat that is being handed to it.
-	Heir bool `json:"heir,omitempty"`
+	// Unclaimed is set for a learner, and for a new holder until it claims its seat.
+	Unclaimed bool `json:"heir,omitempty"`
 	// Voters counts the replicas in reach that can vote now, this one included.
 	Voters int `json:"voters"`
 	// Trouble says why the replica cannot decide, and is empty if it can.
@@ -107,7 +107,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 	s := ReplicaStatus{
 		Group: g.id, Seat: uint8(header.Seat), Term: header.Term,
 		State: g.state(), Voters: len(reach[Voting]),
-		Heir: g.heir(), Conflicts: g.disk.Conflicts(),
+		Unclaimed: g.unclaimed(), Conflicts: g.disk.Conflicts(),
 	}
 	saved, evidence := g.disk.Saved()
 	s.Durable = saved.Term == header.Term && saved.Unmerged == "" && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
@@ -129,7 +129,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 	return s, true
 }
 
-func (g *group) heir() bool {
+func (g *group) unclaimed() bool {
 	header := g.replica.Header()
 	return header.Epoch[header.Seat].Term < header.Term
 }

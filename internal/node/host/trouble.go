@@ -46,7 +46,7 @@ func (rs *Replicas) Ready() error {
 // this node holds other seats already. Such a replica does not make the node unready. Otherwise removing one node
 // would take all those that inherit its seats out of the load balancer at once.
 func (n *machine) standsBy(s ReplicaStatus) bool {
-	return s.Heir && n.Map().Seated(n.ID)
+	return s.Unclaimed && n.Map().Seated(n.ID)
 }
 
 // Why a group cannot decide, in words that tell an operator what to do.
@@ -79,7 +79,7 @@ func (rs *Replicas) WhyUnavailable(group uint32) string {
 	return reason
 }
 
-// census lists the addresses of a group's replicas in reach, by state. An heir
+// census lists the addresses of a group's replicas in reach, by state. A new holder
 // does not count itself: it has lost nothing, and the seat is still another's.
 type census map[ReplicaState][]string
 
@@ -102,29 +102,29 @@ func (g *group) census() census {
 	header, layout, reach := g.replica.Header(), g.node.Map(), census{}
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
 		s, own, handOver := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat, layout.Groups[g.id][seat]
-		state, heir, former := stateOf(s.joined, s.standing), s.heir, g.formerHolder(paxos.Seat(seat))
+		state, inheriting, former := stateOf(s.joined, s.standing), s.inheriting, g.formerHolder(paxos.Seat(seat))
 		succession := &s.succession
 		if own {
-			state, heir, succession = g.state(), !header.Joined && handOver.Moving() && handOver.Node == g.node.ID, &header.Succession
+			state, inheriting, succession = g.state(), !header.Joined && handOver.Moving() && handOver.Node == g.node.ID, &header.Succession
 		}
 		inheritance, inherited := succession.Inheritance(paxos.Seat(seat))
 		switch {
-		case own && g.heir(), !own && !(g.node.Up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
+		case own && g.unclaimed(), !own && !(g.node.Up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
 			continue
 		case !own && g.dismissed(paxos.Seat(seat), incarnation.Holder):
 			continue // it runs no replica any more, whatever its last page said
-		case heir && inherited: // it counts as the old holder's disk would
+		case inheriting && inherited: // it counts as the old holder's disk would
 			state = map[replica.Standing]ReplicaState{replica.Current: entitled, replica.Unknown: Unknown, replica.Behind: Behind}[inheritance]
-		case heir && former != 0 && g.node.Reaches(former):
+		case inheriting && former != 0 && g.node.Reaches(former):
 			state = arriving
-		case heir:
+		case inheriting:
 			state = orphaned
 		case state == Voting && g.node.replicas.Abstains(incarnation.Holder):
 			state = abstaining
 		}
 		holder, _ := layout.Node(incarnation.Holder)
 		reach[state] = append(reach[state], holder.Address)
-		if names := g.node.alsoInDoubt(succession, incarnation.Holder); state == Unknown && heir && len(names) > 0 {
+		if names := g.node.alsoInDoubt(succession, incarnation.Holder); state == Unknown && inheriting && len(names) > 0 {
 			reach[suspects] = append(reach[suspects], holder.Address+" (or of "+strings.Join(names, " or ")+", whose seat it is taking over)")
 			reach[vouches] = append(reach[vouches], holder.Address+" --also "+strings.ReplaceAll(strings.Join(names, " --also "), "#", `\#`))
 		} else if state == Unknown {
@@ -134,35 +134,35 @@ func (g *group) census() census {
 	return reach
 }
 
-// alsoInDoubt names the other nodes on whose disks an heir's inheritance rests.
-func (n *machine) alsoInDoubt(s *replica.Succession, heir uint32) (names []string) {
-	if other := s.Inherited.Holder; other != 0 && other != heir {
+// alsoInDoubt names the other nodes on whose disks a new holder's inheritance rests.
+func (n *machine) alsoInDoubt(s *replica.Succession, newHolder uint32) (names []string) {
+	if other := s.Inherited.Holder; other != 0 && other != newHolder {
 		names = append(names, n.NameOf(other))
 	}
 	return names
 }
 
-// formerHolder returns the node whose disk the heir of a seat has to copy, or 0.
+// formerHolder returns the node whose disk the new holder of a seat has to copy, or 0.
 func (g *group) formerHolder(seat paxos.Seat) uint32 {
 	header := g.replica.Header()
 	return cmp.Or(header.Succession.Predecessor(seat), g.node.Map().Groups[g.id][seat].From)
 }
 
-// claimedByHeir reports whether a seat's holder is known to have claimed it, and not to vote yet.
-func (g *group) claimedByHeir(seat paxos.Seat) bool {
+// claimedByNewHolder reports whether a seat's holder is known to have claimed it, and not to vote yet.
+func (g *group) claimedByNewHolder(seat paxos.Seat) bool {
 	if seat == g.replica.Header().Seat {
-		return g.replica.Inheriting() && !g.heir()
+		return g.replica.Inheriting() && !g.unclaimed()
 	}
-	return g.copying.seats[seat].heir && g.heardFrom(seat)
+	return g.copying.seats[seat].inheriting && g.heardFrom(seat)
 }
 
-// lastClaimant returns the node whose disk stands for a seat: its holder, or the former one until an heir has copied that.
+// lastClaimant returns the node whose disk stands for a seat: its holder, or the former one until a new holder has copied that.
 func (g *group) lastClaimant(seat paxos.Seat) uint32 {
 	header, succession := g.replica.Header(), &g.copying.seats[seat].succession
 	if seat == header.Seat {
 		succession = &header.Succession
 	}
-	if _, inherited := succession.Inheritance(seat); g.claimedByHeir(seat) && !inherited {
+	if _, inherited := succession.Inheritance(seat); g.claimedByNewHolder(seat) && !inherited {
 		return g.formerHolder(seat)
 	}
 	return header.Epoch[seat].Holder
@@ -347,7 +347,7 @@ type Vouched struct {
 
 // Vouch takes an operator's word that this node's disk is current, where
 // nothing else shows it. It returns the number of replicas that were in doubt.
-// An heir stands for the disk that it has inherited too, so it takes the word only if that node is named as well.
+// A new holder stands for the disk that it has inherited too, so it takes the word only if that node is named as well.
 func (rs *Replicas) Vouch(also ...string) int {
 	count := rs.eachGroup(func(g *group) bool {
 		succession := g.replica.Header().Succession

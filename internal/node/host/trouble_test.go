@@ -62,8 +62,8 @@ func loneVoter(t *testing.T) (g *group, b, c paxos.Seat) {
 
 func TestNewHoldersAreNotTakenForLostDisks(t *testing.T) {
 	g, b, c := loneVoter(t)
-	g.pageFrom(b, replica.PullReply{Standing: replica.Behind, Heir: true})
-	g.pageFrom(c, replica.PullReply{Standing: replica.Behind, Heir: true})
+	g.pageFrom(b, replica.PullReply{Standing: replica.Behind, Inheriting: true})
+	g.pageFrom(c, replica.PullReply{Standing: replica.Behind, Inheriting: true})
 	if s, _ := g.status(); strings.Contains(s.Trouble, "verdict recover") || !strings.Contains(s.Trouble, "changing hands") {
 		t.Errorf("with two seats changing hands, it says: %s", s.Trouble)
 	}

@@ -73,13 +73,13 @@ func (a action) replaceMany() {
 // strikeAtClaim waits until a new holder has claimed a seat, when its group has one vote fewer. A fault then strikes that node, or others.
 func (a action) strikeAtClaim() {
 	select {
-	case heir := <-a.claimed:
-		if a.r.IntN(4) == 0 && a.joining(heir) && !a.leaving(heir) {
+	case newHolder := <-a.claimed:
+		if a.r.IntN(4) == 0 && a.joining(newHolder) && !a.leaving(newHolder) {
 			a.result.Faults["removed-at-a-claim"]++
-			a.removeNewNode(heir)
+			a.removeNewNode(newHolder)
 			return
 		}
-		if a.nodes = []*machine{heir}; a.r.IntN(3) > 0 {
+		if a.nodes = []*machine{newHolder}; a.r.IntN(3) > 0 {
 			others := a.allBut(a.nodes)
 			a.r.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 			a.nodes = others[:pick(a.r, 1, 2)]
@@ -132,14 +132,14 @@ func (a action) loseNewNode(m *machine) {
 
 // removeNewNode kills a new node, and removes or replaces it. It may be back soon,
 // and a fault may strike the next claim.
-func (a action) removeNewNode(heir *machine) {
-	a.killAll([]*machine{heir})
-	c := a.askForChange(pick(a.r, "remove", "replace"), heir, a.r.IntN(2) == 0)
+func (a action) removeNewNode(newHolder *machine) {
+	a.killAll([]*machine{newHolder})
+	c := a.askForChange(pick(a.r, "remove", "replace"), newHolder, a.r.IntN(2) == 0)
 	if c == nil || !a.awaitBegun() {
 		return
 	}
 	if a.r.IntN(2) == 0 {
-		a.startAll([]*machine{heir})
+		a.startAll([]*machine{newHolder})
 	}
 	if c.joining != nil {
 		a.startAll([]*machine{c.joining})
@@ -302,7 +302,7 @@ func (w *world) endChanges() bool {
 	return true
 }
 
-// perhapsEdited returns a machine's cluster file. For one newcomer in three, at its first start, that claims a
+// perhapsEdited returns a machine's cluster file. For one new node in three, at its first start, that claims a
 // later version, in which every hand-over has ended, and has a checksum to match. It goes by the seed, so that it shifts no other draw.
 func (w *world) perhapsEdited(m *machine) *topology.Map {
 	if m.lastFile != nil || m.file.Version == 0 || (hook.Ordered.Seed+uint64(m.number))%3 != 0 {
