@@ -1,6 +1,5 @@
 # The race detector, on the packages that the job "race" leaves out.
-# Under it Pebble records a stack for each look-up, and Go does that for one goroutine
-# at a time. So the test with the most look-ups gets a process of its own.
+# The test with the most look-ups gets a process of its own.
 #: lane computing
 #: needs gcc
 apart=TestAPowerLossAtAnySync

@@ -24,7 +24,7 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-// cluster is real nodes in this process: real sockets, and Pebble on a file
+// cluster is real nodes in this process: real sockets, and the store on a file
 // system in memory that can lose what was not synced.
 type cluster struct {
 	t       testing.TB

@@ -161,7 +161,7 @@ func (c *cluster) advisesRecovery(nodes ...int) {
 	})
 }
 
-// loseManifests damages a stopped node's store so that Pebble cannot open it.
+// loseManifests damages a stopped node's store so that it cannot be opened.
 func (c *cluster) loseManifests(i int) {
 	disk := c.members[i].disk
 	dirs, _ := disk.List("/data")
