@@ -54,7 +54,7 @@ func TestAPrepareWaitsBehindSlowReadsIfTheGroupNeedsThisReplica(t *testing.T) {
 		r := g.host.records
 		kept := func(behindBy time.Duration) bool {
 			r.workers, r.queue = r.limit, []queued{{delay(0), time.Now().Add(-behindBy)}}
-			g.receive(g.node.Outbox.Begin(), &replica.Message{Kind: replica.Prepare, Slot: "slot"})
+			g.receive(g.node.Outbox.Begin(), &replica.Message{Kind: replica.Prepare, Epoch: *g.replica.Epoch(), Slot: "slot"})
 			return len(r.queue) > 1
 		}
 		g.copying.seats[b].joined = true
