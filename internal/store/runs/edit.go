@@ -183,13 +183,6 @@ func (s *Set) Cut(from, to string, save func(manifest []byte) error) error {
 	})
 }
 
-// Manifest returns the manifest of the present records.
-func (s *Set) Manifest() []byte {
-	v := s.View()
-	defer v.Release()
-	return s.encodeManifest(&v.layout)
-}
-
 func appendNumbers[T int | int64 | uint32 | uint64](b []byte, numbers ...T) []byte {
 	for _, n := range numbers {
 		b = wire.AppendUint(b, uint64(n))

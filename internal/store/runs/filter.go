@@ -32,7 +32,8 @@ type shard struct {
 }
 
 const (
-	shardSlots = 60_000
+	// shardSlots is for 8-bit fingerprints. A shard of 16-bit ones has a third as many, which costs 6% more memory.
+	shardSlots = 30_000
 	// shardHeaderBytes hold a shard's seed, the length and the count of its segments, and its width.
 	shardHeaderBytes = 20
 	// narrowRuns is how many of the oldest runs of the stack may have 8-bit fingerprints. With a base run that makes
@@ -136,7 +137,11 @@ type filterBuilder struct {
 
 // finish appends the content of the filter block. It pauses after each shard.
 func (b *filterBuilder) finish(to []byte, narrow bool, pause func()) []byte {
-	count := (len(b.hashes) + shardSlots - 1) / shardSlots
+	slots := shardSlots
+	if !narrow {
+		slots /= 3
+	}
+	count := (len(b.hashes) + slots - 1) / slots
 	b.shards = slices.Grow(b.shards[:0], count)[:count]
 	for i := range b.shards {
 		b.shards[i] = slices.Grow(b.shards[i][:0], len(b.hashes)/count*33/32)

@@ -67,6 +67,7 @@ type cursor struct {
 	later   []file
 	within  span
 	skip    bool // names before the span may still come
+	merging bool // later steps will read the rest of the group
 	newness int  // the lowest hides the others
 }
 
@@ -91,6 +92,9 @@ func (c *cursor) next() bool {
 		}
 		start, _ := c.file.locate(c.group, c.within.from, &c.records)
 		_, end := c.file.locate(c.group, cmp.Or(c.within.to, c.file.last), &c.records)
+		if first, last := c.file.section(c.group); c.merging && start == first && end < last {
+			c.file.prefetch(first, min(last-first, longestRead))
+		}
 		c.open(c.file.table, c.group, start, end, c.step)
 	}
 }
@@ -112,21 +116,24 @@ type Iterator struct {
 func (v *View) Iterate(group uint32, from string) *Iterator {
 	it := &Iterator{err: v.err}
 	for i := range slices.Backward(v.stack) {
-		it.include(&v.stack[i], group, span{from: from}, firstRead)
+		it.include(&v.stack[i], group, span{from: from}, false)
 	}
 	for _, r := range v.baseOf[group] {
-		it.include(r, group, span{from: from}, firstRead)
+		it.include(r, group, span{from: from}, false)
 	}
 	return it
 }
 
 // include adds a run that is older than those included so far.
-func (it *Iterator) include(r *run, group uint32, within span, step int64) {
+func (it *Iterator) include(r *run, group uint32, within span, merging bool) {
 	if it.err != nil {
 		return
 	}
 	c := spareCursors.Get().(*cursor)
-	c.open(nil, group, 0, 0, step)
+	c.open(nil, group, 0, 0, firstRead)
+	if c.merging = merging; merging {
+		c.step = longestRead
+	}
 	within.from = max(within.from, r.from)
 	c.later, c.within, c.skip, c.newness = r.files[r.seek(within.from):], within, true, len(it.heap)
 	if c.next() {

@@ -202,7 +202,7 @@ func (v *View) take(ctx context.Context, s *step, pause func()) error {
 	for _, group := range s.groups(within) {
 		var it Iterator
 		for i := range slices.Backward(s.inputs) {
-			it.include(&s.inputs[i], group, within, longestRead)
+			it.include(&s.inputs[i], group, within, true)
 		}
 		for err == nil && it.Next() && w.Append(group, it.Slot(), it.Value()) == nil {
 		}

@@ -218,9 +218,6 @@ func (f *fixture) edit() {
 	case 0:
 		f.must(f.DropGroup(group, nil))
 		maps.DeleteFunc(f.want, func(k key, _ string) bool { return k.group == group })
-		if f.Holds(group) {
-			f.t.Fatalf("group %d is held after it was dropped", group)
-		}
 	case 1:
 		from := f.oddName()
 		to := [...]string{from + "b", from + "\xff", f.oddName()}[f.random.IntN(3)]

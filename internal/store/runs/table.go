@@ -191,6 +191,14 @@ func (t *table) readAt(b []byte, offset int64) error {
 	return err
 }
 
+// prefetch has the kernel read some bytes with one operation, which would otherwise be read in several pieces.
+func (t *table) prefetch(offset, length int64) {
+	if h, err := t.set.handles.get(t); err == nil { // the reads will meet any failure
+		_ = h.file.Prefetch(offset, length)
+		h.release()
+	}
+}
+
 func (t *table) badBlock(offset int64) error {
 	return damaged("%s has a bad block at offset %d", t.path(), offset)
 }

@@ -245,18 +245,6 @@ func (s *Set) MayContain(group uint32, slot string) bool {
 	return s.current.err != nil || len(s.current.candidates(files[:0], group, slot)) > 0
 }
 
-// Holds returns false only if the group has no record. It never waits for the disk.
-func (s *Set) Holds(group uint32) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for f := range s.current.files() {
-		if f.holds(group) {
-			return true
-		}
-	}
-	return s.current.err != nil
-}
-
 // Get is [View.Get] for the present records.
 func (s *Set) Get(group uint32, slot string, read func(value []byte) error) error {
 	v := s.View()
