@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 )
 
 type serveOptions struct {
+	filterMiB                         uint32
 	cfg                               server.Config
 	clusterFile, logFormat, auditFile string
 	logLevel                          slog.Level
@@ -69,6 +71,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if o.cfg.Node.Map, err = topology.Load(o.clusterFile); err != nil {
 		return err
 	}
+	o.cfg.Node.FilterMemory = cmp.Or(int64(o.filterMiB)<<20, process.FilterMemory())
 	o.cfg.Node.StateDirs = evidence.StateDirs()
 	if err := evidence.CheckStateLasts(o.cfg.Node.Dir, o.cfg.Node.StateDirs); err != nil {
 		return err
@@ -138,6 +141,9 @@ func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	// back to a snapshot then votes, and can decide a slot twice. Turn it on only where no disk can be rolled back
 	// (journal/bug-waiting-after-reboots.md, journal/bug-trust-missed-a-hand-over.md).
 	flags.BoolVar(&o.cfg.Node.TrustDisk, "trust-disk", false, "after a reboot, vote without proof that the data is current; unsafe if the disk can be rolled back")
+	// --filter-memory gains no speed, and is off since the cgroup or the machine gives the limit. Give it where the node shares
+	// a machine without a cgroup of its own. Beyond the limit a new slot costs a read (journal/sorted-runs.md).
+	flags.Uint32Var(&o.filterMiB, "filter-memory", 0, "let the store's filters take this many `MiB`, about 1.4 for a million records (default: most of the cgroup's or machine's memory beyond 1 GiB)")
 	flags.StringVar(&o.logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
 	// --audit-log keeps those lines apart from the node's log, which otherwise has them. It is off since somebody must rotate
