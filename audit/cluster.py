@@ -188,8 +188,7 @@ class Cluster:
             text = text.replace(old, new)
         command = ["haproxy", "-db", "-n", "4000", "-f", name]
         if name == "nginx.conf":
-            folders = "".join(f"{kind}_temp_path data.nginx; " for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-            text = f"daemon off; master_process off; pid nginx.pid; events {{ worker_connections 8192; }} http {{ access_log off; {folders}{text} }}"
+            text = f"load_module /usr/lib/nginx/modules/ngx_stream_module.so; daemon off; master_process off; pid nginx.pid; events {{ worker_connections 8192; }} {text}"
             command = ["nginx", "-e", "stderr", "-p", os.getcwd(), "-c", name]
         Path(name).write_text(text)
         process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=open("balancer.log", "w"))

@@ -1,6 +1,8 @@
 # Serving HTTP
 
-**Every route is served by net/http:** HTTP/2, HTTP/1.1 and, through connect, gRPC, on one port (`b6b06d7`). It replaced a
+HTTP/2 has since moved to [a server of our own](http2-by-callback.md). This entry tells of the step before.
+
+**Every route was served by net/http:** HTTP/2, HTTP/1.1 and, through connect, gRPC, on one port (`b6b06d7`). It replaced a
 parser of our own, which had saved 6 to 8% of a node's time.
 
 ## Why the fast path went

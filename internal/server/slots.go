@@ -325,6 +325,8 @@ func checkBodyHeaders(r *http.Request) *Problem {
 		return BadRequest.Because("a value cannot be written in parts; send all of it, without Content-Range. Nothing was proposed")
 	case encoding != "" && encoding != "identity":
 		return BadRequest.Because("a body is taken as it is; send it without Content-Encoding. Nothing was proposed")
+	case r.Header["Expect"] != nil && !strings.EqualFold(cmp.Or(r.Header.Get("Expect"), "100-continue"), "100-continue"):
+		return BadRequest.Because("the only expectation that can be met is 100-continue. Nothing was proposed")
 	case !r.ProtoAtLeast(1, 1) && r.Header["Content-Length"] == nil: // net/http would take a body in chunks for an empty one
 		return BadRequest.Because("in HTTP/1.0 a body needs a Content-Length. Nothing was proposed")
 	}

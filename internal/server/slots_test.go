@@ -168,7 +168,7 @@ func TestAProposalWhoseMeaningIsInDoubtIsRefused(t *testing.T) {
 		for _, query := range []string{"?id=1", "?ttl=60", "?wait=1s", "?"} {
 			ask("PUT", "/v1/slots/inv"+query, "v").isProblem(400, "bad-request")
 		}
-		for _, header := range []string{"Content-Range: bytes 3-4/5", "Content-Encoding: gzip", `If-None-Match: "x"`, "If-Match: *", "Verdict-Timeout: 5"} {
+		for _, header := range []string{"Content-Range: bytes 3-4/5", "Content-Encoding: gzip", `If-None-Match: "x"`, "If-Match: *", "Expect: a-dry-run", "Verdict-Timeout: 5"} {
 			ask("PUT", "/v1/slots/inv", "ce", header).isProblem(400, "bad-request")
 		}
 		const decisions = `[{"slot": "inv", "value": "v", "key": "k"}]`

@@ -30,34 +30,52 @@ import (
 )
 
 // nginxMain stands for the system's nginx.conf, which includes ours.
-const nginxMain = `daemon off; master_process off; pid nginx.pid; error_log stderr;
+const nginxMain = `load_module /usr/lib/nginx/modules/ngx_stream_module.so;
+daemon off; master_process off; pid nginx.pid; error_log stderr;
 events { worker_connections 4096; }
-http {
+`
+
+// cleansPaths is how not to do it: proxy_pass has a path, so nginx decodes and cleans the request's.
+const cleansPaths = `http {
 	access_log off;
 	client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path other; uwsgi_temp_path other; scgi_temp_path other;
-	%s
+	server {
+		listen 443 ssl http2;
+		ssl_protocols TLSv1.3; ssl_certificate /etc/verdict/proxy.pem; ssl_certificate_key /etc/verdict/proxy.pem;
+		location %s {
+			proxy_pass https://10.0.0.1:7400%[1]s;
+			proxy_http_version 1.1; proxy_ssl_protocols TLSv1.3;
+			proxy_set_header Upgrade $http_upgrade; proxy_set_header Connection $http_connection;
+		}
+	}
 }`
+
+var shippedProxies = []string{"nginx.conf", "haproxy.cfg"}
 
 // startProxy runs a file of deploy/ with this cluster's addresses and files, and with some more pairs of text replaced.
 // It returns the addresses that stand for the ports 443 and 7400.
 func (c *cluster) startProxy(t *testing.T, file string, replacements ...string) (web, passthrough string) {
+	shipped, err := os.ReadFile("../../deploy/" + file)
+	must(t, err)
+	return c.runProxy(t, file, string(shipped), replacements...)
+}
+
+func (c *cluster) runProxy(t *testing.T, file, config string, replacements ...string) (web, passthrough string) {
 	ports, err := local.Reserve(2)
 	must(t, err)
 	t.Cleanup(ports.Release)
 	web, passthrough = fmt.Sprint("127.0.0.1:", ports.First), fmt.Sprint("127.0.0.1:", ports.First+1)
-	shipped, err := os.ReadFile("../../deploy/" + file)
-	must(t, err)
-	config := strings.NewReplacer(append(replacements,
+	config = strings.NewReplacer(append(replacements,
 		"10.0.0.1:7400", c.Nodes[0].Addr, "10.0.0.2:7400", c.Nodes[1].Addr, "10.0.0.3:7400", c.Nodes[2].Addr,
 		"listen 443", "listen "+web, "bind :443", "bind "+web, "bind :7400", "bind "+passthrough,
 		"/etc/verdict/proxy.pem", c.file("node-n0.pem"), "/etc/verdict/ca.pem", c.file("ca.pem"),
-	)...).Replace(string(shipped))
+	)...).Replace(config)
 
 	dir := t.TempDir()
 	path := filepath.Join(dir, file)
 	proxy := exec.Command("/usr/sbin/haproxy", "-db", "-n", "2000", "-f", path)
 	if file == "nginx.conf" {
-		config, proxy = fmt.Sprintf(nginxMain, config), exec.Command("/usr/sbin/nginx", "-e", "stderr", "-p", dir, "-c", path)
+		config, proxy = nginxMain+config, exec.Command("/usr/sbin/nginx", "-e", "stderr", "-p", dir, "-c", path)
 	}
 	must(t, os.WriteFile(path, []byte(config), 0o600))
 	proxy.Stderr = t.Output()
@@ -72,6 +90,9 @@ func (c *cluster) startProxy(t *testing.T, file string, replacements ...string) 
 	})
 	return web, passthrough
 }
+
+// oneThread is a replacement for haproxy.cfg. Each thread has its own connections to the nodes.
+var oneThread = []string{"\nglobal\n", "\nglobal\n    nbthread 1\n"}
 
 // withoutChecks returns replacements for haproxy.cfg. A first check that is slow on a busy machine ends every connection, whatever "fall" says.
 func withoutChecks() []string {
@@ -173,7 +194,7 @@ func TestTheShippedProxiesLeaveStreamsForProposalsBesideHundredsOfWaits(t *testi
 	c := startCluster(t, local.Config{Nodes: 3})
 	config := c.Client.TLS.Clone()
 	config.NextProtos = []string{"h2"}
-	for _, file := range []string{"nginx.conf", "haproxy.cfg"} {
+	for _, file := range shippedProxies {
 		address, _ := c.startProxy(t, file)
 		conn, err := tls.Dial("tcp", address, config)
 		must(t, err)
@@ -249,30 +270,29 @@ func TestAWaitThatIsStillUndecidedCancelsNoRequest(t *testing.T) {
 	})
 }
 
-// The node that is up holds the waits, so least_conn sends each request to both frozen ones first.
+// nginx gives the first two connections of each three to the frozen nodes.
 func TestNginxCanAnswerInTimeThoughTwoNodesAreFrozen(t *testing.T) {
 	c := startCluster(t, local.Config{})
 	localtest.Apply(t, c.Cluster, "pause", 0, 1)
-	address, _ := c.startProxy(t, "nginx.conf")
-	var waits sync.WaitGroup
-	t.Cleanup(waits.Wait)
-	for range 20 {
-		waits.Go(func() {
-			if response, err := c.Client.Do(t.Context(), http.MethodGet, address, "/v1/slots/never?wait=1m", nil); err == nil {
-				response.Body.Close()
-			}
-		})
-	}
-	time.Sleep(4 * time.Second)
-	eventually(t, "a proposal is answered within 2 s", func() bool {
+	forEach(t, clients, func(t *testing.T, name string) {
+		address, _ := c.startProxy(t, "nginx.conf")
+		d := c.behind(t, name, address, token)
+		for range 20 {
+			d.begin("wait", time.Minute, "never")
+		}
 		began := time.Now()
-		return c.put(t, address, "slot") < http.StatusMultipleChoices && time.Since(began) < 2*time.Second
+		d.propose(name, "v").is(t, "won", "v")
+		t.Log("it found the node that is up after", time.Since(began))
+		eventually(t, "a proposal is answered within 2 s", func() bool {
+			began := time.Now()
+			return d.propose(fmt.Sprint(name, began.UnixNano()), "v").kind() == "won" && time.Since(began) < 2*time.Second
+		})
 	})
 }
 
 func TestAnNginxThatCleansPathsMakesCallsFailRatherThanDecide(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
-	address, _ := c.startProxy(t, "nginx.conf", "location / {", "location /v1/ {", "proxy_pass https://verdict;", "proxy_pass https://verdict/v1/;")
+	address, _ := c.runProxy(t, "nginx.conf", fmt.Sprintf(cleansPaths, "/v1/"))
 	forEach(t, packages, func(t *testing.T, name string) {
 		d := c.behind(t, name, address, token)
 		for _, slot := range []string{name + "//b", name + "/./b", name + "/c/../b", "/" + name + "/b", "..", "../batch"} {
@@ -295,54 +315,51 @@ func TestAnNginxThatCleansPathsMakesCallsFailRatherThanDecide(t *testing.T) {
 
 func TestAProxyThatMergesSlashesGivesPlainCallersNoSecondWinner(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
-	address, _ := c.startProxy(t, "nginx.conf", "proxy_pass https://verdict;", "proxy_pass https://verdict/;")
+	address, _ := c.runProxy(t, "nginx.conf", fmt.Sprintf(cleansPaths, "/"))
 	if through, direct := c.put(t, address, "a//b"), c.put(t, c.Nodes[0].Addr, "a//b"); through != http.StatusCreated || direct != http.StatusBadRequest {
 		t.Errorf("a//b got %d through the proxy, and %d without it", through, direct)
 	}
 	c.holds("a//b").is(t, "Undecided")
 }
 
-func startNginxBeforeAFront(t *testing.T) (*cluster, *front, string) {
+func startHAProxyBeforeAFront(t *testing.T, replacements ...string) (*cluster, *front, string) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	f := c.startFront(t)
-	var replacements []string
-	for i, server := range f.servers {
-		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
-	}
-	address, _ := c.startProxy(t, "nginx.conf", replacements...)
+	address, _ := c.startProxy(t, "haproxy.cfg", slices.Concat(withoutChecks(), f.asNodes(), replacements)...)
 	return c, f, address
 }
 
-func TestAProposalThatNginxSendsAgainDoesNotLoseToItself(t *testing.T) {
-	c, f, address := startNginxBeforeAFront(t)
-	f.meddle(first(func(node int, _ http.ResponseWriter, r *http.Request) bool {
-		f.servers[node].Config.Handler.ServeHTTP(httptest.NewRecorder(), r)
-		panic(http.ErrAbortHandler) // the proposal has won, and its reply is lost
-	}))
-	if status, attempts := c.put(t, address, "slot"), f.take(); status != http.StatusCreated || attempts < 2 {
-		t.Errorf("got %d after %d attempts, want 201 after a retry", status, attempts)
+// asNodes returns the replacements that put a proxy before f.
+func (f *front) asNodes() (replacements []string) {
+	for i, server := range f.servers {
+		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
 	}
+	return replacements
 }
 
-func TestAProposalThatNginxSendsAgainIsNotCalledDenied(t *testing.T) {
-	c, f, address := startNginxBeforeAFront(t)
-	for _, refusal := range []int{http.StatusUnauthorized, http.StatusForbidden} {
-		slot := fmt.Sprint(refusal)
-		refuse := answerWith(refusal, "application/problem+json", "{}") // as a node does that has other rights
-		f.meddle(refuse)
-		if status := c.put(t, address, slot); status != refusal {
-			t.Errorf("a first try that was refused with %d got %d", refusal, status)
-		}
-		f.meddle(func(node int, _ http.ResponseWriter, r *http.Request) bool {
-			f.meddle(nil)
-			f.servers[node].Config.Handler.ServeHTTP(httptest.NewRecorder(), r)
-			f.meddle(refuse)
-			panic(http.ErrAbortHandler)
-		})
-		if status := c.put(t, address, slot); status != http.StatusServiceUnavailable {
-			t.Errorf("a proposal that has won got %d", status)
-		}
-		c.holds(slot).is(t, "value", "v")
+// loseAWinningReply has a proposal without a key win behind HAProxy, and its reply get lost. It returns what Go's stock
+// client is told, and how often the proposal was sent again.
+func loseAWinningReply(t *testing.T, inHTTP2 bool) (status int, again int64) {
+	c, f, address := startHAProxyBeforeAFront(t)
+	f.meddle(first(func(node int, _ http.ResponseWriter, r *http.Request) bool {
+		f.servers[node].Config.Handler.ServeHTTP(httptest.NewRecorder(), r)
+		f.take()
+		panic(http.ErrAbortHandler)
+	}))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "https://"+address+"/v1/slots/slot", strings.NewReader("v"))
+	must(t, err)
+	request.Header.Set("Authorization", "Bearer "+c.Client.Token())
+	response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.Client.TLS.RootCAs}, ForceAttemptHTTP2: inHTTP2}).RoundTrip(request)
+	must(t, err)
+	defer response.Body.Close()
+	c.holds("slot").is(t, "value", "v")
+	return response.StatusCode, int64(f.take())
+}
+
+// Without a key a second try could lose to the first, or be denied by a node that has other rights.
+func TestHAProxyDoesNotSendAProposalAgain(t *testing.T) {
+	if status, again := loseAWinningReply(t, false); status != http.StatusBadGateway || again > 0 {
+		t.Errorf("a proposal that has won got %d, after %d more attempts", status, again)
 	}
 }
 
@@ -504,10 +521,10 @@ func TestHAProxyCarriesAnEmptyValuePastANodeThatHasJustDied(t *testing.T) {
 	}
 }
 
-func TestARequestThatFailsAtEveryNodeDoesNotShutOthersOutOfNginx(t *testing.T) {
-	c, f, address := startNginxBeforeAFront(t)
+func TestARequestThatFailsAtEveryNodeDoesNotShutOthersOutOfHAProxy(t *testing.T) {
+	c, f, address := startHAProxyBeforeAFront(t)
 	f.meddle(func(int, http.ResponseWriter, *http.Request) bool { panic(http.ErrAbortHandler) })
-	c.put(t, address, "fails")
+	inHTTP1("1.1", "Content-Length: 1\r\n", "v")(t, c, address, "fails")
 	f.meddle(nil)
 	if status := c.put(t, address, "next"); status != http.StatusCreated {
 		t.Errorf("the next proposal got %d", status)
@@ -516,7 +533,9 @@ func TestARequestThatFailsAtEveryNodeDoesNotShutOthersOutOfNginx(t *testing.T) {
 
 // put proposes as curl would, with no key and no header of ours.
 func (c *cluster) put(t *testing.T, address, slot string) (status int) {
-	response, err := c.Client.Do(t.Context(), http.MethodPut, address, "/v1/slots/"+slot, strings.NewReader("v"))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	response, err := c.Client.Do(ctx, http.MethodPut, address, "/v1/slots/"+slot, strings.NewReader("v"))
 	must(t, err)
 	defer response.Body.Close()
 	return response.StatusCode
@@ -526,14 +545,7 @@ func (c *cluster) put(t *testing.T, address, slot string) (status int) {
 // checks would time out, and it would take the nodes for dead.
 func TestHAProxyKeepsItsConnectionsWhileManyRequestsAreOpen(t *testing.T) {
 	const callers, rounds = 900, 3 // of the 2,000 connections that startProxy allows
-	c := startCluster(t, local.Config{Nodes: 3})
-	f := c.startFront(t)
-	// One thread, since each has a pool of its own.
-	replacements := append(withoutChecks(), "\nglobal\n", "\nglobal\n    nbthread 1\n")
-	for i, server := range f.servers {
-		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
-	}
-	address, _ := c.startProxy(t, "haproxy.cfg", replacements...)
+	c, f, address := startHAProxyBeforeAFront(t, oneThread...)
 	var mu sync.Mutex
 	seen, arrived, full := map[string]bool{}, 0, make(chan struct{})
 	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
@@ -568,7 +580,7 @@ func TestHAProxyKeepsItsConnectionsWhileManyRequestsAreOpen(t *testing.T) {
 	calling.Wait()
 	mu.Lock()
 	defer mu.Unlock()
-	if len(seen) > callers*5/4 {
+	if len(seen) > callers/10 {
 		t.Errorf("HAProxy made %d connections for %d callers", len(seen), callers)
 	}
 }

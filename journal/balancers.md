@@ -1,0 +1,41 @@
+# What a load balancer must do
+
+**A balancer speaks HTTP/2 to the nodes, or passes TLS through.** The shipped HAProxy does either, and the shipped nginx the second.
+
+## The problem
+
+Both files used to speak HTTP/1.1 to the nodes. There each open request has its own connection, and cancelling one closes it. So a
+stall cost thousands of handshakes, which made the next stall: nginx stayed behind for 20 s after a freeze, and HAProxy for 34 to 60 s
+after a restart. Five known issues had this cause or nginx's habit of balancing requests without checks. nginx's file also held rules
+of safety, such as a line break inside a header to add a key, which nothing but its own tests guarded.
+
+## Options
+
+| | result |
+|---|---|
+| HAProxy with `alpn h2` alone | 240 waits at once all got `503`: it dials for each before it knows the protocol |
+| and `proto h2` | all were answered, over three connections |
+| and one shared pool for every route | **one caller who took no answers stopped everybody,** for as long as we waited (20 s). HAProxy 2.6 reads nothing from a node's connection while one stream's buffer is full |
+| shared only for answers that fit a buffer; `http-reuse safe` for the rest | chosen. `TestACallerWhoTakesNoAnswersHoldsUpNobodyElseBehindHAProxy` |
+| nginx's `proxy_pass` in HTTP/2 | 1.22 has none |
+| nginx's stream module | chosen: 27 lines in place of 106, with no rule of safety |
+
+Four of the five known issues now pass as ordinary tests, with their loads and limits unchanged (`sdk/conformance/proxies_load_test.go`).
+
+The Go client's stream begins as an upgrade in HTTP/1.1, so it has a backend of its own. It takes one handshake for each client.
+
+## Wrong guesses
+
+- We expected HTTP/2 to make HAProxy's rules about lengths needless. It needed one more. A `PUT` in HTTP/1.0 without a length reached the node
+  as a valid request for the empty value. And `Expect: a-dry-run`, which net/http refuses in HTTP/1.1, was decided; a node now refuses it in HTTP/2 too.
+  `verdict-empty` stays, since HAProxy's mistake is made where it reads the caller's request.
+- A node pauses a connection in HTTP/2 whose only identity is over its rate. Behind a balancer the next request may be another's, and the node
+  learns that only by reading it. So `X-Forwarded-For` turns the pause off. A flooder can send that header too, as it could already use two identities.
+
+## What remains
+
+- **nginx does not check its nodes, and no longer does the handshake that showed a frozen one.** With two of three frozen, a new Go client took 2.5 s to find the third,
+  and a package 11 s. The old file took 1.4 s. That is the price of passing TLS through, and HAProxy does not pay it.
+- **HAProxy 2.6 answers an HTTP/2 caller with `REFUSED_STREAM` when a node fails after it was sent the request.** That code means that nothing was done, so Go's client sends the request again,
+  and a proposal without a key is told that it lost. The old file did the same. We found no setting against it. A key added by HAProxy does not help, since the second request
+  would get another. Refusing every proposal without a key would, but breaks callers who follow the manual.
