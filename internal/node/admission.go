@@ -25,8 +25,9 @@ import (
 // A call keeps its place until the replicas have answered, so the rule holds whichever machine or disk is the slow
 // one. A call first waits until the links have room for it (links.go), in a line of its own with the same limits.
 const (
-	// These three are for every two threads. One core finishes baseCalls in a tenth of a second. maxCalls is more than
-	// the planned peak has in flight when every flush takes 450 ms. stepCalls places open or close in each shedPeriod.
+	// These three are for every two threads, and a large call counts as several: see [call.weight]. One core finishes
+	// baseCalls in a tenth of a second. maxCalls is more than the planned peak has in flight when every flush takes
+	// 450 ms. stepCalls places open or close in each shedPeriod.
 	baseCalls = 1024
 	maxCalls  = 4096
 	stepCalls = 128
@@ -46,8 +47,7 @@ const (
 	shedPeriod = 20 * time.Millisecond
 	roomPeriod = time.Millisecond
 
-	// heldInOrder and heldLookedAt are explained at feed.
-	heldInOrder  = 100 * time.Millisecond
+	// heldLookedAt is enough that calls for a full link do not hold up those for the others.
 	heldLookedAt = 64
 )
 
@@ -57,12 +57,14 @@ type admission struct {
 	places  []place
 	looks   []atomic.Int64 // for each place, the instant at which its call is to be looked at, or 0
 	working atomic.Int64   // how many places are taken
-	open    atomic.Int64   // how many may be
+	room    atomic.Int64   // open less weight
 	holding atomic.Bool    // held is not empty
 
 	mu      sync.Mutex // is taken once for a burst
 	free    []int      // the places that have been used and are vacant
 	used    int        // no place from this one on has ever been taken
+	weight  int        // of the calls that have a place
+	open    int        // no call is given one while they weigh so much
 	queue   line       // of the calls that wait for a place
 	held    line       // of those that wait for room on the links
 	shedAt  instant    // when the lines were last looked at
@@ -77,6 +79,7 @@ func scale() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
 func (a *admission) init(tick func()) {
 	a.scale = scale()
 	a.queue.harmless = 2 * baseCalls * a.scale // as a stall of a busy node leaves behind
+	a.held.harmless = a.queue.harmless
 	size := maxCalls * a.scale
 	a.places, a.looks = make([]place, size), make([]atomic.Int64, size)
 	// The tags start at random, so that a late reply to an earlier process is not taken for the answer to another call.
@@ -86,7 +89,7 @@ func (a *admission) init(tick func()) {
 	}
 	a.timer = time.AfterFunc(time.Hour, tick)
 	a.timer.Stop()
-	a.resize(func() bool { return false })
+	a.resize(false)
 }
 
 // admitted is a call that has been given a place.
@@ -98,9 +101,10 @@ type admitted struct {
 // trade takes a burst's new calls and vacant places, and gives it the calls that now have one.
 func (a *admission) trade(b *Burst) {
 	a.mu.Lock()
-	a.free = append(a.free, b.vacated...)
+	a.free, a.weight = append(a.free, b.vacated...), a.weight-b.vacatedWeight
 	a.queue.add(b.entering...)
-	for open := int(a.open.Load()); !a.queue.empty() && a.used-len(a.free) < open; {
+	for !a.queue.empty() && a.weight < a.open {
+		a.weight += a.queue.calls[a.queue.first].weight()
 		b.admitted = append(b.admitted, admitted{a.queue.calls[a.queue.first], a.vacant()})
 		a.queue.admit(a.queue.first, b.now)
 	}
@@ -111,7 +115,7 @@ func (a *admission) trade(b *Burst) {
 		a.timer.Reset(lookPeriod)
 	}
 	a.mu.Unlock()
-	b.entering, b.vacated = emptied(b.entering), b.vacated[:0]
+	b.entering, b.vacated, b.vacatedWeight = emptied(b.entering), b.vacated[:0], 0
 }
 
 // vacant takes a place, of which there must be one. That which was used last is the likeliest to be in the processor's cache.
@@ -126,16 +130,19 @@ func (a *admission) vacant() *place {
 }
 
 // resize opens a step more places than are taken, or a step fewer if the neighbours are behind.
-func (a *admission) resize(behind func() bool) {
-	base, open := baseCalls*a.scale, int(a.working.Load())+stepCalls*a.scale
-	if open > base && behind() {
-		open -= 2 * stepCalls * a.scale
+func (a *admission) resize(behind bool) {
+	step := stepCalls * a.scale
+	if behind {
+		step = -step
 	}
-	a.open.Store(int64(min(max(open, base), len(a.places))))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.open = min(max(a.weight+step, baseCalls*a.scale), len(a.places))
 }
 
-// count brings working up to date.
+// count brings working and room up to date.
 func (a *admission) count(now time.Time) {
+	a.room.Store(int64(a.open - a.weight))
 	if working := a.used - len(a.free); int(a.working.Swap(int64(working))) >= busyCalls && working < busyCalls {
 		a.eased = now
 	}
@@ -156,7 +163,7 @@ func (n *Node) tick() {
 	a, b := &n.admission, n.Burst()
 	refused, used, due := a.overdue(b.now)
 	if due {
-		a.resize(n.neighboursAreBehind)
+		a.resize(int(a.room.Load()) <= stepCalls*a.scale && n.neighboursAreBehind()) // with more room, none opens either way
 		a.trade(b)
 	}
 	for i := range refused {
@@ -198,20 +205,12 @@ func (a *admission) overdue(now instant) (refused []call, used int, due bool) {
 	return refused, a.used, due
 }
 
-// feed gives a burst up to a linkStep of the held calls whose links have room, and reports whether there were any.
-//
-// It takes the oldest first. Once that has waited for heldInOrder it takes the newest: some must then be refused, and the
-// links are better spent on those that have the time to cross them. It looks at only so many, which is enough that
-// calls for a full link do not hold up those for the others.
+// feed gives a burst up to a linkStep of the oldest held calls whose links have room, and reports whether there were any.
 func (a *admission) feed(b *Burst) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	l := &a.held
-	i, step := l.first, 1
-	if !l.empty() && b.now-l.calls[i].began > heldInOrder {
-		i, step = len(l.calls)-1, -1
-	}
-	for left := heldLookedAt; left > 0 && i >= l.first && i < len(l.calls) && b.largeBytes < linkStep; i += step {
+	for i, left := l.first, heldLookedAt; left > 0 && i < len(l.calls) && b.largeBytes < linkStep; i++ {
 		c := &l.calls[i]
 		if c.caller == nil {
 			continue
@@ -232,10 +231,10 @@ type line struct {
 	// calls[first:] wait, but for those without a caller, which have left. The two at the ends have not.
 	calls   []call
 	first   int
-	waiting int
+	waiting int // their weight
 
-	harmless int     // a line of no more calls is never too long
-	moved    float64 // about how many have been let in during the last promptWait
+	harmless int     // a line of no more weight is never too long
+	moved    float64 // about the weight that has been let in during the last promptWait
 	judgedAt instant
 	tooLong  atomic.Bool
 	refusals atomic.Int64 // how many calls may be refused as they arrive
@@ -270,18 +269,22 @@ func (l *line) refuses() bool {
 }
 
 func (l *line) add(calls ...call) {
-	l.calls, l.waiting = append(l.calls, calls...), l.waiting+len(calls)
+	l.calls = append(l.calls, calls...)
+	for i := range calls {
+		l.waiting += calls[i].weight()
+	}
 }
 
 func (l *line) admit(i int, now instant) {
-	if l.moved++; l.stands(now) && int(l.refusals.Load()) < 2*refusalsPerCall*l.waiting {
+	l.moved += float64(l.calls[i].weight())
+	if l.stands(now) && int(l.refusals.Load()) < 2*refusalsPerCall*(len(l.calls)-l.first) {
 		l.refusals.Add(refusalsPerCall)
 	}
 	l.remove(i)
 }
 
 func (l *line) remove(i int) {
-	l.waiting--
+	l.waiting -= l.calls[i].weight()
 	l.calls[i] = call{}
 	for l.first < len(l.calls) && l.calls[l.first].caller == nil {
 		l.first++

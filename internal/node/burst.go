@@ -17,10 +17,11 @@ type Burst struct {
 	began time.Time
 	now   instant // the same
 
-	entering []call     // new calls, for admission
-	vacated  []int      // the places of calls that have ended, for admission
-	admitted []admitted // from admission
-	asks     []host.Ask // for this node's replicas
+	entering      []call     // new calls, for admission
+	vacated       []int      // the places of calls that have ended, for admission
+	vacatedWeight int        // of those calls
+	admitted      []admitted // from admission
+	asks          []host.Ask // for this node's replicas
 	// largeBytes is the size of the values that have been let through since the links last showed their load.
 	largeBytes int
 	known      *knownCalls // nil until one is needed
@@ -94,7 +95,7 @@ func (b *Burst) refuse(req *Request, from Caller) {
 func (b *Burst) needsPlace(c *call, req *Request) bool {
 	n, a := b.node, &b.node.admission
 	stale, held := req.Unread >= maxQueueWait, c.req.Large() && a.holding.Load() || !c.hasRoom()
-	delayed := req.MakeWay || stale || held || int(a.working.Load())+len(b.entering) > int(a.open.Load())
+	delayed := req.MakeWay || stale || held || len(b.entering) > int(a.room.Load())
 	elsewhere := n.Map().Groups[c.route.Group][c.route.Order[0]].Node != n.mesh.ID
 	switch {
 	case (delayed || elsewhere) && b.answerIfKnown(&c.req, c.route.Group, c.caller): // otherwise this node's replica is about to be asked anyway

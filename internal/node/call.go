@@ -32,6 +32,12 @@ type call struct {
 	admitBy    instant // it is refused if it has no place by then
 }
 
+// weight returns how many small calls this one counts as. With 4 KiB a decision costs some four times as much.
+func (c *call) weight() int {
+	const bytesPerCall = 2 << 10
+	return 1 + len(c.req.Proposal.Value)/bytesPerCall
+}
+
 // instant is a time, counted from the node's start.
 type instant = time.Duration
 
@@ -282,6 +288,7 @@ func (b *Burst) giveUp(p *place) {
 // vacate ends the call in a place, and returns its caller, who must be told. The place must be locked, and is unlocked.
 func (b *Burst) vacate(p *place) Caller {
 	caller, index := p.caller, placeOf(p.tag)
+	b.vacatedWeight += p.weight()
 	p.caller, p.req, p.refusal = nil, host.Request{}, ""
 	p.tag += 1 << placeBits
 	b.node.admission.looks[index].Store(0)

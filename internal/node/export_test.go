@@ -44,14 +44,15 @@ func (n *Node) Occupy(places int) (release func()) {
 		a.mu.Lock()
 		for len(taken) < places && a.used-len(a.free) < len(a.places) {
 			taken = append(taken, placeOf(a.vacant().tag))
+			a.weight++
 		}
 		a.count(time.Now())
-		a.resize(func() bool { return false })
 		a.mu.Unlock()
+		a.resize(false)
 	}
 	return func() {
 		b := n.Burst()
-		b.vacated = append(b.vacated, taken...)
+		b.vacated, b.vacatedWeight = append(b.vacated, taken...), places
 		b.End()
 	}
 }

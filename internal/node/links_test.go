@@ -18,8 +18,9 @@ const (
 	largest = 64 << 10
 )
 
-// capacity returns how many decisions a second five cards can carry, if each value crosses them ten times.
-func capacity(bitsPerSecond, size int) int { return 5 * bitsPerSecond / 8 / (10 * (size + 100)) }
+// capacity returns how many decisions a second five cards can carry, if each value crosses them five times: to its
+// home, and from there to four replicas. A sixth part is allowed for repeats, and for cards that idle while one is full.
+func capacity(bitsPerSecond, size int) int { return 5 * bitsPerSecond / 8 / (6 * (size + 100)) }
 
 func TestFullLinksShedCallsAndDoNotCollapse(t *testing.T) {
 	heavy.Skip(t)

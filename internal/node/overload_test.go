@@ -1,0 +1,90 @@
+package node_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/heavy"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// onFewPlaces runs a story in which calls take long and cost nothing, so that the places of node 0 are what is scarce.
+// It measures that node's capacity, in decisions a second.
+func onFewPlaces(t *testing.T, story func(t *testing.T, w *wired, capacity int)) {
+	heavy.Skip(t)
+	t.Parallel()
+	onLongWires(t, 3, 7, 10*time.Millisecond, func(t *testing.T, w *wired) {
+		places := node.MaxCalls / 16
+		defer w.members[0].Occupy(node.MaxCalls - places)()
+		story(t, w, w.insist(2*places, time.Second).answered)
+	})
+}
+
+// insist has callers make one call after another at node 0, and ask again at once if they are refused. It counts the
+// calls that end within the time.
+func (w *wired) insist(callers int, lasting time.Duration) *tally {
+	ctx, cancel := context.WithTimeout(context.Background(), lasting)
+	defer cancel()
+	got, request := new(tally), values(8)
+	var all sync.WaitGroup
+	for i := range callers {
+		all.Go(func() {
+			for {
+				asked := time.Now()
+				r := w.members[0].Do(ctx, request(i))
+				if ctx.Err() != nil {
+					return
+				}
+				if got.note(r, time.Since(asked)); r.Outcome == node.Won {
+					i += callers
+				}
+			}
+		})
+	}
+	all.Wait()
+	return got
+}
+
+func TestAtTwiceCapacityCallsAreRefusedAsTheyArriveAndTheRestArePrompt(t *testing.T) {
+	onFewPlaces(t, func(t *testing.T, w *wired, capacity int) {
+		overload := w.offer(2*capacity, 2*time.Second, []int{0}, values(8))
+		time.Sleep(2500 * time.Millisecond)
+		if got := overload(); got.answered < 2*capacity || got.shed < capacity || got.failed > 0 || got.longestRefusal > 0 || got.longestAnswer > 500*time.Millisecond {
+			t.Errorf("at twice a capacity of %d a second: %v", capacity, got)
+		}
+		if got := w.offer(capacity/2, time.Second/4, []int{0}, values(8))(); got.shed+got.failed > 0 || got.longestAnswer > 100*time.Millisecond {
+			t.Errorf("half a second later: %v", got)
+		}
+	})
+}
+
+func TestCallersThatAskAgainAtOnceGetFewRefusalsForEachAnswer(t *testing.T) {
+	onFewPlaces(t, func(t *testing.T, w *wired, capacity int) {
+		if got := w.insist(capacity/2, time.Second); got.answered < capacity*9/10 || got.shed == 0 || got.shed > 3*got.answered {
+			t.Errorf("with a capacity of %d a second: %v", capacity, got)
+		}
+	})
+}
+
+func TestALineThatDoesNotMoveRefusesNobodyEarly(t *testing.T) {
+	onFewPlaces(t, func(t *testing.T, w *wired, capacity int) {
+		time.Sleep(time.Second)
+		time.AfterFunc(300*time.Millisecond, w.members[0].Occupy(node.MaxCalls/16))
+		if got := w.offer(2*capacity, time.Second/4, []int{0}, values(8))(); got.shed+got.failed > 0 {
+			t.Errorf("behind a stall of 300 ms: %v", got)
+		}
+	})
+}
+
+func TestFurtherPlacesOpenWhereDistanceMakesCallsSlow(t *testing.T) {
+	heavy.Skip(t)
+	t.Parallel()
+	onLongWires(t, 3, 7, 100*time.Millisecond, func(t *testing.T, w *wired) {
+		// A call takes a third of a second, so these need twice the places that are always open.
+		if got := w.offer(3*node.MaxCalls/2, time.Second, []int{0}, values(8))(); got.shed+got.failed > 0 || got.longestAnswer > 600*time.Millisecond {
+			t.Error(got)
+		}
+	})
+}
