@@ -112,11 +112,11 @@ func (c *cluster) add(n topology.Node) (err error) {
 	return nil
 }
 
-// replace has the cluster give a node's seats to a new node, and starts that.
+// replace has the cluster give a node's seats to a new node, starts that, and waits until it has them.
 func (c *cluster) replace(old *member) error {
 	newNode := topology.Node{Name: "added", Address: c.address(3 * len(c.nodes))}
 	change := fmt.Sprintf(`{"add": %q, "remove": %q}`, newNode, old.config.Node.Name)
-	err := eventually(func() (err error) {
+	fetch := func() (err error) {
 		if _, err = c.nodes[0].call("POST", "/v1/members", change); err != nil {
 			return err
 		}
@@ -128,11 +128,19 @@ func (c *cluster) replace(old *member) error {
 			err = errors.New("the map has not changed")
 		}
 		return err
-	})
-	if err != nil {
+	}
+	if err := eventually(fetch); err != nil {
 		return err
 	}
-	return c.add(newNode)
+	if err := c.add(newNode); err != nil {
+		return err
+	}
+	return eventually(func() error {
+		if err := fetch(); err != nil || !c.layout.Moving() {
+			return err
+		}
+		return errors.New("seats are moving")
+	})
 }
 
 // call makes an HTTP request that no gate sees.

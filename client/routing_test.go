@@ -40,24 +40,6 @@ func TestTheClientFindsANodeThatJoinsLater(t *testing.T) {
 func TestOldHoldersServeAClientThatListsNoneOfThem(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	for i, old := range c.nodes[1:] {
-		old.stop() // a change may overlap another only to replace a node that is down
-		err := eventually(func() error {
-			change := fmt.Sprintf(`{"add": "new%d=127.0.0.1:%d", "remove": %q}`, i, 1+2*i, old.config.Node.Name)
-			if _, err := c.nodes[0].call("POST", "/v1/members", change); err != nil {
-				return err
-			}
-			file, _ := c.nodes[0].call("GET", "/v1/cluster", "")
-			if m, err := topology.Parse(file); err != nil || int(m.Version) <= i {
-				return fmt.Errorf("the map has not changed: %v", err)
-			}
-			return nil
-		})
-		old.start()
-		if err := errors.Join(err, eventually(c.ready)); err != nil {
-			t.Fatal(err)
-		}
-	}
 	cl := c.connect(t, c.endpoints()[:1])
 	mustWin(t, cl, freshSlot())
 	if err := eventually(func() error {
@@ -68,6 +50,18 @@ func TestOldHoldersServeAClientThatListsNoneOfThem(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
+	// By a later map every seat has been granted to a node that has yet to come.
+	granted := c.layout.Raised()
+	for id := uint32(4); id <= 6; id++ {
+		granted.Nodes = append(granted.Nodes, topology.Node{ID: id, Name: fmt.Sprint("new", id), Address: c.address(int(5 + id))})
+	}
+	for group, seats := range c.layout.Groups {
+		granted.Groups[group] = nil
+		for _, seat := range seats {
+			granted.Groups[group] = append(granted.Groups[group], topology.Seat{Node: seat.Node + 3, Term: 1, From: seat.Node})
+		}
+	}
+	cl.Adopt(granted)
 	c.nodes[0].close()
 	for range 20 {
 		mustWin(t, cl, freshSlot())

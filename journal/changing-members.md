@@ -1,5 +1,7 @@
 # Changing the members
 
+This is the first design. [Moving a seat](moving-a-seat.md) says what replaced most of it.
+
 The core already makes it safe for another machine to take a seat over ([fences](fences-instead-of-sealed-epochs.md)),
 on one condition. Each handover of a seat has a number, its *term*, and no two machines may get the same one. What was
 left was to hand out terms with no master, and to see a change through whatever dies meanwhile.

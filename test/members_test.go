@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -107,7 +108,9 @@ func TestMembersChangeUnderLoadAndNoAnswerDoes(t *testing.T) {
 	if report == nil || report.Wrong.Count+report.Missed.Count > 0 || report.ReadBack.Slots == 0 || report.ReadBack.Unchanged != report.ReadBack.Slots {
 		t.Fatal(report)
 	}
-	if file := string(o.run("map")); !strings.Contains(file, "version: 6\n") || !strings.Contains(file, `removed: ["n4", "n3"]`) {
+	file := string(o.run("map"))
+	terms := slices.Compact(slices.Sorted(slices.Values(regexp.MustCompile(`/\d+"`).FindAllString(file, -1)))) // one for each change
+	if len(terms) != 3 || strings.Contains(file, "learners:") || !strings.Contains(file, `removed: ["n4", "n3"]`) {
 		t.Errorf("the map is\n%s", file)
 	}
 }
@@ -120,7 +123,7 @@ func TestNoVoterGivesUpItsSeatForNodesThatHaveJustFrozen(t *testing.T) {
 	o.check(err)
 	o.run("add", absent.Name+"="+absent.Addr, "--detach")
 
-	// The seats go back to their holders, whose links to these two still look well.
+	// The seats stay with their holders, whose links to these two still look well.
 	c.do("pause", 3, 4)
 	o.run("remove", absent.Name, "--detach")
 	for i := range 200 {

@@ -302,6 +302,33 @@ func TestAStoppedGroupHoldsUpNoMoveInAnotherAndNoDecisionNeedsTheControlGroup(t 
 	})
 }
 
+// The learner n3 reaches neither n1 nor n2, so only the map can tell it who has taken their seats.
+func TestALearnerFindsTheHoldersThatHaveReplacedAllItsSources(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	first := topology.Change{Remove: "n0", Add: c.newNode()}
+	cut := func(i int, from ...topology.Node) {
+		c.members[i].dial = func(address string) (net.Conn, error) {
+			if slices.ContainsFunc(from, func(n topology.Node) bool { return n.PeerAddress() == address }) {
+				return nil, net.ErrClosed
+			}
+			return net.Dial("tcp", address)
+		}
+	}
+	cut(1, first.Add)
+	cut(2, first.Add)
+	cut(3, c.layout.Nodes[1:]...)
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
+	c.decide(0, "s", 20)
+	c.changeUntil(0, first, begun)
+	c.join(3, 0)
+	c.awaitEach([]int{3}, "runs no learner", func(m *member) bool { return m.Replicas().Has(0) })
+	c.replace(1, 0)
+	c.replace(2, 0)
+	c.changeUntil(0, first, done)
+	c.challenge(3, "s", 20)
+}
+
 // The disk of the new node takes so many writes, and then no more.
 func TestASeatMovesOnWheneverItsNewNodeDies(t *testing.T) {
 	heavy.Skip(t)

@@ -110,12 +110,22 @@ func (g Group) Replica(node uint32) (cfg replica.Config, runs bool) {
 }
 
 // Continues reports whether a running replica can serve as the one that a later row calls for. If not, it is started afresh.
-//
-// That is so in a new term. It is so too if the replica began as a new holder under an old map, though it had finished and
-// its disk has since forgotten: it would wait for an old holder that runs no replica.
 func Continues(r *replica.Replica, want replica.Config) bool {
-	term := r.Header().Term
-	return term >= want.Term && (!r.Inheriting() || term != want.Holders[want.Seat].Term)
+	header := r.Header()
+	if header.Term < want.Term {
+		return false
+	}
+	if !r.Inheriting() {
+		return true
+	}
+	for seat, holder := range want.Holders {
+		if header.Epoch[seat].Term < holder.Term {
+			return false // nobody calls a learner, so it would go on asking a holder that has left
+		}
+	}
+	// It may have begun under an old map, though it had finished and its disk has since forgotten. It would then wait for
+	// an old holder that runs no replica.
+	return header.Term != want.Holders[want.Seat].Term
 }
 
 // MayDiscard reports whether a node that has stored this row may delete its records of the group.
