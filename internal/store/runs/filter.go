@@ -9,6 +9,8 @@ import (
 	"github.com/FastFilter/xorfilter"
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/store/prefetch"
 )
 
 // filter says of nearly every slot that a table lacks that it is not there. It must never say so of a slot that the
@@ -61,23 +63,29 @@ func shardOf(hash uint64, shards int) uint64 {
 
 func (f *filter) loaded() bool { return f.memory.bytes != nil }
 
-// probe is a question to a filter. Each of its three fingerprints misses the processor's cache. A look-up aims at all of
-// its filters first and then fetches from them all, so that the misses overlap, which the library's Contains prevents.
+// probe is a question to a filter. Its shard and its three fingerprints each miss the processor's cache. A look-up takes
+// each step for all of its filters in turn, so that the misses overlap, which the library's Contains prevents.
 type probe struct {
 	shard *shard // nil if the filter passes everything
 	at    [3]uint32
-	rest  uint16 // the slot's fingerprint, less what has been fetched
+	want  uint16 // the slot's fingerprint
 }
 
-func (f *filter) aim(p *probe, hash uint64) {
+func (f *filter) choose(p *probe, hash uint64) {
 	if len(f.shards) == 0 {
 		*p = probe{}
 		return
 	}
-	f.shards[shardOf(hash, len(f.shards))].aim(p, hash)
+	p.shard = &f.shards[shardOf(hash, len(f.shards))]
+	prefetch.Start(p.shard, unsafe.Sizeof(shard{}))
 }
 
-func (s *shard) aim(p *probe, hash uint64) {
+// aim follows choose.
+func (p *probe) aim(hash uint64) {
+	s := p.shard
+	if s == nil {
+		return
+	}
 	hash += s.seed
 	hash = (hash ^ hash>>33) * 0xff51afd7ed558ccd
 	hash = (hash ^ hash>>33) * 0xc4ceb9fe1a85ec53
@@ -87,7 +95,10 @@ func (s *shard) aim(p *probe, hash uint64) {
 	p.at[0] = s.width * first
 	p.at[1] = s.width * ((first + length) ^ uint32(hash>>18)&(length-1))
 	p.at[2] = s.width * ((first + 2*length) ^ uint32(hash)&(length-1))
-	p.shard, p.rest = s, uint16(hash^hash>>32)
+	p.want = uint16(hash ^ hash>>32)
+	for _, at := range &p.at {
+		prefetch.Start(&s.prints[at], 1)
+	}
 }
 
 func (p *probe) xor(i uint32) uint16 {
@@ -95,22 +106,15 @@ func (p *probe) xor(i uint32) uint16 {
 	return uint16(prints[p.at[0]+i] ^ prints[p.at[1]+i] ^ prints[p.at[2]+i])
 }
 
-// fetch reads the low byte of each fingerprint.
-func (p *probe) fetch() {
-	if p.shard != nil {
-		p.rest ^= p.xor(0)
-	}
-}
-
-// passed follows fetch.
+// passed follows aim.
 func (p *probe) passed() bool {
-	return byte(p.rest) == 0 && (p.shard == nil || p.shard.width == 1 || p.rest>>8 == p.xor(1))
+	return p.shard == nil || p.want&0xff == p.xor(0) && (p.shard.width == 1 || p.want>>8 == p.xor(1))
 }
 
 func (f *filter) passes(hash uint64) bool {
 	var p probe
-	f.aim(&p, hash)
-	p.fetch()
+	f.choose(&p, hash)
+	p.aim(hash)
 	return p.passed()
 }
 

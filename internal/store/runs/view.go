@@ -223,10 +223,10 @@ func (v *View) candidates(files []*file, group uint32, slot string) []*file {
 	for from := 0; from < len(files); from += len(probes) {
 		some := files[from:min(from+len(probes), len(files))]
 		for i, f := range some {
-			f.filter.aim(&probes[i], hash)
+			f.filter.choose(&probes[i], hash)
 		}
 		for i := range some {
-			probes[i].fetch()
+			probes[i].aim(hash)
 		}
 		for i, f := range some {
 			if probes[i].passed() && slot >= f.first && f.holds(group) && !f.isCut(slot) {
