@@ -45,6 +45,8 @@ The checker proves a whole move at three replicas with one proposer and a read. 
 
 - *"A seat that comes back to its old holder can count as a lost disk, like any that moves on."* One simulated run in 3,000 removed a new node just after its grant, and restored one other disk. That group of three then needed a
   recovery, though the old holder's disk was whole and nobody had claimed its seat. So an old holder that has heard of no claim still inherits its own disk. That is nine lines, and all that is left of taking a seat back.
+- *"One seat at a time needs no exception."* Once in 6,000 simulated runs, a node of three died for good between another seat's grant and its claim. The new holder could not copy a majority, and the dead node's learner waited for it.
+  The new holder could claim regardless, but that pauses a group which has no vote to spare, and stops it if the new holder then dies. So the dead node's seat is granted out of turn.
 - *"A learner hears of new holders as any replica does."* Nobody sends to a learner. With both its sources replaced meanwhile, it asked them for ever. It now starts afresh when the map is ahead of its epoch.
 - *"One seat in each zone should always win over load."* The first node of a fifth zone would then get every group of a large cluster. The rule now holds only up to twice the average load.
 

@@ -302,6 +302,21 @@ func TestAStoppedGroupHoldsUpNoMoveInAnotherAndNoDecisionNeedsTheControlGroup(t 
 	})
 }
 
+// The new holder needs n1 and n2 to copy from, so the seat of n2 cannot wait for its turn.
+func TestANodeThatDiesBetweenAnotherSeatsGrantAndClaimCanBeReplaced(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	c.decide(0, "s", 20)
+	first := topology.Change{Remove: "n0", Add: c.newNode()}
+	c.changeUntil(0, first, begun)
+	c.grant(0)
+	c.stop(2)
+	c.join(3, 0)
+	c.replace(2, 1)
+	c.changeUntil(1, first, done)
+	c.stop(0, 1)
+	c.challenge(3, "s", 20)
+}
+
 // The learner n3 reaches neither n1 nor n2, so only the map can tell it who has taken their seats.
 func TestALearnerFindsTheHoldersThatHaveReplacedAllItsSources(t *testing.T) {
 	c := newCluster(t, 3, 1)

@@ -14,6 +14,10 @@
 //
 // A seat has no vote between the claim and the end of the copy. So a group is granted one seat at a time, though it may
 // have a learner for each. No rule here looks at another group.
+//
+// There is one exception, Rescue. Say that a and b hold the other seats, and b dies before f has claimed. Then f cannot copy a majority
+// without c, and b's learner would wait for f for ever. So the seat of a holder that is away is granted out of turn,
+// if too few holders vote for any move to end. That seat has no vote to lose, and claims that cross are safe.
 package moves
 
 import (

@@ -17,9 +17,10 @@ const (
 	Drop
 	Grant
 	Finish
+	Rescue
 )
 
-func (k Kind) String() string { return [...]string{"enrol", "drop", "grant", "finish"}[k] }
+func (k Kind) String() string { return [...]string{"enrol", "drop", "grant", "finish", "rescue"}[k] }
 
 // Step changes one seat. Node is the learner or the new holder.
 type Step struct {
@@ -35,7 +36,7 @@ func (s Step) Append(b []byte) []byte {
 
 // ReadStep decodes what Step.Append wrote.
 func ReadStep(r *wire.Reader) Step {
-	return Step{Kind(r.UpTo(uint64(Finish))), paxos.ReadSeat(r), r.Uint32()}
+	return Step{Kind(r.UpTo(uint64(Rescue))), paxos.ReadSeat(r), r.Uint32()}
 }
 
 // Take returns the group after a step that is part of the given version of the map, or false if the rules forbid it.
@@ -49,7 +50,7 @@ func (g Group) Take(step Step, version uint32) (Group, bool) {
 		s.Learner = Tenure{step.Node, version}
 	case Drop:
 		s.Learner = Tenure{}
-	case Grant:
+	case Grant, Rescue:
 		old, skipped := s.Incumbent(), Tenure{}
 		if s.Moving() {
 			skipped = s.Holder()
@@ -66,7 +67,7 @@ func (g Group) allows(step Step, version uint32) bool {
 	case Enrol:
 		seat, named := g.SeatOf(step.Node)
 		return s.Learner.Node == 0 && step.Node != s.Node && version > s.Term && (!named || seat == step.Seat)
-	case Drop:
+	case Drop, Rescue:
 		return step.Node == s.Learner.Node
 	case Grant:
 		return step.Node == s.Learner.Node && (s.Moving() || !slices.ContainsFunc(g, Seat.Moving))
@@ -103,7 +104,7 @@ func StageOf(r *replica.Replica, saved replica.Header) Stage {
 
 // Witnesses returns the nodes for whose stages Due asks.
 func (g Group) Witnesses() (nodes []uint32) {
-	all := slices.ContainsFunc(g, Seat.Returning)
+	all := slices.ContainsFunc(g, Seat.Moving) && slices.ContainsFunc(g, func(s Seat) bool { return s.Learner.Node != 0 })
 	for _, s := range g {
 		if s.Moving() || all {
 			nodes = append(nodes, s.Node)
@@ -115,7 +116,7 @@ func (g Group) Witnesses() (nodes []uint32) {
 	return nodes
 }
 
-// Due returns the grants and finishes that the replicas' stages call for, in order. A stage may be old: a replica that
+// Due returns the steps that the replicas' stages call for, in order. A stage may be old: a replica that
 // has voted in a term has finished for good, and a grant that comes too early costs only time.
 func (g Group) Due(stage func(Tenure) Stage) (steps []Step) {
 	try := func(step Step) {
@@ -130,8 +131,11 @@ func (g Group) Due(stage func(Tenure) Stage) (steps []Step) {
 	}
 	for i, s := range g {
 		// A new holder that is at work is left to finish. If it were skipped after its claim, nobody could inherit the seat.
-		if s.Learner.Node != 0 && g.ready(i, stage) && (!s.Moving() || stage(s.Holder()) == Away) {
-			try(Step{Grant, paxos.Seat(i), s.Learner.Node})
+		if s.Learner.Node == 0 || !g.ready(i, stage) || s.Moving() && stage(s.Holder()) != Away {
+			continue
+		}
+		if try(Step{Grant, paxos.Seat(i), s.Learner.Node}); stage(s.Holder()) == Away && !g.votesWithout(i, stage) {
+			try(Step{Rescue, paxos.Seat(i), s.Learner.Node})
 		}
 	}
 	return steps
@@ -142,11 +146,16 @@ func (g Group) ready(seat int, stage func(Tenure) Stage) bool {
 	if !g[seat].Returning() {
 		return stage(g[seat].Learner) == Learned
 	}
+	return g.votesWithout(seat, stage) && stage(g[seat].Learner) != Away
+}
+
+// votesWithout reports whether the holders that vote are a majority, without one seat.
+func (g Group) votesWithout(seat int, stage func(Tenure) Stage) bool {
 	voters := 0
 	for i, s := range g {
 		if i != seat && stage(s.Holder()) == Voting {
 			voters++
 		}
 	}
-	return voters >= paxos.Majority(len(g)) && stage(g[seat].Learner) != Away
+	return voters >= paxos.Majority(len(g))
 }
