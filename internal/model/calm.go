@@ -133,7 +133,7 @@ func (n *node) disconnected() (seats paxos.Seats) {
 // waiting returns a connected node that has yet to answer a request, or to vote.
 func (c *calm) waiting() *node {
 	for _, n := range c.nodes {
-		if n.idle || n.isLeftBehind(c.nodes) {
+		if n.idle || n.isSkipped() || n.isLeftBehind(c.nodes) {
 			continue
 		}
 		if len(n.requests) > 0 || !n.replica.Voting() && !n.replica.Retired() {
@@ -201,6 +201,9 @@ func (c *calm) take(step check.Step) *check.Violation {
 
 // plan books what a server would do next for the node.
 func (c *calm) plan(n *node) {
+	if n.mayDiscard() {
+		c.want(n, discardRecords, c.delay)
+	}
 	if n.idle {
 		return
 	}

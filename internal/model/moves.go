@@ -39,7 +39,10 @@ type stageReport struct {
 	stage moves.Stage
 }
 
-const decideDue = "decide the steps that are due"
+const (
+	decideDue      = "decide the steps that are due"
+	discardRecords = "discard the records"
+)
 
 // The goals of a scenario with Steps.
 const (
@@ -133,8 +136,8 @@ func (n *node) stage() stageReport {
 
 func (n *node) offerSteps(offer offer) {
 	g := n.group
-	if n.holdsRecord() && g.row(n.edition).MayDiscard(nodeID(n.id), func(uint32) bool { return true }) {
-		offer("discard the records", "", n.discard)
+	if n.mayDiscard() {
+		offer(discardRecords, "", n.discard)
 	}
 	if report := n.stage(); report.term > 0 && report.stage >= moves.Learned {
 		offer("report the stage", "", func(env *check.Env) {
@@ -153,6 +156,15 @@ func (n *node) offerSteps(offer offer) {
 		offer(decideDue, "", func(env *check.Env) { n.hearStage(env, 0, stageReport{stage: moves.Copying}) })
 	}
 }
+
+// mayDiscard takes every holder to have reported a full copy.
+func (n *node) mayDiscard() bool {
+	allowed := n.group.Steps && n.group.row(n.edition).MayDiscard(nodeID(n.id), func(uint32) bool { return true })
+	return allowed && (n.holdsRecord() || n.disk.durable.savedHeader().Joined)
+}
+
+// isSkipped reports whether the node knows that its seat has moved on from it. It need never vote.
+func (n *node) isSkipped() bool { return n.edition.seat.Skipped.Node == nodeID(n.id) }
 
 // discard leaves what store.Group.Discard does.
 func (n *node) discard(env *check.Env) {

@@ -31,7 +31,7 @@ func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		rungs(0, small), rungs(pairSamples, foundings), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(0, steps), rungs(2*pairCalms, stepCalms), rungs(pairSamples, troubledSteps),
+		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(0, steps), rungs(calmSamples, stepCalms[:1]), rungs(2*pairCalms, stepCalms[1:]), rungs(pairSamples, troubledSteps),
 		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:3]), rungs(pairSamples/4, recoveries[3:]),

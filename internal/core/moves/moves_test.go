@@ -71,7 +71,14 @@ func TestTheStepsThatAreDue(t *testing.T) {
 		"an old holder keeps a vote in need":  {back, stages{1: moves.Copying, 2: moves.Voting}, nil},
 		"and starts afresh beside a majority": {back, stages{1: moves.Copying, 2: moves.Voting, 3: moves.Voting}, steps{step(moves.Grant, 0, 1)}},
 	} {
-		if due := after(t, test.taken...).Due(func(t moves.Tenure) moves.Stage { return test.stages[t.Node] }); !slices.Equal(due, test.due) {
+		g := after(t, test.taken...)
+		due := g.Due(func(of moves.Tenure) moves.Stage {
+			if !slices.Contains(g.Witnesses(), of.Node) {
+				t.Errorf("%s: node %d is no witness, so nobody has asked it", name, of.Node)
+			}
+			return test.stages[of.Node]
+		})
+		if !slices.Equal(due, test.due) {
 			t.Errorf("%s: got %v, want %v", name, due, test.due)
 		}
 	}

@@ -129,12 +129,13 @@ func (g Group) Due(stage func(Tenure) Stage) (steps []Step) {
 			try(Step{Finish, paxos.Seat(i), s.Node})
 		}
 	}
+	unfinished := slices.ContainsFunc(g, Seat.Moving)
 	for i, s := range g {
 		// A new holder that is at work is left to finish. If it were skipped after its claim, nobody could inherit the seat.
 		if s.Learner.Node == 0 || !g.ready(i, stage) || s.Moving() && stage(s.Holder()) != Away {
 			continue
 		}
-		if try(Step{Grant, paxos.Seat(i), s.Learner.Node}); stage(s.Holder()) == Away && !g.votesWithout(i, stage) {
+		if try(Step{Grant, paxos.Seat(i), s.Learner.Node}); unfinished && stage(s.Holder()) == Away && !g.votesWithout(i, stage) {
 			try(Step{Rescue, paxos.Seat(i), s.Learner.Node})
 		}
 	}
