@@ -32,7 +32,9 @@ type call struct {
 	deadline time.Time
 	route    topology.Route
 	routedBy *layout // the map that route is from
+	limited  bool    // it has DefaultTimeout for its deadline
 	timeout  timeout
+	next     *call // among the client's arrivals
 
 	attempts  []*attempt  // since it last backed off, and older ones still in flight
 	first     attempt     // most calls make no other, and so are one allocation
@@ -83,13 +85,8 @@ func (c *Client) ask(ctx context.Context, request stream.Call, limited bool) (st
 	}
 	call := &call{client: c, request: request, done: c.signals.Get().(signal)}
 	call.deadline, _ = ctx.Deadline()
-	c.mu.Lock()
-	if limited && call.deadline.IsZero() {
-		c.startTimeout(call)
-		call.deadline = call.timeout.at
-	}
-	call.begin()
-	c.unlock()
+	call.limited = limited && call.deadline.IsZero()
+	c.arrive(call)
 	select {
 	case <-call.done:
 	case <-ctx.Done():
@@ -100,6 +97,41 @@ func (c *Client) ask(ctx context.Context, request stream.Call, limited bool) (st
 	}
 	c.signals.Put(call.done)
 	return call.reply, call.err
+}
+
+// arrive has a call begun. The first of some arrivals waits for the lock, and begins all that have come by then. If each
+// waited for it, thousands of callers could stand there ahead of the replies that they need.
+func (c *Client) arrive(arrival *call) {
+	for {
+		before := c.arrivals.Load()
+		if arrival.next = before; !c.arrivals.CompareAndSwap(before, arrival) {
+			continue
+		}
+		if before == nil {
+			c.beginArrivals()
+		}
+		return
+	}
+}
+
+func (c *Client) beginArrivals() {
+	c.mu.Lock()
+	defer c.unlock()
+	var oldest *call
+	for call := c.arrivals.Swap(nil); call != nil; {
+		call.next, oldest, call = oldest, call, call.next
+	}
+	for oldest != nil {
+		call := oldest
+		if oldest, call.next = call.next, nil; call.ended { // its context has ended meanwhile
+			continue
+		}
+		if call.limited {
+			c.startTimeout(call)
+			call.deadline = call.timeout.at
+		}
+		call.begin()
+	}
 }
 
 func (call *call) begin() {

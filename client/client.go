@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -37,6 +38,8 @@ type Client struct {
 	close   context.CancelFunc
 	running sync.WaitGroup // the streams
 	signals sync.Pool      // for calls. One for all clients would carry a channel out of a test's synctest bubble
+
+	arrivals atomic.Pointer[call] // the calls that wait to be begun, the newest first
 
 	mu          sync.Mutex
 	links       map[string]*link // by address
