@@ -1,11 +1,10 @@
 package store
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
@@ -44,14 +43,19 @@ func (sec *second) note(hash iblt.Digest, t traits) {
 
 func isRecent(unix, now int64) bool { return now-keptSeconds <= unix && unix <= now+keptSeconds }
 
+// proposedIn returns the second of an encoded record's proposal. Its time in milliseconds is the record's last field, and
+// takes six bytes from 1971 to 2109. Any other record gives a second at random, but the same one on every replica.
+func proposedIn(record []byte, now int64) int64 {
+	if record[0] != decidedByte && record[len(record)-1] == 0 {
+		return now // a promise bears no time
+	}
+	at, _ := binary.Uvarint(record[max(0, len(record)-6):])
+	return int64(at / 1000)
+}
+
 // secondOf returns the second of a record that was written just after a point, or nil if that is not recent.
 func (s *sums) secondOf(record []byte, after point, now int64) *second {
-	r := wire.NewSharingReader(record, textOf(record))
-	decoded := paxos.ReadRecord(&r)
-	unix := int64(decoded.Proposal.At / 1000)
-	if !decoded.Decided && !decoded.HasVote() {
-		unix = now // a promise bears no time
-	}
+	unix := proposedIn(record, now)
 	if !isRecent(unix, now) {
 		return nil
 	}

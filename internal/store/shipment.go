@@ -94,6 +94,7 @@ func (p *Piece) check(group uint32, from string) error {
 // Table is shipped records that are being written, and that no reader sees yet. It is for one goroutine, and must be closed.
 type Table struct {
 	replica.Table
+	Last           string // the greatest slot
 	Records, Bytes int
 
 	group     *Group
@@ -102,16 +103,18 @@ type Table struct {
 	conflicts names
 }
 
-// NewTable begins a table of what a seat ships after a cursor.
-func (g *Group) NewTable(seat paxos.Seat, after replica.Cursor) *Table {
-	return &Table{Table: replica.Table{Seat: seat, After: after, Next: after}, group: g, writer: g.store.tables.NewBaseWriter(), sums: newSums()}
+// NewTable begins a table of what a seat ships after a cursor. It calls pause after every fraction of a millisecond of work.
+func (g *Group) NewTable(seat paxos.Seat, after replica.Cursor, pause func()) *Table {
+	writer := g.store.tables.NewBaseWriter()
+	writer.Pause = pause
+	return &Table{Table: replica.Table{Seat: seat, After: after, Next: after}, group: g, writer: writer, sums: newSums()}
 }
 
-// Add checks the next piece and writes it, and calls pause now and then. After ErrBadPiece or ErrFull the table is as it was.
+// Add checks the next piece and writes it. After ErrBadPiece or ErrFull the table is as it was.
 //
 // The sums are made here, from the very bytes that are written. So the comparisons that follow a shipment hold the
 // table to the set hashes of the other seats.
-func (t *Table) Add(p Piece, pause func()) error {
+func (t *Table) Add(p Piece) error {
 	g := t.group
 	if err := p.check(g.id, decodeCursor(t.Next).from); err != nil {
 		return err
@@ -123,11 +126,14 @@ func (t *Table) Add(p Piece, pause func()) error {
 	return g.store.use(func() error {
 		for r := wire.NewReader(p.body); r.Len() > 0; {
 			name, value := r.Bytes(), r.Bytes()
+			if r.Len() == 0 {
+				t.Last = string(name)
+			}
 			if err := t.writer.Append(g.id, name, value); err != nil {
 				return err
 			}
 			if t.count(textOf(name), value); t.Records%paceRecords == 0 {
-				pause()
+				t.writer.Pause()
 			}
 		}
 		return nil

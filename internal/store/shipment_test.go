@@ -37,12 +37,12 @@ func addPiece(table *store.Table, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	return table.Add(piece, func() {})
+	return table.Add(piece)
 }
 
 // tryShipTable ingests a table of up to three pieces.
 func (n *node) tryShipTable(source *node, after replica.Cursor) (replica.Cursor, error) {
-	table := n.Group(0).NewTable(0, after)
+	table := n.Group(0).NewTable(0, after, func() {})
 	defer table.Close()
 	for i := 0; i < 3 && store.Scanning(table.Next); i++ {
 		if err := addPiece(table, source.piece(table.Next)); err != nil {
@@ -125,7 +125,7 @@ func TestOnlyALongScanIsWorthShipping(t *testing.T) {
 func TestAPieceThatIsDamagedOrOutOfPlaceIsRefusedAndSpoilsNothing(t *testing.T) {
 	source, n := shipper(t), newNode(t)
 	source.merge(1, decision(0))
-	table := n.Group(0).NewTable(0, "")
+	table := n.Group(0).NewTable(0, "", func() {})
 	defer table.Close()
 	first := source.piece("")
 	opened, err := store.OpenPiece(first)

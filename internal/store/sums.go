@@ -7,9 +7,11 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/prefetch"
 )
 
 // sums is what a group knows of all its records without reading them.
@@ -173,6 +175,9 @@ func (g *Group) sum(t *recent, from, to int, only traits) {
 	var small [256]byte
 	scratch, now := small[:0], time.Now().Unix()
 	g.sums.ripen(now)
+	if sketch := g.sums.sketch; to-from >= sumStep { // so many records touch cells all over it
+		prefetch.Start(&sketch[0], uintptr(len(sketch))*unsafe.Sizeof(sketch[0]))
+	}
 	for i := from; i < to; i++ {
 		if e := &t.entries[i]; e.traits&(superseded|summed|only) == only {
 			slot, record := t.bytesOf(e)

@@ -223,6 +223,7 @@ type candidate struct {
 	seat   paxos.Seat
 	cursor replica.Cursor
 	pace   pace
+	load   int
 
 	needed, lost, present, hasCredit bool
 }
@@ -243,7 +244,7 @@ func (g *group) bestSource(now time.Time) (best paxos.Seat, found bool) {
 		if pace.slow {
 			slow++
 		}
-		candidates = append(candidates, candidate{seat, cursor, pace, g.needs(seat), s.lost(), c.fetching == s, from.hasCredit(voting)})
+		candidates = append(candidates, candidate{seat, cursor, pace, from.load(), g.needs(seat), s.lost(), c.fetching == s, from.hasCredit(voting)})
 	}
 	if len(candidates) == 0 {
 		return 0, false
@@ -260,6 +261,7 @@ func (a candidate) compare(b candidate, severalSlow bool) int {
 		store.CompareProgress(a.cursor, b.cursor), // each seat has its own cursor, so a copy that kept changing seats might never end
 		prefer(a.present, b.present),
 		prefer(a.hasCredit, b.hasCredit),
+		cmp.Compare(b.load, a.load),
 	)
 }
 

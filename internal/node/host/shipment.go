@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"runtime"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -24,6 +23,8 @@ const (
 	// A table is ingested once it has shippedTableBytes, or has taken tablePatience on a slow link.
 	shippedTableBytes = 15 << 20
 	tablePatience     = 30 * time.Second
+	// restPercent is how long a shipment rests, as a share of the time that it works. The node has callers meanwhile.
+	restPercent = 75
 )
 
 // shipping is what a replica knows of its shipments.
@@ -56,7 +57,11 @@ type shipment struct {
 	seat   paxos.Seat
 	stream *stream
 	count  uint64 // of the disk's records, when the range ahead was found empty
+	last   string // the greatest slot that the disk is known to hold
 	tables int    // ingested so far
+
+	resumed time.Time     // when it last began to work
+	owed    time.Duration // of rest
 }
 
 // beginShipment does nothing if the node has enough of them. The group must be entered.
@@ -72,7 +77,7 @@ func (g *group) beginShipment(seat paxos.Seat, from *stream, now time.Time) {
 	c.fetching, c.shipping.from = s, s
 	g.host.tasks.Go(func() {
 		sh := shipment{group: g, seat: seat, stream: from}
-		last, err := sh.run(ctx, after)
+		err := sh.run(ctx, after)
 		if cancel(); errors.Is(err, store.ErrBadPiece) {
 			g.node.Log.Warn("a shipment has ended early", "group", g.id, "source", from.node, "error", err)
 		}
@@ -80,7 +85,7 @@ func (g *group) beginShipment(seat paxos.Seat, from *stream, now time.Time) {
 		if s.cancel != nil {
 			s.endPull()
 		}
-		c.shipping = shipping{last: max(last, c.shipping.last), failed: sh.tables == 0}
+		c.shipping = shipping{last: max(sh.last, c.shipping.last), failed: sh.tables == 0}
 		g.mu.Unlock()
 		repair.shipments.Add(-1)
 		repair.wake()
@@ -89,15 +94,15 @@ func (g *group) beginShipment(seat paxos.Seat, from *stream, now time.Time) {
 
 var errNotIngested = errors.New("the replica may not ingest the table")
 
-// run ships what follows a cursor. If the disk holds slots from there on, it only returns the last of them. A failure of the
+// run ships what follows a cursor. If the disk holds slots from there on, it only notes the last of them. A failure of the
 // store reaches the host by itself, and any other is mended by the next fetch.
-func (sh *shipment) run(ctx context.Context, after replica.Cursor) (last string, err error) {
+func (sh *shipment) run(ctx context.Context, after replica.Cursor) (err error) {
 	if !sh.flushed(ctx) {
-		return "", ctx.Err()
+		return ctx.Err()
 	}
 	from, _ := store.WorthShipping(after)
-	if last, sh.count, err = sh.disk.LastFrom(from); last != "" || err != nil {
-		return last, err
+	if sh.last, sh.count, err = sh.disk.LastFrom(from); sh.last != "" || err != nil {
+		return err
 	}
 	pieces := make(chan store.Piece) // the next is fetched while the last is written
 	var fetchErr error
@@ -107,10 +112,10 @@ func (sh *shipment) run(ctx context.Context, after replica.Cursor) (last string,
 	}()
 	for next, more := after, true; more; {
 		if next, more, err = sh.receiveTable(next, pieces); err != nil {
-			return "", err
+			return err
 		}
 	}
-	return "", fetchErr
+	return fetchErr
 }
 
 // flushed waits until the disk shows what the replica has merged so far, and is false if ctx ends first or the replica stops.
@@ -160,7 +165,7 @@ func (sh *shipment) fetchPieces(ctx context.Context, after replica.Cursor, piece
 
 // receiveTable makes one table of the next pieces, and ingests it. It reports whether more pieces may follow.
 func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece) (next replica.Cursor, more bool, err error) {
-	table, began := sh.disk.NewTable(sh.seat, after), time.Now()
+	table, began := sh.disk.NewTable(sh.seat, after, sh.rest), time.Now()
 	defer table.Close()
 	for piece := range pieces {
 		if err := sh.write(table, piece); err != nil {
@@ -179,12 +184,22 @@ func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece
 	return table.Next, more, sh.ingest(table)
 }
 
-// write takes one processor at most for all the node's shipments, and yields it often.
+// rest sleeps for a share of the time worked. To yield is not enough: Go looks at its sockets when it has nothing to run.
+func (sh *shipment) rest() {
+	paused := time.Now()
+	sh.owed += paused.Sub(sh.resumed) * restPercent / 100
+	time.Sleep(min(sh.owed, time.Millisecond))
+	sh.resumed = time.Now()
+	sh.owed = max(min(sh.owed-sh.resumed.Sub(paused), 0), -time.Millisecond) // a sleep often lasts too long
+}
+
+// write takes one processor at most for all the node's shipments.
 func (sh *shipment) write(table *store.Table, piece store.Piece) error {
 	repair, before := sh.host.repair, table.Records
 	repair.writing.Lock()
 	defer repair.writing.Unlock()
-	err := table.Add(piece, runtime.Gosched)
+	sh.resumed = time.Now()
+	err := table.Add(piece)
 	repair.copied.Add(int64(table.Records - before))
 	return err
 }
@@ -213,16 +228,15 @@ func (sh *shipment) ingest(table *store.Table) error {
 	if !sh.enterWithNoRecordInMemory() {
 		return errNotIngested
 	}
-	out := sh.node.Outbox.Begin()
-	defer out.End()
-	defer sh.leave(out)
+	defer sh.mu.Unlock()
 	if err != nil {
 		sh.replica.AbandonIngest()
 		return err
 	}
 	sh.replica.EndIngest(table.Table)
-	sh.count, sh.tables = sh.count+uint64(table.Records), sh.tables+1
-	out.NeedFlush(sh.host.flusher) // for the cursor
+	sh.last, sh.count, sh.tables = table.Last, sh.count+uint64(table.Records), sh.tables+1
+	sh.host.flusher.enqueue(sh.group) // for the cursor
+	sh.host.flusher.Wake()
 	return nil
 }
 

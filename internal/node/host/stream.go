@@ -63,6 +63,13 @@ func (s *stream) hasCredit(voting bool) bool {
 	return s.spent < s.credit && (!voting || 2*s.spent < s.credit)
 }
 
+// load returns how many fetches are out.
+func (s *stream) load() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.spent
+}
+
 // spend begins a fetch. Two groups may do so for one credit, which does no harm.
 func (s *stream) spend(now time.Time) *fetch {
 	s.mu.Lock()

@@ -103,6 +103,8 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		w.flushEnds(w.shadows[*argument[*replica.Replica](args)])
 	case "Table.count":
 		m.recordIsShipped(*argument[*store.Table](args), *argument[string](args), *argument[[]byte](args))
+	case "Table.Ingest":
+		w.ingestBegins(m, *argument[*store.Table](args))
 	case "Replica.EndIngest":
 		w.tableIsIngested(w.shadows[*argument[*replica.Replica](args)], *argument[replica.Table](args))
 	case "Message.encode":
@@ -202,19 +204,24 @@ func (w *world) flushBegins(s *shadow, batch replica.Batch) {
 		s.machine.seated[s.group] = true
 	}
 	for _, write := range s.flushing.Writes {
-		slot, vote := w.slotNamed[write.Slot], write.Now
-		if slot != nil && !vote.Promised.IsZero() {
-			slot.promised[vote.Promised] = true
-		}
-		if slot == nil || vote.Decided || !vote.HasVote() {
-			continue
-		}
-		if other, used := slot.ballots[vote.Voted]; used {
-			w.judge(history.Chosen, other.Same(vote.Proposal), slot.name, "ballot %v has votes for %+v and for %+v", vote.Voted, other, vote.Proposal)
-		}
-		slot.ballots[vote.Voted] = vote.Proposal
-		slot.voters[vote.Proposal.Value] = slot.voters[vote.Proposal.Value].With(s.seat)
+		w.recordIsWritten(s, write.Slot, write.Now)
 	}
+}
+
+// recordIsWritten notes a record that a flush or a shipped table is about to put on a disk.
+func (w *world) recordIsWritten(s *shadow, name string, vote paxos.Record) {
+	slot := w.slotNamed[name]
+	if slot != nil && !vote.Promised.IsZero() {
+		slot.promised[vote.Promised] = true
+	}
+	if slot == nil || vote.Decided || !vote.HasVote() {
+		return
+	}
+	if other, used := slot.ballots[vote.Voted]; used {
+		w.judge(history.Chosen, other.Same(vote.Proposal), slot.name, "ballot %v has votes for %+v and for %+v", vote.Voted, other, vote.Proposal)
+	}
+	slot.ballots[vote.Voted] = vote.Proposal
+	slot.voters[vote.Proposal.Value] = slot.voters[vote.Proposal.Value].With(s.seat)
 }
 
 func (w *world) decisionIsTold(s *slot) {

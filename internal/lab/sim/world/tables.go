@@ -11,14 +11,26 @@ import (
 	"github.com/verdict-project/verdict/internal/store"
 )
 
+func (m *machine) receiverOf(table *store.Table) *shadow {
+	return m.replicas[uint32(reflect.ValueOf(table).Elem().FieldByName("group").Elem().FieldByName("id").Uint())]
+}
+
 // recordIsShipped notes a record that is written to a shipped table.
 func (m *machine) recordIsShipped(table *store.Table, slot string, encoded []byte) {
-	s := m.replicas[uint32(reflect.ValueOf(table).Elem().FieldByName("group").Elem().FieldByName("id").Uint())]
+	s := m.receiverOf(table)
 	if s.shipped == nil {
 		s.shipped = map[*store.Table][]replica.Entry{}
 	}
 	r := wire.NewReader(encoded)
 	s.shipped[table] = append(s.shipped[table], replica.Entry{Slot: strings.Clone(slot), Record: paxos.ReadRecord(&r)})
+}
+
+// ingestBegins notes the votes in a table, as flushBegins does those in a flush.
+func (w *world) ingestBegins(m *machine, table *store.Table) {
+	s := m.receiverOf(table)
+	for _, e := range s.shipped[table] {
+		w.recordIsWritten(s, e.Slot, e.Record)
+	}
 }
 
 // tableIsIngested requires that the table met no record. From then on its own count as flushed.
