@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -175,5 +176,31 @@ func TestABatchLeavesOutTheValuesBeyondTheRoomThatItsCallerStatesButNoWin(t *tes
 	if r := got.Results; r[0]["read"]["value"] != large || r[1]["problem"]["type"] != "urn:verdict:problem:answer-too-large" ||
 		r[2]["read"]["decided"] != false || r[3]["propose"]["won"] != true {
 		t.Errorf("got %.40v", r)
+	}
+}
+
+// BenchmarkBatchOfReads is nearly all serving, since the node knows the decision. The test's own client is in the figures too.
+func BenchmarkBatchOfReads(b *testing.B) {
+	a, _, _ := startCluster(b)
+	rpc := verdictv1.NewVerdictServiceClient(a.dialGRPC())
+	for _, size := range []struct{ calls, bytes int }{{1, 32}, {1000, 32}, {50, 64 << 10}} {
+		slot, value := fmt.Sprintf("%dx%d", size.calls, size.bytes), strings.Repeat("v", size.bytes)
+		a.propose(slot, value).is(201, value)
+		b.Run("json/"+slot, func(b *testing.B) {
+			body := `{"calls":[` + strings.Join(slices.Repeat([]string{`{"read":{"slot":"` + slot + `"}}`}, size.calls), ",") + "]}"
+			c, request := a.dial(), head("POST", "/v2/batch", fmt.Sprint("Content-Length: ", len(body)))+body
+			for b.Loop() {
+				c.send(request).receive().has(`"decided":true`)
+			}
+		})
+		b.Run("grpc/"+slot, func(b *testing.B) {
+			call := &verdictv1.BatchCall{Call: &verdictv1.BatchCall_Read{Read: &verdictv1.ReadRequest{Slot: slot}}}
+			in := &verdictv1.BatchRequest{Calls: slices.Repeat([]*verdictv1.BatchCall{call}, size.calls)}
+			for b.Loop() {
+				if out, err := rpc.Batch(b.Context(), in); err != nil || !out.GetResults()[size.calls-1].GetRead().GetDecided() {
+					b.Fatal("the last read failed: ", err)
+				}
+			}
+		})
 	}
 }
