@@ -66,7 +66,8 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Admission](admission.md) | A limit and a queue, in place of four designs that measured the overload; a collapse on two cores was priority inversion in Go's run queue, so clients' input now takes turns | One fixed limit suits slow disks and a saturated processor alike. |
+| [Admission](admission.md) | A limit and a queue, in place of four designs that measured the overload; a collapse on two cores was priority inversion in Go's run queue, so clients' input now takes turns; a long line refuses calls as they arrive | One fixed limit suits slow disks and a saturated processor alike. |
+| [A cheap call](a-cheap-call.md) | A call lives in a fixed place and is known by a tag, so it has no allocation, timer or map entry; the times of every interface | The counters need a copy for each core. |
 | [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, behind a window that only distance or slow disks widen | The node can be the only judge of overload. |
 | [Storms of handshakes](handshake-storms.md) | HTTP/2 avoids them, where three designs had managed them; for HTTP/1.1 the kernel drops dials while requests queue for a processor at either end | A node that uses 80% of its core is nearly full. |
 | [Coming back from an outage](coming-back.md) | Reading the newest tables ahead cut the wait after a loss of power from 13.6 s to 6.8, and a start no longer waits for a compaction | Copying should give way to calls. |

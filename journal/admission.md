@@ -1,9 +1,55 @@
 # Admission: how many calls to let in
 
 Offered more than it can serve, a node should keep serving, refuse the rest in time, and be normal once the load is. It
-must also never refuse what it could have answered within promise 4. Five designs tried this. The first four each
-measured the overload in another way, and each mended a side effect of the one before. **The fifth measures nothing:**
-a node works on 512 calls, or 2,048 if it has the time, and the others queue for 400 ms ([the rule](../docs/flow-control.md#one-admission-rule)).
+must also never refuse what it could have answered within promise 4. Six designs tried this. The first four each
+measured the overload in another way, and each mended a side effect of the one before. The fifth measured nothing:
+a node worked on 512 calls, or 2,048 if it had the time, and the others queued and were refused late. **The sixth keeps that queue, and refuses
+on arrival while it is long** ([the rule](../docs/flow-control.md#one-admission-rule)). It comes first here, and then the fifth.
+
+## The sixth: refusing on arrival
+
+At twice its capacity the fifth design kept 41 to 60% of it, and every call was slow. We measured five nodes of one core with mutual TLS, and a throwaway
+HTTP/2 client: 3 s of closed loop for the capacity, 65,000 to 76,000 a second, and then twice that for 5 or 6 s. The machine was heavily loaded, and each row is one run, so
+only large differences mean anything. A closed loop after the overload gave 77 to 98% of the one before it, so the shares below are too low if anything.
+
+| | share of capacity | answers, p50 | refusals, p50 |
+|---|--:|--:|--:|
+| 2,048 places; every call queues, and the oldest are refused after 150 ms once one has waited in vain | 59% | 0.8 to 1 s | 0.8 s |
+| refusals on arrival | 84%, 69% | 0.3 to 0.9 s | 7 to 25 ms |
+| and 1,024 places | 83% | 0.25 s | 7 ms |
+| **and up to 4,096 while the neighbours keep up** | 80% | 0.25 s | 4 to 9 ms |
+| the same from 512 | 74%, and a closed loop of 4,096 was refused | 0.3 to 0.7 s | 6 ms |
+| values of 4 KiB, each taking one place | 62%, and not normal after 3 s | 1.4 s | 0.1 to 0.3 s |
+| **and counting as three** | 98% | 0.4 s | 10 ms |
+| values of 64 KiB, counting as 33 | 90%, 72%, 82% | 0.3 to 1 s | 7 to 55 ms |
+| 32,000 callers that ask again at once, on the second row's build | 76% | 0.3 to 0.5 s | 15 ms |
+
+With small values and no retries the waits were normal in the second second after the overload. With 64 KiB that took two, and in one run a node closed four
+connections, which we did not trace.
+
+**A late refusal costs about twice as much as a prompt one.** We had hoped that one queue with a shorter limit would do. But a call that has waited finds
+its request, stream and connection out of the cache, and 100,000 waiting calls are a large heap. Merely asking each whether its caller had gone took 5% of a node.
+
+**Refusals are rationed,** two for each call that a standing line lets in. That one number answers two objections that sank the earlier designs. Callers that ask again
+at once cannot take all of the processor. And a line behind a slow disk lets nobody in, so it refuses nobody whom it may yet serve.
+
+**More calls at work made it worse.** They gathered at whichever node was slowest, whose links fell 300 to 500 ms behind, and were hedged. But 1,024 is barely what the peak
+needs at 450 ms a flush. The old rule opened further places by yielding to the scheduler, one call at a time, and saw only its own node. An echo's delay
+shows a backlog at either end of a link, and does not depend on disks or distance.
+
+Then each rule was taken out in turn, against the tests of full links:
+
+| without | | |
+|---|---|---|
+| serving the newest large calls first | six runs of six pass, and as many are served | deleted |
+| asking only the node's own replica in a minority | it saved a hop, which now costs about 2 µs | deleted |
+| passing over a replica behind a slow link | 161 and 151 of 400 calls are refused | kept |
+| holding small calls for crowded links | all 12,000 refusals become `503` at the deadline, where 2,300 were | kept |
+| waiting for full links instead of hedging | with all callers at one node, 98 are served in one run of two, where 112 are due | kept |
+| waiting for room on the link to the first replica | 11 to 33 calls a run fail at their deadline, where none did | kept |
+
+Refusing on arrival at a short line for the links refused up to 7 of 339 calls at three quarters of capacity: on a slow link a few slots with one home make a line.
+So neither line refuses early below a weight of 2,048.
 
 ## Why one limit is enough
 

@@ -189,3 +189,11 @@ Each rule was switched off in turn. The figures are from the simulated nodes of 
 | growing slowly after a shed | 9,740 sheds in 10,000 calls (1,500) |
 | spacing the writes | nothing among five nodes, but [a fifth of the throughput of fifty](fifty-machines.md); not measured again |
 | leaving a group without a majority out of the window | nothing. On real nodes, `some-groups-down` had a median of 2.9, 2.5 and 2.3 ms, against 3.0, 2.6 and 2.4 with it. **Dropped** in `96321bc`. |
+
+## Faster nodes
+
+The queue was a sorted slice, and a call with too little time left was inserted in its middle. In a lasting overload each call therefore moved all those that
+had been given up, which were never removed. It is now a heap, and a call leaves it when it ends.
+
+A window of 256 lets a node answer only 25,000 calls a second at 10 ms each. So it also grows to what the node has lately answered in 40 ms more than two unloaded
+decisions take. That bounds the wait which one client causes, whatever the node's speed. [A cheap call](a-cheap-call.md#the-go-client) has the client's cost.

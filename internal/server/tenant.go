@@ -16,7 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/server/edge"
 )
 
-// An identity's rate limit works like the node's admission control: a call over the rate is delayed, and one that
+// An identity's rate limit delays a call that is over the rate. One that
 // would wait too long is refused, but only after a delay. A refusal costs the node nearly as much as an answer,
 // and callers that were refused at once would retry at once. A caller with thousands of requests in flight is not
 // slowed enough by that, so a connection in HTTP/2 is read no faster than its identity's intake: the
