@@ -42,7 +42,7 @@ Then each rule was taken out in turn, against the tests of full links:
 | without | | |
 |---|---|---|
 | serving the newest large calls first | six runs of six pass, and as many are served | deleted |
-| asking only the node's own replica in a minority | it saved a hop, which now costs about 2 µs | deleted |
+| asking only the node's own replica in a minority | a crowd in an outage is no longer refused at once | kept |
 | passing over a replica behind a slow link | 161 and 151 of 400 calls are refused | kept |
 | holding small calls for crowded links | all 12,000 refusals become `503` at the deadline, where 2,300 were | kept |
 | waiting for full links instead of hedging | with all callers at one node, 98 are served in one run of two, where 112 are due | kept |

@@ -162,7 +162,7 @@ func (c *call) majorityIsWell() bool {
 // choose begins an attempt at the first replica that has not been asked and is in reach, if any.
 // Those to be avoided come last, and so do those whose connection broke: a link that keeps breaking would take every turn.
 func (p *place) choose(now instant) *attempt {
-	n, alone := p.node, p.alone()
+	n, alone := p.node, p.alone() || p.node.forwards.refused.Load() && p.inMinority() && p.node.Busy()
 	seats := n.Map().Groups[p.route.Group]
 	for _, lastResort := range [...]bool{false, true} {
 		for rank := range p.route.Size + len(p.formers) {
@@ -190,7 +190,8 @@ func (p *place) candidate(rank int, seats []topology.Seat) (*attempt, uint32) {
 }
 
 // inMinority reports whether this node's links to a majority of the group are down, or lead to disks that cannot vote.
-// Another replica may still reach one, and is worth asking.
+// Another replica may still reach one, and is worth asking. But once others refuse too, asking for a whole crowd only
+// doubles the cost of each refusal.
 func (c *call) inMinority() bool {
 	reached := 0
 	for _, seat := range c.node.Map().Groups[c.route.Group] {

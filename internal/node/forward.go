@@ -1,6 +1,9 @@
 package node
 
 import (
+	"sync"
+	"sync/atomic"
+
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -11,6 +14,12 @@ import (
 
 // This file is a call's hop to another node's replica, and the answer's way back. Neither node keeps anything for the
 // hop: the call's tag travels with it.
+
+// forwards is what a node knows of the hops to and from it.
+type forwards struct {
+	refused atomic.Bool // the latest reply was a refusal
+	askers  sync.Map    // the *forwarder of each node that has asked this one
+}
 
 // forward sends a call to another node. If it is sent again it has the same tag.
 func (b *Burst) forward(to uint32, p *place) {
@@ -39,9 +48,9 @@ func (b *Burst) receiveForward(from uint32, message []byte) error {
 	if !n.replicas.Has(group) {
 		n.maps.SendVersion(b.out, from) // one of the two may have a stale map
 	}
-	asker, known := n.forwarders.Load(from)
+	asker, known := n.forwards.askers.Load(from)
 	if !known {
-		asker, _ = n.forwarders.LoadOrStore(from, &forwarder{n, from})
+		asker, _ = n.forwards.askers.LoadOrStore(from, &forwarder{n, from})
 	}
 	b.asks = append(b.asks, host.Ask{Request: req, Ticket: mesh.Ticket{To: asker.(*forwarder), Group: group, Tag: tag}})
 	return nil
@@ -81,6 +90,9 @@ func (b *Burst) receiveReply(from uint32, message []byte) error {
 	tag, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Unclear))), r.Text()
 	if r.Finish() != nil || outcome == 0 {
 		return wire.ErrMalformed
+	}
+	if refused := &b.node.forwards.refused; refused.Load() != (outcome == replica.Refused) { // a store would cost every core its copy
+		refused.Store(outcome == replica.Refused)
 	}
 	b.answered(from, tag, outcome, value)
 	return nil

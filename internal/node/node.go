@@ -71,10 +71,10 @@ type Node struct {
 	members  *members.Changer
 	records  *RecordReader
 
-	started    time.Time
-	admission  admission
-	forwarders sync.Map // the *forwarder of each node that has asked this one
-	watches    *watches
+	started   time.Time
+	admission admission
+	forwards  forwards
+	watches   *watches
 
 	hedges, malformed prometheus.Counter
 
