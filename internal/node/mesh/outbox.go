@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// minGap is the shortest that a timer can hold a batch: an idle Go process sleeps for whole milliseconds.
+	minGap = time.Millisecond
 	// maxGap bounds the delay that batching adds to one hop.
 	maxGap = 2 * time.Millisecond
 	// burst is how many batches may leave back to back after a quiet spell, so light traffic is never held.
@@ -19,7 +21,7 @@ const (
 //
 // Sending a packet or starting a flush costs far more than adding a message to one, so output leaves in batches,
 // at most one for each round trip to the nearest neighbour, as in Nagle's algorithm. On idle machines with a fast
-// network, that round trip is shorter than the time between events, and nothing is held. Where packets are
+// network, that round trip is shorter than minGap, and nothing is held. Where packets are
 // expensive or wait for a core, it is longer, and the batches grow with it.
 //
 // A batch that is due flushes first and writes afterwards, if its votes would otherwise just miss it, and wait a
@@ -54,7 +56,12 @@ func NewOutbox() *Outbox { return &Outbox{began: time.Now()} }
 func (o *Outbox) Connect(network OutboxNetwork) { o.network = network }
 
 // Gap returns the least time between two batches.
-func (o *Outbox) Gap() time.Duration { return min(o.network.Nearest(), maxGap) }
+func (o *Outbox) Gap() time.Duration {
+	if roundTrip := o.network.Nearest(); roundTrip >= minGap {
+		return min(roundTrip, maxGap)
+	}
+	return 0
+}
 
 // release lets a batch's output go, with whatever was held, or else holds it too.
 func (o *Outbox) release(out *Batch) {
