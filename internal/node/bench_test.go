@@ -40,6 +40,7 @@ func BenchmarkBursts(b *testing.B) {
 					all.Go(func() { m.askInBursts(b, slots[home], want) })
 				}
 				all.Wait()
+				b.ReportMetric(c.urgentBytes()/float64(b.N), "peer-B/op")
 			})
 		}
 	}
@@ -77,4 +78,22 @@ func (e *expecting) Done(r node.Result) {
 		e.b.Errorf("got %+v, want %v", r, e.want)
 	}
 	e.WaitGroup.Done()
+}
+
+// urgentBytes returns what the nodes have sent each other, but for copying.
+func (c *cluster) urgentBytes() (sent float64) {
+	for _, m := range c.members {
+		families, err := m.metrics.Gather()
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		for _, family := range families {
+			for _, series := range family.Metric {
+				if family.GetName() == "verdict_peer_sent_bytes_total" && series.Label[0].GetValue() == "urgent" {
+					sent += series.GetCounter().GetValue()
+				}
+			}
+		}
+	}
+	return sent
 }

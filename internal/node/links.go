@@ -32,7 +32,7 @@ func (c *call) hasRoom() bool {
 // behindSlowLink reports whether the call's value would queue on its way to a node that the group can do without.
 //
 // The other links must be clearly free. If it is this node's own card that is full, they fill and empty by turns, and
-// the call would end up at this node's replica, whose round sends the value through that card eight times and not once.
+// the call would end up at this node's replica, whose round sends the value through that card four times and not once.
 func (c *call) behindSlowLink(id uint32) bool {
 	return c.req.Large() && mesh.Queues(c.node.mesh.Links.Load(id)) && !c.majorityNeeds(mesh.InUse)
 }

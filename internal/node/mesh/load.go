@@ -8,8 +8,8 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
-// Large values can fill the links between nodes long before their calls fill a node. Each crosses them some ten times:
-// to its home, in four votes and four decisions, and back. Package peer keeps the queue in each connection short, and
+// Large values can fill the links between nodes long before their calls fill a node. Each crosses them five or six times:
+// to its home, in four requests for votes, and perhaps back. Package peer keeps the queue in each connection short, and
 // says how full a link is. The rules here keep work that the links cannot carry from being begun, or begun twice:
 //
 //   - A call with a large value is admitted only when the links that it needs have room (node/admission.go). Other calls
