@@ -67,8 +67,9 @@ func (n *node) offers(offer offer) {
 			n.replica.Rehome(newHomes)
 		})
 	}
-	if n.group.ReadErrors > 0 && !n.disk.failing {
-		offer("make the next read of the disk fail", readErrors, func(*check.Env) { n.disk.failing = true })
+	if n.group.ReadErrors > 0 && n.disk.failing == noFault {
+		offer("make the next read of the disk fail", readErrors, func(*check.Env) { n.disk.failing = unreadable })
+		offer("make the next read of the disk miss its memory", readErrors, func(*check.Env) { n.disk.failing = cold })
 	}
 }
 

@@ -56,6 +56,17 @@ func (im *image) savedHeader() replica.Header {
 	return header
 }
 
+// readFault is a way in which the read of a record fails.
+type readFault uint8
+
+const (
+	noFault readFault = iota
+	unreadable
+	cold
+)
+
+var readErrorOf = [...]error{unreadable: errors.New("unreadable"), cold: replica.ErrCold}
+
 // disk implements replica.Disk.
 type disk struct {
 	durable image
@@ -64,7 +75,7 @@ type disk struct {
 	// showing is set if reads already see flushing.
 	showing bool
 	// failing is set if the next read of a record fails.
-	failing bool
+	failing readFault
 	paged   bool
 }
 
@@ -84,9 +95,9 @@ func (d *disk) endFlush(kept bool) {
 }
 
 func (d *disk) Record(slot string) (paxos.Record, error) {
-	if d.failing {
-		d.failing = false
-		return paxos.Record{}, errors.New("unreadable")
+	if err := readErrorOf[d.failing]; err != nil {
+		d.failing = noFault
+		return paxos.Record{}, err
 	}
 	return d.visible()[slotIndex(slot)], nil
 }

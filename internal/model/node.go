@@ -210,7 +210,7 @@ func (n *node) answer(env *check.Env, r request, answer replica.Answer) {
 		env.Reach(goalUndecided)
 	case replica.Lost, replica.Conflict, replica.Unclear:
 	}
-	if answer.Outcome != replica.Undecided && !n.disk.failing { // to look must not use a read error up
+	if answer.Outcome != replica.Undecided && n.disk.failing == noFault { // to look must not use a read error up
 		if record, _ := n.replica.Record(r.slot); !record.Decided {
 			n.unrecorded[slotIndex(r.slot)] = answer.Decision
 		}

@@ -34,7 +34,7 @@ func standard() []rung {
 		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(0, steps), rungs(calmSamples, stepCalms[:1]), rungs(2*pairCalms, stepCalms[1:]), rungs(pairSamples, troubledSteps),
 		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
-		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:3]), rungs(pairSamples/4, recoveries[3:]),
+		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:2]), rungs(2*swarmSamples, recoveries[2:3]), rungs(pairSamples/4, recoveries[3:]),
 		narrow(pairSamples, shipments),
 		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(6*swarmSamples, lastCopy), rungs(calmSamples, []Scenario{spareCalm}),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),

@@ -1,6 +1,14 @@
 package replica
 
-import "github.com/verdict-project/verdict/internal/core/paxos"
+import (
+	"errors"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// ErrCold says that a record is not in memory, from a Disk that must not block. For a slot that is open the replica has
+// the record itself. Otherwise it is a failed read like any other: the event has no effect on the slot.
+var ErrCold = errors.New("the record is not in memory")
 
 // Disk is a replica's view of what its group has stored. It must show every
 // Batch whose flush has ended, and may show the one being flushed.

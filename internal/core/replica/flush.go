@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/verdict-project/verdict/internal/core/paxos"
+import (
+	"errors"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
 
 // The flush gate. Two rules make a crash harmless:
 //
@@ -80,7 +84,7 @@ func (r *Replica) record(slot string) (record paxos.Record, ok bool) {
 	}
 	record, err := r.disk.Record(slot)
 	if err != nil {
-		if q := r.questions.Get(slot); q != nil {
+		if q := r.questions.Get(slot); q != nil && errors.Is(err, ErrCold) {
 			return q.record, true
 		}
 		r.effects.Err = err

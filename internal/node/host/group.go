@@ -112,7 +112,7 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 	if effects.Ballots > 0 {
 		g.host.metrics.ballots.Add(float64(effects.Ballots))
 	}
-	if effects.Err != nil && !errors.Is(effects.Err, errCold) {
+	if effects.Err != nil && !errors.Is(effects.Err, replica.ErrCold) {
 		g.host.fail(effects.Err)
 	}
 	learned = len(effects.Learned)

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"errors"
 	"sync"
 	"time"
 
@@ -18,10 +17,6 @@ import (
 // read that hung would stop the node's heartbeats, and every request that the node could have forwarded. It reads
 // from [memory] instead. An event that needs a record which is not there is postponed until a [reader] has loaded
 // it.
-
-// errCold says that a record is not in memory. To the replica it is a failed read like
-// any other, so the event has no effect, and it is never taken for "no vote".
-var errCold = errors.New("the record is not in memory")
 
 // memory is the replica.Disk of a group, and never blocks. The group must be entered.
 type memory struct {
@@ -56,7 +51,7 @@ func (m *memory) Record(slot string) (paxos.Record, error) {
 	}
 	record, ok := m.disk.Recall(slot)
 	if !ok {
-		return record, errCold
+		return record, replica.ErrCold
 	}
 	m.last = replica.Entry{Slot: slot, Record: record}
 	return record, nil

@@ -162,13 +162,13 @@ func (g *group) receive(out *mesh.Batch, m *replica.Message) {
 // the message had no effect on the slot. A reply never needs one: it counts only for an open slot, whose record the replica keeps.
 func (g *group) deliver(m *replica.Message) bool {
 	effects := g.replica.Pending()
-	if errors.Is(effects.Err, errCold) {
+	if errors.Is(effects.Err, replica.ErrCold) {
 		effects.Err = nil
 	}
 	g.replica.Receive(m)
 	g.voters.Meet(g.replica, m)
 	g.shorthand.Hear(g.replica, m)
-	return !errors.Is(effects.Err, errCold)
+	return !errors.Is(effects.Err, replica.ErrCold)
 }
 
 // neededForMajority reports whether the other voters in reach are too few to decide without this replica.
