@@ -30,15 +30,42 @@ type second struct {
 	// since is a point of the change log before all their writes.
 	since              point
 	hash               iblt.SetHash
+	digest             iblt.Digest
 	decided, undecided []iblt.Digest
+	sketched           int // how many of decided the sketch has
 }
 
-func (sec *second) note(hash iblt.Digest, t traits) {
-	if t&decided != 0 {
+// putIn adds a record to the set hash of its second, or of the ripe records if that is nil, and sooner or later to the sketch.
+func (s *sums) putIn(hash iblt.Digest, sec *second, t traits) {
+	if sec == nil {
+		s.ripe.Add(hash)
+		s.sketch.Add(hash)
+		return
+	}
+	sec.hash.Add(hash)
+	if sec.digest = sec.digest.Plus(hash); t&decided != 0 {
 		sec.decided = append(sec.decided, hash)
 	} else {
 		sec.undecided = append(sec.undecided, hash)
+		s.sketch.Add(hash)
 	}
+}
+
+// sketchSecond adds a second's decisions to the sketch. A node has hundreds of sketches, so each cell misses the
+// processor's cache, unless many records are added at once.
+func (s *sums) sketchSecond(sec *second) {
+	for _, hash := range sec.decided[sec.sketched:] {
+		s.sketch.Add(hash)
+	}
+	sec.sketched = len(sec.decided)
+}
+
+// wholeSketch returns the sketch of all the records.
+func (s *sums) wholeSketch() iblt.Sketch {
+	for _, sec := range s.unripe {
+		s.sketchSecond(sec)
+	}
+	return s.sketch
 }
 
 func isRecent(unix, now int64) bool { return now-keptSeconds <= unix && unix <= now+keptSeconds }
@@ -82,6 +109,7 @@ func (s *sums) ripen(now int64) {
 			return false
 		}
 		s.ripe.Plus(&sec.hash)
+		s.sketchSecond(sec)
 		return true
 	})
 }
@@ -92,7 +120,7 @@ func (s *sums) takeOut(hash iblt.Digest) *iblt.SetHash {
 	for _, sec := range s.unripe {
 		if i := slices.Index(sec.undecided, hash); i >= 0 {
 			sec.undecided[i] = sec.undecided[0]
-			sec.undecided = sec.undecided[1:]
+			sec.undecided, sec.digest = sec.undecided[1:], sec.digest.Minus(hash)
 			return &sec.hash
 		}
 	}
@@ -123,7 +151,7 @@ func (g *Group) partBefore(unix int64, width iblt.Width) *part {
 	s := g.settle()
 	p := &part{count: g.count, digest: s.digest, hash: s.ripe, upTo: g.head}
 	if width > 0 {
-		p.sketch = s.sketch.Fold(width)
+		p.sketch = s.wholeSketch().Fold(width)
 	}
 	for _, sec := range s.unripe {
 		if sec.unix < unix {
@@ -133,16 +161,15 @@ func (g *Group) partBefore(unix int64, width iblt.Width) *part {
 		if sec.since.seq < p.upTo.seq {
 			p.upTo = sec.since
 		}
-		p.leaveOut(sec.decided)
-		p.leaveOut(sec.undecided)
+		p.leaveOut(sec)
 	}
 	return p
 }
 
-func (p *part) leaveOut(hashes []iblt.Digest) {
-	p.count -= uint64(len(hashes))
-	for _, hash := range hashes {
-		if p.digest = p.digest.Minus(hash); p.sketch != nil {
+func (p *part) leaveOut(sec *second) {
+	p.count, p.digest = p.count-uint64(len(sec.decided)+len(sec.undecided)), p.digest.Minus(sec.digest)
+	if p.sketch != nil {
+		for _, hash := range slices.Concat(sec.decided, sec.undecided) {
 			p.sketch.Remove(hash)
 		}
 	}

@@ -87,6 +87,25 @@ func TestWhatWasMissedIsCopiedOnceItIsRipeAndNothingElseIs(t *testing.T) {
 	}
 }
 
+func TestADifferenceIsReadFromRecordsThatHaveRipenedOrWereStoredUnripe(t *testing.T) {
+	for how, age := range map[string]func(*node){
+		"ripened": func(*node) { time.Sleep(time.Minute) },
+		"stored":  func(n *node) { n.stop(); n.open() },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source, n := newNode(t), newNode(t)
+			decisions := proposedNow(0, 1000)
+			source.merge(0, decisions...)
+			n.merge(0, decisions[100:]...)
+			n.pullPage(source, "", true) // which has both sum them
+			age(source)
+			if _, sent := n.pull(source, ""); sent != 100 {
+				t.Errorf("%s: 100 missed records took %d entries", how, sent)
+			}
+		})
+	}
+}
+
 func TestASecondSourceIsNotScannedHoweverMuchIsOnItsWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, n := newNode(t), newNode(t)

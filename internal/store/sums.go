@@ -7,11 +7,9 @@ import (
 	"strings"
 	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
-	"github.com/verdict-project/verdict/internal/store/prefetch"
 )
 
 // sums is what a group knows of all its records without reading them.
@@ -21,7 +19,7 @@ import (
 // costs them nothing.
 type sums struct {
 	digest iblt.Digest
-	sketch iblt.Sketch
+	sketch iblt.Sketch // it may lack unripe decisions: see wholeSketch
 	// The set hash of all the records is that of the ripe ones, plus that of each second in unripe: see ripe.go.
 	ripe      iblt.SetHash
 	unripe    []*second
@@ -44,27 +42,21 @@ func (s *sums) add(slot string, record []byte, t traits, was iblt.Digest) iblt.D
 // addTo is add for a record of an unripe second, or for a ripe one if that is nil.
 func (s *sums) addTo(sec *second, slot string, record []byte, t traits, was iblt.Digest) iblt.Digest {
 	now := iblt.Hash(slot, record)
-	if sec == nil {
-		s.edit(was, now, &s.ripe)
-	} else {
-		s.edit(was, now, &sec.hash)
-		sec.note(now, t)
-	}
+	s.edit(was, now, sec, t)
 	if t&decided == 0 || was != (iblt.Digest{}) {
 		s.undecided.set(slot, t&decided == 0)
 	}
 	return now
 }
 
-func (s *sums) edit(was, now iblt.Digest, into *iblt.SetHash) {
+func (s *sums) edit(was, now iblt.Digest, sec *second, t traits) {
 	if was != (iblt.Digest{}) {
 		s.digest = s.digest.Minus(was)
 		s.sketch.Remove(was)
 		s.takeOut(was).Remove(was)
 	}
 	s.digest = s.digest.Plus(now)
-	s.sketch.Add(now)
-	into.Add(now)
+	s.putIn(now, sec, t)
 	if i := slices.Index(s.few, was); i >= 0 {
 		s.few[i] = now
 	} else if s.few != nil && len(s.few) < fewRecords {
@@ -77,7 +69,7 @@ func (s *sums) edit(was, now iblt.Digest, into *iblt.SetHash) {
 // plus takes in the sums of records of other slots.
 func (s *sums) plus(other *sums) {
 	s.digest, s.few = s.digest.Plus(other.digest), nil
-	s.sketch.Plus(other.sketch)
+	s.sketch.Plus(other.wholeSketch())
 	s.ripe.Plus(other.setHash())
 	for slot := range other.undecided {
 		s.undecided.set(slot, true)
@@ -86,14 +78,14 @@ func (s *sums) plus(other *sums) {
 
 // minus takes out the hashes of some of the records. It does not know their seconds, so all seconds become ripe.
 func (s *sums) minus(part *sums) {
+	s.wholeSketch().Minus(part.wholeSketch())
 	s.digest, s.few, s.ripe, s.unripe = s.digest.Minus(part.digest), nil, *s.setHash(), nil
-	s.sketch.Minus(part.sketch)
 	s.ripe.Minus(part.setHash())
 }
 
 func (s *sums) append(b []byte) []byte {
 	if b = wire.AppendBool(s.undecided.append(b), s.few != nil); s.few == nil {
-		return s.setHash().Append(s.sketch.Append(s.digest.Append(b)))
+		return s.setHash().Append(s.wholeSketch().Append(s.digest.Append(b)))
 	}
 	b = wire.AppendUint(b, uint64(len(s.few)))
 	for _, hash := range s.few {
@@ -110,7 +102,7 @@ func readSums(r *wire.Reader) sums {
 	s := newSums()
 	s.undecided = undecided
 	for range r.Count() {
-		s.edit(iblt.Digest{}, iblt.ReadDigest(r), &s.ripe)
+		s.edit(iblt.Digest{}, iblt.ReadDigest(r), nil, 0)
 	}
 	return s
 }
@@ -175,9 +167,6 @@ func (g *Group) sum(t *recent, from, to int, only traits) {
 	var small [256]byte
 	scratch, now := small[:0], time.Now().Unix()
 	g.sums.ripen(now)
-	if sketch := g.sums.sketch; to-from >= sumStep { // so many records touch cells all over it
-		prefetch.Start(&sketch[0], uintptr(len(sketch))*unsafe.Sizeof(sketch[0]))
-	}
 	for i := from; i < to; i++ {
 		if e := &t.entries[i]; e.traits&(superseded|summed|only) == only {
 			slot, record := t.bytesOf(e)
