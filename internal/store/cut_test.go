@@ -52,7 +52,7 @@ func TestAfterACutAStoreIsAsIfItHadNeverHeldTheRange(t *testing.T) {
 	for range 2 {
 		for group := range uint32(2) {
 			n.expectHolds(group, held[group])
-			if n.Group(group).Summary("", false) != twin.Group(group).Summary("", false) {
+			if n.Group(group).SummaryOfAll() != twin.Group(group).SummaryOfAll() {
 				t.Errorf("the sums of group %d differ from those of a store that never held the range", group)
 			}
 		}
