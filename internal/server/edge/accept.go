@@ -137,7 +137,7 @@ func (a *acceptor) prepare(c *Conn) (plain net.Conn, first []byte, err error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if plain = secure; secure.ConnectionState().NegotiatedProtocol == "h2" {
+		if plain = secure; agreedHTTP2(plain) {
 			patience = RequestTimeout
 		}
 	}
@@ -154,6 +154,11 @@ func (a *acceptor) prepare(c *Conn) (plain net.Conn, first []byte, err error) {
 		first = first[:len(first)+n]
 	}
 	return plain, first, nil
+}
+
+func agreedHTTP2(c net.Conn) bool {
+	secure, ok := c.(*tls.Conn)
+	return ok && secure.ConnectionState().NegotiatedProtocol == "h2"
 }
 
 func (a *acceptor) serveHTTP2(c *Conn, plain net.Conn) {

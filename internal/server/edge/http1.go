@@ -229,7 +229,10 @@ func (c *servedConn) Write(b []byte) (int, error) {
 		return n, err
 	}
 	c.base.expect(0)
-	_, err := c.Conn.Write(c.base.set.refusals.Unparsable.LastResponse())
+	var err error
+	if !agreedHTTP2(c.Conn) { // or else the client could not read it
+		_, err = c.Conn.Write(c.base.set.refusals.Unparsable.LastResponse())
+	}
 	if half, ok := c.Conn.(halfCloser); ok {
 		_ = half.CloseWrite() // the connection is closed after the linger in any case
 	}

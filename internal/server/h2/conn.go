@@ -221,7 +221,7 @@ type clock struct {
 	now    ticks
 	step   ticks  // until the timer fires: more than one only while the connection is idle
 	heard  ticks  // when the last frame came
-	used   ticks  // when a stream was last open
+	used   ticks  // by when the last stream had closed
 	pinged bool   // since the last frame
 	date   string // for the header of that name
 }
@@ -236,7 +236,7 @@ const idleStep = 5
 
 // noteUse is called as a stream opens.
 func (c *Conn) noteUse() {
-	if c.used = c.now; c.step > 1 {
+	if c.used = c.now + 1; c.step > 1 {
 		c.setTimer(1)
 	}
 }
@@ -255,7 +255,7 @@ func (c *Conn) checkTimeouts() {
 	}
 	c.now += c.step
 	for _, s := range c.streams {
-		c.used = c.now
+		c.used = c.now + 1
 		s.checkTimeouts()
 	}
 	silent, idle := time.Duration(c.now-c.heard)*tick, time.Duration(c.now-c.used)*tick

@@ -403,6 +403,20 @@ func TestTheChatterOfABusyClientIsNotSlowed(t *testing.T) {
 	})
 }
 
+func TestAClientThatReadsALargeAnswerInSmallPiecesIsNotSlowed(t *testing.T) {
+	const size, piece = 256 << 10, 512
+	talk(t, &site{ordinary: func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, filler(size)) }}, func(c *client) {
+		c.get(1, "/ordinary")
+		for range size / frameBytes {
+			c.settle()
+			for range frameBytes / piece {
+				c.must(errors.Join(c.WriteWindowUpdate(0, piece), c.WriteWindowUpdate(1, piece)))
+			}
+		}
+		c.expect(1, "200 "+filler(size)+"<END>")
+	})
+}
+
 func TestAClientThatDawdlesIsCutOff(t *testing.T) {
 	endsAfter := func(c *client, d time.Duration, want string) {
 		c.t.Helper()

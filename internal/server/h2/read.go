@@ -76,20 +76,25 @@ func (c *Conn) handle(frame http2.Frame) error {
 		return c.handleFragment(f.HeaderBlockFragment(), f.HeadersEnded())
 	}
 
-	var whole collected
-	var err error
-	c.lockForFrame()
-	c.allowance--
-	if data, ok := frame.(*http2.DataFrame); ok && !c.ending {
-		whole, err = c.handleData(data)
-	} else if !c.ending {
-		err = c.handleControl(frame)
-	}
-	c.unlockAndPace()
+	whole, err := c.handleOther(frame)
 	if whole.to != nil {
 		whole.to.Body(whole.body, nil)
 	}
 	return err
+}
+
+// handleOther, like all that handle a frame, unlocks even in a panic. Whoever has an answer would otherwise wait for ever.
+func (c *Conn) handleOther(frame http2.Frame) (whole collected, err error) {
+	c.lockForFrame()
+	defer c.unlockAndPace()
+	c.allowance--
+	if c.ending {
+		return whole, nil
+	}
+	if data, ok := frame.(*http2.DataFrame); ok {
+		return c.handleData(data)
+	}
+	return whole, c.handleControl(frame)
 }
 
 // handleMalformed is for a frame that the Framer holds against its stream alone.
@@ -108,13 +113,14 @@ func (c *Conn) handleMalformed(header http2.FrameHeader, code http2.ErrCode) err
 // has an allowance of them, which grows with its useful frames in both directions. Beyond that, one is read in each
 // chatterGap, so a flood of them takes next to none of the processor.
 const (
-	firstAllowance = 100
-	allowanceEach  = 4
-	chatterGap     = 4 * time.Millisecond
+	firstAllowance  = 100
+	allowanceEach   = 4
+	bytesPerChatter = 256 // of an answer, since a client may open two windows for each piece that it reads
+	chatterGap      = 4 * time.Millisecond
 )
 
-func (c *Conn) noteUsefulFrame() {
-	c.allowance = min(c.allowance+allowanceEach, firstAllowance+allowanceEach*c.config.Streams)
+func (c *Conn) noteUsefulFrame(bytes int) {
+	c.allowance = min(c.allowance+allowanceEach+bytes/bytesPerChatter, firstAllowance+allowanceEach*c.config.Streams)
 }
 
 func (c *Conn) unlockAndPace() {
@@ -146,9 +152,7 @@ func (c *Conn) handleFragment(fragment []byte, last bool) error {
 	if err := b.decode(fragment, last); err != nil || !last {
 		return err
 	}
-	c.lockForFrame()
 	s, whole, err := c.handleHeaders(b)
-	c.unlockAndPace()
 	switch {
 	case whole.to != nil:
 		whole.to.Body(whole.body, nil)
@@ -167,6 +171,8 @@ func (c *Conn) handleFragment(fragment []byte, last bool) error {
 
 // handleHeaders returns the stream that a block of headers opens, or the body that it completes as its trailers, or neither.
 func (c *Conn) handleHeaders(b *headerBlock) (opened *Stream, whole collected, err error) {
+	c.lockForFrame()
+	defer c.unlockAndPace()
 	c.allowance--
 	id := b.stream
 	switch s := c.streams[id]; {
@@ -192,7 +198,7 @@ func (c *Conn) handleHeaders(b *headerBlock) (opened *Stream, whole collected, e
 
 func (c *Conn) open(b *headerBlock) *Stream {
 	c.lastSeen = b.stream
-	c.noteUsefulFrame() // even a bad request must not slow a connection that a load balancer shares out
+	c.noteUsefulFrame(0) // even a bad request must not slow a connection that a load balancer shares out
 	switch {
 	case b.malformed || !b.oversized() && !b.complete():
 		c.reset(b.stream, http2.ErrCodeProtocol)

@@ -152,8 +152,8 @@ func (s *Stream) sendFrame() {
 	end := s.last && int(n) == len(s.unsent)
 	_ = c.frames.WriteData(s.id, end && s.trailers == nil, []byte(s.unsent[:n]))
 	c.window, s.credit, s.unsent = c.window-n, s.credit-n, s.unsent[n:]
-	if n >= smallAnswer || s.unsent == "" { // a client that opens its window by single bytes earns nothing
-		c.noteUsefulFrame()
+	if n >= bytesPerChatter || s.unsent == "" { // a client that opens its window by single bytes earns nothing
+		c.noteUsefulFrame(int(n))
 	}
 	if s.unsent == "" {
 		s.notify()
