@@ -18,6 +18,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
@@ -203,6 +204,18 @@ func TestAStaleAddressInAFileSpoilsNoMap(t *testing.T) {
 	c.stop(1)
 	c.start(1)
 	c.settle(1, 2, 3)
+}
+
+// Until then the first change would need a group other than the control group.
+func TestAMapOfAnEarlierReleaseIsRaisedUnasked(t *testing.T) {
+	heavy.Skip(t)
+	c := newCluster(t, 3, 4)
+	c.layout = c.unchecked(c.layout)
+	c.start(c.all()...)
+	c.awaitEach(c.all(), "has a map that takes no steps", func(m *member) bool { return m.Map().TakesSteps() })
+	if raised := c.members[0].Map(); raised.Version != 1 || !raised.SamePlacement(c.layout) {
+		t.Errorf("%s", raised.Marshal())
+	}
 }
 
 // An earlier release decided a version in a slot of its own kind, and stopped before any node had stored it.
