@@ -36,16 +36,21 @@ const (
 	largeFanIn = 4
 )
 
-// debt counts the runs that would not be there if merges took no time.
-func (l *layout) debt() (debt int) {
-	same := 0
-	for i, r := range l.stack {
-		if same++; i > 0 && r.level != l.stack[i-1].level {
-			same = 1
-		}
-		if same > fanIn(r.level) {
+// debtOf counts the runs of a level beyond those that one merge takes.
+func (l *layout) debtOf(level int) int {
+	debt := -fanIn(level)
+	for i := range l.stack {
+		if l.stack[i].level == level {
 			debt++
 		}
+	}
+	return max(0, debt)
+}
+
+// debt says how far all merges are behind.
+func (l *layout) debt() (debt int) {
+	for level := 0; len(l.stack) > 0 && level <= l.stack[0].level; level++ {
+		debt += l.debtOf(level)
 	}
 	return debt
 }
@@ -81,16 +86,20 @@ func (v *View) nextRewrite(free int64) *step {
 	return nil
 }
 
-// nextMerge returns a step of the merge of the smallest runs that is due or in progress, or nil.
+// nextMerge returns a step of a merge that is due or in progress, or nil. The level with the most debt goes first, and of
+// equal ones that with the smallest runs.
 func (v *View) nextMerge() (next *step) {
-	busy, level := v.merging(), -1
+	busy, level, most := v.merging(), -1, 0
 	for i, r := range v.stack {
-		end := i + fanIn(r.level)
-		switch {
-		case r.inputs > 0:
-			next, level = v.mergeStep(i, r, i+1), v.stack[i+1].level
-		case r.level != level && end <= len(v.stack) && v.stack[end-1].level == r.level && !slices.Contains(busy[i:end], true):
-			next, level = v.mergeStep(i, run{level: r.level + 1, inputs: end - i}, i), r.level
+		merged, firstInput, end := r, i+1, i+fanIn(r.level)
+		if r.inputs == 0 {
+			if r.level == level || end > len(v.stack) || v.stack[end-1].level != r.level || slices.Contains(busy[i:end], true) {
+				continue
+			}
+			merged, firstInput = run{level: r.level + 1, inputs: end - i}, i
+		}
+		if level = v.stack[firstInput].level; v.debtOf(level) >= most {
+			next, most = v.mergeStep(i, merged, firstInput), v.debtOf(level)
 		}
 	}
 	if next != nil {

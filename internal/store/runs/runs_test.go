@@ -63,6 +63,20 @@ func TestANewSlotIsNearlyAlwaysKnownWithoutARead(t *testing.T) {
 	}
 }
 
+func TestAFloodOfCheckpointsDoesNotStarveTheLargeMerges(t *testing.T) {
+	f := newFixture(t, 1, 8<<10)
+	for range 12 * 64 {
+		for f.add(f.fresh(10, 2)); f.current.debt() >= crowdedDebt; {
+			_, err := f.work(t.Context(), false)
+			f.must(err)
+		}
+		if debt := f.current.debtOf(2); debt > crowdedDebt/2 {
+			t.Fatalf("%d large runs wait for a merge", debt)
+		}
+	}
+	f.check(0, 1)
+}
+
 func TestALargeTableTakesLittleMemory(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	w, value := f.NewBaseWriter(), make([]byte, 50)
