@@ -39,7 +39,7 @@ Replacing a dead node of five with 10,000 groups took 48 s and 49 versions, on t
 
 Growing one node at a time from 5 to 15 moved 830 seats, where one plan would need 667. One of 2,000 nodes in three zones got its 25 seats by 42 moves.
 
-The checker proves a whole move at three replicas with one proposer and a read. With the seat moving on it takes 839,118 states to a second new node, and 241,088 back to the old holder.
+The checker proves a whole move at three replicas with one proposer and a read. With the seat moving on it takes 1.6 million states and 115 s of processor to a second new node, and 393,183 states back to the old holder.
 
 ## Wrong guesses
 
