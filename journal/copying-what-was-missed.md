@@ -2,6 +2,7 @@
 
 **Replicas compute which records differ, from an invertible Bloom lookup table of each group.** This entry calls that table
 a *sketch*. It came on top of a [log of changes](#the-first-design-a-log-of-changes), which remains for larger differences.
+Later entries tell how replicas [compare under load](comparing-under-load.md), and what [replaced the budgets for waste](shipping-tables.md).
 
 ## The problem
 

@@ -1,0 +1,65 @@
+# Refilling a node by shipped tables
+
+**A replica that lacks very much gets its source's records as sorted tables, over one stream with credit for each pair of nodes.**
+
+## The problem
+
+A wiped node with two cores and no load took 276 s for 31 million records. Each went through the core, the log and the compactions, at 17 µs and 940 bytes
+written. At that rate a billion take hours, and a group has one copy fewer meanwhile.
+
+The pace of copying was a set of rules that had each mended one bug: a race between two sources, a count of returns to a source, two budgets for waste, a gauge of floods,
+three timeouts and a poll of every seat that did not vote. [One bug](bug-catch-up-stays-with-a-slow-source.md) was still open.
+
+## What is shipped
+
+| | why not, or why |
+|---|---|
+| The source's files as they are | A file holds many groups, and records that newer files hide. The receiver must hash each record anyway. |
+| A table as part of a page, written by the replica's flush | The core would not change much, but every vote of the node would wait for megabytes. |
+| Tables beneath whatever the replica holds, with a look-up for each record | Not built. A record that arrives between the look-up and the commit hides the shipped one. |
+| **The scan of a copy, with its records left encoded, into an empty range** | The cursor is that of any scan. So a shipment needs no state of its own to go on after a restart, and pages can take over from it at any point. |
+
+The receiver checks each piece's checksum, group, place and order, decodes each record, and builds the table, its filter and its digests itself. A table and its
+digests become visible in one commit. The cursor follows in the next flush. After a crash between the two, that table's range comes again as pages.
+
+**The rule is in `replica/ingest.go`.** The checker's setting `tables` turns every page into a table where the rule allows it, and overwrites. It finds all three planted
+bugs. The table there carries no epoch, as in the product.
+
+One decision that a wiped replica is told of would make the rest of its names no empty range. So it drops decisions while it expects tables, and finds them in the source's
+change log. That is only a lost message, and is not in the core.
+
+Two races are outside the core, and were seen on paper. A look-up that began before a table would say that its slot is new, so the replica stays silent until all such have ended.
+And a new replica must not start on a disk while its predecessor's table is being ingested.
+
+## The stream
+
+Each fetch spends a credit of the stream from its node, and the answer returns it. Credit grows with prompt pages and shrinks with late ones. A group chooses its source anew for each
+page, by one ordered list of reasons. A replica tells the others when it starts or changes, which replaces the polls.
+
+We meant the source to push pages, and to have no timeout at all. Neither was built. With many groups the credit already keeps several pages in flight, and a push would have had the
+source make up pulls that the checker never saw. One timeout stays, since a store that closes drops its pulls without breaking a link. A node of one replica still gets one
+piece of 256 KiB for each round trip.
+
+## Results
+
+Three nodes of one core each, with TLS, 200 groups, data in memory and 30 million slots from `verdict bench fill`. One node was wiped, and the peak ran at all three.
+These are single runs on a shared machine, whose load changed between them.
+
+| | refill | records a second | the peak's p99 before; during, ms |
+|---|--:|--:|---|
+| by pages (`d01b7dfa`, two cores, no load) | 276 s | 113,000 | |
+| tables, yielding the processor | 34 s | 880,000 | 8; 45, for reads |
+| **and resting for 75% of the time worked** | 54 s | 555,000 | 30; 44 |
+
+The receiver spent 1.1 to 1.3 µs on a record, with its callers' share, and 270 MB of memory. Killed after 10.8 million records, it fetched 19.2 million more.
+With two groups on five nodes flat out, at 28,000 decisions a second, a wiped node voted after 8 s, and the others copied under 200 records.
+
+Behind a link of 20 Mbit/s, 61 MB of values took 32 s and 73 MB on the wire. The link alone needs 25 s.
+
+## Wrong guesses
+
+- **That to yield the processor is enough.** Go looks at its sockets when it has nothing to run, so a shipment now sleeps for a share of its time.
+- **That only scans have a progress to compare.** On a slow link a copy tried a second source, found it as slow, and stayed there: it followed that log from the start, and fetched
+  6,300 records for 1,700. A cursor now says about how many changes are left.
+- **That a failed shipment would be noticed.** The first build answered no request for a piece. Every refill fell back on pages, and only the test that counts them failed.
+- A tenth of the receiver's time went on reading its own new tables, to learn that the second source's range was not empty. It now remembers the last name.
