@@ -49,7 +49,9 @@ func (c *cluster) contents(disk vfs.FS, counters string) string {
 		if evidence != replica.Current || !header.Joined {
 			c.t.Fatalf("group %d is %v: %+v", id, evidence, header)
 		}
-		fmt.Fprintf(&text, "%+v %q\n", header, s.Group(id).Summary("", true))
+		// A summary describes all the records, and then the ripe ones, whose part names the present second.
+		summary, ripe := s.Group(id).Summary("", true), s.Group(id).RipeSummary("", true)
+		fmt.Fprintf(&text, "%+v %q\n", header, summary[:len(summary)-len(ripe)])
 	}
 	for _, a := range c.Answers {
 		record, err := s.Group(layout.Locate(a.Slot).Group).Record(a.Slot)
