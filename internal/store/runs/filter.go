@@ -22,6 +22,7 @@ import (
 type filter struct {
 	shards []shard
 	memory memory
+	halved bool
 }
 
 // shard is one binary fuse filter. A slot passes if three fingerprints, which its hash chooses, XOR to its own.
@@ -190,8 +191,31 @@ func (t *table) loadFilter() error {
 		f.memory.free()
 		return err
 	}
+	if t.halve.Load() {
+		defer f.memory.free()
+		f = f.lowBytes()
+	}
 	t.setFilter(f)
 	return nil
+}
+
+// lowBytes returns a copy with the low byte of each fingerprint. XOR works bit by bit, so that is a filter of the same slots.
+func (f *filter) lowBytes() filter {
+	size := 0
+	for _, s := range f.shards {
+		size += len(s.prints) / int(s.width)
+	}
+	low := filter{memory: allocate(int64(size)), halved: true}
+	rest := low.memory.bytes
+	for _, s := range f.shards {
+		prints := rest[:len(s.prints)/int(s.width)]
+		for i := range prints {
+			prints[i] = s.prints[i*int(s.width)]
+		}
+		s.prints, s.width, rest = prints, 1, rest[len(prints):]
+		low.shards = append(low.shards, s)
+	}
+	return low
 }
 
 func (t *table) setFilter(f filter) {
@@ -209,7 +233,7 @@ func (v *View) beyondBudget() map[*table]bool {
 		left -= f.indexBytes()
 	}
 	for f := range v.files() {
-		if left -= f.filterBytes(); left < 0 {
+		if left -= f.filterMemory(); left < 0 {
 			beyond[f.table] = true
 		}
 	}
@@ -228,6 +252,8 @@ func (s *Set) balanceFilters(limit int64) (loaded bool, err error) {
 		switch has := f.filter.loaded(); {
 		case has && beyond[f.table]:
 			f.setFilter(filter{})
+		case has && f.halve.Load() && !f.filter.halved:
+			f.setFilter(f.filter.lowBytes())
 		case !has && !beyond[f.table] && limit > 0:
 			limit, loaded = limit-f.filterBytes(), true
 			loads.Go(f.loadFilter)

@@ -73,8 +73,7 @@ func (v *View) nextRewrite(free int64) *step {
 			if worthwhile := len(f.cut) > 0 || 4*dead >= f.filterAt || short && dead > 0; !worthwhile || f.size-dead >= free {
 				continue
 			}
-			narrow := f.filterBytes() < 2*f.records // as it was
-			return &step{inputs: []run{{files: r.files[i : i+1], from: r.from}}, narrow: narrow, apply: func(l *layout, output []file, _ string) {
+			return &step{inputs: []run{{files: r.files[i : i+1], from: r.from}}, narrow: !f.isWide(), apply: func(l *layout, output []file, _ string) {
 				for r := range l.runs() {
 					if i < len(r.files) && r.files[i].table == f.table {
 						r.files = slices.Concat(r.files[:i], output, r.files[i+1:])

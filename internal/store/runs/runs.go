@@ -185,9 +185,9 @@ func (s *Set) Stats() Stats {
 		stats.Files++
 		stats.Records += f.records
 		stats.Bytes += f.size
-		stats.WantedBytes += f.indexBytes() + f.filterBytes()
+		stats.WantedBytes += f.indexBytes() + f.filterMemory()
 		if stats.MemoryBytes += f.indexBytes(); f.filter.loaded() {
-			stats.MemoryBytes += f.filterBytes()
+			stats.MemoryBytes += int64(len(f.filter.memory.bytes))
 		} else {
 			stats.Unfiltered += f.records
 		}

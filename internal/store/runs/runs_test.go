@@ -77,6 +77,30 @@ func TestAFloodOfCheckpointsDoesNotStarveTheLargeMerges(t *testing.T) {
 	f.check(0, 1)
 }
 
+func TestARunThatSinksAmongTheOldestHalvesItsFilters(t *testing.T) {
+	f := newFixture(t, 1, 8<<10)
+	f.add(f.fresh(2000, 1))
+	for range narrowRuns - 1 {
+		f.add(map[key]string{{0, "slot"}: ""})
+	}
+	f.add(f.fresh(2000, 2))
+	f.must(f.Settle(t.Context()))
+	newest := f.current.stack[narrowRuns].files[0].table
+	before := len(newest.filter.memory.bytes)
+	f.must(errors.Join(f.Cut("slot", "", nil), f.Settle(t.Context())))
+	delete(f.want, key{0, "slot"})
+	if now := len(newest.filter.memory.bytes); now > before/2 || now < before*4/10 {
+		t.Errorf("its filter went from %d bytes to %d", before, now)
+	}
+	f.check(0, 1)
+	running := f.Stats().MemoryBytes
+	f.must(f.reopen())
+	if reads := f.readsPerNewSlot(5000, 2); reads > 0.03 || f.Stats().MemoryBytes != running {
+		t.Errorf("after a restart a new slot takes %.3f reads, with %d bytes in place of %d", reads, f.Stats().MemoryBytes, running)
+	}
+	f.check(0, 1)
+}
+
 func TestALargeTableTakesLittleMemory(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	w, value := f.NewBaseWriter(), make([]byte, 50)

@@ -125,6 +125,7 @@ type table struct {
 
 	views  atomic.Int32 // that hold it
 	dead   atomic.Bool  // no manifest that may be on the disk lists it
+	halve  atomic.Bool  // its fingerprints have 16 bits, and its run has since sunk among the narrowRuns
 	handle *handle      // guarded by set.handles.mu
 }
 
@@ -141,6 +142,16 @@ func (t *table) path() string { return t.set.opts.FS.PathJoin(t.set.opts.Dir, t.
 
 func (t *table) indexBytes() int64  { return t.size - t.indexAt }
 func (t *table) filterBytes() int64 { return t.sampleAt - t.filterAt }
+
+func (t *table) isWide() bool { return t.filterBytes() >= 2*t.records }
+
+// filterMemory is about what the filter takes once it is loaded.
+func (t *table) filterMemory() int64 {
+	if t.halve.Load() {
+		return t.filterBytes() / 2
+	}
+	return t.filterBytes()
+}
 
 // free is called once nobody can reach the table.
 func (t *table) free() {

@@ -172,6 +172,13 @@ func (s *Set) newView(l layout) *View {
 	for r := range v.runs() {
 		r.prepare()
 	}
+	for _, r := range v.stack[:min(narrowRuns, len(v.stack))] {
+		if r.bytes() >= narrowFiles*int64(s.opts.FileBytes) {
+			for _, f := range r.files {
+				f.halve.Store(f.isWide())
+			}
+		}
+	}
 	for i := range v.base {
 		first := &v.base[i].files[0] // a base run is one file, or files of one group
 		for group := range first.groups() {
