@@ -17,7 +17,7 @@ import (
 // A shipment is the scan of Changes, with the same cursors, but the records stay encoded and go straight into a table of
 // the receiver. They pass neither its replica, nor its log, nor a merge. It comes in pieces:
 //
-//	group, the slot from which it goes on, the cursor after it, its slots and records in order, checksum of all those
+//	where the records end, slots and records in order, group, the slot from which it goes on, the cursor after it, checksum
 //
 // Package replica says when a table may be ingested.
 
@@ -31,20 +31,20 @@ func (g *Group) Ship(after replica.Cursor) (piece []byte, err error) {
 			g.mu.Unlock()
 		}
 		from, limit := at.from, g.store.limits.pageBytes
-		body := make([]byte, 0, limit+limit/16)
+		piece = make([]byte, wordBytes, limit+limit/16)
 		err := g.iterate(from, func(r *records) error {
 			for at.scanning && r.Next() {
-				if len(body) >= limit {
+				if len(piece)-wordBytes >= limit {
 					at.from = string(r.Slot())
 					return nil
 				}
-				body = appendBytes(appendBytes(body, r.Slot()), r.Value())
+				piece = appendBytes(appendBytes(piece, r.Slot()), r.Value())
 			}
 			at.scanning, at.from, at.large = false, "", false
 			return nil
 		})
-		head := wire.AppendString(wire.AppendString(wire.AppendUint(nil, uint64(g.id)), from), string(at.encode()))
-		piece = append(append(make([]byte, 0, len(head)+len(body)+wordBytes), head...), body...)
+		walOrder.PutUint64(piece, uint64(len(piece)))
+		piece = wire.AppendString(wire.AppendString(wire.AppendUint(piece, uint64(g.id)), from), string(at.encode()))
 		return err
 	})
 	return wire.AppendWord(piece, xxhash.Sum64(piece)), err
@@ -65,12 +65,15 @@ type Piece struct {
 // OpenPiece keeps b, which must not change afterwards.
 func OpenPiece(b []byte) (Piece, error) {
 	end := len(b) - wordBytes
-	if end <= 0 || walOrder.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
+	if end < wordBytes || walOrder.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
 		return Piece{}, fmt.Errorf("%w: it fails its checksum", ErrBadPiece)
 	}
-	r := wire.NewReader(b[:end])
-	p := Piece{group: r.Uint32(), from: r.Text(), Next: replica.Cursor(r.Text())}
-	p.body = b[end-r.Len() : end]
+	records := min(max(walOrder.Uint64(b), wordBytes), uint64(end))
+	r := wire.NewReader(b[records:end])
+	p := Piece{body: b[wordBytes:records], group: r.Uint32(), from: r.Text(), Next: replica.Cursor(r.Text())}
+	if r.Finish() != nil {
+		return Piece{}, fmt.Errorf("%w: it is malformed", ErrBadPiece)
+	}
 	return p, nil
 }
 

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +133,7 @@ func (rpc *RPC) answer(topic string, question []byte) ([]byte, error) {
 // Receive acts on a question or on its answer. Both are an id and two
 // strings: the topic and the question, or an error and the answer.
 func (rpc *RPC) Receive(from uint32, tag byte, r *wire.Reader) error {
-	id, text, body := r.Word(), r.Text(), []byte(r.Text())
+	id, text, body := r.Word(), r.Text(), bytes.Clone(r.Bytes())
 	if err := r.Finish(); err != nil {
 		return err
 	}
@@ -160,7 +161,7 @@ func (rpc *RPC) serve(from uint32, id uint64, topic string, question []byte) {
 	out := rpc.mesh.Outbox.Begin()
 	defer out.End()
 	b := wire.AppendString(wire.AppendWord([]byte{TagRPCResponse}, id), failure)
-	out.Send(from, lane, wire.AppendString(b, string(body)))
+	out.Send(from, lane, append(wire.AppendUint(b, uint64(len(body))), body...))
 }
 
 func (rpc *RPC) deliver(id uint64, failure string, body []byte) {
