@@ -22,7 +22,7 @@ func (w *world) stateDirs() []string {
 func (a action) copyBack(nodes []*machine) {
 	a.goBack(nodes, true)
 	for _, m := range nodes {
-		m.data.root = m.data.root.copy(true)
+		m.data.root, m.oldCounters = m.data.root.copy(true), true
 	}
 }
 

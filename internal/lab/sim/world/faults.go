@@ -309,6 +309,10 @@ func (a action) restore() {
 	nodes := a.harming(a.nodes, harm{lossy: true, silently: true})
 	if a.say(nodes, "restore") {
 		a.goBack(nodes, false)
+		// An image that matches restored counters would be a whole machine gone back with no reboot, which nothing could detect.
+		for _, m := range those(nodes, func(m *machine) bool { return m.oldCounters }) {
+			m.data.root = m.data.root.copy(true)
+		}
 		a.perhapsStart(nodes)
 	}
 }

@@ -133,7 +133,7 @@ func covers(now, was paxos.Record) bool {
 func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Header, evidence replica.Standing) {
 	m := s.machine
 	old, standing := m.replicas[s.group], max(saved.Standing, evidence)
-	m.replicas[s.group], s.seat, s.startedAs = s, cfg.Seat, standing
+	m.replicas[s.group], s.seat, s.startedAs, m.oldCounters = s, cfg.Seat, standing, false
 	sameSeat := old != nil && old.header.Joined && old.header.Term == cfg.Term && old.header.Seat == cfg.Seat
 	remembers := sameSeat && (!m.harm.lossy || m.harm.moved || saved.Joined && standing == replica.Current)
 	if remembers {

@@ -31,6 +31,7 @@ type machine struct {
 	off           bool
 	process       *process // nil while the node is down
 	snapshots     []snapshot
+	oldCounters   bool // they come from a backup, and no start has moved them since
 
 	harm      harm
 	replicas  map[uint32]*shadow // by group
