@@ -66,15 +66,16 @@ func catchesUp(t *testing.T, file, fault, cure string) {
 
 func TestWaitsThatBeginTogetherPutNoProxyBehind(t *testing.T) {
 	for _, file := range shippedProxies {
-		t.Run(file, func(t *testing.T) { beginWaitsTogether(t, file) })
+		t.Run(file, func(t *testing.T) {
+			c := startCluster(t, local.Config{})
+			address, _ := c.startProxy(t, file)
+			must(t, beginWaitsTogether(t, c.behind(t, "node", address, token)))
+		})
 	}
 }
 
-func beginWaitsTogether(t *testing.T, file string) {
+func beginWaitsTogether(t *testing.T, d *driver) error {
 	const waits, proposals, gap = 450, 100, 100 * time.Millisecond
-	c := startCluster(t, local.Config{})
-	address, _ := c.startProxy(t, file)
-	d := c.behind(t, "java", address, token)
 	d.propose("before", "v").is(t, "won", "v")
 	for i := range waits {
 		d.begin("wait", 2*patience, fmt.Sprint("never", i))
@@ -87,13 +88,17 @@ func beginWaitsTogether(t *testing.T, file string) {
 			if call.result().kind() != "won" || time.Since(at) > 2*time.Second {
 				late.Add(1)
 			}
+			if i == 0 {
+				t.Log("the first proposal took", time.Since(at))
+			}
 		})
 		time.Sleep(gap)
 	}
 	calls.Wait()
 	if late.Load() > 0 {
-		t.Errorf("the cluster is well, and %d of %d proposals are late or fail", late.Load(), proposals)
+		return fmt.Errorf("the cluster is well, and %d of %d proposals are late or fail", late.Load(), proposals)
 	}
+	return nil
 }
 
 // Those two refuse at once, so a balancer that counts requests would give them most.
