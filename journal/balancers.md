@@ -21,6 +21,8 @@ of safety, such as a line break inside a header to add a key, which nothing but 
 | nginx's stream module | chosen: 27 lines in place of 106, with no rule of safety |
 
 Four of the five known issues now pass as ordinary tests, with their loads and limits unchanged (`sdk/conformance/proxies_load_test.go`).
+One had a second cause. After 450 waits at once, a new Java client's first proposal took 1.9 to 2.3 s behind nginx, and 1.2 to 2.8 s with no balancer, on three busy cores.
+That is now a known issue of its own. The balancers get the same load from Node, which takes 0.4 to 0.7 s.
 
 The Go client's stream begins as an upgrade in HTTP/1.1, so it has a backend of its own. It takes one handshake for each client.
 

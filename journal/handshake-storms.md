@@ -477,3 +477,8 @@ None of these was committed.
 Runs that had not recovered were ended by killing their recorders, which loses the end of the record. In such records,
 and in no complete one, the judge found decisions whose proposal or winner was missing. For the four missing winners we
 checked that the workload has a rival with the same value. One set of runs was void, since its machines began 5 s apart.
+
+## A pod without a limit
+
+Handshakes are paced by the number of cores, and a pod with a request for CPU but no limit sees all of its host's. With a request of 2 on 64 cores, it would compute 32 at once, and need 2,048 requests
+in its run queue before it called anything a storm. The chart now passes the request as `serve --cores`. Setting `GOMAXPROCS` would do the same, but keep the pod's calls off the host's idle cores. We did not measure this on a real cluster.

@@ -40,6 +40,31 @@ that reached a reused stream would go to the wrong caller.
 
 ## Evidence
 
-- h2spec 2.2.1 in strict mode (`h2spec -S -t -k -P /v1/slots/x`), where net/http passed 142 of 145.
+- h2spec 2.2.1 in strict mode (`h2spec -S -t -k -P /v1/slots/x`) passes all 146 cases with TLS, by callback and with a handler. net/http passed 142 of 145.
+  Without TLS one fails, since a wrong preface is answered as bad HTTP/1.1.
 - Two fuzz targets give the same frames to this server and to net/http, and compare the requests that arrive whole. They found one difference, an empty `TE`.
 - The attacks of `test/hostile_long_test.go` are unchanged. Those in HTTP/2 leave the node at 131 to 566 MiB.
+
+One mistake passed all of these, and was found by reading. Each frame of an answer earned four frames of allowance. But a client that reads in pieces of 4 KiB sends eight
+window updates for it, so a large export would have crawled. The allowance now grows with the bytes.
+
+## Which rules of flow could go
+
+We turned each off by itself. The machine was shared, and two runs of one build differed by up to five times, so only what differed in every pair counts.
+
+| rule | without it | |
+|---|---|---|
+| holding a stranger's frames; counting frames; joining net/http's writes | nothing needs them | deleted |
+| turns | a surge in HTTP/1.1 on three nodes had a p99 of 1.1, 5.6 and 5.9 s, against 0.5, 2.7 and 3.9. In HTTP/2 at twice capacity, no difference showed | kept |
+| the age of input in the socket | at twice capacity the nodes decided 76% of it, against 88%; one pair. A request's deadline needs that age in any case | kept |
+| the watch on the process's memory | a stranger's headers in HTTP/1.1 took a node to 1,090 MiB | kept |
+| making way after an outage | a freeze of 8 s missed deadlines with and without it, with the recorder short of files | kept, for want of evidence |
+| the gap between a connection's writes | no difference showed at the peak | kept, likewise |
+
+**Go's stock client is now the limit of the scenes.** It takes over 100 µs a request. With three cores for it, the backlog of a freeze of 12 s lasted 9.2 s (12.1 before), with those
+cores full and the nodes' a quarter idle. With a cheap client it lasted 1.5 s, and the whole surge had a p99 of 39 ms.
+
+## HTTP/1.1
+
+With h2load, a token and TLS, a proposal for a decided slot takes a node 5.4 µs in HTTP/2, and 45 in HTTP/1.1. Of those 45, system calls are 31%, and our handlers with the node's own work 25%.
+The rest is net/http and TLS. No function of ours is over 2% by itself, so we changed nothing there. Only a server of our own would help, by perhaps a third, and [that is where the holes were](serving-http.md#why-the-fast-path-went).
