@@ -1,0 +1,84 @@
+# Sorted runs in place of Pebble's levels
+
+**The problem.** A node is to hold 2.5 billion records. With Pebble and random names, a decision cost the store 18 µs of processor at
+one million records, 30 at ten million, 97 at a hundred million and 126 at two hundred. Its filter of 8 MiB passed 99% of new slots
+at a hundred million. Discarding a group wrote 25 to 38 times the group's size. Deleting a day's names freed nothing with the group
+first in the key, and with the name first, one group could be read only by reading all.
+
+**The choice.** Size-tiered runs of our own, in `internal/store/runs`. A run is cut into files by name, and each file is ordered by
+group. That gives both the cut and the group. [docs/store.md](../docs/store.md#how-large-a-store-can-be) has today's figures.
+
+All times here are from single runs, on three cores of a busy virtual machine. They vary by a third; counts are firm.
+The table of sizes in the docs was measured before three changes below: prefetching, the order of merges, and the halving of filters.
+
+## The options
+
+| at 100 million random names | µs to add a record | µs a decision | a new slot |
+|---|--:|--:|---|
+| Pebble as it was | 19 | 97 | 38 µs, 0.87 reads |
+| Pebble with a filter of 128 MiB | | 29 | 2.1 µs, 0.02 reads |
+| Pebble that ingests sorted decisions, with such a filter (a prototype) | 11 | 29 | 1.6 µs |
+| **sorted runs,** with the real log and sums | 3.4 | 9.4 | 1.3 µs, 0.008 reads |
+
+The last row includes the gain of [the new commit path](recent-records.md). The runs alone take 1.0 µs to add a record at 37 million,
+with the making of the test's names (`BenchmarkFill`). A third of that is the kernel's.
+
+**Pebble's table format, inside our runs.** Writing and reading back a record took 0.41 µs with no filter and no compression, against
+0.35 with our format and its filter (`BenchmarkFormat`). We had expected a far larger gap, and speed alone would not have decided it.
+Two other things did. Its index is read through a cache, and cannot be kept whole and small in memory. And its blocks cannot be
+found safely without that index, since a client's value may look like one; that once needed a list beside each table. Our blocks
+begin with the table's random id.
+
+**No compression.** Names are stored as differences from the previous name, and values as they are. Values that compress well take more disk than they did.
+
+## The new slot costs more than the merges
+
+We guessed that asking a dozen filters would take 0.5 µs, since the processor would overlap the cache misses. It took 2.4.
+
+| 101 million records in 12 runs | µs a new slot |
+|---|--:|
+| the library's `Contains` in a loop; a binary search of names for each run's file | 2.4 |
+| all addresses first, then all loads; a search of eight-byte words with no branch | 1.4 |
+| filters in arenas of huge pages, in place of one mapping each | 0.9 |
+
+At 500 million in 19 runs, prefetching each step then took it from about 2.7 to 2.1. What is left is 57 misses to memory. So the
+aim of 1.6 µs a record for merges and look-up together is met only up to some ten million records. At 100 million it is about 2.3.
+
+Fewer runs would cut the misses. Merging four at a time throughout, and not eight for the two smallest levels, should save three runs and cost one more pass: about even, so it was not built.
+
+## Memory
+
+Eight-bit fingerprints pass 0.39% a run, so only seven runs may have them: the six oldest and a base run. The rest have sixteen.
+
+- **Wrong guess: the six oldest runs hold nearly everything.** In a flat-out fill, the smallest merge always went first, so large runs
+  queued up, and the later ones were written with 16 bits. They kept those until their next merge: 1.8 bytes a record.
+  Now the level that is furthest behind goes first. And a run that sinks among the oldest keeps only the low byte of each fingerprint,
+  which is itself a filter. That second change alone took the same store to 1.46. A refilled store takes 1.37.
+- **Beyond the limit,** every run without filters costs a read, whatever its size. So the oldest lose theirs, and two such runs are merged
+  unless one is eight times the other.
+- A filter is built in shards, because one for a whole table would keep a one-core node busy for 20 ms.
+
+## Merges
+
+A merge writes one table, saves the list of tables, and deletes the inputs that it has passed. The layout has a price: for each output
+table it reads a slice of every group from every input. With 200 groups and nothing cached, merging a gigabyte took 54,000 reads of the disk.
+Reading a group's whole section ahead, at its first slice, made that 12,000.
+
+## Sums and a cut
+
+The first plan was to store each group's digests in each table, so that a cut could subtract them. A set hash and a sketch are
+14 kB, which is 2.8 MB a table with 200 groups. Every merge would hash every record again, and a vote that a newer run hides would
+be counted twice. So the range is read once beforehand, at 0.47 µs a record, and the cut subtracts that. Closing a day has to read it
+anyway, to give its count and digest. The sums are kept only in memory. The cut names also stay in the change log until that is pruned,
+and the latest values in the write-ahead log until that is overwritten.
+
+## Discarding a group
+
+A discard writes only the list of tables. A table is rewritten once a quarter of it is dead, or sooner if the dead bytes exceed a quarter
+of the free space. That still needs room for one table. Punching holes would need none. It was not built: it changes files that older
+snapshots still read, and the simulated disks could not check it.
+
+## The scrub
+
+One snapshot of a group of 125 million records would be held for over an hour, and keep every table that is merged meanwhile. The scrub
+takes a new snapshot for each 4 MiB. The group tells it of each write, and it corrects its running digest for the names that it has passed.
