@@ -3,8 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +19,6 @@ const (
 	maxBacklog = 64 << 20
 	// writeOverhead is roughly the memory of a write, besides its name and value.
 	writeOverhead = 256
-	// writesPerCore take a few hundred microseconds to release, which pays for waking a thread and for its packets.
-	writesPerCore = 384
 	// fullRetry is how often a full disk is asked whether it has room again.
 	fullRetry = 250 * time.Millisecond
 )
@@ -166,7 +162,7 @@ func (f *flusher) flush(ctx context.Context) error {
 	f.wrote.Store(int64(start + took))
 	f.began.Store(0)
 
-	f.releaseOnAllCores(groups, writes)
+	f.release(groups)
 	f.host.metrics.flushSeconds.Observe(took.Seconds())
 	f.host.metrics.flushWrites.Observe(float64(writes))
 	return nil
@@ -194,21 +190,6 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 		}
 	}
 	return groups, updates, writes
-}
-
-// releaseOnAllCores shares a large flush's release out. The next flush waits for it, and flushes are all that a node does on one
-// core only.
-func (f *flusher) releaseOnAllCores(groups []*group, writes int) {
-	parts := min(writes/writesPerCore, runtime.GOMAXPROCS(0), runtime.NumCPU())
-	if parts < 2 {
-		f.release(groups)
-		return
-	}
-	var all sync.WaitGroup
-	for part := range slices.Chunk(groups, (len(groups)+parts-1)/parts) {
-		all.Go(func() { f.release(part) })
-	}
-	all.Wait()
 }
 
 // release tells the groups that their writes are durable, all in one output batch.
