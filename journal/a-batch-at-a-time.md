@@ -1,7 +1,7 @@
 # Deciding a batch at a time
 
 The core, the code around it, the links and Go's scheduler cost about 80 µs a decision over five nodes, with some 60 allocations, and peers sent 1,775 bytes.
-The aim was 18 µs. **They now cost about 28, so the aim was missed.** A decision makes 5 allocations in all, and peers send 712 bytes
+The aim was 18 µs. **They now cost about 28 on a crowded machine, which is 42% of the nodes.** On a quiet one the whole nodes took 43 µs, but no profile was made there. A decision makes 5 allocations in all, and peers send 712 bytes
 (`go test ./internal/node -run - -bench Bursts`, with a name of 24 bytes and a value of 23). A read of an undecided slot takes 3 and 385.
 
 All runs are `verdict bench flat-random --deployed --go-client`, 8 s each, on a machine that was crowded with other work, so that runs in turn differ
@@ -35,6 +35,15 @@ and its mark, and by then each structure has left the cache. A dozen single load
 What is left to try is larger: a `Write` of 352 bytes is made twice for each slot at each replica, and a mark reads its vote back from the store only to hand it in again. A log of writes for the whole node,
 with marks as offsets in it, would end both, but moves the rule of `replica/mark.go` into the store.
 
+## More cores
+
+Each peer's reader and each client's connection steps the replicas on its own core. Only the flusher keeps to one, and it is 22% of a node. On a quiet machine, `/v2/batch` decided 89,000 a second with a core
+for each node and 192,000 with four: **2.2 times, where the aim was 3.** A decision then took 83 µs and not 53, probably because each group's memory moves from core to core. Giving each core its own groups was not tried.
+
+Sharing the release of a large flush among the cores was tried, and removed by the next commit. On three nodes of two crowded cores it decided 63,600 and 62,700 a second, against 76,400 and 68,800. It was not measured on four quiet ones.
+
+On fifteen nodes that share eight cores, where groups do not share their nodes, the whole new data path and store took a decision from 265 µs to 149, in one run each.
+
 ## A stamp for the epoch
 
 A dictionary for each connection would be shorter still, but messages are dropped and overtaken on a full link, and a wrong epoch can change an answer. A hash needs no order. A peer gets one only after it has shown that
@@ -43,6 +52,8 @@ epoch itself, and each replica remembers four epochs, so a change of epoch norma
 ## The checker
 
 The two new messages took 3 x 2 from 719 states to 1,020 without its last reductions. With them, 5 x 2 with two crashes went from 19,443 to 19,522, and two slots from 158,004 to 184,418, each in the same time as before.
+Searches with three ballots grew more: 5 x 3 from 5.3 million to 7.3, and with its certificate from 44 minutes of processor to 60. Without `Lack`, a smaller one had no growth at all.
+We kept `Lack` in every search, so that no proof gains a restriction.
 Five planted bugs cover the new rules. A sixth, a waiting vote that leaves with a later epoch, broke a lemma in four scenarios but no promise in any, so it has an ordinary test.
 
 An open slot at first fell back on its own record after any failed read. That hid the planted bug `timeout-asks-only-the-silent`, and a failing disk too. It now does so only for a record that is not in memory.

@@ -44,6 +44,12 @@ So the median is 0.25 times what it was, as we aimed, and the p99 0.45, against 
 restarted the p99 is worse, which we did not trace. A node takes 1.35 processor seconds for 1,000 decisions, against 0.72.
 On a quiet host `c7e8b62` had [2.2 and 5.5 ms](the-main-job-step-by-step.md#the-first-comparison-with-http2), but the old build did not run beside it.
 
+### No gap under a millisecond
+
+An idle Go process sleeps for whole milliseconds, so a gap of 0.3 ms could hold a hop for three times that. There is now no gap where the round trip is under a millisecond.
+The evidence is thin. At the peak, with data in memory and in the quiet moments of a crowded machine, the p50 was 1.32 and 1.29 ms with the gap, and 0.80 and 0.85 with a millisecond taken off it.
+The p99 was 16.6 and 14.6 against 5.5 and 5.0, for 3% more processor time. Side by side on cores that were full, where round trips are longer, the two did not differ.
+
 ## Separate machines
 
 Virtual machines whose packets pass through a tunnel, with mutual TLS, at the peak. **There HTTP/2 was a step back.** On
