@@ -5,6 +5,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
 	"sync"
@@ -347,4 +350,33 @@ func TestAConnectionToANodeThatIsNotReadyIsKeptWhileAnAnswerArrives(t *testing.T
 			t.Error("the client cut its answer short")
 		}
 	})
+}
+
+// Without TLS the Java package has a pool. Here it gains a connection to a sound node while it has one to a node that is cut off.
+func TestJavaLeavesANodeThatIsCutOffThoughItsProbesReachAnother(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	c := &cluster{Cluster: localtest.New(t, local.Config{Nodes: 3, Groups: 4})}
+	localtest.StartAll(t, c.Cluster)
+	sound := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.Nodes[0].Addr})
+	var before sync.Map // the connections that were opened before the balancer found the sound node
+	var probes atomic.Int64
+	var cut atomic.Bool
+	balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		probe := r.URL.Path == "/readyz"
+		if probes.Load() < 2 {
+			before.Store(r.RemoteAddr, true)
+		}
+		if _, old := before.Load(r.RemoteAddr); cut.Load() && (probe && probes.Add(1) == 1 || !probe && old) {
+			w.Header().Set("Verdict-Cluster", r.Header.Get("Verdict-Cluster"))
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		sound.ServeHTTP(w, r)
+	}))
+	t.Cleanup(balancer.Close)
+	d := c.only(t, "java", endpoints(balancer.Listener.Addr().String()))
+	d.propose("first", "v").is(t, "won", "v")
+	cut.Store(true)
+	d.propose("second", "v").is(t, "won", "v")
 }

@@ -67,6 +67,7 @@ final class Node {
   private boolean unreachable; // the last exchange found nobody to connect to
   private boolean hungUp; // the JDK itself timed it out and closed its connection, so the HttpClient works and holds no silent one
   private volatile double lastHeardAt = -NEVER; // when part of any reply last arrived
+  private boolean unready; // the last probe on this HttpClient said so
   private boolean retired;
   private double nextProbe;
   private double redialAt = NEVER;
@@ -163,6 +164,12 @@ final class Node {
     } else if (response != null) {
       up = true;
       suspect = response.statusCode() != 200;
+      if (unready && !suspect && trust == null) {
+        // In HTTP/1.1 the JDK takes a pool's connections in turn, and behind a balancer they may lead to different nodes.
+        // Each call could then go to the node that is not ready, and each probe to the one that is.
+        http = null;
+      }
+      unready = suspect;
       distance = Math.min(distance, now() - began);
       if (++probes <= DISTANCE_PROBES && trust != null && cluster.settings.credentials.lacksIdentity()) { // this answer names it
         send(new Request("GET", "/v1/cluster", Map.of(), null, 0), NEVER, cluster.settings.tokens().get(0), () -> {}, unused -> {});
@@ -370,6 +377,7 @@ final class Node {
     redialAt = NEVER;
     http = null;
     hungUp = false;
+    unready = false;
     probes = 0;
   }
 }
