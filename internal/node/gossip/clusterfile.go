@@ -119,16 +119,16 @@ func (k *Keeper) askForMap(id uint32) {
 	}
 }
 
-// Recall takes in the map that was stored in a data directory, and fails if the cluster file contradicts it.
-func (k *Keeper) Recall(file []byte, dir string) error {
+// Recall takes in and returns the map that was stored in a data directory. It fails if the cluster file contradicts that.
+func (k *Keeper) Recall(file []byte, dir string) (*topology.Map, error) {
 	stored, err := k.file.ParseVersion(file)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := k.checkFile(stored, "the one with which "+dir+" was written"); err != nil {
-		return err
+		return nil, err
 	}
-	return k.learn(file)
+	return stored, k.learn(file)
 }
 
 // Asking is closed once AwaitConfirmation waits for the network.

@@ -153,9 +153,9 @@ type host struct {
 
 func openHost(n *machine, m *metrics) (*host, error) {
 	began := time.Now()
-	s, err := n.openStore()
+	s, layout, err := n.openStore()
 	if errors.Is(err, store.ErrDamaged) {
-		s, err = n.openStore() // which sets the damaged files aside
+		s, layout, err = n.openStore() // which sets the damaged files aside
 	}
 	if err != nil {
 		return nil, err
@@ -164,7 +164,6 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	layout := n.Map()
 	h := &host{node: n, metrics: m, store: s, diskID: diskID, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.damaged = s.HasDamagedFiles()
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
@@ -175,18 +174,20 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	return h, nil
 }
 
-func (n *machine) openStore() (*store.Store, error) {
+// openStore also returns the stored map. The node may have heard of a newer one, which followMap stores before it follows it.
+func (n *machine) openStore() (*store.Store, *topology.Map, error) {
 	s, err := store.Open(n.cfg.Store)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if err = n.recallMap(s); err == nil {
+	layout, err := n.recallMap(s)
+	if err == nil {
 		err = n.recallPlainText(s)
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.Close())
+		return nil, nil, errors.Join(err, s.Close())
 	}
-	return s, nil
+	return s, layout, nil
 }
 
 // startReplica starts the node's replica of a group.

@@ -21,19 +21,20 @@ const StoredMap = "map"
 // reseatRetry is how soon a host tries again to follow its map.
 const reseatRetry = 250 * time.Millisecond
 
-// recallMap learns the map that the store holds, which may be newer than the file. It fails if
+// recallMap learns and returns the map that the store holds, which may be newer than the file. It fails if
 // the file has been edited: peers compare files only with each other, so the same edit on every
 // node would send decided slots to groups or seats that have never heard of them.
-func (n *machine) recallMap(s *store.Store) error {
+func (n *machine) recallMap(s *store.Store) (*topology.Map, error) {
 	file, err := s.Meta(StoredMap)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if file == nil {
 		if err := n.AwaitConfirmation(); err != nil {
-			return err
+			return nil, err
 		}
-		return s.SetMeta(StoredMap, n.Map().Marshal())
+		layout := n.Map()
+		return layout, s.SetMeta(StoredMap, layout.Marshal())
 	}
 	return n.Recall(file, n.cfg.Store.Dir)
 }

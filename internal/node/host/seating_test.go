@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/moves"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // The next replica starts from the header on the disk, and reads its records there.
@@ -57,5 +60,36 @@ func TestANodeThatIsStoppingStartsNoReplicaAfresh(t *testing.T) {
 	g.close()
 	if g.host.reseat(&layout); g.host.group(0) != g {
 		t.Error("a replica that was closed has been started afresh")
+	}
+}
+
+// A crash could otherwise leave a learner's header beside a map that calls the node a holder. It would then claim
+// a seat that was never granted to it.
+func TestAMapThatArrivesWhileTheStoreOpensIsNotFollowedUntilItIsStored(t *testing.T) {
+	g := loneReplica(t, vfs.Default)
+	n, later := g.node, g.node.Map().Raised().Raised()
+	later.Nodes = append(later.Nodes, topology.Node{ID: 4, Name: "d", Address: "d:7400"})
+	later.Groups[0] = slices.Clone(later.Groups[0])
+	later.Groups[0][g.replica.Header().Seat] = topology.Seat{Node: 4, Term: 1, Learner: moves.Tenure{Node: n.ID, Term: 2}}
+	message := wire.NewReader(wire.AppendString(wire.AppendUint(nil, 2), string(later.Marshal())))
+	g.close()
+	if err := errors.Join(g.host.store.Close(), n.ReceiveMap(&message), n.replicas.open()); err != nil {
+		t.Fatal(err)
+	}
+
+	h := n.replicas.host.Load()
+	if err := h.flusher.flush(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	file, err := h.store.Meta(StoredMap)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stored, err := topology.Parse(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if header, _ := h.store.Group(0).Saved(); header.Term > stored.Version {
+		t.Errorf("the disk has a header of term %d, and version %d of the map", header.Term, stored.Version)
 	}
 }
