@@ -455,6 +455,7 @@ paths:
                   copied: {type: integer, description: Records that the learners and new holders have of those groups.}
                   silent: {type: array, items: {type: string}, description: Learners and new holders that do not answer.}
                   faulty: {type: array, items: {type: string}, description: "Those whose disks are full, hang or are not open."}
+                  blocking: {type: array, items: {type: string}, description: "Holders that are down, and without which a move cannot copy a majority. One must return or be replaced."}
                   warnings: {type: array, items: {type: string}, description: About the placement when done.}
         "400":
           description: The change makes no sense for this cluster. Nothing has changed.

@@ -47,6 +47,9 @@ The checker proves a whole move at three replicas with one proposer and a read. 
   recovery, though the old holder's disk was whole and nobody had claimed its seat. So an old holder that has heard of no claim still inherits its own disk. That is nine lines, and all that is left of taking a seat back.
 - *"One seat at a time needs no exception."* Once in 6,000 simulated runs, a node of three died for good between another seat's grant and its claim. The new holder could not copy a majority, and the dead node's learner waited for it.
   The new holder could claim regardless, but that pauses a group which has no vote to spare, and stops it if the new holder then dies. So the dead node's seat is granted out of turn.
+- *"With learners, the removal of a dead node always ends."* Say that f is added to a, b and c, and b dies just after f is granted c's seat. Then f waits to copy b, and nobody is left to take b's seat out of turn.
+  The removal of b waited in silence, where it had been refused with a cure. The command now names b, and advises `replace`. A throwaway model of the planner and the steps needed a further machine in 27 of 6,000 runs, all in groups of three, and never two.
+- *"A map is stored before it is followed."* Not one that arrived while the store opened. A crash could then leave a learner's header beside a map that calls the node a holder, so nothing forbade its claim. Replicas now start by the stored map.
 - *"A learner hears of new holders as any replica does."* Nobody sends to a learner. With both its sources replaced meanwhile, it asked them for ever. It now starts afresh when the map is ahead of its epoch.
 - *"One seat in each zone should always win over load."* The first node of a fifth zone would then get every group of a large cluster. The rule now holds only up to twice the average load.
 

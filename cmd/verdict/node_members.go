@@ -141,6 +141,10 @@ func waitingFor(p members.Progress) (hint string) {
 	for _, name := range p.Faulty {
 		hint += fmt.Sprintf("Waiting for node %s, whose disk is full, hangs or is not open. If that lasts, remove or replace it.\n", name)
 	}
+	for _, name := range p.Blocking {
+		hint += fmt.Sprintf("Waiting for node %s, which is down. Some seats cannot move until it is back, or a further machine replaces it:\n"+
+			"  verdict node replace %[1]s NAME=HOST:PORT\n", name)
+	}
 	return hint
 }
 

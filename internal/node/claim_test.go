@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/members"
 )
 
 // The hung member still serves its records, but could never flush the claim.
@@ -65,6 +66,30 @@ func TestALearnerThatWaitsForADeadNodeTakesItsSeatOnceThatIsRemoved(t *testing.T
 			c.changeUntil(0, remove, begun)
 			c.join(size, 0)
 			c.changeUntil(0, remove, done)
+			c.challenge(size, "slot/", 20)
+		})
+	}
+}
+
+// The new holder waits to copy the dead node, and can no longer take that node's seat instead. Nobody else is left to.
+func TestARemovalThatCannotEndNamesItsCureAndAReplacementEnds(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c, dead := startCluster(t, size, 8), size-1
+			c.decide(0, "slot/", 20)
+			add, remove := topology.Change{Add: c.newNode()}, topology.Change{Remove: fmt.Sprint("n", dead)}
+			c.changeUntil(0, add, func(p members.Progress) bool { return p.Begun && p.Blocking == nil })
+			c.grant(0)
+			c.stop(c.all()[size/2+1:]...)
+			c.join(size, 0)
+			for _, change := range []topology.Change{add, remove} {
+				c.changeUntil(0, change, func(p members.Progress) bool { return slices.Contains(p.Blocking, remove.Remove) })
+			}
+			replace := topology.Change{Remove: remove.Remove, Add: c.newNode()}
+			c.changeUntil(0, replace, func(p members.Progress) bool { return p.Begun && p.Blocking == nil })
+			c.join(size+1, 0)
+			c.changeUntil(0, replace, done)
+			c.changeUntil(0, add, done)
 			c.challenge(size, "slot/", 20)
 		})
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
@@ -46,6 +47,8 @@ type Progress struct {
 	Silent []string `json:"silent,omitempty"`
 	// Faulty names those whose disks are full or have hung, or whose stores are closed.
 	Faulty []string `json:"faulty,omitempty"`
+	// Blocking names holders that are down, and without which a move cannot copy a majority. One must return or be replaced.
+	Blocking []string `json:"blocking,omitempty"`
 	// Warnings are about the placement that a finished change has left.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -127,5 +130,26 @@ func (c *Changer) progress(ctx context.Context, layout *topology.Map, change top
 			progress.Faulty = append(progress.Faulty, n.Name)
 		}
 	}
+	for _, id := range c.blocking(layout, awaited) {
+		progress.Blocking = append(progress.Blocking, c.maps.NameOf(id))
+	}
 	return progress
+}
+
+// blocking returns the holders out of this node's reach that leave a group a bare majority, from which no seat can
+// move. It does not count one that is being replaced.
+func (c *Changer) blocking(layout *topology.Map, awaited []topology.Move) (nodes []uint32) {
+	for _, move := range awaited {
+		var down []uint32
+		seats := layout.Groups[move.Group]
+		for i, s := range seats {
+			if i != move.Seat && s.Learner.Node == 0 && !c.maps.Reaches(s.Node) && !c.maps.Reaches(s.Incumbent().Node) {
+				down = append(down, s.Node)
+			}
+		}
+		if len(seats)-len(down) == paxos.Majority(len(seats)) && c.maps.Reaches(seats[move.Seat].Incumbent().Node) {
+			nodes = append(nodes, down...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(nodes)))
 }
