@@ -92,6 +92,22 @@ These hold as they are:
 - **The lemma that a majority knows each voter's incarnation** exempts only the first count of a recovery's term, which the plan writes to every disk, and a spare's claim from before the search.
 - **The tests behind `heavy`** all run in CI, under the race detector too. No input was found that a reused proof's hash lacks.
 
+## Learners, marks and batches
+
+A model that wrote none of these changes read the changed tests, stories and planted bugs. Those for marks and batches are as strict as before, but for the limit in the last row.
+Several tests of moves had kept their words and lost their case: a node that never starts is now only a learner, where it had been given seats.
+
+| what was weaker | now |
+|---|---|
+| A removal that could never end had to be refused with a cure. Its successor showed only the case that now ends, and [the other waited in silence](moving-a-seat.md#wrong-guesses). | `TestARemovalThatCannotEndNamesItsCureAndAReplacementEnds`. The removal is accepted, and no longer refused. |
+| `TestOldHoldersThatAreTheOnlyMajorityAnswer` had one old holder, and not a majority. | It has a majority again. |
+| Three tests of a recovery in the middle of a move had only a learner. So had the test of a new holder whose disk hangs. | The seats are granted again. |
+| `TestNoVoterGivesUpItsSeatForNodesThatHaveJustFrozen` only drops a learner, so no voter is at risk. | Left. `TestAnOldHolderDoesNotStartAfreshWhileItsGroupNeedsItsVote` has the grant, but its nodes stop and do not freeze. |
+| Ten tests were about a removal's wait for members that lag. | Gone with that wait. Only the new holder must have every decision. |
+| With every machine up, the checker demands no end of a move once the seat has moved on, unless a majority votes. The simulator counts a skipped holder as a lost disk. | Left. Both excuse a holder that never claimed, and the checker also one that has voted. That is more than the design's cost, a holder that dies between its claim and its vote. |
+| The checker takes steps in one seat, so it never grants one out of turn, and no planted bug is in that rule. | Left to the simulator and ordinary tests. The checker has claims that cross. |
+| `TestTheReplicaHasFewStates` allows 1,100 states in place of 1,000. | Left. Two new kinds of message took the count from 719 to 1,020. |
+
 ## Left
 
 | | what is still eased | |

@@ -63,14 +63,19 @@ func (c *cluster) changeUntil(at int, change topology.Change, wanted func(member
 func begun(p members.Progress) bool { return p.Begun }
 func done(p members.Progress) bool  { return p.Done }
 
-// grant gives the learners their seats, one in each group, as a steward would if they had learned and then gone away.
+// grant gives the learners their seats, as a steward would if they had learned and then gone away. In a group with several,
+// all but the first are granted out of turn.
 func (c *cluster) grant(at int) {
 	c.t.Helper()
 	layout := c.members[at].Map()
 	var d topology.Decision
 	for group, seats := range layout.Groups {
-		if i := slices.IndexFunc(seats, func(s topology.Seat) bool { return s.Learner.Node != 0 }); i >= 0 {
-			d.Steps = append(d.Steps, topology.Step{Group: uint32(group), Step: moves.Step{Kind: moves.Grant, Seat: paxos.Seat(i), Node: seats[i].Learner.Node}})
+		kind := moves.Grant
+		for i, seat := range seats {
+			if seat.Learner.Node != 0 {
+				d.Steps = append(d.Steps, topology.Step{Group: uint32(group), Step: moves.Step{Kind: kind, Seat: paxos.Seat(i), Node: seat.Learner.Node}})
+				kind = moves.Rescue
+			}
 		}
 	}
 	c.eventually(func() error { return c.members[at].Maps().Propose(context.Background(), layout, d) })

@@ -77,11 +77,12 @@ func (c *cluster) plantDecisions(i int, prefix string, count int) {
 	c.plant(i, records)
 }
 
-// beginReplacing starts to hand n0's seats to a new node, which is not started.
+// beginReplacing grants n0's seats to a new node, which is not started.
 func (c *cluster) beginReplacing() {
 	members := c.all()
 	c.changeUntil(1, topology.Change{Add: c.newNode(), Remove: "n0"}, begun)
-	c.hasMap(1, members...)
+	c.grant(1)
+	c.hasMap(2, members...)
 }
 
 func TestARecoveryKeepsWhatAnySurvivorHolds(t *testing.T) {
@@ -296,7 +297,7 @@ func TestAfterARecoveryTheHomeBallotAndChangesOfMembersWorkAgain(t *testing.T) {
 	c.stop(c.all()...)
 	// The old cluster had begun to decide two more versions of its map.
 	ballot := paxos.Ballot{Round: 1, Boot: 1}
-	c.plant(1, map[string]paxos.Record{topology.DecisionPrefix + "3": {Promised: ballot, Voted: ballot, Proposal: paxos.Proposal{Key: "k", Value: "no map"}}})
+	c.plant(1, map[string]paxos.Record{topology.DecisionPrefix + "4": {Promised: ballot, Voted: ballot, Proposal: paxos.Proposal{Key: "k", Value: "no map"}}})
 	c.emptyDisks(0, 2)
 	c.recover(recovery.Choices{}, 1, 2, 3)
 	if !c.layout.HasRemoved("n0") || c.layout.Moving() {

@@ -68,6 +68,11 @@ func TestARemovalEndsWhileAMembersDiskHangs(t *testing.T) {
 }
 
 func TestANewHolderWhoseDiskHangsIsNamedAndCanBeReplaced(t *testing.T) {
+	t.Run("as a learner", func(t *testing.T) { replacesANodeWhoseDiskHangs(t, false) })
+	t.Run("as a new holder", func(t *testing.T) { replacesANodeWhoseDiskHangs(t, true) })
+}
+
+func replacesANodeWhoseDiskHangs(t *testing.T, granted bool) {
 	c := newCluster(t, 6, 1)
 	newHolder := slices.IndexFunc(c.layout.Nodes, func(n topology.Node) bool { _, seated := c.layout.SeatOf(0, n.ID); return !seated })
 	leaver, at := (newHolder+1)%6, (newHolder+2)%6
@@ -79,6 +84,9 @@ func TestANewHolderWhoseDiskHangsIsNamedAndCanBeReplaced(t *testing.T) {
 	c.unready(newHolder, "disk has not answered")
 	name := fmt.Sprint("n", newHolder)
 	c.changeUntil(at, topology.Change{Remove: fmt.Sprint("n", leaver)}, func(p members.Progress) bool { return slices.Contains(p.Faulty, name) })
+	if granted {
+		c.grant(at)
+	}
 	change := topology.Change{Remove: name, Add: c.newNode()}
 	c.changeUntil(at, change, begun)
 	c.join(6, at)
