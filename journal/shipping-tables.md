@@ -50,8 +50,12 @@ These are single runs on a shared machine, whose load changed between them.
 | by pages (`d01b7dfa`, two cores, no load) | 276 s | 113,000 | |
 | tables, yielding the processor | 34 s | 880,000 | 8; 45, for reads |
 | **and resting for 75% of the time worked** | 54 s | 555,000 | 30; 44 |
+| the same, again | 55 s | 540,000 | 19; 49 |
 
-The receiver spent 1.1 to 1.3 µs on a record, with its callers' share, and 270 MB of memory. Killed after 10.8 million records, it fetched 19.2 million more.
+On five nodes with 7 million slots, the p99 went from 37 ms to 52 and 55, from 23 to 30 and 38, and at the machine's quietest from 10 to 28 and 37. Without any refill it ranged from 10 to 37.
+**So we have not shown that it at most doubles,** which was the aim. Building the filters one at a time, like the tables, then lowered it in two pairs of two: from 52 to 42, and from 39 to 26.
+
+The receiver spent 1.1 to 1.5 µs on a record, with its callers' share, and 270 MB of memory. Killed after 10.8 million records, it fetched 19.2 million more.
 With two groups on five nodes flat out, at 28,000 decisions a second, a wiped node voted after 8 s, and the others copied under 200 records.
 
 Behind a link of 20 Mbit/s, 61 MB of values took 32 s and 73 MB on the wire. The link alone needs 25 s.

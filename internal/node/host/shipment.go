@@ -178,7 +178,7 @@ func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece
 	if table.Records == 0 {
 		return after, more, nil
 	}
-	if err := table.Sync(); err != nil {
+	if err := sh.inTurn(table.Sync); err != nil {
 		return after, false, err
 	}
 	return table.Next, more, sh.ingest(table)
@@ -193,14 +193,18 @@ func (sh *shipment) rest() {
 	sh.owed = max(min(sh.owed-sh.resumed.Sub(paused), 0), -time.Millisecond) // a sleep often lasts too long
 }
 
-// write takes one processor at most for all the node's shipments.
-func (sh *shipment) write(table *store.Table, piece store.Piece) error {
-	repair, before := sh.host.repair, table.Records
-	repair.writing.Lock()
-	defer repair.writing.Unlock()
+// inTurn has all the node's shipments work on one processor at most, and rest at the same time.
+func (sh *shipment) inTurn(work func() error) error {
+	sh.host.repair.writing.Lock()
+	defer sh.host.repair.writing.Unlock()
 	sh.resumed = time.Now()
-	err := table.Add(piece)
-	repair.copied.Add(int64(table.Records - before))
+	return work()
+}
+
+func (sh *shipment) write(table *store.Table, piece store.Piece) error {
+	before := table.Records
+	err := sh.inTurn(func() error { return table.Add(piece) })
+	sh.host.repair.copied.Add(int64(table.Records - before))
 	return err
 }
 
