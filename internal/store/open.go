@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/runs"
 )
 
 // Options says where a store is and whose it is.
@@ -206,8 +208,31 @@ func (s *Store) writeFirst(fill func(*frame)) error {
 			return err
 		}
 		s.converted = false
-		return s.checkpointNow()
+		found, err := s.fuse.List(s.path)
+		if err != nil {
+			return err
+		}
+		if err = s.checkpointNow(); errors.Is(err, ErrFull) {
+			s.abandonFirst(found)
+		}
+		return err
 	})
+}
+
+// abandonFirst deletes what the first checkpoint has added to the files that were found, unless its manifest is in place.
+// Open is repeated on a full disk, and would otherwise use up each bit of room that is made. A file that stays is a stray.
+func (s *Store) abandonFirst(found []string) {
+	disk := s.dir.fs // the fuse has blown
+	manifest, _ := failstop.ReadFile(disk, disk.PathJoin(s.path, manifestName))
+	if stored, _, whole := openManifest(manifest); !whole || stored.Lineage == s.position.Lineage {
+		return
+	}
+	names, _ := disk.List(s.path)
+	for _, name := range names {
+		if name == nextManifestName || (runs.IsTable(name) || s.changes.isStray(name)) && !slices.Contains(found, name) {
+			_ = disk.Remove(disk.PathJoin(s.path, name))
+		}
+	}
 }
 
 func (s *Store) hasVoter() bool {
