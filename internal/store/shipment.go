@@ -43,6 +43,11 @@ func (g *Group) Ship(after replica.Cursor) (piece []byte, err error) {
 			at.scanning, at.from, at.large = false, "", false
 			return nil
 		})
+		g.mu.Lock()
+		if g.floor > at.seq { // as after a Discard: the piece may lack records, and a rollback must not revive its cursor
+			at.origin = g.store.history.At(g.flush)
+		}
+		g.mu.Unlock()
 		walOrder.PutUint64(piece, uint64(len(piece)))
 		piece = wire.AppendString(wire.AppendString(wire.AppendUint(piece, uint64(g.id)), from), string(at.encode()))
 		return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -217,4 +218,29 @@ func TestRotInAShippedTableNeverMakesASlotNew(t *testing.T) {
 		}
 		n.stop()
 	}
+}
+
+// The piece ends the scan, and has none of the records that the backup brings back.
+func TestAPieceThatMetADiscardDoesNotStandForTheDiscardedRecords(t *testing.T) {
+	source, n := shipper(t), newNode(t)
+	table := n.Group(0).NewTable(0, "", func() {})
+	defer table.Close()
+	must(t, addPiece(table, source.piece("")))
+	source.decide(agedSlots, agedSlots+1)
+	source.stop()
+	backup, discards := source.backup(), new(atomic.Bool)
+	source.inject(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".changes") && discards.Swap(false) { // as the cursor is looked up
+			must(t, source.Group(0).Discard())
+		}
+		return nil
+	}).open()
+	discards.Store(true)
+	err := addPiece(table, source.piece(table.Next))
+	if discards.Load() || err != nil && !errors.Is(err, store.ErrBadPiece) {
+		t.Fatalf("the piece has met no discard, or has failed: %v", err)
+	}
+	must(t, errors.Join(table.Sync(), table.Ingest()))
+	n.pull(source.swap(backup).open(), table.Next)
+	n.expectDecided(0, agedSlots+1)
 }
