@@ -31,6 +31,8 @@ The Go client's stream begins as an upgrade in HTTP/1.1, so it has a backend of 
 - We expected HTTP/2 to make HAProxy's rules about lengths needless. It needed one more. A `PUT` in HTTP/1.0 without a length reached the node
   as a valid request for the empty value. And `Expect: a-dry-run`, which net/http refuses in HTTP/1.1, was decided; a node now refuses it in HTTP/2 too.
   `verdict-empty` stays, since HAProxy's mistake is made where it reads the caller's request.
+- We believed that `check-alpn http/1.1 check-proto h1` kept the checks working, and every test passed. In fact each check timed out, also before net/http, and HAProxy ran on its
+  backups. Only its log showed that. An explicit `http-check connect` works, and `TestHAProxyGivesNoRequestsToANodeThatIsNotReady` now fails without it.
 - A node pauses a connection in HTTP/2 whose only identity is over its rate. Behind a balancer the next request may be another's, and the node
   learns that only by reading it. So `X-Forwarded-For` turns the pause off. A flooder can send that header too, as it could already use two identities.
 
