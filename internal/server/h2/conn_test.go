@@ -146,6 +146,8 @@ func TestACutBodyIsNeverTakenForAWholeOne(t *testing.T) {
 func TestABodyIsStoredOnlyWithinItsLimitAndItsMemory(t *testing.T) {
 	talk(t, &site{room: 4 * bodyLimit}, func(c *client) {
 		c.put(1, "/echo", "content-length", "1000000")
+		c.expect(1, "400 "+ErrTooLarge.Error()+"<END>")
+		c.after(2 * tick)
 		c.expect(1, "400 "+ErrTooLarge.Error()+"<END><NO_ERROR>")
 		c.fields(1, true, "trailers", "that have crossed the reset")
 		c.put(3, "/echo")
@@ -161,6 +163,30 @@ func TestABodyIsStoredOnlyWithinItsLimitAndItsMemory(t *testing.T) {
 			c.t.Error("a body was passed on")
 		}
 	})
+}
+
+func TestARefusedBodyIsDiscardedForAWhileBeforeItIsReset(t *testing.T) {
+	refuse := func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusBadRequest)
+		io.WriteString(w, "refused")
+	}
+	for _, path := range []string{"/refuse", "/ordinary"} {
+		for _, fields := range [][]string{nil, {"content-length", "100000000"}, {"expect", "100-continue"}} {
+			talk(t, &site{ordinary: refuse}, func(c *client) {
+				c.put(1, path, fields...)
+				c.expect(1, "400 refused<END>")
+				for range discardBytes / streamWindow * 2 {
+					c.data(1, false, filler(streamWindow/2))
+					c.expect(1, "400 refused<END>")
+				}
+				if c.used.Load() > 1 {
+					c.t.Errorf("%d bytes are reserved", c.used.Load())
+				}
+				c.data(1, false, "x")
+				c.expect(1, "400 refused<END><NO_ERROR>")
+			})
+		}
+	}
 }
 
 func TestABodyThatNobodyReadsHoldsUpNoOther(t *testing.T) {

@@ -185,6 +185,8 @@ func (s *Stream) receive(data []byte, end bool) (whole collected) {
 		s.close()
 	case s.answerEnded && s.room < 0:
 		s.conn.reset(s.id, http2.ErrCodeNo)
+	case s.answerEnded:
+		s.returnWindow()
 	case s.bodyErr != nil:
 	case s.room < 0:
 		s.failBody(ErrTooLarge)
@@ -257,18 +259,18 @@ func (s *Stream) checkTimeouts() {
 }
 
 // discardBytes is how much of a request may still come after its answer, for about a tick. Only then is the client told
-// to stop, since some clients report that reset in place of the answer.
-const discardBytes = 128 << 10
+// to stop. curl 7.88 reports a reset that comes with the answer in place of it, and Java 17 shows no answer until it has
+// sent the whole body.
+const discardBytes = 8 << 20
 
 func (s *Stream) endAnswer() {
-	switch s.answerEnded = true; {
-	case s.requestEnded:
+	if s.answerEnded = true; s.requestEnded {
 		s.close()
-	case s.expects || s.missing > discardBytes:
-		s.conn.reset(s.id, http2.ErrCodeNo)
-	default:
-		s.room, s.readBy = discardBytes, s.conn.after(tick)
+		return
 	}
+	s.room, s.readBy = discardBytes, s.conn.after(tick)
+	s.failBody(ErrGone)
+	s.returnWindow()
 }
 
 // close takes the stream out of its connection. Its work may go on.
