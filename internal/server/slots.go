@@ -295,7 +295,7 @@ func keyOf(r *http.Request) (string, *Problem) {
 	if len(keys) > 1 {
 		return "", BadKey.Because("the request has several Idempotency-Key headers; send one")
 	}
-	return strings.Join(keys, ""), nil
+	return strings.Trim(strings.Join(keys, ""), " \t"), nil // as HTTP/1.1 does, or a winner's retry in HTTP/2 would lose
 }
 
 var errQuoted = BadRequest.Because("the body is a JSON string, whose quotes would become part of the value; send the value's own bytes "+

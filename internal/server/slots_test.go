@@ -179,6 +179,17 @@ func TestAProposalWhoseMeaningIsInDoubtIsRefused(t *testing.T) {
 	})
 }
 
+func TestBlanksAroundAKeyAreNoPartOfItInEitherProtocol(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.askInHTTP2("PUT", "/v1/slots/owner", "v", "Idempotency-Key: \tmy key ").is(201, "v")
+	b.askInHTTP1("PUT", "/v1/slots/owner", "v", "Idempotency-Key: \tmy key ").is(201, "v")
+	b.askInHTTP2("PUT", "/v1/slots/owner", "v", "Idempotency-Key: mykey").is(200, "v")
+	for _, status := range []int{201, 200} { // blanks alone are no key
+		a.askInHTTP2("PUT", "/v1/slots/blank", "v", "Idempotency-Key:  ").is(status, "v")
+	}
+}
+
 func TestALoserThatAsksForItGets412(t *testing.T) {
 	inBothProtocols(t, func(t *testing.T, ask asker) {
 		const unless = "If-None-Match: *"
