@@ -108,6 +108,30 @@ Several tests of moves had kept their words and lost their case: a node that nev
 | The checker takes steps in one seat, so it never grants one out of turn, and no planted bug is in that rule. | Left to the simulator and ordinary tests. The checker has claims that cross. |
 | `TestTheReplicaHasFewStates` allows 1,100 states in place of 1,000. | Left. Two new kinds of message took the count from 719 to 1,020. |
 
+## With our own HTTP/2, the new store and shipped tables
+
+A model that wrote none of these compared the changed tests of the server, the balancers, the store and copying with the old ones.
+
+| what was weaker | now |
+|---|---|
+| No test needed nginx's `max_fails=0`, since that story had moved to HAProxy. | `TestAConnectionThatEveryNodeRefusesDoesNotShutOthersOutOfNginx` fails without it. |
+| Behind HAProxy that story's request failed at one node, and not at every node. | It is sent once for each. HAProxy's checks are off in that test. |
+| The test of a table's pauses went with Pebble, though a checkpoint pauses too. | `TestACheckpointPausesOnlyWhileNothingWaitsForIt`. |
+| A manifest was cut at every 13th byte only near its start. | With the tag `heavy`, and so in CI, it is cut so throughout. |
+| The simulator looked for places that admission had lost, but not for lost weight, which now decides. | It looks for both. |
+
+These stay weaker, because the product promises less or has other rules:
+
+- **A stock client behind nginx is no longer answered within 2 s when two nodes are frozen.** The test now uses Verdict's clients, and gives their first proposal its whole timeout.
+  A package took 11 s, and the old file 1.4 s. That is a known issue, and [the price of passing TLS through](balancers.md#what-remains).
+- **Behind nginx, a proposal without a key whose reply is lost gets a broken connection.** The old file added a key and got it `201`. No test is left for a balancer that speaks HTTP/1.1 under load.
+- **The 450 waits behind a balancer come from Node, and not from Java.** Java's case is still an expected failure, now with no balancer.
+- **A connection without a credential may begin 2,048 requests, where it was 16.** All strangers together may reserve 64 MiB, where it was 16 and an uncounted MiB for each connection.
+- **After a crash, 3% of new slots may need the disk.** The old test asked for one slot, after each of 40 crashes.
+- **The simulator no longer follows `restore-files` with a block image, unless the node has started in between.** It gives a copy of the files instead. With its counters restored and no reboot, an
+  image that is as new as they are [cannot be detected](../docs/failures.md#cannot-be-detected), so seed 6637 demanded what is not promised. The judge is unchanged. The rule is a little wider than
+  its reason: it also leaves out an image that is older than the restored counters, and one that follows a reboot. Other steps draw both, with counters that were not restored just before.
+
 ## Left
 
 | | what is still eased | |

@@ -162,7 +162,10 @@ func TestAManifestThatLosesTablesIsNoticedWithoutACounter(t *testing.T) {
 	}
 	manifest := aged.largest("MANIFEST")
 	whole := aged.readFile(manifest)
-	for cut := 0; cut < len(whole); cut += max(13, (cut-400)/4) { // most of it is a sketch
+	for cut, step := 0, 13; cut < len(whole); cut += step {
+		if !heavy.On {
+			step = max(step, (cut-400)/4) // most of it is a sketch
+		}
 		n := newNodeIn(t, t.TempDir()).swap(aged.disk)
 		n.writeFile(manifest, whole[:cut])
 

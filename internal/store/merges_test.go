@@ -89,3 +89,28 @@ func TestNeitherRestartsNorAFloodOfWritesPutMergesOffForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestACheckpointPausesOnlyWhileNothingWaitsForIt(t *testing.T) {
+	const records = 5000
+	for name, c := range map[string]struct {
+		meanwhile   func(*store.Store)
+		least, most time.Duration
+	}{
+		"nothing waits":   {func(*store.Store) {}, 15 * time.Millisecond, 100 * time.Millisecond},
+		"the next is due": {(*store.Store).SayACheckpointIsDue, 0, 2 * time.Millisecond},
+		"somebody waits":  {(*store.Store).AwaitCheckpoint, 0, 2 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNode(t)
+			n.decide(0, records)
+			began, before := time.Now(), n.Runs()
+			must(t, n.BeginFlushingTables())
+			for c.meanwhile(n.Store); n.Runs() == before; {
+				time.Sleep(100 * time.Microsecond)
+			}
+			if took := time.Since(began); took < c.least || took > c.most {
+				t.Errorf("if %s, a checkpoint takes %v, want %v to %v", name, took, c.least, c.most)
+			}
+		})
+	}
+}

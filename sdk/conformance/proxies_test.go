@@ -524,11 +524,38 @@ func TestHAProxyCarriesAnEmptyValuePastANodeThatHasJustDied(t *testing.T) {
 func TestARequestThatFailsAtEveryNodeDoesNotShutOthersOutOfHAProxy(t *testing.T) {
 	c, f, address := startHAProxyBeforeAFront(t)
 	f.meddle(func(int, http.ResponseWriter, *http.Request) bool { panic(http.ErrAbortHandler) })
-	inHTTP1("1.1", "Content-Length: 1\r\n", "v")(t, c, address, "fails")
+	for range f.servers { // HAProxy gives a request to one node only
+		inHTTP1("1.1", "Content-Length: 1\r\n", "v")(t, c, address, "fails")
+	}
 	f.meddle(nil)
 	if status := c.put(t, address, "next"); status != http.StatusCreated {
 		t.Errorf("the next proposal got %d", status)
 	}
+}
+
+func TestAConnectionThatEveryNodeRefusesDoesNotShutOthersOutOfNginx(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	// However long the nodes take to return, one that was shunned would still be.
+	address, _ := c.startProxy(t, "nginx.conf", "max_fails=0", "max_fails=0 fail_timeout=1h")
+	dial := func() error {
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: patience}, "tcp", address, c.Client.TLS.Clone())
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	localtest.Apply(t, c.Cluster, "kill", 0, 1, 2)
+	if dial() == nil {
+		t.Fatal("a dead node has shaken hands")
+	}
+	localtest.Apply(t, c.Cluster, "start", 0, 1, 2)
+	for _, node := range c.Nodes {
+		eventually(t, "the node listens", func() bool {
+			conn, err := net.Dial("tcp", node.Addr)
+			return err == nil && conn.Close() == nil
+		})
+	}
+	must(t, dial())
 }
 
 // put proposes as curl would, with no key and no header of ours.

@@ -360,7 +360,7 @@ func (w *world) converge() bool {
 // leak names a count of calls that has not come back to zero. In time it would refuse every call.
 func (w *world) leak() string {
 	for _, m := range w.members() {
-		if a := m.process.admission; a.IsValid() && int(a.FieldByName("used").Int()) != a.FieldByName("free").Len() {
+		if a := m.process.admission; a.IsValid() && (int(a.FieldByName("used").Int()) != a.FieldByName("free").Len() || a.FieldByName("weight").Int() != 0) {
 			return "node " + m.name + " still counts calls that have ended"
 		}
 		for _, group := range w.layout.GroupsOf(uint32(m.number + 1)) {
