@@ -2,8 +2,10 @@ package conformance
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -62,6 +64,31 @@ func catchesUp(t *testing.T, file, fault, cure string) {
 	if late.Load() > 0 {
 		t.Errorf("every node has been up for five seconds, and %d of %d proposals are late or fail", late.Load(), sent-before)
 	}
+}
+
+func TestAConnectionThatEveryNodeRefusesDoesNotShutOthersOutOfNginx(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	// However long the nodes take to return, one that was shunned would still be.
+	address, _ := c.startProxy(t, "nginx.conf", "max_fails=0", "max_fails=0 fail_timeout=1h")
+	dial := func() error {
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: patience}, "tcp", address, c.Client.TLS.Clone())
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	localtest.Apply(t, c.Cluster, "kill", 0, 1, 2)
+	if dial() == nil {
+		t.Fatal("a dead node has shaken hands")
+	}
+	localtest.Apply(t, c.Cluster, "start", 0, 1, 2)
+	for _, node := range c.Nodes {
+		eventually(t, "the node listens", func() bool {
+			conn, err := net.Dial("tcp", node.Addr)
+			return err == nil && conn.Close() == nil
+		})
+	}
+	must(t, dial())
 }
 
 func TestWaitsThatBeginTogetherPutNoProxyBehind(t *testing.T) {

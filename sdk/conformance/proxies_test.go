@@ -533,31 +533,6 @@ func TestARequestThatFailsAtEveryNodeDoesNotShutOthersOutOfHAProxy(t *testing.T)
 	}
 }
 
-func TestAConnectionThatEveryNodeRefusesDoesNotShutOthersOutOfNginx(t *testing.T) {
-	c := startCluster(t, local.Config{Nodes: 3})
-	// However long the nodes take to return, one that was shunned would still be.
-	address, _ := c.startProxy(t, "nginx.conf", "max_fails=0", "max_fails=0 fail_timeout=1h")
-	dial := func() error {
-		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: patience}, "tcp", address, c.Client.TLS.Clone())
-		if err == nil {
-			conn.Close()
-		}
-		return err
-	}
-	localtest.Apply(t, c.Cluster, "kill", 0, 1, 2)
-	if dial() == nil {
-		t.Fatal("a dead node has shaken hands")
-	}
-	localtest.Apply(t, c.Cluster, "start", 0, 1, 2)
-	for _, node := range c.Nodes {
-		eventually(t, "the node listens", func() bool {
-			conn, err := net.Dial("tcp", node.Addr)
-			return err == nil && conn.Close() == nil
-		})
-	}
-	must(t, dial())
-}
-
 // put proposes as curl would, with no key and no header of ours.
 func (c *cluster) put(t *testing.T, address, slot string) (status int) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
