@@ -63,8 +63,8 @@ func TestABatchOverItsRateLimitIsPacedAndCompletes(t *testing.T) {
 	}
 }
 
+// This test and the next are not parallel. Under the race detector, a thousand calls take a third of their deadline on idle cores.
 func TestNoSizeOfAGRPCMessageLooksLikeOverload(t *testing.T) {
-	t.Parallel()
 	a, _, _ := startCluster(t)
 	ctx, rpc, value := t.Context(), verdictv1.NewVerdictServiceClient(a.dialGRPC()), make([]byte, 64<<10)
 	large := proposalsInGRPC("large", 70, value)
@@ -93,7 +93,6 @@ func TestNoSizeOfAGRPCMessageLooksLikeOverload(t *testing.T) {
 }
 
 func TestTheLargestGRPCAnswerDoesNotLookLikeOverload(t *testing.T) {
-	t.Parallel()
 	a, _, _ := startCluster(t)
 	a.propose("large", string(make([]byte, 64<<10))).is(201, string(make([]byte, 64<<10)))
 	var reads verdictv1.BatchRequest
