@@ -1,5 +1,6 @@
 """A cluster of node processes in the working directory, with mutual TLS and a core for each, and the log of what is done to it."""
 import collections, contextlib, http.client, json, os, shutil, signal, ssl, subprocess, sys, time, urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 
 AUDIT = Path(__file__).resolve().parent
@@ -32,12 +33,13 @@ def within(seconds, holds, pause=0.1):
 
 
 class Cluster:
-    def __init__(self, zones=("",) * 5, binary=None):
-        """The binary founds the cluster, and runs each node until self.binaries names another."""
+    def __init__(self, zones=("",) * 5, binary=None, groups: int = 200, bad_disks: bool = False, flags: tuple[str, ...] = ()):
+        """The binary founds the cluster, and runs each node until self.binaries names another. Only bad disks can lose power."""
+        self.serve = "serve-on-bad-disk" if bad_disks else "serve", *flags
         self.binaries = collections.defaultdict(lambda: binary or os.environ["VERDICT_BIN"])
         self.members, self.processes, self.recorders, self.cores = list(range(len(zones))), {}, [], sorted(os.sched_getaffinity(0))
         self.endpoints = ",".join(map(address, self.members))
-        Path("cluster.yaml").write_text(verdict("init", *(f"n{i}={address(i)}{zone}" for i, zone in enumerate(zones)), binary=binary, check=True).stdout)
+        Path("cluster.yaml").write_text(verdict("init", "--groups", groups, *(f"n{i}={address(i)}{zone}" for i, zone in enumerate(zones)), binary=binary, check=True).stdout)
         self.certify(binary)
         verdict("certs", "--client", "audit", "--propose", "", binary=binary, check=True)
         verdict("certs", "--client", "web", "--token", "--propose", "", binary=binary, check=True)
@@ -66,9 +68,10 @@ class Cluster:
         with self.fault("start", *nodes) if log else contextlib.nullcontext():
             for i in nodes:
                 self.processes[i] = subprocess.Popen(
-                    ["taskset", "-c", str(self.cores[i % 5]), *under, self.binaries[i], "serve", "--cluster", "cluster.yaml", "--node", f"n{i}",
+                    ["taskset", "-c", str(self.cores[i % 5]), *under, self.binaries[i], *self.serve, "--cluster", "cluster.yaml", "--node", f"n{i}",
                      "--data", f"data.{i}", "--rollback-counter-dir", f"data.{i}.counter", "--tls", "certs"], group=NODE_GROUP + i,
-                    env={**os.environ, "XDG_STATE_HOME": os.path.abspath(f"data.{i}.state")}, stdout=subprocess.DEVNULL, stderr=open(f"n{i}.log", "a"))
+                    env={**os.environ, "XDG_STATE_HOME": os.path.abspath(f"data.{i}.state"), "VERDICT_BAD_DISK": f"data.{i}.disk"},
+                    stdout=subprocess.DEVNULL, stderr=open(f"n{i}.log", "a"))
 
     def signal(self, do, number, nodes):
         with self.fault(do, *nodes):
@@ -93,17 +96,46 @@ class Cluster:
         for i in nodes:
             shutil.rmtree(f"data.{i}.counter", ignore_errors=True)
 
+    def lose_power(self, *nodes: int) -> None:
+        """A reboot that also loses what was written to a log and not flushed. The last flushes take 30 ms, so that there is something to lose."""
+        for i in nodes:
+            Path(f"data.{i}.disk").write_text(json.dumps({"Volatile": True, "Flush": 30_000_000}))
+        time.sleep(0.1)
+        self.reboot(*nodes)
+        for i in nodes:
+            os.remove(f"data.{i}.disk")
+
+    @contextlib.contextmanager
+    def full_disks(self, *nodes: int) -> Iterator[None]:
+        with self.fault("fill-disk", *nodes):
+            for i in nodes:
+                Path(f"data.{i}.disk").write_text(json.dumps({"Full": True}))
+            time.sleep(0.05)
+        yield
+        with self.fault("mend-disk", *nodes):
+            for i in nodes:
+                Path(f"data.{i}.disk").write_text("{}")
+            time.sleep(0.05)
+
     def wipe(self, *nodes):
         with self.fault("wipe", *nodes):
             for i in nodes:
                 shutil.rmtree(f"data.{i}")
 
-    @contextlib.contextmanager
     def mute(self, node):
         """Drops all that a node sends to the others. Its callers still reach it."""
         peers = ", ".join(str(17401 + 2 * i) for i in self.members)
         rules = "".join(f"meta skgid {NODE_GROUP + node} tcp {end} {{ {peers} }} drop; " for end in ("sport", "dport"))
-        with self.fault("mute", node):
+        return self.dropping(rules, self.fault("mute", node))
+
+    def isolate(self, nodes: list[int], to: list[int]) -> contextlib.AbstractContextManager[None]:
+        """Cuts the links between two sets of nodes, and no others."""
+        rules = "".join(f"meta skgid {NODE_GROUP + sender} tcp dport {17401 + 2 * receiver} drop; " for i in nodes for j in to for sender, receiver in ((i, j), (j, i)))
+        return self.dropping(rules, self.fault("isolate", *nodes, to=to))
+
+    @contextlib.contextmanager
+    def dropping(self, rules: str, fault: contextlib.AbstractContextManager[None]) -> Iterator[None]:
+        with fault:
             subprocess.run(["nft", f"add table inet audit {{ chain out {{ type filter hook output priority 0; {rules}}}; }}"], check=True)
             time.sleep(0.05)
         yield
@@ -127,13 +159,17 @@ class Cluster:
         assert json.loads(filled.stdout)["decisions"] > 0.9 * slots, filled.stdout
 
     def status(self, node):
+        return json.loads(self.administer(node, "/v1/status") or "{}")
+
+    def administer(self, node: int, path: str) -> bytes:
+        """Returns what an administrator gets from a path, or nothing."""
         context = ssl.create_default_context(cafile="certs/ca.pem")
         context.load_cert_chain("certs/client-admin.pem")
         try:
-            with urllib.request.urlopen(f"https://{address(node)}/v1/status", timeout=5, context=context) as answer:
-                return json.load(answer)
-        except OSError:
-            return {}
+            with urllib.request.urlopen(f"https://{address(node)}{path}", timeout=5, context=context) as answer:
+                return answer.read()
+        except (OSError, http.client.HTTPException):
+            return b""
 
     def begin_change(self, node, zone, *change):
         """Adds a node, or has it replace another, and starts it. Returns what waits a minute for the end of that."""
@@ -147,11 +183,11 @@ class Cluster:
     def ready(self, *nodes):
         return all(self.ask(i, "GET", "/readyz")[0] == 200 for i in nodes or self.members)
 
-    def record(self, rate=3000, recorders=4, seconds=3600, read_back=True):
-        """Offers the load from every kind of client, shared among processes so that none runs out of files."""
+    def record(self, rate=3000, recorders=4, seconds=3600, read_back=True, workload: str = ""):
+        """Offers the load from every kind of client, shared among processes so that none runs out of files. A workload's file has its own rate and length."""
         self.recorders = [subprocess.Popen(
             [os.environ["VERDICT_BIN"], "chaos", "--endpoints", self.endpoints, "--credential", "certs/client-audit.pem", "--clients", "all", "--patience", "10s",
-             "--rate", str(rate / recorders), "--seed", str(i), "--duration", f"{seconds}s", "--record", f"record.{i}", "--out", f"out.{i}",
+             *([workload] if workload else ["--rate", str(rate / recorders), "--seed", str(i), "--duration", f"{seconds}s"]), "--record", f"record.{i}", "--out", f"out.{i}",
              *([] if read_back else ["--no-read-back"])], stdout=sys.stderr)
             for i in range(1, recorders + 1)]
 

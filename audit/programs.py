@@ -112,7 +112,7 @@ def tests(part):
             chosen[package].append(name)
 
     def run(package):
-        tags = "known" if part == "known" else "long" if package.startswith("test") else ""
+        tags = "known" if part == "known" else "long,heavy" if package.startswith("test") else "heavy"
         ended = go("test", ".", "-json", "-count=1", "-vet=off", "-tags", tags, "-run", f"^({'|'.join(chosen[package])})$",
                    *["-parallel", 3] * (part == "packages"), cwd=ROOT / package)
         return [json.loads(line) for line in ended.stdout.splitlines()]

@@ -3,7 +3,7 @@ import collections, concurrent.futures, contextlib, itertools, json, os, re, shu
 from functools import partial
 from pathlib import Path
 
-import identity, probes, programs
+import identity, probes, programs, storage
 from cluster import AUDIT, Cluster, address, can_pin, probe, report, verdict, within
 
 
@@ -421,6 +421,14 @@ SCENES = {
     "interrupted-changes.all": ("safety", interrupted_changes),
     "clock-jumps.all": ("safety", clock_jumps),
     "fresh-seed.all": ("safety", lambda: chaos("--seed", os.environ["FRESH_SEED"], "--rate", 3000, *ALL)),
+    "full-stores.all": ("storage", partial(chaos, AUDIT / "full-stores.json", *ALL)),
+    "merges.all": ("storage", storage.merges),
+    "refills.all": ("storage", storage.refills),
+    "only-copy.all": ("storage", storage.only_copy),
+    "moves.all": ("storage", storage.moves),
+    "seats-come-and-go.all": ("storage", storage.seats_come_and_go),
+    "control-group-stopped.all": ("storage", storage.control_group_stopped),
+    "overload.all": ("storage", storage.overload),
     "spare-machine.all": ("identity", identity.spare_machine),
     "twins": ("identity", identity.twins),
     "recovery-under-load.all": ("identity", identity.recovery_under_load),
