@@ -115,7 +115,7 @@ func (d Disk) noteResumed(db *store.Store, from string) error {
 
 // write commits what is left to do after the salvage.
 func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error {
-	records := p.records()
+	records := p.records(layout)
 	for _, slot := range slices.Sorted(maps.Keys(records)) {
 		if err := w.merge(layout.Locate(slot).Group, []replica.Entry{{Slot: slot, Record: records[slot]}}); err != nil {
 			return err

@@ -14,7 +14,7 @@ import (
 // bridge is not a decision, but a vote whose ballot is below every real one. When the survivors are merged, any real
 // vote or decision replaces the bridge. Otherwise the first read finds the vote, and completes it.
 
-// bridgeGaps adds the bridges to the plan, and sees that each has a survivor to hold it.
+// bridgeGaps adds the end of each log to the plan, and sees that each bridge has a survivor to hold it.
 func (p *Plan) bridgeGaps(layout *topology.Map, surveys []*Survey) {
 	logs := admin.LongLogs{}
 	for _, s := range surveys {
@@ -22,11 +22,8 @@ func (p *Plan) bridgeGaps(layout *topology.Map, surveys []*Survey) {
 			logs.Note(slot, record.Merge(p.Kept[slot]))
 		}
 	}
-	// A real ballot has a round or an era. The version orders the bridges of successive recoveries.
-	ballot := paxos.Ballot{Boot: uint64(layout.Version)}
-	p.Bridges = Records{}
-	for slot, proposal := range logs.Bridges() {
-		p.Bridges[slot] = paxos.Record{Promised: ballot, Voted: ballot, Proposal: proposal}
+	p.LogEnds = logs.Ends()
+	for slot := range logs.Bridges() {
 		group := layout.Locate(slot).Group
 		if !slices.ContainsFunc(p.Disks, func(d Disk) bool { return slices.Contains(d.Groups, group) }) {
 			p.Disks[0].Groups = append(p.Disks[0].Groups, group)
@@ -35,10 +32,24 @@ func (p *Plan) bridgeGaps(layout *topology.Map, surveys []*Survey) {
 	}
 }
 
+// Bridges returns the votes that keep the gaps in the logs short. Layout is the plan's map. The plan's file leaves
+// them out, since one log may have 62,499, each with a copy of the value.
+func (p *Plan) Bridges(layout *topology.Map) Records {
+	logs, bridges := admin.LongLogs{}, Records{}
+	for slot, record := range p.LogEnds {
+		logs.Note(slot, record)
+	}
+	// A real ballot has a round or an era. The version orders the bridges of successive recoveries.
+	ballot := paxos.Ballot{Boot: uint64(layout.Version)}
+	for slot, proposal := range logs.Bridges() {
+		bridges[slot] = paxos.Record{Promised: ballot, Voted: ballot, Proposal: proposal}
+	}
+	return bridges
+}
+
 // records returns all that the plan itself adds to the survivors.
-func (p *Plan) records() Records {
-	all := Records{}
-	maps.Copy(all, p.Bridges)
+func (p *Plan) records(layout *topology.Map) Records {
+	all := p.Bridges(layout)
 	maps.Copy(all, p.Kept)
 	return all
 }

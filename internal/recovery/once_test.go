@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,6 +44,25 @@ func TestABridgeInALogOfOnceReplacesNoRealRecord(t *testing.T) {
 	must(t, s.Close())
 }
 
+// withALoneHighSlot returns a machine that holds the highest slot of a log of once, and no other of that log.
+func withALoneHighSlot(t *testing.T) *machine {
+	m := newMachine(t, vfs.NewMem(), 1)
+	s, err := m.open(m.layout)
+	must(t, err)
+	lone := replica.Batch{Writes: []replica.Write{{Slot: "x/once/999999", Now: paxos.Decision(paxos.Proposal{Key: "k", Value: "once/2 result"})}}}
+	must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: lone}}), s.Close()))
+	return m
+}
+
+func TestAPlanDoesNotGrowWithTheNumberInASlotsName(t *testing.T) {
+	plan, next := withALoneHighSlot(t).plan()
+	var file bytes.Buffer
+	must(t, recovery.Encode(&file, plan))
+	if bridges := len(plan.Bridges(next)); file.Len() > 10_000 || bridges != 999999/16 {
+		t.Errorf("the plan has %d bytes, for %d bridges", file.Len(), bridges)
+	}
+}
+
 func TestABridgeCopiesTheVoteThatWillWinEvenIntoAGroupOfWhichNothingIsLeft(t *testing.T) {
 	layout, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 8)
 	must(t, err)
@@ -53,8 +73,8 @@ func TestABridgeCopiesTheVoteThatWillWinEvenIntoAGroupOfWhichNothingIsLeft(t *te
 	c.LogEnds = recovery.Records{"pay/once/16": voteFor("once/2 claim", paxos.Ballot{Round: 3})}
 	plan, _, err := recovery.NewPlan(layout, []*recovery.Survey{a, b, c}, recovery.Choices{})
 	must(t, err)
-	if len(plan.Bridges) != 1 || plan.Bridges["pay/once/1"].Proposal.Value != "once/2 result" {
-		t.Errorf("the bridges are %+v", plan.Bridges)
+	if bridges := plan.Bridges(layout); len(bridges) != 1 || bridges["pay/once/1"].Proposal.Value != "once/2 result" {
+		t.Errorf("the bridges are %+v", bridges)
 	}
 	if !slices.Contains(plan.Disks[0].Groups, layout.Locate("pay/once/1").Group) {
 		t.Errorf("no disk holds the bridge: %+v", plan.Disks)

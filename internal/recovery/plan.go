@@ -22,8 +22,8 @@ type Plan struct {
 	Choices Choices `json:"choices"`
 	// Kept has the records of the slots that were decided twice, and of which the operator has kept one decision.
 	Kept Records `json:"kept,omitempty"`
-	// Bridges has votes for the slots that keep the gaps in a log of once short: see once.go.
-	Bridges Records `json:"bridges,omitempty"`
+	// LogEnds has the last record of each long log of once, from which its bridges follow: see once.go.
+	LogEnds Records `json:"log_ends,omitempty"`
 }
 
 // Disk is a data directory that a plan recovers.
