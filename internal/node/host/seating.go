@@ -96,11 +96,14 @@ func (h *host) reseat(layout *topology.Map) {
 		}
 	}
 	// Between flushes, or one could still change the disk under the replica that starts next.
-	h.flusher.between(func() {
-		for _, g := range surplus {
-			h.stopReplica(g)
-		}
-	})
+	// An ingest may take long, so a map that stops no replica does not wait.
+	if len(surplus) > 0 {
+		h.flusher.between(func() {
+			for _, g := range surplus {
+				h.stopReplica(g)
+			}
+		})
+	}
 	for _, id := range missing {
 		h.startReplica(layout, id)
 	}
