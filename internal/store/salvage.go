@@ -132,8 +132,9 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 		}
 	}
 	manifest, _ := sv.readFile(disk.PathJoin(from, manifestName)) // it holds no record, so nothing waits for it
-	if p, _, whole := openManifest(manifest); whole {
-		sv.lineages = append(sv.lineages, p.Lineage)
+	checkpointed, _, whole := openManifest(manifest)
+	if whole {
+		sv.lineages = append(sv.lineages, checkpointed.Lineage)
 	}
 	var logs [2][]byte
 	for i, name := range walNames {
@@ -143,13 +144,20 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 	for _, log := range logs {
 		sv.lineages = append(sv.lineages, lineageOf(log))
 	}
-	votes := map[changeID][2][]byte{}
+	votes, lost := map[changeID][2][]byte{}, 0
 	for _, commit := range commitsIn(logs, sv.lineages...) {
 		if len(commit.batch) > 0 && commit.batch[0] == frameFormat {
-			sv.readFrame(commit, votes)
+			// A log is reused, so old commits lose their votes in the ordinary way. The tables have their decisions.
+			if orphans := sv.readFrame(commit, votes); commit.number > checkpointed.Flushes {
+				lost += orphans
+			}
 		} else {
 			sv.readFormat4Commit(commit.batch)
 		}
+	}
+	if lost > 0 && unread == nil {
+		sv.dir.log.Warn("the logs show decisions whose names and values cannot be read; each is lost unless a table or another disk has the decision or its vote",
+			"in", from, "decisions", lost)
 	}
 	sv.handOver()
 	sv.done[from] = unread == nil
@@ -273,8 +281,8 @@ type changeID struct {
 	seq     uint64
 }
 
-// readFrame keeps each vote's slot and record for its mark. A mark whose vote is lost gives nothing.
-func (sv *salvager) readFrame(commit walEntry, votes map[changeID][2][]byte) {
+// readFrame keeps each vote's slot and record for its mark. A mark whose vote is lost names no slot, and is only counted.
+func (sv *salvager) readFrame(commit walEntry, votes map[changeID][2][]byte) (orphans int) {
 	var f frameReader
 	for f.begin(commit.batch); f.next(); {
 		switch f.kind {
@@ -284,10 +292,13 @@ func (sv *salvager) readFrame(commit walEntry, votes map[changeID][2][]byte) {
 		case opMark:
 			if vote, found := votes[changeID{commit.lineage, f.group, f.seq - f.back}]; found && int(f.skip) <= len(vote[1]) {
 				sv.add(f.group, vote[0], appendMarked(nil, vote[1], f.skip))
+			} else {
+				orphans++
 			}
 		case opValue, opTables, opGroup, opHeader, opRestate:
 		}
 	}
+	return orphans
 }
 
 func (sv *salvager) readFormat4Commit(batch []byte) {
