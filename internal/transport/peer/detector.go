@@ -35,6 +35,8 @@ type detector struct {
 
 	smoothed, least  atomic.Int64 // round trips; 0 until one is measured
 	sampled, lowered instant      // when each last changed
+	// recent is the longest round trip of late: every echo halves it, down to that echo's own.
+	recent atomic.Int64
 }
 
 func timeoutFor(roundTrip time.Duration) time.Duration {
@@ -45,6 +47,12 @@ func timeoutFor(roundTrip time.Duration) time.Duration {
 }
 
 func (d *detector) timeout() time.Duration { return timeoutFor(time.Duration(d.smoothed.Load())) }
+
+// current returns the smoothed round trip, unless the last few were all shorter. An idle link gives few samples, so
+// its average remembers a busy moment, such as a node's start, for many seconds.
+func (d *detector) current() time.Duration {
+	return time.Duration(min(d.smoothed.Load(), d.recent.Load()))
+}
 
 // await notes that something has been sent that the node must echo.
 func (d *detector) await(now instant) { d.awaited.CompareAndSwap(0, int64(now)) }
@@ -61,6 +69,7 @@ func (d *detector) echoed(s stamps, now instant, more bool) {
 	} else if roundTrip <= timeout {
 		d.late.Store(0)
 	}
+	d.recent.Store(max(int64(roundTrip), d.recent.Load()/2))
 	if least := time.Duration(d.least.Load()); least == 0 || roundTrip < least || time.Duration(now-d.lowered) > leastLasts {
 		d.least.Store(int64(roundTrip))
 		d.lowered = now
@@ -120,19 +129,25 @@ func (n *Network) RoundTrip(node uint32) time.Duration {
 	return 0
 }
 
-// Nearest returns the smoothed round trip to the nearest neighbour that is up, as of the last Beat.
-func (n *Network) Nearest() time.Duration { return time.Duration(n.nearest.Load()) }
+// Nearest returns the current round trip to the nearest of the neighbours that were up at the last Beat, or 0.
+func (n *Network) Nearest() time.Duration {
+	if d := n.nearest.Load(); d != nil {
+		return d.current()
+	}
+	return 0
+}
 
 // LongestTimeout returns the Timeout of the farthest neighbour that is up, as of the last Beat.
 func (n *Network) LongestTimeout() time.Duration { return timeoutFor(time.Duration(n.farthest.Load())) }
 
 // survey finds the nearest and the farthest neighbour.
 func (n *Network) survey(remotes []*remote) {
-	var nearest, farthest int64
+	var nearest *detector
+	var shortest, farthest int64
 	for _, r := range remotes {
 		if smoothed := r.detector.smoothed.Load(); smoothed != 0 && r.state() == up && r.links[Urgent].steady.Load() {
-			if farthest = max(farthest, smoothed); nearest == 0 || smoothed < nearest {
-				nearest = smoothed
+			if farthest = max(farthest, smoothed); nearest == nil || smoothed < shortest {
+				nearest, shortest = &r.detector, smoothed
 			}
 		}
 	}

@@ -103,3 +103,24 @@ func TestALinkThatHasGrownLongerIsSoonTrustedAgain(t *testing.T) {
 		t.Errorf("the least round trip is still %v", least)
 	}
 }
+
+func TestTheCurrentRoundTripForgetsABusySpellWithinAFewEchoes(t *testing.T) {
+	w := settledAt(20 * time.Millisecond)
+	for range 5 {
+		w.exchange(200*time.Microsecond, 0)
+	}
+	if got := w.current(); got >= time.Millisecond {
+		t.Errorf("after five prompt echoes the round trip counts as %v", got)
+	}
+}
+
+func TestOneOddEchoHardlyMovesTheCurrentRoundTrip(t *testing.T) {
+	const short, long = 200 * time.Microsecond, 4 * time.Millisecond
+	idle, busy := settledAt(short), settledAt(long)
+	if idle.exchange(long, sampleGap); idle.current() >= time.Millisecond {
+		t.Errorf("one slow echo took an idle link to %v", idle.current())
+	}
+	if busy.exchange(short, sampleGap); busy.current() < long/2 {
+		t.Errorf("one prompt echo took a busy link to %v", busy.current())
+	}
+}

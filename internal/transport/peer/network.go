@@ -80,9 +80,10 @@ type Network struct {
 	reports *reports
 	names   hostNames
 
-	nearest, farthest atomic.Int64 // the smoothed round trips to those neighbours
-	crowded           atomic.Int64 // the instant at which a link last had leastSmall in flight
-	yielding          yielding
+	nearest  atomic.Pointer[detector] // that of the nearest neighbour, or nil
+	farthest atomic.Int64             // the smoothed round trip to the farthest
+	crowded  atomic.Int64             // the instant at which a link last had leastSmall in flight
+	yielding yielding
 
 	ctx     context.Context
 	cancel  context.CancelFunc
