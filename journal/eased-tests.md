@@ -156,3 +156,10 @@ These stay weaker, because the product promises less or has other rules:
 `TestTheProofOfALostDiskFailsOnAWeakFence` wanted the proof for five replicas to fail on `restart-outranks-fence`. At `d01b7dfa` it did, in 93 s, by a run in which an emptied disk
 claims count 1 a second time. That claim now ties with the first, so the run is gone, and the search went on for 23 minutes of processor until it was stopped. The bug still shows with other boot ids, in its own rung.
 The test now plants it together with `equal-claims-do-not-tie`. Its flags, and its demand for two winners, are unchanged.
+
+## Two tests that failed by chance
+
+- `TestANewProcessGetsTheLinkOfOneThatWentSilent` stalled one connection of the first process, which could answer on another and rightly keep its link. It failed one run in ten on busy cores.
+  A muted cable now silences that process, and the test passed 320 times of 320. Its assertion and its limit are the same.
+- `TestNoSizeOfAGRPCMessageLooksLikeOverload` got a `503` under the race detector, beside many other tests. Its batch takes 0.6 s there on idle cores, and over 3 s on a quarter of a core.
+  It and its neighbour no longer run in parallel, and the job `race` runs half as many packages at once. The calls and the assertions are the same, but they have more of the processor.

@@ -74,6 +74,7 @@ scenarios, went behind the tag `heavy`. The tag `long` would not do: it also mul
 
 **Three minutes was not reached.** The last run took 412 processor seconds, and 348 s on two cores that other work shared. It has not been timed on a quiet machine.
 A third is system time. The largest waste that we saw is in `store.Open`, whose filter made up 14 GB of what the node's tests allocate.
+That filter has since gone, and the tests then took 226 s on two cores of a busy machine.
 
 ## Stricter
 
