@@ -60,6 +60,31 @@ With two groups on five nodes flat out, at 28,000 decisions a second, a wiped no
 
 Behind a link of 20 Mbit/s, 61 MB of values took 32 s and 73 MB on the wire. The link alone needs 25 s.
 
+## On a quiet machine
+
+**The aim of 500,000 records a second is met. The aim that the p99 at most doubles is missed: it rises four to five times.**
+
+One of [three nodes with 102 million records each](../docs/store.md#how-large-a-store-can-be) was wiped, once, at `26443a13`. They had one core each, TLS and one shared disk,
+and their tables were dropped from the cache every second. The node was ready after 158.3 s and 102,272,005 records: 646,000 a second, in at most 423 MiB.
+An earlier refill of 100 million, on the busy machine with no load and no TLS, had taken 177 s.
+
+The peak ran at all three nodes, with random names, in runs of 10 s that took turns between two clients. These are all the runs, in ms:
+
+| | before | during | after |
+|---|---|---|---|
+| Go client, p50 | 1.3, 1.5 | 3.8, 5.6, 3.4, 3.8, 3.3, 3.2, 4.2, 3.8 | 1.3 |
+| **its p99** | 3.2, 3.9 | 16.4, 30.0, 18.0, 18.2, 16.6, 16.3, 17.7, 19.1 | 4.7 |
+| its p99 of reads | 2.4, 2.9 | 10.2, 17.7, 10.5, 10.7, 9.8, 9.6, 11.2, 12.6 | 3.1 |
+| Go's stock HTTP/2, p50 | 2.0, 2.3 | 6.4, 4.3, 6.1, 7.7, 5.8, 4.0, 5.1, 4.4 | 1.8 |
+| **its p99** | 5.6, 6.8 | 23.6, 19.7, 27.5, 30.8, 27.1, 16.0, 22.0, 20.1 | 5.6 |
+| its p99 of reads | 3.7, 4.2 | 13.1, 10.6, 16.1, 19.6, 16.6, 9.6, 14.1, 13.2 | 3.5 |
+
+No request was missed, late or wrong, and all three nodes ended with the same count. After all were killed and started, 10,000 random stored slots were read back,
+and 10,000 more from the refilled node with both other nodes down. All were right.
+
+With three nodes, a decision during a refill needs both sources, and here they also shared the receiver's disk. Five nodes on disks of their own may do better.
+We did not measure that, nor what a node that is merely down costs.
+
 ## Wrong guesses
 
 - **That to yield the processor is enough.** Go looks at its sockets when it has nothing to run, so a shipment now sleeps for a share of its time.

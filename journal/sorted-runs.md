@@ -82,3 +82,28 @@ snapshots still read, and the simulated disks could not check it.
 
 One snapshot of a group of 125 million records would be held for over an hour, and keep every table that is merged meanwhile. The scrub
 takes a new snapshot for each 4 MiB. The group tells it of each write, and it corrects its running digest for the names that it has passed.
+
+## Three real nodes: both aims are missed
+
+At 100 million records a node, the aims were 0.7 of an empty cluster's rate and 1.5 times its p99. On a busy machine and without TLS, both seemed met:
+53, 49 and 41 thousand decisions a second against 69, 66 and 61, and a p99 of 18, 17 and 23 ms against 16, 14 and 15.
+**On a quiet machine the medians give 0.60 of the rate and 2.4 times the p99.**
+
+These are all the runs there, in order, of `26443a13` with TLS. [The docs](../docs/store.md#how-large-a-store-can-be) have the method.
+Stored names had 28 or 34 bytes, keys 16 and values 34, in 200 groups, and a node's directory took 11 GiB. Each empty cluster was new; the large one grew to 102 million.
+
+| | start, s | the peak's p50; p99; p99 of reads, ms | flat out, a second | its p99, ms | its reads a new slot | runs afterwards | resident at most, MiB | start after kills, s |
+|---|--:|---|--:|--:|--:|---|---|--:|
+| empty | 0.11 | 1.0; 2.2; 1.6 | 96,585 | 71 | 0.0001 | 11, 12, 12 | 272, 270, 269 | 0.47 |
+| large | 1.20 | 1.4; 5.5; 4.2 | 69,042 | 84 | 0.0255 | 23, 20, 19 | 416, 398, 402 | 0.85 |
+| empty | 0.13 | 1.1; 2.9; 2.1 | 102,523 | 52 | 0.0001 | 13, 13, 12 | 253, 254, 278 | 0.49 |
+| large | 0.69 | 1.6; 6.2; 4.4 | 51,417 | 136 | 0.0254 | 22, 13, 19 | 413, 401, 403 | 0.72 |
+| empty | 0.14 | 1.0; 2.3; 1.6 | 106,104 | 54 | 0.0001 | 14, 13, 13 | 266, 275, 276 | 0.33 |
+| large | 0.49 | 1.3; 3.8; 2.9 | 61,048 | 100 | 0.0255 | 22, 15, 21 | 403, 404, 397 | 0.80 |
+
+Filters and indexes ended at 1.42 to 1.49 bytes a record. After each large run all three nodes were killed. Then 10,000 of the filled slots were read back,
+and about 4,000 reads and late proposals checked the slots just decided. None was wrong or missed.
+
+We took no profile, so the cause of the gap is open. Every run fell within the scrub that follows a start, which has 2 GiB to check in a large store and nothing in an empty one.
+That is probably not all of it: minutes later, after [a refill](shipping-tables.md#on-a-quiet-machine), the p99 was still 4.7 ms.
+Runs of 10 s are also too short to show the lasting cost of large merges, and the virtual machine's host may have cached the disk.
