@@ -163,3 +163,8 @@ The test now plants it together with `equal-claims-do-not-tie`. Its flags, and i
   A muted cable now silences that process, and the test passed 320 times of 320. Its assertion and its limit are the same.
 - `TestNoSizeOfAGRPCMessageLooksLikeOverload` got a `503` under the race detector, beside many other tests. Its batch takes 0.6 s there on idle cores, and over 3 s on a quarter of a core.
   It and its neighbour no longer run in parallel, and the job `race` runs half as many packages at once. The calls and the assertions are the same, but they have more of the processor.
+
+## The audit's scene of the control group
+
+Its first version had not stopped that group, and [was corrected](audit-of-the-new-store-and-moves.md) before it was committed. A second reader found the present one sound, with one gap:
+it does not assert that a move is still pending when the group stops.
