@@ -48,6 +48,7 @@ func TuneRuntime() (ballast []byte) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minThreads {
 		runtime.GOMAXPROCS(minThreads)
 	}
+	xTune()
 	runToCompletion()
 	LimitMemory()
 	return Ballast()

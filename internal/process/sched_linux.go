@@ -18,7 +18,12 @@ func runToCompletion() {
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
 			if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-				attr.Policy = unix.SCHED_BATCH
+				if X("NORMAL") == 0 {
+					attr.Policy = unix.SCHED_BATCH
+				}
+				if X("SLICE") > 0 {
+					attr.Runtime = uint64(X("SLICE")) * 1000
+				}
 				_ = unix.SchedSetAttr(id, attr, 0) // where it is forbidden, the node is only slower
 			}
 		}

@@ -8,6 +8,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -102,12 +104,23 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	}
 	r.score = newScore(r.Workload, r.callers[0].Timeout)
 	sleep(ctx, time.Until(cfg.Start))
+	if xDir != "" {
+		xBuf = make([]byte, 0, 8<<20)
+		process.XGC("ggc")
+	}
+	if process.X("GENNOGC") > 0 {
+		debug.SetGCPercent(-1)
+	}
+	process.XTouch(process.X("GENTOUCH"))
 	busy := process.Used()
 	r.start = time.Now()
 	if err := r.drive(ctx); err != nil {
 		return nil, err
 	}
 	elapsed := time.Since(r.start)
+	if xDir != "" {
+		_ = os.WriteFile(xDir+"/req", xBuf, 0o644)
+	}
 	report := r.score.report(elapsed)
 	report.Workload, report.Prefix, report.Clients = cfg.Workload.Name, cfg.Prefix, cfg.Workload.Clients
 	for i, region := range cfg.Workload.Regions {
@@ -248,6 +261,11 @@ func (r *run) begin(request *workload.Request, admitted bool) (perform func()) {
 		o.ended = time.Since(r.start)
 		o.first, o.wrong = r.ledger.end(request, ticket, o.answer)
 		r.score.add(o)
+		if request.Kind != workload.Read && xDir != "" {
+			xMu.Lock()
+			xBuf = fmt.Appendln(xBuf, r.start.Add(request.At).UnixMicro(), (o.ended - request.At).Microseconds(), (o.begun - request.At).Microseconds(), request.Slot)
+			xMu.Unlock()
+		}
 	}
 }
 
@@ -365,3 +383,7 @@ func (r *run) heldBy(nodes []int) func(slot string) bool {
 			slices.ContainsFunc(nodes, func(node int) bool { return r.Holds(node, slot) })
 	}
 }
+
+var xDir = os.Getenv("X_DIR")
+var xMu sync.Mutex
+var xBuf []byte

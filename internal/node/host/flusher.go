@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"github.com/verdict-project/verdict/internal/process"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -159,6 +160,9 @@ func (f *flusher) flush(ctx context.Context) error {
 	}
 	took := time.Since(f.host.began) - start
 	f.took.Store(int64(took))
+	if took > 2*time.Millisecond {
+		process.XLog("flush", time.Now().Add(-took), took)
+	}
 	f.wrote.Store(int64(start + took))
 	f.began.Store(0)
 

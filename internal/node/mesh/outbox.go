@@ -1,8 +1,10 @@
 package mesh
 
 import (
+	"github.com/verdict-project/verdict/internal/process"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/peer"
@@ -57,7 +59,11 @@ func (o *Outbox) Connect(network OutboxNetwork) { o.network = network }
 
 // Gap returns the least time between two batches.
 func (o *Outbox) Gap() time.Duration {
-	if roundTrip := o.network.Nearest(); roundTrip >= minGap {
+	if roundTrip := o.network.Nearest(); roundTrip >= minGap && !noGap {
+		if now := time.Now().UnixMilli(); now-lastGap.Load() > 250 {
+			lastGap.Store(now)
+			process.XLog("gap", time.Now(), 250*time.Millisecond)
+		}
 		return min(roundTrip, maxGap)
 	}
 	return 0
@@ -129,3 +135,6 @@ func (o *Outbox) expired() {
 	out.peers = out.peers[:0]
 	out.End()
 }
+
+var noGap = process.X("NOGAP") > 0
+var lastGap atomic.Int64
