@@ -11,7 +11,7 @@ for l in sys.stdin:
       on.pop(tid,0)
     else:cur=[];sm[tid].append(cur);cpus[pid].add(m[3]);A[pid].append((t,cur))
   elif cur is not None and len(l.split())>1:cur.append(l.split()[1].split('/')[-1].replace('runtime.','')[-28:])
-N=[p for p in cpus if len(cpus[p])<=2 and len(A[p])>100];end=max(A[p][-1][0] for p in N)
+N=[p for p in cpus if len(cpus[p])<=4 and len(A[p])>100];end=max(A[p][-1][0] for p in N)
 ok=lambda t:end-5.5<t<end-.5
 L=[x for x in L if x[0] in N and ok(x[1])]
 def top(S,k):print(len(S),*['%s:%d'%(f,100*v//len(S)) for f,v in C.Counter(f for s in S for f in set(s)).most_common(k)])
