@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -34,7 +35,10 @@ type detector struct {
 	late    atomic.Int64 // by how much the last probe was answered late, unless an echo has been in time since
 
 	smoothed, least  atomic.Int64 // round trips; 0 until one is measured
-	sampled, lowered instant      // when each last changed
+	recent           atomic.Int64
+	ring             [4]time.Duration
+	n                int
+	sampled, lowered instant // when each last changed
 }
 
 func timeoutFor(roundTrip time.Duration) time.Duration {
@@ -61,6 +65,20 @@ func (d *detector) echoed(s stamps, now instant, more bool) {
 	} else if roundTrip <= timeout {
 		d.late.Store(0)
 	}
+	rec := time.Duration(d.recent.Load())
+	switch xM {
+	case "ewma":
+		rec += (min(roundTrip, 4*time.Millisecond) - rec) / 4
+	case "max4":
+		d.n++
+		d.ring[d.n%4] = roundTrip
+		rec = max(d.ring[0], d.ring[1], d.ring[2], d.ring[3])
+	case "last":
+		rec = roundTrip
+	case "half":
+		rec = max(roundTrip, rec/2)
+	}
+	d.recent.Store(int64(rec))
 	if least := time.Duration(d.least.Load()); least == 0 || roundTrip < least || time.Duration(now-d.lowered) > leastLasts {
 		d.least.Store(int64(roundTrip))
 		d.lowered = now
@@ -121,7 +139,14 @@ func (n *Network) RoundTrip(node uint32) time.Duration {
 }
 
 // Nearest returns the smoothed round trip to the nearest neighbour that is up, as of the last Beat.
-func (n *Network) Nearest() time.Duration { return time.Duration(n.nearest.Load()) }
+func (n *Network) Nearest() time.Duration {
+	if d := n.near.Load(); d != nil && xM != "" {
+		return time.Duration(min(d.smoothed.Load(), d.recent.Load()))
+	}
+	return time.Duration(n.nearest.Load())
+}
+
+var xM = os.Getenv("X_M")
 
 // LongestTimeout returns the Timeout of the farthest neighbour that is up, as of the last Beat.
 func (n *Network) LongestTimeout() time.Duration { return timeoutFor(time.Duration(n.farthest.Load())) }
@@ -133,6 +158,7 @@ func (n *Network) survey(remotes []*remote) {
 		if smoothed := r.detector.smoothed.Load(); smoothed != 0 && r.state() == up && r.links[Urgent].steady.Load() {
 			if farthest = max(farthest, smoothed); nearest == 0 || smoothed < nearest {
 				nearest = smoothed
+				n.near.Store(&r.detector)
 			}
 		}
 	}

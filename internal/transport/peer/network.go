@@ -74,6 +74,7 @@ type Config struct {
 
 // Network is one node's links to the others. It is safe for concurrent use.
 type Network struct {
+	near    atomic.Pointer[detector]
 	config  Config
 	start   time.Time // of its clock
 	metrics *metrics
