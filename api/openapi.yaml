@@ -72,6 +72,7 @@ paths:
         "201": {$ref: "#/components/responses/Won"}
         "200": {$ref: "#/components/responses/Decided"}
         "412": {$ref: "#/components/responses/Decided"}
+        "410": {$ref: "#/components/responses/Gone"}
         "400": {$ref: "#/components/responses/Invalid"}
         "413": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Overloaded"}
@@ -90,6 +91,7 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "200": {$ref: "#/components/responses/Decided"}
         "404": {$ref: "#/components/responses/Undecided"}
+        "410": {$ref: "#/components/responses/Gone"}
         "400": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -605,6 +607,8 @@ components:
           type: string
           enum:
             - urn:verdict:problem:undecided
+            - urn:verdict:problem:sealed
+            - urn:verdict:problem:retired
             - urn:verdict:problem:unavailable
             - urn:verdict:problem:conflicting-decisions
             - urn:verdict:problem:overloaded
@@ -660,6 +664,12 @@ components:
       description: |
         No client had been told a decision when this request began.
         That is no licence to act: a proposal in flight may still win.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Gone:
+      description: |
+        Final, so do not ask again. With the type `sealed`, the slot was never decided and never will be.
+        With `retired`, it may have been decided, even for this proposal, but that is no longer known.
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Invalid:

@@ -208,6 +208,10 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 		call.end(stream.Reply{}, because(ErrInvalid, errors.New(reply.Value)))
 	case stream.Conflict:
 		call.end(stream.Reply{}, ErrConflict)
+	case stream.Sealed: // final for the earlier attempts too, so the outcome is not unknown
+		call.end(stream.Reply{}, ErrSealed)
+	case stream.Retired:
+		call.end(stream.Reply{}, ErrRetired)
 	case stream.Denied:
 		call.deny(because(ErrDenied, errors.New(reply.Value)))
 	default:

@@ -19,13 +19,15 @@
 //
 // # Errors
 //
-// A call that returns no decision says which of five things happened:
+// A call that returns no decision says which of these happened:
 //
 //   - [ErrInvalid]: the name, key or value is not allowed, or every endpoint leads to
 //     another cluster ([ErrWrongCluster]; see [WithCluster]). Nothing has changed.
 //   - [ErrDenied]: the credential is not valid, or gives no right to the slot.
 //   - [ErrUndecided]: the slot has no decision yet. That is no licence to act,
 //     because a proposal in flight may still win.
+//   - [ErrSealed]: the slot was never decided, and never will be.
+//   - [ErrRetired]: the slot may have been decided, but that is no longer known.
 //   - [ErrUnavailable]: no answer could be had, and the call changed nothing.
 //   - [UnknownOutcomeError]: the proposal was sent, but no answer came. It may
 //     have won, or may yet. Propose the same value again [WithKey] to find out.

@@ -26,6 +26,14 @@ var (
 	// call that began after any client was told one.
 	ErrUndecided = errors.New("the slot is undecided")
 
+	// ErrSealed says that an administrator sealed the slot while it had no decision. No proposal
+	// has won it, and none ever can. The answer is final.
+	ErrSealed = errors.New("the slot is sealed: it was never decided, and never will be")
+
+	// ErrRetired says that an administrator or a retention rule has retired the slot. The answer is final.
+	// It does not say that nothing happened: the slot may have been decided, even for this very proposal.
+	ErrRetired = errors.New("the slot is retired: it may have been decided, but that is no longer known")
+
 	// ErrConflict says that the slot was decided more than once, as can happen after disks
 	// were lost or rolled back. Do not act on it. It lasts until an operator settles the slot.
 	ErrConflict = errors.New("the slot has conflicting decisions; an operator must run 'verdict conflicts'")

@@ -39,7 +39,7 @@ func WithKey(key string) ProposeOption {
 // Propose offers a value of up to 64 KiB for a slot, and returns the slot's one
 // decision. A slot's name is 1 to 512 bytes of UTF-8 without control characters.
 //
-// It fails with [ErrInvalid], [ErrDenied], [ErrConflict], [ErrUnavailable] or an [UnknownOutcomeError].
+// It fails with [ErrSealed], [ErrRetired], [ErrInvalid], [ErrDenied], [ErrConflict], [ErrUnavailable] or an [UnknownOutcomeError].
 func (c *Client) Propose(ctx context.Context, slot string, value []byte, opts ...ProposeOption) (Decision, error) {
 	r := stream.Call{Kind: stream.Propose, Slot: slot, Value: string(value)}
 	for _, opt := range opts {
@@ -60,13 +60,13 @@ func (c *Client) Propose(ctx context.Context, slot string, value []byte, opts ..
 
 // Read returns a slot's decided value.
 //
-// It fails with [ErrUndecided], [ErrInvalid], [ErrDenied], [ErrConflict] or [ErrUnavailable].
+// It fails with [ErrUndecided], [ErrSealed], [ErrRetired], [ErrInvalid], [ErrDenied], [ErrConflict] or [ErrUnavailable].
 func (c *Client) Read(ctx context.Context, slot string) ([]byte, error) {
 	return c.read(ctx, slot, 0, true)
 }
 
 // Wait returns a slot's decided value as soon as it has one, and waits through
-// outages for as long as the context lasts.
+// outages for as long as the context lasts. [ErrSealed] and [ErrRetired] end the wait too.
 //
 // When the context ends first, Wait fails with [ErrUndecided] if it saw the slot
 // undecided, and else with [ErrUnavailable]. Both wrap the context's error.

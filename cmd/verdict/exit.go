@@ -18,6 +18,7 @@ const (
 	exitUsage   = 2 // a wrong command line
 	exitNo      = 3 // a definite no: lost, undecided, violated
 	exitUnknown = 4 // no answer: unavailable, outcome unknown, budget spent
+	exitGone    = 5 // the slot is sealed or retired, and to ask again is of no use
 )
 
 type exitStatus struct {

@@ -37,7 +37,8 @@ Exit codes:
   0  this proposal won
   3  another one did
   4  the outcome is unknown or could not be printed, and this proposal may win:
-     run the command again with the key that it printed on standard error`,
+     run the command again with the key that it printed on standard error
+` + exitGoneHelp,
 		Example: `  verdict propose -- batch/42/owner "$HOSTNAME" && settle-batch 42
   verdict propose --key "$(uuidgen)" --json payment/9/outcome void
   verdict propose release/3/manifest - < manifest.json`,
@@ -91,6 +92,8 @@ func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) 
 
 	out := cmd.OutOrStdout()
 	switch _, sent := errors.AsType[*client.UnknownOutcomeError](err); {
+	case goneOutcome(err) != "":
+		return exit(exitGone, errors.Join(err, answer{Slot: slot, Outcome: goneOutcome(err), Key: o.key}.print(out, o.json)))
 	case errors.Is(err, client.ErrConflict):
 		return fmt.Errorf("%w\nThis proposal may be the one that is kept. Then ask again with --key %s", err, o.key)
 	case !sent && (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied)):

@@ -11,6 +11,20 @@ import (
 	"github.com/verdict-project/verdict/client"
 )
 
+const exitGoneHelp = `  5  the slot is sealed, and was never decided; or it is retired, and any
+     decision is no longer known. Both are final, and --json says which`
+
+// goneOutcome names the outcome of a call that ends with exitGone, and is empty for any other.
+func goneOutcome(err error) string {
+	switch {
+	case errors.Is(err, client.ErrSealed):
+		return "sealed"
+	case errors.Is(err, client.ErrRetired):
+		return "retired"
+	}
+	return ""
+}
+
 type readOptions struct {
 	endpoints
 	wait time.Duration
@@ -28,7 +42,8 @@ Exit codes:
   0  decided
   3  undecided: nobody had been told a decision when the read began. That is no
      licence to act, for a proposal in flight may still win: propose instead
-  4  unavailable: no majority of the slot's replicas is in reach`,
+  4  unavailable: no majority of the slot's replicas is in reach
+` + exitGoneHelp,
 		Example: `  verdict read batch/42/owner
   verdict read --wait 1m --json payment/9/outcome`,
 		Args:              cobra.ExactArgs(1),
@@ -55,6 +70,8 @@ func (o *readOptions) run(cmd *cobra.Command, slot string) error {
 	switch value, err := o.read(cmd.Context(), c, slot); {
 	case err == nil:
 		return answer{Slot: slot, Outcome: "decided"}.printDecided(out, o.json, value)
+	case goneOutcome(err) != "":
+		return exit(exitGone, errors.Join(err, answer{Slot: slot, Outcome: goneOutcome(err)}.print(out, o.json)))
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrConflict):
 		return err
 	case errors.Is(err, client.ErrUndecided):
@@ -69,8 +86,8 @@ func (o *readOptions) read(ctx context.Context, c *client.Client, slot string) (
 	if o.wait > 0 {
 		waiting, cancel := context.WithTimeout(ctx, o.wait)
 		defer cancel()
-		if value, err := c.Wait(waiting, slot); err == nil {
-			return value, nil
+		if value, err := c.Wait(waiting, slot); err == nil || goneOutcome(err) != "" {
+			return value, err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, o.timeout)

@@ -52,10 +52,15 @@ const (
 	Unavailable
 	Overloaded
 	Conflict // the slot was decided more than once, and waits for an operator
+	Sealed   // the slot was never decided, and never will be
+	Retired  // whether and how the slot was decided is no longer known
+
+	// OutcomeCount is the length of an array that is indexed by outcome.
+	OutcomeCount = iota + 1
 )
 
 func (o Outcome) String() string {
-	return [...]string{"invalid", "won", "lost", "decided", "undecided", "unavailable", "overloaded", "conflict"}[o]
+	return [...]string{"invalid", "won", "lost", "decided", "undecided", "unavailable", "overloaded", "conflict", "sealed", "retired"}[o]
 }
 
 // Result is the answer to a Request.
@@ -145,10 +150,10 @@ func randomKey() string {
 // decided reads a slot, and reports whether it is decided.
 func (n *Node) decided(ctx context.Context, slot string) (bool, error) {
 	result := n.Do(ctx, Request{Slot: slot})
-	if result.Outcome == Unavailable || result.Outcome == Overloaded {
+	if result.Outcome == Unavailable || result.Outcome == Overloaded || result.Outcome == Retired {
 		return false, fmt.Errorf("a read of %q is %s: %s", slot, result.Outcome, result.Reason)
 	}
-	return result.Outcome != Undecided, nil
+	return result.Outcome != Undecided && result.Outcome != Sealed, nil
 }
 
 // MajorityIsNew reports whether no majority of a slot's group has been in this node's reach for all of the last while.

@@ -63,7 +63,14 @@ type waiter struct {
 // endsWith reports whether a read with this result ends the wait. A caller that
 // chose this node would rather try another than wait here for a majority, and a node that is shut out never gets one.
 func (w waiter) endsWith(r Result) bool {
-	return r.Outcome == Decided || r.Outcome == Conflict || r.Outcome == Unavailable && (w.direct || r.Reason == gossip.ErrShutOut.Error())
+	switch r.Outcome {
+	case Decided, Conflict, Sealed, Retired:
+		return true
+	case Unavailable:
+		return w.direct || r.Reason == gossip.ErrShutOut.Error()
+	case Won, Lost, Undecided, Overloaded:
+	}
+	return false
 }
 
 // remind is called once in each pollInterval for each slot that reads wait for. slots is how many such slots there

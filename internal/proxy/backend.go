@@ -188,6 +188,10 @@ func problemOf(err error, req node.Request) *server.Problem {
 		advice = "the proposal may still win: ask again with the same key"
 	}
 	switch {
+	case errors.Is(err, client.ErrSealed):
+		return server.ErrSealed
+	case errors.Is(err, client.ErrRetired):
+		return server.ErrRetired
 	case errors.Is(err, client.ErrConflict):
 		return server.Conflict.Because("%v", err)
 	case errors.Is(err, client.ErrWrongCluster): // the fault is not the caller's, and an earlier attempt may still win

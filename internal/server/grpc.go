@@ -134,6 +134,10 @@ func grpcError(p *Problem) error {
 		return connect.NewError(connect.CodeDeadlineExceeded, p)
 	case errConflict: // which must not be retried
 		return connect.NewError(connect.CodeDataLoss, p)
+	case ErrSealed: // these two share a status, but a caller must be able to tell them apart
+		return connect.NewError(connect.CodeNotFound, p)
+	case ErrRetired:
+		return connect.NewError(connect.CodeOutOfRange, p)
 	}
 	return connect.NewError(grpcCodes[p.Status], p)
 }

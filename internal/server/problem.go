@@ -20,6 +20,8 @@ type Kind struct {
 // Clients tell errors apart by these names, which api/openapi.yaml lists.
 var (
 	Undecided       = Kind{"undecided", "The slot is undecided", http.StatusNotFound}
+	Sealed          = Kind{"sealed", "The slot was sealed without a decision", http.StatusGone}
+	Retired         = Kind{"retired", "The slot was retired, and any decision is no longer known", http.StatusGone}
 	Unavailable     = Kind{"unavailable", "No majority is in reach", http.StatusServiceUnavailable}
 	Conflict        = Kind{"conflicting-decisions", "The slot was decided more than once", http.StatusServiceUnavailable}
 	Overloaded      = Kind{"overloaded", "The node is overloaded", http.StatusTooManyRequests}
@@ -69,6 +71,12 @@ var errOverloaded = Overloaded.Because(
 // errConflict is the problem of a slot that was decided more than once.
 var errConflict = Conflict.Because(
 	"this slot has conflicting decisions; do not act on it or ask another node, until an operator has run 'verdict conflicts' and 'verdict recover'")
+
+// The problems of slots that an administrator has closed. Both are final.
+var (
+	ErrSealed  = Sealed.Because("no proposal has won this slot, and none ever can; do not ask again")
+	ErrRetired = Retired.Because("this slot may have been decided, and acted on; look in your own records, and do not ask again")
+)
 
 // Error lets a problem pass through a reader of the request's body.
 func (p *Problem) Error() string { return p.Detail }

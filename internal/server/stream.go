@@ -165,6 +165,9 @@ func (s *clientStream) probe(slot string, to Answerer) {
 		return
 	}
 	s.node.Submit(req, func(result node.Result) {
+		if result.Outcome == node.Sealed || result.Outcome == node.Retired { // as in a cluster that was sealed whole
+			result.Outcome = node.Undecided
+		}
 		to.Answer(node.Result{Outcome: node.Undecided, Reason: result.Reason}, s.gate.refusal(req, result))
 	})
 }
@@ -233,6 +236,10 @@ func toReply(result node.Result, p *Problem) stream.Reply {
 		return stream.Reply{Outcome: stream.Unavailable, Value: result.Reason}
 	case p.Kind == Conflict:
 		return stream.Reply{Outcome: stream.Conflict, Value: p.Detail}
+	case p.Kind == Sealed:
+		return stream.Reply{Outcome: stream.Sealed}
+	case p.Kind == Retired:
+		return stream.Reply{Outcome: stream.Retired}
 	case p.Kind == Overloaded:
 		return stream.Reply{Outcome: stream.Overloaded}
 	case p.Kind == Unauthenticated: // the stream is about to be closed, and the client's next may have a renewed credential

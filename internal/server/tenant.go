@@ -55,7 +55,7 @@ type tenant struct {
 	batchTurn    chan struct{} // full while a batch has its turn; see pacing.go
 	pacedBatches atomic.Int32
 
-	outcomes           [node.Conflict + 1]prometheus.Counter
+	outcomes           [node.OutcomeCount]prometheus.Counter
 	limited, forbidden prometheus.Counter
 	decidedBytes       prometheus.Counter
 	duration           prometheus.Observer
@@ -94,7 +94,7 @@ func newTenant(name string) *tenant {
 		Name: "verdict_identity_requests_total",
 		Help: "Proposals and reads that an identity sent to this node, by outcome.",
 	}, []string{"outcome"})
-	for outcome := node.Won; outcome <= node.Conflict; outcome++ {
+	for outcome := node.Won; outcome < node.OutcomeCount; outcome++ {
 		t.outcomes[outcome] = requests.WithLabelValues(outcome.String())
 	}
 	t.limited, t.forbidden = requests.WithLabelValues("limited"), requests.WithLabelValues("forbidden")

@@ -8,7 +8,6 @@ package verdictv1
 
 import (
 	context "context"
-
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -39,6 +38,8 @@ const (
 //	FAILED_PRECONDITION  Route.cluster_id names another cluster. Nothing has changed.
 //	UNAUTHENTICATED      No valid token or certificate. This call has changed nothing.
 //	PERMISSION_DENIED    No right to the slot. This call has changed nothing.
+//	NOT_FOUND            The slot is sealed: it was never decided, and never will be. Final.
+//	OUT_OF_RANGE         The slot is retired: it may have been decided, but that is no longer known. Final.
 //	RESOURCE_EXHAUSTED   The node is overloaded. Pause before asking again.
 //	UNAVAILABLE          No majority of the slot's replicas is in reach.
 //
@@ -121,6 +122,8 @@ func (c *verdictServiceClient) GetCluster(ctx context.Context, in *GetClusterReq
 //	FAILED_PRECONDITION  Route.cluster_id names another cluster. Nothing has changed.
 //	UNAUTHENTICATED      No valid token or certificate. This call has changed nothing.
 //	PERMISSION_DENIED    No right to the slot. This call has changed nothing.
+//	NOT_FOUND            The slot is sealed: it was never decided, and never will be. Final.
+//	OUT_OF_RANGE         The slot is retired: it may have been decided, but that is no longer known. Final.
 //	RESOURCE_EXHAUSTED   The node is overloaded. Pause before asking again.
 //	UNAVAILABLE          No majority of the slot's replicas is in reach.
 //

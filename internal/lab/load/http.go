@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -147,6 +148,10 @@ func interpret(r *workload.Request, resp *http.Response, body []byte, strict boo
 		a.Outcome, a.Value = Won, body
 	case a.Status == http.StatusNotFound && read:
 		a.Outcome = Undecided
+	case a.Status == http.StatusGone:
+		var p problem
+		_ = json.Unmarshal(body, &p) // what is no problem has no type
+		a = goneAnswer(p.Type)
 	default:
 		a.Outcome, a.Err = Refused, fmt.Errorf("HTTP %d: %s", a.Status, bytes.TrimSpace(body))
 	}
@@ -154,6 +159,22 @@ func interpret(r *workload.Request, resp *http.Response, body []byte, strict boo
 		a.Malformed = checkProblem(resp, body)
 	}
 	return a
+}
+
+// The types of the problems whose status is 410.
+const (
+	sealedType  = "urn:verdict:problem:sealed"
+	retiredType = "urn:verdict:problem:retired"
+)
+
+func goneAnswer(problemType string) Answer {
+	switch problemType {
+	case sealedType:
+		return Answer{Outcome: Sealed, Status: http.StatusGone, Err: client.ErrSealed}
+	case retiredType:
+		return Answer{Outcome: Retired, Status: http.StatusGone, Err: client.ErrRetired}
+	}
+	return malformed(fmt.Errorf("a 410 has the type %q", problemType))
 }
 
 // problem is the body of an error response (RFC 9457).

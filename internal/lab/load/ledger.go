@@ -14,7 +14,8 @@ import (
 //   - all who are told a slot's value are told the same one;
 //   - that value was proposed for the slot, by a proposal not told that it lost;
 //   - at most one proposal wins, with its own value;
-//   - a request begun after anyone was told neither wins nor hears "undecided".
+//   - a request begun after anyone was told neither wins nor hears "undecided";
+//   - no slot is called both decided and sealed, in either order.
 //
 // It needs no clock, because begin comes before a request is sent and end after
 // its answer has arrived. It holds hashes and no pointers, so that millions of
@@ -30,6 +31,7 @@ type ledgerShard struct {
 	// hopefuls counts, for each value proposed for an undecided slot, the proposals that may still be the
 	// winner.
 	hopefuls map[offer]int32
+	sealed   map[slotID]bool
 }
 
 type slotID [2]uint64
@@ -54,6 +56,7 @@ func newLedger() *ledger {
 	l := &ledger{seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
 	for i := range l.shards {
 		l.shards[i].decisions, l.shards[i].hopefuls = map[slotID]decision{}, map[offer]int32{}
+		l.shards[i].sealed = map[slotID]bool{}
 	}
 	return l
 }
@@ -92,6 +95,9 @@ func (l *ledger) end(r *workload.Request, t ticket, a Answer) (first bool, wrong
 	if a.Outcome == Undecided && t.late {
 		return false, fmt.Errorf("slot %q: a read was told undecided after another client was told the decision", r.Slot)
 	}
+	if a.Outcome == Sealed && (t.late || l.seal(t.slot)) {
+		return false, fmt.Errorf("slot %q: a client was told that it was never decided, and another was told the decision", r.Slot)
+	}
 	if !a.Outcome.told() {
 		return false, nil
 	}
@@ -102,6 +108,15 @@ func (l *ledger) end(r *workload.Request, t ticket, a Answer) (first bool, wrong
 		return false, wrong
 	}
 	return l.enter(r, t, a)
+}
+
+// seal notes that a slot was called sealed, and reports whether it has been called decided.
+func (l *ledger) seal(slot slotID) (decided bool) {
+	shard := l.lock(slot)
+	defer shard.Unlock()
+	shard.sealed[slot] = true
+	_, decided = shard.decisions[slot]
+	return decided
 }
 
 // enter judges an answer that tells a decision of this run, and remembers it.
@@ -118,6 +133,8 @@ func (l *ledger) enter(r *workload.Request, t ticket, a Answer) (first bool, wro
 	}
 	var why string
 	switch {
+	case shard.sealed[t.slot]:
+		why = "another client was told that it was never decided"
 	case told.value != d.value:
 		why = "another client was told another value"
 	case a.Outcome == Won && !bytes.Equal(a.Value, r.Value):

@@ -95,12 +95,30 @@ func TestAnHonestClusterPassesRunAfterRun(t *testing.T) {
 	}
 }
 
+func TestA410IsNeverRetriedAndNoSuccess(t *testing.T) {
+	for _, kind := range []string{"sealed", "retired"} {
+		var keys sync.Map
+		_, target := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if _, again := keys.LoadOrStore(r.URL.Path+r.Header.Get("Idempotency-Key"), true); again && r.Method == http.MethodPut {
+				t.Errorf("a proposal for %s came again", r.URL.Path)
+			}
+			http.Error(w, `{"type":"urn:verdict:problem:`+kind+`"}`, http.StatusGone)
+		}))
+		persistent := patient
+		persistent.Persistent = true
+		r := run(t, oneClient, load.Config{Targets: []load.Target{target}, Policy: persistent})
+		if r.Decisions+r.Wrong.Count > 0 || r.Missed.Count < 200 || !strings.Contains(r.Missed.First[0], kind) {
+			t.Fatal(r)
+		}
+	}
+}
+
 func TestEachKindOfWrongAnswerIsCaught(t *testing.T) {
 	type lie func(*workload.Request, *load.Answer)
 	tell := func(kind workload.Kind, truth, instead load.Outcome) lie {
 		return func(r *workload.Request, a *load.Answer) {
 			if r.Kind == kind && a.Outcome == truth && (instead != load.Won || slices.Equal(r.Value, a.Value)) {
-				a.Outcome = instead
+				a.Outcome, a.Err = instead, errors.New("a lie")
 			}
 		}
 	}
@@ -122,6 +140,8 @@ func TestEachKindOfWrongAnswerIsCaught(t *testing.T) {
 		{"nobody wins", tell(workload.First, load.Won, load.Decided), "told that they lost"},
 		{"a value comes from nowhere", tell(workload.Read, load.Undecided, load.Decided), "nobody proposed that"},
 		{"a decision is forgotten", tell(workload.Read, load.Decided, load.Undecided), "told undecided after"},
+		{"a seal voids a decision", tell(workload.Read, load.Decided, load.Sealed), "never decided"},
+		{"a sealed slot is decided", tell(workload.First, load.Won, load.Sealed), "never decided"},
 		{"a latecomer takes the win", func(r *workload.Request, a *load.Answer) {
 			if tell(workload.Late, load.Decided, load.Won)(r, a); r.Kind == workload.First {
 				*a = load.Answer{Outcome: load.Refused, Err: errors.New("busy")}

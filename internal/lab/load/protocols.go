@@ -79,6 +79,8 @@ func (v *batchValue) bytes() []byte { return append([]byte(v.Text), v.Binary...)
 
 func (r batchResult) answer(read bool) Answer {
 	switch p := r.Problem; {
+	case p != nil && p.Status == http.StatusGone:
+		return goneAnswer(p.Type)
 	case p != nil:
 		return Answer{Outcome: Refused, Status: p.Status, Err: fmt.Errorf("HTTP %d: %s", p.Status, p.Detail), Malformed: p.check()}
 	case !read && r.Propose != nil:
@@ -128,6 +130,9 @@ func (g GRPC) Ask(ctx context.Context, r *workload.Request) Answer {
 // grpcRefusals maps RESOURCE_EXHAUSTED and UNAVAILABLE to their HTTP statuses.
 var grpcRefusals = map[string]int{"8": http.StatusTooManyRequests, "14": http.StatusServiceUnavailable}
 
+// grpcGone maps NOT_FOUND and OUT_OF_RANGE to their problems' types.
+var grpcGone = map[string]string{"5": sealedType, "11": retiredType}
+
 func (g GRPC) call(ctx context.Context, method string, in, out proto.Message) (failed Answer, ok bool) {
 	const prefix = 5 // before each message: a flag, and four bytes of length
 	message, err := proto.Marshal(in)
@@ -146,6 +151,9 @@ func (g GRPC) call(ctx context.Context, method string, in, out proto.Message) (f
 	}
 	trailer := func(name string) string { return cmp.Or(resp.Trailer.Get(name), resp.Header.Get(name)) }
 	if code := trailer("Grpc-Status"); code != "0" {
+		if problemType, gone := grpcGone[code]; gone {
+			return goneAnswer(problemType), false
+		}
 		err := fmt.Errorf("gRPC code %s: %s", code, trailer("Grpc-Message"))
 		if status, refused := grpcRefusals[code]; refused {
 			return Answer{Outcome: Refused, Status: status, Err: err}, false

@@ -21,7 +21,7 @@ type Answer struct {
 	Outcome Outcome
 	Value   []byte // the decided value, if Won or Decided
 	Status  int    // the HTTP status, if there was one
-	Err     error  // why, if Silent or Refused
+	Err     error  // why, if Silent, Refused, Sealed or Retired
 	// Malformed says how the answer departs from the contract, if its Target has found that it does.
 	Malformed error
 }
@@ -36,9 +36,12 @@ const (
 	Won                      // this proposal is the decided one
 	Decided                  // a read of a decided slot, or a proposal that lost
 	Undecided                // a read of a slot with no decision
+	Sealed                   // the slot was never decided, and never will be
+	Retired                  // any decision is no longer known
 )
 
-func (o Outcome) missed() bool { return o == Silent || o == Refused }
+// missed includes a 410, which is final, or a benchmark would report the speed of a cluster that decides nothing.
+func (o Outcome) missed() bool { return !o.told() && o != Undecided }
 func (o Outcome) told() bool   { return o == Won || o == Decided }
 
 // Client makes a Target of the Go client.
@@ -70,6 +73,10 @@ func (c goClient) Ask(ctx context.Context, r *workload.Request) Answer {
 		return Answer{Outcome: Decided, Value: d.Value}
 	case errors.Is(err, client.ErrUndecided):
 		return Answer{Outcome: Undecided}
+	case errors.Is(err, client.ErrSealed):
+		return Answer{Outcome: Sealed, Err: err}
+	case errors.Is(err, client.ErrRetired):
+		return Answer{Outcome: Retired, Err: err}
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrOverloaded):
 		return Answer{Outcome: Refused, Err: err, Malformed: early}
 	}

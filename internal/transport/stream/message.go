@@ -51,7 +51,7 @@ type Call struct {
 // Outcome says how a call ended.
 type Outcome uint8
 
-// The outcomes. With the last five, a reply's Value says what is wrong.
+// The outcomes. From Unavailable to Conflict, a reply's Value says what is wrong.
 const (
 	Won     Outcome = iota
 	Decided         // for another proposal, if the call made one
@@ -61,6 +61,8 @@ const (
 	Invalid
 	Denied
 	Conflict
+	Sealed
+	Retired
 )
 
 // Reply is a node's answer to one call.
@@ -114,7 +116,7 @@ func decodeReply(b []byte) (Reply, error) {
 	r := wire.NewReader(b)
 	p := Reply{
 		ID:         r.Uint(),
-		Outcome:    Outcome(r.UpTo(uint64(Conflict))),
+		Outcome:    Outcome(r.UpTo(uint64(Retired))),
 		Value:      r.Text(),
 		MapVersion: r.Uint32(),
 	}
