@@ -42,11 +42,12 @@ type change struct {
 	slot    string
 	decided bool
 	hash    iblt.Digest // of the record written; zero unless the group's sums have taken it in
+	step    uint64      // see step.before; 0 if it has none
 }
 
 func (t *recent) change(i int) change {
 	e := &t.entries[i]
-	c := change{point: t.pointBefore(i + 1), decided: e.traits&decided != 0}
+	c := change{point: t.pointBefore(i + 1), decided: e.traits&decided != 0, step: t.stepAt(i)}
 	if e.traits&blank == 0 {
 		c.slot = t.slotOf(e)
 	}
@@ -61,13 +62,18 @@ const blockChanges = 512
 
 // block returns the changes around the one that follows seq, and the point before the first of them. It returns none if
 // that change is not in the log.
-func (g *Group) block(seq uint64) (base point, changes []change) {
+func (g *Group) block(seq uint64) (base point, changes []change) { return g.findBlock(seq, false) }
+
+// anyBlock is block for a reader to whom a restatement is no gap.
+func (g *Group) anyBlock(seq uint64) (base point, changes []change) { return g.findBlock(seq, true) }
+
+func (g *Group) findBlock(seq uint64, belowFloor bool) (base point, changes []change) {
 	g.mu.Lock()
 	t := g.young
 	if seq < t.base.seq {
 		t = g.older
 	}
-	known, inMemory := seq >= g.floor && seq < g.head.seq, seq >= t.base.seq
+	known, inMemory := (belowFloor || seq >= g.floor) && seq < g.head.seq, seq >= t.base.seq
 	if known && inMemory {
 		first := int(seq-t.base.seq) / sumStep * sumStep
 		base, changes = t.pointBefore(first), make([]change, min(sumStep, len(t.entries)-first))
@@ -304,7 +310,8 @@ const (
 	storedMark    // its mark, which is not that of the change before
 	storedBack    // how many changes ago the block named its slot; without this bit, the slot
 	storedHash
-	storedBits = storedHash<<1 - 1
+	storedStep
+	storedBits = storedStep<<1 - 1
 )
 
 // appendChange appends entry i to a block that begins with entry first.
@@ -330,6 +337,10 @@ func (t *recent) appendChange(b []byte, first, i int) []byte {
 		b = e.hash.Append(b)
 		b[at] |= storedHash
 	}
+	if step := t.stepAt(i); step != 0 {
+		b = wire.AppendUint(b, step)
+		b[at] |= storedStep
+	}
 	return b
 }
 
@@ -348,6 +359,9 @@ func (l *changeFiles) readBlock(file *changeFile, block changeBlock) ([]change, 
 		}
 		if bits&storedHash != 0 {
 			c.hash = iblt.ReadDigest(&r)
+		}
+		if bits&storedStep != 0 {
+			c.step = r.Uint()
 		}
 	}
 	return changes, cmp.Or(err, r.Finish())

@@ -89,6 +89,9 @@ func (s *Store) encode(fill func(*frame)) []byte {
 func (s *Store) apply(frame []byte) (err error) {
 	var f frameReader
 	f.begin(frame)
+	s.bookmarks.Lock()
+	defer s.bookmarks.Unlock()
+	s.bookmarks.shown = f.position.Flushes
 	var g *Group // locked
 	weight, targets := len(frame), s.frame.targets[min(warmAhead, len(s.frame.targets)):]
 	for err == nil && f.next() {
@@ -140,6 +143,7 @@ func (g *Group) applyWrite(f *frameReader) error {
 		vote := &t.entries[len(t.entries)-int(f.back)]
 		slot, e.chunk, e.offset, e.skip = t.slotOf(vote), vote.chunk, vote.offset, f.skip
 	}
+	g.noteStep()
 	t.add(slot, e)
 	if e.traits&conflicted != 0 || len(g.conflicts) > 0 {
 		g.conflicts.set(slot, e.traits&conflicted != 0)

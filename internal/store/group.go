@@ -22,7 +22,6 @@ type Group struct {
 	// mu guards the rest. Only a holder of store.writing changes groupState, young, or young's index.
 	mu sync.Mutex
 	groupState
-	flush uint64  // the commit that wrote the head, or an earlier one if that was before Open
 	young *recent // the writes since the last checkpoint began
 	older *recent // the writes that it took
 	// frozen is set until the tables have all that older has.
@@ -41,6 +40,8 @@ var _ replica.Disk = (*Group)(nil)
 type groupState struct {
 	saved     savedHeader
 	head      point
+	flush     uint64 // the commit that wrote the head
+	shipped   uint64 // the last commit that added records which the change log does not name
 	floor     uint64 // no point before this seq is honoured
 	count     uint64
 	conflicts names
@@ -198,6 +199,9 @@ func (g *Group) applyRestatement(f *frameReader) {
 		g.young.forget()
 	}
 	g.older = &recent{base: g.young.base} // the tables have its records, or have been rid of them
+	if g.noteStep(); r.count > g.count {
+		g.shipped = f.position.Flushes
+	}
 	g.young.entries = append(g.young.entries, entry{mark: f.position.mark(), traits: blank | superseded})
 	g.head, g.floor, g.flush = point{f.seq, f.position.mark()}, f.seq, f.position.Flushes
 	g.count, g.sums, g.conflicts = r.count, r.sums, r.conflicts

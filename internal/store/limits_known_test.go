@@ -4,13 +4,10 @@ package store_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -56,23 +53,6 @@ func TestKnownIssueASalvageLosesADecisionWhoseVoteIsDamaged(t *testing.T) {
 	var broken error
 	if record, _ := salvageAMark(t, "the vote"); !record.Decided {
 		broken = errors.New("the commit of a decision is whole, and the salvage did not find the decision")
-	}
-	known.Issue(t, broken)
-}
-
-func TestKnownIssueEveryUndecidedNameIsInEveryManifest(t *testing.T) {
-	const names, nameBytes = 2000, 500
-	n := newNode(t)
-	var promises []replica.Entry
-	for i := range names {
-		promises = append(promises, replica.Entry{Slot: fmt.Sprintf("%-*d", nameBytes, i), Record: paxos.Record{Promised: paxos.Ballot{Round: 1}}})
-	}
-	n.merge(0, promises...)
-	n.crash().open().decide(0, 1)
-	must(t, n.FlushTables())
-	var broken error
-	if size := len(n.readFile(n.largest("MANIFEST"))); size > names*nameBytes/2 {
-		broken = fmt.Errorf("after a restart, %d abandoned promises make a manifest of %d bytes", names, size)
 	}
 	known.Issue(t, broken)
 }

@@ -48,7 +48,7 @@ func (s *Store) load() error {
 	for _, c := range commits {
 		var f frameReader
 		f.begin(c.batch)
-		s.position = f.position
+		s.position, s.bookmarks.given = f.position, s.position.Flushes // any commit may have been a bookmark
 		if err := s.apply(c.batch); err != nil {
 			return fmt.Errorf("commit %d: %w", c.number, err)
 		}

@@ -93,7 +93,7 @@ func (g *Group) ScanConflicts(after string, visit func(replica.Entry) bool) erro
 	return g.visitEach(slots, visit)
 }
 
-// ScanUndecided is Scan for the slots that held a promise or a vote, and no decision, when it was called. It reads no
+// ScanUndecided is Scan for the slots that held a vote, and no decision, when it was called. It reads no
 // other record. A slot that has been decided since is shown as decided.
 func (g *Group) ScanUndecided(after string, visit func(replica.Entry) bool) error {
 	g.mu.Lock()

@@ -32,7 +32,7 @@ func (n *node) expectHolds(group uint32, held records) {
 		if got := n.record(group, slot); got != e.Record {
 			n.t.Fatalf("%s holds %+v, want %+v", slot, got, e.Record)
 		}
-		if all = append(all, e); !e.Record.Decided {
+		if all = append(all, e); !e.Record.Decided && e.Record.HasVote() {
 			undecided = append(undecided, e)
 		} else if e.Record.Conflicted() {
 			conflicted = append(conflicted, e)

@@ -75,7 +75,7 @@ func (c *checkpoint) encode(tables tableList, changes []*changeFile) []byte {
 	}
 	b = wire.AppendUint(b, uint64(len(c.groups)))
 	for _, g := range c.groups {
-		for _, n := range [...]uint64{uint64(g.group.id), g.floor, g.count, g.saved.flush} {
+		for _, n := range [...]uint64{uint64(g.group.id), g.flush, g.shipped, g.floor, g.count, g.saved.flush} {
 			b = wire.AppendUint(b, n)
 		}
 		b = append(appendBytes(g.conflicts.append(g.head.append(b)), g.saved.Append(nil)), g.sums...)
@@ -126,7 +126,7 @@ func (s *Store) loadManifest(b []byte) (err error) {
 	}
 	for range r.Count() {
 		id := r.Uint32()
-		state := groupState{floor: r.Uint(), count: r.Uint(), saved: savedHeader{flush: r.Uint()}, head: readPoint(&r), conflicts: readNames(&r)}
+		state := groupState{flush: r.Uint(), shipped: r.Uint(), floor: r.Uint(), count: r.Uint(), saved: savedHeader{flush: r.Uint()}, head: readPoint(&r), conflicts: readNames(&r)}
 		if state.saved.Header, err = replica.DecodeHeader(r.Bytes()); err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ type recent struct {
 
 	base    point   // before the first entry
 	entries []entry // one for each change, in order
+	steps   []step  // see bookmark.go
 
 	// index is a hash table with linear probing, at most half full. A place holds the upper half of a slot's hash, and
 	// 1 + the index of its last entry.

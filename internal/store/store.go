@@ -71,6 +71,7 @@ type Store struct {
 	listed      tableList // see nextEdition
 	changes     changeFiles
 	checkpoints checkpoints
+	bookmarks   bookmarks
 	toSum       sumQueue
 	inventory   inventory
 	scrubbed    atomic.Bool // a scrub has begun since Open

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
@@ -23,7 +24,7 @@ type sums struct {
 	// The set hash of all the records is that of the ripe ones, plus that of each second in unripe: see ripe.go.
 	ripe      iblt.SetHash
 	unripe    []*second
-	undecided names
+	undecided names // with a vote. A promise alone can decide nothing, and nothing would ever remove its name
 	// few has the hash of each record, in no order, and is stored in place of the sketch. It is nil once there have been
 	// more than fewRecords, and must be set to nil by whatever changes the sketch other than by add.
 	few []iblt.Digest
@@ -44,9 +45,14 @@ func (s *sums) addTo(sec *second, slot string, record []byte, t traits, was iblt
 	now := iblt.Hash(slot, record)
 	s.edit(was, now, sec, t)
 	if t&decided == 0 || was != (iblt.Digest{}) {
-		s.undecided.set(slot, t&decided == 0)
+		s.undecided.set(slot, t&decided == 0 && hasVote(record))
 	}
 	return now
+}
+
+func hasVote(record []byte) bool {
+	r := wire.NewSharingReader(record, textOf(record))
+	return paxos.ReadRecord(&r).HasVote()
 }
 
 func (s *sums) edit(was, now iblt.Digest, sec *second, t traits) {
