@@ -100,7 +100,7 @@ func (n *node) survivorPage() packet {
 
 func (n *node) takeSurvivorPage(from int, p packet) {
 	remains, page, _ := p.asSurvivorPage()
-	n.replica.MergeSurvivor(nodeID(from), remains, page)
+	n.replica.MergeSurvivor(nodeID(from), remains, page, nil)
 }
 
 // receiveMerging reports whether the packet was one of those above.

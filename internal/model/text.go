@@ -40,7 +40,7 @@ func (p packet) String() string {
 	text := m.Kind.String() + " " + m.Slot
 	shown := replica.Message{Kind: m.Kind, Seat: m.Seat, Epoch: m.Epoch, Homes: m.Homes, Slot: m.Slot}
 	switch m.Kind {
-	case replica.Lack:
+	case replica.Lack, replica.Void, replica.Gone:
 	case replica.Prepare, replica.Accepted, replica.Mark:
 		shown.Ballot = m.Ballot
 		text += " ballot " + ballotText(m.Ballot)

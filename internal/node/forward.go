@@ -87,7 +87,7 @@ func (f *forwarder) reason(group uint32) string {
 
 func (b *Burst) receiveReply(from uint32, message []byte) error {
 	r := b.out.Reader(message)
-	tag, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Unclear))), r.Text()
+	tag, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Retired))), r.Text()
 	if r.Finish() != nil || outcome == 0 {
 		return wire.ErrMalformed
 	}

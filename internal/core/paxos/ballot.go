@@ -70,6 +70,15 @@ func (b Ballot) String() string {
 	if b.IsZero() {
 		return "none"
 	}
+	if b == Void().Promised {
+		return "void"
+	}
+	if b == SealBallot() {
+		return "seal"
+	}
+	if b.Round > SealRound {
+		return fmt.Sprintf("seal+%d.%d.%x", b.Round-SealRound, b.Seat, b.Boot)
+	}
 	if b.Homes != 0 {
 		return fmt.Sprintf("home.%x.%x@%d", b.Era, b.Boot, b.Homes.Version())
 	}

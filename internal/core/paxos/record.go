@@ -69,6 +69,8 @@ func (r Record) Merge(other Record) Record {
 		return r
 	case other.Decided:
 		return other
+	case r.IsVoid() || other.IsVoid():
+		return Void()
 	}
 	if r.Promised.Less(other.Promised) {
 		r.Promised = other.Promised

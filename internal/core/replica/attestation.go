@@ -48,5 +48,10 @@ func Conclusive(attestations []Attestation) bool {
 }
 
 // Record returns what this replica holds for a slot, flushed or not. It is for
-// people to look at, and false if the disk cannot be read.
-func (r *Replica) Record(slot string) (paxos.Record, bool) { return r.record(slot) }
+// people to look at, and false if the disk cannot be read. It holds nothing for a retired slot.
+func (r *Replica) Record(slot string) (paxos.Record, bool) {
+	if r.gone(slot) {
+		return paxos.Record{}, true
+	}
+	return r.record(slot)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
@@ -133,7 +134,7 @@ func (m *Message) encode(b []byte, stamp uint64) []byte {
 		b = paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute}.Append(b)
 	case Query, NoVote, HasVote:
 		b = wire.AppendUint(wire.AppendWord(b, m.Query.Boot), uint64(m.Query.Request))
-	case Lack, Pull, Page:
+	case Lack, Void, Gone, Pull, Page:
 	}
 	return b
 }
@@ -160,7 +161,7 @@ func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
 }
 
 func (m *Message) decode(r *wire.Reader, known *Shorthand) error {
-	m.Kind = Kind(r.UpTo(uint64(Lack)))
+	m.Kind = Kind(r.UpTo(uint64(Gone)))
 	form := r.UpTo(withHomeBallot | withStamp | (paxos.MaxSeats - 1))
 	if m.Seat = paxos.Seat(form % withStamp); m.Seat >= paxos.MaxSeats {
 		return wire.ErrMalformed
@@ -189,7 +190,7 @@ func (m *Message) decode(r *wire.Reader, known *Shorthand) error {
 		}
 	case Query, NoVote, HasVote:
 		m.Query = QueryID{Boot: r.Word(), Request: RequestID(r.Uint())}
-	case Lack:
+	case Lack, Void, Gone:
 	case Pull, Page:
 		var body copyBody
 		if m.Kind == Page {
@@ -218,6 +219,8 @@ func (c *copyBody) fields(f *wire.Fields) {
 	wire.Text(f, 4, &c.pull.Have)
 	wire.Bool(f, 5, &c.pull.Probe)
 	wire.Bool(f, 6, &c.pull.Blank)
+	wire.Text(f, 18, &c.pull.Markers)
+	wire.Compact(f, wire.Required, &c.pull.Closed, appendMarkers, seal.ReadMarkers)
 	if p := c.page; p != nil {
 		wire.Repeated(f, 7, &p.Entries, (*Entry).append, readEntry)
 		wire.Text(f, 8, &p.Next)
@@ -230,8 +233,11 @@ func (c *copyBody) fields(f *wire.Fields) {
 		wire.Bool(f, 15, &p.Unpermitted)
 		wire.Bool(f, 16, &p.Trusted)
 		wire.Uint(f, 17, &p.Floor)
+		wire.Compact(f, wire.Required+1, &p.Markers, appendMarkers, seal.ReadMarkers)
 	}
 }
+
+func appendMarkers(markers **seal.Markers, b []byte) []byte { return (*markers).Append(b) }
 
 func (e *Entry) append(b []byte) []byte { return e.Record.Append(wire.AppendString(b, e.Slot)) }
 

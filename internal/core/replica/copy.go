@@ -21,10 +21,12 @@ func (r *Replica) Pull(seat paxos.Seat, probe bool) {
 		Probe: probe,
 		Blank: !r.header.Joined,
 	}
+	m.Pull.Markers, m.Pull.Closed = r.markers.Digest(), r.markers.Closed()
 	r.send(&m)
 }
 
 func (r *Replica) servePull(m *Message) {
+	r.takeMarkers(m.Pull.Closed, false)
 	// A page is read from the disk, and must show all that was promised or voted
 	// before the epoch that it bears. So the pull waits for that epoch's flush.
 	if s := r.blocker(m); s != nil {
@@ -43,6 +45,8 @@ func (r *Replica) servePull(m *Message) {
 	page.Page.Inheriting, page.Page.Succession = r.Inheriting(), r.header.Succession
 	page.Page.Unpermitted = r.lacksPermit()
 	page.Page.Floor = r.header.Floor
+	page.Page.Markers, page.Pull.Markers = r.markers.Beyond(m.Pull.Markers), ""
+	page.Page.retired = r.markers.Retired().Digest()
 	page.Page.Trusted = r.trusted && r.Retired() && r.header.Standing == Unknown
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders
@@ -62,6 +66,8 @@ func (r *Replica) takePage(m *Message) {
 			return
 		}
 	}
+	r.takeMarkers(m.Page.Markers, m.Page.End)
+	r.countClosed(m)
 	if *cursor != m.Page.Next {
 		// The cursor is flushed with the records that it stands for, never before.
 		*cursor, r.waiting.header = m.Page.Next, true

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // ErrCold says that a record is not in memory, from a Disk that must not block. For a slot that is open the replica has
@@ -61,6 +62,9 @@ type Entry struct {
 type Batch struct {
 	Header *Header // nil if unchanged
 	Writes []Write // one for each slot; valid until EndFlush
+	// Markers is nil if unchanged, and otherwise replaces those stored. Once it is durable, the records of the slots
+	// that it retires may be deleted, including any in Writes. No later batch writes such a slot.
+	Markers *seal.Markers
 }
 
 // Write replaces a slot's record.

@@ -123,6 +123,9 @@ func (r *Replica) epochChanged(seats paxos.Seats) {
 	if seats.Has(r.header.Seat) {
 		r.fresh, r.renewed = false, false
 	}
+	for i := range r.closing {
+		r.closing[i].copied &^= seats
+	}
 	r.sources = [paxos.MaxSeats]source{}
 	r.saveHeader()
 }

@@ -10,7 +10,7 @@ import (
 //
 //   - A promise or vote is held back while its slot has an unflushed write. That
 //     includes a repeated one, and one addressed to this replica itself.
-//   - Nothing at all leaves while the epoch or the standing is unflushed.
+//   - Nothing at all leaves while the epoch, the standing or a marker is unflushed.
 
 // stage is one batch of writes, with the messages that wait for it. A replica has two:
 // the one being flushed, and the one that takes new writes meanwhile.
@@ -19,6 +19,7 @@ type stage struct {
 	// header is set if the header is part of the batch, and gate if every
 	// message must wait for that.
 	header, gate bool
+	markers      bool       // they are part of the batch
 	held         []*Message // see held.go
 }
 
@@ -56,6 +57,9 @@ func (r *Replica) BeginFlush() Batch {
 	if r.flushing.header {
 		header := r.header
 		batch.Header = &header
+	}
+	if r.flushing.markers {
+		batch.Markers, r.flushing.markers = r.markers, false
 	}
 	return batch
 }

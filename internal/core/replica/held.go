@@ -32,7 +32,7 @@ func (m *Message) topic() Kind {
 		return Prepare
 	case Accepted:
 		return Promise
-	case Prepare, Promise, Reject, Decided, Query, NoVote, HasVote, Pull, Page, Mark, Lack:
+	case Prepare, Promise, Reject, Decided, Query, NoVote, HasVote, Pull, Page, Mark, Lack, Void, Gone:
 	}
 	return m.Kind
 }

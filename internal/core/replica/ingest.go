@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/verdict-project/verdict/internal/core/paxos"
+import (
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
+)
 
 // Copying by whole tables. A replica that lacks millions of records gets them as sorted tables, which its store puts on
 // the disk as they are. That is many times cheaper than a merge of each record, but it overwrites where a merge would
@@ -23,6 +26,8 @@ type Table struct {
 	Seat        paxos.Seat
 	After, Next Cursor
 	First       string // the least slot
+	// Retired has the source's markers of that stage, as they were after it had read the records: see retiring.go.
+	Retired *seal.Markers
 }
 
 // TakesTables reports whether the replica is of the kind that may be sent tables.
@@ -49,6 +54,7 @@ func (r *Replica) BeginIngest(t Table, last string) bool {
 func (r *Replica) EndIngest(t Table) {
 	r.header.Cursors[t.Seat], r.waiting.header = t.Next, true
 	r.ingesting = false
+	r.takeMarkers(t.Retired, false)
 }
 
 // AbandonIngest reports that the disk is as it was at the last BeginIngest.

@@ -15,6 +15,10 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 
 // announce tells every seat what a round has chosen. That includes this replica, which then answers those who wait (merge).
 func (r *Replica) announce(slot string, q *question) {
+	if q.round.Ballot.Round >= paxos.SealRound && q.round.Proposal == (paxos.Proposal{}) {
+		r.announceVoid(slot, q)
+		return
+	}
 	decided := r.message(Decided, slot)
 	decided.Proposal = q.round.Proposal
 	if !q.round.Ballot.IsHome() {
@@ -30,6 +34,9 @@ func (r *Replica) announce(slot string, q *question) {
 
 // takeMark turns this replica's vote into the decision, or else asks for the decision.
 func (r *Replica) takeMark(m *Message) {
+	if r.gone(m.Slot) {
+		return
+	}
 	was, ok := r.record(m.Slot)
 	switch {
 	case !ok || was.Decided:

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // Kind says what a Message means and which of its fields are set.
@@ -21,13 +22,15 @@ const (
 	NoVote                   // Slot, Query
 	HasVote                  // Slot, Query
 	Pull                     // Pull
-	Page                     // Pull, as it was asked but for Have; Page
+	Page                     // Pull, as it was asked but for Have and Markers; Page
 	Mark                     // Slot, Ballot: that ballot has chosen its proposal
 	Lack                     // Slot: the sender has had a Mark, and lacks that vote
+	Void                     // Slot: it will never have a decision
+	Gone                     // Slot: the sender has retired it
 )
 
 var kindNames = [...]string{"invalid", "prepare", "promise", "accept", "accepted", "reject",
-	"decided", "query", "no-vote", "has-vote", "pull", "page", "mark", "lack"}
+	"decided", "query", "no-vote", "has-vote", "pull", "page", "mark", "lack", "void", "gone"}
 
 func (k Kind) String() string { return kindNames[k] }
 
@@ -85,6 +88,9 @@ type PullRequest struct {
 	Probe bool
 	// Blank asks for the Founders too.
 	Blank bool
+	// Markers stands for those of the sender. Closed has the ones that it is sealing, which the receiver closes too.
+	Markers seal.Digest
+	Closed  *seal.Markers
 }
 
 // PullReply is a page, with the state of the replica that sent it, which decides whether it counts towards a
@@ -102,4 +108,8 @@ type PullReply struct {
 	Unpermitted bool
 	// Trusted is set if the source has lost its seat, and only Config.Trusted speaks for its disk.
 	Trusted bool
+	// Markers has those of the source that the receiver may lack.
+	Markers *seal.Markers
+	// retired stands for what the source had retired when it made the page. It is not sent: see CompletePage.
+	retired seal.Digest
 }

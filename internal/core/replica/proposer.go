@@ -18,7 +18,8 @@ func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
 	r.ProposeUnder(WithTLS, id, slot, p)
 }
 
-// ProposeUnder asks that the slot decide p. The answer is one that Judge gives, or else Refused or Conflict.
+// ProposeUnder asks that the slot decide p. The answer is one that Judge gives, or else Refused, Conflict,
+// Sealed or Retired.
 func (r *Replica) ProposeUnder(security Security, id RequestID, slot string, p paxos.Proposal) {
 	record, ok := r.admit(id, slot)
 	if !ok {
@@ -42,6 +43,9 @@ func (r *Replica) ProposeUnder(security Security, id RequestID, slot string, p p
 
 // prepare starts a round above all that this replica has seen.
 func (r *Replica) prepare(slot string, q *question, record paxos.Record) {
+	if r.prepareClosed(slot, q, record) {
+		return
+	}
 	r.begin(slot, q, record, paxos.Prepare(paxos.Ballot{
 		Round: max(record.Promised.Round, q.round.Rival, r.floor().Round) + 1,
 		Seat:  r.header.Seat,
@@ -72,6 +76,11 @@ func (r *Replica) solicit(slot string, q *question) {
 // promised counts a promise, and with a majority goes on to ask for votes.
 func (r *Replica) promised(q *question, m *Message) {
 	if !q.round.Promised(m.Seat, m.Ballot, m.Other, m.Proposal, r.size()) {
+		return
+	}
+	if q.round.Ballot.Round > paxos.SealRound {
+		q.round.Accept(paxos.Proposal{}) // no client's proposal is new in such a ballot: see sealing.go
+		r.solicit(m.Slot, q)
 		return
 	}
 	var own paxos.Proposal

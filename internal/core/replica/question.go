@@ -28,10 +28,14 @@ const (
 	Conflict
 	// Unclear: the slot decided this value, but nothing shows whether it decided this proposal: see winner.go.
 	Unclear
+	// Sealed: the slot was never decided, and never will be.
+	Sealed
+	// Retired: it is no longer known whether the slot was decided, or how.
+	Retired
 )
 
 func (o Outcome) String() string {
-	return [...]string{"invalid", "won", "lost", "chosen", "undecided", "refused", "conflict", "unclear"}[o]
+	return [...]string{"invalid", "won", "lost", "chosen", "undecided", "refused", "conflict", "unclear", "sealed", "retired"}[o]
 }
 
 // Answer ends a request.
@@ -61,8 +65,11 @@ func (r *Replica) Knows(slot string) bool {
 	if !r.Voting() {
 		return false
 	}
+	if r.gone(slot) {
+		return true
+	}
 	record, _ := r.record(slot)
-	return record.Decided
+	return record.Decided || record.IsVoid()
 }
 
 // Cancel forgets a request without answering it. A proposal may still win.
@@ -104,8 +111,12 @@ func (r *Replica) Timeout(slot string) {
 }
 
 // admit returns the slot's record if this replica may answer from its own state,
-// and otherwise ends the request with Refused or Conflict.
+// and otherwise ends the request with Refused, Conflict, Sealed or Retired.
 func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool) {
+	if r.gone(slot) {
+		r.answer(id, Retired, paxos.Proposal{})
+		return record, false
+	}
 	if r.Voting() {
 		record, ok = r.record(slot)
 	}
@@ -113,6 +124,9 @@ func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool
 		r.answer(id, Refused, paxos.Proposal{})
 	} else if record.Conflicted() {
 		r.answer(id, Conflict, paxos.Proposal{})
+		return record, false
+	} else if record.IsVoid() {
+		r.answer(id, Sealed, paxos.Proposal{})
 		return record, false
 	}
 	return record, ok
@@ -128,7 +142,7 @@ func (r *Replica) open(slot string, record *paxos.Record) *question {
 	return q
 }
 
-// close answers all who wait for the slot, with Chosen, Refused or Conflict.
+// close answers all who wait for the slot, with Chosen, Refused, Conflict, Sealed or Retired.
 func (r *Replica) close(slot string, outcome Outcome, decision paxos.Proposal) {
 	q := r.questions.Get(slot)
 	if q == nil {
@@ -166,6 +180,6 @@ func (r *Replica) count(m *Message) {
 		q.round.Rejected(m.Ballot, m.Other)
 	case NoVote, HasVote:
 		r.queried(q, m)
-	case Prepare, Accept, Decided, Query, Pull, Page, Mark, Lack:
+	case Prepare, Accept, Decided, Query, Pull, Page, Mark, Lack, Void, Gone:
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // A read writes nothing if it can help it. Whatever a client was told before
@@ -19,7 +20,7 @@ type reader struct {
 	noVotes paxos.Seats
 }
 
-// Read asks for the slot's decision. The answer is Chosen, Undecided, Refused or Conflict.
+// Read asks for the slot's decision. The answer is Chosen, Undecided, Refused, Conflict, Sealed or Retired.
 func (r *Replica) Read(id RequestID, slot string) {
 	record, ok := r.admit(id, slot)
 	if !ok {
@@ -31,6 +32,12 @@ func (r *Replica) Read(id RequestID, slot string) {
 	}
 	q := r.open(slot, &record)
 	q.readers = append(q.readers, reader{id: id})
+	if r.markers.Stage(slot) == seal.Sealed {
+		if q.voteSeen = true; q.round.Phase == paxos.Idle {
+			r.prepare(slot, q, record) // the marker is a vote, and no proposer is about to finish it
+		}
+		return
+	}
 	if record.HasVote() {
 		q.voteSeen = true // most others will have it too, so asking is no use yet
 		return
@@ -45,6 +52,9 @@ func (r *Replica) query(slot string, id RequestID) {
 }
 
 func (r *Replica) queryAgain(slot string, q *question) {
+	if q.round.Ballot.Round >= paxos.SealRound {
+		return // a sweep needs the round's final answer, and Undecided would end the round
+	}
 	// This replica's own reply may end a read, and so change q.readers.
 	for _, rd := range slices.Clone(q.readers) {
 		r.query(slot, rd.id)

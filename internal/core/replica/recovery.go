@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
@@ -109,8 +110,9 @@ func (h Header) Remains() Remains {
 
 // MergeSurvivor merges a page of a node's disk, whose header said remains both before and after the page was read. It
 // reports whether the caller may go on from page.Next. The caller asks for the pages of one node in order, from the
-// empty Cursor, and begins again for each new Replica.
-func (r *Replica) MergeSurvivor(from NodeID, remains Remains, page Changes) bool {
+// empty Cursor, and begins again for each new Replica. Markers are those that the disk had before the page was read,
+// and those that it had retired afterwards.
+func (r *Replica) MergeSurvivor(from NodeID, remains Remains, page Changes, markers *seal.Markers) bool {
 	if !r.Recovering() || remains == NoRemains {
 		return false
 	}
@@ -119,6 +121,7 @@ func (r *Replica) MergeSurvivor(from NodeID, remains Remains, page Changes) bool
 			return false
 		}
 	}
+	r.takeMarkers(markers, page.End)
 	if page.End {
 		merged := func(node NodeID) bool { return node == from || remains == AllRemains }
 		r.header.Unmerged = nodeSetOf(slices.DeleteFunc(r.header.Unmerged.Nodes(), merged))

@@ -13,6 +13,7 @@
 //   - succession.go: whose disk counts while a seat changes hands
 //   - founding.go: why a group forms only once
 //   - floor.go: the floor that stored data may put under ballots
+//   - sealing.go, retiring.go: how a span of names is closed for good, and forgotten
 //   - winner.go: who is told that it won
 //   - recovery.go: how a group goes on under a new cluster id, when too many disks have forgotten
 //   - conflict.go: what happens if a slot is decided twice all the same
@@ -35,6 +36,7 @@ package replica
 import (
 	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // Config is what a process knows of a replica before it reads the disk.
@@ -57,6 +59,8 @@ type Config struct {
 	Trusted bool
 	// Disk is the id of the node's disk: see Permit.
 	Disk DiskID
+	// Markers are those on the disk, from the last Batch that had any.
+	Markers *seal.Markers
 }
 
 // Replica is one member of one group.
@@ -69,6 +73,7 @@ type Replica struct {
 
 	// ingesting is set while the caller puts a table on the disk.
 	ingesting bool
+	markers   *seal.Markers
 	// effects is own, unless the caller has lent others.
 	effects, own *Effects
 	questions    byslot.Table[*question]
@@ -99,6 +104,8 @@ type Replica struct {
 
 	// votedIn is header.Epoch, except while that changes: see spellOutVotes.
 	votedIn Epoch
+	// closing has an entry for each marker that is Closed.
+	closing []closing
 }
 
 // Effects is what the caller must do after an event.
@@ -132,6 +139,8 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	r.questions, r.waiting.writes, r.flushing.writes = byslot.New[*question](), newWrites(), newWrites()
 	r.own = &Effects{Messages: []Message{}, Answers: []Answer{}, Timers: []string{}, Learned: []Entry{}}
 	r.effects = r.own
+	r.markers = cfg.Markers
+	r.listClosing()
 	r.inheriting, r.learner = cfg.Holders[cfg.Seat].Term < cfg.Term, cfg.Learner
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
@@ -231,6 +240,10 @@ func (r *Replica) Receive(m *Message) {
 		r.merge(m.Slot, paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute})
 	case Mark:
 		r.takeMark(m)
+	case Void:
+		r.merge(m.Slot, paxos.Void())
+	case Gone:
+		r.close(m.Slot, Retired, paxos.Proposal{})
 	case Pull:
 		r.promiseHomes(m.Homes)
 		r.servePull(m)

@@ -33,7 +33,7 @@ func sentByVoter(m *Message) bool {
 		return m.Page.Joined && m.Page.Standing == Current
 	case Prepare, Accept, Promise, Accepted:
 		return true
-	case Reject, Decided, Query, NoVote, HasVote, Pull, Mark, Lack:
+	case Reject, Decided, Query, NoVote, HasVote, Pull, Mark, Lack, Void, Gone:
 	}
 	return false
 }

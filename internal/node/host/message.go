@@ -122,7 +122,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 			return false
 		}
 		g.host.flusher.charge(size)
-	case replica.Prepare, replica.Accept, replica.Decided, replica.Mark:
+	case replica.Prepare, replica.Accept, replica.Decided, replica.Mark, replica.Void:
 		if g.awaitsTables() {
 			return false
 		}
@@ -138,7 +138,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 		return !g.replica.Gated() || g.host.flusher.flushTime() < mesh.Deadline
 	case replica.Pull:
 		return !g.host.pages.behind() // drop probes too, or the sender would choose this seat to fetch from
-	case replica.Promise, replica.Accepted, replica.Reject, replica.NoVote, replica.HasVote:
+	case replica.Promise, replica.Accepted, replica.Reject, replica.NoVote, replica.HasVote, replica.Gone:
 	}
 	return true
 }

@@ -117,7 +117,7 @@ func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err er
 		}
 	}
 	merged := false
-	if m.withRecords(func() { merged = m.replica.MergeSurvivor(source, remains, page) }, slotsOf(page.Entries)...); !merged {
+	if m.withRecords(func() { merged = m.replica.MergeSurvivor(source, remains, page, nil) }, slotsOf(page.Entries)...); !merged {
 		return false, nil
 	}
 	m.cursors[source] = page.Next

@@ -94,7 +94,7 @@ func (g *group) noteRival(out *mesh.Batch, m *replica.Message) {
 		} else {
 			g.rivals.hear(m, out.Now())
 		}
-	case replica.Decided, replica.Mark:
+	case replica.Decided, replica.Mark, replica.Void, replica.Gone:
 		g.rivals.rounds.Delete(m.Slot)
 	case replica.Reject:
 		if s := g.open.Get(m.Slot); s != nil && s.rejectedFor.Less(m.Other) {
