@@ -58,10 +58,13 @@ type Route struct {
 	Zoned int
 }
 
+// LedgerPrefix is for a slot of the ControlGroup, which holds the seals that are under way and the retention rules.
+const LedgerPrefix = "\x00books/"
+
 // GroupOf returns the slot's group, which is the same in every version of the map. The hash must never change: a slot
 // sent to another group would be decided again.
 func (m *Map) GroupOf(slot string) uint32 {
-	if strings.HasPrefix(slot, DecisionPrefix) {
+	if strings.HasPrefix(slot, DecisionPrefix) || strings.HasPrefix(slot, LedgerPrefix) {
 		return ControlGroup
 	}
 	return uint32(xxhash.Sum64String(slot) % uint64(len(m.Groups)))

@@ -301,6 +301,10 @@ func outcome(a load.Answer) history.Outcome {
 		return history.Decided
 	case a.Outcome == load.Undecided:
 		return history.Undecided
+	case a.Outcome == load.Sealed:
+		return history.Sealed
+	case a.Outcome == load.Retired:
+		return history.Retired
 	case a.Status == http.StatusServiceUnavailable:
 		return history.Refused
 	case a.Status == http.StatusTooManyRequests:

@@ -26,8 +26,9 @@ func (h *History) Check(reach map[int]Reach) Findings {
 		parts = append(parts, found)
 		wg.Go(func() {
 			for _, name := range share {
-				s := slotCheck{name, h.slots[name], found}
+				s := slotCheck{name, h.slots[name], h.fateOf(name), found}
 				s.safety()
+				s.finality()
 				s.timing(reach)
 			}
 		})
@@ -44,6 +45,7 @@ func (h *History) Check(reach map[int]Reach) Findings {
 type slotCheck struct {
 	name  string
 	ops   []op
+	fate  fate
 	found Findings
 }
 
@@ -116,7 +118,7 @@ func possibleWinners(ops []op, decided digest) map[proposal]bool {
 			delete(winners, o.proposal)
 		case Won:
 			maps.DeleteFunc(winners, func(p proposal, _ bool) bool { return p != o.proposal })
-		case NoAnswer, Refused, Shed, Undecided, Garbled, Unsent, Disconnected:
+		case NoAnswer, Refused, Shed, Undecided, Garbled, Unsent, Disconnected, Sealed, Retired:
 		}
 	}
 	return winners
@@ -162,7 +164,7 @@ func (h *History) CheckExport(export iter.Seq[Decision], began time.Duration, fo
 
 func (d Decision) agreesWith(ops []op) bool {
 	value := digestOf([]byte(d.Value))
-	if first, told := firstTold(ops); told && first.answer != value {
+	if first, told := firstTold(ops); told && first.answer != value || slices.ContainsFunc(ops, func(o op) bool { return o.outcome == Sealed }) {
 		return false
 	}
 	_, bare, _ := strings.Cut(d.Key, ":") // with TLS, a node puts the caller's identity before the key
@@ -207,7 +209,8 @@ func (r register) step(o op) (bool, register) {
 // linearizable reports whether the requests of a decided slot could have
 // happened one at a time, each at some moment between its start and its end.
 //
-// A proposal without an answer may take effect at any later time. Unless it is among winners it is left out,
+// A proposal without an answer may take effect at any later time, and one that was told "retired" may have won. Unless
+// it is among winners it is left out,
 // since it could always be placed last. Leaving one out only removes possible orders, so a mistake there could
 // not hide a breach.
 func linearizable(ops []op, winners map[proposal]bool) bool {
@@ -215,7 +218,7 @@ func linearizable(ops []op, winners map[proposal]bool) bool {
 	calls := make([]porcupine.Operation, 0, len(ops))
 	for _, o := range ops {
 		call := porcupine.Operation{Input: o, Call: int64(o.start), Return: int64(o.end)}
-		if !o.answered() {
+		if !o.answered() || o.gone() {
 			if !winners[o.proposal] {
 				continue
 			}

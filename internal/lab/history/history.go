@@ -43,10 +43,14 @@ const (
 	Unsent
 	// Disconnected: the connection was refused or broke. A proposal stays open here too.
 	Disconnected
+	// Sealed: the caller was told that the slot was never decided, and never will be.
+	Sealed
+	// Retired: the caller was told that the slot is no longer known. It may have been decided.
+	Retired
 )
 
 func (o Outcome) String() string {
-	return [...]string{"no answer", "refused", "shed", "won", "decided", "undecided", "garbled", "not sent", "disconnected"}[o]
+	return [...]string{"no answer", "refused", "shed", "won", "decided", "undecided", "garbled", "not sent", "disconnected", "sealed", "retired"}[o]
 }
 
 // MarshalText writes an outcome's name.
@@ -54,7 +58,7 @@ func (o Outcome) MarshalText() ([]byte, error) { return []byte(o.String()), nil 
 
 // UnmarshalText reads what MarshalText writes.
 func (o *Outcome) UnmarshalText(text []byte) error {
-	for *o = range Disconnected + 1 {
+	for *o = range Retired + 1 {
 		if o.String() == string(text) {
 			return nil
 		}
@@ -100,7 +104,8 @@ func (d digest) String() string { return fmt.Sprintf("#%06x", uint64(d)>>40) }
 
 func (o op) proposes() bool      { return o.proposal != proposal{} }
 func (o op) told() bool          { return o.outcome == Won || o.outcome == Decided }
-func (o op) answered() bool      { return o.told() || o.outcome == Undecided }
+func (o op) gone() bool          { return o.outcome == Sealed || o.outcome == Retired }
+func (o op) answered() bool      { return o.told() || o.gone() || o.outcome == Undecided }
 func (o op) refused() bool       { return o.outcome == Refused || o.outcome == Shed }
 func (o op) wait() time.Duration { return time.Duration(o.waitMillis) * time.Millisecond }
 
@@ -126,7 +131,7 @@ func asked(node int) string {
 	return fmt.Sprint("node ", node)
 }
 
-// History is the record of one run. Add, Agrees and Missed are safe for concurrent
+// History is the record of one run. Add, Close, Agrees and Missed are safe for concurrent
 // use. The other methods are for when nothing more is being added.
 type History struct {
 	origin time.Time
@@ -135,6 +140,7 @@ type History struct {
 	slots    map[string][]op
 	suspects []op   // that Missed has yet to judge
 	keyless  digest // the last key made up; these are even, so unlike any other
+	closings []*closing
 }
 
 // New returns an empty History, whose times count from origin.
@@ -197,6 +203,7 @@ func (h *History) Split(number func(slot string) int) map[int]*History {
 		n := number(slot)
 		if parts[n] == nil {
 			parts[n] = New(h.origin)
+			parts[n].closings = h.closings
 		}
 		parts[n].slots[slot] = ops
 	}

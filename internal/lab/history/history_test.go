@@ -21,6 +21,7 @@ func record(t *testing.T, lines []string) *History {
 	t.Helper()
 	outcomes := map[string]Outcome{
 		"silence": NoAnswer, "503": Refused, "429": Shed, "201": Won, "200": Decided, "404": Undecided, "500": Garbled, "unsent": Unsent,
+		"sealed": Sealed, "retired": Retired,
 	}
 	h := New(origin)
 	for _, line := range lines {

@@ -21,6 +21,12 @@ const (
 	NoGuess      Promise = "a minority refuses rather than guesses"
 )
 
+// The promises that are judged only for slots that were sealed or retired, or were said to be.
+const (
+	Final   Promise = "nothing more is decided, or called undecided, once it is closed"
+	Ordered Promise = "a slot is sealed or retired only on an order, and never early"
+)
+
 // Two deadlines that Verdict is known to miss. They are counted apart, so that a known miss cannot hide a new one.
 const (
 	// ImpairedProgress is Progress where only an impaired majority owes the answer: see Reach.Impaired.
@@ -111,7 +117,7 @@ func (f Findings) of(p Promise) *Finding {
 
 // Judged returns the promises that f has, in the order of a report.
 func (f Findings) Judged() []Promise {
-	all := append(slices.Clone(Promises), ImpairedProgress, ProxyPrompt, Readiness, Exported, FlushedFirst, Remembers, Chosen, CopiesAll, Converges)
+	all := append(slices.Clone(Promises), Final, Ordered, ImpairedProgress, ProxyPrompt, Readiness, Exported, FlushedFirst, Remembers, Chosen, CopiesAll, Converges)
 	return slices.DeleteFunc(all, func(p Promise) bool { return f[p] == nil })
 }
 

@@ -172,14 +172,14 @@ func promptness(o op, awake []Span) (tested, kept bool) {
 	return true, o.end <= due && (o.answered() || o.refused() || o.outcome == Garbled || !Covered(awake, o.start-Settling, due))
 }
 
-// guessing judges that a minority does not guess. A stranded node may answer only with a decision that it
+// guessing judges that a minority does not guess. A stranded node may answer only with a decision or a closing that it
 // could have learnt before it was cut off. An unheard node can still learn any decision, but must not say
 // "undecided", since it cannot ask a majority.
 func (s slotCheck) guessing(o op, stranded, unheard []Span) {
 	for _, span := range stranded {
 		if span.Covers(o.start, o.end) {
 			older := slices.ContainsFunc(s.ops, func(p op) bool { return p.proposes() && p.start < span.From })
-			s.judge(NoGuess, !o.answered() || o.told() && older, o)
+			s.judge(NoGuess, !o.answered() || o.told() && older || o.gone() && s.fate.maySeal < span.From, o)
 			return
 		}
 	}
