@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -35,6 +37,8 @@ type BenchConfig struct {
 	// HTTP, if it is "2" or "1.1", sends them through Go's stock HTTP client, which
 	// offers that version at most. "frames" is Frames, and "batch" is Gathered. The default is a lean client of HTTP/1.1.
 	HTTP string
+	// Connections, unless zero, is how many "frames" has to each endpoint. They are opened before the run.
+	Connections int
 	// Client says whether to use TLS, and as whom. BenchLocal supplies its own.
 	Client access.Client
 
@@ -53,6 +57,13 @@ func Bench(ctx context.Context, layout *topology.Map, endpoints []string, cfg Be
 	callers := callers{cluster: layout.Cluster.String()}
 	defer callers.close()
 	if err := callers.connect(&cfg, endpoints); err != nil {
+		return nil, err
+	}
+	var dials errgroup.Group
+	for _, crowd := range callers.crowds {
+		dials.Go(func() error { return crowd.Connect(ctx) })
+	}
+	if err := dials.Wait(); err != nil {
 		return nil, err
 	}
 	cfg.Holds = func(node int, slot string) bool {
@@ -133,6 +144,7 @@ func BenchLocal(ctx context.Context, shape local.Config, cfg BenchConfig) (*Repo
 // callers are the clients of one run.
 type callers struct {
 	cluster string
+	crowds  []Crowd
 	closers []func()
 }
 
@@ -141,7 +153,7 @@ type callers struct {
 func (cs *callers) connect(cfg *BenchConfig, endpoints []string) (err error) {
 	w := cfg.Workload
 	if cfg.proxyAddress != "" {
-		cfg.Targets, err = cs.targets(&BenchConfig{HTTP: cfg.HTTP}, []string{cfg.proxyAddress})
+		cfg.Targets, err = cs.targets(&BenchConfig{HTTP: cfg.HTTP, Connections: cfg.Connections}, []string{cfg.proxyAddress})
 		return err
 	}
 	if len(w.Regions) == 0 {
@@ -181,8 +193,11 @@ func (cs *callers) targets(cfg *BenchConfig, endpoints []string, options ...clie
 	for _, endpoint := range endpoints {
 		switch cfg.HTTP {
 		case "frames":
-			frames := NewFrames(endpoint, cfg.Client)
-			targets, cs.closers = append(targets, frames), append(cs.closers, frames.Close)
+			crowd := NewCrowd(endpoint, cfg.Client, max(cfg.Connections, 1))
+			targets, cs.closers = append(targets, crowd), append(cs.closers, crowd.Close)
+			if cfg.Connections > 0 {
+				cs.crowds = append(cs.crowds, crowd)
+			}
 		case "batch":
 			gathered := &Gathered{HTTP: NewHTTP(endpoint)}
 			gathered.Client = cfg.Client

@@ -25,8 +25,9 @@ import (
 // Frames is a Target that asks one node over one HTTP/2 connection, and joins the requests that are due into one
 // write. Go's stock client spends more on a request than a node does, so it cannot show what nodes are able to do.
 type Frames struct {
-	addr string
-	as   access.Client
+	addr      string
+	as        access.Client
+	readBytes int // the size of its buffer
 
 	mu   sync.Mutex
 	conn *framesConn
@@ -37,7 +38,7 @@ func NewFrames(addr string, as access.Client) *Frames {
 	if as.TLS = as.TLS.Clone(); as.TLS != nil {
 		as.TLS.NextProtos = []string{http2.NextProtoTLS}
 	}
-	return &Frames{addr: addr, as: as}
+	return &Frames{addr: addr, as: as, readBytes: 64 << 10}
 }
 
 // Ask implements Target.
@@ -260,7 +261,7 @@ func (c *framesConn) frameHeaders(s *exchange) {
 }
 
 func (c *framesConn) read() error {
-	framer := http2.NewFramer(nil, bufio.NewReaderSize(c, 64<<10))
+	framer := http2.NewFramer(nil, bufio.NewReaderSize(c, c.target.readBytes))
 	framer.SetReuseFrames()
 	var status, received int
 	decoder := hpack.NewDecoder(4096, func(f hpack.HeaderField) {
