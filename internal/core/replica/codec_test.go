@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
@@ -20,6 +21,7 @@ var (
 	otherBallot  = paxos.Ballot{Round: 4, Seat: 1, Boot: 5}
 	someProposal = paxos.Proposal{Owner: "owner", Key: "key", Value: "\x00\xff", At: 1 << 40}
 	somePull     = replica.PullRequest{Boot: 8, After: "cursor", Have: "summary", Probe: true, Blank: true}
+	someMarkers  = (*seal.Markers)(nil).With(seal.Marker{Span: seal.Prefix("day/"), Stage: seal.Closed})
 
 	someSuccession = replica.Succession{
 		Former: [paxos.MaxSeats]replica.Incarnation{1: {Term: 1, Holder: 2, Count: 4, Boot: 6}}, Inherited: replica.Incarnation{Holder: 2, Count: 1}, Standing: replica.Unknown,
@@ -147,6 +149,9 @@ func TestTheHiddenFieldsOfAHeaderOfFormat4AreRead(t *testing.T) {
 // fill gives every field inside v a value that is not zero.
 func fill(v reflect.Value) {
 	switch kind := v.Kind(); {
+	case !v.CanSet(): // it never leaves the process
+	case kind == reflect.Pointer:
+		v.Set(reflect.ValueOf(someMarkers))
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
 			fill(v.Field(i))
