@@ -1,0 +1,138 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	strict "github.com/go-json-experiment/json"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/seal"
+)
+
+// Span is some names that are sealed or retired. In JSON, and likewise in a query, it has one of four forms:
+//
+//	{"prefix": "batch/"}
+//	{"prefix": "batch/", "before": "batch/0500"}
+//	{"prefix": "batch/", "dated_before": "2027-01-31T12:00:00Z"}
+//	{"name": "batch/0042"}
+type Span struct{ seal.Span }
+
+type spanJSON struct {
+	Prefix      *string `json:"prefix,omitzero"`
+	Before      *string `json:"before,omitzero"`
+	DatedBefore *string `json:"dated_before,omitzero"`
+	Name        *string `json:"name,omitzero"`
+}
+
+func (j *spanJSON) fields() map[string]**string {
+	return map[string]**string{"prefix": &j.Prefix, "before": &j.Before, "dated_before": &j.DatedBefore, "name": &j.Name}
+}
+
+func (s Span) json() *spanJSON {
+	j := &spanJSON{Prefix: &s.Prefix}
+	switch s.Kind {
+	case seal.KindPrefix:
+	case seal.KindBefore:
+		j.Before = &s.Bound
+	case seal.KindDated:
+		j.DatedBefore = new(time.UnixMilli(int64(s.Watermark)).UTC().Format(time.RFC3339Nano))
+	case seal.KindSlot:
+		j.Prefix, j.Name = nil, &s.Prefix
+	default: // the zero Span must not pass for the whole cluster
+		j.Prefix = nil
+	}
+	return j
+}
+
+// span guesses nothing, since what it returns may be deleted.
+func (j *spanJSON) span() (seal.Span, error) {
+	switch {
+	case j.Name != nil && *j == spanJSON{Name: j.Name}:
+		return seal.Slot(*j.Name), topology.CheckName(*j.Name)
+	case j.Name != nil || j.Prefix == nil || j.Before != nil && j.DatedBefore != nil:
+		return seal.Span{}, errors.New(`give either "name", or "prefix" and at most one of "before" and "dated_before"`)
+	case *j.Prefix != "" && topology.CheckName(*j.Prefix) != nil:
+		return seal.Span{}, fmt.Errorf("no slot's name can begin with this prefix: %w", topology.CheckName(*j.Prefix))
+	case j.Before != nil && (!strings.HasPrefix(*j.Before, *j.Prefix) || *j.Before == *j.Prefix):
+		return seal.Span{}, fmt.Errorf(`"before" must be a whole name that begins with the prefix, such as %q`, *j.Prefix+"0500")
+	case j.Before != nil:
+		return seal.Before(*j.Prefix, *j.Before), topology.CheckName(*j.Before)
+	case j.DatedBefore != nil:
+		at, err := time.Parse(time.RFC3339, *j.DatedBefore)
+		if err != nil || at.UnixMilli() < 0 {
+			return seal.Span{}, errors.New(`write "dated_before" as in 2027-01-31T12:00:00Z, and not before 1970`)
+		}
+		return seal.Dated(*j.Prefix, uint64(at.UnixMilli())), nil
+	}
+	return seal.Prefix(*j.Prefix), nil
+}
+
+// MarshalJSON implements json.Marshaler.
+func (s Span) MarshalJSON() ([]byte, error) { return strict.Marshal(s.json()) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *Span) UnmarshalJSON(b []byte) error {
+	var given map[string]*string
+	if strict.Unmarshal(b, &given) != nil {
+		return errors.New(`not a span of names, such as {"prefix": "batch/"}`)
+	}
+	query := url.Values{}
+	for name, value := range given {
+		if query[name] = nil; value != nil { // "before": null would otherwise widen the span
+			query.Set(name, *value)
+		}
+	}
+	parsed, err := ParseSpan(query)
+	*s = parsed
+	return err
+}
+
+// Query returns the span as the parameters of a request.
+func (s Span) Query() url.Values {
+	query := url.Values{}
+	for name, field := range s.json().fields() {
+		if *field != nil {
+			query.Set(name, **field)
+		}
+	}
+	return query
+}
+
+// ParseSpan reads what Query returns, and refuses any other parameter.
+func ParseSpan(query url.Values) (Span, error) {
+	var j spanJSON
+	for name, values := range query {
+		field, known := j.fields()[name]
+		if !known || len(values) != 1 {
+			return Span{}, fmt.Errorf("%.20q is not one value for prefix, before, dated_before or name", name)
+		}
+		*field = &values[0]
+	}
+	span, err := j.span()
+	if err != nil {
+		return Span{}, err
+	}
+	return Span{span}, nil
+}
+
+// Under returns the part of the span whose names begin with a prefix, and false if there is none. A dated span cannot
+// be cut inside its time, so under batch/2027-0 it is returned whole.
+func (s Span) Under(prefix string) (Span, bool) {
+	switch rest, wider := strings.CutPrefix(prefix, s.Prefix); {
+	case strings.HasPrefix(s.Prefix, prefix):
+		return s, true
+	case !wider || s.Kind == seal.KindSlot:
+		return Span{}, false
+	case s.Includes(seal.Prefix(prefix)):
+		return Span{seal.Prefix(prefix)}, true
+	case s.Kind == seal.KindBefore:
+		return Span{seal.Before(prefix, s.Bound)}, prefix < s.Bound
+	default:
+		at, length := seal.TimeOf(rest)
+		return s, length == 0 || at < s.Watermark
+	}
+}
