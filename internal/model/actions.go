@@ -53,6 +53,8 @@ func (n *node) offers(offer offer) {
 	}
 	n.offerRequests(offer)
 	n.offerExport(offer)
+	n.offerSealing(offer)
+	n.offerRetiring(offer)
 	n.offerFlush(offer)
 	n.offerCopying(offer)
 	n.offerIngest(offer)
@@ -223,6 +225,11 @@ func (n *node) offerCopying(offer offer) {
 		}
 	case (n.group.Renewal || n.group.Rehome) && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
+	case n.replica.Markers().Closed() != nil:
+		offer(pull, "", pullAll)
+		if n.group.Paged {
+			offer("probe the others", "", func(*check.Env) { ask(true) })
+		}
 	case n.group.Repairs > 0:
 		offer("repair from the others", repairs, pullAll)
 	}

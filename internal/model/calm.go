@@ -79,6 +79,7 @@ type calm struct {
 	timeouts [paxos.MaxSeats + 2]int
 	// decided is set once a proposer has been told the decision.
 	decided bool
+	sealers []replica.Attestation
 }
 
 type appointment struct {
@@ -103,7 +104,7 @@ func (c *calm) play(g *group) *check.Violation {
 			c.want(n, greet, func() time.Duration { return pullInterval })
 		}
 	}
-	for c.waiting() != nil || !c.decided || c.moving() || g.Export && !mayExport(c.nodes) {
+	for c.waiting() != nil || !c.decided || c.moving() || c.sealing() || g.Export && !mayExport(c.nodes) {
 		if c.waiting() == nil && !c.decided {
 			c.propose()
 		}
@@ -161,6 +162,8 @@ func (c *calm) verdict() *check.Violation {
 		what = nodeName(n.id) + " does not vote"
 	} else if c.moving() {
 		what = "the move has not ended"
+	} else if c.sealing() {
+		what = "the seal has not ended"
 	} else if c.decided {
 		what = "an export cannot end"
 	}
@@ -192,6 +195,8 @@ func (c *calm) take(step check.Step) *check.Violation {
 	for _, event := range effects.Events {
 		if answer, ok := event.(told); ok && answer.read == 0 {
 			c.decided = true
+		} else if word, ok := event.(attested); ok {
+			c.sealers = append(c.sealers, word.Attestation)
 		}
 	}
 	c.plan(c.run.Nodes[step.Node].(*node))
@@ -207,6 +212,7 @@ func (c *calm) plan(n *node) {
 	if n.idle {
 		return
 	}
+	c.planSeal(n)
 	if n == c.steward && c.moving() {
 		c.want(n, decideDue, func() time.Duration { return pullInterval })
 	}

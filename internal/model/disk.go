@@ -7,6 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
@@ -19,6 +20,7 @@ func slotIndex(slot string) int { return slices.Index(slotNames[:], slot) }
 type image struct {
 	header  string // encoded as the store does it
 	records records
+	markers storedMarkers
 	// evidence is the worst that any start has found out about the disk. As in
 	// the store, it stands until a header is saved.
 	evidence replica.Standing
@@ -35,12 +37,18 @@ func (im image) with(batch replica.Batch) *image {
 		if slices.ContainsFunc(batch.Writes[:i], func(earlier replica.Write) bool { return earlier.Slot == w.Slot }) {
 			panic("a batch has two writes for slot " + w.Slot)
 		}
+		if im.markers.read().Stage(w.Slot) == seal.Retired {
+			panic("a batch writes the retired slot " + w.Slot)
+		}
 		record := &im.records[slotIndex(w.Slot)]
 		if *record != w.Was {
 			panic(fmt.Sprintf("a write replaces %+v, but the disk holds %+v", w.Was, *record))
 		}
 		stored := wire.NewReader(w.Now.Append(nil))
 		*record = paxos.ReadRecord(&stored)
+	}
+	if batch.Markers != nil {
+		im.markers = storedMarkers(batch.Markers.Append(nil))
 	}
 	return &im
 }

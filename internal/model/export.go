@@ -10,7 +10,7 @@ import (
 )
 
 // An export looks at disks until their attestations are conclusive. It misses a slot
-// only if none of them shows a vote, so only such disks are tried.
+// only if none of them shows a vote or a retirement, so only such disks are tried.
 
 const wholeExport = "a whole export"
 
@@ -22,7 +22,7 @@ func (e emptyHanded) String() string {
 }
 
 func (n *node) offerExport(offer offer) {
-	if record := n.disk.visible()[0]; !n.group.Export || record.Decided || record.HasVote() {
+	if record := n.disk.visible()[0]; !n.group.Export || record.Decided || record.HasVote() || n.replica.Markers().Retired() != nil {
 		return
 	}
 	if attestation, ok := n.replica.Attest(n.disk.durable.savedHeader()); ok {
@@ -41,16 +41,23 @@ func mayExport(nodes []*node) bool {
 	return replica.Conclusive(attestations)
 }
 
+// withAttestation adds to a sorted set.
+func withAttestation(all []replica.Attestation, w replica.Attestation) []replica.Attestation {
+	if !slices.Contains(all, w) {
+		all = append(all, w)
+		slices.SortFunc(all, func(a, b replica.Attestation) int {
+			return strings.Compare(string(a.Append(nil)), string(b.Append(nil)))
+		})
+	}
+	return all
+}
+
 // exported takes all attestations since the decision for those of one export.
 func (m *monitor) exported(w replica.Attestation) error {
-	if m.decisions[0].Key == "" || slices.Contains(m.attestations, w) {
+	if m.decisions[0].Key == "" {
 		return nil
 	}
-	m.attestations = append(m.attestations, w)
-	slices.SortFunc(m.attestations, func(a, b replica.Attestation) int {
-		return strings.Compare(string(a.Append(nil)), string(b.Append(nil)))
-	})
-	if replica.Conclusive(m.attestations) {
+	if m.attestations = withAttestation(m.attestations, w); replica.Conclusive(m.attestations) {
 		return broken(wholeExport, "an export that began after slot %s was known to have decided %s ends without it", slotNames[0], proposalText(m.decisions[0]))
 	}
 	return nil

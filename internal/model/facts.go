@@ -88,6 +88,7 @@ func memberOf(each check.Node) any {
 			m.decisions[slot] = record.Proposal
 		}
 	}
+	m.records[0] = underMarker(m.records[0], n.disk.durable.stage())
 	m.epoch[m.seat] = header.Epoch[m.seat]
 	return m
 }

@@ -120,7 +120,7 @@ func (g *group) decode(body any) replica.Message {
 	if err != nil {
 		panic(fmt.Sprintf("a peer's message does not decode: %v", err))
 	}
-	if kept := m; m.Page == nil { // a page would be shared with the replica
+	if kept := m; m.Page == nil && m.Pull.Closed == nil { // those would be shared with the replica
 		g.decoded.Store(body, &kept)
 	}
 	return m

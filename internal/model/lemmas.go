@@ -109,6 +109,9 @@ func (g *group) phasesHaveQuorums(f facts) error {
 	}
 	accepts := make([]*word, 0, 8)
 	for w := range f.firsts(replica.Accept) {
+		if w.ballot == paxos.SealBallot() {
+			continue // its promises are pages, and it decides no proposal
+		}
 		// In a hurry, the first accept to leave may be a repeat, made in a later epoch.
 		if accepts = append(accepts, w); w.ballot.Round > 0 && !g.Hurried && !backed(w, replica.Promise, w) {
 			return fmt.Errorf("%s sent the accept of ballot %s without the promises of a majority", nodeName(w.node), ballotText(w.ballot))

@@ -68,6 +68,8 @@ type told struct {
 	decision paxos.Proposal
 }
 
+func (e told) isGone() bool { return e.outcome == replica.Sealed || e.outcome == replica.Retired }
+
 // doomed is the choice of a disk to lose. The monitor counts these only to make
 // each a step of the whole system: as a silent step of one node, it would be
 // explored at every node, even after the budget was spent at another.
@@ -91,8 +93,8 @@ func (e told) String() string {
 	if e.read != 0 {
 		who = fmt.Sprintf("read %d", e.read)
 	}
-	if e.outcome == replica.Undecided {
-		return fmt.Sprintf("tells %s that %s is undecided", who, e.slot)
+	if e.outcome == replica.Undecided || e.isGone() {
+		return fmt.Sprintf("tells %s that %s is %v", who, e.slot, e.outcome)
 	}
 	return fmt.Sprintf("tells %s that %s decided %s (%v)", who, e.slot, proposalText(e.decision), e.outcome)
 }
@@ -106,6 +108,9 @@ type monitor struct {
 	doomed int
 	// attestations are those that an export has met since the first slot was decided.
 	attestations []replica.Attestation
+	// void is set once a seal has shown that the first slot will never be decided. Sealers have attested it so far.
+	void    bool
+	sealers []replica.Attestation
 }
 
 // Observe implements check.Monitor.
@@ -116,21 +121,28 @@ func (m *monitor) Observe(id int, event any) error {
 		m.doomed++
 	case emptyHanded:
 		return m.exported(replica.Attestation(e))
+	case attested:
+		m.sealAttested(e)
 	case learned:
 		return m.decided(id, e.slot, e.decision)
 	case readBegan:
-		if m.decisions[slotIndex(e.slot)] != (paxos.Proposal{}) {
+		if m.decisions[slotIndex(e.slot)] != (paxos.Proposal{}) || m.void && e.slot == slotNames[0] {
 			m.late = append(m.late, readName(e.read))
 			slices.Sort(m.late)
 		}
 	case told:
+		if e.isGone() {
+			return m.toldGone(id, e)
+		}
 		if e.outcome != replica.Undecided {
 			return m.answered(id, e)
 		}
 		if e.read == 0 {
 			return broken(validity, "%s %v", nodeName(id), e)
 		}
-		if slices.Contains(m.late, readName(e.read)) {
+		if late := slices.Contains(m.late, readName(e.read)); late && m.void && e.slot == slotNames[0] {
+			return broken(freshRead, "%s began after slot %s was known to be sealed, yet was told that it is undecided", readName(e.read), e.slot)
+		} else if late {
 			return broken(freshRead, "%s began after slot %s was known to have decided %s, yet was told that it is undecided",
 				readName(e.read), e.slot, proposalText(m.decisions[slotIndex(e.slot)]))
 		}
@@ -153,6 +165,8 @@ func (m *monitor) decided(id int, slot string, p paxos.Proposal) error {
 	switch known := &m.decisions[i]; {
 	case !m.scenario.wasProposed(i, p):
 		return broken(validity, "%s says that slot %s decided %s, which no client proposed for it", nodeName(id), slot, proposalText(p))
+	case i == 0 && m.void:
+		return broken(finalSeal, "slot %s was sealed without a decision, and now %s says that it decided %s", slot, nodeName(id), proposalText(p))
 	case *known == paxos.Proposal{}:
 		*known = p
 	case *known != p:

@@ -54,6 +54,9 @@ type process struct {
 	rehomed bool
 	// table is the page that it is putting on its disk as a table, if any.
 	table packet
+	// sweep waits for its read, or to be ended, and latePage is the last page sent: see sealing.go.
+	sweep    *replica.Sweep
+	latePage *replica.Message
 
 	lastID   replica.RequestID
 	requests []request // those not yet answered
@@ -86,6 +89,7 @@ func (n *node) start(evidence replica.Standing) {
 	cfg.Boot = bootID(n.boots)
 	saved := &n.disk.durable
 	saved.evidence, cfg.Disk = max(saved.evidence, evidence), saved.id()
+	cfg.Markers = saved.markers.read()
 	n.process = process{requests: []request{}, replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
 	n.permitAtStart()
 	n.noteClaim()
@@ -145,14 +149,14 @@ func (n *node) Receive(env *check.Env, from int, message any) {
 	n.handle(env, func() { n.replica.Receive(&m) })
 }
 
-// savingHeader reports whether a new epoch or standing waits for a flush.
+// savingHeader reports whether a new epoch, standing or marker waits for a flush.
 func (n *node) savingHeader() bool {
 	if n.disk.flushing == nil && n.replica.Urgency() != replica.Urgent {
 		return false
 	}
 	header, saved := n.replica.Header(), n.disk.durable.savedHeader()
 	saved.Cursors = header.Cursors
-	return header != saved
+	return header != saved || n.replica.Markers().StageOf(span) != n.disk.durable.stage()
 }
 
 // handle gives the replica an event, and carries out its effects.
@@ -189,6 +193,7 @@ func (n *node) send(env *check.Env, m *replica.Message) {
 	case m.Kind == replica.Accept && !slices.ContainsFunc(n.requests, func(r request) bool { return r.proposal == m.Proposal }):
 		env.Reach(goalAdopted)
 	}
+	n.keepPage(m)
 	encoded := packet(m.Append(make([]byte, 0, 256)))
 	for to := range m.Recipients {
 		if to == 0 || int(to) > n.group.nodes() {
@@ -199,6 +204,10 @@ func (n *node) send(env *check.Env, m *replica.Message) {
 }
 
 func (n *node) answer(env *check.Env, r request, answer replica.Answer) {
+	if r.read == sweepRead {
+		n.answerSweep(env, r.slot, answer.Outcome)
+		return
+	}
 	switch answer.Outcome {
 	case replica.Refused:
 		return
@@ -208,6 +217,10 @@ func (n *node) answer(env *check.Env, r request, answer replica.Answer) {
 		env.Reach(goalRead)
 	case replica.Undecided:
 		env.Reach(goalUndecided)
+	case replica.Sealed:
+		env.Reach(goalToldSealed)
+	case replica.Retired:
+		env.Reach(goalToldRetired)
 	case replica.Lost, replica.Conflict, replica.Unclear:
 	}
 	if answer.Outcome != replica.Undecided && n.disk.failing == noFault { // to look must not use a read error up

@@ -7,6 +7,7 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // A search with Recovery begins where "verdict recover" ends. The old cluster is not in it, since nothing of that can
@@ -16,7 +17,7 @@ import (
 const recoveredTerm = 1
 
 // With OldVotes, the last node's vote for the first slot is all that is left of a decision. The other survivor has
-// a vote that the decision had outranked.
+// a vote that the decision had outranked. With Retire as well, the last node has a marker in place of its vote.
 var (
 	oldDecision = paxos.Proposal{Key: "old", Value: slotNames[0] + "-old"}
 	oldLoser    = paxos.Proposal{Key: "older", Value: slotNames[0] + "-older"}
@@ -33,6 +34,9 @@ func (g *group) recoveredDisk(id int) image {
 	if nth := id - (g.Replicas - 2); g.OldVotes && nth >= 0 {
 		vote, _ := paxos.Record{}.Accept(paxos.Ballot{Round: uint64(nth + 1), Boot: 1}, [...]paxos.Proposal{oldLoser, oldDecision}[nth])
 		batch.Writes = []replica.Write{{Slot: slotNames[0], Now: vote}}
+	}
+	if g.OldVotes && g.Retire && id == g.Replicas-1 {
+		batch.Writes, batch.Markers = nil, batch.Markers.With(seal.Marker{Span: span, Stage: seal.Retired})
 	}
 	return *image{}.with(batch)
 }
@@ -51,7 +55,7 @@ func (s *Scenario) oldDecisions() (decisions [len(slotNames)]paxos.Proposal) {
 }
 
 // Nodes merge survivors by RPC, so these packets are no messages of replicas. A page goes on with a byte of
-// replica.Remains, and then the records.
+// replica.Remains, one of the span's stage, and then the records.
 const (
 	survivorPull packet = "\xff\xffpull"
 	survivorPage packet = "\xff\xffpage"
@@ -62,9 +66,13 @@ func (p packet) asSurvivorPage() (remains replica.Remains, page replica.Changes,
 	if !ok {
 		return 0, page, false
 	}
-	source := disk{durable: image{records: readCursor(replica.Cursor(body[1:]))}}
+	source := disk{durable: image{records: readCursor(replica.Cursor(body[2:]))}}
 	page, _ = source.Changes("", "", false) // it never fails
 	return replica.Remains(body[0]), page, true
+}
+
+func (p packet) survivorMarkers() (markers *seal.Markers) {
+	return markers.With(seal.Marker{Span: span, Stage: seal.Stage(p[len(survivorPage)+1])})
 }
 
 // survivorText describes such a packet, and is empty for any other.
@@ -76,7 +84,8 @@ func (p packet) survivorText() string {
 	if !ok {
 		return ""
 	}
-	return fmt.Sprintf("the records of a disk that has %s of the old ones: %+v", [...]string{"none", "its own", "all"}[remains], page.Entries)
+	return fmt.Sprintf("the records of a disk that has %s of the old ones: %+v", [...]string{"none", "its own", "all"}[remains], page.Entries) +
+		markersText(", and is ", p.survivorMarkers())
 }
 
 func (n *node) offerMerging(offer offer) {
@@ -95,12 +104,12 @@ func (n *node) offerMerging(offer offer) {
 
 func (n *node) survivorPage() packet {
 	stored := &n.disk.durable
-	return survivorPage + packet([]byte{byte(stored.savedHeader().Remains())}) + packet(cursorOf(stored.records))
+	return survivorPage + packet([]byte{byte(stored.savedHeader().Remains()), byte(stored.stage())}) + packet(cursorOf(stored.records))
 }
 
 func (n *node) takeSurvivorPage(from int, p packet) {
 	remains, page, _ := p.asSurvivorPage()
-	n.replica.MergeSurvivor(nodeID(from), remains, page, nil)
+	n.replica.MergeSurvivor(nodeID(from), remains, page, p.survivorMarkers())
 }
 
 // receiveMerging reports whether the packet was one of those above.

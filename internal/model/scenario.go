@@ -113,6 +113,12 @@ type Scenario struct {
 	// Export lets an export look at the disks at any time.
 	// See a-complete-export.md.
 	Export bool
+	// Seal lets the first slot be sealed at any time. A sweep that has a vote to finish spends one of the Retries.
+	// See sealing-and-retiring.md.
+	Seal bool
+	// Retire lets a majority of the replicas retire the first slot at any time, and each that hears of it delete the record.
+	// See sealing-and-retiring.md.
+	Retire bool
 	// Hurried delivers messages even to a replica that is flushing a new epoch or
 	// standing. All its replies then pile up, which makes a search several times larger.
 	// With AnyBoot, one proof was far from its end at 1.7 million local states (proof-by-cases.md).
@@ -202,6 +208,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "spared", Flag: &s.Spared, Help: "with spares: start with the first node voting on its spare machine, which is cheaper"},
 		{Name: "reseated", Flag: &s.Reseated, Help: "with spares: the spare machine holds the seat in a later term"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
+		{Name: "seal", Flag: &s.Seal, Help: "the first slot may be sealed at any time; to finish a half-done vote takes a retry"},
+		{Name: "retire", Flag: &s.Retire, Help: "the first slot may be retired at any time, and its records deleted"},
 		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
 		{Name: "any-boot", Flag: &s.AnyBoot, Help: "after a disk loss, try a boot id on either side of the earlier ones"},
 		{Name: "anywhere", Flag: &s.Anywhere, Help: "let the proposers be any of the nodes"},
@@ -318,7 +326,7 @@ func (s *Scenario) nodes() int { return s.Replicas + once(s.Move) + once(s.Redir
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome
+	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome || s.Seal
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.

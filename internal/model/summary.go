@@ -118,6 +118,8 @@ var events = []event{
 	{"a change of home", "", "changes of home", func(s Scenario) int { return once(s.Rehome) }},
 	{"the group's first start", "", "the group's first start", func(s Scenario) int { return once(s.Forming) }},
 	{"a recovery", "", "recoveries", func(s Scenario) int { return once(s.Recovery) }},
+	{"a seal", "", "seals", func(s Scenario) int { return once(s.Seal) }},
+	{"a retirement", "", "retirements", func(s Scenario) int { return once(s.Retire) }},
 	{"an export", "", "exports", func(s Scenario) int { return once(s.Export) }},
 	{"an operator's override", "", "operators' overrides", func(s Scenario) int { return once(s.Vouches || s.Trusted) }},
 	{"answers in time once faults stop", "", "answers in time", func(s Scenario) int { return once(s.Progress) }},

@@ -90,7 +90,8 @@ func (s *Scenario) budgets() map[string]int {
 		proposals: s.Proposers + len(s.slots()) - 1, retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
 		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
 		spares: s.Spares - once(s.Spared), turns: turnsOfOverlap * once(s.Overlap), copies: s.Copies,
-		unnoticed:   min(s.DiskLosses, s.mostUnnoticed()),
+		unnoticed: min(s.DiskLosses, s.mostUnnoticed()),
+		closings:  once(s.Seal), retirements: once(s.Retire) * (s.Replicas/2 + 1),
 		newMachines: once(s.AllEmptied) * s.Replicas,
 	} {
 		if limit > 0 {
@@ -115,6 +116,9 @@ func (s *Scenario) retriesAt(id int) string {
 }
 
 func (s *Scenario) goals() []string {
+	if s.OldVotes && s.Retire {
+		return []string{goalToldRetired, goalCaughtUp}
+	}
 	if s.OldVotes {
 		return []string{goalAdopted, goalCaughtUp} // no new proposal can win the first slot
 	}
@@ -128,6 +132,9 @@ func (s *Scenario) goals() []string {
 	when(s.Crashes+s.Reboots > 0 && !s.Prompt, goalWriteLost)
 	when(s.Reads > 0, goalUndecided, goalRead)
 	when(s.Slots > 1, goalShared)
+	when(s.Seal, goalSealAttested, goalToldSealed)
+	when(s.Seal && s.Retries > 0 && !s.Each, goalSwept)
+	when(s.Retire, goalDeleted, goalToldRetired)
 	when(s.Tables, goalIngested)
 	when(s.Reboots+s.DiskLosses+s.Spares+s.Copies > 0 || s.Move || s.Forming, goalCaughtUp)
 	when(s.Move, goalRetired)
@@ -163,6 +170,8 @@ func (s *Scenario) bounds() []string {
 	add(s.Slots > 1, "each proposer may propose for either slot or both, with one proposal more than there are proposers")
 	add(s.AnyBoot, "after a disk loss, either of the next two boot ids: one above all earlier ones, and one below")
 	add(s.Each, fmt.Sprintf("each proposer may retry %d time(s), and each retry may begin a further ballot", s.Retries))
+	add(s.Seal, "one replica closes the span of the first slot, and the others hear of that by copying")
+	add(s.Retire, "up to a majority retire that span, sealed or not, and the others hear of that by copying")
 	add(s.OneReader, "reads at the last node only")
 	add(len(none) > 0, "no "+strings.Join(none, ", "))
 	add(s.waits(), "while a replica flushes a new epoch or standing, messages to it wait")

@@ -10,7 +10,7 @@ import (
 // nothing else of the page, such as its epoch, since a table has nothing else.
 
 func tableOf(m *replica.Message) replica.Table {
-	t := replica.Table{Seat: m.Seat, After: m.Pull.After, Next: m.Page.Next, First: m.Page.Entries[0].Slot}
+	t := replica.Table{Seat: m.Seat, After: m.Pull.After, Next: m.Page.Next, First: m.Page.Entries[0].Slot, Retired: m.Page.Markers.Retired()}
 	for _, entry := range m.Page.Entries {
 		t.First = min(t.First, entry.Slot)
 	}

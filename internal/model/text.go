@@ -20,6 +20,7 @@ var glossary = []check.Term{
 	{Pattern: `boot:? ([0-9a-f]+)`, Meaning: "$1 is the id of a process. A real node draws a random one at each start; here the first is 50, and then they go down and up."},
 	{Pattern: `\b([xy])-([a-g])([0-9]+)`, Meaning: "The value that client $3 of node $2 proposed for the slot $1."},
 	{Pattern: `\b([xy])-([a-g])r\b`, Meaning: "The value of a rival, which joined the round that node $2 had open for the slot $1."},
+	{Pattern: `\bseal\b\+?`, Meaning: "The ballot that all replicas share for a seal. It is above every ordinary ballot, and proposes only void: that the slot is never decided. Ballots after a plus are higher still."},
 	{Pattern: `\bepoch\b`, Meaning: "The newest incarnation known in each seat. Those in which the group formed are not shown."},
 	{Pattern: `under map ([0-9]+)`, Meaning: "The homes are those that version $1 of the cluster map assigns."},
 }
@@ -87,7 +88,7 @@ func pullText(p replica.PullRequest) string {
 	if p.After != "" {
 		text += " after [" + recordsText(readCursor(p.After)) + "]"
 	}
-	return text
+	return text + digestText(" by one that is ", p.Markers) + markersText(" of a span to be ", p.Closed)
 }
 
 func pageText(p *replica.PullReply) string {
@@ -102,7 +103,7 @@ func pageText(p *replica.PullReply) string {
 	if !p.End {
 		text += " and more"
 	}
-	text += ", " + standingText(p.Standing, p.Joined)
+	text += ", " + standingText(p.Standing, p.Joined) + markersText(", ", p.Markers)
 	if p.Inheriting {
 		text += ", taking the seat over"
 	}
@@ -188,6 +189,13 @@ func ballotText(b paxos.Ballot) string {
 	if b.IsZero() {
 		return "none"
 	}
+	if b == paxos.SealBallot() {
+		return "seal"
+	}
+	if b.Round > paxos.SealRound {
+		b.Round -= paxos.SealRound
+		return "seal+" + ballotText(b)
+	}
 	if b.IsHome() {
 		return fmt.Sprintf("home-%s#%x.%s", nodeName(int(b.Seat)), b.Era, bootText(b.Boot)) + homesText(b.Homes)
 	}
@@ -204,6 +212,9 @@ func homesText(id paxos.HomesID) string {
 
 // proposalText leaves out a key that the value spells out.
 func proposalText(p paxos.Proposal) string {
+	if p == (paxos.Proposal{}) {
+		return "void"
+	}
 	if p.Key != "" && strings.HasSuffix(p.Value, "-"+p.Key) {
 		return p.Value
 	}
@@ -234,6 +245,8 @@ func recordsText(held records) string {
 	for i, r := range held {
 		if r.Decided {
 			texts = append(texts, slotNames[i]+" decided "+decisionText(r))
+		} else if r.IsVoid() {
+			texts = append(texts, slotNames[i]+" is void")
 		} else if r != (paxos.Record{}) {
 			texts = append(texts, slotNames[i]+" promised "+ballotText(r.Promised)+", "+voteText(r.Voted, r.Proposal))
 		}
@@ -262,6 +275,7 @@ func (n *node) String() string {
 		line("homes", strings.TrimSpace(homesText(header.Homes)))
 	}
 	line("on disk", recordsText(n.disk.durable.records))
+	line("span", markersText("", n.replica.Markers()))
 	if n.disk.flushing != nil {
 		line("flushing", "["+recordsText(n.disk.flushing.records)+"]")
 	}
@@ -282,6 +296,9 @@ func (n *node) String() string {
 }
 
 func (r request) String() string {
+	if r.read == sweepRead {
+		return "sweep's read of " + r.slot
+	}
 	if r.read != 0 {
 		return fmt.Sprintf("read %d of %s", r.read, r.slot)
 	}

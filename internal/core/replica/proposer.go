@@ -34,6 +34,7 @@ func (r *Replica) ProposeUnder(security Security, id RequestID, slot string, p p
 	q.proposers = append(q.proposers, request)
 	switch {
 	case q.round.Phase != paxos.Idle:
+	case r.prepareClosed(slot, q, record):
 	case r.maySkipPrepare(slot, record) && r.header.Floor == 0:
 		r.begin(slot, q, record, paxos.Skip(r.homeBallot(), p))
 	default:
