@@ -269,7 +269,10 @@ func (b *Burst) answered(from uint32, tag uint64, outcome replica.Outcome, value
 	}
 }
 
-var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided, replica.Conflict: Conflict}
+var outcomes = [...]Outcome{
+	replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided,
+	replica.Conflict: Conflict, replica.Sealed: Sealed, replica.Retired: Retired,
+}
 
 // resultOf returns what a caller is told of an answer that is no refusal.
 func (n *Node) resultOf(outcome replica.Outcome, value string) Result {
