@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,9 +16,9 @@ const (
 	// A restore can leave gaps in it, since an export is no snapshot (journal/doing-something-once.md).
 	onceLookahead = 16
 
-	maxOnceName  = 480
-	maxOnceBody  = 65000
-	maxOwnerText = 256
+	maxOnceName = 480
+	maxOnceBody = 65000
+	maxHostText = 128
 )
 
 var (
@@ -109,9 +108,21 @@ func (e *InProgressError) Error() string {
 
 func (e *InProgressError) Unwrap() error { return e.Err }
 
+// UnfinishedError says that a run was claimed, and that the name was sealed before the run's end was recorded.
+// That is final. The action may have taken effect, so this error is not [ErrSealed].
+type UnfinishedError struct {
+	Fence int
+	Owner string // as in [InProgressError]
+}
+
+func (e *UnfinishedError) Error() string {
+	return fmt.Sprintf("run %d, claimed by %s, may have taken effect, but the name was sealed before its end was recorded", e.Fence, e.Owner)
+}
+
 // NotRecordedError says that this call ran the action, but could not learn whether its
 // result or declaration was recorded. Do not pass Value on as the result: a takeover may
-// still record another. Call [Client.Once] again to find out.
+// still record another. Call [Client.Once] again to find out. If the name was sealed or
+// retired meanwhile, Verdict will never tell the result, so keep Value elsewhere.
 type NotRecordedError struct {
 	Fence int
 	Value []byte
@@ -128,13 +139,14 @@ func (e *NotRecordedError) Unwrap() error { return e.Err }
 // one recorded result. A call that finds the action running waits for as long as ctx lasts.
 // The name has up to 480 bytes, and the request is compared byte for byte with the first.
 //
-// The action runs again only after [NothingHappened] or a [Client.TakeOver]. Once cannot promise
+// The action runs again only after [NothingHappened], or by [Client.TakeOver] or [TakeOverAfter]. Once cannot promise
 // that it runs at all: if its owner dies, the name stays in progress until a takeover.
 //
 // It fails with a [FailedError], a [ReleasedError], an [InProgressError], a [NotRecordedError], [ErrMismatch],
-// [ErrAbandoned] or any error of [Client.Propose]. After the last, this call has not run the action.
-func (c *Client) Once(ctx context.Context, name string, request []byte, action Action) (Result, error) {
-	return c.runOnce(ctx, name, request, 0, action)
+// [ErrAbandoned], an [UnfinishedError] or any error of [Client.Propose]. After the last, this call has not run the
+// action. [ErrSealed] also says that no run has taken effect, while after [ErrRetired] an earlier one may have.
+func (c *Client) Once(ctx context.Context, name string, request []byte, action Action, opts ...OnceOption) (Result, error) {
+	return c.runOnce(ctx, name, request, 0, action, opts)
 }
 
 // TakeOver supersedes the run with the given fencing number, and runs the action with the
@@ -142,11 +154,11 @@ func (c *Client) Once(ctx context.Context, name string, request []byte, action A
 //
 // The superseded owner can no longer record anything. But it may have done all its work,
 // or be paused and about to, so the action must expect that and use its fencing number.
-func (c *Client) TakeOver(ctx context.Context, name string, request []byte, fence int, action Action) (Result, error) {
+func (c *Client) TakeOver(ctx context.Context, name string, request []byte, fence int, action Action, opts ...OnceOption) (Result, error) {
 	if fence < 1 {
 		return Result{}, because(ErrInvalid, errors.New("the fence must be that of a run in progress, which is at least 1"))
 	}
-	return c.runOnce(ctx, name, request, fence, action)
+	return c.runOnce(ctx, name, request, fence, action, opts)
 }
 
 // once is one call of Once or TakeOver.
@@ -154,39 +166,49 @@ type once struct {
 	client *Client
 	name   string
 	digest string
+	lease  time.Duration // zero without [TakeOverAfter]
 
-	last record // the latest that this call has seen
-	next int    // the number of the slot after it
+	last        record    // the latest that this call has seen
+	next        int       // the number of the slot after it
+	silentSince time.Time // when last was sent, as far as this call can tell
+	sealing     bool      // some slot of the name is sealed, so no run may begin
+
+	claimedAt time.Time // when this call's latest claim was sent
 }
 
 // runOnce supersedes the run numbered takeOver, unless that is 0.
-func (c *Client) runOnce(ctx context.Context, name string, request []byte, takeOver int, action Action) (Result, error) {
+func (c *Client) runOnce(ctx context.Context, name string, request []byte, takeOver int, action Action, opts []OnceOption) (Result, error) {
 	if name == "" || len(name) > maxOnceName {
 		return Result{}, because(ErrInvalid, fmt.Errorf("the name has %d bytes; use 1 to %d", len(name), maxOnceName))
 	}
 	o := &once{client: c, name: name, digest: fmt.Sprintf("%x", sha256.Sum256(request))}
+	for _, opt := range opts {
+		if err := opt(o); err != nil {
+			return Result{}, because(ErrInvalid, err)
+		}
+	}
 	if err := o.readToEnd(ctx); err != nil {
 		return Result{}, err
 	}
 	if takeOver > o.last.fence {
 		return Result{}, because(ErrInvalid, fmt.Errorf("%q has no run %d to take over", name, takeOver))
 	}
+	if sent := o.last.times().sent; !sent.IsZero() { // later records are timed by their arrival, which needs no other clock
+		o.silentSince = time.Now().Add(-min(max(time.Since(sent), 0), maxLease))
+	}
 	for !o.last.isFinal() {
-		if o.last.kind == claimRecord && o.last.fence != takeOver {
-			value, err := c.Wait(ctx, o.slot(o.next))
-			if err != nil {
-				return Result{}, o.inProgress(err)
+		if o.sealing || o.last.kind == claimRecord && o.last.fence != takeOver {
+			if overdue, err := o.await(ctx); err != nil {
+				return Result{}, o.explainSeal(err)
+			} else if !overdue {
+				continue
 			}
-			if err := o.advance(o.next, value); err != nil {
-				return Result{}, err
-			}
-			continue
 		}
 		if action == nil { // it can replay a result, but must not claim
 			return Result{}, because(ErrInvalid, errors.New("the action is nil"))
 		}
-		if won, err := o.propose(ctx, claimRecord, o.last.fence+1, []byte(ownerText())); err != nil {
-			return Result{}, err
+		if won, err := o.claim(ctx); err != nil {
+			return Result{}, o.explainSeal(err)
 		} else if won {
 			return o.run(ctx, action)
 		}
@@ -194,7 +216,37 @@ func (c *Client) runOnce(ctx context.Context, name string, request []byte, takeO
 	return o.outcome(false, nil)
 }
 
-func (o *once) slot(n int) string { return o.name + "/once/" + strconv.Itoa(n) }
+func onceSlot(name string, n int) string { return name + "/once/" + strconv.Itoa(n) }
+
+func (o *once) slot(n int) string { return onceSlot(o.name, n) }
+
+// await takes in the next slot's decision, unless the last claim is overdue before that comes.
+func (o *once) await(ctx context.Context) (overdue bool, _ error) {
+	waiting, cancel := o.untilOverdue(ctx)
+	defer cancel()
+	switch value, err := o.client.Wait(waiting, o.slot(o.next)); {
+	case err == nil:
+		return false, o.advance(o.next, value)
+	case isGone(err):
+		return false, err
+	case ctx.Err() == nil && waiting.Err() != nil:
+		return true, nil
+	case o.last.kind == claimRecord:
+		return false, o.inProgress(err)
+	case errors.Is(err, ErrUndecided):
+		return false, because(ErrUnavailable, fmt.Errorf("only some slots of %q are sealed as yet: %w", o.name, ctx.Err()))
+	default:
+		return false, err
+	}
+}
+
+// explainSeal keeps ErrSealed from saying that nothing happened, if a run was claimed.
+func (o *once) explainSeal(err error) error {
+	if errors.Is(err, ErrSealed) && o.last.kind == claimRecord {
+		return &UnfinishedError{Fence: o.last.fence, Owner: string(o.last.body)}
+	}
+	return err
+}
 
 // readToEnd finds the name's last record, past any gaps.
 func (o *once) readToEnd(ctx context.Context) error {
@@ -211,6 +263,8 @@ func (o *once) readToEnd(ctx context.Context) error {
 				if err := o.advance(n, answer.Value); err != nil || o.last.isFinal() {
 					return err
 				}
+			} else if errors.Is(answer.Err, ErrSealed) {
+				o.sealing = true
 			} else if !errors.Is(answer.Err, ErrUndecided) {
 				return answer.Err
 			}
@@ -229,24 +283,40 @@ func (o *once) advance(n int, value []byte) error {
 	if r.digest != o.digest {
 		return ErrMismatch
 	}
-	o.last, o.next = r, n+1
+	o.last, o.next, o.silentSince = r, n+1, time.Now()
 	return nil
 }
 
-// propose offers a record for the next slot, and takes in that slot's decision.
-func (o *once) propose(ctx context.Context, kind recordKind, fence int, body []byte) (won bool, err error) {
-	decision, err := o.client.Propose(ctx, o.slot(o.next), record{kind: kind, digest: o.digest, fence: fence, body: body}.encode())
+// claim offers the next run's claim for the next slot, and takes in that slot's decision.
+func (o *once) claim(ctx context.Context) (won bool, _ error) {
+	o.claimedAt = time.Now()
+	claim := record{kind: claimRecord, digest: o.digest, fence: o.last.fence + 1, body: claimBody(o.claimedAt, o.claimedAt, o.lease)}
+	decision, err := o.client.Propose(ctx, o.slot(o.next), claim.encode())
 	if err != nil {
 		return false, err
 	}
 	return decision.Won, o.advance(o.next, decision.Value)
 }
 
+// recordEnd offers the end of this call's run for the slot after its last renewal, and takes in that slot's decision.
+func (o *once) recordEnd(ctx context.Context, kind recordKind, body []byte) (won bool, _ error) {
+	end := record{kind: kind, digest: o.digest, fence: o.last.fence, body: body}.encode()
+	for ; ; o.next++ {
+		decision, err := o.client.Propose(ctx, o.slot(o.next), end)
+		if err != nil {
+			return false, err
+		}
+		if !o.isRenewal(decision.Value) { // one may have won unanswered
+			return decision.Won, o.advance(o.next, decision.Value)
+		}
+	}
+}
+
 // run runs the action, whose claim has just won, and records its end. From here on the errors of calls to
 // Verdict are kept as text, because ErrUnavailable, ErrMismatch and the like would say that nothing has run.
 func (o *once) run(ctx context.Context, action Action) (Result, error) {
 	fence := o.last.fence
-	value, err := action(ctx, fence)
+	value, err := o.act(ctx, action)
 	kind, body := resultRecord, value
 	declared, isDeclared := err.(declaration)
 	switch {
@@ -261,13 +331,15 @@ func (o *once) run(ctx context.Context, action Action) (Result, error) {
 		return &NotRecordedError{Fence: fence, Value: value, Err: errors.Join(errors.New(why.Error()), ofAction(declared.cause))}
 	}
 	// The work is done, so it is recorded even for a caller who has left.
-	recorded, err := o.propose(context.WithoutCancel(ctx), kind, fence, body)
+	recorded, err := o.recordEnd(context.WithoutCancel(ctx), kind, body)
 	if err != nil {
 		return Result{}, notRecorded(err)
 	}
 	for o.last.kind == claimRecord { // this run was superseded
 		decided, err := o.client.Wait(ctx, o.slot(o.next))
-		if err != nil {
+		if isGone(err) {
+			return Result{}, notRecorded(err)
+		} else if err != nil {
 			return Result{}, o.inProgress(errors.Join(errors.New(err.Error()), ctx.Err()))
 		}
 		if err := o.advance(o.next, decided); err != nil {
@@ -319,21 +391,16 @@ func ofAction(err error) error {
 func (e actionError) Error() string { return e.cause.Error() }
 
 func (e actionError) Is(target error) bool {
-	nothingRan := slices.Contains([]error{ErrUnavailable, ErrClosed, ErrDenied, ErrInvalid, ErrWrongCluster, ErrMismatch, ErrConflict, ErrUndecided}, target)
+	nothingRan := slices.Contains([]error{ErrUnavailable, ErrClosed, ErrDenied, ErrInvalid, ErrWrongCluster, ErrMismatch, ErrConflict, ErrUndecided, ErrSealed, ErrRetired}, target)
 	return !nothingRan && errors.Is(e.cause, target)
 }
 
 func (e actionError) As(target any) bool {
 	switch target.(type) {
-	case **FailedError, **ReleasedError, **InProgressError, **NotRecordedError, **UnknownOutcomeError:
+	case **FailedError, **ReleasedError, **InProgressError, **UnfinishedError, **NotRecordedError, **UnknownOutcomeError:
 		return false
 	}
 	return errors.As(e.cause, target)
-}
-
-func ownerText() string {
-	host, _ := os.Hostname() // the text is only a hint
-	return truncate(fmt.Sprintf("process %d on %s at %s", os.Getpid(), host, time.Now().UTC().Format(time.RFC3339)), maxOwnerText)
 }
 
 // truncate returns valid UTF-8 of at most so many bytes.

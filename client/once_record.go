@@ -1,13 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"regexp"
 	"strconv"
+	"time"
 )
 
 // The slots of a name are a log of records, in a layout that the other languages' packages share: docs/once.md.
 // The slot after a claim says how that run ended: with a result, a failure, a release, or the claim of a takeover.
+// Or it holds the same claim again, by which the owner has renewed it.
 // A run's result and a takeover therefore compete for one slot, which is why no two callers can be told different results.
 
 type recordKind string
@@ -34,9 +38,11 @@ var (
 	layout1Line = regexp.MustCompile(`^once/1 (?:claim ([0-9a-f]{64})|(result|failure))\n`)
 )
 
-func (r record) encode() []byte {
-	return fmt.Appendf(nil, "once/2 %s %s %d\n%s", r.kind, r.digest, r.fence, r.body)
+func (r record) line() []byte {
+	return fmt.Appendf(nil, "once/2 %s %s %d\n", r.kind, r.digest, r.fence)
 }
+
+func (r record) encode() []byte { return append(r.line(), r.body...) }
 
 func (r record) isFinal() bool { return r.kind == resultRecord || r.kind == failureRecord }
 
@@ -55,4 +61,42 @@ func decodeRecord(value []byte, n int, previous record) (record, bool) {
 	default:
 		return record{kind: recordKind(m[2]), digest: previous.digest, fence: n, body: value[len(m[0]):], layout1: true}, previous.layout1
 	}
+}
+
+const claimTimeLayout = "2006-01-02T15:04:05.000Z"
+
+var claimEnding = regexp.MustCompile(` at (\S+)(?: for ([0-9]{1,9}) ms from (\S+))?$`)
+
+// claimBody says who claimed a run and when. With a lease it also says when this record was sent.
+func claimBody(claimed, sent time.Time, lease time.Duration) []byte {
+	host, _ := os.Hostname() // it is only a hint
+	body := fmt.Appendf(nil, "process %d on %s at %s", os.Getpid(), truncate(host, maxHostText), claimed.UTC().Format(claimTimeLayout))
+	if lease > 0 {
+		body = fmt.Appendf(body, " for %d ms from %s", lease.Milliseconds(), sent.UTC().Format(claimTimeLayout))
+	}
+	return body
+}
+
+// claimTimes are what a claim's body states, by its owner's clock. Each is zero if it is not stated.
+type claimTimes struct {
+	claimed, sent time.Time
+	lease         time.Duration
+}
+
+func (r record) times() (t claimTimes) {
+	if r.kind != claimRecord {
+		return t
+	}
+	if m := claimEnding.FindStringSubmatch(string(r.body)); m != nil {
+		t.claimed, _ = time.Parse(time.RFC3339, m[1])
+		t.lease, _ = time.ParseDuration(m[2] + "ms")
+		t.sent, _ = time.Parse(time.RFC3339, cmp.Or(m[3], m[1]))
+	}
+	return t
+}
+
+// age returns how long after its run's first claim a renewal was sent, and zero for any other record.
+func (r record) age() time.Duration {
+	t := r.times()
+	return t.sent.Sub(t.claimed)
 }

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -490,5 +491,62 @@ func TestTheErrorOfAnActionsOwnCallDoesNotPassForThatOfOnce(t *testing.T) {
 		if errors.Is(err, client.ErrMismatch) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrInvalid) || !errors.Is(err, io.EOF) {
 			t.Errorf("recorded is %v, and the error says that nothing has run, or has lost its cause: %v", recorded, err)
 		}
+	}
+}
+
+func TestListRunsGivesTheLastRunOfEachName(t *testing.T) {
+	t.Parallel()
+	c, ctx, prefix := connect(t, endpoints), within(t, patience), freshSlot()+"/"
+	const owner, renewal = "me at 2027-01-01T00:00:00Z", "me at 2027-01-01T00:00:00Z for 9000 ms from 2027-01-01T01:00:00Z"
+	record := func(kind string, fence int, body string) string {
+		return fmt.Sprintf("once/2 %s %x %d\n%s", kind, sha256.Sum256(request), fence, body)
+	}
+	claim, renewed := record("claim", 1, owner), record("claim", 1, renewal)
+	long := append([]string{claim}, slices.Repeat([]string{renewed}, 40)...)
+	var proposals []client.Proposal
+	var want []string
+	for name, log := range map[string][]string{
+		"1 in progress":                   {claim},
+		"1 in progress, renewed":          long,
+		"1 in progress, renewed/no claim": {"", "", renewed, renewed},
+		"2 in progress":                   {claim, renewed, record("claim", 2, owner)},
+		"1 released":                      {claim, record("release", 1, "")},
+		"2 failed":                        {claim, record("release", 1, ""), record("claim", 2, owner), record("failure", 2, "")},
+		"1 succeeded":                     append(slices.Clone(long), record("result", 1, "")),
+		"3 succeeded/after a gap":         {claim, "", "", record("result", 3, "")},
+		"":                                {"no record"},
+	} {
+		for n, value := range log {
+			if value != "" {
+				proposals = append(proposals, client.Proposal{Slot: fmt.Sprint(prefix, name, "/once/", n), Value: []byte(value)})
+			}
+		}
+		if name != "" {
+			want = append(want, prefix+name)
+		}
+	}
+	for _, answer := range c.ProposeMany(ctx, proposals) {
+		if answer.Err != nil {
+			t.Fatal(answer.Err)
+		}
+	}
+	var got []string
+	for q, more := (client.ListQuery{Prefix: prefix, Limit: 30}), true; more; more = q.Cursor != "" {
+		runs, next, err := c.ListRuns(ctx, q)
+		if q.Cursor = next; err != nil {
+			t.Fatal(err)
+		}
+		for _, run := range runs {
+			summary := fmt.Sprint(run.Fence, " ", run.State)
+			if run.Renewed.Sub(run.At) == time.Hour {
+				summary += ", renewed"
+			}
+			if got = append(got, run.Name); !strings.HasPrefix(run.Name+"/", prefix+summary+"/") || run.Open() != strings.HasPrefix(run.Owner, owner) {
+				t.Errorf("got %+v", run)
+			}
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		t.Errorf("got the names %q, want %q", got, want)
 	}
 }

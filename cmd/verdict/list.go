@@ -14,8 +14,8 @@ import (
 )
 
 type listOptions struct {
-	endpoints
-	since, cursor string
+	pager
+	since string
 }
 
 func newListCommand() *cobra.Command {
@@ -42,8 +42,6 @@ Exit codes:
 		RunE:              func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
 	cmd.Flags().StringVar(&o.since, "since", "", "only those proposed at or after `TIME`: 2027-01-31T12:00:00Z, 2027-01-31 in UTC, or an age such as 48h")
-	cmd.Flags().StringVar(&o.cursor, "cursor", "", "go on from the `CURSOR` at which an incomplete list stopped")
-	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)
 	return cmd
 }
@@ -53,6 +51,26 @@ func (o *listOptions) run(cmd *cobra.Command, prefix string) error {
 	if err != nil {
 		return err
 	}
+	return printPages(cmd, &o.pager, func(ctx context.Context, c *client.Client, cursor string) ([]client.Listed, string, error) {
+		page, err := c.ListPage(ctx, client.ListQuery{Prefix: prefix, Since: since, Cursor: cursor})
+		return page.Decisions, page.Next, err
+	})
+}
+
+// pager has the flags of a command that prints a listing.
+type pager struct {
+	endpoints
+	cursor string
+}
+
+func (o *pager) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&o.cursor, "cursor", "", "go on from the `CURSOR` at which an incomplete list stopped")
+	o.timeout = 30 * time.Second // to outlast a restart
+	o.endpoints.addFlags(cmd)
+}
+
+// printPages prints the items of each page as lines of JSON.
+func printPages[T any](cmd *cobra.Command, o *pager, fetch func(ctx context.Context, c *client.Client, cursor string) (items []T, next string, _ error)) error {
 	c, err := o.client()
 	if err != nil {
 		return err
@@ -60,23 +78,23 @@ func (o *listOptions) run(cmd *cobra.Command, prefix string) error {
 	defer c.Close()
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	lines := json.NewEncoder(out)
-	for q, more := (client.ListQuery{Prefix: prefix, Since: since, Cursor: o.cursor}), true; more; more = q.Cursor != "" {
+	for cursor, more := o.cursor, true; more; more = cursor != "" {
 		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
-		page, err := c.ListPage(ctx, q)
+		items, next, err := fetch(ctx, c, cursor)
 		cancel()
-		if err != nil && q.Cursor != "" {
-			cmd.PrintErrf("The list is INCOMPLETE. Add --cursor=%s to go on from there.\n", q.Cursor)
+		if err != nil && cursor != "" {
+			cmd.PrintErrf("The list is INCOMPLETE. Add --cursor=%s to go on from there.\n", cursor)
 		}
 		if errors.Is(err, client.ErrUnavailable) {
 			return exit(exitUnknown, fmt.Errorf("%w%s", err, o.hint()))
 		}
-		for _, d := range page.Decisions {
-			err = errors.Join(err, lines.Encode(d))
+		for _, item := range items {
+			err = errors.Join(err, lines.Encode(item))
 		}
 		if err = errors.Join(err, out.Flush()); err != nil {
 			return err
 		}
-		q.Cursor = page.Next
+		cursor = next
 	}
 	return nil
 }
