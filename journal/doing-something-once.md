@@ -17,7 +17,7 @@ decisions for a first call, and a lost proposal and a read for a replay. Each ta
 **A takeover names the run that it supersedes.** "Take over from whoever owns it" would let two impatient callers
 supersede each other in turn. With a number, the second finds that slot decided, and waits.
 
-**There is no lease.** A timeout inside the helper would make "at most once" depend on clocks. The caller knows whether
+**There is no lease unless the caller asks for one.** A timeout inside the helper would make "at most once" depend on clocks. The caller knows whether
 the action is safe to repeat, so the caller decides.
 
 **Not every error is a failure.** A payment whose request timed out may have been made. To record "failed" for ever would
@@ -72,3 +72,31 @@ where the network costs more than the processor. We took 16 because it covers ei
 The import's copies have two blemishes, both only in logs of over 16 slots that have gaps. A later import of the real record finds its slot taken, and prints a conflict.
 And a copy of a result of layout 1 gives its own slot's number as the fence.
 `TestOnceGoesOnFromEverySubsetOfANamesSlots` plays all 48 subsets of four histories, of both layouts, in every client.
+
+## Taking over after a time
+
+Every user of `once` needed the same loop: wait, note how long the run has been open, take over. And that loop could not tell a slow owner from a dead one.
+No figures decided this either.
+
+| where an owner says that it lives | verdict |
+|---|---|
+| in slots beside the log | Replays stay short. But a heartbeat and a takeover can both win, and a caller must search for the last heartbeat. |
+| a new kind of record in the log | Every reader would need a new layout, and so would the import. |
+| **its own claim again, in the log's next slot** | Kept. It competes with a takeover as a result does, and every reader already follows a claim after a claim. An hour's run that renews every 10 s leaves 360 slots, which a replay reads in 23 round trips. |
+
+| how a caller measures silence | verdict |
+|---|---|
+| by its own monotonic clock alone | Immune to skew. But a handler that has 5 s for each try would never see a minute of silence, and nothing would say why. |
+| by the time in the record alone | A renewal that waited through an outage would look old as it arrived. |
+| **by the record's time for the first record, and by arrival for later ones** | Kept. A skewed clock can cause an early takeover, which is no more than any caller may ask for by number. |
+
+The claim states its owner's time, and the longer time counts. Otherwise a caller with 5 s would take over from a healthy owner that renews every 20 s.
+A renewal may win unanswered, so an owner's result that loses to its own claim goes on to the next slot. It never goes past any other record.
+An owner that finds itself superseded does not cancel its action: a payment that is cut short is worse than one that the fencing number refuses.
+
+## Under a seal
+
+A seal reaches a name's slots group by group. A caller that has seen slot 7 sealed, and slot 0 undecided, has two wrong choices. If it claims, it runs an action
+whose result can hardly be recorded. If it says "sealed", another caller may still win slot 0 and run. So it waits for slot 0, which soon says which is true.
+
+A sealed slot after a claim is an error of its own, *unfinished*. "Sealed" would tell the caller to pay another way, and "in progress" to retry for ever.

@@ -106,7 +106,7 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 		}
 		return results
 	case "once":
-		r, err := g.once(ctx, args[0], []byte(args[1]), args[2])
+		r, err := g.once(ctx, args[0], []byte(args[1]), args[2], args[3:])
 		return describe(err, map[bool]string{true: "ran", false: "replayed"}[r.Ran], string(r.Value), strconv.Itoa(r.Fence))
 	}
 	return g.batch(ctx, op, args)
@@ -129,7 +129,7 @@ func (g *goCall) batch(ctx context.Context, op string, args []string) (results [
 	return results
 }
 
-func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver string) (client.Result, error) {
+func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver string, lease []string) (client.Result, error) {
 	action := func(_ context.Context, fence int) ([]byte, error) {
 		g.say(result{"running", strconv.Itoa(fence)})
 		end := <-g.ending
@@ -159,10 +159,15 @@ func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver
 		}
 		return nil, err
 	}
-	if fence, _ := strconv.Atoi(takeOver); fence > 0 {
-		return g.client.TakeOver(ctx, name, request, fence, action)
+	var options []client.OnceOption
+	for _, millis := range lease {
+		silence, _ := time.ParseDuration(millis + "ms")
+		options = append(options, client.TakeOverAfter(silence))
 	}
-	return g.client.Once(ctx, name, request, action)
+	if fence, _ := strconv.Atoi(takeOver); fence > 0 {
+		return g.client.TakeOver(ctx, name, request, fence, action, options...)
+	}
+	return g.client.Once(ctx, name, request, action, options...)
 }
 
 func describe(err error, success ...string) []result {
@@ -175,12 +180,14 @@ func describe(err error, success ...string) []result {
 	} else if e, ok := errors.AsType[*client.InProgressError](err); ok {
 		return []result{{"InProgress", strconv.Itoa(e.Fence)}}
 	} else if e, ok := errors.AsType[*client.NotRecordedError](err); ok {
-		return []result{{"NotRecorded", strconv.Itoa(e.Fence)}}
+		return []result{{"NotRecorded", strconv.Itoa(e.Fence), string(e.Value)}}
+	} else if e, ok := errors.AsType[*client.UnfinishedError](err); ok {
+		return []result{{"Unfinished", strconv.Itoa(e.Fence)}}
 	} else if e, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 		return []result{{"OutcomeUnknown", e.Key}}
 	}
-	kinds := []string{"Invalid", "Denied", "Undecided", "Mismatch", "Abandoned", "Conflict", "Unavailable"}
-	for i, kind := range []error{client.ErrInvalid, client.ErrDenied, client.ErrUndecided, client.ErrMismatch, client.ErrAbandoned, client.ErrConflict, client.ErrUnavailable} {
+	kinds := []string{"Sealed", "Retired", "Invalid", "Denied", "Undecided", "Mismatch", "Abandoned", "Conflict", "Unavailable"}
+	for i, kind := range []error{client.ErrSealed, client.ErrRetired, client.ErrInvalid, client.ErrDenied, client.ErrUndecided, client.ErrMismatch, client.ErrAbandoned, client.ErrConflict, client.ErrUnavailable} {
 		if errors.Is(err, kind) {
 			return []result{{kinds[i], err.Error()}}
 		}

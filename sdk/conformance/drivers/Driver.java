@@ -3,6 +3,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.github.verdictproject.client.Decision;
 import io.github.verdictproject.client.Listed;
 import io.github.verdictproject.client.Proposal;
+import io.github.verdictproject.client.Update;
 import io.github.verdictproject.client.VerdictClient;
 import io.github.verdictproject.client.VerdictException;
 import java.io.BufferedReader;
@@ -62,13 +63,33 @@ public class Driver {
       case "read" -> client.read(slot);
       case "wait" -> client.await(slot, timeout);
       case "list" -> client.list(slot, Instant.ofEpochMilli(Long.parseLong(text(args.get(1))))).map(Driver::listed).collect(Collectors.joining("", "end", ""));
+      case "watch" -> follow(client.watch(slot, text(args.get(1)), args.get(2).length > 0, timeout), text(args.get(3)));
       case "readMany" -> client.readMany(args.stream().map(Driver::text).toList());
       case "proposeMany" -> client.proposeMany(
           IntStream.range(0, args.size() / 2).mapToObj(i -> new Proposal(text(args.get(2 * i)), args.get(2 * i + 1))).toList());
       default -> text(args.get(2)).equals("0")
-          ? client.once(slot, args.get(1), action)
-          : client.takeOver(slot, args.get(1), Long.parseLong(text(args.get(2))), action);
+          ? client.once(slot, args.get(1), lease(args), action)
+          : client.takeOver(slot, args.get(1), Long.parseLong(text(args.get(2))), lease(args), action);
     };
+  }
+
+  static Duration lease(List<byte[]> args) {
+    return args.size() > 3 ? Duration.ofMillis(Long.parseLong(text(args.get(3)))) : null;
+  }
+
+  static String follow(Iterable<Update> updates, String last) {
+    var events = new StringBuilder();
+    Instant until = Instant.MAX;
+    for (Update update : updates) {
+      update.decisions().forEach(d -> events.append(listed(d)));
+      update.retired().forEach(range -> events.append("\t" + word("retired", range.get("prefix"))));
+      update.conflicts().forEach(slot -> events.append("\t" + word("conflict", slot)));
+      until = update.decisions().stream().filter(d -> d.slot().equals(last)).map(Listed::at).findAny().orElse(until);
+      if (last.isEmpty() || update.complete() != null && update.complete().isAfter(until)) {
+        return word("cursor", update.cursor()) + events;
+      }
+    }
+    throw new AssertionError("a watch has no end");
   }
 
   static byte[] act(String number, String name, long fence) throws Exception {
@@ -128,6 +149,8 @@ public class Driver {
       return result instanceof Decision decision ? word(decision.won() ? "won" : "lost", decision.value()) : word("value", result);
     } catch (VerdictException.OutcomeUnknown e) {
       return word("OutcomeUnknown", e.proposal().key());
+    } catch (VerdictException.NotRecorded e) {
+      return word("NotRecorded", e.fence(), e.value() == null ? "" : e.value());
     } catch (VerdictException.Failed e) {
       return word("Failed", e.reason(), e.fence());
     } catch (RuntimeException e) {

@@ -15,10 +15,12 @@ function say(number, results) {
 function describe(result) {
   if (Buffer.isBuffer(result)) return ['value', result];
   if (result === 'end') return [result];
+  if (Array.isArray(result)) return result;
   if ('winner' in result) return ['listed', result.slot, result.value, result.winner, result.key, result.at.getTime()];
   if ('won' in result) return [result.won ? 'won' : 'lost', result.value];
   if ('ran' in result) return [result.ran ? 'ran' : 'replayed', result.value, result.fence];
   if (result instanceof verdict.AbandonError) return ['Abandoned'];
+  if (result instanceof verdict.NotRecordedError) return ['NotRecorded', result.fence, result.value ?? ''];
   if (result instanceof verdict.FailedError) return ['Failed', result.reason, result.fence];
   return [result.name.replace(/Error$/, ''), result.key ?? result.fence ?? result.message];
 }
@@ -52,6 +54,16 @@ async function list(prefix, options) {
   return all;
 }
 
+async function follow(updates, last) {
+  let events = [];
+  let until = Infinity;
+  for await (const {decisions, retired, conflicts, cursor, complete} of updates) {
+    events = events.concat(decisions, retired.map(({prefix}) => ['retired', prefix]), conflicts.map(slot => ['conflict', slot]));
+    until = decisions.find(({slot}) => slot === last)?.at ?? until;
+    if (!last || complete > until) return [['cursor', cursor], ...events];
+  }
+}
+
 function invoke(number, op, options, args) {
   switch (op) {
     case 'propose':
@@ -62,8 +74,12 @@ function invoke(number, op, options, args) {
       return client.readMany(args.map(String), options);
     case 'list':
       return list(`${args[0]}`, {...options, since: new Date(Number(args[1]))});
+    case 'watch':
+      return follow(client.watch(`${args[0]}`, {...options, cursor: `${args[1]}`, fromNow: args[2].length > 0}), `${args[3]}`);
     case 'once':
-      return client.once(`${args[0]}`, args[1], fence => act(number, args[0], fence), {...options, takeOver: Number(args[2]) || undefined});
+      return client.once(`${args[0]}`, args[1], fence => act(number, args[0], fence), {
+        ...options, takeOver: Number(args[2]) || undefined, takeOverAfter: args[3] && Number(args[3]),
+      });
     default:
       return client[op](`${args[0]}`, options);
   }

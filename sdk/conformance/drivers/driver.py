@@ -25,8 +25,8 @@ def say(number: str, *results: tuple[Any, ...]) -> None:
 def describe(result: object) -> tuple[Any, ...]:
     if isinstance(result, verdict.Decision):
         return "won" if result.won else "lost", result.value
-    if result == "end":
-        return ("end",)
+    if type(result) is tuple:
+        return result
     if isinstance(result, verdict.Listed):
         return "listed", result.slot, result.value, result.winner, result.key, round(result.at.timestamp() * 1000)
     if isinstance(result, verdict.Outcome):
@@ -35,7 +35,9 @@ def describe(result: object) -> tuple[Any, ...]:
         return "OutcomeUnknown", result.key
     if isinstance(result, verdict.Failed):
         return "Failed", result.message, result.fence
-    if isinstance(result, (verdict.InProgress, verdict.NotRecorded, verdict.Released)):
+    if isinstance(result, verdict.NotRecorded):
+        return "NotRecorded", result.fence, result.value or b""
+    if isinstance(result, (verdict.InProgress, verdict.Unfinished, verdict.Released)):
         return type(result).__name__, result.fence
     if isinstance(result, verdict.Abandon):
         return ("Abandoned",)
@@ -52,7 +54,36 @@ def parse(line: str) -> tuple[str, str, float, list[bytes]]:
 
 
 async def collect(found: Any) -> list[object]:
-    return ["end", *[each async for each in found]]
+    return [("end",), *[each async for each in found]]
+
+
+class Seen:
+    """What a watch has given."""
+
+    def __init__(self, last: str) -> None:
+        self.last, self.until = last, datetime.max.replace(tzinfo=timezone.utc)
+        self.events: list[object] = []
+
+    def ends_with(self, update: verdict.Update) -> bool:
+        self.events += [*update.decisions, *[("retired", each["prefix"]) for each in update.retired], *[("conflict", slot) for slot in update.conflicts]]
+        self.until = min([self.until, *[d.at for d in update.decisions if d.slot == self.last]])
+        if ended := not self.last or bool(update.complete and update.complete > self.until):
+            self.events.insert(0, ("cursor", update.cursor))
+        return ended
+
+
+def follow(updates: Any, last: str) -> list[object]:
+    seen = Seen(last)
+    any(map(seen.ends_with, updates))
+    return seen.events
+
+
+async def follow_async(updates: Any, last: str) -> list[object]:
+    seen = Seen(last)
+    async for update in updates:
+        if seen.ends_with(update):
+            break
+    return seen.events
 
 
 def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: object) -> Any:
@@ -65,9 +96,13 @@ def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: obje
     if op == "list":
         since = datetime.fromtimestamp(int(args[1]) / 1000, timezone(timedelta(hours=2)))
         found = client.list_decisions(args[0].decode(), since=since, timeout=timeout)
-        return ["end", *found] if isinstance(client, verdict.Client) else collect(found)
+        return [("end",), *found] if isinstance(client, verdict.Client) else collect(found)
+    if op == "watch":
+        updates = client.watch(args[0].decode(), cursor=args[1].decode(), from_now=bool(args[2]), timeout=timeout)
+        return (follow if isinstance(client, verdict.Client) else follow_async)(updates, args[3].decode())
     if op == "once":
-        return client.once(args[0].decode(), args[1], action, take_over=int(args[2]) or None, timeout=timeout)
+        lease = int(args[3]) / 1000 if args[3:] else None
+        return client.once(args[0].decode(), args[1], action, take_over=int(args[2]) or None, take_over_after=lease, timeout=timeout)
     return getattr(client, op)(args[0].decode(), timeout=timeout)
 
 

@@ -1,19 +1,20 @@
 import {Batcher, type BatchValue} from './batch.js';
-import {Cluster, holding, type Limit, LIST_PATH, NOT_VERDICT} from './cluster.js';
-import {ConflictError, InvalidError, OutcomeUnknownError, UnavailableError, UndecidedError, VerdictError} from './errors.js';
+import {Cluster, holding, type Limit, LIST_PATH, NOT_VERDICT, WATCH_PATH} from './cluster.js';
+import {ConflictError, InvalidError, OutcomeUnknownError, RetiredError, SealedError, UnavailableError, UndecidedError, VerdictError} from './errors.js';
 import {drawKeys} from './keys.js';
-import type {Request} from './node.js';
-import {type Action, once, type Outcome} from './once.js';
+import type {Node, Request} from './node.js';
+import {type Action, once, type OnceOptions, type Outcome} from './once.js';
 import {type ClientOptions, Settings} from './settings.js';
 
 const DEFAULT_TIMEOUT = 10_000;
 const LONG_POLL = 5000;
+const WATCH_POLL = 2000; // a frozen node holds a watch up for 3 s more than this
 
 /** Bytes, or text to be sent as UTF-8. */
 export type Data = Uint8Array | string;
 
 export interface CallOptions {
-  /** In milliseconds. By default 10 s, and for `wait` no limit. In a batch it begins anew whenever some of the calls are answered. */
+  /** In milliseconds. By default 10 s, and for `wait` and `watch` no limit. In a batch it begins anew whenever some of the calls are answered. */
   timeout?: number;
   /** Ends the call as its timeout would. */
   signal?: AbortSignal;
@@ -55,11 +56,32 @@ export interface Page {
   next: string;
 }
 
+export interface WatchOptions extends CallOptions {
+  /** That of an earlier update, to go on from there. */
+  cursor?: string;
+  /** Without a cursor, leaves out what is decided already. */
+  fromNow?: boolean;
+}
+
+/** What a watch has learnt since its last update, perhaps nothing. Store `cursor` only after dealing with the rest. */
+export interface Update {
+  decisions: Listed[];
+  /** Ranges of slots whose decisions are no longer known, and may be missing from the watch. */
+  retired: Record<string, unknown>[];
+  /** Slots that were decided twice. Do not act on them. */
+  conflicts: string[];
+  cursor: string;
+  /** Every decision that any client was told before this time has now been given. */
+  complete: Date | undefined;
+  /** Why some group makes no progress, if one does not. */
+  waiting: string;
+}
+
 type ListedJSON = BatchValue & {slot: string; winner?: string; key?: string; key_base64?: string; at: string};
 
 /**
  * A client of one cluster. It connects at its first call, and keeps no process alive while idle.
- * Any call may throw InvalidError, DeniedError or ConflictError.
+ * Any call may throw InvalidError, DeniedError or ConflictError, and one for a slot also SealedError or RetiredError.
  */
 export class Client {
   readonly #cluster: Cluster;
@@ -171,22 +193,38 @@ export class Client {
   }
 
   /**
+   * Yields every decision under a prefix, old and new, at least once and in no order. An update comes every few seconds, even if empty.
+   * It goes from node to node, and waits through outages. It throws UnavailableError on the signal, or if an update is late by the timeout.
+   */
+  async *watch(prefix: string, options: WatchOptions = {}): AsyncGenerator<Update, never> {
+    const query = new URLSearchParams({prefix: prefix === '' ? '' : nameOf(prefix), wait: `${WATCH_POLL}ms`});
+    if (options.fromNow) query.set('from', 'now');
+    const [path, headers] = [`${WATCH_PATH}?${query}`, {'content-type': 'text/plain'}];
+    let cursor = options.cursor ?? '';
+    let preferred: Node | undefined; // the node that gave the cursor goes on without repeats
+    for (;;) {
+      const {deadline, signal} = limitOf(options, Infinity);
+      const request: Request = {method: 'POST', path, headers, body: bytesOf(cursor), wait: WATCH_POLL, inDoubt: 0, preferred};
+      const update = updateIn(holding(await this.#cluster.ask(request, {deadline: deadline + WATCH_POLL, signal}), 'application/json').body);
+      [cursor, preferred] = [update.cursor, request.answeredBy];
+      if (update.waiting) preferred?.refused(); // it may be cut off from a majority that other nodes reach
+      yield update;
+    }
+  }
+
+  /**
    * Runs `action(fence)` if nobody has claimed the name, and gives every caller its result.
    *
    * The action may throw FinalFailureError, which is recorded for good and thrown as FailedError, or NothingHappenedError,
    * which throws ReleasedError and lets the next caller run. Any other error records nothing and throws AbandonError,
    * and so does a result that cannot be recorded.
    *
-   * Also throws MismatchError, InProgressError and NotRecordedError. `takeOver` is the fence of
-   * an InProgressError whose owner you take for dead. The timeout does not limit the action.
+   * Also throws MismatchError, InProgressError, NotRecordedError and UnfinishedError. The timeout does not limit the action.
    * Read docs/once.md for what this cannot promise.
    */
-  async once(name: string, request: Data, action: Action, options: CallOptions & {takeOver?: number} = {}): Promise<Outcome> {
-    // A takeover lets a name go on whose owner has died; there is no gain to measure. It is never made unasked, since the owner
-    // may only be paused, and the action then runs twice. Ask for one only if the action heeds its fence
-    // (journal/doing-something-once.md).
+  async once(name: string, request: Data, action: Action, options: OnceOptions = {}): Promise<Outcome> {
     const limit = limitOf(options);
-    return once(this, name, bytesOf(request), action, options.takeOver, limit, slots => this.#readMany(slots, limit, false));
+    return once(this, name, bytesOf(request), action, options, limit, slots => this.#readMany(slots, limit, false));
   }
 }
 
@@ -202,7 +240,8 @@ function undecided(slot: string): never {
 }
 
 function proposalError(error: VerdictError, slot: string, key: string, inDoubt: boolean): VerdictError {
-  return inDoubt && !(error instanceof ConflictError) ? new OutcomeUnknownError(slot, key, error) : error;
+  const isFinal = error instanceof ConflictError || error instanceof SealedError || error instanceof RetiredError;
+  return inDoubt && !isFinal ? new OutcomeUnknownError(slot, key, error) : error;
 }
 
 function slotRequest(method: 'GET' | 'PUT', slot: string, wait: number, headers: Record<string, string> = {}): Request {
@@ -218,6 +257,23 @@ function valueIn(answer: BatchValue): Buffer {
 function listedIn(answer: ListedJSON): Listed {
   const key = answer.key ?? Buffer.from(answer.key_base64 ?? '', 'base64').toString();
   return {slot: answer.slot, value: valueIn(answer), winner: answer.winner ?? '', key, at: new Date(answer.at)};
+}
+
+function updateIn(body: Buffer): Update {
+  try {
+    const page = JSON.parse(body.toString());
+    const events: (ListedJSON | {retired: Record<string, unknown>} | {conflict: string})[] = page.events;
+    return {
+      decisions: events.flatMap(event => ('slot' in event ? [listedIn(event)] : [])),
+      retired: events.flatMap(event => ('retired' in event ? [event.retired] : [])),
+      conflicts: events.flatMap(event => ('conflict' in event ? [event.conflict] : [])),
+      cursor: page.cursor.toString(),
+      complete: page.complete && new Date(page.complete),
+      waiting: page.waiting ?? '',
+    };
+  } catch (cause) {
+    throw new InvalidError(NOT_VERDICT, {cause});
+  }
 }
 
 function nameOf(slot: string): string {

@@ -1,7 +1,7 @@
 // Gets a request answered by some node: balancing, hedging and retries.
 // sdk/README.md describes the policy, which the Python and Java packages share.
 import {Endpoint} from './endpoint.js';
-import {ConflictError, DeniedError, InvalidError, UnavailableError, type VerdictError} from './errors.js';
+import {ConflictError, DeniedError, InvalidError, RetiredError, SealedError, UnavailableError, type VerdictError} from './errors.js';
 import {type Node, PROBE_INTERVAL, type Request, type Response, SLOWEST_UPLOAD, UNNAMED} from './node.js';
 import type {Settings} from './settings.js';
 
@@ -15,7 +15,9 @@ const RETRY_SHARE = 0.1;
 const RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
 
 export const LIST_PATH = '/v1/decisions';
+export const WATCH_PATH = '/v1/watch';
 export const NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy";
+const GONE = new Map([['urn:verdict:problem:sealed', SealedError], ['urn:verdict:problem:retired', RetiredError]]);
 
 /** When a call must end, by `performance.now()` or by a signal. */
 export interface Limit {
@@ -32,6 +34,8 @@ export interface Problem {
 /** Returns the error for a problem. Only UnavailableError is worth a retry. */
 export function errorOf({type, status, detail}: Problem): VerdictError {
   if (type === 'urn:verdict:problem:conflicting-decisions') return new ConflictError(detail);
+  const Gone = GONE.get(type);
+  if (Gone) return new Gone(detail);
   if (status >= 500 || status === 408 || status === 429) return new UnavailableError(detail);
   return status === 401 || status === 403 ? new DeniedError(detail) : new InvalidError(detail);
 }
@@ -120,10 +124,10 @@ export class Cluster {
     return new Promise((resolve, reject) => new Call(this, pace, request, limit, resolve, reject).start());
   }
 
-  choose(tried: Map<Node, number>): Node | undefined {
+  choose(tried: Map<Node, number>, preferred: Node | undefined): Node | undefined {
     this.settings.credentials?.reloadIfDue();
     for (const endpoint of this.#endpoints) endpoint.tend();
-    const ranked = this.#usable().map(node => ({node, tries: tried.get(node) ?? 0, cost: node.cost()}));
+    const ranked = this.#usable().map(node => ({node, tries: tried.get(node) ?? 0, cost: node === preferred ? 0 : node.cost()}));
     return ranked.sort((a, b) => a.tries - b.tries || Number(a.node.suspect) - Number(b.node.suspect) || a.cost - b.cost)[0]?.node;
   }
 
@@ -200,7 +204,7 @@ class Call {
   };
 
   #attempt(now: number): void {
-    const node = this.cluster.choose(this.#tried);
+    const node = this.cluster.choose(this.#tried, this.request.preferred);
     if (!node && this.cluster.isMisdirected()) {
       const advice = 'correct the endpoints, the credential or VERDICT_CLUSTER';
       this.#rejection = new InvalidError(`each endpoint leads to the wrong cluster: ${this.cluster.trouble()}; ${advice}`);
@@ -223,6 +227,8 @@ class Call {
     if (this.request.method === 'POST') this.#due += Math.min(this.request.body!.length / SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);
     // Silence says nothing about a node that holds a wait, so two nodes hold it.
     if (this.request.wait) this.#due = this.#free = this.#open.size ? Infinity : this.#due;
+    // A second node would have to find a watcher's place anew.
+    if (this.request.path.startsWith(WATCH_PATH)) this.#due = this.#free = Infinity;
     const tokens = this.cluster.settings.tokens();
     const token = tokens.find(each => !this.#denials.has(each)) ?? tokens[0];
     const cancel = node.send(this.request, this.limit.deadline - now, token, response => this.#ended(attempt, response));
@@ -241,8 +247,9 @@ class Call {
       return this.#step();
     }
     const problem = response.status === 200 || response.status === 201 ? undefined : problemIn(response);
-    const isAnswer = !problem || problem.type === 'urn:verdict:problem:undecided';
+    const isAnswer = !problem || problem.type === 'urn:verdict:problem:undecided' || GONE.has(problem.type);
     if (isAnswer && response.cluster) {
+      if (problem && GONE.has(problem.type)) return this.#answered(attempt, errorOf(problem));
       // Being quick to refuse a batch's calls must not beat a node that may yet serve them.
       if (this.#open.size && this.request.method === 'POST' && refusesEveryCall(response)) return attempt.node.refused();
       return this.#answered(attempt, problem ? undefined : response);
@@ -280,7 +287,7 @@ class Call {
     this.#free = Math.min(this.#free, now + 1000 * (1 + Math.random()));
   }
 
-  #answered({node, sent}: Attempt, response: Response | undefined): void {
+  #answered({node, sent}: Attempt, answer: Response | VerdictError | undefined): void {
     this.request.answeredBy = node;
     if (sent > this.#firstSent && !this.#shed) { // one node was in trouble, and not the cluster
       this.pace.budget = Math.min(this.pace.budget + this.#paid + (this.#refusal ? RETRY_REWARD : 0), RETRY_BUDGET);
@@ -290,7 +297,7 @@ class Call {
       this.pace.observe(performance.now() - sent);
       for (const other of this.#open) other.node.suspect ||= other.sent < sent; // it was overtaken
     }
-    this.#finish(response);
+    this.#finish(answer);
   }
 
   #finish(result: Response | VerdictError | undefined): void {

@@ -15,6 +15,12 @@ export class UndecidedError extends VerdictError {}
 /** No answer came in time. From a proposal, it also says that nothing was sent. */
 export class UnavailableError extends VerdictError {}
 
+/** The slot was sealed while it had no decision. No proposal has won it, and none ever can. The answer is final. */
+export class SealedError extends VerdictError {}
+
+/** The slot may have been decided, even for this very proposal, but that is no longer known. The answer is final. */
+export class RetiredError extends VerdictError {}
+
 /** Replicas hold two decisions for the slot, and it gives no answer until an operator settles that. */
 export class ConflictError extends VerdictError {}
 
@@ -32,6 +38,13 @@ export class MismatchError extends VerdictError {}
 export class InProgressError extends VerdictError {
   constructor(readonly fence: number, readonly owner: string, cause: Error) {
     super(`run ${fence} is in progress, claimed by ${owner}; ask again, or take over if its owner is dead`, {cause});
+  }
+}
+
+/** The run numbered `fence` was claimed by `owner`, and may have taken effect. The name was sealed before its end was recorded. */
+export class UnfinishedError extends VerdictError {
+  constructor(readonly fence: number, readonly owner: string) {
+    super(`run ${fence}, claimed by ${owner}, may have taken effect, but the name was sealed before its end was recorded`);
   }
 }
 

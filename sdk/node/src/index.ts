@@ -1,5 +1,5 @@
 export {Client} from './client.js';
-export type {CallOptions, Data, Decision, Listed, ListOptions, Page, Proposal} from './client.js';
+export type {CallOptions, Data, Decision, Listed, ListOptions, Page, Proposal, Update, WatchOptions} from './client.js';
 export type {ClientOptions} from './settings.js';
 export * from './errors.js';
-export type {Action, Outcome} from './once.js';
+export type {Action, OnceOptions, Outcome} from './once.js';

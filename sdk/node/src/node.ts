@@ -32,6 +32,8 @@ export interface Request {
   inDoubt: number;
   /** When part of a reply last arrived. */
   heardAt?: number;
+  /** To be asked first, while it is well. */
+  preferred?: Node;
   answeredBy?: Node;
 }
 

@@ -1,22 +1,40 @@
 // The steps of `once`. docs/once.md gives the layout that all packages share.
 import {createHash} from 'node:crypto';
 import {hostname} from 'node:os';
+import {setTimeout as sleep} from 'node:timers/promises';
 import {isUint8Array} from 'node:util/types';
 
-import type {CallOptions, Client, Data} from './client.js';
+import type {CallOptions, Client, Data, Decision} from './client.js';
 import type {Limit} from './cluster.js';
 import {
   AbandonError, FailedError, FinalFailureError, InProgressError, InvalidError, MismatchError, NothingHappenedError, NotRecordedError,
-  ReleasedError, UnavailableError, UndecidedError, VerdictError,
+  ReleasedError, RetiredError, SealedError, UnavailableError, UndecidedError, UnfinishedError, VerdictError,
 } from './errors.js';
 
 const LINE = /^once\/2 (claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n/;
 const LAYOUT_1_LINE = /^once\/1 (?:claim ([0-9a-f]{64})|(result|failure))\n/;
+const CLAIM_ENDING = / at (\S+)(?: for ([0-9]{1,9}) ms from (\S+))?$/;
 /** So many undecided slots in a row end a name's log, in which a restore can leave gaps. */
 const LOOKAHEAD = 16;
 const MAX_NAME = 480;
-const MAX_OWNER = 256;
+const MAX_HOST = 128;
 const MAX_BODY = 65_000;
+const MIN_LEASE = 100;
+const MAX_LEASE = 7 * 24 * 3600_000;
+const RENEWALS_PER_LEASE = 3;
+
+// A takeover lets a name go on whose owner has died; there is no gain to measure. It is never made unasked, since the owner
+// may only be paused, and the action then runs twice. Ask for one only if the action heeds its fence
+// (journal/doing-something-once.md).
+export interface OnceOptions extends CallOptions {
+  /** The fence of an InProgressError whose owner you take for dead. */
+  takeOver?: number;
+  /**
+   * Takes over from an owner that has been silent for so many milliseconds, and renews this call's own claim while its action runs.
+   * An action that blocks the event loop stops those renewals.
+   */
+  takeOverAfter?: number;
+}
 
 /** What `once` runs. `fence` is 1 for the first run, and one more for each further run. To return nothing is the empty result. */
 export type Action = (fence: number) => Data | void | Promise<Data | void>;
@@ -32,7 +50,7 @@ export interface Outcome {
 type ReadMany = (slots: string[]) => Promise<(Buffer | VerdictError)[]>;
 
 export async function once(
-  client: Client, name: string, request: Buffer, action: Action, takeOver: number | undefined, limit: Limit, readMany: ReadMany,
+  client: Client, name: string, request: Buffer, action: Action, {takeOver, takeOverAfter}: OnceOptions, limit: Limit, readMany: ReadMany,
 ): Promise<Outcome> {
   if (typeof name !== 'string' || !name || Buffer.byteLength(name) > MAX_NAME) {
     throw new InvalidError(`the name must be a string of 1 to ${MAX_NAME} bytes`);
@@ -40,22 +58,33 @@ export async function once(
   if (takeOver !== undefined && !(Number.isSafeInteger(takeOver) && takeOver >= 1)) {
     throw new InvalidError('takeOver must be the fence of a run in progress, which is at least 1');
   }
-  const log = new Log(client, name, createHash('sha256').update(request).digest('hex'), limit);
+  if (takeOverAfter !== undefined && !(typeof takeOverAfter === 'number' && takeOverAfter >= MIN_LEASE && takeOverAfter <= MAX_LEASE)) {
+    throw new InvalidError('takeOverAfter must be a number of milliseconds, from 100 to those of 7 days');
+  }
+  const log = new Log(client, name, createHash('sha256').update(request).digest('hex'), limit, Math.round(takeOverAfter ?? 0));
   await log.readToEnd(readMany);
   if (takeOver && takeOver > log.last.fence) throw new InvalidError(`"${name}" has no run ${takeOver} to take over`);
+  const won = await claim(log, action, takeOver).catch(error => {
+    // SealedError would say that nothing has happened.
+    throw error instanceof SealedError && log.last.kind === 'claim' ? new UnfinishedError(log.last.fence, log.last.body.toString()) : error;
+  });
+  return won ? run(log, action) : outcomeOf(log.last, false);
+}
+
+/** Goes on until this call has won a claim, which it says, or another has recorded a result or a failure. */
+async function claim(log: Log, action: Action, takeOver: number | undefined): Promise<boolean> {
   while (!log.ended) {
-    if (log.last.kind === 'claim' && log.last.fence !== takeOver) {
-      log.advance(await log.wait().catch(error => {
-        throw error instanceof UndecidedError || error instanceof UnavailableError ? log.inProgress(error) : error;
-      }));
-      continue;
-    }
+    const mustWait = log.sealing || (log.last.kind === 'claim' && log.last.fence !== takeOver);
+    if (mustWait && await log.awaitUnlessOverdue()) continue;
     // Without an action it can replay a result, but must not claim.
     if (typeof action !== 'function') throw new InvalidError('the action must be a function, which is given the fence');
-    const owner = cut(`${hostname()} pid ${process.pid} at ${new Date().toISOString()}`, MAX_OWNER);
-    if (await log.propose('claim', log.last.fence + 1, owner, log.timeLeft())) return run(log, action);
+    if (await log.claim()) return true;
   }
-  return outcomeOf(log.last, false);
+  return false;
+}
+
+function isGone(error: unknown): boolean {
+  return error instanceof SealedError || error instanceof RetiredError;
 }
 
 /** Runs the action, whose claim has just won, and records its end. No error from here on may say that nothing has run. */
@@ -64,7 +93,7 @@ async function run(log: Log, action: Action): Promise<Outcome> {
   let result: Buffer | undefined;
   let declared: Error | undefined;
   try {
-    result = resultOf(await action(fence));
+    result = resultOf(await log.keepingClaim(action));
   } catch (error) {
     if (error instanceof AbandonError) throw error;
     if (!(error instanceof FinalFailureError || error instanceof NothingHappenedError)) {
@@ -75,10 +104,10 @@ async function run(log: Log, action: Action): Promise<Outcome> {
   const kind = !declared ? 'result' : declared instanceof FinalFailureError ? 'failure' : 'release';
   let recorded: boolean;
   try {
-    recorded = await log.propose(kind, fence, declared ? cut(declared.message || declared.name, MAX_BODY) : result!);
+    recorded = await log.recordEnd(kind, declared ? cut(declared.message || declared.name, MAX_BODY) : result!);
     while (log.last.kind === 'claim') { // this run was superseded
       log.advance(await log.wait().catch(error => {
-        throw log.inProgress(error);
+        throw isGone(error) ? error : log.inProgress(error);
       }));
     }
   } catch (error) {
@@ -116,19 +145,31 @@ function decode(value: Buffer, number: number, previous: Entry): Entry | undefin
   return kind && previous.layout1 ? {kind, digest: previous.digest, fence: number, body, layout1: true} : undefined;
 }
 
+/** Returns how long ago a claim was sent, and the silence that its owner has asked others to allow it. Each is 0 if it does not say. */
+function timesOf({body}: Entry): {silence: number; lease: number} {
+  const [, claimed, lease, sent] = CLAIM_ENDING.exec(body.toString()) ?? [];
+  const time = sent ?? claimed;
+  return {silence: time?.endsWith('Z') ? Math.max(Date.now() - Date.parse(time), 0) || 0 : 0, lease: Number(lease ?? 0)};
+}
+
 /** The slots of a name, as far as one call has seen them. */
 class Log {
   last: Entry = {kind: '', digest: '', fence: 0, body: Buffer.alloc(0)};
   #next = 0; // the number of the slot after the last record
+  /** Some slot of the name is sealed, so no run may begin. */
+  sealing = false;
+  #silentSince = 0; // when the last record was sent, as far as this call can tell
+  #owner = ''; // who sent this call's latest claim, and when
+  #claimSent = 0; // when that claim, or its latest renewal, was sent
 
-  constructor(readonly client: Client, readonly name: string, readonly digest: string, readonly limit: Limit) {}
+  constructor(readonly client: Client, readonly name: string, readonly digest: string, readonly limit: Limit, readonly lease: number) {}
 
   get ended(): boolean {
     return this.last.kind === 'result' || this.last.kind === 'failure';
   }
 
-  timeLeft(): CallOptions {
-    return {timeout: this.limit.deadline - performance.now(), signal: this.limit.signal};
+  timeLeft(until = Infinity): CallOptions {
+    return {timeout: Math.min(this.limit.deadline, until) - performance.now(), signal: this.limit.signal};
   }
 
   /** Finds the last record, past any gaps. */
@@ -137,11 +178,14 @@ class Log {
       const slots = Array.from({length: this.#next + LOOKAHEAD - number}, (_, i) => this.#slot(number + i));
       for (const answer of await readMany(slots)) {
         if (!(answer instanceof VerdictError)) this.advance(answer, number);
+        else if (answer instanceof SealedError) this.sealing = true;
         else if (!(answer instanceof UndecidedError)) throw answer;
         if (this.ended) return;
         number++;
       }
     }
+    // Later records are timed by their arrival, which needs no other clock.
+    this.#silentSince = performance.now() - timesOf(this.last).silence;
   }
 
   /** Takes in the decision of a slot. */
@@ -153,18 +197,84 @@ class Log {
     if (entry.digest !== this.digest) throw new MismatchError(`"${this.name}" was claimed for another request`);
     this.last = entry;
     this.#next = number + 1;
+    this.#silentSince = performance.now();
   }
 
-  /** Offers a record for the next slot, takes in that slot's decision, and says whether the offer won. */
-  async propose(kind: string, fence: number, body: Buffer, options?: CallOptions): Promise<boolean> {
-    const line = Buffer.from(`once/2 ${kind} ${this.digest} ${fence}\n`);
-    const {value, won} = await this.client.propose(this.#slot(this.#next), Buffer.concat([line, body]), options);
+  /** Offers the next run's claim for the next slot, takes in that slot's decision, and says whether the offer won. */
+  async claim(): Promise<boolean> {
+    this.#owner = `${cut(hostname(), MAX_HOST)} pid ${process.pid} at ${new Date().toISOString()}`;
+    const {value, won} = await this.#offerClaim(this.last.fence + 1, this.timeLeft());
     this.advance(value);
     return won;
   }
 
-  wait(): Promise<Buffer> {
-    return this.client.wait(this.#slot(this.#next), this.timeLeft());
+  #offerClaim(fence: number, options: CallOptions): Promise<Decision> {
+    const lease = this.lease ? ` for ${this.lease} ms from ${new Date().toISOString()}` : '';
+    this.#claimSent = performance.now();
+    return this.client.propose(this.#slot(this.#next), this.#line('claim', fence) + this.#owner + lease, options);
+  }
+
+  /** Runs the action, and renews its claim meanwhile if the call has a lease. */
+  async keepingClaim(action: Action): Promise<unknown> {
+    if (!this.lease) return action(this.last.fence);
+    const running = new AbortController();
+    const renewing = this.#renew(running.signal);
+    try {
+      return await action(this.last.fence);
+    } finally {
+      running.abort();
+      await renewing;
+    }
+  }
+
+  /** Moves past the run's own renewals and no further, so its end is never offered to a slot of its successor. */
+  async #renew(signal: AbortSignal): Promise<void> {
+    while (!signal.aborted) {
+      try {
+        await sleep(Math.max(this.#claimSent + this.lease / RENEWALS_PER_LEASE - performance.now(), 0), undefined, {signal, ref: false});
+        if (!this.#isRenewal((await this.#offerClaim(this.last.fence, {signal})).value)) return;
+        this.#next++;
+      } catch (error) {
+        if (isGone(error)) return;
+      }
+    }
+  }
+
+  #isRenewal(value: Buffer): boolean {
+    const line = this.#line('claim', this.last.fence);
+    return value.toString('latin1', 0, line.length) === line;
+  }
+
+  /** Offers the end of this call's run for the slot after its last renewal, takes in that slot's decision, and says whether the offer won. */
+  async recordEnd(kind: string, body: Buffer): Promise<boolean> {
+    const end = Buffer.concat([Buffer.from(this.#line(kind, this.last.fence)), body]);
+    for (;; this.#next++) {
+      const {value, won} = await this.client.propose(this.#slot(this.#next), end);
+      if (this.#isRenewal(value)) continue; // one may have won unanswered
+      this.advance(value);
+      return won;
+    }
+  }
+
+  /** Takes in the next slot's decision. Says false if this call may take over before that comes. */
+  async awaitUnlessOverdue(): Promise<boolean> {
+    const due = this.lease && !this.sealing ? this.#silentSince + Math.max(this.lease, timesOf(this.last).lease) : Infinity;
+    try {
+      this.advance(await this.wait(due));
+      return true;
+    } catch (cause) {
+      if (!(cause instanceof UndecidedError || cause instanceof UnavailableError)) throw cause;
+      if (due <= Math.min(performance.now(), this.limit.deadline)) return false;
+      throw this.last.kind === 'claim' ? this.inProgress(cause) : new UnavailableError(`only some slots of "${this.name}" are sealed as yet`, {cause});
+    }
+  }
+
+  wait(until = Infinity): Promise<Buffer> {
+    return this.client.wait(this.#slot(this.#next), this.timeLeft(until));
+  }
+
+  #line(kind: string, fence: number): string {
+    return `once/2 ${kind} ${this.digest} ${fence}\n`;
   }
 
   inProgress(cause: Error): InProgressError {

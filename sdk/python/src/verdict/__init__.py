@@ -23,8 +23,12 @@ from ._types import (
     Page,
     Proposal,
     Released,
+    Retired,
+    Sealed,
     Unavailable,
     Undecided,
+    Unfinished,
+    Update,
     VerdictError,
 )
 
@@ -48,7 +52,11 @@ __all__ = [
     "Page",
     "Proposal",
     "Released",
+    "Retired",
+    "Sealed",
     "Unavailable",
     "Undecided",
+    "Unfinished",
+    "Update",
     "VerdictError",
 ]

@@ -6,9 +6,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
 
-from ._client import DEFAULT_TIMEOUT, AsyncClient, list_of_slots, to_bytes
+from ._client import DEFAULT_TIMEOUT, AsyncClient, Watch, list_of_slots, to_bytes
 from ._once import Once
-from ._types import Abandon, Decision, Invalid, Listed, Outcome, Page, Proposal, Unavailable, VerdictError
+from ._types import Abandon, Decision, Invalid, Listed, Outcome, Page, Proposal, Unavailable, Update, VerdictError
 from ._worker import Worker
 
 
@@ -79,6 +79,12 @@ class Client:
         """Return one page of `list_decisions`, for a caller that keeps the cursor itself. Raises Unavailable."""
         return self._worker.run(lambda client: client.list_page(prefix, since=since, cursor=cursor, timeout=timeout))
 
+    def watch(self, prefix: str, *, cursor: str = "", from_now: bool = False, timeout: float | None = None) -> Iterator[Update]:
+        """Yield every decision under a prefix, old and new, at least once and in no order. See AsyncClient.watch."""
+        watch = Watch(prefix, cursor, from_now, timeout)
+        while True:
+            yield self._worker.run(watch.poll)
+
     def once(
         self,
         name: str,
@@ -87,22 +93,20 @@ class Client:
         *,
         # Off by default, for the reason given in AsyncClient.once (journal/doing-something-once.md).
         take_over: int | None = None,
+        take_over_after: float | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Outcome:
         """Run `action(fence)` on this thread if nobody has claimed the name. See AsyncClient.once."""
         if inspect.iscoroutinefunction(action):
             raise Invalid("this client cannot await an action; use AsyncClient")
         worker = self._worker
-        once = Once(worker.client, name, to_bytes(request), action, take_over, timeout)
-        if fence := worker.run(lambda _: once.claim()):
-            try:
-                result: object = action(fence)
-            except Exception as error:
-                once.raised(error)
-            else:
-                if inspect.isawaitable(result):
-                    raise Abandon("the action returned something to await, which this client cannot do; use AsyncClient")
-                once.returned(result)
+        once = Once(worker.client, name, to_bytes(request), action, take_over, take_over_after, timeout)
+        try:
+            if fence := worker.run(lambda _: once.claim()):
+                _act(once, action, fence)
+        finally:
+            once.stop_renewing()
+        if fence:
             try:
                 worker.run(lambda _: once.record())
             except Unavailable as closed:  # which would say that nothing has run
@@ -111,6 +115,17 @@ class Client:
             return once.outcome() or worker.run(lambda _: once.follow())
         except Unavailable as closed:
             raise once.in_progress() from closed
+
+
+def _act(once: Once, action: Callable[[int], object], fence: int) -> None:
+    try:
+        result = action(fence)
+    except Exception as error:
+        once.raised(error)
+    else:
+        if inspect.isawaitable(result):
+            raise Abandon("the action returned something to await, which this client cannot do; use AsyncClient")
+        once.returned(result)
 
 
 def _close_own(workers: dict[int, Worker]) -> None:

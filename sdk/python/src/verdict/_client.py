@@ -15,14 +15,31 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from ._batch import PartSize, run_batch
-from ._cluster import LIST_PATH, NOT_VERDICT, Cluster, holding
-from ._node import Request
+from ._cluster import LIST_PATH, NOT_VERDICT, WATCH_PATH, Cluster, holding
+from ._node import Node, Request
 from ._once import Once
 from ._settings import Settings
-from ._types import Conflict, Decision, Invalid, Listed, Outcome, OutcomeUnknown, Page, Proposal, Unavailable, Undecided, VerdictError
+from ._types import (
+    Conflict,
+    Decision,
+    Invalid,
+    Listed,
+    Outcome,
+    OutcomeUnknown,
+    Page,
+    Proposal,
+    Retired,
+    Sealed,
+    Unavailable,
+    Undecided,
+    Update,
+    VerdictError,
+    parse_time,
+)
 
 DEFAULT_TIMEOUT = 10.0
 _LONG_POLL = 5.0
+_WATCH_POLL = 2.0  # a frozen node holds a watch up for 3 s more than this
 _CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
 _KEY = re.compile("[!-~]([ -~]{0,126}[!-~])?")
 
@@ -37,7 +54,8 @@ class AsyncClient:
     credential: the file with a certificate and its key, or with a token (VERDICT_CREDENTIAL)
     cluster: the id in the cluster file; needed with endpoints, unless the credential names it (VERDICT_CLUSTER)
 
-    Timeouts are in seconds, and text is sent as UTF-8. Any call may raise Invalid, Denied or Conflict.
+    Timeouts are in seconds, and text is sent as UTF-8. Any call may raise Invalid, Denied or Conflict, and one
+    for a slot also Sealed or Retired.
     """
 
     def __init__(
@@ -171,6 +189,16 @@ class AsyncClient:
         except (ValueError, LookupError, TypeError):
             raise Invalid(NOT_VERDICT) from None
 
+    async def watch(self, prefix: str, *, cursor: str = "", from_now: bool = False, timeout: float | None = None) -> AsyncIterator[Update]:
+        """Yield every decision under a prefix, old and new, at least once and in no order. An update comes every few seconds, even if empty.
+
+        With the `cursor` of an earlier update it goes on from there. Without one, `from_now` leaves out what is decided already.
+        It goes from node to node, and waits through outages. With a timeout, it raises Unavailable if an update is that late.
+        """
+        watch = Watch(prefix, cursor, from_now, timeout)
+        while True:
+            yield await watch.poll(self)
+
     async def once(
         self,
         name: str,
@@ -181,6 +209,7 @@ class AsyncClient:
         # may only be paused, and the action then runs twice. Ask for one only if the action heeds its fence
         # (journal/doing-something-once.md).
         take_over: int | None = None,
+        take_over_after: float | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Outcome:
         """Run `action(fence)` if nobody has claimed the name, and give every caller its result.
@@ -189,10 +218,12 @@ class AsyncClient:
         raises Released and lets the next caller run. Any other exception records nothing and raises Abandon, and so does
         a result that cannot be recorded. None is the empty result.
 
-        Also raises Mismatch, InProgress and NotRecorded. `take_over` is the fence of an InProgress whose owner you take for dead.
+        Also raises Mismatch, InProgress, NotRecorded and Unfinished. `take_over` is the fence of an InProgress whose owner you take for dead.
+        With `take_over_after`, the call takes over from an owner that has been silent for so many seconds, and renews its own claim
+        while its action runs. An action that blocks the event loop stops those renewals.
         The timeout does not limit the action. Read docs/once.md for what this cannot promise.
         """
-        once = Once(self, name, to_bytes(request), action, take_over, timeout)
+        once = Once(self, name, to_bytes(request), action, take_over, take_over_after, timeout)
         if fence := await once.claim():
             try:
                 result: object = action(fence)
@@ -202,8 +233,40 @@ class AsyncClient:
                 once.raised(error)
             else:
                 once.returned(result)
+            finally:
+                once.stop_renewing()
             await asyncio.shield(once.record())
         return await once.follow()
+
+
+class Watch:
+    """A watcher's place. It keeps to the node that gave its cursor, since that one goes on without repeats."""
+
+    def __init__(self, prefix: str, cursor: str, from_now: bool, timeout: float | None) -> None:
+        query = urlencode({"prefix": to_bytes(prefix), "wait": f"{_WATCH_POLL:g}s"})
+        self._path = f"{WATCH_PATH}?{query}{'&from=now' if from_now else ''}"
+        self._cursor, self._timeout = cursor or "", math.inf if timeout is None else timeout
+        self._node: Node | None = None
+
+    async def poll(self, client: AsyncClient) -> Update:
+        request = Request("POST", self._path, [("content-type", "text/plain")], to_bytes(self._cursor), _WATCH_POLL, preferred=self._node)
+        response = await client._cluster.ask(request, monotonic() + _WATCH_POLL + self._timeout)
+        try:
+            page = json.loads(holding(response, b"application/json").body)
+            update = Update(
+                [_listed(event) for event in page["events"] if "slot" in event],
+                [event["retired"] for event in page["events"] if "retired" in event],
+                [event["conflict"] for event in page["events"] if "conflict" in event],
+                page["cursor"],
+                parse_time(page["complete"]) if "complete" in page else None,
+                page.get("waiting", ""),
+            )
+        except (ValueError, LookupError, TypeError):
+            raise Invalid(NOT_VERDICT) from None
+        self._cursor, self._node = update.cursor, request.answered_by
+        if update.waiting and self._node:  # it may be cut off from a majority that other nodes reach
+            self._node.refused()
+        return update
 
 
 def _encode_proposal(p: Proposal) -> str:
@@ -223,7 +286,7 @@ def _decode_read(answer: Any) -> bytes | VerdictError:
 
 
 def _proposal_error(error: VerdictError, slot: str, key: str, in_doubt: bool) -> VerdictError:
-    if not in_doubt or isinstance(error, Conflict):
+    if not in_doubt or isinstance(error, (Conflict, Sealed, Retired)):
         return error
     unknown = OutcomeUnknown(slot, key, str(error))
     unknown.__cause__ = error
@@ -283,5 +346,4 @@ def _value_in(answer: dict[str, str]) -> bytes:
 
 def _listed(answer: dict[str, str]) -> Listed:
     key = answer.get("key") or base64.b64decode(answer.get("key_base64", "")).decode(errors="replace")
-    at = datetime.strptime(answer["at"], "%Y-%m-%dT%H:%M:%S.%f%z" if "." in answer["at"] else "%Y-%m-%dT%H:%M:%S%z")
-    return Listed(answer["slot"], _value_in(answer), answer.get("winner", ""), key, at)
+    return Listed(answer["slot"], _value_in(answer), answer.get("winner", ""), key, parse_time(answer["at"]))

@@ -13,7 +13,7 @@ from typing import Any
 from ._http2 import Response
 from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Request
 from ._settings import Settings
-from ._types import Conflict, Denied, Invalid, Unavailable, VerdictError
+from ._types import Conflict, Denied, Invalid, Retired, Sealed, Unavailable, VerdictError
 
 # Times are in seconds.
 _MIN_HEDGE_DELAY = 0.025
@@ -25,7 +25,10 @@ _RETRY_SHARE = 0.1
 _RETRY_REWARD = 2  # earned by a call that was refused and then answered, or a spent budget would stay so
 
 LIST_PATH = "/v1/decisions"
+WATCH_PATH = "/v1/watch"
 NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy"
+_GONE = {"urn:verdict:problem:sealed": Sealed, "urn:verdict:problem:retired": Retired}
+_ANSWERS = ("urn:verdict:problem:undecided", *_GONE)  # the problems that tell of the slot, and not of the request or the node
 
 
 def holding(response: Response | None, content_type: bytes) -> Response:
@@ -51,6 +54,8 @@ def error_of(problem: dict[str, Any]) -> VerdictError:
     status, detail = problem["status"], problem["detail"]
     if problem["type"] == "urn:verdict:problem:conflicting-decisions":
         return Conflict(detail)
+    if gone := _GONE.get(str(problem["type"])):
+        return gone(detail)
     if status >= 500 or status in (408, 429):
         return Unavailable(detail)
     return Denied(detail) if status in (401, 403) else Invalid(detail)
@@ -117,13 +122,13 @@ class Cluster:
         kind = "wait" if request.wait else "list" if request.path.startswith(LIST_PATH) else request.method
         return _Call(self, self._paces[kind], request, deadline).answer
 
-    def choose(self, tried: Counter[Node]) -> Node | None:
+    def choose(self, tried: Counter[Node], preferred: Node | None) -> Node | None:
         if self.settings.credentials:
             self.settings.credentials.reload_if_due()
         for endpoint in self._endpoints:
             endpoint.tend()
         up = [node for node in self.nodes() if node.usable()]
-        return min(up, key=lambda node: (tried[node], node.suspect, node.cost())) if up else None
+        return min(up, key=lambda node: (tried[node], node.suspect, node is not preferred, node.cost())) if up else None
 
     def trouble(self) -> str:
         if self.closed:
@@ -176,7 +181,7 @@ class _Call:
         self._timer = self.answer.get_loop().call_later(min(self._due, self._deadline) - now, self._step)
 
     def _attempt(self, now: float) -> None:
-        node = self._cluster.choose(self._tried)
+        node = self._cluster.choose(self._tried, self._request.preferred)
         if not node and self._cluster.is_misdirected():
             why = f"each endpoint leads to the wrong cluster: {self._cluster.trouble()}; correct the endpoints, the credential or VERDICT_CLUSTER"
             self._rejection, self._due = Invalid(why), now
@@ -193,7 +198,9 @@ class _Call:
         self._due, self._free = now + delay * 2 ** len(self._open), math.inf
         if self._request.method == "POST":  # a hedge of a batch that is still being sent would only share the link with it
             self._due += min(len(self._request.body) / SLOWEST_UPLOAD, _MAX_UPLOAD_DELAY)
-        if self._request.wait:  # silence says nothing about a node that holds a wait, so two nodes hold it
+        if self._request.path.startswith(WATCH_PATH):  # a second node would have to find the watcher's place anew
+            self._due = math.inf
+        elif self._request.wait:  # silence says nothing about a node that holds a wait, so two nodes hold it
             self._due = self._free = math.inf if self._open else self._due
         token = min(self._cluster.settings.tokens(), key=self._denials.__contains__)
         reply = node.send(self._request, self._deadline - now, token)
@@ -217,9 +224,11 @@ class _Call:
         if response.cluster not in ("", self._cluster.settings.cluster):
             self._request.in_doubt -= response.status == 421
             self._due = self._free = 0
-        elif problem is None or problem["type"] == "urn:verdict:problem:undecided":
+        elif problem is None or problem["type"] in _ANSWERS:
             if not response.cluster:
                 self._refused(Unavailable(f"{node.address}: {UNNAMED}"), node)
+            elif problem and problem["type"] in _GONE:
+                self._answered(error_of(problem), node, sent)
             elif self._open and self._request.method == "POST" and _refuses_every_call(response):
                 node.refused()  # being quick to refuse must not beat a node that may yet serve them
             else:
@@ -258,9 +267,12 @@ class _Call:
         node.refused()
         self._due, self._free = now + pause_after(now - self._began), min(self._free, now + random.uniform(1, 2))
 
-    def _answered(self, response: Response | None, node: Node, sent: float) -> None:
+    def _answered(self, answer: Response | VerdictError | None, node: Node, sent: float) -> None:
         self._request.answered_by = node
-        self.answer.set_result(response)
+        if isinstance(answer, VerdictError):
+            self.answer.set_exception(answer)
+        else:
+            self.answer.set_result(answer)
         if sent > self._first_sent and not self._shed:  # one node was in trouble, and not the cluster
             self._pace.budget = min(self._pace.budget + self._paid + (_RETRY_REWARD if self._refusal else 0), _RETRY_BUDGET)
         self._pace.top_up(monotonic())

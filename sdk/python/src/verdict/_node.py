@@ -35,6 +35,7 @@ class Request:
     wait: float = 0  # how long the node may hold it
     in_doubt: int = 0  # attempts that were sent and not rejected, and so may take effect
     heard_at: float = -math.inf  # when part of a reply last arrived
+    preferred: "Node | None" = None  # to be asked first, while it is well
     answered_by: "Node | None" = None
 
     def heard(self) -> None:

@@ -1,9 +1,14 @@
 """The steps of `once`, but for the action. docs/once.md gives the layout that all packages share."""
+import asyncio
+import contextlib
 import hashlib
+import itertools
+import math
 import os
 import re
 import socket
 import time
+from datetime import datetime, timezone
 from typing import TYPE_CHECKING, NamedTuple
 
 from ._types import (
@@ -17,9 +22,13 @@ from ._types import (
     NotRecorded,
     Outcome,
     Released,
+    Retired,
+    Sealed,
     Unavailable,
     Undecided,
+    Unfinished,
     VerdictError,
+    parse_time,
 )
 
 if TYPE_CHECKING:
@@ -27,7 +36,10 @@ if TYPE_CHECKING:
 
 _LINE = re.compile(rb"once/2 (claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n")
 _LAYOUT_1_LINE = re.compile(rb"once/1 (?:claim ([0-9a-f]{64})|(result|failure))\n")
-_MAX_NAME, _MAX_OWNER, _MAX_BODY = 480, 256, 65_000
+_CLAIM_ENDING = re.compile(r" at (\S+)(?: for ([0-9]{1,9}) ms from (\S+))?\Z")
+_MAX_NAME, _MAX_HOST, _MAX_BODY = 480, 128, 65_000
+_MIN_LEASE, _MAX_LEASE = 0.1, 7 * 24 * 3600  # seconds
+_RENEWALS_PER_LEASE = 3
 _LOOKAHEAD = 16  # so many undecided slots in a row end a name's log, in which a restore can leave gaps
 
 
@@ -48,6 +60,19 @@ class _Record(NamedTuple):
     def text(self) -> str:
         return self.body.decode(errors="replace")
 
+    @property
+    def lease(self) -> float:
+        """The silence, in seconds, that a claim's owner has asked others to allow it."""
+        ending = _CLAIM_ENDING.search(self.text)
+        return int(ending[2] or 0) / 1000 if ending else 0
+
+    def silence(self) -> float:
+        """Return the seconds since a claim was sent, or 0 if it does not say."""
+        if ending := _CLAIM_ENDING.search(self.text):
+            with contextlib.suppress(ValueError):
+                return max(time.time() - parse_time(ending[3] or ending[1]).timestamp(), 0)
+        return 0
+
 
 def _decode(value: bytes, number: int, previous: _Record) -> _Record | None:
     if line := _LINE.match(value):
@@ -61,13 +86,17 @@ def _decode(value: bytes, number: int, previous: _Record) -> _Record | None:
 
 
 class Once:
-    def __init__(self, client: "AsyncClient", name: str, request: bytes, action: object, take_over: int | None, timeout: float) -> None:
+    def __init__(
+        self, client: "AsyncClient", name: str, request: bytes, action: object, take_over: int | None, lease: float | None, timeout: float
+    ) -> None:
         if not isinstance(name, str) or not 1 <= len(name.encode(errors="replace")) <= _MAX_NAME:
             raise Invalid(f"the name must be text of 1 to {_MAX_NAME} bytes")
         if f"{name}" != name:  # to choose either could run the action again, since 0.1.0 took the first and other callers the second
             raise Invalid(f"the name prints as {f'{name}'!r} and equals {str.__str__(name)!r}; give the one that you mean as a plain str")
         if take_over is not None and (type(take_over) is not int or take_over < 1):  # True is an int too
             raise Invalid("take_over must be the fence of a run in progress, which is at least 1")
+        if lease is not None and (type(lease) not in (int, float) or not _MIN_LEASE <= lease <= _MAX_LEASE):
+            raise Invalid("take_over_after must be a number of seconds, from 0.1 to those of 7 days")
         self._client, self._name, self._can_run = client, name, callable(action)
         self._digest, self._take_over = hashlib.sha256(request).hexdigest(), take_over or 0
         self._deadline = time.monotonic() + timeout
@@ -76,6 +105,12 @@ class Once:
         self._own_result: bytes | None = None
         self._declared: Exception | None = None
         self._recorded = False  # the last record is the end of this call's run
+        self._sealing = False  # some slot of the name is sealed, so no run may begin
+        self._lease = lease or 0.0
+        self._silent_since = 0.0  # when the last record was sent, as far as this call can tell
+        self._owner = ""  # who sent this call's latest claim, and when
+        self._renewing: asyncio.Task[None] | None = None
+        self._may_renew = True
 
     def _slot(self, number: int) -> str:
         return f"{self._name}/once/{number}"
@@ -89,7 +124,7 @@ class Once:
             raise Invalid(f"the slot {self._slot(number)!r} holds no record of once, or one whose claim was lost; read it to see what was done")
         if record.digest != self._digest:
             raise Mismatch(f"{self._name!r} was claimed for another request")
-        self._last, self._next = record, number + 1
+        self._last, self._next, self._silent_since = record, number + 1, time.monotonic()
 
     async def _read_to_end(self) -> None:
         """Find the name's last record, past any gaps."""
@@ -100,6 +135,8 @@ class Once:
                     self._advance(number, answer)
                     if self._last.final:
                         return
+                elif isinstance(answer, Sealed):
+                    self._sealing = True
                 elif not isinstance(answer, Undecided):
                     raise answer
             numbers = range(numbers.stop, self._next + _LOOKAHEAD)
@@ -107,33 +144,91 @@ class Once:
     def _encode(self, kind: str, fence: int, body: bytes) -> bytes:
         return f"once/2 {kind} {self._digest} {fence}\n".encode() + body
 
-    async def _wait(self) -> bytes:
+    def _claim_of(self, fence: int) -> bytes:
+        lease = f" for {round(self._lease * 1000)} ms from {_now()}" if self._lease else ""
+        return self._encode("claim", fence, (self._owner + lease).encode())
+
+    def _is_renewal(self, value: bytes) -> bool:
+        return value.startswith(self._encode("claim", self._own_fence, b""))
+
+    async def _await_next(self, patience: float = math.inf) -> bool:
+        """Take in the next slot's decision. Return False if `patience` ends first."""
+        left = self._left()
         try:
-            return await self._client.wait(self._slot(self._next), timeout=self._left())
+            value = await self._client.wait(self._slot(self._next), timeout=min(left, patience))
+        except (Sealed, Retired):
+            raise
+        except (Undecided, Unavailable) as error:
+            if patience < left and not self._client._closed:
+                return False
+            if self._last.kind != "claim":
+                raise Unavailable(f"only some slots of {self._name!r} are sealed as yet") from error
+            raise self.in_progress() from error
         except VerdictError as error:
-            if self._own_fence or isinstance(error, (Undecided, Unavailable)):  # Denied would say that nothing has run
+            if self._own_fence:  # Denied would say that nothing has run
                 raise self.in_progress() from error
             raise
+        self._advance(self._next, value)
+        return True
+
+    def _until_overdue(self) -> float:
+        """Return how soon this call may take over from the last claim."""
+        if not self._lease or self._sealing:
+            return math.inf
+        return self._silent_since + max(self._lease, self._last.lease) - time.monotonic()
 
     async def claim(self) -> int:
         """Return the fence with which to run the action, or 0 once another call has recorded a result or a failure."""
         await self._read_to_end()
         if self._take_over > self._last.fence:
             raise Invalid(f"{self._name!r} has no run {self._take_over} to take over")
-        while not self._last.final:
-            if self._last.kind == "claim" and self._last.fence != self._take_over:
-                self._advance(self._next, await self._wait())
-                continue
-            if not self._can_run:  # it can replay a result, but must not claim
-                raise Invalid("the action must be a function, which is given the fence")
-            owner = f"{socket.gethostname()} pid {os.getpid()} at {time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime())}"
-            claim = self._encode("claim", self._last.fence + 1, _cut(owner, _MAX_OWNER))
-            value, won = await self._client.propose(self._slot(self._next), claim, timeout=self._left())
-            self._advance(self._next, value)
-            if won:
-                self._own_fence = self._last.fence
-                break
+        if self._lease and self._last.kind == "claim":  # later records are timed by their arrival, which needs no other clock
+            self._silent_since -= self._last.silence()
+        try:
+            while not self._last.final and not self._own_fence:
+                must_wait = self._sealing or (self._last.kind == "claim" and self._last.fence != self._take_over)
+                if not (must_wait and await self._await_next(self._until_overdue())):
+                    await self._offer_claim()
+        except Sealed:
+            if self._last.kind == "claim":  # Sealed would say that nothing has happened
+                raise Unfinished(self._last.fence, self._last.text) from None
+            raise
         return self._own_fence
+
+    async def _offer_claim(self) -> None:
+        if not self._can_run:  # it can replay a result, but must not claim
+            raise Invalid("the action must be a function, which is given the fence")
+        self._owner, sent = f"{_cut(socket.gethostname(), _MAX_HOST).decode()} pid {os.getpid()} at {_now()}", time.monotonic()
+        value, won = await self._client.propose(self._slot(self._next), self._claim_of(self._last.fence + 1), timeout=self._left())
+        self._advance(self._next, value)
+        if won:
+            self._own_fence = self._last.fence
+            if self._lease:
+                self._renewing = asyncio.create_task(self._renew(sent))
+
+    async def _renew(self, sent: float) -> None:
+        """Keep the claim. This moves past the run's own renewals and no further, so its end is never offered to a slot of its successor."""
+        while self._may_renew and not self._client._closed:
+            if (early := sent + self._lease / _RENEWALS_PER_LEASE - time.monotonic()) > 0:
+                await asyncio.sleep(early)
+                continue
+            sent = time.monotonic()
+            try:
+                value, _ = await self._client.propose(self._slot(self._next), self._claim_of(self._own_fence))
+            except (Sealed, Retired):
+                return
+            except VerdictError:
+                continue
+            if not self._is_renewal(value):
+                return
+            self._next += 1
+
+    def stop_renewing(self) -> None:
+        """Any thread may call this. It must come before `record`."""
+        self._may_renew = False
+        if task := self._renewing:
+            with contextlib.suppress(RuntimeError):  # the loop has ended
+                task.get_loop().call_soon_threadsafe(task.cancel)
 
     def returned(self, result: object) -> None:
         """Take note of the action's result. One that cannot be recorded is still no failure, so the run is abandoned."""
@@ -159,8 +254,10 @@ class Once:
         else:
             kind, body = "result", self._own_result
         try:
-            value, self._recorded = await self._client.propose(self._slot(self._next), self._encode(kind, self._own_fence, body))
-            self._advance(self._next, value)
+            for number in itertools.count(self._next):
+                value, self._recorded = await self._client.propose(self._slot(number), self._encode(kind, self._own_fence, body))
+                if not self._is_renewal(value):  # one may have won unanswered
+                    return self._advance(number, value)
         except VerdictError as error:
             raise self.not_recorded() from error
 
@@ -185,10 +282,14 @@ class Once:
         """Return the outcome, for which an owner that was superseded must wait."""
         while not (outcome := self.outcome()):
             try:
-                self._advance(self._next, await self._wait())
-            except (Invalid, Mismatch) as error:  # which would say that nothing has run
+                await self._await_next()
+            except (Invalid, Mismatch, Sealed, Retired) as error:  # which would say that nothing has run
                 raise self.not_recorded() from error
         return outcome
+
+
+def _now() -> str:
+    return datetime.now(timezone.utc).isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
 def _cut(text: str, size: int) -> bytes:

@@ -1,7 +1,11 @@
 """What calls take, return and raise."""
 from dataclasses import dataclass
 from datetime import datetime
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+
+def parse_time(text: str) -> datetime:
+    return datetime.strptime(text, "%Y-%m-%dT%H:%M:%S.%f%z" if "." in text else "%Y-%m-%dT%H:%M:%S%z")
 
 
 class Proposal(NamedTuple):
@@ -49,6 +53,18 @@ class Page(NamedTuple):
     next: str
 
 
+@dataclass(frozen=True)
+class Update:
+    """What a watch has learnt since its last update, perhaps nothing. Store `cursor` only after dealing with the rest."""
+
+    decisions: list[Listed]
+    retired: list[dict[str, Any]]  # ranges of slots whose decisions are no longer known, and may be missing from the watch
+    conflicts: list[str]  # slots that were decided twice; do not act on them
+    cursor: str
+    complete: datetime | None  # every decision that any client was told before this time has now been given
+    waiting: str  # why some group makes no progress, if one does not
+
+
 class VerdictError(Exception):
     """The base of every error that this package raises."""
 
@@ -67,6 +83,14 @@ class Undecided(VerdictError):
 
 class Unavailable(VerdictError):
     """No answer came in time. From a proposal, it also says that nothing was sent."""
+
+
+class Sealed(VerdictError):
+    """The slot was sealed while it had no decision. No proposal has won it, and none ever can. The answer is final."""
+
+
+class Retired(VerdictError):
+    """The slot may have been decided, even for this very proposal, but that is no longer known. The answer is final."""
 
 
 class Conflict(VerdictError):
@@ -97,6 +121,17 @@ class InProgress(VerdictError):
 
     def __str__(self) -> str:
         return f"run {self.fence} is in progress, claimed by {self.owner}; ask again, or take over if its owner is dead"
+
+
+class Unfinished(VerdictError):
+    """The run numbered `fence` was claimed by `owner`, and may have taken effect. The name was sealed before its end was recorded."""
+
+    def __init__(self, fence: int, owner: str) -> None:
+        super().__init__(fence, owner)
+        self.fence, self.owner = fence, owner
+
+    def __str__(self) -> str:
+        return f"run {self.fence}, claimed by {self.owner}, may have taken effect, but the name was sealed before its end was recorded"
 
 
 class Failed(VerdictError):

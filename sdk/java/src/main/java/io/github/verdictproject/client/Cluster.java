@@ -6,6 +6,8 @@ import io.github.verdictproject.client.Node.Request;
 import io.github.verdictproject.client.VerdictException.Conflict;
 import io.github.verdictproject.client.VerdictException.Denied;
 import io.github.verdictproject.client.VerdictException.Invalid;
+import io.github.verdictproject.client.VerdictException.Retired;
+import io.github.verdictproject.client.VerdictException.Sealed;
 import io.github.verdictproject.client.VerdictException.Unavailable;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import java.util.stream.Stream;
  */
 final class Cluster {
   static final String LIST_PATH = "/v1/decisions";
+  static final String WATCH_PATH = "/v1/watch";
 
   // Times are in milliseconds.
   private static final double MIN_HEDGE_DELAY = 25;
@@ -93,6 +96,7 @@ final class Cluster {
   final class Limit {
     final double deadline;
     volatile boolean aborted;
+    Node preferred; // to be asked first, while it is well
     private Call call;
 
     Limit(double deadline) {
@@ -141,6 +145,9 @@ final class Cluster {
   }
 
   record Problem(String type, int status, String detail) {
+    private static final String SEALED = "urn:verdict:problem:sealed";
+    private static final String RETIRED = "urn:verdict:problem:retired";
+
     static Problem in(HttpResponse<byte[]> response) {
       int status = response.statusCode();
       try {
@@ -151,10 +158,17 @@ final class Cluster {
       }
     }
 
+    boolean isGone() {
+      return type.equals(SEALED) || type.equals(RETIRED);
+    }
+
     /** Only Unavailable is worth a retry. */
     VerdictException error() {
       if (type.equals("urn:verdict:problem:conflicting-decisions")) {
         return new Conflict(detail);
+      }
+      if (isGone()) {
+        return type.equals(SEALED) ? new Sealed(detail) : new Retired(detail);
       }
       if (status >= 500 || status == 408 || status == 429) {
         return new Unavailable(detail);
@@ -287,7 +301,7 @@ final class Cluster {
       }
       endpoints.forEach(Endpoint::tend);
       return nodes().filter(Node::usable)
-          .map(node -> new Rank(node, tried.getOrDefault(node, 0), node.suspect, node.cost()))
+          .map(node -> new Rank(node, tried.getOrDefault(node, 0), node.suspect, node == limit.preferred ? 0 : node.cost()))
           .min(Comparator.comparingInt(Rank::tries).thenComparing(Rank::suspect).thenComparingDouble(Rank::cost))
           .map(Rank::node).orElse(null);
     }
@@ -313,7 +327,9 @@ final class Cluster {
       if (request.method().equals("POST")) { // a hedge of a batch that is still being sent would only share the link with it
         due += Math.min(request.body().length / Node.SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);
       }
-      if (request.hold() > 0) { // silence says nothing about a node that holds a wait, so two nodes hold it
+      if (request.path().startsWith(WATCH_PATH)) { // a second node would have to find the watcher's place anew
+        due = NEVER;
+      } else if (request.hold() > 0) { // silence says nothing about a node that holds a wait, so two nodes hold it
         due = free = open.isEmpty() ? due : NEVER;
       }
       var attempt = new Attempt();
@@ -345,12 +361,12 @@ final class Cluster {
         return;
       }
       Problem problem = response.statusCode() == 200 || response.statusCode() == 201 ? null : Problem.in(response);
-      boolean isAnswer = problem == null || problem.type.equals("urn:verdict:problem:undecided");
+      boolean isAnswer = problem == null || problem.type.equals("urn:verdict:problem:undecided") || problem.isGone();
       if (isAnswer && !named.isEmpty()) {
         if (!open.isEmpty() && request.method().equals("POST") && Batch.refusesEveryCall(response.body())) {
           attempt.node.refused(); // being quick to refuse must not beat a node that may yet serve them
         } else {
-          answered(attempt, problem == null ? response : null);
+          answered(attempt, problem == null ? response : null, problem != null && problem.isGone() ? problem.error() : null);
         }
         return;
       }
@@ -397,7 +413,7 @@ final class Cluster {
       free = Math.min(free, now() + 1000 * (1 + Math.random()));
     }
 
-    private void answered(Attempt attempt, HttpResponse<byte[]> response) {
+    private void answered(Attempt attempt, HttpResponse<byte[]> response, VerdictException gone) {
       answeredBy = attempt.node;
       if (attempt.sent > firstSent && !shed) { // one node was in trouble, and not the cluster
         pace.budget = Math.min(pace.budget + paid + (refusal != null ? RETRY_REWARD : 0), RETRY_BUDGET);
@@ -407,7 +423,7 @@ final class Cluster {
         pace.observe(now() - attempt.sent);
         open.forEach(other -> other.node.suspect |= other.sent < attempt.sent); // it was overtaken
       }
-      finish(response, null);
+      finish(response, gone);
     }
 
     private void finish(HttpResponse<byte[]> response, VerdictException error) {

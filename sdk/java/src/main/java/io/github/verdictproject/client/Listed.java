@@ -33,7 +33,7 @@ public record Listed(String slot, byte[] value, String winner, String key, Insta
     }
   }
 
-  private static Listed of(Map<?, ?> json) {
+  static Listed of(Map<?, ?> json) {
     return new Listed((String) json.get("slot"), bytes(json, "value"), new String(bytes(json, "winner"), UTF_8),
         new String(bytes(json, "key"), UTF_8), Instant.parse((String) json.get("at")));
   }

@@ -14,19 +14,25 @@ import io.github.verdictproject.client.VerdictException.Mismatch;
 import io.github.verdictproject.client.VerdictException.NotRecorded;
 import io.github.verdictproject.client.VerdictException.NothingHappened;
 import io.github.verdictproject.client.VerdictException.Released;
+import io.github.verdictproject.client.VerdictException.Retired;
+import io.github.verdictproject.client.VerdictException.Sealed;
 import io.github.verdictproject.client.VerdictException.Unavailable;
 import io.github.verdictproject.client.VerdictException.Undecided;
+import io.github.verdictproject.client.VerdictException.Unfinished;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CodingErrorAction;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -35,11 +41,16 @@ import java.util.stream.LongStream;
 final class Once {
   private static final Pattern LINE = Pattern.compile("once/2 (claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n");
   private static final Pattern LAYOUT_1_LINE = Pattern.compile("once/1 (?:claim ([0-9a-f]{64})|(result|failure))\n");
+  private static final Pattern CLAIM_ENDING = Pattern.compile(" at (\\S+)(?: for ([0-9]{1,9}) ms from (\\S+))?\\z");
   /** So many undecided slots in a row end a name's log, in which a restore can leave gaps. */
   private static final int LOOKAHEAD = 16;
   private static final int MAX_NAME = 480;
-  private static final int MAX_OWNER = 256;
+  private static final int MAX_HOST = 128;
   private static final int MAX_BODY = 65_000;
+  // Times are in milliseconds.
+  private static final long MIN_LEASE = 100;
+  private static final long MAX_LEASE = 7 * 24 * 3600_000;
+  private static final int RENEWALS_PER_LEASE = 3;
 
   /** The record in one slot. */
   private record Entry(String kind, String digest, long fence, byte[] body, boolean layout1) {
@@ -69,16 +80,42 @@ final class Once {
     String text() {
       return new String(body, UTF_8);
     }
+
+    /** Returns the silence that a claim's owner has asked others to allow it. */
+    long lease() {
+      Matcher ending = CLAIM_ENDING.matcher(text());
+      return ending.find() && ending.group(2) != null ? Long.parseLong(ending.group(2)) : 0;
+    }
+
+    /** Returns how long ago a claim was sent, or 0 if it does not say. */
+    double silence() {
+      Matcher ending = CLAIM_ENDING.matcher(text());
+      try {
+        Instant sent = Instant.parse(ending.find() ? Objects.requireNonNullElse(ending.group(3), ending.group(1)) : "");
+        return Math.max(VerdictClient.millis(Duration.between(sent, Instant.now())), 0);
+      } catch (DateTimeException e) {
+        return 0;
+      }
+    }
   }
 
   private final VerdictClient client;
   private final String name;
   private final String digest;
   private final double deadline;
+  private final long lease; // 0 unless the call takes over after a time
   private Entry last = new Entry("", "", 0, new byte[0], false);
   private long next; // the number of the slot after the last record
+  private boolean sealing; // some slot of the name is sealed, so no run may begin
+  private double silentSince; // when the last record was sent, as far as this call can tell
+  private String owner; // who sent this call's latest claim, and when
+  private double claimedAt;
 
-  Once(VerdictClient client, String name, byte[] request, double deadline) {
+  Once(VerdictClient client, String name, byte[] request, double deadline, Duration takeOverAfter) {
+    lease = takeOverAfter == null ? 0 : (long) VerdictClient.millis(takeOverAfter);
+    if (takeOverAfter != null && (lease < MIN_LEASE || lease > MAX_LEASE)) {
+      throw new Invalid("takeOverAfter must be from 100 ms to 7 days");
+    }
     if (name.isEmpty() || Proposal.utf8(name).length > MAX_NAME) {
       throw new Invalid("the name must have 1 to " + MAX_NAME + " bytes");
     }
@@ -102,22 +139,40 @@ final class Once {
     if (takeOver > last.fence) {
       throw new Invalid("\"%s\" has no run %d to take over".formatted(name, takeOver));
     }
-    while (!last.isFinal()) {
-      if (last.kind.equals("claim") && last.fence != takeOver) {
-        advance(next, await(false));
-        continue;
-      }
-      if (action == null) { // it can replay a result, but must not claim
-        throw new Invalid("the action is null");
-      }
-      String owner = System.getenv().getOrDefault("HOSTNAME", "a JVM") + " pid " + ProcessHandle.current().pid() + " at " + Instant.now();
-      Decision decision = client.withTimeout(left()).propose(proposal("claim", last.fence + 1, cut(owner, MAX_OWNER)));
-      advance(next, decision.value());
-      if (decision.won()) {
-        return run(action);
-      }
+    if (lease > 0 && last.kind.equals("claim")) { // later records are timed by their arrival, which needs no other clock
+      silentSince = Cluster.now() - last.silence();
     }
-    return outcome(false, null);
+    boolean won = false;
+    try {
+      while (!last.isFinal() && !won) {
+        boolean mustWait = sealing || last.kind.equals("claim") && last.fence != takeOver;
+        won = !(mustWait && awaitUnlessOverdue()) && offerClaim(action);
+      }
+    } catch (Sealed e) { // which would say that nothing has happened
+      throw last.kind.equals("claim") ? new Unfinished(last.fence, last.text()) : e;
+    }
+    return won ? run(action) : outcome(false, null);
+  }
+
+  /** Offers the next run's claim for the next slot, takes in that slot's decision, and says whether the offer won. */
+  private boolean offerClaim(Action action) {
+    if (action == null) { // it can replay a result, but must not claim
+      throw new Invalid("the action is null");
+    }
+    String host = new String(cut(System.getenv().getOrDefault("HOSTNAME", "a JVM"), MAX_HOST), UTF_8);
+    owner = host + " pid " + ProcessHandle.current().pid() + " at " + now();
+    claimedAt = Cluster.now();
+    Decision decision = client.withTimeout(left()).propose(claimOf(next, last.fence + 1));
+    advance(next, decision.value());
+    return decision.won();
+  }
+
+  private Proposal claimOf(long number, long fence) {
+    return new Proposal(slot(number), line("claim", fence) + owner + (lease > 0 ? " for " + lease + " ms from " + now() : ""));
+  }
+
+  private static Instant now() {
+    return Instant.now().truncatedTo(ChronoUnit.MILLIS);
   }
 
   /** Finds the name's last record, past any gaps. */
@@ -130,6 +185,8 @@ final class Once {
           advance(number, answer.get());
         } catch (Undecided expected) {
           // a gap, or a slot after the end
+        } catch (Sealed e) {
+          sealing = true;
         }
         if (last.isFinal()) {
           return;
@@ -150,19 +207,74 @@ final class Once {
     }
     last = entry;
     next = number + 1;
+    silentSince = Cluster.now();
   }
 
-  private Proposal proposal(String kind, long fence, byte[] body) {
-    byte[] line = ("once/2 " + kind + " " + digest + " " + fence + "\n").getBytes(UTF_8);
-    return new Proposal(slot(next), ByteBuffer.allocate(line.length + body.length).put(line).put(body).array());
+  private String line(String kind, long fence) {
+    return "once/2 " + kind + " " + digest + " " + fence + "\n";
   }
 
-  private byte[] await(boolean hasRun) {
+  private boolean isRenewal(Decision decision, long fence) {
+    return decision.text().startsWith(line("claim", fence));
+  }
+
+  /** Takes in the next slot's decision. Says false if this call may take over before that comes. */
+  private boolean awaitUnlessOverdue() {
+    double due = lease > 0 && !sealing ? silentSince + Math.max(lease, last.lease()) : Cluster.NEVER;
+    try {
+      advance(next, client.await(slot(next), until(Math.min(due, deadline))));
+      return true;
+    } catch (Undecided | Unavailable e) {
+      if (due <= Math.min(Cluster.now(), deadline) && !Thread.currentThread().isInterrupted()) {
+        return false;
+      }
+      throw last.kind.equals("claim") ? new InProgress(last.fence, last.text(), e) : new Unavailable("only some slots of \"" + name + "\" are sealed as yet");
+    }
+  }
+
+  private byte[] awaitSuccessor() {
     try {
       return client.await(slot(next), left());
-    } catch (VerdictException e) {
-      // To an owner, Denied would say that nothing has run.
-      throw hasRun || e instanceof Undecided || e instanceof Unavailable ? new InProgress(last.fence, last.text(), e) : e;
+    } catch (Sealed | Retired e) {
+      throw e;
+    } catch (VerdictException e) { // to an owner, Denied would say that nothing has run
+      throw new InProgress(last.fence, last.text(), e);
+    }
+  }
+
+  /** Runs the action, and renews its claim meanwhile if the call has a lease. */
+  private byte[] keepingClaim(Action action) throws Exception {
+    long fence = last.fence;
+    if (lease == 0) {
+      return action.run(fence);
+    }
+    var free = new AtomicLong(next);
+    var renewer = new Thread(() -> renew(fence, free), "verdict-once");
+    renewer.setDaemon(true);
+    renewer.start();
+    try {
+      return action.run(fence);
+    } finally {
+      renewer.interrupt();
+      next = free.get();
+    }
+  }
+
+  /** Moves {@code free} past the run's own renewals and no further, so its end is never offered to a slot of its successor. */
+  private void renew(long fence, AtomicLong free) {
+    for (double sent = claimedAt; ; ) {
+      try {
+        Thread.sleep((long) Math.max(sent + lease / RENEWALS_PER_LEASE - Cluster.now(), 0));
+        sent = Cluster.now();
+        if (!isRenewal(client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).propose(claimOf(free.get(), fence)), fence)) {
+          return;
+        }
+        free.incrementAndGet();
+      } catch (InterruptedException | Sealed | Retired e) {
+        return;
+      } catch (VerdictException e) {
+        // the next renewal tries the same slot
+      }
     }
   }
 
@@ -170,7 +282,7 @@ final class Once {
   private Outcome run(Action action) {
     byte[] result;
     try {
-      result = Objects.requireNonNullElse(action.run(last.fence), new byte[0]);
+      result = Objects.requireNonNullElse(keepingClaim(action), new byte[0]);
     } catch (FinalFailure | NothingHappened e) {
       return recordEnd(e instanceof FinalFailure ? "failure" : "release", cut(Objects.requireNonNullElse(e.getMessage(), e.toString()), MAX_BODY), e);
     } catch (Abandoned e) {
@@ -191,18 +303,25 @@ final class Once {
   private Outcome recordEnd(String kind, byte[] body, Exception declared) {
     long fence = last.fence;
     byte[] result = declared == null ? body : null;
+    byte[] line = line(kind, fence).getBytes(UTF_8);
+    byte[] end = ByteBuffer.allocate(line.length + body.length).put(line).put(body).array();
     Decision decision;
     try { // with join, since an interrupt must not keep work that is done from being recorded
-      decision = client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).proposeAsync(proposal(kind, fence, body)).join();
+      for (; ; next++) {
+        decision = client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).proposeAsync(new Proposal(slot(next), end)).join();
+        if (!isRenewal(decision, fence)) { // one may have won unanswered
+          break;
+        }
+      }
     } catch (RuntimeException e) {
       throw new NotRecorded(fence, result, e.getCause());
     }
     try {
       advance(next, decision.value());
       while (last.kind.equals("claim")) { // this run was superseded
-        advance(next, await(true));
+        advance(next, awaitSuccessor());
       }
-    } catch (Invalid | Mismatch e) {
+    } catch (Invalid | Mismatch | Sealed | Retired e) {
       throw new NotRecorded(fence, result, e);
     }
     if (last.kind.equals("release") && !decision.won()) { // that a later run did nothing says nothing of this run
@@ -231,6 +350,10 @@ final class Once {
   }
 
   private Duration left() {
-    return Duration.ofMillis((long) (deadline - Cluster.now()));
+    return until(deadline);
+  }
+
+  private static Duration until(double time) {
+    return Duration.ofMillis((long) Math.ceil(time - Cluster.now()));
   }
 }

@@ -8,6 +8,8 @@ import io.github.verdictproject.client.Node.Request;
 import io.github.verdictproject.client.VerdictException.Conflict;
 import io.github.verdictproject.client.VerdictException.Invalid;
 import io.github.verdictproject.client.VerdictException.OutcomeUnknown;
+import io.github.verdictproject.client.VerdictException.Retired;
+import io.github.verdictproject.client.VerdictException.Sealed;
 import io.github.verdictproject.client.VerdictException.Unavailable;
 import io.github.verdictproject.client.VerdictException.Undecided;
 import java.net.URLEncoder;
@@ -35,7 +37,8 @@ import java.util.stream.Stream;
  * }
  * }</pre>
  *
- * <p>Any call may throw the {@link VerdictException}s Invalid, Denied or Conflict. An interrupt ends a call as its
+ * <p>Any call may throw the {@link VerdictException}s Invalid, Denied or Conflict, and one for a slot also Sealed or Retired.
+ * An interrupt ends a call as its
  * timeout would, and leaves the thread interrupted. Cancelling a future ends its call, but a proposal may still win.
  */
 public final class VerdictClient implements AutoCloseable {
@@ -234,6 +237,26 @@ public final class VerdictClient implements AutoCloseable {
     return Listed.Page.parse(block(limit, limit.ask(new Request("GET", Cluster.LIST_PATH + query, Map.of(), null, 0))).body("application/json"));
   }
 
+  /**
+   * Gives every decision under a prefix, old and new, at least once and in no order. An update comes every few seconds, even if empty.
+   * It goes from node to node, and waits through outages. An interrupt, or closing the client, ends it with Unavailable.
+   *
+   * @param cursor that of an earlier update, to go on from there; or ""
+   */
+  public Iterable<Update> watch(String prefix, String cursor) {
+    return watch(prefix, cursor, false, null);
+  }
+
+  /**
+   * The same, with two more choices.
+   *
+   * @param fromNow without a cursor, leaves out what is decided already
+   * @param timeout throws Unavailable if an update is this late; or null
+   */
+  public Iterable<Update> watch(String prefix, String cursor, boolean fromNow, Duration timeout) {
+    return () -> new Watch(cluster, prefix, cursor, fromNow, timeout == null ? Cluster.NEVER : millis(timeout));
+  }
+
   /** What {@link #once} runs. The fence is 1 for the first run, and one more for each further run. */
   @FunctionalInterface
   public interface Action {
@@ -250,23 +273,42 @@ public final class VerdictClient implements AutoCloseable {
    * throws Released and lets the next caller run. Any other exception, even one caused by those two, records nothing and
    * throws Abandoned. So does a result of over 65,000 bytes. Null is the empty result.
    *
-   * <p>Also throws Mismatch, InProgress and NotRecorded. The timeout does not limit the action.
+   * <p>Also throws Mismatch, InProgress, NotRecorded and Unfinished. The timeout does not limit the action.
    * Read docs/once.md for what this cannot promise.
    */
   public Outcome once(String name, byte[] request, Action action) {
-    return new Once(this, name, request, limit(timeout).deadline).claim(0, action);
+    return new Once(this, name, request, limit(timeout).deadline, null).claim(0, action);
+  }
+
+  /**
+   * The same, but takes over from an owner that has been silent for so long, and renews this call's own claim while its action runs.
+   *
+   * <p>That lets a name go on whose owner has died; there is no gain to measure. It is not the default, since the owner may only be
+   * paused, and the action then runs twice. Use it only if the action heeds its fence (journal/doing-something-once.md).
+   */
+  public Outcome once(String name, byte[] request, Duration takeOverAfter, Action action) {
+    return new Once(this, name, request, limit(timeout).deadline, takeOverAfter).claim(0, action);
   }
 
   /** Is {@link #once} for a name whose owner you take for dead. The fence is that of an InProgress. */
   public Outcome takeOver(String name, byte[] request, long fence, Action action) {
+    return takeOver(name, request, fence, null, action);
+  }
+
+  /** The same, with the time of {@link #once(String, byte[], Duration, Action)}. */
+  public Outcome takeOver(String name, byte[] request, long fence, Duration takeOverAfter, Action action) {
     if (fence < 1) {
       throw new Invalid("the fence must be that of a run in progress, which is at least 1");
     }
-    return new Once(this, name, request, limit(timeout).deadline).claim(fence, action);
+    return new Once(this, name, request, limit(timeout).deadline, takeOverAfter).claim(fence, action);
   }
 
   private Limit limit(Duration timeout) {
-    return cluster.new Limit(Cluster.now() + timeout.getSeconds() * 1e3 + timeout.getNano() / 1e6);
+    return cluster.new Limit(Cluster.now() + millis(timeout));
+  }
+
+  static double millis(Duration time) {
+    return time.getSeconds() * 1e3 + time.getNano() / 1e6;
   }
 
   static <T> T block(Limit limit, CompletableFuture<T> call) {
@@ -297,7 +339,8 @@ public final class VerdictClient implements AutoCloseable {
   }
 
   private static VerdictException proposalError(VerdictException error, Proposal proposal, boolean inDoubt) {
-    return inDoubt && !(error instanceof Conflict) ? new OutcomeUnknown(proposal, error) : error;
+    boolean isFinal = error instanceof Conflict || error instanceof Sealed || error instanceof Retired;
+    return inDoubt && !isFinal ? new OutcomeUnknown(proposal, error) : error;
   }
 
   /** With dots and slashes escaped there is no path to clean. */

@@ -39,6 +39,20 @@ public abstract sealed class VerdictException extends RuntimeException {
     }
   }
 
+  /** The slot was sealed while it had no decision. No proposal has won it, and none ever can. The answer is final. */
+  public static final class Sealed extends VerdictException {
+    Sealed(String message) {
+      super(message, null);
+    }
+  }
+
+  /** The slot may have been decided, even for this very proposal, but that is no longer known. The answer is final. */
+  public static final class Retired extends VerdictException {
+    Retired(String message) {
+      super(message, null);
+    }
+  }
+
   /** Replicas hold two decisions for the slot, and it gives no answer until an operator settles that. */
   public static final class Conflict extends VerdictException {
     Conflict(String message) {
@@ -89,6 +103,21 @@ public abstract sealed class VerdictException extends RuntimeException {
 
     InProgress(long fence, String owner, Throwable cause) {
       super(fence, "is in progress, claimed by " + owner + "; ask again, or take over if its owner is dead", cause);
+      this.owner = owner;
+    }
+
+    /** Says who claimed the run, and when. */
+    public String owner() {
+      return owner;
+    }
+  }
+
+  /** A run was claimed, and may have taken effect. The name was sealed before its end was recorded. */
+  public static final class Unfinished extends OfRun {
+    private final String owner;
+
+    Unfinished(long fence, String owner) {
+      super(fence, "was claimed by " + owner + " and may have taken effect, but the name was sealed before its end was recorded", null);
       this.owner = owner;
     }
 

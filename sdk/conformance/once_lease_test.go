@@ -1,0 +1,106 @@
+package conformance
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+// leasing is a once that takes over after a silence, and renews its own claim.
+func (d *driver) leasing(name string, silence, timeout time.Duration) *call {
+	return d.begin("once", timeout, name, "pay 10", "0", fmt.Sprint(silence.Milliseconds()))
+}
+
+func firstClaim(body string) string {
+	return fmt.Sprintf("once/2 claim %x 1\n%s", sha256.Sum256([]byte("pay 10")), body)
+}
+
+func ago(age time.Duration) string { return time.Now().Add(-age).UTC().Format(time.RFC3339) }
+
+// Each rival asks for a silence far shorter than the owner's renewals are apart, so it must heed the owner's lease.
+func TestALiveOwnerKeepsItsClaimAndADeadOneLosesIt(t *testing.T) {
+	const lease = 6 * time.Second
+	c := startCluster(t, local.Config{Nodes: 3})
+	layout := regexp.MustCompile(`^` + firstClaim(`.+ at [-0-9]+T[0-9:.]+Z for 6000 ms from [-0-9]+T[0-9:.]+Z$`))
+	forEach(t, clients, func(t *testing.T, job string) {
+		owner, rival := c.driver(t, job), c.driver(t, after(job))
+		kept := owner.leasing(job, lease, patience).running(t, 1)
+		owner.leasing(job+" dies", lease, patience).running(t, 1)
+		follower, heir := rival.leasing(job, 500*time.Millisecond, 2*patience), rival.leasing(job+" dies", 500*time.Millisecond, 2*patience)
+		c.awaitDecision(t, job+"/once/4")
+		if renewal := c.holds(job + "/once/4")[1]; !layout.MatchString(renewal) {
+			t.Fatalf("the fourth renewal is %q", renewal)
+		}
+		kept.end("return", "first").result().is(t, "ran", "first", "1")
+		follower.result().is(t, "replayed", "first", "1")
+
+		if len(heir.results) > 0 {
+			t.Fatalf("while the owner lived, its rival got %q", heir.result())
+		}
+		owner.kill()
+		heir.running(t, 2).end("return", "second").result().is(t, "ran", "second", "2")
+	})
+}
+
+func TestASilentOwnerIsTakenOverOnlyByACallerWhoAsks(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, name string) {
+		d := c.driver(t, name)
+		for body, overdue := range map[string]bool{
+			"me at " + ago(2*time.Hour): true,
+			"me at " + ago(9*time.Hour) + " for 1000 ms from " + ago(2*time.Hour):     true,
+			"me at " + ago(9*time.Hour) + " for 1000 ms from " + ago(time.Minute):     false,
+			"me at " + ago(9*time.Hour) + " for 10800000 ms from " + ago(2*time.Hour): false,
+			"me at " + ago(-9*time.Hour): false,
+			"me at 7":                    false,
+		} {
+			job := name + " " + body
+			d.propose(job+"/once/0", firstClaim(body)).is(t, "won")
+			if d.inProgress(t, job, 1); overdue {
+				d.leasing(job, time.Hour, patience).running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
+				continue
+			}
+			eventually(t, job+" is in progress", func() bool {
+				r := d.leasing(job, time.Hour, brief/2).result()
+				return r.kind() != "Unavailable" && r.is(t, "InProgress", "1") != nil
+			})
+		}
+		// A time that is of no use is made up for by waiting.
+		d.leasing(name+" me at 7", brief, patience).running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
+		for _, silence := range []time.Duration{0, -time.Second, 30 * time.Millisecond, 8 * 24 * time.Hour} {
+			d.leasing(name, silence, patience).result().is(t, "Invalid")
+		}
+	})
+}
+
+func TestRenewalsEndWithTheirRun(t *testing.T) {
+	const lease = 150 * time.Millisecond
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, job string) {
+		d, other := c.driver(t, job), c.driver(t, after(job))
+		slow := d.leasing(job, lease, patience).running(t, 1)
+		c.awaitDecision(t, job+"/once/20")
+		successor := other.once(job, 1, patience).running(t, 2)
+		d.inProgress(t, job, 2) // meanwhile the first owner meets the takeover
+		slow.end("return", "stale")
+		d.inProgress(t, job, 2)
+		successor.end("return", "fresh").result().is(t, "ran", "fresh", "2")
+		slow.result().is(t, "replayed", "fresh", "2")
+
+		d.leasing(job+" abandoned", lease, patience).running(t, 1).end("abandon", "").result().is(t, "Abandoned")
+		other.leasing(job+" abandoned", time.Second, patience).running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
+
+		// A renewal may win without its owner hearing of that.
+		owner := d.leasing(job+" unheard", time.Hour, patience).running(t, 1)
+		other.propose(job+" unheard/once/1", c.holds(job + " unheard/once/0")[1]).is(t, "won")
+		owner.end("return", "v").result().is(t, "ran", "v", "1")
+		if end := c.holds(job + " unheard/once/2"); !strings.HasPrefix(end[1], "once/2 result ") {
+			t.Errorf("the renewal is followed by %q", end)
+		}
+	})
+}
