@@ -9,6 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
@@ -61,7 +62,7 @@ func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (appl
 		return false, err
 	}
 	w := &writer{db: db, survives: p.Disks[i].Groups, found: map[uint32]Records{}}
-	if err = errors.Join(p.Disks[i].noteResumed(db, p.From), dir.Salvage(ctx, store.State{}, w.merge)); err == nil {
+	if err = errors.Join(p.Disks[i].noteResumed(db, p.From), w.salvage(ctx, dir)); err == nil {
 		err = p.write(w, layout, self.ID)
 	}
 	if err := errors.Join(err, db.Close()); err != nil {
@@ -92,7 +93,7 @@ func difference(surveyed, now store.State, begun, renamed bool) string {
 // file away. A State cannot show that, since a database that does not open has no last commit.
 func (d Disk) shortfall(ctx context.Context, dir *store.Stopped) (string, error) {
 	found := 0
-	err := dir.Salvage(ctx, d.State, func(_ uint32, entries []replica.Entry) error {
+	_, err := dir.Salvage(ctx, d.State, func(_ uint32, entries []replica.Entry) error {
 		found += len(entries)
 		return nil
 	})
@@ -147,6 +148,20 @@ type writer struct {
 	bytes    int
 }
 
+// salvage merges the records and the markers of the damaged files.
+func (w *writer) salvage(ctx context.Context, dir *store.Stopped) error {
+	markers, err := dir.Salvage(ctx, store.State{}, w.merge)
+	if err != nil || len(markers) == 0 {
+		return err
+	}
+	var updates []store.Update
+	for _, id := range w.survives {
+		group := w.db.Group(id)
+		updates = append(updates, store.Update{Group: group, Batch: replica.Batch{Markers: group.Markers().Merge(markers[id])}})
+	}
+	return w.db.Commit(updates)
+}
+
 // merge skips a group of which the plan does not make this disk a survivor. Other replicas would not merge those records.
 func (w *writer) merge(group uint32, entries []replica.Entry) error {
 	if _, survives := slices.BinarySearch(w.survives, group); !survives {
@@ -174,7 +189,7 @@ func (w *writer) commit() error {
 			if err != nil {
 				return err
 			}
-			if now := was.Merge(w.found[id][slot]); now != was {
+			if now := was.Merge(w.found[id][slot]); now != was && update.Group.Markers().Stage(slot) != seal.Retired {
 				update.Batch.Writes = append(update.Batch.Writes, replica.Write{Slot: slot, Was: was, Now: now})
 			}
 		}

@@ -55,6 +55,8 @@ type Holdings struct {
 	Records uint64 `json:"records"`
 	// Salvaged counts the records in damaged files, where one slot may have several.
 	Salvaged uint64 `json:"salvaged,omitempty"`
+	// Marked is set if it has a marker, which may be all that is left of a retired span.
+	Marked bool `json:"marked,omitempty"`
 	// Resumed is set if the replica may have voted, or copied a vote, since the directory left the cluster RecoveredFrom.
 	Resumed bool `json:"resumed,omitempty"`
 }
@@ -63,7 +65,7 @@ type Holdings struct {
 // The next plan replaces the headers that showed it.
 const resumedKey = "resumed since "
 
-func (h Holdings) empty() bool { return h.Records+h.Salvaged == 0 }
+func (h Holdings) empty() bool { return h.Records+h.Salvaged == 0 && !h.Marked }
 
 // total adds up the records of all groups.
 func (s *Survey) total() (records, salvaged int) {
@@ -107,16 +109,22 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 		clear(s.Groups) // the headers speak for records that may be lost
 		damaged = true
 	}
-	err = dir.Salvage(ctx, s.State, func(group uint32, entries []replica.Entry) error {
+	salvaged := func(group uint32, records int, marked bool) {
 		held := s.Groups[group]
-		held.Salvaged += uint64(len(entries))
+		held.Salvaged, held.Marked = held.Salvaged+uint64(records), held.Marked || marked
 		held.Resumed = held.Resumed || recovered && (damaged || held.Header == nil) // no header says otherwise
 		s.Groups[group] = held
+	}
+	markers, err := dir.Salvage(ctx, s.State, func(group uint32, entries []replica.Entry) error {
+		salvaged(group, len(entries), false)
 		for _, entry := range entries {
 			s.note(entry)
 		}
 		return nil
 	})
+	for group, found := range markers {
+		salvaged(group, 0, found != nil)
+	}
 	s.LogEnds = s.logs.Ends()
 	return s, err
 }
@@ -148,7 +156,7 @@ func (s *Survey) read(db *store.Store, plans []store.Recovery, recovered bool) e
 				}
 			}
 		}
-		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Resumed: resumed[id]}
+		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Marked: group.Markers() != nil, Resumed: resumed[id]}
 		if err := group.Scan("", "", s.note); err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ const flushesAtOnce = 64
 
 // flushedElsewhere matches the files that are synced or replaced in other ways before Open returns. The live tables
 // have a list of their own, beginWAL syncs the logs, no vote rests on the change log, and the rest are written anew.
-var flushedElsewhere = regexp.MustCompile(`\.(sst|log|changes)$|^(MANIFEST|SEAL-)|` + format4File.String())
+var flushedElsewhere = regexp.MustCompile(`\.(sst|log|changes)$|^(MANIFEST|MARKERS|SEAL-)|` + format4File.String())
 
 // flushFoundFiles syncs the database's files, and the directories on the path to them. A database that Open has
 // just built is synced already, so only those directories are left.

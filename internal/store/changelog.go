@@ -15,6 +15,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/markers"
 )
 
 // A group's change log names the slot of each write. Its newest part is the group's recent entries, which cost a commit
@@ -43,11 +44,12 @@ type change struct {
 	decided bool
 	hash    iblt.Digest // of the record written; zero unless the group's sums have taken it in
 	step    uint64      // see step.before; 0 if it has none
+	back    uint64      // how many changes ago the slot was last named, or 0. It only makes the log shorter
 }
 
 func (t *recent) change(i int) change {
 	e := &t.entries[i]
-	c := change{point: t.pointBefore(i + 1), decided: e.traits&decided != 0, step: t.stepAt(i)}
+	c := change{point: t.pointBefore(i + 1), decided: e.traits&decided != 0, step: t.stepAt(i), back: uint64(e.back)}
 	if e.traits&blank == 0 {
 		c.slot = t.slotOf(e)
 	}
@@ -164,6 +166,8 @@ type changeFiles struct {
 	store *Store
 	mu    sync.Mutex
 	files []*changeFile // the oldest first; replaced, and never changed
+	// replaced have been rewritten, and go with the next manifest. Guarded by the turn of checkpoints.
+	replaced []*changeFile
 }
 
 const changesSuffix = ".changes"
@@ -179,6 +183,7 @@ type changeFile struct {
 	blocks atomic.Pointer[[]changeBlock] // the index, once it has been read
 	read   atomic.Pointer[time.Time]     // when a block last was
 	warned atomic.Bool
+	lacks  markers.Ranges // in which it is known to name no slot; only for erase
 }
 
 // extent is a part of a file.
@@ -238,12 +243,13 @@ func (l *changeFiles) replace(files []*changeFile) {
 	was := l.files
 	l.files = files
 	l.mu.Unlock()
-	for _, file := range was {
+	for _, file := range append(l.replaced, was...) {
 		if len(files) > 0 && file == files[0] {
 			break
 		}
 		_ = l.store.fuse.Remove(l.pathOf(file.name)) // the next Open tries again
 	}
+	l.replaced = nil
 }
 
 // isStray reports whether a name is that of a file of changes which is not part of the log.
@@ -314,31 +320,28 @@ const (
 	storedBits = storedStep<<1 - 1
 )
 
-// appendChange appends entry i to a block that begins with entry first.
-func (t *recent) appendChange(b []byte, first, i int) []byte {
-	e, at := &t.entries[i], len(b)
-	if b = append(b, 0); e.traits&decided != 0 {
+// appendTo appends change i of a block, which follows one with the given mark.
+func (c *change) appendTo(b []byte, i int, mark uint32) []byte {
+	at := len(b)
+	if b = append(b, 0); c.decided {
 		b[at] |= storedDecided
 	}
-	if e.mark != t.pointBefore(i).mark {
-		b = wire.AppendUint(b, uint64(e.mark))
+	if c.mark != mark {
+		b = wire.AppendUint(b, uint64(c.mark))
 		b[at] |= storedMark
 	}
-	switch {
-	case e.back > 0 && int(e.back) <= i-first:
-		b = wire.AppendUint(b, uint64(e.back))
+	if c.back > 0 && c.back <= uint64(i) {
+		b = wire.AppendUint(b, c.back)
 		b[at] |= storedBack
-	case e.traits&blank != 0:
-		b = wire.AppendString(b, "")
-	default:
-		b = wire.AppendString(b, t.slotOf(e))
+	} else {
+		b = wire.AppendString(b, c.slot)
 	}
-	if e.traits&summed != 0 {
-		b = e.hash.Append(b)
+	if c.hash != (iblt.Digest{}) {
+		b = c.hash.Append(b)
 		b[at] |= storedHash
 	}
-	if step := t.stepAt(i); step != 0 {
-		b = wire.AppendUint(b, step)
+	if c.step != 0 {
+		b = wire.AppendUint(b, c.step)
 		b[at] |= storedStep
 	}
 	return b
@@ -353,7 +356,8 @@ func (l *changeFiles) readBlock(file *changeFile, block changeBlock) ([]change, 
 			at.mark = r.Uint32()
 		}
 		if c.point, c.decided = at, bits&storedDecided != 0; bits&storedBack != 0 {
-			c.slot = changes[i-int(r.UpTo(uint64(i)))].slot
+			c.back = r.UpTo(uint64(i))
+			c.slot = changes[i-int(c.back)].slot
 		} else {
 			c.slot = r.Text()
 		}
@@ -387,21 +391,28 @@ func (l *changeFiles) newWriter(at *position) *changeWriter {
 
 // add must be given the groups in order.
 func (w *changeWriter) add(group uint32, t *recent) error {
-	w.file.changes += uint64(len(t.entries))
 	for first := 0; first < len(t.entries); first += blockChanges {
-		start, end := len(w.buffer), min(first+blockChanges, len(t.entries))
-		for i := first; i < end; i++ {
-			w.buffer = t.appendChange(w.buffer, first, i)
-		}
-		w.index = t.pointBefore(first).append(wire.AppendUint(w.index, uint64(group)))
-		w.index = w.extentFrom(start).append(wire.AppendUint(w.index, t.pointBefore(end).seq))
-		if len(w.buffer) >= changeBufferBytes {
-			if err := w.flush(); err != nil {
-				return err
-			}
+		count := min(blockChanges, len(t.entries)-first)
+		if err := w.addBlock(group, t.pointBefore(first), count, func(i int) change { return t.change(first + i) }); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (w *changeWriter) addBlock(group uint32, base point, count int, changeAt func(int) change) error {
+	start, at := len(w.buffer), base
+	for i := range count {
+		c := changeAt(i)
+		w.buffer, at = c.appendTo(w.buffer, i, at.mark), c.point
+	}
+	w.file.changes += uint64(count)
+	w.index = base.append(wire.AppendUint(w.index, uint64(group)))
+	w.index = w.extentFrom(start).append(wire.AppendUint(w.index, at.seq))
+	if len(w.buffer) < changeBufferBytes {
+		return nil
+	}
+	return w.flush()
 }
 
 func (w *changeWriter) extentFrom(start int) extent {

@@ -41,6 +41,7 @@ func (p *page) compare(have []summary) {
 		ours[i] = g.partBefore(have[i].before, have[i].sketch.Width())
 	}
 	p.head, p.origin = g.head, g.store.history.At(g.flush)
+	p.deleted = g.deletedTag()
 	g.mu.Unlock()
 	p.have, p.count = have[0], ours[0].count
 	// If most of the records are unripe, a scan costs less than the log from where those begin.
@@ -71,7 +72,7 @@ func (p *page) finish(probe bool) (replica.Changes, error) {
 	if err != nil {
 		return replica.Changes{}, err
 	}
-	p.at.lagging = p.have.count > p.count+uint64(iblt.Full.Capacity())
+	p.at.lagging = p.have.deleted == p.deleted && p.have.count > p.count+uint64(iblt.Full.Capacity())
 	p.at.large, p.at.level = p.count >= p.have.count+p.group.store.limits.shipRecords, p.level() && !p.done()
 	if !p.at.scanning && p.at.seq > 0 && p.at.seq <= p.head.seq {
 		p.at.backlog = uint64(bits.Len64((p.head.seq - p.at.seq) / uint64(p.group.store.limits.pageEntries)))
@@ -93,11 +94,12 @@ func (p *page) nextOrigin() evidence.Stamp {
 
 // page is the state of one call of Changes.
 type page struct {
-	group  *Group
-	head   point
-	origin evidence.Stamp // a commit by which the log had its head
-	have   summary        // of the part that the caller asks about
-	count  uint64         // of that part here
+	group   *Group
+	head    point
+	origin  evidence.Stamp // a commit by which the log had its head
+	have    summary        // of the part that the caller asks about
+	count   uint64         // of that part here
+	deleted uint64         // as in a summary
 	// If compared is set, the caller holds every record at the log's head but those in lacks, and those written after upTo.
 	compared bool
 	lacks    iblt.Difference
@@ -123,6 +125,9 @@ func (p *page) full() bool {
 }
 
 func (p *page) add(slot string, record paxos.Record) {
+	if record == (paxos.Record{}) {
+		return // it has been retired
+	}
 	p.entries = append(p.entries, replica.Entry{Slot: slot, Record: record})
 	p.bytes += sizeOfRecord(slot, record)
 }

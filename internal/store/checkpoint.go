@@ -176,7 +176,7 @@ func (s *Store) freeze() *checkpoint {
 	s.mu.Unlock()
 	for _, g := range s.allGroups() {
 		g.mu.Lock()
-		if g.head.seq > 0 || g.saved.flush > 0 {
+		if g.head.seq > 0 || g.saved.flush > 0 || g.markers != nil {
 			g.frozen = &frozenGroup{group: g, groupState: g.groupState, writes: g.young}
 			g.frozen.conflicts = maps.Clone(g.conflicts)
 			g.older, g.young = g.young, &recent{base: g.head, expected: len(g.young.entries)}

@@ -41,6 +41,9 @@ func (s *Store) Commit(updates []Update) error {
 				f.header(u.Batch.Header)
 			}
 			f.writes(u.Group, u.Batch.Writes)
+			if u.Batch.Markers != nil {
+				f.markers(u.Group, u.Batch.Markers)
+			}
 		}
 	})
 }
@@ -113,6 +116,8 @@ func (s *Store) apply(frame []byte) (err error) {
 		case opHeader:
 			g.saved.flush = f.position.Flushes
 			g.saved.Header, err = replica.DecodeHeader(f.value)
+		case opMarkers:
+			g.applyMarkers(f.added)
 		case opRestate:
 			g.applyRestatement(&f)
 		case opNew, opReplace, opRewrite, opMark:

@@ -1,107 +1,146 @@
 package store
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"maps"
-	"slices"
 
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/markers"
+	"github.com/verdict-project/verdict/internal/store/runs"
 )
 
-// A range of names is deleted in two steps. Each group's sums must lose the range's records, and the tables keep no
-// sums of their own, since those would cost more than all the merges. So SumRange reads the range once, at leisure.
-// Cut then subtracts those sums and deletes the tables, with one commit and without reading a record.
+// A cut takes a group's retired records out of its count and its sums: see erase.go. The tables keep no sums of their
+// own, since those would cost more than all the merges. So a cut reads the retired records and subtracts them or, if
+// fewer remain, adds those up anew. The core writes no slot after the commit that retires it, so they hold still.
 //
-// A slot that was cut reads as new. So the caller must first see to it that no replica ever again writes a slot of the
-// range, or answers for one.
+// A cut is made in memory, and the next checkpoint or restatement stores it. Cursors stay valid, since every page
+// carries the markers that stand for the records.
 
-// ErrRangeChanged says that a range may have been written since it was summed. Nothing was cut. Sum it again.
-var ErrRangeChanged = errors.New("the range has changed since it was summed")
-
-// Range is the sums of the records in a range of names, for each group. It must be closed.
-type Range struct {
-	// Records is how many there are in all groups.
-	Records uint64
-
-	store    *Store
-	from, to string
-	groups   []*Group
-	parts    map[*Group]*rangePart
+// Markers returns the group's markers, as far as they are durable. No read shows a retired slot, and a call of Markers
+// after the read covers all that it left out.
+func (g *Group) Markers() *seal.Markers {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.markers
 }
 
-type rangePart struct {
-	watch *watch
+// Measure returns about how many records the group holds in a range, and their bytes. It reads no disk.
+func (g *Group) Measure(r seal.Range) (records, bytes int64) {
+	records, bytes = g.store.tables.Measure(g.id, runs.Bounds(r))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, h := range g.young.appendHeld(nil, r.From) {
+		if runs.Bounds(r).Has(h.slot) {
+			records, bytes = records+1, bytes+int64(len(h.slot)+len(h.stored))
+		}
+	}
+	return records, bytes
+}
+
+// cut is one group's.
+type cut struct {
+	group   *Group
+	retired *seal.Markers
+	news    markers.Ranges // where the records to take out are
+	// read is news or, if anew is set, where the remaining records are. It has about so many records.
+	read    markers.Ranges
+	anew    bool
+	records int64
+
+	// What has been read.
 	count uint64
 	sums  sums
+	parts []watchedCut
 }
 
-// SumRange reads the records from one name up to, but not including, another. An empty end is no bound. It reads about
-// pace bytes a second, or as fast as it can if pace is 0.
-func (s *Store) SumRange(ctx context.Context, from, to string, pace int) (*Range, error) {
-	if to != "" && to <= from {
-		return nil, errors.New("a range must end after it begins")
+// planCut returns nil if the group counts no retired record.
+func (g *Group) planCut() *cut {
+	g.mu.Lock()
+	retired, deleted := g.markers.Retired(), g.deleted
+	g.mu.Unlock()
+	if retired.Digest() == deleted.Digest() {
+		return nil
 	}
-	r := &Range{store: s, from: from, to: to, groups: s.allGroups(), parts: map[*Group]*rangePart{}}
-	p := &pacer{ctx: ctx, store: s, bytesPerSecond: pace}
-	for _, g := range r.groups {
-		part := &rangePart{watch: g.beginWatch(from, to), sums: newSums()}
-		r.parts[g] = part
-		err := g.readStretches(part.watch, p, func(*records, string) {}, func(slot string, value []byte) {
-			part.sums.add(slot, value, decided, iblt.Digest{})
-			part.count++
+	measure := func(ranges markers.Ranges) (total int64) {
+		for _, r := range ranges {
+			records, _ := g.store.tables.Measure(g.id, r)
+			total += records
+		}
+		return total
+	}
+	news, rest := markers.NewlyRetired(deleted, retired), markers.Remaining(retired)
+	c := &cut{group: g, retired: retired, news: news, read: news, records: measure(news)}
+	if remaining := measure(rest); remaining < c.records {
+		c.read, c.anew, c.records = rest, true, remaining
+	}
+	return c
+}
+
+// make returns errRestated if the group was discarded or given a table meanwhile. The group is then as it was.
+func (c *cut) make(p *pacer) error {
+	g := c.group
+	w := g.beginWatch()
+	defer g.endWatch(w)
+	c.sums = newSums()
+	for _, within := range c.read {
+		part := watchedCut{}
+		begin := func(r *records, from string) {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			for _, e := range w.takeEdits(r.head.seq) {
+				if e.slot < from {
+					c.takeIn(e)
+				}
+			}
+		}
+		err := g.readStretches(w, within, p, begin, func(slot string, value []byte) {
+			if isRetired := c.retired.Stage(slot) == seal.Retired; isRetired != c.anew {
+				part.count, part.digest = part.count+1, part.digest.Plus(c.sums.add(slot, value, decided, iblt.Digest{}))
+			}
 		})
-		if errors.Is(err, errRestated) {
-			err = fmt.Errorf("%w: %w", ErrRangeChanged, err)
-		}
 		if err != nil {
-			r.Close()
-			return nil, err
+			return err
 		}
-		r.Records += part.count
+		if part.within, c.count = within, c.count+part.count; part.count > 0 {
+			c.parts = append(c.parts, part)
+		}
 	}
-	return r, nil
+	return c.apply(w)
 }
 
-// Close gives up the sums.
-func (r *Range) Close() {
-	for g, part := range r.parts {
-		g.endWatch(part.watch)
+// takeIn follows a write of a slot that has been read. Such a slot is not retired.
+func (c *cut) takeIn(e watchedEdit) {
+	if !c.anew {
+		return
+	}
+	if c.sums.edit(e.was, e.now, nil, 0); e.was == (iblt.Digest{}) {
+		c.count++
 	}
 }
 
-// Cut deletes the range's records from every group, or from none. Nearly all of their space is free when it returns,
-// and the rest soon after. No cursor from before is honoured.
-func (r *Range) Cut() error {
-	s := r.store
-	if err := s.Checkpoint(); err != nil { // so that all the records are in the tables
-		return err
+func (c *cut) apply(w *watch) error {
+	g := c.group
+	g.store.writing.Lock() // a restatement is made from the totals, and applied, under this lock
+	defer g.store.writing.Unlock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.settle(); g.floor != w.floor {
+		return errRestated
 	}
-	cut := func(save func([]byte) error) error { return s.tables.Cut(r.from, r.to, save) }
-	return s.editTables(r.groups, cut, r.check, func(g *Group, totals *restatement) {
-		part := r.parts[g]
-		totals.count -= part.count
-		totals.sums.minus(&part.sums)
-		for _, slots := range []names{totals.sums.undecided, totals.conflicts} {
-			maps.DeleteFunc(slots, func(slot string, _ struct{}) bool { return part.watch.covers(slot) })
-		}
-	})
-}
-
-// check returns ErrRangeChanged unless the sums still hold. The caller holds store.writing.
-func (r *Range) check() error {
-	changed := slices.ContainsFunc(r.store.allGroups(), func(g *Group) bool {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.settle()
-		if part := r.parts[g]; part != nil {
-			return len(part.watch.edits) > 0 || g.floor != part.watch.floor
-		}
-		return g.count > 0
-	})
-	if changed {
-		return ErrRangeChanged
+	for _, e := range w.takeEdits(g.head.seq) {
+		c.takeIn(e)
 	}
+	if c.anew {
+		c.sums.undecided, c.parts = g.sums.undecided, []watchedCut{{}}
+		g.count, g.sums = c.count, c.sums
+	} else if c.count > 0 {
+		g.count -= c.count
+		g.sums.minus(&c.sums)
+	}
+	for _, slots := range []names{g.sums.undecided, g.conflicts} {
+		maps.DeleteFunc(slots, func(slot string, _ struct{}) bool { return c.retired.Stage(slot) == seal.Retired })
+	}
+	g.deleted = c.retired
+	g.tellWatchesOfCut(c.parts)
 	return nil
 }

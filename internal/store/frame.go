@@ -6,8 +6,10 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/markers"
 )
 
 // A frame is the bytes of one commit: frameFormat, the position, and then operations. It is written to the log, and
@@ -26,6 +28,7 @@ const (
 	opGroup             // id, seq of its head. The operations up to the next opGroup are this group's
 	opHeader            // replica.Header
 	opRestate           // restatement
+	opMarkers           // the markers that were added
 
 	// The rest write a record. Each is followed by the record's traits.
 	opNew     // slot, record
@@ -92,6 +95,10 @@ func (f *frame) header(h *replica.Header) {
 	f.bytes = appendBytes(append(f.bytes, byte(opHeader)), f.scratch)
 }
 
+func (f *frame) markers(g *Group, now *seal.Markers) {
+	f.bytes, g.committing = markers.Added(g.markers, now).Append(append(f.bytes, byte(opMarkers))), now
+}
+
 func (f *frame) restate(r *restatement) { f.bytes = r.append(append(f.bytes, byte(opRestate))) }
 
 // writes encodes a group's writes. It reads only what a writer alone changes, so it needs no lock but store.writing.
@@ -148,6 +155,7 @@ type operation struct {
 	key, value []byte // also a slot and its record, and a header
 	tables     tableList
 	restated   *restatement
+	added      *seal.Markers
 
 	traits traits
 	both   []byte      // the slot and the record, as they are encoded
@@ -187,6 +195,8 @@ func (f *frameReader) next() bool {
 		f.group, f.seq = r.Uint32(), r.Uint()
 	case opHeader:
 		f.value = r.Bytes()
+	case opMarkers:
+		f.added = seal.ReadMarkers(r)
 	case opRestate:
 		f.seq, f.restated = f.seq+1, readRestatement(r)
 	case opNew, opReplace, opRewrite:

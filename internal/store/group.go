@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
@@ -18,6 +19,7 @@ type Group struct {
 	// encoded is how many of the group's writes are in the frame of the commit encodedFor. Guarded by store.writing.
 	encoded    int
 	encodedFor uint64
+	committing *seal.Markers // the replica's own set, if that frame has markers
 
 	// mu guards the rest. Only a holder of store.writing changes groupState, young, or young's index.
 	mu sync.Mutex
@@ -29,6 +31,7 @@ type Group struct {
 	sums    sums
 	queued  bool // in store.toSum
 	watches []*watch
+	cuts    int // since Open
 
 	// editing is held while the tables may lag behind a restatement. It is locked before mu.
 	editing sync.Mutex
@@ -45,6 +48,8 @@ type groupState struct {
 	floor     uint64 // no point before this seq is honoured
 	count     uint64
 	conflicts names
+	markers   *seal.Markers
+	deleted   *seal.Markers // the retired ones, as far as count and the sums leave their records out: see cut.go
 }
 
 type savedHeader struct {
@@ -107,13 +112,14 @@ func (g *Group) Count() uint64 {
 }
 
 // Discard deletes the records of a group that no replica is using. The header
-// stays, and from then on says that this disk has forgotten. The space comes back in the background.
+// stays, and from then on says that this disk has forgotten. Of the markers only the retired ones stay, since a seal
+// speaks of the records beside it. The space comes back in the background.
 func (g *Group) Discard() error {
 	drop := func(save func([]byte) error) error { return g.store.tables.DropGroup(g.id, save) }
-	return g.editTables(drop, func(r *restatement) {
+	return g.editTables(drop, func() error { return nil }, func(r *restatement) {
 		was := g.header()
 		header := replica.Header{Seat: was.Seat, Term: was.Term, Epoch: was.Epoch, Standing: replica.Behind}
-		*r = restatement{forget: true, sums: newSums(), header: &header}
+		*r = restatement{forget: true, sums: newSums(), deleted: r.deleted, header: &header}
 	})
 }
 
@@ -124,25 +130,23 @@ type restatement struct {
 	count     uint64
 	sums      sums
 	conflicts names
+	deleted   *seal.Markers
 	header    *replica.Header // if set, it is part of the same commit
 }
 
 func (r *restatement) append(b []byte) []byte {
-	return r.conflicts.append(r.sums.append(wire.AppendUint(wire.AppendBool(b, r.forget), r.count)))
+	return r.deleted.Append(r.conflicts.append(r.sums.append(wire.AppendUint(wire.AppendBool(b, r.forget), r.count))))
 }
 
 func readRestatement(r *wire.Reader) *restatement {
-	return &restatement{forget: r.Bool(), count: r.Uint(), sums: readSums(r), conflicts: readNames(r)}
+	return &restatement{forget: r.Bool(), count: r.Uint(), sums: readSums(r), conflicts: readNames(r), deleted: seal.ReadMarkers(r)}
 }
 
 // editTables makes one commit of an edit of the tables, and of what restate does to a copy of the group's totals.
 // No other commit comes between that copy and this commit.
-func (g *Group) editTables(edit func(save func([]byte) error) error, restate func(*restatement)) error {
-	return g.store.editTables([]*Group{g}, edit, func() error { return nil }, func(_ *Group, r *restatement) { restate(r) })
-}
-
-// editTables is that for several groups. Just before the commit, check may refuse it with an error that is no failure.
-func (s *Store) editTables(groups []*Group, edit func(save func([]byte) error) error, check func() error, restate func(*Group, *restatement)) error {
+// Just before the commit, check may refuse it with an error that is no failure.
+func (g *Group) editTables(edit func(save func([]byte) error) error, check func() error, restate func(*restatement)) error {
+	s := g.store
 	if err := s.checkRoom(openReserveBytes, 0); err != nil {
 		return err
 	}
@@ -150,10 +154,8 @@ func (s *Store) editTables(groups []*Group, edit func(save func([]byte) error) e
 		return err
 	}
 	defer s.checkpoints.endTurn()
-	for _, g := range groups {
-		g.editing.Lock()
-		defer g.editing.Unlock()
-	}
+	g.editing.Lock()
+	defer g.editing.Unlock()
 	var refusal error
 	commit := func(manifest []byte) error {
 		s.writing.Lock()
@@ -163,14 +165,12 @@ func (s *Store) editTables(groups []*Group, edit func(save func([]byte) error) e
 		}
 		return s.write(func(f *frame) {
 			f.tables(s.nextEdition(manifest))
-			for _, g := range groups {
-				r := g.totals()
-				restate(g, r)
-				f.group(g)
-				if f.restate(r); r.header != nil {
-					s.fuse.Blow(s.counters.BeforeHeader(*r.header))
-					f.header(r.header)
-				}
+			r := g.totals()
+			restate(r)
+			f.group(g)
+			if f.restate(r); r.header != nil {
+				s.fuse.Blow(s.counters.BeforeHeader(*r.header))
+				f.header(r.header)
 			}
 		})
 	}
@@ -188,7 +188,7 @@ func (s *Store) editTables(groups []*Group, edit func(save func([]byte) error) e
 func (g *Group) totals() *restatement {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r := wire.NewReader((&restatement{count: g.count, sums: *g.settle(), conflicts: g.conflicts}).append(nil))
+	r := wire.NewReader((&restatement{count: g.count, sums: *g.settle(), conflicts: g.conflicts, deleted: g.deleted}).append(nil))
 	return readRestatement(&r)
 }
 
@@ -205,4 +205,16 @@ func (g *Group) applyRestatement(f *frameReader) {
 	g.young.entries = append(g.young.entries, entry{mark: f.position.mark(), traits: blank | superseded})
 	g.head, g.floor, g.flush = point{f.seq, f.position.mark()}, f.seq, f.position.Flushes
 	g.count, g.sums, g.conflicts = r.count, r.sums, r.conflicts
+	if g.deleted = r.deleted; r.forget {
+		g.markers = g.markers.Retired()
+	}
+}
+
+func (g *Group) applyMarkers(added *seal.Markers) {
+	if g.markers = g.markers.Merge(added); g.markers.Digest() == g.committing.Digest() {
+		g.markers = g.committing // so that thousands of markers are in memory once
+	}
+	if added.Retired() != nil {
+		g.store.wakeEraser()
+	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
@@ -97,6 +98,16 @@ func (s *largeStore) merge() {
 	must(s.b, s.MergeTables())
 }
 
+// retire returns once the span has been erased, at the usual pace.
+func (s *largeStore) retire(span seal.Span) {
+	for _, g := range s.groups {
+		must(s.b, s.Commit([]store.Update{marking(g, seal.Retired, span)}))
+	}
+	for s.Erasing() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 // uncache does nothing on a file system in memory.
 func (s *largeStore) uncache() {
 	paths, _ := filepath.Glob(filepath.Join(s.opts.Dir, "*", "*.sst"))
@@ -152,14 +163,8 @@ func BenchmarkLargeStore(b *testing.B) {
 		s.measure("stored slot, uncached", 5000, func() { s.lookUp(5000, 0) })
 	}
 	s.measure("scrub", s.records, func() { must(b, s.Scrub(b.Context(), 0)) })
-	var quarter *store.Range
-	s.measure("sum a quarter", s.records/4, func() {
-		var err error
-		quarter, err = s.SumRange(b.Context(), "payment/4", "payment/8", 0)
-		must(b, err)
-	})
-	defer quarter.Close()
-	s.measure("cut it", s.records/4, func() { must(b, quarter.Cut()) })
-	s.measure("rewrite its edges", s.records/4, s.merge)
+	for _, bound := range []string{"payment/4", "payment/f"} {
+		s.measure("retire up to "+bound, s.records, func() { s.retire(seal.Before("payment/", bound)) })
+	}
 	s.measure("discard a group", int(s.groups[0].Count()), func() { must(b, s.groups[0].Discard()); s.merge() })
 }

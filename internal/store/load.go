@@ -19,6 +19,7 @@ func newStore(dir *directory, path string) *Store {
 	s.identity = evidence.NewIdentity(dir.fs, s.fuse, path, walNames, dir.log)
 	s.close = sync.OnceValue(s.shutDown)
 	s.checkpoints.turn, s.toSum.grew, s.changes.store = make(chan struct{}, 1), make(chan struct{}, 1), s
+	s.toErase = make(chan struct{}, 1)
 	return s
 }
 
@@ -96,6 +97,7 @@ func (s *Store) run() {
 	s.removeStrays()
 	s.background.Go(func() { s.toSum.run(s.running) })
 	s.background.Go(func() { s.fail(s.tables.Maintain(s.running)) })
+	s.background.Go(s.keepErasing)
 }
 
 // removeStrays may fail, and then the next Open tries again.

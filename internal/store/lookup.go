@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/runs"
@@ -43,7 +44,16 @@ func (g *Group) Recall(slot string) (record paxos.Record, known bool) {
 	return record, known
 }
 
-func (g *Group) lookUp(slot string) (record paxos.Record, err error) {
+// lookUp gives the zero Record for a retired slot, of which the tables may hold anything or nothing.
+func (g *Group) lookUp(slot string) (paxos.Record, error) {
+	record, err := g.lookUpStored(slot)
+	if g.Markers().Retired().Stage(slot) == seal.Retired {
+		record = paxos.Record{}
+	}
+	return record, err
+}
+
+func (g *Group) lookUpStored(slot string) (record paxos.Record, err error) {
 	if record, ok := g.Recall(slot); ok {
 		return record, nil
 	}
@@ -64,12 +74,17 @@ func decodeRecord(b []byte) (paxos.Record, error) {
 // given slot, in order, until it returns false. They include all that was
 // committed before the call.
 func (g *Group) Scan(prefix, after string, visit func(replica.Entry) bool) error {
+	return g.ScanFrom(max(prefix, after+"\x00"), func(e replica.Entry) bool { return strings.HasPrefix(e.Slot, prefix) && visit(e) })
+}
+
+// ScanFrom is Scan for all the slots from one on.
+func (g *Group) ScanFrom(from string, visit func(replica.Entry) bool) error {
 	return g.store.use(func() error {
-		return g.iterate(max(prefix, after+"\x00"), func(r *records) error {
+		return g.iterate(from, func(r *records) error {
 			for r.Next() {
 				slot := string(r.Slot())
 				record, err := decodeRecord(r.Value())
-				if err != nil || !strings.HasPrefix(slot, prefix) || !visit(replica.Entry{Slot: slot, Record: record}) {
+				if err != nil || !visit(replica.Entry{Slot: slot, Record: record}) {
 					return err
 				}
 			}
@@ -93,13 +108,20 @@ func (g *Group) ScanConflicts(after string, visit func(replica.Entry) bool) erro
 	return g.visitEach(slots, visit)
 }
 
-// ScanUndecided is Scan for the slots that held a vote, and no decision, when it was called. It reads no
+// ScanUndecided is Scan for the slots that were replica.Unfinished when it was called. It reads no
 // other record. A slot that has been decided since is shown as decided.
 func (g *Group) ScanUndecided(after string, visit func(replica.Entry) bool) error {
 	g.mu.Lock()
-	slots := g.settle().undecided.after(after)
+	slots, head := g.settle().undecided.after(after), g.head
 	g.mu.Unlock()
-	return g.visitEach(slots, visit)
+	return g.visitEach(slots, func(e replica.Entry) bool {
+		g.mu.Lock()
+		if g.head == head && g.markers.Stage(e.Slot) == seal.Sealed && !replica.Unfinished(e.Record, seal.Sealed) {
+			g.sums.undecided.set(e.Slot, false) // the seal has outranked its vote, and nothing else would remove the name
+		}
+		g.mu.Unlock()
+		return visit(e)
+	})
 }
 
 func (g *Group) visitEach(slots []string, visit func(replica.Entry) bool) error {
@@ -107,7 +129,7 @@ func (g *Group) visitEach(slots []string, visit func(replica.Entry) bool) error 
 	return g.store.use(func() error {
 		for _, slot := range slots {
 			record, err := g.lookUp(slot)
-			if err != nil || !visit(replica.Entry{Slot: slot, Record: record}) {
+			if err != nil || record != (paxos.Record{}) && !visit(replica.Entry{Slot: slot, Record: record}) {
 				return err
 			}
 		}
@@ -118,9 +140,13 @@ func (g *Group) visitEach(slots []string, visit func(replica.Entry) bool) error 
 // records is a group's records as they were at one moment, in order of slot.
 type records struct {
 	// These are of that moment, and of the whole group.
-	head   point
-	count  uint64
-	digest iblt.Digest
+	head    point
+	count   uint64
+	digest  iblt.Digest
+	cuts    int
+	deleted *seal.Markers
+	// hidden has the spans that Next passes over. It is all that was retired, unless the reader sets it to deleted.
+	hidden *seal.Markers
 
 	recent    [2]heldHeap // the young and the older
 	tables    *runs.Iterator
@@ -136,6 +162,7 @@ func (g *Group) iterate(from string, read func(*records) error) error {
 	g.editing.Lock()
 	g.mu.Lock()
 	r := &records{head: g.head, count: g.count, digest: g.settle().digest, tookTable: true}
+	r.cuts, r.deleted, r.hidden = g.cuts, g.deleted, g.markers.Retired()
 	if r.recent[0] = g.young.appendHeld(nil, from); g.frozen != nil {
 		r.recent[1] = g.older.appendHeld(nil, from)
 	}
@@ -154,6 +181,15 @@ func (g *Group) iterate(from string, read func(*records) error) error {
 
 // Next moves to the next record, and reports whether there is one.
 func (r *records) Next() bool {
+	for r.nextStored() {
+		if r.hidden.Stage(textOf(r.slot)) != seal.Retired {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *records) nextStored() bool {
 	if r.tookTable {
 		r.inTables = r.tables.Next()
 	}

@@ -14,17 +14,22 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/markers"
 )
 
 // The manifest is one file with all that a checkpoint stores besides records and changes:
 //
-//	position, tables, files of the change log, values, groups, room for tagged fields, checksum of all those
+//	position, markers, tables, files of the change log, values, groups, room for tagged fields, checksum of all those
 //
 // Each checkpoint writes it anew, and renames it into place. So it is whole or it is damaged, and the store is exactly
 // the manifest and the commits that follow its position in the log.
 const (
 	manifestName     = "MANIFEST"
-	nextManifestName = "MANIFEST.next"
+	nextSuffix       = ".next"
+	nextManifestName = manifestName + nextSuffix
+	// markersName is a second copy of the manifest's markers, which only a salvage reads. The records of a retired span are
+	// gone, so without its marker a recovery would let those slots be decided again.
+	markersName = "MARKERS"
 )
 
 // tableList is the manifest of package runs. A checkpoint stores one, and so does the commit of each merge or other
@@ -61,11 +66,12 @@ func (s *Store) commitTables(manifest []byte) error {
 }
 
 func (c *checkpoint) encode(tables tableList, changes []*changeFile) []byte {
-	size := len(tables.manifest)
+	size := len(tables.manifest) + len(c.store.marked.encoded)
 	for _, g := range c.groups {
 		size += len(g.sums) + 512
 	}
-	b := wire.AppendUint(tables.append(c.position.append(make([]byte, 0, size))), uint64(len(changes)))
+	b := appendBytes(c.position.append(make([]byte, 0, size)), c.store.marked.encoded)
+	b = wire.AppendUint(tables.append(b), uint64(len(changes)))
 	for _, file := range changes {
 		b = file.append(b)
 	}
@@ -85,9 +91,39 @@ func (c *checkpoint) encode(tables tableList, changes []*changeFile) []byte {
 
 // saveManifest also makes the name of the new file of changes durable.
 func (c *checkpoint) saveManifest(tables tableList, changes []*changeFile) error {
+	if err := c.encodeMarkers(); err != nil {
+		return err
+	}
 	s, b := c.store, c.encode(tables, changes)
 	s.planCheckpoint(len(b))
-	next := s.fuse.PathJoin(s.path, nextManifestName)
+	return s.replaceFile(manifestName, b)
+}
+
+// storedMarkers is the markers of the last manifest. It is guarded by the turn of checkpoints.
+type storedMarkers struct {
+	groups  []markers.Group
+	encoded []byte // empty if there are none
+}
+
+// encodeMarkers does nothing unless they have changed.
+func (c *checkpoint) encodeMarkers() error {
+	var groups []markers.Group
+	for _, g := range c.groups {
+		if g.markers != nil {
+			groups = append(groups, markers.Group{ID: g.group.id, All: g.markers, Deleted: g.deleted})
+		}
+	}
+	s := c.store
+	if slices.Equal(groups, s.marked.groups) {
+		return nil
+	}
+	s.marked = storedMarkers{groups, markers.Encode(groups)}
+	return s.replaceFile(markersName, s.marked.encoded)
+}
+
+// replaceFile durably gives a file new content, all of it or none.
+func (s *Store) replaceFile(name string, b []byte) error {
+	next := s.fuse.PathJoin(s.path, name+nextSuffix)
 	file, err := s.fuse.Create(next, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -96,7 +132,7 @@ func (c *checkpoint) saveManifest(tables tableList, changes []*changeFile) error
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return cmp.Or(s.fuse.Rename(next, s.fuse.PathJoin(s.path, manifestName)), failstop.SyncDir(s.fuse, s.path), s.fuse.Err())
+	return cmp.Or(s.fuse.Rename(next, s.fuse.PathJoin(s.path, name)), failstop.SyncDir(s.fuse, s.path), s.fuse.Err())
 }
 
 // openManifest returns a manifest's position and a reader of the rest, or false unless it passes its checksum.
@@ -116,6 +152,7 @@ func (s *Store) loadManifest(b []byte) (err error) {
 	if !whole {
 		return fmt.Errorf("%w: its manifest is missing, or fails its checksum", ErrDamaged)
 	}
+	marked := r.Bytes()
 	s.position, s.listed = position, readTableList(&r)
 	for range r.Count() {
 		s.changes.files = append(s.changes.files, readChangeFile(&r))
@@ -132,5 +169,17 @@ func (s *Store) loadManifest(b []byte) (err error) {
 		}
 		s.addGroup(id, state, readSums(&r))
 	}
-	return r.SkipFields()
+	return cmp.Or(s.loadMarkers(marked), r.SkipFields())
+}
+
+func (s *Store) loadMarkers(encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	groups, err := markers.Decode(encoded)
+	for _, stored := range groups {
+		g := s.Group(stored.ID)
+		g.markers, g.deleted = stored.All, stored.Deleted
+	}
+	return err
 }

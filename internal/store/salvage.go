@@ -13,7 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/markers"
 	"github.com/verdict-project/verdict/internal/store/runs"
 	"github.com/verdict-project/verdict/internal/store/tables"
 )
@@ -31,7 +33,7 @@ const (
 )
 
 func newSalvager(dir *directory) *salvager {
-	return &salvager{dir: dir, done: map[string]bool{}, failing: map[string]badSectors{}, lineages: slices.Clone(dir.counted)}
+	return &salvager{dir: dir, done: map[string]bool{}, failing: map[string]badSectors{}, lineages: slices.Clone(dir.counted), markers: map[uint32]*seal.Markers{}}
 }
 
 // run hands over the records that can still be read from the files in some directories. Only a recovery does that:
@@ -64,7 +66,7 @@ func (s *Store) HasDamagedFiles() bool {
 	return err != nil || found.lastDamaged > 0
 }
 
-// DamagedFiles returns the paths of the tables, their lists and the logs that were set aside in a node's directory, whether or not
+// DamagedFiles returns the paths of the tables, their lists and the two kinds of log that were set aside in a node's directory, whether or not
 // its store is open. They may be removed, but their directories must stay until the node has caught up: without a
 // live database, only those show that an empty one is not new.
 func DamagedFiles(opts Options) (paths []string, err error) {
@@ -77,7 +79,7 @@ func DamagedFiles(opts Options) (paths []string, err error) {
 			err = cmp.Or(err, failure)
 		}
 		for _, name := range names {
-			if failstop.IsTable(name) || failstop.IsLog(name) || tables.IsBlockList(name) {
+			if failstop.IsTable(name) || failstop.IsLog(name) || tables.IsBlockList(name) || strings.HasSuffix(name, changesSuffix) {
 				paths = append(paths, dir.fs.PathJoin(dir.damaged(n), name))
 			}
 		}
@@ -94,6 +96,8 @@ type salvager struct {
 	lineages []uint64
 	// logsOnly is the path of a database whose tables are sound, and need no salvage.
 	logsOnly string
+	// markers are those that have been found, by group, as a disk may hold them that has lost records.
+	markers map[uint32]*seal.Markers
 
 	take    func(uint32, []replica.Entry) error
 	unsound map[uint32]bool // groups whose records were wrong despite their checksums
@@ -132,9 +136,19 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 		}
 	}
 	manifest, _ := sv.readFile(disk.PathJoin(from, manifestName)) // it holds no record, so nothing waits for it
-	checkpointed, _, whole := openManifest(manifest)
+	checkpointed, rest, whole := openManifest(manifest)
 	if whole {
 		sv.lineages = append(sv.lineages, checkpointed.Lineage)
+	}
+	spare, err := sv.readFile(disk.PathJoin(from, markersName))
+	if !whole {
+		unread = cmp.Or(unread, err)
+	}
+	for _, encoded := range [][]byte{rest.Bytes(), spare} {
+		groups, _ := markers.Decode(encoded) // either may be damaged
+		for _, g := range groups {
+			sv.addMarkers(g.ID, g.All)
+		}
 	}
 	var logs [2][]byte
 	for i, name := range walNames {
@@ -295,10 +309,16 @@ func (sv *salvager) readFrame(commit walEntry, votes map[changeID][2][]byte) (or
 			} else {
 				orphans++
 			}
+		case opMarkers:
+			sv.addMarkers(f.group, f.added)
 		case opValue, opTables, opGroup, opHeader, opRestate:
 		}
 	}
 	return orphans
+}
+
+func (sv *salvager) addMarkers(group uint32, found *seal.Markers) {
+	sv.markers[group] = sv.markers[group].Merge(found.WithoutRecords())
 }
 
 func (sv *salvager) readFormat4Commit(batch []byte) {

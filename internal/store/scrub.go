@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/runs"
 )
 
 const (
@@ -110,25 +111,34 @@ func (sc *scrubber) checkTables(at *uint64, last uint64) error {
 // checkGroup compares a group's records with its count and digest. At each snapshot it first brings what it has added
 // up so far to that moment. So in the end its totals are all of the last snapshot.
 func (sc *scrubber) checkGroup(g *Group) error {
-	w := g.beginWatch("", "")
+	w := g.beginWatch()
 	defer g.endWatch(w)
 	var count, wantCount uint64
 	var digest, wantDigest iblt.Digest
+	straddled := false
 	catchUp := func(r *records, from string) {
 		wantCount, wantDigest = r.count, r.digest
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		for ; len(w.edits) > 0 && w.edits[0].seq <= r.head.seq; w.edits = w.edits[1:] {
-			if e := w.edits[0]; e.slot < from {
+		for ; len(w.cuts) > 0 && w.cuts[0].number <= r.cuts; w.cuts = w.cuts[1:] {
+			if c := w.cuts[0]; c.within.From < from {
+				count, digest, straddled = count-c.count, digest.Minus(c.digest), straddled || c.within.Has(from)
+			}
+		}
+		for _, e := range w.takeEdits(r.head.seq) {
+			if e.slot < from {
 				if digest = digest.Minus(e.was).Plus(e.now); e.was == (iblt.Digest{}) {
 					count++
 				}
 			}
 		}
 	}
-	err := g.readStretches(w, &sc.pacer, catchUp, func(slot string, value []byte) {
+	err := g.readStretches(w, runs.Bounds{}, &sc.pacer, catchUp, func(slot string, value []byte) {
 		count, digest = count+1, digest.Plus(iblt.Hash(slot, value))
 	})
+	if err == nil && straddled {
+		return errRestated
+	}
 	if err == nil && (count != wantCount || digest != wantDigest) {
 		return sc.store.use(func() error { return g.unsound(count, digest, wantCount, wantDigest) })
 	}
@@ -159,16 +169,22 @@ func (g *Group) unsound(count uint64, digest iblt.Digest, wantCount uint64, want
 		failstop.Note(g.store.dir.fs, g.store.path, fmt.Sprintf(unsoundNote, g.id)))
 }
 
-// pacer spreads a scrub over time.
+// pacer spreads a long read over time.
 type pacer struct {
 	ctx            context.Context
 	store          *Store
 	bytesPerSecond int
 	owed           int // bytes read since the last pause
+	// If stride is set, it pauses for a millisecond after that many records instead.
+	stride, records int
 }
 
 // spend accounts for bytes read, and reports whether to go on.
 func (p *pacer) spend(bytes int) bool {
+	if p.records++; p.records == p.stride {
+		p.records = 0
+		time.Sleep(time.Millisecond)
+	}
 	burst := max(32<<10, p.bytesPerSecond/100)
 	if p.owed += bytes; p.owed < burst {
 		return true

@@ -9,6 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/runs"
@@ -17,7 +18,8 @@ import (
 // A shipment is the scan of Changes, with the same cursors, but the records stay encoded and go straight into a table of
 // the receiver. They pass neither its replica, nor its log, nor a merge. It comes in pieces:
 //
-//	where the records end, slots and records in order, group, the slot from which it goes on, the cursor after it, checksum
+//	where the records end, slots and records in order, group, the slot from which it goes on, the cursor after it,
+//	the markers that have retired anything, checksum
 //
 // Package replica says when a table may be ingested.
 
@@ -50,6 +52,7 @@ func (g *Group) Ship(after replica.Cursor) (piece []byte, err error) {
 		g.mu.Unlock()
 		walOrder.PutUint64(piece, uint64(len(piece)))
 		piece = wire.AppendString(wire.AppendString(wire.AppendUint(piece, uint64(g.id)), from), string(at.encode()))
+		piece = g.Markers().Retired().Append(piece)
 		return err
 	})
 	return wire.AppendWord(piece, xxhash.Sum64(piece)), err
@@ -62,9 +65,10 @@ var ErrBadPiece = errors.New("a piece of a shipment was refused")
 type Piece struct {
 	Next replica.Cursor
 
-	group uint32
-	from  string
-	body  []byte
+	group   uint32
+	from    string
+	body    []byte
+	retired *seal.Markers
 }
 
 // OpenPiece keeps b, which must not change afterwards.
@@ -75,7 +79,7 @@ func OpenPiece(b []byte) (Piece, error) {
 	}
 	records := min(max(walOrder.Uint64(b), wordBytes), uint64(end))
 	r := wire.NewReader(b[records:end])
-	p := Piece{body: b[wordBytes:records], group: r.Uint32(), from: r.Text(), Next: replica.Cursor(r.Text())}
+	p := Piece{body: b[wordBytes:records], group: r.Uint32(), from: r.Text(), Next: replica.Cursor(r.Text()), retired: seal.ReadMarkers(&r)}
 	if r.Finish() != nil {
 		return Piece{}, fmt.Errorf("%w: it is malformed", ErrBadPiece)
 	}
@@ -109,13 +113,14 @@ type Table struct {
 	writer    *runs.Writer
 	sums      sums
 	conflicts names
+	leftOut   *seal.Markers // what the group had retired when the table began
 }
 
 // NewTable begins a table of what a seat ships after a cursor. It calls pause after every fraction of a millisecond of work.
 func (g *Group) NewTable(seat paxos.Seat, after replica.Cursor, pause func()) *Table {
 	writer := g.store.tables.NewBaseWriter()
 	writer.Pause = pause
-	return &Table{Table: replica.Table{Seat: seat, After: after, Next: after}, group: g, writer: writer, sums: newSums()}
+	return &Table{Table: replica.Table{Seat: seat, After: after, Next: after}, group: g, writer: writer, sums: newSums(), leftOut: g.Markers().Retired()}
 }
 
 // Add checks the next piece and writes it. After ErrBadPiece or ErrFull the table is as it was.
@@ -130,12 +135,15 @@ func (t *Table) Add(p Piece) error {
 	if err := g.store.checkRoom(reserveBytes, len(p.body)); err != nil {
 		return err
 	}
-	t.Next, t.Bytes = p.Next, t.Bytes+len(p.body)
+	t.Next, t.Bytes, t.Retired = p.Next, t.Bytes+len(p.body), t.Retired.Merge(p.retired)
 	return g.store.use(func() error {
 		for r := wire.NewReader(p.body); r.Len() > 0; {
 			name, value := r.Bytes(), r.Bytes()
 			if r.Len() == 0 {
 				t.Last = string(name)
+			}
+			if t.leftOut.Stage(textOf(name)) == seal.Retired {
+				continue
 			}
 			if err := t.writer.Append(g.id, name, value); err != nil {
 				return err
@@ -166,16 +174,25 @@ func (t *Table) count(slot string, value []byte) {
 func (t *Table) Sync() error { return t.group.store.use(t.writer.Finish) }
 
 // Ingest makes the table part of its group, with one commit. The group must hold no record in the table's range, and gain
-// none meanwhile: see replica.Replica.BeginIngest. After ErrFull the group is as it was, or the store has failed.
+// none meanwhile: see replica.Replica.BeginIngest. After ErrFull or ErrBadPiece the group is as it was, or the store has failed.
 func (t *Table) Ingest() error {
 	ingest := func(save func([]byte) error) error { return t.group.store.tables.Ingest(t.writer, save) }
-	return t.group.editTables(ingest, func(r *restatement) {
+	return t.group.editTables(ingest, t.checkNoneDeleted, func(r *restatement) {
 		r.count += uint64(t.Records)
 		r.sums.plus(&t.sums)
 		for slot := range t.conflicts {
 			r.conflicts.set(slot, true)
 		}
 	})
+}
+
+// checkNoneDeleted refuses a table whose sums may count records that the group no longer does. The caller holds store.writing.
+func (t *Table) checkNoneDeleted() error {
+	if t.leftOut.Merge(t.group.deleted) != t.leftOut {
+		t.writer.Refused()
+		return fmt.Errorf("%w: a retirement has overtaken it", ErrBadPiece)
+	}
+	return nil
 }
 
 // Close deletes the table's files, unless it was ingested.

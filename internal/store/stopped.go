@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
@@ -257,8 +258,8 @@ func (d *Stopped) digestSetAside() (string, error) {
 
 // Salvage hands over the records that can still be read from the files that were set aside, and from those that
 // [Stopped.Reassign] would set aside for the given state. A slot may come more than once. Salvage stops at take's first
-// error, and fails if a file stays unreadable but for a few bad sectors.
-func (d *Stopped) Salvage(ctx context.Context, state State, take func(group uint32, entries []replica.Entry) error) error {
+// error, and fails if a file stays unreadable but for a few bad sectors. It returns the markers in those files, by group.
+func (d *Stopped) Salvage(ctx context.Context, state State, take func(group uint32, entries []replica.Entry) error) (map[uint32]*seal.Markers, error) {
 	sv := newSalvager(cmp.Or(d.live, newDirectory(d.opts)))
 	var paths []string
 	for _, name := range d.aside {
@@ -272,16 +273,16 @@ func (d *Stopped) Salvage(ctx context.Context, state State, take func(group uint
 	err := sv.run(paths, take)
 	for end := time.Now().Add(2 * badSectorPatience); errors.Is(err, ErrUnreadable) && sv.err == nil; err = sv.run(paths, take) {
 		if time.Now().After(end) {
-			return fmt.Errorf("%w; check the disk, or move that file away to give up its records", err)
+			return nil, fmt.Errorf("%w; check the disk, or move that file away to give up its records", err)
 		}
 		d.opts.Logger.Warn("cannot read a damaged file; trying again", "error", err)
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		case <-time.After(badSectorPatience / 4):
 		}
 	}
-	return err
+	return sv.markers, err
 }
 
 // Reassign begins or resumes a recovery, and returns the store under its new owner. State is what Examine found before

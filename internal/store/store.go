@@ -1,10 +1,11 @@
-// Package store keeps all the replicas of one node in one database, so that they share each fsync. It does three things:
+// Package store keeps all the replicas of one node in one database, so that they share each fsync. It does four things:
 //
 //   - It holds records. Start with commit.go, the only way to change one. A commit is a frame (frame.go) in the
 //     write-ahead log (wal.go), and look-ups (lookup.go) read it from memory (recent.go) until a checkpoint
 //     (checkpoint.go, manifest.go) has moved its records to the sorted tables of package runs.
 //   - It works out which records another replica lacks (changes.go), from a log of each group's changes
 //     (changelog.go) and the sums of its records (sums.go, package iblt).
+//   - It erases the records that the core has retired (erase.go).
 //   - It detects lost writes (open.go). Commits are numbered, so none can be missing from the middle of its history.
 //     Package evidence shows that none is missing from the end, and checksums cover the rest (scrub.go). It syncs the
 //     files that it finds at a start (adopt.go). Package failstop ends all writing after any failure, and tells a failed
@@ -73,6 +74,8 @@ type Store struct {
 	checkpoints checkpoints
 	bookmarks   bookmarks
 	toSum       sumQueue
+	toErase     chan struct{} // wakes keepErasing
+	marked      storedMarkers
 	inventory   inventory
 	scrubbed    atomic.Bool // a scrub has begun since Open
 

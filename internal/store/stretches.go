@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/runs"
 )
 
 // Reading a large group takes an hour at a scrub's pace. One snapshot for all that time would keep every table that is
@@ -16,14 +18,15 @@ import (
 // stretchPages is the length of a stretch, in pages of Changes: 4 MiB.
 const stretchPages = 16
 
-// errRestated says that a group was discarded, cut or given a table during a long read. A watch cannot tell how.
+// errRestated says that a group's records changed during a long read, in a way that a watch cannot tell: the group was
+// discarded or given a table, or a cut took records on both sides of the reader.
 var errRestated = errors.New("the group's records were replaced meanwhile")
 
-// watch collects what a group's sums take in for some range of names. It is guarded by the group's mu.
+// watch collects what a group's sums take in and lose. It is guarded by the group's mu.
 type watch struct {
-	from, to string // an empty end is no bound
-	floor    uint64 // of the group, when the watch began
-	edits    []watchedEdit
+	floor uint64 // of the group, when the watch began
+	edits []watchedEdit
+	cuts  []watchedCut
 }
 
 type watchedEdit struct {
@@ -32,13 +35,26 @@ type watchedEdit struct {
 	seq      uint64 // of the group's head at the time. A snapshot shows the edit if its head is no earlier
 }
 
-func (w *watch) covers(slot string) bool { return slot >= w.from && (w.to == "" || slot < w.to) }
+// watchedCut is the records that a cut took from a range.
+type watchedCut struct {
+	within runs.Bounds
+	count  uint64
+	digest iblt.Digest
+	number int // a snapshot shows the cut if the group had had that many
+}
 
-func (g *Group) beginWatch(from, to string) *watch {
+// takeEdits removes and returns the edits up to a head.
+func (w *watch) takeEdits(head uint64) (taken []watchedEdit) {
+	n := sort.Search(len(w.edits), func(i int) bool { return w.edits[i].seq > head })
+	taken, w.edits = w.edits[:n], w.edits[n:]
+	return taken
+}
+
+func (g *Group) beginWatch() *watch {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.settle()
-	w := &watch{from: from, to: to, floor: g.floor}
+	w := &watch{floor: g.floor}
 	g.watches = append(g.watches, w)
 	return w
 }
@@ -52,25 +68,35 @@ func (g *Group) endWatch(w *watch) {
 // tellWatches follows each edit of the sums. The caller holds g.mu.
 func (g *Group) tellWatches(slot string, was, now iblt.Digest) {
 	for _, w := range g.watches {
-		if w.covers(slot) {
-			w.edits = append(w.edits, watchedEdit{strings.Clone(slot), was, now, g.head.seq})
+		w.edits = append(w.edits, watchedEdit{strings.Clone(slot), was, now, g.head.seq})
+	}
+}
+
+// tellWatchesOfCut is that for a cut.
+func (g *Group) tellWatchesOfCut(parts []watchedCut) {
+	g.cuts++
+	for _, w := range g.watches {
+		for _, part := range parts {
+			part.number = g.cuts
+			w.cuts = append(w.cuts, part)
 		}
 	}
 }
 
-// readStretches shows visit each record in a watch's range. It calls begin with each snapshot, and the name from which
+// readStretches shows visit each record in a range that the group counts. It calls begin with each snapshot, and the name from which
 // that will be read.
-func (g *Group) readStretches(w *watch, p *pacer, begin func(r *records, from string), visit func(slot string, value []byte)) error {
-	for from, more := w.from, true; more; {
+func (g *Group) readStretches(w *watch, within runs.Bounds, p *pacer, begin func(r *records, from string), visit func(slot string, value []byte)) error {
+	for from, more := within.From, true; more; {
 		restated := false
 		err := g.store.use(func() error {
 			return g.iterate(from, func(r *records) error {
 				g.mu.Lock()
 				restated = g.floor != w.floor
 				g.mu.Unlock()
+				r.hidden = r.deleted
 				begin(r, from)
 				for left := stretchPages * g.store.limits.pageBytes; ; {
-					if more = r.Next() && w.covers(textOf(r.Slot())); !more {
+					if more = r.Next() && within.Has(textOf(r.Slot())); !more {
 						return nil
 					}
 					size := len(r.Slot()) + len(r.Value())

@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -17,6 +19,17 @@ type summary struct {
 	count  uint64
 	sketch iblt.Sketch // nil in a probe
 	check  string      // of the set hash
+	// deleted stands for the retired spans that the counts leave out. Replicas delete at different moments, and one that
+	// is ahead must not be taken to lag. Until they are even, a copy follows the change log.
+	deleted uint64
+}
+
+// deletedTag is 0 if nothing has been deleted. The caller holds g.mu.
+func (g *Group) deletedTag() uint64 {
+	if g.deleted == nil {
+		return 0
+	}
+	return xxhash.Sum64String(string(g.deleted.Digest()))
 }
 
 // everything is the second that all records are before.
@@ -50,7 +63,7 @@ func (g *Group) summarize(after replica.Cursor, probe bool, seconds ...int64) re
 		if b = wire.AppendBool(b, !probe); !probe {
 			b = p.sketch.Append(b)
 		}
-		b = wire.AppendString(b, p.hash.Check())
+		b = wire.AppendUint(wire.AppendString(b, p.hash.Check()), g.deletedTag())
 	}
 	return replica.Summary(b)
 }
@@ -63,7 +76,7 @@ func decodeSummary(encoded replica.Summary) (parts []summary) {
 		if r.Bool() {
 			s.sketch = iblt.Read(&r)
 		}
-		s.check = r.Text()
+		s.check, s.deleted = r.Text(), r.Uint()
 		parts = append(parts, s)
 	}
 	if r.Finish() != nil {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
@@ -24,7 +26,7 @@ type sums struct {
 	// The set hash of all the records is that of the ripe ones, plus that of each second in unripe: see ripe.go.
 	ripe      iblt.SetHash
 	unripe    []*second
-	undecided names // with a vote. A promise alone can decide nothing, and nothing would ever remove its name
+	undecided names // see isUnfinished. An ordinary promise can decide nothing, and nothing would ever remove its name
 	// few has the hash of each record, in no order, and is stored in place of the sketch. It is nil once there have been
 	// more than fewRecords, and must be set to nil by whatever changes the sketch other than by add.
 	few []iblt.Digest
@@ -45,14 +47,16 @@ func (s *sums) addTo(sec *second, slot string, record []byte, t traits, was iblt
 	now := iblt.Hash(slot, record)
 	s.edit(was, now, sec, t)
 	if t&decided == 0 || was != (iblt.Digest{}) {
-		s.undecided.set(slot, t&decided == 0 && hasVote(record))
+		s.undecided.set(slot, t&decided == 0 && isUnfinished(record))
 	}
 	return now
 }
 
-func hasVote(record []byte) bool {
-	r := wire.NewSharingReader(record, textOf(record))
-	return paxos.ReadRecord(&r).HasVote()
+// isUnfinished reports whether an undecided record may yet lead to a decision, sealed or not.
+func isUnfinished(encoded []byte) bool {
+	r := wire.NewSharingReader(encoded, textOf(encoded))
+	record := paxos.ReadRecord(&r)
+	return replica.Unfinished(record, seal.Open) || replica.Unfinished(record, seal.Sealed)
 }
 
 func (s *sums) edit(was, now iblt.Digest, sec *second, t traits) {

@@ -88,6 +88,34 @@ func (l *wal) switchFile() error {
 	return l.rewind()
 }
 
+// idleLog is the file that the log is not being written to.
+type idleLog struct {
+	fs    vfs.FS
+	path  string
+	index int
+	bytes int64 // before its last end marker
+}
+
+func (l *wal) idle() idleLog {
+	i := 1 - l.current
+	return idleLog{l.fs, l.fs.PathJoin(l.dir, walNames[i]), i, l.size[i] - markerBytes}
+}
+
+// wipe overwrites the file with zeros. Its commits must all be in the tables, and the log must not switch meanwhile.
+// It syncs each step, since the syncs of commits queue behind these.
+func (l idleLog) wipe(pause func()) error {
+	file, err := l.fs.OpenReadWrite(l.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for at := int64(0); at < l.bytes && err == nil; at += quickStep {
+		_, err = file.WriteAt(make([]byte, min(quickStep, l.bytes-at)), at)
+		err = cmp.Or(err, file.SyncData())
+		pause()
+	}
+	return errors.Join(err, file.Close())
+}
+
 // append makes a commit durable, with one write and one sync unless the file must grow. Numbers must rise.
 func (l *wal) append(number uint64, batch []byte) error {
 	frame := walEntry{l.lineage, number, batch}.append(l.buffer[:0])

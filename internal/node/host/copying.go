@@ -293,10 +293,10 @@ func (g *group) wantsAll(seat paxos.Seat) bool {
 	return g.awaited(seat) || g.outOfDate(seat) && !g.node.cfg.Calls.Busy()
 }
 
-// awaited reports whether a catch-up, or another node, waits for this replica to copy a seat to its end.
+// awaited reports whether a catch-up, a seal or another node, waits for this replica to copy a seat to its end.
 func (g *group) awaited(seat paxos.Seat) bool {
 	c := &g.copying
-	return g.replica.CatchingUp() || !c.demanded.IsZero() && !c.seats[seat].copied.reached.After(c.demanded)
+	return g.replica.CatchingUp() || g.replica.Markers().Closed() != nil || !c.demanded.IsZero() && !c.seats[seat].copied.reached.After(c.demanded)
 }
 
 // outOfDate reports whether decisions may have been lost since this replica was last in sync with a seat.

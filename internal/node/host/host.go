@@ -147,6 +147,9 @@ type host struct {
 	storedVersion atomic.Uint32
 	// damaged is set if there were damaged files when the store opened.
 	damaged bool
+	// purged is set once an operator has retired something, which those files may hold.
+	purged atomic.Bool
+	space  space
 	// fault receives the first error that requires the store to be closed.
 	fault chan error
 }
@@ -198,6 +201,7 @@ func (h *host) startReplica(layout *topology.Map, id uint32) {
 	cfg.Boot = rand.Uint64() | 1
 	cfg.Trusted = h.node.cfg.TrustDisk
 	cfg.Disk = h.diskID
+	cfg.Markers = disk.Markers()
 	saved, evidence := disk.Saved()
 	memory := newMemory(disk)
 	r := replica.Start(cfg, memory, saved, evidence)

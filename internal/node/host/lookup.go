@@ -226,7 +226,7 @@ func slotsOf(entries []replica.Entry) []string {
 
 // blankPage is a page that the replica has sent, and whose records are still to be read. It must show all that was
 // flushed when the replica made it. A later read does show that, because records only grow for as long as their
-// replica runs.
+// replica runs, or give way to markers, which are added afterwards.
 type blankPage struct {
 	group *group
 	replica.Message
@@ -242,6 +242,7 @@ func (p *blankPage) read() {
 
 func (p *blankPage) finish(out *mesh.Batch) {
 	if p.err == nil && p.group.enter() {
+		p.group.replica.CompletePage(p.Page)
 		p.group.mu.Unlock()
 		transmit(out, p.group.id, &p.Message)
 	}

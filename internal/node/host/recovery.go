@@ -12,6 +12,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
@@ -103,11 +104,12 @@ func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err er
 	}
 	after := m.cursors[source]
 	question := wire.AppendString(wire.AppendUint(nil, uint64(m.id)), string(after))
-	answer, err := m.node.RPC.Ask(ctx, source, topicSurvivor, wire.AppendString(question, string(m.disk.Summary(after, false))))
+	question = wire.AppendString(wire.AppendString(question, string(m.disk.Summary(after, false))), string(m.disk.Markers().Digest()))
+	answer, err := m.node.RPC.Ask(ctx, source, topicSurvivor, question)
 	if err != nil {
 		return false, err
 	}
-	remains, newRecords, page, err := decodeSurvivorPage(answer)
+	remains, newRecords, page, markers, err := decodeSurvivorPage(answer)
 	if err != nil {
 		return false, err
 	}
@@ -117,7 +119,7 @@ func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err er
 		}
 	}
 	merged := false
-	if m.withRecords(func() { merged = m.replica.MergeSurvivor(source, remains, page, nil) }, slotsOf(page.Entries)...); !merged {
+	if m.withRecords(func() { merged = m.replica.MergeSurvivor(source, remains, page, markers) }, slotsOf(page.Entries)...); !merged {
 		return false, nil
 	}
 	m.cursors[source] = page.Next
@@ -143,15 +145,17 @@ func (m merger) awaitsFlush() bool {
 func (n *machine) answerSurvivor(question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
 	id, after, have := r.UpTo(uint64(len(n.Map().Groups)-1)), replica.Cursor(r.Text()), replica.Summary(r.Text())
+	known := seal.Digest(r.Text())
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
 	h := n.replicas.host.Load()
 	if h == nil {
-		return nil, errors.New("its store is not open")
+		return nil, errStoreClosed
 	}
 	disk := h.store.Group(uint32(id))
 	before, _ := disk.Saved()
+	markers := disk.Markers()
 	page, err := disk.Changes(after, have, false)
 	if err != nil {
 		h.fail(err)
@@ -164,20 +168,21 @@ func (n *machine) answerSurvivor(question []byte) ([]byte, error) {
 	}
 	b := wire.AppendBool(wire.AppendUint(nil, uint64(min(before.Remains(), since.Remains()))), newRecords)
 	b = wire.AppendBool(wire.AppendString(b, string(page.Next)), page.End)
+	b = markers.Merge(disk.Markers().Retired()).Beyond(known).Append(b)
 	for _, entry := range page.Entries {
 		b = entry.Record.Append(wire.AppendString(b, entry.Slot))
 	}
 	return b, nil
 }
 
-func decodeSurvivorPage(b []byte) (remains replica.Remains, newRecords bool, page replica.Changes, err error) {
+func decodeSurvivorPage(b []byte) (remains replica.Remains, newRecords bool, page replica.Changes, markers *seal.Markers, err error) {
 	r := wire.NewReader(b)
 	remains, newRecords = replica.Remains(r.UpTo(uint64(replica.AllRemains))), r.Bool()
-	page.Next, page.End = replica.Cursor(r.Text()), r.Bool()
+	page.Next, page.End, markers = replica.Cursor(r.Text()), r.Bool(), seal.ReadMarkers(&r)
 	for r.Len() > 0 {
 		page.Entries = append(page.Entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
 	}
-	return remains, newRecords, page, r.Finish()
+	return remains, newRecords, page, markers, r.Finish()
 }
 
 // explainRecovering says whom the replica waits for. The group must be entered.

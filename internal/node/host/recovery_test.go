@@ -36,11 +36,11 @@ func TestAReplicaThatIsStillMergingSaysThatItHasCopiedANewVote(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, copied := range []bool{false, true} {
-		answer, err := g.node.answerSurvivor(wire.AppendString(wire.AppendString(wire.AppendUint(nil, uint64(g.id)), ""), ""))
+		answer, err := g.node.answerSurvivor(wire.AppendString(wire.AppendString(wire.AppendString(wire.AppendUint(nil, uint64(g.id)), ""), ""), ""))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if remains, newRecords, _, err := decodeSurvivorPage(answer); err != nil || remains != replica.OwnRemains || newRecords != copied {
+		if remains, newRecords, _, _, err := decodeSurvivorPage(answer); err != nil || remains != replica.OwnRemains || newRecords != copied {
 			t.Errorf("copied %t: the page has remains %d and new records %t: %v", copied, remains, newRecords, err)
 		}
 		if err := (merger{group: g}).noteNewRecords(); err != nil {

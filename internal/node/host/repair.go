@@ -178,10 +178,11 @@ func (r *catchUpReporter) update(now time.Time) {
 // fullDiskCheck is how often a node with damaged files looks whether its disk is full.
 const fullDiskCheck = time.Second
 
-// makeRoomIfFull gives up the damaged files if they leave no room for the copy that replaces them.
+// makeRoomIfFull gives up the damaged files if they leave no room for the copy that replaces them, or may hold
+// records that are to be erased.
 func (h *host) makeRoomIfFull(ctx context.Context) {
 	for h.damaged && sleep(ctx, fullDiskCheck) {
-		if h.flusher.full.Load() {
+		if h.flusher.full.Load() || h.purged.Load() {
 			h.node.removeDamagedFiles(ctx)
 		}
 	}
@@ -222,7 +223,7 @@ func (n *machine) removeDamagedFiles(ctx context.Context) {
 	for _, path := range paths {
 		err = errors.Join(err, cmp.Or(n.cfg.Store.FS, vfs.Default).Remove(path))
 	}
-	n.Log.Warn("removed the damaged files to make room, since a majority of each group has a full copy", "files", len(paths), "error", err)
+	n.Log.Warn("removed the damaged files to make room or to erase retired records, since a majority of each group has a full copy", "files", len(paths), "error", err)
 }
 
 // BacklogDue is how long after an outage promise 4 wants the last of the waiting callers answered.

@@ -225,7 +225,7 @@ func (sh *shipment) ingest(table *store.Table) error {
 	}
 
 	err := table.Ingest()
-	if err != nil && !errors.Is(err, store.ErrFull) {
+	if err != nil && !errors.Is(err, store.ErrFull) && !errors.Is(err, store.ErrBadPiece) {
 		sh.host.fail(err) // the table may be on the disk or not, so the replica must stay as it is
 		return err
 	}

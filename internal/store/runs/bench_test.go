@@ -91,7 +91,7 @@ func BenchmarkFormat(b *testing.B) {
 				}
 				f.must(it.Close())
 			}
-			f.must(set.Cut("", "", nil))
+			f.must(set.delete(nil, func(*file) fate { return emptied }))
 		}
 	})
 	b.Run("pebble", func(b *testing.B) {

@@ -167,22 +167,6 @@ func (s *Set) DropGroup(group uint32, save func(manifest []byte) error) error {
 	})
 }
 
-// Cut deletes every group's records from one name up to, but not including, another. An empty end is no bound. It reads
-// no record. The tables within the range are deleted at once, and the two at each run's edges are rewritten soon after.
-func (s *Set) Cut(from, to string, save func(manifest []byte) error) error {
-	cut := span{from, to}
-	return s.delete(save, func(f *file) fate {
-		switch {
-		case !cut.has(from) || f.last < from || !cut.endsAfter(f.first):
-			return untouched
-		case cut.has(f.first) && cut.has(f.last):
-			return emptied
-		}
-		f.cut = append(slices.Clip(f.cut), cut)
-		return masked
-	})
-}
-
 func appendNumbers[T int | int64 | uint32 | uint64](b []byte, numbers ...T) []byte {
 	for _, n := range numbers {
 		b = wire.AppendUint(b, uint64(n))
@@ -198,10 +182,7 @@ func (s *Set) encodeManifest(l *layout) []byte {
 			b = appendNumbers(wire.AppendString(b, r.from), r.level, r.inputs, len(r.files))
 			for _, f := range r.files {
 				b = appendNumbers(wire.AppendWord(appendNumbers(b, f.number), f.id), f.indexAt, f.size)
-				b = appendNumbers(appendNumbers(appendNumbers(b, len(f.dropped)), f.dropped...), len(f.cut))
-				for _, cut := range f.cut {
-					b = wire.AppendString(wire.AppendString(b, cut.from), cut.to)
-				}
+				b = appendNumbers(appendNumbers(b, len(f.dropped)), f.dropped...)
 			}
 		}
 	}
@@ -224,9 +205,6 @@ func (s *Set) decodeManifest(b []byte, l *layout) error {
 				f.indexAt, f.size = int64(in.Uint32()), int64(in.Uint32())
 				for range in.Count() {
 					f.dropped = append(f.dropped, in.Uint32())
-				}
-				for range in.Count() {
-					f.cut = append(f.cut, span{in.Text(), in.Text()})
 				}
 				r.files = append(r.files, f)
 			}

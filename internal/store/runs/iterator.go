@@ -71,16 +71,19 @@ type cursor struct {
 	newness int  // the lowest hides the others
 }
 
+// textOf lends bytes to a function that does not keep the string.
+func textOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
 var spareCursors = sync.Pool{New: func() any { return new(cursor) }}
 
 func (c *cursor) next() bool {
 	for {
 		for c.blockReader.next() {
-			slot := unsafe.String(unsafe.SliceData(c.slot), len(c.slot))
+			slot := textOf(c.slot)
 			if c.at == c.end && !c.within.endsAfter(slot) { // only the last block reaches beyond the span
 				return false
 			}
-			if c.skip = c.skip && slot < c.within.from; !c.skip && (len(c.file.cut) == 0 || !c.file.isCut(slot)) {
+			if c.skip = c.skip && slot < c.within.from; !c.skip {
 				return true
 			}
 		}
@@ -90,8 +93,7 @@ func (c *cursor) next() bool {
 		if c.file, c.later = &c.later[0], c.later[1:]; !c.file.holds(c.group) {
 			continue
 		}
-		start, _ := c.file.locate(c.group, c.within.from, &c.records)
-		_, end := c.file.locate(c.group, cmp.Or(c.within.to, c.file.last), &c.records)
+		start, end := c.file.extent(c.group, c.within, &c.records)
 		if first, last := c.file.section(c.group); c.merging && start == first && end < last {
 			c.file.prefetch(first, min(last-first, longestRead))
 		}

@@ -98,10 +98,7 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	}
 	v := s.View()
 	defer v.Release()
-	free := int64(math.MaxInt64)
-	if usage, err := s.opts.FS.GetDiskUsage(s.opts.Dir); err == nil { // not every file system can tell
-		free = int64(min(usage.AvailBytes, math.MaxInt64))
-	}
+	free := s.freeBytes()
 	debt, next, merge := v.debt(), v.nextRewrite(free), v.nextMerge()
 	switch {
 	case merge != nil && merge.fits(free) && (next == nil || debt >= pressingDebt):
@@ -126,6 +123,14 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	})
 }
 
+func (s *Set) freeBytes() int64 {
+	usage, err := s.opts.FS.GetDiskUsage(s.opts.Dir)
+	if err != nil {
+		return math.MaxInt64 // not every file system can tell
+	}
+	return int64(min(usage.AvailBytes, math.MaxInt64))
+}
+
 // fits reports whether a merge's next table fits into the disk's free bytes, and leaves as much again.
 func (s *step) fits(free int64) bool {
 	var left int64
@@ -135,10 +140,10 @@ func (s *step) fits(free int64) bool {
 	return 2*min(left, s.bytes*3/2) < free
 }
 
-// hasDeleted reports whether any table still holds records that were dropped or cut.
+// hasDeleted reports whether any table still holds records that were dropped.
 func (l *layout) hasDeleted() bool {
 	for f := range l.files() {
-		if len(f.cut)+len(f.dropped) > 0 {
+		if len(f.dropped) > 0 {
 			return true
 		}
 	}

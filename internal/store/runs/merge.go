@@ -15,9 +15,10 @@ import (
 
 // step writes one table.
 type step struct {
-	inputs []run // the oldest first
-	bytes  int64 // the size to aim for; 0 takes all of the inputs
-	narrow bool
+	inputs  []run // the oldest first
+	bytes   int64 // the size to aim for; 0 takes all of the inputs
+	narrow  bool
+	deletes bool // it is part of an erasure
 	// apply puts the output, which may be empty, in the place of the inputs' names before upTo; "" stands for all.
 	apply func(l *layout, output []file, upTo string)
 }
@@ -63,26 +64,31 @@ func (l *layout) droppedBytes() (bytes int64) {
 	return bytes
 }
 
-// nextRewrite returns a step that frees deleted records from a table and fits into the disk's free bytes, or nil. Names that
-// were cut are always erased. Dropped groups are worth writing three times their size for, or more if room is short.
+// nextRewrite returns a step that frees dropped groups from a table and fits into the disk's free bytes, or nil. They
+// are worth writing three times their size for, or more if room is short.
 func (v *View) nextRewrite(free int64) *step {
 	short := v.droppedBytes() > free/4
 	for r := range v.runs() {
 		for i, f := range r.files {
 			dead := f.filterAt - f.liveBytes()
-			if worthwhile := len(f.cut) > 0 || 4*dead >= f.filterAt || short && dead > 0; !worthwhile || f.size-dead >= free {
-				continue
+			if worthwhile := 4*dead >= f.filterAt || short && dead > 0; worthwhile && f.size-dead < free {
+				return rewriteOf(r, i)
 			}
-			return &step{inputs: []run{{files: r.files[i : i+1], from: r.from}}, narrow: !f.isWide(), apply: func(l *layout, output []file, _ string) {
-				for r := range l.runs() {
-					if i < len(r.files) && r.files[i].table == f.table {
-						r.files = slices.Concat(r.files[:i], output, r.files[i+1:])
-					}
-				}
-			}}
 		}
 	}
 	return nil
+}
+
+// rewriteOf returns the step that writes one of a run's files again.
+func rewriteOf(r *run, i int) *step {
+	f := r.files[i]
+	return &step{inputs: []run{{files: r.files[i : i+1], from: r.from}}, narrow: !f.isWide(), apply: func(l *layout, output []file, _ string) {
+		for r := range l.runs() {
+			if i < len(r.files) && r.files[i].table == f.table {
+				r.files = slices.Concat(r.files[:i], output, r.files[i+1:])
+			}
+		}
+	}}
 }
 
 // nextMerge returns a step of a merge that is due or in progress, or nil. The level with the most debt goes first, and of
@@ -206,13 +212,20 @@ func (v *View) take(ctx context.Context, s *step, pause func()) error {
 		pause()
 		err = cmp.Or(err, ctx.Err())
 	}
-	within := span{to: upTo}
+	within, passed := span{to: upTo}, 0
 	for _, group := range s.groups(within) {
 		var it Iterator
 		for i := range slices.Backward(s.inputs) {
 			it.include(&s.inputs[i], group, within, true)
 		}
-		for err == nil && it.Next() && w.Append(group, it.Slot(), it.Value()) == nil {
+		for erased := v.set.erasure.of(group); err == nil && it.Next(); {
+			if erased == nil || !erased.Covers(textOf(it.Slot())) {
+				if w.Append(group, it.Slot(), it.Value()) != nil {
+					break
+				}
+			} else if passed++; passed%passedRecords == 0 {
+				w.Pause()
+			}
 		}
 		if err := cmp.Or(it.Close(), w.err, err); err != nil {
 			return err
@@ -229,7 +242,9 @@ func (v *View) take(ctx context.Context, s *step, pause func()) error {
 		for _, t := range w.tables {
 			output = append(output, file{table: t})
 		}
-		s.apply(l, output, upTo)
+		if s.apply(l, output, upTo); s.deletes {
+			l.deletions++
+		}
 		return true
 	})
 }

@@ -83,6 +83,25 @@ func (f *fixture) add(records map[key]string) {
 	maps.Copy(f.want, records)
 }
 
+// between is all the names within some bounds.
+type between Bounds
+
+func (b between) Covers(slot string) bool           { return Bounds(b).Has(slot) }
+func (b between) CoversAll(first, last string) bool { return b.Covers(first) && b.Covers(last) }
+
+func erasureOf(from, to string, groups ...uint32) *Erasure {
+	e := &Erasure{Within: []Bounds{{from, to}}, Groups: map[uint32]Names{}, Pause: func() {}}
+	for _, group := range groups {
+		e.Groups[group] = between{from, to}
+	}
+	return e
+}
+
+func (f *fixture) erase(from, to string, groups ...uint32) {
+	f.must(f.Erase(f.t.Context(), erasureOf(from, to, groups...)))
+	maps.DeleteFunc(f.want, func(k key, _ string) bool { return slices.Contains(groups, k.group) && Bounds{from, to}.Has(k.slot) })
+}
+
 // fresh returns records of about 60 bytes with random names.
 func (f *fixture) fresh(count, groups int) map[key]string {
 	records := map[key]string{}
@@ -221,8 +240,7 @@ func (f *fixture) edit() {
 	case 1:
 		from := f.oddName()
 		to := [...]string{from + "b", from + "\xff", f.oddName()}[f.random.IntN(3)]
-		f.must(f.Cut(from, to, nil))
-		maps.DeleteFunc(f.want, func(k key, _ string) bool { return k.slot >= from && (to == "" || k.slot < to) })
+		f.erase(from, to, [][]uint32{{group}, modelGroups}[f.random.IntN(2)]...)
 	case 2, 3:
 		records := f.oddRecords([][]uint32{{group}, modelGroups}[f.random.IntN(2)])
 		f.must(f.Ingest(f.fill(f.NewBaseWriter(), records), nil))

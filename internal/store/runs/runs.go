@@ -77,7 +77,8 @@ type Set struct {
 	lastNumber atomic.Uint64
 	stalled    atomic.Bool // nothing will be merged for now: Maintain is not running, or the disk is too full
 	changed    chan struct{}
-	warned     bool // that filters do not fit. Guarded by working
+	warned     bool     // that filters do not fit. Guarded by working
+	erasure    *Erasure // in progress, or nil. Guarded by working
 
 	reads, written atomic.Int64
 }

@@ -87,8 +87,8 @@ func TestARunThatSinksAmongTheOldestHalvesItsFilters(t *testing.T) {
 	f.must(f.Settle(t.Context()))
 	newest := f.current.stack[narrowRuns].files[0].table
 	before := len(newest.filter.memory.bytes)
-	f.must(errors.Join(f.Cut("slot", "", nil), f.Settle(t.Context())))
-	delete(f.want, key{0, "slot"})
+	f.erase("slot", "", 0)
+	f.must(f.Settle(t.Context()))
 	if now := len(newest.filter.memory.bytes); now > before/2 || now < before*4/10 {
 		t.Errorf("its filter went from %d bytes to %d", before, now)
 	}
@@ -129,25 +129,26 @@ func TestBeyondItsBudgetASetReadsOnceASlotAndSaysSo(t *testing.T) {
 	f.check(0, 1)
 }
 
-func TestACutErasesItsNamesAndRewritesOnlyTheEdges(t *testing.T) {
+func TestAnErasureDeletesWholeTablesAndRewritesOnlyTheEdges(t *testing.T) {
 	f := newFixture(t, 1, 16<<10)
 	f.grow(64, 300, 3)
 	f.add(map[key]string{{1, "batch/5"}: "a card number", {1, "batch/f"}: "kept"})
 	before := f.Stats()
-	f.must(f.Cut("batch/4", "batch/c", nil))
-	maps.DeleteFunc(f.want, func(k key, _ string) bool { return k.slot >= "batch/4" && k.slot < "batch/c" })
-	if now := f.Stats(); now.Bytes > before.Bytes*6/10 || now.WrittenBytes != before.WrittenBytes {
-		t.Errorf("cutting half of the names leaves %+v of %+v", now, before)
+	e := erasureOf("batch/4", "batch/c", 0, 1, 2)
+	for dropped, err := int64(1), error(nil); dropped > 0; f.must(err) {
+		dropped, err = f.dropSome(t.Context(), e)
 	}
-	f.check(0, 1, 2)
-	f.must(f.Settle(t.Context()))
+	if now := f.Stats(); now.Bytes > before.Bytes*6/10 || now.WrittenBytes != before.WrittenBytes {
+		t.Errorf("deleting the tables within half of the names leaves %+v of %+v", now, before)
+	}
+	f.erase("batch/4", "batch/c", 0, 1, 2)
 	if now := f.Stats(); now.Records != int64(len(f.want)) || now.WrittenBytes-before.WrittenBytes > before.Bytes/10 {
 		t.Errorf("rewriting the edges leaves %+v of %+v, for %d records", now, before, len(f.want))
 	}
 	names, _ := f.disk.List("/data")
 	for _, name := range names {
 		if bytes.Contains(f.read("/data/"+name), []byte("a card number")) {
-			t.Errorf("%s still holds a value that was cut", name)
+			t.Errorf("%s still holds a value that was erased", name)
 		}
 	}
 	f.check(0, 1, 2)

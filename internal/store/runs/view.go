@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -15,13 +16,11 @@ import (
 type span struct{ from, to string }
 
 func (s span) endsAfter(slot string) bool { return s.to == "" || slot < s.to }
-func (s span) has(slot string) bool       { return slot >= s.from && s.endsAfter(slot) }
 
-// file is a table, less what has been deleted from it since it was written.
+// file is a table, less the groups that have been dropped since it was written.
 type file struct {
 	*table
 	dropped []uint32 // groups, in order
-	cut     []span
 }
 
 func (f *file) isDropped(group uint32) bool {
@@ -29,8 +28,11 @@ func (f *file) isDropped(group uint32) bool {
 	return found
 }
 
-func (f *file) isCut(slot string) bool {
-	return slices.ContainsFunc(f.cut, func(s span) bool { return s.has(slot) })
+// extent returns the offsets of the blocks that can hold a group's names within a span. It decodes the index with r.
+func (f *file) extent(group uint32, within span, r *records) (start, end int64) {
+	start, _ = f.locate(group, within.from, r)
+	_, end = f.locate(group, cmp.Or(within.to, f.last), r)
+	return start, end
 }
 
 func (f *file) holds(group uint32) bool {
@@ -236,7 +238,7 @@ func (v *View) candidates(files []*file, group uint32, slot string) []*file {
 			probes[i].aim(hash)
 		}
 		for i, f := range some {
-			if probes[i].passed() && slot >= f.first && f.holds(group) && !f.isCut(slot) {
+			if probes[i].passed() && slot >= f.first && f.holds(group) {
 				passed = append(passed, f)
 			}
 		}

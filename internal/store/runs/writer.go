@@ -252,6 +252,9 @@ func (w *Writer) Finish() error {
 	return w.err
 }
 
+// Refused says that the caller turned down the manifest with the writer's tables, and wrote nothing of it.
+func (w *Writer) Refused() { w.offered = false }
+
 // Abort gives up the tables, unless they have become a part of the Set. It deletes those that no manifest can list.
 func (w *Writer) Abort() {
 	if w.file != nil {

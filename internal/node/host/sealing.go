@@ -1,0 +1,188 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store/usage"
+)
+
+// One replica's part in sealing and retiring a span. The rules are in replica/sealing.go and replica/retiring.go, and
+// the store erases what is retired by itself.
+
+const (
+	// Advance waits for a flush or a page with a pause that doubles between these bounds.
+	shortestSealPause, longestSealPause = 2 * time.Millisecond, 250 * time.Millisecond
+	// sweptAtOnce is how many unfinished slots one sweep reads at a time.
+	sweptAtOnce = 64
+	// spaceLasts is how long the space by prefix is remembered.
+	spaceLasts = 10 * time.Second
+)
+
+// Advance brings a span to the stage Sealed or Retired at this node's replica of a group, and attests the stage that it
+// has then, which may be higher. What it has done when ctx ends is kept. It cannot be undone.
+func (rs *Replicas) Advance(ctx context.Context, group uint32, goal seal.Marker) (replica.Attestation, seal.Stage, error) {
+	g := rs.group(group)
+	for pause := shortestSealPause; ; pause = min(2*pause, longestSealPause) {
+		var sweep *replica.Sweep
+		if !g.event(func() { sweep = g.approach(goal) }) {
+			return replica.Attestation{}, seal.Open, ErrNoReplica
+		}
+		if sweep != nil {
+			if err := g.finishVotes(ctx, sweep); err != nil {
+				return replica.Attestation{}, seal.Open, err
+			}
+			attestation, stage, attests := replica.Attestation{}, seal.Open, false
+			if g.event(func() { attestation, stage, attests = g.replica.EndSweep(sweep) }); attests {
+				return attestation, stage, nil
+			} else if len(sweep.Unfinished()) == 0 {
+				pause = shortestSealPause
+			}
+		}
+		if !sleep(ctx, pause) {
+			return replica.Attestation{}, seal.Open, ctx.Err()
+		}
+	}
+}
+
+// event runs f with the group entered, and reports whether it could.
+func (g *group) event(f func()) bool {
+	if !g.enter() {
+		return false
+	}
+	out := g.node.Outbox.Begin()
+	defer out.End()
+	defer g.leave(out)
+	f()
+	return true
+}
+
+// approach sets the marker and begins a sweep. If it is too early for that, it returns nil, and probes the other seats
+// without waiting for the repair loop.
+func (g *group) approach(goal seal.Marker) *replica.Sweep {
+	if goal.Stage == seal.Retired {
+		g.replica.Retire(goal.Span)
+	} else {
+		g.replica.Close(goal.Span)
+	}
+	sweep, begun := g.replica.BeginSweep(goal.Span)
+	if begun || g.replica.Gated() || !g.replica.Voting() {
+		return sweep
+	}
+	for seat := range paxos.Seat(g.epoch.Size()) {
+		if s := &g.copying.seats[seat]; g.replica.Copies(seat) && g.node.Up(g.replica.Holder(seat)) && !s.differs {
+			s.due = time.Time{}
+			g.tickSource(seat, time.Now())
+		}
+	}
+	g.fetchNext(time.Now())
+	return nil
+}
+
+// outcomes collects the answers to a sweep's reads. It has room for them all.
+type outcomes chan mesh.Answer
+
+// Answered implements mesh.Asker.
+func (o outcomes) Answered(_ *mesh.Batch, answers []mesh.Answer) {
+	for _, a := range answers {
+		o <- a
+	}
+}
+
+// finishVotes shows a sweep the disk's undecided records, and reads each that is unfinished once.
+func (g *group) finishVotes(ctx context.Context, sweep *replica.Sweep) error {
+	if err := g.disk.ScanUndecided("", func(e replica.Entry) bool { sweep.Found(e); return true }); err != nil {
+		return err
+	}
+	for slots := range slices.Chunk(sweep.Unfinished(), sweptAtOnce) {
+		answers, out := make(outcomes, len(slots)), g.node.Outbox.Begin()
+		for i, slot := range slots {
+			if g.enter() {
+				g.take(out, &Request{Slot: slot}, mesh.Ticket{To: answers, Group: g.id, Tag: uint64(i)})
+				g.leave(out)
+			}
+		}
+		out.End()
+		late := time.After(mesh.Deadline)
+		for range slots {
+			select {
+			case a := <-answers:
+				sweep.Answered(slots[a.Tag], a.Outcome)
+			case <-late:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// Markers returns the markers that the replica of a group has flushed. After a Scan, they cover all that it left out.
+func (rs *Replicas) Markers(group uint32) (*seal.Markers, error) {
+	g := rs.group(group)
+	if g == nil {
+		return nil, ErrNoReplica
+	}
+	return g.disk.Markers(), nil
+}
+
+// Estimate is [usage.Estimate] for the replica of a group.
+func (rs *Replicas) Estimate(group uint32, span seal.Span) (usage.Size, error) {
+	g := rs.group(group)
+	if g == nil {
+		return usage.Size{}, ErrNoReplica
+	}
+	return usage.Estimate(g.disk, span)
+}
+
+var errStoreClosed = errors.New("its store is not open")
+
+// space is the last result of Space.
+type space struct {
+	measuring sync.Mutex
+	last      atomic.Pointer[measuredSpace]
+}
+
+type measuredSpace struct {
+	prefixes []usage.Prefix
+	at       time.Time
+}
+
+// Space is [usage.ByPrefix] for the node's store, as of a few seconds ago. While one call reads the disk, the others
+// return the last result. The caller must not change it.
+func (rs *Replicas) Space() ([]usage.Prefix, error) {
+	h := rs.host.Load()
+	if h == nil {
+		return nil, errStoreClosed
+	}
+	last := cmp.Or(h.space.last.Load(), &measuredSpace{})
+	if time.Since(last.at) < spaceLasts || h.hung() || !h.space.measuring.TryLock() {
+		return last.prefixes, nil
+	}
+	defer h.space.measuring.Unlock()
+	prefixes, err := usage.ByPrefix(h.store)
+	if err == nil {
+		h.space.last.Store(&measuredSpace{prefixes, time.Now()})
+	}
+	return prefixes, err
+}
+
+// Purge is [store.Store.Purge] for a span that has been retired.
+func (rs *Replicas) Purge(span seal.Span) error {
+	h := rs.host.Load()
+	if h == nil {
+		return errStoreClosed
+	}
+	h.purged.Store(true)
+	return h.store.Purge(span)
+}

@@ -1,0 +1,324 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/store/markers"
+	"github.com/verdict-project/verdict/internal/store/runs"
+)
+
+// Once a commit has retired a span, no read shows its records. One goroutine then erases them, for all groups together:
+//
+//  1. It stores the ranges of names that are to be erased.
+//  2. It takes the records out of each group's totals (cut.go), and makes that durable with a checkpoint.
+//  3. It deletes or rewrites the tables that hold any, and blanks their names in the change log.
+//  4. It overwrites each of the two logs with zeros, once a checkpoint has freed that log.
+//  5. It forgets the ranges.
+//
+// Every step can be repeated, so after a crash it begins again, and finds less to do.
+
+const (
+	// erasingKey is the key of those ranges in Store.values.
+	erasingKey = "x"
+	// Groups get a marker one after another, and a table that they share can go unread only once all have it. So
+	// erasing begins when no group has retired anything for eraseQuiet, or after erasePatience.
+	eraseQuiet    = time.Second
+	erasePatience = 15 * time.Second
+	// eraseRest follows each erasure, and each attempt that found no room.
+	eraseRest = 5 * time.Second
+	// mostPauses bounds the pauses of a millisecond in one step. A larger step works for longer between two of them.
+	mostPauses = 20_000
+)
+
+func (s *Store) wakeEraser() {
+	select {
+	case s.toErase <- struct{}{}:
+	default:
+	}
+}
+
+// Purge erases a retired span from what discarded groups have left in the files. Those groups get no marker.
+func (s *Store) Purge(span seal.Span) error {
+	var none *seal.Markers
+	defer s.wakeEraser()
+	return s.noteErasing(markers.NewlyRetired(none, none.With(seal.Marker{Span: span, Stage: seal.Retired})))
+}
+
+func (s *Store) erasing() markers.Ranges { return markers.DecodeRanges(s.value(erasingKey)) }
+
+func (s *Store) noteErasing(more markers.Ranges) error {
+	return s.changeErasing(func(was markers.Ranges) markers.Ranges { return was.With(more...) })
+}
+
+func (s *Store) changeErasing(change func(markers.Ranges) markers.Ranges) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	now := change(s.erasing())
+	if slices.Equal(now, s.erasing()) {
+		return nil
+	}
+	if err := s.checkRoom(openReserveBytes, 0); err != nil {
+		return err
+	}
+	return s.write(func(f *frame) { f.value(erasingKey, now.Append(nil)) })
+}
+
+// Erasing reports whether the files may still hold records that are retired.
+func (s *Store) Erasing() bool {
+	return slices.ContainsFunc(s.allGroups(), func(g *Group) bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.markers.Retired().Digest() != g.deleted.Digest()
+	}) || len(s.value(erasingKey)) > 0
+}
+
+// keepErasing runs until the store is closed.
+func (s *Store) keepErasing() {
+	wait := func(woken <-chan struct{}, timeout <-chan time.Time) bool {
+		select {
+		case <-woken:
+			return true
+		case <-timeout:
+		case <-s.running.Done():
+		}
+		return false
+	}
+	for s.usable() == nil {
+		if !s.Erasing() {
+			wait(s.toErase, nil)
+			continue
+		}
+		for began := time.Now(); wait(s.toErase, time.After(eraseQuiet)) && time.Since(began) < erasePatience; {
+		}
+		if err := s.erase(); !errors.Is(err, ErrFull) && !errors.Is(err, context.Canceled) {
+			s.fail(err)
+		}
+		wait(nil, time.After(eraseRest))
+	}
+}
+
+// erase takes each step once.
+func (s *Store) erase() error {
+	began, before := time.Now(), s.tables.Stats().Bytes
+	if err := s.cutGroups(); err != nil {
+		return err
+	}
+	if err := s.cutGroups(); err != nil { // those that have got the marker meanwhile
+		return err
+	}
+	ranges := s.erasing()
+	e := &runs.Erasure{Within: ranges, Groups: map[uint32]runs.Names{}, Pause: s.erasePause()}
+	for _, g := range s.allGroups() {
+		if g.mu.Lock(); g.deleted != nil {
+			e.Groups[g.id] = markers.Retired{By: g.deleted}
+		}
+		g.mu.Unlock()
+	}
+	var wiped [len(walNames)]bool
+	if err := s.wipeOneLog(&wiped, e.Pause); err != nil {
+		return err
+	}
+	if err := s.tables.Erase(s.running, e); err != nil {
+		return err
+	}
+	err := s.changes.erase(e)
+	for err == nil && slices.Contains(wiped[:], false) {
+		err = s.wipeOneLog(&wiped, e.Pause)
+	}
+	if err != nil {
+		return err
+	}
+	s.dir.log.Info("erased retired records", "took", time.Since(began).Round(time.Millisecond), "table_mib_before", before>>20, "table_mib", s.tables.Stats().Bytes>>20)
+	return s.changeErasing(func(now markers.Ranges) markers.Ranges {
+		return slices.DeleteFunc(now, func(b runs.Bounds) bool { return slices.Contains(ranges, b) })
+	})
+}
+
+// erasePause returns a function that sleeps at each call at first, and ever more seldom as the erasure goes on. So a
+// small one is hardly felt, and a large one ends in time.
+func (s *Store) erasePause() func() {
+	calls, pauses := 0, 0
+	return func() {
+		if calls++; calls>>(8*pauses/mostPauses) > 0 && s.usable() == nil {
+			calls, pauses = 0, pauses+1
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// cutGroups passes over a group that is being given tables. Erasing stays true, so it is tried again.
+func (s *Store) cutGroups() error {
+	var cuts []*cut
+	var news []runs.Bounds
+	var records int64
+	for _, g := range s.allGroups() {
+		if c := g.planCut(); c != nil {
+			cuts, news, records = append(cuts, c), append(news, c.news...), records+c.records
+		}
+	}
+	if err := s.noteErasing(news); err != nil {
+		return err
+	}
+	p := &pacer{ctx: s.running, store: s, stride: max(paceRecords, int(records/mostPauses))}
+	for i, c := range cuts {
+		if err := c.make(p); err != nil && !errors.Is(err, errRestated) {
+			return err
+		}
+		cuts[i] = nil
+	}
+	return nil
+}
+
+// wipeOneLog makes a checkpoint at the usual pace, and wipes the log that is free afterwards, unless it has been.
+func (s *Store) wipeOneLog(wiped *[len(walNames)]bool, pause func()) error {
+	if err := s.inTurn(func() error { return nil }); err != nil {
+		return err
+	}
+	if err := s.checkRoom(openReserveBytes, 0); err != nil {
+		return err
+	}
+	if err := s.forceCheckpoint(); err != nil {
+		return err
+	}
+	return s.inTurn(func() error {
+		s.writing.Lock()
+		idle := s.log.idle()
+		if s.writing.Unlock(); wiped[idle.index] {
+			return nil
+		}
+		wiped[idle.index] = true
+		return idle.wipe(pause)
+	})
+}
+
+// inTurn calls f between two checkpoints, the earlier of which has succeeded. Unlike takeTurn it does not hurry that one.
+func (s *Store) inTurn(f func() error) error {
+	select {
+	case s.checkpoints.turn <- struct{}{}:
+		defer s.checkpoints.endTurn()
+		return s.use(f)
+	case <-s.running.Done():
+		return ErrClosed
+	}
+}
+
+// erase blanks the changes of an erasure's slots, and of any slot within its bounds in a group that was discarded. Each
+// change keeps its place, so no cursor is lost. The next checkpoint deletes the files that this replaces.
+func (l *changeFiles) erase(e *runs.Erasure) error {
+	files, within, discarded := l.list(), markers.Ranges(e.Within), map[uint32]bool{}
+	for _, g := range l.store.allGroups() {
+		discarded[g.id] = g.Count() == 0
+	}
+	doomed := func(group uint32, slot string) bool {
+		i, names := within.Before(slot), e.Groups[group]
+		return i >= 0 && within[i].Has(slot) && (discarded[group] || names != nil && names.Covers(slot))
+	}
+	for _, file := range files {
+		if file.lacks.Include(within) {
+			continue
+		}
+		lacks, found, unread := l.search(file, within, doomed, e.Pause)
+		var successor *changeFile // none for a file that cannot be read
+		var err error
+		if unread == nil && !found {
+			file.lacks = lacks
+			continue
+		} else if unread == nil {
+			successor, err = l.rewrite(file, doomed, e.Pause)
+		}
+		if successor != nil {
+			successor.lacks = lacks
+		}
+		if err = cmp.Or(err, l.store.usable()); err == nil {
+			err = l.store.inTurn(func() error { l.swap(file, successor); return nil })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// search reports whether a file names a doomed slot. It also returns ranges in which the file names no other slot: from
+// the start of each of the given ones, as far as that is so. A watermark's later steps then need not read the file.
+func (l *changeFiles) search(file *changeFile, within markers.Ranges, doomed func(uint32, string) bool, pause func()) (_ markers.Ranges, found bool, _ error) {
+	gaps := make([]runs.Bounds, len(within))
+	for i := range within {
+		if gaps[i].From = within[i].From; i > 0 {
+			gaps[i-1].To = within[i].From
+		}
+	}
+	err := l.eachBlock(file, pause, func(block changeBlock, changes []change) error {
+		for _, c := range changes {
+			if doomed(block.group, c.slot) {
+				found = true
+			} else if i := within.Before(c.slot); i >= 0 && gaps[i].Has(c.slot) {
+				gaps[i].To = strings.Clone(c.slot)
+			}
+		}
+		return nil
+	})
+	return file.lacks.With(gaps...), found, err
+}
+
+// rewrite returns a durable copy of a file, without the doomed names, or nil if the file cannot be read.
+func (l *changeFiles) rewrite(file *changeFile, doomed func(uint32, string) bool, pause func()) (*changeFile, error) {
+	if err := l.store.checkRoom(openReserveBytes, int(file.index.offset)); err != nil {
+		return nil, err
+	}
+	w := l.newWriter(&position{token: rand.Uint64()})
+	w.file.written = file.written
+	w.file.read.Store(file.read.Load())
+	unread := l.eachBlock(file, pause, func(block changeBlock, changes []change) error {
+		return w.addBlock(block.group, block.base, len(changes), func(i int) change {
+			c := changes[i]
+			if doomed(block.group, c.slot) {
+				c = change{point: c.point, step: c.step}
+			}
+			return c
+		})
+	})
+	if err := w.finish(); err != nil || unread != nil {
+		_ = l.store.fuse.Remove(l.pathOf(w.file.name)) // or it is a stray
+		return nil, err
+	}
+	return w.file, nil
+}
+
+// eachBlock reads a whole file.
+func (l *changeFiles) eachBlock(file *changeFile, pause func(), visit func(changeBlock, []change) error) error {
+	blocks, err := l.blocksOf(file)
+	for i, work := 0, 0; i < len(blocks) && err == nil; i++ {
+		var changes []change
+		if changes, err = l.readBlock(file, blocks[i]); err == nil {
+			err = cmp.Or(visit(blocks[i], changes), l.store.usable())
+		}
+		if work += len(changes) + blockChanges/4; work >= 8*blockChanges {
+			work = 0
+			pause()
+		}
+	}
+	return err
+}
+
+// swap puts a file's successor, if it has one, in its place. The caller has the turn of checkpoints.
+func (l *changeFiles) swap(file, successor *changeFile) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var successors []*changeFile
+	if successor != nil {
+		successors = append(successors, successor)
+	}
+	if i := slices.Index(l.files, file); i >= 0 {
+		l.files, l.replaced = slices.Concat(l.files[:i], successors, l.files[i+1:]), append(l.replaced, file)
+	} else {
+		l.replaced = append(l.replaced, successors...)
+	}
+}
