@@ -195,7 +195,7 @@ asks for `--restarted` now.
 
 **The ladder had no rung with three proposers, a retry and a read,** and so passed a read that trusts equal votes from
 different ballots. Its rungs had each been picked for a bug. The rule now is that every two of 18 features meet
-([pairs.go](../internal/model/pairs.go)), and a test fails if the model gains a setting that meets no others.
+([pairs.go](../internal/model/ladder/pairs.go)), and a test fails if the model gains a setting that meets no others.
 
 | way to fill the ladder | result |
 |---|---|

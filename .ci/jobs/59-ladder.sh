@@ -1,7 +1,7 @@
 # A plain "verdict check" on the real code must end, and find nothing. The job "checker" shows that these are all its inputs.
 #: lane computing
 #: least 8
-#: packages ./internal/model ./check/...
+#: packages ./internal/model/... ./check/...
 #: files cmd/verdict/main.go cmd/verdict/check.go cmd/verdict/verify.go cmd/verdict/exit.go cmd/verdict/output.go
 go build -o "$VERDICT_CI_SCRATCH/ladder" ./cmd/verdict
 GOMAXPROCS=8 "$VERDICT_CI_SCRATCH/ladder" check --verbose --budget 1h --trace "$(dirname "$VERDICT_CI_NOTES")/ladder.trace"

@@ -2,7 +2,7 @@
 # proved twice: by the search, and from its certificate by a fresh process.
 #: lane computing
 #: least 16
-#: packages ./internal/model ./check/...
+#: packages ./internal/model/... ./check/...
 #: files cmd/verdict/main.go cmd/verdict/check.go cmd/verdict/verify.go cmd/verdict/exit.go cmd/verdict/output.go
 
 # The list above is complete only while the two commands use no other file or package of the program.

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/lab/plant"
-	"github.com/verdict-project/verdict/internal/model"
+	"github.com/verdict-project/verdict/internal/model/ladder"
 )
 
 const usage = `Usage:
@@ -80,7 +80,7 @@ func record(ctx context.Context, bugs []plant.Bug, dir string, args []string) er
 	}
 	var rung string
 	if len(args) == 0 {
-		bugs = slices.DeleteFunc(bugs, func(b plant.Bug) bool { return model.OnLadder(table.Rows[b.Name].Rung) })
+		bugs = slices.DeleteFunc(bugs, func(b plant.Bug) bool { return ladder.OnLadder(table.Rows[b.Name].Rung) })
 	} else {
 		bug, err := plant.Find(args[0])
 		if err != nil {

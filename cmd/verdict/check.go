@@ -13,11 +13,12 @@ import (
 	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/check/trace"
 	"github.com/verdict-project/verdict/internal/model"
+	"github.com/verdict-project/verdict/internal/model/ladder"
 )
 
 // checker holds the flags of "verdict check".
 type checker struct {
-	plan      model.Plan
+	plan      ladder.Plan
 	scenario  model.Scenario
 	stateless bool
 	cases     bool
@@ -74,9 +75,9 @@ unless the bounds that were given are then proved safe.`,
 	// --samples reaches bounds that no complete search does: its runs from rare states found planted bugs 123 times, against 4
 	// for plain ones. It is off since it proves nothing. Give it when a search cannot end (journal/finding-deep-bugs.md).
 	flags.Int64Var(&c.plan.Samples, "samples", 0, "only try this many random schedules, which proves nothing")
-	flags.Uint64Var(&c.plan.Seed, "seed", model.DefaultSeed, "the seed of random schedules")
+	flags.Uint64Var(&c.plan.Seed, "seed", ladder.DefaultSeed, "the seed of random schedules")
 	flags.DurationVar(&c.plan.Budget, "budget", 20*time.Minute, "stop after this long, and say what was covered")
-	flags.Float64Var(&c.memoryGiB, "memory", model.DefaultSearchGiB(), "stop before using this many `GiB`")
+	flags.Float64Var(&c.memoryGiB, "memory", ladder.DefaultSearchGiB(), "stop before using this many `GiB`")
 	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
 	// --certificate lets a small program check "safe" again. It is off since that takes a file and a second run; no gain was
@@ -103,16 +104,16 @@ func (c *checker) completePlan(given func(flag string) bool) (err error) {
 	if bounded || c.stateless || c.cases || p.Samples > 0 || p.Certificate != "" {
 		p.Goal = &c.scenario
 	}
-	if s := &c.scenario; model.NeedsRestrictions(*s) && p.Samples == 0 && !given("restarted") && !given("no-joins") {
+	if s := &c.scenario; ladder.NeedsRestrictions(*s) && p.Samples == 0 && !given("restarted") && !given("no-joins") {
 		s.Restarted, s.NoJoins = true, true
 	}
 	switch {
 	case c.stateless:
-		p.Method = model.Stateless
+		p.Method = ladder.Stateless
 	case c.cases:
-		p.Method = model.ByCases
+		p.Method = ladder.ByCases
 	case !given("cases") && !given("without"):
-		p.Method = model.MethodFor(c.scenario)
+		p.Method = ladder.MethodFor(c.scenario)
 	}
 	p.Without, err = search.ParseReductions(c.without)
 	return err
@@ -123,7 +124,7 @@ func (c *checker) run(cmd *cobra.Command) error {
 		return exit(exitUsage, err)
 	}
 	out := newCheckOutput(cmd, c.json, c.plan.Goal == nil && !c.verbose)
-	c.plan.Options = search.Options{MemoryBytes: model.TuneForSearch(c.memoryGiB), Progress: out.progress}
+	c.plan.Options = search.Options{MemoryBytes: ladder.TuneForSearch(c.memoryGiB), Progress: out.progress}
 	c.plan.Searched = out.searched
 	result, err := c.plan.Climb(cmd.Context())
 	switch {
@@ -136,7 +137,7 @@ func (c *checker) run(cmd *cobra.Command) error {
 }
 
 // explain shrinks and replays a violation, and only then reports it.
-func (c *checker) explain(out *checkOutput, result model.Result) error {
+func (c *checker) explain(out *checkOutput, result ladder.Result) error {
 	shrunk, err := result.SaveTrace(c.trace)
 	if err != nil {
 		return err
@@ -191,7 +192,7 @@ func (o *checkOutput) searched(r check.Report, left int) {
 	}
 }
 
-func (o *checkOutput) violation(r model.Result, shrunk *trace.Trace, path string) error {
+func (o *checkOutput) violation(r ladder.Result, shrunk *trace.Trace, path string) error {
 	text := fmt.Sprintf("%v\nThe trace is in %s, and drawn in %s.html. To run it again: verdict replay %s\n", shrunk, path, path, path)
 	if r.Outcome == check.Doubtful {
 		text += "No run was found that breaks a promise. This one breaks a step of the argument for them, so either the code or that argument is wrong.\n"
@@ -200,7 +201,7 @@ func (o *checkOutput) violation(r model.Result, shrunk *trace.Trace, path string
 }
 
 // conclude reports a check that found no violation.
-func (o *checkOutput) conclude(r model.Result, summary model.Summary) error {
+func (o *checkOutput) conclude(r ladder.Result, summary ladder.Summary) error {
 	status := exit(exitUnknown, nil)
 	switch r.Outcome {
 	case check.Safe:
@@ -216,11 +217,11 @@ func (o *checkOutput) conclude(r model.Result, summary model.Summary) error {
 	return errors.Join(o.print(r, &summary, "", text+summary.String()), status)
 }
 
-func (o *checkOutput) print(r model.Result, summary *model.Summary, tracePath, text string) error {
+func (o *checkOutput) print(r ladder.Result, summary *ladder.Summary, tracePath, text string) error {
 	report := struct {
-		model.Result
-		Summary *model.Summary `json:"summary,omitempty"`
-		Trace   string         `json:"trace,omitempty"`
+		ladder.Result
+		Summary *ladder.Summary `json:"summary,omitempty"`
+		Trace   string          `json:"trace,omitempty"`
 	}{r, summary, tracePath}
 	return printReport(o.stdout, o.json, report, "\n"+text)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/check/certificate"
 	"github.com/verdict-project/verdict/internal/model"
+	"github.com/verdict-project/verdict/internal/model/ladder"
 )
 
 func newVerifyCommand() *cobra.Command {
@@ -29,7 +30,7 @@ breaks a promise. It exits 0 if so, and 3 if not.`,
 				return err
 			}
 			defer file.Close()
-			model.TuneForSearch(memoryGiB)
+			ladder.TuneForSearch(memoryGiB)
 			v, err := certificate.Verify(cmd.Context(), file, model.Open)
 			if errors.Is(err, certificate.ErrRejected) {
 				return exit(exitNo, fmt.Errorf("%s: %w. Make a new one with 'verdict check --certificate'", args[0], err))
@@ -46,6 +47,6 @@ breaks a promise. It exits 0 if so, and 3 if not.`,
 			return nil
 		},
 	}
-	cmd.Flags().Float64Var(&memoryGiB, "memory", model.DefaultSearchGiB(), "try to stay within this many `GiB`, at the cost of time")
+	cmd.Flags().Float64Var(&memoryGiB, "memory", ladder.DefaultSearchGiB(), "try to stay within this many `GiB`, at the cost of time")
 	return cmd
 }

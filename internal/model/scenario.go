@@ -317,6 +317,13 @@ func (s Scenario) Validate() error {
 	return nil
 }
 
+func once(happens bool) int {
+	if happens {
+		return 1
+	}
+	return 0
+}
+
 // slotNames have their homes in seats 0 and 1, in a group of either size.
 var slotNames = [...]string{"y", "x"}
 

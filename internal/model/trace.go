@@ -16,19 +16,6 @@ func Open(name string) (*check.System, error) {
 	return scenario.System(), nil
 }
 
-// SaveTrace shrinks and replays the result's violation, and only then writes it to path.
-func (r Result) SaveTrace(path string) (*trace.Trace, error) {
-	system, err := Open(r.System)
-	if err != nil {
-		return nil, err
-	}
-	shrunk, err := trace.New(system, r.Violation)
-	if err != nil {
-		return nil, err
-	}
-	return shrunk, shrunk.Save(system, path)
-}
-
 // Replay runs the trace in a file on this program's handlers.
 func Replay(path string) (trace.Result, error) {
 	t, err := trace.Load(path)

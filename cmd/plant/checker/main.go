@@ -18,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/internal/model"
+	"github.com/verdict-project/verdict/internal/model/ladder"
 )
 
 func main() {
@@ -42,12 +43,12 @@ func run(args []string) (violated bool, err error) {
 }
 
 func climb(path, rung string) (violated bool, err error) {
-	plan := model.Plan{
+	plan := ladder.Plan{
 		Rung: rung,
-		Seed: model.DefaultSeed,
+		Seed: ladder.DefaultSeed,
 		// A search gets a quarter of the budget by the clock, and one that a busy machine cuts short misses its bug.
 		Budget:   time.Hour,
-		Options:  search.Options{MemoryBytes: model.TuneForSearch(model.DefaultSearchGiB())},
+		Options:  search.Options{MemoryBytes: ladder.TuneForSearch(ladder.DefaultSearchGiB())},
 		Searched: func(r check.Report, _ int) { fmt.Println(r.Outcome, r.System) },
 	}
 	result, err := plan.Climb(context.Background())

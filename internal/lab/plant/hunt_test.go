@@ -8,6 +8,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/plant"
 	"github.com/verdict-project/verdict/internal/model"
+	"github.com/verdict-project/verdict/internal/model/ladder"
 )
 
 func TestTheCheckerCatchesAVoteThatOutrunsItsFlush(t *testing.T) {
@@ -29,11 +30,11 @@ func TestEveryRecordedRungIsOnTheLadder(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, row := range table.Rows {
-		if _, err := plant.Find(name); err != nil || !model.OnLadder(row.Rung) {
+		if _, err := plant.Find(name); err != nil || !ladder.OnLadder(row.Rung) {
 			t.Errorf("the bug %s or its rung %q is gone; run: go run ./cmd/plant record", name, row.Rung)
 		}
 	}
-	if len(table.Rows) == 0 || model.OnLadder("replicas=5 proposers=5") {
+	if len(table.Rows) == 0 || ladder.OnLadder("replicas=5 proposers=5") {
 		t.Error("the table is empty, or any scenario passes for a rung")
 	}
 }

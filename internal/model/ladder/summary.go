@@ -1,4 +1,4 @@
-package model
+package ladder
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/model"
 )
 
 // Summary says in plain words what a check that found no violation has shown. It is made
@@ -25,7 +26,7 @@ func (p Plan) Summary(result Result) Summary {
 	var proved, tried []Scenario
 	var s Summary
 	for _, report := range reports {
-		scenario, _ := Parse(report.System) // it is the name that a scenario gave itself
+		scenario, _ := model.Parse(report.System) // it is the name that a scenario gave itself
 		if report.Outcome == check.Safe {
 			proved = append(proved, scenario)
 		} else {
@@ -103,10 +104,10 @@ func (e event) most(scenarios []Scenario) (most int) {
 
 var events = []event{
 	{"one proposer", "competing proposers", "", func(s Scenario) int { return s.Proposers }},
-	{"a retry", "retries", "retries", func(s Scenario) int { return s.Retries * max(1, once(s.Each)*s.Proposers) }},
+	{"a retry", "retries", "retries", retries},
 	{"a read", "reads", "reads", func(s Scenario) int { return s.Reads }},
 	{"a cancelled call", "cancelled calls", "cancelled calls", func(s Scenario) int { return s.Cancels }},
-	{"a second slot", "", "a second slot", func(s Scenario) int { return once(s.Slots > 1) }},
+	{"a second slot", "", "a second slot", once(func(s Scenario) bool { return s.Slots > 1 })},
 	{"a crash", "crashes", "crashes", func(s Scenario) int { return s.Crashes }},
 	{"a reboot", "reboots", "reboots", func(s Scenario) int { return s.Reboots }},
 	{"a lost disk", "lost disks", "lost disks", func(s Scenario) int { return s.DiskLosses }},
@@ -114,22 +115,32 @@ var events = []event{
 	{"a copied disk", "copied disks", "copied disks", func(s Scenario) int { return s.Copies }},
 	{"a disk error", "disk errors", "disk errors", func(s Scenario) int { return s.ReadErrors }},
 	{"a background repair", "background repairs", "background repair", func(s Scenario) int { return s.Repairs }},
-	{"a change of members", "", "changes of members", func(s Scenario) int { return once(s.Move) }},
-	{"a change of home", "", "changes of home", func(s Scenario) int { return once(s.Rehome) }},
-	{"the group's first start", "", "the group's first start", func(s Scenario) int { return once(s.Forming) }},
-	{"a recovery", "", "recoveries", func(s Scenario) int { return once(s.Recovery) }},
-	{"a seal", "", "seals", func(s Scenario) int { return once(s.Seal) }},
-	{"a retirement", "", "retirements", func(s Scenario) int { return once(s.Retire) }},
-	{"an export", "", "exports", func(s Scenario) int { return once(s.Export) }},
-	{"an operator's override", "", "operators' overrides", func(s Scenario) int { return once(s.Vouches || s.Trusted) }},
-	{"answers in time once faults stop", "", "answers in time", func(s Scenario) int { return once(s.Progress) }},
+	{"a change of members", "", "changes of members", once(func(s Scenario) bool { return s.Move })},
+	{"a change of home", "", "changes of home", once(func(s Scenario) bool { return s.Rehome })},
+	{"the group's first start", "", "the group's first start", once(func(s Scenario) bool { return s.Forming })},
+	{"a recovery", "", "recoveries", once(func(s Scenario) bool { return s.Recovery })},
+	{"a seal", "", "seals", once(func(s Scenario) bool { return s.Seal })},
+	{"a retirement", "", "retirements", once(func(s Scenario) bool { return s.Retire })},
+	{"an export", "", "exports", once(func(s Scenario) bool { return s.Export })},
+	{"an operator's override", "", "operators' overrides", once(func(s Scenario) bool { return s.Vouches || s.Trusted })},
+	{"answers in time once faults stop", "", "answers in time", once(func(s Scenario) bool { return s.Progress })},
 }
 
-func once(happens bool) int {
-	if happens {
-		return 1
+// once counts what either happens in a scenario or does not.
+func once(happens func(Scenario) bool) func(Scenario) int {
+	return func(s Scenario) int {
+		if happens(s) {
+			return 1
+		}
+		return 0
 	}
-	return 0
+}
+
+func retries(s Scenario) int {
+	if s.Each {
+		return s.Retries * s.Proposers
+	}
+	return s.Retries
 }
 
 // restrictions make a search cheaper, and each hides something.

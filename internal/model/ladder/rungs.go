@@ -1,4 +1,4 @@
-package model
+package ladder
 
 import (
 	"slices"
@@ -35,7 +35,7 @@ func standard() []rung {
 		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:2]), rungs(2*swarmSamples, recoveries[2:3]), rungs(pairSamples/4, recoveries[3:]),
-		narrow(pairSamples, shipments),
+		narrow(pairSamples, shipments), byCases(seals), byCases(retirements), rungs(pairSamples, troubledSeals), rungs(pairSamples/4, wideSeals), rungs(pairCalms, sealCalms),
 		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(6*swarmSamples, lastCopy), rungs(calmSamples, []Scenario{spareCalm}),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
@@ -163,6 +163,45 @@ func withoutJoins(scenarios []Scenario) []Scenario {
 var shipments = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 2, DiskLosses: 1, Wipes: true, Paged: true, Tables: true, Prompt: true},
 	{Replicas: 3, Proposers: 2, Slots: 2, Reads: 1, Crashes: 1, Move: true, Paged: true, Tables: true},
+})
+
+// seals close the first slot while a proposal is in flight.
+var seals = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reads: 1, Seal: true, Prompt: true},   // the promise, the copy, and what a read is told
+	{Replicas: 3, Proposers: 1, Retries: 1, Seal: true, Prompt: true}, // a half-done vote, finished or made void
+	{Replicas: 3, Proposers: 1, Crashes: 1, Seal: true, Prompt: true},
+	{Replicas: 3, Proposers: 1, Move: true, Seal: true, Prompt: true},
+	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Wipes: true, Seal: true, Prompt: true}, // a source that has forgotten
+})
+
+// retirements delete the first slot's records. Nothing may take that for a slot without a vote.
+var retirements = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1, Retire: true},
+	{Replicas: 3, Proposers: 2, DiskLosses: 1, Wipes: true, Retire: true, Prompt: true}, // a rival, at a disk that has copied nothing
+	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Retire: true, Prompt: true},
+	{Replicas: 3, Proposers: 1, Export: true, DiskLosses: 1, Wipes: true, Paged: true, Retire: true, Prompt: true}, // a deletion overtakes a page
+	{Replicas: 3, Proposers: 1, Recovery: true, OldVotes: true, Retire: true, Prompt: true},                        // one survivor has the marker
+	{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, OneReader: true, Seal: true, Retire: true, Prompt: true},     // a retirement overtakes a sweep
+})
+
+// troubledSeals and wideSeals mix too much to be searched completely.
+var (
+	troubledSeals = withoutJoins([]Scenario{
+		{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, DiskLosses: 1, Wipes: true, Seal: true, Prompt: true}, // a vote for void is lost
+		{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, Crashes: 1, Seal: true},                               // or not flushed
+		{Replicas: 3, Proposers: 1, Reads: 1, Paged: true, Seal: true, Prompt: true},                            // or outruns the decisions
+	})
+	wideSeals = []Scenario{
+		{Replicas: 5, Proposers: 2, Retries: 2, Reads: 1, DiskLosses: 1, Seal: true, Prompt: true},
+		{Replicas: 3, Proposers: 2, Retries: 1, Reads: 1, Move: true, Steps: true, Seal: true, Retire: true, Prompt: true},
+		{Replicas: 3, Proposers: 1, Slots: 2, DiskLosses: 1, Wipes: true, Paged: true, Tables: true, Seal: true, Retire: true},
+	}
+)
+
+// sealCalms require answers while a seal is half done, and that a majority can end it.
+var sealCalms = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 2, Retries: 1, Reads: 1, Crashes: 1, Seal: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 2, Retries: 1, Reads: 1, DiskLosses: 1, Seal: true, Retire: true, Prompt: true, Progress: true},
 })
 
 // wideCalms mix too much to be searched completely.

@@ -1,4 +1,4 @@
-package model
+package ladder
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/model"
 )
 
 // A setting that is added to the model, and to no list of features, would go unchecked by default.
@@ -22,14 +23,14 @@ func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
 			continue
 		}
 		r.Replicas, r.Proposers = r.Replicas/5, r.Proposers/3 // only the larger sizes count
-		on := slices.DeleteFunc(r.Settings(), func(s Setting) bool { return s.Count != nil && *s.Count == 0 || s.Flag != nil && !*s.Flag })
+		on := slices.DeleteFunc(r.Settings(), func(s model.Setting) bool { return s.Count != nil && *s.Count == 0 || s.Flag != nil && !*s.Flag })
 		for _, a := range on {
 			for _, b := range on {
 				met[[2]string{a.Name, b.Name}] = true
 			}
 		}
 	}
-	all := slices.DeleteFunc(new(Scenario).Settings(), func(s Setting) bool { return slices.Contains(apart, s.Name) })
+	all := slices.DeleteFunc(new(Scenario).Settings(), func(s model.Setting) bool { return slices.Contains(apart, s.Name) })
 	for i, a := range all {
 		for _, b := range all[:i] {
 			if !met[[2]string{a.Name, b.Name}] {

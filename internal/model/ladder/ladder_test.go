@@ -1,4 +1,4 @@
-package model_test
+package ladder_test
 
 import (
 	"context"
@@ -7,13 +7,14 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/model"
+	"github.com/verdict-project/verdict/internal/model/ladder"
 )
 
 func TestACheckThatIsStoppedBetweenTwoSearchesIsNotSafe(t *testing.T) {
 	for _, after := range []check.Outcome{check.Safe, check.Sampled} {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		plan := model.Plan{Goal: &model.Scenario{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, Prompt: true}, Budget: time.Hour}
+		plan := ladder.Plan{Goal: &model.Scenario{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, Prompt: true}, Budget: time.Hour}
 		plan.Searched = func(report check.Report, _ int) {
 			if report.Outcome == after {
 				stop()

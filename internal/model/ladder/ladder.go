@@ -1,4 +1,6 @@
-package model
+// Package ladder is the logic of "verdict check": which scenarios are searched and in what order (rungs.go, pairs.go),
+// by which search (search.go), and what their reports add up to (summary.go).
+package ladder
 
 import (
 	"cmp"
@@ -10,10 +12,12 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/search"
+	"github.com/verdict-project/verdict/check/trace"
+	"github.com/verdict-project/verdict/internal/model"
 )
 
-// The ladder is the logic of "verdict check": which scenarios are searched and in what order (rungs.go, pairs.go),
-// by which search (search.go), and what their reports add up to (summary.go).
+// Scenario is what a rung searches.
+type Scenario = model.Scenario
 
 // mostPursuits, for each size of group, bounds the time spent on a lemma whose breach may do no harm.
 const mostPursuits = 2
@@ -46,6 +50,19 @@ type Plan struct {
 type Result struct {
 	check.Report
 	Searches []check.Report `json:"searches"`
+}
+
+// SaveTrace shrinks and replays the result's violation, and only then writes it to path.
+func (r Result) SaveTrace(path string) (*trace.Trace, error) {
+	system, err := model.Open(r.System)
+	if err != nil {
+		return nil, err
+	}
+	shrunk, err := trace.New(system, r.Violation)
+	if err != nil {
+		return nil, err
+	}
+	return shrunk, shrunk.Save(system, path)
 }
 
 // Climb searches each rung in turn, up to the first broken promise. A bug can make
