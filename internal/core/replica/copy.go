@@ -46,6 +46,9 @@ func (r *Replica) servePull(m *Message) {
 	page.Page.Unpermitted = r.lacksPermit()
 	page.Page.Floor = r.header.Floor
 	page.Page.Markers, page.Pull.Markers = r.markers.Beyond(m.Pull.Markers), ""
+	if m.Pull.Blank && m.Pull.Probe && !changes.End {
+		page.Page.Markers = page.Page.Markers.WithoutSealed()
+	}
 	page.Page.retired = r.markers.Retired().Digest()
 	page.Page.Trusted = r.trusted && r.Retired() && r.header.Standing == Unknown
 	if m.Pull.Blank {

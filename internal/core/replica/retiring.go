@@ -41,6 +41,9 @@ func (r *Replica) endRetired() {
 // CompletePage is for a caller that reads a page's records later than the replica made the page. It must be called
 // after that read, and adds the markers under which records may have been deleted meanwhile.
 func (r *Replica) CompletePage(page *PullReply) {
+	if !page.End {
+		page.Markers = page.Markers.WithoutSealed() // only the last page needs those
+	}
 	if retired := r.markers.Retired(); retired.Digest() != page.retired {
 		page.Markers = page.Markers.Merge(retired)
 	}

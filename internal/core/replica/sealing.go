@@ -70,8 +70,12 @@ func (r *Replica) listClosing() {
 
 // takeMarkers takes in the markers of another disk. Whole is set if all of that disk's records have been merged.
 func (r *Replica) takeMarkers(markers *seal.Markers, whole bool) {
-	if !whole {
-		markers = markers.WithoutRecords()
+	switch {
+	case whole:
+	case r.Voting():
+		markers = markers.WithoutRecords() // which tells the caller to copy to the end
+	default:
+		markers = markers.WithoutSealed() // or each pull of a long catch-up would list thousands of spans as Closed
 	}
 	r.mark(markers.List()...)
 }

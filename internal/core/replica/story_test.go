@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // TestStories runs the scripts in testdata. Each tells of one race, in a formed
@@ -33,6 +34,8 @@ import (
 //	restart f empty   a sixth node starts, to take the seat of c over
 //	restart g empty   so does a seventh, to which a later map gives that seat
 //	unfit f [a b]     f's links to these, and no others, are down just now
+//	close a | retire a   the span that holds the slot; a retired record is deleted as soon as that is flushed
+//	sweep a           a sweeps that span, or ends the sweep whose read has been answered
 //	swap a            a goes to its other machine, with the next restart
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -75,6 +78,7 @@ type member struct {
 	other  *memoryDisk // of its other machine
 	boots  uint64
 	voting bool
+	sweep  *replica.Sweep
 }
 
 func formGroup(t testing.TB) *group {
@@ -132,6 +136,12 @@ func (g *group) event(verb string, i int, args []string) {
 		m.Read(g.requests, slot)
 	case "timeout":
 		m.Timeout(slot)
+	case "close":
+		m.Close(span)
+	case "retire":
+		m.Retire(span)
+	case "sweep":
+		g.sweep(i)
 	case "permit":
 		m.Permit(firstDisk)
 	case "vouch":
@@ -145,7 +155,7 @@ func (g *group) event(verb string, i int, args []string) {
 	case "try-end":
 		m.TryEndCatchUp()
 	case "backup":
-		m.backup = &memoryDisk{m.disk.header, maps.Clone(m.disk.records)}
+		m.backup = &memoryDisk{m.disk.header, maps.Clone(m.disk.records), m.disk.markers}
 	case "rehome":
 		var zones [paxos.MaxSeats]string
 		zones[index(args[1])] = "home"
@@ -182,10 +192,32 @@ func (g *group) event(verb string, i int, args []string) {
 		if slices.Contains(args, "reseated") {
 			cfg.Term, cfg.Holders[i].Term = 3, 3
 		}
+		cfg.Markers = m.disk.markers
 		m.Replica = replica.Start(cfg, m.disk, m.disk.header, evidence)
 	default:
 		g.t.Fatalf("unknown command %q", verb)
 	}
+}
+
+var span = seal.Prefix("batch/")
+
+func (g *group) sweep(i int) {
+	m := &g.members[i]
+	if m.sweep == nil {
+		if m.sweep, _ = m.BeginSweep(span); m.sweep == nil {
+			fmt.Fprintln(&g.transcript, "not ready")
+			return
+		}
+		m.sweep.Found(replica.Entry{Slot: slot, Record: m.disk.records[slot]})
+	}
+	if len(m.sweep.Unfinished()) > 0 {
+		g.event("read", i, nil)
+		fmt.Fprintln(&g.transcript, "reads the slot")
+		return
+	}
+	_, _, attests := m.EndSweep(m.sweep)
+	m.sweep = nil
+	fmt.Fprintf(&g.transcript, "%v, attests: %v\n", m.Markers().StageOf(span), attests)
 }
 
 func (g *group) deliver(senders, receivers string) (delivered int) {
@@ -235,6 +267,9 @@ func (g *group) collect(i int) {
 		}
 	}
 	for _, answer := range effects.Answers {
+		if m.sweep != nil {
+			m.sweep.Answered(slot, answer.Outcome)
+		}
 		fmt.Fprintln(&g.transcript, strings.TrimSpace(fmt.Sprintf("%c answers %v %s", (names + newHolder)[i], answer.Outcome, answer.Decision.Value)))
 	}
 	if m.voting != m.Voting() {
@@ -258,6 +293,7 @@ func describe(m replica.Message) string {
 type memoryDisk struct {
 	header  replica.Header
 	records map[string]paxos.Record
+	markers *seal.Markers
 }
 
 func (d *memoryDisk) write(batch replica.Batch) {
@@ -266,6 +302,10 @@ func (d *memoryDisk) write(batch replica.Batch) {
 	}
 	for _, w := range batch.Writes {
 		d.records[w.Slot] = w.Now
+	}
+	if batch.Markers != nil {
+		d.markers = batch.Markers
+		maps.DeleteFunc(d.records, func(slot string, _ paxos.Record) bool { return d.markers.Stage(slot) == seal.Retired })
 	}
 }
 

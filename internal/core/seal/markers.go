@@ -214,6 +214,9 @@ func (s *Markers) part(stage Stage) *Markers {
 	return s.only[stage]
 }
 
+// WithoutSealed returns the markers of the other stages.
+func (s *Markers) WithoutSealed() *Markers { return s.Retired().Merge(s.Closed()) }
+
 // WithoutRecords returns what the set means to a disk that lacks some of the records stored with it. A Sealed marker
 // speaks of those records, and so is only Closed there.
 func (s *Markers) WithoutRecords() (weaker *Markers) {
@@ -269,8 +272,11 @@ func (s *Markers) Digest() Digest {
 
 // Beyond returns the markers that the set with the given digest may lack.
 func (s *Markers) Beyond(theirs Digest) *Markers {
-	if s.Digest() == theirs {
+	switch theirs {
+	case s.Digest():
 		return nil
+	case "":
+		return s
 	}
 	here, there := s.Digest().sums(), theirs.sums()
 	return setOf(s.filter(func(e *entry) bool { return here[e.hash%buckets] != there[e.hash%buckets] }), nil)
