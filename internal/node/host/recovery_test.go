@@ -16,7 +16,7 @@ func TestAMergeNotesTheFirstPageThatMayHoldANewVote(t *testing.T) {
 	for _, newRecords := range []bool{false, true} {
 		g.node.RPC.Handle(topicSurvivor, func([]byte) ([]byte, error) {
 			page := wire.AppendBool(wire.AppendUint(nil, uint64(replica.OwnRemains)), newRecords)
-			page = wire.AppendBool(wire.AppendString(page, "next"), false)
+			page = wire.AppendUint(wire.AppendBool(wire.AppendString(page, "next"), false), 0) // and no markers
 			return paxos.Decision(paxos.Proposal{Key: "k"}).Append(wire.AppendString(page, "slot")), nil
 		})
 		if _, err := (merger{g, map[uint32]replica.Cursor{}}).mergePage(t.Context(), g.node.ID); err != nil {
