@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -73,7 +74,7 @@ var zeroIsAnAnswer = []string{"propose", "read", "list", "check", "verify", "rep
 // script passes it a value of -h. Only "verdict COMMAND --help", with nothing else, still exits 0.
 func refuseHelpAsAnswer(cmd *cobra.Command, args []string) error {
 	helped, _ := cmd.Flags().GetBool("help") // false if there is no such flag
-	if !helped || !slices.Contains(zeroIsAnAnswer, cmd.Name()) || slices.Equal(args, []string{cmd.Name(), "--help"}) {
+	if !helped || !slices.Contains(zeroIsAnAnswer, cmd.Name()) || slices.Equal(args, append(strings.Fields(cmd.CommandPath())[1:], "--help")) {
 		return nil
 	}
 	return usagef("only the help was shown; put -- before arguments that may start with -")
