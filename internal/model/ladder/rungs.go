@@ -169,6 +169,7 @@ var shipments = withoutJoins([]Scenario{
 var seals = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reads: 1, Seal: true, Prompt: true},   // the promise, the copy, and what a read is told
 	{Replicas: 3, Proposers: 1, Retries: 1, Seal: true, Prompt: true}, // a half-done vote, finished or made void
+	{Replicas: 5, Proposers: 1, Seal: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Seal: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Move: true, Seal: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Wipes: true, Seal: true, Prompt: true}, // a source that has forgotten
