@@ -6,8 +6,6 @@ import (
 	"errors"
 	"maps"
 	"runtime"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -179,7 +177,7 @@ func (s *Store) freeze() *checkpoint {
 		if g.head.seq > 0 || g.saved.flush > 0 || g.markers != nil {
 			g.frozen = &frozenGroup{group: g, groupState: g.groupState, writes: g.young}
 			g.frozen.conflicts = maps.Clone(g.conflicts)
-			g.older, g.young = g.young, &recent{base: g.head, expected: len(g.young.entries)}
+			g.older, g.young = g.young, g.older.recycle(g.head, len(g.young.entries))
 			c.groups = append(c.groups, g.frozen)
 		}
 		g.mu.Unlock()
@@ -214,7 +212,6 @@ func (c *checkpoint) write(pause func()) error {
 }
 
 func (c *checkpoint) writeGroups(run *runs.Writer, changes *changeWriter, pause func()) error {
-	var records []held
 	var slot, scratch []byte
 	work := 0
 	spend := func(records int) {
@@ -223,6 +220,7 @@ func (c *checkpoint) writeGroups(run *runs.Writer, changes *changeWriter, pause 
 			pause()
 		}
 	}
+	sorted := sorter{spend: spend}
 	for _, f := range c.groups {
 		g := f.group
 		g.mu.Lock()
@@ -230,17 +228,11 @@ func (c *checkpoint) writeGroups(run *runs.Writer, changes *changeWriter, pause 
 		g.mu.Unlock()
 		spend(min(len(f.writes.entries), sumStep))
 
-		records = f.writes.appendHeld(records[:0], "")
-		comparisons := 0
-		slices.SortFunc(records, func(a, b held) int {
-			if comparisons++; comparisons%1024 == 0 {
-				spend(32)
-			}
-			return strings.Compare(a.slot, b.slot)
-		})
-		for i := range records {
-			slot = append(slot[:0], records[i].slot...)
-			if err := run.Append(g.id, slot, records[i].encoded(&scratch)); err != nil {
+		f.writes.warmAll()
+		sorted.records = f.writes.appendHeld(sorted.records[:0], "")
+		for record := range sorted.inOrder {
+			slot = append(slot[:0], record.slot...)
+			if err := run.Append(g.id, slot, record.encoded(&scratch)); err != nil {
 				return err
 			}
 			spend(1)

@@ -132,6 +132,16 @@ func (t *recent) add(slot string, e entry) {
 	*at = uint64(hash)<<32 | uint64(len(t.entries))
 }
 
+// recycle returns an empty table for the changes after base. It takes over t's entries if they are of about the right
+// size, so t must not be used again.
+func (t *recent) recycle(base point, expected int) *recent {
+	next := &recent{base: base, expected: expected}
+	if expected <= cap(t.entries) && cap(t.entries) < 2*expected {
+		next.entries = t.entries[:0]
+	}
+	return next
+}
+
 func (t *recent) grow() {
 	if t.entries == nil {
 		t.entries = make([]entry, 0, t.expected+t.expected/4)

@@ -95,6 +95,7 @@ func (s *sums) minus(part *sums) {
 
 func (s *sums) append(b []byte) []byte {
 	if b = wire.AppendBool(s.undecided.append(b), s.few != nil); s.few == nil {
+		b = slices.Grow(b, iblt.EncodedBytes)
 		return s.setHash().Append(s.wholeSketch().Append(s.digest.Append(b)))
 	}
 	b = wire.AppendUint(b, uint64(len(s.few)))
@@ -203,6 +204,7 @@ func (g *Group) sumSome() bool {
 	t := g.young
 	if g.queued = t.hasStepToSum(); g.queued {
 		g.settleOlder()
+		t.warmEntries(t.entries[t.summedDecisions:][:sumStep])
 		g.sum(t, t.summedDecisions, t.summedDecisions+sumStep, decided)
 		t.summedDecisions += sumStep
 	}

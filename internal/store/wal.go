@@ -46,6 +46,7 @@ type wal struct {
 	size     [2]int64 // of each file, up to the end of its last marker
 	syncTook time.Duration
 	buffer   []byte
+	filling  []byte // zeros, and then an end marker
 }
 
 // beginWAL starts the log of a new lineage in dir, and gives both files its end marker. The commits that are there
@@ -170,7 +171,14 @@ func (l *wal) growth(commit int64) int64 {
 
 // extend writes zeros and an end marker at an offset of the current file, which is at its end or beyond.
 func (l *wal) extend(at, zeros int64) error {
-	tail := endMarker(l.lineage).append(make([]byte, zeros, zeros+markerBytes))
+	tail := l.filling
+	if int64(len(tail)) < zeros+markerBytes {
+		tail = endMarker(l.lineage).append(make([]byte, zeros, zeros+markerBytes))
+	}
+	if len(tail) <= keptLogBytes {
+		l.filling = tail
+	}
+	tail = tail[int64(len(tail))-zeros-markerBytes:]
 	l.size[l.current] = at + int64(len(tail))
 	_, err := l.file.WriteAt(tail, at)
 	return err

@@ -70,6 +70,23 @@ func (t *recent) warm(hash uint32, depth int) bool {
 	return false
 }
 
+// warmAll prefetches the records of a table of the usual size.
+func (t *recent) warmAll() {
+	for _, chunk := range t.chunks[:min(len(t.chunks), 8)] {
+		prefetch.Start(unsafe.SliceData(chunk), uintptr(len(chunk)))
+	}
+}
+
+// warmEntries prefetches the records of those of some entries that are still their slots' last.
+func (t *recent) warmEntries(entries []entry) {
+	prefetch.Start(unsafe.SliceData(entries), uintptr(len(entries))*unsafe.Sizeof(entry{}))
+	for i := range entries {
+		if e := &entries[i]; e.traits&superseded == 0 {
+			prefetch.Start(&t.chunks[e.chunk][e.offset], usualRecord)
+		}
+	}
+}
+
 // warmWrites is about how many writes are prepared at once, so that all that they need stays in the nearest cache.
 const warmWrites = 48
 

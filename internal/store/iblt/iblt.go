@@ -171,6 +171,9 @@ func (s Sketch) holdsOnly(i int, c cell) bool {
 	return c == cellOf(c.sum) && s.place(c.sum[0], i/int(s.Width())) == i
 }
 
+// EncodedBytes is room for the encodings of a digest, a full sketch and a set hash.
+const EncodedBytes = 16 + 2 + 24*rows*int(Full) + len(stretched{})
+
 // Append appends the sketch's encoding to b.
 func (s Sketch) Append(b []byte) []byte {
 	b = wire.AppendUint(slices.Grow(b, 24*len(s)+2), uint64(s.Width()))

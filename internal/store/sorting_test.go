@@ -1,0 +1,32 @@
+package store
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestRecordsAreSortedAsTheirNamesAre(t *testing.T) {
+	random, sorted := rand.New(rand.NewPCG(1, 2)), sorter{spend: func(int) {}}
+	prefixes := []string{"", "a", "payment/", "payment/2025-03-14/", strings.Repeat("é", 200)}
+	for _, size := range []int{0, 1, fewNames, fewNames + 1, 255, 256, 257, 3 * quickSort, 40} {
+		for _, alphabet := range []string{"\x00", "\x00\x01\xff", "0123456789abcdef"} {
+			var names, got []string
+			sorted.records = sorted.records[:0]
+			for range size {
+				name := []byte(prefixes[random.IntN(len(prefixes))])
+				for range random.IntN(20) {
+					name = append(name, alphabet[random.IntN(len(alphabet))])
+				}
+				names, sorted.records = append(names, string(name)), append(sorted.records, held{slot: string(name)})
+			}
+			for record := range sorted.inOrder {
+				got = append(got, record.slot)
+			}
+			if slices.Sort(names); !slices.Equal(got, names) {
+				t.Errorf("%d names of the letters %q are out of order", size, alphabet)
+			}
+		}
+	}
+}
