@@ -419,7 +419,7 @@ paths:
   /v1/members:
     post:
       operationId: changeMembers
-      summary: Add a node, remove one, replace one by doing both, or change a home rule
+      summary: Add a node, remove one, replace one, go to a list of nodes, or change a home rule or healing
       description: >-
         Begins the change unless that has been done, and says how far it has come. Repeat the request,
         at any node, until `done`. A change that has begun goes on without further requests.
@@ -431,7 +431,16 @@ paths:
               type: object
               properties:
                 add: {type: string, example: "f=10.0.0.6:7400@east"}
+                spare: {type: boolean, description: The node to add holds no seats until another dies.}
                 remove: {type: string, example: c}
+                nodes:
+                  type: array
+                  items: {type: string, example: "f=10.0.0.6:7400@east"}
+                  description: All the nodes that the cluster is to have, but for spares. Send this once, and follow it with `await`.
+                spares: {type: array, items: {type: string}, description: The rest of that list.}
+                await: {type: array, items: {type: string}, description: "Change nothing, and be done once no seat moves and these new nodes have come. It may be empty."}
+                dry_run: {type: boolean, description: "Change nothing, and give the `plan`, `seats` and `warnings` that would follow."}
+                heal_after: {type: string, example: 10m, description: 'How long a node may be down before its seats go to others, or "off".'}
                 home:
                   type: object
                   description: Decide the slots under the prefix from the zone. With no zone, remove the prefix's rule.
@@ -459,6 +468,13 @@ paths:
                   faulty: {type: array, items: {type: string}, description: "Those whose disks are full, hang or are not open."}
                   blocking: {type: array, items: {type: string}, description: "Holders that are down, and without which a move cannot copy a majority. One must return or be replaced."}
                   warnings: {type: array, items: {type: string}, description: About the placement when done.}
+                  plan:
+                    type: object
+                    description: What this request has changed in the list of nodes, or in a dry run would.
+                    properties:
+                      added: {type: array, items: {type: string}}
+                      removed: {type: array, items: {type: string}}
+                      changed: {type: array, items: {type: string}, description: "They get another zone, or become or cease to be spares."}
         "400":
           description: The change makes no sense for this cluster. Nothing has changed.
           content:

@@ -20,6 +20,8 @@ const aboutChanges = `
 The cluster goes on deciding meanwhile. The command is safe to interrupt, to
 repeat and to run twice at once: once begun, a change ends without it.`
 
+const aboutDetach = "return as soon as the change has begun"
+
 const aboutNewNodes = `
 
 Run this first, and start the new node afterwards:
@@ -37,11 +39,15 @@ replicas of each slot, however many nodes are added. To get five, found a new
 cluster and move to it with 'verdict export' and 'verdict import'.`
 
 func newMemberCommands() []*cobra.Command {
+	var spare bool
+	add := newChangeCommand("add NAME=HOST:PORT[@ZONE]", "Add a node, and move its share of the replicas to it", aboutNewNodes+aboutGroupSize,
+		func(args []string) (topology.ChangeRequest, error) {
+			return topology.ChangeRequest{Add: args[0], Spare: spare}, noneEmpty(args)
+		})
+	add.Flags().BoolVar(&spare, "spare", false, "give it no replicas until it takes those of a node that has died")
 	return []*cobra.Command{
-		newChangeCommand("add NAME=HOST:PORT[@ZONE]", "Add a node, and move its share of the replicas to it", aboutNewNodes+aboutGroupSize,
-			func(args []string) (topology.ChangeRequest, error) {
-				return topology.ChangeRequest{Add: args[0]}, noneEmpty(args)
-			}),
+		newApplyCommand(),
+		add,
 		newChangeCommand("remove NAME", "Move a node's replicas to the others, and remove it, alive or dead", "",
 			func(args []string) (topology.ChangeRequest, error) {
 				return topology.ChangeRequest{Remove: args[0]}, noneEmpty(args)
@@ -49,6 +55,11 @@ func newMemberCommands() []*cobra.Command {
 		newChangeCommand("replace OLD NAME=HOST:PORT[@ZONE]", "Move a node's replicas to a new node, and remove it, alive or dead", aboutNewNodes,
 			func(args []string) (topology.ChangeRequest, error) {
 				return topology.ChangeRequest{Remove: args[0], Add: args[1]}, noneEmpty(args)
+			}),
+		newChangeCommand("heal-after DURATION|off", "Set how long a node may be down before its seats go to others", "",
+			func(args []string) (r topology.ChangeRequest, err error) {
+				err = r.HealAfter.UnmarshalText([]byte(args[0]))
+				return r, err
 			}),
 		newMapCommand("map", "Print the cluster file as it is now, as a new node needs it", (*topology.Map).Marshal),
 	}
@@ -85,7 +96,7 @@ func newChangeCommand(use, short, more string, parse func(args []string) (topolo
 			return changeMembers(cmd, cluster, change, detach)
 		},
 	}
-	cmd.Flags().BoolVar(&detach, "detach", false, "return as soon as the change has begun")
+	cmd.Flags().BoolVar(&detach, "detach", false, aboutDetach)
 	nodes.addFlags(cmd)
 	return cmd
 }
@@ -97,12 +108,9 @@ const changePoll = 100 * time.Millisecond
 func changeMembers(cmd *cobra.Command, cluster *admin.Client, change topology.ChangeRequest, detach bool) error {
 	view := changeView{meter: newMeter(cmd)}
 	for {
-		progress, err := cluster.ChangeMembers(cmd.Context(), change)
+		progress, err := askForChange(cmd, cluster, change)
 		if err != nil {
 			view.clear()
-			if _, unavailable := errors.AsType[admin.UnavailableError](err); unavailable {
-				cmd.PrintErrln("If the change has begun, it goes on. Run the same command to follow it.")
-			}
 			return err
 		}
 		if progress.Done || detach {
@@ -112,6 +120,14 @@ func changeMembers(cmd *cobra.Command, cluster *admin.Client, change topology.Ch
 		view.show(progress)
 		time.Sleep(changePoll)
 	}
+}
+
+func askForChange(cmd *cobra.Command, cluster *admin.Client, change topology.ChangeRequest) (members.Progress, error) {
+	progress, err := cluster.ChangeMembers(cmd.Context(), change)
+	if _, unavailable := errors.AsType[admin.UnavailableError](err); unavailable && !change.DryRun {
+		err = fmt.Errorf("%w\nIf the change has begun, it goes on. Run the same command to follow it", err)
+	}
+	return progress, err
 }
 
 // changeView shows the progress of a change, and what it is waiting for.
@@ -134,9 +150,13 @@ func (v *changeView) show(p members.Progress) {
 }
 
 func waitingFor(p members.Progress) (hint string) {
-	for _, name := range p.Silent {
+	const mostNamed = 8
+	if len(p.Silent) > 1 {
+		hint += fmt.Sprintf("Waiting for nodes that do not answer, such as %s. If they are new, start them:\n%s\n"+
+			"If they will not come, remove or replace them.\n", strings.Join(p.Silent[:min(len(p.Silent), mostNamed)], ", "), startingANode)
+	} else if len(p.Silent) == 1 {
 		hint += fmt.Sprintf("Waiting for node %s, which does not answer. If it is new, start it:\n%s\n"+
-			"If it will not come, remove or replace it.\n", name, startingANode)
+			"If it will not come, remove or replace it.\n", p.Silent[0], startingANode)
 	}
 	for _, name := range p.Faulty {
 		hint += fmt.Sprintf("Waiting for node %s, whose disk is full, hangs or is not open. If that lasts, remove or replace it.\n", name)

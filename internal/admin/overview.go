@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/process"
 )
 
@@ -35,6 +36,10 @@ type NodeReport struct {
 	Release string  `json:"release"`
 	Uptime  float64 `json:"uptime_seconds"`
 	Rates   Tally   `json:"rates"`
+
+	Healing members.Healing `json:"healing,omitzero"`
+	// Delays says, by id, how much later than its distance each neighbour echoes what it is sent.
+	Delays map[uint32]time.Duration `json:"delays,omitempty"`
 }
 
 // Report makes n answer other nodes' surveys, and measures its traffic until ctx ends.
@@ -43,7 +48,10 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 	var rates atomic.Pointer[Tally]
 	rates.Store(&Tally{})
 	n.RPC().Handle(topicReport, func([]byte) ([]byte, error) {
-		return json.Marshal(NodeReport{n.Replicas().Status(), version, time.Since(started).Seconds(), *rates.Load()})
+		return json.Marshal(NodeReport{
+			Status: n.Replicas().Status(), Release: version, Uptime: time.Since(started).Seconds(), Rates: *rates.Load(),
+			Healing: n.Members().Healing(), Delays: n.Delays(),
+		})
 	})
 	for before, then := tally(), started; ; {
 		select {
@@ -87,9 +95,10 @@ type Overview struct {
 	// Conflicts counts the slots that were decided more than once.
 	Conflicts int `json:"conflicts"`
 	// Counts says how many groups have each Health.
-	Counts  map[Health]int `json:"counts"`
-	Control Control        `json:"control"`
-	Traffic Traffic        `json:"traffic"`
+	Counts  map[Health]int  `json:"counts"`
+	Control Control         `json:"control"`
+	Healing members.Healing `json:"healing"`
+	Traffic Traffic         `json:"traffic"`
 	// Homes are the home rules, sorted by prefix.
 	Homes  []paxos.HomeRule `json:"homes,omitempty"`
 	Nodes  []Node           `json:"nodes"`
@@ -106,12 +115,9 @@ type Control struct {
 }
 
 func (a assessment) control(layout *topology.Map, g Group) Control {
-	c := Control{Group: topology.ControlGroup, Health: g.Health}
+	c := Control{Group: topology.ControlGroup, Health: g.Health, Cure: g.Trouble}
 	for _, seat := range layout.Groups[topology.ControlGroup] {
 		c.Nodes = append(c.Nodes, a.nodes[seat.Node].Name)
-	}
-	if g.Health == Stopped {
-		c.Cure = cmp.Or(g.Trouble, "start or reconnect its nodes. If most of their disks are lost, stop every node and run 'verdict recover'")
 	}
 	return c
 }
@@ -148,7 +154,7 @@ type Group struct {
 	Conflicts int `json:"conflicts,omitempty"`
 	// Replicas are in order of seat. A seat that is being handed over has two or more.
 	Replicas []Replica `json:"replicas"`
-	// Trouble is what a replica of a stopped group says an operator can do.
+	// Trouble says what an operator can do about a stopped group.
 	Trouble string `json:"trouble,omitempty"`
 }
 
@@ -193,10 +199,17 @@ const (
 
 // Node is one node of the cluster.
 type Node struct {
-	Name     string    `json:"name"`
-	Address  string    `json:"address"`
-	Zone     string    `json:"zone,omitempty"`
-	Leaving  bool      `json:"leaving,omitempty"`
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+	Leaving bool   `json:"leaving,omitempty"`
+	// Spare, Away and Maintenance are as in the map.
+	Spare       bool `json:"spare,omitempty"`
+	Away        bool `json:"away,omitempty"`
+	Maintenance bool `json:"maintenance,omitempty"`
+	// Slow says in what the node is far slower than most, if it is.
+	Slow string `json:"slow,omitempty"`
+
 	State    NodeState `json:"state"`
 	Release  string    `json:"release,omitempty"`
 	Uptime   float64   `json:"uptime_seconds"`
@@ -223,10 +236,12 @@ func (o *Overview) Node(name string) (Node, bool) {
 	return o.Nodes[i], true
 }
 
-// Well reports whether every node is up, and every seat votes and is a full copy.
+// Well reports whether every seat votes and is a full copy, and every node is up or has been healed.
 func (o *Overview) Well() bool {
-	return o.Health == Full && !slices.ContainsFunc(o.Nodes, func(n Node) bool { return n.State != Up })
+	return o.Health == Full && !slices.ContainsFunc(o.Nodes, func(n Node) bool { return n.State != Up && !n.healed() })
 }
+
+func (n Node) healed() bool { return n.Away && n.Replicas == 0 }
 
 // nodesPerSecond sets Overview.Refresh. Each overview asks every node, so a larger cluster is refreshed less
 // often, and one watcher causes at most this many questions a second.
@@ -254,6 +269,8 @@ func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport
 		o.Conflicts += g.Conflicts
 	}
 	o.Control = a.control(layout, o.Groups[topology.ControlGroup])
+	o.Healing = a.healing(layout, o.Control)
+	a.nameTheSlow()
 	o.Health = worstFirst[slices.IndexFunc(worstFirst, func(h Health) bool { return o.Counts[h] > 0 })]
 	o.Traffic, o.Summary = total.traffic(), o.summarise()+o.nameTheDown()
 	if o.Conflicts > 0 {
@@ -276,6 +293,7 @@ func (a assessment) describe(n topology.Node) Node {
 	report, answered := a.reports[n.ID]
 	described := Node{
 		Name: n.Name, Address: n.Address, Zone: n.Zone, Leaving: n.Leaving, State: Up,
+		Spare: n.Spare, Away: n.Away, Maintenance: n.Maintenance,
 		Release: report.Release, Uptime: report.Uptime, Traffic: report.Rates.traffic(), CanStop: true,
 	}
 	if !answered {
@@ -312,6 +330,8 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 	g.Voters = min(voting.Len(), slices.Max(inReach))
 	if g.Health = a.health(g.Voters); g.Health != Stopped {
 		g.Trouble = ""
+	} else if g.Trouble == "" {
+		g.Trouble = cure(g)
 	}
 	for i, holder := range holders {
 		// This replica may be the only one that reaches a majority.

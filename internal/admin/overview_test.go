@@ -82,7 +82,7 @@ func TestAThousandNodesFitAScreenWithTheTroubleFirst(t *testing.T) {
 	c := admintest.New(t, 1000, 200)
 	delete(c.Reports, 900)
 	text := expect(t, c, admin.Short, "").String()
-	if lines := strings.Split(text, "\n"); len(lines) > 25 || !strings.HasPrefix(lines[9], "n900 ") {
+	if lines := strings.Split(text, "\n"); len(lines) > 25 || !strings.HasPrefix(lines[10], "n900 ") {
 		t.Errorf("got\n%s", text)
 	}
 }
@@ -182,7 +182,10 @@ func TestASilentRemovedNewNodeMayStopOnlyIfAMajorityIsSeenWithoutIt(t *testing.T
 // replacingN3 returns the next map, in which n4 has been granted every seat of n3.
 func replacingN3(t *testing.T, m *topology.Map) *topology.Map {
 	t.Helper()
-	d, err := m.Plan(topology.Decision{Change: topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}}, nil)
+	d, _, err := m.Begin(topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}})
+	if err == nil {
+		d, err = m.Plan(d, nil)
+	}
 	for _, step := range d.Steps {
 		step.Kind = moves.Grant
 		d.Steps = append(d.Steps, step)
@@ -203,6 +206,34 @@ func TestTheStatusShowsTheControlGroupAndItsCureOnceItHasStopped(t *testing.T) {
 	}
 	clear(c.Reports)
 	if text := c.Overview().String(); !strings.Contains(text, "The control group has stopped") || !strings.Contains(text, "start or reconnect") {
+		t.Error(text)
+	}
+}
+
+func TestTheStatusNamesASlowMachineButNotASlowFleet(t *testing.T) {
+	c := admintest.New(t, 5, 2)
+	flushesTake := func(seconds float64, ids ...uint32) {
+		for _, id := range ids {
+			report := c.Reports[id]
+			report.FlushSeconds = seconds
+			c.Reports[id] = report
+		}
+	}
+	if flushesTake(0.2, 1, 2, 3, 4, 5); strings.Contains(c.Overview().String(), "slow") {
+		t.Error(c.Overview())
+	}
+	if flushesTake(0.002, 1, 2, 3, 5); !strings.Contains(c.Overview().String(), "Node n4 is slow: its flushes take 200ms, and most nodes' 2ms.") {
+		t.Error(c.Overview())
+	}
+}
+
+func TestTheStatusGivesEachStoppedGroupItsOwnCure(t *testing.T) {
+	c := admintest.New(t, 15, 3)
+	for _, id := range []uint32{6, 7, 8, 13, 14, 15} {
+		delete(c.Reports, id)
+	}
+	text := c.Overview().String()
+	if !strings.Contains(text, "Group 1: start or reconnect n6, n7, n8.") || !strings.Contains(text, "Group 2: start or reconnect n13, n14, n15.") {
 		t.Error(text)
 	}
 }

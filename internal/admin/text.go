@@ -14,7 +14,7 @@ import (
 
 // These limits make an overview fit on a screen at any size of cluster.
 const (
-	maxNodeRows   = 14
+	maxNodeRows   = 13
 	maxGroupsSaid = 8
 )
 
@@ -38,13 +38,18 @@ func (o Overview) String() string {
 			}
 		}
 		row("control", fmt.Sprintf("group %d, on %s", o.Control.Group, strings.Join(o.Control.Nodes, " ")))
+		if o.Healing.Summary != "" {
+			row("healing", o.Healing.Summary)
+		}
 	})
 	b.WriteString("\n")
 	o.writeNodes(&b)
-	if o.Control.Cure != "" {
-		fmt.Fprintf(&b, "\nThe control group has stopped, so no seat can move. Other groups decide without it.\nGroup %d: %s\n", o.Control.Group, o.Control.Cure)
-	} else if i := slices.IndexFunc(o.Groups, func(g Group) bool { return g.Trouble != "" }); i >= 0 {
-		fmt.Fprintf(&b, "\nGroup %d: %s\n", i, o.Groups[i].Trouble)
+	var notes strings.Builder
+	if o.writeSlow(&notes); o.Control.Cure != "" {
+		notes.WriteString("The control group has stopped, so no seat can move. Other groups decide without it.\n")
+	}
+	if o.writeCures(&notes); notes.Len() > 0 {
+		b.WriteString("\n" + notes.String())
 	}
 	return b.String()
 }
@@ -93,9 +98,11 @@ func (o *Overview) writeNodes(b *strings.Builder) {
 
 func (n Node) concern() int {
 	switch {
-	case n.State != Up:
+	case n.State != Up && !n.healed():
+		return 3
+	case !n.CanStop || n.Leaving || n.Slow != "" || n.Maintenance:
 		return 2
-	case !n.CanStop || n.Leaving:
+	case n.Away:
 		return 1
 	}
 	return 0
@@ -108,6 +115,18 @@ func (n Node) condition() string {
 	}
 	if n.Leaving {
 		text += ", leaving"
+	}
+	if n.Spare {
+		text += ", spare"
+	}
+	if n.Away {
+		text += ", away"
+	}
+	if n.Maintenance {
+		text += ", in maintenance"
+	}
+	if n.Slow != "" {
+		text += ", slow"
 	}
 	return text
 }

@@ -144,7 +144,7 @@ func TestWithEveryDiskLostFilesThatAgreeAreNotBelieved(t *testing.T) {
 // The node through which the change was decided died before it had stored or spread the map.
 func TestANewNodeGetsAMapThatIsDecidedAndThatNoNodeHasLearned(t *testing.T) {
 	c := startCluster(t, 3, 2)
-	d, err := c.layout.Plan(topology.Decision{Change: topology.Change{Add: c.newNode()}}, nil)
+	d, err := c.layout.Plan(c.adding(c.newNode()), nil)
 	next, refused := c.layout.Apply(d)
 	if err != nil || refused != nil {
 		t.Fatal(err, refused)
@@ -224,7 +224,7 @@ func TestStepsBeginOnlyAfterTheLastMapThatWasDecidedWhole(t *testing.T) {
 	c.layout = c.unchecked(c.layout)
 	c.start(0, 1, 2)
 	c.ready(0, 1, 2)
-	next, err := c.layout.Apply(topology.Decision{Change: topology.Change{Add: c.newNode()}})
+	next, err := c.layout.Apply(c.adding(c.newNode()))
 	if err != nil || next.TakesSteps() {
 		t.Fatal(next, err)
 	}

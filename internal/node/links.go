@@ -67,3 +67,14 @@ func (n *Node) neighboursAreBehind() bool {
 	}
 	return 5*behind > reached
 }
+
+// Delays returns how much longer than the link's distance each neighbour in reach takes to echo.
+func (n *Node) Delays() map[uint32]time.Duration {
+	delays := map[uint32]time.Duration{}
+	for _, id := range n.maps.Neighbours() {
+		if n.mesh.Up(id) {
+			delays[id] = n.mesh.Links.Load(id).Delay
+		}
+	}
+	return delays
+}

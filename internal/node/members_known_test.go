@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/node"
@@ -27,22 +26,5 @@ func TestKnownIssueARebootNeedsAVouchAsASeatMovesOnFromADeadNewHolder(t *testing
 	c.members[1].Replicas().Vouch()
 	c.ready(1, 2, 4)
 	c.challenge(4, "s", 20)
-	known.Issue(t, broken)
-}
-
-// The new node claims no seat before it has copied a majority without that seat's holder.
-func TestKnownIssueAnAddWaitsForADeadNodeThatItHasToCopy(t *testing.T) {
-	c := startCluster(t, 3, 8)
-	c.stop(2)
-	add := topology.Change{Add: c.newNode()}
-	c.changeUntil(0, add, begun)
-	c.join(3, 0)
-	time.Sleep(2 * (history.Settling + history.Patience))
-	var broken error
-	if c.members[0].Map().Moving() {
-		broken = errors.New("three nodes of four are up, and the change does not end")
-		c.start(2)
-		c.changeUntil(0, add, done)
-	}
 	known.Issue(t, broken)
 }

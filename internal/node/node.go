@@ -123,6 +123,7 @@ func newNode(cfg Config, self topology.Node) *Node {
 		TrustDisk: cfg.TrustDisk, Calls: calls{n}, Metrics: cfg.Metrics,
 	})
 	n.members = members.New(n.mesh, n.maps, n.replicas)
+	n.members.Register(cfg.Metrics)
 	n.records = newRecordReader(n)
 	n.mesh.RPC.Handle(gossip.TopicMap, func([]byte) ([]byte, error) { return n.maps.AnswerMap(n.replicas.HasStore()) })
 

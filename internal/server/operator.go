@@ -125,7 +125,7 @@ func ServeStatusPage(w http.ResponseWriter, _ *http.Request) {
 
 const (
 	membersRoute    = "POST /v1/members"
-	maxMemberChange = 4 << 10
+	maxMemberChange = 1 << 20 // a list of topology.MaxNodes
 )
 
 func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
@@ -151,7 +151,7 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 func (a *api) auditChange(r *http.Request, change topology.Change) (proposing func()) {
 	e := adminEvent("command", r)
 	record := sync.OnceFunc(func() { a.gate.audit.record(e, append(change.LogFields(), "from", r.RemoteAddr)...) })
-	if asked := [2]any{e.identity, change}; a.latestChange.Swap(asked) != asked {
+	if asked := fmt.Sprintf("%q", append(change.LogFields(), e.identity)); change.Await == nil && a.latestChange.Swap(asked) != asked {
 		record()
 	}
 	return record
@@ -161,8 +161,8 @@ func readMemberChange(w http.ResponseWriter, r *http.Request) (topology.Change, 
 	var asked topology.ChangeRequest
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMemberChange))
 	decoder.DisallowUnknownFields()
-	if decoder.Decode(&asked) != nil || asked == (topology.ChangeRequest{}) {
-		return topology.Change{}, errors.New(`send {"add": "NAME=HOST:PORT@ZONE", "remove": "NAME"}, either half of that, or {"home": {"prefix": "PREFIX", "zone": "ZONE"}}`)
+	if decoder.Decode(&asked) != nil {
+		return topology.Change{}, topology.ErrNoChange
 	}
 	return asked.Parse()
 }

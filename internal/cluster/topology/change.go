@@ -2,9 +2,9 @@ package topology
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/moves"
 )
@@ -13,38 +13,95 @@ import (
 // versions grant and finish their seats, each group at its own pace. So the map alone says what is left to do, any node can
 // carry on, and no change waits for another.
 
-// Change adds a node, removes one, or does both to replace one. Or it changes a home rule.
+// Change is what an operator asks for. It adds a node, removes one, or does both to replace one. Or it gives the whole
+// list of nodes, or changes a home rule or the time after which a node is healed.
 type Change struct {
 	Add    Node   // unless it has no Name
 	Remove string // a node's name, or empty
+	Nodes  []Node // unless it is nil; their ids do not matter
 	// Home, if SetsHome, is the new rule for its prefix. With no zone it removes the old one.
-	Home     HomeRule
-	SetsHome bool
+	Home      HomeRule
+	SetsHome  bool
+	HealAfter HealAfter // unless it is zero
+	// Await, unless it is nil, changes nothing. It follows a change of Nodes, which added the nodes that it names.
+	// To repeat that change instead would undo any other that was made meanwhile.
+	Await []string
+	// DryRun asks what the change would do.
+	DryRun bool
 }
+
+// AwaitsAll reports whether the change is done only once no seat moves.
+func (c Change) AwaitsAll() bool { return c.Nodes != nil || c.Await != nil }
 
 // LogFields describes the change, as keys and values for a structured log.
 func (c Change) LogFields() []any {
 	fields := []any{"add", c.Add.Name, "remove", c.Remove}
+	if c.Add.Spare {
+		fields = append(fields, "spare", true)
+	}
+	if c.Nodes != nil {
+		listed := ListRequest(c.Nodes)
+		fields = append(fields, "nodes", strings.Join(listed.Nodes, " "), "spares", strings.Join(listed.Spares, " "))
+	}
 	if c.SetsHome {
 		fields = append(fields, "home_prefix", c.Home.Prefix, "home_zone", c.Home.Zone)
+	}
+	if c.HealAfter != 0 {
+		fields = append(fields, "heal_after", c.HealAfter.String())
+	}
+	if c.DryRun {
+		fields = append(fields, "dry_run", true)
 	}
 	return fields
 }
 
 // ChangeRequest is a Change as an operator writes it, and as it is sent to a node.
 type ChangeRequest struct {
-	Add    string    `json:"add,omitempty"`    // NAME=HOST:PORT[@ZONE]
-	Remove string    `json:"remove,omitempty"` // NAME
-	Home   *HomeRule `json:"home,omitempty"`
+	Add       string    `json:"add,omitempty"`    // NAME=HOST:PORT[@ZONE]
+	Spare     bool      `json:"spare,omitempty"`  // of Add
+	Remove    string    `json:"remove,omitempty"` // NAME
+	Nodes     []string  `json:"nodes,omitzero"`   // each like Add
+	Spares    []string  `json:"spares,omitempty"` // the rest of that list
+	Home      *HomeRule `json:"home,omitempty"`
+	HealAfter HealAfter `json:"heal_after,omitzero"`
+	Await     []string  `json:"await,omitzero"`
+	DryRun    bool      `json:"dry_run,omitempty"`
 }
+
+// ListRequest returns the request to go to a list of nodes.
+func ListRequest(nodes []Node) ChangeRequest {
+	r := ChangeRequest{Nodes: []string{}}
+	for _, n := range nodes {
+		if n.Spare {
+			r.Spares = append(r.Spares, n.String())
+		} else {
+			r.Nodes = append(r.Nodes, n.String())
+		}
+	}
+	return r
+}
+
+// ErrNoChange says what a ChangeRequest may hold.
+var ErrNoChange = errors.New(`send {"add": "NAME=HOST:PORT@ZONE", "remove": "NAME"}, either half of that, {"nodes": ["NAME=HOST:PORT@ZONE", ...]}, ` +
+	`{"heal_after": "5m"}, or {"home": {"prefix": "PREFIX", "zone": "ZONE"}}`)
 
 // Parse returns the change that is asked for.
 func (r ChangeRequest) Parse() (change Change, err error) {
-	if change.SetsHome = r.Home != nil; change.SetsHome {
+	change = Change{Remove: r.Remove, SetsHome: r.Home != nil, HealAfter: r.HealAfter, Await: r.Await, DryRun: r.DryRun}
+	single, list := r.Add != "" || r.Remove != "", r.Nodes != nil
+	if changes := single || list || r.Home != nil || r.HealAfter != 0; changes == (r.Await != nil) ||
+		single && list || r.Spare && r.Add == "" || r.Spares != nil && !list {
+		return Change{}, ErrNoChange
+	}
+	if change.SetsHome {
 		change.Home = *r.Home
 	}
-	if change.Remove = r.Remove; r.Add != "" {
+	if r.Add != "" {
 		change.Add, err = ParseNode(r.Add)
+		change.Add.Spare = r.Spare
+	}
+	if list {
+		change.Nodes, err = ParseNodes(r.Nodes, r.Spares)
 	}
 	return change, err
 }
@@ -89,6 +146,9 @@ func (m *Map) Seated(node uint32) bool {
 // Awaited returns the moves that a change which has begun still waits for, and whether it is done. They are
 // those of the seats that concern it, and any grant that holds one of those up.
 func (m *Map) Awaited(change Change) (awaited []Move, done bool) {
+	if change.AwaitsAll() {
+		return m.Moves(), !m.Moving() && len(m.Absent(change)) == 0
+	}
 	added, _ := m.NodeNamed(change.Add.Name)
 	removed, present := m.NodeNamed(change.Remove)
 	inHome := func(id uint32) bool {
@@ -96,7 +156,7 @@ func (m *Map) Awaited(change Change) (awaited []Move, done bool) {
 		return n.Zone == change.Home.Zone
 	}
 	concerns := func(s Seat) bool {
-		arrives := s.Names(added.ID) && s.Incumbent().Node != added.ID
+		arrives := s.Names(added.ID) && (s.Incumbent().Node != added.ID || added.inReserve())
 		comesHome := change.Home.Zone != "" && !inHome(s.Incumbent().Node) && (inHome(s.Node) || inHome(s.Learner.Node))
 		return arrives || comesHome || s.Names(removed.ID)
 	}
@@ -104,33 +164,17 @@ func (m *Map) Awaited(change Change) (awaited []Move, done bool) {
 		seats := m.Groups[move.Group]
 		return !concerns(seats[move.Seat]) && (move.To != seats[move.Seat].Holder() || !slices.ContainsFunc(seats, concerns))
 	})
-	return awaited, len(awaited) == 0 && !present
+	return awaited, len(awaited) == 0 && !present && len(m.Absent(change)) == 0
 }
 
-// Begin returns the decision that begins a change, without its steps: see Plan. It returns false if the change has been
-// made or begun already.
-func (m *Map) Begin(change Change) (_ Decision, needed bool, _ error) {
-	next, err := m.Apply(Decision{Change: change})
-	if err != nil {
-		return Decision{}, false, fmt.Errorf("%w: %w", ErrMistaken, err)
+// Absent returns the nodes that a change has added, and that healing has stopped waiting for. They get their share once they start.
+func (m *Map) Absent(change Change) (ids []uint32) {
+	for _, n := range m.Nodes {
+		if n.Away && !n.Spare && (n.Name == change.Add.Name || slices.Contains(change.Await, n.Name)) {
+			ids = append(ids, n.ID)
+		}
 	}
-	same := slices.Equal(staying(next.Nodes), staying(m.Nodes)) && slices.Equal(next.HomeRules, m.HomeRules)
-	return Decision{Change: change}, !same, nil
-}
-
-// change makes an operator's change in place.
-func (m *Map) change(change Change) error {
-	err := errors.Join(m.remove(change.Remove), m.add(change.Add))
-	if size, left := len(m.Groups[0]), len(staying(m.Nodes)); err == nil && left < size {
-		err = fmt.Errorf("each group needs %d nodes, and %d would be left; use `verdict node replace`", size, left)
-	}
-	if err != nil {
-		return err
-	}
-	if change.SetsHome {
-		m.setHome(change.Home)
-	}
-	return errors.Join(checkNodes(m.Nodes), m.checkHomes(len(m.Groups[0])))
+	return ids
 }
 
 // successor returns a copy of m with the next version, to be edited. It shares each group's seats with m.
@@ -143,30 +187,6 @@ func (m *Map) successor() *Map {
 }
 
 func (m *Map) nextID() uint32 { return uint32(len(m.Nodes) + len(m.Removed) + 1) }
-
-func (m *Map) add(n Node) error {
-	known, exists := m.NodeNamed(n.Name)
-	switch {
-	case n.Name == "":
-	case known.Leaving || slices.Contains(m.Removed, n.Name):
-		return fmt.Errorf("a node named %s has left or is leaving, and names are not used twice; choose another, such as %[1]s-2", n.Name)
-	case !exists:
-		n.ID = m.nextID()
-		m.Nodes = append(m.Nodes, n)
-	case known.String() != n.String():
-		return fmt.Errorf("there is a node %s already; choose another name", known)
-	}
-	return nil
-}
-
-func (m *Map) remove(name string) error {
-	if i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
-		m.Nodes[i].Leaving = true
-	} else if name != "" && !slices.Contains(m.Removed, name) {
-		return fmt.Errorf("no node is named %q; `verdict node map` lists them", name)
-	}
-	return nil
-}
 
 // dropLeavers removes the leaving nodes that run no replica any more.
 func (m *Map) dropLeavers() {

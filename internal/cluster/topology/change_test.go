@@ -170,7 +170,7 @@ func TestAnyRunOfChangesEndsAsWellPlacedAsANewCluster(t *testing.T) {
 			m, _ = carryOut(t, m, change)
 			fresh, _, _ := topology.New(m.Nodes, 40)
 			if got, best := shapeOf(t, m), shapeOf(t, fresh); got.inOneZone > max(2, best.inOneZone) || got.spread > max(1, best.spread) {
-				t.Fatalf("seed %d, step %d: %+v, but a new cluster has %+v", seed, step, got, best)
+				t.Fatalf("seed %d, step %d: %+v, but a new cluster has %+v:\n%s", seed, step, got, best, m.Marshal())
 			}
 		}
 	}
@@ -239,7 +239,7 @@ func TestAMovedSeatRehomesOnlyItsOwnGroupAndOnlyIfItsZoneChanges(t *testing.T) {
 
 func TestADecisionStaysSmallInTheLargestCluster(t *testing.T) {
 	m := found(t, topology.MaxGroups, topology.MaxNodes)
-	d, err := m.Plan(topology.Decision{Change: topology.Change{Remove: "n1", Add: newNode("new", "")}}, nil)
+	d, err := m.Plan(beginning(t, m, topology.Change{Remove: "n1", Add: newNode("new", "")}), nil)
 	if seats := len(m.GroupsOf(1)); err != nil || len(d.Steps) != seats || len(d.Marshal()) > 10*seats {
 		t.Errorf("%d steps in %d bytes move %d seats: %v", len(d.Steps), len(d.Marshal()), seats, err)
 	}

@@ -54,6 +54,15 @@ func (m *Map) checksum() string {
 			numbers(s.Skipped.Node, s.Skipped.Term, s.Learner.Node, s.Learner.Term)
 		}
 	}
+	for _, n := range m.Nodes {
+		if n.Spare || n.Away || n.Maintenance || n.Covers != 0 {
+			numbers(n.ID, n.Covers)
+			b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, n.Spare), n.Away), n.Maintenance)
+		}
+	}
+	if m.HealAfter != 0 {
+		b = wire.AppendWord(b, uint64(m.HealAfter))
+	}
 	sum := sha256.Sum256(m.appendLevel(b))
 	return fmt.Sprintf("%x", sum[:8])
 }

@@ -1,7 +1,10 @@
 package topology
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -29,11 +32,21 @@ func (m *Map) NextSlot() string {
 
 // Decision leads from one version of the map to the next.
 type Decision struct {
-	Change Change // an operator's, or zero
-	Steps  []Step
+	// Nodes are those that join or differ, in order of id. Only one that joins has its name and address here.
+	Nodes []Node
+	// Home, if SetsHome, is the new rule for its prefix. With no zone it removes the old one.
+	Home      HomeRule
+	SetsHome  bool
+	HealAfter HealAfter // unless it is zero
+	Steps     []Step
+
+	// Effort is for Plan, and is not part of what is decided.
+	Effort Effort
 }
 
-// Step is a step of a move, in one group. It takes at most 10 bytes.
+const maxStepBytes = 12
+
+// Step is a step of a move, in one group.
 type Step struct {
 	Group uint32
 	moves.Step
@@ -49,14 +62,25 @@ func ParseDecision(b []byte) (d Decision, err error) {
 }
 
 func (d *Decision) fields(f *wire.Fields) {
-	wire.Text(f, 1, &d.Change.Add.Name)
-	wire.Text(f, 2, &d.Change.Add.Address)
-	wire.Text(f, 3, &d.Change.Add.Zone)
-	wire.Text(f, 4, &d.Change.Remove)
-	wire.Bool(f, 5, &d.Change.SetsHome)
-	wire.Text(f, 6, &d.Change.Home.Prefix)
-	wire.Text(f, 7, &d.Change.Home.Zone)
+	wire.Bool(f, 5, &d.SetsHome)
+	wire.Text(f, 6, &d.Home.Prefix)
+	wire.Text(f, 7, &d.Home.Zone)
 	wire.Repeated(f, 8, &d.Steps, (*Step).append, readStep)
+	wire.Repeated(f, 9, &d.Nodes, (*Node).append, readNode)
+	wire.Uint(f, 10, &d.HealAfter)
+}
+
+func (n *Node) append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(b, uint64(n.ID)), uint64(n.Covers))
+	b = wire.AppendString(wire.AppendString(wire.AppendString(b, n.Name), n.Address), n.Zone)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, n.Leaving), n.Spare), n.Away), n.Maintenance)
+}
+
+func readNode(r *wire.Reader) Node {
+	return Node{
+		ID: r.Uint32(), Covers: r.Uint32(), Name: r.Text(), Address: r.Text(), Zone: r.Text(),
+		Leaving: r.Bool(), Spare: r.Bool(), Away: r.Bool(), Maintenance: r.Bool(),
+	}
 }
 
 func (s *Step) append(b []byte) []byte { return s.Append(wire.AppendUint(b, uint64(s.Group))) }
@@ -67,10 +91,8 @@ func readStep(r *wire.Reader) Step { return Step{r.Uint32(), moves.ReadStep(r)} 
 // works the next map out for itself.
 func (m *Map) Apply(d Decision) (*Map, error) {
 	next := m.successor()
-	if d.Change != (Change{}) {
-		if err := next.change(d.Change); err != nil {
-			return nil, err
-		}
+	if err := next.change(d); err != nil {
+		return nil, err
 	}
 	for _, step := range d.Steps {
 		if !next.take(step) {
@@ -79,6 +101,55 @@ func (m *Map) Apply(d Decision) (*Map, error) {
 	}
 	next.dropLeavers()
 	return next, nil
+}
+
+// change makes all of a decision but its steps, in place.
+func (m *Map) change(d Decision) error {
+	if m.HealAfter = cmp.Or(d.HealAfter, m.HealAfter); len(d.Nodes) == 0 && !d.SetsHome {
+		return nil
+	}
+	rezoned := false
+	for _, n := range d.Nodes {
+		switch i, member := indexOf(m.Nodes, n.ID); {
+		case n.ID == m.nextID():
+			m.Nodes = append(m.Nodes, n)
+		case !member || m.Nodes[i].Leaving && !n.Leaving:
+			return fmt.Errorf("version %d of the map cannot bring back node %d", m.Version, n.ID)
+		default:
+			was := m.Nodes[i]
+			n.Name, n.Address = was.Name, was.Address
+			m.Nodes[i], rezoned = n, rezoned || n.Zone != was.Zone
+		}
+	}
+	if d.SetsHome {
+		m.setHome(d.Home)
+	} else if rezoned && len(m.HomeRules) > 0 {
+		m.rehomeAll()
+	}
+	return errors.Join(checkNodes(m.Nodes), m.checkHomes(len(m.Groups[0])))
+}
+
+// changesTo returns the Nodes of a decision that leads to these nodes. They are the map's own, and then those that join.
+func (m *Map) changesTo(nodes []Node) (changed []Node) {
+	releaseSpares(nodes)
+	for i, was := range m.Nodes {
+		if n := nodes[i]; n != was {
+			n.Name, n.Address = "", ""
+			changed = append(changed, n)
+		}
+	}
+	return append(changed, nodes[len(m.Nodes):]...)
+}
+
+// Trimmed returns the decision with as many of its steps as a slot has room for, and whether that is all of them.
+func (d Decision) Trimmed() (_ Decision, whole bool) {
+	if len(d.Marshal()) <= MaxValue {
+		return d, true
+	}
+	steps := d.Steps
+	d.Steps = nil
+	d.Steps = slices.Clip(steps[:(MaxValue-len(d.Marshal()))/maxStepBytes])
+	return d, false
 }
 
 // Follow is Apply for a decision as its slot holds it.

@@ -21,6 +21,7 @@ type file struct {
 	Version     uint32
 	Fingerprint string
 	Checksum    string
+	HealAfter   HealAfter `yaml:"heal_after"`
 	Nodes       []Node
 	Removed     []string
 	Homes       []HomeRule
@@ -38,6 +39,9 @@ func (m *Map) Marshal() []byte {
 	if m.Version > 0 {
 		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n%s\n", m.fingerprint, m.ChecksumLine())
 	}
+	if m.HealAfter != 0 {
+		b = fmt.Appendf(b, "heal_after: %q\n", m.HealAfter)
+	}
 	b = append(b, "nodes:\n"...)
 	for _, n := range m.Nodes {
 		b = fmt.Appendf(b, "  - {id: %d, name: %q, address: %q", n.ID, n.Name, n.Address)
@@ -46,6 +50,18 @@ func (m *Map) Marshal() []byte {
 		}
 		if n.Leaving {
 			b = append(b, ", leaving: true"...)
+		}
+		if n.Spare {
+			b = append(b, ", spare: true"...)
+		}
+		if n.Covers != 0 {
+			b = fmt.Appendf(b, ", covers: %d", n.Covers)
+		}
+		if n.Away {
+			b = append(b, ", away: true"...)
+		}
+		if n.Maintenance {
+			b = append(b, ", maintenance: true"...)
 		}
 		b = append(b, "}\n"...)
 	}
@@ -179,7 +195,7 @@ func (f *file) layout(addresses *Map) (*Map, error) {
 	if err := checkNodes(f.Nodes); err != nil {
 		return nil, err
 	}
-	m := &Map{Cluster: ClusterID(id), Version: f.Version, Level: max(f.Format, leastLevel), Nodes: f.Nodes, Removed: f.Removed}
+	m := &Map{Cluster: ClusterID(id), Version: f.Version, Level: max(f.Format, leastLevel), Nodes: f.Nodes, Removed: f.Removed, HealAfter: f.HealAfter}
 	if last := f.Nodes[len(f.Nodes)-1]; last.ID >= m.nextID() {
 		return nil, fmt.Errorf("node %s has id %d, but fewer nodes than that are listed", last.Name, last.ID)
 	}

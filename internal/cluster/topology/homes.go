@@ -69,6 +69,11 @@ func (m *Map) setHome(rule HomeRule) {
 	} else if len(m.HomeRules) == 0 {
 		m.HomeRules = nil
 	}
+	m.rehomeAll()
+}
+
+// rehomeAll gives every group's homes a new id.
+func (m *Map) rehomeAll() {
 	m.HomesVersion, m.Rehomed = m.Version, nil
 	m.assignHomes()
 }

@@ -51,6 +51,8 @@ type Map struct {
 	HomesVersion uint32
 	// Rehomed has a later such version for each group in which a seat has since passed to another zone.
 	Rehomed map[uint32]uint32
+	// HealAfter is how long a node may be down before its seats go to others.
+	HealAfter HealAfter
 
 	homes       []paxos.Homes // by group
 	fingerprint uint64
@@ -69,15 +71,18 @@ func New(nodes []Node, groups int, rules ...HomeRule) (m *Map, warnings []string
 	if err := checkNodes(m.Nodes); err != nil {
 		return nil, nil, err
 	}
-	size := paxos.MaxSeats
-	if len(nodes) < size {
+	size, seated := paxos.MaxSeats, takingSeats(m.Nodes)
+	if len(seated) < size {
 		size = MinNodes
+	}
+	if err := m.checkSpares(size); err != nil {
+		return nil, nil, err
 	}
 	if err := m.checkHomes(size); err != nil {
 		return nil, nil, err
 	}
 	rand.Read(m.Cluster[:])
-	m.Groups = place(m.Nodes, groups, size, m.homeZones())
+	m.Groups = place(seated, groups, size, m.homeZones())
 	m.assignHomes()
 	m.fingerprint = m.hashPlacement()
 	return m, m.Warnings(), nil
@@ -85,11 +90,15 @@ func New(nodes []Node, groups int, rules ...HomeRule) (m *Map, warnings []string
 
 // Node returns the node with the given id.
 func (m *Map) Node(id uint32) (Node, bool) {
-	i, ok := slices.BinarySearchFunc(m.Nodes, id, func(n Node, id uint32) int { return cmp.Compare(n.ID, id) })
+	i, ok := indexOf(m.Nodes, id)
 	if !ok {
 		return Node{}, false
 	}
 	return m.Nodes[i], true
+}
+
+func indexOf(nodes []Node, id uint32) (int, bool) {
+	return slices.BinarySearchFunc(nodes, id, func(n Node, id uint32) int { return cmp.Compare(n.ID, id) })
 }
 
 // NodeNamed returns the node with the given name.

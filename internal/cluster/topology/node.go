@@ -17,7 +17,19 @@ type Node struct {
 	Address string // HOST:PORT, where it serves clients
 	Zone    string // what may fail together with it; empty for nothing
 	Leaving bool   // it is handing its seats over, and will then be removed
+	// A Spare holds no seats, except while it Covers for the node of that id, which is Away.
+	Spare  bool
+	Covers uint32
+	// Away is set while healing gives the node's seats to others, and until the node is back.
+	Away bool
+	// Maintenance is set from when the node is drained until it is back. Healing is patient with it meanwhile.
+	Maintenance bool
 }
+
+// TakesSeats reports whether the node is to have a share of the seats.
+func (n Node) TakesSeats() bool { return !n.Leaving && !n.Away && !n.inReserve() }
+
+func (n Node) inReserve() bool { return n.Spare && n.Covers == 0 }
 
 // ParseNode reads "NAME=HOST:PORT" or "NAME=HOST:PORT@ZONE". The ID is left zero.
 func ParseNode(text string) (Node, error) {
@@ -28,6 +40,20 @@ func ParseNode(text string) (Node, error) {
 	}
 	node := Node{Name: name, Address: address, Zone: zone}
 	return node, node.check()
+}
+
+// ParseNodes reads a list of nodes, and one of spares.
+func ParseNodes(seated, spares []string) ([]Node, error) {
+	nodes := []Node{}
+	for i, text := range slices.Concat(seated, spares) {
+		n, err := ParseNode(text)
+		if err != nil {
+			return nil, err
+		}
+		n.Spare = i >= len(seated)
+		nodes = append(nodes, n)
+	}
+	return nodes, nil
 }
 
 // String returns the node as ParseNode reads it.
@@ -137,6 +163,10 @@ func overlap(nodes []Node) (i, j int, found bool) {
 
 func staying(nodes []Node) []Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Leaving })
+}
+
+func takingSeats(nodes []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !n.TakesSeats() })
 }
 
 // canonical gives one spelling to a host, as far as that needs no look-up.

@@ -20,7 +20,11 @@ import (
 //   - a zone that a home rule names is at least one row long, so it has a seat in every group.
 func place(nodes []Node, groups, size int, homeZones []string) [][]Seat {
 	zones := byZone(nodes)
-	share := shares(zones, groups, size, func(node uint32) bool { return slices.Contains(homeZones, nodes[node-1].Zone) })
+	inHomeZone := map[uint32]bool{}
+	for _, n := range nodes {
+		inHomeZone[n.ID] = slices.Contains(homeZones, n.Zone)
+	}
+	share := shares(zones, groups, size, inHomeZone)
 	placement := make([][]Seat, groups)
 	at := 0
 	for _, node := range slices.Concat(zones...) {
@@ -76,7 +80,7 @@ func zoneLimit(zones [][]uint32, size int) int {
 // shares deals out the seats like cards: each goes to the zone that has the
 // fewest for its size and is not full, and there to the next node in turn.
 // Before that, each home zone gets a seat for every group.
-func shares(zones [][]uint32, groups, size int, inHomeZone func(node uint32) bool) map[uint32]int {
+func shares(zones [][]uint32, groups, size int, inHomeZone map[uint32]bool) map[uint32]int {
 	limit := zoneLimit(zones, size)
 	share, dealt := map[uint32]int{}, make([]int, len(zones))
 	for range groups * size {
@@ -85,7 +89,7 @@ func shares(zones [][]uint32, groups, size int, inHomeZone func(node uint32) boo
 			if dealt[z] == groups*min(len(zone), limit) {
 				continue
 			}
-			if dealt[z] < groups && inHomeZone(zone[0]) {
+			if dealt[z] < groups && inHomeZone[zone[0]] {
 				best = z
 				break
 			}
@@ -110,11 +114,11 @@ func (m *Map) Warnings() []string {
 	if zone, groups := m.worstZone(); groups > 0 {
 		warnings = append(warnings, fmt.Sprintf("zone %s holds a majority of %d of the %d groups, which stop if it fails; spread the nodes over at least three zones", zone, groups, len(m.Groups)))
 	}
-	nodes, load, unzoned := staying(m.Nodes), m.load(), 0
+	nodes, load, unzoned, idle := takingSeats(m.Nodes), m.Held(), 0, 0
 	least, most := len(m.Groups), 0
 	for _, n := range nodes {
 		least, most = min(least, load[n.ID]), max(most, load[n.ID])
-		if n.Zone == "" {
+		if idle += count(load[n.ID] == 0); n.Zone == "" {
 			unzoned++
 		}
 	}
@@ -124,14 +128,14 @@ func (m *Map) Warnings() []string {
 	if most-least > 1 {
 		warnings = append(warnings, fmt.Sprintf("to keep zones apart or honour the home rules, nodes hold from %d to %d replicas; zones of equal size would even that out", least, most))
 	} else if least == 0 {
-		warnings = append(warnings, fmt.Sprintf("%d nodes hold no replica and only pass requests on; it takes %d groups to use them all", len(nodes)-len(load), (len(nodes)+size-1)/size))
+		warnings = append(warnings, fmt.Sprintf("%d nodes hold no replica and only pass requests on; it takes %d groups to use them all", idle, (len(nodes)+size-1)/size))
 	}
 	return warnings
 }
 
-// load returns how many seats each node holds, leaving out those with none.
-func (m *Map) load() map[uint32]int {
-	load := map[uint32]int{}
+// Held returns how many seats each node holds, by id.
+func (m *Map) Held() []int {
+	load := make([]int, m.nextID())
 	for _, seats := range m.Groups {
 		for _, seat := range seats {
 			load[seat.Node]++

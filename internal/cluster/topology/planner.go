@@ -11,22 +11,28 @@ import (
 // planner chooses the learners. It edits a target, which says who is to hold each seat once every move has ended. A
 // learner costs nothing to drop, so the target may differ from that of the last plan in any seat.
 //
-// Each move serves one of these goals, in order of priority: to empty a leaving node, to give a home zone a seat in a group,
-// to keep a zone from holding too many seats of a group, and to balance the nodes' loads. No move harms an earlier goal, so
-// plans cannot undo each other, and every change comes to an end.
+// Each move serves one of these goals, in order of priority: to empty a node that is to have no seats, to give a home zone a
+// seat in a group, to keep a zone from holding too many seats of a group, and to bring each node to its quota (balance.go). No move
+// harms an earlier goal, so plans cannot undo each other, and every change comes to an end.
 type planner struct {
-	m       *Map
-	target  [][]uint32 // by group and seat
-	staying []Node
-	nodes   []Node // by id, as is load
-	load    []int
-	added   uint32 // the node that this version adds, or 0
-	down    map[uint32]bool
-	limit   int                // of one zone's seats in a group
-	homes   []string           // the zones that need a seat in every group
-	met     map[[2]uint32]bool // pairs of nodes that share a group; made on first use
-	next    int                // the group at which feed begins
-	made    int                // moves so far
+	m      *Map
+	target [][]uint32 // by group and seat
+	takers []Node     // the nodes that are to have seats
+	nodes  []Node     // by id, as are the next four
+	load   []int      // by the target
+	quota  []int
+	held   []int // seats, now
+	down   []bool
+	limit  int      // of one zone's seats in a group
+	homes  []string // the zones that need a seat in every group
+	// shared counts the groups that two nodes share, by the target. It is made on first use.
+	shared []map[uint32]int
+	lack   map[string]int // by how many seats each zone is short of its nodes' quotas
+	team   []uint32       // the nodes that last took seats of one group together
+	made   int            // moves so far
+	effort Effort
+	// moved counts the seats whose target is not their holder. No plan could reach the same loads with fewer than gained.
+	moved, gained int
 }
 
 // move gives one seat to a node.
@@ -35,49 +41,62 @@ type move struct {
 	to          uint32
 }
 
-// Plan returns the decision with further steps, which enrol and drop learners as the map after it calls for. The nodes
-// that are down get only seats that no other node can take.
+// Plan returns the decision with further steps, which enrol and drop learners as the map after it calls for. A node
+// that is down gets only seats of a leaving node that no other can take, or its first share if it is new.
 func (m *Map) Plan(d Decision, down map[uint32]bool) (Decision, error) {
 	next, err := m.Apply(d)
 	if err != nil {
 		return d, err
 	}
 	p := newPlanner(next, down)
-	if added, ok := next.NodeNamed(d.Change.Add.Name); ok {
-		p.added = added.ID
+	p.release(d.Nodes)
+	p.setQuotas()
+	if p.effort = d.Effort; p.starved() {
+		p.effort = max(p.effort, Thrifty)
 	}
-	removed, _ := next.NodeNamed(d.Change.Remove)
-	p.release(removed.ID)
 	p.plan()
 	d.Steps = slices.Concat(d.Steps, p.steps())
 	return d, nil
 }
 
 func newPlanner(m *Map, down map[uint32]bool) *planner {
-	p := &planner{m: m, staying: staying(m.Nodes), homes: m.homeZones(), nodes: make([]Node, m.nextID()), load: make([]int, m.nextID()), down: down}
-	p.limit = zoneLimit(byZone(p.staying), len(m.Groups[0]))
+	ids := m.nextID()
+	p := &planner{
+		m: m, takers: takingSeats(m.Nodes),
+		nodes: make([]Node, ids), load: make([]int, ids), quota: make([]int, ids), held: m.Held(), down: make([]bool, ids),
+		lack: map[string]int{},
+	}
+	p.limit = zoneLimit(byZone(p.takers), len(m.Groups[0]))
+	p.homes = slices.DeleteFunc(m.homeZones(), func(zone string) bool {
+		return !slices.ContainsFunc(p.takers, func(n Node) bool { return n.Zone == zone })
+	})
 	for _, n := range m.Nodes {
-		p.nodes[n.ID] = n
+		p.nodes[n.ID], p.down[n.ID] = n, down[n.ID]
 	}
 	for _, seats := range m.Groups {
 		holders := make([]uint32, len(seats))
 		for i, seat := range seats {
-			if holders[i] = seat.Learner.Node; holders[i] == 0 || p.nodes[holders[i]].Leaving {
+			if holders[i] = seat.Learner.Node; holders[i] == 0 || p.vacates(holders[i]) {
 				holders[i] = seat.Node
 			}
 			p.load[holders[i]]++
+			p.moved += count(holders[i] != seat.Node)
+			p.gained += count(p.load[holders[i]] > p.held[holders[i]])
 		}
 		p.target = append(p.target, holders)
 	}
 	return p
 }
 
-// release frees the seats of a node that has just been removed from learners that are down, or the removal would wait for them.
-func (p *planner) release(node uint32) {
+// vacates reports whether the node is to give up all its seats.
+func (p *planner) vacates(node uint32) bool { return !p.nodes[node].TakesSeats() }
+
+// release frees the seats that nodes have just been told to give up from learners that are down, or those nodes would wait for them.
+func (p *planner) release(changed []Node) {
 	for group, seats := range p.m.Groups {
 		for i, seat := range seats {
-			if seat.Node == node && p.down[seat.Learner.Node] {
-				p.make(move{group, i, node})
+			if _, told := indexOf(changed, seat.Node); told && p.vacates(seat.Node) && p.down[seat.Learner.Node] {
+				p.make(move{group, i, seat.Node})
 			}
 		}
 	}
@@ -86,19 +105,66 @@ func (p *planner) release(node uint32) {
 func (p *planner) plan() {
 	for before := -1; before < p.made; {
 		before = p.made
+		p.balance()
 		for group, holders := range p.target {
 			for seat := range holders {
-				if p.nodes[holders[seat]].Leaving {
+				if p.vacates(holders[seat]) {
 					p.vacate(group, seat)
 				}
 			}
 			p.seatHomeZone(group)
 			p.spread(group)
 		}
-		if p.balance(); before == p.made {
-			p.relay()
+		if before == p.made {
+			p.relay(true)
+		}
+		if before == p.made {
+			p.trade()
+		}
+		if before == p.made {
+			p.relay(false)
 		}
 	}
+}
+
+// Unblock returns the steps that drop each learner which cannot copy a majority while these nodes are down, and could
+// if it took the seat of one of them. The next plan gives it such a seat. Say that a group is on a, b and c, and that c is dead:
+// a new node cannot take the seat of a, since it would have to copy b and c.
+func (m *Map) Unblock(down map[uint32]bool) (steps []Step) {
+	p := newPlanner(m, down)
+	for group, seats := range m.Groups {
+		stranded := false
+		for i := range seats {
+			stranded = stranded || p.stranded(group, i)
+		}
+		for i, s := range seats {
+			if s.Learner.Node != 0 && !p.vacates(s.Node) && stranded && !p.canCopy(group, i) {
+				steps = append(steps, Step{uint32(group), moves.Step{Kind: moves.Drop, Seat: paxos.Seat(i), Node: s.Learner.Node}})
+			}
+		}
+	}
+	return steps
+}
+
+// othersUp counts the other seats of a group that have a holder which is up.
+func (p *planner) othersUp(group, seat int) (count int) {
+	for i, s := range p.m.Groups[group] {
+		if i != seat && (!p.down[s.Node] || !p.down[s.Incumbent().Node]) {
+			count++
+		}
+	}
+	return count
+}
+
+// canCopy reports whether a learner for the seat would find a majority to copy.
+func (p *planner) canCopy(group, seat int) bool {
+	return p.othersUp(group, seat) >= paxos.Majority(len(p.target[group]))
+}
+
+// stranded reports whether the seat is to stay with a holder that is down, in a group that has a bare majority.
+func (p *planner) stranded(group, seat int) bool {
+	s := &p.m.Groups[group][seat]
+	return p.down[s.Node] && p.target[group][seat] == s.Node && !s.Moving() && p.othersUp(group, seat) == paxos.Majority(len(p.target[group]))
 }
 
 // steps returns what it takes to give each seat the learner that the target calls for.
@@ -122,11 +188,11 @@ func (p *planner) steps() (steps []Step) {
 	return steps
 }
 
-// spread moves the seat of the busiest node in a zone that has too many, if another zone can take it.
+// spread moves a seat out of a zone that has too many, if another zone can take it.
 func (p *planner) spread(group int) {
 	holders, worst := p.target[group], -1
 	for i, node := range holders {
-		if p.crowd(move{group, i, node}) > p.limit && (worst < 0 || p.load[node] > p.load[holders[worst]]) {
+		if p.crowded(group, i) && (worst < 0 || p.surplus(node) > p.surplus(holders[worst])) {
 			worst = i
 		}
 	}
@@ -138,17 +204,23 @@ func (p *planner) spread(group int) {
 	}
 }
 
-// vacate gives a leaving node's seat to the best node that can take it, if there is one. That may be a node which
-// was to take another seat of the group, from a holder that can as well keep it.
+func (p *planner) crowded(group, seat int) bool {
+	return p.crowd(move{group, seat, p.target[group][seat]}) > p.limit
+}
+
+// vacate gives a seat that has to move to the best node that can take it, if there is one. That may be a node which
+// was to take another seat of the group, from a holder that can as well keep it, or whose seat cannot move before this one.
 func (p *planner) vacate(group, seat int) {
-	if m, ok := p.best(group, seat, p.possible); !ok || p.down[m.to] {
+	allowed := func(m move) bool { return p.possible(m) && (!p.down[m.to] || p.nodes[p.target[group][seat]].Leaving) }
+	if m, ok := p.best(group, seat, allowed); !ok || p.down[m.to] {
 		for i, s := range p.m.Groups[group] {
-			if !p.nodes[s.Node].Leaving && p.target[group][i] != s.Node {
+			waits := !p.canCopy(group, i) && p.canCopy(group, seat) && !p.down[p.target[group][i]] && !s.Moving()
+			if (!p.vacates(s.Node) || waits) && p.target[group][i] != s.Node {
 				p.make(move{group, i, s.Node})
 			}
 		}
 	}
-	if m, ok := p.best(group, seat, p.possible); ok {
+	if m, ok := p.best(group, seat, allowed); ok {
 		p.make(m)
 	}
 }
@@ -162,12 +234,11 @@ func (p *planner) best(group, seat int, allowed func(move) bool) (best move, fou
 			falseFirst(a.to == was.From, b.to == was.From), // the old holder would have to give up its vote, and start afresh
 			cmp.Compare(p.homeZonesSeated(b), p.homeZonesSeated(a)),
 			cmp.Compare(max(p.crowd(a), p.limit), max(p.crowd(b), p.limit)),
-			falseFirst(a.to != p.added, b.to != p.added),
-			cmp.Compare(p.load[a.to], p.load[b.to]),
+			cmp.Compare(p.surplus(a.to), p.surplus(b.to)),
 		)
 		return order < 0 || order == 0 && p.compareTies(a, b) < 0
 	}
-	for _, n := range p.staying {
+	for _, n := range p.takers {
 		if m := (move{group, seat, n.ID}); allowed(m) && (!found || better(m, best)) {
 			best, found = m, true
 		}
@@ -195,7 +266,7 @@ func (p *planner) seatHomeZone(group int) {
 	}
 	var choices []move
 	for seat := range seats {
-		for _, n := range p.staying {
+		for _, n := range p.takers {
 			if m := (move{group, seat, n.ID}); p.optional(m) && p.homeZonesSeated(m) > seated {
 				choices = append(choices, m)
 			}
@@ -205,8 +276,8 @@ func (p *planner) seatHomeZone(group int) {
 		p.make(slices.MinFunc(choices, func(a, b move) int {
 			return cmp.Or(
 				falseFirst(p.down[a.to], p.down[b.to]),
-				cmp.Compare(p.load[a.to], p.load[b.to]),
-				cmp.Compare(p.load[seats[b.seat]], p.load[seats[a.seat]]),
+				cmp.Compare(p.surplus(a.to), p.surplus(b.to)),
+				cmp.Compare(p.surplus(seats[b.seat]), p.surplus(seats[a.seat])),
 				p.compareTies(a, b),
 			)
 		}))
@@ -230,124 +301,38 @@ func (p *planner) homeZonesSeated(m move) (count int) {
 }
 
 // optional reports whether the move can be made though no node has to leave the seat. It leaves a new holder to
-// finish, and takes no node that a leaving node's seat may need.
+// finish, and takes no node that a seat which has to move may need.
 func (p *planner) optional(m move) bool {
-	leaving := func(node uint32) bool { return p.nodes[node].Leaving }
-	return p.possible(m) && !p.m.Groups[m.group][m.seat].Moving() && !slices.ContainsFunc(p.target[m.group], leaving)
+	return p.possible(m) && !p.m.Groups[m.group][m.seat].Moving() && !slices.ContainsFunc(p.target[m.group], p.vacates)
 }
 
 // harmless reports whether the move can be made for the sake of load alone.
 func (p *planner) harmless(m move) bool { return p.suitsZone(m) && p.suitsNode(m) }
 
-func (p *planner) suitsNode(m move) bool { return p.optional(m) && !p.down[m.to] }
+func (p *planner) suitsNode(m move) bool {
+	return p.optional(m) && p.available(m.to) && p.canCopy(m.group, m.seat)
+}
+
+// available reports whether a node is up, or is new and may be about to start.
+func (p *planner) available(node uint32) bool { return !p.down[node] || p.held[node] == 0 }
 
 // suitsZone is the part of harmless that is the same for all nodes of a zone. A group's moves end in any order, so the
 // zone must have room even if none of those that leave it has ended.
 func (p *planner) suitsZone(m move) bool {
 	zone, crowd := p.nodes[m.to].Zone, p.crowd(m)
+	enters := zone != "" && zone != p.nodes[p.m.Groups[m.group][m.seat].Node].Zone
 	for i, seat := range p.m.Groups[m.group] {
-		if i != m.seat && zone != "" && p.nodes[seat.Node].Zone == zone && p.nodes[p.target[m.group][i]].Zone != zone {
+		if enters && i != m.seat && p.nodes[seat.Node].Zone == zone && p.nodes[p.target[m.group][i]].Zone != zone {
 			crowd++
 		}
 	}
 	return crowd <= p.limit && p.homeZonesSeated(m) == len(p.homes)
 }
 
-// balance moves seats from the nodes with the most to the node with the fewest, for as long as that evens them
-// out.
-func (p *planner) balance() {
-	hungry := slices.Clone(p.staying)
-	for len(hungry) > 0 {
-		idlest := slices.MinFunc(hungry, func(a, b Node) int { return cmp.Compare(p.load[a.ID], p.load[b.ID]) })
-		if p.load[idlest.ID]+2 > slices.Max(p.load) {
-			return
-		}
-		if m, ok, zoneCan := p.feed(idlest.ID); ok {
-			p.make(m)
-		} else {
-			hungry = slices.DeleteFunc(hungry, func(n Node) bool { return n.ID == idlest.ID || !zoneCan && n.Zone == idlest.Zone })
-		}
-	}
-}
-
-// comparedPerNode, times the number of nodes, is in how many groups feed compares moves. The fewer the nodes, the more
-// seats each takes, and without a bound a plan for six nodes and 10,000 groups would take minutes.
-const comparedPerNode = 50
-
-// feed returns the best move to the node from one with at least two seats more. It also reports whether another node of
-// the same zone might find one.
-func (p *planner) feed(node uint32) (best move, found, zoneCan bool) {
-	most, compared := p.load[node]+2, 0
-	for range p.target {
-		for i, holder := range p.target[p.next] {
-			m, load := move{p.next, i, node}, p.load[holder]
-			if load < most || !p.suitsZone(m) {
-				continue
-			}
-			if zoneCan = true; p.suitsNode(m) && (!found || load > most || p.compareTies(m, best) < 0) {
-				best, found, most = m, true, load
-			}
-		}
-		if p.next = (p.next + 1) % len(p.target); found {
-			if compared++; compared > comparedPerNode*len(p.staying) {
-				break
-			}
-		}
-	}
-	return best, found, zoneCan
-}
-
-// relay evens out loads where the limits on zones forbid every direct move. The lightly loaded node takes a seat
-// from a second node, which takes one from a third, and so on up to a heavily loaded one.
-func (p *planner) relay() {
-	// The searches share these sets. If a node led to no move for a lightly loaded node, it leads to none for a
-	// busier one. A zone is spent once every holder has been reached from which its nodes could take a seat.
-	reached, spent := make([]bool, len(p.nodes)), map[string]bool{}
-	for _, n := range slices.SortedStableFunc(slices.Values(p.staying), func(a, b Node) int { return cmp.Compare(p.load[a.ID], p.load[b.ID]) }) {
-		for _, m := range p.chain(n.ID, reached, spent) {
-			p.make(m)
-		}
-	}
-}
-
-// chain returns the shortest run of moves, each in a group of its own, that
-// passes a seat on to the node from one with at least two more.
-func (p *planner) chain(node uint32, reached []bool, spent map[string]bool) []move {
-	if reached[node] || p.load[node]+2 > slices.Max(p.load) {
-		return nil
-	}
-	reached[node] = true
-	chains := map[uint32][]move{}
-	for queue := []uint32{node}; len(queue) > 0; queue = queue[1:] {
-		taker, zone := queue[0], p.nodes[queue[0]].Zone
-		if spent[zone] {
-			continue
-		}
-		spent[zone] = true
-		for group, holders := range p.target {
-			used := slices.ContainsFunc(chains[taker], func(m move) bool { return m.group == group })
-			for i, holder := range holders {
-				switch m := (move{group, i, taker}); {
-				case reached[holder] || !p.suitsZone(m):
-				case used || !p.suitsNode(m):
-					spent[zone] = false
-				default:
-					chains[holder] = append(slices.Clone(chains[taker]), m)
-					if p.load[holder] >= p.load[node]+2 {
-						return chains[holder]
-					}
-					reached[holder], queue = true, append(queue, holder)
-				}
-			}
-		}
-	}
-	return nil
-}
-
 // compareTies prefers the move that spreads zones more, and then the one that
 // makes fewer new neighbours.
 func (p *planner) compareTies(a, b move) int {
-	return cmp.Or(cmp.Compare(p.crowd(a), p.crowd(b)), cmp.Compare(p.strangers(a), p.strangers(b)))
+	return cmp.Or(cmp.Compare(p.crowd(a), p.crowd(b)), cmp.Compare(p.strangers(a, 0), p.strangers(b, 0)))
 }
 
 // possible is false if the node is to hold a seat of the group already, or holds another or is handing it over.
@@ -371,36 +356,70 @@ func (p *planner) crowd(m move) int {
 	return count
 }
 
-// strangers returns how many new neighbours the move would give the node.
-func (p *planner) strangers(m move) (count int) {
-	if p.met == nil {
-		p.met = map[[2]uint32]bool{}
-		for group := range p.target {
-			p.introduce(group)
-		}
-	}
+// strangers returns how many new neighbours the move would give the node, if the given seats also changed hands.
+func (p *planner) strangers(m move, going paxos.Seats) (count int) {
 	for i, node := range p.target[m.group] {
-		if i != m.seat && !p.met[[2]uint32{m.to, node}] {
+		if i != m.seat && !going.Has(paxos.Seat(i)) && p.neighbours(m.to)[node] == 0 {
 			count++
 		}
 	}
 	return count
 }
 
-func (p *planner) make(m move) {
-	holder := &p.target[m.group][m.seat]
-	p.load[*holder]--
-	p.load[m.to]++
-	*holder = m.to
-	if p.made++; p.met != nil {
-		p.introduce(m.group)
+// neighbours returns how many groups the node is to share with each other node.
+func (p *planner) neighbours(node uint32) map[uint32]int {
+	if p.shared == nil {
+		p.shared = make([]map[uint32]int, len(p.nodes))
+		for id := range p.shared {
+			p.shared[id] = map[uint32]int{}
+		}
+		for _, holders := range p.target {
+			for i, holder := range holders {
+				p.share(holder, holders[:i], 1)
+			}
+		}
+	}
+	return p.shared[node]
+}
+
+func (p *planner) share(node uint32, others []uint32, groups int) {
+	for _, other := range others {
+		if p.shared == nil || other == node {
+			continue
+		}
+		p.shared[node][other] += groups
+		if p.shared[other][node] += groups; p.shared[other][node] == 0 {
+			delete(p.shared[node], other)
+			delete(p.shared[other], node)
+		}
 	}
 }
 
-func (p *planner) introduce(group int) {
-	for _, a := range p.target[group] {
-		for _, b := range p.target[group] {
-			p.met[[2]uint32{a, b}] = true
+func (p *planner) make(m move) {
+	holders := p.target[m.group]
+	from := holders[m.seat]
+	p.share(from, holders, -1)
+	holders[m.seat] = m.to
+	p.share(m.to, holders, 1)
+	holder := p.m.Groups[m.group][m.seat].Node
+	p.moved += count(from == holder) - count(m.to == holder)
+	p.gained -= count(p.load[from] > p.held[from])
+	p.load[from]--
+	p.load[m.to]++
+	p.gained += count(p.load[m.to] > p.held[m.to])
+	p.lack[p.nodes[from].Zone]++
+	p.lack[p.nodes[m.to].Zone]--
+	p.made++
+}
+
+// Finished returns the map as it will be once every move has ended, for a preview.
+func (m *Map) Finished() *Map {
+	next := m.successor()
+	for group, holders := range newPlanner(m, nil).target {
+		next.Groups[group] = nil
+		for _, node := range holders {
+			next.Groups[group] = append(next.Groups[group], Seat{Node: node})
 		}
 	}
+	return next
 }

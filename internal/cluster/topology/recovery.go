@@ -53,7 +53,8 @@ func (m *Map) Recovered(version uint32, disks []string, addresses []Node) (*Map,
 			next.Removed = append(next.Removed, n.Name)
 			continue
 		}
-		n.Leaving = false
+		n.Spare = n.Spare && len(next.GroupsOf(n.ID)) == 0
+		n.Leaving, n.Away, n.Maintenance, n.Covers = false, false, false, 0
 		next.Nodes = append(next.Nodes, n)
 	}
 	for _, n := range addresses {

@@ -35,6 +35,7 @@ type flusher struct {
 	began, took atomic.Int64
 	wrote       atomic.Int64 // when the last one ended, likewise
 	ended       atomic.Int64 // flushes so far, empty ones included
+	usual       atomic.Int64 // how long one has taken lately. It at most doubles with each, so that one stall does not count.
 
 	flushing  sync.Mutex // held throughout a flush, except while it waits for room
 	ingesting sync.Mutex // held throughout the ingestion of a table
@@ -159,6 +160,8 @@ func (f *flusher) flush(ctx context.Context) error {
 	}
 	took := time.Since(f.host.began) - start
 	f.took.Store(int64(took))
+	usual := f.usual.Load()
+	f.usual.Store(min(2*usual+int64(time.Millisecond), (3*usual+int64(took))/4))
 	f.wrote.Store(int64(start + took))
 	f.began.Store(0)
 

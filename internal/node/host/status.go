@@ -23,6 +23,8 @@ type Status struct {
 	DiskFull bool            `json:"disk_full"`
 	DiskHung bool            `json:"disk_hung,omitempty"`
 	Replicas []ReplicaStatus `json:"replicas"`
+	// FlushSeconds is how long its recent flushes took.
+	FlushSeconds float64 `json:"flush_seconds,omitempty"`
 	// AwaitsMap is set while the node runs no replica because its store had no map.
 	AwaitsMap bool `json:"awaits_map,omitempty"`
 }
@@ -71,6 +73,7 @@ func (rs *Replicas) Status() Status {
 	h := rs.host.Load()
 	if h != nil {
 		status.Copied, status.DiskFull, status.DiskHung = h.repair.copied.Load(), h.full(), h.hung()
+		status.FlushSeconds = time.Duration(h.flusher.usual.Load()).Seconds()
 		for _, id := range h.spare(rs.node.Map()) {
 			status.Spare += h.store.Group(id).Count()
 		}

@@ -1,9 +1,11 @@
-// Package members adds, removes and replaces nodes. Package topology plans the moves, package moves has their rules,
+// Package members adds, removes, replaces and heals nodes. Package topology plans the moves, package moves has their rules,
 // package gossip decides each map, and package host follows it.
 //
 //   - members.go: an operator's change begins, and its progress is reported
 //   - steward.go: the holders of the control group see every move through
 //   - survey.go: how far each replica has come
+//   - plan.go: learners are chosen among the nodes that answer, and healing's at a limited rate
+//   - watch.go, healer.go, healing.go: nodes that are down are noticed, lose their seats, and the status says so
 //
 // Each version of the map is decided in a slot of its own, so it has one content however many nodes propose one.
 package members
@@ -25,11 +27,15 @@ type Changer struct {
 	mesh     *mesh.Mesh
 	maps     *gossip.Keeper
 	replicas *host.Replicas
+	healer   healer
+	replan   chan struct{} // tells the steward that other nodes are down than at its last plan, or that healing has work left
 }
 
 // New returns a Changer, which answers the other nodes' questions from now on.
 func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas) *Changer {
-	c := &Changer{mesh: m, maps: keeper, replicas: replicas}
+	c := &Changer{mesh: m, maps: keeper, replicas: replicas, replan: make(chan struct{}, 1)}
+	c.healer.wake, c.healer.noticed = make(chan struct{}, 1), map[uint32]bool{}
+	m.RPC.Handle(topicNotice, c.hearNotice)
 	m.RPC.Handle(topicStages, c.answerStages)
 	return c
 }
@@ -51,13 +57,38 @@ type Progress struct {
 	Blocking []string `json:"blocking,omitempty"`
 	// Warnings are about the placement that a finished change has left.
 	Warnings []string `json:"warnings,omitempty"`
+	// Plan is what this request has changed in the list of nodes, or in a dry run would. It is given for a change of the whole list, and a dry run.
+	Plan Plan `json:"plan,omitzero"`
+}
+
+// Plan names the nodes that a change adds, removes, or gives another zone or role.
+type Plan struct {
+	Added   []string `json:"added,omitempty"`
+	Removed []string `json:"removed,omitempty"`
+	Changed []string `json:"changed,omitempty"`
+}
+
+// note adds what a decision does to the nodes of a map.
+func (p *Plan) note(layout *topology.Map, d topology.Decision) {
+	for _, n := range d.Nodes {
+		list, name := &p.Added, n.Name
+		if was, member := layout.Node(n.ID); member && n.Leaving {
+			list, name = &p.Removed, was.Name
+		} else if member {
+			list, name = &p.Changed, was.Name
+		}
+		if !slices.Contains(*list, name) && !slices.Contains(p.Added, name) {
+			*list = append(*list, name)
+		}
+	}
 }
 
 // Change begins the change if it has not begun yet, and says how far
 // it has come. The caller repeats the call, at any node, until it is Done.
 // It calls proposing before it proposes a new map.
 func (c *Changer) Change(ctx context.Context, change topology.Change, proposing func()) (Progress, error) {
-	heard := newSurvey()
+	heard, whole := newSurvey(), true
+	var made Plan
 	for {
 		layout, err := c.maps.LatestMap(ctx)
 		// A node that has been removed may be unable to ask, and still knows that its own removal is done.
@@ -68,52 +99,66 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 		if err != nil {
 			return Progress{}, err
 		}
-		if !needed {
-			return c.progress(ctx, layout, change), nil
+		if change.Nodes != nil || change.DryRun {
+			made.note(layout, decision)
+		}
+		if !needed && whole && !change.DryRun {
+			progress := c.progress(ctx, layout, change)
+			progress.Plan = made
+			return progress, nil
+		}
+		for _, n := range layout.Nodes {
+			if slices.Contains(made.Added, n.Name) {
+				heard.nodes[n.ID] = sound // it could not have started yet
+			}
 		}
 		c.ask(ctx, heard, witnessesOf(layout))
-		if decision, err = c.plan(ctx, layout, decision, heard); err != nil {
-			return Progress{}, err
+		if len(decision.Nodes) > 0 || decision.SetsHome || !whole {
+			if decision, err = c.plan(ctx, layout, decision, heard); err != nil {
+				return Progress{}, err
+			}
+		}
+		if change.DryRun {
+			return preview(layout, decision, made)
 		}
 		proposing()
 		c.mesh.Log.Info("proposing a change of the map", append(change.LogFields(), "version", layout.Version+1)...)
+		decision, whole = decision.Trimmed()
 		if err := c.maps.Propose(ctx, layout, decision); err != nil {
 			return Progress{}, err
 		}
 	}
 }
 
-// plan adds the steps that choose learners. It asks each member that it would enrol, and plans again if one is away.
-func (c *Changer) plan(ctx context.Context, layout *topology.Map, d topology.Decision, heard *survey) (topology.Decision, error) {
-	for {
-		away := heard.away()
-		planned, err := layout.Plan(d, away)
-		if err != nil {
-			return d, err
-		}
-		var learners []uint32
-		for _, step := range planned.Steps {
-			if _, member := layout.Node(step.Node); member && step.Kind == moves.Enrol {
-				learners = append(learners, step.Node)
-			}
-		}
-		if c.ask(ctx, heard, learners); ctx.Err() != nil || len(heard.away()) == len(away) {
-			return planned, ctx.Err()
-		}
+// preview says what a decision would lead to.
+func preview(layout *topology.Map, d topology.Decision, plan Plan) (Progress, error) {
+	next, err := layout.Apply(d)
+	if err != nil {
+		return Progress{}, err
 	}
+	return Progress{Version: layout.Version, Seats: len(next.Moves()), Warnings: next.Finished().Warnings(), Plan: plan}, nil
 }
 
 func (c *Changer) progress(ctx context.Context, layout *topology.Map, change topology.Change) Progress {
 	awaited, done := layout.Awaited(change)
 	progress := Progress{Version: layout.Version, Begun: true, Done: done, Seats: len(awaited)}
-	if done {
-		progress.Warnings = layout.Warnings()
+	heard := newSurvey()
+	if done && change.AwaitsAll() {
+		away := nodesAway(layout)
+		// One that answers is about to get its share.
+		if c.ask(ctx, heard, away); len(heard.away()) < len(away) {
+			progress.Done = false
+		} else if len(away) > 0 {
+			progress.Warnings = []string{"these nodes are down, and get no seats until they are back: " + c.some(away)}
+		}
 	}
-	var nodes []uint32
+	if progress.Done {
+		progress.Warnings = append(progress.Warnings, layout.Warnings()...)
+	}
+	nodes := layout.Absent(change)
 	for _, move := range awaited {
 		nodes = append(nodes, move.To.Node)
 	}
-	heard := newSurvey()
 	c.ask(ctx, heard, nodes)
 	for _, move := range awaited {
 		replica := heard.replica(move.Group, move.To)
@@ -121,19 +166,28 @@ func (c *Changer) progress(ctx context.Context, layout *topology.Map, change top
 			progress.Seated++
 		}
 	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+	for _, id := range distinct(nodes) {
 		switch n, _ := layout.Node(id); {
 		case n.Leaving: // its seats move on without it
 		case heard.nodes[id] == silent:
 			progress.Silent = append(progress.Silent, n.Name)
-		case heard.nodes[id] == faulty:
+		case heard.nodes[id] != sound:
 			progress.Faulty = append(progress.Faulty, n.Name)
 		}
 	}
-	for _, id := range c.blocking(layout, awaited) {
-		progress.Blocking = append(progress.Blocking, c.maps.NameOf(id))
+	if progress.Blocking = c.names(c.blocking(layout, awaited)); !done && len(nodes) == 0 {
+		progress.Blocking = c.names(nodesAway(layout)) // only they are left to take a leaving node's seats
 	}
 	return progress
+}
+
+func nodesAway(layout *topology.Map) (ids []uint32) {
+	for _, n := range layout.Nodes {
+		if n.Away && !n.Leaving {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
 }
 
 // blocking returns the holders out of this node's reach that leave a group a bare majority, from which no seat can
@@ -151,5 +205,5 @@ func (c *Changer) blocking(layout *topology.Map, awaited []topology.Move) (nodes
 			nodes = append(nodes, down...)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(nodes)))
+	return distinct(nodes)
 }

@@ -2,7 +2,9 @@ package members
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -13,7 +15,7 @@ import (
 // and new holders how far they have come, and proposes every step that is due, in all groups, as one decision. So a
 // change ends whether or not anyone is watching, and a group that has stopped holds up no other.
 //
-// Stewards keep no state, and any number may act at once: the slot picks one decision. To spare the work, all but the
+// Stewards store nothing, and any number may act at once: the slot picks one decision. To spare the work, all but the
 // first in reach act only when the map has stood still for a while.
 
 const (
@@ -24,25 +26,34 @@ const (
 	raisePoll = 5 * time.Second
 )
 
-// Run does a steward's work whenever this node is one, until ctx ends.
+// Run does this node's part in healing, and a steward's work whenever it is one, until ctx ends.
 func (c *Changer) Run(ctx context.Context) {
-	var planned *topology.Map // the last map that called for no learner
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { c.watch(ctx) })
+
+	var s steward
+	var poll <-chan time.Time
 	for {
 		layout := c.maps.Map()
-		var poll <-chan time.Time
-		if pause, due := c.pause(layout); due {
+		if pause, due := c.pause(layout, &s); due && poll == nil {
 			poll = time.After(pause)
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.maps.Moved():
+			poll = nil
+			continue
+		case <-c.replan:
+			s.planned, s.wary = nil, true
 			continue
 		case <-poll:
+			poll = nil
 		}
 		var err error
-		if layout.Moving() {
-			planned, err = c.step(ctx, layout, planned)
+		if layout.Moving() || layout.TakesSteps() {
+			err = c.step(ctx, layout, &s)
 		} else if c.hasFormed(ctx, layout) {
 			err = c.maps.Propose(ctx, layout, topology.Decision{})
 		}
@@ -51,6 +62,14 @@ func (c *Changer) Run(ctx context.Context) {
 			c.rest(ctx)
 		}
 	}
+}
+
+// steward is what a steward remembers, to spare itself needless plans.
+type steward struct {
+	planned *topology.Map // the last map that called for no learner, since a node last went down or came back
+	wary    bool          // a node has done so since the last step
+	// makeshift is set if the last plan had to do without some node, so that a better one may be possible once it is back.
+	makeshift bool
 }
 
 // rest keeps a steward from filling the log while the control group refuses.
@@ -63,42 +82,62 @@ func (c *Changer) rest(ctx context.Context) {
 }
 
 // pause returns how long this node waits before it acts on a map, and false if it has nothing to do.
-func (c *Changer) pause(layout *topology.Map) (time.Duration, bool) {
-	if _, steward := layout.SeatOf(topology.ControlGroup, c.mesh.ID); !steward || c.maps.CannotAsk() != nil {
+func (c *Changer) pause(layout *topology.Map, s *steward) (time.Duration, bool) {
+	if !c.isSteward(layout) {
 		return 0, false
 	}
-	if !layout.Moving() {
+	if !layout.Moving() && (!s.wary || !s.makeshift && c.Healing().Seats == 0) {
 		return raisePoll, !layout.TakesSteps()
 	}
-	seats := layout.Groups[topology.ControlGroup]
-	if first := slices.IndexFunc(seats, func(s topology.Seat) bool { return c.maps.Reaches(s.Node) }); first >= 0 && seats[first].Node == c.mesh.ID {
+	if c.isFirstSteward(layout) {
 		return stewardPoll, true
 	}
 	return deputyPoll, true
 }
 
-// step proposes the steps that are due, if any. It takes and returns the last map that called for no learner.
-func (c *Changer) step(ctx context.Context, layout, planned *topology.Map) (*topology.Map, error) {
-	witnesses, heard := witnessesOf(layout), newSurvey()
-	c.ask(ctx, heard, witnesses)
+func (c *Changer) isSteward(layout *topology.Map) bool {
+	_, seated := layout.SeatOf(topology.ControlGroup, c.mesh.ID)
+	return seated && c.maps.CannotAsk() == nil
+}
 
+func (c *Changer) isFirstSteward(layout *topology.Map) bool {
+	seats := layout.Groups[topology.ControlGroup]
+	first := slices.IndexFunc(seats, func(s topology.Seat) bool { return c.maps.Reaches(s.Node) })
+	return first >= 0 && seats[first].Node == c.mesh.ID
+}
+
+// step proposes the steps that are due, if any.
+func (c *Changer) step(ctx context.Context, layout *topology.Map, s *steward) error {
+	heard := newSurvey()
+	if c.ask(ctx, heard, witnessesOf(layout)); layout != s.planned {
+		c.ask(ctx, heard, slices.Sorted(maps.Keys(c.healer.downFor(0))))
+	}
 	var due topology.Decision
 	for group := range uint32(len(layout.Groups)) {
 		for _, step := range layout.Group(group).Due(func(t moves.Tenure) moves.Stage { return heard.replica(group, t).Stage }) {
 			due.Steps = append(due.Steps, topology.Step{Group: group, Step: step})
 		}
 	}
-	if len(due.Steps) == 0 && layout == planned {
-		return planned, nil
+	if s.wary = false; len(due.Steps) == 0 && layout == s.planned {
+		return nil
+	}
+	if lasting := c.healer.downFor(lastingAfter); len(due.Steps) == 0 && len(lasting) > 0 {
+		maps.DeleteFunc(lasting, func(id uint32, _ bool) bool { return heard.nodes[id] == sound })
+		due.Steps = layout.Unblock(lasting)
 	}
 	due, err := c.plan(ctx, layout, due, heard)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if len(due.Steps) == 0 && len(witnesses) > 0 {
-		return layout, nil
+	if s.makeshift = len(heard.away()) > 0; len(due.Steps) == 0 {
+		// An empty decision serves only to drop a leaving node that has nothing left to hand over.
+		if next, err := layout.Apply(due); err != nil || len(next.Nodes) == len(layout.Nodes) {
+			s.planned = layout
+			return err
+		}
 	}
-	return nil, c.maps.Propose(ctx, layout, due)
+	due, _ = due.Trimmed()
+	return c.maps.Propose(ctx, layout, due)
 }
 
 func witnessesOf(layout *topology.Map) (nodes []uint32) {
@@ -117,7 +156,10 @@ func (c *Changer) hasFormed(ctx context.Context, layout *topology.Map) bool {
 	heard := newSurvey()
 	c.ask(ctx, heard, append(c.maps.OtherMembers(), c.mesh.ID))
 	for group, seats := range layout.Groups {
-		if !slices.ContainsFunc(seats, func(s topology.Seat) bool { return heard.replica(uint32(group), s.Holder()).Stage == moves.Voting }) {
+		if !slices.ContainsFunc(seats, func(s topology.Seat) bool {
+			replica := heard.replica(uint32(group), s.Holder())
+			return replica.Stage == moves.Voting || replica.Records > 0
+		}) {
 			return false
 		}
 	}

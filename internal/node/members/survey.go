@@ -2,7 +2,9 @@ package members
 
 import (
 	"context"
+	"slices"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/host"
@@ -16,7 +18,9 @@ type condition uint8
 const (
 	unasked condition = iota
 	silent
-	faulty // its disk is full or has hung, or its store is closed
+	faulty // its disk has hung, or its store is closed
+	// A node whose disk is full is not healed. The other disks are about as full, and its seats could fill them too.
+	full
 	sound
 )
 
@@ -24,6 +28,8 @@ const (
 type survey struct {
 	nodes    map[uint32]condition
 	replicas map[replicaID]host.ReplicaStage
+	parked   map[uint32]bool     // of each node that has answered
+	missed   map[uint32][]uint32 // likewise: its neighbours that are down
 }
 
 type replicaID struct {
@@ -32,7 +38,7 @@ type replicaID struct {
 }
 
 func newSurvey() *survey {
-	return &survey{map[uint32]condition{}, map[replicaID]host.ReplicaStage{}}
+	return &survey{map[uint32]condition{}, map[replicaID]host.ReplicaStage{}, map[uint32]bool{}, map[uint32][]uint32{}}
 }
 
 // replica returns how far a node has come in a term. What it says of any other term does not count.
@@ -44,7 +50,7 @@ func (s *survey) replica(group uint32, t moves.Tenure) host.ReplicaStage {
 	return replica
 }
 
-// away returns the nodes that were asked, and are silent or faulty.
+// away returns the nodes that were asked, and are not sound.
 func (s *survey) away() map[uint32]bool {
 	away := map[uint32]bool{}
 	for id, found := range s.nodes {
@@ -55,8 +61,33 @@ func (s *survey) away() map[uint32]bool {
 	return away
 }
 
+// othersReach reports whether most of a node's neighbours have answered, and do not miss it. It is then only out of this node's reach.
+func (s *survey) othersReach(layout *topology.Map, id uint32) bool {
+	if len(s.nodes) < len(layout.Nodes) || s.nodes[id] != silent {
+		return false
+	}
+	neighbours, reaching := layout.Neighbours(id), 0
+	for _, neighbour := range neighbours {
+		if missed, answered := s.missed[neighbour]; answered && !slices.Contains(missed, id) {
+			reaching++
+		}
+	}
+	return 2*reaching > len(neighbours)
+}
+
+func (c *Changer) condition() condition {
+	switch {
+	case !c.replicas.Abstains(c.mesh.ID):
+		return sound
+	case c.replicas.Status().DiskFull:
+		return full
+	}
+	return faulty
+}
+
 func (c *Changer) answerStages([]byte) ([]byte, error) {
-	b := wire.AppendBool(nil, c.replicas.Abstains(c.mesh.ID))
+	<-c.mesh.Started
+	b := appendIDs(wire.AppendBool([]byte{byte(c.condition())}, c.parked()), c.missed())
 	for _, s := range c.replicas.Stages() {
 		for _, number := range []uint64{uint64(s.Group), uint64(s.Term), uint64(s.Stage), s.Records} {
 			b = wire.AppendUint(b, number)
@@ -73,19 +104,19 @@ func (c *Changer) ask(ctx context.Context, s *survey, nodes []uint32) {
 			s.nodes[id], asked = silent, append(asked, id)
 		}
 	}
+	if len(asked) == 0 {
+		return
+	}
 	c.maps.Announce(asked...) // a node that lacks the map does not know what it has to do
 	for id, answer := range c.mesh.RPC.AskAll(ctx, asked, topicStages, nil) {
 		r := wire.NewReader(answer)
-		found := sound
-		if r.Bool() {
-			found = faulty
-		}
+		found, parked, missed := max(faulty, condition(r.UpTo(uint64(sound)))), r.Bool(), readIDs(&r)
 		for r.Len() > 0 {
 			replica := host.ReplicaStage{Group: r.Uint32(), Term: r.Uint32(), Stage: moves.Stage(r.UpTo(uint64(moves.Voting))), Records: r.Uint()}
 			s.replicas[replicaID{replica.Group, moves.Tenure{Node: id, Term: replica.Term}}] = replica
 		}
-		if r.Finish() == nil {
-			s.nodes[id] = found
+		if r.Finish() == nil && !c.lost(id) {
+			s.nodes[id], s.parked[id], s.missed[id] = found, parked, missed
 		}
 	}
 }

@@ -1,0 +1,239 @@
+package members
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
+
+// Healing. A steward marks a node as away once it has been down for the map's HealAfter, and the planner then moves the node's
+// seats by the usual steps. So healing can do nothing that `verdict node remove` could not: it never vouches or recovers, and to be
+// wrong about a node costs only copying. The node stays a member, and gets a share again when it is back.
+//
+// Every steward keeps clocks of its own, in memory. One that has just started waits the whole time again.
+
+const (
+	// A drained node may stay down for maintenancePatience, or for maintenanceFactor times HealAfter if that is longer.
+	maintenancePatience = time.Hour
+	maintenanceFactor   = 12
+	// mostProbation bounds how long a node that is back must stay sound before it gets seats again. Below that, it is half of HealAfter.
+	mostProbation = 30 * time.Second
+	// lastingAfter tells a node that is down from one that is restarting.
+	lastingAfter = 5 * time.Second
+	// longestRound is the most that one round adds to a clock. A steward that was frozen has seen nothing meanwhile.
+	longestRound = 3 * watchEvery
+)
+
+// healer is what a steward remembers of the nodes that it was told of.
+type healer struct {
+	wake chan struct{}
+
+	// These belong to the goroutine of Changer.watch.
+	clocks map[uint32]clock
+	last   time.Time // when the last round ended
+	due    time.Time // since when the map has called for a change, or zero
+
+	mu      sync.Mutex
+	noticed map[uint32]bool
+	down    map[uint32]time.Duration // as of the last round, with how long
+	state   Healing
+}
+
+// clock says for how long a node has been in its present condition.
+type clock struct {
+	down  bool
+	since time.Duration
+	// counted leaves out the outages. After one, the nodes that are slow to return get the whole of HealAfter.
+	counted time.Duration
+}
+
+// note has the next round look at some nodes. News of a further node begins that round at once.
+func (h *healer) note(ids []uint32) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, id := range ids {
+		if _, known := h.down[id]; !known && !h.noticed[id] {
+			signal(h.wake)
+		}
+		h.noticed[id] = true
+	}
+}
+
+// downFor returns the nodes that had been down for at least so long at the last round.
+func (h *healer) downFor(least time.Duration) map[uint32]bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	down := map[uint32]bool{}
+	for id, since := range h.down {
+		if since >= least {
+			down[id] = true
+		}
+	}
+	return down
+}
+
+// suspects returns the nodes that a round has to ask.
+func (h *healer) suspects(layout *topology.Map) []uint32 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(h.noticed)), maps.Keys(h.clocks))
+	clear(h.noticed)
+	return slices.DeleteFunc(distinct(ids), func(id uint32) bool {
+		_, member := layout.Node(id)
+		return !member
+	})
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func distinct(ids []uint32) []uint32 { return slices.Compact(slices.Sorted(slices.Values(ids))) }
+
+// watch does this node's part in healing until ctx ends.
+func (c *Changer) watch(ctx context.Context) {
+	ticker := time.NewTicker(watchEvery)
+	defer ticker.Stop()
+	var known *topology.Map
+	var unhealed map[uint32]int
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			c.notify()
+		case <-c.healer.wake:
+		}
+		layout := c.maps.Map()
+		if !c.isSteward(layout) {
+			c.healer.clocks = nil
+			c.publish(Healing{})
+			continue
+		}
+		if layout != known {
+			known, unhealed = layout, layout.Unhealed()
+		}
+		c.heal(ctx, layout, unhealed)
+	}
+}
+
+// round is what a steward finds in one look at the nodes.
+type round struct {
+	topology.Findings
+	layout   *topology.Map
+	heard    *survey
+	unhealed map[uint32]int
+	outage   string                   // why healing holds off
+	waiting  map[uint32]time.Duration // the nodes that are down and not overdue, with the time that they have left
+	stuck    []uint32                 // no node can take their seats
+	failure  error
+}
+
+// heal makes one round, and proposes what that calls for.
+func (c *Changer) heal(ctx context.Context, layout *topology.Map, unhealed map[uint32]int) {
+	h, r := &c.healer, &round{layout: layout, heard: newSurvey(), unhealed: unhealed}
+	c.ask(ctx, r.heard, append(h.suspects(layout), slices.Sorted(maps.Keys(unhealed))...))
+	elapsed := min(time.Since(h.last), longestRound)
+	h.last = time.Now()
+	clocks := c.judge(r, elapsed)
+	d, stuck := layout.Heal(r.Findings)
+	if slices.ContainsFunc(d.Nodes, func(n topology.Node) bool { return n.Away || n.Covers != 0 }) {
+		// Only a look at every node shows whether this is part of an outage, and which spares are up.
+		c.ask(ctx, r.heard, append(c.maps.OtherMembers(), c.mesh.ID))
+		clocks = c.judge(r, elapsed)
+		d, stuck = layout.Heal(r.Findings)
+	}
+	h.clocks, r.stuck = clocks, stuck
+	if len(d.Nodes) == 0 {
+		h.due = time.Time{}
+	} else if h.due.IsZero() {
+		h.due = h.last
+	}
+	if len(d.Nodes) > 0 && ctx.Err() == nil && (c.isFirstSteward(layout) || h.last.Sub(h.due) >= deputyPoll) {
+		r.failure = c.record(ctx, r, d)
+	}
+	c.publish(c.describe(r))
+}
+
+// judge fills in a round's findings, and returns the clocks as they are after it.
+func (c *Changer) judge(r *round, elapsed time.Duration) map[uint32]clock {
+	r.Findings, r.waiting = topology.Findings{Down: r.heard.away(), Parked: r.heard.parked}, map[uint32]time.Duration{}
+	if len(r.heard.nodes) == 0 {
+		return nil
+	}
+	// New nodes that have yet to start are no outage to the nodes that hold seats.
+	held, dead, deadHolders := r.layout.Held(), map[uint32]bool{}, map[uint32]bool{}
+	for id, found := range r.heard.nodes {
+		dead[id] = (found == silent || found == faulty) && !c.lost(id)
+		deadHolders[id] = dead[id] && held[id] > 0
+	}
+	outages := map[bool]string{true: r.layout.Outage(deadHolders), false: r.layout.Outage(dead)}
+	clocks := map[uint32]clock{}
+	for _, id := range slices.Sorted(maps.Keys(r.heard.nodes)) {
+		n, _ := r.layout.Node(id)
+		outage := outages[held[id] > 0]
+		now := clock{down: dead[id] && !r.heard.othersReach(r.layout, id)}
+		if was, timed := c.healer.clocks[id]; timed && was.down == now.down {
+			if now.since, now.counted = was.since+elapsed, was.counted; outage == "" {
+				now.counted += elapsed
+			}
+		}
+		switch left := patience(r.layout, n) - now.counted; {
+		case n.Leaving:
+			if now.down {
+				clocks[id] = now
+			}
+		case c.lost(id) || n.Away && r.Down[id]:
+			if r.layout.HealAfter != topology.HealNever && (!n.Away || r.unhealed[id] > 0) {
+				r.Overdue = append(r.Overdue, id) // a spare may have come meanwhile
+			}
+		case n.Away:
+			if clocks[id] = now; now.since >= min(r.layout.HealAfter.Duration()/2, mostProbation) {
+				r.Back = append(r.Back, id)
+			}
+		case !now.down:
+		case outage == "" && left <= 0:
+			clocks[id], r.Overdue = now, append(r.Overdue, id)
+		default:
+			clocks[id], r.waiting[id], r.outage = now, left, max(r.outage, outage)
+		}
+	}
+	return clocks
+}
+
+// patience returns how long a node may be down.
+func patience(layout *topology.Map, n topology.Node) time.Duration {
+	after := layout.HealAfter.Duration()
+	if n.Maintenance && layout.HealAfter != topology.HealNever {
+		return max(maintenancePatience, maintenanceFactor*after)
+	}
+	return after
+}
+
+// record proposes a round's changes to the nodes, with the learners that they call for.
+func (c *Changer) record(ctx context.Context, r *round, d topology.Decision) (err error) {
+	if !c.hasFormed(ctx, r.layout) {
+		return errUnformed
+	}
+	movesSeats := false
+	for _, n := range d.Nodes {
+		was, _ := r.layout.Node(n.ID)
+		movesSeats = movesSeats || n.TakesSeats() != was.TakesSeats()
+		c.mesh.Log.Info("healing proposes a change of the map", "member", was.Name, "away", n.Away, "maintenance", n.Maintenance,
+			"takes_seats", n.TakesSeats(), "version", r.layout.Version+1)
+	}
+	if movesSeats {
+		if d, err = c.plan(ctx, r.layout, d, r.heard); err != nil {
+			return err
+		}
+	}
+	d, _ = d.Trimmed()
+	return c.maps.Propose(ctx, r.layout, d)
+}

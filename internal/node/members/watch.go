@@ -1,0 +1,101 @@
+package members
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// No node polls the whole cluster. Each has links to its neighbours anyway, and tells the stewards which of them are down.
+// It also tells them of itself when the map has it wrong: it is back, or has been drained. The stewards then ask those
+// nodes themselves. So a healthy cluster of any size sends nothing.
+
+const (
+	topicNotice = "notice"
+	// watchEvery is how often a node looks at its links, and a steward at the nodes that it was told of.
+	watchEvery = time.Second
+)
+
+// parked reports whether this node has been drained.
+func (c *Changer) parked() bool { return false }
+
+// lost reports whether an operator has said that a node will never return.
+func (c *Changer) lost(uint32) bool { return false }
+
+// missed returns the neighbours that are down, or cannot vote.
+func (c *Changer) missed() (ids []uint32) {
+	for _, id := range c.maps.Neighbours() {
+		if !c.mesh.Up(id) || c.replicas.Abstains(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// notify tells the stewards which nodes to look at, if any.
+func (c *Changer) notify() {
+	layout := c.maps.Map()
+	self, member := layout.Node(c.mesh.ID)
+	if !member || !layout.TakesSteps() || c.maps.CannotAsk() != nil {
+		return
+	}
+	ids := slices.DeleteFunc(c.missed(), func(id uint32) bool {
+		n, _ := layout.Node(id)
+		return n.Away
+	})
+	if self.Away && c.condition() == sound || self.Maintenance != c.parked() {
+		ids = append(ids, self.ID)
+	}
+	if len(ids) == 0 {
+		return
+	}
+	out := c.mesh.Outbox.Begin()
+	defer out.End()
+	for _, seat := range layout.Groups[topology.ControlGroup] {
+		if seat.Node == self.ID {
+			c.healer.note(ids)
+		} else {
+			c.mesh.RPC.Tell(out, seat.Node, topicNotice, appendIDs(nil, ids))
+		}
+	}
+}
+
+func (c *Changer) hearNotice(notice []byte) ([]byte, error) {
+	r := wire.NewReader(notice)
+	c.healer.note(readIDs(&r))
+	return nil, r.Finish()
+}
+
+// AwaitMaintenance returns once the map says that this node, which has been drained, is in maintenance.
+func (c *Changer) AwaitMaintenance(ctx context.Context) error {
+	for {
+		if self, _ := c.maps.Map().Node(c.mesh.ID); self.Maintenance {
+			return nil
+		}
+		c.notify()
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the control group has not recorded the maintenance: %w", ctx.Err())
+		case <-time.After(stewardPoll):
+		}
+	}
+}
+
+func appendIDs(b []byte, ids []uint32) []byte {
+	b = wire.AppendUint(b, uint64(len(ids)))
+	for _, id := range ids {
+		b = wire.AppendUint(b, uint64(id))
+	}
+	return b
+}
+
+func readIDs(r *wire.Reader) (ids []uint32) {
+	for range r.Count() {
+		ids = append(ids, r.Uint32())
+	}
+	return ids
+}
