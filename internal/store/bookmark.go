@@ -16,6 +16,9 @@ import (
 // Bookmark names a commit. It outlasts a restart, but not a rollback to before that commit. The zero Bookmark is never honoured.
 type Bookmark = evidence.Stamp
 
+// ReadBookmark decodes what Bookmark.Append wrote.
+func ReadBookmark(r *wire.Reader) Bookmark { return evidence.ReadStamp(r) }
+
 // bookmarks is locked while a commit is shown to readers, so that a bookmark falls between two commits.
 type bookmarks struct {
 	sync.Mutex
@@ -117,4 +120,17 @@ func (g *Group) NamesSince(since Bookmark, at Place, visit func(slot string, dec
 		seq = base.seq
 	}
 	return Place{}, g.store.usable()
+}
+
+// Votes returns up to limit slots that had a vote and no decision when the group was last compared with another replica's,
+// as it is every few seconds. It reads no record, and sums none.
+func (g *Group) Votes(limit int) (slots []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for slot := range g.sums.undecided {
+		if slots = append(slots, slot); len(slots) >= limit {
+			break
+		}
+	}
+	return slots
 }

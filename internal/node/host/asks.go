@@ -186,6 +186,7 @@ func (g *group) ask(req *Request, from mesh.Ticket) {
 func (g *group) answer(out *mesh.Batch, answer *replica.Answer) {
 	a := g.asks.end(answer.Request)
 	if out.Answer(a.asker, answer.Outcome, answer.Decision.Value); a.open != nil {
+		g.tellTap(a.open.slot, answer)
 		g.closeIfDone(out, a.open)
 	}
 }

@@ -27,6 +27,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
@@ -61,6 +62,7 @@ type machine struct {
 	damage        damage
 	ranWithoutTLS atomic.Bool // as the store has noted
 	failed        chan error
+	tap           atomic.Pointer[func(replica.Entry)] // nil while nobody watches
 }
 
 // New returns a node's replicas, with their store not yet open.

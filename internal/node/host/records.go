@@ -27,9 +27,14 @@ func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, stat
 	return record, state, err
 }
 
-// Scan is [store.Group.scan] on the disk of a replica that has caught up. The
-// attestation is taken first, so the records include all that it speaks for.
-func (rs *Replicas) Scan(group uint32, prefix, after string, visit func(replica.Entry) bool) (replica.Attestation, error) {
+// Scan is [store.Group.Scan] on the disk of a replica that has caught up.
+func (rs *Replicas) Scan(id uint32, prefix, after string, visit func(replica.Entry) bool) (replica.Attestation, error) {
+	return rs.attested(id, func(g *group) error { return g.disk.Scan(prefix, after, visit) })
+}
+
+// attested reads the disk of a replica that has caught up. The attestation is taken first, so the records include all
+// that it speaks for.
+func (rs *Replicas) attested(group uint32, read func(*group) error) (replica.Attestation, error) {
 	g := rs.group(group)
 	if !g.enter() {
 		return replica.Attestation{}, ErrNoReplica
@@ -40,7 +45,7 @@ func (rs *Replicas) Scan(group uint32, prefix, after string, visit func(replica.
 	if !ok {
 		return attestation, errors.New("its replica has not caught up")
 	}
-	err := g.disk.Scan(prefix, after, visit)
+	err := read(g)
 	if rs.group(group) != g {
 		return attestation, ErrNoReplica // and its records may have been discarded meanwhile
 	}

@@ -151,7 +151,9 @@ func (rpc *RPC) serve(from uint32, id uint64, topic string, question []byte) {
 	defer rpc.serving.Add(-1)
 	var failure string
 	body, err := rpc.answer(topic, question)
-	if err != nil {
+	if id == 0 {
+		return // it was only told
+	} else if err != nil {
 		failure = err.Error()
 	}
 	lane := peer.Urgent
@@ -177,4 +179,13 @@ func (rpc *RPC) deliver(id uint64, failure string, body []byte) {
 // Tell sends a question whose answer nobody waits for.
 func (rpc *RPC) Tell(out *Batch, to uint32, topic string, question []byte) {
 	out.Send(to, peer.Urgent, rpcRequest(out, 0, topic, question))
+}
+
+// TellInBulk is Tell for what no vote should wait behind.
+func (rpc *RPC) TellInBulk(out *Batch, to uint32, topic string, question []byte) {
+	if to == rpc.mesh.ID {
+		_, _ = rpc.answer(topic, question)
+	} else {
+		out.Send(to, peer.Bulk, rpcRequest(out, 0, topic, question))
+	}
 }

@@ -1,0 +1,91 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// retirements is the retired spans that a node knows of. A replica has the marker before it deletes a record, so every
+// answer about records bears the markers as they were afterwards. A watcher is given them before its next cursor.
+type retirements struct {
+	mu      sync.Mutex
+	all     *seal.Markers
+	version uint64                   // of all; random, and 0 while there are none
+	merged  map[uint32]*seal.Markers // the latest of each of this node's replicas, by group
+	heard   map[uint32]uint64        // the latest version of each other node
+}
+
+func (rs *retirements) get() *seal.Markers {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.all
+}
+
+func (rs *retirements) add(more *seal.Markers) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.merge(more)
+}
+
+func (rs *retirements) merge(more *seal.Markers) {
+	if all := rs.all.Merge(more); all != rs.all {
+		rs.all, rs.version = all, rand.Uint64()|1
+	}
+}
+
+// addOwn is add for a replica's markers, and costs next to nothing while they stay the same.
+func (rs *retirements) addOwn(group uint32, markers *seal.Markers) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if rs.merged[group] != markers {
+		rs.merged[group] = markers
+		rs.merge(markers)
+	}
+}
+
+// appendQuestion begins a question to a node.
+func (rs *retirements) appendQuestion(b []byte, to uint32) []byte {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return wire.AppendWord(b, rs.heard[to])
+}
+
+// appendAnswer begins the answer to a node that has heard some version.
+func (rs *retirements) appendAnswer(b []byte, heard uint64) []byte {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	news := rs.all
+	if heard == rs.version {
+		news = nil
+	}
+	return news.Append(wire.AppendWord(b, rs.version))
+}
+
+func (rs *retirements) readAnswer(r *wire.Reader, from uint32) {
+	version, news := r.Word(), seal.ReadMarkers(r)
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if rs.merge(news); news != nil {
+		rs.heard[from] = version
+	}
+}
+
+// retiredNews returns the spans that the watcher has yet to be given.
+func (w *watcher) retiredNews() (spans []seal.Span) {
+	known := w.source.retired.get()
+	if known == w.known {
+		return nil
+	}
+	var news []seal.Marker
+	for marker := range known.All {
+		if part, concerns := (stream.Span{Span: marker.Span}).Under(w.queue.prefix); concerns && w.retired.StageOf(part.Span) != seal.Retired {
+			spans, news = append(spans, part.Span), append(news, seal.Marker{Span: part.Span, Stage: seal.Retired})
+		}
+	}
+	w.known, w.retired = known, w.retired.With(news...)
+	return spans
+}

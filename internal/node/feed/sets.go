@@ -1,0 +1,117 @@
+package feed
+
+import (
+	"hash/maphash"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// prefixes is sorted, and none of them begins with another.
+type prefixes []string
+
+func newPrefixes(all []string) (p prefixes) {
+	for _, prefix := range slices.Sorted(slices.Values(all)) {
+		if len(p) == 0 || !strings.HasPrefix(prefix, p[len(p)-1]) {
+			p = append(p, prefix)
+		}
+	}
+	return p
+}
+
+// cover is false for the cluster's own slots, whose names begin with a control character.
+func (p prefixes) cover(slot string) bool {
+	i, found := slices.BinarySearch(p, slot)
+	return slot >= " " && (found || i > 0 && strings.HasPrefix(slot, p[i-1]))
+}
+
+func appendStrings(b []byte, all []string) []byte {
+	b = wire.AppendUint(b, uint64(len(all)))
+	for _, s := range all {
+		b = wire.AppendString(b, s)
+	}
+	return b
+}
+
+func readStrings(r *wire.Reader) []string {
+	all := make([]string, r.Count())
+	for i := range all {
+		all[i] = r.Text()
+	}
+	return all
+}
+
+func appendEntry(b []byte, e *replica.Entry) []byte {
+	return e.Record.Append(wire.AppendString(b, e.Slot))
+}
+
+// readEntries reads to the end.
+func readEntries(r *wire.Reader) (entries []replica.Entry) {
+	for r.Len() > 0 {
+		entries = append(entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(r)})
+	}
+	return entries
+}
+
+// sizeOf is about the memory of an entry.
+func sizeOf(e *replica.Entry) int {
+	p := &e.Record.Proposal
+	return 192 + len(e.Slot) + len(p.Owner) + len(p.Key) + len(p.Value)
+}
+
+// recent is the slots that were given lately. To forget one only has it given again. It holds 128 bits of each name's hash,
+// under seeds that no client knows, so the garbage collector has nothing to follow.
+type recent struct {
+	limit int // of each generation
+
+	mu         sync.Mutex
+	young, old map[[2]uint64]struct{}
+}
+
+var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func hashOf(slot string) [2]uint64 {
+	return [2]uint64{maphash.String(seeds[0], slot), maphash.String(seeds[1], slot)}
+}
+
+func (r *recent) holds(hash [2]uint64) (held bool) {
+	if _, held = r.young[hash]; !held {
+		_, held = r.old[hash]
+	}
+	return held
+}
+
+func (r *recent) has(slot string) bool {
+	hash := hashOf(slot)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.holds(hash)
+}
+
+// admit adds the entries' slots, and returns the entries that are news. It reuses their memory.
+func (r *recent) admit(entries []replica.Entry) []replica.Entry {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(entries, func(e replica.Entry) bool {
+		hash := hashOf(e.Slot)
+		if r.holds(hash) {
+			return !e.Record.Conflicted()
+		}
+		if r.young == nil || len(r.young) >= r.limit {
+			r.young, r.old = map[[2]uint64]struct{}{}, r.young
+		}
+		r.young[hash] = struct{}{}
+		return false
+	})
+}
+
+// age forgets the slots from before it was last called.
+func (r *recent) age() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.young, r.old = map[[2]uint64]struct{}{}, r.young
+}

@@ -1,0 +1,152 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
+)
+
+const (
+	// A watcher is given its cursor when that has moved, but only after cursorGap or perCursor decisions. It is given it
+	// after heartbeat in any case.
+	cursorGap, heartbeat = 400 * time.Millisecond, time.Second
+	perCursor            = 256
+	// maxCaughtUp is how many slots a watcher remembers while it catches up, so as not to be given them twice.
+	maxCaughtUp = 1 << 16
+)
+
+// Query says what to watch.
+type Query struct {
+	Prefix string
+	Cursor string // empty for the beginning
+	// FromNow, with no Cursor, leaves out what was decided before the first Update.
+	FromNow bool
+	// Pace, unless nil, returns how long to pause after so many decisions were read from the disks for this watcher alone.
+	Pace func(decisions int) time.Duration
+}
+
+// Update is some news, and then perhaps a cursor.
+type Update struct {
+	Decisions []replica.Entry // a record may be Conflicted
+	// Retired has names whose decisions are no longer known, and may be left out.
+	Retired []seal.Span
+
+	// Cursor stands for no more than all the news so far.
+	Cursor string
+	// Complete, unless zero, is a time after the watch began. Every decision that a client was told before it has been given.
+	Complete time.Time
+	// Waiting, unless empty, says why the cursor does not move.
+	Waiting string
+}
+
+// Watch checks a query, and returns its updates. They end only when ctx does, or the node stops.
+func (f *Feed) Watch(ctx context.Context, q Query) (iter.Seq[Update], error) {
+	from, err := decodeCursor(f.cluster.Map(), q.Prefix, q.Cursor)
+	return func(yield func(Update) bool) {
+		w := &watcher{Feed: f, queue: f.join(q.Prefix), yield: yield, pace: q.Pace, cursor: from, fromNow: q.FromNow && q.Cursor == ""}
+		defer f.leave(w.queue)
+		if w.beat = time.NewTimer(heartbeat); !w.fromNow && !w.tell() {
+			return
+		}
+		for w.follow(ctx) {
+			f.lapses.Inc()
+		}
+	}, err
+}
+
+// watcher merges the hub's news with what it must catch up on, and keeps a cursor for both.
+type watcher struct {
+	*Feed
+	queue   *queue
+	yield   func(Update) bool
+	pace    func(int) time.Duration
+	cursor  cursor
+	fromNow bool // and it has no cursor yet
+
+	// retired is what it has been given of known, the node's retirements at that time.
+	retired, known *seal.Markers
+	complete       time.Time
+	// hubWaits and catchUpWaits say why those make no progress.
+	hubWaits, catchUpWaits string
+
+	beat   *time.Timer
+	told   time.Time // its cursor
+	untold int       // decisions since
+}
+
+// follow serves the watcher until its queue lapses, and returns false if the watch ends first.
+func (w *watcher) follow(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	joined, given := w.queue.restart(), &recent{limit: maxCaughtUp}
+	var live *point       // the hub's latest
+	var steps <-chan step // nil unless it is catching up
+	moved := false        // the catch-up has moved the cursor, so the part that is ahead keeps up with the hub
+
+	for ok := true; ok; {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-w.mesh.Ctx.Done():
+			return false
+		case <-w.beat.C:
+			ok = w.fromNow || w.tell()
+			continue
+		case <-w.queue.ready:
+			news, lapsed := w.queue.take()
+			if lapsed {
+				return true
+			}
+			if news.reached != nil && live == nil && !w.fromNow {
+				steps = w.catchUp(ctx, given)
+			} else if w.fromNow && news.reached != nil {
+				w.fromNow, moved = false, true
+			}
+			if given != nil {
+				news.decisions = given.admit(news.decisions)
+			}
+			if ok = w.give(news.decisions); news.reached == nil {
+				continue
+			}
+			live, w.hubWaits = news.reached, news.waiting
+		case s := <-steps:
+			if ok, w.catchUpWaits = w.give(s.decisions), s.waiting; s.reached == nil {
+				continue
+			}
+			if w.cursor.at, moved = *s.reached, true; int(s.reached.group) == len(w.cluster.Map().Groups) {
+				steps = nil
+			}
+		}
+		due := w.untold >= perCursor || time.Since(w.told) >= cursorGap
+		switch {
+		case !moved:
+		case steps != nil:
+			w.cursor.ahead = live.bookmarks
+		default:
+			if w.cursor = (cursor{behind: live.bookmarks}); live.survey > joined {
+				w.complete, due, given = live.began, due || given != nil, nil
+			}
+		}
+		ok = ok && (!due || w.tell())
+	}
+	return false
+}
+
+func (w *watcher) give(decisions []replica.Entry) bool {
+	if len(decisions) == 0 || w.fromNow {
+		return true
+	}
+	w.untold += len(decisions)
+	return w.yield(Update{Decisions: decisions})
+}
+
+func (w *watcher) tell() bool {
+	w.told, w.untold = time.Now(), 0
+	w.beat.Reset(heartbeat)
+	cursor := w.cursor.encode(w.cluster.Map(), w.queue.prefix)
+	return w.yield(Update{Retired: w.retiredNews(), Cursor: cursor, Complete: w.complete, Waiting: cmp.Or(w.catchUpWaits, w.hubWaits)})
+}
