@@ -176,6 +176,48 @@ paths:
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/watch:
+    parameters:
+      - {name: prefix, in: query, schema: {type: string}, example: payment/}
+      - {name: cursor, in: query, description: "One that this prefix's feed has given, at any node. It does not expire.", schema: {type: string}}
+      - {name: from, in: query, description: "With no cursor, leaves out what was decided before the first cursor is given.", schema: {type: string, enum: [now]}}
+      - {name: wait, in: query, description: "Asks for one page, once there are events or after this long: 0s to 60s. Allow 3 s more.", schema: {type: string}, example: 5s}
+      - {name: whole, in: query, description: "Shows every winner's key. It needs an administrator, and no right to read.", schema: {type: boolean}}
+    get:
+      operationId: watch
+      summary: Every decision under a prefix, old and new, at least once and in no order
+      description: |
+        It needs the right to read the whole prefix. Store a cursor once the events before it have been handled. After a 429, a 503,
+        a broken connection or three seconds of silence, go on from it at any node. Any other parameter gets 400. See docs/feed.md.
+      responses: &watched
+        "200":
+          description: |
+            Without `wait`, an endless stream with an Event or a Progress on each line, and a Progress at least once a second.
+            Its last line may be `{"problem": ...}`. With `wait`, one page.
+          content:
+            application/x-ndjson: {schema: {type: string}}
+            application/json:
+              schema:
+                allOf:
+                  - {$ref: "#/components/schemas/Progress"}
+                  - type: object
+                    required: [events]
+                    properties:
+                      events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    post:
+      operationId: watchFromPostedCursor
+      summary: The same, for a cursor that is too long for a URL, as it is with hundreds of nodes
+      requestBody:
+        description: The cursor, or nothing.
+        content:
+          text/plain: {schema: {type: string}}
+      responses: *watched
+
   /v1/stream:
     get:
       operationId: stream
@@ -569,6 +611,25 @@ components:
         key: {type: string, description: "That proposal's idempotency key. With TLS, only its own identity is shown it."}
         key_base64: {type: string, format: byte}
         at: {type: string, format: date-time, description: "When a node first saw the winning proposal, by its own clock."}
+    Event:
+      description: Skip an object that is none of these.
+      anyOf:
+        - {$ref: "#/components/schemas/Listed"}
+        - type: object
+          required: [retired]
+          properties:
+            retired: {type: object, description: "Names whose decisions are no longer known: `name`, or `prefix` and perhaps `before` or `dated_before`."}
+        - type: object
+          required: [conflict]
+          properties:
+            conflict: {type: string, description: A slot that was decided more than once. Do not act on it.}
+    Progress:
+      type: object
+      required: [cursor]
+      properties:
+        cursor: {type: string}
+        complete: {type: string, format: date-time, description: "Every decision that any client was told before then, by this node's clock, has been given."}
+        waiting: {type: string, description: Why the cursor does not move.}
     Conflict:
       type: object
       description: A slot that was decided more than once. Each decision has an `id`, and the fields of a Decision but `slot`.

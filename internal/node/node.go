@@ -8,8 +8,8 @@
 //   - records.go, listing.go: the records of any group, for listings, exports and operators
 //   - message.go: each message from another node goes to the part that reads it
 //
-// It joins four packages, each of which imports only those before it: mesh reaches the other nodes, gossip keeps
-// the cluster's map, host runs this node's own replicas, and members changes the cluster's nodes.
+// It joins these packages, each of which imports only those before it: mesh reaches the other nodes, gossip keeps
+// the cluster's map, host runs this node's own replicas, members changes the cluster's nodes, and feed follows all decisions.
 //
 // Package replica decides what is safe. A mistake here in routing or timing costs time only;
 // docs/architecture.md lists what the replicas do take on trust.
@@ -31,6 +31,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node/feed"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
@@ -70,6 +71,7 @@ type Node struct {
 	replicas *host.Replicas
 	members  *members.Changer
 	records  *RecordReader
+	feed     *feed.Feed
 
 	started   time.Time
 	admission admission
@@ -104,6 +106,7 @@ func Start(cfg Config) (*Node, error) {
 	n.tasks.Go(func() { n.members.Run(n.mesh.Ctx) })
 	n.tasks.Go(func() { n.replicas.AnnounceAbstention(n.mesh.Ctx) })
 	n.tasks.Go(func() { n.replicas.Run(n.mesh.Ctx) })
+	n.tasks.Go(func() { n.feed.Sweep(n.mesh.Ctx) })
 	return n, nil
 }
 
@@ -125,6 +128,7 @@ func newNode(cfg Config, self topology.Node) *Node {
 	n.members = members.New(n.mesh, n.maps, n.replicas)
 	n.members.Register(cfg.Metrics)
 	n.records = newRecordReader(n)
+	n.feed = feed.New(n.mesh, n.replicas, feedCluster{n}, cfg.Metrics)
 	n.mesh.RPC.Handle(gossip.TopicMap, func([]byte) ([]byte, error) { return n.maps.AnswerMap(n.replicas.HasStore()) })
 
 	counter := func(name, help string) prometheus.Counter {

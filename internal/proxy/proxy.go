@@ -29,6 +29,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -111,6 +112,7 @@ func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
 
 type proxy struct {
 	backend backend
+	pages   watch.Pages
 	overTCP bool
 	held    atomic.Int64 // of the budget
 }
@@ -145,11 +147,14 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 		}
 		r = r.WithContext(ctx)
 	}
-	if r.URL.Path == stream.ListPath {
+	switch r.URL.Path {
+	case stream.ListPath:
 		b.serveListing(w, r)
-		return
+	case stream.WatchPath:
+		b.serveWatch(w, r, &p.pages)
+	default:
+		server.SlotHandler{Backend: b, Next: http.HandlerFunc(b.serveReady)}.ServeHTTP(w, r)
 	}
-	server.SlotHandler{Backend: b, Next: http.HandlerFunc(b.serveReady)}.ServeHTTP(w, r)
 }
 
 // namingWriter names the cluster when an answer's other headers are set, since a client of "verdict dev" may have

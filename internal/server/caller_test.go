@@ -28,7 +28,7 @@ import (
 
 func requestFor(pattern string) string {
 	method, path, _ := strings.Cut(pattern, " ")
-	return head(method, strings.NewReplacer("{name}", "s", "{node}", "a", "{profile}", "heap").Replace(path))
+	return head(method, strings.NewReplacer("{name}", "s", "{node}", "a", "{profile}", "heap", stream.WatchPath, stream.WatchPath+"?wait=0s").Replace(path))
 }
 
 // strangers returns credentials of an identity that may do anything, none of which is valid.
@@ -94,7 +94,7 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	forUsers := []string{"GET /livez", "GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
 	forObservers := append([]string{"GET /v1/status", "GET /v1/overview"}, forUsers...)
 	for _, pattern := range server.Patterns() {
-		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions"
+		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions" || strings.HasSuffix(pattern, stream.WatchPath)
 		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot, observer: slices.Contains(forObservers, pattern)} {
 			if got := m.ask(requestFor(pattern)); !allowed {
 				got.isProblem(403, "forbidden")

@@ -49,6 +49,7 @@ func (a *api) grpcHandler() http.Handler {
 	unary(methods, verdictv1.VerdictService_Read_FullMethodName, MaxBatchBytes, a.read)
 	unary(methods, verdictv1.VerdictService_Batch_FullMethodName, MaxBatchBytes, a.batch)
 	unary(methods, verdictv1.VerdictService_GetCluster_FullMethodName, maxQuestionBytes, a.getCluster)
+	methods[verdictv1.VerdictService_Watch_FullMethodName] = connect.NewServerStreamHandlerSimple(verdictv1.VerdictService_Watch_FullMethodName, a.watch, grpcOptions(maxWatchBytes))
 	unary(methods, health.Health_Check_FullMethodName, maxQuestionBytes, a.checkHealth)
 	methods[health.Health_Watch_FullMethodName] = connect.NewServerStreamHandlerSimple(health.Health_Watch_FullMethodName, a.watchHealth, grpcOptions(maxQuestionBytes))
 	for _, method := range []string{reflectionv1.ServerReflection_ServerReflectionInfo_FullMethodName, alphaReflectionMethod} {

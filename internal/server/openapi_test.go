@@ -58,7 +58,7 @@ func TestOpenAPIDescribesTheAnswers(t *testing.T) {
 	for _, pattern := range server.Patterns() {
 		method, path, _ := strings.Cut(pattern, " ")
 		for _, node := range []string{"a", "b"} { // a second proposal loses, and b is not this node
-			conforms(pattern, a.ask(head(method, strings.NewReplacer("{name}", "s", "{node}", node).Replace(path))))
+			conforms(pattern, a.ask(head(method, strings.NewReplacer("{name}", "s", "{node}", node, "/v1/watch", "/v1/watch?wait=0s").Replace(path))))
 		}
 	}
 	conforms("GET /v1/slots/{name}", a.read("s"))

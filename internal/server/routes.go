@@ -14,6 +14,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
+	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -22,6 +23,7 @@ type api struct {
 	node    *node.Node
 	gate    *gate
 	metrics prometheus.Gatherer
+	pages   watch.Pages
 
 	latestChange atomic.Value // of members, and who asked for it
 }
@@ -42,6 +44,9 @@ func (a *api) routes() map[string]route {
 		"GET /v1/status":  {observers, a.serveStatus},
 
 		"GET " + stream.ListPath: {identified, a.serveListing},
+
+		"GET " + stream.WatchPath:  {identified, a.serveWatch},
+		"POST " + stream.WatchPath: {identified, a.serveWatch},
 
 		"GET /status":      {anyone, ServeStatusPage},
 		"GET /v1/overview": {observers, a.serveOverview},
@@ -118,7 +123,7 @@ func (a *api) router() http.Handler {
 	mux.Handle("/", errNoRoute)
 	allowed := map[string][]string{}
 	for pattern, route := range a.routes() {
-		if route.audience != anyone && !strings.HasSuffix(pattern, stream.Path) {
+		if route.audience != anyone && !strings.HasSuffix(pattern, stream.Path) && !strings.HasSuffix(pattern, stream.WatchPath) {
 			route.handler = withRoomForAReport(route.handler)
 		}
 		mux.Handle(pattern, a.restrict(route.audience, route.handler))

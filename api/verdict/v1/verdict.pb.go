@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -747,12 +748,353 @@ func (x *GetClusterResponse) GetClusterFile() []byte {
 	return nil
 }
 
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It takes the right to read the whole prefix.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// That of an earlier response for this prefix, or empty for the beginning.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// With no cursor, leave out what was decided before the first response.
+	FromNow       bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_verdict_v1_verdict_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_verdict_v1_verdict_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WatchRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
+}
+
+type WatchResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Decisions []*Decision            `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	// Names whose decisions are no longer known, and may be missing from the feed.
+	Retired []*Span `protobuf:"bytes,2,rep,name=retired,proto3" json:"retired,omitempty"`
+	// Slots that were decided more than once. Do not act on them.
+	Conflicts []string `protobuf:"bytes,3,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// Unless it is empty, store it once this response and the earlier ones have been handled.
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If set, every decision that any client was told before this time has been given.
+	Complete *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Unless empty, why the cursor does not move.
+	Waiting       string `protobuf:"bytes,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_verdict_v1_verdict_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_verdict_v1_verdict_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *WatchResponse) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetRetired() []*Span {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetConflicts() []string {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *WatchResponse) GetComplete() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Complete
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
+type Decision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slot  string                 `protobuf:"bytes,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The identity whose proposal won. It is empty without TLS.
+	Winner string `protobuf:"bytes,3,opt,name=winner,proto3" json:"winner,omitempty"`
+	// That proposal's key. With TLS, only its own identity is shown it.
+	Key []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// When a node first saw that proposal, by its own clock.
+	At            *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_verdict_v1_verdict_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_verdict_v1_verdict_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Decision) GetSlot() string {
+	if x != nil {
+		return x.Slot
+	}
+	return ""
+}
+
+func (x *Decision) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Decision) GetWinner() string {
+	if x != nil {
+		return x.Winner
+	}
+	return ""
+}
+
+func (x *Decision) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Decision) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+// Span is the names that begin with a prefix, or with a limit some of those.
+type Span struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Types that are valid to be assigned to Limit:
+	//
+	//	*Span_Before
+	//	*Span_DatedBefore
+	//	*Span_Exact
+	Limit         isSpan_Limit `protobuf_oneof:"limit"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_verdict_v1_verdict_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_verdict_v1_verdict_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Span) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Span) GetLimit() isSpan_Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
+}
+
+func (x *Span) GetBefore() string {
+	if x != nil {
+		if x, ok := x.Limit.(*Span_Before); ok {
+			return x.Before
+		}
+	}
+	return ""
+}
+
+func (x *Span) GetDatedBefore() *timestamppb.Timestamp {
+	if x != nil {
+		if x, ok := x.Limit.(*Span_DatedBefore); ok {
+			return x.DatedBefore
+		}
+	}
+	return nil
+}
+
+func (x *Span) GetExact() bool {
+	if x != nil {
+		if x, ok := x.Limit.(*Span_Exact); ok {
+			return x.Exact
+		}
+	}
+	return false
+}
+
+type isSpan_Limit interface {
+	isSpan_Limit()
+}
+
+type Span_Before struct {
+	// Only those whose bytes sort before this name.
+	Before string `protobuf:"bytes,2,opt,name=before,proto3,oneof"`
+}
+
+type Span_DatedBefore struct {
+	// Only those in which the prefix is followed by an earlier date, UUIDv7 or ULID.
+	DatedBefore *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=dated_before,json=datedBefore,proto3,oneof"`
+}
+
+type Span_Exact struct {
+	// Only the name that equals the prefix.
+	Exact bool `protobuf:"varint,4,opt,name=exact,proto3,oneof"`
+}
+
+func (*Span_Before) isSpan_Limit() {}
+
+func (*Span_DatedBefore) isSpan_Limit() {}
+
+func (*Span_Exact) isSpan_Limit() {}
+
 var File_verdict_v1_verdict_proto protoreflect.FileDescriptor
 
 const file_verdict_v1_verdict_proto_rawDesc = "" +
 	"\n" +
 	"\x18verdict/v1/verdict.proto\x12\n" +
-	"verdict.v1\x1a\x1egoogle/protobuf/duration.proto\"u\n" +
+	"verdict.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"u\n" +
 	"\x0eProposeRequest\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\tR\x04slot\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x10\n" +
@@ -792,11 +1134,35 @@ const file_verdict_v1_verdict_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x13\n" +
 	"\x11GetClusterRequest\"7\n" +
 	"\x12GetClusterResponse\x12!\n" +
-	"\fcluster_file\x18\x01 \x01(\fR\vclusterFile2\xa4\x02\n" +
+	"\fcluster_file\x18\x01 \x01(\fR\vclusterFile\"Y\n" +
+	"\fWatchRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bfrom_now\x18\x03 \x01(\bR\afromNow\"\xf7\x01\n" +
+	"\rWatchResponse\x122\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x14.verdict.v1.DecisionR\tdecisions\x12*\n" +
+	"\aretired\x18\x02 \x03(\v2\x10.verdict.v1.SpanR\aretired\x12\x1c\n" +
+	"\tconflicts\x18\x03 \x03(\tR\tconflicts\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x126\n" +
+	"\bcomplete\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bcomplete\x12\x18\n" +
+	"\awaiting\x18\x06 \x01(\tR\awaiting\"\x8a\x01\n" +
+	"\bDecision\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\tR\x04slot\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x06winner\x18\x03 \x01(\tR\x06winner\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12*\n" +
+	"\x02at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\x9a\x01\n" +
+	"\x04Span\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
+	"\x06before\x18\x02 \x01(\tH\x00R\x06before\x12?\n" +
+	"\fdated_before\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\vdatedBefore\x12\x16\n" +
+	"\x05exact\x18\x04 \x01(\bH\x00R\x05exactB\a\n" +
+	"\x05limit2\xe9\x02\n" +
 	"\x0eVerdictService\x12B\n" +
 	"\aPropose\x12\x1a.verdict.v1.ProposeRequest\x1a\x1b.verdict.v1.ProposeResponse\x12>\n" +
 	"\x04Read\x12\x17.verdict.v1.ReadRequest\x1a\x18.verdict.v1.ReadResponse\"\x03\x90\x02\x01\x12<\n" +
-	"\x05Batch\x12\x18.verdict.v1.BatchRequest\x1a\x19.verdict.v1.BatchResponse\x12P\n" +
+	"\x05Batch\x12\x18.verdict.v1.BatchRequest\x1a\x19.verdict.v1.BatchResponse\x12C\n" +
+	"\x05Watch\x12\x18.verdict.v1.WatchRequest\x1a\x19.verdict.v1.WatchResponse\"\x03\x90\x02\x010\x01\x12P\n" +
 	"\n" +
 	"GetCluster\x12\x1d.verdict.v1.GetClusterRequest\x1a\x1e.verdict.v1.GetClusterResponse\"\x03\x90\x02\x01B=Z;github.com/verdict-project/verdict/api/verdict/v1;verdictv1b\x06proto3"
 
@@ -812,25 +1178,30 @@ func file_verdict_v1_verdict_proto_rawDescGZIP() []byte {
 	return file_verdict_v1_verdict_proto_rawDescData
 }
 
-var file_verdict_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_verdict_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_verdict_v1_verdict_proto_goTypes = []any{
-	(*ProposeRequest)(nil),      // 0: verdict.v1.ProposeRequest
-	(*ProposeResponse)(nil),     // 1: verdict.v1.ProposeResponse
-	(*ReadRequest)(nil),         // 2: verdict.v1.ReadRequest
-	(*ReadResponse)(nil),        // 3: verdict.v1.ReadResponse
-	(*Route)(nil),               // 4: verdict.v1.Route
-	(*BatchRequest)(nil),        // 5: verdict.v1.BatchRequest
-	(*BatchCall)(nil),           // 6: verdict.v1.BatchCall
-	(*BatchResponse)(nil),       // 7: verdict.v1.BatchResponse
-	(*BatchResult)(nil),         // 8: verdict.v1.BatchResult
-	(*Problem)(nil),             // 9: verdict.v1.Problem
-	(*GetClusterRequest)(nil),   // 10: verdict.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),  // 11: verdict.v1.GetClusterResponse
-	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
+	(*ProposeRequest)(nil),        // 0: verdict.v1.ProposeRequest
+	(*ProposeResponse)(nil),       // 1: verdict.v1.ProposeResponse
+	(*ReadRequest)(nil),           // 2: verdict.v1.ReadRequest
+	(*ReadResponse)(nil),          // 3: verdict.v1.ReadResponse
+	(*Route)(nil),                 // 4: verdict.v1.Route
+	(*BatchRequest)(nil),          // 5: verdict.v1.BatchRequest
+	(*BatchCall)(nil),             // 6: verdict.v1.BatchCall
+	(*BatchResponse)(nil),         // 7: verdict.v1.BatchResponse
+	(*BatchResult)(nil),           // 8: verdict.v1.BatchResult
+	(*Problem)(nil),               // 9: verdict.v1.Problem
+	(*GetClusterRequest)(nil),     // 10: verdict.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),    // 11: verdict.v1.GetClusterResponse
+	(*WatchRequest)(nil),          // 12: verdict.v1.WatchRequest
+	(*WatchResponse)(nil),         // 13: verdict.v1.WatchResponse
+	(*Decision)(nil),              // 14: verdict.v1.Decision
+	(*Span)(nil),                  // 15: verdict.v1.Span
+	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 }
 var file_verdict_v1_verdict_proto_depIdxs = []int32{
 	4,  // 0: verdict.v1.ProposeRequest.route:type_name -> verdict.v1.Route
-	12, // 1: verdict.v1.ReadRequest.wait:type_name -> google.protobuf.Duration
+	16, // 1: verdict.v1.ReadRequest.wait:type_name -> google.protobuf.Duration
 	4,  // 2: verdict.v1.ReadRequest.route:type_name -> verdict.v1.Route
 	6,  // 3: verdict.v1.BatchRequest.calls:type_name -> verdict.v1.BatchCall
 	0,  // 4: verdict.v1.BatchCall.propose:type_name -> verdict.v1.ProposeRequest
@@ -839,19 +1210,26 @@ var file_verdict_v1_verdict_proto_depIdxs = []int32{
 	1,  // 7: verdict.v1.BatchResult.propose:type_name -> verdict.v1.ProposeResponse
 	3,  // 8: verdict.v1.BatchResult.read:type_name -> verdict.v1.ReadResponse
 	9,  // 9: verdict.v1.BatchResult.problem:type_name -> verdict.v1.Problem
-	0,  // 10: verdict.v1.VerdictService.Propose:input_type -> verdict.v1.ProposeRequest
-	2,  // 11: verdict.v1.VerdictService.Read:input_type -> verdict.v1.ReadRequest
-	5,  // 12: verdict.v1.VerdictService.Batch:input_type -> verdict.v1.BatchRequest
-	10, // 13: verdict.v1.VerdictService.GetCluster:input_type -> verdict.v1.GetClusterRequest
-	1,  // 14: verdict.v1.VerdictService.Propose:output_type -> verdict.v1.ProposeResponse
-	3,  // 15: verdict.v1.VerdictService.Read:output_type -> verdict.v1.ReadResponse
-	7,  // 16: verdict.v1.VerdictService.Batch:output_type -> verdict.v1.BatchResponse
-	11, // 17: verdict.v1.VerdictService.GetCluster:output_type -> verdict.v1.GetClusterResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 10: verdict.v1.WatchResponse.decisions:type_name -> verdict.v1.Decision
+	15, // 11: verdict.v1.WatchResponse.retired:type_name -> verdict.v1.Span
+	17, // 12: verdict.v1.WatchResponse.complete:type_name -> google.protobuf.Timestamp
+	17, // 13: verdict.v1.Decision.at:type_name -> google.protobuf.Timestamp
+	17, // 14: verdict.v1.Span.dated_before:type_name -> google.protobuf.Timestamp
+	0,  // 15: verdict.v1.VerdictService.Propose:input_type -> verdict.v1.ProposeRequest
+	2,  // 16: verdict.v1.VerdictService.Read:input_type -> verdict.v1.ReadRequest
+	5,  // 17: verdict.v1.VerdictService.Batch:input_type -> verdict.v1.BatchRequest
+	12, // 18: verdict.v1.VerdictService.Watch:input_type -> verdict.v1.WatchRequest
+	10, // 19: verdict.v1.VerdictService.GetCluster:input_type -> verdict.v1.GetClusterRequest
+	1,  // 20: verdict.v1.VerdictService.Propose:output_type -> verdict.v1.ProposeResponse
+	3,  // 21: verdict.v1.VerdictService.Read:output_type -> verdict.v1.ReadResponse
+	7,  // 22: verdict.v1.VerdictService.Batch:output_type -> verdict.v1.BatchResponse
+	13, // 23: verdict.v1.VerdictService.Watch:output_type -> verdict.v1.WatchResponse
+	11, // 24: verdict.v1.VerdictService.GetCluster:output_type -> verdict.v1.GetClusterResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_verdict_v1_verdict_proto_init() }
@@ -868,13 +1246,18 @@ func file_verdict_v1_verdict_proto_init() {
 		(*BatchResult_Read)(nil),
 		(*BatchResult_Problem)(nil),
 	}
+	file_verdict_v1_verdict_proto_msgTypes[15].OneofWrappers = []any{
+		(*Span_Before)(nil),
+		(*Span_DatedBefore)(nil),
+		(*Span_Exact)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_verdict_v1_verdict_proto_rawDesc), len(file_verdict_v1_verdict_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

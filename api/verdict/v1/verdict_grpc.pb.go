@@ -22,6 +22,7 @@ const (
 	VerdictService_Propose_FullMethodName    = "/verdict.v1.VerdictService/Propose"
 	VerdictService_Read_FullMethodName       = "/verdict.v1.VerdictService/Read"
 	VerdictService_Batch_FullMethodName      = "/verdict.v1.VerdictService/Batch"
+	VerdictService_Watch_FullMethodName      = "/verdict.v1.VerdictService/Watch"
 	VerdictService_GetCluster_FullMethodName = "/verdict.v1.VerdictService/GetCluster"
 )
 
@@ -56,6 +57,10 @@ type VerdictServiceClient interface {
 	// verdict-max-answer-bytes allows. A call whose value does not fit gets the
 	// problem answer-too-large: send it again, with the same key.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
+	// Watch gives every decision under a prefix at least once, old and new, in no
+	// order. It sends a cursor every second at least. After UNAVAILABLE, a broken
+	// connection or some seconds of silence, go on from the last cursor at any node.
+	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
 	// GetCluster returns the cluster's map as this node knows it. A client needs
 	// it only to save a hop: a stale map loses nothing but time.
 	GetCluster(ctx context.Context, in *GetClusterRequest, opts ...grpc.CallOption) (*GetClusterResponse, error)
@@ -99,6 +104,25 @@ func (c *verdictServiceClient) Batch(ctx context.Context, in *BatchRequest, opts
 	return out, nil
 }
 
+func (c *verdictServiceClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &VerdictService_ServiceDesc.Streams[0], VerdictService_Watch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchRequest, WatchResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type VerdictService_WatchClient = grpc.ServerStreamingClient[WatchResponse]
+
 func (c *verdictServiceClient) GetCluster(ctx context.Context, in *GetClusterRequest, opts ...grpc.CallOption) (*GetClusterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetClusterResponse)
@@ -140,6 +164,10 @@ type VerdictServiceServer interface {
 	// verdict-max-answer-bytes allows. A call whose value does not fit gets the
 	// problem answer-too-large: send it again, with the same key.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
+	// Watch gives every decision under a prefix at least once, old and new, in no
+	// order. It sends a cursor every second at least. After UNAVAILABLE, a broken
+	// connection or some seconds of silence, go on from the last cursor at any node.
+	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
 	// GetCluster returns the cluster's map as this node knows it. A client needs
 	// it only to save a hop: a stale map loses nothing but time.
 	GetCluster(context.Context, *GetClusterRequest) (*GetClusterResponse, error)
@@ -161,6 +189,9 @@ func (UnimplementedVerdictServiceServer) Read(context.Context, *ReadRequest) (*R
 }
 func (UnimplementedVerdictServiceServer) Batch(context.Context, *BatchRequest) (*BatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
+}
+func (UnimplementedVerdictServiceServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
+	return status.Error(codes.Unimplemented, "method Watch not implemented")
 }
 func (UnimplementedVerdictServiceServer) GetCluster(context.Context, *GetClusterRequest) (*GetClusterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCluster not implemented")
@@ -240,6 +271,17 @@ func _VerdictService_Batch_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _VerdictService_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(VerdictServiceServer).Watch(m, &grpc.GenericServerStream[WatchRequest, WatchResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type VerdictService_WatchServer = grpc.ServerStreamingServer[WatchResponse]
+
 func _VerdictService_GetCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetClusterRequest)
 	if err := dec(in); err != nil {
@@ -282,6 +324,12 @@ var VerdictService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _VerdictService_GetCluster_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Watch",
+			Handler:       _VerdictService_Watch_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "verdict/v1/verdict.proto",
 }

@@ -10,10 +10,9 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
-
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 // This file is the format of a listing, which nodes, the proxy and the Go client share. Its pages are
@@ -62,9 +61,7 @@ func ParseListQuery(raw string) (q ListQuery, err error) {
 		case len(given) > 1:
 			return q, fmt.Errorf("give %.20q only once", name)
 		case name == "prefix":
-			if q.Prefix = value; value != "" && topology.CheckName(value) != nil {
-				return q, errors.New("no slot's name can begin with this prefix")
-			}
+			q.Prefix = value
 		case name == "cursor":
 			q.Cursor = value
 		case name == "since":
@@ -79,7 +76,7 @@ func ParseListQuery(raw string) (q ListQuery, err error) {
 			return q, fmt.Errorf("a listing takes prefix, since, limit and cursor, and not %.20q", name)
 		}
 	}
-	return q, nil
+	return q, CheckPrefix(q.Prefix)
 }
 
 // ListPage is a part of a listing. It may be empty without being the last.
@@ -128,10 +125,16 @@ func (d Listed) MarshalJSON() ([]byte, error) {
 func (d *Listed) UnmarshalJSON(b []byte) error {
 	var j listedJSON
 	err := json.Unmarshal(b, &j)
-	if *d = (Listed{j.Slot, j.ValueBase64, j.Winner, j.Key + string(j.KeyBase64), j.At}); j.Value != nil {
+	*d = j.listed()
+	return err
+}
+
+func (j *listedJSON) listed() Listed {
+	d := Listed{j.Slot, j.ValueBase64, j.Winner, j.Key + string(j.KeyBase64), j.At}
+	if j.Value != nil {
 		d.Value = []byte(*j.Value)
 	}
-	return err
+	return d
 }
 
 // ListError is an HTTP server's refusal to give a page.
@@ -164,34 +167,43 @@ func (d Dialer) Lister() Lister {
 // Close closes the connections that are not in use.
 func (l Lister) Close() { l.web.CloseIdleConnections() }
 
-// get returns a response, and its body.
-func (l Lister) get(ctx context.Context, url string) (*http.Response, []byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+func (l Lister) send(ctx context.Context, method, url, body string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	authorize(request, l.dialer.token())
-	response, err := l.dialer.send(l.web, request)
-	if err != nil {
-		return nil, nil, err
+	return l.dialer.send(l.web, request)
+}
+
+// do is send, and allows for a credential that has just been renewed.
+func (l Lister) do(ctx context.Context, method, url, body string) (*http.Response, error) {
+	response, err := l.send(ctx, method, url, body)
+	discard := func() {
+		_, _ = io.CopyN(io.Discard, response.Body, maxPageBytes) // so that its connection is idle
+		response.Body.Close()
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
-	return response, body, err
+	if err == nil && response.StatusCode == http.StatusUnauthorized {
+		discard()
+		l.Close() // a kept connection may have shown a certificate that has been renewed since
+		response, err = l.send(ctx, method, url, body)
+	}
+	if earlier, renewed := l.dialer.beforeRenewal(); renewed && err == nil && response.StatusCode == http.StatusUnauthorized {
+		discard()
+		response, err = Lister{earlier, l.web}.send(ctx, method, url, body)
+	}
+	return response, err
 }
 
 // Fetch asks the node at address for a page, once. It also returns the id of the cluster that gave
 // the page or refused it, which is empty if the answer names none.
 func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (_ ListPage, cluster string, _ error) {
-	url := l.dialer.URL(address, ListPath+"?"+q.encode())
-	response, body, err := l.get(ctx, url)
-	if err == nil && response.StatusCode == http.StatusUnauthorized {
-		l.Close() // a kept connection may have shown a certificate that has been renewed since
-		response, body, err = l.get(ctx, url)
+	response, err := l.do(ctx, http.MethodGet, l.dialer.URL(address, ListPath+"?"+q.encode()), "")
+	if err != nil {
+		return ListPage{}, "", err
 	}
-	if earlier, renewed := l.dialer.beforeRenewal(); renewed && err == nil && response.StatusCode == http.StatusUnauthorized {
-		response, body, err = Lister{earlier, l.web}.get(ctx, url)
-	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
 	if err != nil {
 		return ListPage{}, "", err
 	}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+type (
+	// WatchQuery says what to watch: the decisions whose slots begin with Prefix. Cursor is that of an earlier
+	// [ProgressEvent], to go on from there. Without one the feed has every decision, or with FromNow only those that are
+	// made after its first cursor. Whole, for an administrator, shows every winner's key.
+	WatchQuery = stream.WatchQuery
+
+	// Event is a part of a feed. Its Kind says which fields are set.
+	Event = stream.Event
+
+	// Span is a set of names. Its method Contains says whether a slot is among them.
+	Span = stream.Span
+)
+
+// The kinds of [Event].
+const (
+	// DecisionEvent has the fields of [Listed].
+	DecisionEvent = stream.DecisionEvent
+	// RetiredEvent says that the decisions of the span Retired are no longer known, and may be missing from the feed.
+	RetiredEvent = stream.RetiredEvent
+	// ConflictEvent says that its Slot was decided more than once: see [ErrConflict].
+	ConflictEvent = stream.ConflictEvent
+	// ProgressEvent comes about twice a second. Store its Cursor once the earlier events have been handled. Unless Complete
+	// is zero, every decision that any client was told before that time has been given. Waiting, unless empty, says why the
+	// cursor does not move.
+	ProgressEvent = stream.ProgressEvent
+)
+
+// feedSilence is how long a node may send nothing. A running one sends its cursor every second.
+const feedSilence = 3 * time.Second
+
+var errSilentFeed = fmt.Errorf("it has sent nothing for %v", feedSilence)
+
+// Watch yields every decision that the query asks for, old and new, at least once and in no order. When a node fails it goes
+// on at another, and it waits for as long as the cluster is unavailable. It always ends with an error: that of ctx,
+// [ErrClosed], [ErrDenied], or [ErrInvalid], as for a cursor of another prefix or cluster.
+func (c *Client) Watch(ctx context.Context, q WatchQuery) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		for events, err := range c.WatchBatches(ctx, q) {
+			for _, e := range events {
+				if !yield(e, nil) {
+					return
+				}
+			}
+			if err != nil {
+				yield(Event{}, err)
+			}
+		}
+	}
+}
+
+// WatchBatches is [Client.Watch] with the events that have arrived together, for a caller that writes them in one go.
+func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Event, error] {
+	return func(yield func([]Event, error) bool) {
+		ctx, stop := context.WithCancelCause(ctx)
+		defer stop(nil)
+		defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
+		l, q, unfit := c.lister, q, 0 // so many endpoints in a row have no feed of this cluster
+		for turn := l.current.Load(); ; turn++ {
+			address := l.endpoints[turn%uint32(len(l.endpoints))]
+			err := c.watchAt(ctx, address, &q, yield)
+			if err == nil {
+				return
+			}
+			refusal, refused := errors.AsType[*stream.ListError](err)
+			refused = refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusTooManyRequests
+			if unfit++; !refused && !errors.Is(err, ErrWrongCluster) && !errors.Is(err, access.ErrUnnamed) {
+				unfit = 0
+			}
+			switch {
+			case ctx.Err() != nil:
+				yield(nil, context.Cause(ctx))
+			case refused && (refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden):
+				yield(nil, because(ErrDenied, err))
+			case refused && refusal.Type == "urn:verdict:problem:bad-request":
+				yield(nil, because(ErrInvalid, err))
+			case unfit == len(l.endpoints):
+				yield(nil, because(ErrInvalid, fmt.Errorf("%s: %w", address, err)))
+			case yield([]Event{{Kind: ProgressEvent, Cursor: q.Cursor, Waiting: fmt.Sprintf("%s: %v", address, err)}}, nil):
+				l.current.CompareAndSwap(turn, turn+1)
+				time.Sleep(retryInterval)
+				continue
+			}
+			return
+		}
+	}
+}
+
+// watchAt follows one node, and keeps the query's cursor up to date. It returns nil once yield has returned false.
+func (c *Client) watchAt(ctx context.Context, address string, q *WatchQuery, yield func([]Event, error) bool) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	silence := time.AfterFunc(feedSilence, func() { stop(errSilentFeed) })
+	defer silence.Stop()
+	feed, cluster, err := c.lister.Watch(ctx, address, *q)
+	if err = c.admit(access.Binding{Cluster: cluster}, err); err != nil {
+		return err
+	}
+	for err == nil {
+		var events []Event
+		events, err = feed.Read()
+		silence.Stop() // the caller may take its time
+		for i := range events {
+			if events[i].Kind == ProgressEvent {
+				q.Cursor = events[i].Cursor
+			}
+		}
+		if len(events) > 0 && !yield(events, nil) {
+			return nil
+		}
+		silence.Reset(feedSilence)
+	}
+	return fmt.Errorf("the feed broke off: %v", err) // even a refusal is not final, since the credential may have been renewed
+}

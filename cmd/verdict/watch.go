@@ -1,0 +1,195 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/textfile"
+)
+
+type watchOptions struct {
+	endpoints
+	query          client.WatchQuery
+	cursorFile     string
+	progress, once bool
+}
+
+func newWatchCommand() *cobra.Command {
+	var o watchOptions
+	cmd := &cobra.Command{
+		Use:   "watch [--cursor-file FILE] PREFIX",
+		Short: "Print every decision under a prefix, old and new, until stopped",
+		Long: `Print a line of JSON with "slot" for each decision whose slot begins with PREFIX,
+old and new, at least once and in no order. It needs only the right to read that
+prefix. It goes on at another node when one fails, and waits out any outage.
+
+It may be killed at any moment. With the same --cursor-file it goes on, and may
+repeat a decision but skips none.
+
+A line with "retired" names slots whose decisions are no longer known, and one
+with "conflict" a slot that was decided twice.
+
+Exit codes:
+  0  stopped, or with --until-complete up to date
+  1  the right to read is lacking, or the cursor is of another prefix or cluster`,
+		Example: `  verdict watch --cursor-file payments.cursor payment/ >> payments.jsonl
+  verdict watch --from-now shard/ | jq -r .slot`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE:              func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
+	}
+	cmd.Flags().StringVar(&o.cursorFile, "cursor-file", "", "keep the place in `FILE`, and go on from there if it exists")
+	cmd.Flags().BoolVar(&o.query.FromNow, "from-now", false, "with no cursor, leave out the decisions that were made earlier")
+	cmd.Flags().BoolVar(&o.once, "until-complete", false, "exit once every decision from before the start has been printed")
+	cmd.Flags().BoolVar(&o.progress, "progress", false, `also print lines with "cursor", and with the time up to which the output is "complete"`)
+	cmd.Flags().BoolVar(&o.query.Whole, "whole", false, "print every winner's key, which takes an administrator")
+	o.addClusterFlags(cmd)
+	return cmd
+}
+
+func (o *watchOptions) run(cmd *cobra.Command, prefix string) error {
+	if o.query.Prefix = prefix; o.cursorFile != "" {
+		saved, err := textfile.Read(o.cursorFile)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		o.query.Cursor = string(bytes.TrimSpace(saved))
+	} else if cmd.Flags().Changed("cursor-file") {
+		return usagef("--cursor-file is empty, so the place would not be kept")
+	}
+	c, err := o.client()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	// Cursors are saved in the background, so that no decision waits for the disk.
+	both, ctx := errgroup.WithContext(cmd.Context())
+	printed := make(chan string, 1)
+	both.Go(func() error {
+		defer close(printed)
+		return o.print(ctx, cmd, c, printed)
+	})
+	both.Go(func() error { return o.saveEach(cmd.OutOrStdout(), printed) })
+	return both.Wait()
+}
+
+// wholeWrite is how much a pipe takes in one piece, even from a process that is killed.
+const wholeWrite = 4096
+
+// print passes on the latest cursor whose events it has printed.
+func (o *watchOptions) print(ctx context.Context, cmd *cobra.Command, c *client.Client, printed chan string) error {
+	out, lines, warned := cmd.OutOrStdout(), endOfTornLine(cmd.OutOrStdout()), time.Time{}
+	for events, err := range c.WatchBatches(ctx, o.query) {
+		if ctx.Err() != nil {
+			break
+		} else if errors.Is(err, client.ErrInvalid) && o.query.Cursor != "" {
+			return fmt.Errorf("with the cursor in %s: %w", o.cursorFile, err)
+		}
+		var progress client.Event
+		for i := 0; i < len(events) && err == nil; i++ {
+			e, earlier := &events[i], len(lines)
+			if e.Kind == client.ProgressEvent {
+				progress = *e
+			}
+			if e.Kind != client.ProgressEvent || o.progress {
+				lines = append(e.AppendJSON(lines), '\n')
+			}
+			if len(lines) > wholeWrite && earlier > 0 {
+				_, err = out.Write(lines[:earlier])
+				lines = append(lines[:0], lines[earlier:]...)
+			}
+		}
+		if err == nil && len(lines) > 0 {
+			_, err = out.Write(lines)
+		}
+		if lines = lines[:0]; err != nil {
+			return err
+		}
+		if progress.Waiting != "" && time.Since(warned) > 10*time.Second {
+			cmd.PrintErrf("Waiting, and nothing is skipped: %s%s\n", progress.Waiting, o.hint())
+			warned = time.Now()
+		}
+		if progress.Cursor != "" {
+			select {
+			case <-printed:
+			default:
+			}
+			printed <- progress.Cursor
+		}
+		if o.once && !progress.Complete.IsZero() {
+			return nil
+		}
+	}
+	if o.once {
+		return exit(exitUnknown, errors.New("stopped before the output was complete"))
+	}
+	return nil
+}
+
+// regularFile returns out if that is a file on a disk, with its size.
+func regularFile(out io.Writer) (*os.File, int64) {
+	if file, ok := out.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file, info.Size()
+		}
+	}
+	return nil, 0
+}
+
+// endOfTornLine returns a newline if out is a file in which a killed run has left half a line. The next decision would
+// otherwise be a part of that line, and be lost with it.
+func endOfTornLine(out io.Writer) []byte {
+	file, size := regularFile(out)
+	if size == 0 {
+		return nil
+	}
+	readable, err := os.Open(file.Name())
+	if err != nil {
+		return nil
+	}
+	defer readable.Close()
+	var last [1]byte
+	if _, err := readable.ReadAt(last[:], size-1); err != nil || last[0] == '\n' {
+		return nil
+	}
+	return []byte{'\n'}
+}
+
+func (o *watchOptions) saveEach(out io.Writer, cursors <-chan string) error {
+	saved := o.query.Cursor
+	for cursor := range cursors {
+		if o.cursorFile != "" && cursor != saved {
+			if err := o.save(out, cursor); err != nil {
+				return fmt.Errorf("save the cursor: %w", err)
+			}
+			saved = cursor
+		}
+	}
+	return nil
+}
+
+// save syncs the output first, so that after a loss of power the cursor is not ahead of it.
+func (o *watchOptions) save(out io.Writer, cursor string) error {
+	draft, err := os.Create(o.cursorFile + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(draft, cursor)
+	if file, _ := regularFile(out); file != nil {
+		err = errors.Join(err, file.Sync())
+	}
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), o.cursorFile)
+}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"context"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/feed"
+)
+
+// Feed returns the node's feed of decisions.
+func (n *Node) Feed() *feed.Feed { return n.feed }
+
+// feedCluster is the node as a feed.Cluster.
+type feedCluster struct{ *Node }
+
+func (n feedCluster) Holders(group uint32) []uint32 { return n.records.holders(group) }
+
+func (n feedCluster) List(ctx context.Context, group uint32, prefix, after string) (feed.Listing, error) {
+	listing, err := n.records.List(ctx, Range{Group: group, Prefix: prefix, After: after})
+	return feed.Listing{Decisions: listing.Decisions, Next: listing.Next}, err
+}
+
+func (n feedCluster) Resolve(ctx context.Context, slot string) (found []replica.Entry, err error) {
+	e := replica.Entry{Slot: slot}
+	if err = n.records.resolve(ctx, &e); e.Record.Decided {
+		found = []replica.Entry{e}
+	}
+	return found, err
+}
+
+func (n feedCluster) ReadHere(ctx context.Context, slot string) {
+	n.Do(ctx, Request{Slot: slot, Direct: true})
+}

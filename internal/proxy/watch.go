@@ -1,0 +1,43 @@
+package proxy
+
+import (
+	"context"
+	"iter"
+	"net/http"
+
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/server/watch"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// watchBytes is what a feed reserves: its connection to a node, and the events on their way.
+const watchBytes = 256 << 10
+
+func (b backend) serveWatch(w http.ResponseWriter, r *http.Request, pages *watch.Pages) {
+	server.ServeWatch(w, r, pages, func(call *watch.Call) (context.Context, func(), *server.Problem) {
+		if !b.memory.grow(watchBytes) || !b.memory.mayWait() {
+			return nil, nil, errBusy
+		}
+		ctx, cancel := context.WithCancel(r.Context())
+		keep := context.AfterFunc(b.stopping, cancel)
+		call.Source, call.Check = b.watch, ctx.Err // the node checks the rights
+		return ctx, func() { keep(); cancel() }, nil
+	})
+}
+
+func (b backend) watch(ctx context.Context, q stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+	return func(yield func([]stream.Event, error) bool) {
+		for events, err := range b.client.WatchBatches(ctx, q) {
+			if err != nil {
+				err = problemOf(err, node.Request{})
+			}
+			if !yield(events, err) {
+				return
+			}
+		}
+	}
+}
+
+// Unwrap lets a feed flush its events.
+func (w namingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

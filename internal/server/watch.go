@@ -1,0 +1,180 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/node/feed"
+	"github.com/verdict-project/verdict/internal/server/watch"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+const (
+	// watchBytes is what a feed reserves: its goroutines, and the events that are being written.
+	watchBytes = 64 << 10
+	// maxWatchBytes bounds the request in gRPC.
+	maxWatchBytes = stream.MaxCursor + maxQuestionBytes
+)
+
+// ServeWatch answers a request for a feed. Admit fills in the call, and returns its context and what to do at its end.
+func ServeWatch(w http.ResponseWriter, r *http.Request, pages *watch.Pages, admit func(*watch.Call) (context.Context, func(), *Problem)) {
+	request, err := stream.ReadWatchRequest(r)
+	if errors.Is(err, errOverloaded) {
+		errOverloaded.ServeHTTP(w, r)
+		return
+	} else if err != nil {
+		BadRequest.Because("%v", err).ServeHTTP(w, r)
+		return
+	} else if r.Method != http.MethodGet && r.Method != http.MethodPost {
+		RefuseMethod(w, r, "GET, POST")
+		return
+	}
+	call := &watch.Call{WatchRequest: request}
+	ctx, end, p := admit(call)
+	if p != nil {
+		p.ServeHTTP(w, r)
+		return
+	}
+	defer end()
+	began := false
+	if w.Header().Set("Cache-Control", "no-store"); call.Paged {
+		err = pages.Serve(ctx, w, call)
+	} else {
+		began, err = call.Stream(ctx, w)
+	}
+	if began {
+		io.WriteString(w, `{"problem":`+strings.TrimSpace(endOfWatch(err).body)+"}\n")
+	} else if err != nil {
+		endOfWatch(err).ServeHTTP(w, r)
+	}
+}
+
+func endOfWatch(err error) *Problem {
+	if p, worded := errors.AsType[*Problem](err); worded {
+		return p
+	} else if errors.Is(err, context.Canceled) {
+		err = errors.New("this server is stopping")
+	}
+	return Unavailable.Because("%v; go on from the last cursor, here or at another node", err)
+}
+
+func (a *api) serveWatch(w http.ResponseWriter, r *http.Request) {
+	ServeWatch(w, r, &a.pages, func(call *watch.Call) (context.Context, func(), *Problem) { return a.admitWatch(r.Context(), call) })
+}
+
+func (a *api) watch(ctx context.Context, in *verdictv1.WatchRequest, out *connect.ServerStream[verdictv1.WatchResponse]) error {
+	call := new(watch.Call)
+	call.WatchQuery = stream.WatchQuery{Prefix: in.GetPrefix(), Cursor: in.GetCursor(), FromNow: in.GetFromNow()}
+	if err := stream.CheckPrefix(call.Prefix); err != nil {
+		return grpcError(BadRequest.Because("%v", err))
+	}
+	ctx, end, p := a.admitWatch(ctx, call)
+	if p != nil {
+		return grpcError(p)
+	}
+	defer end()
+	return grpcError(endOfWatch(call.Follow(ctx, func(events []stream.Event) error {
+		exchangeOf(ctx).allowMoreTime(0)
+		return watch.SendGRPC(events, out.Send)
+	})))
+}
+
+func (a *api) admitWatch(ctx context.Context, call *watch.Call) (_ context.Context, end func(), _ *Problem) {
+	x := exchangeOf(ctx)
+	hold, p := a.gate.tenants.of(x.identity).reserve(x.identity, 1)
+	if sleep(ctx, hold); p != nil {
+		return nil, nil, p
+	} else if p = a.mayWatch(x, call.WatchQuery); p != nil {
+		return nil, nil, p
+	} else if !x.memory.Grow(watchBytes) || !x.memory.BeginWait(watchBytes) {
+		return nil, nil, errOverloaded
+	}
+	if x.identity != nil {
+		call.Reader = x.identity.Name
+	}
+	if x.allowMoreTime(call.Wait); call.Whole {
+		a.gate.audit.recordOrCount(auditEvent{"read", call.Reader, "GET " + stream.WatchPath + "?whole=true&prefix=" + call.Prefix}, "from", x.caller.address)
+	}
+	call.Source = a.feedFor(x.identity)
+	call.Check = func() error {
+		if p := a.mayWatch(x, call.WatchQuery); p != nil {
+			return p
+		}
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	keep := context.AfterFunc(a.gate.stopping, cancel)
+	return ctx, func() { keep(); cancel(); x.memory.EndWait(watchBytes) }, nil
+}
+
+// mayWatch goes by the caller's credential and rights as they are now.
+func (a *api) mayWatch(x *exchange, q stream.WatchQuery) *Problem {
+	switch id, p := a.gate.identify(x.caller); {
+	case id == nil:
+		return p
+	case q.Whole && !id.Admin:
+		return a.gate.forbid(x.caller, id, "administer", "route", stream.WatchPath+"?whole=true")
+	case !q.Whole && !id.MayRead(q.Prefix):
+		return a.gate.forbid(x.caller, id, "watch", "prefix", q.Prefix)
+	}
+	return nil
+}
+
+func (a *api) feedFor(reader *access.Identity) watch.Source {
+	return func(ctx context.Context, q stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+		return func(yield func([]stream.Event, error) bool) {
+			updates, err := a.node.Feed().Watch(ctx, feed.Query{Prefix: q.Prefix, Cursor: q.Cursor, FromNow: q.FromNow, Pace: a.paceOf(reader)})
+			if err != nil {
+				yield(nil, BadRequest.Because("%v", err))
+				return
+			}
+			for u := range updates {
+				if !yield(eventsOf(&u, reader, q.Whole), nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// paceOf charges what is read from the disks for one watcher to its rate limit, as for a listing.
+func (a *api) paceOf(reader *access.Identity) func(decisions int) time.Duration {
+	if reader == nil || reader.Rate == 0 {
+		return nil
+	}
+	return func(decisions int) time.Duration {
+		now := time.Now()
+		return a.gate.tenants.of(reader).limiter.ReserveN(now, min(1+decisions/recordsPerCall, maxCost)).DelayFrom(now)
+	}
+}
+
+func eventsOf(u *feed.Update, reader *access.Identity, whole bool) []stream.Event {
+	events := make([]stream.Event, 0, len(u.Decisions))
+	for _, entry := range u.Decisions {
+		switch {
+		case entry.Record.Conflicted():
+			events = append(events, stream.Event{Kind: stream.ConflictEvent, Listed: stream.Listed{Slot: entry.Slot}})
+		case whole:
+			events = append(events, admin.Decision{Slot: entry.Slot, Proposal: entry.Record.Proposal}.Event())
+		default:
+			events = append(events, stream.Event{Kind: stream.DecisionEvent, Listed: listed(entry, reader)})
+		}
+	}
+	for _, span := range u.Retired {
+		events = append(events, stream.Event{Kind: stream.RetiredEvent, Retired: &stream.Span{Span: span}})
+	}
+	if u.Cursor != "" {
+		events = append(events, stream.Event{Kind: stream.ProgressEvent, Cursor: u.Cursor, Complete: u.Complete, Waiting: u.Waiting})
+	}
+	return events
+}

@@ -1,0 +1,175 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// A feed's cursor lags behind its events by up to a second. A client that polled with nothing else would be sent the same
+// events again and again. So a feed stays open between two polls, and a page's cursor ends with a ticket for it. A ticket
+// works once, and only where it was given. Without its feed, a poll begins anew from the rest of the cursor.
+
+const (
+	keptFor, maxBetweenPolls = 10 * time.Second, 2048
+	// The first page of a feed goes on until the feed has caught up, or for firstWait, or until it has pageBytes and a
+	// later cursor. So a client makes progress even if a load balancer never sends it to one node twice.
+	firstWait               = 1500 * time.Millisecond
+	pageBytes, maxPageBytes = 1 << 20, 15 << 20
+)
+
+// Pages holds the feeds that wait for their next poll. Its zero value is ready.
+type Pages struct {
+	mu   sync.Mutex
+	kept map[claim]*feed
+}
+
+// claim is what a poll must show to go on with a feed.
+type claim struct {
+	ticket, reader, prefix, cursor string
+	whole                          bool
+}
+
+func cutTicket(cursor string) (rest, ticket string) {
+	rest, ticket, _ = strings.Cut(cursor, ".")
+	return rest, ticket
+}
+
+func (c *Call) claim(cursor, ticket string) claim {
+	return claim{ticket, c.Reader, c.Prefix, cursor, c.Whole}
+}
+
+type feed struct {
+	events chan []stream.Event
+	err    error // why events was closed
+	stop   context.CancelFunc
+	expiry *time.Timer
+}
+
+func open(source Source, q stream.WatchQuery) *feed {
+	ctx, stop := context.WithCancel(context.Background())
+	f := &feed{events: make(chan []stream.Event, 4), stop: stop}
+	go func() {
+		defer close(f.events)
+		unchecked := Call{WatchRequest: stream.WatchRequest{WatchQuery: q}, Source: source, Check: ctx.Err} // each poll has its own check
+		f.err = unchecked.Follow(ctx, func(events []stream.Event) error {
+			select {
+			case f.events <- events:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		})
+	}()
+	return f
+}
+
+func (p *Pages) take(by claim) *feed {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f := p.kept[by]
+	if delete(p.kept, by); f != nil {
+		f.expiry.Stop()
+	}
+	return f
+}
+
+func (p *Pages) keep(by claim, f *feed) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.kept) >= maxBetweenPolls {
+		f.stop()
+		return
+	} else if p.kept == nil {
+		p.kept = map[claim]*feed{}
+	}
+	p.kept[by], f.expiry = f, time.AfterFunc(keptFor, func() {
+		if p.take(by) != nil {
+			f.stop()
+		}
+	})
+}
+
+// Serve answers with one page, or else returns why it has written nothing.
+func (p *Pages) Serve(ctx context.Context, w http.ResponseWriter, c *Call) error {
+	cursor, ticket := cutTicket(c.Cursor)
+	page := page{feed: p.take(c.claim(cursor, ticket)), progress: stream.Event{Kind: stream.ProgressEvent, Cursor: cursor}}
+	if page.first = page.feed == nil; page.first {
+		page.feed, c.Wait = open(c.Source, c.WatchQuery), max(c.Wait, firstWait)
+	}
+	if err := cmp.Or(page.fill(ctx, c.Wait), c.Check()); err != nil {
+		page.stop()
+		return err
+	}
+	ticket = rand.Text()
+	p.keep(c.claim(page.progress.Cursor, ticket), page.feed)
+	page.progress.Cursor += "." + ticket
+
+	b := append(append([]byte(`{"events":[`), page.body...), ']', ',')
+	b = append(append(b, page.progress.AppendJSON(nil)[len("{"):]...), '\n')
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(b)))
+	_ = write(w, b) // a client that misses the page asks again with its last cursor
+	return nil
+}
+
+type page struct {
+	*feed
+	first    bool
+	body     []byte // its events
+	progress stream.Event
+	moved    bool // the cursor, since the first event
+}
+
+// fill returns once the page has a cursor and is worth sending, or the wait is over.
+func (p *page) fill(ctx context.Context, wait time.Duration) error {
+	began, over := time.Now(), time.After(wait)
+	for !p.full(time.Since(began)) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-over:
+			if p.progress.Cursor == "" {
+				return errors.New(cmp.Or(p.progress.Waiting, "the other nodes have yet to answer"))
+			}
+			return nil
+		case events, open := <-p.events:
+			if !open {
+				return p.err
+			}
+			p.add(events)
+		}
+	}
+	return nil
+}
+
+func (p *page) full(waited time.Duration) bool {
+	switch {
+	case len(p.body) == 0 || p.progress.Cursor == "":
+		return false
+	case !p.first:
+		return len(p.body) >= pageBytes || len(p.events) == 0
+	}
+	return !p.progress.Complete.IsZero() || waited >= firstWait || len(p.body) >= pageBytes && p.moved || len(p.body) >= maxPageBytes
+}
+
+func (p *page) add(events []stream.Event) {
+	for i := range events {
+		e := &events[i]
+		if e.Kind == stream.ProgressEvent {
+			p.progress, p.moved = *e, p.moved || len(p.body) > 0 && e.Cursor != p.progress.Cursor
+			continue
+		}
+		if len(p.body) > 0 {
+			p.body = append(p.body, ',')
+		}
+		p.body = e.AppendJSON(p.body)
+	}
+}
