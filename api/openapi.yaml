@@ -171,6 +171,7 @@ paths:
                 required: [decisions, next]
                 properties:
                   decisions: {type: array, items: {$ref: "#/components/schemas/Listed"}}
+                  retired: {type: array, description: Spans whose decisions are left out., items: {$ref: "#/components/schemas/Span"}}
                   next: {type: string, description: Empty on the last page.}
         "400": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Overloaded"}
@@ -372,6 +373,8 @@ paths:
                 required: [decisions]
                 properties:
                   decisions: {type: array, items: {$ref: "#/components/schemas/Decision"}}
+                  retired: {type: array, description: Spans whose decisions are left out., items: {$ref: "#/components/schemas/Span"}}
+                  notes: {type: array, description: "On the first page of group 0: the seals and the rules. Fetch it before any other.", items: {type: object}}
                   cluster: {type: string, description: "The cluster's id. Pages of two clusters make no export."}
                   conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
                   next: {type: string, description: Absent on the last page.}
@@ -410,8 +413,126 @@ paths:
                   cluster: {type: string, description: The id of the node's cluster.}
                   conflicts:
                     type: array
-                    description: Slots that had decided another key or value.
+                    description: Slots that had decided another key or value, or were sealed undecided.
                     items: {type: string}
+                  retired: {type: integer, description: "How many of the slots are retired, and stay so."}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/books:
+    get:
+      operationId: books
+      summary: Every seal and retirement, and the retention rules
+      description: See `docs/retention.md`.
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: The receipts are of the orders that have ended, the oldest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Books"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/books/estimate:
+    get:
+      operationId: estimate
+      summary: About how many slots a span has
+      description: It changes nothing.
+      parameters:
+        - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
+        - {name: before, in: query, description: "With prefix: only those that sort before this whole name.", schema: {type: string}}
+        - {name: dated_before, in: query, description: "With prefix: only those in which it is followed by an earlier time.", schema: {type: string}}
+        - {name: name, in: query, description: "Alone: one slot.", schema: {type: string}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: The size of one copy.
+          content:
+            application/json:
+              schema: {type: object, properties: {records: {type: integer}, bytes: {type: integer}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/books/seal:
+    post:
+      operationId: seal
+      summary: Close a prefix for ever
+      description: Repeat it, at any node, until the answer has a receipt. After one 200 the cluster goes on by itself.
+      parameters:
+        - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
+        - {name: all, in: query, description: "Alone: every slot of the cluster.", schema: {type: boolean}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: It answers within about a second.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OrderProgress"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/books/retire:
+    post:
+      operationId: retire
+      summary: Seal some names, and delete their records for ever
+      description: It is repeated like a seal.
+      parameters:
+        - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
+        - {name: before, in: query, description: "With prefix: only those that sort before this whole name.", schema: {type: string}}
+        - {name: dated_before, in: query, description: "With prefix: only those in which it is followed by an earlier time.", schema: {type: string}}
+        - {name: name, in: query, description: "Alone: one slot.", schema: {type: string}}
+        - {name: all, in: query, description: "Alone: every slot of the cluster.", schema: {type: boolean}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: It answers within about a second.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OrderProgress"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/books/retention/set:
+    post:
+      operationId: setRetention
+      summary: Add, change or resume a retention rule
+      description: The names that are dated before the watermark are retired at once.
+      parameters:
+        - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
+        - {name: keep_seconds, in: query, description: "The period.", schema: {type: integer}}
+        - {name: watermark, in: query, description: "The first: your own time less the period, in RFC 3339.", schema: {type: string}}
+        - {name: paused, in: query, description: "In place of watermark: add the rule as paused, unless the prefix has one.", schema: {type: boolean}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: The rule, with a watermark no later than the clock of the node allows.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Rule"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/books/retention/unset:
+    post:
+      operationId: unsetRetention
+      summary: Remove a retention rule
+      description: What it has retired stays retired.
+      parameters:
+        - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: Whether there was one.
+          content:
+            application/json:
+              schema: {type: object, properties: {found: {type: boolean}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -637,6 +758,38 @@ components:
       properties:
         slot: {type: string}
         conflicting_decisions: {type: array, items: {type: object, required: [id]}}
+    Span:
+      description: One `name`, or a `prefix` with at most one bound. See `docs/retention.md`.
+      type: object
+      properties: {prefix: {type: string}, before: {type: string}, dated_before: {type: string, format: date-time}, name: {type: string}}
+    Rule:
+      type: object
+      required: [prefix, keep_seconds]
+      properties: {prefix: {type: string}, keep_seconds: {type: integer}, paused: {type: boolean}, watermark: {type: string, format: date-time}}
+    Receipt:
+      type: object
+      required: [span, retire, at]
+      properties:
+        span: {$ref: "#/components/schemas/Span"}
+        retire: {type: boolean}
+        at: {type: string, format: date-time}
+        tally: {type: object, description: Of a seal., properties: {count: {type: integer}, digest: {type: string}}}
+    OrderProgress:
+      type: object
+      properties:
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        step: {type: string, enum: [sealing, counting, retiring]}
+        groups_done: {type: integer}
+        groups: {type: integer}
+        counted: {type: integer}
+        trouble: {type: string, description: What it waits for.}
+    Books:
+      type: object
+      required: [receipts]
+      properties:
+        rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+        under_way: {type: array, items: {type: object}}
+        receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
     BatchCall:
       type: object
       description: Exactly one of the two.

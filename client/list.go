@@ -22,7 +22,8 @@ type (
 	// Limit is the most decisions in one page, and zero for 1,000.
 	ListQuery = stream.ListQuery
 
-	// ListPage holds some Decisions of a listing, perhaps none. Next is empty on the last page.
+	// ListPage holds some Decisions of a listing, perhaps none. Next is empty on the last page. Retired has the
+	// spans of names whose decisions are no longer known, and so may be missing.
 	ListPage = stream.ListPage
 
 	// Listed is a Slot with its decided Value, the identity of its Winner, and At, the time when a node
@@ -53,7 +54,8 @@ func newLister(dialer stream.Dialer, endpoints []string) *lister {
 }
 
 // List yields the decisions that the query asks for, each once, in no useful order. If it ends without
-// an error, it has yielded every one that any client was told before it began. It stops at its first error,
+// an error, it has yielded every one that any client was told before it began, unless an administrator has
+// retired it: [Client.ListPage] names the retired spans. It stops at its first error,
 // which is one of [Client.ListPage]. A context without a deadline gives each page [DefaultTimeout].
 func (c *Client) List(ctx context.Context, q ListQuery) iter.Seq2[Listed, error] {
 	return func(yield func(Listed, error) bool) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,14 +12,14 @@ import (
 
 type exportOptions struct {
 	endpoints
-	prefix, output string
-	resume         bool
+	prefix, output      string
+	resume, skipStopped bool
 }
 
 func newExportCommand() *cobra.Command {
 	var o exportOptions
 	cmd := &cobra.Command{
-		Use:   "export [--prefix P] [--output FILE [--resume]]",
+		Use:   "export [--prefix P] [--output FILE [--resume]] [--skip-stopped]",
 		Short: "Write out every decision, as lines of JSON",
 		Long: `Write out every decision, as lines of JSON with the slot, the value, the
 winner's key and owner, and the time. A header comes first and a trailer last, by
@@ -27,6 +28,9 @@ which an import knows that it is whole. The cluster goes on deciding meanwhile.
 An export holds every decision that a client was told before it began, and some
 later ones. If a group stays unavailable it stops there, rather than leave a gap.
 With --output, FILE appears only once it is complete.
+
+Lines without a slot name the retired spans, the sealed prefixes and the
+retention rules.
 
 Exit codes:
   0  complete
@@ -42,6 +46,9 @@ Exit codes:
 	cmd.Flags().StringVar(&o.prefix, "prefix", "", "only the slots whose names begin with `P`")
 	cmd.Flags().StringVarP(&o.output, "output", "o", "", "write to `FILE` instead of standard output")
 	cmd.Flags().BoolVar(&o.resume, "resume", false, "go on with an interrupted export to FILE; it is then complete as of the first start")
+	// This saves the sound groups' decisions during an outage, and gains no speed. It is off because an export with gaps
+	// is no backup. Give it when a group will stay stopped for long (journal/closing-the-books.md).
+	cmd.Flags().BoolVar(&o.skipStopped, "skip-stopped", false, "go on past groups that are unavailable; it names them, marks the gaps in the export, and exits 4")
 	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)
 	return cmd
@@ -68,6 +75,17 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 	exporter := admin.Exporter{Map: layout, Prefix: o.prefix, Fetch: cluster.Export, Ahead: 4, Progress: func(at admin.Position) {
 		meter.set(int64(at.Group), int64(groups), fmt.Sprintf("%d of %d groups, %d decisions", at.Group, groups, at.Written))
 	}}
+	var skipped []string
+	if o.skipStopped {
+		if exporter.Fetch, err = cluster.SparingStopped(cmd.Context()); err != nil {
+			return err
+		}
+		exporter.Skip = func(group uint32, why error) {
+			meter.clear()
+			cmd.PrintErrf("Skipping group %d: %v\n", group, why)
+			skipped = append(skipped, fmt.Sprint(group))
+		}
+	}
 	var at admin.Position
 	if o.output == "" {
 		at, err = exporter.Export(cmd.Context(), at, cmd.OutOrStdout())
@@ -83,7 +101,9 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	cmd.PrintErrf("Exported %d decisions.\n", at.Written)
-	if at.Conflicts > 0 {
+	if at.Skipped > 0 {
+		return exit(exitUnknown, fmt.Errorf("the export is INCOMPLETE: it lacks decisions of the groups %s", strings.Join(skipped, ", ")))
+	} else if at.Conflicts > 0 {
 		return exit(exitNo, fmt.Errorf("%d more slots have conflicting decisions; see 'verdict conflicts'", at.Conflicts))
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,7 @@ import (
 type importOptions struct {
 	endpoints
 	skip int
+	yes  bool
 	keys admin.Keys
 }
 
@@ -35,11 +38,15 @@ never guessed. For lines without one, as from another system or a cluster withou
 TLS, give --identity or --plain-keys. For an older export, which has no header
 and gives each key as IDENTITY:KEY, give --joined-keys.
 
+A slot that is retired here stays retired. What the export gives as retired is
+retired here too; if this cluster holds slots there, that needs --yes. The export's
+seals are applied last, and its retention rules are left paused.
+
 An export lacks what was decided after it began. A cluster restored from one
 will decide those slots a second time: see docs/backup.md before letting clients in.
 
 Exit codes:
-  0  every slot is decided as in FILE
+  0  every slot is decided as in FILE, or retired
   3  but for the conflicts that were printed
   4  incomplete, for a group or the cluster is unavailable`,
 		Example: `  verdict import decisions.jsonl > conflicts.txt`,
@@ -53,6 +60,7 @@ Exit codes:
 	// These three say what only the operator knows, and gain no speed. Each is off because a wrong owner tells the
 	// winner's retry that it lost. Give one when the import asks for it (journal/an-import-guesses-nothing.md).
 	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept owners that are no identity of this cluster")
+	cmd.Flags().BoolVar(&o.yes, "yes", false, "retire what FILE gives as retired, even if that deletes slots of this cluster")
 	cmd.MarkFlagsMutuallyExclusive("identity", "plain-keys", "joined-keys")
 	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)
@@ -71,21 +79,33 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 	if err != nil {
 		return err
 	}
-	conflicts, meter, hadMajority := 0, newMeter(cmd), false
+	conflicts, retired, meter := 0, 0, newMeter(cmd)
+	findMajority := sync.OnceValue(func() error { // a node that is left over from the exported cluster would confirm every line by itself
+		layout, err := cluster.CurrentMap(cmd.Context())
+		if err == nil {
+			cluster.Cluster = layout.Cluster.String()
+		}
+		return err
+	})
 	send := func(ctx context.Context, batch []byte) (admin.Imported, error) {
-		if !hadMajority { // a node that is left over from the exported cluster would confirm every line by itself
-			layout, err := cluster.CurrentMap(ctx)
-			if err != nil {
-				return admin.Imported{}, err
-			}
-			cluster.Cluster, hadMajority = layout.Cluster.String(), true
+		if err := findMajority(); err != nil {
+			return admin.Imported{}, err
 		}
 		return cluster.Import(ctx, batch, o.keys)
 	}
+	var rules atomic.Int32
+	apply := func(ctx context.Context, note admin.Note) error {
+		if err := findMajority(); err != nil {
+			return err
+		} else if note.Retention != nil {
+			rules.Add(1)
+		}
+		return o.applyNote(ctx, cluster, note)
+	}
 	clean := o.skip // lines before the first batch with a conflict: a run that skipped more could exit 0
 	proposed := 0
-	importer := admin.Importer{Send: send, Progress: func(line, decisions int, result admin.Imported) {
-		proposed += decisions
+	importer := admin.Importer{Send: send, Apply: apply, Progress: func(line, decisions int, result admin.Imported) {
+		proposed, retired = proposed+decisions, retired+result.Retired
 		for _, slot := range result.Conflicts {
 			meter.clear()
 			fmt.Fprintln(cmd.OutOrStdout(), slot)
@@ -103,11 +123,29 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		cmd.PrintErrf("The import is INCOMPLETE, with %d conflicts so far. To go on, run it again with --skip %d.\n", conflicts, min(done, clean))
 		return err
 	}
-	cmd.PrintErrf("Imported %d decisions.\n", proposed-conflicts)
+	cmd.PrintErrf("Imported %d decisions.\n", proposed-conflicts-retired)
+	if retired > 0 {
+		cmd.PrintErrf("%d more are of retired slots, which stay retired.\n", retired)
+	}
+	if rules.Load() > 0 {
+		cmd.PrintErrln("Retention rules that this cluster lacked are PAUSED: 'verdict books' lists them, and 'verdict retention set' starts one.")
+	}
 	if conflicts > 0 {
-		return exit(exitNo, fmt.Errorf("%d slots had decided something else, and keep it; 'verdict inspect SLOT' shows what", conflicts))
+		return exit(exitNo, fmt.Errorf("%d slots had decided something else or were sealed, and stay so; 'verdict inspect SLOT' shows what", conflicts))
 	}
 	return nil
+}
+
+// applyNote deletes nothing unless the user has confirmed that.
+func (o *importOptions) applyNote(ctx context.Context, cluster *admin.Client, note admin.Note) error {
+	if note.Retired != nil && !o.yes {
+		if size, err := cluster.Estimate(ctx, *note.Retired); err != nil {
+			return err
+		} else if size.Records > 0 {
+			return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: give --yes to delete those for ever", note.Retired, size.Records)
+		}
+	}
+	return cluster.ApplyNote(ctx, note)
 }
 
 // extent returns how much of a file has been read, and its size. A pipe has neither.

@@ -11,23 +11,26 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 type listOptions struct {
 	pager
-	since string
+	since  string
+	digest bool
 }
 
 func newListCommand() *cobra.Command {
 	var o listOptions
 	cmd := &cobra.Command{
-		Use:   "list [--since TIME] PREFIX",
+		Use:   "list [--since TIME | --digest] PREFIX",
 		Short: "List the decisions under a prefix, with who won and when",
 		Long: `List the decisions whose slots begin with PREFIX, as lines of JSON in no useful
 order. It needs only the right to read that prefix.
 
 The list holds every decision that a client was told before it began, and some
 later ones. If a group stays unavailable it stops there, rather than leave a gap.
+Retired slots are left out, and their spans are named on standard error.
 
 A decision's time is when a node first saw the winning proposal. One whose caller
 got no answer may win much later, so let the periods of --since overlap.
@@ -43,6 +46,9 @@ Exit codes:
 	}
 	cmd.Flags().StringVar(&o.since, "since", "", "only those proposed at or after `TIME`: 2027-01-31T12:00:00Z, 2027-01-31 in UTC, or an age such as 48h")
 	o.addFlags(cmd)
+	cmd.Flags().BoolVar(&o.digest, "digest", false, "print only their count and digest, as 'verdict seal' does")
+	cmd.MarkFlagsMutuallyExclusive("digest", "since")
+	cmd.MarkFlagsMutuallyExclusive("digest", "cursor")
 	return cmd
 }
 
@@ -51,10 +57,28 @@ func (o *listOptions) run(cmd *cobra.Command, prefix string) error {
 	if err != nil {
 		return err
 	}
-	return printPages(cmd, &o.pager, func(ctx context.Context, c *client.Client, cursor string) ([]client.Listed, string, error) {
+	var tally stream.Tally
+	retired := map[stream.Span]bool{}
+	err = printPages(cmd, &o.pager, func(ctx context.Context, c *client.Client, cursor string) ([]client.Listed, string, error) {
 		page, err := c.ListPage(ctx, client.ListQuery{Prefix: prefix, Since: since, Cursor: cursor})
-		return page.Decisions, page.Next, err
+		for _, span := range page.Retired {
+			if !retired[span] {
+				cmd.PrintErrf("Retired, and so left out: %v.\n", span)
+			}
+			retired[span] = true
+		}
+		if !o.digest {
+			return page.Decisions, page.Next, err
+		}
+		for _, d := range page.Decisions {
+			tally.Add(d.Slot, string(d.Value))
+		}
+		return nil, page.Next, err
 	})
+	if err == nil && o.digest {
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), tally)
+	}
+	return err
 }
 
 // pager has the flags of a command that prints a listing.

@@ -51,7 +51,7 @@ func vouch(cmd *cobra.Command, nodes *endpoints, also []string, confirmed bool) 
 	name := status.Node
 	cmd.PrintErrf("%s\n\n%s is node %s.\n", cmd.Long, address, name)
 	if !confirmed {
-		if err := confirm(cmd, name); err != nil {
+		if err := confirm(cmd, "the node's name", name); err != nil {
 			return err
 		}
 	}
@@ -62,11 +62,12 @@ func vouch(cmd *cobra.Command, nodes *endpoints, also []string, confirmed bool) 
 	return err
 }
 
-func confirm(cmd *cobra.Command, name string) error {
+// confirm has the user type a word, which the prompt calls what.
+func confirm(cmd *cobra.Command, what, word string) error {
 	if !isTerminal(cmd.InOrStdin()) {
 		return usagef("nothing was done; confirm with --yes")
 	}
-	cmd.PrintErrf("Type the node's name to go on: ")
+	cmd.PrintErrf("Type %s to go on: ", what)
 	typed := make(chan string, 1)
 	go func() {
 		var line string
@@ -75,7 +76,7 @@ func confirm(cmd *cobra.Command, name string) error {
 	}()
 	select {
 	case line := <-typed:
-		if line == name {
+		if line == word {
 			return nil
 		}
 	case <-cmd.Context().Done():

@@ -69,8 +69,11 @@ func (c *Client) Inspect(ctx context.Context, slot string) (Inspection, error) {
 
 // Export returns a group's first decisions that have the prefix and sort after a slot.
 func (c *Client) Export(ctx context.Context, group uint32, prefix, after string) (Page, error) {
-	query := url.Values{"group": {fmt.Sprint(group)}, "prefix": {prefix}, "after": {after}}
-	return decode[Page](c.callAny(ctx, http.MethodGet, "/v1/export?"+query.Encode(), nil))
+	return decode[Page](c.callAny(ctx, http.MethodGet, exportPath(group, prefix, after), nil))
+}
+
+func exportPath(group uint32, prefix, after string) string {
+	return "/v1/export?" + url.Values{"group": {fmt.Sprint(group)}, "prefix": {prefix}, "after": {after}}.Encode()
 }
 
 // Import proposes a JSON array of decisions.

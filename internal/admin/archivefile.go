@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 
 	strict "github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/unicode"
@@ -20,17 +21,19 @@ import (
 //	{"slot":"payment/1","value":"capture","owner":"billing","key":"7"}
 //	{"verdict_export":"trailer","lines":1}
 //
+// A line may also be a Note. Where a group was skipped there is a gap, and such an export does not pass for whole either.
 // Decisions outside any header and trailer, as another system writes them, are taken as they are.
 
-// frame is a header or a trailer.
+// frame is a header, a trailer or a gap.
 type frame struct {
 	Kind    string `json:"verdict_export"`
 	Cluster string `json:"cluster,omitempty"`
 	Prefix  string `json:"prefix,omitempty"`
 	Lines   int    `json:"lines,omitempty"` // between the two
+	Group   string `json:"group,omitempty"` // of a gap
 }
 
-const header, trailer = "header", "trailer"
+const header, trailer, gap = "header", "trailer", "gap"
 
 // frameOf returns the zero frame for any other line.
 func frameOf(text []byte) (f frame) {
@@ -48,16 +51,23 @@ type Line struct {
 	Number int    // from 1
 	Text   []byte // valid until the next
 	Decision
+	note *Note // in place of the Decision
 }
 
 var errCutShort = errors.New("the export has a header and no trailer, so it was cut short and lacks decisions: export again")
 
 // ReadLines yields the decisions that follow the first skip lines of a file. If that is not whole, it ends with an error.
 func ReadLines(from io.Reader, skip int) iter.Seq2[Line, error] {
-	return readLines(from, skip, func([]byte) {})
+	return func(yield func(Line, error) bool) {
+		for l, err := range readLines(from, skip, func([]byte) {}) {
+			if (l.note == nil || err != nil) && !yield(l, err) {
+				return
+			}
+		}
+	}
 }
 
-// readLines also gives the text of each decision that it skips to skipped.
+// readLines also yields every note, skipped or not, and gives the text of each decision that it skips to skipped.
 func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		in := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
@@ -67,7 +77,11 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 		for in.Scan() {
 			l.Number, l.Text = l.Number+1, bytes.TrimSpace(in.Bytes())
 			isDecision, err := frames.next(l.Text)
-			if isDecision && l.Number > skip {
+			if l.note = nil; isDecision && isNote(l.Text) {
+				if l.note, err = parseNote(l.Text); err == nil && !yield(l, nil) {
+					return
+				}
+			} else if isDecision && l.Number > skip {
 				if err = l.UnmarshalJSON(l.Text); err == nil && !yield(l, nil) {
 					return
 				}
@@ -88,6 +102,8 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 			yield(l, fmt.Errorf("there are only %d lines, and %d were to be skipped: is this the same file, and all of it?", l.Number, skip))
 		case frames.open:
 			yield(l, errCutShort)
+		case frames.gaps != nil:
+			yield(l, fmt.Errorf("the export skipped the groups %s, so it lacks their decisions: export again", strings.Join(frames.gaps, ", ")))
 		case !frames.anyLine:
 			yield(l, errors.New("the input is empty, as when an export fails before it begins"))
 		}
@@ -99,6 +115,7 @@ type framing struct {
 	anyLine bool
 	open    bool // a header awaits its trailer
 	lines   int  // since the header
+	gaps    []string
 }
 
 func (f *framing) next(text []byte) (isDecision bool, err error) {
@@ -111,6 +128,8 @@ func (f *framing) next(text []byte) (isDecision bool, err error) {
 		return false, errCutShort
 	case found.Kind == header:
 		f.open, f.lines = true, 0
+	case found.Kind == gap:
+		f.gaps = append(f.gaps, found.Group)
 	case found.Kind != trailer && bytes.HasPrefix(text, []byte(`{"verdict_export"`)):
 		return false, errors.New("the header or trailer has been edited, or does not end with a line feed: use the file as it was exported")
 	case found.Kind != trailer:

@@ -13,13 +13,17 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // Page is a node's answer to a request for a group's decisions.
@@ -27,7 +31,11 @@ type Page struct {
 	Cluster   string     `json:"cluster"` // the id of the answering node's cluster
 	Decisions []Decision `json:"decisions"`
 	Conflicts []Conflict `json:"conflicts,omitempty"`
-	Next      string     `json:"next,omitempty"` // empty on the last page
+	// Retired covers the decisions that are left out.
+	Retired []stream.Span `json:"retired,omitempty"`
+	// Notes, on the first page of the first group, are the seals that were finished before it was read, and the rules.
+	Notes []Note `json:"notes,omitempty"`
+	Next  string `json:"next,omitempty"` // empty on the last page
 }
 
 // Position is how far an export has come. Decisions are in order of group and
@@ -38,7 +46,11 @@ type Position struct {
 	Written int
 	// Conflicts counts the lines, besides those Written, of slots that were decided more than once.
 	Conflicts int
-	begun     bool // the header is written
+	// Skipped counts the groups that were left out, wholly or in part.
+	Skipped int
+	begun   bool          // the header is written
+	notes   int           // lines
+	retired *seal.Markers // of which a note is written
 }
 
 // Exporter writes out the decisions of a cluster. Each page that it fetches is read from a majority of its group.
@@ -50,10 +62,12 @@ type Exporter struct {
 	Progress func(Position)
 	// Ahead is how many further groups are fetched beside the one that is being written.
 	Ahead int
+	// Skip, if set, is told of each group that is unavailable, and the export goes on without that group.
+	Skip func(group uint32, why error)
 }
 
 // Export writes the decisions from a position on, and returns where it stopped.
-// It stops at the first group that fails, for a gap would go unnoticed.
+// Without Skip it stops at the first group that fails, for a gap would go unnoticed.
 func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Position, error) {
 	out := bufio.NewWriter(to)
 	lines := json.NewEncoder(out)
@@ -69,14 +83,28 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 		return e.Fetch(ctx, group, e.Prefix, after)
 	}}
 	for int(at.Group) < len(e.Map.Groups) {
-		page, err := pages.Page(ctx, at.Group, at.After, e.Ahead)
-		if err != nil {
+		ahead := e.Ahead
+		if at.Group == 0 && at.After == "" {
+			ahead = 0 // no group may be read before the seals are
+		}
+		page, err := pages.Page(ctx, at.Group, at.After, ahead)
+		if _, unavailable := errors.AsType[UnavailableError](err); unavailable && e.Skip != nil && ctx.Err() == nil {
+			if err := lines.Encode(frame{Kind: gap, Group: fmt.Sprint(at.Group)}); err != nil {
+				return at, err
+			}
+			e.Skip(at.Group, err)
+			at.Group, at.After, at.Skipped = at.Group+1, "", at.Skipped+1
+			continue
+		} else if err != nil {
 			return at, err
 		}
 		if page.Cluster != e.Map.Cluster.String() {
 			return at, fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one", e.Map.Cluster, page.Cluster)
 		}
-		// Conflicts are written first. Recover stops reading at one, so a resumed export repeats this page, and
+		if err := at.writeNotes(lines, page); err != nil {
+			return at, err
+		}
+		// Conflicts are written before decisions. Recover stops reading at one, so a resumed export repeats this page, and
 		// its conflicts are still counted.
 		for _, c := range page.Conflicts {
 			if err := lines.Encode(c); err != nil {
@@ -98,7 +126,39 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 		}
 		e.Progress(at)
 	}
-	return at, cmp.Or(lines.Encode(frame{Kind: trailer, Lines: at.Written + at.Conflicts}), out.Flush())
+	return at, cmp.Or(lines.Encode(frame{Kind: trailer, Lines: at.Written + at.Conflicts + at.notes}), out.Flush())
+}
+
+// writeNotes writes a retired span only once, though every group names it.
+func (at *Position) writeNotes(lines *json.Encoder, page Page) error {
+	notes, news := slices.Clone(page.Notes), []seal.Marker(nil)
+	for _, span := range page.Retired {
+		if at.retired.StageOf(span.Span) != seal.Retired {
+			notes, news = append(notes, Note{Retired: &span}), append(news, seal.Marker{Span: span.Span, Stage: seal.Retired})
+		}
+	}
+	at.retired, at.notes = at.retired.With(news...), at.notes+len(notes)
+	for _, note := range notes {
+		if err := lines.Encode(note); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SparingStopped returns Export, but gives each group that is stopped now one try, and not the client's whole Timeout.
+func (c *Client) SparingStopped(ctx context.Context) (func(context.Context, uint32, string, string) (Page, error), error) {
+	view, err := c.Overview(ctx)
+	return func(ctx context.Context, group uint32, prefix, after string) (Page, error) {
+		if address := c.chosen.Load(); address != nil && view.Groups[group].Health == Stopped {
+			page, err := decode[Page](c.call(ctx, http.MethodGet, *address, exportPath(group, prefix, after), nil))
+			if err != nil {
+				err = UnavailableError{err}
+			}
+			return page, err
+		}
+		return c.Export(ctx, group, prefix, after)
+	}, err
 }
 
 func (e Exporter) header() frame {
@@ -106,23 +166,27 @@ func (e Exporter) header() frame {
 }
 
 // Recover reads what an interrupted export wrote. It returns the position after
-// the last good line, and the number of bytes up to there.
+// the last good decision, and the number of bytes up to there.
 func (e Exporter) Recover(from io.Reader) (at Position, size int64, err error) {
-	for in := bufio.NewReader(from); ; {
+	var read int64
+	for in, notes := bufio.NewReader(from), 0; ; {
 		text, err := in.ReadBytes('\n')
 		if err != nil && err != io.EOF {
 			return at, size, err
 		}
 		var d Decision
-		switch {
+		switch read += int64(len(text)); {
 		case err == nil && !at.begun && frameOf(text) == e.header():
 			at.begun = true
+		case err == nil && at.begun && isNote(text) && json.Unmarshal(text, new(Note)) == nil:
+			notes++
+			continue // the page that follows the last decision has its notes again
 		case err == nil && at.begun && json.Unmarshal(text, &d) == nil:
-			at.Group, at.After, at.Written = e.Map.Locate(d.Slot).Group, d.Slot, at.Written+1
+			at.Group, at.After, at.Written, at.notes = e.Map.Locate(d.Slot).Group, d.Slot, at.Written+1, notes
 		default:
 			return at, size, nil
 		}
-		size += int64(len(text))
+		size = read
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -19,10 +22,11 @@ const (
 	MaxBatchBytes     = 4 << 20
 )
 
-// Imported is a node's answer to a batch, all of whose slots are now decided.
+// Imported is a node's answer to a batch, all of whose slots are now decided, sealed or retired.
 type Imported struct {
-	Cluster   string   `json:"cluster"`   // the id of the node's
-	Conflicts []string `json:"conflicts"` // slots that had decided something else
+	Cluster   string   `json:"cluster"`           // the id of the node's
+	Conflicts []string `json:"conflicts"`         // slots that had decided something else, or were sealed undecided
+	Retired   int      `json:"retired,omitempty"` // how many of its slots are retired, and stay so
 }
 
 // Keys is what an operator says of the keys of lines that name no owner. With TLS only the owner's retry wins, so an
@@ -87,18 +91,62 @@ type Importer struct {
 	Send func(ctx context.Context, batch []byte) (Imported, error)
 	// Progress is told of each batch, with the number of its last line, and how many decisions it had.
 	Progress func(line, decisions int, result Imported)
+	// Apply carries out a note. It is called on several goroutines at once.
+	Apply func(context.Context, Note) error
+}
+
+// maxApplying is how many notes are carried out at once.
+const maxApplying = 16
+
+func (im Importer) applyAll(ctx context.Context, notes []Note) error {
+	applying, ctx := errgroup.WithContext(ctx)
+	applying.SetLimit(maxApplying)
+	for _, note := range notes {
+		applying.Go(func() error { return im.Apply(ctx, note) })
+	}
+	return applying.Wait()
+}
+
+// retireFirst applies the retirements of a file that can be read twice, and reports whether it has. One that overtook
+// the export comes after decisions that it covers, and those are then not revived even for a moment.
+func (im Importer) retireFirst(ctx context.Context, from io.Reader) (bool, error) {
+	file, ok := from.(io.Seeker)
+	if !ok {
+		return false, nil
+	}
+	start, pipe := file.Seek(0, io.SeekCurrent)
+	if pipe != nil {
+		return false, nil
+	}
+	var notes []Note
+	for l, bad := range readLines(from, math.MaxInt, func([]byte) {}) { // the second reading reports what is bad
+		if bad == nil && l.note.Retired != nil {
+			notes = append(notes, *l.note)
+		}
+	}
+	if _, err := file.Seek(start, io.SeekStart); err != nil {
+		return false, err
+	}
+	return true, im.applyAll(ctx, notes)
 }
 
 // Import proposes the decisions that follow the first skip lines. It returns how many lines are done with, those included.
-// A batch is sent only once the one before is decided, so among lines for one slot the first wins.
+// A batch is sent only once the one before is decided, so among lines for one slot the first wins. Seals and rules
+// come last, and only if the file is whole: a seal would call each decision that is still missing "never decided".
 func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done int, err error) {
+	retiredFirst, err := im.retireFirst(ctx, from)
+	if err != nil {
+		return skip, err
+	}
+	var retirements, closing []Note
 	var batch [][]byte
 	var size, last int
 	var cluster string // that took the first batch
 	send := func() error {
-		if len(batch) == 0 {
-			return nil
+		if err := im.applyAll(ctx, retirements); err != nil || len(batch) == 0 {
+			return err
 		}
+		retirements = nil
 		result, err := im.Send(ctx, fmt.Appendf(nil, "[%s]", bytes.Join(batch, []byte(","))))
 		if cluster = cmp.Or(cluster, result.Cluster); err == nil && result.Cluster != cluster {
 			return fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one, and import all lines again", cluster, result.Cluster)
@@ -112,7 +160,13 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 	done = skip
 	logs := LongLogs{}
 	for l, bad := range readLines(from, skip, logs.noteSkipped) {
-		if bad == nil {
+		switch {
+		case bad != nil:
+		case l.note != nil && l.note.Retired == nil:
+			closing = append(closing, *l.note)
+		case l.note != nil && !retiredFirst:
+			retirements = append(retirements, *l.note)
+		case l.note == nil:
 			logs.note(l.Decision)
 			batch, size, last = append(batch, bytes.Clone(l.Text)), size+len(l.Text)+1, l.Number
 		}
@@ -124,6 +178,9 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 	}
 	if err = send(); err == nil {
 		err = im.bridgeGaps(ctx, logs)
+	}
+	if err == nil {
+		err = im.applyAll(ctx, closing)
 	}
 	return done, err
 }

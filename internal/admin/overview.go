@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/process"
@@ -33,9 +34,10 @@ const (
 // NodeReport is what a node says of itself.
 type NodeReport struct {
 	host.Status
-	Release string  `json:"release"`
-	Uptime  float64 `json:"uptime_seconds"`
-	Rates   Tally   `json:"rates"`
+	Release string       `json:"release"`
+	Uptime  float64      `json:"uptime_seconds"`
+	Rates   Tally        `json:"rates"`
+	Books   books.Report `json:"books"`
 
 	Healing members.Healing `json:"healing,omitzero"`
 	// Delays says, by id, how much later than its distance each neighbour echoes what it is sent.
@@ -49,7 +51,7 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 	rates.Store(&Tally{})
 	n.RPC().Handle(topicReport, func([]byte) ([]byte, error) {
 		return json.Marshal(NodeReport{
-			Status: n.Replicas().Status(), Release: version, Uptime: time.Since(started).Seconds(), Rates: *rates.Load(),
+			Status: n.Replicas().Status(), Release: version, Uptime: time.Since(started).Seconds(), Rates: *rates.Load(), Books: n.Books().Report(),
 			Healing: n.Members().Healing(), Delays: n.Delays(),
 		})
 	})
@@ -99,6 +101,7 @@ type Overview struct {
 	Control Control         `json:"control"`
 	Healing members.Healing `json:"healing"`
 	Traffic Traffic         `json:"traffic"`
+	Books   BooksStatus     `json:"books"`
 	// Homes are the home rules, sorted by prefix.
 	Homes  []paxos.HomeRule `json:"homes,omitempty"`
 	Nodes  []Node           `json:"nodes"`
@@ -271,6 +274,7 @@ func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport
 	o.Control = a.control(layout, o.Groups[topology.ControlGroup])
 	o.Healing = a.healing(layout, o.Control)
 	a.nameTheSlow()
+	o.Books = assessBooks(layout, reports)
 	o.Health = worstFirst[slices.IndexFunc(worstFirst, func(h Health) bool { return o.Counts[h] > 0 })]
 	o.Traffic, o.Summary = total.traffic(), o.summarise()+o.nameTheDown()
 	if o.Conflicts > 0 {

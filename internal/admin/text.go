@@ -38,6 +38,7 @@ func (o Overview) String() string {
 			}
 		}
 		row("control", fmt.Sprintf("group %d, on %s", o.Control.Group, strings.Join(o.Control.Nodes, " ")))
+		o.Books.writeRows(row)
 		if o.Healing.Summary != "" {
 			row("healing", o.Healing.Summary)
 		}

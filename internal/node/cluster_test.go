@@ -198,7 +198,7 @@ func (c *cluster) do(at int, req node.Request) node.Result {
 // insist asks until it gets an answer, as a client would.
 func (c *cluster) insist(at int, req node.Request) node.Result {
 	for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
-		if result := c.do(at, req); result.Outcome < node.Unavailable || time.Now().After(end) {
+		if result := c.do(at, req); result.Outcome < node.Unavailable || result.Outcome == node.Sealed || result.Outcome == node.Retired || time.Now().After(end) {
 			return result
 		}
 	}

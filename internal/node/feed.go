@@ -17,12 +17,12 @@ func (n feedCluster) Holders(group uint32) []uint32 { return n.records.holders(g
 
 func (n feedCluster) List(ctx context.Context, group uint32, prefix, after string) (feed.Listing, error) {
 	listing, err := n.records.List(ctx, Range{Group: group, Prefix: prefix, After: after})
-	return feed.Listing{Decisions: listing.Decisions, Next: listing.Next}, err
+	return feed.Listing{Decisions: listing.Decisions, Next: listing.Next, Retired: listing.Retired}, err
 }
 
 func (n feedCluster) Resolve(ctx context.Context, slot string) (found []replica.Entry, err error) {
 	e := replica.Entry{Slot: slot}
-	if err = n.records.resolve(ctx, &e); e.Record.Decided {
+	if _, err = n.records.resolve(ctx, &e); e.Record.Decided {
 		found = []replica.Entry{e}
 	}
 	return found, err

@@ -13,7 +13,9 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 const (
@@ -29,29 +31,47 @@ type Listing struct {
 	Decisions []replica.Entry // in order; a record may be Conflicted
 	// Next is the After from which to go on, or empty at the end of the Range.
 	Next string
+	// Retired covers every decision up to Next that is left out. It may also cover names outside the Range.
+	Retired *seal.Markers
 }
 
 // List returns the first decisions in a range. It leaves out none that a client
-// was told before the call (see replica.Attestation), and fails rather than risk that.
+// was told before the call (see replica.Attestation) unless that is retired, and fails rather than risk that.
 func (rd *RecordReader) List(ctx context.Context, r Range) (Listing, error) {
+	return rd.list(ctx, r, func(slot string) bool { return topology.CheckName(slot) == nil })
+}
+
+// list is List for the slots that are wanted, which may be the cluster's own.
+func (rd *RecordReader) list(ctx context.Context, r Range, wanted func(slot string) bool) (Listing, error) {
 	excerpts, err := rd.gather(ctx, r)
 	if err != nil {
 		return Listing{}, err
 	}
 	entries, next := mergeExcerpts(excerpts)
-	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return topology.CheckName(e.Slot) != nil }) // slots that hold the cluster's map
+	var retired *seal.Markers
+	for _, e := range excerpts {
+		retired = retired.Merge(e.retired)
+	}
+	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return !wanted(e.Slot) || retired.Stage(e.Slot) == seal.Retired })
 
+	overtaken := make([]seal.Marker, len(entries))
 	resolving, ctx := errgroup.WithContext(ctx)
 	resolving.SetLimit(maxResolving)
 	for i := range entries {
 		if e := &entries[i]; !e.Record.Decided && e.Record.HasVote() {
-			resolving.Go(func() error { return rd.resolve(ctx, e) })
+			resolving.Go(func() error {
+				gone, err := rd.resolve(ctx, e)
+				if gone {
+					overtaken[i] = seal.Marker{Span: seal.Slot(e.Slot), Stage: seal.Retired}
+				}
+				return err
+			})
 		}
 	}
 	if err := resolving.Wait(); err != nil {
 		return Listing{}, err
 	}
-	return Listing{slices.DeleteFunc(entries, func(e replica.Entry) bool { return !e.Record.Decided }), next}, nil
+	return Listing{slices.DeleteFunc(entries, func(e replica.Entry) bool { return !e.Record.Decided }), next, retired.With(overtaken...)}, nil
 }
 
 // gather returns excerpts of the range from a majority of its group. It asks no
@@ -128,20 +148,24 @@ func mergeExcerpts(excerpts []excerpt) (merged []replica.Entry, next string) {
 // resolve finds out whether a slot that has a vote is decided, and if so fills in the decision. A read finds out,
 // and finishes the round if need be. It returns only the value, so the whole record is then fetched from a
 // replica.
-func (rd *RecordReader) resolve(ctx context.Context, e *replica.Entry) error {
+func (rd *RecordReader) resolve(ctx context.Context, e *replica.Entry) (retired bool, _ error) {
 	if err := ctx.Err(); err != nil {
-		return err
+		return false, err
 	}
-	if decided, err := rd.node.decided(ctx, e.Slot); !decided {
-		return err
+	switch result := rd.node.Do(ctx, Request{Slot: e.Slot}); result.Outcome {
+	case Unavailable, Overloaded:
+		return false, fmt.Errorf("a read of %q is %s: %s", e.Slot, result.Outcome, result.Reason)
+	case Undecided, Sealed, Retired:
+		return result.Outcome == Retired, nil
+	case Decided, Conflict, Won, Lost:
 	}
 	for _, id := range rd.byNearness(rd.holders(rd.node.Map().Locate(e.Slot).Group)) {
 		if _, record, err := decodeHolding(rd.node.mesh.RPC.Ask(ctx, id, topicRecord, []byte(e.Slot))); err == nil && record.Decided {
 			e.Record = record
-			return nil
+			return false, nil
 		}
 	}
-	return fmt.Errorf("the replica that knew the decision of %q has gone", e.Slot)
+	return false, fmt.Errorf("the replica that knew the decision of %q has gone", e.Slot)
 }
 
 const (
@@ -166,16 +190,31 @@ type excerpt struct {
 	attestation replica.Attestation
 	entries     []replica.Entry
 	more        bool
+	retired     *seal.Markers // that cover the records which are left out
 }
 
 func (rd *RecordReader) answerExcerpt(question []byte) ([]byte, error) {
-	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
+	return rd.excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
 		return rd.node.replicas.Scan(r.Group, r.Prefix, r.After, visit)
 	})
 }
 
+// retiredIn returns the markers that may have hidden records from a scan of a range, which has ended before the name
+// upTo, or else at the range's end. A cluster may hold thousands of others.
+func (rd *RecordReader) retiredIn(r Range, upTo string) (found *seal.Markers, _ error) {
+	markers, err := rd.node.replicas.Markers(r.Group)
+	var meeting []seal.Marker
+	for m := range markers.Retired().All {
+		part, some := stream.Span{Span: m.Span}.Under(r.Prefix)
+		if names, _ := part.Range(); some && (names.To == "" || names.To > r.After) && (upTo == "" || names.From < upTo) {
+			meeting = append(meeting, seal.Marker{Span: part.Span, Stage: seal.Retired})
+		}
+	}
+	return found.With(meeting...), err
+}
+
 // excerptOf encodes the first entries that scan finds in an encoded Range.
-func excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (replica.Attestation, error)) ([]byte, error) {
+func (rd *RecordReader) excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (replica.Attestation, error)) ([]byte, error) {
 	r := wire.NewReader(question)
 	asked := Range{Group: r.Uint32(), Prefix: r.Text(), After: r.Text()}
 	if err := r.Finish(); err != nil {
@@ -183,23 +222,26 @@ func excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (repl
 	}
 
 	var entries []byte
-	count, more := uint64(0), false
+	count, more, upTo := uint64(0), false, ""
 	attestation, err := scan(asked, func(e replica.Entry) bool {
 		if more = count == excerptEntries || len(entries) >= excerptBytes; !more {
 			entries = e.Record.Append(wire.AppendString(entries, e.Slot))
 			count++
+		} else {
+			upTo = e.Slot
 		}
 		return !more
 	})
 	if err != nil {
 		return nil, err
 	}
-	return append(wire.AppendUint(wire.AppendBool(attestation.Append(nil), more), count), entries...), nil
+	retired, err := rd.retiredIn(asked, upTo) // after the scan, which a retirement may overtake
+	return append(wire.AppendUint(retired.Append(wire.AppendBool(attestation.Append(nil), more)), count), entries...), err
 }
 
 func decodeExcerpt(b []byte) (excerpt, error) {
 	r := wire.NewReader(b)
-	e := excerpt{attestation: replica.ReadAttestation(&r), more: r.Bool()}
+	e := excerpt{attestation: replica.ReadAttestation(&r), more: r.Bool(), retired: seal.ReadMarkers(&r)}
 	for range r.Count() {
 		e.entries = append(e.entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
 	}

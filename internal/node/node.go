@@ -9,7 +9,8 @@
 //   - message.go: each message from another node goes to the part that reads it
 //
 // It joins these packages, each of which imports only those before it: mesh reaches the other nodes, gossip keeps
-// the cluster's map, host runs this node's own replicas, members changes the cluster's nodes, and feed follows all decisions.
+// the cluster's map, host runs this node's own replicas, members changes the cluster's nodes, feed follows all decisions,
+// and books seals and retires slots.
 //
 // Package replica decides what is safe. A mistake here in routing or timing costs time only;
 // docs/architecture.md lists what the replicas do take on trust.
@@ -31,6 +32,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/feed"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
@@ -71,6 +73,7 @@ type Node struct {
 	replicas *host.Replicas
 	members  *members.Changer
 	records  *RecordReader
+	books    *books.Keeper
 	feed     *feed.Feed
 
 	started   time.Time
@@ -104,6 +107,7 @@ func Start(cfg Config) (*Node, error) {
 	n.connect()
 	n.tasks.Go(func() { n.maps.Run(n.mesh.Ctx) })
 	n.tasks.Go(func() { n.members.Run(n.mesh.Ctx) })
+	n.tasks.Go(func() { n.books.Run(n.mesh.Ctx) })
 	n.tasks.Go(func() { n.replicas.AnnounceAbstention(n.mesh.Ctx) })
 	n.tasks.Go(func() { n.replicas.Run(n.mesh.Ctx) })
 	n.tasks.Go(func() { n.feed.Sweep(n.mesh.Ctx) })
@@ -116,7 +120,7 @@ func newNode(cfg Config, self topology.Node) *Node {
 	n := &Node{cfg: cfg, started: time.Now(), stop: stop, mesh: mesh.New(ctx, self, cfg.Guard, cfg.Logger)}
 	n.admission.init(n.tick)
 	n.watches = newWatches(n.remind)
-	n.maps = gossip.New(n.mesh, cfg.Map, n.decideMap)
+	n.maps = gossip.New(n.mesh, cfg.Map, n.decider("the next map"))
 	n.replicas = host.New(n.mesh, n.maps, host.Config{
 		Store: store.Options{
 			Dir: cfg.Dir, Cluster: cfg.Map.Cluster, Node: self.ID, NodeName: cfg.Name,
@@ -128,6 +132,7 @@ func newNode(cfg Config, self topology.Node) *Node {
 	n.members = members.New(n.mesh, n.maps, n.replicas)
 	n.members.Register(cfg.Metrics)
 	n.records = newRecordReader(n)
+	n.books = n.newBooks()
 	n.feed = feed.New(n.mesh, n.replicas, feedCluster{n}, cfg.Metrics)
 	n.mesh.RPC.Handle(gossip.TopicMap, func([]byte) ([]byte, error) { return n.maps.AnswerMap(n.replicas.HasStore()) })
 
@@ -224,19 +229,25 @@ func (n *Node) BatchGap() time.Duration { return n.mesh.Outbox.Gap() }
 // DropLapsedPeers ends the connections to nodes whose certificates no longer hold.
 func (n *Node) DropLapsedPeers() { n.mesh.Peers.DropLapsed() }
 
-// decideMap is the node as a gossip.Decider.
-func (n *Node) decideMap(ctx context.Context, slot string, file []byte) ([]byte, error) {
+// decider returns the node as a gossip.Decider, for slots of the control group that hold what.
+func (n *Node) decider(what string) gossip.Decider {
+	return func(ctx context.Context, slot string, value []byte) ([]byte, error) {
+		return n.decideOwn(ctx, what, slot, value)
+	}
+}
+
+func (n *Node) decideOwn(ctx context.Context, what, slot string, file []byte) ([]byte, error) {
 	req := Request{Slot: slot, Propose: file != nil, Proposal: paxos.Proposal{Value: string(file)}}
 	switch result := n.Do(ctx, req); result.Outcome {
 	case Undecided:
 		return nil, nil
 	case Conflict:
-		return nil, errors.New("the next map was decided more than once; see 'verdict conflicts'")
+		return nil, errors.New(what + " was decided more than once; see 'verdict conflicts'")
 	case Unavailable, Overloaded:
 		if err := n.maps.CannotAsk(); err != nil {
 			return nil, err
 		}
-		return nil, fmt.Errorf("the control group, which decides the next map, is %s: %s", result.Outcome, result.Reason)
+		return nil, fmt.Errorf("the control group, which decides %s, is %s: %s", what, result.Outcome, result.Reason)
 	default:
 		return []byte(result.Value), nil
 	}

@@ -127,7 +127,7 @@ func (rd *RecordReader) askHolders(ctx context.Context, group uint32, topic stri
 }
 
 func (rd *RecordReader) answerConflicts(question []byte) ([]byte, error) {
-	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
+	return rd.excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
 		return replica.Attestation{}, rd.node.replicas.ScanConflicts(r.Group, r.After, visit)
 	})
 }

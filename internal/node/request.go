@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
-	"fmt"
 	"slices"
 	"time"
 
@@ -145,15 +144,6 @@ func randomKey() string {
 	var key [16]byte
 	rand.Read(key[:])
 	return base64.RawURLEncoding.EncodeToString(key[:])
-}
-
-// decided reads a slot, and reports whether it is decided.
-func (n *Node) decided(ctx context.Context, slot string) (bool, error) {
-	result := n.Do(ctx, Request{Slot: slot})
-	if result.Outcome == Unavailable || result.Outcome == Overloaded || result.Outcome == Retired {
-		return false, fmt.Errorf("a read of %q is %s: %s", slot, result.Outcome, result.Reason)
-	}
-	return result.Outcome != Undecided && result.Outcome != Sealed, nil
 }
 
 // MajorityIsNew reports whether no majority of a slot's group has been in this node's reach for all of the last while.

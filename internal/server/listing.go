@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -59,6 +60,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 		return a.node.Records().List(ctx, node.Range{Group: group, Prefix: q.Prefix, After: after})
 	}
 	page.Decisions = []stream.Listed{}
+	var retired *seal.Markers
 	tenant, began, size, cost := a.gate.tenants.of(x.identity), time.Now(), 0, 1
 	for first := true; int(at.Group) < len(layout.Groups); first = false {
 		hold, p := tenant.reserve(x.identity, cost) // the records that one step read are charged to the rate limit before the next step
@@ -75,6 +77,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 		if err != nil {
 			return page, Unavailable.Because("%v; ask again with the same cursor", err)
 		}
+		retired = retired.Merge(found.Retired)
 		for i, entry := range found.Decisions {
 			if len(page.Decisions) == q.Limit {
 				found.Next = found.Decisions[i-1].Slot
@@ -93,7 +96,15 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 		// Read only as many groups ahead as the page has room for, if they are like this one.
 		ahead = min(2*ahead+1, maxGroupsAhead, (q.Limit-len(page.Decisions))/(len(found.Decisions)+1), (pageBytes-size)/(bytesOf(found)+1))
 	}
+	page.Retired = spansOf(retired)
 	return page, nil
+}
+
+func spansOf(markers *seal.Markers) (spans []stream.Span) {
+	for m := range markers.All {
+		spans = append(spans, stream.Span{Span: m.Span})
+	}
+	return spans
 }
 
 func bytesOf(found node.Listing) (size int) {

@@ -218,12 +218,21 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	query := r.URL.Query()
+	var before admin.Books
+	if group == 0 && query.Get("after") == "" {
+		var err error
+		if before, err = admin.ReadBooks(r.Context(), a.node.Books()); err != nil {
+			Unavailable.Because("%v", err).ServeHTTP(w, r)
+			return
+		}
+	}
 	listing, err := a.node.Records().List(r.Context(), node.Range{Group: group, Prefix: query.Get("prefix"), After: query.Get("after")})
 	if err != nil {
 		Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(listing.Decisions)), Next: listing.Next}
+	page.Retired, page.Notes = spansOf(listing.Retired), before.Notes(query.Get("prefix"))
 	for _, entry := range listing.Decisions {
 		if entry.Record.Conflicted() {
 			page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))
@@ -310,7 +319,9 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 	slots := map[node.Outcome][]string{}
 	result := admin.Imported{Cluster: a.node.Map().Cluster.String(), Conflicts: []string{}}
 	for i, d := range decisions {
-		if slots[outcomes[i]] = append(slots[outcomes[i]], d.Slot); outcomes[i] != node.Won {
+		if slots[outcomes[i]] = append(slots[outcomes[i]], d.Slot); outcomes[i] == node.Retired {
+			result.Retired++
+		} else if outcomes[i] != node.Won {
 			result.Conflicts = append(result.Conflicts, d.Slot)
 		}
 	}

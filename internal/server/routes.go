@@ -54,6 +54,13 @@ func (a *api) routes() map[string]route {
 		"GET /v1/export":   {admins, a.serveExport},
 		"POST /v1/import":  {admins, a.serveImport},
 
+		"GET /v1/books":                  {admins, booksHandler(a.readBooks)},
+		"GET /v1/books/estimate":         {admins, booksHandler(a.estimate)},
+		"POST /v1/books/seal":            {admins, booksHandler(a.seal)},
+		"POST /v1/books/retire":          {admins, booksHandler(a.retire)},
+		"POST /v1/books/retention/set":   {admins, booksHandler(a.setRule)},
+		"POST /v1/books/retention/unset": {admins, booksHandler(a.unsetRule)},
+
 		"GET /v1/conflicts": {admins, a.serveConflicts},
 
 		"GET /debug/pprof/{profile}": {admins, serveProfile},

@@ -82,6 +82,8 @@ func ParseListQuery(raw string) (q ListQuery, err error) {
 // ListPage is a part of a listing. It may be empty without being the last.
 type ListPage struct {
 	Decisions []Listed `json:"decisions"`
+	// Retired has spans whose decisions are no longer known, and so may be missing. Several pages may name the same span.
+	Retired []Span `json:"retired,omitempty"`
 	// Next is the Cursor of the next page, and empty on the last.
 	Next string `json:"next"`
 }

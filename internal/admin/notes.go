@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	strict "github.com/go-json-experiment/json"
+
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// Note is a line of an export that speaks of many slots. One of its fields is set.
+//
+//	{"retired":{"prefix":"batch/2025-"}}
+//	{"sealed":{"prefix":"batch/2027-01-07/"}}
+//	{"retention":{"prefix":"batch/","keep_seconds":31536000}}
+type Note struct {
+	Retired   *stream.Span `json:"retired,omitzero"`
+	Sealed    *stream.Span `json:"sealed,omitzero"`
+	Retention *Retention   `json:"retention,omitzero"`
+}
+
+// Retention is a rule as it travels: without its watermark, which a Retired note has.
+type Retention struct {
+	Prefix      string `json:"prefix"`
+	KeepSeconds int64  `json:"keep_seconds"`
+}
+
+func (r Retention) paused() books.Rule {
+	return books.Rule{Prefix: r.Prefix, KeepSeconds: r.KeepSeconds, Paused: true}
+}
+
+var isNote = regexp.MustCompile(`^\{\s*"(retired|sealed|retention)"`).Match
+
+func parseNote(text []byte) (*Note, error) {
+	var n Note
+	err := strict.Unmarshal(text, &n, strict.RejectUnknownMembers(true))
+	if bad, ok := errors.AsType[*strict.SemanticError](err); ok && bad.Err != nil {
+		return nil, fmt.Errorf("%.80q: %w", bad.JSONPointer.LastToken(), bad.Err)
+	}
+	switch {
+	case err != nil || n == Note{}:
+	case n == Note{Retired: n.Retired}, n == Note{Sealed: n.Sealed} && n.Sealed.Kind == seal.KindPrefix && n.Sealed.Prefix != "":
+		return &n, nil
+	case n == Note{Retention: n.Retention}:
+		return &n, n.Retention.paused().Check()
+	}
+	return nil, errors.New(`not one note as an export writes it, such as {"sealed": {"prefix": "batch/"}}`)
+}
+
+// Notes returns the seals and the rules that an export of a prefix carries. A restored seal says that whatever the
+// export lacks was never decided, so the books must have been read before the export's first decision. The seal of the
+// whole cluster is left out: it closes the cluster that is being left, and would close the new one.
+func (b Books) Notes(prefix string) (notes []Note) {
+	var sealed []seal.Marker
+	for _, r := range b.Receipts {
+		if part, some := r.Span.Under(prefix); some && !r.Retire && r.Span.Prefix != "" {
+			sealed = append(sealed, seal.Marker{Span: part.Span, Stage: seal.Sealed})
+		}
+	}
+	for m := range (*seal.Markers)(nil).With(sealed...).All {
+		notes = append(notes, Note{Sealed: &stream.Span{Span: m.Span}})
+	}
+	for _, rule := range b.Rules {
+		if strings.HasPrefix(rule.Prefix, prefix) {
+			notes = append(notes, Note{Retention: &Retention{rule.Prefix, rule.KeepSeconds}})
+		}
+	}
+	return notes
+}
+
+// Notes is [Books.Notes] of the cluster's books.
+func (c *Client) Notes(ctx context.Context, prefix string) ([]Note, error) {
+	b, err := c.Books(ctx)
+	return b.Notes(prefix), err
+}
+
+// ApplyNote carries out a note in the client's cluster. A rule is added as paused, unless its prefix has one.
+func (c *Client) ApplyNote(ctx context.Context, n Note) (err error) {
+	switch quiet := func(books.Progress) {}; {
+	case n.Retired != nil:
+		_, err = c.Carry(ctx, books.Order{Span: *n.Retired, Retire: true}, quiet)
+	case n.Sealed != nil:
+		_, err = c.Carry(ctx, books.Order{Span: *n.Sealed}, quiet)
+	case n.Retention != nil:
+		_, err = c.SetRule(ctx, n.Retention.paused())
+	}
+	return err
+}

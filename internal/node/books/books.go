@@ -1,0 +1,160 @@
+// Package books seals and retires names in the whole cluster. Package replica has the rules for one group, and package
+// retention the rule for a watermark. This package takes every group through them.
+//
+//   - ledger.go: the orders that are under way, the retention rules, and a receipt for each finished order
+//   - orders.go: an order is recorded, and seen through
+//   - groups.go: bringing every group to a stage
+//   - tally.go: the estimate before an order, and a seal's final count and digest
+//   - retention.go: the rules, and their watermarks
+//   - report.go: what the status shows
+//
+// The ledger is in slots of the control group, and not in the map, which every node holds and spreads. Markers reach a
+// node that was away with the records that it copies. Every step may be repeated, and by several nodes at once.
+package books
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/gossip"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// ErrMistaken marks a request that can never be carried out.
+var ErrMistaken = errors.New("nothing was done")
+
+// Mistaken returns an ErrMistaken with its reason.
+func Mistaken(reason error) error { return fmt.Errorf("%w; %w", reason, ErrMistaken) }
+
+// Slots is the node's way to the slots of any group.
+type Slots struct {
+	Decide gossip.Decider
+	// List returns a group's first decisions with a prefix, after a slot, as a majority holds them. Next is the slot
+	// after which to go on, or empty at the end.
+	List func(ctx context.Context, group uint32, prefix, after string) (found []replica.Entry, next string, err error)
+	// Holders returns the nodes that may vote in a group, with those that are down last.
+	Holders func(group uint32) []uint32
+}
+
+// Keeper is one node's part in sealing and retiring.
+type Keeper struct {
+	mesh     *mesh.Mesh
+	maps     *gossip.Keeper
+	replicas *host.Replicas
+	slots    Slots
+
+	writing    chan struct{} // held while this node proposes a version of the ledger
+	space      space
+	watermarks watermarks
+
+	mu     sync.Mutex
+	ledger Ledger // the newest known
+	heard  uint64 // the newest version that another node has spoken of
+	jobs   map[Order]*job
+}
+
+// New returns a Keeper, which answers the other nodes' questions from now on.
+func New(m *mesh.Mesh, maps *gossip.Keeper, replicas *host.Replicas, slots Slots) *Keeper {
+	k := &Keeper{mesh: m, maps: maps, replicas: replicas, slots: slots, writing: make(chan struct{}, 1), jobs: map[Order]*job{}}
+	k.watermarks.init()
+	handle(k, topicVersion, k.answerVersion)
+	handle(k, topicJobs, k.answerJobs)
+	handle(k, topicAdvance, k.answerAdvance)
+	handle(k, topicPurge, k.answerPurge)
+	handle(k, topicEstimate, k.answerEstimate)
+	handle(k, topicTally, k.answerTally)
+	handle(k, topicOffers, k.answerOffers)
+	return k
+}
+
+// stewardPoll is how often a holder of the control group looks for work.
+const stewardPoll = time.Second
+
+// Run does a steward's work whenever this node holds a seat of the control group, until ctx ends. With no order under
+// way and no rule, that is one look-up a second on its own replica.
+func (k *Keeper) Run(ctx context.Context) {
+	for sleep(ctx, stewardPoll) {
+		seat, steward := k.maps.Map().SeatOf(topology.ControlGroup, k.mesh.ID)
+		if !steward || k.maps.CannotAsk() != nil {
+			continue
+		}
+		if k.mayBeBehind() {
+			if _, err := k.Latest(ctx); err != nil {
+				continue
+			}
+		}
+		k.adoptOrphans(ctx, seat)
+		k.retain(ctx, seat)
+	}
+}
+
+// sleep reports whether ctx has lasted.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// The questions of this package, and their answers, are JSON.
+
+type nothing struct{}
+
+func handle[Q, A any](k *Keeper, topic string, answer func(Q) (A, error)) {
+	k.mesh.RPC.Handle(topic, func(text []byte) ([]byte, error) {
+		var question Q
+		if err := json.Unmarshal(text, &question); err != nil {
+			return nil, err
+		}
+		a, err := answer(question)
+		return encode(a), err
+	})
+}
+
+// ask gives up after its patience even if it asks this node itself, whose disk may hang.
+func ask[A any](ctx context.Context, k *Keeper, to uint32, topic string, question any, patience time.Duration) (answer A, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	text, responses := encode(question), make(chan mesh.Response, 1)
+	go func() {
+		body, err := k.mesh.RPC.AskWhile(ctx, to, topic, text, func(time.Duration) bool { return true })
+		responses <- mesh.Response{Body: body, Err: err}
+	}()
+	select {
+	case <-ctx.Done():
+		return answer, mesh.ErrSilent
+	case got := <-responses:
+		if got.Err == nil {
+			got.Err = json.Unmarshal(got.Body, &answer)
+		}
+		return answer, got.Err
+	}
+}
+
+func (k *Keeper) tell(nodes []uint32, topic string, question any) {
+	out := k.mesh.Outbox.Begin()
+	defer out.End()
+	for _, id := range nodes {
+		if id != k.mesh.ID {
+			k.mesh.RPC.Tell(out, id, topic, encode(question))
+		}
+	}
+}
+
+func encode(v any) []byte {
+	text, _ := json.Marshal(v) // this package's types always encode
+	return text
+}
+
+func (k *Keeper) nameOf(id uint32) string {
+	other, _ := k.maps.Map().Node(id)
+	return other.Name
+}

@@ -1,0 +1,168 @@
+package books
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// A span has reached a stage in a group once the attestations of that stage are replica.Conclusive. Each node is asked
+// once for all its groups, so that they share their flushes.
+
+const (
+	topicAdvance = "advance"
+	// A node answers after firstPatience for those of its groups that are done. Each further try waits twice as long.
+	firstPatience, lastPatience = time.Second, 8 * time.Second
+	// maxAsked is how many nodes are asked at once, since each may cost a handshake.
+	maxAsked = 128
+)
+
+// groupsOf returns the groups that may hold a span's names.
+func (k *Keeper) groupsOf(span stream.Span) (groups []uint32) {
+	if span.Kind == seal.KindSlot {
+		return []uint32{k.maps.Map().GroupOf(span.Prefix)}
+	}
+	for group := range uint32(len(k.maps.Map().Groups)) {
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+type advanceQuestion struct {
+	Span     stream.Span
+	Stage    seal.Stage
+	Groups   []uint32
+	Patience time.Duration
+}
+
+// attested is one replica's encoded attestation, or why it gives none.
+type attested struct {
+	Attestation []byte `json:",omitempty"`
+	Failure     string `json:",omitempty"`
+}
+
+func (k *Keeper) answerAdvance(q advanceQuestion) ([]attested, error) {
+	ctx, cancel := context.WithTimeout(k.mesh.Ctx, min(q.Patience, lastPatience))
+	defer cancel()
+	answers := make([]attested, len(q.Groups))
+	var advancing sync.WaitGroup
+	for i, group := range q.Groups {
+		advancing.Go(func() {
+			switch attestation, stage, err := k.replicas.Advance(ctx, group, seal.Marker{Span: q.Span.Span, Stage: q.Stage}); {
+			case err != nil:
+				answers[i].Failure = err.Error()
+			case stage < q.Stage:
+				answers[i].Failure = "it has only " + stage.String() + " them"
+			default:
+				answers[i].Attestation = attestation.Append(nil)
+			}
+		})
+	}
+	advancing.Wait()
+	return answers, nil
+}
+
+// witnesses has the latest answer of each holder of one group.
+type witnesses map[uint32]attested
+
+func (w witnesses) conclusive() bool {
+	var attestations []replica.Attestation
+	for _, answer := range w {
+		r := wire.NewReader(answer.Attestation)
+		if a := replica.ReadAttestation(&r); answer.Attestation != nil && r.Finish() == nil {
+			attestations = append(attestations, a)
+		}
+	}
+	return len(attestations) > 0 && replica.Conclusive(attestations)
+}
+
+// advance brings one span to one stage.
+type advance struct {
+	*Keeper
+	question advanceQuestion
+}
+
+func (k *Keeper) newAdvance(span stream.Span, stage seal.Stage) *advance {
+	return &advance{k, advanceQuestion{Span: span, Stage: stage, Patience: firstPatience}}
+}
+
+// try returns as soon as every group has a majority, so it waits for no node that is slow or down.
+func (a *advance) try(ctx context.Context, groups []uint32) (left []uint32, _ error) {
+	open, byNode := map[uint32]witnesses{}, map[uint32][]uint32{}
+	for _, group := range groups {
+		open[group] = witnesses{}
+		for _, id := range a.slots.Holders(group) {
+			byNode[id] = append(byNode[id], group)
+		}
+	}
+	replies := make(chan advanceReply, len(byNode))
+	go a.askEach(ctx, a.question, byNode, replies)
+	a.question.Patience = min(2*a.question.Patience, lastPatience)
+	for range byNode {
+		reply := <-replies
+		for i, group := range byNode[reply.from] {
+			if w := open[group]; w != nil {
+				if w[reply.from] = reply.answers[i]; w.conclusive() {
+					delete(open, group)
+				}
+			}
+		}
+		if len(open) == 0 {
+			break
+		}
+	}
+	if left = slices.Sorted(maps.Keys(open)); len(left) == 0 {
+		return nil, nil
+	}
+	var failures string
+	for _, id := range slices.Sorted(maps.Keys(open[left[0]])) {
+		if failure := open[left[0]][id].Failure; failure != "" {
+			failures += fmt.Sprintf("; node %s: %s", a.nameOf(id), failure)
+		}
+	}
+	return left, fmt.Errorf("group %d has no majority that has %s them%s", left[0], a.question.Stage, failures)
+}
+
+// advanceReply has an answer for each group of which a node was asked.
+type advanceReply struct {
+	from    uint32
+	answers []attested
+}
+
+func (k *Keeper) askEach(ctx context.Context, q advanceQuestion, byNode map[uint32][]uint32, replies chan<- advanceReply) {
+	var asking errgroup.Group
+	asking.SetLimit(maxAsked)
+	for id, groups := range byNode {
+		q := advanceQuestion{q.Span, q.Stage, groups, q.Patience}
+		asking.Go(func() error {
+			answers, err := ask[[]attested](ctx, k, id, topicAdvance, q, q.Patience+mesh.RPCTimeout)
+			if err != nil || len(answers) != len(groups) {
+				answers = slices.Repeat([]attested{{Failure: fmt.Sprint(err)}}, len(groups))
+			}
+			replies <- advanceReply{id, answers}
+			return nil
+		})
+	}
+}
+
+const topicPurge = "purge"
+
+// purge has every running node erase a retired span from what is left in its files of groups that it has given up.
+func (k *Keeper) purge(ctx context.Context, span stream.Span) {
+	k.mesh.RPC.AskEach(ctx, append(k.maps.OtherMembers(), k.mesh.ID), topicPurge, encode(span))
+}
+
+func (k *Keeper) answerPurge(span stream.Span) (nothing, error) {
+	return nothing{}, k.replicas.Purge(span.Span)
+}

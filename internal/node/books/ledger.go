@@ -1,0 +1,185 @@
+package books
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// Ledger is what the cluster has yet to do. Each version is whole, and is decided in a slot of its own. A finished order
+// leaves the ledger, so a version stays small however many days have been sealed.
+type Ledger struct {
+	Version uint64 `json:"version"`
+	// Cluster is the id under which this version was decided. A recovery gives the cluster another.
+	Cluster  string    `json:"cluster,omitempty"`
+	UnderWay []Pending `json:"under_way,omitempty"`
+	Rules    []Rule    `json:"rules,omitempty"`
+}
+
+// Pending is an order that some group has yet to carry out.
+type Pending struct {
+	Order
+	Since time.Time `json:"since"`
+	// Node is the id of the node that took the order.
+	Node uint32 `json:"node"`
+}
+
+// Receipt says that every group has carried out an order.
+type Receipt struct {
+	Order
+	At time.Time `json:"at"`
+	// Tally is that of a seal's decisions.
+	Tally *stream.Tally `json:"tally,omitempty"`
+}
+
+const (
+	versionPrefix = topology.LedgerPrefix + "version/"
+	receiptPrefix = topology.LedgerPrefix + "receipt/"
+)
+
+// versionSlot counts down, so that a listing begins with the newest version.
+func versionSlot(version uint64) string {
+	return fmt.Sprintf("%s%016x", versionPrefix, math.MaxUint64-version)
+}
+
+// receiptSlot depends on the cluster's id, so that after a recovery an order can be carried out again.
+func (k *Keeper) receiptSlot(o Order) string {
+	return fmt.Sprintf("%s%.16x", receiptPrefix, sha256.Sum256(o.marker().Append([]byte(k.maps.Map().Cluster.String()))))
+}
+
+func (k *Keeper) known() Ledger {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.ledger
+}
+
+// learn takes in a decided version. A recovery pauses every rule, since it may have lost the version that ended one.
+func (k *Keeper) learn(text []byte) error {
+	var l Ledger
+	if err := json.Unmarshal(text, &l); err != nil {
+		return fmt.Errorf("the ledger of seals cannot be read: %w", err)
+	}
+	for i := range l.Rules {
+		l.Rules[i].Paused = l.Rules[i].Paused || l.Cluster != k.maps.Map().Cluster.String()
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if l.Version > k.ledger.Version {
+		k.ledger = l
+	}
+	return nil
+}
+
+// Latest returns a version that was the newest at some time during the call.
+func (k *Keeper) Latest(ctx context.Context) (Ledger, error) {
+	for followed := 0; ; followed++ {
+		if k.known().Version == 0 || followed == 3 { // it may be thousands of versions behind
+			found, _, err := k.slots.List(ctx, topology.ControlGroup, versionPrefix, "")
+			if err == nil && len(found) > 0 && !found[0].Record.Conflicted() {
+				err = k.learn([]byte(found[0].Record.Proposal.Value))
+			}
+			if err != nil {
+				return Ledger{}, err
+			}
+		}
+		l := k.known()
+		next, err := k.slots.Decide(ctx, versionSlot(l.Version+1), nil)
+		if next == nil {
+			return l, err
+		}
+		if err := k.learn(next); err != nil {
+			return l, err
+		}
+	}
+}
+
+// update decides the version that change makes of the newest. Change reports whether there is anything to decide.
+func (k *Keeper) update(ctx context.Context, change func(*Ledger) (bool, error)) error {
+	select {
+	case k.writing <- struct{}{}:
+		defer func() { <-k.writing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		l, err := k.Latest(ctx)
+		if err != nil {
+			return err
+		}
+		l = Ledger{l.Version + 1, k.maps.Map().Cluster.String(), slices.Clone(l.UnderWay), slices.Clone(l.Rules)}
+		if changed, err := change(&l); !changed || err != nil {
+			return err
+		}
+		proposed := encode(l)
+		if len(proposed) > topology.MaxValue {
+			return errors.New("too many seals and retirements are under way; ask again when some have ended")
+		}
+		decided, err := k.slots.Decide(ctx, versionSlot(l.Version), proposed)
+		if err == nil {
+			err = k.learn(decided)
+		}
+		if err != nil {
+			return err
+		}
+		if slices.Equal(decided, proposed) {
+			k.tell(k.slots.Holders(topology.ControlGroup), topicVersion, l.Version)
+			return nil
+		}
+	}
+}
+
+const topicVersion = "ledger version"
+
+func (k *Keeper) answerVersion(version uint64) (nothing, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.heard = max(k.heard, version)
+	return nothing{}, nil
+}
+
+// mayBeBehind asks no other node. A newer version has votes on a majority of the stewards, even if its proposer has died.
+func (k *Keeper) mayBeBehind() bool {
+	k.mu.Lock()
+	version, heard := k.ledger.Version, k.heard
+	k.mu.Unlock()
+	record, _, err := k.replicas.Record(topology.ControlGroup, versionSlot(version+1))
+	return heard > version || err == nil && (record.Decided || record.HasVote())
+}
+
+// receipt returns an order's receipt, or nil. Given one, it first proposes that.
+func (k *Keeper) receipt(ctx context.Context, o Order, proposed []byte) (r *Receipt, _ error) {
+	text, err := k.slots.Decide(ctx, k.receiptSlot(o), proposed)
+	if text != nil {
+		err = json.Unmarshal(text, &r)
+	}
+	return r, err
+}
+
+// Receipts returns those of all the orders that were finished before the call, the oldest first.
+func (k *Keeper) Receipts(ctx context.Context) ([]Receipt, error) {
+	receipts := []Receipt{}
+	for after, more := "", true; more; more = after != "" {
+		found, next, err := k.slots.List(ctx, topology.ControlGroup, receiptPrefix, after)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range found {
+			var r Receipt
+			if err := json.Unmarshal([]byte(entry.Record.Decisions()[0].Value), &r); err != nil {
+				return nil, fmt.Errorf("a receipt cannot be read: %w", err)
+			}
+			receipts = append(receipts, r)
+		}
+		after = next
+	}
+	slices.SortStableFunc(receipts, func(a, b Receipt) int { return a.At.Compare(b.At) })
+	return receipts, nil
+}

@@ -1,0 +1,315 @@
+package books
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/retention"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// The stewards agree on each rule's watermark every few seconds, by the rule in package retention, and each stores it.
+// So a restart loses only seconds, and a rule adds nothing to the ledger as it runs. Whenever a watermark has moved by a
+// whole step, the names before it are sealed and retired. If that is cut short, the next step covers the same names.
+
+// Rule retires the names in which Prefix is followed by a time that is older than KeepSeconds: see seal.TimeOf.
+type Rule struct {
+	Prefix      string `json:"prefix"`
+	KeepSeconds int64  `json:"keep_seconds"`
+	Paused      bool   `json:"paused,omitzero"`
+	// Watermark, in the ledger, is the first one, which an administrator has confirmed. In a Report it is the latest.
+	Watermark time.Time `json:"watermark,omitzero"`
+	// ID is drawn each time that a rule is set, so that a longer period never inherits the watermark of a shorter one.
+	ID string `json:"id,omitzero"`
+}
+
+// Keep returns the rule's period.
+func (r Rule) Keep() time.Duration { return time.Duration(r.KeepSeconds) * time.Second }
+
+// Span returns the names that are dated before the watermark.
+func (r Rule) Span() stream.Span {
+	return stream.Span{Span: seal.Dated(r.Prefix, uint64(max(r.Watermark.UnixMilli(), 0)))}
+}
+
+const (
+	maxKeepSeconds = 100 * 366 * 24 * 3600
+	// maxRuleBytes leaves half of a version for the orders.
+	maxRuleBytes = topology.MaxValue / 2
+)
+
+// Check says why a rule cannot be set, or returns nil.
+func (r Rule) Check() error {
+	switch err := topology.CheckName(r.Prefix); {
+	case err != nil && r.Prefix != "":
+		return fmt.Errorf("no slot's name can begin with this prefix: %w; %w", err, ErrMistaken)
+	case r.KeepSeconds < 1 || r.KeepSeconds > maxKeepSeconds:
+		return fmt.Errorf("a rule keeps slots for at least a second, and at most a hundred years; %w", ErrMistaken)
+	case !r.Paused && r.Watermark.IsZero():
+		return fmt.Errorf("a rule needs its first watermark; %w", ErrMistaken)
+	case r.Watermark.After(time.Now().Add(clockSlack - r.Keep())):
+		return fmt.Errorf("by this node's clock, %v are not all that old: check both clocks; %w", r.Span(), ErrMistaken)
+	}
+	return nil
+}
+
+// SetRule adds a rule, or replaces the one for its prefix. A Paused rule is only added, and replaces none.
+// It returns the rule with its first watermark, which is no later than this node's clock allows.
+func (k *Keeper) SetRule(ctx context.Context, rule Rule) (Rule, error) {
+	if err := rule.Check(); err != nil {
+		return rule, err
+	}
+	if due := now().Add(-rule.Keep()); rule.Watermark.After(due) {
+		rule.Watermark = due
+	}
+	rule.ID = fmt.Sprintf("%016x", rand.Uint64())
+	return rule, k.update(ctx, func(l *Ledger) (bool, error) {
+		i, found := l.ruleFor(rule.Prefix)
+		if found {
+			l.Rules[i] = rule
+		} else if l.Rules = slices.Insert(l.Rules, i, rule); len(encode(l.Rules)) > maxRuleBytes {
+			return false, fmt.Errorf("there is no room for more than these %d rules; %w", len(l.Rules)-1, ErrMistaken)
+		}
+		return !found || !rule.Paused, nil
+	})
+}
+
+// UnsetRule removes the rule for a prefix, and reports whether there was one. Names that were due before it returns may
+// still be retired.
+func (k *Keeper) UnsetRule(ctx context.Context, prefix string) (found bool, _ error) {
+	err := k.update(ctx, func(l *Ledger) (bool, error) {
+		var i int
+		if i, found = l.ruleFor(prefix); found {
+			l.Rules = slices.Delete(l.Rules, i, i+1)
+		}
+		return found, nil
+	})
+	return found, err
+}
+
+func (l *Ledger) ruleFor(prefix string) (int, bool) {
+	return slices.BinarySearchFunc(l.Rules, prefix, func(r Rule, prefix string) int { return strings.Compare(r.Prefix, prefix) })
+}
+
+// active returns the rules that are not paused.
+func (l Ledger) active() []Rule {
+	return slices.DeleteFunc(slices.Clone(l.Rules), func(r Rule) bool { return r.Paused })
+}
+
+// watermarks is a steward's part in all the rules, each by its ID.
+type watermarks struct {
+	started time.Time
+	// Only Run uses these.
+	stored    map[string]int64 // nil until the disk has been read
+	lastRound time.Time
+
+	mu       sync.Mutex
+	pacers   map[string]retention.Pacer
+	ledAt    time.Time        // when a steward in an earlier seat last spread an agreement
+	retired  map[string]int64 // the last watermark that this node has taken to every group
+	stepping map[string]bool
+}
+
+func (w *watermarks) init() {
+	w.started, w.pacers, w.retired, w.stepping = time.Now(), map[string]retention.Pacer{}, map[string]int64{}, map[string]bool{}
+}
+
+func (w *watermarks) clocks() retention.Clocks {
+	return retention.Clocks{Monotonic: time.Since(w.started).Milliseconds(), Wall: time.Now().UnixMilli()}
+}
+
+// learn takes in an agreed watermark.
+func (w *watermarks) learn(id string, agreed int64) retention.Pacer {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.clocks()
+	now.Monotonic++ // rounded up, or each agreement could gain a part of a millisecond
+	if pacer, known := w.pacers[id]; known {
+		w.pacers[id] = pacer.Learn(agreed, now)
+	} else {
+		w.pacers[id] = retention.Start(agreed, now)
+	}
+	return w.pacers[id]
+}
+
+// latest gives each rule the highest watermark that this node knows to be agreed.
+func (w *watermarks) latest(rules []Rule) []Rule {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	rules = slices.Clone(rules)
+	for i, rule := range rules {
+		if pacer, known := w.pacers[rule.ID]; known && pacer.Agreed() > rule.Watermark.UnixMilli() {
+			rules[i].Watermark = time.UnixMilli(pacer.Agreed()).UTC()
+		}
+	}
+	return rules
+}
+
+const topicOffers = "watermarks"
+
+// offersQuestion spreads the agreed watermarks, and asks for offers.
+type offersQuestion struct {
+	Version uint64 // of the ledger
+	Rules   []Rule
+	// Leader is the asker's seat, if it has just reached an agreement.
+	Leader *paxos.Seat
+}
+
+type offer struct{ Agreed, Offered int64 }
+
+func (k *Keeper) answerOffers(q offersQuestion) (map[string]offer, error) {
+	w, offers := &k.watermarks, map[string]offer{}
+	for _, rule := range q.Rules {
+		pacer := w.learn(rule.ID, rule.Watermark.UnixMilli())
+		offers[rule.ID] = offer{pacer.Agreed(), pacer.Offer(rule.Keep().Milliseconds(), w.clocks())}
+	}
+	if own, _ := k.maps.Map().SeatOf(topology.ControlGroup, k.mesh.ID); q.Leader != nil && *q.Leader < own {
+		w.mu.Lock()
+		w.ledAt = time.Now()
+		w.mu.Unlock()
+	}
+	_, err := k.answerVersion(q.Version)
+	return offers, err
+}
+
+// maxRoundGap is the most time between two agreements, and so about the most that a quick restart of every node loses.
+const maxRoundGap = 10 * time.Second
+
+// retain is a steward's work for the rules. It leaves the agreements to a steward in an earlier seat, if one makes them.
+func (k *Keeper) retain(ctx context.Context, own paxos.Seat) {
+	w, ledger := &k.watermarks, k.known()
+	rules, gap := ledger.active(), maxRoundGap
+	if len(rules) == 0 {
+		return
+	}
+	for _, rule := range rules {
+		w.learn(rule.ID, rule.Watermark.UnixMilli())
+		gap = min(gap, max(rule.Keep()/100, stewardPoll))
+	}
+	k.storeWatermarks(rules)
+	w.mu.Lock()
+	led := time.Since(w.ledAt) < 2*gap+mesh.RPCTimeout
+	isNew := slices.ContainsFunc(rules, func(r Rule) bool { _, begun := w.stepping[r.ID]; return !begun })
+	w.mu.Unlock()
+	if led || !isNew && time.Since(w.lastRound) < gap {
+		return
+	}
+	if w.lastRound = time.Now(); !k.agree(ctx, offersQuestion{Version: ledger.Version, Rules: w.latest(rules)}) {
+		return
+	}
+	latest := w.latest(rules)
+	k.tell(k.slots.Holders(topology.ControlGroup), topicOffers, offersQuestion{ledger.Version, latest, &own})
+	for i, rule := range latest {
+		step := time.Duration(retention.Step(rule.Keep().Milliseconds())) * time.Millisecond
+		if rule.Watermark = rule.Watermark.Truncate(step); rule.Watermark.Before(rules[i].Watermark) {
+			rule.Watermark = rules[i].Watermark
+		}
+		k.beginStep(ctx, rule)
+	}
+}
+
+// agree gathers the stewards' offers, and reports whether a majority made them.
+func (k *Keeper) agree(ctx context.Context, q offersQuestion) bool {
+	seats := k.maps.Map().Groups[topology.ControlGroup]
+	answers := make([]map[string]offer, len(seats))
+	var asking sync.WaitGroup
+	for i, seat := range seats {
+		asking.Go(func() { answers[i], _ = ask[map[string]offer](ctx, k, seat.Node, topicOffers, q, mesh.RPCTimeout) }) // a failure has no offer
+	}
+	asking.Wait()
+	for _, rule := range q.Rules {
+		offers := map[paxos.Seat]int64{}
+		for seat, answer := range answers {
+			if o, made := answer[rule.ID]; made {
+				k.watermarks.learn(rule.ID, o.Agreed)
+				offers[paxos.Seat(seat)] = o.Offered
+			}
+		}
+		agreed, ok := retention.Agree(offers, len(seats))
+		if !ok {
+			return false
+		}
+		k.watermarks.learn(rule.ID, agreed)
+	}
+	return true
+}
+
+// storedWatermarks is where a node's store has the agreed watermarks.
+const storedWatermarks = "watermarks"
+
+// storeWatermarks reads them from the disk if that has not been done, and writes them if they have moved. If either
+// fails, the watermarks are only later after the next restart.
+func (k *Keeper) storeWatermarks(rules []Rule) {
+	w := &k.watermarks
+	if w.stored == nil {
+		text, err := k.replicas.Meta(storedWatermarks)
+		if err != nil {
+			return
+		}
+		if w.stored = map[string]int64{}; json.Unmarshal(text, &w.stored) == nil {
+			for id, agreed := range w.stored {
+				w.learn(id, agreed)
+			}
+		}
+	}
+	latest := map[string]int64{}
+	for _, rule := range w.latest(rules) {
+		latest[rule.ID] = rule.Watermark.UnixMilli()
+	}
+	if !maps.Equal(latest, w.stored) && k.replicas.SetMeta(storedWatermarks, encode(latest)) == nil {
+		w.stored = latest
+	}
+}
+
+// beginStep retires the names before a rule's watermark, unless that is done or the last step has not ended.
+func (k *Keeper) beginStep(ctx context.Context, rule Rule) {
+	w := &k.watermarks
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.stepping[rule.ID] {
+		return
+	}
+	if w.stepping[rule.ID] = rule.Watermark.UnixMilli() > w.retired[rule.ID]; !w.stepping[rule.ID] {
+		return
+	}
+	go func() {
+		err := k.step(ctx, rule)
+		if err != nil && ctx.Err() == nil {
+			k.mesh.Log.Warn("a retention rule is held up", "prefix", rule.Prefix, "error", err)
+			sleep(ctx, min(rule.Keep(), maxRoundGap))
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.stepping[rule.ID] = false; err == nil {
+			w.retired[rule.ID] = rule.Watermark.UnixMilli()
+		}
+	}()
+}
+
+// step first makes sure that the rule was still in force after its watermark was agreed. A group that has stopped keeps
+// its own records, and holds up no other.
+func (k *Keeper) step(ctx context.Context, rule Rule) error {
+	ledger, err := k.Latest(ctx)
+	if err != nil || !slices.ContainsFunc(ledger.active(), func(r Rule) bool { return r.ID == rule.ID }) {
+		return err
+	}
+	groups := k.groupsOf(rule.Span())
+	for _, stage := range []seal.Stage{seal.Sealed, seal.Retired} {
+		advance := k.newAdvance(rule.Span(), stage)
+		advance.question.Patience = lastPatience / 2
+		if left, failure := advance.try(ctx, groups); failure != nil {
+			err, groups = failure, slices.DeleteFunc(groups, func(g uint32) bool { _, failed := slices.BinarySearch(left, g); return failed })
+		}
+	}
+	return err
+}

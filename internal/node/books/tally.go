@@ -1,0 +1,241 @@
+package books
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store/usage"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+const (
+	topicEstimate = "estimate"
+	maxEstimating = 16
+)
+
+type estimateQuestion struct {
+	Span  stream.Span
+	Group uint32
+}
+
+func (k *Keeper) answerEstimate(q estimateQuestion) (usage.Size, error) {
+	// A replica that is still being filled would show too little, and so make a retirement seem harmless.
+	if _, err := k.replicas.Scan(q.Group, q.Span.Prefix, "", func(replica.Entry) bool { return false }); err != nil {
+		return usage.Size{}, err
+	}
+	return k.replicas.Estimate(q.Group, q.Span.Span)
+}
+
+// Estimate returns about how many records a span has, from one replica of each group. It reads few of them.
+func (k *Keeper) Estimate(ctx context.Context, span stream.Span) (total usage.Size, _ error) {
+	groups := k.groupsOf(span)
+	sizes := make([]usage.Size, len(groups))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(min(maxEstimating+len(k.maps.Map().Nodes), maxAsked))
+	for i, group := range groups {
+		asking.Go(func() (err error) {
+			sizes[i], err = k.estimateIn(ctx, estimateQuestion{span, group})
+			return err
+		})
+	}
+	err := asking.Wait()
+	for _, size := range sizes {
+		total.Records, total.Bytes = total.Records+size.Records, total.Bytes+size.Bytes
+	}
+	return total, err
+}
+
+// hedgeAfter is how long one holder has for an estimate, before the next is asked as well.
+const hedgeAfter = 100 * time.Millisecond
+
+func (k *Keeper) estimateIn(ctx context.Context, q estimateQuestion) (usage.Size, error) {
+	unasked := k.slots.Holders(q.Group)
+	sizes, failures := make(chan usage.Size, len(unasked)), make(chan error, len(unasked))
+	for failed := 0; ; {
+		if len(unasked) > 0 {
+			go func(id uint32) {
+				if size, err := ask[usage.Size](ctx, k, id, topicEstimate, q, mesh.RPCTimeout); err != nil {
+					failures <- fmt.Errorf("node %s: %w", k.nameOf(id), err)
+				} else {
+					sizes <- size
+				}
+			}(unasked[0])
+			unasked = unasked[1:]
+		}
+		select {
+		case size := <-sizes:
+			return size, nil
+		case err := <-failures:
+			if failed++; failed == cap(failures) {
+				return usage.Size{}, fmt.Errorf("group %d has no voting replica in reach; %w", q.Group, err)
+			}
+		case <-time.After(hedgeAfter):
+		}
+	}
+}
+
+// A seal's tally must be that of a listing, which would send a day's records over the network three times. So a
+// majority of each group first counts a page of its own records. If the pages are equal, and no replica holds a mere
+// vote, a listing from that majority would give just those decisions. Otherwise the page is listed.
+
+const (
+	topicTally = "tally"
+	// A page ends once it reaches either of these.
+	tallyRecords = 20_000
+	tallyBytes   = 8 << 20
+)
+
+type tallyQuestion struct {
+	Group         uint32
+	Prefix, After string
+}
+
+// tallyPage is the tally of a group's decisions from one slot up to Next, which is empty at the end.
+type tallyPage struct {
+	Tally stream.Tally
+	Next  string
+}
+
+type tallyAnswer struct {
+	Page        tallyPage
+	Attestation []byte // nil if the page has a vote or a conflict
+}
+
+func (k *Keeper) answerTally(q tallyQuestion) (a tallyAnswer, _ error) {
+	size, plain := 0, true
+	attestation, err := k.replicas.Scan(q.Group, q.Prefix, q.After, func(e replica.Entry) bool {
+		if plain = !e.Record.Conflicted() && (e.Record.Decided || !e.Record.HasVote()); e.Record.Decided {
+			a.Page.Tally.Add(e.Slot, e.Record.Proposal.Value)
+			if size += len(e.Record.Proposal.Value); a.Page.Tally.Count == tallyRecords || size >= tallyBytes {
+				a.Page.Next = e.Slot
+			}
+		}
+		return plain && a.Page.Next == ""
+	})
+	if plain {
+		a.Attestation = attestation.Append(nil)
+	}
+	return a, err
+}
+
+// counting adds up the decisions under a prefix that every group has sealed.
+type counting struct {
+	*Keeper
+	job      *job
+	failedAt sync.Map // by node: when it last gave no page
+
+	mu    sync.Mutex
+	total stream.Tally
+	after map[uint32]string // how far total goes in each group
+}
+
+// afterOwnSlots sorts after the cluster's own slots, and before every name of a client.
+const afterOwnSlots = "\x1f"
+
+func (k *Keeper) newCounting(j *job) *counting {
+	return &counting{Keeper: k, job: j, after: map[uint32]string{}}
+}
+
+func (c *counting) try(ctx context.Context, groups []uint32) (left []uint32, _ error) {
+	var running errgroup.Group
+	running.SetLimit(min(4+len(c.maps.Map().Nodes)/5, maxAsked))
+	for _, group := range groups {
+		running.Go(func() error {
+			err := c.countGroup(ctx, group)
+			if c.mu.Lock(); err != nil {
+				left = append(left, group)
+			}
+			c.mu.Unlock()
+			return err
+		})
+	}
+	err := running.Wait()
+	return left, err
+}
+
+func (c *counting) countGroup(ctx context.Context, group uint32) error {
+	c.mu.Lock()
+	q := tallyQuestion{group, c.job.Span.Prefix, max(c.after[group], afterOwnSlots)}
+	c.mu.Unlock()
+	for ctx.Err() == nil {
+		began := time.Now()
+		page, agreed := c.agreedPage(ctx, q)
+		if !agreed {
+			var err error
+			if page, err = c.listedPage(ctx, q); err != nil {
+				return err
+			}
+		}
+		c.mu.Lock()
+		c.total.Merge(page.Tally)
+		c.after[group], q.After = page.Next, page.Next
+		c.mu.Unlock()
+		c.job.note(func(p *Progress) {
+			if p.Counted, p.Trouble = p.Counted+page.Tally.Count, ""; page.Next == "" {
+				p.Done++
+			}
+		})
+		// After a full page it rests twice as long as it worked, to leave the cores to the clients.
+		if sleep(ctx, min(2*time.Since(began)*time.Duration(page.Tally.Count)/tallyRecords, retryGap)); page.Next == "" {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// agreedPage asks a majority drawn at random, so that all nodes share the work.
+func (c *counting) agreedPage(ctx context.Context, q tallyQuestion) (_ tallyPage, agreed bool) {
+	holders := slices.DeleteFunc(c.slots.Holders(q.Group), func(id uint32) bool {
+		at, failed := c.failedAt.Load(id)
+		return id != c.mesh.ID && !c.mesh.Up(id) || failed && time.Since(at.(time.Time)) < lastPatience
+	})
+	majority := paxos.Majority(len(c.maps.Map().Groups[q.Group]))
+	if len(holders) < majority {
+		return tallyPage{}, false
+	}
+	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	holders = holders[:majority]
+	answers, w := make([]tallyAnswer, len(holders)), witnesses{}
+	var asking sync.WaitGroup
+	for i, id := range holders {
+		asking.Go(func() {
+			var err error
+			if answers[i], err = ask[tallyAnswer](ctx, c.Keeper, id, topicTally, q, mesh.RPCTimeout); err != nil {
+				c.failedAt.Store(id, time.Now())
+			}
+		})
+	}
+	asking.Wait()
+	for i, id := range holders {
+		w[id] = attested{Attestation: answers[i].Attestation}
+	}
+	return answers[0].Page, w.conclusive() && !slices.ContainsFunc(answers, func(a tallyAnswer) bool { return a.Page != answers[0].Page })
+}
+
+func (k *Keeper) listedPage(ctx context.Context, q tallyQuestion) (tallyPage, error) {
+	page := tallyPage{Next: q.After}
+	for size := 0; page.Next != "" && page.Tally.Count < tallyRecords && size < tallyBytes; {
+		found, next, err := k.slots.List(ctx, q.Group, q.Prefix, page.Next)
+		if err != nil {
+			return page, err
+		}
+		for _, e := range found {
+			if e.Record.Conflicted() {
+				return page, fmt.Errorf("the slot %q was decided more than once, so the decisions cannot be counted; see 'verdict conflicts'", e.Slot)
+			}
+			page.Tally.Add(e.Slot, e.Record.Proposal.Value)
+			size += len(e.Record.Proposal.Value)
+		}
+		page.Next = next
+	}
+	return page, nil
+}

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"errors"
+	"net/http"
+	"net/url"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// The routes for seals, retirements and retention rules. Each takes all its arguments in the query, which the audit log
+// records before anything is done.
+
+// booksHandler makes a handler of a function from a query to an answer.
+func booksHandler(answer func(*http.Request, url.Values) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		query, err := url.ParseQuery(r.URL.RawQuery)
+		if n, _ := r.Body.Read(make([]byte, 1)); err != nil || n > 0 { // a bound in the body would seem to be honoured
+			BadRequest.Because("give the arguments in the query, percent-encoded, and no body; nothing was done").ServeHTTP(w, r)
+			return
+		}
+		switch body, err := answer(r, query); {
+		case errors.Is(err, books.ErrMistaken):
+			BadRequest.Because("%v", err).ServeHTTP(w, r)
+		case err != nil:
+			Unavailable.Because("%v", err).ServeHTTP(w, r)
+		default:
+			writeJSON(w, body)
+		}
+	}
+}
+
+func (a *api) readBooks(r *http.Request, _ url.Values) (any, error) {
+	return admin.ReadBooks(r.Context(), a.node.Books())
+}
+
+func (a *api) estimate(r *http.Request, query url.Values) (any, error) {
+	span, err := stream.ParseSpan(query)
+	if err != nil {
+		return nil, books.Mistaken(err)
+	}
+	return a.node.Books().Estimate(r.Context(), span)
+}
+
+func (a *api) seal(r *http.Request, query url.Values) (any, error)   { return a.carry(r, query, false) }
+func (a *api) retire(r *http.Request, query url.Values) (any, error) { return a.carry(r, query, true) }
+
+func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error) {
+	order, err := admin.ParseOrder(query, retire)
+	if err != nil {
+		return nil, books.Mistaken(err)
+	}
+	progress, err := a.node.Books().Carry(r.Context(), order)
+	if receipt := progress.Receipt; receipt != nil && retire {
+		a.gate.audit.record(adminEvent("retired", r))
+	} else if receipt != nil {
+		a.gate.audit.record(adminEvent("sealed", r), "tally", receipt.Tally.String())
+	}
+	return progress, err
+}
+
+func (a *api) setRule(r *http.Request, query url.Values) (any, error) {
+	rule, err := admin.ParseRule(query)
+	if err != nil {
+		return nil, books.Mistaken(err)
+	}
+	return a.node.Books().SetRule(r.Context(), rule)
+}
+
+func (a *api) unsetRule(r *http.Request, query url.Values) (any, error) {
+	if len(query) != 1 || len(query["prefix"]) != 1 {
+		return nil, books.Mistaken(errors.New("give one prefix, and nothing else"))
+	}
+	found, err := a.node.Books().UnsetRule(r.Context(), query.Get("prefix"))
+	return admin.Unset{Found: found}, err
+}
