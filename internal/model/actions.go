@@ -62,6 +62,7 @@ func (n *node) offers(offer offer) {
 	n.offerCrashes(offer)
 	n.offerFounding(offer)
 	n.offerMachines(offer)
+	n.offerParking(offer)
 	n.offerDiskLoss(offer)
 	if n.group.Rehome && !n.rehomed {
 		offer("learn of the new home", "", func(*check.Env) {
@@ -216,7 +217,7 @@ func (n *node) offerCopying(offer offer) {
 	case n.replica.Retired():
 	case !n.replica.Voting():
 		offer(pull, "", pullAll)
-		if n.group.Paged || n.group.Copies > 0 {
+		if n.group.Paged || n.group.Copies > 0 || n.replica.SeeksWitnesses() {
 			offer("probe the others", "", func(*check.Env) { ask(true) })
 		}
 		offer(tryEnd, "", func(*check.Env) { n.replica.TryEndCatchUp() })

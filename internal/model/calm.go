@@ -90,6 +90,7 @@ type appointment struct {
 func (c *calm) play(g *group) *check.Violation {
 	for _, id := range c.connected.ids() {
 		c.nodes = append(c.nodes, c.run.Nodes[id].(*node))
+		c.nodes[len(c.nodes)-1].replica.Resume()
 	}
 	if g.Steps && !c.spreadMap(g) || !g.owesProgress(c.nodes, len(c.connected.ids()) == g.nodes()) {
 		return nil

@@ -81,7 +81,7 @@ func memberOf(each check.Node) any {
 		decisions: n.unrecorded,
 		spared:    n.spared,
 		isBehind:  max(saved.Standing, n.disk.durable.evidence) == replica.Behind || header.Term > 0 && !saved.Joined,
-		admits:    header.Standing == replica.Behind || header.Standing == replica.Current && header.Joined,
+		admits:    header.Standing == replica.Behind || (header.Standing == replica.Current || header.Parked) && header.Joined,
 	}
 	for slot, record := range m.records {
 		if record.Decided {

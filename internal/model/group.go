@@ -22,6 +22,9 @@ type group struct {
 	snapshots []image
 	// spare is the incarnation in which the first node's spare machine votes at the start of the search, if it does.
 	spare replica.Incarnation
+	// parked holds the last disks that said so, and resumed the incarnations in which those nodes vote at the start.
+	parked  [paxos.MaxSeats]image
+	resumed replica.Epoch
 	// decoded remembers what the codec made of each packet, since a large search
 	// delivers each a million times. It is all that changes here.
 	decoded sync.Map
@@ -39,14 +42,18 @@ func newGroup(s Scenario) *group {
 		for id := range s.nodes() {
 			g.snapshots = append(g.snapshots, g.newNode(id).disk.durable)
 		}
+		copy(g.snapshots[s.Replicas-s.Parked:], g.parked[s.Replicas-s.Parked:s.Replicas])
 	}
 	return g
 }
 
+// patienceToForm is how often a node pulls before a search, at most.
+const patienceToForm = 10
+
 // form runs the founders without faults until all of them vote. If they never
 // do, no goal will be reached, and the report says so.
 func (g *group) form() [][]func(*node) {
-	const patience = 10
+	const patience = patienceToForm
 	steps := make([][]func(*node), g.nodes())
 	nodes := make([]*node, g.Replicas+once(g.Claimed))
 	for id := range nodes {
@@ -90,6 +97,17 @@ func (g *group) form() [][]func(*node) {
 	for newHolder, tries := g.Replicas, 0; g.Claimed && nodes[newHolder].replica.Header().Epoch[0].Term == 0 && tries < patience; tries++ {
 		catchUp(newHolder)
 	}
+	g.parkLastNodes(nodes, func(id int, step func(*node) check.Effects) []check.Message {
+		network = nil
+		do(id, step)
+		if saved := nodes[id].disk.durable; saved.savedHeader().Parked || g.parked[id] == (image{}) {
+			g.parked[id] = saved
+		}
+		if n := nodes[id]; n.replica.Voting() {
+			g.resumed[id] = n.replica.Header().Epoch[id]
+		}
+		return network
+	})
 	return steps
 }
 

@@ -43,7 +43,7 @@ func (f facts) gapsAreAdmitted() error {
 func (g *group) incarnationsAreKnown(f facts) error {
 	known := func(s *speaker) error {
 		incarnation := s.incarnation()
-		if incarnation.Term == 0 && incarnation.Count == 1 && !g.Forming || sameClaim(incarnation, g.spare) || g.isRecovered(incarnation) {
+		if incarnation.Term == 0 && incarnation.Count == 1 && !g.Forming || sameClaim(incarnation, g.spare) || sameClaim(incarnation, g.resumed[s.seat]) || g.isRecovered(incarnation) {
 			return nil // a majority knew of it before the search began
 		}
 		incarnation.Boot = 0

@@ -161,7 +161,7 @@ func (n *node) savingHeader() bool {
 
 // handle gives the replica an event, and carries out its effects.
 func (n *node) handle(env *check.Env, event func()) {
-	voted, retired := n.replica.Voting(), n.replica.Retired()
+	voted, retired, sought := n.replica.Voting(), n.replica.Retired(), n.replica.SeeksWitnesses()
 	event()
 	n.flushPromptly(env)
 	n.noteClaim()
@@ -170,6 +170,12 @@ func (n *node) handle(env *check.Env, event func()) {
 	}
 	if !retired && n.replica.Retired() {
 		env.Reach(goalRetired)
+		if n.lostSeats().Has(n.replica.Header().Seat) {
+			env.Reach(goalHeardEnd)
+		}
+	}
+	if sought && n.replica.Voting() {
+		env.Reach(goalResumed)
 	}
 	effects := n.replica.Effects()
 	for i := range effects.Messages {

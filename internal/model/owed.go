@@ -10,23 +10,30 @@ import (
 // owesProgress reports whether the connected nodes are a majority in the sense of
 // the promise. Any others may refuse for as long as they are alone.
 func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
+	if slices.ContainsFunc(connected, func(n *node) bool { return knownAsLost(nodeID(n.id), connected) }) {
+		return false // a lost machine is no part of a majority, and another calm leaves it out
+	}
 	whole := g.DiskLosses+g.Spares+g.Copies == 0
 	if g.Forming && whole && len(connected) == g.Replicas {
 		return true
 	}
-	if g.Move && !g.Forming && whole && everyMachine && !slices.ContainsFunc(connected, func(n *node) bool { return n.isOrphan(connected) }) {
+	if g.Move && !g.Forming && whole && g.Lost == 0 && everyMachine && !slices.ContainsFunc(connected, func(n *node) bool { return n.isOrphan(connected) }) {
 		return true // with every machine up and every disk whole, a change of members must end
 	}
 	if g.Crossing && !slices.ContainsFunc(connected, func(n *node) bool { return n.knowsAnotherOf(connected) }) {
 		return false // two new holders that have not heard of each other are not yet a group
 	}
-	voters, intact, seats := 0, 0, paxos.Seats(0)
+	voters, parked, intact, seats := 0, 0, 0, paxos.Seats(0)
 	for _, n := range connected {
 		header := n.replica.Header()
+		seats |= n.lostSeats() &^ movedSeats(connected)
 		if !n.replica.Retired() && !n.replica.Inheriting() && !slices.ContainsFunc(connected, n.isSucceededIn) {
 			seats = seats.With(header.Seat)
 		}
-		if standing := n.inheritance(connected); standing != replica.Behind {
+		if n.replica.Inheriting() && header.Epoch[header.Seat].Term == header.Term && !slices.ContainsFunc(connected, n.givesWayTo) &&
+			knownAsLost(header.Succession.Predecessor(header.Seat), connected) {
+			seats = seats.With(header.Seat) // it inherits nothing, and nobody waits for that
+		} else if standing := n.inheritance(connected); standing != replica.Behind {
 			seats = seats.With(header.Seat)
 			if intact++; standing == replica.Current {
 				voters++
@@ -37,13 +44,30 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 		}
 		if intact++; n.replica.Voting() {
 			voters++
+		} else if n.replica.SeeksWitnesses() {
+			parked++
 		}
+	}
+	if intact > paxos.Majority(g.Replicas) {
+		voters += parked // each has three witnesses
 	}
 	if g.Vouches || g.Trusted {
 		voters = intact
 	}
 	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.
 	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas
+}
+
+// movedSeats returns the seats that any of the nodes knows to have a new holder, which is not lost.
+func movedSeats(nodes []*node) (seats paxos.Seats) {
+	for _, n := range nodes {
+		for seat, incarnation := range n.replica.Header().Epoch {
+			if incarnation.Term > 0 && !incarnation.Lost() {
+				seats = seats.With(paxos.Seat(seat))
+			}
+		}
+	}
+	return seats
 }
 
 // knowsAnotherOf reports whether n copies a seat from any of the given nodes.

@@ -37,6 +37,12 @@ type Scenario struct {
 	// Copies are restarts on a copy of the disk, which lacks nothing and yet is known to be a copy.
 	// With Snapshots, only the latest holder of the first seat does so.
 	Copies int
+	// Parks stop a replica's vote, until it reboots or resumes.
+	Parks int
+	// Parked are the last nodes, which have parked and rebooted before the search begins. With Snapshots they go back to that.
+	Parked int
+	// Lost are the first nodes, which an operator may declare lost. With Redirect, one of them is the first new holder.
+	Lost int
 	// Repairs are pulls by a replica that votes.
 	Repairs int
 	// ReadErrors make a disk fail to read a record.
@@ -101,6 +107,9 @@ type Scenario struct {
 	// Snapshots narrows DiskLosses to the last nodes. Each goes back to the start of the search, once and unnoticed.
 	// See whom-a-catch-up-waits-for.md.
 	Snapshots bool
+	// Resumed narrows Parked: those nodes vote again before the search begins, and as few others as possible know of that.
+	// With Snapshots, each goes back to its last disk that said it was parked. See parking.md.
+	Resumed bool
 	// Overlap keeps both machines of a node running, and lets its address pass back and forth between them.
 	// See two-machines-under-one-name.md.
 	Overlap bool
@@ -185,6 +194,9 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "disk-losses", Count: &s.DiskLosses, Help: "disks emptied, or put back to any earlier flush"},
 		{Name: "spares", Count: &s.Spares, Help: "nodes that go to a spare machine, and may go back to their first"},
 		{Name: "copies", Count: &s.Copies, Help: "restarts on a whole copy of the disk, which counts as behind"},
+		{Name: "parks", Count: &s.Parks, Help: "replicas that park, and then reboot or resume"},
+		{Name: "parked", Count: &s.Parked, Help: "start with this many of the last nodes parked and rebooted, which is cheaper"},
+		{Name: "lost", Count: &s.Lost, Help: "nodes that an operator may declare lost, though they live on"},
 		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
@@ -204,6 +216,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "trusted", Flag: &s.Trusted, Help: "every node runs with --trust-disk, and no disk is put back"},
 		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
+		{Name: "resumed", Flag: &s.Resumed, Help: "with parked: start with those nodes voting again, so that their snapshots are used a second time"},
 		{Name: "overlap", Flag: &s.Overlap, Help: "with spares: both machines run at once"},
 		{Name: "spared", Flag: &s.Spared, Help: "with spares: start with the first node voting on its spare machine, which is cheaper"},
 		{Name: "reseated", Flag: &s.Reseated, Help: "with spares: the spare machine holds the seat in a later term"},
@@ -314,7 +327,7 @@ func (s Scenario) Validate() error {
 	case s.Slots > len(slotNames):
 		return fmt.Errorf("slots must be at most %d", len(slotNames))
 	}
-	return nil
+	return s.validateParking()
 }
 
 func once(happens bool) int {
@@ -333,7 +346,7 @@ func (s *Scenario) nodes() int { return s.Replicas + once(s.Move) + once(s.Redir
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome || s.Seal
+	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs+s.Parks+s.Parked+s.Lost > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome || s.Seal
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.

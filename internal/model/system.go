@@ -89,7 +89,7 @@ func (s *Scenario) budgets() map[string]int {
 	for name, limit := range map[string]int{
 		proposals: s.Proposers + len(s.slots()) - 1, retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
 		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
-		spares: s.Spares - once(s.Spared), turns: turnsOfOverlap * once(s.Overlap), copies: s.Copies,
+		spares: s.Spares - once(s.Spared), turns: turnsOfOverlap * once(s.Overlap), copies: s.Copies, parks: s.Parks,
 		unnoticed: min(s.DiskLosses, s.mostUnnoticed()),
 		closings:  once(s.Seal), retirements: once(s.Retire) * (s.Replicas/2 + 1),
 		newMachines: once(s.AllEmptied) * s.Replicas,
@@ -138,6 +138,8 @@ func (s *Scenario) goals() []string {
 	when(s.Tables, goalIngested)
 	when(s.Reboots+s.DiskLosses+s.Spares+s.Copies > 0 || s.Move || s.Forming, goalCaughtUp)
 	when(s.Move, goalRetired)
+	when((s.Parks > 0 || s.Parked > 0 && !s.Resumed) && s.Replicas == 5, goalResumed)
+	when(s.Lost > 0, goalHeardEnd)
 	when(s.Steps, goalFinished, goalDiscarded)
 	when(s.Steps && (s.Redirect || s.Back), goalMovedOn)
 	return goals
@@ -180,6 +182,9 @@ func (s *Scenario) bounds() []string {
 	add(s.Copies > 0 && s.Snapshots, "only the disk of the first seat's latest holder is copied")
 	add(s.Spares > 0 && s.Move, "only a holder of the first seat goes to a spare machine")
 	add(s.Spares > 0 && !s.Overlap, "a node's first machine is stopped while its spare runs, and the spare for good once the first is back")
+	add(s.Parked > 0, fmt.Sprintf("the last %d of the founders have parked and rebooted before the search begins", s.Parked))
+	add(s.Resumed, "those nodes also vote again by then, the last without a reboot; a snapshot is of the last disk that said it was parked")
+	add(s.Lost > 0, "only the first nodes may be declared lost, or a new holder whose seat moves on; each node is told at any time, or never")
 	add(s.Spared, "the first node votes on a spare machine before the search begins")
 	add(s.Reseated, "a spare machine holds its node's seat in a later term")
 	add(s.Overlap, fmt.Sprintf("both machines of a node run, and messages reach one of them, which changes up to %d times", turnsOfOverlap))
@@ -197,7 +202,7 @@ func (s *Scenario) bounds() []string {
 // absent names the kinds of event of which the scenario has none.
 func (s *Scenario) absent() (names []string) {
 	for _, setting := range s.Settings() {
-		if setting.Count != nil && *setting.Count == 0 && setting.Count != &s.Slots {
+		if setting.Count != nil && *setting.Count == 0 && setting.Count != &s.Slots && setting.Count != &s.Parked {
 			names = append(names, setting.Name)
 		}
 	}

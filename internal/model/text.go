@@ -164,6 +164,8 @@ func epochText(prefix string, epoch replica.Epoch) string {
 			holder += strings.Repeat("'", int(incarnation.Term)-1) // one node may get the seat in either of two terms
 		}
 		switch {
+		case incarnation.Lost():
+			incarnations = append(incarnations, holder+"#lost")
 		case incarnation.Count == 0:
 			incarnations = append(incarnations, holder+"?")
 		case incarnation != replica.Incarnation{Holder: nodeID(seat), Count: 1, Boot: bootID(0)}:

@@ -36,6 +36,7 @@ func (h *Header) fields(f *wire.Fields) {
 	wire.Compact(f, 10, &h.Cursors, appendCursors, readCursors)
 	wire.Bool(f, 11, &h.Recovered)
 	wire.Text(f, 12, &h.Unmerged)
+	wire.Bool(f, 20, &h.Parked)
 }
 
 func appendCursors(cursors *[paxos.MaxSeats]Cursor, b []byte) []byte {

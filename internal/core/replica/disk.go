@@ -108,6 +108,8 @@ type Header struct {
 	Standing Standing
 	// Joined is set once this disk has founded the group or caught up with it.
 	Joined bool
+	// Parked is set if the disk holds all that was said in its incarnation, which will never vote again: see parking.go.
+	Parked bool
 	// Founders is the epoch in which the group formed, if this disk took part.
 	Founders Epoch
 	// Succession is about the seats that have changed hands.

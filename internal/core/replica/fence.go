@@ -37,15 +37,18 @@ import (
 func (r *Replica) incarnation() Incarnation { return r.header.Epoch[r.header.Seat] }
 
 // holdsSeat is false before this node takes a seat over, and after it has lost it.
-func (r *Replica) holdsSeat() bool { return r.incarnation().Term == r.header.Term }
-
-// claimed reports whether this very process began the seat's present incarnation.
-func (r *Replica) claimed() bool {
-	return r.holdsSeat() && (r.incarnation().Boot == r.boot || r.renewed)
+func (r *Replica) holdsSeat() bool {
+	own := &r.header.Epoch[r.header.Seat]
+	return own.Term == r.header.Term && !own.Lost()
 }
 
-// Retired reports whether the seat has passed on to another holder.
-func (r *Replica) Retired() bool { return r.incarnation().Term > r.header.Term }
+// claimed reports whether this very process began the seat's present incarnation, and has not parked in it.
+func (r *Replica) claimed() bool {
+	return r.holdsSeat() && (r.incarnation().Boot == r.boot || r.renewed) && !r.header.Parked
+}
+
+// Retired reports whether the seat has passed on to another holder, or this node's disk was declared lost.
+func (r *Replica) Retired() bool { return r.incarnation().Term >= r.header.Term && !r.holdsSeat() }
 
 // fenced reports whether m's sender was not the present incarnation of its seat.
 func (r *Replica) fenced(m *Message) bool {
@@ -71,6 +74,7 @@ func (r *Replica) claimsAtStart(saved *Header) bool {
 
 // claim begins a new incarnation in this replica's seat.
 func (r *Replica) claim() {
+	r.spendParking()
 	incarnation := Incarnation{Term: r.header.Term, Holder: r.self, Count: 1, Boot: r.boot}
 	if r.holdsSeat() {
 		incarnation.Count = r.incarnation().Count + 1
@@ -102,12 +106,17 @@ func (r *Replica) adopt(other *Epoch) {
 	}
 	// Another replica knows of a later incarnation in this seat. Either the seat has passed to another node, or this
 	// node made a claim that its disk does not show, though a claim is flushed before anyone hears of it.
-	for _, slot := range slices.Sorted(slices.Values(r.questions.Slots())) {
-		r.close(slot, Refused, paxos.Proposal{})
-	}
+	r.refuseAll()
 	if r.holdsSeat() {
 		r.effects.Displaced = true
 		r.claim()
+	}
+}
+
+// refuseAll ends every request that waits here.
+func (r *Replica) refuseAll() {
+	for _, slot := range slices.Sorted(slices.Values(r.questions.Slots())) {
+		r.close(slot, Refused, paxos.Proposal{})
 	}
 }
 

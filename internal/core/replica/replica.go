@@ -11,6 +11,7 @@
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
 //   - ingest.go: when a copy may put whole tables on the disk
 //   - succession.go: whose disk counts while a seat changes hands
+//   - parking.go, lost.go: when a rebooted replica need not wait for a dead machine
 //   - founding.go: why a group forms only once
 //   - floor.go: the floor that stored data may put under ballots
 //   - sealing.go, retiring.go: how a span of names is closed for good, and forgotten
@@ -74,6 +75,8 @@ type Replica struct {
 	// ingesting is set while the caller puts a table on the disk.
 	ingesting bool
 	markers   *seal.Markers
+	// resting is set from Park to Resume.
+	resting bool
 	// effects is own, unless the caller has lent others.
 	effects, own *Effects
 	questions    byslot.Table[*question]
@@ -91,6 +94,8 @@ type Replica struct {
 	fresh bool
 	// renewed is set while the present incarnation is a renewal made in this boot.
 	renewed bool
+	// resuming is set if this process has claimed the present incarnation on a parked disk.
+	resuming bool
 	// vouched is set while an operator's word for the disk waits to take effect.
 	vouched bool
 	trusted bool
@@ -145,7 +150,7 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
 		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}
-		h.Succession = h.Succession.holders()
+		h.Succession, h.Parked = h.Succession.holders(), false
 		if cfg.Term > 0 {
 			h.Standing = Behind // earlier holders of the seat cast votes that this disk never saw
 		}
@@ -222,7 +227,7 @@ func (r *Replica) Header() Header { return r.header }
 
 // Voting reports whether the replica votes and answers.
 func (r *Replica) Voting() bool {
-	return r.header.Joined && r.header.Standing == Current && r.holdsSeat() && !r.Recovering()
+	return r.header.Joined && r.header.Standing == Current && r.holdsSeat() && !r.Recovering() && !r.resting
 }
 
 // Receive handles a message from another replica of the group.

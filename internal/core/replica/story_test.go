@@ -20,6 +20,8 @@ import (
 //
 //	propose a VALUE | read a | timeout a | vouch a | standing a
 //	try-end a         a ends its catch-up without a current majority, if the rules allow
+//	park a | resume a
+//	lose a e          a is told that e is lost for good
 //	backup a          for "restart a restored"
 //	pull a b c        a pulls from b and c; "probe" brings no records
 //	deliver a b       what is in flight to these, once
@@ -146,6 +148,12 @@ func (g *group) event(verb string, i int, args []string) {
 		m.Permit(firstDisk)
 	case "vouch":
 		m.Vouch()
+	case "park":
+		m.Park()
+	case "resume":
+		m.Resume()
+	case "lose":
+		m.Lose(replica.NodeID(index(args[0]) + 1))
 	case "unfit":
 		m.SetUnfit(seats(args))
 	case "swap":

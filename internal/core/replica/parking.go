@@ -1,0 +1,113 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/core/paxos"
+
+// Parking: why a planned reboot need not wait for every seat. After a reboot nothing on a machine tells its disk from an
+// old snapshot, so two rebooted replicas wait for a dead third (catchup.go). A replica that knows of the reboot can do
+// better. It stops voting, and flushes that it is parked. A parked disk holds all that was said in its incarnation, and
+// so does any snapshot of it. The only question left is whether a later incarnation has voted, and the epochs show that.
+//
+//  1. Only a voting replica parks, and it never votes in that incarnation again, even if there is no reboot.
+//  2. Its next claim removes the mark, in the same flush. A snapshot from after the claim is an ordinary one.
+//  3. The process that made that claim takes its disk for current once three of the other four seats, the witnesses,
+//     have flushed the claim. A witness has joined and is not behind. It may have rebooted, and need not be copied.
+//
+// Say that e parks in Count 4, and a snapshot is taken. After the boot e claims Count 5, has a, b and d as its witnesses,
+// and votes. Then the snapshot is restored, and e claims Count 5 again. Any three witnesses include two of a, b and d.
+// Even if one of them was rolled back too, the other has the first claim, which outranks the second or ties with it. So
+// e learns that it is behind (fence.go). Any other catch-up of a disk that is not current takes three other seats too.
+// Only a vouch takes fewer, so a snapshot of a parked disk must not be restored after a vouch for its node.
+//
+// The replica claims only once three witnesses have shown the parked incarnation. So it keeps the mark for as long as it
+// is cut off, however often it reboots.
+//
+// Witnesses show only that this disk is whole. Two of them may be rolled back, so the home ballot still takes a catch-up.
+//
+// In a group of three the witnesses would have to be both other seats, which is what any reboot needs. There a replica
+// only stops voting, and stores nothing.
+
+// Park stops the replica's vote until Resume or the next Start. It reports whether the replica is parked, which is
+// durable once it is no longer Gated. A replica that is catching up cannot park.
+func (r *Replica) Park() bool {
+	h := &r.header
+	if !r.Voting() {
+		r.resting = r.resting || h.Parked && h.Standing == Unknown && r.holdsSeat()
+		return r.resting
+	}
+	if r.Pause(); r.size() == paxos.MaxSeats {
+		h.Parked, h.Standing = true, Unknown
+		r.fresh, r.resuming, r.vouched, r.sources = false, false, r.trusted, [paxos.MaxSeats]source{}
+		r.saveHeader()
+	}
+	return true
+}
+
+// Pause is Park without the mark, for a node that has other evidence for its disk after a reboot. To the protocol it is a
+// loss of messages, so the replica votes again at once.
+func (r *Replica) Pause() {
+	if r.Voting() {
+		r.refuseAll()
+		r.resting = true
+	}
+}
+
+// Resume lets a parked replica work its way back to a vote, as it would after a restart.
+func (r *Replica) Resume() { r.resting = false }
+
+// Parked reports whether Park or Pause has stopped the replica's vote in this process.
+func (r *Replica) Parked() bool { return r.resting }
+
+// SeeksWitnesses reports whether the replica would vote if enough other seats answered a probe.
+func (r *Replica) SeeksWitnesses() bool {
+	return (r.header.Parked || r.resuming) && r.header.Standing == Unknown && r.holdsSeat() && !r.resting
+}
+
+// LacksWitness reports whether the replica seeks witnesses, and has had no page of the present epoch from the seat.
+func (r *Replica) LacksWitness(seat paxos.Seat) bool {
+	return r.SeeksWitnesses() && r.sources[seat].witness == unheard
+}
+
+// witness is what a seat's latest page says to a replica that seeks witnesses.
+type witness uint8
+
+const (
+	unheard   witness = iota
+	forgetful         // it has never joined, or is behind, and may have forgotten a claim
+	intact
+)
+
+// hearWitness takes note of a page of the present epoch. It reports whether the replica has claimed, which ends that epoch.
+func (r *Replica) hearWitness(m *Message) (claimed bool) {
+	if !r.SeeksWitnesses() {
+		return false
+	}
+	r.sources[m.Seat].witness = forgetful
+	if m.Page.Joined && m.Page.Standing != Behind {
+		r.sources[m.Seat].witness = intact
+	}
+	switch {
+	case r.witnesses() < paxos.Majority(r.size()):
+	case r.header.Parked:
+		r.claim()
+		return true
+	default:
+		r.header.Standing, r.resuming = Current, false
+		r.saveHeader()
+	}
+	return false
+}
+
+// witnesses counts the other seats that have flushed the present epoch, and would remember an earlier claim.
+func (r *Replica) witnesses() (count int) {
+	for seat := range paxos.Seat(r.size()) {
+		s := &r.sources[seat]
+		inherited, _ := r.inheritedStanding(seat, s)
+		if s.witness == intact || s.witness != unheard && s.inheriting && inherited != Behind {
+			count++
+		}
+	}
+	return count
+}
+
+// spendParking is part of every claim: rule 2.
+func (r *Replica) spendParking() { r.resuming, r.header.Parked = r.header.Parked, false }
