@@ -64,7 +64,7 @@ type member struct {
 	homes   paxos.HomesID
 	// decisions are those that its disk holds, or that it has told a client without recording them.
 	decisions [len(slotNames)]paxos.Proposal
-	// isBehind is what the disk shows, and admits whether the replica says so or has just caught up.
+	// isBehind is what the disk shows, and admits whether the replica says so or has just caught up, and perhaps parked since.
 	isBehind, admits bool
 	// spared is set if the node has had two machines.
 	spared bool
@@ -81,7 +81,7 @@ func memberOf(each check.Node) any {
 		decisions: n.unrecorded,
 		spared:    n.spared,
 		isBehind:  max(saved.Standing, n.disk.durable.evidence) == replica.Behind || header.Term > 0 && !saved.Joined,
-		admits:    header.Standing == replica.Behind || (header.Standing == replica.Current || header.Parked) && header.Joined,
+		admits:    header.Standing == replica.Behind || (header.Standing == replica.Current || header.Parked || n.replica.SeeksWitnesses()) && header.Joined,
 	}
 	for slot, record := range m.records {
 		if record.Decided {

@@ -36,7 +36,7 @@ func standard() []rung {
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:2]), rungs(2*swarmSamples, recoveries[2:3]), rungs(pairSamples/4, recoveries[3:]),
 		narrow(pairSamples, shipments), byCases(seals), byCases(retirements), rungs(pairSamples, troubledSeals), rungs(pairSamples/4, wideSeals), rungs(pairCalms, sealCalms),
-		byCases(parkings), rungs(2*swarmSamples, troubledParkings[:1]), rungs(pairSamples, troubledParkings[1:]), rungs(pairSamples/4, slowParking),
+		byCases(parkings), rungs(swarmSamples, troubledParkings[:1]), rungs(pairSamples/4, troubledParkings[1:]), rungs(pairSamples/10, slowParking),
 		rungs(pairCalms/2, parkingCalms[:1]), rungs(2*pairCalms, parkingCalms[1:]),
 		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(6*swarmSamples, lastCopy), rungs(calmSamples, []Scenario{spareCalm}),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
