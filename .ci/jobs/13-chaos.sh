@@ -7,7 +7,7 @@ go build -tags baddisk -o "$out/verdict" ./cmd/verdict
 
 scripted=()
 for workload in long-cut old-disk rolled-back-machine split hung-at-start; do
-	.ci/judged "$out/verdict" chaos "$workload" --out "$out/$workload" >"$out/$workload.txt" 2>&1 &
+	.ci/judged "$out/verdict" chaos "$workload" --watch --out "$out/$workload" >"$out/$workload.txt" 2>&1 &
 	scripted+=($!)
 done
 

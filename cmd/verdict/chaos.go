@@ -21,18 +21,18 @@ import (
 )
 
 type chaosOptions struct {
-	seed           uint64
-	runs, parallel int
-	duration       time.Duration
-	rate           float64
-	cluster        endpoints
-	out, faultLog  string
-	http, record   string
-	clients        []string
-	patience       time.Duration
-	goClient, json bool
-	tls, pin       bool
-	noReadBack     bool
+	seed            uint64
+	runs, parallel  int
+	duration        time.Duration
+	rate            float64
+	cluster         endpoints
+	out, faultLog   string
+	http, record    string
+	clients         []string
+	patience        time.Duration
+	goClient, json  bool
+	tls, pin, watch bool
+	noReadBack      bool
 }
 
 func newChaosCommand() *cobra.Command {
@@ -86,6 +86,9 @@ since the recorder stalled, left requests unsent or ran out of files.`,
 	// (journal/admission.md has the counts).
 	flags.BoolVar(&o.tls, "tls", false, "give a local cluster TLS, and use a token")
 	flags.BoolVar(&o.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
+	// --watch adds the feed to what is judged. It is off for a WORKLOAD, whose figures are those of its own traffic. Give it
+	// after a change to the feed or the change log (journal/the-feed.md).
+	flags.BoolVar(&o.watch, "watch", false, "follow the feed of a local cluster, and check that it is complete (default: with seeds)")
 	flags.StringVar(&o.cluster.flag, "endpoints", "", "each node of a running cluster, as `HOST:PORT,...`")
 	o.cluster.addCredentialFlags(cmd)
 	flags.StringVar(&o.faultLog, "fault-log", "", "with --endpoints, the `FILE` that lists your faults by the end of the load")
@@ -98,6 +101,7 @@ since the recorder stalled, left requests unsent or ran out of files.`,
 	cmd.MarkFlagsMutuallyExclusive("clients", "go-client")
 	cmd.MarkFlagsMutuallyExclusive("clients", "http")
 	cmd.MarkFlagsMutuallyExclusive("record", "runs")
+	cmd.MarkFlagsMutuallyExclusive("watch", "endpoints")
 	cmd.AddCommand(newJudgeCommand())
 	return cmd
 }
@@ -186,6 +190,7 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 	for _, w := range workloads {
 		cfg := target
 		cfg.Workload, cfg.Dir, cfg.Clients, cfg.Patience = w, o.out, o.clients, o.patience
+		cfg.Watch = o.watch || len(args) == 0 && len(cfg.Endpoints) == 0 && !cmd.Flags().Changed("watch")
 		goClient := o.goClient
 		if len(args) == 0 {
 			cfg.Cutoff = o.duration + time.Minute

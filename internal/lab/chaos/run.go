@@ -4,6 +4,7 @@
 //
 //   - schedule.go: the faults that a seed stands for
 //   - clients.go, probes.go: what is asked, and the reading back
+//   - feed.go: a consumer of the feed
 //   - faults.go: doing the faults, and watching the nodes meanwhile
 //   - situation.go, statelog.go: which answers the cluster owed, and when
 //   - external.go: the same, where somebody else does the faults and logs them
@@ -54,6 +55,8 @@ type Config struct {
 	// Record, with Endpoints, is a file to write the record to, for Judge. The end of
 	// the run's context then ends only the load, and the run goes on to read back.
 	Record string
+	// Watch has a Consumer follow the feed, and judges that too. It is for a cluster that the run starts itself.
+	Watch bool
 	// NoReadBack ends the run with its load, for a cluster that will rightly refuse until it is recovered.
 	NoReadBack bool
 	// Clients is the mix of Kinds that sends the workload; by default, HTTP1 alone. Several
@@ -180,6 +183,10 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	if r.NoReadBack {
 		probing = loading // the Go client would go on trying for minutes
 	}
+	var consumer *Consumer
+	if r.Config.Watch {
+		consumer = r.clients.Watch(ctx, "", 6*time.Second)
+	}
 	loadEnd, err := r.underLoad(loading, probing)
 	if outOfFiles(err) && r.external == nil { // a fault was left half done, but the answers so far can be judged
 		stopWatching()
@@ -208,6 +215,12 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 		r.say("reading %d decisions back from each node", len(confirmed))
 		r.dropIdle()
 		r.readBack(ctx, confirmed, members)
+	}
+	if consumer != nil {
+		if !r.nodeFailed() && r.findings[history.Durable].Broken == 0 {
+			consumer.AwaitComplete()
+		}
+		consumer.Judge(r.findings)
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

@@ -27,6 +27,9 @@ const (
 	Ordered Promise = "a slot is sealed or retired only on an order, and never early"
 )
 
+// Fed is judged only if a consumer has followed the feed.
+const Fed Promise = "the feed has every decision, and only those, by when it says"
+
 // Two deadlines that Verdict is known to miss. They are counted apart, so that a known miss cannot hide a new one.
 const (
 	// ImpairedProgress is Progress where only an impaired majority owes the answer: see Reach.Impaired.
@@ -117,7 +120,7 @@ func (f Findings) of(p Promise) *Finding {
 
 // Judged returns the promises that f has, in the order of a report.
 func (f Findings) Judged() []Promise {
-	all := append(slices.Clone(Promises), Final, Ordered, ImpairedProgress, ProxyPrompt, Readiness, Exported, FlushedFirst, Remembers, Chosen, CopiesAll, Converges)
+	all := append(slices.Clone(Promises), Final, Ordered, Fed, ImpairedProgress, ProxyPrompt, Readiness, Exported, FlushedFirst, Remembers, Chosen, CopiesAll, Converges)
 	return slices.DeleteFunc(all, func(p Promise) bool { return f[p] == nil })
 }
 

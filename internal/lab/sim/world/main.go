@@ -9,7 +9,7 @@
 //   - beyond.go: faults that are not survived, and the splits that they leave
 //   - spares.go: two machines under one node's name
 //   - recovery.go: how the cluster goes on after those, under a new id
-//   - clients.go: what is asked
+//   - clients.go, feed.go: what is asked, and watched
 //   - inside.go: the checks from inside the nodes
 //   - machine.go, network.go, disk.go, inode.go: what the nodes run on
 package main
@@ -234,6 +234,7 @@ func (w *world) run() {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	w.clients.spawn(func() { w.trickle(ctx) })
+	judgeFeed := w.consume()
 	for _, round := range rounds {
 		if !w.play(round) {
 			return
@@ -242,6 +243,7 @@ func (w *world) run() {
 	time.Sleep(history.Settling + history.Patience) // so that promise 4 falls due
 	stop()
 	w.readBack()
+	judgeFeed()
 	if w.converge() && w.finale != nil {
 		w.finale()
 	}

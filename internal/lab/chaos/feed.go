@@ -1,0 +1,88 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+// Consumer follows the feed of a prefix through the Go client. Now and then it stops, and later goes on from its cursor.
+type Consumer struct {
+	client   *client.Client
+	query    client.WatchQuery
+	feed     *history.Feed
+	origin   time.Time
+	goal     atomic.Pointer[time.Time] // up to which it must be complete to end
+	complete bool
+	trouble  string // the latest
+
+	hurry, stop context.CancelFunc
+	ended       chan struct{}
+}
+
+// Watch starts a Consumer, which is connected for up to some time, and then away for up to as long. The nodes must
+// have this process's clock.
+func (c *clients) Watch(ctx context.Context, prefix string, longest time.Duration) *Consumer {
+	w := &Consumer{client: c.goClient, query: client.WatchQuery{Prefix: prefix}, origin: time.Now(), ended: make(chan struct{})}
+	w.feed = c.history.NewFeed(func(slot string) bool { return strings.HasPrefix(slot, prefix) })
+	ctx, w.stop = context.WithCancel(ctx)
+	leisure, hurry := context.WithCancel(ctx)
+	w.hurry = hurry
+	go func() {
+		defer close(w.ended)
+		for sleep(leisure, rand.N(longest/4)); leisure.Err() == nil; sleep(leisure, rand.N(longest)) {
+			connected, cancel := context.WithTimeout(leisure, rand.N(longest)>>(rand.N(2)*rand.N(10))) // often too short to catch up
+			w.follow(connected)
+			cancel()
+		}
+		w.follow(ctx)
+	}()
+	return w
+}
+
+func (w *Consumer) follow(ctx context.Context) {
+	for e, err := range w.client.Watch(ctx, w.query) {
+		if err != nil && ctx.Err() == nil {
+			w.trouble = err.Error()
+		}
+		switch e.Kind {
+		case client.DecisionEvent, client.ConflictEvent: // which has no value, and so is a breach
+			w.feed.Decided(e.Slot, e.Value)
+		case client.RetiredEvent:
+			w.feed.Retired(e.Retired.Contains)
+		case client.ProgressEvent:
+			if w.query.Cursor, w.trouble = e.Cursor, e.Waiting; !e.Complete.IsZero() {
+				w.feed.Complete(e.Complete)
+			}
+			if goal := w.goal.Load(); goal != nil && e.Complete.After(*goal) {
+				w.complete = true
+				return
+			}
+		}
+	}
+}
+
+// AwaitComplete keeps the consumer connected until its feed is complete up to now, which a whole cluster owes it.
+func (w *Consumer) AwaitComplete() {
+	w.goal.Store(new(time.Now()))
+	w.hurry()
+	defer time.AfterFunc(local.RecoveryTime, w.stop).Stop()
+	<-w.ended
+}
+
+// Judge ends the consumer. Every request must have been recorded.
+func (w *Consumer) Judge(found history.Findings) {
+	w.stop()
+	<-w.ended
+	if w.feed.Check(found); w.goal.Load() != nil && !w.complete {
+		what := fmt.Sprintf("the feed of a whole cluster is not complete after %v: %s", local.RecoveryTime, w.trouble)
+		found.Broke(history.Fed, history.Breach{At: w.goal.Load().Sub(w.origin), What: what})
+	}
+}
