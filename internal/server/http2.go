@@ -113,18 +113,9 @@ func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *origin, p
 func serveOnGoroutine(s *h2.Stream, c *edge.Conn, log *slog.Logger, handler http.HandlerFunc) {
 	go s.Prepare(context.Background(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer edge.ContainPanic(log, c)
-		growStack(0)
+		h2.GrowStack(0)
 		handler(w, r)
 	}))()
-}
-
-// growStack gives the calling goroutine the stack that a request needs, while there is little on it. It would otherwise be
-// doubled and copied several times on the way to a replica.
-//
-//go:noinline
-func growStack(i int) byte {
-	var frame [6 << 10]byte
-	return frame[i]
 }
 
 // slotCall is a request about a slot that is answered by callback.

@@ -160,21 +160,3 @@ func agreedHTTP2(c net.Conn) bool {
 	secure, ok := c.(*tls.Conn)
 	return ok && secure.ConnectionState().NegotiatedProtocol == "h2"
 }
-
-func (a *acceptor) serveHTTP2(c *Conn, plain net.Conn) {
-	c.input = h2.NewInput(c.readSocket)
-	c.http2 = h2.NewConn(plain, c.input, h2.Config{
-		Streams: maxStreams, HeaderBytes: MaxHeaderBytes + headerOverhead,
-		RequestTimeout: RequestTimeout, WriteTimeout: WriteTimeout, IdleTimeout: IdleTimeout, Gap: a.conns.batchGap,
-	}, a.http2(c))
-	defer c.http2.Close()
-	defer ContainPanic(a.log, c) // before Close, which might wait for a lock that a panic inside the node has left held
-	c.http2.Serve(a.open)
-}
-
-// beforeWaiting is for a connection's reader. In HTTP/2 it sends the requests that have been read on their way.
-func (c *Conn) beforeWaiting() {
-	if c.http2 != nil {
-		c.http2.Pause()
-	}
-}

@@ -140,7 +140,8 @@ func serve(stopping context.Context, socket net.Conn, config Config, handler Han
 	c := NewConn(throughInput{socket, input}, input, config, handler)
 	go func() {
 		defer c.Close()
-		c.Serve(stopping)
+		for c.Start(stopping); c.Read(); {
+		}
 	}()
 	return c
 }

@@ -1,9 +1,10 @@
 // Package h2 serves HTTP/2 without a goroutine for each request. Frames and header compression are x/net's; this
 // package keeps the state of streams, their flow control and their timeouts. It knows nothing of Verdict's routes.
 //
-// A connection has two goroutines. Its reader gives each request to a [Handler], which either answers it by callback
+// A connection's reader gives each request to a [Handler], which either answers it by callback
 // ([Stream.Collect], [Stream.Answer]) or has an ordinary http.Handler serve it ([Stream.Prepare]). Its writer sends all
-// the answers that have gathered in one write. Only the writer waits for the client to read.
+// the answers that have gathered in one write. Only the writer waits for the client to read. A quiet connection needs a
+// goroutine for neither, except while it has input or output.
 //
 //	conn.go     a connection's life, and its timeouts
 //	read.go     the frames that arrive
@@ -25,6 +26,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -88,6 +91,10 @@ type Conn struct {
 	in        *http2.Framer
 	block     headerBlock
 	lastPaced time.Time
+	input     *Input
+	timed     bool        // a deadline is set for the next frame
+	greeted   bool        // the client's first frame has come
+	unwatch   func() bool // ends the watch for stopping
 
 	mu         sync.Mutex
 	streams    map[uint32]*Stream // those that are not closed
@@ -98,6 +105,7 @@ type Conn struct {
 	lastReset  uint32             // the highest that this end has reset
 	unreturned uint32             // of connWindow
 	allowance  int                // of chatter: see read.go
+	lately     int                // streams opened, halved at each tick
 	due        []func()           // to be called by unlock
 	reading    bool               // the reader has input at hand, and will wake the writer when it pauses
 	retired    bool               // GOAWAY has been sent, so no more requests begin
@@ -108,9 +116,9 @@ type Conn struct {
 
 // NewConn returns a connection whose client has sent the preface. All that is read from socket must come through input.
 func NewConn(socket net.Conn, input *Input, config Config, handler Handler) *Conn {
-	c := &Conn{socket: socket, config: config, handler: handler, streams: map[uint32]*Stream{}, allowance: firstAllowance}
+	c := &Conn{socket: socket, input: input, config: config, handler: handler, streams: map[uint32]*Stream{}, allowance: firstAllowance}
 	input.beforeRead = c.Pause
-	c.in = http2.NewFramer(nil, socket)
+	c.in = http2.NewFramer(nil, plaintext{c})
 	c.in.SetMaxReadFrameSize(frameBytes)
 	c.in.SetReuseFrames()
 	c.block.init(config.HeaderBytes, socket.RemoteAddr().String())
@@ -123,9 +131,10 @@ func NewConn(socket net.Conn, input *Input, config Config, handler Handler) *Con
 	return c
 }
 
-// Serve reads until the connection ends. Once stopping has ended, the client is told to go away, and the connection ends
-// when its requests have been answered. The caller must then call Close, even after a panic.
-func (c *Conn) Serve(stopping context.Context) {
+// Start sends the server's settings. Once stopping has ended, the client is told to go away, and the connection ends
+// when its requests have been answered. The caller must call Read until it returns false, and then Close, even after a panic.
+func (c *Conn) Start(stopping context.Context) {
+	c.setReadDeadline(time.Now().Add(c.config.RequestTimeout))
 	c.mu.Lock()
 	c.timer = time.AfterFunc(tick, c.checkTimeouts)
 	c.step, c.date = 1, today()
@@ -134,15 +143,19 @@ func (c *Conn) Serve(stopping context.Context) {
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(c.config.HeaderBytes)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindow})
 	_ = c.frames.WriteWindowUpdate(0, connWindow-firstWindow)
-	c.mu.Unlock()
-	go c.write()
-	defer context.AfterFunc(stopping, func() {
+	c.unlock()
+	c.unwatch = context.AfterFunc(stopping, func() {
 		c.mu.Lock()
 		defer c.unlock()
 		c.retire()
-	})()
+	})
+}
 
-	if code, ok := errors.AsType[http2.ConnectionError](c.read()); ok {
+// Read waits for input and handles it, until the connection ends or rests. A quiet one rests when its input runs out between
+// two frames. It then needs no reader until its socket has more, or has been closed.
+func (c *Conn) Read() (rests bool) {
+	err := c.read()
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
 		c.mu.Lock()
 		_ = c.frames.WriteGoAway(c.lastBegun, http2.ErrCode(code), nil)
 		c.end()
@@ -150,10 +163,17 @@ func (c *Conn) Serve(stopping context.Context) {
 		c.socket.SetReadDeadline(time.Now().Add(lingerTime))
 		_, _ = io.CopyN(io.Discard, c.socket, connWindow)
 	}
+	return err == errRest
 }
 
-// Close ends the connection and all its requests. It is for the goroutine that called Serve; others close the socket.
+// quietStreams is about twice as many requests as a quiet connection has in a second.
+const quietStreams = 64
+
+func (c *Conn) isQuiet() bool { return c.lately < quietStreams }
+
+// Close ends the connection and all its requests. It is for the connection's reader; others close the socket.
 func (c *Conn) Close() {
+	c.unwatch()
 	c.Pause()
 	c.abort()
 }
@@ -169,7 +189,7 @@ func (c *Conn) abort() {
 func (c *Conn) Pause() {
 	c.handler.Pause()
 	c.mu.Lock()
-	c.reading = false
+	c.reading, c.input.quiet = false, c.isQuiet()
 	c.unlock()
 }
 
@@ -219,14 +239,31 @@ type ticks int64
 type clock struct {
 	timer  *time.Timer
 	now    ticks
-	step   ticks  // until the timer fires: more than one only while the connection is idle
-	heard  ticks  // when the last frame came
-	used   ticks  // by when the last stream had closed
-	pinged bool   // since the last frame
-	date   string // for the header of that name
+	step   ticks // until the timer fires: more than one only while the connection is idle
+	heard  ticks // when the last frame came
+	used   ticks // by when the last stream had closed
+	pinged bool  // since the last frame
+	date   *date
 }
 
-func today() string { return time.Now().UTC().Format(http.TimeFormat) }
+// date is the header of that name, for one second.
+type date struct {
+	second int64
+	text   string
+	plain  []byte
+}
+
+var latestDate atomic.Pointer[date]
+
+func today() *date {
+	now, d := time.Now(), latestDate.Load()
+	if d == nil || d.second != now.Unix() {
+		text := now.UTC().Format(http.TimeFormat)
+		d = &date{now.Unix(), text, appendPlain(nil, "date", text)}
+		latestDate.Store(d)
+	}
+	return d
+}
 
 // after returns the first tick that is sure to be at least d from now.
 func (k *clock) after(d time.Duration) ticks { return k.now + ticks((d+tick-1)/tick) + 1 }
@@ -236,6 +273,7 @@ const idleStep = 5
 
 // noteUse is called as a stream opens.
 func (c *Conn) noteUse() {
+	c.lately++
 	if c.used = c.now + 1; c.step > 1 {
 		c.setTimer(1)
 	}
@@ -253,7 +291,7 @@ func (c *Conn) checkTimeouts() {
 	if c.ending {
 		return
 	}
-	c.now += c.step
+	c.now, c.lately = c.now+c.step, c.lately/2
 	for _, s := range c.streams {
 		c.used = c.now + 1
 		s.checkTimeouts()
@@ -283,6 +321,26 @@ type Input struct {
 	buffer     []byte
 	unread     []byte
 	filled     bool // the last read had no more room
+
+	// It gives errRest in place of waiting, if all three hold.
+	drained bool // the last read has emptied the socket, and was not followed by a rest
+	between bool // no byte of the next frame has been read, and no deadline waits for one
+	quiet   bool
+}
+
+// errRest is temporary, so crypto/tls keeps the part of a record that it has.
+const errRest = syscall.EAGAIN
+
+// plaintext is a connection's input, above any TLS.
+type plaintext struct{ *Conn }
+
+func (p plaintext) Read(b []byte) (int, error) {
+	n, err := p.socket.Read(b)
+	if n == 0 {
+		return 0, err
+	}
+	p.input.between = false
+	return n, nil // an error will come again
 }
 
 // An Input's buffer begins at leastInput, and doubles while reads fill it. mostInput holds a few hundred requests.
@@ -295,7 +353,10 @@ func NewInput(read func([]byte) (int, error)) *Input {
 
 func (in *Input) Read(b []byte) (int, error) {
 	if len(in.unread) == 0 {
-		in.beforeRead()
+		if in.beforeRead(); in.drained && in.between && in.quiet {
+			in.drained = false
+			return 0, errRest
+		}
 		if in.filled && len(in.buffer) < mostInput {
 			in.buffer = make([]byte, 2*len(in.buffer))
 		}
@@ -303,7 +364,7 @@ func (in *Input) Read(b []byte) (int, error) {
 		if n == 0 {
 			return 0, err
 		}
-		in.unread, in.filled = in.buffer[:n], n == len(in.buffer)
+		in.unread, in.filled, in.drained = in.buffer[:n], n == len(in.buffer), n < len(in.buffer)
 	}
 	n := copy(b, in.unread)
 	in.unread = in.unread[n:]

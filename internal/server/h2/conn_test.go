@@ -34,7 +34,7 @@ func TestRequestsThatArriveTogetherAreOneBatchAndTheirAnswersOneWrite(t *testing
 		if !slices.Equal(c.batches, []int{30}) || c.packets != before+1 {
 			c.t.Errorf("the batches were %v, and their answers took %d writes", c.batches, c.packets-before)
 		}
-		want := []hpack.HeaderField{{Name: "content-type", Value: "text/plain"}, {Name: "date", Value: today()}, {Name: "content-length", Value: "8", Sensitive: true}}
+		want := []hpack.HeaderField{{Name: "content-type", Value: "text/plain"}, {Name: "date", Value: today().text}, {Name: "content-length", Value: "8", Sensitive: true}}
 		if !slices.Equal(c.headers[59], want) {
 			c.t.Errorf("the last answer has the headers %v", c.headers[59])
 		}
@@ -544,7 +544,7 @@ func TestAHeadMeansTheSameWhileTheTableOfHeadersChanges(t *testing.T) {
 			}
 			c.get(id, "/echo")
 			c.expect(id, "200 <END>")
-			if got := c.headers[id]; len(got) != 3 || got[0].Value != "text/plain" || got[1].Value != today() {
+			if got := c.headers[id]; len(got) != 3 || got[0].Value != "text/plain" || got[1].Value != today().text {
 				c.t.Fatalf("answer %d has the headers %v", id, got)
 			}
 		}

@@ -133,7 +133,7 @@ func (x *exchange) flush(last bool) error {
 	if trailers && x.awaitRoom() {
 		for name, values := range x.header {
 			if name, ok := strings.CutPrefix(name, http.TrailerPrefix); ok {
-				c.encodeValues(name, values)
+				c.encodeAnswer(0, http.Header{name: values})
 			}
 		}
 		x.sendHeaders(true)
@@ -228,4 +228,13 @@ func (b *requestBody) Close() error {
 	defer b.conn.unlock()
 	b.failBody(http.ErrBodyReadAfterClose)
 	return nil
+}
+
+// GrowStack gives the calling goroutine the stack that a request needs, while there is little on it. It would otherwise be
+// doubled and copied several times on the way to its answer.
+//
+//go:noinline
+func GrowStack(i int) byte {
+	var frame [10 << 10]byte
+	return frame[i]
 }

@@ -11,8 +11,9 @@ const errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
 
 // read handles frames until there is an error. If that is an http2.ConnectionError, the client should be told of it.
 func (c *Conn) read() error {
-	c.socket.SetReadDeadline(time.Now().Add(c.config.RequestTimeout))
-	for first := true; ; first = false {
+	for ; ; c.greeted = true {
+		first := !c.greeted
+		c.input.between = !c.timed
 		header, err := c.in.ReadFrameHeader()
 		switch {
 		case errors.Is(err, http2.ErrFrameTooLarge):
@@ -37,13 +38,9 @@ func (c *Conn) read() error {
 	}
 }
 
-// setReadDeadline leaves the deadline of a connection that is ending as it is.
 func (c *Conn) setReadDeadline(t time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.ending {
-		c.socket.SetReadDeadline(t)
-	}
+	c.timed = !t.IsZero()
+	c.socket.SetReadDeadline(t)
 }
 
 // lockForFrame takes the lock once there is room for whatever a frame may make the connection send. So a client that
@@ -284,6 +281,7 @@ func (c *Conn) handleSettings(f *http2.SettingsFrame) error {
 		}
 		if setting.ID == http2.SettingHeaderTableSize {
 			c.encoder.SetMaxDynamicTableSize(setting.Val)
+			c.shrunk = c.shrunk || setting.Val < headerTableBytes
 			clear(c.known)
 		}
 		return setting.Valid()

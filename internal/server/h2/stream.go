@@ -164,7 +164,7 @@ func (s *Stream) Collect(limit int64, to Receiver) {
 func (s *Stream) askForBody() {
 	if s.expects {
 		s.expects = false
-		s.conn.encodeStatus(http.StatusContinue)
+		s.conn.encodeField(":status", "100")
 		s.sendHeaders(false)
 	}
 }

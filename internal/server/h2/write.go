@@ -3,6 +3,7 @@ package h2
 import (
 	"bytes"
 	"container/list"
+	"iter"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -34,6 +35,11 @@ type output struct {
 	frames  *http2.Framer // writes to out
 	filled  sync.Cond     // the writer has work
 	emptied sync.Cond     // it has taken out
+	writing bool          // it has a goroutine
+
+	// Only the writer uses these.
+	batch     buffer
+	nextWrite time.Time
 
 	window        int64     // the client's, for the connection
 	streamsWindow int64     // what its settings give each stream
@@ -42,6 +48,7 @@ type output struct {
 	encoder *hpack.Encoder
 	encoded *bytes.Buffer    // the block of headers that is being made
 	known   map[*Head][]byte // blocks that are valid until the encoder's table or the date changes
+	shrunk  bool             // the client has made that table smaller, which only the encoder can confirm
 }
 
 type buffer []byte
@@ -55,6 +62,7 @@ func (b *buffer) Write(p []byte) (int, error) {
 type Head struct {
 	status   int
 	header   http.Header
+	plain    []byte   // those two, encoded without a table
 	lengths  [][]byte // each encodes a header up to its value
 	trailers *Head    // which have no status
 }
@@ -62,18 +70,50 @@ type Head struct {
 // NewHead returns a Head, to which each answer adds its body's length under the given names.
 func NewHead(status int, header http.Header, lengths ...string) *Head {
 	h := &Head{status: status, header: header}
+	for name, value := range fieldsOf(status, header) {
+		h.plain = appendPlain(h.plain, name, value)
+	}
 	for _, name := range lengths {
 		// Lengths are kept out of the table of headers, from which they would push those that do repeat.
-		var field bytes.Buffer
-		_ = hpack.NewEncoder(&field).WriteField(hpack.HeaderField{Name: strings.ToLower(name), Sensitive: true})
-		h.lengths = append(h.lengths, field.Bytes()[:field.Len()-1])
+		field := neverIndexed(strings.ToLower(name), "")
+		h.lengths = append(h.lengths, field[:len(field)-1])
 	}
 	return h
 }
 
+// appendPlain appends a field in a form that neither uses nor changes a connection's table.
+func appendPlain(b []byte, name, value string) []byte {
+	field := neverIndexed(name, value)
+	field[0] &^= 0x10 // "without indexing", which leaves a proxy free to index it (RFC 7541, 6.2.2)
+	return append(b, field...)
+}
+
+func neverIndexed(name, value string) (field buffer) {
+	_ = hpack.NewEncoder(&field).WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: true})
+	return field
+}
+
+// fieldsOf yields the fields of an answer, or with no status those of its trailers. It leaves out what HTTP/2 cannot carry,
+// as net/http does.
+func fieldsOf(status int, header http.Header) iter.Seq2[string, string] {
+	return func(yield func(name, value string) bool) {
+		if status != 0 && !yield(":status", strconv.Itoa(status)) {
+			return
+		}
+		for name, values := range header {
+			name = strings.ToLower(name)
+			for _, value := range values {
+				if httpguts.ValidHeaderFieldName(name) && !isForHTTP1(name) && httpguts.ValidHeaderFieldValue(value) && !yield(name, value) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // WithTrailers has h's answers end with these fields, and returns h. Those answers must have a body.
 func (h *Head) WithTrailers(trailers http.Header) *Head {
-	h.trailers = &Head{header: trailers}
+	h.trailers = NewHead(0, trailers)
 	return h
 }
 
@@ -167,7 +207,11 @@ func (s *Stream) sendFrame() {
 }
 
 func (c *Conn) encodeHead(h *Head, length int) {
-	if block, ok := c.known[h]; ok {
+	if c.isQuiet() && !c.shrunk { // a table that is out of the processor's cache costs more than a hundred bytes do
+		if c.encoded.Write(h.plain); h.status != 0 {
+			c.encoded.Write(c.date.plain)
+		}
+	} else if block, ok := c.known[h]; ok {
 		c.encoded.Write(block)
 	} else if c.encodeAnswer(h.status, h.header) && len(c.known) < usualFields {
 		c.known[h] = bytes.Clone(c.encoded.Bytes())
@@ -183,24 +227,11 @@ func (c *Conn) encodeHead(h *Head, length int) {
 
 // encodeAnswer reports whether it found all fields in the table, so that the same bytes can be sent again.
 func (c *Conn) encodeAnswer(status int, header http.Header) (repeatable bool) {
-	repeatable = status == 0 || c.encodeStatus(status)
-	for name, values := range header {
-		repeatable = c.encodeValues(name, values) && repeatable
+	repeatable = true
+	for name, value := range fieldsOf(status, header) {
+		repeatable = c.encodeField(name, value) && repeatable
 	}
-	return (status == 0 || c.encodeField("date", c.date)) && repeatable
-}
-
-func (c *Conn) encodeStatus(status int) bool { return c.encodeField(":status", strconv.Itoa(status)) }
-
-// encodeValues leaves out what HTTP/2 cannot carry, as net/http does.
-func (c *Conn) encodeValues(name string, values []string) (repeatable bool) {
-	name, repeatable = strings.ToLower(name), true
-	for _, value := range values {
-		if httpguts.ValidHeaderFieldName(name) && !isForHTTP1(name) && httpguts.ValidHeaderFieldValue(value) {
-			repeatable = c.encodeField(name, value) && repeatable
-		}
-	}
-	return repeatable
+	return (status == 0 || c.encodeField("date", c.date.text)) && repeatable
 }
 
 // encodeField reports whether the field took one byte. Only a reference to the table does, and it changes nothing there.
@@ -233,45 +264,55 @@ func (c *Conn) hasWork() bool {
 }
 
 func (c *Conn) wakeWriter() {
-	if c.hasWork() {
+	switch {
+	case !c.hasWork():
+	case c.writing:
 		c.filled.Signal()
+	default:
+		c.writing = true
+		go c.write()
 	}
 }
 
 // fullWrite is a write large enough that the next need not keep a gap.
 const fullWrite = 4 << 10
 
-// write sends the buffer whenever it holds something, until the connection ends.
+// write sends the buffer whenever it holds something, until the connection ends, or is quiet and has sent all.
 func (c *Conn) write() {
-	var batch buffer
-	var next time.Time
+	GrowStack(0)
 	for last := false; !last; {
 		c.mu.Lock()
 		for !c.hasWork() {
+			if c.writing = !c.isQuiet(); !c.writing {
+				c.mu.Unlock()
+				return
+			}
 			c.filled.Wait()
 		}
-		if len(c.out) < fullWrite { // whoever brought the first answer is likely to have more
+		if len(c.out) < fullWrite {
+			more := c.active > 0 || !c.isQuiet() // whoever brought the first answer is likely to have them
 			c.mu.Unlock()
-			time.Sleep(time.Until(next))
-			runtime.Gosched()
+			if time.Sleep(time.Until(c.nextWrite)); more {
+				runtime.Gosched()
+			}
 			c.mu.Lock()
 		}
-		batch, c.out, last = c.out, batch[:0], c.ending
+		c.batch, c.out, last = c.out, c.batch[:0], c.ending
 		c.sendQueued()
 		c.emptied.Broadcast()
 		c.unlock()
 
 		now := time.Now()
-		if gap := c.config.Gap(); len(batch) < fullWrite { // after a quiet spell, two may go at once
-			next = now.Add(max(next.Sub(now), -gap) + gap)
+		if gap := c.config.Gap(); len(c.batch) < fullWrite { // after a quiet spell, two may go at once
+			c.nextWrite = now.Add(max(c.nextWrite.Sub(now), -gap) + gap)
 		}
 		c.socket.SetWriteDeadline(now.Add(c.config.WriteTimeout))
-		if _, err := c.socket.Write(batch); err != nil {
+		if _, err := c.socket.Write(c.batch); err != nil {
 			c.abort()
 			return
 		}
 	}
-	c.socket.SetReadDeadline(time.Now().Add(lingerTime))
+	time.AfterFunc(lingerTime, c.abort) // a deadline would not reach a connection that rests
 	if half, ok := c.socket.(interface{ CloseWrite() error }); ok {
 		_ = half.CloseWrite() // the reader ends either way
 	}

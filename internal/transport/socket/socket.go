@@ -22,6 +22,9 @@ type Conn struct {
 	*net.TCPConn
 	raw           syscall.RawConn
 	reads, writes transfer
+
+	onInput atomic.Pointer[func()]
+	watched atomic.Pointer[int32] // its descriptor, from the first OnInput on
 }
 
 // transfer is one direction's call in progress. It is kept here, with its step
@@ -57,6 +60,30 @@ func (c *Conn) Write(b []byte) (int, error) { return c.writes.run(c.raw.Write, b
 
 // TryWrite writes as much of b as the kernel has room for now.
 func (c *Conn) TryWrite(b []byte) (int, error) { return c.writes.run(c.raw.Write, b, false) }
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	defer c.wake()
+	defer c.unwatch()
+	return c.TCPConn.Close()
+}
+
+// OnInput has f called once, at the latest when a Read of conn would not wait, and reports whether it could arrange
+// that. It can only on Linux, for a connection from Wrap. f must not block, and may be called before OnInput returns.
+func OnInput(conn net.Conn, f func()) bool {
+	c, ok := conn.(*Conn)
+	if !ok {
+		return false
+	}
+	c.onInput.Store(&f)
+	return c.watch() || !c.onInput.CompareAndSwap(&f, nil) // Close may have taken it
+}
+
+func (c *Conn) wake() {
+	if f := c.onInput.Swap(nil); f != nil {
+		(*f)()
+	}
+}
 
 func (t *transfer) run(poll func(func(uintptr) bool) error, b []byte, wait bool) (int, error) {
 	if len(b) == 0 {

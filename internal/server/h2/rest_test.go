@@ -1,0 +1,68 @@
+package h2
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// dripping sends a few bytes at a time.
+type dripping struct{ net.Conn }
+
+func (d dripping) Write(b []byte) (sent int, err error) {
+	for n := 0; sent < len(b) && err == nil; sent += n {
+		n, err = d.Conn.Write(b[sent:min(sent+3, len(b))])
+	}
+	return sent, err
+}
+
+func TestARestInTheMiddleOfATLSRecordLosesNothing(t *testing.T) {
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	near, far := net.Pipe()
+	defer far.Close()
+	input := NewInput(near.Read)
+	input.beforeRead = func() {}
+	secure := tls.Server(throughInput{near, input}, &tls.Config{Certificates: lender.TLS.Certificates, SessionTicketsDisabled: true})
+	var rests atomic.Int64
+	go func() {
+		_, _ = io.ReadFull(secure, make([]byte, len(http2.ClientPreface))) // a failure shows at the client
+		c := NewConn(secure, input, Config{
+			Streams: 10, HeaderBytes: 1000, RequestTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: time.Minute,
+			Gap: func() time.Duration { return 0 },
+		}, new(site))
+		defer c.Close()
+		for c.Start(t.Context()); c.Read(); {
+			rests.Add(1)
+		}
+	}()
+
+	client, err := new(http2.Transport).NewClientConn(tls.Client(dripping{far}, &tls.Config{InsecureSkipVerify: true}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const requests = 10
+	for i := range requests {
+		value := strings.Repeat(fmt.Sprint(i), 100*i)
+		request, _ := http.NewRequest(http.MethodPut, "https://verdict/echo", strings.NewReader(value))
+		answer, err := client.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := io.ReadAll(answer.Body); string(got) != value || err != nil {
+			t.Fatalf("answer %d is %q, with error %v", i, got, err)
+		}
+	}
+	if rests.Load() < 20*requests {
+		t.Errorf("it rested only %d times", rests.Load())
+	}
+}
