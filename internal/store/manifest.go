@@ -118,10 +118,10 @@ func (c *checkpoint) encodeMarkers() error {
 		return nil
 	}
 	s.marked = storedMarkers{groups, markers.Encode(groups)}
-	return s.replaceFile(markersName, s.marked.encoded)
+	return s.replaceFile(markersName, bytes.Clone(s.marked.encoded))
 }
 
-// replaceFile durably gives a file new content, all of it or none.
+// replaceFile durably gives a file new content, all of it or none. Like vfs.File.Write, it may spoil b.
 func (s *Store) replaceFile(name string, b []byte) error {
 	next := s.fuse.PathJoin(s.path, name+nextSuffix)
 	file, err := s.fuse.Create(next, vfs.WriteCategoryUnspecified)

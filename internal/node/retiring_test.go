@@ -1,0 +1,130 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/recovery"
+	"github.com/verdict-project/verdict/internal/store/failstop"
+)
+
+// advance brings a prefix to a stage in every group, at the given nodes.
+func (c *cluster) advance(prefix string, stage seal.Stage, nodes ...int) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	var calls errgroup.Group
+	for _, i := range nodes {
+		for group := range uint32(len(c.layout.Groups)) {
+			calls.Go(func() error {
+				_, _, err := c.members[i].Replicas().Advance(ctx, group, seal.Marker{Span: seal.Prefix(prefix), Stage: stage})
+				return err
+			})
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		c.t.Fatalf("%s is not %s: %v", prefix, stage, err)
+	}
+}
+
+// filesWith returns the files under a path that hold some text.
+func filesWith(disk vfs.FS, path, text string) (found []string) {
+	if info, err := disk.Stat(path); err == nil && info.IsDir() {
+		names, _ := disk.List(path)
+		for _, name := range names {
+			found = append(found, filesWith(disk, disk.PathJoin(path, name), text)...)
+		}
+	} else if content, _ := failstop.ReadFile(disk, path); bytes.Contains(content, []byte(text)) {
+		found = append(found, path)
+	}
+	return found
+}
+
+func TestASealUnderLoadFinishesHalfDoneVotesAndOutlastsRestarts(t *testing.T) {
+	t.Parallel()
+	onLongWires(t, 3, 1, 20*time.Millisecond, func(t *testing.T, w *wired) {
+		w.decide(0, "day/", 20)
+		w.stop(0)
+		vote, _ := paxos.Record{}.Accept(paxos.Ballot{Round: 1, Boot: 1}, paxos.Proposal{Key: "k", Value: "half done"})
+		w.plant(0, map[string]paxos.Record{"day/half": vote})
+		w.start(0)
+		w.ready(0)
+		load := w.offer(200, 3*time.Second, w.all(), values(10))
+		time.Sleep(time.Second)
+		w.advance("day/", seal.Sealed, 0)
+		w.advance("day/", seal.Sealed, 1, 2)
+		if got := load(); got.answered != 600 {
+			t.Error(got)
+		}
+		w.stop(w.all()...)
+		w.start(w.all()...)
+		w.ready(w.all()...)
+		for i := range w.members {
+			w.expect(i, read("day/half"), node.Decided, "half done")
+			w.expect(i, propose("day/late", "k", "v"), node.Sealed, "")
+			w.challenge(i, "day/", 20)
+		}
+	})
+}
+
+func TestNeitherAStaleNodeNorAnEmptyDiskBringsARetiredSlotBack(t *testing.T) {
+	t.Parallel()
+	onWires(t, 3, 2, func(t *testing.T, w *wired) {
+		w.decide(0, "old/", 50)
+		w.decide(0, "new/", 50)
+		w.stop(2)
+		w.advance("old/", seal.Sealed, 0, 1)
+		w.advance("old/", seal.Retired, 0, 1)
+		time.Sleep(10 * time.Second)
+		if len(filesWith(w.members[2].fs, "/data", "old/1")) == 0 {
+			t.Fatal("the stale node holds no record")
+		}
+		w.emptyDisks(1)
+		w.start(1, 2)
+		w.ready(w.all()...)
+		time.Sleep(20 * time.Second)
+		for i, m := range w.members {
+			w.expect(i, propose("old/1", "rival", "v"), node.Retired, "")
+			w.challenge(i, "new/", 50)
+			if files := filesWith(m.fs, "/data", "old/1"); len(files) > 0 {
+				t.Errorf("node %d has retired records in %v", i, files)
+			}
+			space, err := m.Replicas().Space()
+			if err != nil || len(space) != 1 || space[0].Prefix != "new/" || space[0].Records != 50 {
+				t.Errorf("node %d holds %v: %v", i, space, err)
+			}
+		}
+	})
+}
+
+func TestARecoveryKeepsMarkersThoughNoRecordIsLeftBesideThem(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		onWires(t, 3, 2, func(t *testing.T, w *wired) {
+			w.stop(0)
+			w.decide(1, "old/", 20)
+			w.advance("old/", seal.Sealed, 1, 2)
+			w.advance("shut/", seal.Sealed, 1, 2)
+			w.advance("old/", seal.Retired, 1, 2)
+			time.Sleep(10 * time.Second)
+			w.emptyDisks(1)
+			if w.stop(2); damaged {
+				w.loseManifests(2)
+			}
+			w.recover(recovery.Choices{}, w.all()...)
+			w.start(w.all()...)
+			w.ready(w.all()...)
+			w.stop(2)
+			w.expect(0, propose("old/1", "rival", "v"), node.Retired, "")
+			w.expect(0, propose("shut/1", "rival", "v"), node.Sealed, "")
+		})
+	}
+}
