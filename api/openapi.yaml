@@ -666,6 +666,42 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
 
+  /v1/drain:
+    post:
+      operationId: drain
+      summary: Prepare nodes or zones for a reboot
+      description: Safe to repeat, at any node. See `verdict node drain --help`.
+      requestBody: {$ref: "#/components/requestBodies/Upkeep"}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200": {$ref: "#/components/responses/Upkeep"}
+        "400": {$ref: "#/components/responses/BadUpkeep"}
+
+  /v1/undrain:
+    post:
+      operationId: undrain
+      summary: Let drained nodes or zones vote again without a restart
+      description: Safe to repeat, at any node.
+      requestBody: {$ref: "#/components/requestBodies/Upkeep"}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200": {$ref: "#/components/responses/Upkeep"}
+        "400": {$ref: "#/components/responses/BadUpkeep"}
+
+  /v1/lost:
+    post:
+      operationId: declareLost
+      summary: Declare that machines and their disks will never return
+      description: Safe to repeat, at any node, but it cannot be undone. See `verdict node lost --help`.
+      requestBody: {$ref: "#/components/requestBodies/Upkeep"}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200": {$ref: "#/components/responses/Upkeep"}
+        "400": {$ref: "#/components/responses/BadUpkeep"}
+
   /v1/nodes/{node}/vouch:
     parameters: [{$ref: "#/components/parameters/Node"}]
     post:
@@ -686,6 +722,18 @@ paths:
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: "From `verdict certs --client NAME --token`. Without one, the client certificate counts."}
+
+  requestBodies:
+    Upkeep:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [nodes]
+            properties:
+              nodes: {type: array, items: {type: string}, example: [c, d]}
+              force: {type: boolean, description: "Only for a drain: go on even if groups stop meanwhile, or a node does not answer."}
 
   headers:
     Cluster: {required: true, description: The id in the cluster file., schema: {type: string}}
@@ -930,6 +978,20 @@ components:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Misdirected:
       description: The request names another node. Nothing has changed.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Upkeep:
+      description: What came of the command, which may have been refused.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              refused: {type: string, description: Why nothing was done.}
+              done: {type: array, items: {type: string}, description: "The nodes that are drained, that vote again, or that have stored the loss."}
+              failed: {type: object, additionalProperties: {type: string}, description: "Why each other node has not, by its name."}
+    BadUpkeep:
+      description: The request names no node of the cluster. Nothing has changed.
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Vouched:

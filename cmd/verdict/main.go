@@ -51,7 +51,7 @@ a slot and be told its one decision, which never changes.`,
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "node", Short: "Administer a cluster's nodes"}
 	cmd.AddCommand(newMemberCommands()...)
-	cmd.AddCommand(newWaitToStopCommand(), newVouchCommand())
+	cmd.AddCommand(newDrainCommand(), newUndrainCommand(), newWaitToStopCommand(), newLostCommand(), newVouchCommand())
 	return cmd
 }
 

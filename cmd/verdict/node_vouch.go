@@ -21,7 +21,8 @@ taking over rests on the old holder's disk too, so there the command acts only i
 --also names that node, and any other that the 503 names with it.
 
 WARNING: if the disk was restored from a backup or snapshot, or lost flushed
-writes, a slot may be decided twice. Bringing the other nodes back is always safe.`,
+writes, a slot may be decided twice. So may one if the node was drained, and a
+snapshot from that time is restored later. Bringing the other nodes back is always safe.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE:              func(cmd *cobra.Command, _ []string) error { return vouch(cmd, &nodes, also, yes) },

@@ -24,6 +24,7 @@ type serveOptions struct {
 	cfg                               server.Config
 	clusterFile, logFormat, auditFile string
 	logLevel                          slog.Level
+	drainAtStop                       bool
 }
 
 // newServeCommand returns the command that runs a node with its data on fs.
@@ -33,6 +34,7 @@ func newServeCommand(fs vfs.FS) *cobra.Command {
 		Use:   "serve --cluster FILE --node NAME --data DIR",
 		Short: "Run one node of a cluster",
 		Long: `Run one node of a cluster, until SIGTERM or Ctrl-C. Killing it is always safe.
+Before a reboot, stop it with SIGUSR1: it then does 'verdict node drain --force' for itself.
 
 The command is the same for the first start, a restart, and a start on an empty
 or old directory: the node finds out which it is, and catches up before it votes.
@@ -61,7 +63,13 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		return usagef("a node does not run on Windows, where its flushes are untested; the commands for clients and the proxy do")
 	}
 	process.OutliveLogReader()
-	defer exitIfStuck(cmd.Context())()
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	machine, release := process.UntilShutdown()
+	defer release()
+	context.AfterFunc(machine, stop)
+	o.cfg.DrainAtStop = func() bool { return o.drainAtStop || machine.Err() != nil }
+	defer exitIfStuck(ctx)()
 	log, err := process.OpenLog(cmd.ErrOrStderr(), o.logFormat, o.logLevel)
 	if err != nil {
 		return exit(exitUsage, err)
@@ -86,8 +94,8 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		defer audit.Close()
 		o.cfg.Audit = audit.With("node", o.cfg.Node.Name)
 	}
-	go process.ShrinkAtRest(cmd.Context())
-	if err := server.Run(cmd.Context(), o.cfg); err != nil {
+	go process.ShrinkAtRest(ctx)
+	if err := server.Run(ctx, o.cfg); err != nil {
 		// By way of the log, or a node whose standard error is blocked would never exit.
 		fmt.Fprintf(log, "%s: %v\n", cmd.CommandPath(), err)
 		return exit(exitError, nil)
@@ -141,6 +149,10 @@ func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	// back to a snapshot then votes, and can decide a slot twice. Turn it on only where no disk can be rolled back
 	// (journal/bug-waiting-after-reboots.md, journal/bug-trust-missed-a-hand-over.md).
 	flags.BoolVar(&o.cfg.Node.TrustDisk, "trust-disk", false, "after a reboot, vote without proof that the data is current; unsafe if the disk can be rolled back")
+	// --drain-at-stop lets the node's groups go on after its return even if another of their machines is dead. It is off since a
+	// drained node needs three others before it votes, and one that is only restarted needs none. Turn it on where every
+	// stop loses the rollback counter, as in a pod (journal/parking.md).
+	flags.BoolVar(&o.drainAtStop, "drain-at-stop", false, "drain this node at SIGTERM too; for containers, whose rollback counter ends with them")
 	// --filter-memory gains no speed, and is off since the cgroup or the machine gives the limit. Give it where the node shares
 	// a machine without a cgroup of its own. Beyond the limit a new slot costs a read (journal/sorted-runs.md).
 	flags.Uint32Var(&o.filterMiB, "filter-memory", 0, "let the store's filters take this many `MiB`, about 1.4 for a million records (default: most of the cgroup's or machine's memory beyond 1 GiB)")

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -165,19 +164,6 @@ func (g Group) repairing() bool {
 	return slices.ContainsFunc(g.Replicas, func(r Replica) bool { return r.Repairing })
 }
 
-// aboutToPause returns 1 if a learner or a new holder may at any moment end the vote of a seat other than the given one,
-// by claiming it, and otherwise 0. A group is granted one seat at a time.
-func (g Group) aboutToPause(except int) int {
-	for i, from := range g.Replicas {
-		for _, to := range g.Replicas[i+1:] {
-			if from.Seat == to.Seat && to.Seat != except && from.State == host.Voting && to.State != Down && to.State != host.Voting {
-				return 1
-			}
-		}
-	}
-	return 0
-}
-
 // Replica is one node's part in a group.
 type Replica struct {
 	Node    string            `json:"node"`
@@ -186,6 +172,8 @@ type Replica struct {
 	Records uint64            `json:"records"`
 	// Repairing is set if it votes, but may lack decisions that were made without it.
 	Repairing bool `json:"repairing,omitempty"`
+	// Reaches counts the voters in its reach, if it votes itself.
+	Reaches int `json:"voters_in_reach,omitempty"`
 }
 
 // NodeState sums up a node's replicas.
@@ -193,11 +181,13 @@ type NodeState string
 
 // The states of a node.
 const (
-	Up         NodeState = "up"
-	CatchingUp NodeState = "catching-up"
-	NodeDown   NodeState = NodeState(Down)
-	NodeFull   NodeState = NodeState(DiskFull)
-	NodeHung   NodeState = NodeState(DiskHung)
+	Up          NodeState = "up"
+	CatchingUp  NodeState = "catching-up"
+	NodeDown    NodeState = NodeState(Down)
+	NodeFull    NodeState = NodeState(DiskFull)
+	NodeHung    NodeState = NodeState(DiskHung)
+	NodeDrained NodeState = "drained"
+	NodeLost    NodeState = "lost"
 )
 
 // Node is one node of the cluster.
@@ -265,6 +255,13 @@ func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport
 		a.nodes[n.ID] = &o.Nodes[i]
 		total.add(reports[n.ID].Rates, 1)
 	}
+	for _, report := range reports {
+		for _, id := range report.Lost {
+			if n := a.nodes[id]; n != nil {
+				n.State = NodeLost
+			}
+		}
+	}
 	for id := range layout.Groups {
 		g := a.group(layout, uint32(id))
 		o.Groups = append(o.Groups, g)
@@ -306,6 +303,8 @@ func (a assessment) describe(n topology.Node) Node {
 		described.State = NodeFull
 	} else if report.DiskHung {
 		described.State = NodeHung
+	} else if report.Drained {
+		described.State = NodeDrained
 	}
 	return described
 }
@@ -315,32 +314,30 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 	var g Group
 	var holders []uint32
 	var voting paxos.Seats
-	var inReach []int // for each replica, how many voters it reaches if it votes itself
+	mostInReach := 0
 	for i, seat := range layout.Groups[id] {
 		for _, holder := range seat.Replicas() {
-			status := a.status(id, holder)
-			if inReach = append(inReach, 0); status.State == host.Voting {
-				voting, inReach[len(inReach)-1] = voting.With(paxos.Seat(i)), status.Voters
+			status, reaches := a.status(id, holder), 0
+			if status.State == host.Voting {
+				voting, reaches, mostInReach = voting.With(paxos.Seat(i)), status.Voters, max(mostInReach, status.Voters)
 			}
 			if status.InDoubt {
 				g.Trouble = status.Trouble
 			}
 			g.Trouble, g.Conflicts = cmp.Or(g.Trouble, status.Trouble), max(g.Conflicts, status.Conflicts)
-			g.Replicas = append(g.Replicas, Replica{a.nodes[holder.Node].Name, i, status.State, status.Records, status.Repairing})
+			g.Replicas = append(g.Replicas, Replica{a.nodes[holder.Node].Name, i, status.State, status.Records, status.Repairing, reaches})
 			holders = append(holders, holder.Node)
 		}
 	}
 	// Voters that answer a survey may still be cut off from each other.
-	g.Voters = min(voting.Len(), slices.Max(inReach))
-	if g.Health = a.health(g.Voters); g.Health != Stopped {
+	g.Voters = min(voting.Len(), mostInReach)
+	if g.Health = healthOf(g.Voters, a.size); g.Health != Stopped {
 		g.Trouble = ""
 	} else if g.Trouble == "" {
 		g.Trouble = cure(g)
 	}
 	for i, holder := range holders {
-		// This replica may be the only one that reaches a majority.
-		left := min(g.Voters, slices.Max(slices.Delete(slices.Clone(inReach), i, i+1)))
-		a.credit(a.nodes[holder], &g, g.Replicas[i], left)
+		a.credit(a.nodes[holder], &g, g.Replicas[i])
 	}
 	return g
 }
@@ -360,37 +357,34 @@ func (a assessment) status(group uint32, holder moves.Tenure) host.ReplicaStatus
 		status.State = DiskFull
 	} else if report.DiskHung {
 		status.State = DiskHung
+	} else if report.Drained && status.State == host.Voting {
+		status.State = host.Parked // in a moment
 	}
 	return status
 }
 
-func (a assessment) health(voters int) Health {
-	switch majority := paxos.Majority(a.size); {
+func healthOf(voters, size int) Health {
+	switch majority := paxos.Majority(size); {
 	case voters < majority:
 		return Stopped
 	case voters == majority:
 		return Fragile
-	case voters < a.size:
+	case voters < size:
 		return Short
 	}
 	return Full
 }
 
-// credit adds a replica to its node's figures. voters is the most that any other replica of the group reaches.
-func (a assessment) credit(n *Node, g *Group, r Replica, voters int) {
+// credit adds a replica to its node's figures.
+func (a assessment) credit(n *Node, g *Group, r Replica) {
+	n.weigh(g.without(func(other Replica) bool { return other.Node == r.Node }))
 	if r.State == host.Retired {
-		if g.Health == Stopped { // it may be waiting for this disk to be copied
-			n.CanStop = false
-			n.WouldStop++
-		}
 		return
 	}
 	n.Replicas++
 	n.Records += r.Records
-	without := voters - g.aboutToPause(r.Seat)
 	if r.State == host.Voting {
 		n.Voting++
-		without--
 	}
 	// In a stopped group no voter can tell whether it is a full copy.
 	copying := r.State != host.Voting || r.Repairing && g.Health != Stopped
@@ -398,7 +392,6 @@ func (a assessment) credit(n *Node, g *Group, r Replica, voters int) {
 		fullest := slices.MaxFunc(g.Replicas, func(a, b Replica) int { return cmp.Compare(a.Records, b.Records) })
 		n.State, n.Missing = CatchingUp, n.Missing+fullest.Records-r.Records
 	}
-	n.weigh(a.health(without))
 }
 
 // weigh adds the health that one of its groups would have without the node.
@@ -430,26 +423,22 @@ func (o *Overview) summarise() string {
 	return "All is well: every replica votes."
 }
 
-// nameTheDown returns a sentence to follow the summary, or nothing if every node answers.
-func (o *Overview) nameTheDown() string {
-	const mostNamed = 5
-	var down []string
-	for _, n := range o.Nodes {
-		if n.State == NodeDown {
-			down = append(down, n.Name)
+// nameTheDown returns a sentence to follow the summary, or nothing if no node is down, drained or lost.
+func (o *Overview) nameTheDown() (text string) {
+	for _, state := range []NodeState{NodeDown, NodeDrained, NodeLost} {
+		var names []string
+		for _, n := range o.Nodes {
+			if n.State == state {
+				names = append(names, n.Name)
+			}
+		}
+		if len(names) == 1 {
+			text += fmt.Sprintf(" Node %s is %s.", names[0], state)
+		} else if len(names) > 1 {
+			text += fmt.Sprintf(" Nodes %s are %s.", someOf(names), state)
 		}
 	}
-	if len(down) > mostNamed {
-		down = append(down[:mostNamed-1], fmt.Sprint(len(down)-mostNamed+1, " more"))
-	}
-	switch last := len(down) - 1; last {
-	case -1:
-		return ""
-	case 0:
-		return " Node " + down[0] + " is down."
-	default:
-		return " Nodes " + strings.Join(down[:last], ", ") + " and " + down[last] + " are down."
-	}
+	return text
 }
 
 // Tally counts clients' requests, either in all or for each second.

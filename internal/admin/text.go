@@ -84,7 +84,7 @@ func (o *Overview) writeNodes(b *strings.Builder) {
 		row("NODE", "ADDRESS", "STATE", "VOTING", "RECORDS", "CAN STOP", "UP FOR", "RELEASE")
 		for _, n := range nodes {
 			records, canStop, uptime := "-", "-", "-"
-			if n.State != NodeDown {
+			if n.State != NodeDown && n.State != NodeLost {
 				records, canStop = fmt.Sprint(n.Records), map[bool]string{true: "yes", false: "NO"}[n.CanStop]
 				uptime = (time.Duration(n.Uptime) * time.Second).String()
 			}
@@ -130,17 +130,6 @@ func (n Node) condition() string {
 		text += ", slow"
 	}
 	return text
-}
-
-// Advice says whether the node can be stopped now, and at what cost.
-func (n Node) Advice() string {
-	switch {
-	case !n.CanStop:
-		return fmt.Sprintf("No: without %s, %d of its %d groups would have no majority.", n.Name, n.WouldStop, max(n.Replicas, n.WouldStop))
-	case n.WouldBeFragile > 0:
-		return fmt.Sprintf("Yes, but without %s, one more failure would stop %d of its %d groups.", n.Name, n.WouldBeFragile, n.Replicas)
-	}
-	return fmt.Sprintf("Yes: without %s, each of its groups can still lose another node.", n.Name)
 }
 
 func (t Traffic) String() string {

@@ -32,6 +32,7 @@ func (n inbox) Changed(node uint32, up bool) {
 	if up {
 		<-n.mesh.Started
 		n.maps.Greet(node)
+		n.upkeep.Greet(node)
 		n.replicas.WakeRepair()
 	}
 }

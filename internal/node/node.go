@@ -38,6 +38,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/node/upkeep"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
@@ -72,6 +73,7 @@ type Node struct {
 	maps     *gossip.Keeper
 	replicas *host.Replicas
 	members  *members.Changer
+	upkeep   *upkeep.Agent
 	records  *RecordReader
 	books    *books.Keeper
 	feed     *feed.Feed
@@ -131,6 +133,7 @@ func newNode(cfg Config, self topology.Node) *Node {
 	})
 	n.members = members.New(n.mesh, n.maps, n.replicas)
 	n.members.Register(cfg.Metrics)
+	n.upkeep = upkeep.New(n.mesh, n.maps, n.replicas, n.members)
 	n.records = newRecordReader(n)
 	n.books = n.newBooks()
 	n.feed = feed.New(n.mesh, n.replicas, feedCluster{n}, cfg.Metrics)
@@ -202,6 +205,9 @@ func (n *Node) Maps() *gossip.Keeper { return n.maps }
 
 // Members returns the node's way to change the cluster's members.
 func (n *Node) Members() *members.Changer { return n.members }
+
+// Upkeep returns the node's way to drain nodes, and to declare them lost.
+func (n *Node) Upkeep() *upkeep.Agent { return n.upkeep }
 
 func (n *Node) peerAddress(id uint32) (string, bool) {
 	other, ok := n.Map().Node(id)

@@ -14,7 +14,7 @@ function svg(tag, attributes, ...children) {
 
 function shade(state) {
   if (state === 'voting') return state;
-  return state === 'down' || state === 'disk-full' || state === 'disk-hung' ? 'down' : 'catching-up';
+  return state === 'down' || state === 'lost' || state === 'disk-full' || state === 'disk-hung' ? 'down' : 'catching-up';
 }
 
 // layOut wraps the groups into bands, so that a column never gets too thin to see.

@@ -61,7 +61,7 @@ function showFigures() {
     'identity': `cluster ${view.cluster.slice(0, 8)} · map version ${view.map_version} · seen from ${view.seen_from}`,
     'homes': view.homes ? `Home rules: ${view.homes.map(rule => `${rule.prefix}* in ${rule.zone}`).join(', ')}` : '',
     'nodes-up': `${whole(count('up'))} of ${whole(nodes.length)}`,
-    'nodes-note': listed({'down': count('down'), 'catching up': count('catching-up'), 'with a full disk': count('disk-full'), 'with a hung disk': count('disk-hung')}, 'all vote'),
+    'nodes-note': listed({'down': count('down'), 'lost': count('lost'), 'drained': count('drained'), 'catching up': count('catching-up'), 'with a full disk': count('disk-full'), 'with a hung disk': count('disk-hung')}, 'all vote'),
     'groups-full': `${whole(counts.full)} of ${whole(view.groups.length)}`,
     'groups-note': listed({'stopped': counts.stopped, 'at a bare majority': counts.fragile, 'short': counts.short}, 'none is short'),
     'rate': whole(traffic.decisions_per_second),

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/watch"
@@ -66,6 +67,9 @@ func (a *api) routes() map[string]route {
 		"GET /debug/pprof/{profile}": {admins, serveProfile},
 
 		membersRoute: {admins, a.serveMembers},
+		drainRoute:   {admins, a.serveUpkeep(admin.Drain)},
+		undrainRoute: {admins, a.serveUpkeep(admin.Undrain)},
+		lostRoute:    {admins, a.serveUpkeep(admin.DeclareLost)},
 
 		"GET /v1/founding":  {admins, a.serveFounding},
 		"POST /v1/founding": {admins, a.servePermit},
@@ -210,7 +214,7 @@ func (a *api) deny(to audience, x *origin, route string) *Problem {
 // auditCommand records an administrator's request before it is carried out.
 func (a *api) auditCommand(r *http.Request) {
 	switch query := r.URL.Query(); {
-	case r.Pattern == membersRoute: // which records what it has read from the body
+	case slices.Contains([]string{membersRoute, drainRoute, undrainRoute, lostRoute}, r.Pattern): // which record what they have read from the body
 	case r.Method == http.MethodPost:
 		a.gate.audit.record(adminEvent("command", r), "from", r.RemoteAddr)
 	default: // all the pages of an export are one event

@@ -34,6 +34,8 @@ type Config struct {
 	Hosts              []string     // as in Server
 	Cores              uint         // likewise
 	Audit              *slog.Logger // takes the audit log; by default the node's own log does
+	// DrainAtStop, unless nil, is asked when the node stops whether it should drain itself first.
+	DrainAtStop func() bool
 }
 
 // Run starts a node and serves its clients, until ctx ends or the node fails.
@@ -86,6 +88,11 @@ func Run(ctx context.Context, cfg Config) error {
 	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: audit, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts, Cores: cfg.Cores}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
+	if failure == nil && cfg.DrainAtStop != nil && cfg.DrainAtStop() {
+		if err := n.Upkeep().DrainSelf(); err != nil {
+			log.Warn("stopping without a drain, so the reboot will count as unplanned", "error", err)
+		}
+	}
 	return errors.Join(failure, n.Close())
 }
 

@@ -37,14 +37,17 @@ const (
 type abstention struct {
 	at          time.Time
 	cannotFlush bool
+	drained     bool
 	closed      time.Time // when it last said that its store was closed. What its replicas said before is out of date.
 }
 
 // abstentions holds them by node.
 type abstentions struct {
-	any  atomic.Bool // spares every request the lock until some node has abstained
-	mu   sync.Mutex
-	last map[uint32]abstention
+	// anyHung spares every request the lock until some node has said that it cannot flush.
+	anyHung atomic.Bool
+	mu      sync.Mutex
+	last    map[uint32]abstention
+	any     atomic.Bool // last is not empty
 }
 
 func (a *abstentions) of(node uint32) abstention {
@@ -58,7 +61,7 @@ func (a *abstentions) of(node uint32) abstention {
 
 func (a *abstentions) hear(question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
-	node, closed, cannotFlush := r.Uint32(), r.Bool(), r.Bool()
+	node, closed, cannotFlush, drained := r.Uint32(), r.Bool(), r.Bool(), r.Bool()
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
@@ -68,19 +71,21 @@ func (a *abstentions) hear(question []byte) ([]byte, error) {
 	if said.at, said.cannotFlush = time.Now(), cannotFlush; closed {
 		said.closed = said.at
 	}
+	said.drained = drained
 	a.last[node] = said
+	a.anyHung.CompareAndSwap(false, cannotFlush)
 	a.any.Store(true)
 	return nil, nil
 }
 
-// Abstains reports whether a node, which may be this one, is known to have a disk that it cannot vote with.
+// Abstains reports whether a node, which may be this one, is known to have a disk that it cannot vote with, or to be drained or lost.
 func (rs *Replicas) Abstains(id uint32) bool {
 	n := rs.node
 	if id != n.ID {
 		return time.Since(n.abstentions.of(id).at) < abstentionLasts
 	}
 	h := rs.host.Load()
-	return h == nil || h.full() || h.hung()
+	return h == nil || h.full() || h.hung() || n.isDrained(id) || rs.IsLost(id)
 }
 
 // full reports whether the disk has no room for a vote.
@@ -92,6 +97,9 @@ func (n *machine) cannotFlush(id uint32) bool {
 	if id == n.ID {
 		h := n.replicas.host.Load()
 		return h != nil && h.flusher.running() > hungDisk
+	}
+	if !n.abstentions.anyHung.Load() {
+		return false
 	}
 	said := n.abstentions.of(id)
 	return said.cannotFlush && time.Since(said.at) < abstentionLasts
@@ -153,6 +161,7 @@ func (rs *Replicas) AnnounceAbstention(ctx context.Context) {
 			continue
 		}
 		question := wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, uint64(n.ID)), closed), n.cannotFlush(n.ID))
+		question = wire.AppendBool(question, n.isDrained(n.ID))
 		out := n.Outbox.Begin()
 		for _, id := range n.Neighbours() {
 			if id != n.ID && n.Up(id) {

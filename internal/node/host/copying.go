@@ -106,6 +106,7 @@ func (g *group) stopFetching() {
 // tick sends the pulls that are due, and returns how soon the group needs another
 // tick. The group must be entered.
 func (g *group) tick(now time.Time) (next time.Duration) {
+	g.obey()
 	c, header := &g.copying, g.replica.Header()
 	if g.replica.Retired() {
 		g.stopFetching()
@@ -167,6 +168,9 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 		if !g.node.Links.Underway(s.node, s.asked, pullTimeout) {
 			s.giveUp()
 		}
+	}
+	if g.replica.LacksWitness(seat) {
+		s.due = time.Time{}
 	}
 	if s.differs && s.voting() && g.makesWay() {
 		return idleTick

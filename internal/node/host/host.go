@@ -185,7 +185,7 @@ func (n *machine) openStore() (*store.Store, *topology.Map, error) {
 	}
 	layout, err := n.recallMap(s)
 	if err == nil {
-		err = n.recallPlainText(s)
+		err = errors.Join(n.recallPlainText(s), n.replicas.storeLost(s))
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, s.Close())
@@ -208,6 +208,7 @@ func (h *host) startReplica(layout *topology.Map, id uint32) {
 	g := newGroup(h, id, memory, r)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.obey()
 	h.flusher.enqueue(g)
 	h.groups[id].Store(g)
 }

@@ -14,6 +14,7 @@
 //   - shipment.go: copying by whole tables, to a replica that lacks very much
 //   - seating.go, copies.go: following the map, and deleting the records of seats that were handed over
 //   - abstain.go, namesake.go: a disk that hangs, and a second machine under this node's name
+//   - orders.go: a drain, and nodes that were declared lost
 //   - founding.go, recovery.go: the node's part in verdict bootstrap and verdict recover
 //   - status.go, trouble.go, records.go: what an operator is told, and may do
 //
@@ -58,6 +59,7 @@ type machine struct {
 	replicas *Replicas
 
 	abstentions   abstentions
+	orders        orders
 	inquiries     sync.Map // the latest inquiry, by node
 	damage        damage
 	ranWithoutTLS atomic.Bool // as the store has noted

@@ -150,7 +150,7 @@ func (r *catchUpReporter) update(now time.Time) {
 	groups, waiting := r.host.all(), []*group(nil)
 	for _, g := range groups {
 		if g.enter() {
-			if !g.replica.Voting() && !g.replica.Retired() {
+			if !g.replica.Voting() && !g.replica.Retired() && !g.replica.Parked() {
 				waiting = append(waiting, g)
 			}
 			g.mu.Unlock()

@@ -25,6 +25,10 @@ type Status struct {
 	Replicas []ReplicaStatus `json:"replicas"`
 	// FlushSeconds is how long its recent flushes took.
 	FlushSeconds float64 `json:"flush_seconds,omitempty"`
+	// Drained is set from the announcement of a drain until its end.
+	Drained bool `json:"drained,omitempty"`
+	// Lost has the ids of the members that were declared lost.
+	Lost []uint32 `json:"lost,omitempty"`
 	// AwaitsMap is set while the node runs no replica because its store had no map.
 	AwaitsMap bool `json:"awaits_map,omitempty"`
 }
@@ -39,6 +43,7 @@ const (
 	Unknown ReplicaState = "unknown" // nothing shows whether its disk is current
 	Behind  ReplicaState = "behind"  // its disk is old, damaged or new to the seat
 	Retired ReplicaState = "retired" // its seat has passed to another node
+	Parked  ReplicaState = "parked"  // its node is drained
 	// Recovering: it is merging its group's survivors, at the first start after 'verdict recover'.
 	Recovering ReplicaState = "recovering"
 )
@@ -83,6 +88,8 @@ func (rs *Replicas) Status() Status {
 			status.Replicas = append(status.Replicas, s)
 		}
 	}
+	status.Drained = rs.Parked()
+	status.Lost = slices.DeleteFunc(slices.Clone(rs.Lost()), func(id uint32) bool { _, member := rs.node.Map().Node(id); return !member })
 	status.AwaitsMap = h == nil && rs.node.AwaitsMap()
 	return status
 }
@@ -119,6 +126,8 @@ func (g *group) status() (ReplicaStatus, bool) {
 	} else if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
 		missing := g.missing()
 		s.Trouble, s.InDoubt = g.explain(reach, missing), inDoubt(reach, missing, header.Epoch.Size())
+	} else if s.State == Parked {
+		s.Trouble = errDrained.Error()
 	} else if s.State != Voting {
 		s.Trouble = fmt.Sprintf("this node's replica is %s, and does not vote until it has caught up", s.State)
 	} else if !s.Durable {
@@ -143,6 +152,9 @@ func (g *group) state() ReplicaState {
 	}
 	if g.replica.Recovering() {
 		return Recovering
+	}
+	if g.replica.Parked() {
+		return Parked
 	}
 	header := g.replica.Header()
 	return stateOf(header.Joined, header.Standing)
@@ -211,7 +223,7 @@ func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	status := c.replicas.Status()
-	states := map[ReplicaState]float64{Voting: 0, Blank: 0, Unknown: 0, Behind: 0, Retired: 0, Recovering: 0}
+	states := map[ReplicaState]float64{Voting: 0, Blank: 0, Unknown: 0, Behind: 0, Retired: 0, Recovering: 0, Parked: 0}
 	var troubled, repairing, records, conflicts float64
 	for _, s := range status.Replicas {
 		states[s.State]++

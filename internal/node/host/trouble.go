@@ -18,10 +18,16 @@ import (
 func (rs *Replicas) Ready() error {
 	h := rs.host.Load()
 	if h == nil {
-		return errors.New("the store is not open")
+		return errNoStore
 	}
 	if _, member := rs.node.Map().Node(rs.node.ID); !member {
 		return errors.New("this node has been removed from the cluster; stop it for good")
+	}
+	if rs.IsLost(rs.node.ID) {
+		return errors.New("this node has been declared lost, and never votes again; stop it for good, and add the machine under a new name")
+	}
+	if rs.node.isDrained(rs.node.ID) {
+		return errDrained
 	}
 	if h.hung() {
 		return fmt.Errorf("this node's disk has not answered a flush or a read for over %v, so its votes do not count", hungDisk)
@@ -41,6 +47,8 @@ func (rs *Replicas) Ready() error {
 	}
 	return nil
 }
+
+var errDrained = errors.New("this node is drained; it votes again after a restart, or after 'verdict node undrain'")
 
 // standsBy reports whether a replica is only preparing to take over a seat that another node still holds, while
 // this node holds other seats already. Such a replica does not make the node unready. Otherwise removing one node
@@ -86,6 +94,7 @@ type census map[ReplicaState][]string
 // The states that a replica has only in a census.
 const (
 	abstaining ReplicaState = "abstaining" // it would vote, but for a disk that is full or has hung
+	gone       ReplicaState = "gone"       // it has been declared lost, and is listed though it is out of reach
 	// arriving has claimed the seat from an earlier holder, who is in reach. If that one is not, it is orphaned.
 	arriving ReplicaState = "arriving"
 	orphaned ReplicaState = "orphaned"
@@ -109,12 +118,18 @@ func (g *group) census() census {
 		}
 		inheritance, inherited := succession.Inheritance(paxos.Seat(seat))
 		switch {
+		case incarnation.Lost():
+			state = gone
 		case own && g.unclaimed(), !own && !(g.node.Up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
 			continue
 		case !own && g.dismissed(paxos.Seat(seat), incarnation.Holder):
 			continue // it runs no replica any more, whatever its last page said
+		case !inheriting && state != Behind && state != Blank && g.node.isDrained(incarnation.Holder):
+			state = Parked
 		case inheriting && inherited: // it counts as the old holder's disk would
 			state = map[replica.Standing]ReplicaState{replica.Current: entitled, replica.Unknown: Unknown, replica.Behind: Behind}[inheritance]
+		case inheriting && g.node.replicas.IsLost(former):
+			state = Behind
 		case inheriting && former != 0 && g.node.Reaches(former):
 			state = arriving
 		case inheriting:
@@ -191,6 +206,8 @@ func (g *group) awaitsFounder() bool {
 type missing struct {
 	away  []string // out of this node's reach
 	stuck []string // in reach, but their disks are full, have hung or are not open
+	// drained are in reach, and wait for their reboots.
+	drained []string
 	// displaced are those that are away, and cannot start while the node that has their address runs.
 	displaced []string
 	// removed had claimed their seats, but the map has given those to others, and there may be no replica to copy.
@@ -206,7 +223,7 @@ func (g *group) missing() (m missing) {
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		for _, node := range slices.Compact([]uint32{header.Epoch[seat].Holder, g.lastClaimant(seat)}) {
 			switch name := g.node.NameOf(node); {
-			case node == 0:
+			case node == 0 || g.node.replicas.IsLost(node):
 			case g.dismissed(seat, node):
 				m.removed = append(m.removed, name)
 			case g.leftUnfinished(seat, node) && !g.node.Reaches(node):
@@ -217,6 +234,8 @@ func (g *group) missing() (m missing) {
 				if m.away = append(m.away, name); g.node.isDisplaced(node) {
 					m.displaced = append(m.displaced, name)
 				}
+			case g.node.isDrained(node):
+				m.drained = append(m.drained, name)
 			case g.node.replicas.Abstains(node):
 				m.stuck = append(m.stuck, name)
 			}
@@ -273,7 +292,7 @@ func cures(c census, m missing, size int) string {
 	} else if len(m.removed) > 0 {
 		text += " The seat of " + commas(m.removed) + " has been given to another node since, so that wait may never end."
 	} else if c.current()+len(c[Unknown]) > majority {
-		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk."
+		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk, or give it up with 'verdict node lost " + strings.Join(awaited, " ") + "'."
 	}
 	enough := c[vouches][:majority-c.current()]
 	if len(enough) == 1 {
@@ -294,7 +313,7 @@ const adviseRecovery = "stop every node and run 'verdict recover', which gives t
 func (g *group) explain(c census, m missing) string {
 	epoch := g.replica.Header().Epoch
 	size, majority := epoch.Size(), paxos.Majority(epoch.Size())
-	voting, unknown, lost := c.current(), len(c[Unknown]), append(c[Behind], c[Blank]...)
+	voting, unknown, lost := c.current(), len(c[Unknown]), slices.Concat(c[Behind], c[Blank], c[gone])
 	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", len(c[Voting]), size, majority)
 	if len(lost) > 0 { // hand-overs alone have lost nothing
 		lost = append(lost, c[orphaned]...)
@@ -307,6 +326,8 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; a new group forms once all its nodes have started, reach each other, and have heard from 'verdict bootstrap'. If that command was interrupted, run it again"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
+	case len(m.drained) > 0:
+		return text + "; finish the reboot of " + commas(m.drained) + ", or undo the drain with 'verdict node undrain " + strings.Join(m.drained, " ") + "'"
 	case inDoubt(c, m, size):
 		return text + "; " + cures(c, m, size)
 	case len(m.inReach) > 0:

@@ -21,10 +21,10 @@ const (
 )
 
 // parked reports whether this node has been drained.
-func (c *Changer) parked() bool { return false }
+func (c *Changer) parked() bool { return c.replicas.Parked() }
 
 // lost reports whether an operator has said that a node will never return.
-func (c *Changer) lost(uint32) bool { return false }
+func (c *Changer) lost(id uint32) bool { return c.replicas.IsLost(id) }
 
 // missed returns the neighbours that are down, or cannot vote.
 func (c *Changer) missed() (ids []uint32) {

@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/upkeep"
+)
+
+// Upkeep is a command about some nodes, and the last segment of its route.
+type Upkeep string
+
+// The commands, as in "verdict node".
+const (
+	Drain       Upkeep = "drain"
+	Undrain     Upkeep = "undrain"
+	DeclareLost Upkeep = "lost"
+)
+
+// UpkeepRequest names the nodes. Except for DeclareLost it may name zones too: see Overview.Resolve.
+type UpkeepRequest struct {
+	Nodes []string `json:"nodes"`
+	// Force drains them even if groups stop meanwhile, or some do not answer.
+	Force bool `json:"force,omitempty"`
+}
+
+// UpkeepResult says what came of a command.
+type UpkeepResult struct {
+	// Refused says why nothing was done.
+	Refused string `json:"refused,omitempty"`
+	// Done names the nodes that are drained, that vote again, or that have stored the loss. Failed says why each other has not.
+	Done   []string          `json:"done,omitempty"`
+	Failed map[string]string `json:"failed,omitempty"`
+}
+
+func (r *UpkeepResult) add(name string, err error) {
+	if err == nil {
+		r.Done = append(r.Done, name)
+		return
+	}
+	if r.Failed == nil {
+		r.Failed = map[string]string{}
+	}
+	r.Failed[name] = err.Error()
+}
+
+// Upkeep has any node carry a command out. Each is safe to repeat.
+func (c *Client) Upkeep(ctx context.Context, command Upkeep, request UpkeepRequest) (UpkeepResult, error) {
+	body, _ := json.Marshal(request) // strings always encode
+	return decode[UpkeepResult](c.callAny(ctx, http.MethodPost, "/v1/"+string(command), body))
+}
+
+// Run carries the command out from n. An error is a mistake in the request, and nothing was done then.
+func (command Upkeep) Run(ctx context.Context, n *node.Node, request UpkeepRequest) (UpkeepResult, error) {
+	if len(request.Nodes) == 0 || request.Force && command != Drain {
+		return UpkeepResult{}, errors.New(`send {"nodes": ["NAME", ...]}; only a drain takes "force": true`)
+	}
+	if command == DeclareLost {
+		return declareLost(ctx, n, request.Nodes)
+	}
+	view := Survey(ctx, n)
+	names, err := view.Resolve(request.Nodes)
+	if err != nil {
+		return UpkeepResult{}, err
+	}
+	order := func(step upkeep.Step) (result UpkeepResult) {
+		ids := idsOf(n, names)
+		for i, err := range n.Upkeep().Order(ctx, step, ids) {
+			result.add(n.Maps().NameOf(ids[i]), err)
+		}
+		return result
+	}
+	if command == Undrain {
+		return order(upkeep.Undrain), nil
+	}
+	if why := view.objection(names); why != "" && !request.Force {
+		return UpkeepResult{Refused: why}, nil
+	}
+	if order(upkeep.Announce); !request.Force {
+		view = Survey(ctx, n) // which shows a drain that was announced meanwhile
+		if why := view.objection(names); why != "" {
+			order(upkeep.Withdraw)
+			return UpkeepResult{Refused: why}, nil
+		}
+	}
+	return order(upkeep.Park), nil
+}
+
+// objection says why the nodes should not be drained now, if there is a reason.
+func (o *Overview) objection(names []string) string {
+	if outage := o.Without(names); !outage.CanStop {
+		return outage.Advice() + o.nameTheDown()
+	}
+	for _, name := range names {
+		if n, _ := o.Node(name); n.State == NodeDown {
+			return fmt.Sprintf("Node %s does not answer, so it cannot be drained.", name)
+		}
+	}
+	return ""
+}
+
+// idsOf leaves out a node that has been removed.
+func idsOf(n *node.Node, names []string) (ids []uint32) {
+	for _, member := range n.Map().Nodes {
+		if slices.Contains(names, member.Name) {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+func declareLost(ctx context.Context, n *node.Node, names []string) (result UpkeepResult, err error) {
+	for _, name := range names {
+		if _, member := n.Map().NodeNamed(name); !member && !n.Map().HasRemoved(name) {
+			return result, fmt.Errorf("the cluster has no node named %q; 'verdict status' lists them", name)
+		}
+	}
+	ids := idsOf(n, names)
+	var alive []string
+	for _, id := range n.Upkeep().Answering(ctx, slices.DeleteFunc(slices.Clone(ids), n.Replicas().IsLost)) {
+		alive = append(alive, n.Maps().NameOf(id))
+	}
+	if len(alive) > 0 {
+		result.Refused = "A node that answers is not lost: " + someOf(alive) + ". Check the names, or use 'verdict node remove'. If only its disk has died, stop it first."
+		return result, nil
+	}
+	if err := ctx.Err(); err != nil {
+		return result, err // the nodes were not given their time to answer
+	}
+	for _, response := range n.Upkeep().DeclareLost(ctx, ids) {
+		result.add(n.Maps().NameOf(response.From), response.Err)
+	}
+	return result, nil
+}

@@ -1,0 +1,183 @@
+// Package upkeep takes "verdict node drain" and "verdict node lost" from the node that was asked to the nodes that they
+// concern. Neither command is decided anywhere, so both work while every group has stopped.
+package upkeep
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/gossip"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/members"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// Step is a part of a drain, and the topic of the question that asks for it.
+type Step string
+
+// A drain is announced at all its nodes before any parks. So the control group still votes while it records the maintenance,
+// and of two commands that run at once, at least one sees the other.
+const (
+	Announce Step = "announce-drain"
+	Withdraw Step = "withdraw-drain"
+	Park     Step = "drain"
+	Undrain  Step = "undrain"
+
+	topicLost = "lost"
+)
+
+const (
+	// recordPatience is how long a node waits for the map to show its maintenance, which only holds healing off.
+	recordPatience = 2 * time.Second
+	// stepPatience is how long it waits for its disk, or for its replicas to vote again.
+	stepPatience = 3 * time.Second
+	// announcementLasts outlasts the steps of a command that is still running.
+	announcementLasts = 30 * time.Second
+	// maxAsked bounds the handshakes that one command begins at once.
+	maxAsked = 256
+)
+
+// Agent is one node's part in those commands.
+type Agent struct {
+	mesh     *mesh.Mesh
+	maps     *gossip.Keeper
+	replicas *host.Replicas
+	members  *members.Changer
+}
+
+// New returns an Agent, which answers the other nodes from now on.
+func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas, changer *members.Changer) *Agent {
+	a := &Agent{m, keeper, replicas, changer}
+	for _, step := range []Step{Announce, Withdraw, Park, Undrain} {
+		m.RPC.Handle(string(step), func([]byte) ([]byte, error) { return nil, a.take(step) })
+	}
+	m.RPC.Handle(topicLost, a.hearOfLost)
+	return a
+}
+
+// Order has each of the nodes take a step, and returns their errors in the same order.
+func (a *Agent) Order(ctx context.Context, step Step, nodes []uint32) []error {
+	var asking sync.WaitGroup
+	errs, places := make([]error, len(nodes)), make(chan struct{}, maxAsked)
+	for i, id := range nodes {
+		places <- struct{}{}
+		asking.Go(func() {
+			_, errs[i] = a.mesh.RPC.AskWhile(ctx, id, string(step), nil, func(waited time.Duration) bool { return waited < stepPatience+mesh.RPCTimeout })
+			<-places
+		})
+	}
+	asking.Wait()
+	return errs
+}
+
+// DrainSelf drains this node whatever that costs its groups, since its machine is going down.
+func (a *Agent) DrainSelf() error { return errors.Join(a.take(Announce), a.take(Park)) }
+
+func (a *Agent) take(step Step) error {
+	ctx, cancel := context.WithTimeout(a.mesh.Ctx, stepPatience)
+	defer cancel()
+	switch step {
+	case Announce:
+		a.replicas.AnnounceDrain(announcementLasts)
+		a.recordMaintenance(ctx)
+	case Withdraw:
+		a.replicas.AnnounceDrain(0)
+	case Park:
+		a.mesh.Log.Warn("drained: this node only passes requests on until it is restarted or undrained")
+		return a.replicas.Drain(ctx)
+	case Undrain:
+		a.mesh.Log.Info("undrained")
+		a.replicas.Undrain()
+		return a.awaitReady(ctx)
+	}
+	return nil
+}
+
+func (a *Agent) recordMaintenance(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, recordPatience)
+	defer cancel()
+	if err := a.members.AwaitMaintenance(ctx); err != nil {
+		a.mesh.Log.Warn("the map does not show this node's maintenance, so a long reboot may cost it its seats", "error", err)
+	}
+}
+
+func (a *Agent) awaitReady(ctx context.Context) error {
+	for {
+		err := a.replicas.Ready()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+// The lost nodes are a set that only grows. Each node stores it, and tells it to its neighbours when it has grown and to
+// any node that connects. So a node that was down, or has lost its disk, learns the set again.
+
+// Answering returns those of the nodes that answer this one.
+func (a *Agent) Answering(ctx context.Context, nodes []uint32) (answering []uint32) {
+	for _, response := range a.mesh.RPC.AskEach(ctx, nodes, topicLost, nil) {
+		if !errors.Is(response.Err, mesh.ErrSilent) {
+			answering = append(answering, response.From)
+		}
+	}
+	return answering
+}
+
+// DeclareLost tells every other member that the nodes are lost, and returns what each said. No error means that it has stored that.
+func (a *Agent) DeclareLost(ctx context.Context, lost []uint32) []mesh.Response {
+	isLost := func(id uint32) bool { return slices.Contains(lost, id) || a.replicas.IsLost(id) }
+	asked := slices.Insert(slices.DeleteFunc(a.maps.OtherMembers(), isLost), 0, a.mesh.ID)
+	return a.mesh.RPC.AskEach(ctx, asked, topicLost, encode(lost))
+}
+
+// Greet tells nodes of those that are lost, if there are any.
+func (a *Agent) Greet(nodes ...uint32) {
+	lost := encode(a.replicas.Lost())
+	if len(lost) == 0 {
+		return
+	}
+	out := a.mesh.Outbox.Begin()
+	defer out.End()
+	for _, id := range nodes {
+		if a.mesh.Peers.Connected(id) {
+			a.mesh.RPC.Tell(out, id, topicLost, lost)
+		}
+	}
+}
+
+func encode(ids []uint32) (b []byte) {
+	for _, id := range ids {
+		b = wire.AppendUint(b, uint64(id))
+	}
+	return b
+}
+
+func (a *Agent) hearOfLost(question []byte) ([]byte, error) {
+	var ids []uint32
+	var news []string
+	r := wire.NewReader(question)
+	for r.Len() > 0 {
+		id := r.Uint32()
+		if ids = append(ids, id); !a.replicas.IsLost(id) {
+			news = append(news, a.maps.NameOf(id))
+		}
+	}
+	if err := r.Finish(); err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	err := a.replicas.Lose(ids)
+	if len(news) > 0 {
+		a.mesh.Log.Warn("an operator has declared nodes lost; their disks never count again", "nodes", news)
+		a.Greet(a.maps.Neighbours()...)
+	}
+	return nil, err
+}

@@ -1,0 +1,181 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/upkeep"
+)
+
+func idsOf(nodes []int) (ids []uint32) {
+	for _, i := range nodes {
+		ids = append(ids, uint32(i+1))
+	}
+	return ids
+}
+
+// order has node 0 ask some nodes for a step, until all have taken it.
+func (c *cluster) order(step upkeep.Step, nodes ...int) {
+	c.t.Helper()
+	c.eventually(func() error {
+		return errors.Join(c.members[0].Upkeep().Order(context.Background(), step, idsOf(nodes))...)
+	})
+}
+
+// declareLost gives the command to node 0.
+func (c *cluster) declareLost(nodes ...int) {
+	c.t.Helper()
+	if err := c.members[0].Upkeep().DeclareLost(context.Background(), idsOf(nodes))[0].Err; err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) unreadyBecause(i int, reason string) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if err := c.members[i].Replicas().Ready(); err == nil || !strings.Contains(err.Error(), reason) {
+			return fmt.Errorf("node %d says %v, and not %q", i, err, reason)
+		}
+		return nil
+	})
+}
+
+func (c *cluster) allReplicasAre(i int, state host.ReplicaState) {
+	c.t.Helper()
+	c.eventually(func() error {
+		replicas := c.members[i].Replicas().Status().Replicas
+		if len(replicas) == 0 || slices.ContainsFunc(replicas, func(s host.ReplicaStatus) bool { return s.State != state }) {
+			return fmt.Errorf("not every replica of node %d is %s: %+v", i, state, replicas)
+		}
+		return nil
+	})
+}
+
+func TestAWholeDrainedClusterComesBackWithoutOneOfItsMachines(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 40)
+	c.order(upkeep.Park, c.all()...)
+	c.refuses(0, read("fresh"), "verdict node undrain")
+	c.stop(c.all()...)
+	c.reboot(c.all()...)
+	c.start(0, 1, 2)
+	c.refuses(0, read("fresh"), "Start or reconnect")
+	c.stop(0, 1) // a second reboot must not cost them their marks
+	c.reboot(0, 1)
+	c.start(0, 1, 3)
+	c.ready(0, 1, 2, 3)
+	c.challenge(0, "slot/", 40)
+}
+
+func TestADrainedNodePassesRequestsOnUntilItIsUndrainedOrRestarted(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := startCluster(t, size, 4)
+			c.order(upkeep.Park, 1)
+			c.unreadyBecause(1, "is drained")
+			c.allReplicasAre(1, host.Parked)
+			c.decide(1, "slot/", 20)
+			c.order(upkeep.Undrain, 1)
+			c.order(upkeep.Park, 2)
+			c.stop(2)
+			c.start(2)
+			c.ready(c.all()...)
+			c.challenge(2, "slot/", 20)
+		})
+	}
+}
+
+func TestSnapshotsOfDrainedMachinesAreGoodOnlyOnce(t *testing.T) {
+	c := startCluster(t, 5, 2)
+	c.stop(2)
+	c.order(upkeep.Park, 3, 4)
+	c.stop(3, 4)
+	snapshots := map[int]*vfs.MemFS{3: c.snapshot(3), 4: c.snapshot(4)}
+	c.reboot(3, 4)
+	c.start(3, 4)
+	c.ready(0, 1, 3, 4)
+	c.stop(1)
+	c.decide(0, "slot/", 20)
+
+	c.stop(0, 3, 4)
+	for i, disk := range snapshots {
+		c.setDisk(i, disk)
+	}
+	c.reboot(3, 4)
+	c.start(1, 2, 3, 4)
+	c.allReplicasAre(3, host.Behind)
+	c.allReplicasAre(4, host.Behind)
+	c.refuses(1, read("slot/1"), "")
+	c.start(0)
+	c.challenge(4, "slot/", 20)
+}
+
+func TestADrainedNodeKeepsItsSeatsWhileADeadOneIsHealed(t *testing.T) {
+	c := startHealing(t, 7)
+	c.eventually(func() error {
+		c.order(upkeep.Announce, 5)
+		if n, _ := c.members[5].Map().Node(6); !n.Maintenance {
+			return errors.New("the map does not show the maintenance")
+		}
+		return nil
+	})
+	c.order(upkeep.Park, 5)
+	c.stop(5, 6)
+	c.hasSeats(0, 6, false)
+	c.hasSeats(0, 5, true)
+}
+
+func TestALostMachineIsNotWaitedForAndNeverCountsAgain(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 40)
+	c.stop(c.all()...)
+	c.reboot(0, 1, 2, 3)
+	c.start(0)
+	c.declareLost(4)
+	c.stop(0) // the command outlasts the only process that has heard it
+	c.start(0, 1, 2, 3)
+	c.ready(0, 1, 2, 3)
+	c.challenge(3, "slot/", 40)
+
+	c.start(4)
+	c.unreadyBecause(4, "declared lost")
+	c.allReplicasAre(4, host.Retired)
+	c.challenge(4, "slot/", 40)
+	c.stop(0, 1)
+	c.refuses(2, propose("fresh", "key", "value"), "2 of 5 replicas vote")
+}
+
+func TestLosingMachinesLowersNoQuorumAndTheCureIsNamed(t *testing.T) {
+	c := startCluster(t, 5, 2)
+	c.decide(0, "slot/", 20)
+	c.stop(c.all()...)
+	c.reboot(0)
+	c.start(0, 1, 2)
+	c.declareLost(3, 4)
+	c.refuses(1, read("fresh"), "too many others were lost to tell")
+	c.members[0].Replicas().Vouch()
+	c.challenge(1, "slot/", 20)
+
+	c.stop(2)
+	c.declareLost(2)
+	c.refuses(1, read("fresh"), "verdict recover")
+}
+
+func TestALostNodesSeatsAreHealedWithoutWaiting(t *testing.T) {
+	c := startCluster(t, 6, 6)
+	c.decide(0, "slot/", 40)
+	c.stop(c.all()...)
+	c.reboot(c.all()...)
+	c.start(0, 2, 3, 4, 5)
+	c.declareLost(1)
+	c.hasSeats(0, 1, false)
+	c.stop(2, 3)
+	c.challenge(5, "slot/", 40)
+}
