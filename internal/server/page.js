@@ -55,11 +55,22 @@ function showTrend(name, value) {
   $(`${name}-line`).replaceChildren(svg('polyline', {points: points.join(' ')}));
 }
 
+function describeBooks({under_way = [], retention = [], space = []} = {}) {
+  const period = seconds => seconds % 86400 ? `${whole(seconds)} s` : `${whole(seconds / 86400)} days`;
+  const lists = {
+    'Under way': under_way.map(({retire, span}) => `${retire ? 'retiring' : 'sealing'} ${span.name ?? `in ${span.prefix}*`}`),
+    'Retention': retention.map(rule => `${rule.prefix}* for ${period(rule.keep_seconds)}${rule.paused ? ' (paused)' : ''}`),
+    'Most space': space.slice(0, 4).map(({prefix, bytes}) => `${prefix ? `${prefix}*` : 'other names'} ${(bytes / 1e6).toFixed(1)} MB`),
+  };
+  return Object.entries(lists).filter(([, items]) => items.length).map(([name, items]) => `${name}: ${items.join(', ')}`).join(' · ');
+}
+
 function showFigures() {
   const {traffic, counts, nodes} = view, count = state => nodes.filter(n => n.state === state).length;
   const texts = {
     'identity': `cluster ${view.cluster.slice(0, 8)} · map version ${view.map_version} · seen from ${view.seen_from}`,
     'homes': view.homes ? `Home rules: ${view.homes.map(rule => `${rule.prefix}* in ${rule.zone}`).join(', ')}` : '',
+    'books': describeBooks(view.books),
     'nodes-up': `${whole(count('up'))} of ${whole(nodes.length)}`,
     'nodes-note': listed({'down': count('down'), 'lost': count('lost'), 'drained': count('drained'), 'catching up': count('catching-up'), 'with a full disk': count('disk-full'), 'with a hung disk': count('disk-hung')}, 'all vote'),
     'groups-full': `${whole(counts.full)} of ${whole(view.groups.length)}`,
