@@ -39,8 +39,19 @@ const (
 	ProgressEvent = stream.ProgressEvent
 )
 
-// feedSilence is how long a node may send nothing. A running one sends its cursor every second.
-const feedSilence = 3 * time.Second
+const (
+	// feedSilence is how long a node may send nothing. A running one sends its cursor every second.
+	feedSilence = 3 * time.Second
+	// A node may wait for a group that another node can reach. It is left after feedPatience, or after as long as the feed had
+	// been waiting at other nodes, since each change repeats what came after the cursor.
+	feedPatience = 5 * time.Second
+)
+
+// watch is a feed, over all its connections.
+type watch struct {
+	WatchQuery           // with the latest cursor
+	stuck      time.Time // since when it has been waiting, or zero
+}
 
 var errSilentFeed = fmt.Errorf("it has sent nothing for %v", feedSilence)
 
@@ -68,7 +79,7 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 		ctx, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
-		l, q, unfit := c.lister, q, 0 // so many endpoints in a row have no feed of this cluster
+		l, q, unfit := c.lister, watch{WatchQuery: q}, 0 // so many endpoints in a row have no feed of this cluster
 		for turn := l.current.Load(); ; turn++ {
 			address := l.endpoints[turn%uint32(len(l.endpoints))]
 			err := c.watchAt(ctx, address, &q, yield)
@@ -100,22 +111,22 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 }
 
 // watchAt follows one node, and keeps the query's cursor up to date. It returns nil once yield has returned false.
-func (c *Client) watchAt(ctx context.Context, address string, q *WatchQuery, yield func([]Event, error) bool) error {
+func (c *Client) watchAt(ctx context.Context, address string, q *watch, yield func([]Event, error) bool) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	silence := time.AfterFunc(feedSilence, func() { stop(errSilentFeed) })
 	defer silence.Stop()
-	feed, cluster, err := c.lister.Watch(ctx, address, *q)
+	feed, cluster, err := c.lister.Watch(ctx, address, q.WatchQuery)
 	if err = c.admit(access.Binding{Cluster: cluster}, err); err != nil {
 		return err
 	}
-	for err == nil {
+	for began := time.Now(); err == nil; {
 		var events []Event
 		events, err = feed.Read()
 		silence.Stop() // the caller may take its time
 		for i := range events {
-			if events[i].Kind == ProgressEvent {
-				q.Cursor = events[i].Cursor
+			if e := &events[i]; e.Kind == ProgressEvent && !q.progress(e, began) {
+				err = errors.New(e.Waiting)
 			}
 		}
 		if len(events) > 0 && !yield(events, nil) {
@@ -124,4 +135,17 @@ func (c *Client) watchAt(ctx context.Context, address string, q *WatchQuery, yie
 		silence.Reset(feedSilence)
 	}
 	return fmt.Errorf("the feed broke off: %v", err) // even a refusal is not final, since the credential may have been renewed
+}
+
+// progress takes in an event of a connection that began at some time, and reports whether to stay with its node.
+func (w *watch) progress(e *Event, began time.Time) bool {
+	if w.Cursor = e.Cursor; e.Waiting == "" {
+		if !e.Complete.IsZero() {
+			w.stuck = time.Time{}
+		}
+		return true
+	} else if w.stuck.IsZero() {
+		w.stuck = time.Now()
+	}
+	return time.Since(w.stuck) < feedPatience+2*max(began.Sub(w.stuck), 0)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -241,4 +242,24 @@ func TestACursorIsRefusedForAnotherPrefixOrClusterOrIfDamaged(t *testing.T) {
 	for cut := 1; cut < len(cursor); cut++ {
 		refuses(c, "a/", cursor[:cut], "damaged")
 	}
+}
+
+func TestARetirementThatOvertakesAFeedLeavesItAMarkerForWhatIsGone(t *testing.T) {
+	c := startCluster(t, 3, 8)
+	away, live := c.watch(1, feed.Query{Prefix: "day/"}).catchUp(), c.watch(2, feed.Query{Prefix: "day/1/7"}).catchUp()
+	away.stop()
+	c.decide(0, "day/1/", 200)
+	c.decide(0, "day/2/", 200)
+	scanning := c.watch(0, feed.Query{Prefix: "day/"})
+	scanning.until(func() bool { return len(scanning.given) > 0 })
+	c.carry(0, orderFor("day/1/", true))
+	c.carry(0, orderFor("other/", true))
+
+	for w, want := range map[*consumer]string{scanning: "day/1/", away.connect(1): "day/1/", live: "day/1/7"} {
+		if w.catchUp(); !slices.Equal(w.retired, []seal.Span{seal.Prefix(want)}) {
+			t.Errorf("the feed of %s has the markers %v", w.Prefix, w.retired)
+		}
+	}
+	scanning.has("day/2/", 200)
+	away.has("day/2/", 200)
 }

@@ -16,7 +16,13 @@ const watchBytes = 256 << 10
 
 func (b backend) serveWatch(w http.ResponseWriter, r *http.Request, pages *watch.Pages) {
 	server.ServeWatch(w, r, pages, func(call *watch.Call) (context.Context, func(), *server.Problem) {
-		if !b.memory.grow(watchBytes) || !b.memory.mayWait() {
+		call.Reserve = func(bytes int) error {
+			if !b.memory.grow(bytes) || bytes > 0 && !b.memory.mayWait() {
+				return errBusy
+			}
+			return nil
+		}
+		if call.Reserve(watchBytes) != nil {
 			return nil, nil, errBusy
 		}
 		ctx, cancel := context.WithCancel(r.Context())

@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node/feed"
+	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -96,7 +97,9 @@ func (a *api) admitWatch(ctx context.Context, call *watch.Call) (_ context.Conte
 		return nil, nil, p
 	} else if p = a.mayWatch(x, call.WatchQuery); p != nil {
 		return nil, nil, p
-	} else if !x.memory.Grow(watchBytes) || !x.memory.BeginWait(watchBytes) {
+	}
+	memory := &lasting{Reservation: &x.memory}
+	if call.Reserve = memory.add; memory.add(watchBytes) != nil {
 		return nil, nil, errOverloaded
 	}
 	if x.identity != nil {
@@ -114,7 +117,24 @@ func (a *api) admitWatch(ctx context.Context, call *watch.Call) (_ context.Conte
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	keep := context.AfterFunc(a.gate.stopping, cancel)
-	return ctx, func() { keep(); cancel(); x.memory.EndWait(watchBytes) }, nil
+	return ctx, func() { keep(); cancel(); memory.EndWait(memory.bytes) }, nil
+}
+
+// lasting is memory that counts as that of a read that waits, so that feeds leave room for other calls.
+type lasting struct {
+	*edge.Reservation
+	bytes int
+}
+
+func (m *lasting) add(bytes int) error {
+	if bytes < 0 {
+		m.Shrink(-bytes)
+		m.EndWait(-bytes)
+	} else if !m.Grow(bytes) || !m.BeginWait(bytes) {
+		return errOverloaded
+	}
+	m.bytes += bytes
+	return nil
 }
 
 // mayWatch goes by the caller's credential and rights as they are now.
@@ -140,6 +160,9 @@ func (a *api) feedFor(reader *access.Identity) watch.Source {
 			}
 			for u := range updates {
 				if !yield(eventsOf(&u, reader, q.Whole), nil) {
+					return
+				} else if u.CutOff {
+					yield(nil, errors.New(u.Waiting))
 					return
 				}
 			}

@@ -137,3 +137,14 @@ func TestTheFeedInGRPCGoesOnFromItsCursorAndEndsWhenItsNodeStops(t *testing.T) {
 	must(t, err)
 	fails(t, codes.InvalidArgument)(feed.Recv())
 }
+
+func TestANodeThatReachesNoMajoritySendsItsWatchersElsewhere(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	b.stop()
+	c.stop()
+	got := a.get("/v1/watch")
+	if got.has(`{"problem":{"type":"urn:verdict:problem:unavailable"`); got.says(`"complete"`) {
+		t.Error(got.body)
+	}
+}

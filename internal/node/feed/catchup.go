@@ -12,8 +12,8 @@ const (
 	retryPause = 250 * time.Millisecond
 	// A survey of a catch-up takes about as many groups as have surveyNames, so that the cursor moves now and then.
 	firstGroups, surveyNames = 8, 1 << 16
-	// scansAhead is how many groups' first pages are listed at once.
-	scansAhead = 8
+	// The first pages of up to scansAhead groups are listed at once, if they are likely to take under bytesAhead.
+	scansAhead, bytesAhead = 8, 1 << 20
 )
 
 // step is news from a catch-up, or how far it has come, or why it waits.
@@ -134,9 +134,9 @@ func (c *catchUp) scan(ctx context.Context, groups []uint32, from position, reac
 		}
 		return position{group: group}
 	}
-	var firsts []<-chan listed
+	firsts, ahead := []<-chan listed(nil), 1
 	for i, group := range groups {
-		for len(firsts) < min(i+scansAhead, len(groups)) {
+		for len(firsts) < min(i+ahead, len(groups)) {
 			firsts = append(firsts, c.list(ctx, startOf(groups[len(firsts)])))
 		}
 		for at, pending := startOf(group), firsts[i]; at.group == group; {
@@ -152,6 +152,7 @@ func (c *catchUp) scan(ctx context.Context, groups []uint32, from position, reac
 				} else {
 					pending = c.list(ctx, at)
 				}
+				ahead = min(2*ahead, scansAhead, 1+bytesAhead/(1+sizeOfAll(page.Decisions)))
 				c.hub.source.retired.add(page.Retired)
 				c.give(page.Decisions)
 				reach(at)

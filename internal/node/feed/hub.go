@@ -19,6 +19,8 @@ const (
 	givenLasts, maxGiven = 2 * time.Second, 1 << 20
 	// A node that has come back is asked last for this long, since its log names all the old decisions that it copies.
 	distrustLasts = time.Minute
+	// cutOffAfter is how long a hub may fail to survey any group, before its watchers are told to try another node.
+	cutOffAfter = 2 * time.Second
 )
 
 // hub is the upstream of all the watchers on a node. The nodes push it each decision as they tell a caller. Pushes may be
@@ -134,11 +136,11 @@ func (h *hub) ranks() map[uint32]time.Duration {
 // not have the others read from ever further back.
 func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
 	var points []*point
-	s, aged := &survey{hub: h, given: &h.given, give: h.give}, time.Now()
+	s, aged, advanced := &survey{hub: h, given: &h.given, give: h.give}, time.Now(), time.Now()
 	for marks := range latest {
 		if points == nil {
 			points = slices.Repeat([]*point{{bookmarks: marks}}, len(h.cluster.Map().Groups))
-			h.publish(points[0], "")
+			h.publish(&item{reached: points[0]})
 		}
 		h.mu.Lock()
 		h.surveys++
@@ -154,7 +156,7 @@ func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
 		reached, waiting, gap := next, "", false
 		for _, t := range tasks {
 			if t.complete() || t.needsScan {
-				points[t.group], gap = next, gap || t.needsScan
+				points[t.group], gap, advanced = next, gap || t.needsScan, next.began
 			} else if points[t.group].survey < reached.survey {
 				reached, waiting = points[t.group], t.trouble()
 			}
@@ -162,7 +164,8 @@ func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
 		if gap { // a scan may be long, so each watcher makes its own, at its own pace
 			h.lapseAll()
 		}
-		if h.publish(reached, waiting); time.Since(aged) >= givenLasts && (reached == next || time.Since(aged) >= distrustLasts) {
+		h.publish(&item{reached: reached, waiting: waiting, cutOff: next.began.Sub(advanced) >= cutOffAfter})
+		if time.Since(aged) >= givenLasts && (reached == next || time.Since(aged) >= distrustLasts) {
 			h.given.age()
 			aged = time.Now()
 		}
@@ -201,19 +204,14 @@ func (h *hub) give(decisions []replica.Entry) {
 		}
 	}
 	for prefix, decisions := range shares {
-		news := &item{decisions: decisions}
-		for i := range decisions {
-			news.bytes += sizeOf(&decisions[i])
-		}
-		h.send(prefix, news)
+		h.send(prefix, &item{decisions: decisions, bytes: sizeOfAll(decisions)})
 	}
 }
 
-func (h *hub) publish(reached *point, waiting string) {
+func (h *hub) publish(news *item) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.reached = reached
-	news := &item{reached: reached, waiting: waiting, bytes: 256 + 32*len(reached.bookmarks)}
+	h.reached, news.bytes = news.reached, 256+len(news.reached.bookmarks) // the bookmarks are shared by all queues
 	for prefix := range h.queues {
 		h.send(prefix, news)
 	}

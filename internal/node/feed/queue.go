@@ -4,7 +4,7 @@ import "github.com/verdict-project/verdict/internal/core/replica"
 
 const (
 	// queuedBytes is divided among the prefixes that are watched. The watchers of one prefix share its items.
-	queuedBytes, leastQueueBytes = 64 << 20, 128 << 10
+	queuedBytes, leastQueueBytes = 64 << 20, 32 << 10
 	// takenBytes is about the most that a watcher takes at once.
 	takenBytes = 256 << 10
 )
@@ -14,6 +14,7 @@ type item struct {
 	decisions []replica.Entry
 	reached   *point
 	waiting   string
+	cutOff    bool
 	bytes     int
 }
 
@@ -118,7 +119,7 @@ func (q *queue) take() (sum item, lapsed bool) {
 	q.hub.mu.Unlock()
 	for _, news := range taken {
 		if sum.decisions = append(sum.decisions, news.decisions...); news.reached != nil {
-			sum.reached, sum.waiting = news.reached, news.waiting
+			sum.reached, sum.waiting, sum.cutOff = news.reached, news.waiting, news.cutOff
 		}
 	}
 	clear(taken)

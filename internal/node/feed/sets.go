@@ -63,6 +63,13 @@ func sizeOf(e *replica.Entry) int {
 	return 192 + len(e.Slot) + len(p.Owner) + len(p.Key) + len(p.Value)
 }
 
+func sizeOfAll(entries []replica.Entry) (size int) {
+	for i := range entries {
+		size += sizeOf(&entries[i])
+	}
+	return size
+}
+
 // recent is the slots that were given lately. To forget one only has it given again. It holds 128 bits of each name's hash,
 // under seeds that no client knows, so the garbage collector has nothing to follow.
 type recent struct {

@@ -41,6 +41,8 @@ type Update struct {
 	Complete time.Time
 	// Waiting, unless empty, says why the cursor does not move.
 	Waiting string
+	// CutOff says that this node has lately reached a majority of no group. Another node may do better.
+	CutOff bool
 }
 
 // Watch checks a query, and returns its updates. They end only when ctx does, or the node stops.
@@ -72,6 +74,7 @@ type watcher struct {
 	complete       time.Time
 	// hubWaits and catchUpWaits say why those make no progress.
 	hubWaits, catchUpWaits string
+	cutOff                 bool
 
 	beat   *time.Timer
 	told   time.Time // its cursor
@@ -112,7 +115,7 @@ func (w *watcher) follow(ctx context.Context) bool {
 			if ok = w.give(news.decisions); news.reached == nil {
 				continue
 			}
-			live, w.hubWaits = news.reached, news.waiting
+			live, w.hubWaits, w.cutOff = news.reached, news.waiting, news.cutOff
 		case s := <-steps:
 			if ok, w.catchUpWaits = w.give(s.decisions), s.waiting; s.reached == nil {
 				continue
@@ -148,5 +151,5 @@ func (w *watcher) tell() bool {
 	w.told, w.untold = time.Now(), 0
 	w.beat.Reset(heartbeat)
 	cursor := w.cursor.encode(w.cluster.Map(), w.queue.prefix)
-	return w.yield(Update{Retired: w.retiredNews(), Cursor: cursor, Complete: w.complete, Waiting: cmp.Or(w.catchUpWaits, w.hubWaits)})
+	return w.yield(Update{Retired: w.retiredNews(), Cursor: cursor, Complete: w.complete, Waiting: cmp.Or(w.catchUpWaits, w.hubWaits), CutOff: w.cutOff})
 }

@@ -19,7 +19,9 @@ import (
 // works once, and only where it was given. Without its feed, a poll begins anew from the rest of the cursor.
 
 const (
-	keptFor, maxBetweenPolls = 10 * time.Second, 2048
+	keptFor = 10 * time.Second
+	// The feeds between polls may take roomBetweenPolls. Each counts for feedBytes, and pageCopies times its last page.
+	roomBetweenPolls, feedBytes, pageCopies = 128 << 20, 32 << 10, 4
 	// The first page of a feed goes on until the feed has caught up, or for firstWait, or until it has pageBytes and a
 	// later cursor. So a client makes progress even if a load balancer never sends it to one node twice.
 	firstWait               = 1500 * time.Millisecond
@@ -28,8 +30,9 @@ const (
 
 // Pages holds the feeds that wait for their next poll. Its zero value is ready.
 type Pages struct {
-	mu   sync.Mutex
-	kept map[claim]*feed
+	mu    sync.Mutex
+	kept  map[claim]*feed
+	bytes int
 }
 
 // claim is what a poll must show to go on with a feed.
@@ -52,21 +55,26 @@ type feed struct {
 	err    error // why events was closed
 	stop   context.CancelFunc
 	expiry *time.Timer
+	bytes  int
 }
 
 func open(source Source, q stream.WatchQuery) *feed {
 	ctx, stop := context.WithCancel(context.Background())
-	f := &feed{events: make(chan []stream.Event, 4), stop: stop}
+	f := &feed{events: make(chan []stream.Event, 4), err: context.Canceled, stop: stop}
 	go func() {
 		defer close(f.events)
-		unchecked := Call{WatchRequest: stream.WatchRequest{WatchQuery: q}, Source: source, Check: ctx.Err} // each poll has its own check
-		f.err = unchecked.Follow(ctx, func(events []stream.Event) error {
+		q.Cursor, _ = cutTicket(q.Cursor)
+		for events, err := range source(ctx, q) {
+			if err != nil {
+				f.err = err
+				return
+			}
 			select {
 			case f.events <- events:
 			case <-ctx.Done():
+				return
 			}
-			return ctx.Err()
-		})
+		}
 	}()
 	return f
 }
@@ -77,6 +85,7 @@ func (p *Pages) take(by claim) *feed {
 	f := p.kept[by]
 	if delete(p.kept, by); f != nil {
 		f.expiry.Stop()
+		p.bytes -= f.bytes
 	}
 	return f
 }
@@ -84,12 +93,13 @@ func (p *Pages) take(by claim) *feed {
 func (p *Pages) keep(by claim, f *feed) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.kept) >= maxBetweenPolls {
+	if p.bytes+f.bytes > roomBetweenPolls {
 		f.stop()
 		return
 	} else if p.kept == nil {
 		p.kept = map[claim]*feed{}
 	}
+	p.bytes += f.bytes
 	p.kept[by], f.expiry = f, time.AfterFunc(keptFor, func() {
 		if p.take(by) != nil {
 			f.stop()
@@ -104,11 +114,11 @@ func (p *Pages) Serve(ctx context.Context, w http.ResponseWriter, c *Call) error
 	if page.first = page.feed == nil; page.first {
 		page.feed, c.Wait = open(c.Source, c.WatchQuery), max(c.Wait, firstWait)
 	}
-	if err := cmp.Or(page.fill(ctx, c.Wait), c.Check()); err != nil {
+	if err := cmp.Or(page.fill(ctx, c), c.Check()); err != nil {
 		page.stop()
 		return err
 	}
-	ticket = rand.Text()
+	ticket, page.bytes = rand.Text(), feedBytes+pageCopies*min(len(page.body), pageBytes)
 	p.keep(c.claim(page.progress.Cursor, ticket), page.feed)
 	page.progress.Cursor += "." + ticket
 
@@ -129,8 +139,8 @@ type page struct {
 }
 
 // fill returns once the page has a cursor and is worth sending, or the wait is over.
-func (p *page) fill(ctx context.Context, wait time.Duration) error {
-	began, over := time.Now(), time.After(wait)
+func (p *page) fill(ctx context.Context, c *Call) error {
+	began, over := time.Now(), time.After(c.Wait)
 	for !p.full(time.Since(began)) {
 		select {
 		case <-ctx.Done():
@@ -145,6 +155,9 @@ func (p *page) fill(ctx context.Context, wait time.Duration) error {
 				return p.err
 			}
 			p.add(events)
+			if err := c.pass(pageCopies * len(p.body)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -23,6 +23,32 @@ type Call struct {
 	Reader string
 	// Check returns an error once the caller may be sent no more, as when its right is revoked.
 	Check func() error
+	// Reserve adds to the memory that the call holds, or with a negative number gives some back. It returns an error if there is no room.
+	Reserve func(bytes int) error
+
+	held int
+}
+
+// While a caller is slow to take some events, about eventCopies times their bytes are in memory: as they were read, as they
+// are written, and as the next ones. A call's own reservation covers smallBytes of that.
+const eventCopies, smallBytes = 8, 16 << 10
+
+// pass returns an error unless the caller may be sent events that take so much memory.
+func (c *Call) pass(bytes int) error {
+	if bytes = max(bytes-smallBytes, 0); bytes != c.held {
+		if err := c.Reserve(bytes - c.held); err != nil {
+			return err
+		}
+		c.held = bytes
+	}
+	return c.Check()
+}
+
+func sizeOf(events []stream.Event) (size int) {
+	for i := range events {
+		size += 256 + len(events[i].Slot) + len(events[i].Value)
+	}
+	return size
 }
 
 // Follow passes the call's events to send, for as long as the caller may have them. It always returns an error.
@@ -30,7 +56,7 @@ func (c *Call) Follow(ctx context.Context, send func([]stream.Event) error) erro
 	c.Cursor, _ = cutTicket(c.Cursor)
 	for events, err := range c.Source(ctx, c.WatchQuery) {
 		if err == nil {
-			err = c.Check()
+			err = c.pass(eventCopies * sizeOf(events))
 		}
 		if err == nil {
 			err = send(events)
