@@ -62,8 +62,8 @@ func TestExamples(t *testing.T) {
 	})
 	t.Run("a deposed leader is fenced off", func(t *testing.T) {
 		for _, term := range []int{1, 3} {
-			expect(t, inGo("shard-leader").run(t, "7"), fmt.Sprintf(
-				"^alice writes in term %d\n.*\n(bob|carol) writes in term %d\n.*\nalice is refused: term %[1]d is over\n$", term, term+1))
+			expect(t, inGo("shard-leader").run(t), fmt.Sprintf(
+				"^shard 412 is led by alice, in term %d\n.* her 333 shards\nshard 412 is led by (bob|carol), in term %d\n.* is refused: term %[1]d is over\n$", term, term+1))
 		}
 	})
 }

@@ -1,95 +1,126 @@
-// Shard-leader shows how to have a leader, although leaders die and slots never
-// change. Each term is a slot of its own, and its number is a fence: what the
-// leader writes to refuses any number lower than one that it has seen.
+// Shard-leader shows how 1,000 shards can each have a leader, although leaders die and slots
+// never change. Each term is a slot of its own, and its number is a fence: what the leader
+// writes to refuses any number lower than one that it has seen. A router learns of every
+// term from one feed.
 //
-//	go run ./examples/shard-leader 7
+//	go run ./examples/shard-leader
 package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
-	"os"
 	"sync"
 
 	"github.com/verdict-project/verdict/client"
 )
 
-type shard struct {
-	verdict *client.Client
-	name    string
+const (
+	shards     = 1000
+	slotFormat = "shard/%d/leader/%d"
+)
+
+type term struct {
+	number int
+	leader string
 }
 
-func (s shard) slot(term int) string { return fmt.Sprintf("shard/%s/leader/%d", s.name, term) }
+// router knows the latest term of each shard. It may be a moment behind, which the fence makes harmless.
+type router struct {
+	changed  *sync.Cond
+	terms    [shards]term
+	caughtUp bool
+}
 
-// latest returns the newest term, or 0, reading on from one that is known.
-func (s shard) latest(ctx context.Context, known int) (int, error) {
-	for ; ; known++ {
-		if _, err := s.verdict.Read(ctx, s.slot(known+1)); errors.Is(err, client.ErrUndecided) {
-			return known, nil
-		} else if err != nil {
-			return 0, err
+func (r *router) follow(verdict *client.Client) {
+	for e, err := range verdict.Watch(context.Background(), client.WatchQuery{Prefix: "shard/"}) {
+		check(err)
+		var shard, number int
+		_, other := fmt.Sscanf(e.Slot, slotFormat, &shard, &number)
+		isTerm := e.Kind == client.DecisionEvent && other == nil && shard >= 0 && shard < shards
+		r.changed.L.Lock()
+		if isTerm && number > r.terms[shard].number { // decisions come in no order, and some twice
+			r.terms[shard] = term{number, string(e.Value)}
 		}
+		r.caughtUp = r.caughtUp || !e.Complete.IsZero()
+		r.changed.L.Unlock()
+		r.changed.Broadcast()
 	}
 }
 
-// succeed bids for the term after one whose leader seems dead. That is the
-// caller's guess, and a wrong one costs only a change of leader.
-//
-// It sets no key, so a worker that restarts cannot share a term with its old self.
-func (s shard) succeed(ctx context.Context, dead int, worker string) (term int, won bool, err error) {
-	decision, err := s.verdict.Propose(ctx, s.slot(dead+1), []byte(worker))
-	return dead + 1, decision.Won, err
+// await returns a shard's latest term, once that is later than the given one.
+func (r *router) await(shard, after int) term {
+	r.changed.L.Lock()
+	defer r.changed.L.Unlock()
+	for !r.caughtUp || r.terms[shard].number <= after {
+		r.changed.Wait()
+	}
+	return r.terms[shard]
 }
 
-// ledger stands for the shard's database, where write would be
+func (r *router) latest(shard int) term { return r.await(shard, -1) }
+
+// succeed bids for the term after one whose leader seems dead. That is the caller's guess, and a wrong one costs
+// only a change of leader. It sets no key, so a worker that restarts cannot share a term with its old self.
+func succeed(verdict *client.Client, books *ledger, shard int, dead term, worker string) {
+	decision, err := verdict.Propose(context.Background(), fmt.Sprintf(slotFormat, shard, dead.number+1), []byte(worker))
+	if check(err); decision.Won {
+		books.write(shard, dead.number+1)
+	}
+}
+
+// ledger stands for the shards' database, where write would be
 //
-//	UPDATE shards SET fence = :term, ... WHERE name = :name AND fence <= :term
+//	UPDATE shards SET fence = :term, ... WHERE id = :shard AND fence <= :term
 type ledger struct {
-	mu    sync.Mutex
-	fence int
+	mu     sync.Mutex
+	fences [shards]int
 }
 
-func (l *ledger) write(worker string, term int) {
+func (l *ledger) write(shard, term int) (accepted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if term < l.fence {
-		fmt.Printf("%s is refused: term %d is over\n", worker, term)
-		return
-	}
-	l.fence = term
-	fmt.Printf("%s writes in term %d\n", worker, term)
+	l.fences[shard] = max(l.fences[shard], term)
+	return term == l.fences[shard]
 }
 
 func main() {
-	if len(os.Args) != 2 {
-		log.Fatal("usage: shard-leader SHARD")
-	}
 	verdict, err := client.FromEnvironment()
 	check(err)
-	defer verdict.Close()
-	ctx, s, books := context.Background(), shard{verdict, os.Args[1]}, &ledger{}
+	routes, books := &router{changed: sync.NewCond(new(sync.Mutex))}, new(ledger)
+	go routes.follow(verdict)
 
-	lead := func(worker string, dead int) int {
-		term, won, err := s.succeed(ctx, dead, worker)
-		if check(err); won {
-			books.write(worker, term)
+	// elect has workers race for a shard's next term, and waits until the router has heard who won.
+	var elections sync.WaitGroup
+	elect := func(shard int, workers ...string) {
+		last := routes.latest(shard)
+		for _, worker := range workers {
+			elections.Go(func() { succeed(verdict, books, shard, last, worker) })
 		}
-		return term
+		elections.Go(func() { routes.await(shard, last.number) })
 	}
-	last, err := s.latest(ctx, 0)
-	check(err)
-	alicesTerm := lead("alice", last)
+	for shard := range shards {
+		elect(shard, []string{"carol", "alice", "bob"}[shard%3])
+	}
+	elections.Wait()
+	first := routes.latest(412)
+	fmt.Printf("shard 412 is led by %s, in term %d\n", first.leader, first.number)
 
-	fmt.Println("alice falls silent, and bob and carol both notice")
-	var rivals sync.WaitGroup
-	rivals.Go(func() { lead("bob", alicesTerm) })
-	rivals.Go(func() { lead("carol", alicesTerm) })
-	rivals.Wait()
+	orphans := 0
+	for shard := range shards {
+		if routes.latest(shard).leader == "alice" {
+			elect(shard, "bob", "carol")
+			orphans++
+		}
+	}
+	fmt.Printf("alice falls silent, and bob and carol race for her %d shards\n", orphans)
+	elections.Wait()
+	second := routes.latest(412)
+	fmt.Printf("shard 412 is led by %s, in term %d\n", second.leader, second.number)
 
-	fmt.Println("alice was only paused, and thinks that she leads")
-	books.write("alice", alicesTerm)
+	if !books.write(412, first.number) {
+		fmt.Printf("alice was only paused, but her write is refused: term %d is over\n", first.number)
+	}
 }
 
 func check(err error) {
