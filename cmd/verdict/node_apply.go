@@ -48,7 +48,7 @@ Run this first, and start any new nodes afterwards:
 			if err != nil {
 				return err
 			}
-			layout, err := cluster.Map(cmd.Context())
+			layout, err := cluster.CurrentMap(cmd.Context())
 			if err != nil {
 				return err
 			}
@@ -59,7 +59,7 @@ Run this first, and start any new nodes afterwards:
 			for _, warning := range list.Ignored(layout) {
 				cmd.PrintErrln("warning:", warning)
 			}
-			change := topology.ListRequest(list.Nodes)
+			change := topology.ListRequest(list.Nodes, layout)
 			change.HealAfter, change.DryRun = list.HealAfter, dryRun
 			progress, err := askForChange(cmd, cluster, change)
 			if err != nil {

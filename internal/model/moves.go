@@ -11,17 +11,18 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
-// With Scenario.Steps the first seat moves by the rules of package moves. The last founder stands for the control group
+// With Scenario.Steps the first seat moves by the rules of package moves, and with Crossing the second too. The last founder stands for the control group
 // and its steward: it alone decides each version of the map, and never forgets one. A learner or a new holder may
-// report its stage at any time. Each node of the first seat follows the maps that reach it, and discards its records
+// report its stage at any time. Each node of those seats follows the maps that reach it, and discards its records
 // whenever the rules allow. The other founders keep the first map.
 //
 // A node that dies is one that takes no further step, so every search covers a death at each point of a move.
 
-// edition is one version of the map. Only the first seat differs between them.
+// edition is one version of the map. Only the first two seats differ between them.
 type edition struct {
 	version uint32
 	seat    moves.Seat
+	second  moves.Seat
 }
 
 // control is what the steward knows.
@@ -49,14 +50,17 @@ const (
 	goalFinished  = "a move finished"
 	goalDiscarded = "an old copy discarded"
 	goalMovedOn   = "a seat moved on from a new holder"
+	goalRescued   = "a seat granted out of turn"
 )
 
 func (s *Scenario) steward() int { return s.Replicas - 1 }
 
+func (s *Scenario) movingSeats() int { return 1 + once(s.Crossing) }
+
 // row returns the group's seats by an edition.
 func (g *group) row(e edition) moves.Group {
-	row := moves.Group{e.seat}
-	for id := 1; id < g.Replicas; id++ {
+	row := moves.Group{e.seat, e.second}
+	for id := 2; id < g.Replicas; id++ {
 		row = append(row, moves.Seat{Node: nodeID(id)})
 	}
 	return row
@@ -68,12 +72,13 @@ func (g *group) after(e edition, steps ...moves.Step) edition {
 	for _, step := range steps {
 		row, _ = row.Take(step, e.version+1)
 	}
-	return edition{e.version + 1, row[0]}
+	return edition{e.version + 1, row[0], row[1]}
 }
 
-// firstEdition has enrolled the first new node.
+// firstEdition has enrolled the first new node, and with Crossing the second.
 func (g *group) firstEdition() edition {
-	return g.after(edition{seat: moves.Seat{Node: nodeID(0)}}, moves.Step{Kind: moves.Enrol, Node: nodeID(g.Replicas)})
+	enrol := []moves.Step{{Kind: moves.Enrol, Node: nodeID(g.Replicas)}, {Kind: moves.Enrol, Seat: 1, Node: nodeID(g.Replicas + 1)}}
+	return g.after(edition{0, moves.Seat{Node: nodeID(0)}, moves.Seat{Node: nodeID(1)}}, enrol[:g.movingSeats()]...)
 }
 
 // Stages and maps are no messages of replicas. Each of these packets goes on with a byte for each number.
@@ -83,8 +88,11 @@ const (
 )
 
 func (e *edition) numbers() []*uint32 {
-	s := &e.seat
-	return []*uint32{&e.version, &s.Node, &s.Term, &s.From, &s.FromTerm, &s.Skipped.Node, &s.Skipped.Term, &s.Learner.Node, &s.Learner.Term}
+	all := []*uint32{&e.version}
+	for _, s := range []*moves.Seat{&e.seat, &e.second} {
+		all = append(all, &s.Node, &s.Term, &s.From, &s.FromTerm, &s.Skipped.Node, &s.Skipped.Term, &s.Learner.Node, &s.Learner.Term)
+	}
+	return all
 }
 
 func (e edition) packet() packet {
@@ -120,9 +128,16 @@ func (p packet) moveText() string {
 	if !ok {
 		return ""
 	}
-	text := fmt.Sprintf("map %d, by which the first seat has", e.version)
+	text := fmt.Sprintf("map %d, by which the first seat has%s", e.version, seatText(e.seat))
+	if e.second != (moves.Seat{Node: nodeID(1)}) {
+		text += ", and the second" + seatText(e.second)
+	}
+	return text
+}
+
+func seatText(s moves.Seat) (text string) {
 	roles := []string{"old holder", "skipped holder", "holder", "learner"}
-	for i, t := range []moves.Tenure{{Node: e.seat.From, Term: e.seat.FromTerm}, e.seat.Skipped, e.seat.Holder(), e.seat.Learner} {
+	for i, t := range []moves.Tenure{{Node: s.From, Term: s.FromTerm}, s.Skipped, s.Holder(), s.Learner} {
 		if t.Node != 0 {
 			text += fmt.Sprintf(" %s %s/%d", roles[i], nodeName(int(t.Node)-1), t.Term)
 		}
@@ -147,7 +162,7 @@ func (n *node) offerSteps(offer offer) {
 	if n.id != g.steward() {
 		return
 	}
-	if !n.control.removed {
+	if !n.control.removed && !g.Crossing {
 		offer("remove the first new node", "", n.removeNewNode)
 	}
 	if n.calm {
@@ -186,10 +201,10 @@ func (n *node) removeNewNode(env *check.Env) {
 	n.decide(env, steps)
 }
 
-// hearStage acts on one report as early as a steward could: it takes the other seats to vote, and all else to be away.
+// hearStage acts on one report as early as a steward could: it takes the seats that stay to vote, and all else to be away.
 func (n *node) hearStage(env *check.Env, from int, report stageReport) {
 	stages := make([]stageReport, n.group.nodes())
-	for id := 1; id < n.group.Replicas; id++ {
+	for id := n.group.movingSeats(); id < n.group.Replicas; id++ {
 		stages[id].stage = moves.Voting
 	}
 	stages[from] = report
@@ -207,8 +222,11 @@ func (n *node) takeDueSteps(env *check.Env, stages []stageReport) {
 
 func (n *node) decide(env *check.Env, steps []moves.Step) {
 	was, next := n.control.decided, n.group.after(n.control.decided, steps...)
-	if next.seat == was.seat {
+	if next.seat == was.seat && next.second == was.second {
 		return
+	}
+	if next.seat.Moving() && next.second.Moving() {
+		env.Reach(goalRescued)
 	}
 	if n.control.decided = next; was.seat.Moving() && !next.seat.Moving() {
 		if env.Reach(goalFinished); was.seat.Skipped.Node != 0 {
@@ -216,7 +234,7 @@ func (n *node) decide(env *check.Env, steps []moves.Step) {
 		}
 	}
 	for id := range n.group.nodes() {
-		if id == 0 || id >= n.group.Replicas {
+		if id < n.group.movingSeats() || id >= n.group.Replicas {
 			env.Send(id, next.packet())
 		}
 	}

@@ -71,8 +71,8 @@ func TestALearnerThatWaitsForADeadNodeTakesItsSeatOnceThatIsRemoved(t *testing.T
 	}
 }
 
-// The new holder waits to copy the dead node, and can no longer take that node's seat instead. Nobody else is left to.
-func TestARemovalThatCannotEndNamesItsCureAndAReplacementEnds(t *testing.T) {
+// The new holder waits to copy the dead node, and nobody else is left to take that node's seat. So its own seat goes back to the old holder.
+func TestARemovalEndsThoughTheOnlyFreeNodeWasJustGrantedAnotherSeat(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c, dead := startCluster(t, size, 8), size-1
@@ -82,13 +82,14 @@ func TestARemovalThatCannotEndNamesItsCureAndAReplacementEnds(t *testing.T) {
 			c.grant(0)
 			c.stop(c.all()[size/2+1:]...)
 			c.join(size, 0)
-			for _, change := range []topology.Change{add, remove} {
-				c.changeUntil(0, change, func(p members.Progress) bool { return slices.Contains(p.Blocking, remove.Remove) })
+			c.changeUntil(0, add, func(p members.Progress) bool { return slices.Contains(p.Blocking, remove.Remove) })
+			if size == 5 { // four nodes are up, so it takes a fifth
+				c.changeUntil(0, remove, func(p members.Progress) bool { return slices.Equal(p.Silent, []string{"n3"}) && p.Blocking == nil })
+				remove.Add = c.newNode()
+				c.changeUntil(0, remove, begun)
+				c.join(size+1, 0)
 			}
-			replace := topology.Change{Remove: remove.Remove, Add: c.newNode()}
-			c.changeUntil(0, replace, func(p members.Progress) bool { return p.Begun && p.Blocking == nil })
-			c.join(size+1, 0)
-			c.changeUntil(0, replace, done)
+			c.changeUntil(0, remove, done)
 			c.changeUntil(0, add, done)
 			c.challenge(size, "slot/", 20)
 		})

@@ -105,3 +105,11 @@ func TestANewZoneGivesTheHomesNewIDs(t *testing.T) {
 		t.Errorf("the homes went from %x to %x", was.ID(), is.ID())
 	}
 }
+
+func TestAListThatArrivesLateRemovesNoNodeThatHasJoinedSince(t *testing.T) {
+	m := foundOn(t, fleet(0, 5, 0), 4)
+	late, err := topology.ListRequest(fleet(0, 6, 0), m).Parse()
+	if m, _ = carryOut(t, m, topology.Change{Nodes: fleet(0, 7, 0)}); err != nil || begin(t, m, late) != m {
+		t.Errorf("it changed the map: %v", err)
+	}
+}

@@ -53,7 +53,7 @@ func (m *Map) decide(change Change) (Decision, *Map, error) {
 	for i, n := range m.Nodes {
 		r.index[n.Name] = i
 	}
-	if err := errors.Join(r.remove(change.Remove, change.Add.Name == ""), r.add(change.Add), r.become(change.Nodes)); err != nil {
+	if err := errors.Join(r.remove(change.Remove, change.Add.Name == ""), r.add(change.Add), r.become(change.Nodes, change.Seen)); err != nil {
 		return Decision{}, nil, err
 	}
 	size := len(m.Groups[0])
@@ -63,6 +63,8 @@ func (m *Map) decide(change Change) (Decision, *Map, error) {
 	d := Decision{Nodes: m.changesTo(r.nodes), Home: change.Home, SetsHome: change.SetsHome, HealAfter: change.HealAfter, Effort: Even}
 	if change.Nodes != nil {
 		d.Effort = Thrifty
+	} else if removed, member := m.NodeNamed(change.Remove); member {
+		d.removal = removed.ID
 	}
 	next, err := m.Apply(d)
 	if err == nil && (len(d.Nodes) > 0 || d.SetsHome) {
@@ -128,7 +130,7 @@ func (r *roster) remove(name string, forGood bool) error {
 }
 
 // become adds the listed nodes and removes all others, unless the list is nil.
-func (r *roster) become(list []Node) error {
+func (r *roster) become(list []Node, seen uint32) error {
 	if size := len(r.m.Groups[0]); list != nil && len(list) < size {
 		return fmt.Errorf("each group needs %d nodes, and the list has %d; list every node that the cluster is to have, not only the new ones", size, len(list))
 	}
@@ -152,7 +154,7 @@ func (r *roster) become(list []Node) error {
 		}
 	}
 	for i, n := range r.nodes {
-		r.nodes[i].Leaving = n.Leaving || list != nil && !listed[n.Name]
+		r.nodes[i].Leaving = n.Leaving || list != nil && !listed[n.Name] && (seen == 0 || n.ID <= seen)
 	}
 	return nil
 }

@@ -19,6 +19,9 @@ type Change struct {
 	Add    Node   // unless it has no Name
 	Remove string // a node's name, or empty
 	Nodes  []Node // unless it is nil; their ids do not matter
+	// Seen, unless it is zero, is the last id that the author of Nodes knew of. A node that has joined since is not removed, so a
+	// request that arrives late cannot undo a later one.
+	Seen uint32
 	// Home, if SetsHome, is the new rule for its prefix. With no zone it removes the old one.
 	Home      HomeRule
 	SetsHome  bool
@@ -40,7 +43,7 @@ func (c Change) LogFields() []any {
 		fields = append(fields, "spare", true)
 	}
 	if c.Nodes != nil {
-		listed := ListRequest(c.Nodes)
+		listed := ListRequest(c.Nodes, new(Map))
 		fields = append(fields, "nodes", strings.Join(listed.Nodes, " "), "spares", strings.Join(listed.Spares, " "))
 	}
 	if c.SetsHome {
@@ -62,15 +65,16 @@ type ChangeRequest struct {
 	Remove    string    `json:"remove,omitempty"` // NAME
 	Nodes     []string  `json:"nodes,omitzero"`   // each like Add
 	Spares    []string  `json:"spares,omitempty"` // the rest of that list
+	Seen      uint32    `json:"seen,omitempty"`
 	Home      *HomeRule `json:"home,omitempty"`
 	HealAfter HealAfter `json:"heal_after,omitzero"`
 	Await     []string  `json:"await,omitzero"`
 	DryRun    bool      `json:"dry_run,omitempty"`
 }
 
-// ListRequest returns the request to go to a list of nodes.
-func ListRequest(nodes []Node) ChangeRequest {
-	r := ChangeRequest{Nodes: []string{}}
+// ListRequest returns the request to go from a map to a list of nodes.
+func ListRequest(nodes []Node, from *Map) ChangeRequest {
+	r := ChangeRequest{Nodes: []string{}, Seen: from.nextID() - 1}
 	for _, n := range nodes {
 		if n.Spare {
 			r.Spares = append(r.Spares, n.String())
@@ -87,7 +91,7 @@ var ErrNoChange = errors.New(`send {"add": "NAME=HOST:PORT@ZONE", "remove": "NAM
 
 // Parse returns the change that is asked for.
 func (r ChangeRequest) Parse() (change Change, err error) {
-	change = Change{Remove: r.Remove, SetsHome: r.Home != nil, HealAfter: r.HealAfter, Await: r.Await, DryRun: r.DryRun}
+	change = Change{Remove: r.Remove, SetsHome: r.Home != nil, HealAfter: r.HealAfter, Seen: r.Seen, Await: r.Await, DryRun: r.DryRun}
 	single, list := r.Add != "" || r.Remove != "", r.Nodes != nil
 	if changes := single || list || r.Home != nil || r.HealAfter != 0; changes == (r.Await != nil) ||
 		single && list || r.Spare && r.Add == "" || r.Spares != nil && !list {

@@ -40,8 +40,9 @@ type Decision struct {
 	HealAfter HealAfter // unless it is zero
 	Steps     []Step
 
-	// Effort is for Plan, and is not part of what is decided.
-	Effort Effort
+	// These two are for Plan, and are not part of what is decided.
+	Effort  Effort
+	removal uint32 // the node that the operator removes, which may have been leaving already
 }
 
 const maxStepBytes = 12

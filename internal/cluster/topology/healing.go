@@ -119,7 +119,7 @@ func (m *Map) canRelieve(nodes []Node, id uint32, groups []uint32, down map[uint
 		seat, _ := m.SeatOf(group, id)
 		return m.Groups[group][seat].Learner.Node == id || slices.ContainsFunc(nodes, func(n Node) bool {
 			other, named := m.SeatOf(group, n.ID)
-			return n.TakesSeats() && !down[n.ID] && (!named || other == seat || m.Groups[group][other].Learner.Node == n.ID)
+			return n.TakesSeats() && !down[n.ID] && (!named || other == seat || m.Groups[group][other].Node != n.ID)
 		})
 	})
 }

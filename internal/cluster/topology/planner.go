@@ -49,7 +49,7 @@ func (m *Map) Plan(d Decision, down map[uint32]bool) (Decision, error) {
 		return d, err
 	}
 	p := newPlanner(next, down)
-	p.release(d.Nodes)
+	p.release(d)
 	p.setQuotas()
 	if p.effort = d.Effort; p.starved() {
 		p.effort = max(p.effort, Thrifty)
@@ -92,10 +92,10 @@ func newPlanner(m *Map, down map[uint32]bool) *planner {
 func (p *planner) vacates(node uint32) bool { return !p.nodes[node].TakesSeats() }
 
 // release frees the seats that nodes have just been told to give up from learners that are down, or those nodes would wait for them.
-func (p *planner) release(changed []Node) {
+func (p *planner) release(d Decision) {
 	for group, seats := range p.m.Groups {
 		for i, seat := range seats {
-			if _, told := indexOf(changed, seat.Node); told && p.vacates(seat.Node) && p.down[seat.Learner.Node] {
+			if _, told := indexOf(d.Nodes, seat.Node); (told || seat.Node == d.removal) && p.vacates(seat.Node) && p.down[seat.Learner.Node] {
 				p.make(move{group, i, seat.Node})
 			}
 		}
@@ -215,14 +215,24 @@ func (p *planner) vacate(group, seat int) {
 	if m, ok := p.best(group, seat, allowed); !ok || p.down[m.to] {
 		for i, s := range p.m.Groups[group] {
 			waits := !p.canCopy(group, i) && p.canCopy(group, seat) && !p.down[p.target[group][i]] && !s.Moving()
-			if (!p.vacates(s.Node) || waits) && p.target[group][i] != s.Node {
-				p.make(move{group, i, s.Node})
+			keeper := s.Node
+			if p.stalled(group, i) && p.canCopy(group, seat) {
+				keeper = s.From // which frees the new holder
+			}
+			if (!p.vacates(s.Node) || waits) && p.target[group][i] != keeper {
+				p.make(move{group, i, keeper})
 			}
 		}
 	}
 	if m, ok := p.best(group, seat, allowed); ok {
 		p.make(m)
 	}
+}
+
+// stalled reports whether a seat's new holder may be unable to claim it, while the old holder could keep it.
+func (p *planner) stalled(group, seat int) bool {
+	s := &p.m.Groups[group][seat]
+	return s.Moving() && !p.down[s.Node] && !p.down[s.From] && !p.vacates(s.From) && !p.canCopy(group, seat)
 }
 
 // best returns the best of a seat's moves that are allowed.

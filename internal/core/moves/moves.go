@@ -17,7 +17,8 @@
 //
 // There is one exception, Rescue. Say that a and b hold the other seats, and b dies before f has claimed. Then f cannot copy a majority
 // without c, and b's learner would wait for f for ever. So the seat of a holder that is away is granted out of turn,
-// if too few holders vote for any move to end. That seat has no vote to lose, and claims that cross are safe.
+// if too few holders vote for any move to end. That seat has no vote to lose, and claims that cross are safe. If no node but f is left to
+// take b's seat, then f's seat first moves on to c, by the usual steps.
 package moves
 
 import (

@@ -69,6 +69,9 @@ func TestTheStepsThatAreDue(t *testing.T) {
 		"a new holder at work is not skipped": {onwards, stages{4: moves.Copying, 6: moves.Learned}, nil},
 		"one that is away is":                 {onwards, stages{6: moves.Learned}, steps{step(moves.Grant, 0, 6)}},
 		"an old holder keeps a vote in need":  {back, stages{1: moves.Copying, 2: moves.Voting}, nil},
+		"unless the new holder is stalled":    {back, stages{1: moves.Voting, 3: moves.Voting, 4: moves.Unclaimed}, steps{step(moves.Grant, 0, 1)}},
+		"which one that may claim is not":     {back, stages{1: moves.Voting, 2: moves.Voting, 3: moves.Voting, 4: moves.Unclaimed}, nil},
+		"nor one that may have claimed":       {back, stages{1: moves.Voting, 3: moves.Voting, 4: moves.Copying}, nil},
 		"and starts afresh beside a majority": {back, stages{1: moves.Copying, 2: moves.Voting, 3: moves.Voting}, steps{step(moves.Grant, 0, 1)}},
 	} {
 		g := after(t, test.taken...)

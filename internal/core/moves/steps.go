@@ -85,6 +85,8 @@ const (
 	Away Stage = iota
 	// Copying is that of any other replica that does not vote, or has yet to start.
 	Copying
+	// Unclaimed is that of a learner or a new holder that runs, and has neither learned nor claimed the seat.
+	Unclaimed
 	// Learned is that of a learner that has copied a majority without its seat, which can therefore spare its vote.
 	Learned
 	// Voting is that of a replica that votes, and would after a crash.
@@ -98,6 +100,9 @@ func StageOf(r *replica.Replica, saved replica.Header) Stage {
 	}
 	if r.Learned() {
 		return Learned
+	}
+	if h := r.Header(); r.Inheriting() && h.Epoch[h.Seat].Term < h.Term {
+		return Unclaimed
 	}
 	return Copying
 }
@@ -131,6 +136,10 @@ func (g Group) Due(stage func(Tenure) Stage) (steps []Step) {
 	}
 	unfinished := slices.ContainsFunc(g, Seat.Moving)
 	for i, s := range g {
+		if g.stalled(i, stage) {
+			try(Step{Grant, paxos.Seat(i), s.From})
+			continue
+		}
 		// A new holder that is at work is left to finish. If it were skipped after its claim, nobody could inherit the seat.
 		if s.Learner.Node == 0 || !g.ready(i, stage) || s.Moving() && stage(s.Holder()) != Away {
 			continue
@@ -140,6 +149,12 @@ func (g Group) Due(stage func(Tenure) Stage) (steps []Step) {
 		}
 	}
 	return steps
+}
+
+// stalled reports whether a seat is to go back to its old holder, which still votes, from a new holder that cannot copy a majority.
+func (g Group) stalled(seat int, stage func(Tenure) Stage) bool {
+	s := g[seat]
+	return s.Moving() && s.Learner.Node == s.From && stage(s.Holder()) == Unclaimed && stage(s.Incumbent()) == Voting && !g.votesWithout(seat, stage)
 }
 
 // ready reports whether a seat's learner would soon vote, if it were granted the seat.

@@ -135,10 +135,8 @@ func (f *flusher) run(ctx context.Context) {
 	}
 }
 
-// between calls change when no flush is writing and no table is being ingested, and starts neither meanwhile.
+// between calls change when no flush is writing, and starts none meanwhile.
 func (f *flusher) between(change func()) {
-	f.ingesting.Lock()
-	defer f.ingesting.Unlock()
 	f.flushing.Lock()
 	defer f.flushing.Unlock()
 	change()

@@ -21,6 +21,8 @@ type group struct {
 	disk *store.Group
 
 	refusal atomic.Pointer[refusal]
+	// ingesting is held throughout the ingestion of a table. No other replica may start on the disk meanwhile.
+	ingesting sync.Mutex
 
 	mu      sync.Mutex
 	replica *replica.Replica

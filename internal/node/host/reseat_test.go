@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,5 +28,18 @@ func (h *host) reseatsDuringIngest(layout *topology.Map, lasting time.Duration) 
 func TestAMapThatStopsNoReplicaDoesNotWaitForAnIngest(t *testing.T) {
 	if g := loneReplica(t, vfs.NewMem()); !g.host.reseatsDuringIngest(g.node.Map().Raised(), time.Minute) {
 		t.Error("the map was followed only after the ingest")
+	}
+}
+
+func TestAMapThatStopsAReplicaDoesNotWaitForAnotherGroupsIngest(t *testing.T) {
+	g := loneReplica(t, vfs.NewMem())
+	layout := *g.node.Map()
+	layout.Groups = [][]topology.Seat{slices.Clone(layout.Groups[0])}
+	layout.Groups[0][g.replica.Header().Seat] = topology.Seat{Node: g.node.ID, Term: 2, From: 99}
+	if !g.host.reseatsDuringIngest(&layout, time.Minute) {
+		t.Error("the map was followed only after the ingest")
+	}
+	if g.host.group(0) == g {
+		t.Error("the replica was not replaced")
 	}
 }

@@ -96,11 +96,14 @@ func (h *host) reseat(layout *topology.Map) {
 		}
 	}
 	// Between flushes, or one could still change the disk under the replica that starts next.
-	// An ingest may take long, so a map that stops no replica does not wait.
 	if len(surplus) > 0 {
+		for _, g := range surplus {
+			g.ingesting.Lock()
+		}
 		h.flusher.between(func() {
 			for _, g := range surplus {
 				h.stopReplica(g)
+				g.ingesting.Unlock()
 			}
 		})
 	}

@@ -210,8 +210,10 @@ func (sh *shipment) write(table *store.Table, piece store.Piece) error {
 
 // ingest puts a table on the disk if the replica allows it.
 func (sh *shipment) ingest(table *store.Table) error {
-	sh.host.flusher.ingesting.Lock() // no other replica may start on this disk meanwhile
+	sh.host.flusher.ingesting.Lock()
 	defer sh.host.flusher.ingesting.Unlock()
+	sh.ingesting.Lock()
+	defer sh.ingesting.Unlock()
 	if !sh.enter() {
 		return errNotIngested
 	}

@@ -22,6 +22,7 @@ type change struct {
 	request          topology.ChangeRequest
 	joining, leaving *machine // either may be nil
 	late             bool     // the new machine is left for a later step to start
+	heals            bool     // it lasts for as long as the cluster heals quickly: see action.die
 	begun, done      bool
 	trouble          string
 }
@@ -32,6 +33,11 @@ func (w *world) joining(m *machine) bool {
 
 func (w *world) leaving(m *machine) bool {
 	return slices.ContainsFunc(w.changes, func(c *change) bool { return c.leaving == m })
+}
+
+// staying returns the machines that are members once every change has ended.
+func (w *world) staying() []*machine {
+	return those(w.machines, func(m *machine) bool { return (m.file != nil || w.joining(m)) && !w.leaving(m) })
 }
 
 // changeMembers adds, removes or replaces a node. Half of the time a fault then strikes in the hand-over.
@@ -164,12 +170,24 @@ func (a action) askForChange(kind string, old *machine, late bool) *change {
 	if !a.awaitBegun() {
 		return nil
 	}
+	c := a.prepareChange(kind, old, late)
+	if c != nil {
+		a.keepAsking(c)
+	}
+	return c
+}
+
+func (a action) prepareChange(kind string, old *machine, late bool) *change {
 	c := &change{late: late}
-	unused := those(a.machines, func(m *machine) bool { return m.number >= len(a.layout.Nodes)+len(a.layout.Removed) })
-	staying := those(a.members(), func(m *machine) bool { return !a.leaving(m) })
+	unused := those(a.machines, func(m *machine) bool { return m.number >= len(a.layout.Nodes)+len(a.layout.Removed) && !a.joining(m) })
+	staying := a.staying()
+	seated := those(staying, func(m *machine) bool {
+		n, _ := a.layout.NodeNamed(m.name)
+		return !n.Spare || m == old
+	})
 	// A zone keeps a node, or a home rule could have the change refused.
-	lastOfZone := len(those(staying, func(m *machine) bool { return m.zone == old.zone })) == 1
-	if kind == "remove" && (lastOfZone || len(staying) == len(a.layout.Groups[0])) || kind != "remove" && len(unused) == 0 ||
+	lastOfZone := len(those(seated, func(m *machine) bool { return m.zone == old.zone })) == 1
+	if kind == "remove" && (lastOfZone || len(seated) == len(a.layout.Groups[0])) || kind != "remove" && len(unused) == 0 ||
 		kind != "add" && !slices.Contains(staying, old) {
 		return nil
 	}
@@ -195,12 +213,15 @@ func (a action) askForChange(kind string, old *machine, late bool) *change {
 	}
 	a.changes, a.reseated = append(a.changes, c), true
 	a.say(slices.DeleteFunc([]*machine{c.leaving, c.joining}, func(m *machine) bool { return m == nil }), kind)
-	a.kernel(func() {
-		for command := a.admin(); !c.done; time.Sleep(300 * time.Millisecond) {
-			a.pursue(command, c)
+	return c
+}
+
+func (w *world) keepAsking(c *change) {
+	w.kernel(func() {
+		for command := w.admin(); !c.done; time.Sleep(300 * time.Millisecond) {
+			w.pursue(command, c)
 		}
 	})
-	return c
 }
 
 func (w *world) pursue(command *admin.Client, c *change) {
@@ -218,8 +239,14 @@ func (w *world) pursue(command *admin.Client, c *change) {
 			w.startAll([]*machine{c.joining})
 		}
 	}
+	if c.request.Nodes != nil {
+		c.request = topology.ChangeRequest{Await: append([]string{}, progress.Plan.Added...)}
+	}
+	if c.begun = true; c.heals {
+		progress.Done = w.healingHasEnded(c)
+	}
 	// A later change may have given the node more seats since.
-	if c.begun, c.done = true, progress.Done; c.done && c.joining != nil && (layout.Version == progress.Version || len(w.changes) == 1) {
+	if c.done = progress.Done; c.done && c.joining != nil && (layout.Version == progress.Version || len(w.changes) == 1) {
 		for _, group := range layout.GroupsOf(uint32(c.joining.number + 1)) {
 			w.judge(history.Recovers, c.joining.seated[group], "", "a change is said to be done, and node %s has not joined group %d", c.joining.name, group)
 		}
@@ -263,7 +290,7 @@ func (w *world) noteGrants(layout *topology.Map) {
 				header = s.header
 			}
 			claimed := holder == move.To && header.Epoch[move.Seat].Term == holder.Term
-			if w.leaving(m) && !header.Joined && (claimed || holder == seat.Skipped) {
+			if n, _ := layout.Node(holder.Node); (w.leaving(m) || !n.TakesSeats() || holder == seat.Skipped) && !header.Joined && (claimed || holder == seat.Skipped) {
 				m.harm.lossy, w.skippedAHolder = true, w.skippedAHolder || !claimed
 			}
 		}

@@ -70,7 +70,8 @@ func drawSchedule(s setup) (rounds [][]step) {
 func changesMembers(rounds [][]step) bool {
 	code := func(do func(action)) uintptr { return reflect.ValueOf(do).Pointer() }
 	return slices.ContainsFunc(slices.Concat(rounds...), func(s step) bool {
-		return code(s.verb.do) == code(action.changeMembers) || code(s.verb.do) == code(action.replaceMany) || code(s.verb.do) == code(action.useSpare)
+		changers := []func(action){action.changeMembers, action.replaceMany, action.useSpare, action.die, action.applyList}
+		return slices.ContainsFunc(changers, func(do func(action)) bool { return code(do) == code(s.verb.do) })
 	})
 }
 
