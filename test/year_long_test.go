@@ -53,7 +53,7 @@ type year struct {
 
 // Each month machines die, and all the others are rebooted a zone at a time. One in twenty dies over the year, and one in
 // a hundred loses its disk. A zone is down for longer than healing waits, the fleet grows by a tenth, and a dead machine returns.
-// The only command is `node apply`.
+// The only commands are `node drain` and `node apply`.
 func TestAFleetLivesThroughACompressedYear(t *testing.T) {
 	y := beginYear(t)
 	stop := y.beginLoad()
@@ -185,6 +185,11 @@ func (y *year) powerOn(nodes ...int) {
 }
 
 func (y *year) reboot(zone int) {
+	drain := []string{"node", "drain"}
+	for _, i := range y.living(zone) {
+		drain = append(drain, y.Nodes[i].Name)
+	}
+	y.command(drain...)
 	y.powerOff("stop", y.living(zone)...)
 	y.powerOn(y.living(zone)...)
 }

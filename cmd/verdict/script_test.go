@@ -30,6 +30,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 //	fault VERB NODE...   do to numbered nodes what local.Cluster.Apply does
 //	ready NODE...        wait until those nodes are ready
 //	partial OUTPUT FILE  make it seem that the interrupted export to OUTPUT had written FILE
+//	expand FILE...       replace the variables in some files
 //	recovered FILE       give the nodes and the commands the new cluster file
 func TestScripts(t *testing.T) {
 	binary := localtest.Binary(t)
@@ -54,6 +55,7 @@ func TestScripts(t *testing.T) {
 			"fault":     command((*story).fault),
 			"ready":     command((*story).ready),
 			"recovered": command((*story).recovered),
+			"expand":    command((*story).expand),
 			"partial":   command((*story).partial),
 		},
 	})
@@ -73,6 +75,12 @@ func command(run func(*story, *testscript.TestScript, []string)) func(*testscrip
 			ts.Fatalf("this command takes arguments, and no !")
 		}
 		run(ts.Value(storyKey{}).(*story), ts, args)
+	}
+}
+
+func (*story) expand(ts *testscript.TestScript, files []string) {
+	for _, file := range files {
+		ts.Check(os.WriteFile(ts.MkAbs(file), []byte(os.Expand(ts.ReadFile(file), ts.Getenv)), 0o600))
 	}
 }
 

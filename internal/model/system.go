@@ -142,6 +142,7 @@ func (s *Scenario) goals() []string {
 	when(s.Lost > 0, goalHeardEnd)
 	when(s.Steps, goalFinished, goalDiscarded)
 	when(s.Steps && (s.Redirect || s.Back), goalMovedOn)
+	when(s.Steps && s.Crossing, goalRescued)
 	return goals
 }
 
@@ -191,7 +192,8 @@ func (s *Scenario) bounds() []string {
 	add(s.Rehome, "one change of homes, from the second seat to the first; a node forgets the new map whenever it restarts")
 	add(s.Move && !s.Steps, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
 	add(s.Claimed, "the new holder has claimed the seat before the search begins, and has told nobody")
-	add(s.Steps, "a learner is enrolled for the first seat, and may be removed at any time; the last founder decides the steps, and forgets none")
+	add(s.Steps && s.Crossing, "learners are enrolled for two seats, and either may be granted its seat out of turn; the last founder decides the steps, and forgets none")
+	add(s.Steps && !s.Crossing, "a learner is enrolled for the first seat, and may be removed at any time; the last founder decides the steps, and forgets none")
 	add(s.Steps && s.Redirect, "its removal enrols a second new node")
 	add(s.Back, "its removal enrols the old holder")
 	add(s.Redirect && !s.Steps, "a second new node is given the same seat by a later map, which the first never learns")
