@@ -75,7 +75,7 @@ func TestWatchSkipsNothingHoweverOftenItAndItsNodesAreKilled(t *testing.T) {
 
 var nodeCores = sync.OnceValue(func() (cores []int) {
 	if runtime.NumCPU() >= 8 {
-		cores, _ = local.SetAsideCores(5) // without them, the nodes share all
+		cores, _ = local.SetAsideCores(6) // without them, the nodes share all
 	}
 	return cores
 })
@@ -173,12 +173,12 @@ func BenchmarkFeedDelay(b *testing.B) {
 	}
 }
 
-// One consumer follows as many decisions as the nodes can make. Others then catch up on them, from a cursor and
+// One consumer follows as many decisions as three nodes of two cores can make. Others then catch up on them, from a cursor and
 // from the beginning. Run it with -benchtime 1x.
 func BenchmarkFeedRate(b *testing.B) {
 	for _, watched := range []bool{false, true} {
 		b.Run(fmt.Sprint("watched-", watched), func(b *testing.B) {
-			c := localtest.Start(b, local.Config{TLS: true, Mutual: true, Cores: nodeCores()})
+			c := localtest.Start(b, local.Config{Nodes: 3, TLS: true, Mutual: true, Cores: nodeCores(), CoresEach: 2})
 			verdict, d := feedClient(b, c), new(delays)
 			decide := func(lasts time.Duration) int {
 				var count atomic.Int64

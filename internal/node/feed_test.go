@@ -198,6 +198,9 @@ func TestAFeedWaitsForAMajorityAndHasWhatSurvivesOnlyAsVotes(t *testing.T) {
 	}
 	c.start(2)
 	w.catchUp().has("chosen", 1).hasAtMost(1)
+	if c.counter("verdict_watcher_rescans_total", 0) > 0 {
+		t.Error("the outage has cost a scan")
+	}
 }
 
 func TestVotesThatNobodyAsksForAreFinished(t *testing.T) {

@@ -34,6 +34,20 @@ func readBookmarks(r *wire.Reader) bookmarks {
 	return marks
 }
 
+// over returns the bookmarks, with the older ones for the members that they lack.
+func (marks bookmarks) over(older bookmarks, layout *topology.Map) bookmarks {
+	if len(marks) >= len(layout.Nodes) {
+		return marks
+	}
+	both := maps.Clone(marks)
+	for id, mark := range older {
+		if _, member := layout.Node(id); member && both[id] == (store.Bookmark{}) {
+			both[id] = mark
+		}
+	}
+	return both
+}
+
 // cursor says what a watcher has been given. The zero cursor is the beginning.
 //
 // In every group, the watcher has all that was chosen before some moment after the bookmarks behind. It catches up one

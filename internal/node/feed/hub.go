@@ -155,13 +155,14 @@ func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
 
 		reached, waiting, gap := next, "", false
 		for _, t := range tasks {
-			if t.complete() || t.needsScan {
-				points[t.group], gap, advanced = next, gap || t.needsScan, next.began
+			// A hub that began in an outage lacks the bookmarks of the nodes that were down, which its watchers' cursors may have.
+			if complete := t.complete(); complete || t.needsScan || t.logEnded > 0 && len(t.since) < len(marks) {
+				points[t.group], gap, advanced = next, gap || !complete, next.began
 			} else if points[t.group].survey < reached.survey {
 				reached, waiting = points[t.group], t.trouble()
 			}
 		}
-		if gap { // a scan may be long, so each watcher makes its own, at its own pace
+		if gap { // a scan may be long, so each watcher catches up by itself, at its own pace
 			h.lapseAll()
 		}
 		h.publish(&item{reached: reached, waiting: waiting, cutOff: next.began.Sub(advanced) >= cutOffAfter})

@@ -125,12 +125,12 @@ func (w *watcher) follow(ctx context.Context) bool {
 			}
 		}
 		due := w.untold >= perCursor || time.Since(w.told) >= cursorGap
-		switch {
+		switch marks := live.bookmarks.over(w.cursor.behind, w.cluster.Map()); {
 		case !moved:
 		case steps != nil:
-			w.cursor.ahead = live.bookmarks
+			w.cursor.ahead = marks
 		default:
-			if w.cursor = (cursor{behind: live.bookmarks}); live.survey > joined {
+			if w.cursor = (cursor{behind: marks}); live.survey > joined {
 				w.complete, due, given = live.began, due || given != nil, nil
 			}
 		}
