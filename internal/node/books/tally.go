@@ -89,14 +89,23 @@ func (k *Keeper) estimateIn(ctx context.Context, q estimateQuestion) (usage.Size
 
 const (
 	topicTally = "tally"
-	// A page ends once it reaches either of these.
-	tallyRecords = 20_000
-	tallyBytes   = 8 << 20
+	// A group's first page is short, and many groups count theirs at once, so a small seal waits for few round trips.
+	// Only a few groups at a time go on with full pages.
+	firstTallyRecords = 250
+	tallyRecords      = 20_000
+	maxCounting       = 64
+	// tallyRecordBytes is how much a page may hold for each of its records.
+	tallyRecordBytes = 512
 )
 
 type tallyQuestion struct {
 	Group         uint32
 	Prefix, After string
+	Limit         uint64 // of records
+}
+
+func (q tallyQuestion) full(t stream.Tally, size int) bool {
+	return t.Count >= q.Limit || uint64(size) >= q.Limit*tallyRecordBytes
 }
 
 // tallyPage is the tally of a group's decisions from one slot up to Next, which is empty at the end.
@@ -115,7 +124,7 @@ func (k *Keeper) answerTally(q tallyQuestion) (a tallyAnswer, _ error) {
 	attestation, err := k.replicas.Scan(q.Group, q.Prefix, q.After, func(e replica.Entry) bool {
 		if plain = !e.Record.Conflicted() && (e.Record.Decided || !e.Record.HasVote()); e.Record.Decided {
 			a.Page.Tally.Add(e.Slot, e.Record.Proposal.Value)
-			if size += len(e.Record.Proposal.Value); a.Page.Tally.Count == tallyRecords || size >= tallyBytes {
+			if size += len(e.Record.Proposal.Value); q.full(a.Page.Tally, size) {
 				a.Page.Next = e.Slot
 			}
 		}
@@ -131,7 +140,8 @@ func (k *Keeper) answerTally(q tallyQuestion) (a tallyAnswer, _ error) {
 type counting struct {
 	*Keeper
 	job      *job
-	failedAt sync.Map // by node: when it last gave no page
+	turns    chan struct{} // to count full pages
+	failedAt sync.Map      // by node: when it last gave no page
 
 	mu    sync.Mutex
 	total stream.Tally
@@ -142,12 +152,12 @@ type counting struct {
 const afterOwnSlots = "\x1f"
 
 func (k *Keeper) newCounting(j *job) *counting {
-	return &counting{Keeper: k, job: j, after: map[uint32]string{}}
+	return &counting{Keeper: k, job: j, turns: make(chan struct{}, 4+len(k.maps.Map().Nodes)/5), after: map[uint32]string{}}
 }
 
 func (c *counting) try(ctx context.Context, groups []uint32) (left []uint32, _ error) {
 	var running errgroup.Group
-	running.SetLimit(min(4+len(c.maps.Map().Nodes)/5, maxAsked))
+	running.SetLimit(maxCounting)
 	for _, group := range groups {
 		running.Go(func() error {
 			err := c.countGroup(ctx, group)
@@ -164,7 +174,7 @@ func (c *counting) try(ctx context.Context, groups []uint32) (left []uint32, _ e
 
 func (c *counting) countGroup(ctx context.Context, group uint32) error {
 	c.mu.Lock()
-	q := tallyQuestion{group, c.job.Span.Prefix, max(c.after[group], afterOwnSlots)}
+	q := tallyQuestion{group, c.job.Span.Prefix, max(c.after[group], afterOwnSlots), firstTallyRecords}
 	c.mu.Unlock()
 	for ctx.Err() == nil {
 		began := time.Now()
@@ -187,6 +197,10 @@ func (c *counting) countGroup(ctx context.Context, group uint32) error {
 		// After a full page it rests twice as long as it worked, to leave the cores to the clients.
 		if sleep(ctx, min(2*time.Since(began)*time.Duration(page.Tally.Count)/tallyRecords, retryGap)); page.Next == "" {
 			return nil
+		} else if q.Limit != tallyRecords {
+			q.Limit = tallyRecords
+			c.turns <- struct{}{}
+			defer func() { <-c.turns }()
 		}
 	}
 	return ctx.Err()
@@ -223,7 +237,7 @@ func (c *counting) agreedPage(ctx context.Context, q tallyQuestion) (_ tallyPage
 
 func (k *Keeper) listedPage(ctx context.Context, q tallyQuestion) (tallyPage, error) {
 	page := tallyPage{Next: q.After}
-	for size := 0; page.Next != "" && page.Tally.Count < tallyRecords && size < tallyBytes; {
+	for size := 0; page.Next != "" && !q.full(page.Tally, size); {
 		found, next, err := k.slots.List(ctx, q.Group, q.Prefix, page.Next)
 		if err != nil {
 			return page, err
