@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
@@ -89,7 +90,7 @@ func (w *world) hurry() {
 	defer cancel()
 	r := history.Request{Node: operator, Slot: s.name, Propose: true, Key: "hurried", Value: []byte("hurried"), Start: time.Now(), Outcome: history.NoAnswer}
 	_, err := w.record.GoClient().Propose(ctx, r.Slot, r.Value, client.WithKey(r.Key))
-	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown || err == nil || errors.Is(err, client.ErrConflict) {
+	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown || err == nil || errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrRetired) {
 		r.End = time.Now()
 		w.record.History().Add(r)
 	}
@@ -107,6 +108,9 @@ func (w *world) newSlot() *slot {
 	defer w.caller().uninterrupted()()
 	number := len(w.slots)
 	name := fmt.Sprintf("%s/%d;", pick(w.random, prefixes...), number)
+	if w.books.rules > 0 && number%2 == 0 {
+		name = datedName(number)
+	}
 	value := fmt.Sprint("v", number, ";", strings.Repeat("x", w.random.IntN(w.setup.ValueBytes)))
 	key := fmt.Sprint("k", number)
 	switch w.random.IntN(50) {
@@ -185,6 +189,8 @@ func (w *world) ask(node int, s *slot, r workload.Request) load.Answer {
 	if (a.Outcome == load.Won || a.Outcome == load.Decided) && !s.told {
 		s.told, s.toldAt, s.value = true, time.Now(), string(a.Value)
 		w.decisionIsTold(s)
+	} else if a.Outcome == load.Sealed || a.Outcome == load.Retired {
+		a.Err = nil // it is an answer, which the record judges
 	}
 	return a
 }
@@ -221,5 +227,6 @@ func (w *world) readBackFrom(m *machine, s *slot) bool {
 			return a.Err == nil
 		})
 	}
-	return w.judge(history.Durable, a.Outcome == load.Decided && string(a.Value) == s.value, s.name, "node %s says %.40q, with the error %v", m.name, a.Value, a.Err)
+	retired := a.Outcome == load.Retired && w.books.ordered.Stage(s.name) == seal.Retired
+	return w.judge(history.Durable, retired || a.Outcome == load.Decided && string(a.Value) == s.value, s.name, "node %s says %.40q, with the error %v", m.name, a.Value, a.Err)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
@@ -33,6 +34,7 @@ type shadow struct {
 	host    reflect.Value // what runs it
 	header  replica.Header
 	records map[string]paxos.Record
+	markers *seal.Markers
 	// startedAs is the standing of its disk at its start, before any other replica could tell it.
 	startedAs replica.Standing
 	// whole says that the disk was read at the start, so that records are all that it holds.
@@ -126,7 +128,7 @@ func covers(now, was paxos.Record) bool {
 		held := now.Decisions()
 		return now.Decided && !slices.ContainsFunc(was.Decisions(), func(p paxos.Proposal) bool { return !slices.ContainsFunc(held, p.Same) })
 	}
-	return !now.Promised.Less(was.Promised) && !now.Voted.Less(was.Voted)
+	return now.IsVoid() || !now.Promised.Less(was.Promised) && !now.Voted.Less(was.Voted)
 }
 
 // replicaStarts holds a disk to all that was flushed to it, unless it has been harmed and is not taken for current.
@@ -143,6 +145,10 @@ func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Heade
 		for seat, incarnation := range old.header.Epoch {
 			w.judge(history.Remembers, !saved.Epoch[seat].Less(incarnation), "", "node %s starts group %d in epoch %v, and had flushed %v", m.name, s.group, saved.Epoch, old.header.Epoch)
 		}
+	}
+	if s.takeMarkers(cfg.Markers); remembers && old.markers != nil {
+		marker, lacks := w.lacksMarker(s, old.markers)
+		w.judge(history.Remembers, !lacks, "", "node %s starts group %d without the flushed marker %v", m.name, s.group, marker)
 	}
 	if s.root = m.data.root; old != nil && old.root == s.root && !old.forgot.IsZero() && !m.harm.rotten {
 		catchingUp := old.flushing.Header == nil || old.flushing.Header.Standing != replica.Current
@@ -221,7 +227,9 @@ func (w *world) recordIsWritten(s *shadow, name string, vote paxos.Record) {
 		w.judge(history.Chosen, other.Same(vote.Proposal), slot.name, "ballot %v has votes for %+v and for %+v", vote.Voted, other, vote.Proposal)
 	}
 	slot.ballots[vote.Voted] = vote.Proposal
-	slot.voters[vote.Proposal.Value] = slot.voters[vote.Proposal.Value].With(s.seat)
+	if vote.Proposal != (paxos.Proposal{}) { // a vote for void is none for the empty value
+		slot.voters[vote.Proposal.Value] = slot.voters[vote.Proposal.Value].With(s.seat)
+	}
 }
 
 func (w *world) decisionIsTold(s *slot) {
@@ -254,6 +262,9 @@ func (w *world) flushEnds(s *shadow) {
 			w.judge(history.OneDecision, false, write.Slot, "node %s holds two decisions: %+v", m.name, write.Now.Decisions())
 		}
 		s.records[write.Slot] = write.Now
+	}
+	if s.flushing.Markers != nil {
+		s.takeMarkers(s.flushing.Markers)
 	}
 	if h := s.flushing.Header; h != nil {
 		w.cursorsMove(s, h)
@@ -299,7 +310,7 @@ func (w *world) cursorsMove(s *shadow, h *replica.Header) {
 			continue
 		}
 		for slot, was := range w.copyEnds[copyEnd{s.group, cursor}] {
-			if !covers(s.records[slot], was) {
+			if !covers(s.records[slot], was) && !s.retired(slot) {
 				w.judge(history.CopiesAll, false, slot, "node %s has copied seat %d to its end and holds %+v, where that held %+v", s.machine.name, seat, s.records[slot], was)
 			}
 		}
@@ -309,7 +320,7 @@ func (w *world) cursorsMove(s *shadow, h *replica.Header) {
 // caughtUp requires the decision, or a vote for it, of each slot that was confirmed before the copy began.
 func (w *world) caughtUp(s *shadow) {
 	for _, slot := range w.slots {
-		if record := s.records[slot.name]; slot.group == s.group && slot.told && slot.toldAt.Before(s.forgot) {
+		if record := s.records[slot.name]; slot.group == s.group && slot.told && slot.toldAt.Before(s.forgot) && !s.retired(slot.name) {
 			w.judge(history.CopiesAll, (record.Decided || record.HasVote()) && record.Proposal.Value == slot.value, slot.name,
 				"node %s begins to vote with %+v, and the decision is %.40q", s.machine.name, record, slot.value)
 		}
@@ -342,7 +353,8 @@ func (w *world) messageLeaves(m *machine, message *replica.Message) {
 	}
 	s := m.replicas[w.layout.Locate(message.Slot).Group]
 	flushed := s.records[message.Slot]
-	w.judge(history.FlushedFirst, !s.whole || covers(flushed, said), message.Slot, "node %s sends %v for ballot %v, and has flushed only %+v", m.name, message.Kind, message.Ballot, flushed)
+	marked := s.retired(message.Slot) || message.Ballot == paxos.SealBallot() && s.markers.Stage(message.Slot) == seal.Sealed
+	w.judge(history.FlushedFirst, !s.whole || marked || covers(flushed, said), message.Slot, "node %s sends %v for ballot %v, and has flushed only %+v", m.name, message.Kind, message.Ballot, flushed)
 }
 
 // converge waits for repair to make the copies agree, which nobody asks it to.
@@ -394,6 +406,9 @@ func (w *world) disagreement() (slot, what string) {
 			records, err := w.readAll(m.replicas[uint32(group)])
 			if err != nil {
 				return "", fmt.Sprintf("node %s cannot be read: %v", m.name, err)
+			}
+			if marker, lacks := w.lacksMarker(m.replicas[uint32(group)], w.books.confirmed); lacks {
+				return "", fmt.Sprintf("in group %d, node %s lacks the marker %v", group, m.name, marker)
 			}
 			if i == 0 {
 				first = records

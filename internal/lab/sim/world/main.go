@@ -9,6 +9,7 @@
 //   - beyond.go: faults that are not survived, and the splits that they leave
 //   - spares.go: two machines under one node's name
 //   - recovery.go: how the cluster goes on after those, under a new id
+//   - books.go: seals, retirements and retention rules
 //   - clients.go, feed.go: what is asked, and watched
 //   - inside.go: the checks from inside the nodes
 //   - machine.go, network.go, disk.go, inode.go: what the nodes run on
@@ -127,6 +128,7 @@ type world struct {
 	endCalls       context.CancelFunc
 	slotNamed      map[string]*slot
 	slots          []*slot
+	books          closings
 	busy           int           // callers that have not ended
 	skippedAHolder bool          // in this round, a seat has moved on from a new holder that had not voted
 	reseated       bool          // a change of members has been asked for
@@ -243,6 +245,7 @@ func (w *world) run() {
 	time.Sleep(history.Settling + history.Patience) // so that promise 4 falls due
 	stop()
 	w.readBack()
+	w.checkTallies()
 	judgeFeed()
 	if w.converge() && w.finale != nil {
 		w.finale()

@@ -17,8 +17,10 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // What an operator does, through the routes that the verdict command uses.
@@ -179,6 +181,9 @@ func (w *world) awaitReady() bool {
 				trouble = "a change of members has not ended: " + c.trouble + "; " + trouble
 			}
 		}
+		if trouble == "" && w.books.underWay > 0 {
+			trouble = "a seal or a retirement has not ended"
+		}
 		if trouble == "" && w.rehoming > 0 {
 			trouble = "a change of home has not been made"
 		}
@@ -256,21 +261,33 @@ func (w *world) readMany() {
 	read := func(slot string, outcome history.Outcome, value string) {
 		w.record.History().Add(history.Request{Node: operator, Slot: slot, Start: began, End: time.Now(), Outcome: outcome, Answer: []byte(value)})
 	}
+	var retired *seal.Markers
 	err := scan(prefix, func(slot, value string) {
 		listed[slot] = true
 		read(slot, history.Decided, value)
-	})
+	}, func(span stream.Span) { retired = retired.With(seal.Marker{Span: span.Span, Stage: seal.Retired}) })
 	for _, s := range slots {
-		if err == nil && !listed[s.name] && strings.HasPrefix(s.name, prefix) {
+		switch {
+		case err != nil || listed[s.name] || !strings.HasPrefix(s.name, prefix):
+		case retired.Stage(s.name) == seal.Retired:
+			read(s.name, history.Retired, "")
+		case w.books.ordered.Stage(s.name) != seal.Open: // a listing does not tell "sealed" from "undecided"
+			w.judge(history.Exported, !s.told || !s.toldAt.Before(began), s.name, "a %s has neither its decision nor a marker", kind)
+		default:
 			read(s.name, history.Undecided, "")
 		}
 	}
 }
 
-func (w *world) export(prefix string, found func(slot, value string)) error {
+func (w *world) export(prefix string, found func(slot, value string), retired func(stream.Span)) error {
 	var out bytes.Buffer
 	e := admin.Exporter{Map: w.layout, Prefix: prefix, Fetch: w.admin().Export, Progress: func(admin.Position) {}}
 	_, err := e.Export(context.Background(), admin.Position{}, &out)
+	for line := range bytes.Lines(out.Bytes()) {
+		if note := (admin.Note{}); bytes.HasPrefix(line, []byte(`{"retired"`)) && json.Unmarshal(line, &note) == nil {
+			retired(*note.Retired)
+		}
+	}
 	var unread error
 	for d, bad := range admin.ReadLines(&out, 0) {
 		if unread = bad; bad == nil {
@@ -283,12 +300,19 @@ func (w *world) export(prefix string, found func(slot, value string)) error {
 	return err
 }
 
-func (w *world) list(prefix string, found func(slot, value string)) error {
-	for d, err := range w.record.GoClient().List(context.Background(), client.ListQuery{Prefix: prefix, Limit: pick(w.random, 0, 0, 2)}) {
+func (w *world) list(prefix string, found func(slot, value string), retired func(stream.Span)) error {
+	for q, more := (client.ListQuery{Prefix: prefix, Limit: pick(w.random, 0, 0, 2)}), true; more; more = q.Cursor != "" {
+		page, err := w.record.GoClient().ListPage(context.Background(), q)
 		if err != nil {
 			return err
 		}
-		found(d.Slot, string(d.Value))
+		for _, d := range page.Decisions {
+			found(d.Slot, string(d.Value))
+		}
+		for _, span := range page.Retired {
+			retired(span)
+		}
+		q.Cursor = page.Next
 	}
 	return nil
 }
@@ -309,7 +333,7 @@ func (a action) importSome() {
 		result, err := a.admin().Import(context.Background(), text, admin.Keys{})
 		for _, d := range batch {
 			r := history.Request{Node: operator, Slot: d.Slot, Propose: true, Key: d.Key, Value: []byte(d.Value), Start: began, End: time.Now(), Outcome: history.NoAnswer}
-			if err == nil && !slices.Contains(result.Conflicts, d.Slot) {
+			if err == nil && result.Retired == 0 && !slices.Contains(result.Conflicts, d.Slot) {
 				r.Outcome, r.Answer = history.Won, r.Value
 			}
 			a.record.History().Add(r)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/recovery"
@@ -48,7 +49,7 @@ func (a action) recoverCluster(away []*machine, whole bool) {
 	for _, s := range a.slots {
 		s.told = s.told && (whole || slices.ContainsFunc(surveyed, func(m *machine) bool {
 			held := m.replicas[s.group]
-			return held != nil && held.root == m.data.root && held.records[s.name].Decided
+			return held != nil && held.root == m.data.root && (held.records[s.name].Decided || held.retired(s.name))
 		}))
 	}
 	rebooted := map[*machine]bool{}
@@ -136,8 +137,28 @@ func (w *world) runPastOutage(m *machine, step string, f func() error) error {
 		}
 		time.Sleep(outage)
 	}
-	defer w.kill(m)
-	return <-w.command(m, f)
+	for {
+		err := <-w.command(m, f)
+		if w.kill(m); err == nil || !m.mendSectorNamedIn(err) {
+			return err
+		}
+	}
+}
+
+// mendSectorNamedIn does as a recovery asks when it cannot read a file that an earlier round has had set aside. It
+// reports whether the error is that one, and names a file that does have a bad sector.
+func (m *machine) mendSectorNamedIn(err error) bool {
+	_, rest, asks := strings.Cut(err.Error(), ": read ")
+	path, _, _ := strings.Cut(rest, ": input/output error; check the disk")
+	if !asks || !strings.Contains(path, "/damaged-") {
+		return false
+	}
+	n := m.data.find(path)
+	if n == nil || n.badSector == (extent{}) {
+		return false
+	}
+	n.badSector = extent{}
+	return true
 }
 
 // command runs f as the machine's process, which the caller must kill.
@@ -159,12 +180,15 @@ func (a action) checkKept(m *machine, ready bool) {
 		if err != nil && ready {
 			a.await(100*time.Millisecond, func() bool { value, err = a.putInNewCluster(m, s.name, rival); return err == nil })
 		}
-		right := err == nil && value == s.value || err != nil && !ready
+		retired := value == saidRetired && a.books.ordered.Stage(s.name) == seal.Retired
+		right := err == nil && (value == s.value || retired) || err != nil && !ready
 		if !a.judge(history.Durable, right, s.name, "after the recovery, node %s says %.40q, with the error %v", m.name, value, err) || !ready {
 			return
 		}
 	}
 }
+
+const saidRetired = "urn:verdict:problem:retired"
 
 func (w *world) putInNewCluster(m *machine, slot, value string) (decided string, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
@@ -175,7 +199,9 @@ func (w *world) putInNewCluster(m *machine, slot, value string) (decided string,
 	}
 	defer answer.Body.Close()
 	body, err := io.ReadAll(answer.Body)
-	if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusCreated {
+	if answer.StatusCode == http.StatusGone && strings.Contains(string(body), saidRetired) {
+		return saidRetired, err
+	} else if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusCreated {
 		return "", fmt.Errorf("%s: %s", answer.Status, body)
 	}
 	return string(body), err

@@ -44,6 +44,7 @@ func (w *world) tableIsIngested(s *shadow, ingested replica.Table) {
 			w.judge(history.Remembers, was == paxos.Record{}, e.Slot, "node %s ingests %+v where it holds %+v", s.machine.name, e.Record, was)
 			s.records[e.Slot] = e.Record
 		}
+		s.takeMarkers(s.markers)
 		break
 	}
 	s.shipped = nil
