@@ -2,9 +2,13 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/http"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +57,18 @@ func (c *cluster) do(fault string, nodes ...int) {
 func (c *cluster) startAll() {
 	c.t.Helper()
 	localtest.StartAll(c.t, c.Cluster)
+}
+
+// verdict runs a command against the cluster, and returns its output.
+func (c *cluster) verdict(args ...string) ([]byte, error) {
+	var complaints bytes.Buffer
+	cmd := exec.CommandContext(c.t.Context(), localtest.Binary(c.t), append(args, "--cluster-id", c.ID(), "--endpoints", strings.Join(c.Endpoints(), ","))...)
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("verdict %s: %w\n%.2000s%s", args[0], err, out, &complaints)
+	}
+	return out, err
 }
 
 func proposal(slot, value string) *workload.Request {

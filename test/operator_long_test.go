@@ -7,27 +7,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os/exec"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
-
-// verdict runs a command against the cluster, and returns its output.
-func (c *cluster) verdict(args ...string) ([]byte, error) {
-	var complaints bytes.Buffer
-	cmd := exec.CommandContext(c.t.Context(), localtest.Binary(c.t), append(args, "--cluster-id", c.ID(), "--endpoints", strings.Join(c.Endpoints(), ","))...)
-	cmd.Stderr = &complaints
-	out, err := cmd.Output()
-	if err != nil {
-		err = fmt.Errorf("verdict %s: %w\n%.2000s%s", args[0], err, out, &complaints)
-	}
-	return out, err
-}
 
 // until repeats a command until it succeeds, as an operator's script would.
 func (c *cluster) until(args ...string) string {

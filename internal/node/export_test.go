@@ -94,3 +94,10 @@ func (n *Node) SettledEpoch(group uint32) (epoch replica.Epoch, settled bool) {
 
 // HasStore reports whether the store is open.
 func (n *Node) HasStore() bool { return n.replicas.HasStore() }
+
+// StopPollingUnprompted makes it seem that so many slots are waited for that none gets its turn.
+func (n *Node) StopPollingUnprompted() {
+	n.watches.mu.Lock()
+	defer n.watches.mu.Unlock()
+	n.watches.awaited += 1 << 30
+}

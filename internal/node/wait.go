@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/mesh"
@@ -79,9 +80,16 @@ func (n *Node) remind(slot string, slots int) {
 	n.watchElsewhere(slot)
 	// Poll about maxPolls slots in each interval. On a busy node with many waiting reads poll none, or the polls
 	// would crowd proposals out of admission.
-	if rand.N(slots) < maxPolls && (slots <= busyCalls || !n.Busy()) {
+	if rand.N(slots) < maxPolls && (slots <= busyCalls || !n.Busy()) || n.seemsSealed(slot) {
 		n.poll(slot)
 	}
+}
+
+// seemsSealed reports whether this node's replica has sealed or retired a slot, so that a poll will end its waits. A seal
+// brings no news of any single slot.
+func (n *Node) seemsSealed(slot string) bool {
+	markers, err := n.replicas.Markers(n.Map().GroupOf(slot))
+	return err == nil && markers.Stage(slot) >= seal.Sealed
 }
 
 func (n *Node) poll(slot string) {
@@ -125,6 +133,9 @@ func (n *Node) receiveWatch(from uint32, tag byte, r *wire.Reader) error {
 	}
 	if tag == mesh.TagWatch {
 		n.watches.subscribe(slot, from)
+		if n.seemsSealed(slot) {
+			n.sendSlot(from, mesh.TagWake, slot)
+		}
 	} else if awaited, _ := n.watches.interest(slot); awaited {
 		go n.poll(slot)
 	}

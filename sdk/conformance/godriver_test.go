@@ -105,6 +105,13 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 			results = append(results, result{"listed", d.Slot, string(d.Value), d.Winner, d.Key, fmt.Sprint(d.At.UnixMilli())})
 		}
 		return results
+	case "retired":
+		page, err := g.client.ListPage(ctx, client.ListQuery{Prefix: args[0]})
+		words := []string{"retired"}
+		for _, span := range page.Retired {
+			words = append(words, span.Prefix)
+		}
+		return describe(err, words...)
 	case "once":
 		r, err := g.once(ctx, args[0], []byte(args[1]), args[2], args[3:])
 		return describe(err, map[bool]string{true: "ran", false: "replayed"}[r.Ran], string(r.Value), strconv.Itoa(r.Fence))

@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
 // watch follows a prefix until it has had the slot last, and is complete up to that slot's time. Without a last slot it ends
@@ -62,5 +64,63 @@ func TestAWatchKeepsToOneNodeAndTakesItsCursorToTheNext(t *testing.T) {
 		d.watch("", "", "", "").result().is(t, "Invalid")
 		f.meddle(refuse(503, "unavailable"))
 		d.begin("watch", time.Millisecond, "", "", "", "").result().is(t, "Unavailable")
+	})
+}
+
+// Each watcher knows three nodes of five, and two of those fail.
+func TestAWatchMissesNothingWhileNodesFail(t *testing.T) {
+	const prefix, each = "allowed/ä +&%2F#", 300
+	c := startCluster(t, local.Config{})
+	writer, decided := c.driver(t, "go"), 0
+	decide := func() (last string) {
+		pairs := []string{fmt.Sprint("allowed/other", decided), "v"}
+		for range each {
+			last, decided = fmt.Sprint(prefix, decided), decided+1
+			pairs = append(pairs, last, "\xff"+last)
+		}
+		for _, r := range writer.begin("proposeMany", patience, pairs...).all() {
+			r.is(t, "won")
+		}
+		time.Sleep(2 * time.Millisecond) // times are in milliseconds, and this slot's must come after those answers
+		writer.propose(last+" end", "\xff"+last+" end").is(t, "won")
+		return last + " end"
+	}
+	// check expects every slot from a number on, and returns the cursor.
+	check := func(t *testing.T, results []result, from int) string {
+		t.Helper()
+		cursor, seen := results[0].is(t, "cursor")[1], map[string]bool{}
+		for _, r := range results[1:] {
+			seen[r.is(t, "listed", prefix+strings.TrimPrefix(r[1], prefix), "\xff"+r[1], "app")[1]] = true
+		}
+		for n := from; n < decided; n++ {
+			if !seen[fmt.Sprint(prefix, n)] {
+				t.Fatalf("slot %d is missing", n)
+			}
+		}
+		return cursor
+	}
+	decide()
+	drivers, watching, cursors := map[string]*driver{}, map[string]*call{}, map[string]string{}
+	for _, name := range packages {
+		drivers[name] = c.driver(t, name, c.credential(confined), endpoints(c.Endpoints()[:3]...))
+		watching[name] = drivers[name].watch(prefix, "", "", fmt.Sprint(prefix, 3*each-1, " end"))
+		cursors[name] = drivers[name].watch(prefix, "", "now", "").result().is(t, "cursor")[1]
+	}
+	decide()
+	localtest.Apply(t, c.Cluster, "kill", 0)
+	localtest.Apply(t, c.Cluster, "pause", 1)
+	last := decide()
+
+	forEach(t, packages, func(t *testing.T, name string) {
+		d, other := drivers[name], packages[(slices.Index(packages, name)+2)%len(packages)]
+		cursor := check(t, watching[name].all(), 0)
+		check(t, d.watch(prefix, cursors[other], "now", last).all(), each)
+		d.watch("allowed/", cursor, "", "").result().is(t, "Invalid")
+		d.watch(prefix, "no cursor", "", "").result().is(t, "Invalid")
+		d.watch("", "", "", "").result().is(t, "Denied")
+
+		endless := d.watch(prefix, cursor, "", "never")
+		d.begin("close", 0).result().is(t, "closed")
+		endless.result().is(t, "Unavailable")
 	})
 }

@@ -63,6 +63,7 @@ public class Driver {
       case "read" -> client.read(slot);
       case "wait" -> client.await(slot, timeout);
       case "list" -> client.list(slot, Instant.ofEpochMilli(Long.parseLong(text(args.get(1))))).map(Driver::listed).collect(Collectors.joining("", "end", ""));
+      case "retired" -> word("retired", client.listPage(slot, null, "").retired().stream().map(range -> range.get("prefix")).toArray());
       case "watch" -> follow(client.watch(slot, text(args.get(1)), args.get(2).length > 0, timeout), text(args.get(3)));
       case "readMany" -> client.readMany(args.stream().map(Driver::text).toList());
       case "proposeMany" -> client.proposeMany(

@@ -74,6 +74,8 @@ function invoke(number, op, options, args) {
       return client.readMany(args.map(String), options);
     case 'list':
       return list(`${args[0]}`, {...options, since: new Date(Number(args[1]))});
+    case 'retired':
+      return client.listPage(`${args[0]}`, options).then(page => [['retired', ...page.retired.map(({prefix}) => prefix)]]);
     case 'watch':
       return follow(client.watch(`${args[0]}`, {...options, cursor: `${args[1]}`, fromNow: args[2].length > 0}), `${args[3]}`);
     case 'once':

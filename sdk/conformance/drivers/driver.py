@@ -86,6 +86,14 @@ async def follow_async(updates: Any, last: str) -> list[object]:
     return seen.events
 
 
+def retired_in(page: verdict.Page) -> object:
+    return "retired", *[each["prefix"] for each in page.retired]
+
+
+async def retired_in_async(page: Any) -> object:
+    return retired_in(await page)
+
+
 def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: object) -> Any:
     if op == "propose":
         return client.propose(args[0].decode(), args[1], key=args[2].decode(), timeout=timeout)
@@ -97,6 +105,9 @@ def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: obje
         since = datetime.fromtimestamp(int(args[1]) / 1000, timezone(timedelta(hours=2)))
         found = client.list_decisions(args[0].decode(), since=since, timeout=timeout)
         return [("end",), *found] if isinstance(client, verdict.Client) else collect(found)
+    if op == "retired":
+        page = client.list_page(args[0].decode(), timeout=timeout)
+        return retired_in(page) if isinstance(client, verdict.Client) else retired_in_async(page)
     if op == "watch":
         updates = client.watch(args[0].decode(), cursor=args[1].decode(), from_now=bool(args[2]), timeout=timeout)
         return (follow if isinstance(client, verdict.Client) else follow_async)(updates, args[3].decode())

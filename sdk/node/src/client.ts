@@ -54,6 +54,8 @@ export interface Listed {
 export interface Page {
   decisions: Listed[];
   next: string;
+  /** Ranges of slots whose decisions are no longer known, and are left out. */
+  retired: Record<string, unknown>[];
 }
 
 export interface WatchOptions extends CallOptions {
@@ -168,7 +170,7 @@ export class Client {
 
   /**
    * Yields the decisions under a prefix, in no useful order. Unless it throws, it yields every one that any client
-   * was told before it began. The timeout is for each page.
+   * was told before it began, but for retired slots, whose ranges `listPage` names. The timeout is for each page.
    */
   async *list(prefix: string, options: ListOptions = {}): AsyncGenerator<Listed, void> {
     let cursor = '';
@@ -185,8 +187,8 @@ export class Client {
     if (options.since) query.set('since', options.since.toISOString());
     const response = await this.#cluster.ask({method: 'GET', path: `${LIST_PATH}?${query}`, inDoubt: 0}, limitOf(options));
     try {
-      const {decisions, next} = JSON.parse(holding(response, 'application/json').body.toString());
-      return {decisions: decisions.map(listedIn), next};
+      const {decisions, next, retired = []} = JSON.parse(holding(response, 'application/json').body.toString());
+      return {decisions: decisions.map(listedIn), next, retired};
     } catch (cause) {
       throw new InvalidError(NOT_VERDICT, {cause});
     }

@@ -168,6 +168,7 @@ class AsyncClient:
         """Yield the decisions under a prefix, in no useful order. The timeout is for each page.
 
         Unless it raises, it yields every one that any client was told before it began, and whose `at` is not before `since`.
+        Retired slots are left out; `list_page` names their ranges.
         """
         cursor = None
         while cursor != "":
@@ -185,7 +186,9 @@ class AsyncClient:
         response = await self._cluster.ask(Request("GET", f"{LIST_PATH}?{urlencode(query)}"), monotonic() + timeout)
         try:
             page = json.loads(holding(response, b"application/json").body)
-            return Page([_listed(each) for each in page["decisions"]], page["next"])
+            found = Page([_listed(each) for each in page["decisions"]], page["next"])
+            found.retired = page["retired"] if "retired" in page else ()
+            return found
         except (ValueError, LookupError, TypeError):
             raise Invalid(NOT_VERDICT) from None
 

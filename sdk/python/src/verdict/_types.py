@@ -1,10 +1,13 @@
 """What calls take, return and raise."""
+import re
+from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, NamedTuple
 
 
 def parse_time(text: str) -> datetime:
+    text = re.sub(r"(\.\d{6})\d+", r"\1", text)  # a datetime has no nanoseconds
     return datetime.strptime(text, "%Y-%m-%dT%H:%M:%S.%f%z" if "." in text else "%Y-%m-%dT%H:%M:%S%z")
 
 
@@ -46,11 +49,15 @@ class Listed:
     at: datetime
 
 
-class Page(NamedTuple):
-    """Some decisions, perhaps none. `next` is the cursor of the next page, and empty on the last."""
-
+class _Page(NamedTuple):
     decisions: list[Listed]
     next: str
+
+
+class Page(_Page):
+    """Some decisions, perhaps none. `next` is the cursor of the next page, and empty on the last. It unpacks as those two."""
+
+    retired: Sequence[dict[str, Any]] = ()  # ranges of slots whose decisions are no longer known, and are left out
 
 
 @dataclass(frozen=True)

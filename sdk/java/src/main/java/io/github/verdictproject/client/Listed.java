@@ -20,13 +20,17 @@ public record Listed(String slot, byte[] value, String winner, String key, Insta
     return new String(value, UTF_8);
   }
 
-  /** Some decisions, perhaps none. {@code next} is the cursor of the next page, and empty on the last. */
-  public record Page(List<Listed> decisions, String next) {
+  /**
+   * Some decisions, perhaps none. {@code next} is the cursor of the next page, and empty on the last.
+   * {@code retired} has the ranges of slots whose decisions are no longer known, and are left out.
+   */
+  public record Page(List<Listed> decisions, String next, List<Map<?, ?>> retired) {
     static Page parse(byte[] body) {
       try {
         Map<?, ?> page = Json.parse(new String(body, UTF_8));
         List<Listed> decisions = ((List<?>) page.get("decisions")).stream().map(each -> of((Map<?, ?>) each)).toList();
-        return new Page(decisions, page.get("next").toString());
+        List<?> retired = page.get("retired") instanceof List<?> ranges ? ranges : List.of();
+        return new Page(decisions, page.get("next").toString(), retired.stream().<Map<?, ?>>map(range -> (Map<?, ?>) range).toList());
       } catch (RuntimeException e) {
         throw Cluster.notVerdict();
       }

@@ -220,7 +220,7 @@ public final class VerdictClient implements AutoCloseable {
 
   /**
    * Streams the decisions under a prefix, in no useful order. Unless it throws, the stream has every one that any client
-   * was told before this call. The timeout is for each page.
+   * was told before this call, but for retired slots, whose ranges {@link #listPage} names. The timeout is for each page.
    *
    * @param since leaves out decisions whose {@code at} is earlier; or null
    */
