@@ -601,6 +601,7 @@ paths:
                   items: {type: string, example: "f=10.0.0.6:7400@east"}
                   description: All the nodes that the cluster is to have, but for spares. Send this once, and follow it with `await`.
                 spares: {type: array, items: {type: string}, description: The rest of that list.}
+                seen: {type: integer, description: "How many nodes the map had when the list was made, removed ones included. A node that has joined since stays."}
                 await: {type: array, items: {type: string}, description: "Change nothing, and be done once no seat moves and these new nodes have come. It may be empty."}
                 dry_run: {type: boolean, description: "Change nothing, and give the `plan`, `seats` and `warnings` that would follow."}
                 heal_after: {type: string, example: 10m, description: 'How long a node may be down before its seats go to others, or "off".'}

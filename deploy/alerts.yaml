@@ -65,6 +65,14 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           description: Start it again, even on an empty disk, or run 'verdict node replace'.
 
+      - alert: VerdictNotHealing
+        expr: max(verdict_healing_state{state=~"held|stuck"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Dead nodes keep their seats, because healing holds off or is stuck.
+          description: The line "healing" of 'verdict status' says why, and what to do.
+
       - alert: VerdictGroupsShort
         expr: max(verdict_groups_short) > 0
         for: 30m

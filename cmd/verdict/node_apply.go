@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -33,7 +34,7 @@ FILE has what 'verdict init' takes as arguments, on any number of lines:
   --spare f=10.0.2.6:7400@north
 
 Or it is a cluster file, from 'verdict init' or 'verdict node map', with its nodes
-edited. New nodes need no ids, and the placement does not count.` + aboutChanges + `
+edited. New nodes need no ids, and the placement does not count. "-" is stdin.` + aboutChanges + `
 
 Run this first, and start any new nodes afterwards:
 
@@ -92,6 +93,9 @@ var (
 )
 
 func readNodeList(path string) (list topology.List, err error) {
+	if path == "-" {
+		path = os.Stdin.Name()
+	}
 	text, err := textfile.Read(path)
 	if err != nil {
 		return list, err

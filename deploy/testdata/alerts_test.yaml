@@ -149,3 +149,19 @@ tests:
             exp_annotations:
               summary: a has too little memory for its records, or soon will.
               description: Beyond the limit, each new slot costs a read of the disk. Give the node more memory, or add nodes.
+
+  - name: healing holds off for twenty minutes, and then moves seats
+    interval: 1m
+    input_series:
+      - {series: 'verdict_healing_state{instance="a", state="held"}', values: 1x20 0x20}
+      - {series: 'verdict_healing_state{instance="a", state="moving"}', values: 0x20 1x20}
+    alert_rule_test:
+      - {alertname: VerdictNotHealing, eval_time: 14m}
+      - alertname: VerdictNotHealing
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Dead nodes keep their seats, because healing holds off or is stuck.
+              description: The line "healing" of 'verdict status' says why, and what to do.
+      - {alertname: VerdictNotHealing, eval_time: 40m}

@@ -70,6 +70,7 @@ function showFigures() {
   const texts = {
     'identity': `cluster ${view.cluster.slice(0, 8)} · map version ${view.map_version} · seen from ${view.seen_from}`,
     'homes': view.homes ? `Home rules: ${view.homes.map(rule => `${rule.prefix}* in ${rule.zone}`).join(', ')}` : '',
+    'healing': `Healing: ${view.healing.summary}`,
     'books': describeBooks(view.books),
     'nodes-up': `${whole(count('up'))} of ${whole(nodes.length)}`,
     'nodes-note': listed({'down': count('down'), 'lost': count('lost'), 'drained': count('drained'), 'catching up': count('catching-up'), 'with a full disk': count('disk-full'), 'with a hung disk': count('disk-hung')}, 'all vote'),
@@ -87,7 +88,7 @@ function showFigures() {
 
 function nodeRow(n) {
   const progress = n.missing_records ? ` ${Math.floor(100 * n.records / (n.records + n.missing_records))}%` : '';
-  const state = marked(n.state, n.state.replace('-', ' ') + progress + (n.leaving ? ', leaving' : ''));
+  const state = marked(n.state, n.state.replace('-', ' ') + progress + ['leaving', 'spare', 'away', 'slow'].map(mark => n[mark] ? `, ${mark}` : '').join(''));
   const known = [n.name, n.address + (n.zone ? ` @ ${n.zone}` : ''), state, `${n.voting} of ${n.replicas}`];
   if (n.state === 'down') return [...known, ...Array(6).fill('–')];
   return [...known, whole(n.records), whole(n.traffic.requests_per_second), millis(n.traffic.p99_seconds),

@@ -246,6 +246,7 @@ var troubledSteps = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Move: true, Steps: true, Back: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Reads: 1, Spares: 1, Move: true, Steps: true, Back: true, Prompt: true},
 	{Replicas: 5, Proposers: 2, Reads: 1, Reboots: 1, Move: true, Steps: true, Redirect: true, Prompt: true},
+	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, Steps: true, Crossing: true, Prompt: true}, // a seat granted out of turn
 })
 
 // inheritances test when a new holder may stand for the old holder.
