@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"iter"
@@ -16,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/feed"
 	"github.com/verdict-project/verdict/internal/store"
@@ -76,6 +78,16 @@ func (w *consumer) catchUp() *consumer {
 	return w.until(func() bool { return w.complete.After(now) })
 }
 
+// knowsEveryNode waits for a cursor with a bookmark of each node, which on a busy machine the first may lack.
+func (w *consumer) knowsEveryNode() *consumer {
+	return w.until(func() bool {
+		b, _ := base64.RawURLEncoding.DecodeString(w.Cursor)
+		r := wire.NewReader(b)
+		_, _, _, _, bookmarks := r.Uint(), r.Uint(), r.Word(), r.Word(), r.Count()
+		return bookmarks == len(w.c.members)
+	})
+}
+
 // has checks for the slots of cluster.decide.
 func (w *consumer) has(prefix string, count int) *consumer {
 	w.c.t.Helper()
@@ -114,7 +126,7 @@ func TestAFeedGoesOnAtAnyNodeWithoutTheReplicasThatItHasRead(t *testing.T) {
 	late.catchUp().has("a/live", 100).stop()
 	w.catchUp().has("a/live", 100)
 	c.holdsNoVotes(c.all()...)
-	w.catchUp().catchUp().catchUp().stop()
+	w.knowsEveryNode().catchUp().catchUp().catchUp().stop()
 
 	c.decide(2, "a/missed", 100)
 	c.stop(c.all()...)
@@ -145,6 +157,7 @@ func (c *cluster) holdsNoVotes(nodes ...int) {
 func TestAScanThatIsCutShortGoesOnAndHasWhatWasDecidedBehindIt(t *testing.T) {
 	c := startCluster(t, 3, 2)
 	c.decide(0, "m", 2400)
+	c.watch(0, feed.Query{Prefix: "other"}).knowsEveryNode()
 	w := c.watch(0, feed.Query{})
 	first := w.until(func() bool { return w.Cursor != "" }).Cursor
 	before := w.until(func() bool { return w.Cursor != first }).given
@@ -185,7 +198,7 @@ func voteFor(slot string) paxos.Record {
 
 func TestAFeedWaitsForAMajorityAndHasWhatSurvivesOnlyAsVotes(t *testing.T) {
 	c := startCluster(t, 5, 1)
-	w := c.watch(0, feed.Query{}).catchUp()
+	w := c.watch(0, feed.Query{}).knowsEveryNode()
 	w.stop()
 	c.stop(c.all()...)
 	for _, i := range []int{2, 3, 4} {

@@ -45,6 +45,9 @@ type shadow struct {
 
 	// shipped has the records of the tables that the replica has been sent since it last ingested one.
 	shipped map[*store.Table][]replica.Entry
+	// ingesting is the last of them that went to the store, and ingestedBefore what lastIngest was then.
+	ingesting      *store.Table
+	ingestedBefore uint64
 
 	flushing     replica.Batch
 	savedAtFlush int // how many writes the disk had saved when that began
@@ -310,7 +313,7 @@ func (w *world) cursorsMove(s *shadow, h *replica.Header) {
 			continue
 		}
 		for slot, was := range w.copyEnds[copyEnd{s.group, cursor}] {
-			if !covers(s.records[slot], was) && !s.retired(slot) {
+			if !covers(s.onDisk(slot), was) && !s.retired(slot) {
 				w.judge(history.CopiesAll, false, slot, "node %s has copied seat %d to its end and holds %+v, where that held %+v", s.machine.name, seat, s.records[slot], was)
 			}
 		}

@@ -28,9 +28,26 @@ func (m *machine) recordIsShipped(table *store.Table, slot string, encoded []byt
 // ingestBegins notes the votes in a table, as flushBegins does those in a flush.
 func (w *world) ingestBegins(m *machine, table *store.Table) {
 	s := m.receiverOf(table)
+	s.ingesting, s.ingestedBefore = table, s.lastIngest()
 	for _, e := range s.shipped[table] {
 		w.recordIsWritten(s, e.Slot, e.Record)
 	}
+}
+
+// lastIngest returns the number of the store's last commit that added a table to the group.
+func (s *shadow) lastIngest() uint64 {
+	return reflect.ValueOf(s.disk).Elem().FieldByName("shipped").Uint()
+}
+
+// onDisk returns a slot's durable record. A table's records are durable once the store has committed it, and the copy of
+// another seat may end before the replica is told so.
+func (s *shadow) onDisk(slot string) paxos.Record {
+	for _, e := range s.shipped[s.ingesting] {
+		if e.Slot == slot && s.lastIngest() > s.ingestedBefore {
+			return e.Record
+		}
+	}
+	return s.records[slot]
 }
 
 // tableIsIngested requires that the table met no record. From then on its own count as flushed.
