@@ -29,6 +29,12 @@ func (c *cluster) order(step upkeep.Step, nodes ...int) {
 	})
 }
 
+func (c *cluster) drain(nodes ...int) {
+	c.t.Helper()
+	c.order(upkeep.Announce, nodes...)
+	c.order(upkeep.Park, nodes...)
+}
+
 // declareLost gives the command to node 0.
 func (c *cluster) declareLost(nodes ...int) {
 	c.t.Helper()
@@ -61,7 +67,7 @@ func (c *cluster) allReplicasAre(i int, state host.ReplicaState) {
 func TestAWholeDrainedClusterComesBackWithoutOneOfItsMachines(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.decide(0, "slot/", 40)
-	c.order(upkeep.Park, c.all()...)
+	c.drain(c.all()...)
 	c.refuses(0, read("fresh"), "verdict node undrain")
 	c.stop(c.all()...)
 	c.reboot(c.all()...)
@@ -78,16 +84,19 @@ func TestADrainedNodePassesRequestsOnUntilItIsUndrainedOrRestarted(t *testing.T)
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c := startCluster(t, size, 4)
-			c.order(upkeep.Park, 1)
+			c.drain(1)
 			c.unreadyBecause(1, "is drained")
 			c.allReplicasAre(1, host.Parked)
 			c.decide(1, "slot/", 20)
 			c.order(upkeep.Undrain, 1)
-			c.order(upkeep.Park, 2)
+			c.drain(2)
 			c.stop(2)
 			c.start(2)
 			c.ready(c.all()...)
 			c.challenge(2, "slot/", 20)
+			if c.members[2].Upkeep().Order(t.Context(), upkeep.Park, []uint32{3})[0] == nil || c.members[2].Replicas().Parked() {
+				t.Error("a late order has drained the node again")
+			}
 		})
 	}
 }
@@ -95,7 +104,7 @@ func TestADrainedNodePassesRequestsOnUntilItIsUndrainedOrRestarted(t *testing.T)
 func TestSnapshotsOfDrainedMachinesAreGoodOnlyOnce(t *testing.T) {
 	c := startCluster(t, 5, 2)
 	c.stop(2)
-	c.order(upkeep.Park, 3, 4)
+	c.drain(3, 4)
 	c.stop(3, 4)
 	snapshots := map[int]*vfs.MemFS{3: c.snapshot(3), 4: c.snapshot(4)}
 	c.reboot(3, 4)

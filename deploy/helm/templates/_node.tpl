@@ -34,6 +34,8 @@ containers:
       - --rollback-counter-dir=/rollback-counter
       {{- if .Values.rollbackCounter.ownVolume }}
       - --sync-rollback-counter
+      {{- else }}
+      - --drain-at-stop
       {{- end }}
       {{- with ((.Values.resources).requests).cpu }}
       {{- $cpu := toString . }}

@@ -64,6 +64,9 @@ func (a *Agent) Order(ctx context.Context, step Step, nodes []uint32) []error {
 	var asking sync.WaitGroup
 	errs, places := make([]error, len(nodes)), make(chan struct{}, maxAsked)
 	for i, id := range nodes {
+		if errs[i] = ctx.Err(); errs[i] != nil {
+			continue
+		}
 		places <- struct{}{}
 		asking.Go(func() {
 			_, errs[i] = a.mesh.RPC.AskWhile(ctx, id, string(step), nil, func(waited time.Duration) bool { return waited < stepPatience+mesh.RPCTimeout })
@@ -87,6 +90,9 @@ func (a *Agent) take(step Step) error {
 	case Withdraw:
 		a.replicas.AnnounceDrain(0)
 	case Park:
+		if !a.replicas.Parked() { // a late order must not drain a node that has had its reboot
+			return errors.New("it has restarted since the drain was announced, or has not heard of that")
+		}
 		a.mesh.Log.Warn("drained: this node only passes requests on until it is restarted or undrained")
 		return a.replicas.Drain(ctx)
 	case Undrain:
