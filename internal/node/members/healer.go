@@ -146,7 +146,11 @@ func (c *Changer) heal(ctx context.Context, layout *topology.Map, unhealed map[u
 	d, stuck := layout.Heal(r.Findings)
 	if slices.ContainsFunc(d.Nodes, func(n topology.Node) bool { return n.Away || n.Covers != 0 }) {
 		// Only a look at every node shows whether this is part of an outage, and which spares are up.
-		c.ask(ctx, r.heard, append(c.maps.OtherMembers(), c.mesh.ID))
+		var all []uint32 // by this round's map, since the node may have learned a newer one
+		for _, n := range layout.Nodes {
+			all = append(all, n.ID)
+		}
+		c.ask(ctx, r.heard, all)
 		clocks = c.judge(r, elapsed)
 		d, stuck = layout.Heal(r.Findings)
 	}
