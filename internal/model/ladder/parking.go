@@ -3,8 +3,10 @@ package ladder
 // parkings are proved. A parked snapshot is used a second time, and as few replicas as possible know of the first.
 var parkings = withOneRead([]Scenario{
 	{Replicas: 3, Parked: 1, Resumed: true, DiskLosses: 1, Snapshots: true},
-	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true}, // each was the other's witness
-	{Replicas: 3, Lost: 1, DiskLosses: 1},                                   // a lost disk outvotes no rollback
+	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true},          // each was the other's witness
+	{Replicas: 3, Lost: 1, DiskLosses: 1},                                            // a lost disk outvotes no rollback
+	{Replicas: 5, Parked: 1, Resumed: true, Lost: 1, DiskLosses: 1, Snapshots: true}, // a witness is lost
+	{Replicas: 3, Parks: 1, DiskLosses: 1},
 })
 
 // troubledParkings mix too much to be searched completely.
@@ -12,7 +14,6 @@ var troubledParkings = withOneRead([]Scenario{
 	{Replicas: 5, Parks: 1, DiskLosses: 1, Snapshots: true}, // an old disk must not park
 	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true, Move: true, Claimed: true},
 	{Replicas: 5, Parked: 2, DiskLosses: 2}, // a witness that loses its disk
-	{Replicas: 5, Parked: 2, Lost: 1, DiskLosses: 1, Snapshots: true},
 	{Replicas: 3, Parks: 1, Lost: 1, DiskLosses: 1, Move: true, Redirect: true},
 })
 

@@ -1,0 +1,53 @@
+# Parking before a reboot, and machines that are lost
+
+## The problem
+
+Thirty nodes in three zones were rebooted a zone at a time, while one machine was dead. The first zone stopped 33 of 200 groups until an operator vouched
+for disks. After a loss of power, each machine that stayed dark cost three `vouch` commands. [No protocol can do better](bug-waiting-after-reboots.md#why-no-protocol-can-do-better)
+for a reboot that comes unannounced. But most reboots are announced.
+
+## Parking
+
+A parked disk has stopped voting, so a snapshot of it lacks nothing of its incarnation. The others only have to show that no later one has voted. The rule and its argument are in `replica/parking.go`.
+
+| option | outcome |
+|---|---|
+| Each witness durably grants the parked incarnation one successor | Not built. Two claims of one count already tie, and the epoch is flushed before a page leaves. So parking needed one bit in the header, and nothing on the wire. |
+| Keep the mark until the replica votes again | Unsafe: a snapshot from after the claim passes for parked. Now the planted bug `parking-outlasts-the-claim`, found in 2,073 runs. |
+| Claim at the start, and drop the mark with the claim | Safe as far as we could reason, but a node that boots twice before its peers are up loses the mark. Not built. |
+| **Claim only once three witnesses have answered** | Chosen. It costs one more round trip, and only a stop during that loses the mark. |
+| Undo a drain by clearing the mark | Unsafe, since a snapshot may have been taken meanwhile: `parking-undone-without-a-claim`, 14,925 runs. |
+| Two witnesses of four, or one of two in a group of three | Unsafe: 2,487 and 95 runs. With both witnesses a group of three gains nothing, so there a replica only pauses. |
+| Copy from the witnesses, as a catch-up does | Not needed, and a group would wait for minutes of missed records. A probe is enough. The home ballot still waits for a real catch-up. |
+
+With the rule, all groups decided again about 1 s after each zone's return.
+
+A `vouch` takes only two other seats. If a parked node comes back that way, and then it and one of those two are put back while the other is dead, three witnesses
+know nothing. That is reasoning; the checker does not mix vouches with rollbacks. To refuse the vouch would leave a drained group with two dead machines only a recovery. So the warning of `vouch` says it.
+
+## What the checker could do
+
+Our first scenario began with two parked machines and let them come back, vote and be put back. It passed, and so did a replica that ignored every later claim, in 400,000 runs.
+There were two reasons. The trace is long, and every pull brought the missing record along, which hid the fault. The model now offers probes, and `--resumed` starts after the first return,
+with as few witnesses as the code under test accepts. That bug then showed in 945 runs, and the proof by cases ends in some seconds.
+
+These searches did not end in two to five minutes on a crowded machine, and are sampled: five replicas from before the first return, and two rollbacks beside a moving seat.
+
+The lemma that a disk is behind until it has caught up broke twice, and both times the lemma was at fault. A replica may catch up, park and claim again within one flush.
+
+## Lost machines
+
+| option | outcome |
+|---|---|
+| Record the loss in the map | The control group may be among those that wait. Not built. |
+| Tell each replica only not to wait | The old disk would still count if it came back. Not built. |
+| **A last incarnation, which nobody holds** | Chosen. Epochs already spread, fence and are stored, so a returning disk retires at its first message. |
+
+An empty stand-in can later vote under the old name, and a lost node cannot. That is the price of "never again" without a machine to make the claim.
+Nodes also keep the set of lost ids, and tell it to each node that connects. Healing needs it, and so does a claim of the lost node that turns up later.
+With 49 of 50 machines back from a loss of power, every group decided 0.1 s after the command had returned.
+
+## At a shutdown
+
+The unit asks `systemctl is-system-running` in `ExecStop`, and sends `SIGUSR1` if the machine is stopping. A signal needs no credential, and no route that a local user could call.
+A second unit, ordered before `shutdown.target`, would have been one more file to install and enable. The test runs the unit's line against a stand-in for `systemctl`; no real shutdown was tried.
