@@ -7,6 +7,8 @@ var parkings = withOneRead([]Scenario{
 	{Replicas: 3, Lost: 1, DiskLosses: 1},                                            // a lost disk outvotes no rollback
 	{Replicas: 5, Parked: 1, Resumed: true, Lost: 1, DiskLosses: 1, Snapshots: true}, // a witness is lost
 	{Replicas: 3, Parks: 1, DiskLosses: 1},
+	{Replicas: 3, Parked: 1, Resumed: true, DiskLosses: 1, Snapshots: true, Move: true},
+	{Replicas: 5, Parked: 1, Resumed: true, DiskLosses: 1, Snapshots: true, Move: true, Claimed: true}, // a new holder is a witness
 })
 
 // troubledParkings mix too much to be searched completely.
