@@ -26,6 +26,9 @@ type Ask struct {
 // finish a round, the request is refused at once, so that the asker can try another. AskAll never blocks on the disk,
 // but an answer may be delayed by it without limit or never come, so the asker needs a timer.
 func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
+	if h := rs.host.Load(); h != nil {
+		h.repair.ration.noteCaller()
+	}
 	for i := range asks {
 		if i%Run == 0 {
 			rs.warmAsks(asks[i:min(i+Run, len(asks))])

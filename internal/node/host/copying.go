@@ -38,6 +38,8 @@ type copying struct {
 	seats    [paxos.MaxSeats]source
 	fetching *source // the seat of the latest fetch, until its last page
 	brought  int     // the entries since a copy last ended
+	// inLineFor is the seat that the replica wanted to fetch from, while it waits for the node's ration.
+	inLineFor *source
 	// awaitedFlush is the count of the flusher's at which a summary shows those entries.
 	awaitedFlush int64
 	portrait     portrait  // as the others were last told
@@ -194,6 +196,9 @@ func (g *group) makesWay() bool {
 // fetchNext fetches from the best seat that differs, if there is room. It reports whether there is such a seat.
 func (g *group) fetchNext(now time.Time) bool {
 	c, voting := &g.copying, g.replica.Voting()
+	if c.inLineFor != nil && g.rationed(c.inLineFor) {
+		return true
+	}
 	seat, found := g.bestSource(now)
 	if !found || g.makesWay() {
 		return false
@@ -212,11 +217,15 @@ func (g *group) fetchNext(now time.Time) bool {
 		if g.replica.CatchingUp() {
 			from.wanted.Store(true)
 		}
+	case g.rationed(s) && !g.host.repair.ration.allows(now, g.node.Links.RoundTrip(from.node)):
+		g.joinLine(s)
 	case !g.host.repair.hasRoom():
 	case g.prefersTables(seat):
 		g.beginShipment(seat, from, now)
 	default:
-		c.fetching, s.fetch = s, from.spend(now)
+		if c.fetching, s.fetch = s, from.spend(now); g.rationed(s) {
+			g.host.repair.ration.begin(s.fetch)
+		}
 		g.pull(seat, now)
 	}
 	return true
@@ -299,8 +308,13 @@ func (g *group) wantsAll(seat paxos.Seat) bool {
 
 // awaited reports whether a catch-up, a seal or another node, waits for this replica to copy a seat to its end.
 func (g *group) awaited(seat paxos.Seat) bool {
-	c := &g.copying
-	return g.replica.CatchingUp() || g.replica.Markers().Closed() != nil || !c.demanded.IsZero() && !c.seats[seat].copied.reached.After(c.demanded)
+	return g.replica.CatchingUp() || g.demanded(&g.copying.seats[seat])
+}
+
+// demanded reports whether a seal or another node waits for the copy from a source.
+func (g *group) demanded(s *source) bool {
+	since := g.copying.demanded
+	return g.replica.Markers().Closed() != nil || !since.IsZero() && !s.copied.reached.After(since)
 }
 
 // outOfDate reports whether decisions may have been lost since this replica was last in sync with a seat.
@@ -339,6 +353,7 @@ func (g *group) takePage(out *mesh.Batch, m *replica.Message) {
 	if !earlier {
 		if s.fetch != nil {
 			s.fetch.measure(now, !last && len(m.Page.Entries) > 0)
+			g.host.repair.ration.end(s.fetch, len(m.Page.Entries))
 			defer s.fetch.offerCredit()
 		}
 		s.endPull()

@@ -41,6 +41,7 @@ type repair struct {
 	calm       atomic.Bool  // no replica was copying at the last tick
 	hurried    atomic.Bool  // since the last tick began
 
+	ration    ration
 	news      news
 	heldSince time.Time
 }
@@ -52,7 +53,9 @@ const (
 	groupsPause  = 5 * time.Millisecond
 )
 
-func newRepair(h *host) *repair { return &repair{host: h, wakeUp: make(chan struct{}, 1)} }
+func newRepair(h *host) *repair {
+	return &repair{host: h, wakeUp: make(chan struct{}, 1), ration: ration{freed: make(chan struct{}, 1)}}
+}
 
 func (r *repair) wake() {
 	select {
@@ -79,12 +82,25 @@ func (r *repair) run(ctx context.Context) {
 			delay = busyTick
 		}
 		report.update(now)
+		if !r.awaitTick(ctx, delay) {
+			return
+		}
+	}
+}
+
+// awaitTick serves the ration's line until the next tick is due. It returns false if ctx has ended.
+func (r *repair) awaitTick(ctx context.Context, delay time.Duration) bool {
+	for due := time.After(delay); ; {
+		r.serveLine()
 		select {
 		case <-ctx.Done():
-			return
+			return false
+		case <-r.ration.freed:
 		case <-r.wakeUp:
 			r.calm.Store(false)
-		case <-time.After(delay):
+			return true
+		case <-due:
+			return true
 		}
 	}
 }

@@ -1,0 +1,119 @@
+package host
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A node that returns with a current disk votes at once, and its callers come back at once. If it then fetched all that
+// it missed with the full credit of every stream, dozens of pages would queue for its core ahead of those callers, who
+// would wait for up to a second. No answer waits for that copy. So while a node has callers, its voting replicas
+// together have one full page in flight. The busier the two nodes are, the longer a page takes, and the fewer are asked for.
+
+const (
+	// callersLinger is for how long after a request the node counts as having callers.
+	callersLinger = 100 * time.Millisecond
+	// pageWork is about how long a core takes for a full page. A distant source may have one on its way for each
+	// pageWork of the round trip.
+	pageWork = 3 * time.Millisecond
+	// Each page of up to lightPage entries lets one more fetch be in flight, up to mostLight, until a larger page comes.
+	lightPage = 64
+	mostLight = 8
+)
+
+// ration bounds the fetches of a node's voting replicas.
+type ration struct {
+	asked atomic.Bool   // a request has come since the last look
+	freed chan struct{} // a fetch has ended while groups wait
+
+	mu      sync.Mutex
+	askedAt time.Time
+	out     []*fetch
+	light   int
+	line    []*group // that wait to fetch, the longest first
+}
+
+// noteCaller is on the path of every burst of requests.
+func (r *ration) noteCaller() {
+	if !r.asked.Load() { // a store would cost every core its copy
+		r.asked.Store(true)
+	}
+}
+
+// allows reports whether a fetch may begin, from a source at some distance. A fetch that is busyTick overdue no longer
+// counts, so that a slow source does not hold up the others.
+func (r *ration) allows(now time.Time, roundTrip time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.asked.Swap(false) {
+		r.askedAt = now
+	}
+	r.out = slices.DeleteFunc(r.out, func(f *fetch) bool { return now.Sub(f.asked) > roundTrip+busyTick })
+	return now.Sub(r.askedAt) > callersLinger || len(r.out) <= r.light+int(roundTrip/pageWork)
+}
+
+func (r *ration) begin(f *fetch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.out = append(r.out, f)
+}
+
+// end takes in that a fetch has brought some entries.
+func (r *ration) end(f *fetch, entries int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.out = slices.DeleteFunc(r.out, func(other *fetch) bool { return other == f })
+	if r.light = min(r.light+1, mostLight); entries > lightPage {
+		r.light = 0
+	}
+	if len(r.line) > 0 {
+		select {
+		case r.freed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// joinLine has the group try again in its turn. The group must be entered.
+func (g *group) joinLine(s *source) {
+	if r := &g.host.repair.ration; g.copying.inLineFor == nil {
+		r.mu.Lock()
+		r.line = append(r.line, g)
+		r.mu.Unlock()
+	}
+	g.copying.inLineFor = s
+}
+
+// next takes the first group out of the line, or returns nil.
+func (r *ration) next() (g *group) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.line) > 0 {
+		g, r.line[0] = r.line[0], nil
+		r.line = r.line[1:]
+	}
+	return g
+}
+
+// serveLine lets the waiting groups fetch, until one of them has to wait again.
+func (r *repair) serveLine() {
+	out := r.host.node.Outbox.Begin()
+	defer out.End()
+	for g := r.ration.next(); g != nil; g = r.ration.next() {
+		if !g.enter() {
+			continue
+		}
+		g.copying.inLineFor = nil
+		g.fetchNext(time.Now())
+		waits := g.copying.inLineFor != nil
+		if g.leave(out); waits {
+			return
+		}
+	}
+}
+
+// rationed reports whether the replica's next fetch from a seat may wait for the node's callers. That of a replica
+// which cannot vote may not, nor one that another node waits for.
+func (g *group) rationed(s *source) bool { return g.replica.Voting() && !g.demanded(s) }

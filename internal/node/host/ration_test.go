@@ -1,0 +1,53 @@
+package host
+
+import (
+	"testing"
+	"time"
+)
+
+// fill begins as many fetches as the ration allows, up to 100.
+func (r *ration) fill(now time.Time, roundTrip time.Duration) (begun []*fetch) {
+	for len(begun) < 100 && r.allows(now, roundTrip) {
+		begun = append(begun, &fetch{asked: now})
+		r.begin(begun[len(begun)-1])
+	}
+	return begun
+}
+
+func TestANodeWithCallersFetchesOneFullPageAtATime(t *testing.T) {
+	r, now := &ration{}, time.Now()
+	expect := func(when string, roundTrip time.Duration, want int) []*fetch {
+		t.Helper()
+		begun := r.fill(now, roundTrip)
+		if len(begun) != want {
+			t.Fatalf("%s, %d fetches began, and not %d", when, len(begun), want)
+		}
+		return begun
+	}
+	r.noteCaller()
+	r.end(expect("at first", 0, 1)[0], 256)
+	expect("after a full page", 0, 1)
+	now = now.Add(busyTick + time.Millisecond)
+	r.end(expect("beside a fetch that is overdue", 0, 1)[0], 3)
+	two := expect("after a small page", 0, 2)
+	r.end(two[0], 256)
+	expect("after a full page, with another fetch out", 0, 0)
+	expect("from a distant source", 10*pageWork, 10)
+	now = now.Add(callersLinger)
+	expect("once the callers have gone", 0, 100)
+}
+
+func TestGroupsFetchInTheOrderInWhichTheyBeganToWait(t *testing.T) {
+	h := &host{}
+	h.repair = newRepair(h)
+	r, first, second := &h.repair.ration, &group{host: h}, &group{host: h}
+	for _, g := range []*group{first, second, first} {
+		g.joinLine(&g.copying.seats[0])
+	}
+	if r.end(&fetch{}, 256); len(r.freed) != 1 {
+		t.Error("the end of a fetch does not wake the line")
+	}
+	if r.next() != first || r.next() != second || r.next() != nil {
+		t.Error("the line does not have each group once, in order")
+	}
+}
