@@ -29,6 +29,7 @@ var verbs = []verb{
 	{2, action.burst}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {5, action.changeMembers}, {2, action.replaceMany}, {3, action.changeHome},
 	{2, last(action.loseMajority)}, {1, action.rollBackBlind},
 	{3, action.die}, {1, action.applyList}, {3, action.useSpare}, {1, action.copyLastHolder},
+	{2, action.closeSome}, {1, action.retainBriefly},
 	{2, action.restoreFiles}, {1, last(action.restoreAllFiles)}, {1, last(action.emptyAll)},
 }
 
