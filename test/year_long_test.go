@@ -29,6 +29,7 @@ import (
 var (
 	yearNodes  = flag.Int("year.nodes", 15, "how many nodes begin the compressed year: a multiple of five, from 15")
 	yearMonths = flag.Int("year.months", 3, "how many rolling reboots it has")
+	yearHeal   = flag.Duration("year.heal-after", 3*time.Second, "how long a node may be down; longer than a zone takes to start")
 	yearSeed   = flag.Uint64("year.seed", 1, "chooses the nodes that fail")
 )
 
@@ -91,7 +92,7 @@ func beginYear(t *testing.T) *year {
 	}
 	y := &year{cluster: adopt(t, localtest.Start(t, shape)), random: rand.New(rand.NewPCG(*yearSeed, 0)), record: history.New(time.Now())}
 	y.route()
-	y.command("node", "heal-after", "3s")
+	y.command("node", "heal-after", yearHeal.String())
 	return y
 }
 
@@ -203,7 +204,7 @@ func (y *year) loseDisk(node int) {
 func (y *year) loseZone(zone int) {
 	before := y.awaitWell("before an outage")
 	y.powerOff("kill", y.living(zone)...)
-	lasts := time.Now().Add(7 * time.Second)
+	lasts := time.Now().Add(*yearHeal + 4*time.Second)
 	during := y.await("healing does not hold off in an outage", func(view admin.Overview) bool {
 		return time.Now().After(lasts) && view.Counts[admin.Stopped] == 0 && strings.Contains(view.Healing.Summary, "holding off")
 	})

@@ -1,0 +1,55 @@
+# Healing
+
+## The problem
+
+Three of 30 machines died 45 s apart. No seat moved, and 34 of 200 groups stopped for good with 27 machines up. A thousand machines lose one every week.
+[Moves](moving-a-seat.md) could already do without a dead holder, so what was missing was a rule for when to begin them.
+
+## The choices
+
+These were settled by argument.
+
+| question | chosen | the other way |
+|---|---|---|
+| What happens to a dead node? | The map marks it `away`, and the planner empties it. It stays a member. | Remove it. Names are not used twice, and with TLS a removed node is shut out, so a false suspicion would need an operator. |
+| Who notices? | Its neighbours, by the links that they keep anyway. They tell the control group's nodes, which ask it themselves. | The control group polls every node: 10,000 questions a second in a healthy cluster of 2,000. |
+| How is an outage told from deaths? | Every node is asked once, just before one is marked. | By the neighbours' reports alone. Nodes whose neighbours are down too would not be counted. |
+| Where are the clocks? | In each steward's memory. A restart only delays healing. | In the map: a version for each restart of any node, and clocks to compare. |
+| Does an outage count towards the time? | No. | The last nodes of a returning zone would be healed the moment that the zone no longer counts as down. |
+| What does maintenance hold off? | The healing of the drained node, for an hour. | All healing. In a large fleet some node is always rebooting. And with no limit, a machine that dies in its reboot keeps its seats for ever. |
+| Does a spare keep its seats? | Until the dead node returns, or for good once that is removed. | For good at once. Each slow reboot would use up a spare. |
+| What limits the rate? | 16 learners at each node, not counting stopped groups. | One dead node at a time, which one stopped group could block. |
+| Is a full disk healed? | No. | Its seats could fill the other disks, one after another. |
+
+## Figures
+
+One run each, on three cores of a busy machine, with 200 groups.
+
+| | |
+|---|--:|
+| groups stopped after those three deaths | 0, where it was 34 |
+| seats moved for them | 102 |
+| from a death to full strength: seven nodes with TLS, healing after 2 s | 4.5 and 5.7 s |
+| from the return of those two nodes to their full shares | 4.5 s |
+
+`TestAFleetLivesThroughACompressedYear` plays deaths, rolling reboots, lost disks, a zone's outage and growth under load. Its size is a flag:
+
+    go test -tags long -timeout 3h ./test -run CompressedYear -v -year.nodes 1000 -year.months 12 -year.heal-after 15s
+
+With 100 nodes and twelve months it took 279 s. No answer for its 20,133 slots was wrong, and the longest wait was 2.6 s, at the lowest priority on an overloaded machine.
+
+## Two stalls, and one that remains
+
+- **An add beside a bare majority** waited, since a live holder's seat is copied from a majority without that holder. The planner now gives the new node the dead node's seats.
+- **A removal waited for a further machine** if the only free node had just been granted another seat, which it could not claim. That seat now moves on to its old holder, and the new node takes the dead node's.
+  The other way was to let the new holder claim regardless. That would make the group depend on a third machine, where it depends on two already.
+- **A new holder that dies after its claim still counts as a lost disk.** It may have voted, and only its disk could say that it has not.
+
+The grant out of turn is now driven by the checker, but only sampled. A complete search had not ended after 4.4 million states.
+Two planted mistakes in that step broke no promise of safety in a search of 20 s. So the scenario also requires progress, and the planted bug leaves the step out.
+
+## Wrong guesses
+
+- *"A node that is new and has not started is down like any other."* To add 55 nodes then looked like an outage, which would hold off the healing of a real death. Nodes without seats are no outage to the others.
+- *"An add is done when its node has no learner left."* Healing drops the learners of a node that starts late, and the command would have said that it was done.
+- *"A steward can ask the members that it knows now."* Its round went by an older map, which had no place for a node that had just joined, and it panicked.
