@@ -105,6 +105,32 @@ func TestASealUnderLoadCountsExactlyTheWinners(t *testing.T) {
 	}
 }
 
+// A read of a sealed slot is a round that announces no end. A proposal once gave way to such rounds until its deadline.
+func TestReadersOfASealedSlotDoNotKeepAProposalFromItsAnswer(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.carry(0, orderFor("day/", false))
+	for _, m := range c.members {
+		c.eventually(func() error {
+			if markers, err := m.Replicas().Markers(0); markers.Stage("day/late") != seal.Sealed {
+				return fmt.Errorf("a replica has only %v: %v", markers.List(), err)
+			}
+			return nil
+		})
+	}
+	poll, late := read("day/late"), propose("day/late", "k", "v")
+	poll.Direct, late.Direct = true, true
+	c.expect(0, poll, node.Sealed, "")
+	answered := make(chan node.Result, 1)
+	for polls := 0; len(answered) == 0; polls++ {
+		if c.do(0, poll); polls == 20 {
+			c.members[1].Submit(late, func(r node.Result) { answered <- r })
+		}
+	}
+	if got := <-answered; got.Outcome != node.Sealed {
+		t.Errorf("the proposal got %+v", got)
+	}
+}
+
 func TestARetirementOutlivesTheNodeThatTookItAndARestartOfAll(t *testing.T) {
 	c := startCluster(t, 4, 8)
 	c.decide(0, "day/", 40)

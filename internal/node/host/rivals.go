@@ -91,7 +91,7 @@ func (g *group) noteRival(out *mesh.Batch, m *replica.Message) {
 	case replica.Prepare, replica.Accept:
 		if m.Ballot.IsHome() {
 			g.rivals.hearHome(m, out.Now().Sub(g.host.began))
-		} else {
+		} else if m.Ballot != paxos.SealBallot() { // all replicas share that ballot, so its rounds preempt no other
 			g.rivals.hear(m, out.Now())
 		}
 	case replica.Decided, replica.Mark, replica.Void, replica.Gone:
