@@ -178,8 +178,11 @@ func (n *node) mayDiscard() bool {
 	return allowed && (n.holdsRecord() || n.disk.durable.savedHeader().Joined)
 }
 
-// isSkipped reports whether the node knows that its seat has moved on from it. It need never vote.
-func (n *node) isSkipped() bool { return n.edition.seat.Skipped.Node == nodeID(n.id) }
+// isSkipped reports whether the node knows that its seat has moved on from it, or waits for another seat's move. It need never vote.
+func (n *node) isSkipped() bool {
+	e, id := n.edition, nodeID(n.id)
+	return e.seat.Skipped.Node == id || e.seat.Learner.Node == id && e.second.Moving() || e.second.Learner.Node == id && e.seat.Moving()
+}
 
 // discard leaves what store.Group.Discard does.
 func (n *node) discard(env *check.Env) {
@@ -298,10 +301,18 @@ func (c *calm) moving() bool {
 	if c.steward == nil {
 		return false
 	}
-	seat, others := c.steward.control.decided.seat, 0
-	for id := 1; id < c.steward.group.Replicas; id++ {
-		others += once(c.connected.has(id))
+	row := c.steward.group.row(c.steward.control.decided)
+	connected := func(node uint32) bool { return node != 0 && c.connected.has(int(node)-1) }
+	for i, seat := range row {
+		others := 0
+		for j, other := range row {
+			others += once(j != i && connected(other.Node) && connected(other.Incumbent().Node))
+		}
+		mayCopy := others >= paxos.Majority(len(row))
+		if connected(seat.Learner.Node) && mayCopy && !slices.ContainsFunc(row, func(s moves.Seat) bool { return s != seat && s.Moving() && !connected(s.Node) }) ||
+			seat.Moving() && connected(seat.Node) {
+			return true
+		}
 	}
-	mayLearn := seat.Learner.Node != 0 && c.connected.has(int(seat.Learner.Node)-1) && others >= paxos.Majority(c.steward.group.Replicas)
-	return mayLearn || seat.Moving() && c.connected.has(int(seat.Node)-1)
+	return false
 }

@@ -20,6 +20,9 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 	if g.Move && !g.Forming && whole && g.Lost == 0 && everyMachine && !slices.ContainsFunc(connected, func(n *node) bool { return n.isOrphan(connected) }) {
 		return true // with every machine up and every disk whole, a change of members must end
 	}
+	if g.Steps && g.Crossing && whole && g.Reboots+g.Lost == 0 && lacksOneOldHolder(connected) {
+		return true // its seat is granted out of turn, if need be
+	}
 	if g.Crossing && !slices.ContainsFunc(connected, func(n *node) bool { return n.knowsAnotherOf(connected) }) {
 		return false // two new holders that have not heard of each other are not yet a group
 	}
@@ -56,6 +59,11 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 	}
 	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.
 	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas
+}
+
+// lacksOneOldHolder reports whether the nodes are all but one of the two whose seats move.
+func lacksOneOldHolder(nodes []*node) bool {
+	return len(nodes) > 1 && len(nodes) == nodes[0].group.nodes()-1 && nodes[1].id > 1
 }
 
 // movedSeats returns the seats that any of the nodes knows to have a new holder, which is not lost.

@@ -288,10 +288,10 @@ func (s Scenario) Validate() error {
 		return errors.New("proposers must be from 1 to the number of replicas")
 	case (s.Redirect || s.Crossing) && (!s.Move || s.Redirect == s.Crossing):
 		return errors.New("redirect and crossing need move, and cannot go with each other")
-	case s.Steps && (!s.Move || s.Claimed || s.Crossing && s.Progress || s.Forming):
-		return errors.New("steps needs move, and cannot go with claimed or forming, or with both crossing and progress")
+	case s.Steps && (!s.Move || s.Claimed || s.Forming):
+		return errors.New("steps needs move, and cannot go with claimed or forming")
 	case s.Back && (!s.Steps || s.Redirect || s.Crossing):
-		return errors.New("back needs steps, and cannot go with redirect")
+		return errors.New("back needs steps, and cannot go with redirect or crossing")
 	case s.Unfit && !s.Move:
 		return errors.New("unfit needs move")
 	case s.Claimed && (!s.Move || s.Forming):

@@ -31,7 +31,7 @@ func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		rungs(0, small), rungs(pairSamples, foundings), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(0, steps), rungs(calmSamples, stepCalms[:1]), rungs(2*pairCalms, stepCalms[1:]), rungs(pairSamples, troubledSteps),
+		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(0, steps), rungs(calmSamples, stepCalms[:1]), rungs(2*pairCalms, stepCalms[1:]), rungs(6*calmSamples, rescueCalm), rungs(pairSamples, troubledSteps),
 		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:2]), rungs(2*swarmSamples, recoveries[2:3]), rungs(pairSamples/4, recoveries[3:]),
@@ -238,6 +238,9 @@ var stepCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Steps: true, Redirect: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Steps: true, Back: true, Prompt: true, Progress: true},
 })
+
+// rescueCalm requires a move to end though another seat's holder has died. Few runs crash a new holder just after its grant.
+var rescueCalm = withoutJoins([]Scenario{{Replicas: 3, Proposers: 1, Crashes: 1, Move: true, Steps: true, Crossing: true, Prompt: true, Progress: true}})
 
 // troubledSteps mix too much to be searched completely.
 var troubledSteps = withoutJoins([]Scenario{
