@@ -185,7 +185,7 @@ func (p *pacer) spend(bytes int) bool {
 		p.records = 0
 		time.Sleep(time.Millisecond)
 	}
-	burst := max(32<<10, p.bytesPerSecond/100)
+	burst := max(32<<10, p.bytesPerSecond/500) // a third of a millisecond of work, in the quick check
 	if p.owed += bytes; p.owed < burst {
 		return true
 	}

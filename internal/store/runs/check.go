@@ -65,14 +65,16 @@ func (s *Set) BeforeNewest(bytes int64) uint64 {
 func (t *table) checkRecords(pace func(bytes int) bool) (whole bool, err error) {
 	var r blockReader
 	var count int64
+	var hashes []uint64
 	for group := range t.groups() {
 		start, end := t.section(group)
 		for r.open(t, group, start, end, longestRead); r.nextBlock(); {
-			size, passed := headerBytes+len(r.rest), true
-			t.set.mu.RLock()
-			for ; r.records.next(); count++ {
-				passed = t.filter.passes(t.set.hash(group, r.slot)) && passed
+			size := headerBytes + len(r.rest)
+			for hashes = hashes[:0]; r.records.next(); count++ {
+				hashes = append(hashes, t.set.hash(group, r.slot))
 			}
+			t.set.mu.RLock()
+			passed := t.filter.passesAll(hashes)
 			t.set.mu.RUnlock()
 			if !passed {
 				return false, damaged("%s holds a slot that its filter lacks", t.path())
@@ -121,4 +123,21 @@ func salvage(id uint64, content []byte, visit func(group uint32, slot, value []b
 		}
 		at += len(block)
 	}
+}
+
+// passesAll asks about many hashes at a time, so that their misses of the cache overlap.
+func (f *filter) passesAll(hashes []uint64) bool {
+	var probes [32]probe
+	for some := range slices.Chunk(hashes, len(probes)) {
+		for i, hash := range some {
+			f.choose(&probes[i], hash)
+			probes[i].aim(hash)
+		}
+		for i := range some {
+			if !probes[i].passed() {
+				return false
+			}
+		}
+	}
+	return true
 }
