@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/markers"
@@ -35,6 +38,8 @@ const (
 	eraseRest = 5 * time.Second
 	// mostPauses bounds the pauses of a millisecond in one step. A larger step works for longer between two of them.
 	mostPauses = 20_000
+	// Cuts take one core for each recordsPerWorker that they read, and at most half of the cores.
+	recordsPerWorker = 2_000_000
 )
 
 func (s *Store) wakeEraser() {
@@ -166,14 +171,19 @@ func (s *Store) cutGroups() error {
 	if err := s.noteErasing(news); err != nil {
 		return err
 	}
-	p := &pacer{ctx: s.running, store: s, stride: max(paceRecords, int(records/mostPauses))}
+	var workers errgroup.Group
+	workers.SetLimit(max(1, min(int(records/recordsPerWorker), runtime.GOMAXPROCS(0)/2)))
 	for i, c := range cuts {
-		if err := c.make(p); err != nil && !errors.Is(err, errRestated) {
+		cuts[i] = nil // so that its sums are freed
+		workers.Go(func() error {
+			err := c.make(&pacer{ctx: s.running, store: s, stride: max(paceRecords, int(records/mostPauses))})
+			if errors.Is(err, errRestated) {
+				return nil
+			}
 			return err
-		}
-		cuts[i] = nil
+		})
 	}
-	return nil
+	return workers.Wait()
 }
 
 // wipeOneLog makes a checkpoint at the usual pace, and wipes the log that is free afterwards, unless it has been.
