@@ -24,6 +24,8 @@ const (
 	topicAdvance = "advance"
 	// A node answers after firstPatience for those of its groups that are done. Each further try waits twice as long.
 	firstPatience, lastPatience = time.Second, 8 * time.Second
+	// groupGap spreads out a node's groups. All at once they take a core for so long that every call of that time queues.
+	groupGap = 3 * time.Millisecond
 	// maxAsked is how many nodes are asked at once, since each may cost a handshake.
 	maxAsked = 128
 )
@@ -59,6 +61,7 @@ func (k *Keeper) answerAdvance(q advanceQuestion) ([]attested, error) {
 	var advancing sync.WaitGroup
 	for i, group := range q.Groups {
 		advancing.Go(func() {
+			sleep(ctx, time.Duration(i)*min(groupGap, firstPatience*3/4/time.Duration(len(q.Groups))))
 			switch attestation, stage, err := k.replicas.Advance(ctx, group, seal.Marker{Span: q.Span.Span, Stage: q.Stage}); {
 			case err != nil:
 				answers[i].Failure = err.Error()
