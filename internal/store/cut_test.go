@@ -311,3 +311,46 @@ func TestAVoteThatASealHasOutrankedLeavesTheUndecidedSlots(t *testing.T) {
 		}
 	}
 }
+
+func TestACutOfMostRecordsFollowsWritesOnBothSidesOfItAndGivesWayToADiscard(t *testing.T) {
+	for _, discard := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n, ended, want := newNode(t), make(chan error, 1), uint64(1000)
+			n.decide(0, 3000)
+			must(t, n.FlushTables())
+			if n.mark(seal.Retired, seal.Before("orders/", decision(2000).Slot), 0); !discard {
+				n.SetPieceBytes(500) // so that the cut takes several snapshots
+			}
+			go func() { ended <- n.CutGroups() }()
+			for step := 0; len(ended) == 0; step++ {
+				if time.Sleep(300 * time.Microsecond); discard && step == 0 {
+					must(t, n.Group(0).Discard())
+					want = 0
+				}
+				for _, e := range []replica.Entry{decision(2000), decision(2999)} {
+					e.Slot, want = fmt.Sprint(e.Slot, "/", step), want+1
+					n.merge(0, e)
+				}
+			}
+			must(t, errors.Join(<-ended, n.Scrub(t.Context(), 0)))
+			if got := n.Group(0).Count(); got != want {
+				t.Errorf("discard: %v; it counts %d records of %d", discard, got, want)
+			}
+		})
+	}
+}
+
+func TestACutThatOnlyTheCommitOfATableHasStoredIsNotMadeTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, n := newNode(t), newNode(t)
+		source.decide(1000, 1100)
+		n.decide(0, 400)
+		n.mark(seal.Retired, few, 0)
+		must(t, n.CutGroups())
+		n.ship(source, "")
+		n.crash().open().awaitErasure()
+		if must(t, n.Scrub(t.Context(), 0)); n.Group(0).Count() != 400 {
+			t.Errorf("it counts %d records", n.Group(0).Count())
+		}
+	})
+}

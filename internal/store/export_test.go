@@ -144,3 +144,6 @@ func (s *Store) Salvage(take func(uint32, []replica.Entry) error) error {
 
 // SetPieceBytes sets the size of a page, and of a piece of a shipment.
 func (s *Store) SetPieceBytes(size int) { s.setLimits(func(l *limits) { l.pageBytes = size }) }
+
+// CutGroups takes the first two steps of an erasure. It is for a fake clock, on which it ends before eraseQuiet.
+func (s *Store) CutGroups() error { return s.cutGroups() }
