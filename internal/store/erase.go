@@ -133,6 +133,9 @@ func (s *Store) erase() error {
 	if err := s.tables.Erase(s.running, e); err != nil {
 		return err
 	}
+	if s.tables.Stats().Bytes < before/2 {
+		clear(wiped[:]) // so that both logs shrink
+	}
 	err := s.changes.erase(e)
 	for err == nil && slices.Contains(wiped[:], false) {
 		err = s.wipeOneLog(&wiped, e.Pause)
@@ -204,7 +207,10 @@ func (s *Store) wipeOneLog(wiped *[len(walNames)]bool, pause func()) error {
 			return nil
 		}
 		wiped[idle.index] = true
-		return idle.wipe(pause)
+		if err := idle.wipe(pause); err != nil || idle.bytes < max(s.tables.Stats().Bytes/2, 4*quickStep) {
+			return err
+		}
+		return idle.shrink(quickStep, s.fuse.Err) // or the logs would take more room than the records
 	})
 }
 

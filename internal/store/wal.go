@@ -19,7 +19,7 @@ import (
 //
 // Overwriting a file and syncing its data is the cheapest durable write. Creating, renaming or extending a file
 // costs three times as much, since the file system must also commit its own journal. So
-// these two files are never renamed or truncated.
+// these two files are never renamed, and only an erasure shortens one.
 // journal/the-cheapest-flush.md has the measurements. For the same reason each is filled with zeros ahead of its
 // last commit.
 //
@@ -91,15 +91,16 @@ func (l *wal) switchFile() error {
 
 // idleLog is the file that the log is not being written to.
 type idleLog struct {
-	fs    vfs.FS
-	path  string
-	index int
-	bytes int64 // before its last end marker
+	fs      vfs.FS
+	path    string
+	index   int
+	lineage uint64
+	bytes   int64 // before its last end marker
 }
 
 func (l *wal) idle() idleLog {
 	i := 1 - l.current
-	return idleLog{l.fs, l.fs.PathJoin(l.dir, walNames[i]), i, l.size[i] - markerBytes}
+	return idleLog{l.fs, l.fs.PathJoin(l.dir, walNames[i]), i, l.lineage, l.size[i] - markerBytes}
 }
 
 // wipe overwrites the file with zeros. Its commits must all be in the tables, and the log must not switch meanwhile.
@@ -113,6 +114,20 @@ func (l idleLog) wipe(pause func()) error {
 		_, err = file.WriteAt(make([]byte, min(quickStep, l.bytes-at)), at)
 		err = cmp.Or(err, file.SyncData())
 		pause()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// shrink shortens a wiped file. Its new end marker is durable first, so a crash finds a marker at either length.
+func (l idleLog) shrink(to int64, failure func() error) error {
+	file, err := l.fs.OpenReadWrite(l.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(endMarker(l.lineage).append(nil), to)
+	if err = cmp.Or(err, file.SyncData(), failure()); err == nil {
+		failstop.TryTruncate(file, to+markerBytes)
+		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
 }
