@@ -35,7 +35,7 @@ func (g *Group) beginPage(after replica.Cursor, summary replica.Summary) *page {
 
 // compare notes the group's head, and how its records there differ from the first of the caller's parts for which that can be told.
 func (p *page) compare(have []summary) {
-	g, ours := p.group, make([]*part, len(have))
+	g, ours := p.group, [2]part{}
 	g.mu.Lock()
 	for i := range have {
 		ours[i] = g.partBefore(have[i].before, have[i].sketch.Width())

@@ -96,6 +96,7 @@ func (s *Store) apply(frame []byte) (err error) {
 	defer s.bookmarks.Unlock()
 	s.bookmarks.shown = f.position.Flushes
 	var g *Group // locked
+	encoded := s.frame.groups
 	weight, targets := len(frame), s.frame.targets[min(warmAhead, len(s.frame.targets)):]
 	for err == nil && f.next() {
 		weight += entryBytes
@@ -108,7 +109,11 @@ func (s *Store) apply(frame []byte) (err error) {
 			s.noteTables(f.tables)
 		case opGroup:
 			g.leaveCommit()
-			g = s.Group(f.group)
+			if len(encoded) > 0 && encoded[0].id == f.group { // which spares a look-up, except in a replay
+				g, encoded = encoded[0], encoded[1:]
+			} else {
+				g = s.Group(f.group)
+			}
 			g.mu.Lock()
 			if g.head.seq != f.seq {
 				err = fmt.Errorf("a commit follows change %d of group %d, which is at %d", f.seq, g.id, g.head.seq)

@@ -68,10 +68,12 @@ type frame struct {
 	scratch []byte
 	hints   []Hint   // scratch too
 	targets []target // of each write
+	groups  []*Group // of each opGroup
 }
 
 func (f *frame) begin(p *position) {
 	clear(f.targets)
+	f.groups = f.groups[:0]
 	f.number, f.targets, f.bytes = p.Flushes, f.targets[:0], p.append(append(f.bytes[:0], frameFormat))
 }
 
@@ -84,7 +86,7 @@ func (f *frame) value(key string, value []byte) {
 func (f *frame) tables(list tableList) { f.bytes = list.append(append(f.bytes, byte(opTables))) }
 
 func (f *frame) group(g *Group) {
-	if g.encodedFor != f.number {
+	if f.groups = append(f.groups, g); g.encodedFor != f.number {
 		g.encoded, g.encodedFor = 0, f.number
 	}
 	f.bytes = wire.AppendUint(wire.AppendUint(append(f.bytes, byte(opGroup)), uint64(g.id)), g.head.seq+uint64(g.encoded))

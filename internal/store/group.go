@@ -11,7 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// Group is one replica's part of the store.
+// Group is one replica's part of the store. What every write touches comes first: see groupFront.
 type Group struct {
 	store *Store
 	id    uint32
@@ -19,19 +19,20 @@ type Group struct {
 	// encoded is how many of the group's writes are in the frame of the commit encodedFor. Guarded by store.writing.
 	encoded    int
 	encodedFor uint64
-	committing *seal.Markers // the replica's own set, if that frame has markers
 
 	// mu guards the rest. Only a holder of store.writing changes groupState, young, or young's index.
-	mu sync.Mutex
-	groupState
+	mu    sync.Mutex
 	young *recent // the writes since the last checkpoint began
 	older *recent // the writes that it took
 	// frozen is set until the tables have all that older has.
-	frozen  *frozenGroup
+	frozen *frozenGroup
+	queued bool // in store.toSum
+	groupState
 	sums    sums
-	queued  bool // in store.toSum
 	watches []*watch
 	cuts    int // since Open
+
+	committing *seal.Markers // the replica's own set, if the frame of encodedFor has markers. Guarded by store.writing.
 
 	// editing is held while the tables may lag behind a restatement. It is locked before mu.
 	editing sync.Mutex
@@ -41,13 +42,13 @@ var _ replica.Disk = (*Group)(nil)
 
 // groupState is what a checkpoint stores of a group, besides its sums and its records.
 type groupState struct {
-	saved     savedHeader
 	head      point
 	flush     uint64 // the commit that wrote the head
-	shipped   uint64 // the last commit that added records which the change log does not name
-	floor     uint64 // no point before this seq is honoured
 	count     uint64
 	conflicts names
+	saved     savedHeader
+	shipped   uint64 // the last commit that added records which the change log does not name
+	floor     uint64 // no point before this seq is honoured
 	markers   *seal.Markers
 	deleted   *seal.Markers // the retired ones, as far as count and the sums leave their records out: see cut.go
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,12 +66,28 @@ func (s *Store) commitTables(manifest []byte) error {
 	return s.write(func(f *frame) { f.tables(s.nextEdition(manifest)) })
 }
 
+// spareBuffers keeps buffers from one checkpoint to the next, for as long as the node is busy. With 200 groups the sums
+// and the manifest take 3 MB each, which would be a quarter of all the node's garbage.
+type spareBuffers struct{ pool sync.Pool }
+
+var spareManifests, spareSums spareBuffers
+
+// get returns an empty buffer with room for size bytes.
+func (s *spareBuffers) get(size int) (b []byte) {
+	if spare, ok := s.pool.Get().(*[]byte); ok {
+		b = (*spare)[:0]
+	}
+	return slices.Grow(b, size)
+}
+
+func (s *spareBuffers) put(b []byte) { s.pool.Put(&b) }
+
 func (c *checkpoint) encode(tables tableList, changes []*changeFile) []byte {
 	size := len(tables.manifest) + len(c.store.marked.encoded)
 	for _, g := range c.groups {
 		size += len(g.sums) + 512
 	}
-	b := appendBytes(c.position.append(make([]byte, 0, size)), c.store.marked.encoded)
+	b := appendBytes(c.position.append(spareManifests.get(size)), c.store.marked.encoded)
 	b = wire.AppendUint(tables.append(b), uint64(len(changes)))
 	for _, file := range changes {
 		b = file.append(b)
@@ -95,6 +112,7 @@ func (c *checkpoint) saveManifest(tables tableList, changes []*changeFile) error
 		return err
 	}
 	s, b := c.store, c.encode(tables, changes)
+	defer spareManifests.put(b)
 	s.planCheckpoint(len(b))
 	return s.replaceFile(manifestName, b)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -34,6 +35,8 @@ type second struct {
 	decided, undecided []iblt.Digest
 	sketched           int // how many of decided the sketch has
 }
+
+var spareSeconds = sync.Pool{New: func() any { return new(second) }}
 
 // putIn adds a record to the set hash of its second, or of the ripe records if that is nil, and sooner or later to the sketch.
 func (s *sums) putIn(hash iblt.Digest, sec *second, t traits) {
@@ -94,10 +97,8 @@ func (s *sums) secondOf(record []byte, after point, now int64) *second {
 			return sec
 		}
 	}
-	sec := &second{unix: unix, since: after}
-	if n := len(s.unripe); n > 0 {
-		sec.decided = make([]iblt.Digest, 0, len(s.unripe[n-1].decided)*5/4)
-	}
+	sec := spareSeconds.Get().(*second)
+	*sec = second{unix: unix, since: after, decided: sec.decided[:0]}
 	s.unripe = append(s.unripe, sec)
 	return sec
 }
@@ -110,6 +111,7 @@ func (s *sums) ripen(now int64) {
 		}
 		s.ripe.Plus(&sec.hash)
 		s.sketchSecond(sec)
+		spareSeconds.Put(sec)
 		return true
 	})
 }
@@ -147,9 +149,9 @@ type part struct {
 }
 
 // partBefore returns the records from before a second, with a sketch of some width unless that is 0. The caller holds g.mu.
-func (g *Group) partBefore(unix int64, width iblt.Width) *part {
+func (g *Group) partBefore(unix int64, width iblt.Width) part {
 	s := g.settle()
-	p := &part{count: g.count, digest: s.digest, hash: s.ripe, upTo: g.head}
+	p := part{count: g.count, digest: s.digest, hash: s.ripe, upTo: g.head}
 	if width > 0 {
 		p.sketch = s.wholeSketch().Fold(width)
 	}

@@ -164,7 +164,7 @@ func (g *Group) settle() *sums {
 func (g *Group) settleOlder() {
 	if g.frozen != nil && g.frozen.sums == nil {
 		g.sumAll(g.older)
-		g.frozen.sums = g.sums.append(nil)
+		g.frozen.sums = g.sums.append(spareSums.get(0))
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 // usualRecord is how many bytes of a slot and its record are prefetched.
 const usualRecord = 160
 
+// groupFront is the part of a Group that every write touches.
+const groupFront = unsafe.Offsetof(Group{}.saved)
+
 // A Hint names a slot that is about to be recalled.
 type Hint struct {
 	group *Group
@@ -18,9 +21,7 @@ type Hint struct {
 
 // Hint returns the hint for one of the group's slots.
 func (g *Group) Hint(slot string) Hint {
-	prefetch.Start(g, 1)
-	prefetch.Start(&g.mu, 1)
-	prefetch.Start(&g.young, unsafe.Sizeof(g.young))
+	prefetch.Start(g, unsafe.Offsetof(g.queued))
 	return Hint{g, hashOf(slot)}
 }
 
@@ -94,9 +95,7 @@ const warmWrites = 48
 func (f *frame) warm(updates []Update) (count int) {
 	for writes := 0; count < len(updates) && writes < warmWrites; count++ {
 		u := &updates[count]
-		prefetch.Start(u.Group, 1)
-		prefetch.Start(&u.Group.head, 1)
-		prefetch.Start(&u.Group.young, 1)
+		prefetch.Start(u.Group, groupFront)
 		prefetch.Start(unsafe.SliceData(u.Batch.Writes), uintptr(len(u.Batch.Writes))*unsafe.Sizeof(replica.Write{}))
 		writes += len(u.Batch.Writes)
 	}
@@ -152,8 +151,7 @@ func (g *Group) targetOf(hash uint32, i int) target {
 const warmAhead = 6
 
 func (t *target) warm() {
-	prefetch.Start(&t.group.mu, 1)
-	prefetch.Start(&t.group.head, 64)
+	prefetch.Start(t.group, groupFront)
 	prefetch.Start(t.young, unsafe.Sizeof(recent{}))
 	prefetch.Start(t.place, 16)
 	prefetch.Start(t.entry, 2*unsafe.Sizeof(entry{}))

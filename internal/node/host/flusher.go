@@ -39,6 +39,9 @@ type flusher struct {
 
 	flushing  sync.Mutex // held throughout a flush, except while it waits for room
 	ingesting sync.Mutex // held throughout the ingestion of a table
+	// The memory of the last flush, which the next uses again. Only the flusher's goroutine touches it.
+	spareQueue   []*group
+	spareUpdates []store.Update
 
 	mu    sync.Mutex
 	queue []*group
@@ -147,6 +150,11 @@ func (f *flusher) flush(ctx context.Context) error {
 	f.flushing.Lock()
 	defer f.flushing.Unlock()
 	groups, updates, writes := f.collect()
+	defer func() {
+		clear(groups)
+		clear(updates)
+		f.spareQueue, f.spareUpdates = groups[:0], updates[:0]
+	}()
 	if len(updates) == 0 {
 		return nil
 	}
@@ -174,11 +182,11 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 	f.backlog.Store(0)
 	f.mu.Lock()
 	queue := f.queue
-	f.queue = nil
+	f.queue = f.spareQueue
 	f.lazy.Stop()
 	f.mu.Unlock()
 
-	groups, updates = queue[:0], make([]store.Update, 0, len(queue))
+	groups, updates = queue[:0], f.spareUpdates
 	for i, g := range queue {
 		if i%Run == 0 {
 			warmGroups(queue[i:min(i+Run, len(queue))])
@@ -190,6 +198,7 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 			writes += len(batch.Writes)
 		}
 	}
+	clear(queue[len(groups):])
 	return groups, updates, writes
 }
 

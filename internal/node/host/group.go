@@ -31,9 +31,7 @@ type group struct {
 	queued  replica.Urgency // the urgency with which it is in the flusher's queue; Clean if it is not
 	// flushing is the batch of the flush in progress.
 	flushing []replica.Write
-	// epoch is the epoch in the last header that went into a flush. newEpoch is set until that flush ends.
-	epoch    replica.Epoch
-	newEpoch bool
+	newEpoch bool // it changes epoch
 	voters   replica.VotersMet
 
 	rivals rivals
@@ -44,6 +42,9 @@ type group struct {
 	lookAt    time.Time
 	shorthand replica.Shorthand
 
+	// The rest is seldom read, and is not prefetched.
+
+	epoch         replica.Epoch // in the last header that went into a flush
 	copying       copying
 	displacements displacements
 }

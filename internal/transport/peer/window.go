@@ -147,13 +147,19 @@ func (w *window) depart(size int, now instant) (probe bool) {
 	return probe
 }
 
+// fewFlights are moved back to the start of their memory, so that a short link allocates none.
+const fewFlights = 16
+
 // land ends the flights whose frames left no later than a stamp.
 func (w *window) land(a *account, stamp, now instant) {
-	size := 0
+	size, memory := 0, a.flights[:0]
 	for ; len(a.flights) > 0 && a.flights[0].sent != 0 && a.flights[0].sent <= stamp; a.flights = a.flights[1:] {
 		if size += int(a.flights[0].size); a == &w.large {
 			w.forget(a.flights[0].digest)
 		}
+	}
+	if len(a.flights) <= fewFlights {
+		a.flights = append(memory, a.flights...)
 	}
 	if size > 0 {
 		a.delivered, a.carried, a.flying = append(a.delivered, delivery{size, now}), a.carried+size, a.flying-size
