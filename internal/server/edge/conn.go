@@ -123,7 +123,8 @@ type Conn struct {
 	backlog      backlog
 	unpaid       int // bytes read since it last waited for a turn
 	midTurn      bool
-	shookHands   time.Time // when the node last wrote a part of that
+	records      socket.Gatherer // for the Go client's stream
+	shookHands   time.Time       // when the node last wrote a part of that
 
 	handshaking      bool
 	parsing          bool   // it holds a place in its set's parsing
@@ -135,6 +136,9 @@ type Conn struct {
 func (c *Conn) Read(b []byte) (int, error) {
 	if c.input != nil {
 		return c.input.Read(b)
+	}
+	if err := c.records.Shut(); err != nil {
+		return 0, err
 	}
 	return c.readSocket(b)
 }

@@ -163,7 +163,7 @@ func (c *servedConn) read(b []byte) (int, error) {
 		}
 		return n, nil
 	}
-	n, err := c.Conn.Read(b)
+	n, err := c.readRecords(b)
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.inputEnded()
 	}
@@ -172,6 +172,13 @@ func (c *servedConn) read(b []byte) (int, error) {
 		return passed, nil // an error will come again
 	}
 	return n, err
+}
+
+func (c *servedConn) readRecords(b []byte) (int, error) {
+	if c.switched.Load() {
+		return c.base.records.Gather(c.Conn, b)
+	}
+	return c.Conn.Read(b)
 }
 
 // ErrHalfClosed is why the context of a request in HTTP/1 has ended, if its client may still be listening.

@@ -158,9 +158,28 @@ func (r *frameReader) next() (*received, error) {
 			return nil, errBadFrame
 		}
 	}
+	r.last.messages = r.last.messages[:0]
 	return &r.last, r.last.decode(r.bytes)
 }
 
+// more adds a further frame to the one that next returned, if all of it has been read already, and reports whether it
+// did. The stamps are then that frame's. A damaged frame is left for next to refuse.
+func (r *frameReader) more() bool {
+	b, _ := r.in.Peek(r.in.Buffered())
+	if len(b) < headerSize || little.Uint32(b[4:]) > uint32(len(b)-headerSize) {
+		return false
+	}
+	size, sound := headerSize+int(little.Uint32(b[4:])), r.last
+	if r.last.decode(b[:size]) != nil {
+		r.last = sound
+		return false
+	}
+	_, _ = r.in.Discard(size) // which cannot fail, and leaves the bytes where they are until next
+	r.total.Add(int64(size))
+	return true
+}
+
+// decode takes the stamps of a frame, and appends its messages.
 func (f *received) decode(b []byte) error {
 	if little.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
 		return errBadFrame
@@ -170,7 +189,6 @@ func (f *received) decode(b []byte) error {
 		Held:  time.Duration(little.Uint64(b[24:])),
 		Probe: b[32]&probeFlag != 0, Receiving: b[32]&receivingFlag != 0,
 	}
-	f.messages = f.messages[:0]
 	for b = b[headerSize:]; len(b) > 0; {
 		length, n := binary.Uvarint(b)
 		if n <= 0 || length > uint64(len(b)-n) {

@@ -300,19 +300,23 @@ func (l *link) adopt(c *conn) {
 	l.write() // the listener waits for a first frame before it adopts c
 }
 
-// read hands c's messages to the Handler until c ends. The first frame may
-// have been read already.
+// read hands c's messages to the Handler until c ends, those of all the frames that have arrived in one call. The first
+// frame may have been read already.
 func (l *link) read(c *conn, first *received) {
 	got, err := first, error(nil)
 	if got == nil {
 		got, err = c.frames.next()
 	}
 	for ; err == nil; got, err = c.frames.next() {
-		l.heard(c, got.stamps)
+		probed := false
+		for more := true; more; more = c.frames.more() {
+			l.heard(c, got.stamps)
+			probed = probed || got.stamps.Probe
+		}
 		if len(got.messages) > 0 {
 			l.network.config.Handler.Receive(l.remote.id, l.lane, got.messages)
 		}
-		if got.stamps.Probe {
+		if probed {
 			l.answerProbe(c)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // diallerName is sent as the TLS server name (SNI). It is the only part of a connection that a fault-injecting
@@ -51,7 +52,8 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		}
 	}
 	config.DynamicRecordSizingDisabled = true // it would cut a frame into several writes
-	stream := side(beneath, config)
+	records := new(socket.Gatherer)
+	stream := side(records.Beneath(beneath), config)
 	err := stream.Handshake()
 	beneath.done = true
 	beneath.endTurn()
@@ -63,7 +65,7 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		return &refusal{"certificate", err.Error()}
 	}
 	c.stranger.reach(certified)
-	c.stream, c.frames = stream, newFrameReader(stream)
+	c.stream, c.frames = stream, newFrameReader(records.Above(stream))
 	c.chain = access.NewChain(stream.ConnectionState().PeerCertificates)
 	return nil
 }

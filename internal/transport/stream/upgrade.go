@@ -103,9 +103,10 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (Caller, http.H
 	if err != nil {
 		return nil, nil, err
 	}
-	link := secure(socket.Wrap(tcp), d.TLSFor(address))
+	records := new(socket.Gatherer)
+	link := secure(records.Beneath(socket.Wrap(tcp)), d.TLSFor(address))
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
-	reader := bufio.NewReader(link)
+	reader := bufio.NewReader(records.Above(link))
 	header, err := d.upgrade(link, reader, address)
 	if !keep() {
 		err = fmt.Errorf("it took the connection, but did not answer: %w", ctx.Err())
