@@ -536,6 +536,29 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/restore:
+    post:
+      operationId: setRestore
+      summary: Record how far a restore has come, or open the restored cluster
+      description: |
+        For a cluster from `verdict init --for-restore`. `verdict restore` sends the stages `loading` and `whole`.
+        `verdict open` sends `{"stage": "opened"}`, which is refused before `whole`, and cannot be undone.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Restore"}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: The state that the cluster has decided.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Restore"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/conflicts:
     get:
       operationId: conflicts
@@ -754,6 +777,14 @@ components:
       schema: {type: string}
 
   schemas:
+    Restore:
+      type: object
+      required: [stage]
+      properties:
+        stage: {type: string, enum: [loading, whole, opened]}
+        source: {type: string, description: The id of the cluster that was backed up.}
+        loaded: {type: string, description: What a later run of the restore may skip.}
+        complete: {type: string, format: date-time, description: Decisions made after this time may be missing.}
     Value: {type: string, format: binary, maxLength: 65536}
     Decision:
       type: object

@@ -84,7 +84,7 @@ func (d diagram) breaches(f file) (breaches []string) {
 	return breaches
 }
 
-var drawn = []string{"check", "client", "cmd", "internal/admin", "internal/cluster", "internal/core", "internal/lab", "internal/model",
+var drawn = []string{"check", "client", "cmd", "internal/admin", "internal/backup", "internal/cluster", "internal/core", "internal/lab", "internal/model",
 	"internal/node", "internal/process", "internal/proxy", "internal/recovery", "internal/server", "internal/store", "internal/transport"}
 
 func TestPackagesImportOnlyAlongTheDiagramsArrows(t *testing.T) {

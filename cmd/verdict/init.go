@@ -9,6 +9,7 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var o initOptions
+	var forRestore bool
 	cmd := &cobra.Command{
 		Use:   "init [--groups N] [--home PREFIX=ZONE]... NAME=HOST:PORT[@ZONE]...",
 		Short: "Print the cluster file for a new cluster",
@@ -38,7 +39,9 @@ prefix counts. 'verdict home' changes the rules later.`,
 			if err != nil {
 				return exit(exitUsage, err)
 			}
-			m.HealAfter = list.HealAfter
+			if m.HealAfter = list.HealAfter; forRestore {
+				m = m.ForRestore()
+			}
 			for _, warning := range warnings {
 				cmd.PrintErrln("warning:", warning)
 			}
@@ -47,6 +50,9 @@ prefix counts. 'verdict home' changes the rules later.`,
 		},
 	}
 	o.addFlags(cmd.Flags())
+	// --for-restore keeps a rival from winning a slot that has yet to be restored. It is off since such a cluster answers
+	// nobody without a backup. Give it for every restore (journal/continuous-backup.md).
+	cmd.Flags().BoolVar(&forRestore, "for-restore", false, "keep the cluster closed to clients until 'verdict restore' and 'verdict open'")
 	return cmd
 }
 

@@ -38,6 +38,7 @@ a slot and be told its one decision, which never changes.`,
 	addGroup(cmd, "Run a cluster:", newDevCommand(), newInitCommand(), newCertsCommand(), newServeCommand(vfs.Default), newBootstrapCommand(),
 		newStatusCommand(), newInspectCommand(), newNodeCommand(), newHomeCommand(), newExportCommand(), newImportCommand(),
 		newConflictsCommand(), newRecoverCommand())
+	addGroup(cmd, "Back up and restore:", newBackupCommand(), newRestoreCommand(), newOpenCommand())
 	addGroup(cmd, "Close the books:", newSealCommand(), newRetireCommand(), newRetentionCommand(), newBooksCommand())
 	addGroup(cmd, "Put it to the test:", newCheckCommand(), newReplayCommand(), newVerifyCommand(),
 		newBenchCommand(), newChaosCommand())

@@ -27,6 +27,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 //	exits CODE ARG...    run verdict, and require that exit code
 //	until CODE ARG...    run verdict again and again, until it has that exit code
 //	cluster N [tls]      start N nodes in place of any others, and set VERDICT_ENDPOINTS, VERDICT_CLUSTER and ADDR0, ADDR1...
+//	                     with for-restore, as by that flag of init
 //	fault VERB NODE...   do to numbered nodes what local.Cluster.Apply does
 //	ready NODE...        wait until those nodes are ready
 //	partial OUTPUT FILE  make it seem that the interrupted export to OUTPUT had written FILE
@@ -116,7 +117,7 @@ func (s *story) startCluster(ts *testscript.TestScript, args []string) {
 		s.cluster.Close()
 		ts.Check(os.RemoveAll(dir))
 	}
-	cluster, err := local.New(local.Config{Binary: s.binary, Dir: dir, Nodes: numbers(ts, args[:1])[0], Groups: 8, TLS: slices.Contains(args, "tls")})
+	cluster, err := local.New(local.Config{Binary: s.binary, Dir: dir, Nodes: numbers(ts, args[:1])[0], Groups: 8, TLS: slices.Contains(args, "tls"), ForRestore: slices.Contains(args, "for-restore")})
 	ts.Check(err)
 	ts.Defer(cluster.Close)
 	s.cluster = cluster

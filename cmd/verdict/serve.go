@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
@@ -58,6 +59,9 @@ to one of those places.`,
 func (o *serveOptions) run(cmd *cobra.Command) error {
 	if o.clusterFile == "" || o.cfg.Node.Name == "" || o.cfg.Node.Dir == "" {
 		return usagef("--cluster, --node and --data are all required")
+	}
+	if o.cfg.SlowCall < 0 {
+		return usagef("--slow-call cannot be less than zero")
 	}
 	if runtime.GOOS == "windows" {
 		return usagef("a node does not run on Windows, where its flushes are untested; the commands for clients and the proxy do")
@@ -138,6 +142,7 @@ func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	// --cores keeps a crowd of handshakes from taking all of a container's share of a large host. It is off since a limit on
 	// CPU or an affinity is found without it. Give it where there is only a request, as the chart does (journal/handshake-storms.md).
 	flags.UintVar(&o.cfg.Cores, "cores", 0, "pace TLS handshakes for `N` cores, if the node can count on fewer than it sees")
+	flags.DurationVar(&o.cfg.SlowCall, "slow-call", slow.Default, "log each call that takes `DURATION` or more, with its slot and its caller's trace; 0 logs none")
 	flags.StringVar(&o.cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
 	flags.StringVar(&o.cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
 	flags.StringVar(&o.cfg.Node.CounterDir, "rollback-counter-dir", "", "the `DIR` for the rollback counter that shows the data to be current; never back it up or restore it")

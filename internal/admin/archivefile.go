@@ -35,6 +35,11 @@ type frame struct {
 
 const header, trailer, gap = "header", "trailer", "gap"
 
+// Frames returns the header and the trailer for so many lines, to be written as JSON.
+func Frames(cluster string, lines int) (first, last any) {
+	return frame{Kind: header, Cluster: cluster}, frame{Kind: trailer, Lines: lines}
+}
+
 // frameOf returns the zero frame for any other line.
 func frameOf(text []byte) (f frame) {
 	if !bytes.Contains(text, []byte(`"verdict_export"`)) || strict.Unmarshal(text, &f, strict.RejectUnknownMembers(true)) != nil {

@@ -93,6 +93,10 @@ type Importer struct {
 	Progress func(line, decisions int, result Imported)
 	// Apply carries out a note. It is called on several goroutines at once.
 	Apply func(context.Context, Note) error
+	// Omit, unless nil, names slots to leave out.
+	Omit func(slot string) bool
+	// AtOnce, if above 1, is how many batches may be under way. Any of the lines for one slot may then win.
+	AtOnce int
 }
 
 // maxApplying is how many notes are carried out at once.
@@ -131,7 +135,7 @@ func (im Importer) retireFirst(ctx context.Context, from io.Reader) (bool, error
 }
 
 // Import proposes the decisions that follow the first skip lines. It returns how many lines are done with, those included.
-// A batch is sent only once the one before is decided, so among lines for one slot the first wins. Seals and rules
+// Unless AtOnce is set, a batch is sent once the one before is decided, so among lines for one slot the first wins. Seals and rules
 // come last, and only if the file is whole: a seal would call each decision that is still missing "never decided".
 func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done int, err error) {
 	retiredFirst, err := im.retireFirst(ctx, from)
@@ -141,23 +145,19 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 	var retirements, closing []Note
 	var batch [][]byte
 	var size, last int
-	var cluster string // that took the first batch
-	send := func() error {
-		if err := im.applyAll(ctx, retirements); err != nil || len(batch) == 0 {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sent := window{Importer: im, done: skip}
+	send := func(leaving int) error {
+		if err := im.applyAll(ctx, retirements); err != nil {
 			return err
 		}
-		retirements = nil
-		result, err := im.Send(ctx, fmt.Appendf(nil, "[%s]", bytes.Join(batch, []byte(","))))
-		if cluster = cmp.Or(cluster, result.Cluster); err == nil && result.Cluster != cluster {
-			return fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one, and import all lines again", cluster, result.Cluster)
+		if len(batch) > 0 {
+			sent.add(ctx, batch, last)
 		}
-		if err == nil {
-			im.Progress(last, len(batch), result)
-			done, batch, size = last, nil, 0
-		}
-		return err
+		retirements, batch, size = nil, nil, 0
+		return sent.await(leaving)
 	}
-	done = skip
 	logs := LongLogs{}
 	for l, bad := range readLines(from, skip, logs.noteSkipped) {
 		switch {
@@ -166,21 +166,63 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 			closing = append(closing, *l.note)
 		case l.note != nil && !retiredFirst:
 			retirements = append(retirements, *l.note)
-		case l.note == nil:
+		case l.note == nil && (im.Omit == nil || !im.Omit(l.Slot)):
 			logs.note(l.Decision)
 			batch, size, last = append(batch, bytes.Clone(l.Text)), size+len(l.Text)+1, l.Number
 		}
-		if bad != nil || len(batch) == MaxBatchDecisions || size >= MaxBatchBytes-maxLine {
-			if err := cmp.Or(send(), bad); err != nil {
-				return done, err
-			}
+		if bad != nil {
+			err = cmp.Or(send(0), bad)
+		} else if len(batch) == MaxBatchDecisions || size >= MaxBatchBytes-maxLine {
+			err = send(max(im.AtOnce-1, 0))
+		}
+		if err != nil {
+			return sent.done, err
 		}
 	}
-	if err = send(); err == nil {
+	if err = send(0); err == nil {
 		err = im.bridgeGaps(ctx, logs)
 	}
 	if err == nil {
 		err = im.applyAll(ctx, closing)
 	}
-	return done, err
+	return sent.done, err
+}
+
+// window holds the batches that are under way, and takes their results in order.
+type window struct {
+	Importer
+	batches []sentBatch
+	cluster string // that took the first
+	done    int    // lines
+}
+
+type sentBatch struct {
+	last, decisions int
+	result          chan fetched[Imported]
+}
+
+func (w *window) add(ctx context.Context, lines [][]byte, last int) {
+	result := make(chan fetched[Imported], 1)
+	w.batches = append(w.batches, sentBatch{last, len(lines), result})
+	go func() {
+		imported, err := w.Send(ctx, fmt.Appendf(nil, "[%s]", bytes.Join(lines, []byte(","))))
+		result <- fetched[Imported]{imported, err}
+	}()
+}
+
+// await returns once no more than so many batches are left.
+func (w *window) await(leaving int) error {
+	for ; len(w.batches) > leaving; w.batches = w.batches[1:] {
+		batch := w.batches[0]
+		got := <-batch.result
+		if got.err != nil {
+			return got.err
+		}
+		if w.cluster = cmp.Or(w.cluster, got.page.Cluster); got.page.Cluster != w.cluster {
+			return fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one, and import all lines again", w.cluster, got.page.Cluster)
+		}
+		w.Progress(batch.last, batch.decisions, got.page)
+		w.done = batch.last
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"iter"
@@ -79,7 +80,8 @@ func (logs LongLogs) note(d Decision) { logs.Note(d.Slot, paxos.Decision(d.Propo
 // noteSkipped takes a line that an earlier import has dealt with, and that is not checked again.
 func (logs LongLogs) noteSkipped(text []byte) {
 	var d Decision
-	if d.UnmarshalJSON(text) == nil {
+	mayBeOnce := bytes.Contains(text, []byte("/once/")) || bytes.Contains(text, []byte(`\/`)) || bytes.Contains(text, []byte(`\u`))
+	if mayBeOnce && d.UnmarshalJSON(text) == nil {
 		logs.note(d)
 	}
 }

@@ -101,6 +101,8 @@ type Overview struct {
 	Healing members.Healing `json:"healing"`
 	Traffic Traffic         `json:"traffic"`
 	Books   BooksStatus     `json:"books"`
+	// Restore is left out unless the cluster was made for one.
+	Restore topology.Restore `json:"restore,omitzero"`
 	// Homes are the home rules, sorted by prefix.
 	Homes  []paxos.HomeRule `json:"homes,omitempty"`
 	Nodes  []Node           `json:"nodes"`
@@ -243,7 +245,7 @@ const nodesPerSecond = 200
 // Assess makes an overview of the reports of those nodes that answered, by id.
 func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport) Overview {
 	o := Overview{
-		Cluster: layout.Cluster.String(), MapVersion: layout.Version, SeenFrom: seenFrom, Homes: layout.HomeRules,
+		Cluster: layout.Cluster.String(), MapVersion: layout.Version, SeenFrom: seenFrom, Homes: layout.HomeRules, Restore: layout.Restore,
 		Refresh: 1 + len(layout.Nodes)/nodesPerSecond,
 		Counts:  map[Health]int{Full: 0, Short: 0, Fragile: 0, Stopped: 0},
 		Nodes:   make([]Node, len(layout.Nodes)),
@@ -280,6 +282,9 @@ func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport
 			conflicts += " " + o.Summary
 		}
 		o.Health, o.Summary = Conflicted, conflicts
+	}
+	if o.Restore.Closed() {
+		o.Summary = o.Restore.String() + " " + o.Summary
 	}
 	return o
 }

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
@@ -24,6 +25,9 @@ func (o Overview) String() string {
 	fmt.Fprintf(&b, "%s\n\n", o.Summary)
 	table(&b, func(row func(...any)) {
 		row("cluster", fmt.Sprintf("%s, map version %d, seen from %s", o.Cluster, o.MapVersion, o.SeenFrom))
+		if o.Restore.Stage == topology.RestoreOpened {
+			row("", o.Restore)
+		}
 		row("traffic", o.Traffic)
 		for i, rule := range o.Homes[:min(len(o.Homes), maxNodeRows)] {
 			row(map[int]string{0: "homes"}[i], homeText(rule))

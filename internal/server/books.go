@@ -21,14 +21,19 @@ func booksHandler(answer func(*http.Request, url.Values) (any, error)) http.Hand
 			BadRequest.Because("give the arguments in the query, percent-encoded, and no body; nothing was done").ServeHTTP(w, r)
 			return
 		}
-		switch body, err := answer(r, query); {
-		case errors.Is(err, books.ErrMistaken):
-			BadRequest.Because("%v", err).ServeHTTP(w, r)
-		case err != nil:
-			Unavailable.Because("%v", err).ServeHTTP(w, r)
-		default:
-			writeJSON(w, body)
-		}
+		body, err := answer(r, query)
+		writeOutcome(w, r, body, err)
+	}
+}
+
+func writeOutcome(w http.ResponseWriter, r *http.Request, body any, err error) {
+	switch {
+	case errors.Is(err, books.ErrMistaken):
+		BadRequest.Because("%v", err).ServeHTTP(w, r)
+	case err != nil:
+		Unavailable.Because("%v", err).ServeHTTP(w, r)
+	default:
+		writeJSON(w, body)
 	}
 }
 

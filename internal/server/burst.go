@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/slow"
 )
 
 // This file is the gate for requests that have no goroutine of their own. Such a request allocates nothing here.
@@ -17,7 +19,16 @@ type Answerer interface {
 	Answer(node.Result, *Problem)
 	// Gone reports whether the caller has stopped waiting. It must not block, and is not called after Answer.
 	Gone() bool
+	tracer
 }
+
+// A tracer knows how the caller has named a request. It is asked only about a slow one, before the answer.
+type tracer interface{ trace() slow.Trace }
+
+func (x *exchange) trace() slow.Trace     { return slow.TraceOf(x.request.Header) }
+func (c *slotCall) trace() slow.Trace     { return c.named }
+func (part *batchPart) trace() slow.Trace { return part.of.exchange.trace() }
+func (*streamCall) trace() slow.Trace     { return slow.Trace{} }
 
 // gateBurst takes requests that arrived together, as a [node.Burst] does. It is for one
 // goroutine, which must not block before End.
@@ -56,7 +67,7 @@ func (b *gateBurst) Submit(from credentials, req node.Request, to Answerer) {
 func (b *gateBurst) Wait(from credentials, req node.Request, to Answerer) (cancel func()) {
 	g := b.gate
 	tenant, hold, p := g.admit(g.recognize(from), &req)
-	c := &gateCall{gate: g, req: req, tenant: tenant, began: b.burst.Began(), problem: p}
+	c := &gateCall{gate: g, req: req, tenant: tenant, began: b.burst.Began(), problem: p, tracer: to}
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		waiting, stop := context.WithCancel(ctx)
@@ -84,6 +95,7 @@ type gateCall struct {
 	began   time.Time
 	problem *Problem // set if the request is to be refused
 	to      Answerer
+	tracer  tracer // for a call that has no Answerer
 }
 
 var gateCalls = sync.Pool{New: func() any { return new(gateCall) }}
@@ -100,7 +112,7 @@ func (c *gateCall) Gone() bool { return c.to.Gone() }
 // Done implements node.Caller.
 func (c *gateCall) Done(result node.Result) {
 	if result.Outcome == node.Unavailable && c.to.Gone() {
-		c.gate.metrics.of(&c.req).abandoned.Inc()
+		c.abandon()
 		c.end(result, errGaveUp)
 	} else {
 		c.end(c.conclude(result))
@@ -112,7 +124,22 @@ func (c *gateCall) conclude(result node.Result) (node.Result, *Problem) {
 	took := time.Since(c.began)
 	c.gate.metrics.of(&c.req).observe(result.Outcome, took)
 	c.tenant.observe(c.req, result.Outcome, took)
+	if c.gate.slow.IsSlow(&c.req, took) {
+		c.logSlow(took, result.Outcome.String())
+	}
 	return result, c.gate.refusal(c.req, result)
+}
+
+// abandon counts a call whose caller has stopped waiting.
+func (c *gateCall) abandon() {
+	c.gate.metrics.of(&c.req).abandoned.Inc()
+	if took := time.Since(c.began); c.gate.slow.IsSlow(&c.req, took) {
+		c.logSlow(took, "abandoned")
+	}
+}
+
+func (c *gateCall) logSlow(took time.Duration, outcome string) {
+	c.gate.slow.Record(&c.req, took, outcome, cmp.Or[tracer](c.tracer, c.to).trace())
 }
 
 func (c *gateCall) end(result node.Result, p *Problem) {

@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/h2"
+	"github.com/verdict-project/verdict/internal/server/slow"
 )
 
 // In HTTP/2, a PUT or GET of a slot has no goroutine. The connection's reader checks it with the functions of slots.go, and
@@ -73,7 +74,7 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 		return
 	}
 
-	call := &slotCall{on: m, stream: s, from: who, unary: unary}
+	call := &slotCall{on: m, stream: s, from: who, named: slow.TraceOf(r.Header), unary: unary}
 	call.Deadline = deadline
 	call.memory.Open(m.conn, who.identity)
 	if !call.memory.Grow(slotBytes + max(s.HeaderBytes()-smallBytes, 0)) {
@@ -124,6 +125,7 @@ type slotCall struct {
 	on     *multiplexer
 	stream *h2.Stream
 	from   *origin
+	named  slow.Trace
 	memory edge.Reservation
 	wait   *slotWait // nil unless it is a read that waits
 	unary  bool      // it came in gRPC: see unary.go

@@ -47,6 +47,8 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 	}
 	if x.identity != nil && !x.identity.MayRead(q.Prefix) {
 		return page, a.gate.forbid(x.caller, x.identity, "list", "prefix", q.Prefix)
+	} else if p := a.gate.closed(); p != nil {
+		return page, p
 	}
 	at, ok := decodeCursor(layout, q)
 	if !ok {

@@ -216,6 +216,9 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 	group, ok := a.groupOf(w, r)
 	if !ok {
 		return
+	} else if state := a.node.Map().Restore; state.Closed() && state.Stage != topology.RestoreWhole {
+		errClosed.ServeHTTP(w, r) // the export would pass for whole
+		return
 	}
 	query := r.URL.Query()
 	var before admin.Books

@@ -54,6 +54,7 @@ func (a *api) routes() map[string]route {
 		"GET /v1/inspect":  {admins, a.serveInspect},
 		"GET /v1/export":   {admins, a.serveExport},
 		"POST /v1/import":  {admins, a.serveImport},
+		restoreRoute:       {admins, a.serveRestore},
 
 		"GET /v1/books":                  {admins, booksHandler(a.readBooks)},
 		"GET /v1/books/estimate":         {admins, booksHandler(a.estimate)},
@@ -214,7 +215,7 @@ func (a *api) deny(to audience, x *origin, route string) *Problem {
 // auditCommand records an administrator's request before it is carried out.
 func (a *api) auditCommand(r *http.Request) {
 	switch query := r.URL.Query(); {
-	case slices.Contains([]string{membersRoute, drainRoute, undrainRoute, lostRoute}, r.Pattern): // which record what they have read from the body
+	case slices.Contains([]string{membersRoute, drainRoute, undrainRoute, lostRoute, restoreRoute}, r.Pattern): // which record what they have read from the body
 	case r.Method == http.MethodPost:
 		a.gate.audit.record(adminEvent("command", r), "from", r.RemoteAddr)
 	default: // all the pages of an export are one event

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -29,11 +30,12 @@ type Config struct {
 
 	// Listen and PeerListen replace the addresses in the cluster file, if set.
 	Listen, PeerListen string
-	TLSDir             string       // holds the files of package access; empty for plain text
-	Insecure           bool         // allow plain text beyond loopback
-	Hosts              []string     // as in Server
-	Cores              uint         // likewise
-	Audit              *slog.Logger // takes the audit log; by default the node's own log does
+	TLSDir             string        // holds the files of package access; empty for plain text
+	Insecure           bool          // allow plain text beyond loopback
+	Hosts              []string      // as in Server
+	Cores              uint          // likewise
+	SlowCall           time.Duration // likewise
+	Audit              *slog.Logger  // takes the audit log; by default the node's own log does
 	// DrainAtStop, unless nil, is asked when the node stops whether it should drain itself first.
 	DrainAtStop func() bool
 }
@@ -85,7 +87,7 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
-	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: audit, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts, Cores: cfg.Cores}
+	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: audit, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts, Cores: cfg.Cores, SlowCall: cfg.SlowCall}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
 	if failure == nil && cfg.DrainAtStop != nil && cfg.DrainAtStop() {

@@ -231,6 +231,8 @@ func toReply(result node.Result, p *Problem) stream.Reply {
 		return stream.Reply{Outcome: stream.Undecided, Value: result.Value}
 	case p == nil:
 		return stream.Reply{Outcome: stream.Decided, Value: result.Value}
+	case p == errClosed:
+		return stream.Reply{Outcome: stream.Unavailable, Value: p.Detail}
 	case p.Kind == Unavailable:
 		// The client words its own advice, and sheds by the thousand.
 		return stream.Reply{Outcome: stream.Unavailable, Value: result.Reason}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -95,7 +96,7 @@ func (a *api) admitWatch(ctx context.Context, call *watch.Call) (_ context.Conte
 	hold, p := a.gate.tenants.of(x.identity).reserve(x.identity, 1)
 	if sleep(ctx, hold); p != nil {
 		return nil, nil, p
-	} else if p = a.mayWatch(x, call.WatchQuery); p != nil {
+	} else if p = cmp.Or(a.mayWatch(x, call.WatchQuery), a.gate.closed()); p != nil {
 		return nil, nil, p
 	}
 	memory := &lasting{Reservation: &x.memory}

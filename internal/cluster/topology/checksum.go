@@ -63,7 +63,7 @@ func (m *Map) checksum() string {
 	if m.HealAfter != 0 {
 		b = wire.AppendWord(b, uint64(m.HealAfter))
 	}
-	sum := sha256.Sum256(m.appendLevel(b))
+	sum := sha256.Sum256(wire.AppendFields(m.appendLevel(b), m.Restore.fields))
 	return fmt.Sprintf("%x", sum[:8])
 }
 

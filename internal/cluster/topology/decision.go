@@ -38,6 +38,7 @@ type Decision struct {
 	Home      HomeRule
 	SetsHome  bool
 	HealAfter HealAfter // unless it is zero
+	Restore   Restore   // likewise
 	Steps     []Step
 
 	// These two are for Plan, and are not part of what is decided.
@@ -69,6 +70,7 @@ func (d *Decision) fields(f *wire.Fields) {
 	wire.Repeated(f, 8, &d.Steps, (*Step).append, readStep)
 	wire.Repeated(f, 9, &d.Nodes, (*Node).append, readNode)
 	wire.Uint(f, 10, &d.HealAfter)
+	wire.Nested(f, 11, &d.Restore, (*Restore).fields)
 }
 
 func (n *Node) append(b []byte) []byte {
@@ -106,6 +108,7 @@ func (m *Map) Apply(d Decision) (*Map, error) {
 
 // change makes all of a decision but its steps, in place.
 func (m *Map) change(d Decision) error {
+	m.Restore = cmp.Or(d.Restore, m.Restore)
 	if m.HealAfter = cmp.Or(d.HealAfter, m.HealAfter); len(d.Nodes) == 0 && !d.SetsHome {
 		return nil
 	}

@@ -22,6 +22,7 @@ type file struct {
 	Fingerprint string
 	Checksum    string
 	HealAfter   HealAfter `yaml:"heal_after"`
+	Restore     Restore
 	Nodes       []Node
 	Removed     []string
 	Homes       []HomeRule
@@ -42,7 +43,7 @@ func (m *Map) Marshal() []byte {
 	if m.HealAfter != 0 {
 		b = fmt.Appendf(b, "heal_after: %q\n", m.HealAfter)
 	}
-	b = append(b, "nodes:\n"...)
+	b = append(m.Restore.appendLine(b), "nodes:\n"...)
 	for _, n := range m.Nodes {
 		b = fmt.Appendf(b, "  - {id: %d, name: %q, address: %q", n.ID, n.Name, n.Address)
 		if n.Zone != "" {
@@ -196,6 +197,9 @@ func (f *file) layout(addresses *Map) (*Map, error) {
 		return nil, err
 	}
 	m := &Map{Cluster: ClusterID(id), Version: f.Version, Level: max(f.Format, leastLevel), Nodes: f.Nodes, Removed: f.Removed, HealAfter: f.HealAfter}
+	if m.Restore = f.Restore; m.Restore.check() != nil {
+		return nil, m.Restore.check()
+	}
 	if last := f.Nodes[len(f.Nodes)-1]; last.ID >= m.nextID() {
 		return nil, fmt.Errorf("node %s has id %d, but fewer nodes than that are listed", last.Name, last.ID)
 	}

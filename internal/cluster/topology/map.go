@@ -53,6 +53,8 @@ type Map struct {
 	Rehomed map[uint32]uint32
 	// HealAfter is how long a node may be down before its seats go to others.
 	HealAfter HealAfter
+	// Restore says whether the cluster is closed to clients: see restore.go.
+	Restore Restore
 
 	homes       []paxos.Homes // by group
 	fingerprint uint64
@@ -207,5 +209,5 @@ func (m *Map) hashPlacement() uint64 {
 			b = wire.AppendUint(b, uint64(seat.Node))
 		}
 	}
-	return xxhash.Sum64(m.appendLevel(b))
+	return xxhash.Sum64(wire.AppendFields(m.appendLevel(b), m.Restore.fields))
 }

@@ -21,6 +21,9 @@ func (m *Map) Recovered(version uint32, disks []string, addresses []Node) (*Map,
 	last.Version = version - 1
 	next := last.successor()
 	next.Level, next.Rehomed = Level, nil
+	if m.Restore.Closed() { // what was loaded may be among the losses
+		next.Restore = Restore{Stage: RestoreAwaited, Source: m.Restore.Source}
+	}
 	if len(m.HomeRules) > 0 {
 		next.HomesVersion = version
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	Zones []string // of the first nodes, if they have any
 	Homes []string // the home rules, each as PREFIX=ZONE
 
+	ForRestore bool // as the flag of `verdict init`
+
 	// FirstPort puts node i on FirstPort+2i, as a cluster that outlives this
 	// process needs. By default the nodes get free ports.
 	FirstPort int
@@ -139,6 +141,9 @@ func (c *Cluster) writeFile() error {
 	args := []string{"init"}
 	if cfg.Groups > 0 {
 		args = append(args, "--groups", strconv.Itoa(cfg.Groups))
+	}
+	if cfg.ForRestore {
+		args = append(args, "--for-restore")
 	}
 	for _, rule := range cfg.Homes {
 		args = append(args, "--home", rule)

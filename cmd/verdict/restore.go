@@ -1,0 +1,116 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/backup"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
+
+type restoreOptions struct {
+	endpoints
+	backup.Restore
+}
+
+func newRestoreCommand() *cobra.Command {
+	var o restoreOptions
+	cmd := &cobra.Command{
+		Use:   "restore DIR",
+		Short: "Fill a new, closed cluster from a backup",
+		Long: `Fill a new cluster from the folder that 'verdict backup' wrote, or from a copy.
+
+Make the cluster with 'verdict init --for-restore', start it, and bootstrap it. It
+may have any shape. It refuses every client until this command has exited 0 and
+you have run 'verdict open'. With TLS, give it the same identities first, so that
+the winners' retries still win.
+
+The whole folder is verified before anything is loaded. Retirements are applied
+first and seals last, and retention rules are left paused. If the command is
+interrupted, run it again, from any machine: it goes on. It is faster with every
+node among the --endpoints.
+
+It prints the time after which decisions may be missing. The new cluster would
+decide those slots a second time: see docs/backup.md before you open it.
+
+Exit codes:
+  0  the restore is whole
+  3  the backup is damaged, or some slots have two decisions
+  4  incomplete, for a group or the cluster is unavailable`,
+		Example: `  verdict restore /backups/verdict`,
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
+	}
+	// These two gain no speed. Each is off because it gives something up: the decisions of the damaged segments, or the
+	// retries of an identity. Give one only when the restore asks for it (journal/continuous-backup.md).
+	cmd.Flags().BoolVar(&o.AcceptDamage, "accept-damage", false, "restore the sound segments of a damaged backup, which is complete only up to the first damage")
+	cmd.Flags().BoolVar(&o.Verbatim, "verbatim-keys", false, "with TLS, accept winners that are no identity of this cluster")
+	o.timeout = 30 * time.Second // to outlast a restart
+	o.addFlags(cmd)
+	return cmd
+}
+
+func (o *restoreOptions) run(cmd *cobra.Command, dir string) (err error) {
+	if o.Cluster, err = o.admin(); err != nil {
+		return err
+	}
+	meter, total, first := newMeter(cmd), 0, true
+	o.Folder = backup.At(dir)
+	o.Verified = func(report backup.Report) {
+		total = report.Decisions
+		cmd.PrintErr(report)
+	}
+	o.Progress = func(done int) {
+		if first && done > 0 {
+			cmd.PrintErrf("An earlier run has loaded the first %d decisions.\n", done)
+		}
+		first = false
+		meter.set(int64(done), int64(max(total, 1)), fmt.Sprintf("%d of %d decisions", done, total))
+	}
+	o.Differs = func(slot string) {
+		meter.clear()
+		fmt.Fprintln(cmd.OutOrStdout(), slot)
+	}
+	state, err := o.Run(cmd.Context())
+	switch meter.clear(); {
+	case errors.Is(err, backup.ErrDamaged), errors.Is(err, backup.ErrConflict):
+		return exit(exitNo, err)
+	case err != nil && !first:
+		return fmt.Errorf("%w\nThe restore is INCOMPLETE, and the cluster stays closed. Run the same command again to go on", err)
+	case err != nil:
+		return err
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%v\nAny retention rules are PAUSED: 'verdict books' lists them, and 'verdict retention set' starts one.\n", state)
+	return err
+}
+
+func newOpenCommand() *cobra.Command {
+	var o endpoints
+	cmd := &cobra.Command{
+		Use:   "open",
+		Short: "Let clients into a restored cluster, for good",
+		Long: `Let clients into a cluster whose 'verdict restore' has exited 0. That cannot be
+undone. It is safe to run again.
+
+First make sure that the old cluster has stopped for good, and 'verdict import'
+what your own records show it to have decided after the backup's last time.`,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cluster, err := o.admin()
+			if err != nil {
+				return err
+			}
+			state, err := cluster.SetRestore(cmd.Context(), topology.Restore{Stage: topology.RestoreOpened})
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "Cluster %s is open. %v\n", cluster.Cluster, state)
+			}
+			return err
+		},
+	}
+	o.addFlags(cmd)
+	return cmd
+}

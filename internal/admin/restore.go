@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	strict "github.com/go-json-experiment/json"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/gossip"
+)
+
+// This file has both ends of the request by which a restore records its progress, and an operator opens the cluster.
+
+const maxRestoreBytes = 1 << 10
+
+// SetRestore records the state of a restore in the cluster's map, and returns it. To open the cluster, give only the stage.
+func (c *Client) SetRestore(ctx context.Context, r topology.Restore) (topology.Restore, error) {
+	request, _ := json.Marshal(r) // strings always encode
+	return decode[topology.Restore](c.callAny(ctx, http.MethodPost, "/v1/restore", request))
+}
+
+// ReadRestore reads the request of [Client.SetRestore].
+func ReadRestore(request *http.Request) (r topology.Restore, _ error) {
+	err := strict.UnmarshalRead(io.LimitReader(request.Body, maxRestoreBytes), &r, strict.RejectUnknownMembers(true))
+	if err != nil || r.Stage == "" || request.URL.RawQuery != "" {
+		return r, books.Mistaken(errors.New(`send a stage, as in {"stage": "opened"}, and no query`))
+	}
+	return r, nil
+}
+
+// SetRestore is the node's end of [Client.SetRestore].
+func SetRestore(ctx context.Context, maps *gossip.Keeper, next topology.Restore) (topology.Restore, error) {
+	for {
+		layout, err := maps.LatestMap(ctx)
+		if next.Stage == topology.RestoreOpened {
+			next = topology.Restore{Stage: next.Stage, Source: layout.Restore.Source, Complete: layout.Restore.Complete}
+		}
+		if err != nil || layout.Restore == next {
+			return layout.Restore, err
+		}
+		if err := layout.Restore.CheckNext(next); err != nil {
+			return next, books.Mistaken(err)
+		}
+		if err := maps.Propose(ctx, layout, topology.Decision{Restore: next}); err != nil {
+			return next, err
+		}
+	}
+}
+
+// Spread returns a client for each address. Each asks its own node first, and any other once that has failed.
+func (c *Client) Spread() (clients []*Client) {
+	for _, address := range c.Addresses {
+		one := &Client{Addresses: c.Addresses, Access: c.Access, Cluster: c.Cluster, Timeout: c.Timeout, Hint: c.Hint}
+		one.chosen.Store(&address)
+		clients = append(clients, one)
+	}
+	return clients
+}

@@ -1,0 +1,294 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func memFolder(t *testing.T) (Folder, *vfs.MemFS) {
+	disk := vfs.NewCrashableMem()
+	must(t, disk.MkdirAll("/backup", 0o700))
+	return Folder{disk, "/backup"}, disk
+}
+
+// ticking is a cluster that decides slot N at N times tick after its start. Its feed is so much behind.
+type ticking struct {
+	start  time.Time
+	behind time.Duration
+	notes  func() []admin.Note
+}
+
+const tick = 250 * time.Millisecond
+
+func (c ticking) decidedBy(t time.Time) int { return int(max(t.Sub(c.start), 0) / tick) }
+
+func (c ticking) watch(ctx context.Context, q stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+	return func(yield func([]stream.Event, error) bool) {
+		given, _ := strconv.Atoi(q.Cursor)
+		for began := time.Now(); ctx.Err() == nil; time.Sleep(400 * time.Millisecond) {
+			reached := time.Now().Add(-c.behind)
+			for ; given < c.decidedBy(reached); given++ {
+				d := stream.Listed{Slot: fmt.Sprint(given + 1), Value: []byte("v"), Key: "k", At: reached}
+				if !yield([]stream.Event{{Kind: stream.DecisionEvent, Listed: d}}, nil) {
+					return
+				}
+			}
+			if !reached.After(began) {
+				reached = time.Time{}
+			}
+			if !yield([]stream.Event{{Kind: stream.ProgressEvent, Cursor: fmt.Sprint(given), Complete: reached}}, nil) {
+				return
+			}
+		}
+		yield(nil, ctx.Err())
+	}
+}
+
+func (c ticking) backUp(t *testing.T, f Folder, lasts time.Duration, saved func(time.Time)) error {
+	ctx, cancel := context.WithTimeout(t.Context(), lasts)
+	defer cancel()
+	notes := func(context.Context, string) ([]admin.Note, error) {
+		if c.notes == nil {
+			return nil, nil
+		}
+		return c.notes(), nil
+	}
+	return Backup{Folder: f, Source: Source{Cluster: "old", Watch: c.watch, Notes: notes}, Saved: func(complete time.Time, _ int) { saved(complete) }}.Run(ctx)
+}
+
+// expectWhole checks that a folder is sound, and has every slot from before the time that it states.
+func (c ticking) expectWhole(t *testing.T, f Folder) Report {
+	t.Helper()
+	r, err := f.Verify(t.Context())
+	var text bytes.Buffer
+	for _, s := range r.sound {
+		err = errors.Join(err, f.unpack(s, &text))
+	}
+	if err != nil || r.Damage != nil || bytes.Count(text.Bytes(), []byte("\n")) != r.Decisions {
+		t.Errorf("%v: %v", err, r)
+	}
+	for slot := range c.decidedBy(r.Complete) {
+		if !bytes.Contains(text.Bytes(), fmt.Appendf(nil, `{"slot":"%d",`, slot+1)) {
+			t.Errorf("slot %d is missing: %v", slot+1, r)
+		}
+	}
+	return r
+}
+
+func TestABackupGoesOnAfterALossOfPowerAtAnyOperation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := ticking{start: time.Now()}
+		f, disk := memFolder(t)
+		for lostAt := range int64(45) {
+			var operations, told atomic.Int64
+			var left *vfs.MemFS
+			var owed time.Time
+			dying := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && operations.Add(1) == lostAt%15+1 {
+					owed = time.UnixMilli(told.Load())
+					left = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(lostAt / 15 * 50), RNG: rand.New(rand.NewPCG(1, uint64(lostAt)))})
+				}
+				return nil
+			}))
+			must(t, c.backUp(t, Folder{dying, f.Dir}, 3500*time.Millisecond, func(complete time.Time) { told.Store(complete.UnixMilli()) }))
+			disk, f.FS = left, left
+			must(t, disk.MkdirAll(f.Dir, 0o700)) // as Lock does
+			if r := c.expectWhole(t, f); c.decidedBy(r.Complete) < c.decidedBy(owed) {
+				t.Fatalf("it had reported %v, and is left with: %v", owed, r)
+			}
+		}
+	})
+}
+
+func TestAFullDiskIsNamedAndNothingIsSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := ticking{start: time.Now()}
+		f, disk := memFolder(t)
+		var writes atomic.Int64
+		fullOnce := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && writes.Add(1) == 3 {
+				time.Sleep(time.Second) // the feed goes on meanwhile
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		if err := c.backUp(t, Folder{fullOnce, f.Dir}, time.Minute, func(time.Time) {}); !strings.Contains(fmt.Sprint(err), "is full") {
+			t.Fatal(err)
+		}
+		must(t, c.backUp(t, f, 3*time.Second, func(time.Time) {}))
+		if r := c.expectWhole(t, f); time.Since(r.Complete) > 2*time.Second {
+			t.Error("it has not caught up: ", r)
+		}
+	})
+}
+
+func TestASealIsRecordedOnlyAfterAllThatWasDecidedBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sealedAt := time.Now().Add(7 * time.Second)
+		c := ticking{time.Now(), 5 * time.Second, func() []admin.Note {
+			if time.Now().Before(sealedAt) {
+				return nil
+			}
+			return []admin.Note{{Sealed: &stream.Span{Span: seal.Prefix("2")}}}
+		}}
+		f, _ := memFolder(t)
+		sealed := false
+		must(t, c.backUp(t, f, 20*time.Second, func(time.Time) {
+			r := c.expectWhole(t, f)
+			if sealed = len(join(r.sound).Sealed) > 0; sealed && r.Complete.Before(sealedAt) || !sealed && r.Books.After(sealedAt) {
+				t.Errorf("the seal is of %v, and is there: %v. %v", sealedAt, sealed, r)
+			}
+		}))
+		if !sealed {
+			t.Error("the seal was never recorded")
+		}
+	})
+}
+
+// fill appends segments that each have the next slot of c.
+func (c ticking) fill(t *testing.T, f Folder, segments int) *writer {
+	w, err := openWriter(t.Context(), f, "old")
+	for range segments {
+		must(t, err)
+		slot := w.latest().last + 1
+		err = w.append(header{Decisions: 1, place: place{Complete: c.start.Add(time.Duration(slot) * tick)}}, fmt.Appendf(nil, `{"slot":"%d","value":"v","key":"k"}`+"\n", slot))
+	}
+	must(t, err)
+	return w
+}
+
+func TestAMergeLosesNothingAtAnyMomentAndLeavesItsPartsToACopyUnderWay(t *testing.T) {
+	c := ticking{start: time.Now()}
+	f, disk := memFolder(t)
+	w := c.fill(t, f, 35)
+	w.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			left := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(1, 2))})
+			if r := c.expectWhole(t, Folder{left, f.Dir}); r.Decisions != 35 {
+				t.Error(op, r)
+			}
+		}
+		return nil
+	}))
+	must(t, w.merge(t.Context()))
+	for _, step := range []struct {
+		later time.Duration
+		files int
+	}{{0, 36}, {keepParts + time.Second, 4}} {
+		must(t, w.prune(time.Now().Add(step.later-keepParts)))
+		if all, _ := f.list(); len(all) != step.files || c.expectWhole(t, f).Segments != 4 {
+			t.Errorf("%v later there are %d files, want %d", step.later, len(all), step.files)
+		}
+	}
+}
+
+func TestFewSegmentsAreSmallAndNoByteIsWrittenOften(t *testing.T) {
+	const seconds = 2 * 86400
+	for name, sizeAt := range map[string]func(second uint64) int64{
+		"idle":        func(uint64) int64 { return 300 },
+		"1,000/s":     func(uint64) int64 { return 60e3 },
+		"daily peaks": func(second uint64) int64 { return 300 + 6e6*int64(second%86400/82800) },
+	} {
+		var chain []segment
+		var given, written int64
+		fullOnes := 0
+		for second := range uint64(seconds) {
+			chain, given = append(chain, segment{first: second, last: second, size: sizeAt(second)}), given+sizeAt(second)
+			for second%100 == 99 {
+				from, to := nextMerge(chain)
+				if from == to {
+					break
+				}
+				merged := segment{first: chain[from].first, last: chain[to-1].last}
+				for i := from; i < to; i++ {
+					merged.size += chain[i].size
+				}
+				if chain, written = slices.Replace(chain, from, to, merged), written+merged.size; merged.size >= fullBytes {
+					fullOnes++
+				}
+			}
+		}
+		if len(chain)-fullOnes > 4*32 || written > 4*given {
+			t.Errorf("%s: %d segments, %d full; merges wrote each byte %d times", name, len(chain), fullOnes, written/given)
+		}
+	}
+}
+
+func rewrite(t *testing.T, from, to Folder, name string, change func([]byte) []byte) {
+	in, err := from.FS.Open(from.path(name))
+	must(t, err)
+	content, err := io.ReadAll(in)
+	must(t, errors.Join(err, in.Close()))
+	out, err := to.FS.Create(to.path(name), vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = out.Write(change(content))
+	must(t, errors.Join(err, out.Close()))
+}
+
+func TestDamageIsReportedAndEndsTheStatedTime(t *testing.T) {
+	c := ticking{start: time.Now()}
+	changing := func(change func([]byte) []byte) func(Folder, string) {
+		return func(f Folder, name string) { rewrite(t, f, f, name, change) }
+	}
+	remove := func(f Folder, name string) { must(t, f.FS.Remove(f.path(name))) }
+	for name, damage := range map[string]func(Folder, string){
+		"missing":     remove,
+		"empty":       changing(func([]byte) []byte { return nil }),
+		"cut":         changing(func(b []byte) []byte { return b[:len(b)-1] }),
+		"header only": changing(func(b []byte) []byte { return b[:bytes.LastIndex(b, b[:8])] }),
+		"longer":      changing(func(b []byte) []byte { return append(b, 0) }),
+		"in header":   changing(func(b []byte) []byte { b[30]++; return b }),
+		"in body":     changing(func(b []byte) []byte { b[len(b)-20]++; return b }),
+		"of another backup": func(f Folder, name string) {
+			other, _ := memFolder(t)
+			remove(f, name)
+			rewrite(t, other, f, c.fill(t, other, 3).chain[2].name(), slices.Clone)
+		},
+	} {
+		f, _ := memFolder(t)
+		damage(f, c.fill(t, f, 5).chain[2].name())
+		r, err := f.Verify(t.Context())
+		if must(t, err); r.Damage == nil || c.decidedBy(r.Complete) != 2 || r.Segments < 4 {
+			t.Errorf("%s: %v", name, r)
+		}
+		if _, err := openWriter(t.Context(), f, "old"); !strings.Contains(fmt.Sprint(err), "is damaged") {
+			t.Errorf("%s: a backup says %v", name, err)
+		}
+	}
+}
+
+func TestAMergeDoesNotGiveDamageANewChecksum(t *testing.T) {
+	f, _ := memFolder(t)
+	w := ticking{}.fill(t, f, 32)
+	rewrite(t, f, f, w.chain[7].name(), func(b []byte) []byte { b[len(b)-20]++; return b })
+	if err := w.merge(t.Context()); !errors.Is(err, errChecksum) {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,278 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+const (
+	writeEvery = time.Second
+	booksEvery = 2 * time.Second
+	// maxPending is how many bytes of decisions may wait for the disk before the feed has to.
+	maxPending = 64 << 20
+)
+
+// Source is the cluster that is backed up.
+type Source struct {
+	Cluster string
+	// Watch is the Go client's WatchBatches.
+	Watch func(context.Context, stream.WatchQuery) iter.Seq2[[]stream.Event, error]
+	// Notes and Inspect are those of an [admin.Client].
+	Notes   func(ctx context.Context, prefix string) ([]admin.Note, error)
+	Inspect func(ctx context.Context, slot string) (admin.Inspection, error)
+}
+
+// Backup is one run of "verdict backup".
+type Backup struct {
+	Folder
+	Source
+	// UntilComplete ends the run once the folder has all that was decided and sealed before it began.
+	UntilComplete bool
+	// Saved is told, at the start and after each segment, up to when the folder is complete, and how many decisions are new.
+	Saved func(complete time.Time, decisions int)
+	// Waiting is told why the backup falls behind. It is called on several goroutines.
+	Waiting func(why string)
+}
+
+// Lock makes the folder if there is none, and keeps any other backup out of it.
+func Lock(dir string) (unlock func(), err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if unlock, err = admin.Lock(At(dir).path(".lock")); errors.Is(err, admin.ErrLocked) {
+		err = fmt.Errorf("another 'verdict backup' is writing to %s: give each a folder of its own", dir)
+	}
+	return unlock, err
+}
+
+// ErrStopped is the end of a run that was to go on UntilComplete.
+var ErrStopped = errors.New("stopped before the backup was complete")
+
+// Run backs up until ctx ends. The caller must hold the folder's Lock.
+func (b Backup) Run(ctx context.Context) error {
+	w, err := openWriter(ctx, b.Folder, b.Cluster)
+	if err != nil {
+		return err
+	}
+	prune := func() error { return w.prune(time.Now().Add(-keepParts)) }
+	if err := prune(); err != nil { // first, since the disk may be full
+		return err
+	}
+	held := join(w.chain)
+	r := &recorder{Backup: b, writer: w, sealed: setOf(held.Sealed), cursor: held.Cursor, pending: header{place: held.place}}
+	b.Saved(held.Complete, 0)
+
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	all, running := errgroup.WithContext(running)
+	all.Go(func() error { return every(running, writeEvery, r.flush) })
+	all.Go(func() error {
+		defer stop()
+		if err := r.readBooks(running); err != nil {
+			return err
+		}
+		all.Go(func() error { return every(running, booksEvery, func() error { return r.readBooks(running) }) })
+		return r.follow(running)
+	})
+	all.Go(func() error {
+		pruned := time.Now()
+		return every(running, writeEvery, func() error {
+			if time.Since(pruned) < keepParts { // seldom, so that few copies see a file vanish
+				return w.merge(running)
+			}
+			pruned = time.Now()
+			return prune()
+		})
+	})
+	if err := cmp.Or(all.Wait(), r.flush()); err != nil {
+		return err
+	} else if b.UntilComplete && !r.caughtUp {
+		return ErrStopped
+	}
+	return w.merge(ctx) // a short run has had no time to
+}
+
+func every(ctx context.Context, period time.Duration, do func() error) error {
+	for tick := time.Tick(period); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick:
+			if err := do(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// recorder gathers the next segment.
+type recorder struct {
+	Backup
+	writer *writer
+	books  atomic.Pointer[reading] // the latest
+
+	// These belong to the goroutine that follows the feed.
+	sealed   *seal.Markers // in the folder, or pending
+	cursor   string
+	caughtUp bool
+
+	flushing sync.Mutex
+	failed   error // a later segment would have a cursor beyond the decisions that were not written
+
+	mu      sync.Mutex
+	pending header
+	lines   []byte
+	news    bool
+}
+
+// reading is the cluster's seals and rules at some time.
+type reading struct {
+	began  time.Time
+	sealed []stream.Span
+	rules  []admin.Retention
+}
+
+func (r *recorder) readBooks(ctx context.Context) error {
+	read := &reading{began: time.Now().UTC()}
+	notes, err := r.Notes(ctx, "")
+	if _, passing := errors.AsType[admin.UnavailableError](err); ctx.Err() != nil {
+		return nil
+	} else if err != nil && (passing || r.books.Load() != nil) { // if a right has ended, the feed says so too
+		r.Waiting(fmt.Sprint("the seals cannot be read: ", err))
+		return nil
+	}
+	for _, note := range notes {
+		if note.Sealed != nil {
+			read.sealed = append(read.sealed, *note.Sealed)
+		} else if note.Retention != nil {
+			read.rules = append(read.rules, *note.Retention)
+		}
+	}
+	r.books.Store(read)
+	return err
+}
+
+// follow records the feed. A restored seal says that whatever the backup lacks under it was never decided. So a seal is
+// recorded only once the feed is complete up to a time after the seal was read. No clocks are compared for that: a
+// watch is complete only up to times after it began, so each new seal has the watch begin again, from its cursor.
+func (r *recorder) follow(ctx context.Context) error {
+	for ctx.Err() == nil && !(r.UntilComplete && r.caughtUp) {
+		if err := r.watch(ctx, r.books.Load()); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// watch returns once it is complete, and the books have seals that the earlier reading lacks.
+func (r *recorder) watch(ctx context.Context, earlier *reading) error {
+	var taken *reading
+	for events, err := range r.Watch(ctx, stream.WatchQuery{Cursor: r.cursor, Whole: true}) {
+		if err == nil {
+			err = r.take(ctx, events)
+		}
+		if err != nil {
+			return err
+		} else if !slices.ContainsFunc(events, func(e stream.Event) bool { return !e.Complete.IsZero() }) {
+			continue
+		}
+		if taken == nil && earlier != nil {
+			taken = r.takeBooks(earlier)
+		}
+		switch latest := r.books.Load(); {
+		case r.UntilComplete && r.caughtUp, latest != taken && len(r.newSeals(latest)) > 0:
+			return nil
+		case latest != taken:
+			taken = r.takeBooks(latest)
+		}
+	}
+	return nil
+}
+
+func (r *recorder) newSeals(books *reading) []stream.Span {
+	return slices.DeleteFunc(slices.Clone(books.sealed), func(s stream.Span) bool { return r.sealed.StageOf(s.Span) == inSet })
+}
+
+func (r *recorder) takeBooks(books *reading) *reading {
+	seals := r.newSeals(books)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sealed, r.caughtUp, r.news = r.sealed.Merge(setOf(seals)), true, true
+	r.pending.Sealed, r.pending.Rules, r.pending.Books = append(r.pending.Sealed, seals...), books.rules, books.began
+	return books
+}
+
+func (r *recorder) take(ctx context.Context, events []stream.Event) error {
+	var lines []byte
+	var conflicts []admin.Conflict
+	for i := range events {
+		if e := &events[i]; e.Kind == stream.DecisionEvent {
+			line, err := admin.DecisionOf(*e).MarshalJSON()
+			if err != nil {
+				return fmt.Errorf("slot %q: %w", e.Slot, err)
+			}
+			lines = append(append(lines, line...), '\n')
+		} else if e.Kind == stream.ConflictEvent {
+			found, _ := r.Inspect(ctx, e.Slot) // the choices only help the operator; the name alone holds up a restore
+			conflicts = append(conflicts, *cmp.Or(found.Conflict, &admin.Conflict{Slot: e.Slot}))
+		}
+	}
+	r.mu.Lock()
+	h := &r.pending
+	r.lines, h.Conflicts = append(r.lines, lines...), append(h.Conflicts, conflicts...)
+	for i := range events {
+		switch e := &events[i]; e.Kind {
+		case stream.DecisionEvent:
+			h.Decisions++
+		case stream.RetiredEvent:
+			h.Retired = append(h.Retired, *e.Retired)
+		case stream.ConflictEvent:
+		case stream.ProgressEvent:
+			complete := cmp.Or(e.Complete, h.Complete)
+			if e.Cursor == h.Cursor && complete.Equal(h.Complete) {
+				continue // an outage adds no segments
+			}
+			r.cursor, h.Cursor, h.Complete = e.Cursor, e.Cursor, complete
+		}
+		r.news = true
+	}
+	large := len(r.lines) >= maxPending
+	r.mu.Unlock()
+	if i := slices.IndexFunc(events, func(e stream.Event) bool { return e.Waiting != "" }); i >= 0 {
+		r.Waiting(events[i].Waiting)
+	}
+	if large {
+		return r.flush()
+	}
+	return nil
+}
+
+// flush writes what has been gathered.
+func (r *recorder) flush() error {
+	r.flushing.Lock()
+	defer r.flushing.Unlock()
+	r.mu.Lock()
+	h, lines, news := r.pending, r.lines, r.news
+	r.pending, r.lines, r.news = header{place: h.place}, make([]byte, 0, len(lines)), false
+	r.mu.Unlock()
+	if news && r.failed == nil {
+		if r.failed = r.writer.append(h, lines); r.failed == nil {
+			r.Saved(h.Complete, h.Decisions)
+		}
+	}
+	return r.failed
+}

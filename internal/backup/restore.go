@@ -1,0 +1,246 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/books"
+)
+
+const (
+	// A restore has batchesPerNode under way for each endpoint, so that no node idles while a batch is parsed or answered.
+	batchesPerNode, maxBatches = 3, 64
+	// saveEvery paces the records of progress, each of which is a version of the cluster's map.
+	saveEvery = 5 * time.Second
+)
+
+// Restore is one run of "verdict restore". It gives the folder to an [admin.Importer] as one export.
+type Restore struct {
+	Folder
+	Cluster *admin.Client
+	// Verbatim is as in [admin.Keys].
+	Verbatim bool
+	// AcceptDamage restores the sound segments of a damaged folder. The result is complete only up to the first damage.
+	AcceptDamage bool
+
+	// Verified is given the folder's report before anything is loaded.
+	Verified func(Report)
+	// Progress is told how many of the report's decisions are done with.
+	Progress func(done int)
+	// Differs is told of each slot that the cluster has decided otherwise than the backup, or has sealed without a decision.
+	Differs func(slot string)
+}
+
+// These keep a restore from being whole, until an operator has acted.
+var (
+	ErrDamaged  = errors.New("the backup is damaged")
+	ErrConflict = errors.New("some slots have two decisions")
+)
+
+// Run returns the cluster's state once the restore is whole. It goes on where an earlier run has stopped.
+func (r Restore) Run(ctx context.Context) (state topology.Restore, _ error) {
+	layout, err := r.Cluster.CurrentMap(ctx)
+	if err != nil {
+		return state, err
+	}
+	state = topology.Restore{Stage: topology.RestoreLoading, Loaded: layout.Restore.Loaded}
+	if !layout.Restore.Closed() { // before the hours that a large folder takes to verify
+		return state, layout.Restore.CheckNext(state)
+	}
+	report, err := r.verify(ctx)
+	if err != nil {
+		return state, err
+	}
+	state.Source = report.Cluster
+	if err := layout.Restore.CheckNext(state); err != nil {
+		return state, err
+	} else if err := r.checkSettled(ctx, report.conflicts); err != nil {
+		return state, err
+	} else if _, err := r.Cluster.SetRestore(ctx, state); err != nil {
+		return state, err
+	}
+	l := &loading{Restore: r, report: report, state: state, saved: time.Now()}
+	if err := l.load(ctx); err != nil {
+		return state, err
+	}
+	l.state.Stage, l.state.Complete = topology.RestoreWhole, Stamp(report.Complete)
+	return r.Cluster.SetRestore(ctx, l.state)
+}
+
+// CheckFound returns an error if the report is of a folder without any segment.
+func (f Folder) CheckFound(r Report) error {
+	if r.Segments+len(r.Damage) == 0 {
+		return fmt.Errorf("%s holds no segment of a backup", f.Dir)
+	}
+	return nil
+}
+
+func (r Restore) verify(ctx context.Context) (Report, error) {
+	report, err := r.Verify(ctx)
+	if err != nil {
+		return report, err
+	} else if err := r.CheckFound(report); err != nil {
+		return report, err
+	}
+	switch r.Verified(report); {
+	case report.Segments == 0:
+		return report, fmt.Errorf("%w, and has no sound segment", ErrDamaged)
+	case report.Damage != nil && !r.AcceptDamage:
+		return report, fmt.Errorf("%w, so nothing was loaded. Copy those segments again. If no copy has them, --accept-damage restores the others", ErrDamaged)
+	case report.Damage == nil && report.Complete.IsZero():
+		return report, errors.New("the backup was never complete, so decisions of any time may be missing, and nothing was loaded")
+	}
+	return report, nil
+}
+
+// checkSettled fails unless an operator has dealt with each slot that the old cluster had decided twice.
+func (r Restore) checkSettled(ctx context.Context, conflicts []admin.Conflict) error {
+	if len(conflicts) == 0 {
+		return nil
+	}
+	ordered, err := r.Cluster.Books(ctx)
+	if err != nil {
+		return err
+	}
+	var open strings.Builder
+	for _, c := range conflicts {
+		found, err := r.Cluster.Inspect(ctx, c.Slot)
+		if err != nil {
+			return err
+		}
+		if found.Decision == nil && !slices.ContainsFunc(ordered.Receipts, func(r books.Receipt) bool { return r.Retire && r.Span.Contains(c.Slot) }) {
+			open.WriteString(c.String())
+		}
+	}
+	if open.Len() > 0 {
+		return fmt.Errorf("%w in the backup, so nothing was loaded:\n%sIn the new cluster, 'verdict import' the decision to keep for each, or retire it. Then run this again", ErrConflict, &open)
+	}
+	return nil
+}
+
+// loading is the import of a verified folder.
+type loading struct {
+	Restore
+	report Report
+	state  topology.Restore
+
+	segments, decisions int    // that are wholly loaded
+	lasting             string // the End of the last full one
+	saved               time.Time
+	differing           int
+}
+
+func (l *loading) load(ctx context.Context) error {
+	for i, s := range l.report.sound[:l.report.unbroken] {
+		if slices.Contains(strings.Fields(l.state.Loaded), s.End) {
+			l.segments = i + 1
+		}
+	}
+	skipped := join(l.report.sound[:l.segments]).Decisions
+	l.segments = 0
+	l.advance(skipped)
+
+	all := join(l.report.sound)
+	head, tail := l.frame(all)
+	retired, nodes, turn := setOf(all.Retired), l.Cluster.Spread(), new(atomic.Uint32)
+	importer := admin.Importer{
+		AtOnce: min(batchesPerNode*len(nodes), maxBatches),
+		Omit: func(slot string) bool {
+			return retired.Stage(slot) == inSet || slices.Contains(l.report.Conflicts, slot)
+		},
+		Apply: l.Cluster.ApplyNote,
+		Send: func(ctx context.Context, batch []byte) (admin.Imported, error) {
+			// A line of a backup that names no owner has none.
+			return nodes[turn.Add(1)%uint32(len(nodes))].Import(ctx, batch, admin.Keys{Plain: true, Verbatim: l.Verbatim})
+		},
+		Progress: func(line, _ int, result admin.Imported) { l.loaded(ctx, line-len(head), result) },
+	}
+	export, into := io.Pipe()
+	unread := make(chan error, 1)
+	go func() {
+		err := l.write(into, head, tail)
+		unread <- err
+		into.CloseWithError(err)
+	}()
+	_, err := importer.Import(ctx, export, len(head)+skipped)
+	_ = export.Close() // which ends the writing, and never fails
+	if cause := <-unread; cause != nil && !errors.Is(cause, io.ErrClosedPipe) {
+		return cause
+	} else if err == nil && l.differing > 0 {
+		return fmt.Errorf("%w: for those that were printed, this cluster held something else than the backup. Retire them here, or restore into a new cluster", ErrConflict)
+	}
+	return err
+}
+
+// frame returns the lines that come before the decisions, and the one after them. A seal that follows any damage is left
+// out, since decisions under it may be missing.
+func (l *loading) frame(all header) (head []any, tail any) {
+	unbroken := join(l.report.sound[:l.report.unbroken])
+	for _, span := range all.Retired {
+		head = append(head, admin.Note{Retired: &span})
+	}
+	for _, span := range unbroken.Sealed {
+		head = append(head, admin.Note{Sealed: &span})
+	}
+	for _, rule := range all.Rules {
+		head = append(head, admin.Note{Retention: &rule})
+	}
+	first, tail := admin.Frames(all.Cluster, len(head)+all.Decisions)
+	return slices.Insert(head, 0, first), tail
+}
+
+func (l *loading) write(to io.Writer, head []any, tail any) error {
+	lines := json.NewEncoder(to)
+	for _, line := range head {
+		if err := lines.Encode(line); err != nil {
+			return err
+		}
+	}
+	for _, s := range l.report.sound {
+		err := l.check(&s) // again: hours may have passed, and no import can be undone
+		if err == nil {
+			err = l.unpack(s, to)
+		}
+		if err != nil {
+			return fmt.Errorf("%s has changed since it was verified: %w", l.path(s.name()), err)
+		}
+	}
+	return lines.Encode(tail)
+}
+
+// advance notes that so many decisions are loaded. The End of a segment stands for all up to there. A running backup
+// may merge a small segment away before the next run, so that of the last full segment is kept too.
+func (l *loading) advance(done int) {
+	for ; l.segments < l.report.unbroken && l.decisions+l.report.sound[l.segments].Decisions <= done; l.segments++ {
+		s := l.report.sound[l.segments]
+		if l.decisions += s.Decisions; s.size >= fullBytes {
+			l.lasting = s.End + " "
+		}
+		l.state.Loaded = l.lasting + s.End
+	}
+	l.Progress(done)
+}
+
+func (l *loading) loaded(ctx context.Context, done int, result admin.Imported) {
+	for _, slot := range result.Conflicts {
+		l.Differs(slot)
+	}
+	if l.differing += len(result.Conflicts); l.differing > 0 {
+		l.Progress(done)
+		return // a run that skipped this batch would pass for whole
+	}
+	before := l.state
+	if l.advance(done); l.state != before && time.Since(l.saved) >= saveEvery {
+		_, _ = l.Cluster.SetRestore(ctx, l.state) // without it, the next run only does more
+		l.saved = time.Now()
+	}
+}

@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+// target is a closed cluster, and what the last restore into it has reported.
+type target struct {
+	*admin.Client
+	t         *testing.T
+	progress  []int
+	differing []string
+}
+
+func startTarget(t *testing.T) *target {
+	c := localtest.Start(t, local.Config{Nodes: 3, Groups: 1, ForRestore: true})
+	return &target{Client: &admin.Client{Addresses: c.Endpoints(), Cluster: c.ID(), Timeout: time.Minute}, t: t}
+}
+
+func (c *target) restore(f Folder, acceptDamage bool) (topology.Restore, error) {
+	c.progress, c.differing = nil, nil
+	return Restore{
+		Folder: f, Cluster: c.Client, AcceptDamage: acceptDamage, Verified: func(Report) {},
+		Progress: func(done int) { c.progress = append(c.progress, done) },
+		Differs:  func(slot string) { c.differing = append(c.differing, slot) },
+	}.Run(c.t.Context())
+}
+
+func (c *target) decide(slot, value string) {
+	_, err := c.Import(c.t.Context(), fmt.Appendf(nil, `[{"slot":%q,"value":%q,"key":"k"}]`, slot, value), admin.Keys{})
+	must(c.t, err)
+}
+
+func (c *target) expect(want string) {
+	c.t.Helper()
+	page, err := c.Export(c.t.Context(), 0, "", "")
+	must(c.t, err)
+	var held []string
+	for _, d := range page.Decisions {
+		held = append(held, d.Slot+"="+d.Value)
+	}
+	for _, note := range page.Notes {
+		held = append(held, "sealed:"+note.Sealed.Prefix)
+	}
+	if got := strings.Join(held, " "); got != want {
+		c.t.Errorf("the cluster holds %s, want %s", got, want)
+	}
+}
+
+func (c *target) expectNotWhole(err, want error) {
+	c.t.Helper()
+	if _, refusal := c.SetRestore(c.t.Context(), topology.Restore{Stage: topology.RestoreOpened}); !errors.Is(err, want) || !strings.Contains(fmt.Sprint(refusal), "has not ended") {
+		c.t.Fatalf("the restore says %v, and opening %v", err, refusal)
+	}
+}
+
+func prefixes(prefix string) []stream.Span { return []stream.Span{{Span: seal.Prefix(prefix)}} }
+
+func TestADamagedBackupIsRestoredOnlyOnRequestAndALaterRunAddsTheRest(t *testing.T) {
+	old, c := ticking{start: time.Now()}, startTarget(t)
+	f, _ := memFolder(t)
+	w := old.fill(t, f, 5)
+	must(t, w.append(header{Retired: prefixes("1"), Sealed: prefixes("3"), place: w.latest().place}, nil))
+	must(t, f.FS.Rename(f.path(w.chain[2].name()), "/aside"))
+	_, err := c.restore(f, false)
+	c.expectNotWhole(err, ErrDamaged)
+
+	state, err := c.restore(f, true)
+	if must(t, err); state.Complete != Stamp(w.chain[1].Complete) {
+		t.Error(state)
+	}
+	c.expect("2=v 4=v 5=v")
+
+	must(t, f.FS.Rename("/aside", f.path(w.chain[2].name())))
+	state, err = c.restore(f, false)
+	if must(t, err); state.Complete != Stamp(w.chain[4].Complete) || !slices.Equal(c.progress, []int{2, 5}) {
+		t.Error(state, c.progress)
+	}
+	c.expect("2=v 3=v 4=v 5=v sealed:3")
+}
+
+func TestASlotWithTwoDecisionsHoldsUpEveryRunUntilAnOperatorHasActed(t *testing.T) {
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 3)
+	must(t, w.append(header{Conflicts: []admin.Conflict{{Slot: "1"}}, place: w.latest().place}, nil))
+	_, err := c.restore(f, false)
+	c.expectNotWhole(err, ErrConflict)
+
+	c.decide("1", "chosen")
+	c.decide("2", "mistaken")
+	for range 2 {
+		_, err = c.restore(f, false)
+		if c.expectNotWhole(err, ErrConflict); !slices.Equal(c.differing, []string{"2"}) {
+			t.Error(c.differing)
+		}
+	}
+	must(t, c.ApplyNote(t.Context(), admin.Note{Retired: &prefixes("2")[0]}))
+	_, err = c.restore(f, false)
+	must(t, err)
+	c.expect("1=chosen 3=v")
+}

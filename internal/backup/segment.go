@@ -1,0 +1,212 @@
+// Package backup keeps a cluster's feed in a folder, and fills a new cluster from such a folder.
+//
+//   - segment.go: one file of the folder
+//   - folder.go: which files make up the backup, and whether it is sound
+//   - record.go: follows the feed, and writes a segment each second
+//   - writer.go: adds segments durably, and merges small ones
+//   - restore.go: imports the segments into a closed cluster
+//
+// A segment is never changed, and has its name only once it is durable. It holds the cursor that follows its decisions,
+// so the segments are all the state that there is. Any run of them from the first is a backup as of some time.
+package backup
+
+import (
+	"bufio"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// A segment is a gzip file of JSON lines. Its first gzip member is the header. The other members hold decisions as an
+// export has them, so a merge copies those without unpacking them. Its name has the numbers of the first and the last
+// write that it covers, and the beginning of the file's SHA-256:
+//
+//	000000000033-000000000064-9f86d081884c7d659a2feaa0c55ad015.jsonl.gz
+
+const format = 1
+
+// header is the first line of a segment. It also stands for a run of segments: see join.
+type header struct {
+	Format  int    `json:"verdict_backup"`
+	Cluster string `json:"cluster"`
+	// End is random, and Follows is the End of the segment before. So segments of two backups never pass for one.
+	Follows string `json:"follows,omitempty"`
+	End     string `json:"end"`
+	// Decisions counts the other lines, among which a slot may come more than once.
+	Decisions int `json:"decisions"`
+
+	// These are what the segment adds to the earlier ones.
+	Retired   []stream.Span    `json:"retired,omitempty"`
+	Sealed    []stream.Span    `json:"sealed,omitempty"`
+	Conflicts []admin.Conflict `json:"conflicts,omitempty"`
+
+	place
+}
+
+// place is where the backup stands at the end of a segment.
+type place struct {
+	// Complete is as in the feed, and zero until the first copy of all decisions has ended.
+	Complete time.Time `json:"complete,omitzero"`
+	// Books is when the seals and the Rules were read, by the clock of the backup's machine.
+	Books  time.Time         `json:"books,omitzero"`
+	Rules  []admin.Retention `json:"rules,omitempty"`
+	Cursor string            `json:"cursor"`
+}
+
+// join returns the header of some segments together.
+func join(segments []segment) (h header) {
+	if len(segments) == 0 {
+		return h
+	}
+	last := segments[len(segments)-1]
+	h = header{Format: format, Cluster: last.Cluster, Follows: segments[0].Follows, End: last.End, place: last.place}
+	for _, s := range segments {
+		h.Decisions += s.Decisions
+		h.Retired, h.Sealed = append(h.Retired, s.Retired...), append(h.Sealed, s.Sealed...)
+		for _, c := range s.Conflicts {
+			h.addConflict(c)
+		}
+	}
+	h.Retired, h.Sealed = spansOf(setOf(h.Retired)), spansOf(setOf(h.Sealed)) // a watermark covers all its earlier steps
+	return h
+}
+
+func (h *header) addConflict(c admin.Conflict) {
+	if i := slices.IndexFunc(h.Conflicts, func(known admin.Conflict) bool { return known.Slot == c.Slot }); i < 0 {
+		h.Conflicts = append(h.Conflicts, c)
+	} else if len(c.Choices) > len(h.Conflicts[i].Choices) {
+		h.Conflicts[i] = c
+	}
+}
+
+// inSet is the stage of every span in the result of setOf, which serves only as a set of names.
+const inSet = seal.Retired
+
+func setOf(spans []stream.Span) *seal.Markers {
+	markers := make([]seal.Marker, len(spans))
+	for i, span := range spans {
+		markers[i] = seal.Marker{Span: span.Span, Stage: inSet}
+	}
+	return (*seal.Markers)(nil).With(markers...)
+}
+
+func spansOf(set *seal.Markers) (spans []stream.Span) {
+	for m := range set.All {
+		spans = append(spans, stream.Span{Span: m.Span})
+	}
+	return spans
+}
+
+// segment is a file. Its size and header are set once it has been read.
+type segment struct {
+	first, last uint64
+	sum         string
+	size        int64
+	header
+}
+
+const suffix = ".jsonl.gz"
+
+var segmentName = regexp.MustCompile(`^([0-9]{12})-([0-9]{12})-([0-9a-f]{32})` + regexp.QuoteMeta(suffix) + `$`)
+
+func (s *segment) name() string {
+	return fmt.Sprintf("%012d-%012d-%s%s", s.first, s.last, s.sum, suffix)
+}
+
+func parseName(name string) (s segment, ok bool) {
+	parts := segmentName.FindStringSubmatch(name)
+	if parts == nil {
+		return s, false
+	}
+	s.first, _ = strconv.ParseUint(parts[1], 10, 64) // twelve digits fit
+	s.last, _ = strconv.ParseUint(parts[2], 10, 64)
+	s.sum = parts[3]
+	return s, true
+}
+
+func sumOf(h hash.Hash) string { return fmt.Sprintf("%.16x", h.Sum(nil)) }
+
+// compress writes one gzip member.
+func compress(to io.Writer, text []byte) error {
+	z, _ := gzip.NewWriterLevel(to, gzip.BestSpeed) // the level is valid
+	if _, err := z.Write(text); err != nil {
+		return err
+	}
+	return z.Close()
+}
+
+var errChecksum = errors.New("it does not match the checksum in its name, so it was cut short or damaged")
+
+// read fills in a segment's size and header. Unless body is nil, it then gives that the other gzip members, and checks the
+// whole file.
+func (f Folder) read(s *segment, body func(members *bufio.Reader) error) error {
+	file, err := f.FS.Open(f.path(s.name()))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	sum := sha256.New()
+	in := bufio.NewReader(io.TeeReader(file, sum))
+	s.size = info.Size()
+	s.header, err = readHeader(in)
+	if err == nil && body == nil {
+		return nil
+	} else if err == nil {
+		err = body(in)
+	}
+	if _, unread := io.Copy(io.Discard, in); unread != nil {
+		return unread
+	} else if sumOf(sum) != s.sum {
+		return errChecksum
+	}
+	return err
+}
+
+// check is read with nothing to do but to check the file.
+func (f Folder) check(s *segment) error { return f.read(s, func(*bufio.Reader) error { return nil }) }
+
+func readHeader(in *bufio.Reader) (h header, _ error) {
+	z, err := gzip.NewReader(in)
+	if err != nil {
+		return h, err
+	}
+	z.Multistream(false)
+	line, err := io.ReadAll(z)
+	if err == nil {
+		err = json.Unmarshal(line, &h)
+	}
+	if h.Format > format {
+		return header{}, fmt.Errorf("it has format %d, and this release reads format %d; upgrade verdict", h.Format, format)
+	}
+	return h, err
+}
+
+// unpack writes a segment's decisions.
+func (f Folder) unpack(s segment, to io.Writer) error {
+	return f.read(&s, func(members *bufio.Reader) error {
+		if s.Decisions == 0 {
+			return nil
+		}
+		lines, err := gzip.NewReader(members)
+		if err == nil {
+			_, err = io.Copy(to, lines)
+		}
+		return err
+	})
+}
