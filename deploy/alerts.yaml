@@ -24,7 +24,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Some groups have stopped, because nodes have rebooted while another is missing.
-          description: A rebooted disk may have been rolled back, so they wait for every node. Start or reconnect the missing one, or start it on an empty disk if its own is lost for good. Or run 'verdict node vouch' for rebooted nodes whose disks are certainly current, until a majority votes. 'verdict status' names them.
+          description: A rebooted disk may have been rolled back, so they wait for every node. Start or reconnect the missing one, or run 'verdict node lost' if it is gone for good. Or run 'verdict node vouch' for rebooted nodes whose disks are certainly current, until a majority votes. 'verdict status' names them.
 
       - alert: VerdictOneFailureFromStopping
         expr: min(verdict_spare_voters) == 0

@@ -32,7 +32,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: Some groups have stopped, because nodes have rebooted while another is missing.
-              description: A rebooted disk may have been rolled back, so they wait for every node. Start or reconnect the missing one, or start it on an empty disk if its own is lost for good. Or run 'verdict node vouch' for rebooted nodes whose disks are certainly current, until a majority votes. 'verdict status' names them.
+              description: A rebooted disk may have been rolled back, so they wait for every node. Start or reconnect the missing one, or run 'verdict node lost' if it is gone for good. Or run 'verdict node vouch' for rebooted nodes whose disks are certainly current, until a majority votes. 'verdict status' names them.
       - alertname: VerdictDiskHung
         eval_time: 2m
         exp_alerts:

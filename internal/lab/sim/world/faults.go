@@ -22,7 +22,7 @@ type verb struct {
 
 var verbs = []verb{
 	{5, action.kill}, {2, action.stop}, {3, action.restart}, {4, action.undo}, {3, action.pause},
-	{2, action.reboot}, {5, action.losePower},
+	{2, action.reboot}, {5, action.losePower}, {3, action.drain}, {2, action.loseMachine},
 	{2, action.wipe}, {3, action.restore}, {4, action.rollBack}, {1, action.truncate}, {3, action.rot}, {1, action.move},
 	{2, action.slowDisk}, {1, action.slowAllDisks}, {2, action.hangDisk}, {2, action.fillDisk}, {4, action.failCall},
 	{5, action.cut}, {2, action.impair}, {2, action.reset},

@@ -37,6 +37,8 @@ type shadow struct {
 	markers *seal.Markers
 	// startedAs is the standing of its disk at its start, before any other replica could tell it.
 	startedAs replica.Standing
+	// votedIn is the last incarnation in which its node has flushed that it votes, on any disk.
+	votedIn replica.Incarnation
 	// whole says that the disk was read at the start, so that records are all that it holds.
 	whole bool
 	// forgot is when it started without its past, until it has caught up.
@@ -139,6 +141,9 @@ func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Heade
 	m := s.machine
 	old, standing := m.replicas[s.group], max(saved.Standing, evidence)
 	m.replicas[s.group], s.seat, s.startedAs, m.oldCounters = s, cfg.Seat, standing, false
+	if old != nil {
+		s.votedIn = old.votedIn
+	}
 	sameSeat := old != nil && old.header.Joined && old.header.Term == cfg.Term && old.header.Seat == cfg.Seat
 	remembers := sameSeat && (!m.harm.lossy || m.harm.moved || saved.Joined && standing == replica.Current)
 	if remembers {
@@ -167,7 +172,9 @@ func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Heade
 	for slot, was := range s.records {
 		w.judge(history.Remembers, covers(found[slot], was), slot, "node %s starts with %+v on a disk that is %v, and had flushed %+v", m.name, found[slot], standing, was)
 	}
-	if s.records, s.whole = found, true; !remembers && !(saved.Joined && standing == replica.Current) {
+	// A parked snapshot has forgotten nothing, and need not copy, unless the node has come to vote since.
+	parked := saved.Parked && standing == replica.Unknown && !saved.Epoch[saved.Seat].Less(s.votedIn)
+	if s.records, s.whole = found, true; !remembers && !parked && !(saved.Joined && standing == replica.Current) {
 		s.forgot = time.Now()
 	}
 }
@@ -270,6 +277,9 @@ func (w *world) flushEnds(s *shadow) {
 		s.takeMarkers(s.flushing.Markers)
 	}
 	if h := s.flushing.Header; h != nil {
+		if h.Joined && h.Standing == replica.Current && s.votedIn.Less(h.Epoch[h.Seat]) {
+			s.votedIn = h.Epoch[h.Seat]
+		}
 		w.cursorsMove(s, h)
 		w.spareStaysKnown(s, h)
 		if h.Epoch[h.Seat].Term == h.Term && s.header.Epoch[h.Seat].Term < h.Term {

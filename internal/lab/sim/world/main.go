@@ -6,6 +6,7 @@
 //   - schedule.go: the faults that it draws, and how far they may go
 //   - faults.go, operator.go: doing them, and mending them
 //   - members.go: changes of members, and the faults that are aimed at them
+//   - upkeep.go: drains with reboots, and machines that are declared lost
 //   - beyond.go: faults that are not survived, and the splits that they leave
 //   - spares.go: two machines under one node's name
 //   - recovery.go: how the cluster goes on after those, under a new id

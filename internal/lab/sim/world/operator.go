@@ -70,7 +70,7 @@ func (w *world) mend() bool {
 	if w.mayExit() {
 		time.Sleep(time.Second) // a node whose call has only just failed may still say that it is ready
 	}
-	if !w.awaitReady() {
+	if !w.awaitReady() || !w.maintenanceEnds() {
 		return false
 	}
 	for _, m := range w.machines {

@@ -70,7 +70,7 @@ func drawSchedule(s setup) (rounds [][]step) {
 func changesMembers(rounds [][]step) bool {
 	code := func(do func(action)) uintptr { return reflect.ValueOf(do).Pointer() }
 	return slices.ContainsFunc(slices.Concat(rounds...), func(s step) bool {
-		changers := []func(action){action.changeMembers, action.replaceMany, action.useSpare, action.die, action.applyList}
+		changers := []func(action){action.changeMembers, action.replaceMany, action.useSpare, action.die, action.applyList, action.loseMachine}
 		return slices.ContainsFunc(changers, func(do func(action)) bool { return code(do) == code(s.verb.do) })
 	})
 }
