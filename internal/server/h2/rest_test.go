@@ -1,6 +1,7 @@
 package h2
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -46,14 +47,14 @@ func TestARestInTheMiddleOfATLSRecordLosesNothing(t *testing.T) {
 		}
 	}()
 
-	client, err := new(http2.Transport).NewClientConn(tls.Client(dripping{far}, &tls.Config{InsecureSkipVerify: true}))
-	if err != nil {
-		t.Fatal(err)
-	}
+	client := &http.Transport{Protocols: new(http.Protocols), DialContext: func(context.Context, string, string) (net.Conn, error) {
+		return struct{ net.Conn }{tls.Client(dripping{far}, &tls.Config{InsecureSkipVerify: true})}, nil
+	}}
+	client.Protocols.SetUnencryptedHTTP2(true)
 	const requests = 10
 	for i := range requests {
 		value := strings.Repeat(fmt.Sprint(i), 100*i)
-		request, _ := http.NewRequest(http.MethodPut, "https://verdict/echo", strings.NewReader(value))
+		request, _ := http.NewRequest(http.MethodPut, "http://verdict/echo", strings.NewReader(value))
 		answer, err := client.RoundTrip(request)
 		if err != nil {
 			t.Fatal(err)

@@ -12,8 +12,8 @@ import (
 func TestOnInputTellsOfInputBeforeOrAfterItAndOfEitherEndsClose(t *testing.T) {
 	for name, cause := range map[string]func(near, far net.Conn){
 		"input":            func(_, far net.Conn) { _, _ = far.Write([]byte("x")) },
-		"the far close":    func(_, far net.Conn) { far.Close() },
-		"the near's close": func(near, _ net.Conn) { near.Close() },
+		"the far close":    func(_, far net.Conn) { _ = far.Close() },
+		"the near's close": func(near, _ net.Conn) { _ = near.Close() },
 	} {
 		near, far := pair(t)
 		told := make(chan bool, 2)
@@ -36,11 +36,11 @@ func TestOnInputBesideCloseEitherFailsOrTellsOnce(t *testing.T) {
 		near, far := pair(t)
 		var told atomic.Int32
 		var closing sync.WaitGroup
-		closing.Go(func() { near.Close() })
+		closing.Go(func() { _ = near.Close() })
 		arranged := socket.OnInput(near, func() { told.Add(1) })
 		if closing.Wait(); arranged != (told.Load() == 1) || told.Load() > 1 {
 			t.Fatalf("arranged: %v; told %d times", arranged, told.Load())
 		}
-		far.Close()
+		_ = far.Close()
 	}
 }
