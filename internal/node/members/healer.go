@@ -144,6 +144,9 @@ func (c *Changer) heal(ctx context.Context, layout *topology.Map, unhealed map[u
 	h.last = time.Now()
 	clocks := c.judge(r, elapsed)
 	d, stuck := layout.Heal(r.Findings)
+	if len(d.Nodes) > 0 && c.replicas.Troubled(topology.ControlGroup) {
+		d.Nodes, r.failure = nil, errNoControl
+	}
 	if slices.ContainsFunc(d.Nodes, func(n topology.Node) bool { return n.Away || n.Covers != 0 }) {
 		// Only a look at every node shows whether this is part of an outage, and which spares are up.
 		var all []uint32 // by this round's map, since the node may have learned a newer one

@@ -35,6 +35,8 @@ type Healing struct {
 	Seats int `json:"seats"`
 }
 
+var errNoControl = errors.New("this node reaches no majority of the control group")
+
 var errUnformed = errors.New("not every group is known to have formed; start every node, and run 'verdict bootstrap' if the cluster is new")
 
 // Healing returns what this node found in its last round as a steward.
