@@ -28,6 +28,7 @@ func (n feedCluster) Resolve(ctx context.Context, slot string) (found []replica.
 	return found, err
 }
 
-func (n feedCluster) ReadHere(ctx context.Context, slot string) {
-	n.Do(ctx, Request{Slot: slot, Direct: true})
+func (n feedCluster) ReadHere(ctx context.Context, slot string) bool {
+	result := n.Do(ctx, Request{Slot: slot, Direct: true})
+	return result.Outcome != Unavailable && result.Outcome != Overloaded
 }

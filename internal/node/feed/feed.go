@@ -40,8 +40,8 @@ type Cluster interface {
 	List(ctx context.Context, group uint32, prefix, after string) (Listing, error)
 	// Resolve reads a slot, which finishes its round if need be, and returns its decision if it has one.
 	Resolve(ctx context.Context, slot string) ([]replica.Entry, error)
-	// ReadHere reads a slot at this node's own replica, and drops the answer.
-	ReadHere(ctx context.Context, slot string)
+	// ReadHere reads a slot at this node's own replica, and reports whether it got an answer.
+	ReadHere(ctx context.Context, slot string) bool
 	Busy() bool
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node/host"
@@ -17,26 +18,46 @@ const (
 	voteAge = 5 * time.Second
 	// maxSwept bounds the votes of one pass.
 	maxSwept = 8192
-	// The sweeper has sweepReads in flight, or busySweepReads while callers keep the node busy.
-	sweepReads, busySweepReads = 64, 4
+	// The sweeper has sweepReads in flight, or busySweepReads while callers keep the node busy. Their values may have
+	// about sweepBytes, since each crosses every link several times.
+	sweepReads, busySweepReads, sweepBytes = 64, 4, 32 << 10
+	// longestRest bounds the pause after a pass that has failed. A round that is too large for its links would otherwise
+	// be tried by every replica again and again, and keep those links full for ever.
+	longestRest = 2 * time.Minute
 )
 
 // Sweep finishes this node's old votes until ctx ends.
 func (f *Feed) Sweep(ctx context.Context) {
-	replicas := f.source.replicas
-	for votes := []host.Vote(nil); sleep(ctx, voteAge+rand.N(voteAge/2)); votes = replicas.Votes(maxSwept) {
-		for len(votes) > 0 && ctx.Err() == nil {
-			count := min(len(votes), sweepReads)
-			if f.cluster.Busy() {
-				count = min(count, busySweepReads)
-			}
-			each(votes[:count], count, func(v host.Vote) {
-				if (prefixes{""}).cover(v.Slot) && replicas.Unfinished(v) {
-					f.cluster.ReadHere(ctx, v.Slot)
-					f.swept.Inc()
-				}
-			})
-			votes = votes[count:]
+	for votes, rest := []host.Vote(nil), voteAge; sleep(ctx, rest+rand.N(rest/2)); votes = f.source.replicas.Votes(maxSwept) {
+		if rest = min(4*rest, longestRest); f.finish(ctx, votes) {
+			rest = voteAge
 		}
 	}
+}
+
+// finish reads the votes that are still unfinished, a few at a time. It gives up if most of those reads fail.
+func (f *Feed) finish(ctx context.Context, votes []host.Vote) bool {
+	for len(votes) > 0 && ctx.Err() == nil {
+		slots, most := []string(nil), sweepReads
+		if f.cluster.Busy() {
+			most = busySweepReads
+		}
+		for size := 0; len(votes) > 0 && len(slots) < most && size < sweepBytes; votes = votes[1:] {
+			if record, unfinished := f.source.replicas.Unfinished(votes[0]); unfinished {
+				slots, size = append(slots, votes[0].Slot), size+len(record.Proposal.Value)
+			}
+		}
+		var failed atomic.Int64
+		each(slots, most, func(slot string) {
+			if f.cluster.ReadHere(ctx, slot) {
+				f.swept.Inc()
+			} else {
+				failed.Add(1)
+			}
+		})
+		if 2*int(failed.Load()) > len(slots) {
+			return false
+		}
+	}
+	return true
 }

@@ -92,14 +92,14 @@ func (rs *Replicas) Votes(limit int) (votes []Vote) {
 	return votes
 }
 
-// Unfinished reports whether the vote is still stored without a decision. It waits for the disk.
-func (rs *Replicas) Unfinished(v Vote) bool {
+// Unfinished returns the vote's stored record, and whether that still has no decision. It waits for the disk.
+func (rs *Replicas) Unfinished(v Vote) (paxos.Record, bool) {
 	g := rs.group(v.Group)
 	if g == nil {
-		return false
+		return paxos.Record{}, false
 	}
 	record, err := g.disk.Record(v.Slot)
-	return err == nil && replica.Unfinished(record, g.latestMarkers().Stage(v.Slot))
+	return record, err == nil && replica.Unfinished(record, g.latestMarkers().Stage(v.Slot))
 }
 
 // RetiredIn returns the retired spans that a group's replica knows of, flushed or not.
