@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -133,20 +134,14 @@ type loading struct {
 	report Report
 	state  topology.Restore
 
-	segments, decisions int    // that are wholly loaded
-	lasting             string // the End of the last full one
-	saved               time.Time
-	differing           int
+	segments, decisions  int    // that are wholly loaded
+	lastEnd, lastFullEnd string // of those segments
+	saved                time.Time
+	differing            int
 }
 
 func (l *loading) load(ctx context.Context) error {
-	for i, s := range l.report.sound[:l.report.unbroken] {
-		if slices.Contains(strings.Fields(l.state.Loaded), s.End) {
-			l.segments = i + 1
-		}
-	}
-	skipped := join(l.report.sound[:l.segments]).Decisions
-	l.segments = 0
+	skipped := l.loadedBefore()
 	l.advance(skipped)
 
 	all := join(l.report.sound)
@@ -217,17 +212,40 @@ func (l *loading) write(to io.Writer, head []any, tail any) error {
 	return lines.Encode(tail)
 }
 
-// advance notes that so many decisions are loaded. The End of a segment stands for all up to there. A running backup
-// may merge a small segment away before the next run, so that of the last full segment is kept too.
+// advance notes that so many decisions are loaded. It names up to three places, since a running backup may merge small
+// segments away before the next run: the End of the last full segment, the End of the last segment, and SUM:COUNT for the
+// segment that is under way. Each stands for all that comes before it, since every segment names the one that it follows.
 func (l *loading) advance(done int) {
-	for ; l.segments < l.report.unbroken && l.decisions+l.report.sound[l.segments].Decisions <= done; l.segments++ {
-		s := l.report.sound[l.segments]
-		if l.decisions += s.Decisions; s.size >= fullBytes {
-			l.lasting = s.End + " "
+	within := ""
+	for ; l.segments < l.report.unbroken; l.segments++ {
+		s := &l.report.sound[l.segments]
+		if l.decisions+s.Decisions > done {
+			within = fmt.Sprint(s.sum, ":", done-l.decisions)
+			break
 		}
-		l.state.Loaded = l.lasting + s.End
+		if l.decisions, l.lastEnd = l.decisions+s.Decisions, s.End; s.size >= fullBytes {
+			l.lastFullEnd = s.End
+		}
 	}
+	l.state.Loaded = strings.TrimSpace(l.lastFullEnd + " " + l.lastEnd + " " + within)
 	l.Progress(done)
+}
+
+// loadedBefore returns how many decisions an earlier run is known to have loaded.
+func (l *loading) loadedBefore() (done int) {
+	places, before := strings.Fields(l.state.Loaded), 0
+	for _, s := range l.report.sound[:l.report.unbroken] {
+		for _, place := range places {
+			if place == s.End {
+				done = before + s.Decisions
+			} else if digits, within := strings.CutPrefix(place, s.sum+":"); within {
+				count, _ := strconv.Atoi(digits) // zero skips none of the segment
+				done = before + count
+			}
+		}
+		before += s.Decisions
+	}
+	return done
 }
 
 func (l *loading) loaded(ctx context.Context, done int, result admin.Imported) {
@@ -238,8 +256,7 @@ func (l *loading) loaded(ctx context.Context, done int, result admin.Imported) {
 		l.Progress(done)
 		return // a run that skipped this batch would pass for whole
 	}
-	before := l.state
-	if l.advance(done); l.state != before && time.Since(l.saved) >= saveEvery {
+	if l.advance(done); time.Since(l.saved) >= saveEvery {
 		_, _ = l.Cluster.SetRestore(ctx, l.state) // without it, the next run only does more
 		l.saved = time.Now()
 	}

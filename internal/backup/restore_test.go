@@ -114,3 +114,28 @@ func TestASlotWithTwoDecisionsHoldsUpEveryRunUntilAnOperatorHasActed(t *testing.
 	must(t, err)
 	c.expect("1=chosen 3=v")
 }
+
+func TestALaterRunSkipsWhatWasLoadedAndNoMore(t *testing.T) {
+	verified := func(f Folder) Report {
+		r, err := f.Verify(t.Context())
+		must(t, err)
+		return r
+	}
+	f, _ := memFolder(t)
+	other, _ := memFolder(t)
+	w := ticking{}.fill(t, f, 70)
+	ticking{}.fill(t, other, 70)
+	inParts, another := verified(f), verified(other)
+	must(t, w.merge(t.Context()))
+	merged := verified(f)
+	for done := range 71 {
+		skipped := func(first, second Report) int {
+			l := loading{Restore: Restore{Progress: func(int) {}}, report: first}
+			l.advance(done)
+			return (&loading{report: second, state: l.state}).loadedBefore()
+		}
+		if skipped(inParts, inParts) != done || skipped(merged, merged) != done || skipped(inParts, merged) > done || skipped(merged, inParts) > done || skipped(merged, another) > 0 {
+			t.Error("after ", done)
+		}
+	}
+}
