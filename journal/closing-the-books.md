@@ -35,6 +35,20 @@ Five nodes with 200 groups, sharing three cores of a busy machine, one run each:
 | `verdict seal`, with one node just frozen and one killed | 1.2 s |
 | `verdict retire` of the 690,283, with those two still away | 0.22 s |
 
+Those runs counted five groups at a time, so most of an empty seal was round trips. Each group's first page is now short, and 64 groups count theirs at once:
+the empty seal took 0.23 s.
+
+Each order changes every replica's set of markers, at a cost in proportion to that set. With 600 sealed days a seal took 0.43 s. An import gives one order for each
+seal, and applied 343 in its first minute and 243 in its second. One order for many spans would mend that, and is not built.
+
+The cost to clients is not known. In the one run tried, on a shared machine, the peak's p99 was 112 ms with no order, 33 ms during a seal of 853,026 decisions, and 5 ms during their
+retirement. That shows only noise.
+
+## A bug that the simulator found
+
+A proposal waits while another replica's round is at work on its slot. A read of a sealed slot is such a round, and announces no end. So while one caller polled a sealed slot, a late proposal at another
+replica waited until its deadline, and got `503`. It showed in one of 800 seeds that drew many seals. A round in the seal's ballot now counts as no rival. After that, 2,500 such seeds broke no promise.
+
 ## The watermark
 
 | option | what is wrong with it |

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
@@ -219,4 +221,24 @@ func TestARuleRetiresByTheTimeInTheNameAndGoesOnAfterARestart(t *testing.T) {
 	for _, slot := range []string{future, misfit, paused} {
 		c.expect(2, propose(slot, "k", "v"), node.Won, "v")
 	}
+}
+
+func TestTheStatusShowsTheSpaceByPrefixThoughANodeIsSilent(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	c.decide(0, "large/", 30)
+	c.decide(0, "small/", 5)
+	c.awaitEach([]int{0, 1}, "it lacks records", func(m *member) bool {
+		replicas := m.Replicas().Status().Replicas
+		return replicas[0].Records+replicas[1].Records >= 35
+	})
+	c.eventually(func() error {
+		reports := map[uint32]admin.NodeReport{}
+		for i, m := range c.members[:2] {
+			reports[uint32(i+1)] = admin.NodeReport{Status: m.Replicas().Status(), Books: m.Books().Report()}
+		}
+		if text := admin.Assess(c.layout, "n0", reports).String(); !strings.Contains(text, `for 30 slots under "large/"`) || !strings.Contains(text, `for 5 slots under "small/"`) {
+			return errors.New(text)
+		}
+		return nil
+	})
 }

@@ -36,6 +36,7 @@ func (k *Keeper) answerEstimate(q estimateQuestion) (usage.Size, error) {
 }
 
 // Estimate returns about how many records a span has, from one replica of each group. It reads few of them.
+// It takes a majority's word that a group has none, so a result of zero means that nothing is decided there.
 func (k *Keeper) Estimate(ctx context.Context, span stream.Span) (total usage.Size, _ error) {
 	groups := k.groupsOf(span)
 	sizes := make([]usage.Size, len(groups))
@@ -60,7 +61,8 @@ const hedgeAfter = 100 * time.Millisecond
 func (k *Keeper) estimateIn(ctx context.Context, q estimateQuestion) (usage.Size, error) {
 	unasked := k.slots.Holders(q.Group)
 	sizes, failures := make(chan usage.Size, len(unasked)), make(chan error, len(unasked))
-	for failed := 0; ; {
+	var err error
+	for answered, empty := 0, 0; answered < cap(sizes); {
 		if len(unasked) > 0 {
 			go func(id uint32) {
 				if size, err := ask[usage.Size](ctx, k, id, topicEstimate, q, mesh.RPCTimeout); err != nil {
@@ -73,14 +75,15 @@ func (k *Keeper) estimateIn(ctx context.Context, q estimateQuestion) (usage.Size
 		}
 		select {
 		case size := <-sizes:
-			return size, nil
-		case err := <-failures:
-			if failed++; failed == cap(failures) {
-				return usage.Size{}, fmt.Errorf("group %d has no voting replica in reach; %w", q.Group, err)
+			if answered, empty = answered+1, empty+1; size.Records > 0 || empty == paxos.Majority(len(k.maps.Map().Groups[q.Group])) {
+				return size, nil
 			}
+		case err = <-failures:
+			answered++
 		case <-time.After(hedgeAfter):
 		}
 	}
+	return usage.Size{}, fmt.Errorf("group %d has no majority of voting replicas in reach; %w", q.Group, err)
 }
 
 // A seal's tally must be that of a listing, which would send a day's records over the network three times. So a

@@ -1,0 +1,112 @@
+package admin_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// overtaken is an export with one seal, which a retirement overtakes after its first group.
+func overtaken(t *testing.T) admin.Exporter {
+	e := exporter(t)
+	fetch := e.Fetch
+	e.Fetch = func(ctx context.Context, group uint32, prefix, after string) (admin.Page, error) {
+		page, err := fetch(ctx, group, prefix, after)
+		if group > 0 {
+			page.Retired = []stream.Span{{Span: seal.Prefix("old/")}}
+		} else if after == "" {
+			page.Notes = []admin.Note{{Sealed: &stream.Span{Span: seal.Prefix("day/")}}}
+		}
+		return page, err
+	}
+	return e
+}
+
+// stepsOfImport returns what an import does, in order.
+func stepsOfImport(t *testing.T, from io.Reader, skip int) (steps []string, _ error) {
+	_, err := admin.Importer{
+		Progress: func(int, int, admin.Imported) {},
+		Send: func(context.Context, []byte) (admin.Imported, error) {
+			steps = append(steps, "decide")
+			return admin.Imported{}, nil
+		},
+		Apply: func(_ context.Context, n admin.Note) error {
+			steps = append(steps, map[bool]string{true: "retire", false: "seal"}[n.Retired != nil])
+			return nil
+		},
+	}.Import(t.Context(), from, skip)
+	return steps, err
+}
+
+func TestAnImportRetiresFirstAndSealsLastAndOnlyIfItIsWhole(t *testing.T) {
+	var file bytes.Buffer
+	if _, err := overtaken(t).Export(t.Context(), admin.Position{}, &file); err != nil {
+		t.Fatal(err)
+	}
+	whole := file.String()
+	for skip, from := range []io.Reader{strings.NewReader(whole), &file, strings.NewReader(whole)} { // the second is like a pipe
+		if steps, err := stepsOfImport(t, from, skip); err != nil || !slices.Equal(steps, []string{"retire", "decide", "seal"}) {
+			t.Errorf("with %d lines skipped: %v, %v", skip, steps, err)
+		}
+	}
+	cut := whole[:strings.LastIndex(whole, `{"verdict_export"`)]
+	if steps, err := stepsOfImport(t, strings.NewReader(cut), 0); err == nil || slices.Contains(steps, "seal") {
+		t.Errorf("without a trailer: %v, %v", steps, err)
+	}
+}
+
+func TestAnExportWithNotesResumesFromAnyLine(t *testing.T) {
+	e := overtaken(t)
+	var whole, part bytes.Buffer
+	if _, err := e.Export(t.Context(), admin.Position{}, &whole); err != nil {
+		t.Fatal(err)
+	}
+	for line := range bytes.Lines(whole.Bytes()) {
+		part.Write(line)
+		at, size, _ := e.Recover(bytes.NewReader(part.Bytes()))
+		resumed := bytes.NewBuffer(bytes.Clone(part.Bytes()[:size]))
+		_, err := e.Export(t.Context(), at, resumed)
+		text, decisions := resumed.String(), 0
+		for _, bad := range admin.ReadLines(resumed, 0) {
+			if decisions++; bad != nil {
+				err = bad
+			}
+		}
+		if err != nil || decisions != 20 || strings.Count(text, `{"sealed"`) != 1 || !strings.Contains(text, `{"retired"`) {
+			t.Fatalf("resumed after %s: %v\n%s", line, err, text)
+		}
+	}
+}
+
+func TestAnExportThatSkipsAGroupHasTheRestAndSealsNothing(t *testing.T) {
+	e := overtaken(t)
+	fetch := e.Fetch
+	e.Fetch = func(ctx context.Context, group uint32, prefix, after string) (admin.Page, error) {
+		if group == 1 {
+			return admin.Page{}, admin.UnavailableError{}
+		}
+		return fetch(ctx, group, prefix, after)
+	}
+	var skipped []uint32
+	e.Ahead, e.Skip = 2, func(group uint32, _ error) { skipped = append(skipped, group) }
+	var whole, file bytes.Buffer
+	_, _ = overtaken(t).Export(t.Context(), admin.Position{}, &whole)
+	if _, err := e.Export(t.Context(), admin.Position{}, &file); err != nil || !slices.Equal(skipped, []uint32{1}) {
+		t.Fatalf("skipped %v: %v", skipped, err)
+	}
+	for l, err := range admin.ReadLines(&whole, 0) {
+		if has := bytes.Contains(file.Bytes(), l.Text); err != nil || has == (e.Map.GroupOf(l.Slot) == 1) {
+			t.Errorf("%s is in the export: %v, %v", l.Slot, has, err)
+		}
+	}
+	if steps, err := stepsOfImport(t, &file, 0); err == nil || !slices.Equal(steps, []string{"retire", "decide"}) {
+		t.Errorf("its import: %v, %v", steps, err)
+	}
+}
