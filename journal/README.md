@@ -45,6 +45,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [What the store costs, empty and full](store-speed.md) | From 24 µs a decision to 12; with 68 million slots the p99 is 1.07 times an empty store's, not 1.8 | Figures that were taken 40 minutes apart compare. |
 | [Breaking the formats once](breaking-the-formats-once.md) | Hidden fields get tags; old records keep their bytes, so a conversion is one rename | A conversion has to rewrite the records. |
 | [Recent records without Pebble](recent-records.md) | A commit is encoded once and a decision is a mark: from 16 µs a replica to under 6 | A smaller structure will stay in the cache. |
+| [Erasing retired records](erasing-retired-records.md) | Read the smaller side, and delete whole tables: 16.5 of 17 million records are gone from every file in 8 s | Deleting is what callers will feel. |
 | [Sorted runs](sorted-runs.md) | Files cut by name and sorted by group, each with its filter: a decision among 100 million records costs the store 9 µs, not 97 | The cache misses of a dozen filters will overlap by themselves. |
 | [The cheapest flush](the-cheapest-flush.md) | Two logs that are overwritten in turn, in place of Pebble's: a flush is three disk operations, not ten | Zeros ahead of Pebble's log had dealt with this. |
 
