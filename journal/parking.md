@@ -31,7 +31,7 @@ Our first scenario began with two parked machines and let them come back, vote a
 There were two reasons. The trace is long, and every pull brought the missing record along, which hid the fault. The model now offers probes, and `--resumed` starts after the first return,
 with as few witnesses as the code under test accepts. That bug then showed in 945 runs, and the proof by cases ends in some seconds.
 
-These searches did not end in two to five minutes on a crowded machine, and are sampled: five replicas from before the first return, and two rollbacks beside a moving seat.
+With a moving seat besides, it took 22,766 cases and 11 minutes. Two searches at five replicas did not end in two to five minutes on a crowded machine: from before the first return, and with a spare machine.
 
 The lemma that a disk is behind until it has caught up broke twice, and both times the lemma was at fault. A replica may catch up, park and claim again within one flush.
 
@@ -46,6 +46,13 @@ The lemma that a disk is behind until it has caught up broke twice, and both tim
 An empty stand-in can later vote under the old name, and a lost node cannot. That is the price of "never again" without a machine to make the claim.
 Nodes also keep the set of lost ids, and tell it to each node that connects. Healing needs it, and so does a claim of the lost node that turns up later.
 With 49 of 50 machines back from a loss of power, every group decided 0.1 s after the command had returned.
+
+## The command
+
+A drain is announced at every named node, checked again, and only then carried out. So the control group still votes while it records the maintenance, and two commands cannot both overlook each other.
+
+Our first version sent both steps to a node that was down, under `--force`. They waited in the link, and drained the node just after its boot. The simulator found that in 2 of 7,400 seeds that drew many drains.
+Now only a node that has answered the announcement is told to park, and it obeys only in the process that answered.
 
 ## At a shutdown
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 )
 
@@ -68,27 +69,52 @@ func (command Upkeep) Run(ctx context.Context, n *node.Node, request UpkeepReque
 	if err != nil {
 		return UpkeepResult{}, err
 	}
-	order := func(step upkeep.Step) (result UpkeepResult) {
-		ids := idsOf(n, names)
-		for i, err := range n.Upkeep().Order(ctx, step, ids) {
-			result.add(n.Maps().NameOf(ids[i]), err)
-		}
-		return result
+	// A zone may have machines that died long ago.
+	if names = slices.DeleteFunc(names, view.isWrittenOff); len(names) == 0 {
+		return UpkeepResult{Refused: "Those nodes are lost, or are down and hold no seat."}, nil
 	}
 	if command == Undrain {
-		return order(upkeep.Undrain), nil
+		return order(ctx, n, upkeep.Undrain, names, nil), nil
 	}
-	if why := view.objection(names); why != "" && !request.Force {
-		return UpkeepResult{Refused: why}, nil
+	return drain(ctx, n, view, names, request.Force), nil
+}
+
+func (o *Overview) isWrittenOff(name string) bool {
+	n, _ := o.Node(name)
+	return n.State == NodeLost || n.State == NodeDown && n.Replicas == 0
+}
+
+// order has the nodes take a step, and adds those that fail to the ones that failed earlier.
+func order(ctx context.Context, n *node.Node, step upkeep.Step, names []string, failed map[string]string) UpkeepResult {
+	result, ids := UpkeepResult{Failed: failed}, idsOf(n, names)
+	for i, err := range n.Upkeep().Order(ctx, step, ids) {
+		result.add(n.Maps().NameOf(ids[i]), err)
 	}
-	if order(upkeep.Announce); !request.Force {
+	return result
+}
+
+func drain(ctx context.Context, n *node.Node, view Overview, names []string, force bool) UpkeepResult {
+	if why := view.objection(names); why != "" && !force {
+		return UpkeepResult{Refused: why}
+	}
+	// An order for a node that is down waits in its link, and could drain it after its boot.
+	var silent UpkeepResult
+	up := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		described, _ := view.Node(name)
+		if described.State == NodeDown {
+			silent.add(name, mesh.ErrSilent)
+		}
+		return described.State == NodeDown
+	})
+	announced := order(ctx, n, upkeep.Announce, up, silent.Failed)
+	if !force {
 		view = Survey(ctx, n) // which shows a drain that was announced meanwhile
 		if why := view.objection(names); why != "" {
-			order(upkeep.Withdraw)
-			return UpkeepResult{Refused: why}, nil
+			order(context.WithoutCancel(ctx), n, upkeep.Withdraw, up, nil)
+			return UpkeepResult{Refused: why}
 		}
 	}
-	return order(upkeep.Park), nil
+	return order(ctx, n, upkeep.Park, announced.Done, announced.Failed)
 }
 
 // objection says why the nodes should not be drained now, if there is a reason.

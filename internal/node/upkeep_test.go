@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 )
@@ -187,4 +188,28 @@ func TestALostNodesSeatsAreHealedWithoutWaiting(t *testing.T) {
 	c.hasSeats(0, 1, false)
 	c.stop(2, 3)
 	c.challenge(5, "slot/", 40)
+}
+
+func TestDrainsThatRunAtOnceLeaveAMajority(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	for _, m := range c.members {
+		go admin.Report(t.Context(), m.Node, func() admin.Tally { return admin.Tally{} })
+	}
+	c.eventually(func() error {
+		if view := admin.Survey(t.Context(), c.members[0].Node); view.Health != admin.Full {
+			return errors.New(view.Summary)
+		}
+		return nil
+	})
+	refusals := make(chan string)
+	for at, names := range [][]string{{"n0", "n1"}, {"n2", "n3"}} {
+		go func() {
+			result, _ := admin.Drain.Run(t.Context(), c.members[at].Node, admin.UpkeepRequest{Nodes: names})
+			refusals <- result.Refused
+		}()
+	}
+	if first, second := <-refusals, <-refusals; first+second == "" {
+		t.Error("neither drain was refused")
+	}
+	c.decide(4, "slot/", 20)
 }
