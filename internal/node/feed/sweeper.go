@@ -43,7 +43,7 @@ func (f *Feed) finish(ctx context.Context, votes []host.Vote) bool {
 			most = busySweepReads
 		}
 		for size := 0; len(votes) > 0 && len(slots) < most && size < sweepBytes; votes = votes[1:] {
-			if record, unfinished := f.source.replicas.Unfinished(votes[0]); unfinished {
+			if record, unfinished := f.source.replicas.Unfinished(votes[0]); unfinished && (prefixes{""}).cover(votes[0].Slot) {
 				slots, size = append(slots, votes[0].Slot), size+len(record.Proposal.Value)
 			}
 		}
