@@ -196,8 +196,13 @@ func (h *hub) give(decisions []replica.Entry) {
 		slices.Sort(h.lengths)
 		h.lengths = slices.Compact(h.lengths)
 	}
-	shares := map[string][]replica.Entry{}
-	for _, e := range h.given.admit(decisions) {
+	shares, decisions := map[string][]replica.Entry{}, h.given.admit(decisions)
+	if len(h.queues) == 1 && len(decisions) > 0 {
+		for prefix := range h.queues {
+			shares[prefix] = decisions[:0] // which spares the usual case a copy
+		}
+	}
+	for _, e := range decisions {
 		for _, length := range h.lengths {
 			if length <= len(e.Slot) && h.queues[e.Slot[:length]] != nil {
 				shares[e.Slot[:length]] = append(shares[e.Slot[:length]], e)

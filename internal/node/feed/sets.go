@@ -2,6 +2,7 @@ package feed
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -51,8 +52,10 @@ func appendEntry(b []byte, e *replica.Entry) []byte {
 
 // readEntries reads to the end.
 func readEntries(r *wire.Reader) (entries []replica.Entry) {
-	for r.Len() > 0 {
-		entries = append(entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(r)})
+	for all := r.Len(); r.Len() > 0; {
+		if entries = append(entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(r)}); len(entries) == 1 {
+			entries = slices.Grow(entries, r.Len()/(all-r.Len())) // as if all were like the first
+		}
 	}
 	return entries
 }
@@ -76,27 +79,54 @@ type recent struct {
 	limit int // of each generation
 
 	mu         sync.Mutex
-	young, old map[[2]uint64]struct{}
+	young, old hashSet
 }
+
+// hash is never zero.
+type hash [2]uint64
 
 var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-func hashOf(slot string) [2]uint64 {
-	return [2]uint64{maphash.String(seeds[0], slot), maphash.String(seeds[1], slot)}
+func hashOf(slot string) hash {
+	return hash{maphash.String(seeds[0], slot), maphash.String(seeds[1], slot) | 1}
 }
 
-func (r *recent) holds(hash [2]uint64) (held bool) {
-	if _, held = r.young[hash]; !held {
-		_, held = r.old[hash]
+// hashSet has linear probing, and is at most half full. A look-up misses the processor's cache once, where a map's would thrice.
+type hashSet struct {
+	places []hash
+	count  int
+}
+
+func newHashSet(room int) hashSet { return hashSet{places: make([]hash, 2<<bits.Len(uint(room)))} }
+
+func (s *hashSet) place(h hash) *hash {
+	for i := h[0]; ; i++ {
+		if at := &s.places[i&uint64(len(s.places)-1)]; *at == h || *at == (hash{}) {
+			return at
+		}
 	}
-	return held
+}
+
+func (s *hashSet) has(h hash) bool { return s.count > 0 && *s.place(h) == h }
+
+func (s *hashSet) add(h hash) {
+	if s.count++; 2*s.count > len(s.places) {
+		old := s.places
+		s.places = newHashSet(s.count).places
+		for _, kept := range old {
+			if kept != (hash{}) {
+				*s.place(kept) = kept
+			}
+		}
+	}
+	*s.place(h) = h
 }
 
 func (r *recent) has(slot string) bool {
-	hash := hashOf(slot)
+	h := hashOf(slot)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.holds(hash)
+	return r.young.has(h) || r.old.has(h)
 }
 
 // admit adds the entries' slots, and returns the entries that are news. It reuses their memory.
@@ -104,14 +134,13 @@ func (r *recent) admit(entries []replica.Entry) []replica.Entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.DeleteFunc(entries, func(e replica.Entry) bool {
-		hash := hashOf(e.Slot)
-		if r.holds(hash) {
+		h := hashOf(e.Slot)
+		if r.young.has(h) || r.old.has(h) {
 			return !e.Record.Conflicted()
 		}
-		if r.young == nil || len(r.young) >= r.limit {
-			r.young, r.old = map[[2]uint64]struct{}{}, r.young
+		if r.young.add(h); r.young.count >= r.limit {
+			r.young, r.old = hashSet{}, r.young
 		}
-		r.young[hash] = struct{}{}
 		return false
 	})
 }
@@ -120,5 +149,5 @@ func (r *recent) admit(entries []replica.Entry) []replica.Entry {
 func (r *recent) age() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.young, r.old = map[[2]uint64]struct{}{}, r.young
+	r.young, r.old = newHashSet(r.young.count), r.young
 }
