@@ -37,6 +37,7 @@ One run each, on three cores of a busy machine, with 200 groups.
     go test -tags long -timeout 3h ./test -run CompressedYear -v -year.nodes 1000 -year.months 12 -year.heal-after 15s
 
 With 100 nodes and twelve months it took 279 s. No answer for its 20,133 slots was wrong, and the longest wait was 2.6 s, at the lowest priority on an overloaded machine.
+With 300 nodes it ended in the sixth month: other work starved 14 live nodes of processor time, and `node drain` refused to stop a zone beside them.
 
 ## Two stalls, and one that remains
 
@@ -53,3 +54,4 @@ Two planted mistakes in that step broke no promise of safety in a search of 20 s
 - *"A node that is new and has not started is down like any other."* To add 55 nodes then looked like an outage, which would hold off the healing of a real death. Nodes without seats are no outage to the others.
 - *"An add is done when its node has no learner left."* Healing drops the learners of a node that starts late, and the command would have said that it was done.
 - *"A steward can ask the members that it knows now."* Its round went by an older map, which had no place for a node that had just joined, and it panicked.
+- *"A slow machine shows in how long its neighbours' messages have been in flight."* That named a node which was frozen nine tenths of the time in 2 statuses of 10, and a sound one in 4 of 20. Each node now reports how late its own timer fires.

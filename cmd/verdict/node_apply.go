@@ -18,6 +18,9 @@ import (
 	"github.com/verdict-project/verdict/internal/node/members"
 )
 
+// furtherEndpoints is at how many of the listed nodes the command may follow a change, besides its endpoints.
+const furtherEndpoints = 5
+
 func newApplyCommand() *cobra.Command {
 	var dryRun, detach bool
 	nodes := endpoints{timeout: time.Minute} // enough to plan for 2,000 nodes and 10,000 groups
@@ -68,6 +71,11 @@ Run this first, and start any new nodes afterwards:
 			}
 			if printPlan(cmd.OutOrStdout(), progress.Plan); list.HealAfter != 0 && list.HealAfter.Duration() != layout.HealAfter.Duration() {
 				fmt.Fprintln(cmd.OutOrStdout(), "Heal after:", list.HealAfter)
+			}
+			if len(progress.Plan.Removed) > 0 { // every endpoint may be among them
+				for _, n := range list.Nodes[:min(len(list.Nodes), furtherEndpoints)] {
+					cluster.Addresses = append(cluster.Addresses, n.Address)
+				}
 			}
 			if !dryRun {
 				return changeMembers(cmd, cluster, topology.ChangeRequest{Await: append([]string{}, progress.Plan.Added...)}, detach)

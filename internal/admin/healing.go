@@ -64,20 +64,24 @@ const (
 	slowFloor  = 20 * time.Millisecond
 )
 
-// nameTheSlow compares the nodes by how long their flushes take, and by how late their neighbours find them.
+// lagSamples is of how many timers a node reports the median lateness, so that one stall does not count.
+const lagSamples = 5
+
+// nameTheSlow compares the nodes' links, processors and disks.
 func (a assessment) nameTheSlow() {
-	flushes, delays := map[uint32][]time.Duration{}, map[uint32][]time.Duration{}
+	trips, lags, flushes := map[uint32][]time.Duration{}, map[uint32][]time.Duration{}, map[uint32][]time.Duration{}
 	for id, report := range a.reports {
-		if report.FlushSeconds > 0 {
+		if lags[id] = []time.Duration{report.Lag}; report.FlushSeconds > 0 {
 			flushes[id] = []time.Duration{time.Duration(report.FlushSeconds * float64(time.Second))}
 		}
-		for neighbour, delay := range report.Delays {
+		for neighbour, trip := range report.RoundTrips {
 			if _, answered := a.reports[neighbour]; answered {
-				delays[neighbour] = append(delays[neighbour], delay)
+				trips[neighbour] = append(trips[neighbour], trip)
 			}
 		}
 	}
-	a.markOutliers(delays, "it answers its neighbours %v late, and most nodes %v")
+	a.markOutliers(trips, "a round trip to it takes %v, and to most nodes %v")
+	a.markOutliers(lags, "it waits %v for a processor, and most nodes %v")
 	a.markOutliers(flushes, "its flushes take %v, and most nodes' %v")
 }
 
@@ -98,8 +102,7 @@ func (a assessment) markOutliers(samples map[uint32][]time.Duration, format stri
 }
 
 func median(times []time.Duration) time.Duration {
-	slices.Sort(times)
-	return times[(len(times)-1)/2]
+	return slices.Sorted(slices.Values(times))[(len(times)-1)/2]
 }
 
 func (o *Overview) writeSlow(b *strings.Builder) {

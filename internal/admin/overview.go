@@ -39,8 +39,10 @@ type NodeReport struct {
 	Books   books.Report `json:"books"`
 
 	Healing members.Healing `json:"healing,omitzero"`
-	// Delays says, by id, how much later than its distance each neighbour echoes what it is sent.
-	Delays map[uint32]time.Duration `json:"delays,omitempty"`
+	// RoundTrips are to its neighbours, by id.
+	RoundTrips map[uint32]time.Duration `json:"round_trips,omitempty"`
+	// Lag is how late its timers have fired lately.
+	Lag time.Duration `json:"lag,omitempty"`
 }
 
 // Report makes n answer other nodes' surveys, and measures its traffic until ctx ends.
@@ -48,10 +50,12 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 	started, version := time.Now(), process.Version()
 	var rates atomic.Pointer[Tally]
 	rates.Store(&Tally{})
+	var lag atomic.Int64
+	lags := make([]time.Duration, lagSamples)
 	n.RPC().Handle(topicReport, func([]byte) ([]byte, error) {
 		return json.Marshal(NodeReport{
 			Status: n.Replicas().Status(), Release: version, Uptime: time.Since(started).Seconds(), Rates: *rates.Load(), Books: n.Books().Report(),
-			Healing: n.Members().Healing(), Delays: n.Delays(),
+			Healing: n.Members().Healing(), RoundTrips: n.RoundTrips(), Lag: time.Duration(lag.Load()),
 		})
 	})
 	for before, then := tally(), started; ; {
@@ -62,6 +66,8 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 		}
 		after, now := tally(), time.Now()
 		rates.Store(new(after.since(before, now.Sub(then))))
+		lags = append(lags[1:], now.Sub(then)-sampleInterval)
+		lag.Store(int64(median(lags)))
 		before, then = after, now
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/admin/admintest"
@@ -224,6 +225,22 @@ func TestTheStatusNamesASlowMachineButNotASlowFleet(t *testing.T) {
 	}
 	if flushesTake(0.002, 1, 2, 3, 5); !strings.Contains(c.Overview().String(), "Node n4 is slow: its flushes take 200ms, and most nodes' 2ms.") {
 		t.Error(c.Overview())
+	}
+}
+
+func TestTheStatusNamesASlowLinkAndAStarvedProcessor(t *testing.T) {
+	c := admintest.New(t, 5, 2)
+	for id, report := range c.Reports {
+		report.RoundTrips = map[uint32]time.Duration{}
+		for other := range c.Reports {
+			report.RoundTrips[other] = map[bool]time.Duration{true: time.Second, false: time.Millisecond}[id == 2 || other == 2]
+		}
+		report.Lag = map[uint32]time.Duration{3: time.Second}[id]
+		c.Reports[id] = report
+	}
+	text := c.Overview().String()
+	if !strings.Contains(text, "n2 is slow: a round trip to it takes 1s") || !strings.Contains(text, "n3 is slow: it waits 1s") || strings.Count(text, "is slow") != 2 {
+		t.Error(text)
 	}
 }
 

@@ -68,13 +68,13 @@ func (n *Node) neighboursAreBehind() bool {
 	return 5*behind > reached
 }
 
-// Delays returns how much longer than the link's distance each neighbour in reach takes to echo.
-func (n *Node) Delays() map[uint32]time.Duration {
-	delays := map[uint32]time.Duration{}
+// RoundTrips returns the least recent round trip to each neighbour in reach.
+func (n *Node) RoundTrips() map[uint32]time.Duration {
+	trips := map[uint32]time.Duration{}
 	for _, id := range n.maps.Neighbours() {
-		if n.mesh.Up(id) {
-			delays[id] = n.mesh.Links.Load(id).Delay
+		if trip := n.mesh.Links.RoundTrip(id); trip > 0 && n.mesh.Up(id) {
+			trips[id] = trip
 		}
 	}
-	return delays
+	return trips
 }
