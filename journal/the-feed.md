@@ -1,0 +1,57 @@
+# The feed of decisions
+
+## The problem
+
+Polling a listing with `since` missed late decisions, and took 12 s over two million slots to return nothing. Routers that waited on the next term
+of each of 1,000 shards took 5.9 s to learn of a change when there were 40, and 200 saturated the cluster.
+
+There is no log to follow. Each replica learns decisions in its own order, stores its mark up to 200 ms late, and may never hear of one that its
+caller was told. Six things had to hold at once: no skip through any fault, 20 ms for 200 watchers, 100,000 a second for one, a small cursor with 10,000 groups,
+a cost that follows the changes, and no cost without watchers.
+
+## What a cursor holds
+
+Only the last option was built. The sizes of the others are reckoned.
+
+| option | size with 50 nodes and 10,000 groups | why not |
+|---|---|---|
+| A place in one replica's change log for each group, and that replica's places in the others | some 400 kB | Too large to send twice a second. To say "complete", each replica must also copy a majority to its end, again and again. |
+| One time | 8 bytes | A wrong clock would skip decisions in silence. A logical clock needs a durable promise from every node for each cursor. |
+| **One commit number for each node** | 850 characters; 168 measured with 10 nodes and 10,000 groups | |
+
+All groups of a node share one store, so one number says how far all its logs had come. The argument that makes it work at any replica is short.
+No disk holds a decision before it is chosen. So take the numbers *first*, and then deliver all that a majority shows. Whatever is still missing was chosen later, and is
+after those numbers on every disk, even one that was never read.
+
+A change log counts changes and not commits. To make a commit's random mark a counter would have told one from the other for free, but that mark guards
+copying against two histories that have parted. Instead the first change of a group after a cursor was given out notes the commit before it.
+
+## Two ways for a decision to travel
+
+To follow stored marks would take up to 200 ms. So the replica that tells a caller also pushes the decision to each node with watchers, once and with no promise.
+Twice a second that node asks a majority of each group for the *names* that it has stored since, and for its open votes, in one question to each node. It fetches only what no push has brought.
+Only that moves a cursor, so pushes need neither retries nor fail-over.
+
+Not built: all five replicas sending whole records, which is five times the bytes; and hashes in place of names, which a client could make collide unless they were keyed.
+
+## Figures
+
+`go test ./test -run - -bench Feed -benchtime 1x`, on eight pinned cores of a virtual machine whose other 24 had a load of 60 to 160. [docs/feed.md](../docs/feed.md#what-it-costs) has the table.
+
+- With Go maps for the slots that were given lately, the serving node spent 5.5 µs on a decision, and 2.5 of that in look-ups. One flat table of hashes and one copy less made that 2.6 and 0.8.
+  These are from one profile each, on clusters of five and of three nodes. The rate went from 94,000 to 99,000 a second in three runs to 101,000 in one.
+- Twice as many callers gave 81,000 to 89,000, while the machine was busier still. The same cluster then made 95,000 to 102,000 with no watcher.
+- With 10,000 groups and ten nodes on three busy cores, a watch from the beginning took 9 s for three decisions, since it lists each group. From a cursor it took 0.7 s.
+  The watcher's cost did not show beside the idle cluster's one core.
+- When its node was frozen, `verdict watch` had the next decision after 4 s.
+
+## Wrong guesses
+
+- **A node without a number in the cursor is rare, and costs little.** After a restart of the whole cluster, a watcher comes back to the first node that is up, which knows no other's number. The watcher took
+  that node's cursor in place of its own, and was then sent everything again. It showed only because a planted bug survived its test: the needless scan had found the vote.
+- **To read each old vote again and again does no harm.** In a simulated cluster with links of 100 kB/s, all five replicas retried two values of 64 KiB for as long as the run lasted, and no round
+  ended. A pass that fails now makes the next wait four times as long, and large values go one at a time.
+- **A page can be served from its cursor alone.** A cursor lags behind the pushes by up to a second, so a client that polled would get the same decisions in a tight loop. The node keeps the feed open between polls.
+- **Finishing votes ends the leak of names.** A slot with only a promise stays undecided after any read. Its name is no longer kept at all.
+- **The simulator will find a feed that ignores votes.** It did not in 628 seeds: some replica nearly always has the mark. A test plants such votes on stopped disks instead. The simulator does find, at seed 71, a feed
+  that takes a log which has run out for one that it has read to the end.
