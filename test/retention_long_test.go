@@ -127,8 +127,9 @@ func TestAShortRetentionBoundsTheDiskUnderFaultsAndNoLateRivalWins(t *testing.T)
 	working.Wait()
 
 	t.Logf("the largest disk in each round: %d; bytes decided so far: %d", sizes, written)
-	grown, added := slices.Max(sizes[2*rounds/3:])-slices.Max(sizes[:2*rounds/3]), written[rounds-1]-written[2*rounds/3-1]
-	if grown > added/2 {
+	// A disk swells for a moment while it rewrites its files, so only growth that lasts three rounds counts.
+	grown, added := slices.Min(sizes[rounds-3:])-slices.Max(sizes[:2*rounds/3]), written[rounds-1]-written[2*rounds/3-1]
+	if grown > added/5 {
 		t.Errorf("in the last third of the run, %d bytes were decided, and the largest disk grew by %d", added, grown)
 	}
 	for node := range c.targets {
