@@ -444,6 +444,7 @@ paths:
         - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
         - {name: before, in: query, description: "With prefix: only those that sort before this whole name.", schema: {type: string}}
         - {name: dated_before, in: query, description: "With prefix: only those in which it is followed by an earlier time.", schema: {type: string}}
+        - {name: yyyymmdd_before, in: query, description: "Like dated_before, for dates such as 20270108.", schema: {type: string}}
         - {name: name, in: query, description: "Alone: one slot.", schema: {type: string}}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -484,6 +485,7 @@ paths:
         - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
         - {name: before, in: query, description: "With prefix: only those that sort before this whole name.", schema: {type: string}}
         - {name: dated_before, in: query, description: "With prefix: only those in which it is followed by an earlier time.", schema: {type: string}}
+        - {name: yyyymmdd_before, in: query, description: "Like dated_before, for dates such as 20270108.", schema: {type: string}}
         - {name: name, in: query, description: "Alone: one slot.", schema: {type: string}}
         - {name: all, in: query, description: "Alone: every slot of the cluster.", schema: {type: boolean}}
       responses:
@@ -505,6 +507,7 @@ paths:
       parameters:
         - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
         - {name: keep_seconds, in: query, description: "The period.", schema: {type: integer}}
+        - {name: yyyymmdd, in: query, description: "Go by dates such as 20270108, and by no other notation.", schema: {type: boolean}}
         - {name: watermark, in: query, description: "The first: your own time less the period, in RFC 3339.", schema: {type: string}}
         - {name: paused, in: query, description: "In place of watermark: add the rule as paused, unless the prefix has one.", schema: {type: boolean}}
       responses:
@@ -819,7 +822,7 @@ components:
         - type: object
           required: [retired]
           properties:
-            retired: {type: object, description: "Names whose decisions are no longer known: `name`, or `prefix` and perhaps `before` or `dated_before`."}
+            retired: {type: object, description: "Names whose decisions are no longer known: `name`, or `prefix` and perhaps `before`, `dated_before` or `yyyymmdd_before`."}
         - type: object
           required: [conflict]
           properties:
@@ -841,11 +844,11 @@ components:
     Span:
       description: One `name`, or a `prefix` with at most one bound. See `docs/retention.md`.
       type: object
-      properties: {prefix: {type: string}, before: {type: string}, dated_before: {type: string, format: date-time}, name: {type: string}}
+      properties: {prefix: {type: string}, before: {type: string}, dated_before: {type: string, format: date-time}, yyyymmdd_before: {type: string, format: date-time}, name: {type: string}}
     Rule:
       type: object
       required: [prefix, keep_seconds]
-      properties: {prefix: {type: string}, keep_seconds: {type: integer}, paused: {type: boolean}, watermark: {type: string, format: date-time}}
+      properties: {prefix: {type: string}, keep_seconds: {type: integer}, yyyymmdd: {type: boolean}, paused: {type: boolean}, watermark: {type: string, format: date-time}}
     Receipt:
       type: object
       required: [span, retire, at]

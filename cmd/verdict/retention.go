@@ -23,6 +23,9 @@ the names in which PREFIX is directly followed by a date such as 2027-01-08 or
 2027/01/08, which counts as the end of that day in UTC, by a UUIDv7, or by a ULID.
 Any other name is kept for ever. No wrong clock makes a rule retire a slot early.
 
+With --yyyymmdd the rule goes by dates such as 20270108 instead. It then also takes
+the serial number 20200101 for a date, so use it only where names hold no others.
+
 'verdict status' shows the rules, and how far each has come.`,
 		Example: `  verdict retention set batch/ 365d
   verdict retention unset batch/`,
@@ -32,18 +35,26 @@ Any other name is kept for ever. No wrong clock makes a rule retire a slot early
 }
 
 func newSetRetentionCommand(long string) *cobra.Command {
-	nodes, yes := endpoints{timeout: 30 * time.Second}, false
+	nodes := endpoints{timeout: 30 * time.Second}
+	var yes, compact, bare bool
 	cmd := &cobra.Command{
-		Use:               "set [--yes] PREFIX PERIOD",
+		Use:               "set [--yes] [--yyyymmdd] {PREFIX | --no-prefix} PERIOD",
 		Short:             "Add, change or resume a rule; PERIOD is such as 365d, 12h or 90s",
 		Long:              long,
-		Args:              cobra.ExactArgs(2),
+		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if bare {
+				args = append([]string{""}, args...)
+			}
+			if len(args) != 2 || args[0] == "" && !bare { // more often a variable that was not set
+				return usagef("give a PERIOD, after either a PREFIX that is not empty, or --no-prefix for names that begin with their time")
+			}
 			rule, err := parseRule(args[0], args[1])
 			if err != nil {
 				return exit(exitUsage, err)
 			}
+			rule.Compact = compact
 			cluster, err := nodes.admin()
 			if err != nil {
 				return err
@@ -62,6 +73,10 @@ func newSetRetentionCommand(long string) *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask for confirmation")
+	cmd.Flags().BoolVar(&bare, "no-prefix", false, "in place of PREFIX: the rule is for names that begin with their time")
+	// It lets a rule cover a common notation. It is off because an invoice numbered 20200101 would be deleted as old. Give it
+	// where the eight digits after the prefix are always a date (journal/a-second-reading-of-sealing.md).
+	cmd.Flags().BoolVar(&compact, "yyyymmdd", false, "go by dates such as 20270108, and by no other notation")
 	nodes.addFlags(cmd)
 	return cmd
 }

@@ -96,6 +96,9 @@ const goesOn = "The cluster goes on with the order by itself. Run the same comma
 // SetRule is [books.Keeper.SetRule].
 func (c *Client) SetRule(ctx context.Context, rule books.Rule) (books.Rule, error) {
 	query := url.Values{"prefix": {rule.Prefix}, "keep_seconds": {fmt.Sprint(rule.KeepSeconds)}}
+	if rule.Compact {
+		query.Set("yyyymmdd", "true")
+	}
 	if rule.Paused {
 		query.Set("paused", "true")
 	} else {
@@ -113,8 +116,12 @@ func ParseRule(query url.Values) (rule books.Rule, err error) {
 		names[2] = "watermark"
 		rule.Watermark, err = time.Parse(time.RFC3339, query.Get("watermark"))
 	}
+	if err == nil && query.Has("yyyymmdd") {
+		names = append(names, "yyyymmdd")
+		rule.Compact, err = strconv.ParseBool(query.Get("yyyymmdd"))
+	}
 	if err != nil || len(query) != len(names) || slices.ContainsFunc(names, func(name string) bool { return len(query[name]) != 1 }) {
-		return rule, errors.New("give prefix, keep_seconds, and either a watermark such as 2027-01-31T12:00:00Z or paused=true")
+		return rule, errors.New("give prefix, keep_seconds, perhaps yyyymmdd=true, and either a watermark such as 2027-01-31T12:00:00Z or paused=true")
 	}
 	return rule, nil
 }

@@ -95,6 +95,9 @@ func pendingText(p books.Pending) string {
 
 func ruleText(rule books.Rule) string {
 	text := fmt.Sprintf("%q is kept for %s by the time in its names", rule.Prefix, PeriodText(rule.Keep()))
+	if rule.Compact {
+		text += ", as YYYYMMDD"
+	}
 	if rule.Paused {
 		text += "; PAUSED until 'verdict retention set'"
 	}

@@ -29,10 +29,11 @@ type Note struct {
 type Retention struct {
 	Prefix      string `json:"prefix"`
 	KeepSeconds int64  `json:"keep_seconds"`
+	Compact     bool   `json:"yyyymmdd,omitzero"`
 }
 
 func (r Retention) paused() books.Rule {
-	return books.Rule{Prefix: r.Prefix, KeepSeconds: r.KeepSeconds, Paused: true}
+	return books.Rule{Prefix: r.Prefix, KeepSeconds: r.KeepSeconds, Compact: r.Compact, Paused: true}
 }
 
 var isNote = regexp.MustCompile(`^\{\s*"(retired|sealed|retention)"`).Match
@@ -68,7 +69,7 @@ func (b Books) Notes(prefix string) (notes []Note) {
 	}
 	for _, rule := range b.Rules {
 		if strings.HasPrefix(rule.Prefix, prefix) {
-			notes = append(notes, Note{Retention: &Retention{rule.Prefix, rule.KeepSeconds}})
+			notes = append(notes, Note{Retention: &Retention{rule.Prefix, rule.KeepSeconds, rule.Compact}})
 		}
 	}
 	return notes

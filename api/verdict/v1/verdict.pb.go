@@ -988,6 +988,7 @@ type Span struct {
 	//	*Span_Before
 	//	*Span_DatedBefore
 	//	*Span_Exact
+	//	*Span_YyyymmddBefore
 	Limit         isSpan_Limit `protobuf_oneof:"limit"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1064,6 +1065,15 @@ func (x *Span) GetExact() bool {
 	return false
 }
 
+func (x *Span) GetYyyymmddBefore() *timestamppb.Timestamp {
+	if x != nil {
+		if x, ok := x.Limit.(*Span_YyyymmddBefore); ok {
+			return x.YyyymmddBefore
+		}
+	}
+	return nil
+}
+
 type isSpan_Limit interface {
 	isSpan_Limit()
 }
@@ -1083,11 +1093,18 @@ type Span_Exact struct {
 	Exact bool `protobuf:"varint,4,opt,name=exact,proto3,oneof"`
 }
 
+type Span_YyyymmddBefore struct {
+	// Only those in which the prefix is followed by an earlier date such as 20270108.
+	YyyymmddBefore *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=yyyymmdd_before,json=yyyymmddBefore,proto3,oneof"`
+}
+
 func (*Span_Before) isSpan_Limit() {}
 
 func (*Span_DatedBefore) isSpan_Limit() {}
 
 func (*Span_Exact) isSpan_Limit() {}
+
+func (*Span_YyyymmddBefore) isSpan_Limit() {}
 
 var File_verdict_v1_verdict_proto protoreflect.FileDescriptor
 
@@ -1151,12 +1168,13 @@ const file_verdict_v1_verdict_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06winner\x18\x03 \x01(\tR\x06winner\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12*\n" +
-	"\x02at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\x9a\x01\n" +
+	"\x02at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xe1\x01\n" +
 	"\x04Span\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\x06before\x18\x02 \x01(\tH\x00R\x06before\x12?\n" +
 	"\fdated_before\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\vdatedBefore\x12\x16\n" +
-	"\x05exact\x18\x04 \x01(\bH\x00R\x05exactB\a\n" +
+	"\x05exact\x18\x04 \x01(\bH\x00R\x05exact\x12E\n" +
+	"\x0fyyyymmdd_before\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x0eyyyymmddBeforeB\a\n" +
 	"\x05limit2\xe9\x02\n" +
 	"\x0eVerdictService\x12B\n" +
 	"\aPropose\x12\x1a.verdict.v1.ProposeRequest\x1a\x1b.verdict.v1.ProposeResponse\x12>\n" +
@@ -1215,21 +1233,22 @@ var file_verdict_v1_verdict_proto_depIdxs = []int32{
 	17, // 12: verdict.v1.WatchResponse.complete:type_name -> google.protobuf.Timestamp
 	17, // 13: verdict.v1.Decision.at:type_name -> google.protobuf.Timestamp
 	17, // 14: verdict.v1.Span.dated_before:type_name -> google.protobuf.Timestamp
-	0,  // 15: verdict.v1.VerdictService.Propose:input_type -> verdict.v1.ProposeRequest
-	2,  // 16: verdict.v1.VerdictService.Read:input_type -> verdict.v1.ReadRequest
-	5,  // 17: verdict.v1.VerdictService.Batch:input_type -> verdict.v1.BatchRequest
-	12, // 18: verdict.v1.VerdictService.Watch:input_type -> verdict.v1.WatchRequest
-	10, // 19: verdict.v1.VerdictService.GetCluster:input_type -> verdict.v1.GetClusterRequest
-	1,  // 20: verdict.v1.VerdictService.Propose:output_type -> verdict.v1.ProposeResponse
-	3,  // 21: verdict.v1.VerdictService.Read:output_type -> verdict.v1.ReadResponse
-	7,  // 22: verdict.v1.VerdictService.Batch:output_type -> verdict.v1.BatchResponse
-	13, // 23: verdict.v1.VerdictService.Watch:output_type -> verdict.v1.WatchResponse
-	11, // 24: verdict.v1.VerdictService.GetCluster:output_type -> verdict.v1.GetClusterResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 15: verdict.v1.Span.yyyymmdd_before:type_name -> google.protobuf.Timestamp
+	0,  // 16: verdict.v1.VerdictService.Propose:input_type -> verdict.v1.ProposeRequest
+	2,  // 17: verdict.v1.VerdictService.Read:input_type -> verdict.v1.ReadRequest
+	5,  // 18: verdict.v1.VerdictService.Batch:input_type -> verdict.v1.BatchRequest
+	12, // 19: verdict.v1.VerdictService.Watch:input_type -> verdict.v1.WatchRequest
+	10, // 20: verdict.v1.VerdictService.GetCluster:input_type -> verdict.v1.GetClusterRequest
+	1,  // 21: verdict.v1.VerdictService.Propose:output_type -> verdict.v1.ProposeResponse
+	3,  // 22: verdict.v1.VerdictService.Read:output_type -> verdict.v1.ReadResponse
+	7,  // 23: verdict.v1.VerdictService.Batch:output_type -> verdict.v1.BatchResponse
+	13, // 24: verdict.v1.VerdictService.Watch:output_type -> verdict.v1.WatchResponse
+	11, // 25: verdict.v1.VerdictService.GetCluster:output_type -> verdict.v1.GetClusterResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_verdict_v1_verdict_proto_init() }
@@ -1250,6 +1269,7 @@ func file_verdict_v1_verdict_proto_init() {
 		(*Span_Before)(nil),
 		(*Span_DatedBefore)(nil),
 		(*Span_Exact)(nil),
+		(*Span_YyyymmddBefore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

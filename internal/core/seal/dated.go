@@ -40,11 +40,30 @@ func TimeOf(text string) (at uint64, length int) {
 	return 0, 0
 }
 
+// TimeOf is the function of that name, for the span's notation. For KindCompact that is a date such as 20270108, which
+// no letter or digit follows, unless that is the T of 20270108T120000.
+func (s Span) TimeOf(text string) (at uint64, length int) {
+	if s.Kind != KindCompact {
+		return TimeOf(text)
+	}
+	if endsAt(text, 8) || len(text) > 8 && text[8] == 'T' {
+		if at, ok := endOfDay(text[:8]); ok {
+			return at, 8
+		}
+	}
+	return 0, 0
+}
+
 func readDate(s string) (at uint64, ok bool) {
 	if len(s) < 10 || s[4] != s[7] || s[4] != '-' && s[4] != '/' || len(s) > 10 && isDigit(s[10]) {
 		return 0, false
 	}
-	n, ok := number(hex[:10], s[:4], s[5:7], s[8:10])
+	return endOfDay(s[:4], s[5:7], s[8:10])
+}
+
+// endOfDay reads the parts as the eight digits of a date.
+func endOfDay(parts ...string) (at uint64, ok bool) {
+	n, ok := number(hex[:10], parts...)
 	year, month, date := n/10000, n/100%100, n%100
 	if !ok || year < firstYear || year >= endYear || month < 1 || month > 12 || date < 1 {
 		return 0, false
@@ -121,15 +140,44 @@ func dateOf(at uint64) string {
 	return fmt.Sprintf("%d-%02d-%02d", year, month, days-daysBefore(year, month)+1)
 }
 
-// spellings returns how a time begins a name, in each notation. In each, later times sort later.
-func spellings(at uint64) [6]string {
+// spellings returns how a time begins a name, in each of the span's notations, the dates first. In each, later times
+// sort later.
+func (s Span) spellings(at uint64) []string {
+	if s.Kind == KindCompact {
+		return []string{strings.ReplaceAll(dateOf(at), "-", "")}
+	}
 	id := max(at, firstID)
 	var ulid [10]byte
 	for i := range ulid {
 		ulid[i] = base32[id>>(45-5*i)%32]
 	}
 	date, uuid := dateOf(at), fmt.Sprintf("%08x-%04x", id>>16, id%(1<<16))
-	return [...]string{date, strings.ReplaceAll(date, "-", "/"), uuid, strings.ToUpper(uuid), string(ulid[:]), strings.ToLower(string(ulid[:]))}
+	return []string{date, strings.ReplaceAll(date, "-", "/"), uuid, strings.ToUpper(uuid), string(ulid[:]), strings.ToLower(string(ulid[:]))}
+}
+
+// MayFollow reports whether text may follow the prefix in a name of a dated span. If in doubt it says yes.
+func (s Span) MayFollow(text string) bool {
+	if at, length := s.TimeOf(text); length > 0 || s.Watermark == 0 {
+		return at < s.Watermark
+	}
+	first, last := s.spellings(0), s.spellings(s.Watermark-1)
+	for i := range first {
+		n := min(len(text), len(first[i]))
+		if first[i][:n] <= text[:n] && text[:n] <= last[i][:n] && separators(text[:n]) == separators(first[i][:n]) {
+			return true
+		}
+	}
+	return false
+}
+
+// separators turns 2027-01 into 0000-00.
+func separators(text string) string {
+	return strings.Map(func(c rune) rune {
+		if c == '-' || c == '/' {
+			return c
+		}
+		return '0'
+	}, text)
 }
 
 // Ranges returns where to look for the span's names: ranges in order, which do not overlap. Contains must still be asked
@@ -143,7 +191,7 @@ func (s Span) Ranges(since uint64) (ranges []Range) {
 		return nil
 	}
 	var all []Range
-	first, last := spellings(since), spellings(s.Watermark-1)
+	first, last := s.spellings(since), s.spellings(s.Watermark-1)
 	for i := range first {
 		if isDate := i < 2; !isDate || since/day < s.Watermark/day {
 			all = append(all, Range{s.Prefix + first[i], after(s.Prefix + last[i])})

@@ -44,6 +44,24 @@ func TestOnlyNamesThatFitThePatternAreDated(t *testing.T) {
 	}
 }
 
+func TestCompactDatesAreASpanOfTheirOwn(t *testing.T) {
+	compact, dated := seal.Compact("b/", millis(2027, 1, 8)), seal.Dated("b/", millis(2027, 1, 8))
+	for rest, want := range map[string]bool{
+		"20270107": true, "20270107/42": true, "20240229-x": true, "20270107T235959": true,
+		"20270108": false, "202701071": false, "20270107a": false, "20260229": false, "2027010": false, "00000123": false,
+		"2026-01-01": false, "01ARZ3NDEKTSV4RRFFQ69G5FAV": false,
+	} {
+		if compact.Contains("b/"+rest) != want || want && dated.Contains("b/"+rest) {
+			t.Errorf("b/%s: want %v", rest, want)
+		}
+	}
+	both := none.With(seal.Marker{Span: compact, Stage: seal.Retired}, seal.Marker{Span: dated, Stage: seal.Retired},
+		seal.Marker{Span: seal.Prefix("b/20270107/"), Stage: seal.Sealed}, seal.Marker{Span: seal.Compact("b/", millis(2027, 1, 1)), Stage: seal.Retired})
+	if stored := wire.NewReader(both.Append(nil)); both.Len() != 2 || !slices.Equal(seal.ReadMarkers(&stored).List(), both.List()) {
+		t.Errorf("the two watermarks alone should be left, and be stored: %v", both.List())
+	}
+}
+
 func TestEveryDateMeansTheEndOfItsDay(t *testing.T) {
 	for day := time.Unix(0, 0).UTC(); day.Year() < 2200; day = day.AddDate(0, 0, 1) {
 		date, end := day.Format(time.DateOnly), uint64(day.AddDate(0, 0, 1).UnixMilli())
@@ -78,6 +96,15 @@ func TestAWatermarksStepIsFoundInItsRanges(t *testing.T) {
 			if name := "p/" + rest; span.Contains(name) && !slices.ContainsFunc(span.Ranges(since), func(r seal.Range) bool { return within(name, r) }) {
 				t.Fatalf("%s is not in %v", name, span.Ranges(since))
 			}
+			for cut := range len(rest) + 1 {
+				if span.Contains("p/"+rest) && !span.MayFollow(rest[:cut]) {
+					t.Fatalf("%v hold %s, but nothing under %s", span, rest, rest[:cut])
+				}
+			}
+		}
+		span, name := seal.Compact("p/", watermark), date.Format("p/20060102/z")
+		if span.Contains(name) && !slices.ContainsFunc(span.Ranges(since), func(r seal.Range) bool { return within(name, r) }) {
+			t.Fatalf("%s is not in %v", name, span.Ranges(since))
 		}
 	}
 }

@@ -15,10 +15,11 @@ type Kind uint8
 
 // The shapes, each with the function that makes it.
 const (
-	KindPrefix Kind = iota + 1 // Prefix
-	KindBefore                 // Before
-	KindSlot                   // Slot
-	KindDated                  // Dated
+	KindPrefix  Kind = iota + 1 // Prefix
+	KindBefore                  // Before
+	KindSlot                    // Slot
+	KindDated                   // Dated
+	KindCompact                 // Compact
 )
 
 // Span is a set of clients' names. It never holds one of the cluster's own slots, whose names begin with a control
@@ -28,7 +29,7 @@ type Span struct {
 	Prefix string
 	// Bound, for KindBefore, is a whole name, and is not in the span.
 	Bound string
-	// Watermark, for KindDated, is a time in Unix milliseconds.
+	// Watermark, for KindDated and KindCompact, is a time in Unix milliseconds.
 	Watermark uint64
 	Kind      Kind
 }
@@ -55,6 +56,15 @@ func Dated(prefix string, watermark uint64) Span {
 	return Span{Kind: KindDated, Prefix: prefix, Watermark: min(watermark, endOfTime)}
 }
 
+// Compact is Dated for dates such as 20270108, and for no other notation. It is a kind of its own because a serial
+// number can look like such a date, so only an administrator can say that a prefix has none.
+func Compact(prefix string, watermark uint64) Span {
+	return Span{Kind: KindCompact, Prefix: prefix, Watermark: min(watermark, endOfTime)}
+}
+
+// IsDated reports whether the span has a Watermark.
+func (s Span) IsDated() bool { return s.Kind == KindDated || s.Kind == KindCompact }
+
 // Contains reports whether the span holds a name. It alone decides both what is refused and what is deleted.
 func (s Span) Contains(name string) bool {
 	rest, under := strings.CutPrefix(name, s.Prefix)
@@ -68,8 +78,8 @@ func (s Span) Contains(name string) bool {
 		return name < s.Bound
 	case KindSlot:
 		return rest == ""
-	case KindDated:
-		at, length := TimeOf(rest)
+	case KindDated, KindCompact:
+		at, length := s.TimeOf(rest)
 		return length > 0 && at < s.Watermark
 	}
 	return false
@@ -89,11 +99,11 @@ func (s Span) Includes(other Span) bool {
 		return other.Kind == KindBefore && other.Bound <= s.Bound
 	case s.Kind == KindBefore:
 		return other.Prefix < s.Bound
-	case s.Kind == KindDated && rest == "":
-		return other.Kind == KindDated && other.Watermark <= s.Watermark
-	case s.Kind == KindDated:
+	case s.IsDated() && rest == "":
+		return other.Kind == s.Kind && other.Watermark <= s.Watermark
+	case s.IsDated():
 		// The prefix must show where the time ends: 2027-01-08/ does, but under 2027-01-08 is also 2027-01-089.
-		at, length := TimeOf(rest)
+		at, length := s.TimeOf(rest)
 		return length > 0 && length < len(rest) && at < s.Watermark
 	}
 	return false
@@ -106,7 +116,7 @@ type Range struct{ From, To string }
 func (s Span) Range() (r Range, exact bool) {
 	r = Range{max(s.Prefix, firstName), after(s.Prefix)}
 	switch s.Kind {
-	case KindPrefix, KindDated:
+	case KindPrefix, KindDated, KindCompact:
 	case KindBefore:
 		r.To = max(s.Bound, r.From)
 	case KindSlot:
@@ -117,7 +127,7 @@ func (s Span) Range() (r Range, exact bool) {
 	if r.To != "" {
 		r.To = max(r.To, r.From)
 	}
-	return r, s.Kind != KindDated
+	return r, !s.IsDated()
 }
 
 // after returns the least name above all that begin with prefix, or "" if there is none.
@@ -148,6 +158,8 @@ func (s Span) String() string {
 	case KindDated:
 		second := s.Watermark % day / 1000
 		return fmt.Sprintf("names under %q dated before %sT%02d:%02d:%02dZ", s.Prefix, dateOf(s.Watermark), second/3600, second/60%60, second%60)
+	case KindCompact:
+		return fmt.Sprintf("names under %q dated YYYYMMDD before %s", s.Prefix, s.spellings(s.Watermark)[0])
 	}
 	return "no names"
 }
@@ -158,7 +170,7 @@ func (s Span) Append(b []byte) []byte {
 	switch s.Kind {
 	case KindBefore:
 		return wire.AppendString(b, s.Bound)
-	case KindDated:
+	case KindDated, KindCompact:
 		return wire.AppendUint(b, s.Watermark)
 	case KindPrefix, KindSlot:
 	}
@@ -167,7 +179,7 @@ func (s Span) Append(b []byte) []byte {
 
 // ReadSpan decodes what Span.Append wrote.
 func ReadSpan(r *wire.Reader) Span {
-	switch kind, prefix := Kind(r.UpTo(uint64(KindDated))), r.Text(); kind {
+	switch kind, prefix := Kind(r.UpTo(uint64(KindCompact))), r.Text(); kind {
 	case KindPrefix:
 		return Prefix(prefix)
 	case KindBefore:
@@ -176,6 +188,8 @@ func ReadSpan(r *wire.Reader) Span {
 		return Slot(prefix)
 	case KindDated:
 		return Dated(prefix, r.Uint())
+	case KindCompact:
+		return Compact(prefix, r.Uint())
 	}
 	r.Fail()
 	return Span{}

@@ -28,6 +28,8 @@ type Rule struct {
 	Prefix      string `json:"prefix"`
 	KeepSeconds int64  `json:"keep_seconds"`
 	Paused      bool   `json:"paused,omitzero"`
+	// Compact makes it go by dates such as 20270108 instead: see seal.Compact.
+	Compact bool `json:"yyyymmdd,omitzero"`
 	// Watermark, in the ledger, is the first one, which an administrator has confirmed. In a Report it is the latest.
 	Watermark time.Time `json:"watermark,omitzero"`
 	// ID is drawn each time that a rule is set, so that a longer period never inherits the watermark of a shorter one.
@@ -39,7 +41,11 @@ func (r Rule) Keep() time.Duration { return time.Duration(r.KeepSeconds) * time.
 
 // Span returns the names that are dated before the watermark.
 func (r Rule) Span() stream.Span {
-	return stream.Span{Span: seal.Dated(r.Prefix, uint64(max(r.Watermark.UnixMilli(), 0)))}
+	span := seal.Dated
+	if r.Compact {
+		span = seal.Compact
+	}
+	return stream.Span{Span: span(r.Prefix, uint64(max(r.Watermark.UnixMilli(), 0)))}
 }
 
 const (

@@ -54,6 +54,8 @@ func spanOf(s seal.Span) *verdictv1.Span {
 		out.Limit = &verdictv1.Span_Before{Before: s.Bound}
 	case seal.KindDated:
 		out.Limit = &verdictv1.Span_DatedBefore{DatedBefore: timestamppb.New(time.UnixMilli(int64(s.Watermark)))}
+	case seal.KindCompact:
+		out.Limit = &verdictv1.Span_YyyymmddBefore{YyyymmddBefore: timestamppb.New(time.UnixMilli(int64(s.Watermark)))}
 	case seal.KindSlot:
 		out.Limit = &verdictv1.Span_Exact{Exact: true}
 	}

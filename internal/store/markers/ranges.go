@@ -76,13 +76,13 @@ func DecodeRanges(b []byte) (rs Ranges) {
 
 // NewlyRetired returns ranges that hold every name which is retired now, and was not before.
 func NewlyRetired(before, now *seal.Markers) Ranges {
-	watermarks := map[string]uint64{}
+	watermarks := map[seal.Span]uint64{} // by kind and prefix
 	for m := range before.Retired().All {
-		watermarks[m.Span.Prefix] = max(watermarks[m.Span.Prefix], m.Span.Watermark)
+		watermarks[seal.Span{Kind: m.Span.Kind, Prefix: m.Span.Prefix}] = m.Span.Watermark
 	}
 	var all []runs.Bounds
 	for m := range Added(before.Retired(), now.Retired()).All {
-		for _, r := range m.Span.Ranges(watermarks[m.Span.Prefix]) {
+		for _, r := range m.Span.Ranges(watermarks[seal.Span{Kind: m.Span.Kind, Prefix: m.Span.Prefix}]) {
 			all = append(all, runs.Bounds(r))
 		}
 	}

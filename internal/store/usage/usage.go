@@ -42,10 +42,13 @@ func measured(g *store.Group, r seal.Range, read Size) Size {
 // partsOf returns a span's ranges, split where each notation reaches the watermark. The first names of a part are then
 // typical of it. For example, 2027-06-01 sorts before 2027/01/01, and so lies in the range up to that date.
 func partsOf(span seal.Span) (parts []seal.Range) {
+	if !span.IsDated() {
+		return span.Ranges(0)
+	}
 	const day = 24 * 60 * 60 * 1000
 	var ends []string
 	for _, watermark := range []uint64{span.Watermark, span.Watermark / day * day} {
-		for _, r := range seal.Dated(span.Prefix, watermark).Ranges(max(watermark, 1) - 1) {
+		for _, r := range (seal.Span{Kind: span.Kind, Prefix: span.Prefix, Watermark: watermark}).Ranges(max(watermark, 1) - 1) {
 			ends = append(ends, r.To)
 		}
 	}

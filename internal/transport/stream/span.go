@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -13,23 +14,25 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
-// Span is some names that are sealed or retired. In JSON, and likewise in a query, it has one of four forms:
+// Span is some names that are sealed or retired. In JSON, and likewise in a query, it has one of five forms:
 //
 //	{"prefix": "batch/"}
 //	{"prefix": "batch/", "before": "batch/0500"}
 //	{"prefix": "batch/", "dated_before": "2027-01-31T12:00:00Z"}
+//	{"prefix": "batch/", "yyyymmdd_before": "2027-01-31T12:00:00Z"}
 //	{"name": "batch/0042"}
 type Span struct{ seal.Span }
 
 type spanJSON struct {
-	Prefix      *string `json:"prefix,omitzero"`
-	Before      *string `json:"before,omitzero"`
-	DatedBefore *string `json:"dated_before,omitzero"`
-	Name        *string `json:"name,omitzero"`
+	Prefix        *string `json:"prefix,omitzero"`
+	Before        *string `json:"before,omitzero"`
+	DatedBefore   *string `json:"dated_before,omitzero"`
+	CompactBefore *string `json:"yyyymmdd_before,omitzero"`
+	Name          *string `json:"name,omitzero"`
 }
 
 func (j *spanJSON) fields() map[string]**string {
-	return map[string]**string{"prefix": &j.Prefix, "before": &j.Before, "dated_before": &j.DatedBefore, "name": &j.Name}
+	return map[string]**string{"prefix": &j.Prefix, "before": &j.Before, "dated_before": &j.DatedBefore, "yyyymmdd_before": &j.CompactBefore, "name": &j.Name}
 }
 
 func (s Span) json() *spanJSON {
@@ -39,7 +42,9 @@ func (s Span) json() *spanJSON {
 	case seal.KindBefore:
 		j.Before = &s.Bound
 	case seal.KindDated:
-		j.DatedBefore = new(time.UnixMilli(int64(s.Watermark)).UTC().Format(time.RFC3339Nano))
+		j.DatedBefore = s.watermarkText()
+	case seal.KindCompact:
+		j.CompactBefore = s.watermarkText()
 	case seal.KindSlot:
 		j.Prefix, j.Name = nil, &s.Prefix
 	default: // the zero Span must not pass for the whole cluster
@@ -48,13 +53,25 @@ func (s Span) json() *spanJSON {
 	return j
 }
 
+func (s Span) watermarkText() *string {
+	return new(time.UnixMilli(int64(s.Watermark)).UTC().Format(time.RFC3339Nano))
+}
+
+func parseWatermark(text string) (uint64, error) {
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil || at.UnixMilli() < 0 {
+		return 0, errors.New(`write "dated_before" or "yyyymmdd_before" as in 2027-01-31T12:00:00Z, and not before 1970`)
+	}
+	return uint64(at.UnixMilli()), nil
+}
+
 // span guesses nothing, since what it returns may be deleted.
 func (j *spanJSON) span() (seal.Span, error) {
 	switch {
 	case j.Name != nil && *j == spanJSON{Name: j.Name}:
 		return seal.Slot(*j.Name), topology.CheckName(*j.Name)
-	case j.Name != nil || j.Prefix == nil || j.Before != nil && j.DatedBefore != nil:
-		return seal.Span{}, errors.New(`give either "name", or "prefix" and at most one of "before" and "dated_before"`)
+	case j.Name != nil || j.Prefix == nil || j.Before != nil && j.DatedBefore != nil || j.CompactBefore != nil && cmp.Or(j.Before, j.DatedBefore) != nil:
+		return seal.Span{}, errors.New(`give either "name", or "prefix" and at most one of "before", "dated_before" and "yyyymmdd_before"`)
 	case *j.Prefix != "" && topology.CheckName(*j.Prefix) != nil:
 		return seal.Span{}, fmt.Errorf("no slot's name can begin with this prefix: %w", topology.CheckName(*j.Prefix))
 	case j.Before != nil && (!strings.HasPrefix(*j.Before, *j.Prefix) || *j.Before == *j.Prefix):
@@ -62,11 +79,11 @@ func (j *spanJSON) span() (seal.Span, error) {
 	case j.Before != nil:
 		return seal.Before(*j.Prefix, *j.Before), topology.CheckName(*j.Before)
 	case j.DatedBefore != nil:
-		at, err := time.Parse(time.RFC3339, *j.DatedBefore)
-		if err != nil || at.UnixMilli() < 0 {
-			return seal.Span{}, errors.New(`write "dated_before" as in 2027-01-31T12:00:00Z, and not before 1970`)
-		}
-		return seal.Dated(*j.Prefix, uint64(at.UnixMilli())), nil
+		at, err := parseWatermark(*j.DatedBefore)
+		return seal.Dated(*j.Prefix, at), err
+	case j.CompactBefore != nil:
+		at, err := parseWatermark(*j.CompactBefore)
+		return seal.Compact(*j.Prefix, at), err
 	}
 	return seal.Prefix(*j.Prefix), nil
 }
@@ -132,7 +149,6 @@ func (s Span) Under(prefix string) (Span, bool) {
 	case s.Kind == seal.KindBefore:
 		return Span{seal.Before(prefix, s.Bound)}, prefix < s.Bound
 	default:
-		at, length := seal.TimeOf(rest)
-		return s, length == 0 || at < s.Watermark
+		return s, s.MayFollow(rest)
 	}
 }

@@ -18,6 +18,7 @@ var spans = map[string]seal.Span{
 	`{"prefix":"a/","before":"a/55"}`: seal.Before("a/", "a/55"),
 	`{"name":"a/5"}`:                  seal.Slot("a/5"),
 	`{"prefix":"a/","dated_before":"2027-01-15T08:00:00.001Z"}`: seal.Dated("a/", 1_800_000_000_001),
+	`{"prefix":"c/","yyyymmdd_before":"2027-01-15T08:00:00Z"}`:  seal.Compact("c/", 1_800_000_000_000),
 }
 
 func TestASpanSurvivesJSONAndAQuery(t *testing.T) {
@@ -40,6 +41,7 @@ func TestASpanInDoubtIsRefused(t *testing.T) {
 		`{}`, `"a/"`, `{"prefix":null}`, `{"prefix":"a/","before":null}`, `{"prefix":"a/","befor":"a/5"}`, `{"prefix":"a/","before":"m"}`,
 		`{"prefix":"a/","before":""}`, `{"prefix":"a/","name":"a/1"}`, `{"name":""}`, `{"prefix":"\u0000"}`, `{"prefix":"a","prefix":""}`,
 		`{"prefix":"a/","dated_before":"yesterday"}`, `{"prefix":"a/","dated_before":"1969-01-01T00:00:00Z"}`,
+		`{"prefix":"a/","before":"a/5","yyyymmdd_before":"2027-01-01T00:00:00Z"}`,
 	} {
 		if read := new(stream.Span); json.Unmarshal([]byte(text), read) == nil {
 			t.Errorf("%s is read as %v", text, read)
@@ -58,6 +60,16 @@ func TestASpanUnderAPrefixHoldsTheSameNamesThere(t *testing.T) {
 					t.Errorf("%v under %q: holds %q: %v", span, prefix, name, got)
 				}
 			}
+		}
+	}
+}
+
+// An export of such a prefix once carried the whole watermark, and its import retired names outside the prefix.
+func TestAWatermarkDoesNotConcernAPrefixThatHoldsNoneOfItsNames(t *testing.T) {
+	span := stream.Span{Span: seal.Dated("a/", 1_800_000_000_000)}
+	for _, prefix := range []string{"a/refunds/", "a/2027-02", "a/2027/02/", "a/2028", "a/2020123"} {
+		if part, some := span.Under(prefix); some {
+			t.Errorf("under %q it gives %v", prefix, part)
 		}
 	}
 }
