@@ -857,6 +857,7 @@ components:
         retire: {type: boolean}
         at: {type: string, format: date-time}
         tally: {type: object, description: Of a seal., properties: {count: {type: integer}, digest: {type: string}}}
+        partly_retired: {type: boolean, description: The tally leaves out names that were retired by then.}
     OrderProgress:
       type: object
       properties:

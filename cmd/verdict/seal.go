@@ -120,6 +120,9 @@ func (o *orderOptions) run(cmd *cobra.Command, args []string) error {
 		text = fmt.Sprintln(receipt.Tally)
 		cmd.PrintErrf("Sealed %v.\n", order.Span)
 	}
+	if receipt.PartlyRetired {
+		cmd.PrintErrln("Some or all of them were retired already. The count and digest leave out whatever those had decided.")
+	}
 	return printAs(cmd.OutOrStdout(), o.json, receipt, text)
 }
 

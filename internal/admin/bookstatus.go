@@ -119,6 +119,8 @@ func (b Books) String() string {
 		for _, r := range b.Receipts {
 			if at := r.At.Format(time.RFC3339); r.Retire {
 				row("retired", fmt.Sprintf("%v at %s", r.Span, at))
+			} else if r.PartlyRetired {
+				row("sealed", fmt.Sprintf("%v at %s: %v, besides what was retired by then", r.Span, at, r.Tally))
 			} else {
 				row("sealed", fmt.Sprintf("%v at %s: %v", r.Span, at, r.Tally))
 			}

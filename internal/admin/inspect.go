@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/host"
 )
@@ -32,6 +33,7 @@ type Holding struct {
 	State    host.ReplicaState `json:"state,omitempty"`
 	Error    string            `json:"error,omitempty"` // why nothing more is known
 	Decided  bool              `json:"decided"`
+	Stage    string            `json:"stage,omitempty"` // closed, sealed or retired, if a marker covers the slot
 	Promised string            `json:"promised,omitempty"`
 	Voted    string            `json:"voted,omitempty"`
 	Proposal *Decision         `json:"proposal,omitempty"` // voted for, or decided; nil if it holds conflicting decisions
@@ -53,12 +55,18 @@ func Inspect(ctx context.Context, n *node.Node, slot string) Inspection {
 			Node: found.Node, Seat: found.Seat, Home: found.Seat == route.Order[0], State: found.State,
 			Decided: record.Decided, Promised: ballot(record.Promised), Voted: ballot(record.Voted),
 		}
+		if record.IsVoid() {
+			h.Promised, found.Stage = "", max(found.Stage, seal.Sealed)
+		}
+		if found.Stage != seal.Open {
+			h.Stage = found.Stage.String()
+		}
 		if found.Err != nil {
 			h.Error = found.Err.Error()
 		} else {
 			merged = merged.Merge(record)
 		}
-		if record.Decided && !record.Conflicted() || record.HasVote() {
+		if record.Decided && !record.Conflicted() || record.HasVote() && record.Proposal != (paxos.Proposal{}) { // not a vote for void
 			h.Proposal = &Decision{Slot: slot, Proposal: record.Proposal}
 		}
 		inspection.Replicas = append(inspection.Replicas, h)

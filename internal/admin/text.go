@@ -160,6 +160,8 @@ func (in Inspection) String() string {
 			row("proposed at", d.Time().Format("2006-01-02 15:04:05.000 MST"))
 		} else if in.Conflict != nil {
 			row("decided", "MORE THAN ONCE; see 'verdict conflicts'")
+		} else if slices.ContainsFunc(in.Replicas, func(h Holding) bool { return h.Stage == "retired" }) {
+			row("decided", "no longer known: the slot is retired")
 		} else {
 			row("decided", "not that these replicas know; only 'verdict read' can tell for sure")
 		}
@@ -184,6 +186,8 @@ func (h Holding) holds(decision *Decision) string {
 		return "unknown: " + h.Error
 	case p == nil && h.Decided:
 		return "CONFLICTING DECISIONS"
+	case p == nil && h.Stage != "":
+		return "a marker: " + h.Stage
 	case p == nil:
 		return "no vote"
 	case !h.Decided:

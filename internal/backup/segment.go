@@ -79,7 +79,7 @@ func join(segments []segment) (h header) {
 			h.addConflict(c)
 		}
 	}
-	h.Retired, h.Sealed = spansOf(setOf(h.Retired)), spansOf(setOf(h.Sealed)) // a watermark covers all its earlier steps
+	h.Retired, h.Sealed = stream.SpansOf(setOf(h.Retired)), stream.SpansOf(setOf(h.Sealed)) // a watermark covers all its earlier steps
 	return h
 }
 
@@ -94,20 +94,7 @@ func (h *header) addConflict(c admin.Conflict) {
 // inSet is the stage of every span in the result of setOf, which serves only as a set of names.
 const inSet = seal.Retired
 
-func setOf(spans []stream.Span) *seal.Markers {
-	markers := make([]seal.Marker, len(spans))
-	for i, span := range spans {
-		markers[i] = seal.Marker{Span: span.Span, Stage: inSet}
-	}
-	return (*seal.Markers)(nil).With(markers...)
-}
-
-func spansOf(set *seal.Markers) (spans []stream.Span) {
-	for m := range set.All {
-		spans = append(spans, stream.Span{Span: m.Span})
-	}
-	return spans
-}
+func setOf(spans []stream.Span) *seal.Markers { return stream.SetOf(spans, inSet) }
 
 // segment is a file. Its size and header are set once it has been read.
 type segment struct {

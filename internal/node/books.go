@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 
-	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/books"
 )
 
@@ -13,9 +12,9 @@ func (n *Node) Books() *books.Keeper { return n.books }
 func (n *Node) newBooks() *books.Keeper {
 	return books.New(n.mesh, n.maps, n.replicas, books.Slots{
 		Decide: n.decider("the ledger of seals"),
-		List: func(ctx context.Context, group uint32, prefix, after string) ([]replica.Entry, string, error) {
+		List: func(ctx context.Context, group uint32, prefix, after string) (books.Listing, error) {
 			listing, err := n.records.list(ctx, Range{group, prefix, after}, func(string) bool { return true })
-			return listing.Decisions, listing.Next, err
+			return books.Listing(listing), err
 		},
 		Holders: func(group uint32) []uint32 { return n.records.byNearness(n.records.holders(group)) },
 	})

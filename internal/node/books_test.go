@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -240,5 +241,24 @@ func TestTheStatusShowsTheSpaceByPrefixThoughANodeIsSilent(t *testing.T) {
 			return errors.New(text)
 		}
 		return nil
+	})
+}
+
+func TestANodeThatWasAwayRemovesDamagedFilesThatHoldRetiredRecords(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.decide(0, "day/", 10)
+	c.stop(2)
+	c.loseManifests(2)
+	c.carry(0, orderFor("day/", true))
+	c.stop(0) // so that it cannot tell the node later
+	c.start(0, 2)
+	c.ready(c.all()...)
+	c.eventually(func() error {
+		self := c.layout.Nodes[2]
+		files, err := store.DamagedFiles(store.Options{Dir: "/data", Cluster: c.layout.Cluster, Node: self.ID, NodeName: self.Name, FS: c.members[2].disk})
+		if len(files) > 0 {
+			return fmt.Errorf("it keeps %v", files)
+		}
+		return err
 	})
 }

@@ -160,9 +160,11 @@ func (rd *RecordReader) resolve(ctx context.Context, e *replica.Entry) (retired 
 	case Decided, Conflict, Won, Lost:
 	}
 	for _, id := range rd.byNearness(rd.holders(rd.node.Map().Locate(e.Slot).Group)) {
-		if _, record, err := decodeHolding(rd.node.mesh.RPC.Ask(ctx, id, topicRecord, []byte(e.Slot))); err == nil && record.Decided {
-			e.Record = record
+		if h := decodeHolding(rd.node.mesh.RPC.Ask(ctx, id, topicRecord, []byte(e.Slot))); h.Err == nil && h.Record.Decided {
+			e.Record = h.Record
 			return false, nil
+		} else if h.Err == nil && h.Stage == seal.Retired {
+			return true, nil
 		}
 	}
 	return false, fmt.Errorf("the replica that knew the decision of %q has gone", e.Slot)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
@@ -68,7 +69,8 @@ type Holding struct {
 	Seat   paxos.Seat
 	State  host.ReplicaState
 	Record paxos.Record
-	Err    error // why State and Record are not known
+	Stage  seal.Stage // of the slot, by the markers that it has flushed
+	Err    error      // why State, Record and Stage are not known
 }
 
 // Inspect asks each node that the map seats in a slot's group what it holds. It changes nothing, so
@@ -78,30 +80,31 @@ func (rd *RecordReader) Inspect(ctx context.Context, slot string) []Holding {
 	var holdings []Holding
 	for _, got := range rd.askHolders(ctx, group, topicRecord, []byte(slot)) {
 		if seat, seated := rd.node.Map().SeatOf(group, got.From); seated {
-			h := Holding{Node: rd.nameOf(got.From), Seat: seat}
-			h.State, h.Record, h.Err = decodeHolding(got.Body, got.Err)
+			h := decodeHolding(got.Body, got.Err)
+			h.Node, h.Seat = rd.nameOf(got.From), seat
 			holdings = append(holdings, h)
 		}
 	}
 	return holdings
 }
 
-func decodeHolding(answer []byte, err error) (host.ReplicaState, paxos.Record, error) {
+func decodeHolding(answer []byte, err error) Holding {
 	if err != nil {
-		return "", paxos.Record{}, err
+		return Holding{Err: err}
 	}
 	r := wire.NewReader(answer)
-	state, record := host.ReplicaState(r.Text()), paxos.ReadRecord(&r)
-	return state, record, r.Finish()
+	return Holding{State: host.ReplicaState(r.Text()), Record: paxos.ReadRecord(&r), Stage: seal.Stage(r.UpTo(uint64(seal.Retired))), Err: r.Finish()}
 }
 
 func (rd *RecordReader) answerRecord(question []byte) ([]byte, error) {
 	slot := string(question)
-	record, state, err := rd.node.replicas.Record(rd.node.Map().Locate(slot).Group, slot)
+	group := rd.node.Map().GroupOf(slot)
+	record, state, err := rd.node.replicas.Record(group, slot)
 	if err != nil {
 		return nil, err
 	}
-	return record.Append(wire.AppendString(nil, string(state))), nil
+	markers, err := rd.node.replicas.Markers(group)
+	return append(record.Append(wire.AppendString(nil, string(state))), byte(markers.Stage(slot))), err
 }
 
 const topicConflicts = "conflicts"

@@ -13,13 +13,14 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // Apply moves the named node's directory to the new cluster, and reports whether that was still to be done. It refuses
 // a directory that is in use, or is not as it was surveyed. If it is interrupted, no node starts on the directory until
 // Apply has been called again.
 //
-// Apply writes the map and a header for each group. The only records that it writes are the plan's own, and those from
+// Apply writes the map, and a header and the retired spans for each group. The only records that it writes are the plan's own, and those from
 // damaged files that the database lacks.
 func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (applied bool, err error) {
 	layout, err := topology.Parse([]byte(p.Map))
@@ -129,12 +130,21 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error
 	slices.Sort(ids)
 	var headers []store.Update
 	for _, id := range slices.Compact(ids) {
-		headers = append(headers, store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}})
+		update := store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}}
+		if _, seated := layout.SeatOf(id, self); seated {
+			update.Batch.Markers = update.Group.Markers().Merge(p.retiredIn(layout, id))
+		}
+		headers = append(headers, update)
 	}
 	if err := w.db.Commit(headers); err != nil {
 		return err
 	}
 	return w.db.SetMeta(host.StoredMap, []byte(p.Map))
+}
+
+func (p *Plan) retiredIn(layout *topology.Map, group uint32) *seal.Markers {
+	elsewhere := func(s stream.Span) bool { return s.Kind == seal.KindSlot && layout.GroupOf(s.Prefix) != group }
+	return stream.SetOf(slices.DeleteFunc(slices.Clone(p.Retired), elsewhere), seal.Retired)
 }
 
 // commitBytes is about how much a writer collects for one commit.

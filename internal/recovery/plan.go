@@ -9,7 +9,9 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // Plan is one recovery of one cluster.
@@ -24,6 +26,9 @@ type Plan struct {
 	Kept Records `json:"kept,omitempty"`
 	// LogEnds has the last record of each long log of once, from which its bridges follow: see once.go.
 	LogEnds Records `json:"log_ends,omitempty"`
+	// Retired has the spans that any group on any disk has retired. Every group gets them, since one that has lost all its
+	// markers would let late rivals win those slots again.
+	Retired []stream.Span `json:"retired,omitempty"`
 }
 
 // Disk is a data directory that a plan recovers.
@@ -58,7 +63,9 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	}
 	p, conflicts := &Plan{From: file.Cluster.String(), Choices: choices}, Records{}
 	var names []string
+	var retired *seal.Markers
 	for _, s := range surveys {
+		retired = retired.Merge(stream.SetOf(s.Retired, seal.Retired))
 		if err := checkName(s, old, names, choices); err != nil {
 			return nil, nil, err
 		}
@@ -76,7 +83,7 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; --address NAME=HOST:PORT gives a node another address", err)
 	}
-	p.To, p.Map = layout.Cluster.String(), string(layout.Marshal())
+	p.To, p.Map, p.Retired = layout.Cluster.String(), string(layout.Marshal()), stream.SpansOf(retired)
 	if err := p.checkViable(layout); err != nil {
 		return nil, nil, err
 	}

@@ -20,9 +20,11 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // Survey describes one data directory. It holds no record, except those in Conflicts and LogEnds.
@@ -43,7 +45,10 @@ type Survey struct {
 	Conflicts   Records             `json:"conflicts,omitempty"`
 	// LogEnds has the directory's last record of each long log of once: see once.go.
 	LogEnds Records `json:"log_ends,omitempty"`
+	// Retired has the spans that any of its groups has retired.
+	Retired []stream.Span `json:"retired,omitempty"`
 
+	retired    *seal.Markers
 	mapVersion uint32
 	logs       admin.LongLogs
 }
@@ -124,8 +129,9 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	})
 	for group, found := range markers {
 		salvaged(group, 0, found != nil)
+		s.retired = s.retired.Merge(found.Retired())
 	}
-	s.LogEnds = s.logs.Ends()
+	s.LogEnds, s.Retired = s.logs.Ends(), stream.SpansOf(s.retired)
 	return s, err
 }
 
@@ -157,6 +163,7 @@ func (s *Survey) read(db *store.Store, plans []store.Recovery, recovered bool) e
 			}
 		}
 		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Marked: group.Markers() != nil, Resumed: resumed[id]}
+		s.retired = s.retired.Merge(group.Markers().Retired())
 		if err := group.Scan("", "", s.note); err != nil {
 			return err
 		}

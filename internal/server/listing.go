@@ -98,15 +98,8 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 		// Read only as many groups ahead as the page has room for, if they are like this one.
 		ahead = min(2*ahead+1, maxGroupsAhead, (q.Limit-len(page.Decisions))/(len(found.Decisions)+1), (pageBytes-size)/(bytesOf(found)+1))
 	}
-	page.Retired = spansOf(retired)
+	page.Retired = stream.SpansOf(retired)
 	return page, nil
-}
-
-func spansOf(markers *seal.Markers) (spans []stream.Span) {
-	for m := range markers.All {
-		spans = append(spans, stream.Span{Span: m.Span})
-	}
-	return spans
 }
 
 func bytesOf(found node.Listing) (size int) {

@@ -26,6 +26,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // This file serves the routes for operators: health, status and metrics, changes of members, vouching for a
@@ -235,7 +236,7 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(listing.Decisions)), Next: listing.Next}
-	page.Retired, page.Notes = spansOf(listing.Retired), before.Notes(query.Get("prefix"))
+	page.Retired, page.Notes = stream.SpansOf(listing.Retired), before.Notes(query.Get("prefix"))
 	for _, entry := range listing.Decisions {
 		if entry.Record.Conflicted() {
 			page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))

@@ -87,6 +87,30 @@ func DamagedFiles(opts Options) (paths []string, err error) {
 	return paths, err
 }
 
+// DamagePredatesRetirement reports whether something has been retired that the files which were set aside had not deleted.
+func (s *Store) DamagePredatesRetirement() bool {
+	retired := map[seal.Digest]*seal.Markers{}
+	for _, g := range s.allGroups() {
+		if set := g.Markers().Retired(); set != nil {
+			retired[set.Digest()] = set
+		}
+	}
+	if len(retired) == 0 {
+		return false
+	}
+	found, _ := s.dir.survey() // if that fails, the files are kept
+	for n := found.lastDamaged; n > 0; n-- {
+		encoded, _ := failstop.ReadFile(s.dir.fs, s.dir.fs.PathJoin(s.dir.damaged(n), markersName))
+		deleted := markers.DeletedByAny(encoded)
+		for _, set := range retired {
+			if deleted.Merge(set) != deleted {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // salvager is a salvage that has not ended.
 type salvager struct {
 	dir     *directory

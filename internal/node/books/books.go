@@ -22,6 +22,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
@@ -36,11 +37,17 @@ func Mistaken(reason error) error { return fmt.Errorf("%w; %w", reason, ErrMista
 // Slots is the node's way to the slots of any group.
 type Slots struct {
 	Decide gossip.Decider
-	// List returns a group's first decisions with a prefix, after a slot, as a majority holds them. Next is the slot
-	// after which to go on, or empty at the end.
-	List func(ctx context.Context, group uint32, prefix, after string) (found []replica.Entry, next string, err error)
+	// List returns a group's first decisions with a prefix, after a slot, as a majority holds them.
+	List func(ctx context.Context, group uint32, prefix, after string) (Listing, error)
 	// Holders returns the nodes that may vote in a group, with those that are down last.
 	Holders func(group uint32) []uint32
+}
+
+// Listing is as in package node.
+type Listing struct {
+	Decisions []replica.Entry
+	Next      string
+	Retired   *seal.Markers
 }
 
 // Keeper is one node's part in sealing and retiring.

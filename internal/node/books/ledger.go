@@ -38,6 +38,8 @@ type Receipt struct {
 	At time.Time `json:"at"`
 	// Tally is that of a seal's decisions.
 	Tally *stream.Tally `json:"tally,omitempty"`
+	// PartlyRetired is set if some of the names were retired before they were counted. The Tally lacks their decisions.
+	PartlyRetired bool `json:"partly_retired,omitzero"`
 }
 
 const (
@@ -82,8 +84,8 @@ func (k *Keeper) learn(text []byte) error {
 func (k *Keeper) Latest(ctx context.Context) (Ledger, error) {
 	for followed := 0; ; followed++ {
 		if k.known().Version == 0 || followed == 3 { // it may be thousands of versions behind
-			found, _, err := k.slots.List(ctx, topology.ControlGroup, versionPrefix, "")
-			if err == nil && len(found) > 0 && !found[0].Record.Conflicted() {
+			listing, err := k.slots.List(ctx, topology.ControlGroup, versionPrefix, "")
+			if found := listing.Decisions; err == nil && len(found) > 0 && !found[0].Record.Conflicted() {
 				err = k.learn([]byte(found[0].Record.Proposal.Value))
 			}
 			if err != nil {
@@ -167,18 +169,18 @@ func (k *Keeper) receipt(ctx context.Context, o Order, proposed []byte) (r *Rece
 func (k *Keeper) Receipts(ctx context.Context) ([]Receipt, error) {
 	receipts := []Receipt{}
 	for after, more := "", true; more; more = after != "" {
-		found, next, err := k.slots.List(ctx, topology.ControlGroup, receiptPrefix, after)
+		listing, err := k.slots.List(ctx, topology.ControlGroup, receiptPrefix, after)
 		if err != nil {
 			return nil, err
 		}
-		for _, entry := range found {
+		for _, entry := range listing.Decisions {
 			var r Receipt
 			if err := json.Unmarshal([]byte(entry.Record.Decisions()[0].Value), &r); err != nil {
 				return nil, fmt.Errorf("a receipt cannot be read: %w", err)
 			}
 			receipts = append(receipts, r)
 		}
-		after = next
+		after = listing.Next
 	}
 	slices.SortStableFunc(receipts, func(a, b Receipt) int { return a.At.Compare(b.At) })
 	return receipts, nil

@@ -144,7 +144,7 @@ func (k *Keeper) work(ctx context.Context, j *job) {
 	}
 	own := Receipt{Order: j.Order, At: now()}
 	if !j.Retire {
-		own.Tally = &counting.total
+		own.Tally, own.PartlyRetired = &counting.total, counting.partlyRetired
 	}
 	for ; ctx.Err() == nil; sleep(ctx, retryGap) {
 		var err error

@@ -1,6 +1,7 @@
 package books
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -113,8 +114,9 @@ func (q tallyQuestion) full(t stream.Tally, size int) bool {
 
 // tallyPage is the tally of a group's decisions from one slot up to Next, which is empty at the end.
 type tallyPage struct {
-	Tally stream.Tally
-	Next  string
+	Tally         stream.Tally
+	Next          string
+	PartlyRetired bool // some names under the prefix are retired
 }
 
 type tallyAnswer struct {
@@ -136,7 +138,12 @@ func (k *Keeper) answerTally(q tallyQuestion) (a tallyAnswer, _ error) {
 	if plain {
 		a.Attestation = attestation.Append(nil)
 	}
-	return a, err
+	markers, gone := k.replicas.Markers(q.Group) // after the scan, which a retirement may overtake
+	for m := range markers.Retired().All {
+		_, some := stream.Span{Span: m.Span}.Under(q.Prefix)
+		a.Page.PartlyRetired = a.Page.PartlyRetired || some
+	}
+	return a, cmp.Or(err, gone)
 }
 
 // counting adds up the decisions under a prefix that every group has sealed.
@@ -146,9 +153,10 @@ type counting struct {
 	turns    chan struct{} // to count full pages
 	failedAt sync.Map      // by node: when it last gave no page
 
-	mu    sync.Mutex
-	total stream.Tally
-	after map[uint32]string // how far total goes in each group
+	mu            sync.Mutex
+	total         stream.Tally
+	partlyRetired bool
+	after         map[uint32]string // how far total goes in each group
 }
 
 // afterOwnSlots sorts after the cluster's own slots, and before every name of a client.
@@ -190,6 +198,7 @@ func (c *counting) countGroup(ctx context.Context, group uint32) error {
 		}
 		c.mu.Lock()
 		c.total.Merge(page.Tally)
+		c.partlyRetired = c.partlyRetired || page.PartlyRetired
 		c.after[group], q.After = page.Next, page.Next
 		c.mu.Unlock()
 		c.job.note(func(p *Progress) {
@@ -241,18 +250,18 @@ func (c *counting) agreedPage(ctx context.Context, q tallyQuestion) (_ tallyPage
 func (k *Keeper) listedPage(ctx context.Context, q tallyQuestion) (tallyPage, error) {
 	page := tallyPage{Next: q.After}
 	for size := 0; page.Next != "" && !q.full(page.Tally, size); {
-		found, next, err := k.slots.List(ctx, q.Group, q.Prefix, page.Next)
+		listing, err := k.slots.List(ctx, q.Group, q.Prefix, page.Next)
 		if err != nil {
 			return page, err
 		}
-		for _, e := range found {
+		for _, e := range listing.Decisions {
 			if e.Record.Conflicted() {
 				return page, fmt.Errorf("the slot %q was decided more than once, so the decisions cannot be counted; see 'verdict conflicts'", e.Slot)
 			}
 			page.Tally.Add(e.Slot, e.Record.Proposal.Value)
 			size += len(e.Record.Proposal.Value)
 		}
-		page.Next = next
+		page.Next, page.PartlyRetired = listing.Next, page.PartlyRetired || listing.Retired != nil
 	}
 	return page, nil
 }

@@ -198,7 +198,7 @@ const fullDiskCheck = time.Second
 // records that are to be erased.
 func (h *host) makeRoomIfFull(ctx context.Context) {
 	for h.damaged && sleep(ctx, fullDiskCheck) {
-		if h.flusher.full.Load() || h.purged.Load() {
+		if h.flusher.full.Load() || h.purged.Load() || h.store.DamagePredatesRetirement() {
 			h.node.removeDamagedFiles(ctx)
 		}
 	}

@@ -84,3 +84,12 @@ func Decode(b []byte) (groups []Group, err error) {
 	}
 	return groups, r.Finish()
 }
+
+// DeletedByAny returns what any group of an encoding has deleted, and nothing if the encoding is damaged.
+func DeletedByAny(encoded []byte) (deleted *seal.Markers) {
+	groups, _ := Decode(encoded)
+	for _, g := range slices.CompactFunc(groups, func(a, b Group) bool { return a.Deleted == b.Deleted }) {
+		deleted = deleted.Merge(g.Deleted)
+	}
+	return deleted
+}

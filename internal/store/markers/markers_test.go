@@ -9,13 +9,14 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
-var names = rapid.StringMatching(`(\x01|a|b|2027-01-0[1-3]/?){1,3}`)
+var names = rapid.StringMatching(`(\x01|a|b|2027-01-0[1-3]/?|2027010[1-3]/?){1,3}`)
 
 var marker = rapid.Custom(func(t *rapid.T) seal.Marker {
 	const newYear, halfDay = 1798761600000, 12 * 60 * 60 * 1000
 	prefix, name := rapid.OneOf(rapid.Just(""), names).Draw(t, "prefix"), names.Draw(t, "name")
 	spans := []seal.Span{
 		seal.Prefix(prefix), seal.Before(prefix, prefix+name), seal.Slot(name), seal.Dated(prefix, newYear+halfDay*rapid.Uint64Max(7).Draw(t, "halves")),
+		seal.Compact(prefix, newYear+halfDay*rapid.Uint64Max(7).Draw(t, "halves")),
 	}
 	return seal.Marker{Span: rapid.SampledFrom(spans).Draw(t, "span"), Stage: rapid.SampledFrom([]seal.Stage{seal.Retired, seal.Sealed}).Draw(t, "stage")}
 })

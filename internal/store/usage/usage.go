@@ -64,21 +64,26 @@ func partsOf(span seal.Span) (parts []seal.Range) {
 	return parts
 }
 
-// Estimate returns about how much a group holds in a span.
+// Estimate returns about how much a group holds in a span. It is shown before a deletion, so where the first names of a
+// range have no time, and say nothing of the rest, it counts the whole range.
 func Estimate(g *store.Group, span seal.Span) (total Size, err error) {
 	for _, r := range partsOf(span) {
-		var read, inside Size
+		var read, inside, undated Size
 		err = cmp.Or(err, g.ScanFrom(r.From, func(e replica.Entry) bool {
 			if r.To != "" && e.Slot >= r.To {
 				return false
 			}
 			if read = read.Plus(sizeOf(&e)); span.Contains(e.Slot) {
 				inside = inside.Plus(sizeOf(&e))
+			} else if _, length := span.TimeOf(strings.TrimPrefix(e.Slot, span.Prefix)); length == 0 {
+				undated = undated.Plus(sizeOf(&e))
 			}
 			return !read.large()
 		}))
-		if read.large() {
-			inside = measured(g, r, read).scaled(float64(inside.Records) / float64(read.Records))
+		if read.large() && read == undated {
+			inside = measured(g, r, read)
+		} else if read.large() {
+			inside = measured(g, r, read).scaled(float64(inside.Records) / float64(read.Records-undated.Records))
 		}
 		total = total.Plus(inside)
 	}

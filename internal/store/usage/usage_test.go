@@ -56,4 +56,16 @@ func TestSmallSpansAreCountedAndLargeOnesEstimated(t *testing.T) {
 	for i, want := range []float64{7507, 3000, 12} {
 		expect(list[i].Prefix, list[i].Size, groups*want, 0.05)
 	}
+
+	// Serial numbers that sort before the dates once made this 0, and an import then deleted the dated slots unasked.
+	var mixed replica.Batch
+	for i := range 2500 {
+		for _, slot := range []string{fmt.Sprint("mixed/", 2000000+i), fmt.Sprint("mixed/2027-01-01/", i)} {
+			mixed.Writes = append(mixed.Writes, replica.Write{Slot: slot, Now: paxos.Decision(paxos.Proposal{Key: "k"})})
+		}
+	}
+	must(s.Commit([]store.Update{{Group: s.Group(0), Batch: mixed}}))
+	if got, err := usage.Estimate(s.Group(0), seal.Dated("mixed/", secondOfJanuary)); got.Records < 2500 {
+		t.Errorf("2,500 dated slots are shown as %+v: %v", got, err)
+	}
 }

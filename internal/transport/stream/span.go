@@ -152,3 +152,20 @@ func (s Span) Under(prefix string) (Span, bool) {
 		return s, s.MayFollow(rest)
 	}
 }
+
+// SetOf returns the set in which the spans have a stage.
+func SetOf(spans []Span, stage seal.Stage) (set *seal.Markers) {
+	markers := make([]seal.Marker, len(spans))
+	for i, span := range spans {
+		markers[i] = seal.Marker{Span: span.Span, Stage: stage}
+	}
+	return set.With(markers...)
+}
+
+// SpansOf returns the spans of a set.
+func SpansOf(set *seal.Markers) (spans []Span) {
+	for m := range set.All {
+		spans = append(spans, Span{m.Span})
+	}
+	return spans
+}

@@ -1,0 +1,45 @@
+package recovery_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/recovery"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+func TestAGroupThatHasLostAllItsDisksGetsTheRetirementsOfTheOthers(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		layout, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 2)
+		must(t, err)
+		m := &machine{t, layout, vfs.NewMem(), t.TempDir()}
+		s, err := m.open(layout)
+		must(t, err)
+		batch := replica.Batch{Header: &replica.Header{Joined: true, Epoch: replica.Epoch{{Holder: 1}, {Holder: 2}, {Holder: 3}}}}
+		batch.Markers = batch.Markers.With(seal.Marker{Span: seal.Prefix("old/"), Stage: seal.Retired}, seal.Marker{Span: seal.Prefix("day/"), Stage: seal.Sealed})
+		must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: batch}}), s.Close()))
+		if damaged {
+			m.spoil("MANIFEST")
+		}
+
+		plan, next := m.plan()
+		file, path, carried := new(bytes.Buffer), filepath.Join(t.TempDir(), recovery.PlanFile), new(recovery.Plan)
+		must(t, recovery.Encode(file, plan))
+		must(t, errors.Join(os.WriteFile(path, file.Bytes(), 0o600), recovery.Load(path, carried), m.apply(carried)))
+		s, err = m.open(next)
+		must(t, err)
+		// A seal must not follow: it would call the lost decisions "never decided", and keep an import from restoring them.
+		if got := s.Group(1).Markers(); got.Stage("old/1") != seal.Retired || got.Stage("day/1") != seal.Open {
+			t.Errorf("the group without a survivor has %v", got.List())
+		}
+		must(t, s.Close())
+	}
+}
