@@ -41,7 +41,7 @@ func TestTryWriteStopsShortAndWriteFinishes(t *testing.T) {
 	}
 	go func() {
 		_, _ = a.Write(sent[n:])
-		a.Close()
+		_ = a.Close()
 	}()
 	if got, err := io.ReadAll(b); err != nil || !bytes.Equal(got, sent) {
 		t.Fatalf("read %d of %d bytes, error %v", len(got), len(sent), err)
@@ -56,7 +56,7 @@ func TestDeadlinesAndCloseEndARead(t *testing.T) {
 		t.Errorf("past the deadline: %v", err)
 	}
 	_ = a.SetReadDeadline(time.Time{})
-	time.AfterFunc(time.Millisecond, func() { a.Close() })
+	time.AfterFunc(time.Millisecond, func() { _ = a.Close() })
 	if _, err := a.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("after Close: %v", err)
 	}
