@@ -125,6 +125,10 @@ func TestAFeedGoesOnAtAnyNodeWithoutTheReplicasThatItHasRead(t *testing.T) {
 	c.decide(1, "a/live", 100)
 	late.catchUp().has("a/live", 100).stop()
 	w.catchUp().has("a/live", 100)
+	for _, i := range c.all() { // so that none has to repair a gap later
+		c.challenge(i, "a/old", 100)
+		c.challenge(i, "a/live", 100)
+	}
 	c.holdsNoVotes(c.all()...)
 	w.knowsEveryNode().catchUp().catchUp().catchUp().stop()
 
@@ -133,6 +137,7 @@ func TestAFeedGoesOnAtAnyNodeWithoutTheReplicasThatItHasRead(t *testing.T) {
 	c.setDisk(1, vfs.NewCrashableMem())
 	c.start(1, 2, 3, 4, 5, 6)
 	c.decide(3, "a/later", 100)
+	c.holdsNoVotes(1) // or its log would name the old decisions as it copies them
 	w.connect(6).catchUp().has("a/missed", 100).has("a/later", 100).hasAtMost(200)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 )
 
-func TestPagesOfTheFeedGoOnWithoutRepeatsAndFromAnyEarlierCursor(t *testing.T) {
+func TestPagesOfTheFeedGoOnFromAnyEarlierCursor(t *testing.T) {
 	inBothProtocols(t, func(t *testing.T, ask asker) {
 		pollFor := func(slot, cursor string) (slots []string, next string) {
 			eventually(t, "the feed has "+slot, func() bool {
@@ -37,7 +38,7 @@ func TestPagesOfTheFeedGoOnWithoutRepeatsAndFromAnyEarlierCursor(t *testing.T) {
 		_, cursor := pollFor("a/1", "")
 		ask("PUT", "/v1/slots/b/1", "v").is(201, "v")
 		ask("PUT", "/v1/slots/a/2", "v").is(201, "v")
-		if slots, _ := pollFor("a/2", cursor); len(slots) != 1 {
+		if slots, _ := pollFor("a/2", cursor); slices.Contains(slots, "b/1") {
 			t.Errorf("the next pages have %q", slots)
 		}
 		pollFor("a/2", cursor) // as if those pages had been lost

@@ -1,0 +1,61 @@
+package watch_test
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"net/http/httptest"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/server/watch"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+func TestAPollGoesOnWithoutRepeatsOnceAndOnlyForItsOwnReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var open atomic.Int32
+		// It has a decision each second, and a cursor that stays at the beginning.
+		source := func(ctx context.Context, _ stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+			return func(yield func([]stream.Event, error) bool) {
+				open.Add(1)
+				defer open.Add(-1)
+				for i := 0; ctx.Err() == nil; i++ {
+					decision := stream.Event{Kind: stream.DecisionEvent, Listed: stream.Listed{Slot: strconv.Itoa(i)}}
+					if !yield([]stream.Event{decision, {Kind: stream.ProgressEvent, Cursor: "start", Complete: time.Now()}}, nil) {
+						return
+					}
+					time.Sleep(time.Second)
+				}
+			}
+		}
+		var pages watch.Pages
+		poll := func(reader, cursor, want string) string {
+			t.Helper()
+			call := &watch.Call{Source: source, Reader: reader, Check: t.Context().Err, Reserve: func(int) error { return nil }}
+			call.Cursor, call.Wait = cursor, time.Minute
+			var page struct {
+				Events []stream.Event
+				Cursor string
+			}
+			w := httptest.NewRecorder()
+			err := pages.Serve(t.Context(), w, call)
+			if err != nil || json.Unmarshal(w.Body.Bytes(), &page) != nil || len(page.Events) != 1 || page.Events[0].Slot != want {
+				t.Errorf("got %s and %v, want the slot %s", w.Body, err, want)
+			}
+			return page.Cursor
+		}
+		first := poll("alice", "", "0")
+		poll("bob", first, "0")
+		second := poll("alice", first, "1")
+		poll("alice", first, "0")
+		time.Sleep(time.Minute)
+		poll("alice", second, "0")
+		if time.Sleep(time.Minute); open.Load() != 0 {
+			t.Errorf("%d feeds that nobody polls are still open", open.Load())
+		}
+	})
+}
