@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
+	"github.com/verdict-project/verdict/internal/recovery"
 )
 
 func idsOf(nodes []int) (ids []uint32) {
@@ -212,4 +213,17 @@ func TestDrainsThatRunAtOnceLeaveAMajority(t *testing.T) {
 		t.Error("neither drain was refused")
 	}
 	c.decide(4, "slot/", 20)
+}
+
+func TestAfterARecoveryNewMachinesVoteUnderTheLostNames(t *testing.T) {
+	c := startCluster(t, 5, 2)
+	c.stop(3, 4)
+	c.decide(0, "slot/", 20)
+	c.emptyDisks(2, 3, 4)
+	c.declareLost(2, 3, 4)
+	c.refuses(0, read("fresh"), "verdict recover")
+	c.recover(recovery.Choices{}, c.all()...)
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.challenge(4, "slot/", 20)
 }
