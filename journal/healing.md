@@ -38,6 +38,7 @@ One run each, on three cores of a busy machine, with 200 groups.
 
 With 100 nodes and twelve months it took 279 s. No answer for its 20,133 slots was wrong, and the longest wait was 2.6 s, at the lowest priority on an overloaded machine.
 With 300 nodes it ended in the sixth month: other work starved 14 live nodes of processor time, and `node drain` refused to stop a zone beside them.
+With 500, on that machine, most links were down from just after the founding. Whether the machine alone was the cause is not known. A steward then began a round at each notice of a further node, and now makes one a second.
 
 ## Two stalls, and one that remains
 

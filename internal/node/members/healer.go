@@ -51,15 +51,16 @@ type clock struct {
 	counted time.Duration
 }
 
-// note has the next round look at some nodes. News of a further node begins that round at once.
-func (h *healer) note(ids []uint32) {
+// note has the next round look at some nodes. Only a drain is urgent: in an overloaded cluster links come and go all
+// the time, and a round for each would add to the load.
+func (h *healer) note(urgent bool, ids []uint32) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, id := range ids {
-		if _, known := h.down[id]; !known && !h.noticed[id] {
-			signal(h.wake)
-		}
 		h.noticed[id] = true
+	}
+	if urgent {
+		signal(h.wake)
 	}
 }
 
@@ -108,7 +109,7 @@ func (c *Changer) watch(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			c.notify()
+			c.notify(false)
 		case <-c.healer.wake:
 		}
 		layout := c.maps.Map()

@@ -36,8 +36,8 @@ func (c *Changer) missed() (ids []uint32) {
 	return ids
 }
 
-// notify tells the stewards which nodes to look at, if any.
-func (c *Changer) notify() {
+// notify tells the stewards which nodes to look at, if any: at once if it is urgent, and otherwise in their next rounds.
+func (c *Changer) notify(urgent bool) {
 	layout := c.maps.Map()
 	self, member := layout.Node(c.mesh.ID)
 	if !member || !layout.TakesSteps() || c.maps.CannotAsk() != nil {
@@ -57,16 +57,16 @@ func (c *Changer) notify() {
 	defer out.End()
 	for _, seat := range layout.Groups[topology.ControlGroup] {
 		if seat.Node == self.ID {
-			c.healer.note(ids)
+			c.healer.note(urgent, ids)
 		} else {
-			c.mesh.RPC.Tell(out, seat.Node, topicNotice, appendIDs(nil, ids))
+			c.mesh.RPC.Tell(out, seat.Node, topicNotice, appendIDs(wire.AppendBool(nil, urgent), ids))
 		}
 	}
 }
 
 func (c *Changer) hearNotice(notice []byte) ([]byte, error) {
 	r := wire.NewReader(notice)
-	c.healer.note(readIDs(&r))
+	c.healer.note(r.Bool(), readIDs(&r))
 	return nil, r.Finish()
 }
 
@@ -76,7 +76,7 @@ func (c *Changer) AwaitMaintenance(ctx context.Context) error {
 		if self, _ := c.maps.Map().Node(c.mesh.ID); self.Maintenance {
 			return nil
 		}
-		c.notify()
+		c.notify(true)
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("the control group has not recorded the maintenance: %w", ctx.Err())
