@@ -49,7 +49,7 @@ AMD EPYC. Names, keys and values are random, and take 67 bytes a slot in the fol
 | 3 | 62,100 | 2.1 s | 1, as in `verdict import` | 1.16 million |
 | 4 | 57,000 | 2.1 s | 15 | 2.76 million |
 
-With no load, and one node frozen or killed at a time, the backup was at most 2.6 s behind. On four shared cores, a restore of 701,200 slots
+With no load, and one node frozen or killed at a time, the backup was at most 3.7 s behind. With two frozen it was 6.4 s, since the client gives each 3 s. On four shared cores, a restore of 701,200 slots
 and 300 seals was killed, resumed, and lost a node, and ended with the old cluster's digest. The resumed run took 50 s, most of it for the seals.
 
 ## Wrong guesses
