@@ -125,7 +125,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Who may decide](who-may-decide.md) | Every way to propose passes one check of rights, and a win belongs to an identity | TLS handshakes will slow the first second of a run. |
 | [Closing the books in the whole cluster](closing-the-books.md) | Orders and receipts are slots of the control group; 690,283 decisions are sealed and counted in 1.35 s | Equal sums from a majority are the final count. |
 | [Continuous backup, and a restore that lets nobody in](continuous-backup.md) | Immutable segments 2 s behind, and a founding map that is closed; 3 million slots are restored a minute | A restore can record its progress by whole segments. |
-| [The feed of decisions](the-feed.md) | A cursor is one commit number for each node, and pushes bring 200 watchers a decision in 8 to 15 ms at p99 | To read each old vote again and again does no harm. |
+| [The feed of decisions](the-feed.md) | A cursor is one commit number for each node, and pushes bring 200 watchers a decision in 6 to 11 ms at p99 | To read each old vote again and again does no harm. |
 | [Sharing a cluster](sharing-a-cluster.md) | A flood over its rate is refused late, and then left unread: another tenant's p99 is 4 to 8 ms, not 70 | A late refusal will do for any flood. |
 | [A client knows its cluster and its identity](a-client-knows-its-cluster.md) | The credential or a setting names the cluster, and the election among endpoints is gone | Endpoints that agree are the right ones. |
 | [Pacing batches](pacing-batches.md) | Under a rate limit all 1,000 calls of a batch are answered, not 43 | A timeout for each call is enough. |

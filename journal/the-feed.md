@@ -36,10 +36,12 @@ Not built: all five replicas sending whole records, which is five times the byte
 
 ## Figures
 
-`go test ./test -run - -bench Feed -benchtime 1x`, on eight pinned cores of a virtual machine whose other 24 had a load of 60 to 160. [docs/feed.md](../docs/feed.md#what-it-costs) has the table.
+`go test ./test -run - -bench Feed -benchtime 1x`, on eight pinned cores of a virtual machine whose other 24 had a load of 35 to 160. [docs/feed.md](../docs/feed.md#what-it-costs) has the table.
 
 - With Go maps for the slots that were given lately, the serving node spent 5.5 µs on a decision, and 2.5 of that in look-ups. One flat table of hashes and one copy less made that 2.6 and 0.8.
-  These are from one profile each, on clusters of five and of three nodes. The rate went from 94,000 to 99,000 a second in three runs to 101,000 in one.
+  These are from one profile each, on clusters of five and of three nodes. The machine's noise hides any gain in the rate: before, 94,000 to 99,000 a second against 114,000 to 125,000
+  with no watcher; after, 101,000 once, and later 79,000 to 98,000 against 89,000 to 111,000. So a consumer cost 17 to 21% of the rate, and now costs 9 to 13%.
+- At the machine's busiest, the p99 of 200 watchers was 8 to 15 ms.
 - Twice as many callers gave 81,000 to 89,000, while the machine was busier still. The same cluster then made 95,000 to 102,000 with no watcher.
 - With 10,000 groups and ten nodes on three busy cores, a watch from the beginning took 9 s for three decisions, since it lists each group. From a cursor it took 0.7 s.
   The watcher's cost did not show beside the idle cluster's one core.
