@@ -177,7 +177,8 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 	if s.differs && s.voting() && g.makesWay() {
 		return idleTick
 	}
-	if s.asked.IsZero() && (!now.Before(s.due) || g.needs(seat) && !s.differs && !g.unfitForClaim(now).Has(seat)) {
+	known := c.inLineFor != nil && s.differs && !s.due.IsZero() // a probe would only show that it still differs
+	if s.asked.IsZero() && !known && (!now.Before(s.due) || g.needs(seat) && !s.differs && !g.unfitForClaim(now).Has(seat)) {
 		g.pull(seat, now)
 	}
 	if urgent && !g.replica.AwaitsPermit() { // for which it may wait for days, and which wakes the loop
@@ -213,12 +214,12 @@ func (g *group) fetchNext(now time.Time) bool {
 	case voting && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Queues): // most of what it lacks is in those queues
 	case g.host.flusher.ended.Load() < c.awaitedFlush:
 		g.host.flusher.Wake()
+	case g.rationed(s) && !g.host.repair.ration.allows(now, g.node.Links.RoundTrip(from.node)):
+		g.joinLine(s)
 	case !from.hasCredit(voting):
 		if g.replica.CatchingUp() {
 			from.wanted.Store(true)
 		}
-	case g.rationed(s) && !g.host.repair.ration.allows(now, g.node.Links.RoundTrip(from.node)):
-		g.joinLine(s)
 	case !g.host.repair.hasRoom():
 	case g.prefersTables(seat):
 		g.beginShipment(seat, from, now)
@@ -292,7 +293,7 @@ func prefer(a, b bool) int {
 func (g *group) pull(seat paxos.Seat, now time.Time) {
 	s := &g.copying.seats[seat]
 	s.node, s.asked, s.after = g.replica.Holder(seat), now, g.replica.Header().Cursors[seat]
-	s.due = now.Add(unsettledInterval)
+	s.due = now.Add(unsettledInterval - rand.N(unsettledInterval/4)) // or all groups would probe a node that has returned at once
 	if s.unanswered.IsZero() || g.brokeSince(seat, s.unanswered) {
 		s.unanswered = now
 	}
@@ -353,7 +354,7 @@ func (g *group) takePage(out *mesh.Batch, m *replica.Message) {
 	if !earlier {
 		if s.fetch != nil {
 			s.fetch.measure(now, !last && len(m.Page.Entries) > 0)
-			g.host.repair.ration.end(s.fetch, len(m.Page.Entries))
+			g.host.repair.ration.end(s.fetch, len(m.Page.Entries), now, g.node.Links.RoundTrip(s.node))
 			defer s.fetch.offerCredit()
 		}
 		s.endPull()

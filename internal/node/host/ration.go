@@ -10,7 +10,8 @@ import (
 // A node that returns with a current disk votes at once, and its callers come back at once. If it then fetched all that
 // it missed with the full credit of every stream, dozens of pages would queue for its core ahead of those callers, who
 // would wait for up to a second. No answer waits for that copy. So while a node has callers, its voting replicas
-// together have one full page in flight. The busier the two nodes are, the longer a page takes, and the fewer are asked for.
+// together have one full page in flight, and rest after it for as long as it took. The busier the two nodes are, the longer
+// a page takes, and the fewer are asked for.
 
 const (
 	// callersLinger is for how long after a request the node counts as having callers.
@@ -18,9 +19,11 @@ const (
 	// pageWork is about how long a core takes for a full page. A distant source may have one on its way for each
 	// pageWork of the round trip.
 	pageWork = 3 * time.Millisecond
+	// longestRest leaves even a full node some 8,000 records a second.
+	longestRest = 10 * time.Millisecond
 	// Each page of up to lightPage entries lets one more fetch be in flight, up to mostLight, until a larger page comes.
 	lightPage = 64
-	mostLight = 8
+	mostLight = 4
 )
 
 // ration bounds the fetches of a node's voting replicas.
@@ -32,7 +35,8 @@ type ration struct {
 	askedAt time.Time
 	out     []*fetch
 	light   int
-	line    []*group // that wait to fetch, the longest first
+	rested  time.Time // when the rest after the last full page ends
+	line    []*group  // that wait to fetch, the longest first
 }
 
 // noteCaller is on the path of every burst of requests.
@@ -51,7 +55,7 @@ func (r *ration) allows(now time.Time, roundTrip time.Duration) bool {
 		r.askedAt = now
 	}
 	r.out = slices.DeleteFunc(r.out, func(f *fetch) bool { return now.Sub(f.asked) > roundTrip+busyTick })
-	return now.Sub(r.askedAt) > callersLinger || len(r.out) <= r.light+int(roundTrip/pageWork)
+	return now.Sub(r.askedAt) > callersLinger || !now.Before(r.rested) && len(r.out) <= r.light+int(roundTrip/pageWork)
 }
 
 func (r *ration) begin(f *fetch) {
@@ -60,19 +64,23 @@ func (r *ration) begin(f *fetch) {
 	r.out = append(r.out, f)
 }
 
-// end takes in that a fetch has brought some entries.
-func (r *ration) end(f *fetch, entries int) {
+// end takes in that a fetch has brought some entries, from a source at some distance.
+func (r *ration) end(f *fetch, entries int, now time.Time, roundTrip time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.out = slices.DeleteFunc(r.out, func(other *fetch) bool { return other == f })
 	if r.light = min(r.light+1, mostLight); entries > lightPage {
 		r.light = 0
 	}
-	if len(r.line) > 0 {
-		select {
-		case r.freed <- struct{}{}:
-		default:
-		}
+	if len(r.line) == 0 {
+		return // a group that is alone does not rest, since it may have to outrun all of the node's writes
+	}
+	if entries > lightPage {
+		r.rested = now.Add(min(now.Sub(f.asked)-roundTrip, longestRest))
+	}
+	select {
+	case r.freed <- struct{}{}:
+	default:
 	}
 }
 
@@ -80,10 +88,24 @@ func (r *ration) end(f *fetch, entries int) {
 func (g *group) joinLine(s *source) {
 	if r := &g.host.repair.ration; g.copying.inLineFor == nil {
 		r.mu.Lock()
-		r.line = append(r.line, g)
+		if g.copying.fetching == s { // a copy that has begun goes on, so that its group is soon done
+			r.line = slices.Insert(r.line, 0, g)
+		} else {
+			r.line = append(r.line, g)
+		}
 		r.mu.Unlock()
 	}
 	g.copying.inLineFor = s
+}
+
+// rest returns a channel that delivers when the present rest ends, or nil if there is none.
+func (r *ration) rest() <-chan time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if left := time.Until(r.rested); left > 0 {
+		return time.After(left)
+	}
+	return nil
 }
 
 // next takes the first group out of the line, or returns nil.

@@ -15,7 +15,7 @@ func (r *ration) fill(now time.Time, roundTrip time.Duration) (begun []*fetch) {
 }
 
 func TestANodeWithCallersFetchesOneFullPageAtATime(t *testing.T) {
-	r, now := &ration{}, time.Now()
+	r, now := &ration{line: []*group{{}}}, time.Now()
 	expect := func(when string, roundTrip time.Duration, want int) []*fetch {
 		t.Helper()
 		begun := r.fill(now, roundTrip)
@@ -25,12 +25,16 @@ func TestANodeWithCallersFetchesOneFullPageAtATime(t *testing.T) {
 		return begun
 	}
 	r.noteCaller()
-	r.end(expect("at first", 0, 1)[0], 256)
-	expect("after a full page", 0, 1)
+	first := expect("at first", 0, 1)
+	now = now.Add(pageWork)
+	r.end(first[0], 256, now, 0)
+	expect("just after a full page", 0, 0)
+	now = now.Add(pageWork)
+	expect("after a rest", 0, 1)
 	now = now.Add(busyTick + time.Millisecond)
-	r.end(expect("beside a fetch that is overdue", 0, 1)[0], 3)
+	r.end(expect("beside a fetch that is overdue", 0, 1)[0], 3, now, 0)
 	two := expect("after a small page", 0, 2)
-	r.end(two[0], 256)
+	r.end(two[0], 256, now, 0)
 	expect("after a full page, with another fetch out", 0, 0)
 	expect("from a distant source", 10*pageWork, 10)
 	now = now.Add(callersLinger)
@@ -44,7 +48,7 @@ func TestGroupsFetchInTheOrderInWhichTheyBeganToWait(t *testing.T) {
 	for _, g := range []*group{first, second, first} {
 		g.joinLine(&g.copying.seats[0])
 	}
-	if r.end(&fetch{}, 256); len(r.freed) != 1 {
+	if r.end(&fetch{}, 256, time.Now(), 0); len(r.freed) != 1 {
 		t.Error("the end of a fetch does not wake the line")
 	}
 	if r.next() != first || r.next() != second || r.next() != nil {

@@ -91,11 +91,13 @@ func (r *repair) run(ctx context.Context) {
 // awaitTick serves the ration's line until the next tick is due. It returns false if ctx has ended.
 func (r *repair) awaitTick(ctx context.Context, delay time.Duration) bool {
 	for due := time.After(delay); ; {
+		rested := r.ration.rest()
 		r.serveLine()
 		select {
 		case <-ctx.Done():
 			return false
 		case <-r.ration.freed:
+		case <-rested:
 		case <-r.wakeUp:
 			r.calm.Store(false)
 			return true
