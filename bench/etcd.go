@@ -174,7 +174,7 @@ func serveEtcd(endpoints []string, self, dir, certificate string) error {
 // driveEtcd drives the members at the given endpoints. Without cfg.Inject someone else does the
 // faults. No leader is then looked for: at the time of a fault it has just been struck.
 func driveEtcd(ctx context.Context, endpoints []string, as access.Client, cfg load.Config) (*load.Report, error) {
-	defer runtime.KeepAlive(process.Ballast()) // as in "verdict bench", so that both systems have the same load
+	defer runtime.KeepAlive(process.WarmBallast()) // as in "verdict bench", so that both systems have the same load
 	var members []*member
 	for _, endpoint := range endpoints {
 		m, err := dial(endpoint, as.TLS)

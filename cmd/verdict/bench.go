@@ -71,7 +71,7 @@ func newBenchCommand() *cobra.Command {
 		},
 		RunE: func(_ *cobra.Command, args []string) error {
 			// The load's heap is tiny, so it would collect twenty times a second, and count that as the cluster's wait.
-			defer runtime.KeepAlive(process.Ballast())
+			defer runtime.KeepAlive(process.WarmBallast())
 			return b.run(append(args, "peak")[0])
 		},
 	}

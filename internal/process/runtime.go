@@ -70,6 +70,18 @@ func Ballast() []byte {
 	return make([]byte, garbageRoom)
 }
 
+// WarmBallast is Ballast for a load generator, and also touches the room for garbage. On a virtual machine the first use of
+// a page can take 15 µs. A fast generator would stall on that at its start, and count the stall as the cluster's wait.
+func WarmBallast() []byte {
+	ballast := Ballast()
+	room := make([]byte, len(ballast)*3/2)
+	for i := 0; i < len(room); i += os.Getpagesize() {
+		room[i] = 1
+	}
+	runtime.GC()
+	return ballast
+}
+
 // ShrinkAtRest gives memory back whenever the node comes to rest, until ctx ends.
 // With so much room for garbage, a quiet node would otherwise keep all that its
 // start and its last busy spell had left, and that grows with the cluster.
