@@ -29,6 +29,7 @@ type Batch struct {
 	outbox        *Outbox
 	scratch       []byte
 	peers         []uint32 // those with messages queued
+	messages      int      // queued, in all
 	answers       []delivery
 	delivered     int           // how many of those have been made
 	flusher       Flusher       // set if it has urgent work
@@ -93,7 +94,7 @@ func (out *Batch) Message(tag byte) []byte { return append(out.scratch, tag) }
 
 // Send queues a message for a node, and keeps its memory for the next.
 func (out *Batch) Send(to uint32, lane peer.Lane, message []byte) {
-	out.scratch = message[:0]
+	out.scratch, out.messages = message[:0], out.messages+1
 	out.outbox.network.Send(to, lane, message)
 	out.needWrite(to)
 }
@@ -101,7 +102,7 @@ func (out *Batch) Send(to uint32, lane peer.Lane, message []byte) {
 // SendSmall is Send on the urgent lane for a message that need not wait for the link's window. The batch gathers those,
 // and takes each link's lock once for all. So a later message may overtake this one, even from another batch.
 func (out *Batch) SendSmall(to uint32, message []byte) {
-	out.scratch = message[:0]
+	out.scratch, out.messages = message[:0], out.messages+1
 	i := 0
 	for i < len(out.packs) && out.packs[i].to != to {
 		i++
@@ -194,7 +195,7 @@ func (out *Batch) End() {
 	if out.queuePacks(); len(out.peers) > 0 || out.flusher != nil || out.flushed > 0 {
 		out.outbox.release(out)
 	}
-	out.peers, out.answers, out.delivered = out.peers[:0], out.answers[:0], 0
+	out.peers, out.answers, out.delivered, out.messages = out.peers[:0], out.answers[:0], 0, 0
 	out.outbox, out.now, out.flusher, out.flushed = nil, time.Time{}, nil, 0
 	outputBatches.Put(out)
 }

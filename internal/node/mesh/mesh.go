@@ -9,6 +9,7 @@ package mesh
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -37,6 +38,7 @@ type Mesh struct {
 // New returns the mesh of a node, which can send nothing until Connect.
 func New(ctx context.Context, self topology.Node, guard *access.Guard, log *slog.Logger) *Mesh {
 	m := &Mesh{ID: self.ID, Name: self.Name, Guard: guard, Log: log, Ctx: ctx, Outbox: NewOutbox(), Started: make(chan struct{})}
+	m.Outbox.Cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	m.Timers.outbox, m.RPC = m.Outbox, &RPC{mesh: m}
 	return m
 }

@@ -13,6 +13,11 @@ const (
 	minGap = time.Millisecond
 	// maxGap bounds the delay that batching adds to one hop.
 	maxGap = 2 * time.Millisecond
+	// A node that sends denseRate messages a second for each core, over denseSpan, keeps at least denseGap. Its events
+	// are so frequent that the next of them ends the hold, and not the timer.
+	denseRate = 30_000
+	denseSpan = 20 * time.Millisecond
+	denseGap  = 400 * time.Microsecond
 	// burst is how many batches may leave back to back after a quiet spell, so light traffic is never held.
 	burst = 4
 )
@@ -22,13 +27,16 @@ const (
 // Sending a packet or starting a flush costs far more than adding a message to one, so output leaves in batches,
 // at most one for each round trip to the nearest neighbour, as in Nagle's algorithm. On idle machines with a fast
 // network, that round trip is shorter than minGap, and nothing is held. Where packets are
-// expensive or wait for a core, it is longer, and the batches grow with it.
+// expensive or wait for a core, it is longer, and the batches grow with it. But by then calls have queued
+// for a millisecond, so a node whose traffic is dense keeps a short gap from the start.
 //
 // A batch that is due flushes first and writes afterwards, if its votes would otherwise just miss it, and wait a
 // whole gap for the next. The writes are as far apart as ever, so other messages wait no longer on average.
 type Outbox struct {
 	network OutboxNetwork
 	began   time.Time
+	// Cores is how many the node has. It may be set before the first batch.
+	Cores int
 
 	mu      sync.Mutex
 	next    time.Duration // when the next batch may leave, from began
@@ -39,6 +47,10 @@ type Outbox struct {
 	// flushTook is how long the last flush took, or 0 if it is overdue. awaitsFlush is set while a batch's writes wait for its flush.
 	flushTook   time.Duration
 	awaitsFlush bool
+	// messages have been sent since counted. dense says whether those before were many.
+	messages int
+	counted  time.Duration
+	dense    bool
 }
 
 // OutboxNetwork is the part of a [peer.Network] that an Outbox uses.
@@ -50,12 +62,12 @@ type OutboxNetwork interface {
 }
 
 // NewOutbox returns an outbox, which must be connected before its first output batch ends.
-func NewOutbox() *Outbox { return &Outbox{began: time.Now()} }
+func NewOutbox() *Outbox { return &Outbox{began: time.Now(), Cores: 1} }
 
 // Connect gives the outbox its network.
 func (o *Outbox) Connect(network OutboxNetwork) { o.network = network }
 
-// Gap returns the least time between two batches.
+// Gap returns the least time between two batches that the network calls for.
 func (o *Outbox) Gap() time.Duration {
 	if roundTrip := o.network.Nearest(); roundTrip >= minGap {
 		return min(roundTrip, maxGap)
@@ -69,12 +81,16 @@ func (o *Outbox) release(out *Batch) {
 	var flusher Flusher
 	o.mu.Lock()
 	o.collect(out)
+	o.count(out.messages, now)
 	switch {
 	case o.awaitsFlush && out.flushed > 0:
 		o.awaitsFlush, out.peers, o.peers = false, o.peers, out.peers
 	case len(o.peers) == 0 && o.flusher == nil:
 	case now >= o.next:
 		gap := o.Gap()
+		if o.dense {
+			gap = max(gap, denseGap)
+		}
 		o.next = max(o.next, now-burst*gap) + gap
 		if flusher, o.flusher = o.flusher, nil; o.awaitsFlush {
 			o.flushTook = 0
@@ -109,6 +125,14 @@ func (o *Outbox) collect(out *Batch) {
 	}
 	if out.flushed > 0 {
 		o.flushTook = out.flushed
+	}
+}
+
+func (o *Outbox) count(messages int, now time.Duration) {
+	o.messages += messages
+	if span := now - o.counted; span >= denseSpan {
+		o.dense = float64(o.messages) >= denseRate*float64(o.Cores)*span.Seconds()
+		o.messages, o.counted = 0, now
 	}
 }
 

@@ -71,6 +71,27 @@ func TestTheSameTrafficIsBatchedOnlyWherePacketsAreSlow(t *testing.T) {
 	})
 }
 
+func TestDenseTrafficIsBatchedOnAQuickNetworkToo(t *testing.T) {
+	const batches, apart = 5000, 20 * time.Microsecond
+	synctest.Test(t, func(t *testing.T) {
+		small, large := newMachine(apart), newMachine(apart)
+		large.Cores = 4
+		if large.busy(batches, apart); large.writes.Load() != batches {
+			t.Errorf("on four cores, %d batches had %d writes", batches, large.writes.Load())
+		}
+		small.busy(batches, apart)
+		small.writes.Store(0)
+		if small.busy(batches, apart); small.writes.Load() < 240 || small.writes.Load() > 260 {
+			t.Errorf("on one core, 100 ms had %d writes, and not one in each 0.4 ms", small.writes.Load())
+		}
+		small.busy(500, 5*apart)
+		small.writes.Store(0)
+		if small.busy(500, 5*apart); small.writes.Load() != 500 {
+			t.Errorf("once the traffic had thinned, 500 batches had %d writes", small.writes.Load())
+		}
+	})
+}
+
 // disk takes a while for each flush, and then has a vote to send.
 type disk struct {
 	*machine
