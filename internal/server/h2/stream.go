@@ -261,7 +261,7 @@ func (s *Stream) checkTimeouts() {
 // discardBytes is how much of a request may still come after its answer, for about a tick. Only then is the client told
 // to stop. curl 7.88 reports a reset that comes with the answer in place of it, and Java 17 shows no answer until it has
 // sent the whole body.
-const discardBytes = 8 << 20
+const discardBytes = 32 << 20
 
 func (s *Stream) endAnswer() {
 	if s.answerEnded = true; s.requestEnded {
