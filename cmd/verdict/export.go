@@ -2,12 +2,14 @@ package main
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/process"
 )
 
 type exportOptions struct {
@@ -71,6 +73,7 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(process.Ballast())
 	groups, meter := len(layout.Groups), newMeter(cmd)
 	exporter := admin.Exporter{Map: layout, Prefix: o.prefix, Fetch: cluster.Export, Ahead: 4, Progress: func(at admin.Position) {
 		meter.set(int64(at.Group), int64(groups), fmt.Sprintf("%d of %d groups, %d decisions", at.Group, groups, at.Written))

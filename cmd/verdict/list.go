@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -100,6 +102,7 @@ func printPages[T any](cmd *cobra.Command, o *pager, fetch func(ctx context.Cont
 		return err
 	}
 	defer c.Close()
+	defer runtime.KeepAlive(process.Ballast())
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	lines := json.NewEncoder(out)
 	for cursor, more := o.cursor, true; more; more = cursor != "" {

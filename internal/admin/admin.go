@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -34,11 +35,13 @@ type Client struct {
 	Hint string
 
 	chosen atomic.Pointer[string] // the address to try first, if one has been found
+	pages  access.Kept            // the connection of an export
 }
 
 const (
 	mapPath        = "/v1/cluster"
 	currentMapPath = mapPath + "?current=true"
+	exportRoute    = "/v1/export?"
 )
 
 // Map returns the cluster's map: the newest, unless the node that answers reaches no majority.
@@ -69,11 +72,11 @@ func (c *Client) Inspect(ctx context.Context, slot string) (Inspection, error) {
 
 // Export returns a group's first decisions that have the prefix and sort after a slot.
 func (c *Client) Export(ctx context.Context, group uint32, prefix, after string) (Page, error) {
-	return decode[Page](c.callAny(ctx, http.MethodGet, exportPath(group, prefix, after), nil))
+	return decodePage(c.callAny(ctx, http.MethodGet, exportPath(group, prefix, after), nil))
 }
 
 func exportPath(group uint32, prefix, after string) string {
-	return "/v1/export?" + url.Values{"group": {fmt.Sprint(group)}, "prefix": {prefix}, "after": {after}}.Encode()
+	return exportRoute + url.Values{"group": {fmt.Sprint(group)}, "prefix": {prefix}, "after": {after}}.Encode()
 }
 
 // Import proposes a JSON array of decisions.
@@ -136,7 +139,13 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 	defer cancel()
 	as := c.Access
 	as.Cluster = c.Cluster
-	resp, err := as.Do(ctx, method, address, path, bytes.NewReader(body))
+	var resp *http.Response
+	var err error
+	if strings.HasPrefix(path, exportRoute) {
+		resp, err = c.pages.Get(ctx, as, address, path)
+	} else {
+		resp, err = as.Do(ctx, method, address, path, bytes.NewReader(body))
+	}
 	if err != nil {
 		return nil, err
 	}

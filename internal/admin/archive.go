@@ -58,9 +58,9 @@ func (d Decision) Time() time.Time {
 }
 
 // MarshalJSON implements json.Marshaler.
-func (d Decision) MarshalJSON() ([]byte, error) {
-	return json.Marshal(line{d.Slot, proposalOf(d.Proposal)})
-}
+func (d Decision) MarshalJSON() ([]byte, error) { return json.Marshal(d.line()) }
+
+func (d Decision) line() line { return line{d.Slot, proposalOf(d.Proposal)} }
 
 func proposalOf(from paxos.Proposal) (p proposal) {
 	p.Value, p.ValueBase64 = split(from.Value)

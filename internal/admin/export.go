@@ -20,6 +20,8 @@ import (
 	"slices"
 	"strings"
 
+	strict "github.com/go-json-experiment/json"
+
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -36,6 +38,27 @@ type Page struct {
 	// Notes, on the first page of the first group, are the seals that were finished before it was read, and the rules.
 	Notes []Note `json:"notes,omitempty"`
 	Next  string `json:"next,omitempty"` // empty on the last page
+}
+
+// ForJSON returns a value that has the same JSON as the page, and takes less work to encode: what a
+// MarshalJSON returns is scanned once more.
+func (p Page) ForJSON() any {
+	lines := make([]line, len(p.Decisions))
+	for i, d := range p.Decisions {
+		lines[i] = d.line()
+	}
+	return struct {
+		Page
+		Decisions []line `json:"decisions"`
+	}{p, lines}
+}
+
+// decodePage is decode with the faster library.
+func decodePage(body []byte, err error) (page Page, _ error) {
+	if err == nil {
+		err = strict.Unmarshal(body, &page)
+	}
+	return page, err
 }
 
 // Position is how far an export has come. Decisions are in order of group and
@@ -113,7 +136,7 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 			at.Conflicts++
 		}
 		for _, d := range page.Decisions {
-			if err := lines.Encode(d); err != nil {
+			if err := lines.Encode(d.line()); err != nil {
 				return at, err
 			}
 		}
@@ -151,7 +174,7 @@ func (c *Client) SparingStopped(ctx context.Context) (func(context.Context, uint
 	view, err := c.Overview(ctx)
 	return func(ctx context.Context, group uint32, prefix, after string) (Page, error) {
 		if address := c.chosen.Load(); address != nil && view.Groups[group].Health == Stopped {
-			page, err := decode[Page](c.call(ctx, http.MethodGet, *address, exportPath(group, prefix, after), nil))
+			page, err := decodePage(c.call(ctx, http.MethodGet, *address, exportPath(group, prefix, after), nil))
 			if err != nil {
 				err = UnavailableError{err}
 			}

@@ -126,20 +126,27 @@ func (rd *RecordReader) excerptAt(ctx context.Context, holder uint32, r Range) e
 // mergeExcerpts returns the slots up to next, which is as far as every
 // excerpt goes, each with the sum of its records.
 func mergeExcerpts(excerpts []excerpt) (merged []replica.Entry, next string) {
-	var all []replica.Entry
+	total := 0
 	for _, e := range excerpts {
-		all = append(all, e.entries...)
+		total += len(e.entries)
+	}
+	all := make([]*replica.Entry, 0, total) // pointers, since a sort would spend its time on copying entries
+	for _, e := range excerpts {
+		for i := range e.entries {
+			all = append(all, &e.entries[i])
+		}
+		merged = slices.Grow(merged, len(e.entries))
 		if e.more && (next == "" || all[len(all)-1].Slot < next) {
 			next = all[len(all)-1].Slot
 		}
 	}
-	slices.SortFunc(all, func(a, b replica.Entry) int { return strings.Compare(a.Slot, b.Slot) })
+	slices.SortFunc(all, func(a, b *replica.Entry) int { return strings.Compare(a.Slot, b.Slot) })
 	for _, e := range all {
 		switch last := len(merged) - 1; {
 		case last >= 0 && merged[last].Slot == e.Slot:
 			merged[last].Record = merged[last].Record.Merge(e.Record)
 		case next == "" || e.Slot <= next:
-			merged = append(merged, e)
+			merged = append(merged, *e)
 		}
 	}
 	return merged, next
@@ -181,10 +188,13 @@ const (
 type Range struct {
 	Group         uint32
 	Prefix, After string
+	// Limit, unless zero, is how many records are enough. It spares the replicas a whole excerpt for a short page.
+	Limit uint32
 }
 
 func (r Range) encode() []byte {
-	return wire.AppendString(wire.AppendString(wire.AppendUint(nil, uint64(r.Group)), r.Prefix), r.After)
+	b := wire.AppendString(wire.AppendString(wire.AppendUint(nil, uint64(r.Group)), r.Prefix), r.After)
+	return wire.AppendUint(b, uint64(r.Limit))
 }
 
 // excerpt is the first records in a Range, from one replica's disk.
@@ -218,15 +228,16 @@ func (rd *RecordReader) retiredIn(r Range, upTo string) (found *seal.Markers, _ 
 // excerptOf encodes the first entries that scan finds in an encoded Range.
 func (rd *RecordReader) excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (replica.Attestation, error)) ([]byte, error) {
 	r := wire.NewReader(question)
-	asked := Range{Group: r.Uint32(), Prefix: r.Text(), After: r.Text()}
+	asked := Range{Group: r.Uint32(), Prefix: r.Text(), After: r.Text(), Limit: r.Uint32()}
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
 
 	var entries []byte
+	limit := uint64(min(cmp.Or(asked.Limit, excerptEntries), excerptEntries))
 	count, more, upTo := uint64(0), false, ""
 	attestation, err := scan(asked, func(e replica.Entry) bool {
-		if more = count == excerptEntries || len(entries) >= excerptBytes; !more {
+		if more = count == limit || len(entries) >= excerptBytes; !more {
 			entries = e.Record.Append(wire.AppendString(entries, e.Slot))
 			count++
 		} else {
@@ -244,7 +255,9 @@ func (rd *RecordReader) excerptOf(question []byte, scan func(Range, func(replica
 func decodeExcerpt(b []byte) (excerpt, error) {
 	r := wire.NewReader(b)
 	e := excerpt{attestation: replica.ReadAttestation(&r), more: r.Bool(), retired: seal.ReadMarkers(&r)}
-	for range r.Count() {
+	count := r.Count()
+	e.entries = make([]replica.Entry, 0, min(count, excerptEntries))
+	for range count {
 		e.entries = append(e.entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
 	}
 	if e.more && len(e.entries) == 0 {

@@ -103,6 +103,44 @@ func TestAListingHasAllThatWasConfirmedWhileEachReplicaMissesSome(t *testing.T) 
 	}
 }
 
+func TestShortExcerptsLeaveNothingOutThoughReplicasDiffer(t *testing.T) {
+	c := startCluster(t, 5, 1)
+	c.stop(c.all()...)
+	var want []string
+	held := [5]map[string]paxos.Record{{}, {}, {}, {}, {}}
+	for i := range 40 {
+		slot := fmt.Sprintf("s/%02d", i)
+		want = append(want, slot)
+		for j := range 3 {
+			held[(i+j)%5][slot] = paxos.Decision(paxos.Proposal{Key: "k", Value: slot, At: 42})
+		}
+		held[i%5][slot+"/promised"] = paxos.Record{Promised: paxos.Ballot{Round: 1, Boot: 1}}
+	}
+	for i, records := range held {
+		c.plant(i, records)
+	}
+	c.start(0, 1, 2)
+	for _, limit := range []uint32{1, 7} {
+		var got []string
+		for r, more := (node.Range{Prefix: "s/", Limit: limit}), true; more; more = r.After != "" {
+			var listing node.Listing
+			c.eventually(func() (err error) {
+				listing, err = c.members[0].Records().List(t.Context(), r)
+				return err
+			})
+			if r.After = listing.Next; len(listing.Decisions) > 3*int(limit) { // from three replicas
+				t.Fatalf("%d decisions for a limit of %d", len(listing.Decisions), limit)
+			}
+			for _, e := range listing.Decisions {
+				got = append(got, e.Slot)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("with a limit of %d, listed %q", limit, got)
+		}
+	}
+}
+
 func TestAListingDoesNotCountADiskThatForgot(t *testing.T) {
 	c := startCluster(t, 5, 1)
 	c.stop(1, 2)

@@ -174,7 +174,7 @@ func (b backend) serveListing(w http.ResponseWriter, r *http.Request) {
 		}
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(page)
+		_ = json.NewEncoder(w).Encode(page.ForJSON())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"hash/crc32"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
@@ -30,13 +31,16 @@ const (
 // maxGroupsAhead bounds how many further groups a listing reads at once.
 const maxGroupsAhead = 8
 
+// spareRecords are read beyond those that a page has room for, since some may be undecided.
+const spareRecords = 16
+
 func (a *api) serveListing(w http.ResponseWriter, r *http.Request) {
 	page, p := a.list(r.Context(), r.URL.RawQuery)
 	if p != nil {
 		p.ServeHTTP(w, r)
 		return
 	}
-	writeJSON(w, page)
+	writeJSON(w, page.ForJSON())
 }
 
 func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *Problem) {
@@ -58,8 +62,9 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	groups, ahead := admin.Lookahead[node.Listing]{Groups: len(layout.Groups)}, 0
+	var room atomic.Uint32 // left in the page, or zero if any number of records may be too old for it
 	groups.Fetch = func(ctx context.Context, group uint32, after string) (node.Listing, error) {
-		return a.node.Records().List(ctx, node.Range{Group: group, Prefix: q.Prefix, After: after})
+		return a.node.Records().List(ctx, node.Range{Group: group, Prefix: q.Prefix, After: after, Limit: room.Load()})
 	}
 	page.Decisions = []stream.Listed{}
 	var retired *seal.Markers
@@ -74,7 +79,9 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 			page.Next = encodeCursor(layout, at)
 			break
 		}
-		sleep(ctx, hold)
+		if sleep(ctx, hold); q.Since.IsZero() {
+			room.Store(uint32(q.Limit - len(page.Decisions) + spareRecords))
+		}
 		found, err := groups.Page(ctx, at.Group, at.After, ahead)
 		if err != nil {
 			return page, Unavailable.Because("%v; ask again with the same cursor", err)

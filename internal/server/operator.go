@@ -244,7 +244,7 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 			page.Decisions = append(page.Decisions, admin.Decision{Slot: entry.Slot, Proposal: entry.Record.Proposal})
 		}
 	}
-	writeJSON(w, page)
+	writeJSON(w, page.ForJSON())
 }
 
 var errNoImport = BadRequest.Because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",

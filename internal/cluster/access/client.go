@@ -90,6 +90,24 @@ func (c Client) Do(ctx context.Context, method, address, path string, body io.Re
 
 // doAt is Do at one of the IP addresses, with its port, that the node's address stands for.
 func (c Client) doAt(ctx context.Context, target, method, address, path string, body io.Reader) (*http.Response, error) {
+	transport := c.transportTo(target, address)
+	transport.DisableKeepAlives = true
+	defer transport.CloseIdleConnections() // which also ends a dial or a handshake that the request has given up
+	return c.send(ctx, transport, method, address, path, body)
+}
+
+func (c Client) transportTo(target, address string) *http.Transport {
+	return &http.Transport{
+		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, target)
+		},
+		TLSClientConfig: c.TLSFor(address),
+		// A node lets a client of HTTP/2 pass the handshakes of HTTP/1.1, of which there may be thousands in an outage.
+		ForceAttemptHTTP2: true,
+	}
+}
+
+func (c Client) send(ctx context.Context, transport *http.Transport, method, address, path string, body io.Reader) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, c.URL(address, path), body)
 	if err != nil {
 		return nil, err
@@ -100,16 +118,6 @@ func (c Client) doAt(ctx context.Context, target, method, address, path string, 
 	if c.Cluster != "" {
 		req.Header.Set(ClusterHeader, c.Cluster)
 	}
-	transport := &http.Transport{
-		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, network, target)
-		},
-		TLSClientConfig:   c.TLSFor(address),
-		DisableKeepAlives: true,
-		// A node lets a client of HTTP/2 pass the handshakes of HTTP/1.1, of which there may be thousands in an outage.
-		ForceAttemptHTTP2: true,
-	}
-	defer transport.CloseIdleConnections() // which also ends a dial or a handshake that the request has given up
 	return (&http.Client{Transport: transport}).Do(req)
 }
 

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	strict "github.com/go-json-experiment/json"
 )
 
 // This file is the format of a listing, which nodes, the proxy and the Go client share. Its pages are
@@ -111,16 +113,46 @@ type listedJSON struct {
 	At          time.Time `json:"at"`
 }
 
+// pageJSON is a ListPage whose decisions have no methods for JSON. Such a method has its text scanned once or twice more.
+type pageJSON struct {
+	Decisions []listedJSON `json:"decisions"`
+	ListPage
+}
+
+// ForJSON returns a value that has the same JSON as the page, and takes less work to encode.
+func (p ListPage) ForJSON() any {
+	j := pageJSON{make([]listedJSON, len(p.Decisions)), p}
+	for i, d := range p.Decisions {
+		j.Decisions[i] = d.json()
+	}
+	return j
+}
+
+func decodePage(body []byte) (_ ListPage, ok bool) {
+	var j pageJSON
+	if strict.Unmarshal(body, &j) != nil || j.Decisions == nil { // without that check, any JSON object would pass for an empty last page
+		return ListPage{}, false
+	}
+	page := j.ListPage
+	page.Decisions = make([]Listed, len(j.Decisions))
+	for i := range j.Decisions {
+		page.Decisions[i] = j.Decisions[i].listed()
+	}
+	return page, true
+}
+
 // MarshalJSON implements json.Marshaler.
-func (d Listed) MarshalJSON() ([]byte, error) {
-	j := listedJSON{Slot: d.Slot, Value: new(string(d.Value)), Winner: d.Winner, Key: d.Key, At: d.At}
-	if !utf8.Valid(d.Value) {
-		j.Value, j.ValueBase64 = nil, d.Value
+func (d Listed) MarshalJSON() ([]byte, error) { return json.Marshal(d.json()) }
+
+func (d Listed) json() listedJSON {
+	j := listedJSON{Slot: d.Slot, ValueBase64: d.Value, Winner: d.Winner, Key: d.Key, At: d.At}
+	if utf8.Valid(d.Value) {
+		j.Value, j.ValueBase64 = new(string(d.Value)), nil
 	}
 	if !utf8.ValidString(d.Key) {
 		j.Key, j.KeyBase64 = "", []byte(d.Key)
 	}
-	return json.Marshal(j)
+	return j
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -210,10 +242,10 @@ func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (_ ListP
 		return ListPage{}, "", err
 	}
 	refusal := &ListError{Detail: response.Status + ", and no page of a listing; check the endpoints and any proxy"}
-	page, cluster := ListPage{}, response.Header.Get(clusterHeader)
+	cluster = response.Header.Get(clusterHeader)
 	if response.StatusCode != http.StatusOK {
 		_ = json.Unmarshal(body, refusal) // a proxy's page has no detail
-	} else if json.Unmarshal(body, &page) == nil && page.Decisions != nil { // without that check, any JSON object would pass for an empty last page
+	} else if page, ok := decodePage(body); ok {
 		return page, cluster, nil
 	}
 	refusal.Status = response.StatusCode
