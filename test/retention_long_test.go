@@ -132,6 +132,10 @@ func TestAShortRetentionBoundsTheDiskUnderFaultsAndNoLateRivalWins(t *testing.T)
 	if grown > added/5 {
 		t.Errorf("in the last third of the run, %d bytes were decided, and the largest disk grew by %d", added, grown)
 	}
+	// One early swelling would hide that much growth, so the troughs are compared too.
+	if risen := slices.Min(sizes[rounds-3:]) - slices.Min(sizes[2*rounds/3-3:2*rounds/3]); risen > added/2 {
+		t.Errorf("in the last third of the run, %d bytes were decided, and the disks' least size rose by %d", added, risen)
+	}
 	for node := range c.targets {
 		c.expect(node, read("kept/0000-no-time"), 200, "v")
 		c.expect(node, proposal("day/0/late", "v"), 410, "")

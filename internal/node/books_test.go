@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -261,4 +264,46 @@ func TestANodeThatWasAwayRemovesDamagedFilesThatHoldRetiredRecords(t *testing.T)
 		}
 		return err
 	})
+}
+
+// atItsReserve is a disk that its store has filled as far as it will.
+type atItsReserve struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+func (d atItsReserve) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{AvailBytes: 250 << 20, TotalBytes: 10 << 30}, nil
+	}
+	return d.FS.GetDiskUsage(path)
+}
+
+func TestAClusterWhoseDisksAreFullCanRetire(t *testing.T) {
+	c, full := newCluster(t, 3, 2), new(atomic.Bool)
+	for i := range c.members {
+		c.members[i].fs = atItsReserve{c.members[i].fs, full}
+	}
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.decide(0, "day/", 10)
+	full.Store(true)
+	for i, m := range c.members {
+		c.eventually(func() error {
+			if m.Replicas().Status().DiskFull {
+				return nil
+			}
+			m.Submit(propose(fmt.Sprint("more/", i), "k", "v"), func(node.Result) {})
+			return errors.New("the disk is not full")
+		})
+	}
+	c.carry(0, orderFor("day/", true))
+	for _, m := range c.members {
+		c.eventually(func() error {
+			if markers, err := m.Replicas().Markers(1); markers.Stage("day/0") != seal.Retired {
+				return fmt.Errorf("a replica has stored only %v: %v", markers.List(), err)
+			}
+			return nil
+		})
+	}
 }

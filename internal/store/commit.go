@@ -26,7 +26,7 @@ func (s *Store) Commit(updates []Update) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	size := sizeOf(updates)
-	if err := s.checkRoom(reserveBytes, size); err != nil {
+	if err := s.checkRoom(s.commitReserve(), size); err != nil {
 		return err
 	}
 	return s.write(func(f *frame) {

@@ -354,3 +354,18 @@ func TestACutThatOnlyTheCommitOfATableHasStoredIsNotMadeTwice(t *testing.T) {
 		}
 	})
 }
+
+func TestAGroupThatIsDiscardedAfterARetirementLeavesNoneOfItsRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t)
+		n.decide(1000, 1150)
+		n.merge(1, decision(151))
+		must(t, n.FlushTables())
+		n.mark(seal.Retired, few, 0) // group 1 has been handed over, and hears nothing
+		n.awaitErasure()
+		must(t, n.Group(1).Discard())
+		n.awaitErasure()
+		n.expectInNoFile("value151", decision(151).Slot)
+		n.expectDecided(1000, 1150)
+	})
+}

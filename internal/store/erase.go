@@ -56,10 +56,56 @@ func (s *Store) Purge(span seal.Span) error {
 	return s.noteErasing(markers.NewlyRetired(none, none.With(seal.Marker{Span: span, Stage: seal.Retired})))
 }
 
+// purgeUnheard has the eraser look for what other groups have retired, and a group that was just discarded never will.
+func (g *Group) purgeUnheard() error {
+	var unheard markers.Ranges
+	seen := map[seal.Digest]bool{}
+	for _, other := range g.store.allGroups() {
+		if retired := other.Markers().Retired(); !seen[retired.Digest()] {
+			seen[retired.Digest()], unheard = true, unheard.With(markers.NewlyRetired(g.Markers(), retired)...)
+		}
+	}
+	if len(unheard) == 0 {
+		return nil
+	}
+	defer g.store.wakeEraser()
+	return g.store.noteErasing(unheard)
+}
+
+// Loan is a part of the reserve of free space.
+type Loan uint64
+
+// A rule borrows less, so that an operator can still retire more after its steps have freed too little.
+const (
+	LoanToRule  Loan = reserveBytes / 4
+	LoanToOrder Loan = reserveBytes / 2
+
+	loanLasts = 30 * time.Second
+)
+
+// Lend lets commits use a part of the reserve for a while. A full disk could otherwise store neither a marker nor the
+// votes that come before it, and so could never be emptied.
+func (s *Store) Lend(loan Loan) {
+	if running := s.loan.Load(); running == nil || *running <= loan {
+		s.loan.Store(&loan)
+		time.AfterFunc(loanLasts, func() { s.loan.CompareAndSwap(&loan, nil) })
+	}
+}
+
+func (s *Store) commitReserve() uint64 {
+	if loan := s.loan.Load(); loan != nil {
+		return reserveBytes - uint64(min(*loan, LoanToOrder))
+	}
+	return reserveBytes
+}
+
 func (s *Store) erasing() markers.Ranges { return markers.DecodeRanges(s.value(erasingKey)) }
 
 func (s *Store) noteErasing(more markers.Ranges) error {
-	return s.changeErasing(func(was markers.Ranges) markers.Ranges { return was.With(more...) })
+	return s.changeErasing(func(was markers.Ranges) markers.Ranges {
+		s.notedErasing.Add(1)
+		return was.With(more...)
+	})
 }
 
 func (s *Store) changeErasing(change func(markers.Ranges) markers.Ranges) error {
@@ -118,7 +164,7 @@ func (s *Store) erase() error {
 	if err := s.cutGroups(); err != nil { // those that have got the marker meanwhile
 		return err
 	}
-	ranges := s.erasing()
+	noted, ranges := s.notedErasing.Load(), s.erasing()
 	e := &runs.Erasure{Within: ranges, Groups: map[uint32]runs.Names{}, Pause: s.erasePause()}
 	for _, g := range s.allGroups() {
 		if g.mu.Lock(); g.deleted != nil {
@@ -145,6 +191,9 @@ func (s *Store) erase() error {
 	}
 	s.dir.log.Info("erased retired records", "took", time.Since(began).Round(time.Millisecond), "table_mib_before", before>>20, "table_mib", s.tables.Stats().Bytes>>20)
 	return s.changeErasing(func(now markers.Ranges) markers.Ranges {
+		if s.notedErasing.Load() != noted {
+			return now // a group may have been discarded since its tables were passed over
+		}
 		return slices.DeleteFunc(now, func(b runs.Bounds) bool { return slices.Contains(ranges, b) })
 	})
 }

@@ -117,11 +117,15 @@ func (g *Group) Count() uint64 {
 // speaks of the records beside it. The space comes back in the background.
 func (g *Group) Discard() error {
 	drop := func(save func([]byte) error) error { return g.store.tables.DropGroup(g.id, save) }
-	return g.editTables(drop, func() error { return nil }, func(r *restatement) {
+	err := g.editTables(drop, func() error { return nil }, func(r *restatement) {
 		was := g.header()
 		header := replica.Header{Seat: was.Seat, Term: was.Term, Epoch: was.Epoch, Standing: replica.Behind}
 		*r = restatement{forget: true, sums: newSums(), deleted: r.deleted, header: &header}
 	})
+	if err != nil {
+		return err
+	}
+	return g.purgeUnheard()
 }
 
 // restatement says what a group holds after its tables were changed other than by a checkpoint. The change log cannot

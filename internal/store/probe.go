@@ -32,7 +32,7 @@ func (s *Store) NewProbe() *Probe {
 
 // Write writes a block and syncs it. It returns ErrFull if a commit would.
 func (p *Probe) Write() error {
-	if err := p.store.checkRoom(reserveBytes, 0); err != nil {
+	if err := p.store.checkRoom(p.store.commitReserve(), 0); err != nil {
 		return err
 	}
 	began := time.Now()

@@ -68,16 +68,18 @@ type Store struct {
 	frame    frame
 	identity *evidence.Identity
 
-	tables      *runs.Set
-	listed      tableList // see nextEdition
-	changes     changeFiles
-	checkpoints checkpoints
-	bookmarks   bookmarks
-	toSum       sumQueue
-	toErase     chan struct{} // wakes keepErasing
-	marked      storedMarkers
-	inventory   inventory
-	scrubbed    atomic.Bool // a scrub has begun since Open
+	tables       *runs.Set
+	listed       tableList // see nextEdition
+	changes      changeFiles
+	checkpoints  checkpoints
+	bookmarks    bookmarks
+	toSum        sumQueue
+	toErase      chan struct{} // wakes keepErasing
+	marked       storedMarkers
+	notedErasing atomic.Uint64        // counts the calls of noteErasing
+	loan         atomic.Pointer[Loan] // nil if none runs
+	inventory    inventory
+	scrubbed     atomic.Bool // a scrub has begun since Open
 
 	mu     sync.Mutex // guards the two maps. No other lock is taken under it
 	groups map[uint32]*Group

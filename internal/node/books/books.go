@@ -74,6 +74,7 @@ func New(m *mesh.Mesh, maps *gossip.Keeper, replicas *host.Replicas, slots Slots
 	handle(k, topicVersion, k.answerVersion)
 	handle(k, topicJobs, k.answerJobs)
 	handle(k, topicAdvance, k.answerAdvance)
+	handle(k, topicLend, k.answerLend)
 	handle(k, topicPurge, k.answerPurge)
 	handle(k, topicEstimate, k.answerEstimate)
 	handle(k, topicTally, k.answerTally)

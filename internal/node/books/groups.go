@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -168,4 +169,16 @@ func (k *Keeper) purge(ctx context.Context, span stream.Span) {
 
 func (k *Keeper) answerPurge(span stream.Span) (nothing, error) {
 	return nothing{}, k.replicas.Purge(span.Span)
+}
+
+const topicLend = "lend"
+
+// lend lets every node whose disk is full write for a while, so that it can take part in a retirement.
+func (k *Keeper) lend(loan store.Loan) {
+	go k.mesh.RPC.AskEach(k.mesh.Ctx, append(k.maps.OtherMembers(), k.mesh.ID), topicLend, encode(loan))
+}
+
+func (k *Keeper) answerLend(loan store.Loan) (nothing, error) {
+	k.replicas.Lend(loan)
+	return nothing{}, nil
 }

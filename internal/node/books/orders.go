@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -82,7 +83,13 @@ func (k *Keeper) Carry(ctx context.Context, o Order) (Progress, error) {
 	} else if int64(o.Span.Watermark) > time.Now().Add(clockSlack).UnixMilli() {
 		return Progress{}, fmt.Errorf("by this node's clock, %v include future ones; %w", o.Span, ErrMistaken)
 	}
+	if o.Retire {
+		k.lend(store.LoanToOrder)
+	}
 	if r, err := k.receipt(ctx, o, nil); r != nil || err != nil {
+		if r != nil && o.Retire {
+			go k.purge(k.mesh.Ctx, o.Span) // for the nodes that were away the first time
+		}
 		return Progress{Receipt: r}, err
 	}
 	err := k.update(ctx, func(l *Ledger) (bool, error) {

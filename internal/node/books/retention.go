@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/retention"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -305,6 +306,7 @@ func (k *Keeper) beginStep(ctx context.Context, rule Rule) {
 // step first makes sure that the rule was still in force after its watermark was agreed. A group that has stopped keeps
 // its own records, and holds up no other.
 func (k *Keeper) step(ctx context.Context, rule Rule) error {
+	k.lend(store.LoanToRule)
 	ledger, err := k.Latest(ctx)
 	if err != nil || !slices.ContainsFunc(ledger.active(), func(r Rule) bool { return r.ID == rule.ID }) {
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/usage"
 )
 
@@ -185,4 +186,11 @@ func (rs *Replicas) Purge(span seal.Span) error {
 	}
 	h.purged.Store(true)
 	return h.store.Purge(span)
+}
+
+// Lend is [store.Store.Lend], if the store is open.
+func (rs *Replicas) Lend(loan store.Loan) {
+	if h := rs.host.Load(); h != nil {
+		h.store.Lend(loan)
+	}
 }
