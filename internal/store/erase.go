@@ -205,7 +205,10 @@ func (s *Store) erasePause() func() {
 	return func() {
 		if calls++; calls>>(8*pauses/mostPauses) > 0 && s.usable() == nil {
 			calls, pauses = 0, pauses+1
-			time.Sleep(time.Millisecond)
+			select {
+			case <-time.After(time.Millisecond):
+			case <-s.running.Done(): // Close waits for this step
+			}
 		}
 	}
 }
