@@ -85,8 +85,10 @@ func follow(b *testing.B, verdict *client.Client, q client.WatchQuery, given fun
 	caughtUp := make(chan string, 1)
 	go func() {
 		defer close(caughtUp)
-		for e := range verdict.Watch(b.Context(), q) {
-			if e.Kind == client.DecisionEvent {
+		for e, err := range verdict.Watch(b.Context(), q) {
+			if err != nil {
+				return // if that is early, the benchmark misses decisions
+			} else if e.Kind == client.DecisionEvent {
 				given(e)
 			} else if !e.Complete.IsZero() && len(caughtUp) == 0 {
 				caughtUp <- e.Cursor
