@@ -128,6 +128,9 @@ func (t *recent) add(slot string, e entry) {
 			e.back = uint16(len(t.entries) - i)
 		}
 	}
+	if len(t.entries) == cap(t.entries) {
+		t.entries = slices.Grow(t.entries, len(t.entries)) // append would add only a quarter, and so leave far more garbage
+	}
 	t.entries = append(t.entries, e)
 	*at = uint64(hash)<<32 | uint64(len(t.entries))
 }
@@ -136,7 +139,7 @@ func (t *recent) add(slot string, e entry) {
 // size, so t must not be used again.
 func (t *recent) recycle(base point, expected int) *recent {
 	next := &recent{base: base, expected: expected}
-	if expected <= cap(t.entries) && cap(t.entries) < 2*expected {
+	if expected <= cap(t.entries) && cap(t.entries) < 3*expected {
 		next.entries = t.entries[:0]
 	}
 	return next

@@ -99,6 +99,9 @@ func (s *sums) secondOf(record []byte, after point, now int64) *second {
 	}
 	sec := spareSeconds.Get().(*second)
 	*sec = second{unix: unix, since: after, decided: sec.decided[:0]}
+	if n := len(s.unripe); n > 0 {
+		sec.decided = slices.Grow(sec.decided, len(s.unripe[n-1].decided)*5/4)
+	}
 	s.unripe = append(s.unripe, sec)
 	return sec
 }
