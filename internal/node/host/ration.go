@@ -28,8 +28,9 @@ const (
 
 // ration bounds the fetches of a node's voting replicas.
 type ration struct {
-	asked atomic.Bool   // a request has come since the last look
-	freed chan struct{} // a fetch has ended while groups wait
+	spareCores int           // the node's, beyond the first. Each adds a page in flight, and shortens the rest.
+	asked      atomic.Bool   // a request has come since the last look
+	freed      chan struct{} // a fetch has ended while groups wait
 
 	mu      sync.Mutex
 	askedAt time.Time
@@ -55,7 +56,7 @@ func (r *ration) allows(now time.Time, roundTrip time.Duration) bool {
 		r.askedAt = now
 	}
 	r.out = slices.DeleteFunc(r.out, func(f *fetch) bool { return now.Sub(f.asked) > roundTrip+busyTick })
-	return now.Sub(r.askedAt) > callersLinger || !now.Before(r.rested) && len(r.out) <= r.light+int(roundTrip/pageWork)
+	return now.Sub(r.askedAt) > callersLinger || !now.Before(r.rested) && len(r.out) <= r.spareCores+r.light+int(roundTrip/pageWork)
 }
 
 func (r *ration) begin(f *fetch) {
@@ -76,7 +77,7 @@ func (r *ration) end(f *fetch, entries int, now time.Time, roundTrip time.Durati
 		return // a group that is alone does not rest, since it may have to outrun all of the node's writes
 	}
 	if entries > lightPage {
-		r.rested = now.Add(min(now.Sub(f.asked)-roundTrip, longestRest))
+		r.rested = now.Add(min(now.Sub(f.asked)-roundTrip, longestRest) / time.Duration(1+r.spareCores))
 	}
 	select {
 	case r.freed <- struct{}{}:

@@ -37,6 +37,8 @@ func TestANodeWithCallersFetchesOneFullPageAtATime(t *testing.T) {
 	r.end(two[0], 256, now, 0)
 	expect("after a full page, with another fetch out", 0, 0)
 	expect("from a distant source", 10*pageWork, 10)
+	r.spareCores = 3
+	expect("with three more cores", 10*pageWork, 3)
 	now = now.Add(callersLinger)
 	expect("once the callers have gone", 0, 100)
 }

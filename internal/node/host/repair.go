@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -54,7 +55,7 @@ const (
 )
 
 func newRepair(h *host) *repair {
-	return &repair{host: h, wakeUp: make(chan struct{}, 1), ration: ration{freed: make(chan struct{}, 1)}}
+	return &repair{host: h, wakeUp: make(chan struct{}, 1), ration: ration{spareCores: mesh.Cores() - 1, freed: make(chan struct{}, 1)}}
 }
 
 func (r *repair) wake() {

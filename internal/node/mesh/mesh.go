@@ -38,7 +38,7 @@ type Mesh struct {
 // New returns the mesh of a node, which can send nothing until Connect.
 func New(ctx context.Context, self topology.Node, guard *access.Guard, log *slog.Logger) *Mesh {
 	m := &Mesh{ID: self.ID, Name: self.Name, Guard: guard, Log: log, Ctx: ctx, Outbox: NewOutbox(), Started: make(chan struct{})}
-	m.Outbox.Cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	m.Outbox.Cores = Cores()
 	m.Timers.outbox, m.RPC = m.Outbox, &RPC{mesh: m}
 	return m
 }
@@ -65,3 +65,6 @@ type FailureDetector interface {
 	BulkReceived(node uint32) int64
 	Underway(node uint32, sent time.Time, patience time.Duration) bool
 }
+
+// Cores returns how many cores the node may use. On one core it has two threads.
+func Cores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
