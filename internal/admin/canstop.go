@@ -76,6 +76,10 @@ func (g Group) without(stops func(Replica) bool) Health {
 	if seats == 0 && g.Health != Stopped { // a stopped group may be waiting to copy a retired replica
 		return Full
 	}
+	// A learner may claim its seat just before it stops. That is harmless if it stops alone: it has copied a majority of the others.
+	if seats.Len() > 1 {
+		seats = votes
+	}
 	return healthOf(min(g.Voters, reach)-votes.Len()-g.aboutToPause(seats), g.Replicas[len(g.Replicas)-1].Seat+1)
 }
 
