@@ -23,7 +23,7 @@ A parked disk has stopped voting, so a snapshot of it lacks nothing of its incar
 With the rule, all groups decided again about 1 s after each zone's return.
 
 A `vouch` takes only two other seats. If a parked node comes back that way, and then it and one of those two are put back while the other is dead, three witnesses
-know nothing. That is reasoning; the checker does not mix vouches with rollbacks. To refuse the vouch would leave a drained group with two dead machines only a recovery. So the warning of `vouch` says it.
+know nothing. A [test](#a-second-reading) shows it; the checker does not mix vouches with rollbacks. To refuse the vouch would leave a drained group with two dead machines only a recovery. So the warning of `vouch` says it.
 
 ## What the checker could do
 
@@ -58,3 +58,24 @@ Now only a node that has answered the announcement is told to park, and it obeys
 
 The unit asks `systemctl is-system-running` in `ExecStop`, and sends `SIGUSR1` if the machine is stopping. A signal needs no credential, and no route that a local user could call.
 A second unit, ordered before `shutdown.target`, would have been one more file to install and enable. The test runs the unit's line against a stand-in for `systemctl`; no real shutdown was tried.
+
+## A second reading
+
+A model that had not written the code read the rules and the code around them, and ran the commands on three to eight processes: with TLS, on data of `d01b7dfa`,
+and with lists of nodes in CRLF, UTF-16, with a BOM, a duplicate or nothing. It found no new wrong answer. What it found in healing is [there](healing.md#a-second-reading).
+
+| suspicion | outcome |
+|---|---|
+| A snapshot has the mark, and a loss of power takes it from the disk | Safe. The reboot claims the next count, so the parked one never votes again. |
+| A parked witness is put back, and forgets the claim that it witnessed | Safe. Its own three witnesses include one that has that claim, or its new claim ends the epoch in which it was counted. |
+| A lost disk returns, and serves as a witness | Safe. Its page counts only in the epoch that has the loss, and a disk that has heard of that says that it is behind. |
+| The seat moves on while the snapshot waits | Safe. Three of the other four have flushed the new holder's claim. |
+| A learner is drained together with a voter of its group | **A fault.** The check took the learner for stopped. But a drained node still claims its seat, which ends the old holder's vote, and then parks. Such a drain is now refused if the group needs that vote. |
+| A drained node returns by a `vouch`, and then two machines are put back | **A slot is decided twice,** in ten runs of ten. |
+
+The last cannot be mended while both the drain and the vouch do their jobs. Say that d and e are drained, and vouched for while a and b are away. They decide with c.
+Then d and e are put back, and c is away. The four disks in reach are the very ones of a planned reboot beside a dead c, which has to go on.
+Only to refuse the vouch would help. That would cost a recovery whenever a drain meets two dead machines, and would miss a disk that has spent its mark on a claim. So it is a known issue.
+
+The ladder keeps parking apart from most other settings. Eight searches of random schedules at five replicas, of 70 s each, mixed it with a change of homes, seals, retirements,
+spare machines, vouches, exports, tables and crossing moves. They found nothing, which is no proof.
