@@ -655,8 +655,9 @@ paths:
                   seated: {type: integer, description: In how many of those the new holder votes.}
                   copied: {type: integer, description: Records that the learners and new holders have of those groups.}
                   silent: {type: array, items: {type: string}, description: Learners and new holders that do not answer.}
-                  faulty: {type: array, items: {type: string}, description: "Those whose disks are full, hang or are not open."}
+                  faulty: {type: array, items: {type: string}, description: "Those that are drained, or whose disks are full, hang or are not open."}
                   blocking: {type: array, items: {type: string}, description: "Holders that are down, and without which a move cannot copy a majority. One must return or be replaced."}
+                  stopped: {type: array, items: {type: integer}, description: "Groups whose seats wait, since they have no majority."}
                   warnings: {type: array, items: {type: string}, description: About the placement when done.}
                   plan:
                     type: object

@@ -56,3 +56,16 @@ Two planted mistakes in that step broke no promise of safety in a search of 20 s
 - *"An add is done when its node has no learner left."* Healing drops the learners of a node that starts late, and the command would have said that it was done.
 - *"A steward can ask the members that it knows now."* Its round went by an older map, which had no place for a node that had just joined, and it panicked.
 - *"A slow machine shows in how long its neighbours' messages have been in flight."* That named a node which was frozen nine tenths of the time in 2 statuses of 10, and a sound one in 4 of 20. Each node now reports how late its own timer fires.
+
+## A second reading
+
+[The same reading](parking.md#a-second-reading) found five faults here. None changed an answer. Each has a test that failed before.
+
+- **A long reboot cost a drained node its seats just as it returned.** Its first answer ended the maintenance while its store was still opening, and the time that it had been down then counted against five minutes in place of an hour.
+- **New nodes hid an outage.** Those that had yet to start counted as up. So with 54 of them added to six, neither a whole zone nor three of the six held healing off.
+- **Healing said `moving` while nothing could move,** because the groups had stopped or the learner had failed. So its alert stayed silent. `node apply` waited for such groups without saying why.
+- **An upgrade in the middle of a change could leave healing off.** The old map was raised only with the next step, and no step came while the new node stayed away.
+- **A spare that was declared lost counted as free,** since it has no neighbour to miss it.
+
+Two limits remain. Healing does not replace a learner whose disk is full; it names it. And while the map has never changed, healing waits until each group
+has a replica in reach that votes or holds a record, since it cannot otherwise tell that the group has formed.

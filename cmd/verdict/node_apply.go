@@ -119,6 +119,8 @@ func readNodeList(path string) (list topology.List, err error) {
 		o.addFlags(flags)
 		if err = flags.Parse(strings.Fields(listNoise.ReplaceAllString(string(text), ""))); err == nil {
 			list, err = o.list(flags.Args())
+		} else if errors.Is(err, pflag.ErrHelp) { // for which the command would print its help, and succeed
+			err = errors.New("unknown flag: -h or --help")
 		}
 		if !flags.Changed("groups") {
 			list.Groups = 0

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/members"
 )
 
@@ -161,4 +162,65 @@ func TestAListAddsAndRemovesNodesInOnePlan(t *testing.T) {
 	c.changeUntil(2, topology.Change{Await: []string{}}, done)
 	c.stop(0, 1, 2)
 	c.challenge(3, "slot/", 40)
+}
+
+func TestHealingAndAChangeSaySoWhenTheyWaitForStoppedGroups(t *testing.T) {
+	c := startCluster(t, 10, 2) // the control group is on the even nodes
+	c.decide(0, "slot/", 20)
+	c.stop(1, 3, 5)
+	c.reboot(3, 5)
+	c.start(3, 5)
+	c.unreadyBecause(3, "verdict node lost n1")
+	c.unreadyBecause(5, "verdict node lost n1")
+	c.changeUntil(0, topology.Change{HealAfter: topology.HealAfter(time.Second)}, done)
+	c.changeUntil(0, topology.Change{Await: []string{}}, func(p members.Progress) bool { return slices.Equal(p.Stopped, []uint32{1}) })
+	c.healingSays(members.Stuck, "wait for their groups to have a majority")
+	c.declareLost(1)
+	c.hasSeats(0, 1, false)
+	c.challenge(0, "slot/", 20)
+}
+
+func TestHealingNamesALearnerThatItWaitsFor(t *testing.T) {
+	c := startCluster(t, 4, 2)
+	spare := c.newNode()
+	spare.Spare = true
+	c.changeUntil(0, topology.Change{Add: spare}, done)
+	c.stop(2)
+	layout := c.members[0].Map()
+	d, _ := layout.Heal(topology.Findings{Overdue: []uint32{3}}) // as a steward would, just before the spare fails
+	d, err := layout.Plan(d, map[uint32]bool{3: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.eventually(func() error { return c.members[0].Maps().Propose(t.Context(), layout, d) })
+	c.healingSays(members.Stuck, "wait for n4")
+	c.join(4, 0)
+	c.hasSeats(0, 2, false)
+}
+
+func TestALostSpareIsNotFree(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	spare := c.newNode()
+	spare.Spare = true
+	c.changeUntil(0, topology.Change{Add: spare}, done)
+	c.gauge("verdict_spares_free", 1, 0)
+	c.declareLost(3)
+	c.gauge("verdict_spares_free", 0, 0)
+}
+
+// An earlier release began to add a node, which never came.
+func TestAChangeThatStallsAcrossAnUpgradeIsHealed(t *testing.T) {
+	c := newCluster(t, 3, 2)
+	c.layout = c.unchecked(c.layout)
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
+	next, err := c.layout.Apply(c.adding(c.newNode()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	next.Groups[1] = slices.Clone(next.Groups[1])
+	next.Groups[1][0] = topology.Seat{Node: 4, Term: 1, From: next.Groups[1][0].Node}
+	c.expect(0, propose(c.layout.NextSlot(), "k", string(next.Marshal())), node.Won, string(next.Marshal()))
+	c.declareLost(3)
+	c.hasSeats(0, 3, false)
 }

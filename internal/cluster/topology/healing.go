@@ -170,9 +170,9 @@ const (
 )
 
 // Outage says why these nodes, which are down, look like an outage and not like dead machines. It is empty if they do not.
-// Such nodes are likely to return together, and the rest may have no room for their seats.
-func (m *Map) Outage(down map[uint32]bool) string {
-	nodes, missing := takingSeats(m.Nodes), 0
+// Such nodes are likely to return together, and the rest may have no room for their seats. The ignored nodes count as no members.
+func (m *Map) Outage(down, ignored map[uint32]bool) string {
+	nodes, missing := slices.DeleteFunc(takingSeats(m.Nodes), func(n Node) bool { return ignored[n.ID] }), 0
 	for _, zone := range byZone(nodes) {
 		gone := 0
 		for _, id := range zone {

@@ -98,7 +98,7 @@ func TestAZoneOrManyNodesAreAnOutage(t *testing.T) {
 		{30, 5, []uint32{1, 2, 3}, ""},
 		{30, 5, []uint32{1, 2, 3, 4}, "4 of 30 nodes are down"},
 	} {
-		if got := foundOn(t, fleet(0, c.nodes, c.zones), 20).Outage(setOf(c.down...)); got != c.want {
+		if got := foundOn(t, fleet(0, c.nodes, c.zones), 20).Outage(setOf(c.down...), nil); got != c.want {
 			t.Errorf("%+v: %q", c, got)
 		}
 	}

@@ -48,7 +48,9 @@ type clock struct {
 	down  bool
 	since time.Duration
 	// counted leaves out the outages. After one, the nodes that are slow to return get the whole of HealAfter.
-	counted time.Duration
+	// It begins again when maintenance ends, since a node that has just started may still be opening its store.
+	counted     time.Duration
+	maintenance bool
 }
 
 // note has the next round look at some nodes. Only a drain is urgent: in an overloaded cluster links come and go all
@@ -121,6 +123,7 @@ func (c *Changer) watch(ctx context.Context) {
 		if layout != known {
 			known, unhealed = layout, layout.Unhealed()
 		}
+		c.healer.note(false, c.newlyLost(layout))
 		c.heal(ctx, layout, unhealed)
 	}
 }
@@ -130,20 +133,23 @@ type round struct {
 	topology.Findings
 	layout   *topology.Map
 	heard    *survey
+	lost     func(id uint32) bool
 	unhealed map[uint32]int
 	outage   string                   // why healing holds off
 	waiting  map[uint32]time.Duration // the nodes that are down and not overdue, with the time that they have left
 	stuck    []uint32                 // no node can take their seats
 	failure  error
+	advances bool     // some seat of a node that is away can move now
+	unable   []uint32 // the learners and new holders that such seats wait for
 }
 
 // heal makes one round, and proposes what that calls for.
 func (c *Changer) heal(ctx context.Context, layout *topology.Map, unhealed map[uint32]int) {
-	h, r := &c.healer, &round{layout: layout, heard: newSurvey(), unhealed: unhealed}
+	h, r := &c.healer, &round{layout: layout, heard: newSurvey(), lost: c.lost, unhealed: unhealed}
 	c.ask(ctx, r.heard, append(h.suspects(layout), slices.Sorted(maps.Keys(unhealed))...))
 	elapsed := min(time.Since(h.last), longestRound)
 	h.last = time.Now()
-	clocks := c.judge(r, elapsed)
+	clocks := h.judge(r, elapsed)
 	d, stuck := layout.Heal(r.Findings)
 	if len(d.Nodes) > 0 && c.replicas.Troubled(topology.ControlGroup) {
 		d.Nodes, r.failure = nil, errNoControl
@@ -155,7 +161,7 @@ func (c *Changer) heal(ctx context.Context, layout *topology.Map, unhealed map[u
 			all = append(all, n.ID)
 		}
 		c.ask(ctx, r.heard, all)
-		clocks = c.judge(r, elapsed)
+		clocks = h.judge(r, elapsed)
 		d, stuck = layout.Heal(r.Findings)
 	}
 	h.clocks, r.stuck = clocks, stuck
@@ -167,30 +173,34 @@ func (c *Changer) heal(ctx context.Context, layout *topology.Map, unhealed map[u
 	if len(d.Nodes) > 0 && ctx.Err() == nil && (c.isFirstSteward(layout) || h.last.Sub(h.due) >= deputyPoll) {
 		r.failure = c.record(ctx, r, d)
 	}
+	c.findObstacles(ctx, r)
 	c.publish(c.describe(r))
 }
 
 // judge fills in a round's findings, and returns the clocks as they are after it.
-func (c *Changer) judge(r *round, elapsed time.Duration) map[uint32]clock {
+func (h *healer) judge(r *round, elapsed time.Duration) map[uint32]clock {
 	r.Findings, r.waiting = topology.Findings{Down: r.heard.away(), Parked: r.heard.parked}, map[uint32]time.Duration{}
 	if len(r.heard.nodes) == 0 {
 		return nil
 	}
-	// New nodes that have yet to start are no outage to the nodes that hold seats.
-	held, dead, deadHolders := r.layout.Held(), map[uint32]bool{}, map[uint32]bool{}
+	// To the nodes that hold seats, new nodes that have yet to start are no outage, and no sign that a zone is up.
+	held, dead, unstarted := r.layout.Held(), map[uint32]bool{}, map[uint32]bool{}
 	for id, found := range r.heard.nodes {
-		dead[id] = (found == silent || found == faulty) && !c.lost(id)
-		deadHolders[id] = dead[id] && held[id] > 0
+		dead[id] = (found == silent || found == faulty) && !r.lost(id)
+		unstarted[id] = dead[id] && held[id] == 0
 	}
-	outages := map[bool]string{true: r.layout.Outage(deadHolders), false: r.layout.Outage(dead)}
+	outages := map[bool]string{true: r.layout.Outage(dead, unstarted), false: r.layout.Outage(dead, nil)}
 	clocks := map[uint32]clock{}
 	for _, id := range slices.Sorted(maps.Keys(r.heard.nodes)) {
 		n, _ := r.layout.Node(id)
 		outage := outages[held[id] > 0]
-		now := clock{down: dead[id] && !r.heard.othersReach(r.layout, id)}
-		if was, timed := c.healer.clocks[id]; timed && was.down == now.down {
+		now := clock{down: dead[id] && !r.heard.othersReach(r.layout, id), maintenance: n.Maintenance}
+		if was, timed := h.clocks[id]; timed && was.down == now.down {
 			if now.since, now.counted = was.since+elapsed, was.counted; outage == "" {
 				now.counted += elapsed
+			}
+			if was.maintenance && !now.maintenance {
+				now.counted = 0
 			}
 		}
 		switch left := patience(r.layout, n) - now.counted; {
@@ -198,7 +208,7 @@ func (c *Changer) judge(r *round, elapsed time.Duration) map[uint32]clock {
 			if now.down {
 				clocks[id] = now
 			}
-		case c.lost(id) || n.Away && r.Down[id]:
+		case r.lost(id) || n.Away && r.Down[id]:
 			if r.layout.HealAfter != topology.HealNever && (!n.Away || r.unhealed[id] > 0) {
 				r.Overdue = append(r.Overdue, id) // a spare may have come meanwhile
 			}

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -63,6 +64,27 @@ func (c *Changer) publish(state Healing) {
 	}
 }
 
+// findObstacles finds out whether the seats of the nodes that are away can move.
+func (c *Changer) findObstacles(ctx context.Context, r *round) {
+	if len(r.unhealed) == 0 {
+		return
+	}
+	healing := slices.DeleteFunc(r.layout.Moves(), func(move topology.Move) bool {
+		seat := r.layout.Groups[move.Group][move.Seat]
+		return r.unhealed[seat.Node]+r.unhealed[seat.From] == 0
+	})
+	stopped := c.stoppedGroups(ctx, r.heard, r.layout, healing)
+	for _, move := range healing {
+		switch {
+		case slices.Contains(stopped, move.Group):
+		case r.heard.nodes[move.To.Node] == sound:
+			r.advances = true
+		default:
+			r.unable = append(r.unable, move.To.Node)
+		}
+	}
+}
+
 func (c *Changer) describe(r *round) Healing {
 	after := r.layout.HealAfter
 	state := Healing{State: Idle}
@@ -86,8 +108,7 @@ func (c *Changer) describe(r *round) Healing {
 		state.Seats += seats
 	}
 	away := slices.Sorted(maps.Keys(r.unhealed))
-	moving := state.Seats > 0 && r.layout.Moving()
-	if moving {
+	if r.advances {
 		say(Moving, "moving %d seats from %s", state.Seats, c.some(away))
 	}
 	if r.outage != "" && after != topology.HealNever {
@@ -98,7 +119,9 @@ func (c *Changer) describe(r *round) Healing {
 		say(Stuck, "cannot change the map: %v", r.failure)
 	case len(r.stuck) > 0:
 		say(Stuck, "no node is free to take the seats of %s; add one with 'verdict node add'", c.some(r.stuck))
-	case state.Seats > 0 && !moving:
+	case len(r.unable) > 0 && !r.advances:
+		say(Stuck, "%d seats of %s wait for %s; bring back, remove or replace each that is down, drained or has no working disk", state.Seats, c.some(away), c.some(distinct(r.unable)))
+	case state.Seats > 0 && !r.advances:
 		say(Stuck, "%d seats of %s wait for their groups to have a majority", state.Seats, c.some(away))
 	}
 	if after == topology.HealNever {

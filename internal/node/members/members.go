@@ -51,10 +51,12 @@ type Progress struct {
 	Copied uint64 `json:"copied"` // records that the learners and new holders have of those groups
 	// Silent names the learners and new holders that do not answer.
 	Silent []string `json:"silent,omitempty"`
-	// Faulty names those whose disks are full or have hung, or whose stores are closed.
+	// Faulty names those that are drained, whose disks are full or have hung, or whose stores are closed.
 	Faulty []string `json:"faulty,omitempty"`
 	// Blocking names holders that are down, and without which a move cannot copy a majority. One must return or be replaced.
 	Blocking []string `json:"blocking,omitempty"`
+	// Stopped lists the groups whose seats wait, since they have no majority.
+	Stopped []uint32 `json:"stopped,omitempty"`
 	// Warnings are about the placement that a finished change has left.
 	Warnings []string `json:"warnings,omitempty"`
 	// Plan is what this request has changed in the list of nodes, or in a dry run would. It is given for a change of the whole list, and a dry run.
@@ -159,6 +161,7 @@ func (c *Changer) progress(ctx context.Context, layout *topology.Map, change top
 	for _, move := range awaited {
 		nodes = append(nodes, move.To.Node)
 	}
+	progress.Stopped = c.stoppedGroups(ctx, heard, layout, awaited)
 	c.ask(ctx, heard, nodes)
 	for _, move := range awaited {
 		replica := heard.replica(move.Group, move.To)

@@ -83,9 +83,22 @@ func pace(layout *topology.Map, plan topology.Decision, given int, heard *survey
 func (s *survey) stopped(layout *topology.Map, group uint32) bool {
 	seats, voters := layout.Groups[group], 0
 	for _, seat := range seats {
-		if s.nodes[seat.Node] == unasked || s.replica(group, seat.Holder()).Stage == moves.Voting {
+		if s.nodes[seat.Node] == unasked || s.replica(group, seat.Holder()).Stage == moves.Voting || s.replica(group, seat.Incumbent()).Stage == moves.Voting {
 			voters++
 		}
 	}
 	return voters < paxos.Majority(len(seats))
+}
+
+// stoppedGroups asks the nodes that some moves depend on, and returns those of their groups that have stopped.
+func (c *Changer) stoppedGroups(ctx context.Context, heard *survey, layout *topology.Map, all []topology.Move) (groups []uint32) {
+	var nodes []uint32
+	for _, move := range all {
+		groups, nodes = append(groups, move.Group), append(nodes, move.To.Node)
+		for _, seat := range layout.Groups[move.Group] {
+			nodes = append(nodes, seat.Node, seat.Incumbent().Node)
+		}
+	}
+	c.ask(ctx, heard, nodes)
+	return slices.DeleteFunc(distinct(groups), func(group uint32) bool { return !heard.stopped(layout, group) })
 }

@@ -52,7 +52,7 @@ func (c *Changer) Run(ctx context.Context) {
 			poll = nil
 		}
 		var err error
-		if layout.Moving() || layout.TakesSteps() {
+		if layout.TakesSteps() {
 			err = c.step(ctx, layout, &s)
 		} else if c.hasFormed(ctx, layout) {
 			err = c.maps.Propose(ctx, layout, topology.Decision{})

@@ -26,6 +26,14 @@ func (c *Changer) parked() bool { return c.replicas.Parked() }
 // lost reports whether an operator has said that a node will never return.
 func (c *Changer) lost(id uint32) bool { return c.replicas.IsLost(id) }
 
+// newlyLost returns the lost nodes that the map does not have as away. A spare has no neighbour that would miss it.
+func (c *Changer) newlyLost(layout *topology.Map) []uint32 {
+	return slices.DeleteFunc(slices.Clone(c.replicas.Lost()), func(id uint32) bool {
+		n, member := layout.Node(id)
+		return !member || n.Away
+	})
+}
+
 // missed returns the neighbours that are down, or cannot vote.
 func (c *Changer) missed() (ids []uint32) {
 	for _, id := range c.maps.Neighbours() {

@@ -1,0 +1,75 @@
+package members
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
+
+// inThreeZones returns nodes of which the first, the fourth and so on are in zone z0.
+func inThreeZones(count int) (nodes []topology.Node) {
+	for i := range count {
+		nodes = append(nodes, topology.Node{ID: uint32(i + 1), Name: fmt.Sprint("n", i), Address: fmt.Sprintf("host%d:1", i), Zone: fmt.Sprint("z", i%3)})
+	}
+	return nodes
+}
+
+func sixNodes(t *testing.T) *topology.Map {
+	t.Helper()
+	layout, _, err := topology.New(inThreeZones(6), 12)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return layout
+}
+
+// finds plays a round in which every node is sound, except for the given ones.
+func (h *healer) finds(layout *topology.Map, elapsed time.Duration, unsound map[uint32]condition) *round {
+	r := &round{layout: layout, heard: newSurvey(), lost: func(uint32) bool { return false }}
+	for _, n := range layout.Nodes {
+		if r.heard.nodes[n.ID] = unsound[n.ID]; unsound[n.ID] == unasked {
+			r.heard.nodes[n.ID] = sound
+		}
+	}
+	h.clocks = h.judge(r, elapsed)
+	return r
+}
+
+func TestANodeThatIsBackFromLongMaintenanceHasTimeToOpenItsStore(t *testing.T) {
+	var h healer
+	layout := sixNodes(t)
+	layout.Nodes[0].Maintenance = true
+	for range 3 {
+		h.finds(layout, 10*time.Minute, map[uint32]condition{1: silent})
+	}
+	layout.Nodes[0].Maintenance = false
+	if r := h.finds(layout, time.Second, map[uint32]condition{1: faulty}); r.Overdue != nil {
+		t.Error("it loses its seats a second after its start")
+	}
+	if r := h.finds(layout, topology.DefaultHealAfter, map[uint32]condition{1: faulty}); r.Overdue == nil {
+		t.Error("it keeps its seats, though its store never opens")
+	}
+}
+
+func TestNewNodesThatHaveYetToStartHideNoOutage(t *testing.T) {
+	grown, err := sixNodes(t).Apply(topology.Decision{Nodes: inThreeZones(60)[6:]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for outage, holders := range map[string][]uint32{"all of zone z0 is down": {1, 4}, "3 of 6 nodes are down": {1, 2, 3}, "": {1}} {
+		down := map[uint32]condition{}
+		for _, n := range grown.Nodes[6:] {
+			down[n.ID] = silent
+		}
+		for _, id := range holders {
+			down[id] = silent
+		}
+		var h healer
+		h.finds(grown, 0, down)
+		if r := h.finds(grown, time.Hour, down); (r.Overdue == nil) != (outage != "") {
+			t.Errorf("with the outage %q, %v are overdue", outage, r.Overdue)
+		}
+	}
+}
