@@ -234,7 +234,7 @@ func (rd *RecordReader) excerptOf(question []byte, scan func(Range, func(replica
 	}
 
 	var entries []byte
-	limit := uint64(min(cmp.Or(asked.Limit, excerptEntries), excerptEntries))
+	limit := min(cmp.Or(uint64(asked.Limit), excerptEntries), excerptEntries)
 	count, more, upTo := uint64(0), false, ""
 	attestation, err := scan(asked, func(e replica.Entry) bool {
 		if more = count == limit || len(entries) >= excerptBytes; !more {
@@ -256,7 +256,7 @@ func decodeExcerpt(b []byte) (excerpt, error) {
 	r := wire.NewReader(b)
 	e := excerpt{attestation: replica.ReadAttestation(&r), more: r.Bool(), retired: seal.ReadMarkers(&r)}
 	count := r.Count()
-	e.entries = make([]replica.Entry, 0, min(count, excerptEntries))
+	e.entries = make([]replica.Entry, 0, min(uint64(count), excerptEntries))
 	for range count {
 		e.entries = append(e.entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
 	}
