@@ -200,7 +200,15 @@ type Digest [2]uint64
 // the input, and replicas take records with equal hashes for equal.
 func Hash(slot string, record []byte) Digest {
 	var small [512]byte
-	sum := sha256.Sum256(append(wire.AppendString(small[:0], slot), record...))
+	var sum [sha256.Size]byte
+	if name := wire.AppendString(small[:0], slot); len(name)+len(record) <= len(small) {
+		sum = sha256.Sum256(append(name, record...))
+	} else { // a large record is not copied
+		h := sha256.New()
+		h.Write(name)
+		h.Write(record)
+		h.Sum(sum[:0])
+	}
 	return Digest{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
 }
 

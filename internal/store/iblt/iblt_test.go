@@ -1,8 +1,13 @@
 package iblt_test
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"math/rand/v2"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -70,5 +75,31 @@ func TestHashesThatCancelInEveryCellAreNotTakenForNoDifference(t *testing.T) {
 	theirs.Add(iblt.Digest{0, 21})
 	if got, read := ours.Against(theirs); read {
 		t.Errorf("read %+v", got)
+	}
+}
+
+// Hashes are stored, so the way for large records must give what the way for small ones would.
+func TestAHashIsTheSameFunctionAtEverySize(t *testing.T) {
+	record := bytes.Repeat([]byte("0123456"), 10_000)
+	for _, slot := range []string{"a", strings.Repeat("n", 512)} {
+		for _, size := range []int{0, 509, 510, 511, len(record)} {
+			sum := sha256.Sum256(append(wire.AppendString(nil, slot), record[:size]...))
+			want := iblt.Digest{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+			if got := iblt.Hash(slot, record[:size]); got != want {
+				t.Errorf("a name of %d bytes and a record of %d: got %x, want %x", len(slot), size, got, want)
+			}
+		}
+	}
+}
+
+func BenchmarkHash(b *testing.B) {
+	for _, size := range []int{100, 4 << 10, 64 << 10} {
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			record := make([]byte, size)
+			b.ReportAllocs()
+			for b.Loop() {
+				iblt.Hash("payment/42/capture", record)
+			}
+		})
 	}
 }
