@@ -25,7 +25,7 @@ only large differences mean anything. A closed loop after the overload gave 77 t
 | 32,000 callers that ask again at once, on the second row's build | 76% | 0.3 to 0.5 s | 15 ms |
 
 With small values and no retries the waits were normal in the second second after the overload. With 64 KiB that took two, and in one run a node closed four
-connections, which we did not trace.
+connections. [A later trial](the-other-interfaces.md#what-is-left-worst-first) found nodes doing that because their memory was short.
 
 **A late refusal costs about twice as much as a prompt one.** We had hoped that one queue with a shorter limit would do. But a call that has waited finds
 its request, stream and connection out of the cache, and 100,000 waiting calls are a large heap. Merely asking each whether its caller had gone took 5% of a node.

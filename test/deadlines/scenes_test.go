@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -132,4 +133,27 @@ func deployedInHTTP1(t *testing.T, scene ...string) *load.Report {
 	known.Race(t, late, known.AtMost("late proposals", report.Late, report.Proposals.Count/2),
 		known.AtMost("seconds of backlog after an outage", report.Backlog, 14))
 	return &report
+}
+
+func TestKnownIssueAnOverloadOfLargeValuesFeedsItself(t *testing.T) {
+	// Its gigabytes go to memory, since on a disk they would slow every test beside it.
+	var room unix.Statfs_t
+	if err := unix.Statfs("/dev/shm", &room); err != nil || room.Bavail*uint64(room.Bsize) < 16<<30 {
+		known.Inconclusive(t, "it needs 16 GiB in /dev/shm")
+	}
+	data, err := os.MkdirTemp("/dev/shm", "large-overload")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(data) })
+	var report load.Report
+	if exit := play(t, &report, "bench", "testdata/large-overload.json", "--deployed", "--http", "frames", "--callers", "balancer", "--data", data); exit != 0 {
+		t.Fatal(&report)
+	}
+	// These callers ask again only if a node was silent for a second, or closed their connection.
+	var broken error
+	if report.Retries > 0 {
+		broken = fmt.Errorf("%d attempts got neither an answer nor a prompt refusal, and %d slots were decided", report.Retries, report.Decisions)
+	}
+	known.Race(t, broken, known.AtMost("the percentage missed", 100*report.Missed.Count/report.Proposals.Count, 98))
 }
