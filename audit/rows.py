@@ -56,7 +56,7 @@ ROWS = {
     31: "peak-cut-off.all, minority, (cuts that are long or partial), (given up for a node that has met no majority of voters since it started: it refuses what it knows)",
     32: "frozen-majority:majority up, frozen-majority.http2:majority up, frozen-majority.go:majority up, three-return:majority up, far-outage:majority up, "
         "freeze-three-8s.all:majority up, freeze-three-20s.all:majority up, Known:ACrowdWaits, Known:CallersInHTTP2, Known:TheBacklogOfALongFreeze",
-    33: "hung-reads.all, TestANodeWhoseFlushHangs, TestANodeWhoseReadsHang, TestANodeWhoseLogIsBlocked, TestANearlyFullDiskRefusesWrites, TestANodeWhoseDiskIsFull, Known:ADiscardNeedsRoom, Known:RebootedNodesWaitForAFifth",
+    33: "hung-reads.all, TestANodeWhoseFlushHangs, TestANodeWhoseReadsHang, TestANodeWhoseLogIsBlocked, TestANearlyFullDiskRefusesWrites, TestANodeWhoseDiskIsFull, TestAFullNodeDeletesItsStray, Known:ADiscardNeedsRoom, Known:RebootedNodesWaitForAFifth",
     34: "far-slow-disks.all:majority up, Known:ARestartBesideSlow, (links that fail meanwhile: see the known issues)",
     35: "TestANodeWhoseFlushFails, TestNoFailedReadCostsASoundStore, TestNoSingleFailedWrite",
     36: "not-recovered, TestACatchUpOverASlowLink, TestACatchUpLeavesASource, TestADiskThatReplacesAnotherDoesNotOpen, Known:OneLargeValue, (given up where no lasting counter can be written: the node needs an operator)",

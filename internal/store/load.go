@@ -100,6 +100,27 @@ func (s *Store) run() {
 	s.background.Go(s.keepErasing)
 }
 
+// removeStraysEarly is for a start that has no room for its first commit. The list of tables that it finds may not be
+// durable, and a loss of power would bring back an older one, which names the inputs of a merge. So it syncs that list first.
+func (s *Store) removeStraysEarly() error {
+	if err := s.notes().ReadNotes(); err != nil {
+		return err
+	}
+	if err := s.use(s.load); err != nil {
+		return err
+	}
+	for _, name := range []string{walNames[0], walNames[1], manifestName} {
+		if err := s.flushFound(s.fuse.PathJoin(s.path, name)); err != nil {
+			return err
+		}
+	}
+	if err := s.use(func() error { return failstop.SyncDir(s.fuse, s.path) }); err != nil {
+		return err
+	}
+	s.removeStrays()
+	return nil
+}
+
 // removeStrays may fail, and then the next Open tries again.
 func (s *Store) removeStrays() {
 	_ = s.tables.RemoveStrays()

@@ -38,6 +38,8 @@ type Options struct {
 	FilterMemory int64
 	// Backlogged, if set, reports whether callers need all of the processor just now. Merges of tables then wait for a while.
 	Backlogged func() bool
+	// WasFull says that the last Open returned ErrFull. That one has deleted the stray files, which takes a look at every table.
+	WasFull bool
 }
 
 // currentBoot is a variable so that tests can reboot.
@@ -94,7 +96,7 @@ func start(dir *directory, counters *evidence.Counters) (*Store, error) {
 		return nil, err
 	}
 	// An attempt that runs out of room leaves files behind, and attempts are repeated.
-	if err := dir.checkRoom(openReserveBytes, 0); err != nil {
+	if err := makeRoomToStart(dir); err != nil {
 		return nil, err
 	}
 	found, err := dir.survey()
@@ -127,6 +129,22 @@ func start(dir *directory, counters *evidence.Counters) (*Store, error) {
 	}
 	s.run()
 	return s, nil
+}
+
+// makeRoomToStart fails if the disk is too full for a start, even without the unfinished tables that a crash has left.
+func makeRoomToStart(dir *directory) error {
+	full := dir.checkRoom(openReserveBytes, 0)
+	if full == nil || dir.opts.WasFull {
+		return full
+	}
+	if _, err := dir.fs.Stat(dir.fs.PathJoin(dir.live(), manifestName)); err != nil {
+		return full
+	}
+	s := newStore(dir, dir.live())
+	if err := errors.Join(s.removeStraysEarly(), s.Close()); err != nil {
+		dir.log.Warn("cannot look for unfinished tables to delete", "dir", dir.path, "cause", err) // a start with room will judge that
+	}
+	return dir.checkRoom(openReserveBytes, 0)
 }
 
 // inspect loads the database, checks that it is whole, and judges it.

@@ -179,8 +179,10 @@ func openHost(n *machine, m *metrics) (*host, error) {
 
 // openStore also returns the stored map. The node may have heard of a newer one, which followMap stores before it follows it.
 func (n *machine) openStore() (*store.Store, *topology.Map, error) {
-	s, err := store.Open(n.cfg.Store)
-	if err != nil {
+	opts := n.cfg.Store
+	opts.WasFull = n.wasFull.Load()
+	s, err := store.Open(opts)
+	if n.wasFull.Store(errors.Is(err, store.ErrFull)); err != nil {
 		return nil, nil, err
 	}
 	layout, err := n.recallMap(s)

@@ -63,6 +63,7 @@ type machine struct {
 	inquiries     sync.Map // the latest inquiry, by node
 	damage        damage
 	ranWithoutTLS atomic.Bool // as the store has noted
+	wasFull       atomic.Bool // at the last attempt to open the store
 	failed        chan error
 	tap           atomic.Pointer[func(replica.Entry)] // nil while nobody watches
 }
