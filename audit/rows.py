@@ -26,7 +26,7 @@ ROWS = {
     1: "same, Known:AMajorityPutBack, Known:ANodeResumed, Known:ABootstrapWithoutItsRecord, TestADiskThatReplacesAnotherDoesNotOpen, TestAnEditedFileWithANewChecksum, Known:ADecisionThatSurvivesOnly, (a node that lies)",
     2: "proposed, (a node that lies: see the known issues)",
     3: "same, linearizable, Known:AMajorityPutBack, Known:ANodeResumed, Known:ABootstrapWithoutItsRecord, TestADiskThatReplacesAnotherDoesNotOpen",
-    4: "owed, owed-impaired, Known:AMajorityWaitsAfterReboots, Known:RebootedNodesWait, Known:FailingLinks, Known:ACutDuringAPartial, Known:ARestartBesideSlow, Known:SlowDisks, Known:ACounterThatComesBack, Known:ALateNodeDrops, Known:ACrowdWaits, Known:TheBacklogOfALongFreeze, Known:ASurgeInHTTP1, Known:ARebootNeedsAVouchAsASeatMovesOn, Known:SmallValuesOverload, Known:OneLargeValue",
+    4: "owed, owed-impaired, Known:AMajorityWaitsAfterReboots, Known:RebootedNodesWait, Known:FailingLinks, Known:ACutDuringAPartial, Known:ARestartBesideSlow, Known:SlowDisks, TestACounterThatComesBackAfterAThousand, Known:ALateNodeDrops, Known:ACrowdWaits, Known:TheBacklogOfALongFreeze, Known:ASurgeInHTTP1, Known:ARebootNeedsAVouchAsASeatMovesOn, Known:SmallValuesOverload, Known:OneLargeValue",
     5: "minority",
     6: "replays:replays, TestNoMethodReportsAViolationThatDoesNotReplay, TestAnEndingIsSearchedAsItIsReplayed, TestEveryMessageAndEventHasATrace",
     7: "peak-kill.all:majority up, TestFortyRivalsOverAllNodes, (a thousand rivals)",

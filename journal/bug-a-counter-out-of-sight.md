@@ -20,7 +20,12 @@ The store keeps 1,024 such commits for each kind of counter, in place of 64.
 
 **Cost.** Some 15 bytes more in each commit, and no further sync. That was not timed. A start writes up to some 24 KiB of such notes.
 
+## No bound at all
+
+A counter that came back after 1,024 later notes was forgotten too, and looked like that of another disk. Any bound only moves that, so the store now drops no note.
+A note is true for ever, and takes about 12 bytes. Only a start that misses a counter adds one, so a reboot a day for ten years adds some 44 KB to a manifest
+that may have megabytes. The test is `TestACounterThatComesBackAfterAThousandOthersRaisesNoDoubt`.
+
 ## What remains
 
-A counter that comes back after 1,024 later notes is forgotten, and looks like that of another disk: `TestKnownIssueACounterThatComesBackAfterAThousandOthersMarksASoundDiskBehind`.
-So does a rollback counter that 0.1.0 wrote last, if that release then ran with another, since it records neither. Promise 1 comes first.
+A rollback counter that 0.1.0 wrote last looks like that of another disk, if that release then ran with another, since it records neither. Promise 1 comes first.

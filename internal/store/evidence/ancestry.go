@@ -28,16 +28,14 @@ func (a *ancestry) begin(lineage uint64, found Stamp) {
 	a.present = lineage
 }
 
-// keptCounters bounds the commits that a store remembers because a counter which is out of sight may name them.
-const keptCounters = 1024
-
-// note is for lists of such commits. It makes this one the last to be dropped.
+// note is for the lists of commits that a counter which is out of sight may name. A counter can come back at any time, so
+// none is ever dropped. Each takes about 12 bytes, and only a start that misses a counter adds one, as after a reboot.
 func (a *ancestry) note(commit Stamp) {
 	if i := slices.IndexFunc(a.earlier, func(last Stamp) bool { return last.Lineage == commit.Lineage }); i >= 0 {
 		commit.Flushes = max(commit.Flushes, a.earlier[i].Flushes)
 		a.earlier = slices.Delete(a.earlier, i, i+1)
 	}
-	a.earlier = append(a.earlier[max(0, len(a.earlier)+1-keptCounters):], commit)
+	a.earlier = append(a.earlier, commit)
 }
 
 func (a *ancestry) append(b []byte) []byte {
