@@ -109,7 +109,7 @@ ROWS = {
     83: "TestARateLimitHolds, TestAFloodInHTTP2IsRead, Known:AFloodingTenant, Known:AFloodInHTTP2",
     84: "TestNoClientTakesANodePast, TestRivalsWithLargeBatches, TestStrangersAtBothPorts",
     85: "TestWhatIsTooLarge, TestASlowSenderIsCutOff, TestASlowReaderIsCutOff, TestAGRPCConnectionIsTold, TestANodeHoldsItsWaitingReads, TestManyHealthChecks",
-    86: "TestAFloodOfConnections, TestACrowdOfHandshakes, TestATenantsStorm, Known:AStormKeeps, Known:AFloodOfHellos",
+    86: "TestAFloodOfConnections, TestACrowdOfHandshakes, TestATenantsStorm, Known:AStormKeeps, TestAFloodOfHellosFromOneIPv6, Known:AFloodOfHellos",
     87: "doors:without TLS, TestAPanicWhileServing",
     88: "TestTheCheckerExitsAsPromised, TestASearchThatIsStoppedIsNoPass",
     89: "replays:certificate, TestACertificateHoldsOnly",

@@ -12,23 +12,39 @@ import (
 )
 
 // handshakeQueue decides whose TLS handshake is computed next. Addresses take turns, so that a crowd or a flood
-// keeps only its own address waiting. Nothing is computed for a client that has gone.
+// keeps only its own address waiting. One host may have a whole /64 in IPv6, so the addresses of such a network share one
+// turn. Nothing is computed for a client that has gone.
 type handshakeQueue struct {
 	workers int    // how many handshakes may compute at once
 	pace    func() // returns when a worker may begin another
 
-	mu      sync.Mutex
-	working int
-	lines   map[netip.Addr]*line
-	turns   list.List // of the same lines, in the order of their turns
+	mu       sync.Mutex
+	working  int
+	lines    map[netip.Addr]*line
+	networks map[netip.Prefix]*network
+	turns    list.List // of the same networks, in the order of their turns
+	waiting  int
+	recent   list.List // of the hellos that wait, oldest first, less some that have for longestPause
+	shorter  sync.Cond // waiting has fallen
+}
+
+// network is the lines of one IPv6 /64, or the line of one IPv4 address.
+type network struct {
+	prefix  netip.Prefix
+	turns   list.List // of *line, in the order of their turns
 	waiting int
-	recent  list.List // of the hellos that wait, oldest first, less some that have for longestPause
-	shorter sync.Cond // waiting has fallen
+	place   *list.Element
+}
+
+func networkOf(address netip.Addr) netip.Prefix {
+	address = address.Unmap()
+	return netip.PrefixFrom(address, min(address.BitLen(), 64)).Masked()
 }
 
 // line is the hellos of one address that wait.
 type line struct {
 	address      netip.Addr
+	network      *network
 	fresh, stale list.List // of *hello, oldest first
 	place        *list.Element
 }
@@ -61,7 +77,7 @@ const (
 	staleAfter = 1700 * time.Millisecond
 	// crowdSize is how many hellos of one address are a crowd, for each worker: about a tenth of a second's work.
 	crowdSize = 128
-	// maxWaiting bounds the memory of a queue. One more hello displaces the oldest of the longest line.
+	// maxWaiting bounds the memory of a queue. One more hello displaces the oldest of the longest line, in the network that has most.
 	maxWaiting = 8192
 	// longestPause is how long a waiting hello can keep the node from accepting others.
 	longestPause = 3 * time.Second
@@ -73,7 +89,7 @@ var (
 )
 
 func newHandshakeQueue(cores int, pace func()) *handshakeQueue {
-	q := &handshakeQueue{workers: max(1, cores/2), pace: pace, lines: map[netip.Addr]*line{}}
+	q := &handshakeQueue{workers: max(1, cores/2), pace: pace, lines: map[netip.Addr]*line{}, networks: map[netip.Prefix]*network{}}
 	q.shorter.L = &q.mu
 	return q
 }
@@ -113,9 +129,9 @@ func (q *handshakeQueue) join(h *hello) {
 	}
 	l := q.lines[address]
 	if l == nil {
-		l = &line{address: address}
-		q.lines[address], l.place = l, q.turns.PushBack(l)
+		l = q.addLine(address)
 	}
+	l.network.waiting++
 	h.line, h.in, h.place = l, &l.fresh, l.fresh.PushBack(h)
 	h.joined, h.recent = time.Now(), q.recent.PushBack(h)
 	if q.waiting++; q.working < q.workers {
@@ -124,8 +140,26 @@ func (q *handshakeQueue) join(h *hello) {
 	}
 }
 
+func (q *handshakeQueue) addLine(address netip.Addr) *line {
+	prefix := networkOf(address)
+	n := q.networks[prefix]
+	if n == nil {
+		n = &network{prefix: prefix}
+		q.networks[prefix], n.place = n, q.turns.PushBack(n)
+	}
+	l := &line{address: address, network: n}
+	q.lines[address], l.place = l, n.turns.PushBack(l)
+	return l
+}
+
 func (q *handshakeQueue) longest() (longest *line) {
+	var fullest *network
 	for e := q.turns.Front(); e != nil; e = e.Next() {
+		if n := e.Value.(*network); fullest == nil || n.waiting > fullest.waiting {
+			fullest = n
+		}
+	}
+	for e := fullest.turns.Front(); e != nil; e = e.Next() {
 		if l := e.Value.(*line); longest == nil || l.waiting() > longest.waiting() {
 			longest = l
 		}
@@ -140,9 +174,14 @@ func (q *handshakeQueue) remove(h *hello) {
 	h.in.Remove(h.place)
 	h.in = nil
 	q.recent.Remove(h.recent)
+	n := h.line.network
 	if h.line.waiting() == 0 {
 		delete(q.lines, h.line.address)
-		q.turns.Remove(h.line.place)
+		n.turns.Remove(h.line.place)
+	}
+	if n.waiting--; n.waiting == 0 {
+		delete(q.networks, n.prefix)
+		q.turns.Remove(n.place)
 	}
 	q.waiting--
 	q.shorter.Signal()
@@ -168,8 +207,10 @@ func (q *handshakeQueue) next() *hello {
 		q.working--
 		return nil
 	}
-	l := q.turns.Front().Value.(*line)
-	q.turns.MoveToBack(l.place)
+	n := q.turns.Front().Value.(*network)
+	q.turns.MoveToBack(n.place)
+	l := n.turns.Front().Value.(*line)
+	n.turns.MoveToBack(l.place)
 	for l.fresh.Len() > 0 {
 		h := l.fresh.Front().Value.(*hello)
 		if time.Since(h.arrived) < staleAfter {

@@ -1,0 +1,40 @@
+package edge
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAFloodOfHellosFromOneIPv6NetworkKeepsNoOtherOut(t *testing.T) {
+	for _, client := range []string{"10.0.0.2", "2001:db8:0:1::1"} {
+		if err := shakeHandsBesideAFlood(t, "2001:db8::%x:%x", client); err != nil {
+			t.Error(client, err)
+		}
+	}
+}
+
+// shakeHandsBesideAFlood gives each hello of the flood an address of its own, by a format that takes two numbers.
+func shakeHandsBesideAFlood(t *testing.T, flooders, client string) (broken error) {
+	synctest.Test(t, func(t *testing.T) {
+		first := (&crowd{dials: 1, accepted: true, offer: offers[1]}).arrive()
+		var all sync.WaitGroup
+		all.Go(func() {
+			time.Sleep(3*time.Second + time.Millisecond)
+			if waited, err := first.shakeHands(client, offers[1]...); err != nil || waited > 2*time.Second {
+				broken = fmt.Errorf("a client with an address of its own waited for %v (error: %v)", waited, err)
+			}
+		})
+		for step := range 500 { // three times as many as the node can answer, for five seconds
+			time.Sleep(10 * time.Millisecond)
+			for i := range 30 {
+				hello := &crowd{dials: 1, accepted: true, offer: offers[1], set: first.set, from: fmt.Sprintf(flooders, step, i)}
+				all.Go(func() { <-hello.arrive().gone })
+			}
+		}
+		all.Wait()
+	})
+	return broken
+}
