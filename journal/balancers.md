@@ -36,6 +36,12 @@ The Go client's stream begins as an upgrade in HTTP/1.1, so it has a backend of 
 - A node pauses a connection in HTTP/2 whose only identity is over its rate. Behind a balancer the next request may be another's, and the node
   learns that only by reading it. So `X-Forwarded-For` turns the pause off. A flooder can send that header too, as it could already use two identities.
 
+## Waits that fill a connection
+
+Some 500 waits took all 1,024 streams, and that client's proposals were never sent. Python and Node now keep an eighth of the streams from waits.
+A second connection for waits would have needed probes of its own, since a balancer may lead it to another node. The JDK does not tell Java the limit,
+so Java leaves a full connection to its waits, and goes on with a new one. The test is `TestWaitsDoNotTakeEveryStreamThatABalancerAllows`.
+
 ## What remains
 
 - **nginx does not check its nodes, and no longer does the handshake that showed a frozen one.** With two of three frozen, a new Go client took 2.5 s to find the third,

@@ -14,25 +14,6 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
-// The limit is lowered, so that a few waits reach it.
-func TestKnownIssueWaitsCanTakeEveryStreamThatABalancerAllows(t *testing.T) {
-	c := startCluster(t, local.Config{Nodes: 3})
-	address, _ := c.startProxy(t, "haproxy.cfg", append(withoutChecks(), "max-concurrent-streams 1024", "max-concurrent-streams 8")...)
-	d := c.behind(t, "python", address, token)
-	d.propose("before", "v").is(t, "won", "v")
-	for i := range 100 {
-		d.begin("wait", 2*patience, fmt.Sprint("never", i))
-	}
-	time.Sleep(time.Second)
-	var broken error
-	if r := d.begin("propose", 2*time.Second, "beside", "v", "").result(); r.kind() != "won" {
-		broken = fmt.Errorf("the cluster is well, and a proposal gets %s", r.kind())
-	}
-	other, began := c.behind(t, "python", address, token), time.Now()
-	other.propose("apart", "v").is(t, "won", "v")
-	known.Race(t, broken, known.AtMost("another client's wait", time.Since(began), 10*time.Second))
-}
-
 // Verdict's clients leave such a connection, which costs them a second or more. Go's own waits for its timeout.
 func TestKnownIssueNginxGivesConnectionsToAFrozenNode(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})

@@ -128,6 +128,35 @@ func beginWaitsTogether(t *testing.T, d *driver) error {
 	return nil
 }
 
+// The limit is lowered, so that a few waits reach it. Java cannot learn it, and opens a connection for each that is full.
+func TestWaitsDoNotTakeEveryStreamThatABalancerAllows(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	for _, each := range []struct {
+		name    string
+		streams int
+		within  time.Duration
+	}{{"python", 8, 2 * time.Second}, {"node", 8, 2 * time.Second}, {"java", 64, 10 * time.Second}} {
+		t.Run(each.name, func(t *testing.T) {
+			address, _ := c.startProxy(t, "haproxy.cfg", append(withoutChecks(), "max-concurrent-streams 1024", fmt.Sprint("max-concurrent-streams ", each.streams))...)
+			d := c.behind(t, each.name, address, token)
+			d.propose(each.name+"/before", "v").is(t, "won", "v")
+			var ends []func()
+			for i := range 100 {
+				wait := d.begin("wait", 2*patience, fmt.Sprint(each.name, i))
+				ends = append(ends, func() { wait.result().is(t, "value", "v") })
+			}
+			time.Sleep(time.Second) // for each wait to be sent twice
+			d.begin("propose", each.within, each.name+"/beside", "v", "").result().is(t, "won", "v")
+			for i := range ends {
+				d.propose(fmt.Sprint(each.name, i), "v").is(t, "won", "v")
+			}
+			for _, end := range ends {
+				end()
+			}
+		})
+	}
+}
+
 // Those two refuse at once, so a balancer that counts requests would give them most.
 func TestAClientBehindNginxSettlesAtTheOneNodeThatIsNotCutOff(t *testing.T) {
 	const rate, seconds = 100, 10

@@ -17,6 +17,7 @@ const LONGEST_REDIAL = 4000; // within the 5 s that a majority is given to settl
 export const PROBE_INTERVAL = 250;
 const PROBE_HEDGE_DELAY = 500; // doubles with each hedge
 const DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
+const SHARE_FOR_WAITS = 7 / 8; // of the streams that the server allows; the rest are kept for calls that end soon
 const NEARBY = 5; // differences in distance well below this do not matter
 
 export const UNNAMED = 'its reply names no cluster; it must be a node, or a proxy that passes on Verdict-Cluster';
@@ -68,6 +69,10 @@ export class Node {
   #heardAt = -Infinity;
   /** The streams that have brought part of a reply, and not yet all. */
   readonly #arriving = new Set<unknown>();
+  /** How many waits have a stream. */
+  #waiting = 0;
+  /** What sends each of the other waits, oldest first. */
+  readonly #unsentWaits = new Set<() => void>();
   #nextProbe = 0;
   #redialAt = Infinity;
   #redialAfter = FIRST_REDIAL;
@@ -207,6 +212,10 @@ export class Node {
       this.#arriving.delete(stream);
       clearTimeout(timer);
       if (!stream?.readableEnded) stream?.close(http2.constants.NGHTTP2_CANCEL);
+      if (request.wait && !this.#unsentWaits.delete(begin)) {
+        this.#waiting--;
+        this.#sendWaits();
+      }
     };
     const end = (result: Response | Error): void => {
       if (!open) return;
@@ -232,21 +241,39 @@ export class Node {
       ended();
     }, timeout).unref();
     this.#inFlight += load;
-    try {
-      stream = this.#session!.request(headers, {endStream: !request.body});
-      collect(stream, end);
-      stream.on('response', () => (this.#heardAt = performance.now()));
-      stream.on('data', () => { // the timeout is for silence, so a long reply may take its time
-        silentSince = this.#heardAt = request.heardAt = performance.now();
-        if (!open) return;
-        timer.refresh();
-        this.#arriving.add(stream);
-      });
-      if (request.body) stream.end(request.body);
-    } catch (error) {
-      queueMicrotask(() => end(error as Error));
+    const begin = (): void => {
+      try {
+        stream = this.#session!.request(headers, {endStream: !request.body});
+        collect(stream, end);
+        stream.on('response', () => (this.#heardAt = performance.now()));
+        stream.on('data', () => { // the timeout is for silence, so a long reply may take its time
+          silentSince = this.#heardAt = request.heardAt = performance.now();
+          if (!open) return;
+          timer.refresh();
+          this.#arriving.add(stream);
+        });
+        if (request.body) stream.end(request.body);
+      } catch (error) {
+        queueMicrotask(() => end(error as Error));
+      }
+    };
+    if (request.wait) {
+      this.#unsentWaits.add(begin);
+      this.#sendWaits();
+    } else {
+      begin();
     }
     return cancel;
+  }
+
+  #sendWaits(): void {
+    for (const begin of this.#unsentWaits) {
+      // A session that has ended has no settings, and fails each wait at once.
+      if (this.#waiting >= (this.#session?.remoteSettings?.maxConcurrentStreams ?? Infinity) * SHARE_FOR_WAITS) return;
+      this.#unsentWaits.delete(begin);
+      this.#waiting++;
+      begin();
+    }
   }
 
   close(): void {

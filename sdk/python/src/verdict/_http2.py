@@ -22,6 +22,7 @@ from ._threads import start_thread
 
 _RECEIVE_WINDOW = 1 << 24
 _STREAM_WINDOW = 1 << 21  # so that a large answer needs no further round trip
+_SHARE_FOR_WAITS = 7 / 8  # of the streams that the server allows; the rest are kept for calls that end soon
 _CANCEL = 8  # the error code of a stream that is no longer needed
 
 
@@ -49,6 +50,7 @@ class _Stream:
     unsent: memoryview
     done: "asyncio.Future[Response]"
     heard: Callable[[], None]
+    waits: bool
     timer: asyncio.TimerHandle | None = None
     heard_at: float = 0
     response: Response = field(default_factory=Response)
@@ -67,15 +69,17 @@ class Connection(asyncio.Protocol):
         encoder: Any = self._h2.encoder
         encoder.encode = functools.partial(encoder.encode, huffman=False)
         self._open: dict[int, _Stream] = {}
+        self._waiting: set[int] = set()  # the open streams that are waits
         self._sending: list[_Stream] = []  # those with headers or a body still to send, oldest first
         self._flush_due = False
 
-    def request(self, headers: list[tuple[str, str]], body: bytes, timeout: float, heard: Callable[[], None]) -> "asyncio.Future[Response]":
+    def request(self, headers: list[tuple[str, str]], body: bytes, timeout: float, heard: Callable[[], None], waits: bool) -> "asyncio.Future[Response]":
         """Send a request. The future fails with an OSError, and cancelling it resets the stream.
 
         The timeout is for silence, so a long reply may take its time. `heard` is called as each part of that arrives.
+        `waits` says that the server may hold the request for long.
         """
-        stream = _Stream(headers, memoryview(body), self._loop.create_future(), heard, heard_at=self._loop.time())
+        stream = _Stream(headers, memoryview(body), self._loop.create_future(), heard, waits, heard_at=self._loop.time())
         self._watch(stream, timeout)
         stream.done.add_done_callback(lambda _: self._forget(stream))
         self._sending.append(stream)
@@ -147,6 +151,7 @@ class Connection(asyncio.Protocol):
         if stream.timer:
             stream.timer.cancel()
         self._open.pop(stream.id, None)
+        self._waiting.discard(stream.id)
         state = self._h2.streams.get(stream.id)
         if state is not None and not state.closed and not self.closed:
             self._h2.reset_stream(stream.id, _CANCEL)
@@ -172,10 +177,13 @@ class Connection(asyncio.Protocol):
     def _send(self, stream: _Stream) -> bool:
         """Send as much of a request as the server's limits allow, and report whether that was all."""
         if not stream.id:
-            if len(self._open) >= self._h2.remote_settings.max_concurrent_streams:
+            allowed = self._h2.remote_settings.max_concurrent_streams
+            if len(self._open) >= allowed or (stream.waits and len(self._waiting) >= allowed * _SHARE_FOR_WAITS):
                 return False
             stream.id = self._h2.get_next_available_stream_id()
             self._open[stream.id] = stream
+            if stream.waits:
+                self._waiting.add(stream.id)
             self._h2.send_headers(stream.id, stream.headers, end_stream=not stream.unsent)
         while stream.unsent:
             room = min(self._h2.local_flow_control_window(stream.id), self._h2.max_outbound_frame_size)

@@ -121,7 +121,7 @@ class Node:
                     if request.method != "GET" and reply.result().status == 401:
                         credentials.maybe_admitted -= 1
 
-        reply = connection.request(headers, request.body, timeout, request.heard)
+        reply = connection.request(headers, request.body, timeout, request.heard, request.wait > 0)
         reply.add_done_callback(ended)
         return reply
 

@@ -42,6 +42,7 @@ final class Node {
   private static final int DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
   private static final double NEARBY = 5; // differences in distance well below this do not matter
 
+  private static final String NO_STREAM = "too many concurrent streams"; // the JDK has no class of exception for it
   static final String UNNAMED = "its reply names no cluster; it must be a node, or a proxy that passes on Verdict-Cluster";
 
   /** The node may hold a request for {@code hold}. A GET has a null body. */
@@ -246,6 +247,7 @@ final class Node {
     int load = request.hold > 0 ? 0 : 1;
     inFlight += load;
     exchanges.add(exchange);
+    HttpClient sender = http;
     exchange.response.whenCompleteAsync((response, error) -> {
       inFlight -= load;
       exchange.timer.cancel(false);
@@ -253,6 +255,10 @@ final class Node {
         return;
       }
       Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+      if (sender == http && cause != null && NO_STREAM.equals(cause.getMessage())) {
+        http = null; // the waits keep the connection that they have filled, and the next probe opens another
+        probes = 0;
+      }
       exchange.silentAlone |= cause instanceof HttpTimeoutException && exchange.othersAreHeard();
       suspect |= exchange.silentAlone;
       ended.accept(exchange.silentAlone ? null : check(response, cause));
