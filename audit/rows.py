@@ -22,6 +22,13 @@ JUDGED = {
     "late": "a node answers or refuses within 2 s", "late-proxy": "the proxy answers or refuses within 2 s",
     "not-recovered": "a node catches up and votes again unaided", "readyz": "a node is ready once it must vote, and not in a minority",
 }
+
+
+def books(*promises: str) -> str:
+    """Names these promises in each scene of the group "books"."""
+    return ", ".join(f"books-{scene}.all:{words}" for scene in ("crashes", "disks", "fleet") for words in promises)
+
+
 ROWS = {
     1: "same, Known:AMajorityPutBack, Known:ANodeResumed, Known:ABootstrapWithoutItsRecord, TestADiskThatReplacesAnotherDoesNotOpen, TestAnEditedFileWithANewChecksum, Known:ADecisionThatSurvivesOnly, (a node that lies)",
     2: "proposed, (a node that lies: see the known issues)",
@@ -150,6 +157,37 @@ ROWS = {
     124: "TestABatchLeavesOutTheValues",
     125: "upgrade.all:read back, TestAConversionSurvives, TestAConversionWithoutRoom, TestAMapOfAnEarlierReleaseIsRaised",
     126: "(it needs the fifty machines)",
+    127: books("was never decided", "never called undecided or sealed", "only the winner") + ", TestReadersOfASealedSlot",
+    128: books("late rival", "a closed slot", "has one value") + ", TestARecoveryKeepsMarkers, TestAGroupThatHasLostAllItsDisksGets",
+    129: books("count and digest", "a sealed listing"),
+    130: books("without its order") + ", books-crashes.all:an order goes on, TestARetirementOutlives",
+    131: books("a rule retires") + ", TestNoWatermarkIsEarly, TestAShortRetentionBounds",
+    132: books("a restored cluster") + ", TestAnImportRetiresFirst",
+    133: books("a closed slot") + ", TestEveryWayInTellsSealed, TestEveryClientTellsSealed, TestOnceRunsNothing, TestASealEndsTheWaits",
+    134: "TestALiveOwnerKeepsItsClaim, TestASilentOwnerIsTakenOver, TestListRunsGivesTheLastRun",
+    135: "TestAWatchMissesNothingWhileNodesFail",
+    136: "books-fleet.all:healed unaided, books-fleet.all:used again, TestASpareHoldsSeatsOnly, TestHealingHoldsOff",
+    137: "books-fleet.all:a list , TestAListIsReachedWithFewMoves",
+    138: "books-fleet.all:drain, TestTheUnitDrainsAtAShutdown, (a real systemd)",
+    139: "TestSnapshotsOfDrainedMachines, Known:TwoSnapshotsFromBeforeAVouch",
+    140: "books-fleet.all:lost, TestALostMachineIsNotWaitedFor, TestLosingMachinesLowersNoQuorum, TestOneCommandEndsTheWait",
+    141: "books-disks.all:retired values, TestAnErasureGoesOn, (billions of records)",
+    142: books("a backup") + ", TestABackupGoesOnAfter, TestDamageIsReported, TestAMergeLosesNothing, (the 5 s)",
+    143: books("a restore") + ", TestAClosedClusterAnswersNoClient",
+    144: "TestASlowCallIsLogged, TestAnOverloadIsCountedAndNot",
+    145: books("the feed") + ", TestAFeedWaitsForAMajority",
+    146: books("the feed catches up") + ", TestACursorIsRefused, TestAFeedShowsKeysOnly, TestAFeedScansOnceEveryNode",
+    147: "TestAConsumerThatStandsStill, (the figures)",
+    148: "TestVotesThatNobodyAsksFor",
+    149: "TestADrainedNodeKeepsItsSeats, TestHealingAndAChangeSaySo, TestHealingCanBeTurnedOff, (the order and the rate)",
+    150: "TestDrainsThatRunAtOnce, TestADrainedNodePassesRequestsOn, TestAWordNamesANodeBeforeAZone, (given up for groups of three: a reboot needs all three)",
+    151: "TestTwoThousandNodesJoin, (a thousand processes, and the chart on Kubernetes)",
+    152: "TestTheStatusGivesEachStoppedGroup, TestTheStatusNamesASlow, TestTheStatusShowsTheSpace, TestAnExportThatSkipsAGroup",
+    153: "books-disks.all:count and digest, TestASpanKeepsToItsRange, TestEachRouteNeedsItsRight, (the question, and the audit log)",
+    154: "(it needs a quiet machine)",
+    155: "TestScripts",
+    156: books("a restored cluster") + ", TestALaterRunSkipsWhatWasLoaded, TestADamagedBackupIsRestoredOnly, TestASlotWithTwoDecisionsHoldsUp, (the rate)",
+    157: "TestPagesOfTheFeedGoOn, TestTheFeedInGRPC, TestAFeedThroughTheProxy, TestANodeThatReachesNoMajoritySends, (its cost)",
 }
 
 

@@ -3,7 +3,7 @@ import collections, concurrent.futures, contextlib, itertools, json, os, re, shu
 from functools import partial
 from pathlib import Path
 
-import identity, probes, programs, storage
+import books, identity, probes, programs, storage
 from cluster import AUDIT, Cluster, address, can_pin, probe, report, verdict, within
 
 
@@ -429,6 +429,9 @@ SCENES = {
     "seats-come-and-go.all": ("storage", storage.seats_come_and_go),
     "control-group-stopped.all": ("storage", storage.control_group_stopped),
     "overload.all": ("storage", storage.overload),
+    "books-crashes.all": ("books", books.crashes),
+    "books-disks.all": ("books", books.disks),
+    "books-fleet.all": ("books", books.fleet),
     "spare-machine.all": ("identity", identity.spare_machine),
     "twins": ("identity", identity.twins),
     "recovery-under-load.all": ("identity", identity.recovery_under_load),

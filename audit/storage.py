@@ -344,21 +344,27 @@ def seats_come_and_go() -> None:
 
 def control_group_stopped() -> None:
     """Three of the control group's five nodes die while a tenth node is being added."""
-    c = Cluster(zones=("",) * 9, groups=18)
+    c = Cluster(zones=("",) * 9, groups=18, bad_disks=True)
     old = OldSlots(c, (0, 32, 100, 500, 3000))
     old.decide(45_000, c.members)
     c.endpoints += "," + address(9)
     record(c)
     control = [int(name[1:]) for name in json.loads(verdict("status", "--json").stdout)["control"]["nodes"]]
+    Path("data.9.disk").write_text(json.dumps({"Flush": 200_000_000}))  # or every move may have ended before the kill
     with c.fault("add", 9):
         ended = c.begin_change(9, "", "add")
     moving = re.findall(r"^  0: {(\d)", Path("cluster.yaml").read_text(), re.M)
     *dead, witness = [i for seat, i in enumerate(control) if str(seat) not in moving][:4]
     assert within(90, lambda: granted(c, witness) or votes(c, 9), pause=0.002), "no seat is granted"
     c.kill(*dead)
+    Path("data.9.disk").write_text("{}")
     time.sleep(3)
+    layout = verdict("node", "map").stdout
+    could_move = [group for group, seats in re.findall(r"^ +(\d+): \[(.*)\]", layout, re.M)
+                  if (">" in seats or f"\n  {group}: {{" in layout) and sum(f"n{i}" in seats for i in dead) < 2]
+    assert could_move, "no move is under way that only the control group holds up:\n" + layout
     before = c.administer(witness, "/v1/cluster")
-    say(f"{dead} are dead: {granted(c, witness)} granted, {votes(c, 9)} voting")
+    say(f"{dead} are dead: {granted(c, witness)} granted, {votes(c, 9)} voting; groups {could_move} could move")
     c.kill(9)
     c.start(9)
     time.sleep(9)
