@@ -66,9 +66,7 @@ func TestEveryTestAndSourceFileThatIsNamedExists(t *testing.T) {
 }
 
 func TestTheKnownIssuesAndTheirTestsNameEachOther(t *testing.T) {
-	_, section, _ := strings.Cut(read(t, "../README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	named := regexp.MustCompile(`TestKnownIssue\w*`).FindAllString(section, -1)
+	named := regexp.MustCompile(`TestKnownIssue\w*`).FindAllString(read(t, "known-issues.md"), -1)
 	var written []string
 	for _, name := range readTree(t).paths {
 		if !strings.HasSuffix(name, "_test.go") {
@@ -86,12 +84,12 @@ func TestTheKnownIssuesAndTheirTestsNameEachOther(t *testing.T) {
 	}
 	for _, test := range written {
 		if !slices.Contains(named, test) {
-			t.Errorf("the README's known issues do not name %s", test)
+			t.Errorf("known-issues.md does not name %s", test)
 		}
 	}
 	for _, test := range named {
 		if !slices.Contains(written, test) {
-			t.Errorf("the README's known issues name %s, and there is no such test", test)
+			t.Errorf("known-issues.md names %s, and there is no such test", test)
 		}
 	}
 }

@@ -6,7 +6,7 @@ This is the result of an audit by someone who wrote none of Verdict. **The full 
 [Half of the scenes were repeated](#after-the-last-fixes) before the last two fixes, and five after them.
 
 - **No record held a wrong answer or a lost decision.** Those of `21d62ee`, before [the fixes](../CHANGELOG.md), held hundreds of wrong answers under the same faults.
-  The [known issues](../README.md#known-issues) list the ways to get one that remain.
+  The [known issues](../docs/known-issues.md) list the ways to get one that remain.
 - **The scenes do not find everything.** With faults that no scene plays, testers got wrong answers from `aef7a9f7`: [replaced disks came back](bug-replaced-disks-came-back.md), and
   [a settled slot gave its withdrawn decision](bug-settle-overlooked-a-former-holder.md). They also broke rows that the scenes had kept, as when [`once` ran an action twice](bug-python-once-had-two-spellings.md).
   [Old disks that had run 0.1.0](bug-old-disk-passed-after-a-downgrade.md) gave wrong answers until `069e7f28`. Those four are mended, and only their own tests show it.
@@ -67,7 +67,7 @@ The `503` named the node, and said to stop it. `069e7f28` has [the test allow th
 
 [The full list](../audit/promises.md) has 95 promises, with how each is checked and its results. Over both runs,
 42 were kept, 13 kept in the part that was checked, 39 broken, and 1 was not checked.
-Most of the broken rows are [known issues](../README.md#known-issues) or missed deadlines. Fixes gave up a part of five, for safety's sake:
+Most of the broken rows are [known issues](../docs/known-issues.md) or missed deadlines. Fixes gave up a part of five, for safety's sake:
 
 - With TLS a removed node passes no request on (P53).
 - A node that starts in a minority [refuses the decisions that it knows](bug-stood-in-machine-gives-a-withdrawn-decision.md) (P31).
@@ -119,7 +119,7 @@ so the smaller count is no sign of a gain. Two misses fit no known issue exactly
   During a cut, four refusals took up to 2.12 s. None of these was owed an answer.
 - **In `regions-cut-off.all`, five calls through the Go client took 2.01 s** as the cut began. Other work was writing 800 MB a second to the disk just then, and the recorder stalled too.
 
-The [known issues](../README.md#known-issues) say what to do about the others. Those who wrote the code also found these, which the audit did not repeat.
+The [known issues](../docs/known-issues.md) say what to do about the others. Those who wrote the code also found these, which the audit did not repeat.
 
 - **A surge of callers that speak only HTTP/1.1,** to four times the peak at nodes of one core, has waits of up to 1.8 s on a quiet machine, and
   [late proposals](handshake-storms.md#what-remains) on a busy one (`TestKnownIssueASurgeInHTTP1IsLate`).

@@ -25,4 +25,4 @@ With HTTP/2 beside it, as in CI, the final code took 5.4, 5.4 and 6.7 s, against
 `TestALateNodeReadsNoRequestFromAPoolThatHasClosedTheConnection`, and that scene, which is [now an expected failure](bug-backlog-has-little-margin.md).
 
 **Cost.** A client that reuses a connection, or is told `100 Continue`, and then half-closes it gets no answer from a node that is half a second late. A busy node already took such a client for gone. A wait of under 20 ms in the socket is not counted.
-The margin is still only a second, and a longer freeze is [a known issue](../README.md#known-issues).
+The margin is still only a second, and a longer freeze is [a known issue](../docs/known-issues.md).

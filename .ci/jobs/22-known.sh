@@ -1,4 +1,4 @@
-# The tests of the README's known issues, which are expected to fail: see internal/lab/known.
+# The tests of docs/known-issues.md, which are expected to fail: see internal/lab/known.
 #: lane clusters
 #: cores 8
 #: least 8

@@ -88,7 +88,7 @@ func (r *recording) judge() {
 	for promise, found := range report.Promises {
 		switch {
 		case found.Broken == 0:
-		case strings.HasPrefix(promise, "an impaired majority"): // a known issue in the README
+		case strings.HasPrefix(promise, "an impaired majority"): // see docs/known-issues.md
 			known.Note(r, "EXPECTED FAILURE", fmt.Sprintf("%d breaches of: %s", found.Broken, promise))
 		default:
 			r.Errorf("%d breaches of: %s", found.Broken, promise)

@@ -1,7 +1,7 @@
 // Package known marks a test as expected to fail, because it shows a bug that is still open.
 //
-// Such a test is named TestKnownIssue..., stands behind the build tag "known", and has a line under
-// "Known issues" in the README. It plays its case to the end, and hands this package what went wrong.
+// Such a test is named TestKnownIssue..., stands behind the build tag "known", and has an entry in
+// docs/known-issues.md. It plays its case to the end, and hands this package what went wrong.
 // Whatever else it asserts, such as its set-up and that no answer was wrong, fails it as usual.
 //
 // The tag shows that each known issue still stands; there is no gain to measure. It is off since these tests wait out
@@ -23,7 +23,7 @@ import (
 func Issue(t testing.TB, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Errorf("the known issue did not show: if it is mended, make this an ordinary test, and take it out of the README")
+		t.Errorf("the known issue did not show: if it is mended, make this an ordinary test, and take it out of docs/known-issues.md")
 		return
 	}
 	Note(t, "EXPECTED FAILURE", broken.Error())

@@ -6,9 +6,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 func TestAFloodOfHellosFromOneIPv6NetworkKeepsNoOtherOut(t *testing.T) {
+	heavy.Skip(t)
 	for _, client := range []string{"10.0.0.2", "2001:db8:0:1::1"} {
 		if err := shakeHandsBesideAFlood(t, "2001:db8::%x:%x", client); err != nil {
 			t.Error(client, err)
