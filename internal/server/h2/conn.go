@@ -110,6 +110,7 @@ type Conn struct {
 	reading    bool               // the reader has input at hand, and will wake the writer when it pauses
 	retired    bool               // GOAWAY has been sent, so no more requests begin
 	ending     bool               // the writer is to send what it has, and stop
+	aborted    bool               // the socket is closed, or about to be
 	output
 	clock
 }
@@ -181,8 +182,20 @@ func (c *Conn) Close() {
 func (c *Conn) abort() {
 	c.mu.Lock()
 	c.end()
+	c.aborted = true
+	c.timer.Stop()
 	c.unlock()
 	c.socket.Close()
+}
+
+// linger has the socket closed after lingerTime. A read deadline would not reach a connection that rests. The timer keeps
+// the connection's memory, so it must not outlast the socket: a node that closes connections to make room would find none.
+func (c *Conn) linger() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.aborted {
+		c.timer = time.AfterFunc(lingerTime, c.abort)
+	}
 }
 
 // Pause ends a batch of requests, and lets the answers that they already have go out. Only the reader may call it.

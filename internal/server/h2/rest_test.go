@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -65,5 +66,48 @@ func TestARestInTheMiddleOfATLSRecordLosesNothing(t *testing.T) {
 	}
 	if rests.Load() < 20*requests {
 		t.Errorf("it rested only %d times", rests.Load())
+	}
+}
+
+// countsCloses is like a TCP connection in that a write of nothing succeeds even after Close.
+type countsCloses struct {
+	net.Conn
+	closes atomic.Int64
+}
+
+func (c *countsCloses) Write(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	return c.Conn.Write(b)
+}
+
+func (c *countsCloses) Close() error {
+	c.closes.Add(1)
+	return c.Conn.Close()
+}
+
+// A node that is short of memory closes some connections, and closes more unless their memory is free a moment later.
+func TestNoTimerKeepsAConnectionThatHasBeenClosed(t *testing.T) {
+	for _, lingering := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, far) }()
+			socket := &countsCloses{Conn: near}
+			stopping, stop := context.WithCancel(t.Context())
+			defer stop()
+			serve(stopping, socket, testConfig, new(site))
+			if lingering {
+				stop()
+			}
+			synctest.Wait()
+			near.Close()
+			synctest.Wait()
+			closes := socket.closes.Load()
+			time.Sleep(time.Minute)
+			if later := socket.closes.Load() - closes; closes == 0 || later > 0 {
+				t.Errorf("lingering %t: it was closed %d times at once, and %d times later", lingering, closes, later)
+			}
+		})
 	}
 }

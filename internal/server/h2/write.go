@@ -312,7 +312,7 @@ func (c *Conn) write() {
 			return
 		}
 	}
-	time.AfterFunc(lingerTime, c.abort) // a deadline would not reach a connection that rests
+	c.linger()
 	if half, ok := c.socket.(interface{ CloseWrite() error }); ok {
 		_ = half.CloseWrite() // the reader ends either way
 	}
