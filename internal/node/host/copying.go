@@ -177,7 +177,7 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 	if s.differs && s.voting() && g.makesWay() {
 		return idleTick
 	}
-	known := c.inLineFor != nil && s.differs && !s.due.IsZero() // a probe would only show that it still differs
+	known := c.inLineFor != nil && s.differs && s.voting() && !s.due.IsZero() // a probe would only show that it still differs
 	if s.asked.IsZero() && !known && (!now.Before(s.due) || g.needs(seat) && !s.differs && !g.unfitForClaim(now).Has(seat)) {
 		g.pull(seat, now)
 	}

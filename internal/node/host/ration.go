@@ -120,6 +120,14 @@ func (r *ration) next() (g *group) {
 	return g
 }
 
+// putFirst gives a group that has joined the line again the place from which next took it.
+func (r *ration) putFirst(g *group) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	copy(r.line[1:], r.line[:slices.Index(r.line, g)])
+	r.line[0] = g
+}
+
 // serveLine lets the waiting groups fetch, until one of them has to wait again.
 func (r *repair) serveLine() {
 	out := r.host.node.Outbox.Begin()
@@ -132,6 +140,7 @@ func (r *repair) serveLine() {
 		g.fetchNext(time.Now())
 		waits := g.copying.inLineFor != nil
 		if g.leave(out); waits {
+			r.ration.putFirst(g)
 			return
 		}
 	}

@@ -3,6 +3,9 @@ package host
 import (
 	"testing"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // fill begins as many fetches as the ration allows, up to 100.
@@ -55,5 +58,45 @@ func TestGroupsFetchInTheOrderInWhichTheyBeganToWait(t *testing.T) {
 	}
 	if r.next() != first || r.next() != second || r.next() != nil {
 		t.Error("the line does not have each group once, in order")
+	}
+}
+
+// exhaust has the ration allow nothing for an hour.
+func (r *ration) exhaust() {
+	r.rested = time.Now().Add(time.Hour)
+	r.askedAt = r.rested
+}
+
+// hearOfDifference hands a replica a page of another seat that is not the last.
+func (g *group) hearOfDifference(seat paxos.Seat, standing replica.Standing) {
+	page := &replica.PullReply{Joined: true, Standing: standing}
+	g.takePage(g.node.Outbox.Begin(), &replica.Message{Kind: replica.Page, Seat: seat, Epoch: g.replica.Header().Epoch, Page: page})
+}
+
+func TestAGroupThatHasToWaitAgainKeepsItsPlaceInTheLine(t *testing.T) {
+	first, b, _ := loneVoter(t)
+	r, second := &first.host.repair.ration, &group{host: first.host}
+	r.exhaust()
+	first.hearOfDifference(b, replica.Current)
+	second.joinLine(&second.copying.seats[0])
+	first.host.repair.serveLine()
+	if r.next() != first || r.next() != second || r.next() != nil {
+		t.Error("the line does not have each group once, in order")
+	}
+}
+
+// Calls are refused while too few seats are known to vote, and the news that one does may be lost.
+func TestAGroupInLineStillProbesASeatThatDidNotVote(t *testing.T) {
+	g, b, c := loneVoter(t)
+	g.host.repair.ration.exhaust()
+	g.pull(b, time.Now())
+	g.pull(c, time.Now())
+	g.hearOfDifference(b, replica.Current)
+	g.hearOfDifference(c, replica.Behind)
+	later := time.Now().Add(unsettledInterval)
+	g.tickSource(b, later)
+	g.tickSource(c, later)
+	if voter, other := g.copying.seats[b].asked.Equal(later), g.copying.seats[c].asked.Equal(later); voter || !other {
+		t.Errorf("it probes the seat that votes: %t; the seat that did not: %t", voter, other)
 	}
 }
