@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/feed"
 )
 
@@ -20,10 +21,13 @@ func (n feedCluster) List(ctx context.Context, group uint32, prefix, after strin
 	return feed.Listing{Decisions: listing.Decisions, Next: listing.Next, Retired: listing.Retired}, err
 }
 
-func (n feedCluster) Resolve(ctx context.Context, slot string) (found []replica.Entry, err error) {
+func (n feedCluster) Resolve(ctx context.Context, slot string) (found feed.Listing, _ error) {
 	e := replica.Entry{Slot: slot}
-	if _, err = n.records.resolve(ctx, &e); e.Record.Decided {
-		found = []replica.Entry{e}
+	retired, err := n.records.resolve(ctx, &e)
+	if retired {
+		found.Retired = found.Retired.With(seal.Marker{Span: seal.Slot(slot), Stage: seal.Retired})
+	} else if e.Record.Decided {
+		found.Decisions = []replica.Entry{e}
 	}
 	return found, err
 }

@@ -27,12 +27,13 @@ import (
 type consumer struct {
 	c *cluster
 	feed.Query
-	next     func() (feed.Update, bool)
-	stop     func()
-	given    map[string]int // how often, since it last connected
-	retired  []seal.Span
-	complete time.Time
-	waiting  string
+	next      func() (feed.Update, bool)
+	stop      func()
+	given     map[string]int // how often, since it last connected
+	retired   []seal.Span
+	conflicts int
+	complete  time.Time
+	waiting   string
 }
 
 func (c *cluster) watch(at int, q feed.Query) *consumer {
@@ -61,7 +62,9 @@ func (w *consumer) until(done func() bool) *consumer {
 			w.c.t.Fatalf("the feed has ended or is stuck, after %d slots: %s", len(w.given), w.waiting)
 		}
 		for _, e := range u.Decisions {
-			if w.given[e.Slot]++; !e.Record.Decided || !strings.HasPrefix(e.Record.Proposal.Value, e.Slot) || !strings.HasPrefix(e.Slot, w.Prefix) {
+			if w.given[e.Slot]++; e.Record.Conflicted() && strings.HasPrefix(e.Slot, "twice") {
+				w.conflicts++
+			} else if !e.Record.Decided || !strings.HasPrefix(e.Record.Proposal.Value, e.Slot) || !strings.HasPrefix(e.Slot, w.Prefix) {
 				w.c.t.Errorf("the feed of %q has given %+v", w.Prefix, e)
 			}
 		}
@@ -283,4 +286,42 @@ func TestARetirementThatOvertakesAFeedLeavesItAMarkerForWhatIsGone(t *testing.T)
 	}
 	scanning.has("day/2/", 200)
 	away.has("day/2/", 200)
+}
+
+func TestAFeedWithOneNewDiskInABareMajoritySaysWhyItWaitsAndThenScans(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	w := c.watch(0, feed.Query{}).knowsEveryNode()
+	w.stop()
+	c.decide(0, "missed", 20)
+	c.stop(2)
+	c.setDisk(2, vfs.NewCrashableMem())
+	c.start(2)
+	c.holdsNoVotes(2)
+	c.stop(1)
+	given := w.connect(0).until(func() bool { return strings.Contains(w.waiting, "change logs reach back") }).given
+	for turn := 0; w.complete.IsZero(); turn++ { // as a client does that leaves each node that waits
+		if turn == 30 {
+			t.Fatal("each node begins to wait anew")
+		}
+		began := time.Now()
+		w.connect(turn % 2 * 2).until(func() bool { return !w.complete.IsZero() || time.Since(began) > 1500*time.Millisecond })
+		maps.Copy(given, w.given)
+	}
+	maps.Copy(w.given, given)
+	w.has("missed", 20)
+}
+
+func TestAFeedGivesTheConflictOfASlotThatItHasJustGiven(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	w := c.watch(0, feed.Query{}).knowsEveryNode()
+	c.stop(1)
+	c.decide(0, "twice", 1)
+	w.until(func() bool { return w.given["twice0"] > 0 })
+	c.stop(2)
+	first, second := paxos.Proposal{Key: "first", Value: "twice0"}, paxos.Proposal{Key: "second", Value: "twice0, again"}
+	c.plant(1, map[string]paxos.Record{"twice0": paxos.Decision(first).Merge(paxos.Decision(second))})
+	c.start(1)
+	if w.catchUp(); w.conflicts == 0 {
+		t.Error("the feed is complete without the conflict")
+	}
 }

@@ -122,6 +122,18 @@ func (g *Group) NamesSince(since Bookmark, at Place, visit func(slot string, dec
 	return Place{}, g.store.usable()
 }
 
+// ConflictsAmong returns those of some slots that were decided twice. It reads no record.
+func (g *Group) ConflictsAmong(slots []string) (found []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i := 0; i < len(slots) && len(g.conflicts) > 0; i++ {
+		if _, twice := g.conflicts[slots[i]]; twice {
+			found = append(found, slots[i])
+		}
+	}
+	return found
+}
+
 // Votes returns up to limit slots that had a vote and no decision when the group was last compared with another replica's,
 // as it is every few seconds. It reads no record, and sums none.
 func (g *Group) Votes(limit int) (slots []string) {

@@ -21,6 +21,7 @@ type step struct {
 	decisions []replica.Entry
 	reached   *position
 	waiting   string
+	waited    time.Duration // as in a cursor
 }
 
 // catchUp gives one watcher all that was chosen between its cursor and now, no faster than the watcher takes it.
@@ -34,6 +35,9 @@ type catchUp struct {
 func (w *watcher) catchUp(ctx context.Context, given *recent) <-chan step {
 	steps, from := make(chan step), w.cursor
 	c := &catchUp{survey{hub: w.queue.hub, prefixes: prefixes{w.queue.prefix}, given: given}, w.queue.prefix, steps}
+	if from.waited > 0 {
+		c.doubted = time.Now().Add(-from.waited)
+	}
 	c.give = func(found []replica.Entry) {
 		if c.send(ctx, step{decisions: given.admit(found)}); w.pace != nil && len(found) > 0 {
 			sleep(ctx, w.pace(len(found)))
@@ -93,6 +97,8 @@ func (c *catchUp) cover(ctx context.Context, at position, end uint32, since book
 		case len(stuck) > 0:
 			c.pause(ctx, stuck[0].trouble())
 			width = 1
+		case len(since) > 0 && len(scans) > 0: // a replica that comes back may yet spare the later groups theirs
+			width = scansAhead
 		case c.names < surveyNames/4:
 			width = min(4*width, end)
 		case c.names > 2*surveyNames:
@@ -102,7 +108,11 @@ func (c *catchUp) cover(ctx context.Context, at position, end uint32, since book
 }
 
 func (c *catchUp) pause(ctx context.Context, why string) {
-	c.send(ctx, step{waiting: why})
+	s := step{waiting: why}
+	if !c.doubted.IsZero() {
+		s.waited = min(time.Since(c.doubted), scanPatience)
+	}
+	c.send(ctx, s)
 	sleep(ctx, retryPause)
 }
 

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -56,6 +57,8 @@ func (marks bookmarks) over(older bookmarks, layout *topology.Map) bookmarks {
 type cursor struct {
 	behind, ahead bookmarks
 	at            position
+	// waited is how much of scanPatience it has used. A client that leaves each node that waits would otherwise wait for ever.
+	waited time.Duration
 }
 
 // position is a place in the order of groups and slots.
@@ -69,6 +72,7 @@ type position struct {
 func (c cursor) encode(layout *topology.Map, prefix string) string {
 	b := wire.AppendWord(wire.AppendWord(nil, xxhash.Sum64(layout.Cluster[:])), xxhash.Sum64String(prefix))
 	b = wire.AppendString(wire.AppendUint(c.ahead.append(c.behind.append(b)), uint64(c.at.group)), c.at.after)
+	b = wire.AppendUint(b, uint64(c.waited))
 	return base64.RawURLEncoding.EncodeToString(append(wire.AppendUint([]byte{cursorFormat}, uint64(crc32.ChecksumIEEE(b))), b...))
 }
 
@@ -90,7 +94,7 @@ func decodeCursor(layout *topology.Map, prefix, text string) (c cursor, err erro
 		return c, errDamagedCursor
 	}
 	cluster, of := r.Word(), r.Word()
-	c = cursor{behind: readBookmarks(&r), ahead: readBookmarks(&r), at: position{r.Uint32(), r.Text()}}
+	c = cursor{behind: readBookmarks(&r), ahead: readBookmarks(&r), at: position{r.Uint32(), r.Text()}, waited: time.Duration(min(r.Uint(), uint64(scanPatience)))}
 	switch {
 	case r.Finish() != nil:
 		return c, errDamagedCursor

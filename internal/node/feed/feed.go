@@ -38,8 +38,8 @@ type Cluster interface {
 	Holders(group uint32) []uint32
 	// List returns a group's first decisions under a prefix and after a slot, from a majority.
 	List(ctx context.Context, group uint32, prefix, after string) (Listing, error)
-	// Resolve reads a slot, which finishes its round if need be, and returns its decision if it has one.
-	Resolve(ctx context.Context, slot string) ([]replica.Entry, error)
+	// Resolve reads a slot, which finishes its round if need be, and returns its decision if it has one, or its retirement.
+	Resolve(ctx context.Context, slot string) (Listing, error)
 	// ReadHere reads a slot at this node's own replica, and reports whether it got an answer.
 	ReadHere(ctx context.Context, slot string) bool
 	Busy() bool

@@ -151,7 +151,9 @@ func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
 			tasks[group] = &task{group: uint32(group), since: at.bookmarks}
 		}
 		s.prefixes = h.prefixes()
-		s.run(ctx, tasks)
+		if s.run(ctx, tasks); !slices.ContainsFunc(tasks, (*task).lacksLogs) {
+			s.doubted = time.Time{}
+		}
 
 		reached, waiting, gap := next, "", false
 		for _, t := range tasks {

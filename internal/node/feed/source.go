@@ -196,6 +196,7 @@ type excerpt struct {
 	refusal        string // unless empty, why there is nothing else
 	attestation    replica.Attestation
 	decided, votes []string
+	conflicts      []string    // among the decided
 	next           store.Place // zero at the end
 }
 
@@ -203,14 +204,14 @@ func (e *excerpt) append(b []byte) []byte {
 	if b = wire.AppendString(b, e.refusal); e.refusal != "" {
 		return b
 	}
-	return e.next.Append(appendStrings(appendStrings(e.attestation.Append(b), e.decided), e.votes))
+	return e.next.Append(appendStrings(appendStrings(appendStrings(e.attestation.Append(b), e.decided), e.votes), e.conflicts))
 }
 
 func readExcerpt(r *wire.Reader) excerpt {
 	if refusal := r.Text(); refusal != "" {
 		return excerpt{refusal: refusal}
 	}
-	return excerpt{"", replica.ReadAttestation(r), readStrings(r), readStrings(r), store.ReadPlace(r)}
+	return excerpt{"", replica.ReadAttestation(r), readStrings(r), readStrings(r), readStrings(r), store.ReadPlace(r)}
 }
 
 func (s *source) answerNames(r *wire.Reader) (b []byte, _ error) {
@@ -230,6 +231,9 @@ func (s *source) answerNames(r *wire.Reader) (b []byte, _ error) {
 			read++
 			return size < pageBytes && (read%256 != 0 || time.Since(began) < pageTime)
 		})
+		if err == nil {
+			e.conflicts, err = s.replicas.ConflictsAmong(group, e.decided)
+		}
 		s.retired.addOwn(group, s.replicas.RetiredIn(group))
 		if slices.Reverse(e.decided); err != nil {
 			e.refusal = err.Error()

@@ -24,8 +24,8 @@ const (
 	perQuestion = 1024
 	// voteGrace lets a round that is under way end by itself, which spares a read.
 	voteGrace = 25 * time.Millisecond
-	// scanPatience outlasts a restart.
-	scanPatience = 5 * time.Second
+	// scanPatience outlasts a restart, and leaves a backup under 5 s behind.
+	scanPatience = 3 * time.Second
 )
 
 // survey finds every decision of some groups that was chosen before it began, and is not covered by bookmarks. It asks a
@@ -39,7 +39,7 @@ type survey struct {
 
 	queues  map[uint32][]*reading // by node
 	names   int                   // how many it was sent
-	doubted time.Time             // since when each run has waited for a replica that could spare a scan
+	doubted time.Time             // when it began to wait for replicas that could spare a scan
 }
 
 // task is one group's part of a survey.
@@ -53,7 +53,7 @@ type task struct {
 	attested  []replica.Attestation // by the replicas that have been read to their end
 	logEnded  int                   // replicas that vote, but cannot go on from their bookmarks
 	refusal   string                // the latest
-	unread    error                 // why a vote could not be resolved
+	unread    bool                  // a vote could not be resolved
 	needsScan bool
 }
 
@@ -64,29 +64,33 @@ type reading struct {
 	attestation replica.Attestation // of its first excerpt
 }
 
-func (t *task) complete() bool { return t.unread == nil && replica.Conclusive(t.attested) }
+func (t *task) complete() bool { return !t.unread && replica.Conclusive(t.attested) }
 
-// planScans marks the groups in which a majority votes, but too few change logs reach back far enough. If the replicas that have
-// not answered could make up for those, it gives them scanPatience.
+// lacksLogs reports whether a majority votes, but too few of its change logs reach back far enough.
+func (t *task) lacksLogs() bool {
+	return t.logEnded > 0 && len(t.attested)+t.logEnded >= t.majority && !replica.Conclusive(t.attested)
+}
+
+// planScans marks the groups that lack logs. If the replicas that have not answered could make up for those, it gives them
+// scanPatience, once for all groups and runs.
 func (s *survey) planScans(tasks []*task) {
-	doubt := false
 	for _, t := range tasks {
-		if t.logEnded == 0 || len(t.attested)+t.logEnded < t.majority || replica.Conclusive(t.attested) {
+		if !t.lacksLogs() {
 			continue
 		}
-		t.needsScan = t.logEnded >= t.majority || !s.doubted.IsZero() && time.Since(s.doubted) >= scanPatience
-		doubt = doubt || t.logEnded < t.majority
-	}
-	if !doubt {
-		s.doubted = time.Time{}
-	} else if s.doubted.IsZero() {
-		s.doubted = time.Now()
+		if t.logEnded < t.majority && s.doubted.IsZero() {
+			s.doubted = time.Now()
+		}
+		t.needsScan = t.logEnded >= t.majority || time.Since(s.doubted) >= scanPatience
 	}
 }
 
+// trouble names no slot, since a hub tells it to the watchers of every prefix.
 func (t *task) trouble() string {
-	if t.unread != nil {
-		return t.unread.Error()
+	if t.unread {
+		return fmt.Sprintf("group %d cannot yet finish a proposal that was left half done", t.group)
+	} else if t.lacksLogs() {
+		return fmt.Sprintf("too few of group %d's change logs reach back to the cursor; unless another replica answers within %v, its decisions are all given again", t.group, scanPatience)
 	}
 	return fmt.Sprintf("group %d has no majority of voting replicas in reach%s", t.group, t.refusal)
 }
@@ -176,6 +180,9 @@ func (s *survey) fetchAll(ctx context.Context, pages []*page) (undecided []name)
 		more = false
 		for turn := range pages {
 			if p := pages[(turn+i)%len(pages)]; i < len(p.excerpts) {
+				for _, slot := range p.excerpts[i].conflicts { // news even if a decision was given, and other nodes may not know yet
+					p.wanted, claimed[slot] = append(p.wanted, name{s.queues[p.node][i].task, slot}), true
+				}
 				claim(p, s.queues[p.node][i].task, p.excerpts[i].decided)
 				claim(p, s.queues[p.node][i].task, p.excerpts[i].votes)
 				more = true
@@ -227,17 +234,18 @@ func (s *survey) resolve(ctx context.Context, votes []name) {
 	sleep(ctx, voteGrace)
 	var failures sync.Map // by task. After one, the group's other reads would only wait too
 	each(votes, votesAtOnce, func(n name) {
-		if _, failed := failures.Load(n.task); failed || n.unread != nil || s.given.has(n.slot) {
+		if _, failed := failures.Load(n.task); failed || n.unread || s.given.has(n.slot) {
 			return
 		}
 		if found, err := s.hub.cluster.Resolve(ctx, n.slot); err != nil {
-			failures.Store(n.task, err)
+			failures.Store(n.task, true)
 		} else {
-			s.give(found)
+			s.hub.source.retired.add(found.Retired)
+			s.give(found.Decisions)
 		}
 	})
-	for t, err := range failures.Range {
-		t.(*task).unread = err.(error)
+	for t := range failures.Range {
+		t.(*task).unread = true
 	}
 }
 

@@ -107,7 +107,10 @@ func (w *watcher) follow(ctx context.Context) bool {
 			if news.reached != nil && live == nil && !w.fromNow {
 				steps = w.catchUp(ctx, given)
 			} else if w.fromNow && news.reached != nil {
-				w.fromNow, moved = false, true
+				// A watcher that had a decision and no cursor would begin from a later "now" after a failure.
+				if w.fromNow, moved, w.cursor = false, true, (cursor{behind: news.reached.bookmarks}); !w.tell() {
+					return false
+				}
 			}
 			if given != nil {
 				news.decisions = given.admit(news.decisions)
@@ -117,6 +120,7 @@ func (w *watcher) follow(ctx context.Context) bool {
 			}
 			live, w.hubWaits, w.cutOff = news.reached, news.waiting, news.cutOff
 		case s := <-steps:
+			w.cursor.waited = max(w.cursor.waited, s.waited)
 			if ok, w.catchUpWaits = w.give(s.decisions), s.waiting; s.reached == nil {
 				continue
 			}

@@ -46,6 +46,14 @@ func (rs *Replicas) NamesSince(id uint32, since store.Bookmark, at store.Place, 
 	return attestation, at, err
 }
 
+// ConflictsAmong is [store.Group.ConflictsAmong].
+func (rs *Replicas) ConflictsAmong(id uint32, slots []string) ([]string, error) {
+	if g := rs.group(id); g != nil {
+		return g.disk.ConflictsAmong(slots), nil
+	}
+	return nil, ErrNoReplica
+}
+
 // Decision returns a slot's record if this node's replica knows it as decided, and otherwise the zero Record. It waits
 // for the disk, but not in the queue of callers' look-ups.
 func (rs *Replicas) Decision(id uint32, slot string) (paxos.Record, error) {
