@@ -45,6 +45,9 @@ const (
 	// A node may wait for a group that another node can reach. It is left after feedPatience, or after as long as the feed had
 	// been waiting at other nodes, since each change repeats what came after the cursor.
 	feedPatience = 5 * time.Second
+	// feedHedge is how long a node may take to begin a feed before the next is asked as well. Asked in turn, each frozen
+	// node would cost feedSilence.
+	feedHedge = 400 * time.Millisecond
 )
 
 // watch is a feed, over all its connections.
@@ -81,9 +84,10 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 		defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
 		l, q, unfit := c.lister, watch{WatchQuery: q}, 0 // so many endpoints in a row have no feed of this cluster
 		for turn := l.current.Load(); ; turn++ {
-			address := l.endpoints[turn%uint32(len(l.endpoints))]
-			err := c.watchAt(ctx, address, &q, yield)
-			if err == nil {
+			feed := c.openFeed(ctx, turn, q.WatchQuery)
+			l.current.CompareAndSwap(turn, feed.turn)
+			address, err := feed.address, feed.follow(&q, yield)
+			if turn = feed.turn; err == nil {
 				return
 			}
 			refusal, refused := errors.AsType[*stream.ListError](err)
@@ -110,16 +114,54 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 	}
 }
 
-// watchAt follows one node, and keeps the query's cursor up to date. It returns nil once yield has returned false.
-func (c *Client) watchAt(ctx context.Context, address string, q *watch, yield func([]Event, error) bool) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	silence := time.AfterFunc(feedSilence, func() { stop(errSilentFeed) })
-	defer silence.Stop()
-	feed, cluster, err := c.lister.Watch(ctx, address, q.WatchQuery)
-	if err = c.admit(access.Binding{Cluster: cluster}, err); err != nil {
-		return err
+// nodeFeed is the feed of one node, or why that has given none.
+type nodeFeed struct {
+	*stream.EventReader
+	err     error
+	turn    uint32
+	address string
+	stop    context.CancelCauseFunc
+}
+
+// openFeed asks the endpoint whose turn it is, and the next ones while that is silent. It returns the first feed to begin,
+// or else the failure of the first endpoint. The caller must follow the result.
+func (c *Client) openFeed(ctx context.Context, turn uint32, q WatchQuery) (chosen *nodeFeed) {
+	endpoints := c.lister.endpoints
+	asked, answered := []*nodeFeed(nil), make(chan *nodeFeed, len(endpoints))
+	for chosen == nil || chosen.err != nil && chosen.turn != turn {
+		if next := turn + uint32(len(asked)); len(asked) < len(endpoints) {
+			ctx, stop := context.WithCancelCause(ctx)
+			feed := &nodeFeed{turn: next, address: endpoints[next%uint32(len(endpoints))], stop: stop}
+			asked = append(asked, feed)
+			go func() {
+				silence := time.AfterFunc(feedSilence, func() { stop(errSilentFeed) })
+				events, cluster, err := c.lister.Watch(ctx, feed.address, q)
+				silence.Stop()
+				feed.EventReader, feed.err = events, c.admit(access.Binding{Cluster: cluster}, err)
+				answered <- feed
+			}()
+		}
+		select {
+		case chosen = <-answered:
+		case <-time.After(feedHedge):
+		}
 	}
+	for _, feed := range asked {
+		if feed != chosen {
+			feed.stop(nil)
+		}
+	}
+	return chosen
+}
+
+// follow keeps the query's cursor up to date. It returns nil once yield has returned false.
+func (feed *nodeFeed) follow(q *watch, yield func([]Event, error) bool) (err error) {
+	defer feed.stop(nil)
+	if feed.err != nil {
+		return feed.err
+	}
+	silence := time.AfterFunc(feedSilence, func() { feed.stop(errSilentFeed) })
+	defer silence.Stop()
 	for began := time.Now(); err == nil; {
 		var events []Event
 		events, err = feed.Read()

@@ -173,8 +173,9 @@ func (j *listedJSON) listed() Listed {
 
 // ListError is an HTTP server's refusal to give a page.
 type ListError struct {
-	Status       int
-	Type, Detail string
+	Status int    `json:"status"`
+	Type   string `json:"type"`
+	Detail string `json:"detail"`
 }
 
 func (e *ListError) Error() string { return e.Detail }
