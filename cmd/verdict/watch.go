@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/textfile"
+	"github.com/verdict-project/verdict/internal/process"
 )
 
 type watchOptions struct {
@@ -74,21 +77,56 @@ func (o *watchOptions) run(cmd *cobra.Command, prefix string) error {
 	defer c.Close()
 	// Cursors are saved in the background, so that no decision waits for the disk.
 	both, ctx := errgroup.WithContext(cmd.Context())
-	printed := make(chan string, 1)
+	out, printed := &watchOutput{to: cmd.OutOrStdout()}, make(chan printedCursor, 1)
 	both.Go(func() error {
 		defer close(printed)
-		return o.print(ctx, cmd, c, printed)
+		return o.print(ctx, cmd, c, out, printed)
 	})
-	both.Go(func() error { return o.saveEach(cmd.OutOrStdout(), printed) })
+	both.Go(func() error { return o.saveEach(ctx, out, printed) })
 	return both.Wait()
+}
+
+// printedCursor holds for whoever has read the output up to an offset.
+type printedCursor struct {
+	cursor string
+	offset int64
+}
+
+// watchOutput counts the bytes that are printed.
+type watchOutput struct {
+	to      io.Writer
+	written atomic.Int64
+}
+
+func (out *watchOutput) Write(b []byte) (int, error) {
+	n, err := out.to.Write(b)
+	out.written.Add(int64(n))
+	return n, err
+}
+
+// awaitReader reports whether the output has been read up to an offset before ctx ended. What waits in a pipe is lost when
+// its reader ends, as after Ctrl-C. Any other output counts as read at once.
+func (out *watchOutput) awaitReader(ctx context.Context, offset int64) (bool, error) {
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		written := out.written.Load() // first, so that a write in between only makes the reader seem slower
+		switch unread, abandoned := process.PipeBacklog(out.to); {
+		case written-int64(unread) >= offset:
+			return true, nil
+		case ctx.Err() != nil:
+			return false, nil
+		case abandoned:
+			return false, errors.New("the pipe was closed before all lines were read; the next run prints them again")
+		}
+	}
 }
 
 // wholeWrite is how much a pipe takes in one piece, even from a process that is killed.
 const wholeWrite = 4096
 
 // print passes on the latest cursor whose events it has printed.
-func (o *watchOptions) print(ctx context.Context, cmd *cobra.Command, c *client.Client, printed chan string) error {
-	out, lines, warned := cmd.OutOrStdout(), endOfTornLine(cmd.OutOrStdout()), time.Time{}
+func (o *watchOptions) print(ctx context.Context, cmd *cobra.Command, c *client.Client, out *watchOutput, printed chan printedCursor) error {
+	lines, warned := endOfTornLine(out.to), time.Time{}
+	placeless := o.query.FromNow && o.query.Cursor == "" && o.cursorFile != "" // so the next run would begin from a later "now"
 	for events, err := range c.WatchBatches(ctx, o.query) {
 		if ctx.Err() != nil {
 			break
@@ -100,6 +138,11 @@ func (o *watchOptions) print(ctx context.Context, cmd *cobra.Command, c *client.
 			e, earlier := &events[i], len(lines)
 			if e.Kind == client.ProgressEvent {
 				progress = *e
+			}
+			if placeless && progress.Cursor != "" {
+				if placeless, err = false, o.save(out.to, progress.Cursor); err != nil {
+					return err
+				}
 			}
 			if e.Kind != client.ProgressEvent || o.progress {
 				lines = append(e.AppendJSON(lines), '\n')
@@ -124,7 +167,7 @@ func (o *watchOptions) print(ctx context.Context, cmd *cobra.Command, c *client.
 			case <-printed:
 			default:
 			}
-			printed <- progress.Cursor
+			printed <- printedCursor{progress.Cursor, out.written.Load()}
 		}
 		if o.once && !progress.Complete.IsZero() {
 			return nil
@@ -165,15 +208,18 @@ func endOfTornLine(out io.Writer) []byte {
 	return []byte{'\n'}
 }
 
-func (o *watchOptions) saveEach(out io.Writer, cursors <-chan string) error {
+func (o *watchOptions) saveEach(ctx context.Context, out *watchOutput, printed <-chan printedCursor) error {
 	saved := o.query.Cursor
-	for cursor := range cursors {
-		if o.cursorFile != "" && cursor != saved {
-			if err := o.save(out, cursor); err != nil {
-				return fmt.Errorf("save the cursor: %w", err)
-			}
-			saved = cursor
+	for next := range printed {
+		if o.cursorFile == "" || next.cursor == saved {
+			continue
 		}
+		if read, err := out.awaitReader(ctx, next.offset); !read {
+			return err
+		} else if err := o.save(out.to, next.cursor); err != nil {
+			return err
+		}
+		saved = next.cursor
 	}
 	return nil
 }
@@ -182,14 +228,21 @@ func (o *watchOptions) saveEach(out io.Writer, cursors <-chan string) error {
 func (o *watchOptions) save(out io.Writer, cursor string) error {
 	draft, err := os.Create(o.cursorFile + ".new")
 	if err != nil {
-		return err
+		return fmt.Errorf("save the cursor: %w", err)
 	}
 	_, err = fmt.Fprintln(draft, cursor)
 	if file, _ := regularFile(out); file != nil {
 		err = errors.Join(err, file.Sync())
 	}
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), o.cursorFile)
 	}
-	return os.Rename(draft.Name(), o.cursorFile)
+	if err != nil {
+		return fmt.Errorf("save the cursor: %w", err)
+	}
+	if folder, err := os.Open(filepath.Dir(o.cursorFile)); err == nil {
+		_ = folder.Sync() // which not every system can do
+		folder.Close()
+	}
+	return nil
 }
