@@ -88,14 +88,23 @@ func (logs LongLogs) noteSkipped(text []byte) {
 
 // bridgeGaps must follow the file's last line, or a copy could take the slot of a real record.
 func (im Importer) bridgeGaps(ctx context.Context, logs LongLogs) error {
+	im.Progress = func(int, int, Imported) {} // nearly every offer loses, and that is no conflict
+	sent, batch, size := window{Importer: im}, [][]byte(nil), 0
 	for slot, proposal := range logs.Bridges() {
-		batch, err := json.Marshal([]Decision{{Slot: slot, Proposal: proposal}})
+		line, err := json.Marshal(Decision{Slot: slot, Proposal: proposal})
 		if err != nil {
 			return err
 		}
-		if _, err := im.Send(ctx, batch); err != nil {
+		if batch, size = append(batch, line), size+len(line)+1; len(batch) == MaxBatchDecisions || size >= MaxBatchBytes-maxLine {
+			sent.add(ctx, batch, 0)
+			batch, size = nil, 0
+		}
+		if err := sent.await(max(im.AtOnce-1, 0)); err != nil {
 			return err
 		}
 	}
-	return nil
+	if len(batch) > 0 {
+		sent.add(ctx, batch, 0)
+	}
+	return sent.await(0)
 }

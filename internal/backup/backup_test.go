@@ -43,6 +43,8 @@ type ticking struct {
 	start  time.Time
 	behind time.Duration
 	notes  func() []admin.Note
+
+	clockAhead time.Duration
 }
 
 const tick = 250 * time.Millisecond
@@ -62,6 +64,8 @@ func (c ticking) watch(ctx context.Context, q stream.WatchQuery) iter.Seq2[[]str
 			}
 			if !reached.After(began) {
 				reached = time.Time{}
+			} else {
+				reached = reached.Add(c.clockAhead)
 			}
 			if !yield([]stream.Event{{Kind: stream.ProgressEvent, Cursor: fmt.Sprint(given), Complete: reached}}, nil) {
 				return
@@ -152,7 +156,7 @@ func TestAFullDiskIsNamedAndNothingIsSkipped(t *testing.T) {
 func TestASealIsRecordedOnlyAfterAllThatWasDecidedBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sealedAt := time.Now().Add(7 * time.Second)
-		c := ticking{time.Now(), 5 * time.Second, func() []admin.Note {
+		c := ticking{start: time.Now(), behind: 5 * time.Second, notes: func() []admin.Note {
 			if time.Now().Before(sealedAt) {
 				return nil
 			}
@@ -291,4 +295,15 @@ func TestAMergeDoesNotGiveDamageANewChecksum(t *testing.T) {
 	if err := w.merge(t.Context()); !errors.Is(err, errChecksum) {
 		t.Error(err)
 	}
+}
+
+func TestANodeWhoseClockIsAheadDoesNotMakeABackupClaimTheFuture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := ticking{start: time.Now(), clockAhead: time.Minute}
+		f, _ := memFolder(t)
+		must(t, c.backUp(t, f, 5*time.Second, func(time.Time) {}))
+		if r := c.expectWhole(t, f); time.Since(r.Complete) > 2*time.Second {
+			t.Errorf("at %v: %v", time.Now(), r)
+		}
+	})
 }

@@ -128,6 +128,7 @@ type recorder struct {
 	// These belong to the goroutine that follows the feed.
 	sealed   *seal.Markers // in the folder, or pending
 	cursor   string
+	stated   time.Time // the feed's latest Complete
 	caughtUp bool
 
 	flushing sync.Mutex
@@ -242,7 +243,11 @@ func (r *recorder) take(ctx context.Context, events []stream.Event) error {
 			h.Retired = append(h.Retired, *e.Retired)
 		case stream.ConflictEvent:
 		case stream.ProgressEvent:
-			complete := cmp.Or(e.Complete, h.Complete)
+			complete := h.Complete
+			if !e.Complete.IsZero() && !e.Complete.Equal(r.stated) {
+				// A node whose clock is ahead would have the folder claim decisions that have yet to be made.
+				r.stated, complete = e.Complete, slices.MinFunc([]time.Time{e.Complete, time.Now().UTC()}, time.Time.Compare)
+			}
 			if e.Cursor == h.Cursor && complete.Equal(h.Complete) {
 				continue // an outage adds no segments
 			}
