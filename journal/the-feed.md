@@ -57,3 +57,27 @@ Not built: all five replicas sending whole records, which is five times the byte
 - **Finishing votes ends the leak of names.** A slot with only a promise stays undecided after any read. Its name is no longer kept at all.
 - **The simulator will find a feed that ignores votes.** It did not in 628 seeds: some replica nearly always has the mark. A test plants such votes on stopped disks instead. The simulator does find, at seed 71, a feed
   that takes a log which has run out for one that it has read to the end.
+
+## A second reading
+
+A reader who had written none of it went through the feed, the sweeper, `verdict watch`, backup, restore, and the timed takeover of `once` in all four languages.
+The argument for cursors held, and no way was found to run `once` twice under one fencing number in one cluster. The faults were all at the edges. Each now has a test that fails without its fix.
+
+| fault | cause, and what was done |
+|---|---|
+| With `verdict watch --cursor-file F` piped to a reader that took one line of 100, the next run printed none. | Lines in a pipe counted as delivered. A cursor now waits until the kernel says that they have been read. |
+| A watcher was told the name of a slot under another prefix. | `waiting` quoted a failed read, and a hub sends that to all its watchers. It now names only the group. |
+| A conflict was left out if the slot had been given in the last seconds, which is when conflicts usually come to light. | A survey fetched only names that were news. An excerpt now says which of its names are in conflict. |
+| `complete` could come with neither a decision nor its retirement. | A read of a vote that met a retirement returned nothing. It now gives a marker, as in a listing. |
+| With `from=now`, a decision could come before any cursor was given or saved. After a kill the feed began from a later "now". | The first cursor now comes first, and is saved before a line is printed. |
+| With one disk wiped and two of five nodes frozen, a restarted backup took 8.7 s or more, and was told "no majority". A client that left each waiting node within 5 s, as those in `sdk/` do, never got further. | The wait for a replica that could spare a scan began anew at each node, and after each group that needed none. It is now 3 s in all, and the cursor holds what is used of it. The Go client also asks the next endpoint after 0.4 s. The same backup takes 4.4 s (one run each). |
+| A node whose clock was a minute ahead made a backup claim that minute. | The backup now states no time after its own clock's. That leaves an error as large as the feed's delay. |
+| An import sent one request for every 16 renewals of a `once`. | The bridges over gaps were written before logs grew that long. 2,500 now take 3 requests. |
+| "The feed broke off:" gave no reason. | The strict JSON decoder minds the case of field names. |
+
+To scan at once, with no wait, would end that stall sooner. But then the restart of a node could make a backup copy billions of slots again.
+
+Random faults found nothing afterwards. Seven TLS nodes were killed, frozen, parked, wiped and put back to old copies for 100 s, with two retirements, while `verdict watch` and `verdict backup` were killed every few seconds.
+None of 248 statements of `complete` lacked any of 35,583 decisions.
+
+The tests that were changed for the feed were read too, and are as strict. The simulator counts a shipped record as held only once the store has committed its table, and no longer waits until the replica is told so.
