@@ -92,9 +92,11 @@ class Site:
         def mentions() -> int:
             return self.c.administer(witness, "/v1/books").count(span["prefix"].encode())
         before = mentions()
+        self.set_disks({"Flush": 100_000_000})  # so that the order's steps, and the votes in flight, last until the fault
         self.orders.append(order := Order(verb, span, time.time()))
         command = spawn(*words)
         within(20, lambda: command.poll() is not None or mentions() > before, pause=0.001)
+        time.sleep(self.draw.uniform(0, 0.2))
         self.interrupted += (under_way := command.poll() is None)
         say(*words, "is under way" if under_way else "has ended before its fault")
         if kill_command:
@@ -105,6 +107,7 @@ class Site:
                 order.ended = time.time()
         noted = self.callers.pool.submit(note_end)
         yield
+        self.set_disks({})
         noted.result()
         outcome = "sealed" if verb == "seal" else "retired"
         if kill_command:
@@ -121,6 +124,10 @@ class Site:
     def close(self, verb: str, day: int | None = None) -> None:
         with self.closing(verb, day):
             pass
+
+    def set_disks(self, condition: dict[str, int]) -> None:
+        for i in self.c.processes:
+            Path(f"data.{i}.disk").write_text(json.dumps(condition))
 
     def running(self) -> list[int]:
         return [i for i in self.c.members if self.c.processes[i].poll() is None]
@@ -141,10 +148,10 @@ class Site:
         probe("a backup catches up though it is killed", within(90, lambda: seconds(json.loads(verdict("backup", "status", "--json", "data.backup").stdout)["complete"]) > now, pause=1))
         probe("no node panics, or finds a slot decided twice", not any(metric(c, i, "conflicting_slots") for i in c.members) and
               not any(re.search(r"^(panic|fatal error):", path.read_text(), re.M) for path in Path().glob("n*.log")))
+        c.end_load()  # the recorder needs the map to end its record; the callers go on
         c.kill(*c.processes)
         self.destroyed.set()
         self.callers.end()
-        c.end_load()
         report("judge", "record.1", "--fault-log", "faults.json", "--out", ".")
         ledger = Ledger(self.callers.calls, self.orders, open("record.1"))
         ledger.judge_calls()

@@ -7,6 +7,7 @@ from callers import Call
 from storage import say
 
 RETENTION_S = 15
+RECORDERS_TRIAL = re.compile("[A-Z2-7]{26}")  # 'verdict chaos' proposes one such slot before its record begins
 
 
 @dataclasses.dataclass
@@ -106,6 +107,8 @@ class Ledger:
         for lines in streams:
             given, spans, due = set(), [], sorted(((at, slot) for slot, (at, _) in self.told.items()), reverse=True)
             for line in lines:
+                if RECORDERS_TRIAL.fullmatch(line.get("slot", "")) and not line["value"]:
+                    continue
                 if "slot" in line or "conflict" in line:
                     given.add(line.get("slot"))
                     sound.append(("conflict" not in line and self.is_sound(line["slot"], value_of(line)), line))
