@@ -168,7 +168,7 @@ class Site:
 
     def restore(self, ledger: Ledger) -> None:
         """Restores the backup into three new nodes with other groups, and asks for every slot that a caller has named."""
-        c, (*lines, stated) = self.c, backed_up(Path("data.backup"))
+        c, (*_, stated) = self.c, backed_up(Path("data.backup"))
         c.members = [10, 11, 12]
         Path("cluster.yaml").write_text(verdict("init", "--for-restore", "--groups", 5, *(f"n{i}={address(i)}" for i in c.members), check=True).stdout)
         os.rename("certs", "certs.old")
@@ -309,11 +309,12 @@ def fleet() -> None:
     probe("a node that answers cannot be declared lost", verdict("node", "lost", "--yes", "n5").returncode == 3)
     assert seats(5)
     c.kill(5)
-    with site.closing("retire"):
+    with site.closing("retire"), c.fault("remove", 5):
         insist("node", "lost", "--yes", "n5")
     c.members.remove(5)
-    c.start(5, log=False)  # its callers go on asking it
-    probe("a lost machine's seats are healed, and its disk votes no more", within(90, lambda: not seats(5), pause=0.5) and not votes(c, 5))
+    c.start(5)  # its callers go on asking it
+    with c.fault("settle"):
+        probe("a lost machine's seats are healed, and its disk votes no more", within(90, lambda: not seats(5), pause=0.5) and not votes(c, 5))
     Path("nodes.txt").write_text("".join(f"n{i}={address(i)}\n" for i in c.members[1:]))
     insist("node", "apply", "--dry-run", "nodes.txt")
     probe("a dry run of a list changes nothing", "leaving" not in insist("node", "map") and seats(0))

@@ -128,10 +128,21 @@ class Cluster:
         rules = "".join(f"meta skgid {NODE_GROUP + node} tcp {end} {{ {peers} }} drop; " for end in ("sport", "dport"))
         return self.dropping(rules, self.fault("mute", node))
 
-    def isolate(self, nodes: list[int], to: list[int]) -> contextlib.AbstractContextManager[None]:
+    @contextlib.contextmanager
+    def isolate(self, nodes: list[int], to: list[int]) -> Iterator[None]:
         """Cuts the links between two sets of nodes, and no others."""
-        rules = "".join(f"meta skgid {NODE_GROUP + sender} tcp dport {17401 + 2 * receiver} drop; " for i in nodes for j in to for sender, receiver in ((i, j), (j, i)))
-        return self.dropping(rules, self.fault("isolate", *nodes, to=to))
+        links = [(dialler, 17401 + 2 * listener) for i in nodes for j in to for dialler, listener in ((i, j), (j, i))]
+        with contextlib.ExitStack() as cut:
+            with self.fault("isolate", *nodes, to=to):
+                cut.enter_context(self.dropping("".join(f"meta skgid {NODE_GROUP + i} tcp dport {port} drop; " for i, port in links), contextlib.nullcontext()))
+                # What a listener sends on a connection that is already open can be told only by the dialler's port.
+                sockets = subprocess.check_output(["ss", "-Htnp"], text=True)
+                replies = [f"add rule inet audit out tcp sport {port} tcp dport {own} drop\n"
+                           for i, port in links for own in re.findall(rf":(\d+) +127.0.0.1:{port} .*pid={self.processes[i].pid},", sockets)]
+                subprocess.run(["nft", "-f", "-"], input="".join(replies), text=True, check=True)
+                print(len(replies), "open connections are cut", file=sys.stderr)
+                time.sleep(0.05)
+            yield
 
     @contextlib.contextmanager
     def dropping(self, rules: str, fault: contextlib.AbstractContextManager[None]) -> Iterator[None]:
