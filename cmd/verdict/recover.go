@@ -20,7 +20,7 @@ import (
 type recoverOptions struct {
 	clusterFile, out string
 	addresses, keep  []string
-	yes              bool
+	yes, sealLater   bool
 	store            store.Options
 }
 
@@ -77,6 +77,7 @@ its survey. This cannot be undone. If it is interrupted, run it again.`,
 		flags.StringVar(&o.out, "out", "recovery", "the `DIR` for the plan, its report and the new cluster file")
 		flags.StringArrayVar(&o.addresses, "address", nil, "where a node will run, as `NAME=HOST:PORT`, if it has moved or is not a member")
 		flags.StringSliceVar(&o.keep, "keep", nil, "the `ID` of the decision to keep, of a slot that was decided twice")
+		flags.BoolVar(&o.sealLater, "seal-later", false, "do not restore the seals that a group has lost, so that an import can first restore its decisions")
 	}
 	for _, c := range []*cobra.Command{cmd, survey, apply} {
 		c.Flags().StringVar(&o.store.CounterDir, "rollback-counter-dir", "", "the `DIR` that 'verdict serve' is given for this, if any")
@@ -115,7 +116,7 @@ func (o *recoverOptions) dataDirs(cmd *cobra.Command, args []string) (dirs []dat
 }
 
 func (o *recoverOptions) inputs() (file *topology.Map, choices recovery.Choices, err error) {
-	choices.Keep = o.keep
+	choices.Keep, choices.SealLater = o.keep, o.sealLater
 	for _, text := range o.addresses {
 		n, err := topology.ParseNode(text)
 		if err != nil {

@@ -20,7 +20,7 @@ import (
 // a directory that is in use, or is not as it was surveyed. If it is interrupted, no node starts on the directory until
 // Apply has been called again.
 //
-// Apply writes the map, and a header and the retired spans for each group. The only records that it writes are the plan's own, and those from
+// Apply writes the map, and a header and the markers for each group. The only records that it writes are the plan's own, and those from
 // damaged files that the database lacks.
 func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (applied bool, err error) {
 	layout, err := topology.Parse([]byte(p.Map))
@@ -132,7 +132,7 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error
 	for _, id := range slices.Compact(ids) {
 		update := store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}}
 		if _, seated := layout.SeatOf(id, self); seated {
-			update.Batch.Markers = update.Group.Markers().Merge(p.retiredIn(layout, id))
+			update.Batch.Markers = update.Group.Markers().Merge(p.markersOf(layout, id, groups[id]))
 		}
 		headers = append(headers, update)
 	}
@@ -142,9 +142,22 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error
 	return w.db.SetMeta(host.StoredMap, []byte(p.Map))
 }
 
-func (p *Plan) retiredIn(layout *topology.Map, group uint32) *seal.Markers {
-	elsewhere := func(s stream.Span) bool { return s.Kind == seal.KindSlot && layout.GroupOf(s.Prefix) != group }
-	return stream.SetOf(slices.DeleteFunc(slices.Clone(p.Retired), elsewhere), seal.Retired)
+// markersOf returns the plan's markers for one group. Sealed is a vote that every undecided slot is void, which only a
+// group without any record can be given. In any other a span is Closed: no new proposal wins, an old vote can still be
+// finished, and a survivor that has the seal passes it on with its records.
+func (p *Plan) markersOf(layout *topology.Map, group uint32, begins replica.Recovery) *seal.Markers {
+	here := func(spans []stream.Span, stage seal.Stage) *seal.Markers {
+		elsewhere := func(s stream.Span) bool { return s.Kind == seal.KindSlot && layout.GroupOf(s.Prefix) != group }
+		return stream.SetOf(slices.DeleteFunc(slices.Clone(spans), elsewhere), stage)
+	}
+	switch retired := here(p.Retired, seal.Retired); {
+	case p.Choices.SealLater:
+		return retired
+	case len(begins.Survivors) == 0:
+		return retired.Merge(here(p.Sealed, seal.Sealed))
+	default:
+		return retired.Merge(here(p.Sealed, seal.Closed))
+	}
 }
 
 // commitBytes is about how much a writer collects for one commit.

@@ -29,6 +29,8 @@ type Plan struct {
 	// Retired has the spans that any group on any disk has retired. Every group gets them, since one that has lost all its
 	// markers would let late rivals win those slots again.
 	Retired []stream.Span `json:"retired,omitempty"`
+	// Sealed has the other spans that any group has sealed, or begun to seal. Every group gets those too.
+	Sealed []stream.Span `json:"sealed,omitempty"`
 }
 
 // Disk is a data directory that a plan recovers.
@@ -49,6 +51,10 @@ type Choices struct {
 	Addresses []topology.Node `json:"addresses,omitempty"`
 	// Keep has the ids of decisions, as admin.ChoiceID gives them: at most one of each slot that was decided twice.
 	Keep []string `json:"keep,omitempty"`
+	// SealLater leaves a group without the seals that it has lost, so that an import can restore its decisions under them.
+	// It is off because anybody can win those slots until they are sealed again. Set it if there is an export to import
+	// (journal/a-second-reading-of-sealing.md).
+	SealLater bool `json:"seal_later,omitempty"`
 }
 
 // NewPlan plans the recovery of the cluster that file describes. Each call draws another id.
@@ -63,9 +69,9 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	}
 	p, conflicts := &Plan{From: file.Cluster.String(), Choices: choices}, Records{}
 	var names []string
-	var retired *seal.Markers
+	var markers *seal.Markers
 	for _, s := range surveys {
-		retired = retired.Merge(stream.SetOf(s.Retired, seal.Retired))
+		markers = markers.Merge(stream.SetOf(s.Retired, seal.Retired)).Merge(stream.SetOf(s.Sealed, seal.Sealed))
 		if err := checkName(s, old, names, choices); err != nil {
 			return nil, nil, err
 		}
@@ -83,7 +89,8 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; --address NAME=HOST:PORT gives a node another address", err)
 	}
-	p.To, p.Map, p.Retired = layout.Cluster.String(), string(layout.Marshal()), stream.SpansOf(retired)
+	p.To, p.Map = layout.Cluster.String(), string(layout.Marshal())
+	p.Retired, p.Sealed = spansByStage(markers)
 	if err := p.checkViable(layout); err != nil {
 		return nil, nil, err
 	}
@@ -112,6 +119,7 @@ func (p *Plan) diskOf(s *Survey) Disk {
 // Answers reports whether the plan was made for the same cluster, nodes and choices.
 func (p *Plan) Answers(file *topology.Map, nodes []string, choices Choices) bool {
 	return p.From == file.Cluster.String() && slices.Equal(p.Choices.Addresses, choices.Addresses) && slices.Equal(p.Choices.Keep, choices.Keep) &&
+		p.Choices.SealLater == choices.SealLater &&
 		slices.EqualFunc(p.Disks, slices.Sorted(slices.Values(nodes)), func(d Disk, name string) bool { return d.Node == name })
 }
 

@@ -60,6 +60,7 @@ func (r *Report) String() string {
 	}
 	section("Nodes", r.nodes())
 	section("Groups", r.groups())
+	section("Seals", r.seals())
 	section("Slots that were decided twice", r.conflictLines())
 	section("Afterwards, once every node is ready", r.chores())
 	return text
@@ -113,6 +114,19 @@ func (r *Report) groups() (lines []string) {
 		lines = append(lines, count(len(groups), "group", "groups")+" MAY HAVE LOST DECISIONS, and would decide those slots again: "+ranges(groups))
 	}
 	return lines
+}
+
+func (r *Report) seals() []string {
+	switch found := "The disks show " + count(len(r.plan.Sealed), "seal", "seals") + ". "; {
+	case len(r.plan.Sealed) == 0 || len(r.Groups[replica.Sound]) == len(r.layout.Groups):
+		return nil
+	case r.plan.Choices.SealLater:
+		return []string{found + "In a group that has lost them, SEALED SLOTS CAN BE WON.",
+			"Before you let clients in, import your export, and run 'verdict seal' for each prefix under \"sealed\" in " + PlanFile + "."}
+	default:
+		return []string{found + "Every group gets them, so no sealed slot can be won.",
+			"A LOST DECISION UNDER A SEAL THEN READS AS NEVER DECIDED, and no import can restore it. If you have an export, plan with --seal-later."}
+	}
 }
 
 func (r *Report) conflictLines() (lines []string) {

@@ -47,8 +47,10 @@ type Survey struct {
 	LogEnds Records `json:"log_ends,omitempty"`
 	// Retired has the spans that any of its groups has retired.
 	Retired []stream.Span `json:"retired,omitempty"`
+	// Sealed has the other spans that any of its groups has sealed, or begun to seal.
+	Sealed []stream.Span `json:"sealed,omitempty"`
 
-	retired    *seal.Markers
+	markers    *seal.Markers
 	mapVersion uint32
 	logs       admin.LongLogs
 }
@@ -129,10 +131,20 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	})
 	for group, found := range markers {
 		salvaged(group, 0, found != nil)
-		s.retired = s.retired.Merge(found.Retired())
+		s.markers = s.markers.Merge(found)
 	}
-	s.LogEnds, s.Retired = s.logs.Ends(), stream.SpansOf(s.retired)
+	s.LogEnds = s.logs.Ends()
+	s.Retired, s.Sealed = spansByStage(s.markers)
 	return s, err
+}
+
+func spansByStage(markers *seal.Markers) (retired, sealed []stream.Span) {
+	for m := range markers.All {
+		if m.Stage != seal.Retired {
+			sealed = append(sealed, stream.Span{Span: m.Span})
+		}
+	}
+	return stream.SpansOf(markers.Retired()), sealed
 }
 
 // read describes a database that has opened. Recovered says that a plan was applied to it, to the end.
@@ -163,7 +175,7 @@ func (s *Survey) read(db *store.Store, plans []store.Recovery, recovered bool) e
 			}
 		}
 		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Marked: group.Markers() != nil, Resumed: resumed[id]}
-		s.retired = s.retired.Merge(group.Markers().Retired())
+		s.markers = s.markers.Merge(group.Markers())
 		if err := group.Scan("", "", s.note); err != nil {
 			return err
 		}
