@@ -16,9 +16,10 @@ import (
 
 type importOptions struct {
 	endpoints
-	skip int
-	yes  bool
-	keys admin.Keys
+	skip  int
+	yes   bool
+	keys  admin.Keys
+	wider admin.Wider
 }
 
 func newImportCommand() *cobra.Command {
@@ -40,7 +41,9 @@ and gives each key as IDENTITY:KEY, give --joined-keys.
 
 A slot that is retired here stays retired. What the export gives as retired is
 retired here too; if this cluster holds slots there, that needs --yes. The export's
-seals are applied last, and its retention rules are left paused.
+seals are applied last, and its retention rules are left paused. An export of a
+prefix that ends inside a date, such as batch/2025-0, may hold a retirement that
+reaches beyond that prefix. The import then asks for --wider-retirements.
 
 An export lacks what was decided after it began. A cluster restored from one
 will decide those slots a second time: see docs/backup.md before letting clients in.
@@ -61,6 +64,7 @@ Exit codes:
 	// winner's retry that it lost. Give one when the import asks for it (journal/an-import-guesses-nothing.md).
 	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept owners that are no identity of this cluster")
 	cmd.Flags().BoolVar(&o.yes, "yes", false, "retire what FILE gives as retired, even if that deletes slots of this cluster")
+	cmd.Flags().StringVar((*string)(&o.wider), "wider-retirements", "", "`apply|skip` a retirement that reaches beyond the exported prefix")
 	cmd.MarkFlagsMutuallyExclusive("identity", "plain-keys", "joined-keys")
 	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)
@@ -68,6 +72,9 @@ Exit codes:
 }
 
 func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
+	if o.wider != "" && o.wider != admin.ApplyWider && o.wider != admin.SkipWider {
+		return usagef("--wider-retirements is apply or skip, and not %q", o.wider)
+	}
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
@@ -104,7 +111,7 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 	}
 	clean := o.skip // lines before the first batch with a conflict: a run that skipped more could exit 0
 	proposed := 0
-	importer := admin.Importer{Send: send, Apply: apply, Progress: func(line, decisions int, result admin.Imported) {
+	importer := admin.Importer{Send: send, Apply: apply, Wider: o.wider, Progress: func(line, decisions int, result admin.Imported) {
 		proposed, retired = proposed+decisions, retired+result.Retired
 		for _, slot := range result.Conflicts {
 			meter.clear()

@@ -57,6 +57,8 @@ type Line struct {
 	Text   []byte // valid until the next
 	Decision
 	note *Note // in place of the Decision
+	// prefix is that of the export which holds the note.
+	prefix string
 }
 
 var errCutShort = errors.New("the export has a header and no trailer, so it was cut short and lacks decisions: export again")
@@ -83,6 +85,7 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 			l.Number, l.Text = l.Number+1, bytes.TrimSpace(in.Bytes())
 			isDecision, err := frames.next(l.Text)
 			if l.note = nil; isDecision && isNote(l.Text) {
+				l.prefix = frames.prefix
 				if l.note, err = parseNote(l.Text); err == nil && !yield(l, nil) {
 					return
 				}
@@ -118,8 +121,9 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 // framing checks that headers and trailers match.
 type framing struct {
 	anyLine bool
-	open    bool // a header awaits its trailer
-	lines   int  // since the header
+	open    bool   // a header awaits its trailer
+	lines   int    // since the header
+	prefix  string // of the open header
 	gaps    []string
 }
 
@@ -132,7 +136,7 @@ func (f *framing) next(text []byte) (isDecision bool, err error) {
 	case found.Kind == header && f.open:
 		return false, errCutShort
 	case found.Kind == header:
-		f.open, f.lines = true, 0
+		f.open, f.lines, f.prefix = true, 0, found.Prefix
 	case found.Kind == gap:
 		f.gaps = append(f.gaps, found.Group)
 	case found.Kind != trailer && bytes.HasPrefix(text, []byte(`{"verdict_export"`)):
@@ -145,7 +149,7 @@ func (f *framing) next(text []byte) (isDecision bool, err error) {
 	case found.Lines != f.lines:
 		return false, fmt.Errorf("the export had %d decisions, and now has %d; if that is meant, take out its header and its trailer", found.Lines, f.lines)
 	default:
-		f.open = false
+		f.open, f.prefix = false, ""
 	}
 	return false, nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -97,10 +98,36 @@ type Importer struct {
 	Omit func(slot string) bool
 	// AtOnce, if above 1, is how many batches may be under way. Any of the lines for one slot may then win.
 	AtOnce int
+	// Wider is needed only if a retirement reaches beyond its export's prefix.
+	Wider Wider
+}
+
+// Wider says what to do with a retirement that reaches beyond its export's prefix. No span holds just the names under
+// batch/2025-0 that a watermark of batch/ has retired, so their export has the whole watermark. To apply that retires
+// names which were not exported, and to skip it lets retired slots be won again. So only an operator can choose.
+type Wider string
+
+// The choices. Without one, such an import fails.
+const (
+	ApplyWider Wider = "apply"
+	SkipWider  Wider = "skip"
+)
+
+// addRetirement adds that of a line to some others, unless it is to be skipped.
+func (im Importer) addRetirement(notes []Note, l Line) ([]Note, error) {
+	switch {
+	case strings.HasPrefix(l.note.Retired.Prefix, l.prefix) || im.Wider == ApplyWider:
+		return append(notes, *l.note), nil
+	case im.Wider == SkipWider:
+		return notes, nil
+	}
+	return notes, fmt.Errorf("line %d: the export is of %q, and would retire all %v, since a watermark cannot be cut inside a time. "+
+		"Give --wider-retirements=apply to retire them all here, or --wider-retirements=skip to retire none of them, so that they can be won again",
+		l.Number, l.prefix, l.note.Retired)
 }
 
 // maxApplying is how many notes are carried out at once.
-const maxApplying = 16
+const maxApplying = 48
 
 func (im Importer) applyAll(ctx context.Context, notes []Note) error {
 	applying, ctx := errgroup.WithContext(ctx)
@@ -113,7 +140,7 @@ func (im Importer) applyAll(ctx context.Context, notes []Note) error {
 
 // retireFirst applies the retirements of a file that can be read twice, and reports whether it has. One that overtook
 // the export comes after decisions that it covers, and those are then not revived even for a moment.
-func (im Importer) retireFirst(ctx context.Context, from io.Reader) (bool, error) {
+func (im Importer) retireFirst(ctx context.Context, from io.Reader) (_ bool, err error) {
 	file, ok := from.(io.Seeker)
 	if !ok {
 		return false, nil
@@ -125,7 +152,9 @@ func (im Importer) retireFirst(ctx context.Context, from io.Reader) (bool, error
 	var notes []Note
 	for l, bad := range readLines(from, math.MaxInt, func([]byte) {}) { // the second reading reports what is bad
 		if bad == nil && l.note.Retired != nil {
-			notes = append(notes, *l.note)
+			if notes, err = im.addRetirement(notes, l); err != nil {
+				return false, err
+			}
 		}
 	}
 	if _, err := file.Seek(start, io.SeekStart); err != nil {
@@ -165,7 +194,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		case l.note != nil && l.note.Retired == nil:
 			closing = append(closing, *l.note)
 		case l.note != nil && !retiredFirst:
-			retirements = append(retirements, *l.note)
+			retirements, bad = im.addRetirement(retirements, l)
 		case l.note == nil && (im.Omit == nil || !im.Omit(l.Slot)):
 			logs.note(l.Decision)
 			batch, size, last = append(batch, bytes.Clone(l.Text)), size+len(l.Text)+1, l.Number

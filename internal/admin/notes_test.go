@@ -110,3 +110,19 @@ func TestAnExportThatSkipsAGroupHasTheRestAndSealsNothing(t *testing.T) {
 		t.Errorf("its import: %v, %v", steps, err)
 	}
 }
+
+func TestAnImportRetiresNothingBeyondTheExportedPrefixUnlessItIsToldTo(t *testing.T) {
+	const file = `{"verdict_export":"header","prefix":"batch/2025-0"}
+{"retired":{"prefix":"batch/","dated_before":"2025-03-01T00:00:00Z"}}
+{"verdict_export":"trailer","lines":1}`
+	for _, wider := range []admin.Wider{"", admin.SkipWider, admin.ApplyWider} {
+		for _, from := range []io.Reader{strings.NewReader(file), bytes.NewBufferString(file)} { // the second is like a pipe
+			retired := false
+			apply := func(context.Context, admin.Note) error { retired = true; return nil }
+			_, err := admin.Importer{Apply: apply, Wider: wider}.Import(t.Context(), from, 0)
+			if retired != (wider == admin.ApplyWider) || (err != nil) != (wider == "") {
+				t.Errorf("with %q from a %T: retired %v, and %v", wider, from, retired, err)
+			}
+		}
+	}
+}
