@@ -66,5 +66,18 @@ func (e *UnknownOutcomeError) Error() string {
 
 func (e *UnknownOutcomeError) Unwrap() error { return e.Err }
 
+// PartlyRetiredError ends a [Client.List] that has yielded every decision which is still known, if
+// some names under its prefix are retired. It is an [ErrRetired].
+type PartlyRetiredError struct {
+	// Retired has the spans of names whose decisions may be missing, as in a [ListPage].
+	Retired []stream.Span
+}
+
+func (e *PartlyRetiredError) Error() string {
+	return fmt.Sprintf("the listing is whole but for retired slots, whose decisions are no longer known, such as %v", e.Retired[:min(len(e.Retired), 3)])
+}
+
+func (e *PartlyRetiredError) Unwrap() error { return ErrRetired }
+
 // because returns an error that is both kind and cause.
 func because(kind, cause error) error { return fmt.Errorf("%w: %w", kind, cause) }

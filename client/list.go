@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -54,11 +55,12 @@ func newLister(dialer stream.Dialer, endpoints []string) *lister {
 }
 
 // List yields the decisions that the query asks for, each once, in no useful order. If it ends without
-// an error, it has yielded every one that any client was told before it began, unless an administrator has
-// retired it: [Client.ListPage] names the retired spans. It stops at its first error,
-// which is one of [Client.ListPage]. A context without a deadline gives each page [DefaultTimeout].
+// an error, it has yielded every one that any client was told before it began. If some names under the prefix
+// are retired, it yields all the other decisions, and then a [*PartlyRetiredError]. Any other error is one of
+// [Client.ListPage], and cuts the listing short. A context without a deadline gives each page [DefaultTimeout].
 func (c *Client) List(ctx context.Context, q ListQuery) iter.Seq2[Listed, error] {
 	return func(yield func(Listed, error) bool) {
+		var retired *seal.Markers
 		for q, more := q, true; more; more = q.Cursor != "" {
 			page, err := c.ListPage(ctx, q)
 			if err != nil {
@@ -70,7 +72,10 @@ func (c *Client) List(ctx context.Context, q ListQuery) iter.Seq2[Listed, error]
 					return
 				}
 			}
-			q.Cursor = page.Next
+			q.Cursor, retired = page.Next, retired.Merge(stream.SetOf(page.Retired, seal.Retired))
+		}
+		if retired != nil {
+			yield(Listed{}, &PartlyRetiredError{stream.SpansOf(retired)})
 		}
 	}
 }

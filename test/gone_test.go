@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -36,6 +37,14 @@ func TestEveryWayInTellsSealedFromRetired(t *testing.T) {
 	for _, node := range c.targets { // the command waits only for a majority
 		for node.Ask(ctx, read("old/slot")).Outcome != load.Retired && ctx.Err() == nil {
 			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	for prefix, lacking := range map[string]bool{"": true, "old/a": true, "new/": false} {
+		var end error
+		for _, end = range goClient.List(ctx, client.ListQuery{Prefix: prefix}) {
+		}
+		if partly, ok := errors.AsType[*client.PartlyRetiredError](end); (end != nil) != lacking || lacking && (!ok || len(partly.Retired) != 1) {
+			t.Errorf("the listing of %q ends with %v", prefix, end)
 		}
 	}
 
