@@ -127,7 +127,7 @@ func (im Importer) addRetirement(notes []Note, l Line) ([]Note, error) {
 }
 
 // maxApplying is how many notes are carried out at once.
-const maxApplying = 48
+const maxApplying = 16
 
 func (im Importer) applyAll(ctx context.Context, notes []Note) error {
 	applying, ctx := errgroup.WithContext(ctx)

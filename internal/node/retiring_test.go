@@ -3,6 +3,9 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,10 +13,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/recovery"
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // advance brings a prefix to a stage in every group, at the given nodes.
@@ -127,4 +134,67 @@ func TestARecoveryKeepsMarkersThoughNoRecordIsLeftBesideThem(t *testing.T) {
 			w.expect(0, propose("shut/1", "rival", "v"), node.Sealed, "")
 		})
 	}
+}
+
+func TestARecoveryGivesEveryGroupTheSealsOfAnyUnlessAnImportIsToComeFirst(t *testing.T) {
+	t.Parallel()
+	for later, want := range map[bool]node.Outcome{false: node.Sealed, true: node.Won} {
+		for _, records := range []int{0, 20} {
+			onWires(t, 3, 2, func(t *testing.T, w *wired) {
+				w.decide(0, "day/", records)
+				for _, m := range w.members { // group 1 is as if all its disks were lost, or older than the seal
+					if _, _, err := m.Replicas().Advance(t.Context(), 0, seal.Marker{Span: seal.Prefix("day/"), Stage: seal.Sealed}); err != nil {
+						t.Fatal(err)
+					}
+				}
+				w.stop(w.all()...)
+				w.recover(recovery.Choices{SealLater: later}, w.all()...)
+				w.start(w.all()...)
+				w.ready(w.all()...)
+				if got := w.cluster.insist(0, propose(w.nameIn(1, "day/late"), "rival", "v")); got.Outcome != want {
+					t.Errorf("with %d records, and sealing later %v, a rival gets %+v", records, later, got)
+				}
+				w.challenge(0, "day/", records)
+			})
+		}
+	}
+}
+
+// nameIn returns a name of a group that begins with a prefix.
+func (c *cluster) nameIn(group uint32, name string) string {
+	for c.layout.GroupOf(name) != group {
+		name += "x"
+	}
+	return name
+}
+
+func TestASeatThatIsDiscardedAfterOneSlotWasRetiredLeavesNoneOfItsBytes(t *testing.T) {
+	t.Parallel()
+	onWires(t, 6, 2, func(t *testing.T, w *wired) {
+		former, card := 0, w.nameIn(0, "card/")
+		for i := range w.members {
+			if _, seated := w.layout.SeatOf(0, uint32(i+1)); !seated {
+				former = i
+			}
+		}
+		w.stop(former) // it has handed its seat over, and is away while the slot is retired
+		w.plant(former, map[string]paxos.Record{card: paxos.Decision(paxos.Proposal{Key: "k", Value: "4929 1830"})})
+		m := w.members[former]
+		s, err := store.Open(store.Options{Dir: "/data", Cluster: w.layout.Cluster, Node: uint32(former + 1), NodeName: fmt.Sprint("n", former), FS: m.fs, CounterDir: m.counterDir})
+		if err == nil {
+			err = errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Header: &replica.Header{Standing: replica.Behind}}}}), s.Close())
+		}
+		if err != nil || len(filesWith(m.fs, "/data", card)) == 0 {
+			t.Fatalf("the record was not planted: %v", err)
+		}
+		w.carry((former+1)%6, books.Order{Span: stream.Span{Span: seal.Slot(card)}, Retire: true})
+		time.Sleep(10 * time.Second)
+		w.start(former)
+		time.Sleep(30 * time.Second)
+		// The manifest names what is to be erased, as a marker does.
+		named := slices.DeleteFunc(filesWith(m.fs, "/data", card), func(path string) bool { return m.fs.PathBase(path) == "MANIFEST" })
+		if files := append(named, filesWith(m.fs, "/data", "4929 1830")...); len(files) > 0 {
+			t.Errorf("the retired slot is in %v", files)
+		}
+	})
 }

@@ -88,6 +88,9 @@ const stewardPoll = time.Second
 // Run does a steward's work whenever this node holds a seat of the control group, until ctx ends. With no order under
 // way and no rule, that is one look-up a second on its own replica.
 func (k *Keeper) Run(ctx context.Context) {
+	var purging sync.WaitGroup
+	purging.Go(func() { k.purgeDiscarded(ctx) })
+	defer purging.Wait()
 	for sleep(ctx, stewardPoll) {
 		seat, steward := k.maps.Map().SeatOf(topology.ControlGroup, k.mesh.ID)
 		if !steward || k.maps.CannotAsk() != nil {

@@ -171,6 +171,28 @@ func (k *Keeper) answerPurge(span stream.Span) (nothing, error) {
 	return nothing{}, k.replicas.Purge(span.Span)
 }
 
+// purgePoll is how often a node looks whether it has discarded a seat.
+const purgePoll = 10 * time.Second
+
+// purgeDiscarded erases the single slots that were retired from seats which this node discards later. Only a slot's own
+// group gets its marker, so the store cannot know of them, as it does of wider spans.
+func (k *Keeper) purgeDiscarded(ctx context.Context) {
+	for sleep(ctx, purgePoll) {
+		k.replicas.Discarded(func(groups []uint32) error {
+			if err := k.maps.CannotAsk(); err != nil {
+				return err
+			}
+			receipts, err := k.Receipts(ctx)
+			for _, r := range receipts {
+				if span := r.Span.Span; span.Kind == seal.KindSlot && err == nil && r.Retire && slices.Contains(groups, k.maps.Map().GroupOf(span.Prefix)) {
+					err = k.replicas.Purge(span)
+				}
+			}
+			return err
+		})
+	}
+}
+
 const topicLend = "lend"
 
 // lend lets every node whose disk is full write for a while, so that it can take part in a retirement.

@@ -31,6 +31,9 @@ const (
 // repair drives the copying of all groups (copying.go), and keeps it from
 // crowding out decisions.
 type repair struct {
+	// discardsTold is set while Replicas.Discarded has nothing new to tell.
+	discardsTold atomic.Bool
+
 	host       *host
 	wakeUp     chan struct{}
 	streams    sync.Map     // *stream, by node

@@ -182,9 +182,23 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 		if failure := disk.Discard(); failure != nil {
 			return failure
 		}
+		h.repair.discardsTold.Store(false)
 		h.node.Log.Info("discarded the records of a seat that was handed over", "group", id, "records", records)
 	}
 	return err
+}
+
+// Discarded gives purge the groups that this node has discarded, whose records may linger in its files. It does so once
+// after each discard and each opening of the store, and again if purge has failed.
+func (rs *Replicas) Discarded(purge func(groups []uint32) error) {
+	h := rs.host.Load()
+	if h == nil || h.repair.discardsTold.Swap(true) {
+		return
+	}
+	groups := slices.DeleteFunc(h.store.Groups(), func(id uint32) bool { return h.group(id) != nil || h.store.Group(id).Count() > 0 })
+	if len(groups) > 0 && purge(groups) != nil {
+		h.repair.discardsTold.Store(false)
+	}
 }
 
 // ReplicaStage says how far one replica has come.
