@@ -14,7 +14,17 @@ The reading found no fault in the core's rules. Every fault lay where a marker l
 | `verdict retention set "$UNSET" 1d` made a rule. | | It needs `--no-prefix`. |
 | Closing a store waited for the eraser's pause. | Under a fake clock, a test hung. | The pause ends with the store. |
 
-After a recovery, seals are deliberately not given to the other groups. A group that has lost its records would call them "never decided", and no import could restore them.
+## What the reading left open
+
+| what was wrong | now | why not otherwise |
+|---|---|---|
+| After a recovery, a group that had lost its seals let a sealed slot be won. | The plan gives them to every group: as Sealed if it has no survivor, and otherwise as Closed, so that old votes can still be finished. | A group that has lost records then calls them "never decided", and no import can restore them. So the report says that, and `--seal-later` leaves the seals to the import. |
+| The import of `batch/2025-0` applied the whole watermark of `batch/`. | It stops, and asks for `--wider-retirements`. | No span holds just those names. A prefix for each day would also delete the undated `batch/2025-01-059`. |
+| One retired slot stayed in a seat that was discarded later. | After a discard and at each start, the node looks for such slots in the receipts. | To remember each request to purge would miss a node that was away. |
+| Go's `List` left retired spans out silently. | It ends with an error that names them. | A listing without an error should be whole. |
+
+**Many seals are still slow.** On three nodes with 200 groups, 576 took 171 s, 16 at a time. `Markers.With` had 28% of the processor, since it copies a replica's set for each span and step.
+Letting 48 orders share their questions and flushes took 208 s, though on a machine that was about twice as busy, and was dropped as unproven. The core would have to close and seal many spans in one step.
 
 ## A full disk
 
