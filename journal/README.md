@@ -57,6 +57,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [The rebuilt data path](the-rebuilt-data-path.md) | Half the peak's p99, and 1.9 to 2.7 times the decisions on a core | The parts' budgets will add up to four times. |
 | [The rebuilt data path, where packets are dear](where-packets-are-dear.md) | Keep holding batches; a quiet connection has no goroutine | Stacks are all that the collector spends on a connection. |
 | [The other interfaces](the-other-interfaces.md) | All timed against the last release; listings and exports take half to two thirds of the time | HTTP/1.1 is slow because each request makes its own burst. |
+| [An overload of large values](an-overload-of-large-values.md) | Turns, places and refusals count a value by what it costs; over nine tenths of capacity is kept | Memory and copies were the cause. |
 | [How we measure](measuring.md) | Waits count from when a request was due, not sent; the client's retries can move etcd's figure sixfold | Retrying after 250 ms is fair to both systems. |
 | [How the Go client's calls travel](client-stream.md) | Plain frames decide 10 to 24% more than a gRPC stream | The transport holds throughput down. |
 | [Serving HTTP](serving-http.md) | A stock server with HTTP/2 replaces a fast path that had saved 6 to 8%, and cost a remote crash | Limits on counts bound memory. |

@@ -90,7 +90,7 @@ reading and writing the clients' sockets, with TLS. The proxy in HTTP/1.1 is ali
 - **An overload of 64 KiB values can feed itself.** Offered 2,400 a second, the nodes decided 1,430. Offered 3,500, they decided 320 to 700. Many calls then get no reply within a second, and callers
   that wait only that long send the value again. This is also where [a node closes connections](admission.md): in two runs of five, its log said that memory was short.
   Requests had reserved under 90 MB. The heap had 390 to 680 MB, and in one profile 190 of them were the store's records between checkpoints, which no budget counts.
-  `TestKnownIssueAnOverloadOfLargeValuesFeedsItself`
+  It has since been [mended, but for batches](an-overload-of-large-values.md).
 - **A package's single call costs it 20 to 30 times what a call in a batch does.** In Python and Java over half of that is in the HTTP library. Calls that are made at once could travel as a batch.
 - **One identity's waits stop at some 17,000 a node,** as [documented](../docs/security.md#limits). Each has a goroutine, and counts as 16 KiB.
 - **`since` reads every record of the prefix,** at 6 µs each. The feed is the way to follow new decisions.

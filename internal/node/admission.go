@@ -38,6 +38,9 @@ const (
 	promptWait = 150 * time.Millisecond
 	// refusalsPerCall is how many calls may be refused as they arrive, for each that is let in.
 	refusalsPerCall = 2
+	// A call counts for one more refusal with each bytesPerRefusal of its value, which a decision copies to every replica
+	// and a refusal only reads.
+	bytesPerRefusal = 16 << 10
 	// busyCalls is how many make background work give way: repair, and the polls of waiting reads.
 	busyCalls = 64
 
@@ -231,7 +234,7 @@ type line struct {
 	// calls[first:] wait, but for those without a caller, which have left. The two at the ends have not.
 	calls   []call
 	first   int
-	waiting int // their weight
+	waiting int // their lineWeight
 
 	harmless int     // a line of no more weight is never too long
 	moved    float64 // about the weight that has been let in during the last promptWait
@@ -271,20 +274,20 @@ func (l *line) refuses() bool {
 func (l *line) add(calls ...call) {
 	l.calls = append(l.calls, calls...)
 	for i := range calls {
-		l.waiting += calls[i].weight()
+		l.waiting += calls[i].lineWeight()
 	}
 }
 
 func (l *line) admit(i int, now instant) {
-	l.moved += float64(l.calls[i].weight())
+	l.moved += float64(l.calls[i].lineWeight())
 	if l.stands(now) && int(l.refusals.Load()) < 2*refusalsPerCall*(len(l.calls)-l.first) {
-		l.refusals.Add(refusalsPerCall)
+		l.refusals.Add(int64(refusalsPerCall + len(l.calls[i].req.Proposal.Value)/bytesPerRefusal))
 	}
 	l.remove(i)
 }
 
 func (l *line) remove(i int) {
-	l.waiting -= l.calls[i].weight()
+	l.waiting -= l.calls[i].lineWeight()
 	l.calls[i] = call{}
 	for l.first < len(l.calls) && l.calls[l.first].caller == nil {
 		l.first++

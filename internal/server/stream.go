@@ -72,6 +72,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 		x.conn.Settle()
 		burst := a.gate.beginBurst()
 		for i := range calls {
+			x.conn.NoteValue(len(calls[i].Value))
 			s.serveCall(open, burst, &calls[i])
 		}
 		burst.End()

@@ -135,7 +135,7 @@ func deployedInHTTP1(t *testing.T, scene ...string) *load.Report {
 	return &report
 }
 
-func TestKnownIssueAnOverloadOfLargeValuesFeedsItself(t *testing.T) {
+func TestKnownIssueAnOverloadOfLargeValuesInBatchesIsRefusedLate(t *testing.T) {
 	// Its gigabytes go to memory, since on a disk they would slow every test beside it.
 	var room unix.Statfs_t
 	if err := unix.Statfs("/dev/shm", &room); err != nil || room.Bavail*uint64(room.Bsize) < 16<<30 {
@@ -147,7 +147,7 @@ func TestKnownIssueAnOverloadOfLargeValuesFeedsItself(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(data) })
 	var report load.Report
-	if exit := play(t, &report, "bench", "testdata/large-overload.json", "--deployed", "--http", "frames", "--callers", "balancer", "--data", data); exit != 0 {
+	if exit := play(t, &report, "bench", "testdata/large-overload.json", "--deployed", "--http", "batch", "--rate", "2400", "--callers", "balancer", "--data", data); exit != 0 {
 		t.Fatal(&report)
 	}
 	// These callers ask again only if a node was silent for a second, or closed their connection.

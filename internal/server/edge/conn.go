@@ -122,6 +122,7 @@ type Conn struct {
 	backpressure backpressure
 	backlog      backlog
 	unpaid       int // bytes read since it last waited for a turn
+	prepaid      int // bytes that it may read without that: see NoteValue
 	midTurn      bool
 	records      socket.Gatherer // for the Go client's stream
 	shookHands   time.Time       // when the node last wrote a part of that

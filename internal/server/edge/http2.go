@@ -16,6 +16,7 @@ func (a *acceptor) serveHTTP2(c *Conn, plain net.Conn) {
 	c.http2 = h2.NewConn(plain, c.input, h2.Config{
 		Streams: maxStreams, HeaderBytes: MaxHeaderBytes + headerOverhead,
 		RequestTimeout: RequestTimeout, WriteTimeout: WriteTimeout, IdleTimeout: IdleTimeout, Gap: a.conns.batchGap,
+		BodyRead: c.NoteValue,
 	}, a.http2(c))
 	c.http2.Start(a.open)
 	a.serving.Add(1)

@@ -37,7 +37,9 @@ func (t *turns) take(bytes int) {
 // Connections that carry one request at a time have a line of their own. There may be thousands of them, and they
 // would leave next to nothing to one that carries thousands of requests.
 func (c *Conn) awaitTurn(n int, more bool) {
-	if c.unpaid += n; !c.midTurn || c.unpaid >= turnBytes {
+	prepaid := min(n, c.prepaid)
+	c.prepaid -= prepaid
+	if c.unpaid += n - prepaid; !c.midTurn || c.unpaid >= turnBytes {
 		line := c.set.multiplexed
 		if c.served != nil && !c.Switched() {
 			line = c.set.pooled
@@ -46,4 +48,20 @@ func (c *Conn) awaitTurn(n int, more bool) {
 		c.unpaid = 0
 	}
 	c.midTurn = more
+}
+
+// A turn is meant for a hundred requests, and is measured in bytes only because those are known first. But a value takes
+// far less time to read than as many bytes of small requests. At four turns for a value of 64 KiB, a busy node would
+// read fewer than it is sent. The rest would wait at their callers, where admission can neither see nor refuse them.
+const (
+	plainBytes = 256      // of a value count in full
+	valueShare = 32       // of its further bytes count as one
+	maxPrepaid = 64 << 10 // so that no connection saves up for a long turn of small requests
+)
+
+// NoteValue tells the connection that n bytes which it has read were of one value. It is for the connection's reader.
+func (c *Conn) NoteValue(n int) {
+	if n -= plainBytes; n > 0 {
+		c.prepaid = min(c.prepaid+n-n/valueShare, maxPrepaid)
+	}
 }

@@ -46,3 +46,28 @@ func TestACrowdsRequestsDoNotStandAheadOfTheNodesOwnWork(t *testing.T) {
 		t.Errorf("%d requests were let in for each time that another goroutine ran", each)
 	}
 }
+
+func TestALargeValueIsAFractionOfATurnAndBuysLittleForSmallRequests(t *testing.T) {
+	const value = 64 << 10
+	set := newConnSet(slog.New(slog.DiscardHandler))
+	c := set.add(talker{})
+	// counted returns how much of a read counts towards a turn. It stays in unpaid, since no turn can end.
+	counted := func(n int) int {
+		c.midTurn, c.unpaid = true, -n
+		c.awaitTurn(n, true)
+		return c.unpaid + n
+	}
+	if c.NoteValue(len(someRequest)); counted(turnBytes) != turnBytes {
+		t.Error("small requests did not count in full")
+	}
+	c.NoteValue(value)
+	if got := counted(value); got == 0 || got > turnBytes/4 {
+		t.Errorf("a value of 64 KiB counted as %d bytes", got)
+	}
+	for range 100 {
+		c.NoteValue(value)
+	}
+	if got := counted(100 * value); got < 99*value {
+		t.Errorf("after many values, %d bytes were read for nothing", 100*value-got)
+	}
+}

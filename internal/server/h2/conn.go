@@ -45,6 +45,8 @@ type Config struct {
 
 	// Gap returns the least time between two small writes on a busy connection.
 	Gap func() time.Duration
+	// BodyRead, if set, is told the size of each part of a body, stored or not. It is called on the reader.
+	BodyRead func(bytes int)
 }
 
 // A Handler takes the requests of one connection. Its methods are called on the connection's reader, and must call

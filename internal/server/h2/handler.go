@@ -219,6 +219,7 @@ func (b *requestBody) Read(p []byte) (int, error) {
 		b.body = nil
 	}
 	b.memory.Shrink(bufferCopies * n)
+	b.reserved -= int32(bufferCopies * n)
 	b.returnWindow()
 	return n, nil
 }

@@ -220,6 +220,9 @@ func (c *Conn) handleData(f *http2.DataFrame) (whole collected, err error) {
 	if len(data) > 0 {
 		c.allowance++
 	}
+	if c.config.BodyRead != nil {
+		c.config.BodyRead(len(data))
+	}
 	switch s := c.streams[f.StreamID]; {
 	case c.neverOpened(f.StreamID):
 		err = errProtocol

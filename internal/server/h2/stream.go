@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
@@ -60,6 +61,7 @@ type Stream struct {
 	uncharged    bool // it counts in the connection's number of that name
 
 	unreturned int32  // of streamWindow
+	reserved   int32  // of memory, for body
 	missing    int64  // of the stated length, or -1
 	room       int64  // how much more of the body may be stored, or after the answer discarded
 	body       []byte // received, and not yet taken
@@ -192,11 +194,16 @@ func (s *Stream) receive(data []byte, end bool) (whole collected) {
 		s.failBody(ErrTooLarge)
 	case end && s.missing > 0:
 		s.failBody(ErrLength)
+	case end && s.receiver != nil && len(s.body) > 0 && len(s.body)+len(data) == cap(s.body):
+		body := append(s.body, data...)
+		whole = collected{s.receiver, unsafe.String(&body[0], len(body))} // the stream now forgets those bytes
+		s.receiver = nil
+		s.dropBody()
 	case end && s.receiver != nil:
 		whole = collected{s.receiver, string(s.body) + string(data)}
 		s.receiver = nil
 		s.dropBody()
-	case s.memory == nil || !s.memory.Grow(bufferCopies*len(data)):
+	case s.memory == nil || !s.reserve(len(data)):
 		s.failBody(ErrNoRoom)
 	default:
 		s.body = append(s.body, data...)
@@ -208,6 +215,28 @@ func (s *Stream) receive(data []byte, end bool) (whole collected) {
 
 // bufferCopies is what a byte takes in a buffer that grows by copying.
 const bufferCopies = 2
+
+// reserve finds memory for n more bytes of the body. Once a quarter of a collected body has come, it gets a buffer of its
+// stated length, and is never copied again. A length that is merely stated takes nothing.
+func (s *Stream) reserve(n int) bool {
+	size := len(s.body) + n
+	stated := int64(size) + s.missing
+	final := s.receiver != nil && s.missing >= 0 && stated <= 4*int64(size)
+	need := bufferCopies * size
+	if final {
+		need = int(stated)
+	}
+	if more := need - int(s.reserved); more > 0 {
+		if !s.memory.Grow(more) {
+			return false
+		}
+		s.reserved = int32(need)
+	}
+	if final && cap(s.body) != need {
+		s.body = append(make([]byte, 0, need), s.body...)
+	}
+	return true
+}
 
 // returnWindow lets the client send as much more as has been taken out of the stream.
 func (s *Stream) returnWindow() {
@@ -222,10 +251,10 @@ func (s *Stream) returnWindow() {
 }
 
 func (s *Stream) dropBody() {
-	if len(s.body) > 0 {
-		s.memory.Shrink(bufferCopies * len(s.body))
+	if s.reserved > 0 {
+		s.memory.Shrink(int(s.reserved))
 	}
-	s.body = nil
+	s.body, s.reserved = nil, 0
 }
 
 func (s *Stream) failBody(err error) {
