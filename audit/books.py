@@ -75,7 +75,10 @@ class Site:
         def enough() -> bool:
             by = collections.Counter(call.node for call in self.callers.calls[first:] if call.way in ("http1", "batch") and call.outcome == outcome and call.slot.startswith(prefix))
             return all(by[i] >= 3 for i in nodes) if nodes else by.total() >= 100
-        assert within(90, enough), f"too few answers {outcome} under {prefix}"
+        if not within(90, enough):
+            say(f"too few answers {outcome} under {prefix}")
+            Ledger(self.callers.calls[:], self.orders, []).judge_calls()  # wrong answers may be why
+            raise TimeoutError(outcome)
 
     @contextlib.contextmanager
     def closing(self, verb: str, day: int | None = None, half: bool = False, kill_command: bool = False) -> Iterator[None]:

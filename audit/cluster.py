@@ -1,5 +1,5 @@
 """A cluster of node processes in the working directory, with mutual TLS and a core for each, and the log of what is done to it."""
-import collections, contextlib, http.client, json, os, shutil, signal, ssl, subprocess, sys, time, urllib.request
+import collections, contextlib, http.client, json, os, re, shutil, signal, ssl, subprocess, sys, time, urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
