@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 )
 
 // Beyond what docs/failures.md says is survived, a group refuses, and every answer that is still given must be right.
@@ -42,20 +43,20 @@ func (a action) loseMajority() {
 	}
 	a.say(lost, "lose-majority", how, "away:", names(away))
 	a.killAll(slices.Concat(lost, away))
-	real := map[*machine]*inode{}
+	real := map[*machine]*disk.Inode{}
 	for _, m := range lost {
 		if how == "unmounted" {
-			m.counter.root, m.system.root = newDirectory(), newDirectory()
+			m.counter.Root, m.system.Root = disk.NewDirectory(), disk.NewDirectory()
 		}
-		if m.harm, real[m] = m.harm.and(harm{lossy: true}), m.data.root; how != "damaged" {
-			m.data.root = newDirectory()
+		if m.harm, real[m] = m.harm.and(harm{lossy: true}), m.data.Root; how != "damaged" {
+			m.data.Root = disk.NewDirectory()
 			continue
 		}
-		for _, path := range m.data.root.files("") {
-			if n := m.data.find(path); strings.Contains(path, "MANIFEST") {
-				n.write(bytes.Repeat([]byte{0xff}, len(n.data)), 0)
+		for _, path := range m.data.Root.Files("") {
+			if n := m.data.Find(path); strings.Contains(path, "MANIFEST") {
+				n.Write(bytes.Repeat([]byte{0xff}, len(n.Data)), 0)
 			} else if strings.HasSuffix(path, ".sst") && a.random.IntN(2) == 0 {
-				n.write([]byte{0}, len(n.data)-1) // its footer
+				n.Write([]byte{0}, len(n.Data)-1) // its footer
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 )
 
@@ -22,7 +23,7 @@ func (w *world) stateDirs() []string {
 func (a action) copyBack(nodes []*machine) {
 	a.goBack(nodes, true)
 	for _, m := range nodes {
-		m.data.root, m.oldCounters = m.data.root.copy(true), true
+		m.data.Root, m.oldCounters = m.data.Root.Copy(true), true
 	}
 }
 
@@ -62,7 +63,7 @@ func (a action) emptyAll() {
 	a.startAllSpoilt(lasting, func() {
 		for _, m := range all {
 			a.world.reboot(m, a.r.IntN(2) == 0)
-			m.data.root, m.counter.root = newDirectory(), newDirectory()
+			m.data.Root, m.counter.Root = disk.NewDirectory(), disk.NewDirectory()
 		}
 	})
 }
@@ -70,13 +71,13 @@ func (a action) emptyAll() {
 // bringOldDisksBack gives each machine in turn an empty disk, and later reboots them all on their old ones, perhaps
 // after a start with no volume. Only the lasting counters show those to be old.
 func (a action) bringOldDisksBack(all []*machine) {
-	old, bare := map[*machine]*inode{}, a.r.IntN(2) == 0
+	old, bare := map[*machine]*disk.Inode{}, a.r.IntN(2) == 0
 	a.say(all, "old-disks-return", "after an empty start:", bare)
 	a.restoreService(all)
 	a.awaitAllBut(nil, func(*machine) {})
 	for _, m := range all {
 		a.killAll([]*machine{m})
-		m.harm, old[m], m.data.root = m.harm.and(harm{lossy: true}), m.data.root, newDirectory()
+		m.harm, old[m], m.data.Root = m.harm.and(harm{lossy: true}), m.data.Root, disk.NewDirectory()
 		a.strike("wipe", m)
 		a.startAll(all)
 		a.awaitAllBut(nil, func(*machine) {})
@@ -86,7 +87,7 @@ func (a action) bringOldDisksBack(all []*machine) {
 	a.startAllSpoilt(true, func() {
 		if bare {
 			for _, m := range all {
-				m.data.root = newDirectory()
+				m.data.Root = disk.NewDirectory()
 			}
 			a.strike("wipe", all...)
 			a.startAll(all)
@@ -95,7 +96,7 @@ func (a action) bringOldDisksBack(all []*machine) {
 		}
 		for _, m := range all {
 			a.world.reboot(m, a.r.IntN(2) == 0)
-			m.data.root, m.counter.root = old[m], newDirectory()
+			m.data.Root, m.counter.Root = old[m], disk.NewDirectory()
 		}
 	})
 }
@@ -104,10 +105,10 @@ func (a action) bringOldDisksBack(all []*machine) {
 // show the loss, each node must find that by itself: the other nodes, or the lack of a permit, would hide its mistake.
 // If the real files turn up afterwards, they are copies, as when a cluster has moved.
 func (a action) startAllSpoilt(countersShowIt bool, spoil func()) {
-	all, real := a.members(), map[*machine]*inode{}
+	all, real := a.members(), map[*machine]*disk.Inode{}
 	a.killAll(all)
 	for _, m := range all {
-		m.harm, real[m] = m.harm.and(harm{lossy: true}), m.data.root.copy(true)
+		m.harm, real[m] = m.harm.and(harm{lossy: true}), m.data.Root.Copy(true)
 	}
 	spoil()
 	a.strike("wipe", all...)
@@ -115,7 +116,7 @@ func (a action) startAllSpoilt(countersShowIt bool, spoil func()) {
 	a.expectRefusal(all)
 	for _, m := range those(all, func(*machine) bool { return countersShowIt }) {
 		for _, group := range a.layout.GroupsOf(uint32(m.number + 1)) {
-			if s := m.replicas[group]; s != nil && s.root == m.data.root {
+			if s := m.replicas[group]; s != nil && s.root == m.data.Root {
 				a.judge(history.Remembers, s.startedAs == replica.Behind, "", "node %s starts group %d as %v, against its lasting counter", m.name, group, s.startedAs)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -82,7 +83,7 @@ func (w *world) strikeWith(f workload.Fault, machines ...*machine) {
 	f.Nodes.Numbers = numbers(machines)
 	w.record.Strike(f)
 	for _, m := range machines {
-		m.data.setCondition(w.record.State()[m.number].Disk)
+		m.data.SetCondition(w.record.State()[m.number].Disk)
 	}
 }
 
@@ -152,22 +153,22 @@ func (a action) awaitCall(machines []*machine) {
 }
 
 func (a action) catchCall(m *machine, after int) {
-	a.catch(m, after, func(kind call) bool { return kind != reading })
+	a.catch(m, after, func(kind disk.Call) bool { return kind != disk.Reading })
 }
 
 // catchFirstFlush stops a node whose store has opened, before its replicas have stored what they make of it.
 func (a action) catchFirstFlush(m *machine) {
 	p := m.process
-	a.catch(m, 0, func(kind call) bool { return kind != reading && p != nil && p.starting != nil })
+	a.catch(m, 0, func(kind disk.Call) bool { return kind != disk.Reading && p != nil && p.starting != nil })
 }
 
-func (a action) catch(m *machine, after int, counts func(call) bool) {
+func (a action) catch(m *machine, after int, counts func(disk.Call) bool) {
 	d, p, caught := m.data, m.process, make(chan bool, 1)
-	if d.trap != nil {
+	if d.Trap != nil {
 		return
 	}
-	d.trapAfter, d.trapped = after, counts
-	d.trap = func() error {
+	d.TrapAfter, d.Trapped = after, counts
+	d.Trap = func() error {
 		if caught <- true; a.caller() == p {
 			select {}
 		}
@@ -176,7 +177,7 @@ func (a action) catch(m *machine, after int, counts func(call) bool) {
 	select {
 	case <-caught:
 	case <-time.After(time.Second):
-		d.trap = nil
+		d.Trap = nil
 	}
 }
 
@@ -199,7 +200,7 @@ const stopPatience = 10 * time.Second
 func (a action) stop() {
 	m := a.nodes[0]
 	p := m.process
-	if p == nil || a.record.State()[m.number].Process != local.Running || m.data.condition.Stalled || m.data.condition.ReadsStalled {
+	if p == nil || a.record.State()[m.number].Process != local.Running || m.data.Condition.Stalled || m.data.Condition.ReadsStalled {
 		return
 	}
 	a.say(a.nodes[:1], "stop")
@@ -209,7 +210,7 @@ func (a action) stop() {
 	select {
 	case <-p.exited:
 	case <-time.After(stopPatience):
-		a.judge(history.StaysUp, m.data.condition.Flush+m.data.condition.Read > 0, "", "node %s has not ended %v after SIGTERM", m.name, stopPatience)
+		a.judge(history.StaysUp, m.data.Condition.Flush+m.data.Condition.Read > 0, "", "node %s has not ended %v after SIGTERM", m.name, stopPatience)
 		a.killAll(a.nodes[:1])
 	}
 	a.perhapsStart(a.nodes[:1])
@@ -259,10 +260,10 @@ func (a action) goDown(how string) {
 // What is stored.
 
 // snapshot is a copy of a machine's devices.
-type snapshot struct{ data, counter, system *inode }
+type snapshot struct{ data, counter, system *disk.Inode }
 
 func (m *machine) snapshot() {
-	m.snapshots = append(m.snapshots, snapshot{m.data.root.image(), m.counter.root.image(), m.system.root.image()})
+	m.snapshots = append(m.snapshots, snapshot{m.data.Root.Image(), m.counter.Root.Image(), m.system.Root.Image()})
 }
 
 func (a action) wipe() {
@@ -271,8 +272,8 @@ func (a action) wipe() {
 	a.killAll(nodes)
 	for _, m := range nodes {
 		m.snapshot()
-		if m.data.root = newDirectory(); a.r.IntN(2) == 0 {
-			m.counter.root, m.system.root = newDirectory(), newDirectory() // a new machine
+		if m.data.Root = disk.NewDirectory(); a.r.IntN(2) == 0 {
+			m.counter.Root, m.system.Root = disk.NewDirectory(), disk.NewDirectory() // a new machine
 		}
 	}
 	a.strike("wipe", nodes...)
@@ -291,15 +292,15 @@ func (a action) goBack(nodes []*machine, withCounter bool) {
 	}
 	a.killAll(nodes)
 	for _, m := range nodes {
-		earlier := snapshot{newDirectory(), newDirectory(), newDirectory()}
+		earlier := snapshot{disk.NewDirectory(), disk.NewDirectory(), disk.NewDirectory()}
 		if len(m.snapshots) > 0 {
 			if earlier = m.snapshots[len(m.snapshots)-1]; !recent && a.r.IntN(3) == 0 {
 				earlier = pick(a.r, m.snapshots...)
 			}
 		}
 		m.snapshot() // a later step may bring this branch of its history back
-		if m.data.root = earlier.data.image(); withCounter {
-			m.counter.root, m.system.root = earlier.counter.image(), earlier.system.image()
+		if m.data.Root = earlier.data.Image(); withCounter {
+			m.counter.Root, m.system.Root = earlier.counter.Image(), earlier.system.Image()
 		}
 	}
 	a.strike("restore", nodes...)
@@ -312,7 +313,7 @@ func (a action) restore() {
 		a.goBack(nodes, false)
 		// An image that matches restored counters would be a whole machine gone back with no reboot, which nothing could detect.
 		for _, m := range those(nodes, func(m *machine) bool { return m.oldCounters }) {
-			m.data.root = m.data.root.copy(true)
+			m.data.Root = m.data.Root.Copy(true)
 		}
 		a.perhapsStart(nodes)
 	}
@@ -325,7 +326,7 @@ func (a action) putBack(nodes []*machine) {
 	a.goBack(nodes, true)
 	for _, m := range nodes {
 		if a.world.reboot(m, false); a.setup.Counter == syncedCounter {
-			m.counter.root = newDirectory() // nothing could detect a synced rollback counter that is restored too
+			m.counter.Root = disk.NewDirectory() // nothing could detect a synced rollback counter that is restored too
 		}
 	}
 	a.strike("reboot", nodes...)
@@ -395,8 +396,8 @@ func (a action) move() {
 	}
 	a.say(a.nodes[:1], "move")
 	a.killAll(a.nodes[:1])
-	if dir := m.data.find(dataDir); dir != nil {
-		m.data.find(dataDir + "/..").rename(renaming{to: "verdict", inode: dir.copy(false)})
+	if dir := m.data.Find(dataDir); dir != nil {
+		m.data.Find(dataDir + "/..").Rename(disk.Renaming{To: "verdict", Inode: dir.Copy(false)})
 	}
 	a.strike("restore", m) // a copy is behind, though it lacks nothing
 	a.restoreService(a.nodes[:1])
@@ -411,12 +412,12 @@ func (a action) truncate() {
 	nodes := a.harming(a.nodes, harm{lossy: true, silently: true, rotten: true})
 	a.killAll(nodes)
 	a.damage("truncate", nodes, func(m *machine, path string) {
-		n, size := m.data.find(path), a.r.IntN(len(m.data.find(path).data))
-		n.data, n.savedData, n.unsavedWrites = n.data[:size], n.savedData[:min(size, len(n.savedData))], nil
-		if n.touch(); a.r.IntN(4) == 0 {
-			dir := m.data.find(path + "/..")
-			delete(dir.names, path[strings.LastIndex(path, "/")+1:])
-			delete(dir.savedNames, path[strings.LastIndex(path, "/")+1:])
+		n, size := m.data.Find(path), a.r.IntN(len(m.data.Find(path).Data))
+		n.Data, n.SavedData, n.UnsavedWrites = n.Data[:size], n.SavedData[:min(size, len(n.SavedData))], nil
+		if n.Touch(); a.r.IntN(4) == 0 {
+			dir := m.data.Find(path + "/..")
+			delete(dir.Names, path[strings.LastIndex(path, "/")+1:])
+			delete(dir.SavedNames, path[strings.LastIndex(path, "/")+1:])
 		}
 	})
 	a.perhapsStart(nodes)
@@ -425,18 +426,18 @@ func (a action) truncate() {
 // rot flips a bit in a file, zeroes a sector or makes it unreadable, while the node may be running.
 func (a action) rot() {
 	a.damage("rot", a.harming(a.nodes, harm{lossy: true, silently: true, rotten: true}), func(m *machine, path string) {
-		n := m.data.find(path)
-		at, bit, sector := a.r.IntN(len(n.data)), byte(1)<<a.r.IntN(8), a.r.IntN(4) == 0
-		if strings.HasSuffix(path, ".log") && n.data[at] == 0 {
-			at %= 2 * sectorBytes // most of a log is zeros, ahead of its commits
+		n := m.data.Find(path)
+		at, bit, sector := a.r.IntN(len(n.Data)), byte(1)<<a.r.IntN(8), a.r.IntN(4) == 0
+		if strings.HasSuffix(path, ".log") && n.Data[at] == 0 {
+			at %= 2 * disk.SectorBytes // most of a log is zeros, ahead of its commits
 		}
 		if a.r.IntN(4) == 0 && !sector {
-			n.badSector = extent{at - at%sectorBytes, at - at%sectorBytes + sectorBytes}
+			n.BadSector = disk.Extent{From: at - at%disk.SectorBytes, To: at - at%disk.SectorBytes + disk.SectorBytes}
 			return
 		}
-		for _, content := range [][]byte{n.data, n.savedData} {
+		for _, content := range [][]byte{n.Data, n.SavedData} {
 			if at < len(content) && sector {
-				clear(content[at-at%sectorBytes : min(at-at%sectorBytes+sectorBytes, len(content))])
+				clear(content[at-at%disk.SectorBytes : min(at-at%disk.SectorBytes+disk.SectorBytes, len(content))])
 			} else if at < len(content) {
 				content[at] ^= bit
 			}
@@ -447,7 +448,7 @@ func (a action) rot() {
 func (a action) damage(kind string, nodes []*machine, harm func(m *machine, path string)) {
 	var paths []any
 	for _, m := range nodes {
-		files := slices.DeleteFunc(m.data.root.files(""), func(path string) bool { return strings.HasSuffix(path, ".blocks") }) // they hold no data
+		files := slices.DeleteFunc(m.data.Root.Files(""), func(path string) bool { return strings.HasSuffix(path, ".blocks") }) // they hold no data
 		if len(files) > 0 {
 			path := pick(a.r, files...)
 			harm(m, path)
@@ -505,7 +506,7 @@ func (a action) fillDisk() {
 	hidden := a.r.IntN(2) == 0
 	a.say(a.nodes, "fill-disk", "unannounced:", hidden)
 	for _, m := range a.nodes {
-		m.data.hidesFull = hidden
+		m.data.HidesFull = hidden
 	}
 	a.strike("fill-disk", a.nodes...)
 }
@@ -516,7 +517,7 @@ func isLiveLog(path string) bool {
 
 // failCall has one of a node's next calls to a disk fail, or a run of them. The node may exit for that, but has lost nothing.
 func (a action) failCall() {
-	kinds := pick(a.r, []call{reading}, []call{syncing}, []call{writing, removing}, []call{reading, removing, writing, syncing})
+	kinds := pick(a.r, []disk.Call{disk.Reading}, []disk.Call{disk.Syncing}, []disk.Call{disk.Writing, disk.Removing}, []disk.Call{disk.Reading, disk.Removing, disk.Writing, disk.Syncing})
 	after, onCounter, err := a.r.IntN(pick(a.r, 2, 10, 100)), a.r.IntN(6) == 0, pick(a.r, syscall.EIO, syscall.EIO, syscall.ENOSPC, syscall.EMFILE)
 	drawn := pick(a.r, 0, 1, 1, 2, 3, 20)
 	times, outage := max(drawn, 1), drawn == 0 && !onCounter && err == syscall.EIO
@@ -527,20 +528,20 @@ func (a action) failCall() {
 		if onCounter {
 			d = m.counter
 		}
-		if before := inodeClock; outage && slices.ContainsFunc(d.root.files(""), isLiveLog) {
+		if before := disk.InodeClock; outage && slices.ContainsFunc(d.Root.Files(""), isLiveLog) {
 			// The medium is out of reach, and only new files are read back, from a cache.
-			d.failReads(5*time.Second, func(f *file) bool { return f.inode.number <= before })
+			d.FailReads(5*time.Second, func(f *disk.File) bool { return f.Inode.Number <= before })
 			continue
 		}
 		var fail func() error
 		fail = func() error {
 			a.kernel(func() { a.log.Warn("the call fails now", "node", m.name) })
 			if left--; left > 0 {
-				d.trap = fail
+				d.Trap = fail
 			}
 			return err
 		}
-		d.trap, d.trapAfter, d.trapped = fail, after, func(kind call) bool { return slices.Contains(kinds, kind) }
+		d.Trap, d.TrapAfter, d.Trapped = fail, after, func(kind disk.Call) bool { return slices.Contains(kinds, kind) }
 	}
 	a.strike("rot", nodes...) // to the judge, both mean that the node may stop voting at any time
 	if a.r.IntN(2) == 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/evidence"
@@ -43,7 +44,7 @@ type shadow struct {
 	whole bool
 	// forgot is when it started without its past, until it has caught up.
 	forgot time.Time
-	root   *inode // of the data device, which is another once a step has put other files there
+	root   *disk.Inode // of the data device, which is another once a step has put other files there
 
 	// shipped has the records of the tables that the replica has been sent since it last ingested one.
 	shipped map[*store.Table][]replica.Entry
@@ -158,7 +159,7 @@ func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Heade
 		marker, lacks := w.lacksMarker(s, old.markers)
 		w.judge(history.Remembers, !lacks, "", "node %s starts group %d without the flushed marker %v", m.name, s.group, marker)
 	}
-	if s.root = m.data.root; old != nil && old.root == s.root && !old.forgot.IsZero() && !m.harm.rotten {
+	if s.root = m.data.Root; old != nil && old.root == s.root && !old.forgot.IsZero() && !m.harm.rotten {
 		catchingUp := old.flushing.Header == nil || old.flushing.Header.Standing != replica.Current
 		w.judge(history.Remembers, !catchingUp || !saved.Joined || standing != replica.Current, "", "node %s starts group %d as current, and had not caught up", m.name, s.group)
 	}
@@ -215,7 +216,7 @@ func (d watchedDisk) Record(slot string) (paxos.Record, error) {
 // flushBegins notes each vote. Two values under one ballot are a wrong answer that has yet to be given.
 func (w *world) flushBegins(s *shadow, batch replica.Batch) {
 	d := s.machine.data
-	s.flushing, s.savedAtFlush = batch, d.savedBefore+len(d.saved)
+	s.flushing, s.savedAtFlush = batch, d.SavedBefore+len(d.Saved)
 	if h := batch.Header; h != nil && h.Joined {
 		s.machine.seated[s.group] = true
 	}
@@ -262,7 +263,7 @@ func (w *world) flushEnds(s *shadow) {
 	for _, write := range s.flushing.Writes {
 		if write.Was != write.Now && !m.harm.rotten {
 			marked := write.Now.Decided && write.Now.Proposal == write.Was.Proposal
-			saved := m.data.hasSaved(lastCommit(s.disk), s.savedAtFlush) && (marked || m.data.hasSaved(write.Slot, s.savedAtFlush))
+			saved := m.data.HasSaved(lastCommit(s.disk), s.savedAtFlush) && (marked || m.data.HasSaved(write.Slot, s.savedAtFlush))
 			w.judge(history.FlushedFirst, saved, write.Slot, "node %s ends a flush whose write is not durable", m.name)
 		}
 		if was := s.records[write.Slot]; !covers(write.Now, was) {

@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server"
@@ -25,8 +26,8 @@ type machine struct {
 	name          string
 	file          *topology.Map // its cluster file, and nil while it is no part of the cluster
 	lastFile      *topology.Map // that it was started with
-	data, counter *device
-	system        *device // with the lasting counter
+	data, counter *disk.Device
+	system        *disk.Device // with the lasting counter
 	boots         int
 	off           bool
 	process       *process // nil while the node is down
@@ -135,7 +136,7 @@ func (w *world) exit(p *process, err error) {
 		return
 	}
 	w.log.Info("exited", "node", m.name, "error", err)
-	w.judge(history.StaysUp, m.harm.mayExit || p.stopping && (err == nil || m.data.condition.Full), "", "node %s exited: %v", m.name, err)
+	w.judge(history.StaysUp, m.harm.mayExit || p.stopping && (err == nil || m.data.Condition.Full), "", "node %s exited: %v", m.name, err)
 	w.kill(m)
 	w.strike("kill", m)
 	close(p.exited)
@@ -157,8 +158,8 @@ func (w *world) kill(m *machine) {
 		}
 	}
 	m.process = nil
-	clear(m.data.locks)
-	clear(m.counter.locks)
+	clear(m.data.Locks)
+	clear(m.counter.Locks)
 }
 
 // reboot takes a machine down. With a loss of power its connections go silent, and its disks keep only a part of what was not synced.
@@ -166,16 +167,16 @@ func (w *world) reboot(m *machine, powerLost bool) {
 	m.off = m.off || powerLost
 	w.kill(m)
 	m.boots++
-	for _, d := range []*device{m.counter, m.system} {
-		d.root.save(0, len(d.root.unsavedNames), nil) // its one entry stands for the mount point
+	for _, d := range []*disk.Device{m.counter, m.system} {
+		d.Root.Save(0, len(d.Root.UnsavedNames), nil) // its one entry stands for the mount point
 	}
-	for _, d := range []*device{m.data, m.counter, m.system} {
+	for _, d := range []*disk.Device{m.data, m.counter, m.system} {
 		if powerLost {
-			d.root.losePower(w.random)
+			d.Root.LosePower(w.random)
 		}
 	}
 	if w.setup.Counter == counterInMemory {
-		m.counter.root = newDirectory()
+		m.counter.Root = disk.NewDirectory()
 	}
 }
 

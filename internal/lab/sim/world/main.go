@@ -13,7 +13,7 @@
 //   - books.go: seals, retirements and retention rules
 //   - clients.go, feed.go: what is asked, and watched
 //   - inside.go: the checks from inside the nodes
-//   - machine.go, network.go, disk.go, inode.go: what the nodes run on
+//   - machine.go, network.go, mounts.go, package disk: what the nodes run on
 package main
 
 import (
@@ -38,6 +38,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/chaos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -177,13 +178,13 @@ func newWorld() *world {
 	w.clients = w.newProcess(nil)
 
 	crypto.Reader = rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", hook.Ordered.Seed)))
-	vfs.Default = disks{w}
+	vfs.Default = disk.FS{World: mounts{w}}
 	*hook.Runtime.Dial, *hook.Runtime.Listen, *hook.Runtime.NoFiles = w.dial, w.listen, true
 	hook.Watcher, hook.Interrupt, hook.Countdown = w.watch, w.interrupt, 0
 
 	var founders []topology.Node
 	for i := range w.setup.Nodes + spares {
-		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: newDevice(w), counter: newDevice(w), system: newDevice(w), replicas: map[uint32]*shadow{},
+		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: disk.NewDevice(mounts{w}), counter: disk.NewDevice(mounts{w}), system: disk.NewDevice(mounts{w}), replicas: map[uint32]*shadow{},
 			seated: map[uint32]bool{}}
 		inspector := w.newProcess(m)
 		inspector.inspector = true

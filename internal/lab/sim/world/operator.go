@@ -20,6 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -48,7 +49,7 @@ func (w *world) await(every time.Duration, holds func() bool) bool {
 func (w *world) mend() bool {
 	w.log.Warn("MENDING")
 	for _, m := range w.machines {
-		m.data.trap, m.counter.trap, m.data.unreadable = nil, nil, nil
+		m.data.Trap, m.counter.Trap, m.data.Unreadable = nil, nil, nil
 	}
 	for _, m := range w.members() {
 		if w.leaving(m) && !running(m) && w.random.IntN(2) == 0 && len(w.harming([]*machine{m}, harm{lossy: true})) > 0 {
@@ -103,7 +104,7 @@ func (w *world) doWithout(down *machine) {
 		w.awaitAllBut(away, w.vouchFor)
 	case cure == "empty-disk" && w.tolerance() == 2 && len(w.harming(away, harm{lossy: true})) > 0:
 		w.result.Faults["cure-by-empty-disk"]++
-		down.data.root = newDirectory()
+		down.data.Root = disk.NewDirectory()
 		w.strike("wipe", down)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
@@ -25,14 +26,14 @@ import (
 
 // recoverRealDisks reports whether the data directories that seemed lost turn up again, as they do in half of the seeds:
 // a volume was not mounted, or a path was mistyped. If so it recovers the cluster from them, which must lose nothing.
-func (a action) recoverRealDisks(real map[*machine]*inode) bool {
+func (a action) recoverRealDisks(real map[*machine]*disk.Inode) bool {
 	if hook.Random("real disks").IntN(2) == 0 {
 		return false
 	}
 	a.say(a.members(), "real-disks-return")
 	a.killAll(a.members())
 	for _, m := range a.members() {
-		m.data.root = cmp.Or(real[m], m.data.root)
+		m.data.Root = cmp.Or(real[m], m.data.Root)
 	}
 	a.recoverCluster(nil, true)
 	return true
@@ -49,7 +50,7 @@ func (a action) recoverCluster(away []*machine, whole bool) {
 	for _, s := range a.slots {
 		s.told = s.told && (whole || slices.ContainsFunc(surveyed, func(m *machine) bool {
 			held := m.replicas[s.group]
-			return held != nil && held.root == m.data.root && (held.records[s.name].Decided || held.retired(s.name))
+			return held != nil && held.root == m.data.Root && (held.records[s.name].Decided || held.retired(s.name))
 		}))
 	}
 	rebooted := map[*machine]bool{}
@@ -62,7 +63,7 @@ func (a action) recoverCluster(away []*machine, whole bool) {
 	}
 	a.layout = layout
 	for _, m := range away {
-		m.data.root = newDirectory()
+		m.data.Root = disk.NewDirectory()
 	}
 	for _, m := range a.some(len(a.members())) {
 		m.file, m.harm = layout, harm{}
@@ -129,10 +130,10 @@ func (a action) applyPlan(machines []*machine, rebooted map[*machine]bool, shaky
 func (w *world) runPastOutage(m *machine, step string, f func() error) error {
 	if hook.Random("outage in "+step).IntN(3) == 0 {
 		const outage = 10 * time.Second
-		m.data.failReads(outage, func(f *file) bool { return strings.Contains(f.name, "damaged-") })
+		m.data.FailReads(outage, func(f *disk.File) bool { return strings.Contains(f.Name, "damaged-") })
 		err := <-w.command(m, f)
 		if w.kill(m); err == nil {
-			m.data.failReads(0, nil)
+			m.data.FailReads(0, nil)
 			return nil
 		}
 		time.Sleep(outage)
@@ -153,11 +154,11 @@ func (m *machine) mendSectorNamedIn(err error) bool {
 	if !asks || !strings.Contains(path, "/damaged-") {
 		return false
 	}
-	n := m.data.find(path)
-	if n == nil || n.badSector == (extent{}) {
+	n := m.data.Find(path)
+	if n == nil || n.BadSector == (disk.Extent{}) {
 		return false
 	}
-	n.badSector = extent{}
+	n.BadSector = disk.Extent{}
 	return true
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -23,8 +24,8 @@ type parked struct {
 
 // exchange puts another machine in the place of a stopped one, and returns the stopped one.
 func (m *machine) exchange(next parked) parked {
-	was := parked{snapshot{m.data.root, m.counter.root, m.system.root}, m.boots, m.snapshots, m.replicas, m.storedMap}
-	m.data.root, m.counter.root, m.system.root = next.devices.data, next.devices.counter, next.devices.system
+	was := parked{snapshot{m.data.Root, m.counter.Root, m.system.Root}, m.boots, m.snapshots, m.replicas, m.storedMap}
+	m.data.Root, m.counter.Root, m.system.Root = next.devices.data, next.devices.counter, next.devices.system
 	m.boots, m.snapshots, m.replicas, m.storedMap = next.boots, next.snapshots, next.replicas, next.storedMap
 	return was
 }
@@ -48,9 +49,9 @@ func (a action) useSpare() {
 	one, copied := []*machine{m}, a.r.IntN(3) == 0
 	a.say(one, "spare", "during", during, "with a copy:", copied)
 	a.killAll(one)
-	spare := parked{devices: snapshot{newDirectory(), newDirectory(), newDirectory()}, replicas: map[uint32]*shadow{}}
+	spare := parked{devices: snapshot{disk.NewDirectory(), disk.NewDirectory(), disk.NewDirectory()}, replicas: map[uint32]*shadow{}}
 	if copied {
-		spare.devices.data = m.data.root.copy(true)
+		spare.devices.data = m.data.Root.Copy(true)
 	}
 	first := m.exchange(spare)
 	m.harm = harm{lossy: true}
@@ -69,7 +70,7 @@ func (a action) useSpare() {
 	defer clear(m.spareVoted)
 	a.strike("restore", m)
 	if a.r.IntN(2) == 0 && len(a.harming(voters[:1], harm{lossy: true})) > 0 {
-		voters[0].data.root = newDirectory()
+		voters[0].data.Root = disk.NewDirectory()
 		a.strike("wipe", voters[0])
 		a.startAll(voters[:1])
 	}
@@ -174,9 +175,9 @@ func (a action) copyLastHolder() {
 	a.killAll(a.members())
 	for i, m := range rolled {
 		a.world.reboot(m, false)
-		m.harm, m.data.root, m.counter.root, m.system.root = wholeMachine, earlier[i].data.image(), newDirectory(), earlier[i].system.image()
+		m.harm, m.data.Root, m.counter.Root, m.system.Root = wholeMachine, earlier[i].data.Image(), disk.NewDirectory(), earlier[i].system.Image()
 	}
-	last.harm, last.data.root = harm{lossy: true, moved: true}, last.data.root.copy(true)
+	last.harm, last.data.Root = harm{lossy: true, moved: true}, last.data.Root.Copy(true)
 	a.strike("restore", rolled[0], rolled[1], last)
 	a.strike("reboot", rolled...)
 	a.startAll(a.allBut(rolled))

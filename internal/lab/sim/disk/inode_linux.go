@@ -1,6 +1,8 @@
-package main
+package disk
 
-import "syscall"
+import (
+	"syscall"
+)
 
 // Sys has what the store tells a file from its copies by.
 func (i info) Sys() any {

@@ -1,5 +1,5 @@
 //go:build !linux
 
-package main
+package disk
 
 func (i info) Sys() any { return nil }

@@ -1,0 +1,27 @@
+package internal
+
+import (
+	"bytes"
+	"os"
+	"path"
+	"slices"
+	"testing"
+)
+
+func TestNoFurtherPackageOutgrowsTheLimit(t *testing.T) {
+	const mostLines = 4500 // without tests
+	yetToBeSplit := []string{"internal/store", "internal/node/host", "internal/server"}
+	lines := map[string]int{}
+	for _, f := range slices.DeleteFunc(readSource(t, "internal"), file.isTest) {
+		text, err := os.ReadFile("../" + f.name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lines[path.Dir(f.name)] += bytes.Count(text, []byte("\n"))
+	}
+	for folder, n := range lines {
+		if n > mostLines && !slices.Contains(yetToBeSplit, folder) {
+			t.Errorf("%s has %d lines, and may have %d: give one of its concerns a package", folder, n, mostLines)
+		}
+	}
+}
