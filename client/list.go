@@ -72,7 +72,8 @@ func (c *Client) List(ctx context.Context, q ListQuery) iter.Seq2[Listed, error]
 					return
 				}
 			}
-			q.Cursor, retired = page.Next, retired.Merge(stream.SetOf(page.Retired, seal.Retired))
+			retired = retired.Merge(stream.SetOf(page.Retired, seal.Retired))
+			q.Cursor = page.Next
 		}
 		if retired != nil {
 			yield(Listed{}, &PartlyRetiredError{stream.SpansOf(retired)})
