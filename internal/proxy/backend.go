@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -37,7 +38,7 @@ func (b backend) ping(ctx context.Context) error {
 }
 
 // checkCluster refuses a request that names a cluster, unless that is known to be the client's.
-func (b backend) checkCluster(r *http.Request) *server.Problem {
+func (b backend) checkCluster(r *http.Request) *problem.Problem {
 	if r.Header[access.ClusterHeader] == nil {
 		return nil
 	}
@@ -50,12 +51,12 @@ func (b backend) checkCluster(r *http.Request) *server.Problem {
 }
 
 // Do implements [server.Backend].
-func (b backend) Do(ctx context.Context, req node.Request) (node.Result, *server.Problem) {
+func (b backend) Do(ctx context.Context, req node.Request) (node.Result, *problem.Problem) {
 	b.deadline = b.deadline.Add(b.upload.Took())
 	return b.do(ctx, req)
 }
 
-func (b backend) do(ctx context.Context, req node.Request) (node.Result, *server.Problem) {
+func (b backend) do(ctx context.Context, req node.Request) (node.Result, *problem.Problem) {
 	if req.Wait > 0 && !b.memory.mayWait() {
 		return node.Result{}, errBusy
 	}
@@ -102,7 +103,7 @@ func (b backend) DoAll(ctx context.Context, reqs []node.Request) []server.Answer
 }
 
 // isWorthRetrying is false of errBusy, since the batch itself holds the memory that is lacking.
-func isWorthRetrying(p *server.Problem) bool {
+func isWorthRetrying(p *problem.Problem) bool {
 	return p != nil && p != errBusy && (p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable)
 }
 
@@ -116,14 +117,14 @@ func (b backend) tryAll(ctx context.Context, reqs []node.Request, open []int, an
 	var calls sync.WaitGroup
 	for _, i := range open {
 		calls.Go(func() {
-			result, problem := b.do(ctx, reqs[i])
-			if problem == nil {
+			result, refusal := b.do(ctx, reqs[i])
+			if refusal == nil {
 				b.answered.Add(1)
 				silence.Reset(mesh.Deadline)
-			} else if problem.Status == http.StatusForbidden && answers[i].Problem != nil {
+			} else if refusal.Status == http.StatusForbidden && answers[i].Problem != nil {
 				return // a 403 would say that nothing has changed, but the earlier try may still win
 			}
-			answers[i] = server.Answer{Result: result, Problem: problem}
+			answers[i] = server.Answer{Result: result, Problem: refusal}
 		})
 	}
 	calls.Wait()
@@ -159,9 +160,9 @@ func (b backend) serveListing(w http.ResponseWriter, r *http.Request) {
 	q, err := stream.ParseListQuery(r.URL.RawQuery)
 	switch {
 	case r.Method != http.MethodGet:
-		server.RefuseMethod(w, r, "GET")
+		problem.RefuseMethod(w, r, "GET")
 	case err != nil:
-		server.BadRequest.Because("%v", err).ServeHTTP(w, r)
+		problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
 	case !b.memory.grow(pageBytes):
 		errBusy.ServeHTTP(w, r)
 	default:
@@ -178,7 +179,7 @@ func (b backend) serveListing(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func problemOf(err error, req node.Request) *server.Problem {
+func problemOf(err error, req node.Request) *problem.Problem {
 	unknown, sent := errors.AsType[*client.UnknownOutcomeError](err)
 	if sent {
 		err = unknown.Err // the whole would quote the key
@@ -189,19 +190,19 @@ func problemOf(err error, req node.Request) *server.Problem {
 	}
 	switch {
 	case errors.Is(err, client.ErrSealed):
-		return server.ErrSealed
+		return problem.ErrSealed
 	case errors.Is(err, client.ErrRetired):
-		return server.ErrRetired
+		return problem.ErrRetired
 	case errors.Is(err, client.ErrConflict):
-		return server.Conflict.Because("%v", err)
+		return problem.Conflict.Because("%v", err)
 	case errors.Is(err, client.ErrWrongCluster): // the fault is not the caller's, and an earlier attempt may still win
-		return server.Unavailable.Because("at the proxy, %v; %s", err, advice)
+		return problem.Unavailable.Because("at the proxy, %v; %s", err, advice)
 	case errors.Is(err, client.ErrInvalid):
-		return server.BadRequest.Because("%v", err)
+		return problem.BadRequest.Because("%v", err)
 	case errors.Is(err, client.ErrDenied) && !sent: // a 403 says that nothing has changed
-		return server.Forbidden.Because("with the proxy's credential, %v", err)
+		return problem.Forbidden.Because("with the proxy's credential, %v", err)
 	case errors.Is(err, client.ErrOverloaded):
-		return server.Overloaded.Because("%v; pause, and %s", err, advice)
+		return problem.Overloaded.Because("%v; pause, and %s", err, advice)
 	}
-	return server.Unavailable.Because("%v; %s", err, advice)
+	return problem.Unavailable.Because("%v; %s", err, advice)
 }

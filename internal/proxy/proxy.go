@@ -29,6 +29,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -118,16 +119,16 @@ type proxy struct {
 }
 
 func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time, upload *server.Upload) {
-	if problem := p.checkCaller(r); problem != nil {
-		problem.ServeHTTP(w, r)
+	if refusal := p.checkCaller(r); refusal != nil {
+		refusal.ServeHTTP(w, r)
 		return
 	}
 	b := p.backend
 	b.deadline, b.upload = (&node.Request{Arrived: arrived}).DeadlineFrom(time.Now()), upload
 	b.paced = server.MayBePaced(r)
 	w = namingWriter{w, b.client}
-	if problem := b.checkCluster(r); problem != nil {
-		problem.ServeHTTP(w, r)
+	if refusal := b.checkCluster(r); refusal != nil {
+		refusal.ServeHTTP(w, r)
 		return
 	}
 	b.memory = &reservation{held: &p.held}
@@ -176,13 +177,13 @@ func (w namingWriter) Header() http.Header {
 
 // checkCaller refuses web pages. A browser names the page's site in Origin or Sec-Fetch-Site,
 // unless the page has pointed its own name at loopback, and then that name is the Host.
-func (p *proxy) checkCaller(r *http.Request) *server.Problem {
+func (p *proxy) checkCaller(r *http.Request) *problem.Problem {
 	site, origin := r.Header.Get("Sec-Fetch-Site"), r.Header.Get("Origin")
 	switch {
 	case p.overTCP && !isLoopback(r.Host):
-		return server.Misdirected.Because("the proxy answers only requests for localhost or a loopback address, since a web page could have sent any other")
+		return problem.Misdirected.Because("the proxy answers only requests for localhost or a loopback address, since a web page could have sent any other")
 	case site != "" && site != "none" && site != "same-origin", origin != "" && origin != "http://"+r.Host:
-		return server.Forbidden.Because("a web page may not use the proxy")
+		return problem.Forbidden.Because("a web page may not use the proxy")
 	}
 	return nil
 }
@@ -212,16 +213,16 @@ func (b backend) serveReady(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path != "/readyz" {
 		server.ErrNoSuchRoute.ServeHTTP(w, r)
 	} else if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		server.RefuseMethod(w, r, "GET, HEAD")
+		problem.RefuseMethod(w, r, "GET, HEAD")
 	} else if err := b.ping(r.Context()); err != nil {
-		server.NotReady.Because("%v", err).ServeHTTP(w, r)
+		problem.NotReady.Because("%v", err).ServeHTTP(w, r)
 	} else {
 		w.Header().Set("Cache-Control", "no-store")
 		io.WriteString(w, "ready\n")
 	}
 }
 
-var errBusy = server.Overloaded.Because("the proxy holds as many requests as it may; pause and ask again. A proposal may still win, so use the same key")
+var errBusy = problem.Overloaded.Because("the proxy holds as many requests as it may; pause and ask again. A proposal may still win, so use the same key")
 
 // reservation is what one request holds of the budget.
 type reservation struct {

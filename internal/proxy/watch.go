@@ -7,6 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -15,7 +16,7 @@ import (
 const watchBytes = 256 << 10
 
 func (b backend) serveWatch(w http.ResponseWriter, r *http.Request, pages *watch.Pages) {
-	server.ServeWatch(w, r, pages, func(call *watch.Call) (context.Context, func(), *server.Problem) {
+	server.ServeWatch(w, r, pages, func(call *watch.Call) (context.Context, func(), *problem.Problem) {
 		call.Reserve = func(bytes int) error {
 			if !b.memory.grow(bytes) || bytes > 0 && !b.memory.mayWait() {
 				return errBusy

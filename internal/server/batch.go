@@ -16,6 +16,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
 // The limits of one batch, over HTTP and gRPC alike.
@@ -28,32 +29,32 @@ const batchPath = "/v2/batch"
 
 // The problems of a batch, or of one call of it.
 var (
-	errBatchTooLarge = BadRequest.Because("a batch has at most %d calls and %d bytes; nothing was proposed", maxBatchCalls, MaxBatchBytes)
-	errNeitherCall   = BadRequest.Because("a call must be either a propose or a read")
-	errWaitInBatch   = BadWait.Because("a read that waits would hold up the whole batch; send it alone")
+	errBatchTooLarge = problem.BadRequest.Because("a batch has at most %d calls and %d bytes; nothing was proposed", maxBatchCalls, MaxBatchBytes)
+	errNeitherCall   = problem.BadRequest.Because("a call must be either a propose or a read")
+	errWaitInBatch   = problem.BadWait.Because("a read that waits would hold up the whole batch; send it alone")
 
 	// The decoder's own error would quote the body, and so perhaps a value.
-	errNoBatch = BadRequest.Because(`send JSON in UTF-8 to %s, such as `+
+	errNoBatch = problem.BadRequest.Because(`send JSON in UTF-8 to %s, such as `+
 		`{"calls": [{"propose": {"slot": "a", "value": "text", "key": "k"}}, {"read": {"slot": "b"}}]}; nothing was proposed`, batchPath)
-	errKeyLentTwice = BadKey.Because(`another call proposes this value for this slot with the batch's Idempotency-Key; give each its own "key"`)
-	errNoValue      = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
+	errKeyLentTwice = problem.BadKey.Because(`another call proposes this value for this slot with the batch's Idempotency-Key; give each its own "key"`)
+	errNoValue      = problem.BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
 )
 
 // answerBytesHeader is the header, or gRPC's metadata, in which a caller says how large an answer it takes.
 const answerBytesHeader = "verdict-max-answer-bytes"
 
-var errAnswerTooLarge = AnswerTooLarge.Because(
+var errAnswerTooLarge = problem.AnswerTooLarge.Because(
 	"the values of this batch do not fit one answer; send this call again at once, with the same key, in a smaller batch")
 
 // statedRoom returns the size in a request's answerBytesHeader, or the usual one if it has none.
-func statedRoom(r *http.Request, least, usual int) (int, *Problem) {
+func statedRoom(r *http.Request, least, usual int) (int, *problem.Problem) {
 	stated := r.Header.Get(answerBytesHeader)
 	if stated == "" {
 		return usual, nil
 	}
 	room, err := strconv.Atoi(stated)
 	if err != nil || room < least {
-		return 0, BadRequest.Because("%s must be a number of bytes, from %d; nothing was proposed", answerBytesHeader, least)
+		return 0, problem.BadRequest.Because("%s must be a number of bytes, from %d; nothing was proposed", answerBytesHeader, least)
 	}
 	return room, nil
 }
@@ -61,7 +62,7 @@ func statedRoom(r *http.Request, least, usual int) (int, *Problem) {
 // batchCall is one call of a batch: a request, or the problem that keeps it from being one.
 type batchCall struct {
 	Request node.Request
-	Problem *Problem
+	Problem *problem.Problem
 }
 
 // doBatch answers each call as if it had come alone.
@@ -88,7 +89,7 @@ func (h SlotHandler) doBatch(ctx context.Context, calls []batchCall) []Answer {
 
 func (h SlotHandler) serveBatch(ctx context.Context, w http.ResponseWriter, r *http.Request) {
 	if r.Method != http.MethodPost {
-		RefuseMethod(w, r, "POST")
+		problem.RefuseMethod(w, r, "POST")
 		return
 	}
 	calls, p := readBatch(w, r)
@@ -126,9 +127,9 @@ func (h SlotHandler) serveBatch(ctx context.Context, w http.ResponseWriter, r *h
 
 // readBatch uses a decoder that refuses what encoding/json would repair: a name
 // given twice, or text that is not Unicode, which could make two slots one.
-func readBatch(w http.ResponseWriter, r *http.Request) ([]batchCall, *Problem) {
+func readBatch(w http.ResponseWriter, r *http.Request) ([]batchCall, *problem.Problem) {
 	if r.URL.RawQuery != "" {
-		return nil, BadRequest.Because("a batch takes no query; nothing was proposed")
+		return nil, problem.BadRequest.Because("a batch takes no query; nothing was proposed")
 	}
 	body, p := readBody(w, r, MaxBatchBytes, errBatchTooLarge)
 	if p != nil {
@@ -231,7 +232,7 @@ func (c jsonCall) decode() batchCall {
 }
 
 // decodeBytes returns what a field holds, or its twin that ends in _base64.
-func decodeBytes(text *string, binary *[]byte) (string, *Problem) {
+func decodeBytes(text *string, binary *[]byte) (string, *problem.Problem) {
 	switch {
 	case text != nil && binary != nil:
 		return "", errNoValue
@@ -246,7 +247,7 @@ func decodeBytes(text *string, binary *[]byte) (string, *Problem) {
 // appendResult appends one call's result in JSON.
 func appendResult(b []byte, answer Answer) []byte {
 	if answer.Problem != nil {
-		return append(append(append(b, `{"problem":`...), strings.TrimSpace(answer.Problem.body)...), '}')
+		return append(append(append(b, `{"problem":`...), strings.TrimSpace(answer.Problem.Body)...), '}')
 	}
 	outcome, value := answer.Result.Outcome, answer.Result.Value
 	opening, flag := `{"read":{`, `,"decided":`

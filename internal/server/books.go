@@ -7,6 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -18,7 +19,7 @@ func booksHandler(answer func(*http.Request, url.Values) (any, error)) http.Hand
 	return func(w http.ResponseWriter, r *http.Request) {
 		query, err := url.ParseQuery(r.URL.RawQuery)
 		if n, _ := r.Body.Read(make([]byte, 1)); err != nil || n > 0 { // a bound in the body would seem to be honoured
-			BadRequest.Because("give the arguments in the query, percent-encoded, and no body; nothing was done").ServeHTTP(w, r)
+			problem.BadRequest.Because("give the arguments in the query, percent-encoded, and no body; nothing was done").ServeHTTP(w, r)
 			return
 		}
 		body, err := answer(r, query)
@@ -29,9 +30,9 @@ func booksHandler(answer func(*http.Request, url.Values) (any, error)) http.Hand
 func writeOutcome(w http.ResponseWriter, r *http.Request, body any, err error) {
 	switch {
 	case errors.Is(err, books.ErrMistaken):
-		BadRequest.Because("%v", err).ServeHTTP(w, r)
+		problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
 	case err != nil:
-		Unavailable.Because("%v", err).ServeHTTP(w, r)
+		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 	default:
 		writeJSON(w, body)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
 )
 
@@ -16,7 +17,7 @@ import (
 // An Answerer waits for the end of one request.
 type Answerer interface {
 	// Answer is called once, on any goroutine, and perhaps before the request's burst has ended. It must not block.
-	Answer(node.Result, *Problem)
+	Answer(node.Result, *problem.Problem)
 	// Gone reports whether the caller has stopped waiting. It must not block, and is not called after Answer.
 	Gone() bool
 	tracer
@@ -93,14 +94,14 @@ type gateCall struct {
 	req     node.Request
 	tenant  *tenant
 	began   time.Time
-	problem *Problem // set if the request is to be refused
+	problem *problem.Problem // set if the request is to be refused
 	to      Answerer
 	tracer  tracer // for a call that has no Answerer
 }
 
 var gateCalls = sync.Pool{New: func() any { return new(gateCall) }}
 
-func (g *gate) newCall(tenant *tenant, req *node.Request, began time.Time, p *Problem, to Answerer) *gateCall {
+func (g *gate) newCall(tenant *tenant, req *node.Request, began time.Time, p *problem.Problem, to Answerer) *gateCall {
 	c := gateCalls.Get().(*gateCall)
 	c.gate, c.req, c.tenant, c.began, c.problem, c.to = g, *req, tenant, began, p, to
 	return c
@@ -120,7 +121,7 @@ func (c *gateCall) Done(result node.Result) {
 }
 
 // conclude counts the node's result, and returns what the caller is to be told.
-func (c *gateCall) conclude(result node.Result) (node.Result, *Problem) {
+func (c *gateCall) conclude(result node.Result) (node.Result, *problem.Problem) {
 	took := time.Since(c.began)
 	c.gate.metrics.of(&c.req).observe(result.Outcome, took)
 	c.tenant.observe(c.req, result.Outcome, took)
@@ -142,7 +143,7 @@ func (c *gateCall) logSlow(took time.Duration, outcome string) {
 	c.gate.slow.Record(&c.req, took, outcome, cmp.Or[tracer](c.tracer, c.to).trace())
 }
 
-func (c *gateCall) end(result node.Result, p *Problem) {
+func (c *gateCall) end(result node.Result, p *problem.Problem) {
 	to := c.to
 	*c = gateCall{}
 	gateCalls.Put(c)
@@ -184,7 +185,7 @@ func (g *gathering) abandon() {
 
 func (part *batchPart) Gone() bool { return part.of.gone.Load() }
 
-func (part *batchPart) Answer(result node.Result, p *Problem) {
+func (part *batchPart) Answer(result node.Result, p *problem.Problem) {
 	g := part.of
 	g.mu.Lock()
 	defer g.mu.Unlock()

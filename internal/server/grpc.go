@@ -23,6 +23,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
+	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
 // This file serves the gRPC api of api/verdict/v1, with the standard health check and
@@ -65,7 +66,7 @@ func (a *api) grpcHandler() http.Handler {
 		if p := a.deny(to, &x.origin, "gRPC"); p != nil {
 			refuse(w, r, p)
 		} else if method := methods[r.URL.Path]; method == nil {
-			refuse(w, r, NoSuchRoute.Because("there is no such method; see verdict.v1.VerdictService"))
+			refuse(w, r, problem.NoSuchRoute.Because("there is no such method; see verdict.v1.VerdictService"))
 		} else {
 			method.ServeHTTP(w, r)
 		}
@@ -74,14 +75,14 @@ func (a *api) grpcHandler() http.Handler {
 
 func unary[In, Out any](methods map[string]http.Handler, name string, maxBytes int, serve func(context.Context, *In) (*Out, error)) {
 	handler := connect.NewUnaryHandlerSimple(name, serve, grpcOptions(maxBytes))
-	tooLarge := BadRequest.Because("this message may have at most %d bytes; nothing was proposed", maxBytes)
+	tooLarge := problem.BadRequest.Because("this message may have at most %d bytes; nothing was proposed", maxBytes)
 	methods[name] = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Package connect would refuse such a message as RESOURCE_EXHAUSTED, which tells a caller to send it again.
 		const prefixBytes = 5 // a byte of flags, and the length
 		body := bufio.NewReaderSize(r.Body, prefixBytes)
 		switch prefix, err := body.Peek(prefixBytes); {
-		case errors.Is(err, errOverloaded):
-			refuse(w, r, errOverloaded)
+		case errors.Is(err, problem.ErrOverloaded):
+			refuse(w, r, problem.ErrOverloaded)
 		case err == nil && binary.BigEndian.Uint32(prefix[1:]) > uint32(maxBytes):
 			refuse(w, r, tooLarge)
 		default:
@@ -129,15 +130,15 @@ var grpcCodes = map[int]connect.Code{
 	http.StatusServiceUnavailable:    connect.CodeUnavailable,
 }
 
-func grpcError(p *Problem) error {
+func grpcError(p *problem.Problem) error {
 	switch p {
 	case errGaveUp: // report the deadline as the client's own timer would, whichever of the two fires first
 		return connect.NewError(connect.CodeDeadlineExceeded, p)
-	case errConflict: // which must not be retried
+	case problem.ErrConflict: // which must not be retried
 		return connect.NewError(connect.CodeDataLoss, p)
-	case ErrSealed: // these two share a status, but a caller must be able to tell them apart
+	case problem.ErrSealed: // these two share a status, but a caller must be able to tell them apart
 		return connect.NewError(connect.CodeNotFound, p)
-	case ErrRetired:
+	case problem.ErrRetired:
 		return connect.NewError(connect.CodeOutOfRange, p)
 	}
 	return connect.NewError(grpcCodes[p.Status], p)
@@ -146,7 +147,7 @@ func grpcError(p *Problem) error {
 var grpcErrors = connect.NewErrorWriter()
 
 // refuse answers with p in the request's own protocol.
-func refuse(w http.ResponseWriter, r *http.Request, p *Problem) {
+func refuse(w http.ResponseWriter, r *http.Request, p *problem.Problem) {
 	if isGRPC(r) {
 		_ = grpcErrors.Write(w, r, grpcError(p)) // fails if the client has gone
 	} else {
@@ -176,7 +177,7 @@ func answerCall[Out any](ctx context.Context, g *gate, call batchCall, respond f
 func (a *api) getCluster(ctx context.Context, _ *verdictv1.GetClusterRequest) (*verdictv1.GetClusterResponse, error) {
 	file := a.node.Map().Marshal()
 	if !exchangeOf(ctx).memory.Grow(grpcCopies * len(file)) {
-		return nil, grpcError(errOverloaded)
+		return nil, grpcError(problem.ErrOverloaded)
 	}
 	return &verdictv1.GetClusterResponse{ClusterFile: file}, nil
 }
@@ -257,7 +258,7 @@ func (a *api) readCall(in *verdictv1.ReadRequest) batchCall {
 
 func (a *api) routed(route *verdictv1.Route, req node.Request) batchCall {
 	if meant, own := route.GetClusterId(), a.node.Map().Cluster; meant != "" && meant != own.String() {
-		return batchCall{Request: req, Problem: Misdirected.Because("this node belongs to cluster %s, not %.64s; check the endpoints", own, meant)}
+		return batchCall{Request: req, Problem: problem.Misdirected.Because("this node belongs to cluster %s, not %.64s; check the endpoints", own, meant)}
 	}
 	req.Direct = route.GetDirect()
 	return batchCall{Request: req}
@@ -303,7 +304,7 @@ func (a *api) watchHealth(ctx context.Context, in *health.HealthCheckRequest, ou
 			told = status
 		}
 		if stopping {
-			return grpcError(Unavailable.Because("this node is stopping"))
+			return grpcError(problem.Unavailable.Because("this node is stopping"))
 		}
 		select {
 		case <-time.After(healthPeriod):

@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/h2"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
 )
 
@@ -101,7 +102,7 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 // fewRequests is how many a connection may have open, if a probe is to pass without any memory.
 const fewRequests = 16
 
-func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *origin, p *Problem) {
+func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *origin, p *problem.Problem) {
 	x := &exchange{conn: m.conn, origin: *who, arrived: m.arrival(), unread: m.conn.Unread()}
 	if !x.reserve(r) && (!isProbe(r.RequestURI) || s.Others() >= fewRequests) {
 		m.shed(s, r)
@@ -150,14 +151,14 @@ func (c *slotCall) begin(r *http.Request, name, query string) {
 
 // Body implements h2.Receiver.
 func (c *slotCall) Body(body string, err error) {
-	var p *Problem
+	var p *problem.Problem
 	switch {
 	case err != nil && c.unary: // with an error, this may not be the reader's goroutine
 		p = bodyProblem(err, errMessageTooLarge)
 	case err != nil:
 		p = bodyProblem(err, errValueTooLarge)
 	case !c.memory.Grow(bodyCopies*len(body) - smallBytes):
-		p = errOverloaded
+		p = problem.ErrOverloaded
 	case c.unary:
 		p = c.takeMessage(body)
 	default:
@@ -170,7 +171,7 @@ func (c *slotCall) Body(body string, err error) {
 	}
 }
 
-func (c *slotCall) reject(p *Problem) {
+func (c *slotCall) reject(p *problem.Problem) {
 	c.Answer(node.Result{}, SlotHandler{Rejected: c.on.gate.reject}.reject(c.Request, p))
 }
 
@@ -191,24 +192,24 @@ func (c *slotCall) submit() {
 func (c *slotCall) Gone() bool { return c.stream.Gone() }
 
 // Answer implements Answerer.
-func (c *slotCall) Answer(result node.Result, p *Problem) {
+func (c *slotCall) Answer(result node.Result, p *problem.Problem) {
 	if c.wait != nil {
 		c.endWait()
 	}
 	head, body := c.word(result, p)
 	if result.Outcome != node.Won && !c.memory.Grow(len(body)-smallBytes) { // a winner's value was reserved with the request
-		head, body = c.word(node.Result{}, errOverloaded)
+		head, body = c.word(node.Result{}, problem.ErrOverloaded)
 	}
 	c.stream.Answer(head, body)
 }
 
-func (c *slotCall) word(result node.Result, p *Problem) (head *h2.Head, body string) {
+func (c *slotCall) word(result node.Result, p *problem.Problem) (head *h2.Head, body string) {
 	if c.unary {
 		return c.wordUnary(result, p)
 	}
 	status, p := c.statusOf(result, p)
 	if p != nil {
-		return c.on.headOf(p.Kind), p.body
+		return c.on.headOf(p.Kind), p.Body
 	}
 	return c.on.values[status], result.Value
 }
@@ -226,7 +227,7 @@ func (c *slotCall) beginWait() {
 	w := &slotWait{reserved: max(c.memory.Bytes(), requestBytes)} // so that every way in holds the same number
 	if !c.memory.Grow(w.reserved-c.memory.Bytes()) || !c.memory.BeginWait(w.reserved) {
 		c.on.gate.metrics.of(&c.Request).observe(node.Overloaded, 0)
-		c.Answer(node.Result{}, errOverloaded)
+		c.Answer(node.Result{}, problem.ErrOverloaded)
 		return
 	}
 	c.wait = w
@@ -282,20 +283,20 @@ func newHeads(common http.Header) *heads {
 		describeValue(header, status)
 		h.values[status] = h2.NewHead(status, header, valueLengths...)
 	}
-	h.overloaded = h.newProblemHead(Overloaded)
+	h.overloaded = h.newProblemHead(problem.Overloaded)
 	h.grpcOK = h2.NewHead(http.StatusOK, h.grpcHeader()).WithTrailers(http.Header{"Grpc-Status": {"0"}})
-	h.grpcOverloaded = h.grpcHeadOf(errOverloaded)
+	h.grpcOverloaded = h.grpcHeadOf(problem.ErrOverloaded)
 	return h
 }
 
-func (h *heads) newProblemHead(k Kind) *h2.Head {
+func (h *heads) newProblemHead(k problem.Kind) *h2.Head {
 	header := maps.Clone(h.common)
-	k.describe(header)
+	k.Describe(header)
 	return h2.NewHead(k.Status, header, "Content-Length")
 }
 
-func (h *heads) headOf(k Kind) *h2.Head {
-	if k == Overloaded {
+func (h *heads) headOf(k problem.Kind) *h2.Head {
+	if k == problem.Overloaded {
 		return h.overloaded
 	}
 	head, known := h.problems.Load(k.Name)
@@ -310,9 +311,9 @@ func (h *heads) shed(s *h2.Stream, r *http.Request) {
 	if isGRPC(r) {
 		s.Answer(h.grpcOverloaded, "")
 	} else {
-		s.Answer(h.overloaded, errOverloaded.body)
+		s.Answer(h.overloaded, problem.ErrOverloaded.Body)
 	}
 }
 
 // Oversized implements h2.Handler.
-func (h *heads) Oversized(s *h2.Stream) { s.Answer(h.headOf(errUnparsable.Kind), errUnparsable.body) }
+func (h *heads) Oversized(s *h2.Stream) { s.Answer(h.headOf(errUnparsable.Kind), errUnparsable.Body) }

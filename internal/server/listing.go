@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -43,11 +44,11 @@ func (a *api) serveListing(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, page.ForJSON())
 }
 
-func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *Problem) {
+func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *problem.Problem) {
 	x, layout := exchangeOf(ctx), a.node.Map()
 	q, err := stream.ParseListQuery(query)
 	if err != nil {
-		return page, BadRequest.Because("%v", err)
+		return page, problem.BadRequest.Because("%v", err)
 	}
 	if x.identity != nil && !x.identity.MayRead(q.Prefix) {
 		return page, a.gate.forbid(x.caller, x.identity, "list", "prefix", q.Prefix)
@@ -56,7 +57,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 	}
 	at, ok := decodeCursor(layout, q)
 	if !ok {
-		return page, BadRequest.Because("the cursor is not the next of a page with this prefix, from this cluster")
+		return page, problem.BadRequest.Because("the cursor is not the next of a page with this prefix, from this cluster")
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -84,7 +85,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 		}
 		found, err := groups.Page(ctx, at.Group, at.After, ahead)
 		if err != nil {
-			return page, Unavailable.Because("%v; ask again with the same cursor", err)
+			return page, problem.Unavailable.Because("%v; ask again with the same cursor", err)
 		}
 		retired = retired.Merge(found.Retired)
 		for i, entry := range found.Decisions {
@@ -93,7 +94,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 				break
 			}
 			if entry.Record.Conflicted() {
-				return page, Conflict.Because("the slot %q has conflicting decisions, so no listing of it is complete until an operator has run 'verdict recover'", entry.Slot)
+				return page, problem.Conflict.Because("the slot %q has conflicting decisions, so no listing of it is complete until an operator has run 'verdict recover'", entry.Slot)
 			}
 			if d := listed(entry, x.identity); !d.At.Before(q.Since.Truncate(time.Millisecond)) {
 				page.Decisions, size = append(page.Decisions, d), size+len(d.Slot)+len(d.Value)

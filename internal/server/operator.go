@@ -26,6 +26,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -34,7 +35,7 @@ import (
 
 func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
 	if err := a.node.Replicas().Ready(); err != nil {
-		NotReady.Because("%v", err).ServeHTTP(w, r)
+		problem.NotReady.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	io.WriteString(w, "ready\n")
@@ -50,7 +51,7 @@ func serveLive(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "aliv
 func (a *api) serveCluster(w http.ResponseWriter, r *http.Request) {
 	layout, err := a.node.Maps().LatestMap(r.Context())
 	if err != nil && r.URL.Query().Get("current") == "true" {
-		Unavailable.Because("%v", err).ServeHTTP(w, r)
+		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	w.Header().Set("Content-Type", "application/yaml")
@@ -74,7 +75,7 @@ func (a *api) serveOverview(w http.ResponseWriter, r *http.Request) {
 func (a *api) serveInspect(w http.ResponseWriter, r *http.Request) {
 	slot := r.URL.Query().Get("slot")
 	if err := topology.CheckName(slot); err != nil {
-		BadName.Because("%v", err).ServeHTTP(w, r)
+		problem.BadName.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	writeJSON(w, admin.Inspect(r.Context(), a.node, slot))
@@ -89,7 +90,7 @@ func serveProfile(w http.ResponseWriter, r *http.Request) {
 	case "heap", "allocs", "goroutine":
 		pprof.Handler(name).ServeHTTP(w, r)
 	default:
-		BadRequest.Because("the profiles are profile (for the processor), trace, heap, allocs and goroutine").ServeHTTP(w, r)
+		problem.BadRequest.Because("the profiles are profile (for the processor), trace, heap, allocs and goroutine").ServeHTTP(w, r)
 	}
 }
 
@@ -133,14 +134,14 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 	change, err := readMemberChange(w, r)
 	proposing := a.auditChange(r, change)
 	if err != nil {
-		BadChange.Because("%v", err).ServeHTTP(w, r)
+		problem.BadChange.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	switch progress, err := a.node.Members().Change(r.Context(), change, proposing); {
 	case errors.Is(err, topology.ErrMistaken):
-		BadChange.Because("%v", err).ServeHTTP(w, r)
+		problem.BadChange.Because("%v", err).ServeHTTP(w, r)
 	case err != nil:
-		Unavailable.Because("%v", err).ServeHTTP(w, r)
+		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 	default:
 		writeJSON(w, progress)
 	}
@@ -172,7 +173,7 @@ func readMemberChange(w http.ResponseWriter, r *http.Request) (topology.Change, 
 // address or a load balancer cannot bring the command to another node.
 func (a *api) serveVouch(w http.ResponseWriter, r *http.Request) {
 	if meant, own := r.PathValue("node"), a.node.Replicas().Status().Node; meant != own {
-		Misdirected.Because("this is node %s, not %s; send the command to that node's own address", own, meant).ServeHTTP(w, r)
+		problem.Misdirected.Because("this is node %s, not %s; send the command to that node's own address", own, meant).ServeHTTP(w, r)
 		return
 	}
 	writeJSON(w, host.Vouched{Replicas: a.node.Replicas().Vouch(r.URL.Query()["also"]...)})
@@ -185,7 +186,7 @@ func (a *api) serveConflicts(w http.ResponseWriter, r *http.Request) {
 	}
 	found, next, err := a.node.Records().Conflicts(r.Context(), group, r.URL.Query().Get("after"))
 	if err != nil {
-		Unavailable.Because("%v", err).ServeHTTP(w, r)
+		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	page := admin.Conflicts{Conflicts: []admin.Conflict{}, Next: next}
@@ -207,7 +208,7 @@ func (a *api) groupOf(w http.ResponseWriter, r *http.Request) (uint32, bool) {
 	groups := len(a.node.Map().Groups)
 	group, err := strconv.Atoi(r.URL.Query().Get("group"))
 	if err != nil || group < 0 || group >= groups {
-		BadRequest.Because("give a group from 0 to %d, as in ?group=0", groups-1).ServeHTTP(w, r)
+		problem.BadRequest.Because("give a group from 0 to %d, as in ?group=0", groups-1).ServeHTTP(w, r)
 		return 0, false
 	}
 	return uint32(group), true
@@ -226,13 +227,13 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 	if group == 0 && query.Get("after") == "" {
 		var err error
 		if before, err = admin.ReadBooks(r.Context(), a.node.Books()); err != nil {
-			Unavailable.Because("%v", err).ServeHTTP(w, r)
+			problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 			return
 		}
 	}
 	listing, err := a.node.Records().List(r.Context(), node.Range{Group: group, Prefix: query.Get("prefix"), After: query.Get("after")})
 	if err != nil {
-		Unavailable.Because("%v", err).ServeHTTP(w, r)
+		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(listing.Decisions)), Next: listing.Next}
@@ -247,11 +248,11 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, page.ForJSON())
 }
 
-var errNoImport = BadRequest.Because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
+var errNoImport = problem.BadRequest.Because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
 	admin.MaxBatchDecisions, admin.MaxBatchBytes)
 
 // readImport refuses what a proposal would, since an import cannot be undone either.
-func readImport(w http.ResponseWriter, r *http.Request) (decisions []admin.Decision, keys admin.Keys, p *Problem) {
+func readImport(w http.ResponseWriter, r *http.Request) (decisions []admin.Decision, keys admin.Keys, p *problem.Problem) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	on := func(name string) bool { return query.Get(name) == "true" }
 	keys = admin.Keys{Identity: query.Get("identity"), Verbatim: on("verbatim"), Plain: on("plain"), Joined: on("joined")}
@@ -261,18 +262,18 @@ func readImport(w http.ResponseWriter, r *http.Request) (decisions []admin.Decis
 		}
 	}
 	if err != nil { // "?dry_run=1" would seem to be honoured
-		return nil, keys, BadRequest.Because("an import takes no query but one identity, verbatim, plain and joined; nothing was proposed")
+		return nil, keys, problem.BadRequest.Because("an import takes no query but one identity, verbatim, plain and joined; nothing was proposed")
 	}
 	body, p := readBody(w, r, admin.MaxBatchBytes, errNoImport)
-	if p == errOverloaded {
-		p = Unavailable.Because("this node has no memory to spare; it is safe to send the same decisions again")
+	if p == problem.ErrOverloaded {
+		p = problem.Unavailable.Because("this node has no memory to spare; it is safe to send the same decisions again")
 	} else if p == nil {
 		decisions, p = decodeImport(body)
 	}
 	return decisions, keys, p
 }
 
-func decodeImport(body []byte) (decisions []admin.Decision, _ *Problem) {
+func decodeImport(body []byte) (decisions []admin.Decision, _ *problem.Problem) {
 	array := json.NewDecoder(bytes.NewReader(body))
 	if opening, _ := array.Token(); opening != json.Delim('[') || !json.Valid(body) {
 		return nil, errNoImport
@@ -282,7 +283,7 @@ func decodeImport(body []byte) (decisions []admin.Decision, _ *Problem) {
 		if len(decisions) == admin.MaxBatchDecisions {
 			return nil, errNoImport
 		} else if err := array.Decode(&d); err != nil {
-			return nil, BadRequest.Because("decision %d: %v; nothing was proposed", len(decisions)+1, err)
+			return nil, problem.BadRequest.Because("decision %d: %v; nothing was proposed", len(decisions)+1, err)
 		}
 		decisions = append(decisions, d)
 	}
@@ -296,7 +297,7 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if err := keys.Apply(decisions, a.gate.identities()); err != nil {
-		BadRequest.Because("%v; nothing in this batch was proposed", err).ServeHTTP(w, r)
+		problem.BadRequest.Because("%v; nothing in this batch was proposed", err).ServeHTTP(w, r)
 		return
 	}
 	outcomes := make([]node.Outcome, len(decisions))
@@ -333,7 +334,7 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 	a.gate.audit.recordSlots(adminEvent("imported", r), slots[node.Won])
 	a.gate.audit.recordSlots(adminEvent("import-unanswered", r), slots[node.Unavailable])
 	if err != nil {
-		Unavailable.Because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
+		problem.Unavailable.Because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
 		return
 	}
 	writeJSON(w, result)

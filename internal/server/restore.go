@@ -4,13 +4,14 @@ import (
 	"net/http"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
 // errClosed stands in for every answer that could say or imply that a slot is undecided: see topology/restore.go.
-var errClosed = Unavailable.Because("this cluster is being restored from a backup, and is closed until an operator runs 'verdict open'")
+var errClosed = problem.Unavailable.Because("this cluster is being restored from a backup, and is closed until an operator runs 'verdict open'")
 
 // closed returns the problem of a cluster that is closed to clients, or nil.
-func (g *gate) closed() *Problem {
+func (g *gate) closed() *problem.Problem {
 	if g.node.Map().Restore.Closed() {
 		return errClosed
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -112,25 +113,25 @@ func (a *api) handler() http.Handler {
 var (
 	// A page in an operator's browser can reach loopback, and POST to it.
 	sameOrigin     http.CrossOriginProtection
-	errCrossOrigin = Forbidden.Because("a page of another site may not change this node")
+	errCrossOrigin = problem.Forbidden.Because("a page of another site may not change this node")
 )
 
 // admit returns the problem of a request that must reach no route, or nil.
-func (a *api) admit(r *http.Request, path string) *Problem {
+func (a *api) admit(r *http.Request, path string) *problem.Problem {
 	switch err := a.node.Maps().Unconfirmed(); {
 	case sameOrigin.Check(r) != nil:
 		return errCrossOrigin
 	case err != nil && path == "/readyz":
-		return NotReady.Because("%v", err)
+		return problem.NotReady.Because("%v", err)
 	case err != nil && !needsNoMap.MatchString(path):
-		return Unavailable.Because("%v", err) // or a client would route, list or export by the file
+		return problem.Unavailable.Because("%v", err) // or a client would route, list or export by the file
 	}
 	return nil
 }
 
 // router serves the routes, and answers anything else with a problem.
 func (a *api) router() http.Handler {
-	errNoRoute := NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it; the status page is at /status", slotsPath)
+	errNoRoute := problem.NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it; the status page is at /status", slotsPath)
 	mux := http.NewServeMux()
 	mux.Handle("/", errNoRoute)
 	allowed := map[string][]string{}
@@ -144,7 +145,7 @@ func (a *api) router() http.Handler {
 	}
 	for path, methods := range allowed {
 		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
-			RefuseMethod(w, r, strings.Join(methods, ", "))
+			problem.RefuseMethod(w, r, strings.Join(methods, ", "))
 		})
 	}
 
@@ -163,7 +164,7 @@ func writeJSON(w http.ResponseWriter, body any) {
 	w.Header().Set("Content-Type", "application/json")
 	text, err := json.Marshal(body)
 	if err != nil { // which must not pass for an empty answer
-		Unavailable.Because("the answer cannot be written as JSON: %v", err).ServeHTTP(w, nil)
+		problem.Unavailable.Because("the answer cannot be written as JSON: %v", err).ServeHTTP(w, nil)
 		return
 	}
 	w.Write(append(text, '\n'))
@@ -199,7 +200,7 @@ func (a *api) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
 }
 
 // deny returns the problem of a caller who is not of the audience, or nil.
-func (a *api) deny(to audience, x *origin, route string) *Problem {
+func (a *api) deny(to audience, x *origin, route string) *problem.Problem {
 	switch {
 	case a.gate.guard == nil || to == anyone:
 	case x.identity == nil:
@@ -239,7 +240,7 @@ func adminEvent(kind string, r *http.Request) auditEvent {
 func withRoomForAReport(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if !exchangeOf(r.Context()).memory.Grow(reportBytes) {
-			errOverloaded.ServeHTTP(w, r)
+			problem.ErrOverloaded.ServeHTTP(w, r)
 			return
 		}
 		handler(w, r)

@@ -20,10 +20,11 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/h2"
+	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
 // The slots' HTTP interface: PUT and GET of a slot here, batches in batch.go, and the errors that clients are told
-// in problem.go. It checks requests and writes answers for any [Backend]: the node's gate, or the proxy.
+// in package problem. It checks requests and writes answers for any [Backend]: the node's gate, or the proxy.
 //
 // A decision cannot be undone, so a request whose meaning would have to be guessed is refused.
 
@@ -37,7 +38,7 @@ const maxWait = 24 * time.Hour
 // the HTTP requests, with the caller's deadline if it has stated one.
 type Backend interface {
 	// Do returns a problem unless the outcome is Won, Lost, Decided or Undecided.
-	Do(ctx context.Context, req node.Request) (node.Result, *Problem)
+	Do(ctx context.Context, req node.Request) (node.Result, *problem.Problem)
 	// DoAll answers each request as Do would, in the same order. None of them waits.
 	DoAll(ctx context.Context, reqs []node.Request) []Answer
 }
@@ -45,7 +46,7 @@ type Backend interface {
 // Answer is how a request ended: with Problem, or if that is nil, with Result.
 type Answer struct {
 	Result  node.Result
-	Problem *Problem
+	Problem *problem.Problem
 }
 
 // SlotHandler serves the routes of [slotPatterns]. It must not stand behind a ServeMux,
@@ -55,7 +56,7 @@ type SlotHandler struct {
 	// Next serves all other requests. Without it they are told that there is no such route.
 	Next http.Handler
 	// Rejected, if set, is told of each invalid request, and returns its problem.
-	Rejected func(node.Request, *Problem) *Problem
+	Rejected func(node.Request, *problem.Problem) *problem.Problem
 }
 
 // slotPatterns returns a SlotHandler's routes, in the syntax of ServeMux.
@@ -70,7 +71,7 @@ func isSlotRequest(r *http.Request) bool {
 }
 
 // ErrNoSuchRoute is the problem of a path that nothing serves.
-var ErrNoSuchRoute = NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it", slotsPath)
+var ErrNoSuchRoute = problem.NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it", slotsPath)
 
 func (h SlotHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !isSlotRequest(r) {
@@ -96,14 +97,14 @@ func (h SlotHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // statedDeadline returns when the caller stops waiting, or zero if it has not said.
-func statedDeadline(r *http.Request) (time.Time, *Problem) {
+func statedDeadline(r *http.Request) (time.Time, *problem.Problem) {
 	stated := r.Header["Verdict-Timeout"]
 	if stated == nil {
 		return time.Time{}, nil
 	}
 	timeout, err := time.ParseDuration(strings.Join(stated, ","))
 	if err != nil {
-		return time.Time{}, BadRequest.Because("Verdict-Timeout is not a duration; write a number and its unit, such as 2500ms")
+		return time.Time{}, problem.BadRequest.Because("Verdict-Timeout is not a duration; write a number and its unit, such as 2500ms")
 	}
 	return time.Now().Add(timeout), nil
 }
@@ -120,10 +121,10 @@ type slotRequest struct {
 	conditional bool // a loser is to get 412
 }
 
-var errUndecided = Undecided.Because("nothing is decided yet; this is no licence to act, for a proposal in flight may still win")
+var errUndecided = problem.Undecided.Because("nothing is decided yet; this is no licence to act, for a proposal in flight may still win")
 
 // statusOf returns the status with which to send a result's value, or else the problem to send.
-func (req *slotRequest) statusOf(result node.Result, p *Problem) (int, *Problem) {
+func (req *slotRequest) statusOf(result node.Result, p *problem.Problem) (int, *problem.Problem) {
 	switch {
 	case p != nil:
 		return 0, p
@@ -139,7 +140,7 @@ func (req *slotRequest) statusOf(result node.Result, p *Problem) (int, *Problem)
 
 func (h SlotHandler) serveSlot(ctx context.Context, w http.ResponseWriter, r *http.Request, name, query string) {
 	if !isSlotMethod(r.Method) {
-		RefuseMethod(w, r, "GET, HEAD, PUT")
+		problem.RefuseMethod(w, r, "GET, HEAD, PUT")
 		return
 	}
 	var req slotRequest
@@ -163,8 +164,8 @@ func (h SlotHandler) serveSlot(ctx context.Context, w http.ResponseWriter, r *ht
 	}
 }
 
-func (h SlotHandler) reject(req node.Request, p *Problem) *Problem {
-	if h.Rejected == nil || p == errOverloaded {
+func (h SlotHandler) reject(req node.Request, p *problem.Problem) *problem.Problem {
+	if h.Rejected == nil || p == problem.ErrOverloaded {
 		return p
 	}
 	return h.Rejected(req, p)
@@ -210,7 +211,7 @@ func cutSlotTarget(target string) (name, query string, ok bool) {
 }
 
 // readHead fills req in from r's method, headers and target, and checks those. It does not use r's URL or body.
-func (req *slotRequest) readHead(r *http.Request, name, query string) (p *Problem) {
+func (req *slotRequest) readHead(r *http.Request, name, query string) (p *problem.Problem) {
 	req.Propose = r.Method == http.MethodPut
 	if p = decodeTarget(&req.Request, name, query); p != nil {
 		return p
@@ -223,7 +224,7 @@ func (req *slotRequest) readHead(r *http.Request, name, query string) (p *Proble
 	}
 	unless := r.Header["If-None-Match"]
 	if unless != nil && strings.Join(unless, ",") != "*" || r.Header["If-Match"] != nil {
-		return BadRequest.Because("a slot is written once, so the only condition is If-None-Match: *. Nothing was proposed")
+		return problem.BadRequest.Because("a slot is written once, so the only condition is If-None-Match: *. Nothing was proposed")
 	}
 	req.conditional = unless != nil
 	if kinds := r.Header["Content-Type"]; kinds != nil {
@@ -233,7 +234,7 @@ func (req *slotRequest) readHead(r *http.Request, name, query string) (p *Proble
 }
 
 // takeBody completes req with its whole body, which is empty for a read, and checks it.
-func (req *slotRequest) takeBody(body string) *Problem {
+func (req *slotRequest) takeBody(body string) *problem.Problem {
 	if req.Proposal.Value = body; isJSONString(req.contentType, body) {
 		return errQuoted
 	}
@@ -244,27 +245,27 @@ func (req *slotRequest) takeBody(body string) *Problem {
 //
 // A name that a proxy would clean needs that header. Otherwise two callers could both win "payment//1": one directly,
 // and one through a proxy that makes it "payment/1".
-func checkRestatedName(r *http.Request, slot string) *Problem {
+func checkRestatedName(r *http.Request, slot string) *problem.Problem {
 	meant := r.Header["Verdict-Slot"]
 	if meant == nil && (!topology.MayBeCleaned(slot) || topology.CheckName(slot) != nil) { // a bad name is refused as such
 		return nil
 	}
 	switch encoded := base64.RawURLEncoding.EncodeToString([]byte(slot)); {
 	case meant == nil:
-		return BadName.Because("the name %q has an empty or a dot segment, which a proxy may remove; if you mean it so, "+
+		return problem.BadName.Because("the name %q has an empty or a dot segment, which a proxy may remove; if you mean it so, "+
 			"add the header 'Verdict-Slot: %s'. Nothing was proposed", slot, encoded)
 	case strings.TrimRight(strings.Join(meant, ","), "=") != encoded:
-		return NameMismatch.Because("the path names the slot %q, and Verdict-Slot, which is read as base64url, names another; "+
+		return problem.NameMismatch.Because("the path names the slot %q, and Verdict-Slot, which is read as base64url, names another; "+
 			"something on the way rewrites paths, as nginx does if proxy_pass has one. Nothing was proposed", slot)
 	}
 	return nil
 }
 
 // decodeTarget fills req in from what cutSlotTarget returned.
-func decodeTarget(req *node.Request, name, query string) *Problem {
+func decodeTarget(req *node.Request, name, query string) *problem.Problem {
 	var err error
 	if req.Slot, err = url.PathUnescape(name); err != nil {
-		return BadName.Because("the slot's name has a %% without two hex digits after it; write a %% as %%25")
+		return problem.BadName.Because("the slot's name has a %% without two hex digits after it; write a %% as %%25")
 	}
 	if query == "" {
 		return nil
@@ -273,32 +274,32 @@ func decodeTarget(req *node.Request, name, query string) *Problem {
 		return p
 	}
 	if req.Propose { // "inv?id=1" and "inv?id=2" would be one slot, and "?ttl=60" would seem to be honoured
-		return BadRequest.Because("a proposal takes no query; write a ? in a slot's name as %%3F. Nothing was proposed")
+		return problem.BadRequest.Because("a proposal takes no query; write a ? in a slot's name as %%3F. Nothing was proposed")
 	}
 	values, err := url.ParseQuery(query[1:])
 	if err != nil || len(values["wait"]) > 1 {
-		return BadWait.Because("the query cannot be read; write ?wait=5s, and a ? in a name as %%3F")
+		return problem.BadWait.Because("the query cannot be read; write ?wait=5s, and a ? in a name as %%3F")
 	}
 	if values.Has("wait") {
 		if req.Wait, err = time.ParseDuration(values.Get("wait")); err != nil {
-			return BadWait.Because("wait is not a duration; write a number and its unit, such as 500ms, 5s or 2m")
+			return problem.BadWait.Because("wait is not a duration; write a number and its unit, such as 500ms, 5s or 2m")
 		}
 	}
 	if delete(values, "wait"); len(values) > 0 {
-		return BadRequest.Because("a read takes no query but ?wait=5s; write a ? in a slot's name as %%3F")
+		return problem.BadRequest.Because("a read takes no query but ?wait=5s; write a ? in a slot's name as %%3F")
 	}
 	return nil
 }
 
-func keyOf(r *http.Request) (string, *Problem) {
+func keyOf(r *http.Request) (string, *problem.Problem) {
 	keys := r.Header["Idempotency-Key"]
 	if len(keys) > 1 {
-		return "", BadKey.Because("the request has several Idempotency-Key headers; send one")
+		return "", problem.BadKey.Because("the request has several Idempotency-Key headers; send one")
 	}
 	return strings.Trim(strings.Join(keys, ""), " \t"), nil // as HTTP/1.1 does, or a winner's retry in HTTP/2 would lose
 }
 
-var errQuoted = BadRequest.Because("the body is a JSON string, whose quotes would become part of the value; send the value's own bytes "+
+var errQuoted = problem.BadRequest.Because("the body is a JSON string, whose quotes would become part of the value; send the value's own bytes "+
 	"as application/octet-stream (with openapi-fetch, set bodySerializer), or use %s. Nothing was proposed", batchPath)
 
 // isJSONString reports whether a body is what many libraries make of a string unless they are told not to.
@@ -312,29 +313,29 @@ func isJSONString(contentType, body string) bool {
 
 // readBody returns the whole of what the caller meant to send, or a problem. A part,
 // or an encoding of it, would be decided for ever.
-func readBody(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *Problem) ([]byte, *Problem) {
+func readBody(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *problem.Problem) ([]byte, *problem.Problem) {
 	if p := checkBodyHeaders(r); p != nil {
 		return nil, p
 	}
 	return readWhole(w, r, limit, tooLarge)
 }
 
-func checkBodyHeaders(r *http.Request) *Problem {
+func checkBodyHeaders(r *http.Request) *problem.Problem {
 	switch encoding := strings.Join(r.Header["Content-Encoding"], ","); {
 	case r.Header["Content-Range"] != nil:
-		return BadRequest.Because("a value cannot be written in parts; send all of it, without Content-Range. Nothing was proposed")
+		return problem.BadRequest.Because("a value cannot be written in parts; send all of it, without Content-Range. Nothing was proposed")
 	case encoding != "" && encoding != "identity":
-		return BadRequest.Because("a body is taken as it is; send it without Content-Encoding. Nothing was proposed")
+		return problem.BadRequest.Because("a body is taken as it is; send it without Content-Encoding. Nothing was proposed")
 	case r.Header["Expect"] != nil && !strings.EqualFold(cmp.Or(r.Header.Get("Expect"), "100-continue"), "100-continue"):
-		return BadRequest.Because("the only expectation that can be met is 100-continue. Nothing was proposed")
+		return problem.BadRequest.Because("the only expectation that can be met is 100-continue. Nothing was proposed")
 	case !r.ProtoAtLeast(1, 1) && r.Header["Content-Length"] == nil: // net/http would take a body in chunks for an empty one
-		return BadRequest.Because("in HTTP/1.0 a body needs a Content-Length. Nothing was proposed")
+		return problem.BadRequest.Because("in HTTP/1.0 a body needs a Content-Length. Nothing was proposed")
 	}
 	return nil
 }
 
 // readWhole relies on net/http and package h2 to give an error for a body that ends early.
-func readWhole(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *Problem) ([]byte, *Problem) {
+func readWhole(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *problem.Problem) ([]byte, *problem.Problem) {
 	var body []byte
 	var err error
 	if r.ContentLength <= limit {
@@ -353,41 +354,41 @@ func readWhole(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *Pr
 }
 
 // bodyProblem returns the problem of a body that could not be read.
-func bodyProblem(err error, tooLarge *Problem) *Problem {
+func bodyProblem(err error, tooLarge *problem.Problem) *problem.Problem {
 	switch {
-	case errors.Is(err, errOverloaded) || err == h2.ErrNoRoom:
-		return errOverloaded
+	case errors.Is(err, problem.ErrOverloaded) || err == h2.ErrNoRoom:
+		return problem.ErrOverloaded
 	case err == h2.ErrTooLarge:
 		return tooLarge
 	case err == h2.ErrLength:
-		return BadRequest.Because("%v; nothing was proposed", err)
+		return problem.BadRequest.Because("%v; nothing was proposed", err)
 	}
-	return BadRequest.Because("the body is broken, or did not arrive in time; nothing was proposed")
+	return problem.BadRequest.Because("the body is broken, or did not arrive in time; nothing was proposed")
 }
 
-var errValueTooLarge = ValueTooLarge.Because(
+var errValueTooLarge = problem.ValueTooLarge.Because(
 	"a value has at most %d bytes; store it elsewhere, and propose its hash or address", topology.MaxValue)
 
 // checkLimits returns the problem of a request that exceeds a limit, or nil.
-func checkLimits(req node.Request) *Problem {
+func checkLimits(req node.Request) *problem.Problem {
 	if err := topology.CheckName(req.Slot); err != nil {
-		return BadName.Because("%v", err)
+		return problem.BadName.Because("%v", err)
 	}
 	switch {
 	case len(req.Proposal.Key) > topology.MaxKey:
-		return BadKey.Because("the key has %d bytes; use at most %d", len(req.Proposal.Key), topology.MaxKey)
+		return problem.BadKey.Because("the key has %d bytes; use at most %d", len(req.Proposal.Key), topology.MaxKey)
 	case len(req.Proposal.Value) > topology.MaxValue:
 		return errValueTooLarge
 	case req.Wait < 0 || req.Wait > maxWait:
-		return BadWait.Because("cannot wait for %v; wait for 0s to %v, and then ask again", req.Wait, maxWait)
+		return problem.BadWait.Because("cannot wait for %v; wait for 0s to %v, and then ask again", req.Wait, maxWait)
 	}
 	return nil
 }
 
 // CheckCluster returns the problem of a request that is meant for another cluster than the given one, or nil.
-func CheckCluster(r *http.Request, own string) *Problem {
+func CheckCluster(r *http.Request, own string) *problem.Problem {
 	if meant := strings.Join(r.Header[access.ClusterHeader], ","); meant != "" && meant != own {
-		return Misdirected.Because("this is cluster %s, not %.64q; check the endpoints and any load balancer. Nothing was proposed", own, meant)
+		return problem.Misdirected.Because("this is cluster %s, not %.64q; check the endpoints and any load balancer. Nothing was proposed", own, meant)
 	}
 	return nil
 }
@@ -395,7 +396,7 @@ func CheckCluster(r *http.Request, own string) *Problem {
 // checkHost defends a server without TLS against DNS rebinding, by which a page from the Internet
 // points its own name at loopback. It lets pass the hosts that no stranger can own (addresses, localhost
 // and names without a dot), and those that known, which may be nil, accepts in lower case.
-func checkHost(r *http.Request, known func(name string) bool) *Problem {
+func checkHost(r *http.Request, known func(name string) bool) *problem.Problem {
 	host, _, err := net.SplitHostPort(r.Host)
 	if err != nil {
 		host = strings.Trim(r.Host, "[]")
@@ -407,6 +408,6 @@ func checkHost(r *http.Request, known func(name string) bool) *Problem {
 	if strings.HasSuffix("."+name, ".localhost") || known != nil && known(name) {
 		return nil
 	}
-	return Misdirected.Because("without TLS, no request for the host %q is answered, since a web page could have sent it; "+
+	return problem.Misdirected.Because("without TLS, no request for the host %q is answered, since a web page could have sent it; "+
 		"use the address, or start the node with --host %s", name, name)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -37,7 +38,7 @@ type clientStream struct {
 // which is quicker than any grace.
 func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	if !stream.Requested(r) {
-		BadRequest.Because("this is the Go client's stream, and needs the header \"Upgrade: %s\"; a proxy may have dropped it, or the client is of another release", stream.Protocol).ServeHTTP(w, r)
+		problem.BadRequest.Because("this is the Go client's stream, and needs the header \"Upgrade: %s\"; a proxy may have dropped it, or the client is of another release", stream.Protocol).ServeHTTP(w, r)
 		return
 	}
 	x := exchangeOf(r.Context())
@@ -82,16 +83,16 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 // servePosted answers one call that came as a request of its own.
 func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
 	call, err := stream.ReadPosted(r)
-	if errors.Is(err, errOverloaded) {
-		errOverloaded.ServeHTTP(w, r)
+	if errors.Is(err, problem.ErrOverloaded) {
+		problem.ErrOverloaded.ServeHTTP(w, r)
 		return
 	}
 	if err != nil {
-		BadRequest.Because("%v", err).ServeHTTP(w, r)
+		problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	if call.Kind == stream.Cancel { // which has no reply to end the request
-		BadRequest.Because("only a call on a stream can be cancelled").ServeHTTP(w, r)
+		problem.BadRequest.Because("only a call on a stream can be cancelled").ServeHTTP(w, r)
 		return
 	}
 	x, replies := exchangeOf(r.Context()), make(chan stream.Reply, 1)
@@ -162,7 +163,7 @@ func (s *clientStream) serveCall(open context.Context, burst *gateBurst, call *s
 func (s *clientStream) probe(slot string, to Answerer) {
 	req := node.Request{Slot: slot, Direct: true}
 	if checkLimits(req) != nil || !strings.HasPrefix(slot, stream.ProbePrefix) {
-		to.Answer(node.Result{}, BadName.Because("a probe is for a slot under %s", stream.ProbePrefix))
+		to.Answer(node.Result{}, problem.BadName.Because("a probe is for a slot under %s", stream.ProbePrefix))
 		return
 	}
 	s.node.Submit(req, func(result node.Result) {
@@ -184,7 +185,7 @@ var streamCalls = sync.Pool{New: func() any { return new(streamCall) }}
 
 func (c *streamCall) Gone() bool { return c.stream.closed.Load() }
 
-func (c *streamCall) Answer(result node.Result, p *Problem) {
+func (c *streamCall) Answer(result node.Result, p *problem.Problem) {
 	s, reply := c.stream, toReply(result, p)
 	reply.ID, reply.MapVersion = c.id, s.node.Map().Version
 	s.calls.Shrink(c.bytes)
@@ -224,7 +225,7 @@ func (c meteredConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-func toReply(result node.Result, p *Problem) stream.Reply {
+func toReply(result node.Result, p *problem.Problem) stream.Reply {
 	switch {
 	case p == nil && result.Outcome == node.Won:
 		return stream.Reply{Outcome: stream.Won, Value: result.Value}
@@ -234,20 +235,20 @@ func toReply(result node.Result, p *Problem) stream.Reply {
 		return stream.Reply{Outcome: stream.Decided, Value: result.Value}
 	case p == errClosed:
 		return stream.Reply{Outcome: stream.Unavailable, Value: p.Detail}
-	case p.Kind == Unavailable:
+	case p.Kind == problem.Unavailable:
 		// The client words its own advice, and sheds by the thousand.
 		return stream.Reply{Outcome: stream.Unavailable, Value: result.Reason}
-	case p.Kind == Conflict:
+	case p.Kind == problem.Conflict:
 		return stream.Reply{Outcome: stream.Conflict, Value: p.Detail}
-	case p.Kind == Sealed:
+	case p.Kind == problem.Sealed:
 		return stream.Reply{Outcome: stream.Sealed}
-	case p.Kind == Retired:
+	case p.Kind == problem.Retired:
 		return stream.Reply{Outcome: stream.Retired}
-	case p.Kind == Overloaded:
+	case p.Kind == problem.Overloaded:
 		return stream.Reply{Outcome: stream.Overloaded}
-	case p.Kind == Unauthenticated: // the stream is about to be closed, and the client's next may have a renewed credential
+	case p.Kind == problem.Unauthenticated: // the stream is about to be closed, and the client's next may have a renewed credential
 		return stream.Reply{Outcome: stream.Unavailable, Value: p.Detail}
-	case p.Kind == Forbidden:
+	case p.Kind == problem.Forbidden:
 		return stream.Reply{Outcome: stream.Denied, Value: p.Detail}
 	default:
 		return stream.Reply{Outcome: stream.Invalid, Value: p.Detail}

@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
+	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
 // An identity's rate limit delays a call that is over the rate. One that
@@ -41,7 +42,7 @@ const (
 	callsPerRequest = 16
 )
 
-var errRateLimited = Overloaded.Because(
+var errRateLimited = problem.Overloaded.Because(
 	"this identity is over its rate limit in %s; slow down and ask again. A proposal may still win, so use the same key", access.AccessFile)
 
 // tenant is what a node keeps for one identity: its rate limit and its metrics. It outlasts
@@ -111,7 +112,7 @@ func newTenant(name string) *tenant {
 }
 
 // reserve returns how long to hold a call of the given cost, and the problem to refuse it with after that, if any.
-func (t *tenant) reserve(id *access.Identity, cost int) (time.Duration, *Problem) {
+func (t *tenant) reserve(id *access.Identity, cost int) (time.Duration, *problem.Problem) {
 	if t == nil || id.Rate == 0 {
 		return 0, nil
 	}

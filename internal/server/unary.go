@@ -14,6 +14,7 @@ import (
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/h2"
+	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
 // gRPC's Propose and Read are answered by callback too, as a [slotCall]. This file has only their framing. What the
@@ -45,8 +46,8 @@ func plainUnary(r *http.Request) (deadline time.Time, ok bool) {
 }
 
 var (
-	errMessageTooLarge = BadRequest.Because("this message may have at most %d bytes; nothing was proposed", MaxBatchBytes)
-	errNotOneMessage   = BadRequest.Because("the call must have exactly one whole message, without compression; nothing was proposed")
+	errMessageTooLarge = problem.BadRequest.Because("this message may have at most %d bytes; nothing was proposed", MaxBatchBytes)
+	errNotOneMessage   = problem.BadRequest.Because("the call must have exactly one whole message, without compression; nothing was proposed")
 )
 
 func (c *slotCall) beginUnary(r *http.Request) {
@@ -55,7 +56,7 @@ func (c *slotCall) beginUnary(r *http.Request) {
 }
 
 // takeMessage completes the call with its whole body.
-func (c *slotCall) takeMessage(body string) *Problem {
+func (c *slotCall) takeMessage(body string) *problem.Problem {
 	if len(body) < grpcPrefixBytes || body[0] != 0 || binary.BigEndian.Uint32([]byte(body[1:grpcPrefixBytes])) != uint32(len(body)-grpcPrefixBytes) {
 		return errNotOneMessage
 	}
@@ -71,7 +72,7 @@ func (c *slotCall) takeMessage(body string) *Problem {
 		call = c.on.readCall(&in)
 	}
 	if err != nil {
-		return BadRequest.Because("the message cannot be read: %v; nothing was proposed", err)
+		return problem.BadRequest.Because("the message cannot be read: %v; nothing was proposed", err)
 	}
 	call.Request.Deadline = c.Deadline
 	c.Request = call.Request
@@ -79,8 +80,8 @@ func (c *slotCall) takeMessage(body string) *Problem {
 }
 
 // wordUnary returns the answer to a call in gRPC.
-func (c *slotCall) wordUnary(result node.Result, p *Problem) (*h2.Head, string) {
-	if p != nil && p.Kind == Unavailable && !c.Deadline.IsZero() && !time.Now().Before(c.Deadline) {
+func (c *slotCall) wordUnary(result node.Result, p *problem.Problem) (*h2.Head, string) {
+	if p != nil && p.Kind == problem.Unavailable && !c.Deadline.IsZero() && !time.Now().Before(c.Deadline) {
 		p = errGaveUp
 	}
 	if p != nil {
@@ -104,8 +105,8 @@ func (h *heads) grpcHeader() http.Header {
 	return header
 }
 
-func (h *heads) grpcHeadOf(p *Problem) *h2.Head {
-	if p == errOverloaded && h.grpcOverloaded != nil {
+func (h *heads) grpcHeadOf(p *problem.Problem) *h2.Head {
+	if p == problem.ErrOverloaded && h.grpcOverloaded != nil {
 		return h.grpcOverloaded
 	}
 	header := h.grpcHeader()

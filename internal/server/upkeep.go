@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
 // maxUpkeepRequest holds the names of the largest cluster.
@@ -22,7 +23,7 @@ func (a *api) serveUpkeep(command admin.Upkeep) http.HandlerFunc {
 		a.gate.audit.record(adminEvent("command", r), "nodes", request.Nodes, "force", request.Force, "from", r.RemoteAddr)
 		result, err := command.Run(r.Context(), a.node, request)
 		if err != nil {
-			BadRequest.Because("%v", err).ServeHTTP(w, r)
+			problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
 			return
 		}
 		writeJSON(w, result)

@@ -17,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node/feed"
 	"github.com/verdict-project/verdict/internal/server/edge"
+	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -29,16 +30,16 @@ const (
 )
 
 // ServeWatch answers a request for a feed. Admit fills in the call, and returns its context and what to do at its end.
-func ServeWatch(w http.ResponseWriter, r *http.Request, pages *watch.Pages, admit func(*watch.Call) (context.Context, func(), *Problem)) {
+func ServeWatch(w http.ResponseWriter, r *http.Request, pages *watch.Pages, admit func(*watch.Call) (context.Context, func(), *problem.Problem)) {
 	request, err := stream.ReadWatchRequest(r)
-	if errors.Is(err, errOverloaded) {
-		errOverloaded.ServeHTTP(w, r)
+	if errors.Is(err, problem.ErrOverloaded) {
+		problem.ErrOverloaded.ServeHTTP(w, r)
 		return
 	} else if err != nil {
-		BadRequest.Because("%v", err).ServeHTTP(w, r)
+		problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
 		return
 	} else if r.Method != http.MethodGet && r.Method != http.MethodPost {
-		RefuseMethod(w, r, "GET, POST")
+		problem.RefuseMethod(w, r, "GET, POST")
 		return
 	}
 	call := &watch.Call{WatchRequest: request}
@@ -55,30 +56,32 @@ func ServeWatch(w http.ResponseWriter, r *http.Request, pages *watch.Pages, admi
 		began, err = call.Stream(ctx, w)
 	}
 	if began {
-		io.WriteString(w, `{"problem":`+strings.TrimSpace(endOfWatch(err).body)+"}\n")
+		io.WriteString(w, `{"problem":`+strings.TrimSpace(endOfWatch(err).Body)+"}\n")
 	} else if err != nil {
 		endOfWatch(err).ServeHTTP(w, r)
 	}
 }
 
-func endOfWatch(err error) *Problem {
-	if p, worded := errors.AsType[*Problem](err); worded {
+func endOfWatch(err error) *problem.Problem {
+	if p, worded := errors.AsType[*problem.Problem](err); worded {
 		return p
 	} else if errors.Is(err, context.Canceled) {
 		err = errors.New("this server is stopping")
 	}
-	return Unavailable.Because("%v; go on from the last cursor, here or at another node", err)
+	return problem.Unavailable.Because("%v; go on from the last cursor, here or at another node", err)
 }
 
 func (a *api) serveWatch(w http.ResponseWriter, r *http.Request) {
-	ServeWatch(w, r, &a.pages, func(call *watch.Call) (context.Context, func(), *Problem) { return a.admitWatch(r.Context(), call) })
+	ServeWatch(w, r, &a.pages, func(call *watch.Call) (context.Context, func(), *problem.Problem) {
+		return a.admitWatch(r.Context(), call)
+	})
 }
 
 func (a *api) watch(ctx context.Context, in *verdictv1.WatchRequest, out *connect.ServerStream[verdictv1.WatchResponse]) error {
 	call := new(watch.Call)
 	call.WatchQuery = stream.WatchQuery{Prefix: in.GetPrefix(), Cursor: in.GetCursor(), FromNow: in.GetFromNow()}
 	if err := stream.CheckPrefix(call.Prefix); err != nil {
-		return grpcError(BadRequest.Because("%v", err))
+		return grpcError(problem.BadRequest.Because("%v", err))
 	}
 	ctx, end, p := a.admitWatch(ctx, call)
 	if p != nil {
@@ -91,7 +94,7 @@ func (a *api) watch(ctx context.Context, in *verdictv1.WatchRequest, out *connec
 	})))
 }
 
-func (a *api) admitWatch(ctx context.Context, call *watch.Call) (_ context.Context, end func(), _ *Problem) {
+func (a *api) admitWatch(ctx context.Context, call *watch.Call) (_ context.Context, end func(), _ *problem.Problem) {
 	x := exchangeOf(ctx)
 	hold, p := a.gate.tenants.of(x.identity).reserve(x.identity, 1)
 	if sleep(ctx, hold); p != nil {
@@ -101,7 +104,7 @@ func (a *api) admitWatch(ctx context.Context, call *watch.Call) (_ context.Conte
 	}
 	memory := &lasting{Reservation: &x.memory}
 	if call.Reserve = memory.add; memory.add(watchBytes) != nil {
-		return nil, nil, errOverloaded
+		return nil, nil, problem.ErrOverloaded
 	}
 	if x.identity != nil {
 		call.Reader = x.identity.Name
@@ -132,14 +135,14 @@ func (m *lasting) add(bytes int) error {
 		m.Shrink(-bytes)
 		m.EndWait(-bytes)
 	} else if !m.Grow(bytes) || !m.BeginWait(bytes) {
-		return errOverloaded
+		return problem.ErrOverloaded
 	}
 	m.bytes += bytes
 	return nil
 }
 
 // mayWatch goes by the caller's credential and rights as they are now.
-func (a *api) mayWatch(x *exchange, q stream.WatchQuery) *Problem {
+func (a *api) mayWatch(x *exchange, q stream.WatchQuery) *problem.Problem {
 	switch id, p := a.gate.identify(x.caller); {
 	case id == nil:
 		return p
@@ -156,7 +159,7 @@ func (a *api) feedFor(reader *access.Identity) watch.Source {
 		return func(yield func([]stream.Event, error) bool) {
 			updates, err := a.node.Feed().Watch(ctx, feed.Query{Prefix: q.Prefix, Cursor: q.Cursor, FromNow: q.FromNow, Pace: a.paceOf(reader)})
 			if err != nil {
-				yield(nil, BadRequest.Because("%v", err))
+				yield(nil, problem.BadRequest.Because("%v", err))
 				return
 			}
 			for u := range updates {

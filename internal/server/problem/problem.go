@@ -1,4 +1,5 @@
-package server
+// Package problem has the errors that nodes and the proxy tell their clients, and their form in HTTP.
+package problem
 
 import (
 	"bytes"
@@ -49,7 +50,7 @@ func (k Kind) URI() string { return "urn:verdict:problem:" + k.Name }
 type Problem struct {
 	Kind
 	Detail string
-	body   string // in the form of RFC 9457
+	Body   string // in the form of RFC 9457
 }
 
 // Because returns a problem of this kind, with its detail.
@@ -64,12 +65,12 @@ func (k Kind) Because(format string, args ...any) *Problem {
 	return &Problem{k, detail, string(body) + "\n"}
 }
 
-// errOverloaded is built once, since shedding a request must cost next to nothing.
-var errOverloaded = Overloaded.Because(
+// ErrOverloaded is built once, since shedding a request must cost next to nothing.
+var ErrOverloaded = Overloaded.Because(
 	"this node has more requests than it can serve; pause and ask again. A proposal may still win, so use the same key")
 
-// errConflict is the problem of a slot that was decided more than once.
-var errConflict = Conflict.Because(
+// ErrConflict is the problem of a slot that was decided more than once.
+var ErrConflict = Conflict.Because(
 	"this slot has conflicting decisions; do not act on it or ask another node, until an operator has run 'verdict conflicts' and 'verdict recover'")
 
 // The problems of slots that an administrator has closed. Both are final.
@@ -85,13 +86,13 @@ func (p *Problem) Error() string { return p.Detail }
 func (p *Problem) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	p.describe(w.Header())
 	w.WriteHeader(p.Status)
-	io.WriteString(w, p.body)
+	io.WriteString(w, p.Body)
 }
 
 // LastResponse returns p in HTTP/1.1, as the last answer on a connection that reaches no handler.
 func (p *Problem) LastResponse() []byte {
 	answer := http.Response{StatusCode: p.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true, Header: http.Header{},
-		ContentLength: int64(len(p.body)), Body: io.NopCloser(strings.NewReader(p.body))}
+		ContentLength: int64(len(p.Body)), Body: io.NopCloser(strings.NewReader(p.Body))}
 	p.describe(answer.Header)
 	var b bytes.Buffer
 	_ = answer.Write(&b) // a buffer takes everything
@@ -99,11 +100,11 @@ func (p *Problem) LastResponse() []byte {
 }
 
 func (p *Problem) describe(header http.Header) {
-	p.Kind.describe(header)
-	header.Set("Content-Length", strconv.Itoa(len(p.body)))
+	p.Kind.Describe(header)
+	header.Set("Content-Length", strconv.Itoa(len(p.Body)))
 }
 
-func (k Kind) describe(header http.Header) {
+func (k Kind) Describe(header http.Header) {
 	header.Set("Content-Type", "application/problem+json")
 	header.Set("Cache-Control", "no-store")
 	switch k {
