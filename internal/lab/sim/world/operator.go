@@ -302,18 +302,16 @@ func (w *world) export(prefix string, found func(slot, value string), retired fu
 }
 
 func (w *world) list(prefix string, found func(slot, value string), retired func(stream.Span)) error {
-	for q, more := (client.ListQuery{Prefix: prefix, Limit: pick(w.random, 0, 0, 2)}), true; more; more = q.Cursor != "" {
-		page, err := w.record.GoClient().ListPage(context.Background(), q)
-		if err != nil {
+	for d, err := range w.record.GoClient().List(context.Background(), client.ListQuery{Prefix: prefix, Limit: pick(w.random, 0, 0, 2)}) {
+		if partly, ok := errors.AsType[*client.PartlyRetiredError](err); ok {
+			for _, span := range partly.Retired {
+				retired(span)
+			}
+			return nil
+		} else if err != nil {
 			return err
 		}
-		for _, d := range page.Decisions {
-			found(d.Slot, string(d.Value))
-		}
-		for _, span := range page.Retired {
-			retired(span)
-		}
-		q.Cursor = page.Next
+		found(d.Slot, string(d.Value))
 	}
 	return nil
 }
