@@ -136,6 +136,11 @@ func deployedInHTTP1(t *testing.T, scene ...string) *load.Report {
 }
 
 func TestKnownIssueAnOverloadOfLargeValuesInBatchesIsRefusedLate(t *testing.T) {
+	t.Run("batches", func(t *testing.T) { largeOverload(t, "--http", "batch", "--rate", "2400") })
+	t.Run("single calls", func(t *testing.T) { largeOverload(t, "--http", "frames") })
+}
+
+func largeOverload(t *testing.T, callers ...string) {
 	// Its gigabytes go to memory, since on a disk they would slow every test beside it.
 	var room unix.Statfs_t
 	if err := unix.Statfs("/dev/shm", &room); err != nil || room.Bavail*uint64(room.Bsize) < 16<<30 {
@@ -147,7 +152,7 @@ func TestKnownIssueAnOverloadOfLargeValuesInBatchesIsRefusedLate(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(data) })
 	var report load.Report
-	if exit := play(t, &report, "bench", "testdata/large-overload.json", "--deployed", "--http", "batch", "--rate", "2400", "--callers", "balancer", "--data", data); exit != 0 {
+	if exit := play(t, &report, append([]string{"bench", "testdata/large-overload.json", "--deployed", "--callers", "balancer", "--data", data}, callers...)...); exit != 0 {
 		t.Fatal(&report)
 	}
 	// These callers ask again only if a node was silent for a second, or closed their connection.
