@@ -30,7 +30,23 @@ Three runs of each in turn, with the commands of [the manual](../docs/performanc
 
 A decision now takes 46 to 54 µs through the Go client, and 56 to 65 over HTTP/2: some three and a half times the roofline.
 
-## What is left
+## A second series
+
+This one follows [the work on the tails](batches-that-grow.md), and has sealing, the feed and healing built in. Three runs of each in turn, with no wrong answer or miss.
+
+| | `d01b7dfa` | `66b2a21c` | by the medians |
+|---|---|---|---|
+| the peak's p99, ms | 35.6, 10.7, 10.0 | 3.5, 3.4, 3.2 | 0.32 |
+| HTTP/2, thousand a second | 24, 21, 25 | 69, 82, 82 | 3.4 |
+| the same, mixed | 17, 14, 16 | 45, 55, 58 | 3.4 |
+| batches | 35, 34, 39 | 71, 87, 92 | 2.5 |
+| the Go client | 40, 36, 42 | 82, 103, 107 | 2.6 |
+| batches on four cores | 78, 80, 81 | 179, 209, 209 | 2.4 times one core |
+| p99 at 30,000 a second, ms | | 10.1, 7.9, 8.8 | |
+
+**The ratios rose mostly because the old release ran slower on this machine.** Run in turn with the first series' code, the Go client's rate had not moved.
+
+## What was left after the first series
 
 - **The later commit is about a tenth slower flat out on one core,** and its p50 at 30,000 a second rose from 2.9 ms to 4.7. Between the two, batches ceased to be held
   where the round trip is short. That is the likely cause, but the two series ran on different machines, and we have not run those commits in turn.

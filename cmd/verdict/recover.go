@@ -77,6 +77,8 @@ its survey. This cannot be undone. If it is interrupted, run it again.`,
 		flags.StringVar(&o.out, "out", "recovery", "the `DIR` for the plan, its report and the new cluster file")
 		flags.StringArrayVar(&o.addresses, "address", nil, "where a node will run, as `NAME=HOST:PORT`, if it has moved or is not a member")
 		flags.StringSliceVar(&o.keep, "keep", nil, "the `ID` of the decision to keep, of a slot that was decided twice")
+		// --seal-later lets an import restore decisions that the seals would call never decided. It is off since a late rival can
+		// win those slots meanwhile. Give it if you have such an export (journal/a-second-reading-of-sealing.md).
 		flags.BoolVar(&o.sealLater, "seal-later", false, "do not restore the seals that a group has lost, so that an import can first restore its decisions")
 	}
 	for _, c := range []*cobra.Command{cmd, survey, apply} {
