@@ -132,6 +132,17 @@ These stay weaker, because the product promises less or has other rules:
   image that is as new as they are [cannot be detected](../docs/failures.md#cannot-be-detected), so seed 6637 demanded what is not promised. The judge is unchanged. The rule is a little wider than
   its reason: it also leaves out an image that is older than the restored counters, and one that follows a reboot. Other steps draw both, with counters that were not restored just before.
 
+## Known issues that became ordinary tests
+
+A model that wrote none of these compared each with the test that it replaced. Those of stray tables, counters out of sight and hellos from one IPv6 network have the same steps and limits.
+The test of markers in a recovery now demands the seals, and its old case is that of `--seal-later`.
+
+| what differs | result |
+|---|---|
+| `TestAnAddEndsBesideABareMajority` allows the add 60 s. The known issue's test called it broken after 14 s. | **Weaker, and left.** It runs on a real clock beside other tests, with their usual minute. It would not notice an add that takes between 14 and 60 s. |
+| `TestWaitsDoNotTakeEveryStreamThatABalancerAllows` gives Java 64 streams and 10 s. | As strict for Python, the old test's only client: 8 streams and 2 s. Java is not shown to meet those. |
+| `TestAnOverloadOfLargeValuesDoesNotFeedItself` keeps the limit of 1 s, but has a simulated clock and no HTTP. | **Narrower.** The old scene on real processes is still played, as the single calls of the known issue about batches. So its lateness fails nothing below that test's ceiling. |
+
 ## Left
 
 | | what is still eased | |

@@ -1,0 +1,70 @@
+//go:build known
+
+package node_test
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/known"
+	"github.com/verdict-project/verdict/internal/node/members"
+)
+
+// addSpare adds and starts one, whose disk has no room while full says so.
+func (c *cluster) addSpare(full func() bool) {
+	i := len(c.members)
+	spare := c.newNode()
+	spare.Spare = true
+	c.changeUntil(0, topology.Change{Add: spare}, done)
+	c.members[i].fs = cramped{c.members[i].fs, full}
+	c.join(i, 0)
+	c.ready(i)
+}
+
+// A spare shares no group, so no neighbour misses it.
+func TestKnownIssueADeadSpareCountsAsFree(t *testing.T) {
+	c := startHealing(t, 3)
+	c.addSpare(func() bool { return false })
+	c.gauge("verdict_spares_free", 1, 0)
+	c.stop(3)
+	time.Sleep(history.Settling + history.Patience)
+	var broken error
+	if spare, _ := c.members[0].Map().NodeNamed("n3"); !spare.Away {
+		c.gauge("verdict_spares_free", 1, 0)
+		broken = errors.New("a spare counts as free, long after healing would have given up any other node")
+	}
+	known.Issue(t, broken)
+}
+
+func TestKnownIssueALearnerWithAFullDiskIsNotReplaced(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	c.decide(0, "slot/", 20)
+	var full [2]atomic.Bool
+	c.addSpare(full[0].Load)
+	c.addSpare(full[1].Load)
+	c.stop(2)
+	layout := c.members[0].Map()
+	d, _ := layout.Heal(topology.Findings{Overdue: []uint32{3}}) // as a steward would, just before the disk fills
+	d, err := layout.Plan(d, map[uint32]bool{3: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	full[0].Store(true)
+	c.eventually(func() error { return c.members[0].Maps().Propose(t.Context(), layout, d) })
+	c.changeUntil(0, topology.Change{HealAfter: topology.HealAfter(time.Second)}, done)
+	time.Sleep(history.Settling + history.Patience)
+	var broken error
+	if slices.ContainsFunc(c.members[0].Map().Moves(), func(m topology.Move) bool { return m.To.Node == 4 }) {
+		c.healingSays(members.Stuck, "wait for n3")
+		broken = errors.New("a dead node's seats wait for a spare whose disk is full, though another is free")
+	}
+	full[0].Store(false)
+	c.hasSeats(0, 2, false)
+	c.challenge(0, "slot/", 20)
+	known.Issue(t, broken)
+}
