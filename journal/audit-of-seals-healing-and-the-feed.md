@@ -23,16 +23,17 @@ Several scenes shared eight cores, at load averages of 70 to 400, with their dat
 | So has a backup | 113,597 | 0 |
 | After a restore the winner wins again | 23,117 | 0 |
 
-## An open breach: `complete` came too soon
+## With a planted bug, `complete` came too soon
 
 In one further run of `books-disks`, the feed said that it was complete up to 55.672 s, and only then gave a slot whose caller had been told by 55.654 s.
 That was the first `complete` of a new connection, with two nodes down. The build had two bugs planted in sealing, but no order covered the slot yet,
-so they are probably not the cause. It has been neither reproduced nor mended. A backup takes its stated time from the feed.
+so they were at first taken to be harmless. That was wrong. `seal-leaves-votes-unfinished` makes `replica.Unfinished` false for every ordinary vote, and the store uses that function to list
+the votes that the feed reads. So that build's feed missed a decision whose mark was not yet stored and which no push had brought. This comes from reading the code; the run was not repeated.
 
 ## Can the scenes fail?
 
 - With `copy-drops-the-retirement` planted, 5,969 of 15,462 late rivals won in `books-disks`. At first the scene only timed out, so a stuck scene now judges its calls.
-- With `sealed-without-a-copy` and `seal-leaves-votes-unfinished` planted, that scene **found neither.** The other two scenes were not played to their end with them.
+- With `sealed-without-a-copy` and `seal-leaves-votes-unfinished` planted, that scene **found neither by a promise of sealing,** and the second only through the feed. The other two scenes were not played to their end with them.
 - A scene is an error if a promise of the second judge had no case, if a kind of caller never met both kinds of `410`, or if half of its commands ended before their faults.
 - `control-group-stopped` could pass with every move already done. It now slows the new node's disk, and requires a move that only the control group holds up. Its run had five.
 

@@ -81,3 +81,12 @@ Random faults found nothing afterwards. Seven TLS nodes were killed, frozen, par
 None of 248 statements of `complete` lacked any of 35,583 decisions.
 
 The tests that were changed for the feed were read too, and are as strict. The simulator counts a shipped record as held only once the store has committed its table, and no longer waits until the replica is told so.
+
+## Readers that duelled over a large vote
+
+At seed 1927 of the simulator, the feed of a whole cluster was not complete after a minute. It skipped nothing, but its read of one vote kept failing. The value had 64 KiB and the links 100 kB/s, so an Accept took 0.7 to 1.4 s.
+The reads were hedged to all five replicas. Each gave a rival's round one second at most, and none behind a full link, and its small Prepare overtook the Accept. The slot was decided in round 373, after four minutes.
+
+For a large value, a replica now waits one second longer for every eight ballots, up to four seconds. A longer wait alone, tried with a step of four ballots, still took 110 rounds.
+So during that wait a replica also disregards a long round trip and suspicion, which the duel itself causes. A broken connection still ends the wait.
+The cost: if a rival freezes in such a duel, callers of that slot may be refused for up to four seconds.

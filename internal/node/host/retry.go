@@ -125,7 +125,8 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 	needsBallot, waited, rivalLasts := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked), RoundLasts
 	switch {
 	case needsBallot && g.rivalAtWork(slot):
-		rivalLasts -= now.Sub(g.rival(slot).heard)
+		r := g.rival(slot)
+		rivalLasts = g.lasts(slot, r) - now.Sub(r.heard)
 	case len(s.parked) > 0:
 		s.began, s.asked = now, now
 		g.unpark(s)

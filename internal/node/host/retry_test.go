@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -242,6 +243,30 @@ func TestAPreemptedRoundLeavesARivalThatItCannotHearAsLongAsItTookItself(t *test
 			t.Error("it waits for longer than that")
 		}
 	})
+}
+
+func TestAReadWaitsLongerOnlyForALargeValueWhoseBallotsKeepFailing(t *testing.T) {
+	for _, c := range []struct {
+		ballot paxos.Ballot
+		bytes  int
+		wait   time.Duration
+	}{
+		{paxos.Ballot{Round: 1}, peer.Large, RoundLasts},
+		{paxos.Ballot{Round: 16}, 8, RoundLasts},
+		{paxos.Ballot{Round: 16}, peer.Large, 3 * RoundLasts},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDistantReplica(t)
+			r.hear(replica.Message{Kind: replica.Accept, Ballot: c.ballot, Proposal: paxos.Proposal{Value: strings.Repeat("x", c.bytes)}})
+			if c.wait > RoundLasts { // the duel has filled the links
+				r.fakeLinks().roundTrip = func(uint32) time.Duration { return mesh.Patience }
+			}
+			r.read()
+			if before, after := r.roundAfter(c.wait-roundTrip), r.roundAfter(2*roundTrip); int(before) != int(c.ballot.Round) || after != before+1 {
+				t.Errorf("with %d bytes in round %d, the round is %d just before %v, and %d just after", c.bytes, c.ballot.Round, before, c.wait, after)
+			}
+		})
+	}
 }
 
 func TestRoundsThatAreOverAreForgotten(t *testing.T) {

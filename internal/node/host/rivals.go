@@ -69,11 +69,29 @@ type rival struct {
 	heard  time.Time
 }
 
+// lasts returns how long a rival's round counts as at work after it has asked this replica.
+//
+// A large Accept may take more than RoundLasts to cross a slow link, while a Prepare is small and overtakes it. Replicas
+// that read the slot would then preempt each other for ever. So the wait grows once several ballots have failed.
+func (g *group) lasts(slot string, r rival) time.Duration {
+	if longer := r.lastsIfLarge(); longer > RoundLasts {
+		if record, _ := g.replica.Record(slot); (&Request{Slot: slot, Proposal: record.Proposal}).Large() {
+			return longer
+		}
+	}
+	return RoundLasts
+}
+
+func (r rival) lastsIfLarge() time.Duration {
+	const roundsPerStep, steps = 8, 3
+	return RoundLasts * time.Duration(1+min(r.ballot.Round%paxos.SealRound/roundsPerStep, steps))
+}
+
 func (rs *rivals) hear(m *replica.Message, now time.Time) {
 	if now.Sub(rs.swept) > RoundLasts {
 		rs.swept = now
 		for slot, r := range rs.rounds.All {
-			if now.Sub(r.heard) > RoundLasts {
+			if now.Sub(r.heard) > r.lastsIfLarge() {
 				rs.rounds.Delete(slot)
 			}
 		}
@@ -123,6 +141,9 @@ func (g *group) rivalAtWork(slot string) bool {
 		return false
 	}
 	silence := time.Since(r.heard)
+	if lasts := g.lasts(slot, r); lasts > RoundLasts { // the duel itself fills the links, and makes the rival seem unwell
+		return silence < lasts && !g.node.Links.BrokeWithin(r.node, silence)
+	}
 	// A round trip this long is a faulty link and not distance. The rival's round would outlast the calls that
 	// wait for it.
 	inTime := g.node.Links.RoundTrip(r.node) < mesh.Patience*3/4
