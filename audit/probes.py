@@ -17,8 +17,8 @@ def plain(port, method, path, body=None, headers={}):
 
 
 def refuses_pages(port):
-    strangers = {"Origin": "https://example.org"}, {"Sec-Fetch-Site": "cross-site"}, {"Host": "example.org"}
-    return [plain(port, "PUT", "/v1/slots/page", b"x", headers) for headers in strangers] + [plain(port, "GET", "/v1/slots/page")] == [403, 403, 421, 404]
+    foreign = {"Origin": "https://example.org"}, {"Sec-Fetch-Site": "cross-site"}, {"Host": "example.org"}
+    return [plain(port, "PUT", "/v1/slots/page", b"x", headers) for headers in foreign] + [plain(port, "GET", "/v1/slots/page")] == [403, 403, 421, 404]
 
 
 def doors():

@@ -8,7 +8,7 @@ open files allowed, the nodes exited.
 **Cause.** A node let in 1,024 strangers whatever its limit on files, for 5 s each, and then stopped accepting. A dial is given up after 1 s.
 
 **Fix.** It always accepts, and a newcomer displaces a stranger: the one whose age, times the number from its host that have come
-equally far, is greatest (`peer/strangers.go`). By age alone, a fast flood would push out a node in mid-handshake.
+equally far, is greatest (`peer/unverified.go`). By age alone, a fast flood would push out a node in mid-handshake.
 Strangers get an eighth of the descriptors at most.
 
 A sibling took a node past 1 GiB: a node's own certificate, which it shows to anybody, followed by a huge one and no signature.

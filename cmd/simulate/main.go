@@ -34,8 +34,10 @@ It exits with 0 if no promise was broken, and with 3 if one was.
 const exitError, exitUsage, exitBroken = 1, 2, 3
 
 var (
-	seed      = pflag.Uint64("seed", 1, "the seed to run, or with --seeds the first")
-	seeds     = pflag.Int("seeds", 0, "how many seeds to run")
+	seed  = pflag.Uint64("seed", 1, "the seed to run, or with --seeds the first")
+	seeds = pflag.Int("seeds", 0, "how many seeds to run")
+	// --keep-going and --no-shrink give a count of failing seeds sooner. They are off since one shrunk failure is what a fix
+	// needs. Give them to measure how often a bug shows (journal/simulating-whole-nodes.md).
 	keepGoing = pflag.Bool("keep-going", false, "with --seeds, list every seed that fails")
 	budget    = pflag.Duration("budget", 0, "with --seeds, stop after so long")
 	bugFile   = pflag.String("plant", "", "plant the bug in a .diff `FILE` first; see docs/planted-bugs.md")

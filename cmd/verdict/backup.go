@@ -48,6 +48,8 @@ Exit codes:
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
+	// --until-complete makes a backup a job that ends. It is off since a restore loses all that was decided after the last run.
+	// Give it where nothing can run all the time, or for a last copy of a sealed cluster (journal/continuous-backup.md).
 	cmd.Flags().BoolVar(&o.once, "until-complete", false, "exit once DIR has all that was decided and sealed before the start")
 	// --metrics-listen lets Prometheus alert on lag. It is off since it opens a port, in plain text, and gains no speed. Give it
 	// unless something runs 'verdict backup status' on the far copy (journal/continuous-backup.md).

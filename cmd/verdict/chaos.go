@@ -95,6 +95,8 @@ since the recorder stalled, left requests unsent or ran out of files.`,
 	flags.StringVar(&o.out, "out", "", "the directory for what runs leave (default: a new temporary one)")
 	flags.BoolVar(&o.json, "json", false, "print each run's report as a line of JSON")
 	flags.StringVar(&o.record, "record", "", "with --endpoints, write every request to `FILE` for 'chaos judge'; Ctrl-C then ends only the load")
+	// --no-read-back lets a run end while groups are stopped. It is off since only the read-back shows a lost decision.
+	// Give it if the faults call for a recovery (journal/audit-of-founding-and-recovery.md).
 	flags.BoolVar(&o.noReadBack, "no-read-back", false, "with --record, end with the load, since the cluster will need a recovery; judge the record against an export")
 	flags.StringSliceVar(&o.clients, "clients", nil, "send the load through a mix of these `KINDS`: "+strings.Join(chaos.Kinds, ", ")+"; or all")
 	flags.DurationVar(&o.patience, "patience", 0, "how long a request waits for one node (default 3s, and 10s with a mix of --clients)")

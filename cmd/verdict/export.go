@@ -47,6 +47,8 @@ Exit codes:
 	}
 	cmd.Flags().StringVar(&o.prefix, "prefix", "", "only the slots whose names begin with `P`")
 	cmd.Flags().StringVarP(&o.output, "output", "o", "", "write to `FILE` instead of standard output")
+	// --resume saves reading again what FILE already has. It is off since the result is then only as recent as the first start.
+	// Give it after a long export was interrupted (journal/a-complete-export.md).
 	cmd.Flags().BoolVar(&o.resume, "resume", false, "go on with an interrupted export to FILE; it is then complete as of the first start")
 	// This saves the sound groups' decisions during an outage, and gains no speed. It is off because an export with gaps
 	// is no backup. Give it when a group will stay stopped for long (journal/closing-the-books.md).

@@ -63,7 +63,11 @@ Exit codes:
 	// These three say what only the operator knows, and gain no speed. Each is off because a wrong owner tells the
 	// winner's retry that it lost. Give one when the import asks for it (journal/an-import-guesses-nothing.md).
 	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept owners that are no identity of this cluster")
+	// --yes lets an import go on past a retirement that covers slots here. It is off since the wrong file would delete them for
+	// good. Give it once you have read what the import names (journal/closing-the-books.md).
 	cmd.Flags().BoolVar(&o.yes, "yes", false, "retire what FILE gives as retired, even if that deletes slots of this cluster")
+	// --wider-retirements lets an import pass a watermark that covers more than the export. It has no default since "apply"
+	// deletes other slots, and "skip" lets retired ones be won again. Give it when asked (journal/a-second-reading-of-sealing.md).
 	cmd.Flags().StringVar((*string)(&o.wider), "wider-retirements", "", "`apply|skip` a retirement that reaches beyond the exported prefix")
 	cmd.MarkFlagsMutuallyExclusive("identity", "plain-keys", "joined-keys")
 	o.timeout = 30 * time.Second // to outlast a restart

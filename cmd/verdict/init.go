@@ -65,6 +65,8 @@ type initOptions struct {
 
 func (o *initOptions) addFlags(flags *pflag.FlagSet) {
 	flags.TextVar(&o.healAfter, "heal-after", o.healAfter, "how long a node may be down before its seats go to others: a `DURATION`, or off")
+	// --spare lets a dead node be healed without loading the others, and in a cluster of five at all. There is none by default since
+	// a spare carries no load until then. Give it if the other nodes lack room for more seats (journal/healing.md).
 	flags.StringArrayVar(&o.spares, "spare", nil, "`NAME=HOST:PORT[@ZONE]`: a node that holds no seats until another dies; may be repeated")
 	flags.IntVar(&o.groups, "groups", topology.DefaultGroups, "how many groups the slots are spread over")
 	// A rule took the p99 across regions from 159 ms to 38 to 40. There is none by default, since only the operator knows where

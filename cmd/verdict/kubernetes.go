@@ -53,6 +53,8 @@ func newKubernetesBootstrapCommand() *cobra.Command {
 		},
 	}
 	o.addFlags(cmd)
+	// --record-only keeps a cluster from being founded again after its volumes and its record are deleted. It is off since the
+	// first install must found it. Turn it on after that, with the value "founded" (journal/founding.md).
 	cmd.Flags().BoolVar(&recordOnly, "record-only", false, "the cluster has run: never found it, even if there is no record")
 	return cmd
 }

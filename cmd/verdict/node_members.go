@@ -44,6 +44,8 @@ func newMemberCommands() []*cobra.Command {
 		func(args []string) (topology.ChangeRequest, error) {
 			return topology.ChangeRequest{Add: args[0], Spare: spare}, noneEmpty(args)
 		})
+	// --spare lets a dead node be healed without loading the others, and in a cluster of five at all. It is off since a spare
+	// carries no load until then. Give it if the other nodes lack room for more seats (journal/healing.md).
 	add.Flags().BoolVar(&spare, "spare", false, "give it no replicas until it takes those of a node that has died")
 	return []*cobra.Command{
 		newApplyCommand(),

@@ -51,6 +51,8 @@ Exit codes:
 			return nil
 		},
 	}
+	// --force lets a majority, or the whole cluster, be drained for one reboot, so that no group waits afterwards. It is off since
+	// those groups refuse every call meanwhile. Give it for a planned outage (journal/parking.md).
 	cmd.Flags().BoolVar(&force, "force", false, "drain even if groups stop meanwhile, and pass over nodes that fail")
 	nodes.addFlags(cmd)
 	return cmd

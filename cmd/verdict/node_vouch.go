@@ -28,6 +28,8 @@ snapshot from that time is restored later. Bringing the other nodes back is alwa
 		RunE:              func(cmd *cobra.Command, _ []string) error { return vouch(cmd, &nodes, also, yes) },
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask for confirmation")
+	// --also lets a seat that is changing hands vote again. It is off since a vouch for the old holder's disk, if that was rolled
+	// back, can decide a slot twice. Give it when the 503 names it (journal/bug-vouch-covered-another-disk.md).
 	cmd.Flags().StringSliceVar(&also, "also", nil, "vouch for the disks of these `nodes` too, whose seats the node is taking over")
 	nodes.addFlags(cmd)
 	return cmd

@@ -68,6 +68,8 @@ two minutes. To keep the decisions, run 'verdict seal' and 'verdict export' firs
 
 func (o *orderOptions) command(cmd *cobra.Command) *cobra.Command {
 	cmd.Args, cmd.ValidArgsFunction, cmd.RunE = cobra.MaximumNArgs(1), cobra.NoFileCompletions, o.run
+	// --all keeps a forgotten client from deciding anything here. It is off, and no empty prefix stands for it, since it closes
+	// the cluster for ever. Give it before a move to another cluster (journal/closing-the-books.md).
 	cmd.Flags().BoolVar(&o.all, "all", false, "every slot of the cluster")
 	cmd.Flags().BoolVar(&o.yes, "yes", false, "do not ask for confirmation")
 	cmd.Flags().BoolVar(&o.json, "json", false, "print the receipt as JSON")

@@ -52,9 +52,13 @@ Exit codes:
 		RunE:              func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
 	cmd.Flags().StringVar(&o.cursorFile, "cursor-file", "", "keep the place in `FILE`, and go on from there if it exists")
+	// --from-now saves reading the whole prefix. It is off since the consumer then never gets the old decisions. Give it if only
+	// new ones matter (journal/the-feed.md).
 	cmd.Flags().BoolVar(&o.query.FromNow, "from-now", false, "with no cursor, leave out the decisions that were made earlier")
 	cmd.Flags().BoolVar(&o.once, "until-complete", false, "exit once every decision from before the start has been printed")
 	cmd.Flags().BoolVar(&o.progress, "progress", false, `also print lines with "cursor", and with the time up to which the output is "complete"`)
+	// --whole gives all that a copy of a decision needs. It is off since whoever has a winner's key is told that they won.
+	// Give it only if the output is guarded as the cluster is (journal/continuous-backup.md).
 	cmd.Flags().BoolVar(&o.query.Whole, "whole", false, "print every winner's key, which takes an administrator")
 	o.addClusterFlags(cmd)
 	return cmd

@@ -30,7 +30,7 @@ tls:
   certManager: true
   # By default the chart makes an authority for this cluster alone. Another must fill in ca.crt,
   # and whoever may ask it for a certificate can be any node or client.
-  # Name one only if your rules require a common authority. There is no gain to measure, and no journal entry.
+  # Name one only if your rules require a common authority. There is no gain to measure (journal/who-may-decide.md).
   issuerRef: {}
 
 data:

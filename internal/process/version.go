@@ -14,7 +14,7 @@ var commit string
 // pseudoVersion matches the commit in the version that "go install" gives to one without a tag.
 var pseudoVersion = regexp.MustCompile(`\d{14}-([0-9a-f]{12})`)
 
-// Version returns the release and, if the build knows it, the commit, as in 0.1.0+9d2984a0c1b2.
+// Version returns the release and, if the build knows it, the commit, as in 0.2.0+9d2984a0c1b2.
 func Version() string {
 	info, ok := debug.ReadBuildInfo()
 	if commit != "" {

@@ -31,7 +31,7 @@ type auditLog struct {
 // request, unless that is an administrator's. Otherwise a caller could flood the log by varying them.
 type auditEvent struct {
 	kind     string
-	identity string // empty for a stranger, and without TLS
+	identity string // empty for an unauthenticated caller, and without TLS
 	action   string
 }
 

@@ -32,7 +32,7 @@ import (
 const (
 	// healthPeriod is how soon a client that watches the health hears of a change.
 	healthPeriod = time.Second
-	// maxQuestionBytes bounds a message to the health check, which strangers may send, or to reflection.
+	// maxQuestionBytes bounds a message to the health check, which unauthenticated callers may send, or to reflection.
 	maxQuestionBytes = 1 << 10
 
 	// Older tools know reflection only by this name. Its messages are the same.

@@ -52,7 +52,7 @@ func (m *multiplexer) arrival() time.Time {
 // Open implements h2.Handler.
 func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	if s.Others() == 0 {
-		m.conn.Settle()
+		m.conn.ResetReceived()
 	}
 	if from := credentialsOf(m.conn, r); m.latest == nil || m.latest.caller != from {
 		m.latest = new(m.originOf(m.conn, from))

@@ -61,7 +61,7 @@ func (m proxyMultiplexer) Open(s *h2.Stream, r *http.Request) {
 	}
 	s.Charge(memory)
 	if s.Others() == 0 {
-		m.conn.Settle()
+		m.conn.ResetReceived()
 	}
 	arrived := m.conn.Arrival(2)
 	serveOnGoroutine(s, m.conn, m.log, func(w http.ResponseWriter, r *http.Request) { m.handler.serve(m.conn, w, r, arrived) })

@@ -394,7 +394,7 @@ func CheckCluster(r *http.Request, own string) *problem.Problem {
 }
 
 // checkHost defends a server without TLS against DNS rebinding, by which a page from the Internet
-// points its own name at loopback. It lets pass the hosts that no stranger can own (addresses, localhost
+// points its own name at loopback. It lets pass the hosts that no attacker can own (addresses, localhost
 // and names without a dot), and those that known, which may be nil, accepts in lower case.
 func checkHost(r *http.Request, known func(name string) bool) *problem.Problem {
 	host, _, err := net.SplitHostPort(r.Host)

@@ -70,7 +70,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 		if _, lapsed := a.gate.identify(s.from); lapsed != nil {
 			return // the client dials again, perhaps with a newer credential
 		}
-		x.conn.Settle()
+		x.conn.ResetReceived()
 		burst := a.gate.beginBurst()
 		for i := range calls {
 			x.conn.NoteValue(len(calls[i].Value))

@@ -31,7 +31,7 @@ func TestALiveOwnerKeepsItsClaimAndADeadOneLosesIt(t *testing.T) {
 		owner, rival := c.driver(t, job), c.driver(t, after(job))
 		kept := owner.leasing(job, lease, patience).running(t, 1)
 		owner.leasing(job+" dies", lease, patience).running(t, 1)
-		follower, heir := rival.leasing(job, 500*time.Millisecond, 2*patience), rival.leasing(job+" dies", 500*time.Millisecond, 2*patience)
+		follower, successor := rival.leasing(job, 500*time.Millisecond, 2*patience), rival.leasing(job+" dies", 500*time.Millisecond, 2*patience)
 		c.awaitDecision(t, job+"/once/4")
 		if renewal := c.holds(job + "/once/4")[1]; !layout.MatchString(renewal) {
 			t.Fatalf("the fourth renewal is %q", renewal)
@@ -39,11 +39,11 @@ func TestALiveOwnerKeepsItsClaimAndADeadOneLosesIt(t *testing.T) {
 		kept.end("return", "first").result().is(t, "ran", "first", "1")
 		follower.result().is(t, "replayed", "first", "1")
 
-		if len(heir.results) > 0 {
-			t.Fatalf("while the owner lived, its rival got %q", heir.result())
+		if len(successor.results) > 0 {
+			t.Fatalf("while the owner lived, its rival got %q", successor.result())
 		}
 		owner.kill()
-		heir.running(t, 2).end("return", "second").result().is(t, "ran", "second", "2")
+		successor.running(t, 2).end("return", "second").result().is(t, "ran", "second", "2")
 	})
 }
 

@@ -110,7 +110,7 @@ func (t *trust) recall(certificates []*x509.Certificate, r role) (*holder, error
 func (t *trust) verify(certificates []*x509.Certificate, r role) (*holder, error) {
 	leaf, intermediates := certificates[0], x509.NewCertPool()
 	options := x509.VerifyOptions{Roots: t.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	// The chain is trusted from the top down, so that no signature is checked with a stranger's key.
+	// The chain is trusted from the top down, so that no signature is checked with an untrusted key.
 	// Going up from the leaf, a dozen certificates that sign each other cost a third of a second.
 	for _, c := range slices.Backward(certificates[1:]) {
 		if _, err := c.Verify(options); err == nil {

@@ -193,7 +193,7 @@ func (p *planner) pick(group int, offered paxos.Seats, nodes []uint32) (best mov
 			fellows += count(!offered.Has(paxos.Seat(i)) && zone != "" && p.nodes[holder].Zone == zone)
 		}
 		// A team takes the seats of its own zones first, or one member might take the only seat that suits another.
-		cost := [...]int{p.strangers(m, offered), count(!inTeam), count(inTeam && p.changesZone(m)), fellows, -p.lack[zone], p.surplus(node)}
+		cost := [...]int{p.newNeighbours(m, offered), count(!inTeam), count(inTeam && p.changesZone(m)), fellows, -p.lack[zone], p.surplus(node)}
 		if !found || slices.Compare(cost[:], least[:]) < 0 {
 			best, least, found = m, cost, true
 		}

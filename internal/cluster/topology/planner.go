@@ -342,7 +342,7 @@ func (p *planner) suitsZone(m move) bool {
 // compareTies prefers the move that spreads zones more, and then the one that
 // makes fewer new neighbours.
 func (p *planner) compareTies(a, b move) int {
-	return cmp.Or(cmp.Compare(p.crowd(a), p.crowd(b)), cmp.Compare(p.strangers(a, 0), p.strangers(b, 0)))
+	return cmp.Or(cmp.Compare(p.crowd(a), p.crowd(b)), cmp.Compare(p.newNeighbours(a, 0), p.newNeighbours(b, 0)))
 }
 
 // possible is false if the node is to hold a seat of the group already, or holds another or is handing it over.
@@ -366,8 +366,8 @@ func (p *planner) crowd(m move) int {
 	return count
 }
 
-// strangers returns how many new neighbours the move would give the node, if the given seats also changed hands.
-func (p *planner) strangers(m move, going paxos.Seats) (count int) {
+// newNeighbours returns how many new neighbours the move would give the node, if the given seats also changed hands.
+func (p *planner) newNeighbours(m move, going paxos.Seats) (count int) {
 	for i, node := range p.target[m.group] {
 		if i != m.seat && !going.Has(paxos.Seat(i)) && p.neighbours(m.to)[node] == 0 {
 			count++

@@ -96,7 +96,7 @@ type Replica struct {
 	renewed bool
 	// resuming is set if this process has claimed the present incarnation on a parked disk.
 	resuming bool
-	// vouched is set while an operator's word for the disk waits to take effect.
+	// vouched is set while an operator's vouch for the disk waits to take effect.
 	vouched bool
 	trusted bool
 	// inheriting is set if the process began under a map that still names the seat's previous holder.

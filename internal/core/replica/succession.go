@@ -155,7 +155,7 @@ func (r *Replica) inheritOwnDisk(saved *Header, evidence Standing) {
 	r.claim()
 }
 
-// vouchForInheritance takes an operator's word for both disks, the new holder's and the former holder's. Unlike other
+// vouchForInheritance takes an operator's vouch for both disks, the new holder's and the former holder's. Unlike other
 // words it cannot wait to take effect: until a majority has flushed the claim, the former holder may yet vote again.
 func (r *Replica) vouchForInheritance() bool {
 	s := &r.header.Succession

@@ -198,7 +198,7 @@ type State []NodeState
 func Healthy(members int, faults []workload.Fault) State {
 	s := make(State, members)
 	for _, f := range faults {
-		s = append(s, slices.Repeat(State{{Role: Outside, Process: Down}}, len(newcomers(f)))...)
+		s = append(s, slices.Repeat(State{{Role: Outside, Process: Down}}, len(joiners(f)))...)
 	}
 	for i := range s {
 		s[i].Links = make([]Link, len(s))
@@ -246,7 +246,7 @@ func (s State) After(f workload.Fault) State {
 			v.node(&next[i], f)
 		}
 	}
-	for _, i := range newcomers(f) {
+	for _, i := range joiners(f) {
 		next[i].Role, next[i].Process = Joining, Running
 	}
 	for from := range next {

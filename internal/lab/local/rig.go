@@ -40,7 +40,7 @@ func NewRig(cluster *Cluster, faults []workload.Fault) (*Rig, error) {
 	r := &Rig{cluster: cluster, state: Healthy(len(cluster.Nodes), faults)}
 	var needs equipment
 	for i, f := range faults {
-		if err := errors.Join(layOut(cluster, newcomers(f)), Validate(f, len(cluster.Nodes))); err != nil {
+		if err := errors.Join(layOut(cluster, joiners(f)), Validate(f, len(cluster.Nodes))); err != nil {
 			return nil, fmt.Errorf("fault %d: %w", i+1, err)
 		}
 		needs |= verbs[f.Do].needs
@@ -60,8 +60,8 @@ func NewRig(cluster *Cluster, faults []workload.Fault) (*Rig, error) {
 }
 
 // layOut adds nodes to the cluster. They get their numbers in order.
-func layOut(cluster *Cluster, newcomers []int) error {
-	for _, number := range newcomers {
+func layOut(cluster *Cluster, joiners []int) error {
+	for _, number := range joiners {
 		if number != len(cluster.Nodes) {
 			return fmt.Errorf("the next new node is number %d, not %d", len(cluster.Nodes), number)
 		}
@@ -218,7 +218,7 @@ const (
 )
 
 // new nodes returns the nodes that a fault brings in.
-func newcomers(f workload.Fault) []int {
+func joiners(f workload.Fault) []int {
 	switch f.Do {
 	case "add":
 		return f.Nodes.Numbers
@@ -248,14 +248,14 @@ func (r *Rig) beginChange(ctx context.Context, f workload.Fault) error {
 			change = append(change, r.cluster.Nodes[i].Name)
 		}
 	}
-	for _, i := range newcomers(f) {
+	for _, i := range joiners(f) {
 		change = append(change, r.cluster.Nodes[i].Name+"="+r.cluster.Nodes[i].Addr)
 	}
 	r.changes = append(r.changes, change)
 	if _, err := r.operate(ctx, append(slices.Clone(change), "--detach")); err != nil {
 		return err
 	}
-	for _, i := range newcomers(f) {
+	for _, i := range joiners(f) {
 		n := r.cluster.Nodes[i]
 		file, err := r.operate(ctx, []string{"node", "map"})
 		if err != nil {

@@ -117,8 +117,8 @@ func (k *Keeper) randomNodes(count int) (ids []uint32) {
 	return ids
 }
 
-// Greet tells the map's version to a node that has connected, be it a stranger: after a start on an old map, all of
-// this node's real neighbours may be. The network also reports a dead stranger as up once it drops the idle link,
+// Greet tells the map's version to a node that has connected, neighbour or not: after a start on an old map, all of
+// this node's real neighbours may look like outsiders. The network also reports a dead outsider as up once it drops the idle link,
 // and a message to that one would start the dialling all over again.
 func (k *Keeper) Greet(id uint32) {
 	if k.mesh.Peers.Connected(id) {
@@ -237,7 +237,7 @@ type neighbourhood struct {
 	nodes  []uint32
 }
 
-// Neighbours returns the nodes that share a group with this one. Any other is a stranger.
+// Neighbours returns the nodes that share a group with this one. Any other node is an outsider.
 func (k *Keeper) Neighbours() []uint32 {
 	known, layout := k.neighbourhood.Load(), k.Map()
 	if known == nil || known.layout != layout {

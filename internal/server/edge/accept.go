@@ -96,7 +96,7 @@ func (a *acceptor) run() {
 		case err != nil:
 			a.log.Warn("cannot accept a client; is the limit on open files too low?", "error", err)
 			time.Sleep(100 * time.Millisecond)
-		case a.conns.count() < a.maxConns, a.conns.guarded && a.conns.closeOldestStranger():
+		case a.conns.count() < a.maxConns, a.conns.guarded && a.conns.closeOldestAnonymous():
 			c := a.conns.add(socket.Wrap(tcp))
 			a.serving.Go(func() { a.serve(c) })
 		default:

@@ -25,14 +25,14 @@ const (
 	spareBytes = 16 << 20
 	// Callers without a credential have room of their own, beside maxNodeBytes: enough for some 4,000 health checks. A
 	// connection that has shown no credential may take half of it. They can ask only for small things.
-	maxStrangersBytes       = 64 << 20
-	maxStrangerRequestBytes = 128 << 10
+	maxAnonymousBytes        = 64 << 20
+	maxAnonymousRequestBytes = 128 << 10
 )
 
 // budget counts the bytes that are reserved on a node.
 type budget struct {
 	held      atomic.Int64
-	strangers atomic.Int64 // not part of held
+	anonymous atomic.Int64 // not part of held
 	accounts  sync.Map     // by identity. Without TLS everybody is one caller
 }
 
@@ -43,7 +43,7 @@ type account struct {
 	waiting atomic.Int64 // the part of that which is for reads that wait
 }
 
-func (b *budget) total() int { return int(b.held.Load() + b.strangers.Load()) }
+func (b *budget) total() int { return int(b.held.Load() + b.anonymous.Load()) }
 
 // share returns how much one caller may hold once n more bytes are reserved.
 func (b *budget) share(n int64) int64 { return callerShare * (maxNodeBytes - b.held.Load() - n) }
@@ -64,14 +64,14 @@ func (c *Conn) accountOf(name string) *account {
 // Reservation is the bytes that one request holds. They count for its connection, its caller and the node.
 type Reservation struct {
 	conn   *Conn
-	caller *account // nil for a stranger
+	caller *account // nil for an anonymous caller
 	bytes  atomic.Int64
 }
 
 // released is a Reservation's bytes once it has ended.
 const released = -1
 
-// Open readies an empty reservation for a request on c. The identity is nil without TLS, and for a stranger.
+// Open readies an empty reservation for a request on c. The identity is nil without TLS, and for an anonymous caller.
 func (r *Reservation) Open(c *Conn, id *access.Identity) {
 	if r.conn = c; id != nil {
 		r.caller = c.accountOf(id.Name)
@@ -137,8 +137,8 @@ func (r *Reservation) fits(n int64) bool {
 	case onConn > maxConnBytes && !r.conn.backpressure.shared.Load(): // or one caller could fill a load balancer's
 		return false
 	case r.caller == nil:
-		return r.bytes.Load()+n <= maxStrangerRequestBytes && b.strangers.Load()+n <= maxStrangersBytes &&
-			(onConn <= maxStrangersBytes/2 || r.conn.identified.Load())
+		return r.bytes.Load()+n <= maxAnonymousRequestBytes && b.anonymous.Load()+n <= maxAnonymousBytes &&
+			(onConn <= maxAnonymousBytes/2 || r.conn.identified.Load())
 	}
 	// A caller's share shrinks as others reserve, and its waits cannot. They must not keep out its other calls.
 	own, share := r.caller.held.Load()+n, b.share(n)
@@ -149,7 +149,7 @@ func (r *Reservation) count(n int64) {
 	b := &r.conn.set.budget
 	r.conn.reserved.Add(n)
 	if r.caller == nil {
-		b.strangers.Add(n)
+		b.anonymous.Add(n)
 		return
 	}
 	r.caller.held.Add(n)

@@ -40,7 +40,7 @@ type connSet struct {
 
 	mu        sync.Mutex
 	open      map[*Conn]struct{}
-	strangers list.List // the open connections that have shown no credential, oldest first
+	anonymous list.List // the open connections that have shown no credential, oldest first
 }
 
 func newConnSet(log *slog.Logger) *connSet {
@@ -59,14 +59,14 @@ func (s *connSet) add(socket net.Conn) *Conn {
 	c := &Conn{Conn: socket, set: s, closed: make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.open[c], c.place = struct{}{}, s.strangers.PushBack(c)
+	s.open[c], c.place = struct{}{}, s.anonymous.PushBack(c)
 	return c
 }
 
-// closeOldestStranger reports whether there was one.
-func (s *connSet) closeOldestStranger() bool {
+// closeOldestAnonymous reports whether there was one.
+func (s *connSet) closeOldestAnonymous() bool {
 	s.mu.Lock()
-	oldest := s.strangers.Front()
+	oldest := s.anonymous.Front()
 	s.mu.Unlock()
 	if oldest != nil {
 		oldest.Value.(*Conn).Close()
@@ -99,7 +99,7 @@ type Conn struct {
 	closed chan struct{}
 	chain  *access.Chain // nil if the client showed no certificate
 	served *servedConn   // nil unless it speaks HTTP/1
-	place  *list.Element // among the set's strangers
+	place  *list.Element // among the set's anonymous connections
 
 	input *h2.Input // nil unless it speaks HTTP/2
 	http2 *h2.Conn  // likewise; only its reader uses either
@@ -188,7 +188,7 @@ func (c *Conn) Close() error {
 	c.set.mu.Lock()
 	if _, open := c.set.open[c]; open {
 		delete(c.set.open, c)
-		c.set.strangers.Remove(c.place)
+		c.set.anonymous.Remove(c.place)
 		close(c.closed)
 	}
 	c.set.mu.Unlock()
@@ -221,14 +221,14 @@ func (c *Conn) identify() {
 		return
 	}
 	c.set.mu.Lock()
-	c.set.strangers.Remove(c.place)
+	c.set.anonymous.Remove(c.place)
 	c.set.mu.Unlock()
 	c.set.handshakes.storm.observe(c.measured)
 }
 
-// Settle resets the count of received bytes by which closeHeaviest weighs the connection. It is called once all of
+// ResetReceived resets the count of received bytes by which closeHeaviest weighs the connection. It is called once all of
 // them have been answered, or are covered by a reservation.
-func (c *Conn) Settle() { c.received.Store(0) }
+func (c *Conn) ResetReceived() { c.received.Store(0) }
 
 // Chain returns the client's certificates, or nil if it showed none.
 func (c *Conn) Chain() *access.Chain { return c.chain }

@@ -36,7 +36,7 @@ func newHTTP1Server(log *slog.Logger, handler func(*Conn, http.ResponseWriter, *
 		DisableGeneralOptionsHandler: true,
 		ConnContext:                  withConn,
 		ConnState:                    noteState,
-		ErrorLog:                     slog.NewLogLogger(log.Handler(), slog.LevelDebug), // any stranger can cause these lines
+		ErrorLog:                     slog.NewLogLogger(log.Handler(), slog.LevelDebug), // anybody can cause these lines
 	}
 }
 
@@ -69,7 +69,7 @@ func noteState(served net.Conn, state http.ConnState) {
 		return
 	}
 	h := served.(*servedConn)
-	h.base.Settle()
+	h.base.ResetReceived()
 	h.answering.Store(false)
 	// The next request may lie in net/http's buffer, and is then parsed without a read.
 	_ = h.base.noteArrival(readWeight, parsedBytes*bufferBytes) // a closed connection ends at its next read or write

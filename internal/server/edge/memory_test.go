@@ -70,8 +70,8 @@ func TestStrangersHaveRoomOfTheirOwnAndNoMore(t *testing.T) {
 		for c := openConn(t, set); c.reserveFor(nil).Grow(requestBytes); {
 		}
 	}
-	if held := set.budget.total(); held != maxStrangersBytes {
-		t.Errorf("strangers hold %d MiB", held>>20)
+	if held := set.budget.total(); held != maxAnonymousBytes {
+		t.Errorf("anonymous callers hold %d MiB", held>>20)
 	}
 	var held int
 	for range 10 {

@@ -30,8 +30,8 @@ const (
 	parsedBytes = 64
 	// connWeight is what a connection weighs for being open, in bytes received.
 	connWeight = 1 << 10
-	// strangerRounds is how often only strangers' connections are closed, before anybody's are. The last takes them all.
-	strangerRounds = 3
+	// anonymousRounds is how often only anonymous connections are closed, before anybody's are. The last takes them all.
+	anonymousRounds = 3
 	// unwindTime lets the goroutines of closed connections end, before memory is measured again.
 	unwindTime = 20 * time.Millisecond
 )
@@ -91,7 +91,7 @@ func (c *Conn) checkMemory(expected int) <-chan struct{} {
 func (s *connSet) makeRoom() {
 	debug.FreeOSMemory() // it may only be that the collector is behind
 	for round := 0; s.memoryIsShort() && s.count() > 0; round++ {
-		if closed := s.closeHeaviest(round < strangerRounds, round == strangerRounds-1); closed > 0 {
+		if closed := s.closeHeaviest(round < anonymousRounds, round == anonymousRounds-1); closed > 0 {
 			s.log.Warn("memory is short: closed the clients' connections that hold most", "closed", closed, "open", s.count())
 			time.Sleep(unwindTime)
 			debug.FreeOSMemory()
@@ -117,7 +117,7 @@ func processMemoryIsShort(expected int64) bool {
 // closeHeaviest closes the heaviest connections until half of the total weight is gone, or all, and returns how many it
 // closed. The memory that a connection holds cannot be measured, so its weight is an estimate: what it has
 // reserved or is expected to take, plus what its client has sent since it was last idle.
-func (s *connSet) closeHeaviest(onlyStrangers, all bool) (closed int) {
+func (s *connSet) closeHeaviest(onlyAnonymous, all bool) (closed int) {
 	type weighed struct {
 		*Conn
 		weight int
@@ -125,7 +125,7 @@ func (s *connSet) closeHeaviest(onlyStrangers, all bool) (closed int) {
 	var candidates []weighed
 	total, open := 0, s.all()
 	for _, c := range open {
-		if !onlyStrangers || !c.identified.Load() {
+		if !onlyAnonymous || !c.identified.Load() {
 			weight := connWeight + int(c.reserved.Load()+c.handshakeBytes.Load()+c.received.Load()+c.expected.Load())
 			candidates, total = append(candidates, weighed{c, weight}), total+weight
 		}

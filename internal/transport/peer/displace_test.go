@@ -5,11 +5,11 @@ import (
 	"testing"
 )
 
-// dialled is a connection that leaves the strangers when it is closed, as one that is served does.
+// dialled is a connection that leaves the unverified set when it is closed, as one that is served does.
 type dialled struct {
 	net.Conn
 	host   net.IP
-	place  *stranger
+	place  *unverifiedConn
 	closed bool
 }
 
@@ -33,7 +33,7 @@ func TestAFloodDisplacesItsOwnConnections(t *testing.T) {
 		"a node that has only just arrived":    {1, silent, greeted},
 		"a node that has shown its credential": {1, certified, greeted},
 	} {
-		all := newStrangers()
+		all := newUnverifiedSet()
 		all.places = make(chan struct{}, room)
 		dial := func(host byte, to stage) *dialled {
 			conn := &dialled{host: net.IPv4(192, 0, 2, host)}

@@ -9,7 +9,7 @@ import (
 
 func TestOnlyAFewStrangersAreParsedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all, parsed := newStrangers(), make(chan struct{})
+		all, parsed := newUnverifiedSet(), make(chan struct{})
 		var parsing atomic.Int64
 		for range 100 {
 			near, far := net.Pipe()
@@ -34,7 +34,7 @@ func TestOnlyAFewStrangersAreParsedAtOnce(t *testing.T) {
 
 func TestAStrangerThatIsClosedWaitsForNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all, stopping := newStrangers(), make(chan struct{})
+		all, stopping := newUnverifiedSet(), make(chan struct{})
 		for range maxParsing {
 			all.turns <- struct{}{}
 		}
@@ -51,7 +51,7 @@ func TestAStrangerThatIsClosedWaitsForNoTurn(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
-		all.displace(func(*stranger) bool { return true })
+		all.displace(func(*unverifiedConn) bool { return true })
 		if synctest.Wait(); left.Load() != 1 {
 			t.Errorf("%d have left once one was displaced", left.Load())
 		}

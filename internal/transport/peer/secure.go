@@ -18,7 +18,7 @@ const diallerName = "from-%d.verdict"
 // handshakeRecord is the first byte of TLS.
 const handshakeRecord = 22
 
-// maxClientHello is over twice what a node sends. Parsed, a stranger's can take twenty times its size
+// maxClientHello is over twice what a node sends. Parsed, a hostile hello can take twenty times its size
 // for as long as its handshake lasts, and the server's watch on memory cannot close these connections.
 const maxClientHello = 4 << 10
 
@@ -36,16 +36,16 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		config.ServerName, side = fmt.Sprintf(diallerName, n.config.Self), tls.Client
 	} else {
 		own := &config.Certificates[0]
-		beneath.turns, beneath.displaced, beneath.stopping = c.stranger.all.turns, c.stranger.displaced, n.ctx.Done()
+		beneath.turns, beneath.displaced, beneath.stopping = c.unverified.all.turns, c.unverified.displaced, n.ctx.Done()
 		beneath.room, config.Certificates = maxClientHello, nil
 		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { // called once the hello is accepted
 			beneath.room += access.MaxHandshakeBytes - maxClientHello
-			c.stranger.reach(greeted)
+			c.unverified.reach(greeted)
 			return own, nil
 		}
 		verify := config.VerifyConnection
 		config.VerifyConnection = func(state tls.ConnectionState) error { // called before the signature is read
-			c.stranger.reach(claiming)
+			c.unverified.reach(claiming)
 			beneath.endTurn()
 			beneath.turns = nil // maxClaiming bounds it from here on
 			return verify(state)
@@ -64,13 +64,13 @@ func (n *Network) secure(c *conn, dialled bool) error {
 	} else if err != nil {
 		return &refusal{"certificate", err.Error()}
 	}
-	c.stranger.reach(certified)
+	c.unverified.reach(certified)
 	c.stream, c.frames = stream, newFrameReader(records.Above(stream))
 	c.chain = access.NewChain(stream.ConnectionState().PeerCertificates)
 	return nil
 }
 
-// handshakeConn bounds what is read until the handshake is done, and how many strangers' bytes are parsed at once.
+// handshakeConn bounds what is read until the handshake is done, and how many unverified connections' bytes are parsed at once.
 type handshakeConn struct {
 	net.Conn
 	room int
@@ -78,7 +78,7 @@ type handshakeConn struct {
 	// A turn lasts from the arrival of bytes until the handshake next waits for the network.
 	turns   chan struct{}
 	hasTurn bool
-	// Either ends the wait for a turn. A newcomer is not accepted until the one that it displaces has left.
+	// Either ends the wait for a turn. A new connection is not accepted until the one that it displaces has left.
 	displaced, stopping <-chan struct{}
 }
 

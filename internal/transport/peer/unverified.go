@@ -8,8 +8,8 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
-// maxStrangers bounds the connections that have been accepted, and have not yet shown that they are a node's.
-const maxStrangers = 1024
+// maxUnverified bounds the connections that have been accepted, and have not yet shown that they are a node's.
+const maxUnverified = 1024
 
 // maxClaiming bounds those of them that have sent a node's certificate, which is public, and not yet its signature.
 // Parsed, the certificates that came with it may take over a MiB. A node sends both together.
@@ -19,20 +19,20 @@ const maxClaiming = 64
 // so on a busy node all of them would hold a MiB before any counted as claiming.
 const maxParsing = 16
 
-// strangers is those connections. When there is no room, a new one displaces another: if it had to wait, silent
+// unverifiedSet is those connections. When there is no room, a new one displaces another: if it had to wait, silent
 // connections would keep every node out, since a node gives its dial up sooner than they are sent away.
-type strangers struct {
+type unverifiedSet struct {
 	places chan struct{} // an element for each, until its descriptor is closed
 	turns  chan struct{} // an element for each that is being parsed
 
 	mu       sync.Mutex
 	arrivals int
 	claiming int
-	waiting  []*stranger
+	waiting  []*unverifiedConn
 	crowds   map[crowdKey]*crowd
 }
 
-// A crowd is the strangers from one host that have come equally far.
+// A crowd is the unverified connections from one host that have come equally far.
 type crowd struct {
 	crowdKey
 	size int
@@ -53,8 +53,8 @@ const (
 	certified       // it has proved that; without TLS, it has sent a node's hello
 )
 
-type stranger struct {
-	all     *strangers
+type unverifiedConn struct {
+	all     *unverifiedSet
 	tcp     net.Conn
 	arrival int
 	crowd   *crowd // nil once it has been displaced
@@ -62,26 +62,26 @@ type stranger struct {
 	displaced chan struct{}
 }
 
-// newStrangers takes at most an eighth of the process's descriptors, since a store that cannot open a file stops
+// newUnverifiedSet takes at most an eighth of the process's descriptors, since a store that cannot open a file stops
 // the node. Clients leave half of them, or 4,096.
-func newStrangers() *strangers {
-	places := max(1, min(maxStrangers, socket.MakeRoom()/8))
-	return &strangers{places: make(chan struct{}, places), turns: make(chan struct{}, maxParsing), crowds: map[crowdKey]*crowd{}}
+func newUnverifiedSet() *unverifiedSet {
+	places := max(1, min(maxUnverified, socket.MakeRoom()/8))
+	return &unverifiedSet{places: make(chan struct{}, places), turns: make(chan struct{}, maxParsing), crowds: map[crowdKey]*crowd{}}
 }
 
 // admit makes room for a connection, whose leave must be called. It is for one goroutine.
-func (all *strangers) admit(tcp net.Conn) *stranger {
+func (all *unverifiedSet) admit(tcp net.Conn) *unverifiedConn {
 	select {
 	case all.places <- struct{}{}:
 	default:
-		all.displace(func(*stranger) bool { return true })
+		all.displace(func(*unverifiedConn) bool { return true })
 		all.places <- struct{}{}
 	}
 	host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String()) // it is TCP, and so has a port
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.arrivals++
-	s := &stranger{all: all, tcp: tcp, arrival: all.arrivals, displaced: make(chan struct{})}
+	s := &unverifiedConn{all: all, tcp: tcp, arrival: all.arrivals, displaced: make(chan struct{})}
 	s.join(crowdKey{host, silent})
 	all.waiting = append(all.waiting, s)
 	return s
@@ -89,9 +89,9 @@ func (all *strangers) admit(tcp net.Conn) *stranger {
 
 // displace closes the connection whose age, times the size of its crowd, is greatest. So a flood displaces its own
 // connections, however fast it comes, and not one from another host or one that has come further.
-func (all *strangers) displace(among func(*stranger) bool) {
+func (all *unverifiedSet) displace(among func(*unverifiedConn) bool) {
 	all.mu.Lock()
-	var chosen *stranger
+	var chosen *unverifiedConn
 	most := 0
 	for _, s := range all.waiting {
 		if weight := (1 + all.arrivals - s.arrival) * s.crowd.size; weight > most && among(s) {
@@ -108,8 +108,8 @@ func (all *strangers) displace(among func(*stranger) bool) {
 	}
 }
 
-// reach notes that a connection has come further. One that this node dialled has no stranger, and s is nil.
-func (s *stranger) reach(next stage) {
+// reach notes that a connection has come further. One that this node dialled has no place in the set, and s is nil.
+func (s *unverifiedConn) reach(next stage) {
 	if s == nil {
 		return
 	}
@@ -121,12 +121,12 @@ func (s *stranger) reach(next stage) {
 	crowded := s.all.claiming > maxClaiming
 	s.all.mu.Unlock()
 	if crowded {
-		s.all.displace(func(other *stranger) bool { return other.crowd.stage == claiming })
+		s.all.displace(func(other *unverifiedConn) bool { return other.crowd.stage == claiming })
 	}
 }
 
 // leave gives up the place of a connection that is closed, or is a node's. It reports false if that was displaced.
-func (s *stranger) leave() (kept bool) {
+func (s *unverifiedConn) leave() (kept bool) {
 	s.all.mu.Lock()
 	defer s.all.mu.Unlock()
 	if kept = s.crowd != nil; kept {
@@ -136,13 +136,13 @@ func (s *stranger) leave() (kept bool) {
 	return kept
 }
 
-func (s *stranger) remove() {
+func (s *unverifiedConn) remove() {
 	s.quit()
 	i := slices.Index(s.all.waiting, s)
 	s.all.waiting = slices.Delete(s.all.waiting, i, i+1)
 }
 
-func (s *stranger) join(key crowdKey) {
+func (s *unverifiedConn) join(key crowdKey) {
 	if s.crowd = s.all.crowds[key]; s.crowd == nil {
 		s.crowd = &crowd{crowdKey: key}
 		s.all.crowds[key] = s.crowd
@@ -152,7 +152,7 @@ func (s *stranger) join(key crowdKey) {
 	}
 }
 
-func (s *stranger) quit() {
+func (s *unverifiedConn) quit() {
 	if s.crowd.stage == claiming {
 		s.all.claiming--
 	}
