@@ -46,6 +46,14 @@ func TestBenchDrivesARunningClusterThroughTheGoClient(t *testing.T) {
 	}
 }
 
+func TestBenchDrivesACrowdOfGoClients(t *testing.T) {
+	c := startCluster(t)
+	r := bench(t, "flat-mixed", "--clients", "8", "--slots", "200", "--go-client", "--connections", "10", "--read-back", "--endpoints", c.Nodes[2].Addr)
+	if r.ReadBack.Unchanged != 200 {
+		t.Errorf("%v", &r)
+	}
+}
+
 func TestBenchCutsANodeOffThroughTLS(t *testing.T) {
 	heavy.Skip(t)
 	r := bench(t, "peak-cut-off", "--tls", "--duration", "1500ms", "--rate", "100", "--groups", "20", "--read-back", "--data", t.TempDir())

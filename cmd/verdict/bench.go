@@ -89,7 +89,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&b.deployed, "deployed", false, "measure as users run it: mutual TLS, small machines and a stock client")
 	flags.BoolVar(&b.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
 	flags.IntVar(&b.local.CoresEach, "cores", 1, "how many cores each node is given; implies --pin")
-	flags.IntVar(&b.config.Connections, "connections", 0, "with --http frames, first open this many to each node, and spread the requests over them")
+	flags.IntVar(&b.config.Connections, "connections", 0, "with --http frames or --go-client, first open this many to each node, and spread the requests over them")
 	// --read-back shows a lost decision; there is no gain to measure. It is off since it lengthens the run. Give it if the
 	// workload has faults. No journal entry is about it.
 	flags.BoolVar(&b.config.ReadBack, "read-back", false, "end by reading every decided slot again")
@@ -156,8 +156,8 @@ func (b *benchCommand) chooseConditions() error {
 	if b.pin = b.pin || given("cores"); b.local.CoresEach < 1 {
 		return usagef("--cores is 1 or more, not %d", b.local.CoresEach)
 	}
-	if given("connections") && (b.config.Connections < 1 || b.config.HTTP != "frames") {
-		return usagef("--connections is 1 or more, and needs --http frames")
+	if given("connections") && (b.config.Connections < 1 || b.config.HTTP != "frames" && !b.config.GoClient) {
+		return usagef("--connections is 1 or more, and needs --http frames or --go-client")
 	}
 	if !slices.Contains([]string{"", "2", "1.1", "frames", "batch"}, b.config.HTTP) {
 		return usagef("--http is 2, 1.1, frames or batch, not %q", b.config.HTTP)

@@ -37,7 +37,7 @@ type BenchConfig struct {
 	// HTTP, if it is "2" or "1.1", sends them through Go's stock HTTP client, which
 	// offers that version at most. "frames" is Frames, and "batch" is Gathered. The default is a lean client of HTTP/1.1.
 	HTTP string
-	// Connections, unless zero, is how many "frames" has to each endpoint. They are opened before the run.
+	// Connections, unless zero, is how many "frames" has to each endpoint, or how many Go clients there are. They are opened before the run.
 	Connections int
 	// Client says whether to use TLS, and as whom. BenchLocal supplies its own.
 	Client access.Client
@@ -62,6 +62,9 @@ func Bench(ctx context.Context, layout *topology.Map, endpoints []string, cfg Be
 	var dials errgroup.Group
 	for _, crowd := range callers.crowds {
 		dials.Go(func() error { return crowd.Connect(ctx) })
+	}
+	for _, crowd := range callers.goCrowds {
+		dials.Go(func() error { return crowd.Connect(ctx, layout, cfg.Prefix) })
 	}
 	if err := dials.Wait(); err != nil {
 		return nil, err
@@ -143,9 +146,10 @@ func BenchLocal(ctx context.Context, shape local.Config, cfg BenchConfig) (*Repo
 
 // callers are the clients of one run.
 type callers struct {
-	cluster string
-	crowds  []Crowd
-	closers []func()
+	cluster  string
+	crowds   []Crowd
+	goCrowds []GoCrowd
+	closers  []func()
 }
 
 // connect gives cfg its Targets. The callers in a region are told only of its nodes,
@@ -183,12 +187,19 @@ func (cs *callers) connect(cfg *BenchConfig, endpoints []string) (err error) {
 
 func (cs *callers) targets(cfg *BenchConfig, endpoints []string, options ...client.Option) (targets []Target, _ error) {
 	if cfg.GoClient {
-		c, err := client.New(endpoints, append(options, client.WithCluster(cs.cluster), client.WithTLS(cfg.Client.TLS), client.WithToken(cfg.Client.Token))...)
-		if err != nil {
-			return nil, err
+		options = append(options, client.WithCluster(cs.cluster), client.WithTLS(cfg.Client.TLS), client.WithToken(cfg.Client.Token))
+		var crowd GoCrowd
+		for range max(cfg.Connections, 1) {
+			c, err := client.New(endpoints, options...)
+			if err != nil {
+				return nil, err
+			}
+			crowd, cs.closers = append(crowd, c), append(cs.closers, func() { c.Close() })
 		}
-		cs.closers = append(cs.closers, func() { c.Close() })
-		return []Target{Client(c)}, nil
+		if cfg.Connections > 0 {
+			cs.goCrowds = append(cs.goCrowds, crowd)
+		}
+		return []Target{crowd}, nil
 	}
 	for _, endpoint := range endpoints {
 		switch cfg.HTTP {

@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -53,4 +56,49 @@ func (c Crowd) Close() {
 	for _, caller := range c {
 		caller.Close()
 	}
+}
+
+// GoCrowd is a Target that stands for many programs, each with a Go client of its own. A request takes one at random.
+type GoCrowd []*client.Client
+
+// Connect has every client dial every node. A client dials the replicas of the slots that it is asked for, so each reads
+// a few slots that cover the nodes. It reads them twice, since its first calls leave before it has the map.
+func (c GoCrowd) Connect(ctx context.Context, layout *topology.Map, prefix string) error {
+	slots := slices.Repeat(covering(layout, prefix), 2)
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	dials, ctx := errgroup.WithContext(ctx)
+	dials.SetLimit(dialsAtOnce)
+	for i, caller := range c {
+		dials.Go(func() error {
+			for _, slot := range slots {
+				if a := Client(caller).Ask(ctx, &workload.Request{Kind: workload.Read, Slot: slot}); a.Outcome.missed() {
+					return fmt.Errorf("client %d: %w", i+1, a.Err)
+				}
+			}
+			return nil
+		})
+	}
+	return dials.Wait()
+}
+
+// covering returns slots whose groups include every node that has a seat.
+func covering(layout *topology.Map, prefix string) (slots []string) {
+	seen, reached := map[uint32]bool{}, map[uint32]bool{}
+	for i := 0; len(seen) < len(layout.Groups); i++ {
+		slot, before := fmt.Sprint(prefix, "warm-up/", i), len(reached)
+		group := layout.GroupOf(slot)
+		for _, seat := range layout.Groups[group] {
+			reached[seat.Node] = true
+		}
+		if seen[group] = true; len(reached) > before {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// Ask implements Target.
+func (c GoCrowd) Ask(ctx context.Context, r *workload.Request) Answer {
+	return Client(c[rand.N(len(c))]).Ask(ctx, r)
 }
