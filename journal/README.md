@@ -139,6 +139,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [The packages in ordinary set-ups](packages-in-ordinary-set-ups.md) | One cluster and identity for life, a node for each address of a name, and a batch whose timeout counts from its last answer | A certificate always names its identity. |
 | [Doing something once](doing-something-once.md) | A run's result and its takeover compete for one slot, so a superseded owner can record nothing | none recorded |
 | [A pod holds one key](a-pod-holds-one-key.md) | A ReplicaSet for each node: one Secret in a pod, not seven | An `emptyDir` lasts long enough for the lasting counter. |
+| [What was mended for 0.2.0](what-was-mended-for-0.2.0.md) | The changelog gives the steps of an upgrade first, and the single fixes are listed here | A line for each fix makes a changelog that one can upgrade by. |
 | [A release, and Kubernetes](releasing.md) | The rollback counter lives in the pod's memory, since restoring it with its data decides a slot twice; ordinals are never used again | A backup of a stopped pod would show the harm. |
 | [Seeing a thousand nodes without a master](seeing-the-cluster.md) | One node asks all the others, in 55 to 188 ms | A replica that is stuck catching up copies nothing. |
 

@@ -343,3 +343,8 @@ after a minute.
   hundred million, and with seals, which it did not foresee, the search ended at five million, two crashes included.
 - *A simpler model of flushing will save a factor of ten.* It saved 2.5 to 4.4.
 - *Undoing steps in place, with cheaper hashing, will cut the time to a third.* It went from 810 s to 640.
+
+## The commits behind the published figures
+
+In [checker.md](../docs/checker.md#what-is-proved), the figures of the searches that CI repeats are from `ba83b129`. The second table and the table of progress
+are of `aef7a9f`, and the page's other figures of `6dcec11`.

@@ -57,3 +57,7 @@ against the public indexes. Only Python 3.11, Node 20 and Java 17 were tried.
 ## Wrong guesses
 
 - *One free hedge a second for each call is too little to matter.* In an overload every call is seconds old.
+
+## The commits behind the published figures
+
+The packages' table of speeds was published in `6b351ca`.

@@ -210,3 +210,13 @@ outage, so that the first stall finds some spare.
 One run at 4,800 a second was judged to have changed decisions. Calls that were still pending had reached the next run's
 restored disks. Cut at the run's end, both its records broke no rule of safety, and the auditor's own check of one
 agreed.
+
+## The commits behind the published figures
+
+On Pebble, before tables were shipped:
+
+- **A refill.** With cores to spare, an earlier build copied five million records in 10 to 13 s under load
+  (`go test ./test -run - -bench CatchUp -timeout 30m`). At the peak over TLS, `ca07c5e` [filled an empty disk](auditing.md#the-seventh-audit) with 5.5 million in 34 s
+  on four cores, and with 6.4 million in 77 s on two. So allow minutes there, and wait for `/readyz`.
+- **After a loss of power** a store of a few million records [opened in two to five seconds](coming-back.md), on an earlier build
+  and a disk of 200 operations a second.

@@ -141,3 +141,9 @@ Fewer threads lost clearly: 16, 29 and 14 with two, and 32, 29 and 33 with one.
 **Wrong guess: the proxy's garbage collector.** It runs for 1 to 3 ms in every 1.5 s. The load generator's ran 12 times a second, and its pauses
 counted as waits; it has had a ballast since `6b0a68b`. With that, the proxy added 0.33, 0.76 and 1.07 ms at `5abd433`, and
 [0.52 to 0.98](../docs/proxy.md#what-it-costs-and-what-it-hides) at `48d326d`. What is left is a second HTTP exchange, with two more processes to wake.
+
+## The commits behind the published figures
+
+The proxy's cost was taken at `48d326d`, in six runs of `peak` in turn. The p99 was 2.74, 2.39, 2.27, 2.42, 2.63 and 2.34 ms through the Go client, and
+3.26, 3.36, 3.25, 3.16, 3.45 and 3.29 through the proxy. The longest waits are of `d487638`, on a busy machine: 48, 62, 32, 23 and 33 ms in `peak-kill`;
+22, 64, 48, 14 and 22 in `peak-pause`; 31, 85, 26, 22 and 25 in `peak-cut-off`.

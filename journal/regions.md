@@ -162,3 +162,8 @@ call, where the Go client sends one for many ([batching](../docs/flow-control.md
 - *"With rivals from two regions the far one pays 60 ms, so that is the p99."* It was 52, which flatters the rules a
   little. In that scene every slot has a proposer in its own region, whose round is under way while the far rival travels.
   A far caller that is alone waits 62 ms at the median, and about 70 at p99 (the healthy seconds of `regions-cut-off`).
+
+## The commits behind the published figures
+
+The p99 on one machine is of `48d326d`, and the reads and the loss of a region are of `bc309e2`. The separate machines ran `8ea9411`.
+On one machine HTTP/2's tail was shortened after that, and those runs were not repeated.

@@ -94,3 +94,9 @@ the threads of a small node. [A cause that fits](bug-flood-began-unpaced.md) has
 ## Wrong guesses
 
 - *A late refusal will do for any flood,* as it does for the node's own overload. It did for 1,000 callers.
+
+## The commits behind the published figures
+
+The table of floods was first published in `fee3e98`. **Later this became worse.** At `c95de61` the tenant's p99 was 22, 3.1 and 6.2 ms beside the 1,000 callers over HTTP/2,
+and 34, 42 and 3.4 ms beside the 8,000, against 2.6 to 3.5 alone. None of its calls was missed in the one run that counted them.
+[One cause](bug-flood-began-unpaced.md) has been mended since, and these figures have not been taken again.

@@ -153,3 +153,11 @@ At `384a4eb` they covered 620 hours, and three failed, all on promise 4. None is
 | 44721 | Three nodes, `fewEntries` 1. Two are cut off, two lose power, and all disks hang for 8 s. | 66 calls are refused. The rebooted nodes both wait to copy the third until some 16 s after all is mended. |
 | 3227 | Three of five lose power, and are then not heard by the other two. Tiny tables and caches. | One proposal is refused after 1.5 s, and decided within 0.2 s more. |
 | 95462 | Six nodes, shipped constants. Two read in 100 ms, and three lose power, one of those two among them. | One read is refused after 1.5 s, on a slot whose proposal takes 3.4 s. |
+
+## The commits behind the published figures
+
+**Seeds 1 to 100,000 were not all clean.** At `384a4eb` they covered 620 simulated hours, with no wrong answer and nothing lost.
+[Three missed promise 4](simulating-whole-nodes.md#the-third-100000). The causes of [44721](bug-catch-up-slept.md) and
+[3227](bug-status-counted-hung-disks.md) are mended. In 95462 rebooted nodes [had to wait](bug-waiting-after-reboots.md#why-no-protocol-can-do-better)
+for a fifth whose store was slow to open, and such seeds still fail. So many seeds have not been run since.
+Some 2,000 further ones at `5c29f86` had [one late call](bug-cut-during-a-partial-partition.md), and some 10,000 at `2b7107f` broke no promise.

@@ -91,7 +91,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&b.local.CoresEach, "cores", 1, "how many cores each node is given; implies --pin")
 	flags.IntVar(&b.config.Connections, "connections", 0, "with --http frames or --go-client, first open this many to each node, and spread the requests over them")
 	// --read-back shows a lost decision; there is no gain to measure. It is off since it lengthens the run. Give it if the
-	// workload has faults. No journal entry is about it.
+	// workload has faults (journal/fault-testing.md).
 	flags.BoolVar(&b.config.ReadBack, "read-back", false, "end by reading every decided slot again")
 	flags.StringVar(&b.config.Prefix, "prefix", "", "start every slot's name with this (default a random one)")
 	flags.BoolVar(&b.overrides.Revisit, "revisit", false, "check the slots of the earlier run with this --prefix: all, or some at --rate")
