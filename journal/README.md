@@ -364,7 +364,6 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 | a crowd | The thousands of requests and connections that pile up during an outage. *Pools* are the clients' pools of connections. |
 | owed | Due an answer under promise 4. A *breach* is such a request that got none in time. |
 | a page | One message of records, as a replica copies from another. A *pull* asks for one. |
-| an heir | The node that is taking a seat over. |
 | the scrub | A node's background check of all that it stores. |
 | an island | Five machines of a large cluster that share all their groups. |
 | steal | Processor time that a virtual machine's host took from it. |
@@ -374,6 +373,10 @@ Older entries use some words that the code has [since given up](making-it-readab
 | then | now |
 |---|---|
 | the mark | the rollback counter |
+| an heir, a newcomer | a learner before its grant, and a new holder afterwards |
+| a stranger | an unauthenticated caller, an unverified connection, or a node of another cluster |
+| an operator's word | a `vouch`, or another override |
+| stood in for | replaced by another machine under its name |
 | a life | an incarnation |
 | a turn, of a goroutine | an output batch |
 | a sketch | an invertible Bloom lookup table |

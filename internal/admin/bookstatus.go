@@ -75,7 +75,14 @@ func (s BooksStatus) writeRows(row func(...any)) {
 		if p.Prefix == "" {
 			where = "with other names"
 		}
-		return fmt.Sprintf("about %.1f MB for %d slots %s", float64(p.Bytes)/1e6, p.Records, where)
+		size, slots := fmt.Sprintf("about %.1f MB", float64(p.Bytes)/1e6), fmt.Sprint(p.Records, " slots")
+		if p.Bytes < 1e5 {
+			size = "under 0.1 MB"
+		}
+		if p.Records == 1 {
+			slots = "1 slot"
+		}
+		return fmt.Sprintf("%s for %s %s", size, slots, where)
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 
 const (
 	// minThreads is how many goroutines may run at once, however few the cores.
-	// With one, a compaction or a system call keeps every request waiting until Go
+	// With one, a merge of tables or a system call keeps every request waiting until Go
 	// takes the thread back. With two, the kernel chooses. More than that, on fewer
 	// cores, and it often sets aside one that holds a lock which the others need.
 	minThreads = 2

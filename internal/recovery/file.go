@@ -93,18 +93,23 @@ func Load(path string, into File) error {
 	return nil
 }
 
+var errEdited = errors.New("it has been edited, or was not written by this release of 'verdict recover'")
+
 func decode(b []byte, into File) error {
 	found := envelope{Content: into}
 	err := json.Unmarshal(b, &found)
 	if found.Kind != "" && found.Kind != into.kind() {
 		return fmt.Errorf("it is a %s, not a %s", found.Kind, into.kind())
 	}
+	if _, wrongType := errors.AsType[*json.UnmarshalTypeError](err); wrongType {
+		return errEdited
+	}
 	if err != nil {
 		return fmt.Errorf("it is not a whole %s: %w", into.kind(), err)
 	}
 	want, err := enclose(into)
 	if err == nil && found != want {
-		return errors.New("it has been edited, or was not written by this release of 'verdict recover'")
+		return errEdited
 	}
 	return err
 }

@@ -3,7 +3,9 @@ package textfile
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"regexp"
@@ -47,6 +49,32 @@ func DecodeYAML(text []byte, target any) error {
 	return err
 }
 
+// DecodeJSON is like DecodeYAML, for a text that is one JSON value.
+func DecodeJSON(text []byte, target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(target)
+	lineAt := func(offset int64) int { return 1 + bytes.Count(text[:min(int(offset), len(text))], []byte("\n")) }
+	if mistake, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w; JSON has no comments, and no comma before } or ]", lineAt(mistake.Offset), err)
+	}
+	if mistake, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		if mistake.Field == "" {
+			return errors.New("expected " + describe(mistake.Type.String()))
+		}
+		return fmt.Errorf("in %q: expected %s", mistake.Field, describe(mistake.Type.String()))
+	}
+	switch end := decoder.InputOffset(); {
+	case errors.Is(err, io.EOF):
+		return errors.New("it is empty")
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return errors.New("it is cut short, or lacks a } or ]")
+	case err == nil && len(bytes.TrimSpace(text[end:])) > 0:
+		return fmt.Errorf("line %d: the JSON ends here, but more text follows", lineAt(end))
+	}
+	return err
+}
+
 const exampleTime = "2027-01-31T12:00:00Z"
 
 // The YAML library gives its type errors only as text.
@@ -70,6 +98,8 @@ func describe(goType string) string {
 		return "a list, such as [a, b]"
 	case strings.HasPrefix(goType, "int"), strings.HasPrefix(goType, "uint"):
 		return "a whole number, from 0"
+	case strings.HasPrefix(goType, "float"):
+		return "a number"
 	case goType == "bool":
 		return "true or false"
 	case goType == "string":

@@ -49,7 +49,7 @@ type Config struct {
 	Seat paxos.Seat
 	Term uint32
 	// Holders has a Term and a Holder for each seat. If it names the previous
-	// holder of Seat, that one goes on voting until this replica has copied
+	// holder of Seat, that holder goes on voting until this replica has copied
 	// the bulk of the group.
 	Holders Epoch
 	// Learner is set unless the map grants Seat to Self. The replica only copies: see Grant.

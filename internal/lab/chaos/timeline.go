@@ -199,7 +199,7 @@ func (t *timeline) clock(top float64) {
 	}
 }
 
-// heading names a plot, and then each of its series in that one's colour.
+// heading names a plot, and then each series in its own colour.
 func (t *timeline) heading(title string, namesAndColours ...string) {
 	fmt.Fprintf(t, `<text x="%d" y="%.1f">%s`, margin, t.y-8, title)
 	for pair := range slices.Chunk(namesAndColours, 2) {

@@ -3,7 +3,6 @@
 package workload
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -91,9 +90,7 @@ func BuiltIn() []string {
 // Parse reads and validates the text of a workload file.
 func Parse(text []byte) (*Workload, error) {
 	w := &Workload{Nodes: 5}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(w); err != nil {
+	if err := textfile.DecodeJSON(text, w); err != nil {
 		return nil, err
 	}
 	return w, w.Validate()

@@ -152,6 +152,13 @@ func TestABadFileIsToldWhatIsWrong(t *testing.T) {
 		`{"phases": [{"seconds": 1}], "faults": [{"nodes": "boss"}]}`:        `not "boss"`,
 		`{"phases": [{"seconds": 1}], "faults": [{"nodes": "same"}]}`:        "no fault before it",
 		`{"phases": [{"seconds": 1}], "faults": [{"at_s": 2}, {"at_s": 1}]}`: "fault 2: list the faults in the order",
+
+		"":                                "it is empty",
+		`[]`:                              "expected fields",
+		`{"phases": [{"seconds": 1}]`:     "cut short",
+		"{\n\"seed\": 1, // a comment\n}": "line 2: invalid character '/'",
+		`{"phases": [{"seconds": "1"}]}`:  `in "phases.seconds": expected a number`,
+		`{"phases": [{"seconds": 1}]}, "faults": []}`: "line 1: the JSON ends here",
 	} {
 		if _, err := workload.Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", text, err, want)

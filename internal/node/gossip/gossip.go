@@ -119,7 +119,7 @@ func (k *Keeper) randomNodes(count int) (ids []uint32) {
 
 // Greet tells the map's version to a node that has connected, neighbour or not: after a start on an old map, all of
 // this node's real neighbours may look like outsiders. The network also reports a dead outsider as up once it drops the idle link,
-// and a message to that one would start the dialling all over again.
+// and a message to the dead node would start the dialling all over again.
 func (k *Keeper) Greet(id uint32) {
 	if k.mesh.Peers.Connected(id) {
 		k.Announce(id)
