@@ -1,9 +1,7 @@
 package seal
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -44,85 +42,19 @@ func ReadMarker(r *wire.Reader) Marker {
 // Markers is a set of markers, none of which covers another. It never changes, so goroutines may share it. The empty
 // set is nil, on which every method works.
 type Markers struct {
-	list   []entry // in order of prefix
+	root   *tree
+	size   int
 	digest Digest
-	// only has the markers of Closed and of Retired by themselves, if the set has several stages.
+	// stage is that of all the markers, or Open if they differ. In that case only has each stage's markers by themselves.
+	stage Stage
 	only  [Retired + 1]*Markers
-	mixed bool
 }
 
-type entry struct {
-	Marker
-	// outer is the last earlier entry whose prefix begins this one's, or -1.
-	outer int32
-	hash  uint64
-}
-
-func compareEntries(a, b entry) int {
-	return cmp.Or(a.Span.compare(b.Span), cmp.Compare(a.Stage, b.Stage))
-}
-
-// index makes a set of sorted entries, without its parts by stage.
-func index(list []entry) *Markers {
-	if len(list) == 0 {
-		return nil
-	}
-	var sums [buckets]uint64
-	for i := range list {
-		outer := int32(i) - 1
-		for outer >= 0 && !strings.HasPrefix(list[i].Span.Prefix, list[outer].Span.Prefix) {
-			outer = list[outer].outer
-		}
-		list[i].outer = outer
-		sums[list[i].hash%buckets] += list[i].hash
-	}
-	return &Markers{list: slices.Clip(list), digest: digestOf(&sums)}
-}
-
-func (s *Markers) entries() []entry {
+func (s *Markers) tree() *tree {
 	if s == nil {
 		return nil
 	}
-	return s.list
-}
-
-func (s *Markers) filter(keep func(*entry) bool) (kept []entry) {
-	for i := range s.entries() {
-		if keep(&s.list[i]) {
-			kept = append(kept, s.list[i])
-		}
-	}
-	return kept
-}
-
-// setOf is index with the parts by stage. It takes over those of was that have not changed.
-func setOf(list []entry, was *Markers) *Markers {
-	s := index(list)
-	if !slices.ContainsFunc(list, func(e entry) bool { return e.Stage != list[0].Stage }) {
-		return s
-	}
-	s.mixed = true
-	for _, stage := range [...]Stage{Closed, Retired} {
-		s.only[stage] = index(s.filter(func(e *entry) bool { return e.Stage == stage }))
-		if old := was.part(stage); slices.Equal(old.entries(), s.only[stage].entries()) {
-			s.only[stage] = old
-		}
-	}
-	return s
-}
-
-// search returns the last entry whose prefix is at most name. Every entry whose prefix begins name is that entry, or
-// is reached from it through outer.
-func (s *Markers) search(name string) int32 {
-	low, high := 0, len(s.entries())
-	for low < high {
-		if middle := (low + high) / 2; s.list[middle].Span.Prefix <= name {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return int32(low) - 1
+	return s.root
 }
 
 // Stage returns the highest stage of the markers that hold a name.
@@ -130,75 +62,115 @@ func (s *Markers) Stage(name string) Stage {
 	if s == nil {
 		return Open
 	}
-	return s.stage(name)
-}
-
-func (s *Markers) stage(name string) (stage Stage) {
-	for i := s.search(name); i >= 0; i = s.list[i].outer {
-		if e := &s.list[i]; e.Stage > stage && e.Span.Contains(name) {
-			stage = e.Stage
-		}
-	}
-	return stage
+	return s.root.stage(name)
 }
 
 // StageOf returns the highest stage of the markers that include the whole of a span.
-func (s *Markers) StageOf(span Span) Stage { return s.stageOf(span, nil) }
-
-func (s *Markers) stageOf(span Span, except *entry) (stage Stage) {
-	for i := s.search(span.Prefix); i >= 0; i = s.list[i].outer {
-		if e := &s.list[i]; e != except && e.Stage > stage && e.Span.Includes(span) {
-			stage = e.Stage
-		}
-	}
-	return stage
-}
+func (s *Markers) StageOf(span Span) Stage { return s.tree().stageOf(span) }
 
 // With returns the set with markers added, and without those that are then covered. It returns s itself if that covers
-// them all. Otherwise it takes time in proportion to the set.
+// them all. Each new marker takes time in proportion to the markers under its own prefix, however large the set.
 func (s *Markers) With(markers ...Marker) *Markers {
-	var list []entry
-	for _, m := range markers {
-		if m.Span.Kind != 0 && s.StageOf(m.Span) < m.Stage {
-			list = append(list, entry{Marker: m, hash: m.hash()})
-		}
-	}
-	if len(list) == 0 {
+	if len(markers) == 0 {
 		return s
 	}
-	slices.SortFunc(list, compareEntries)
-	added := index(slices.Compact(list))
-	news := added.filter(func(e *entry) bool { return added.stageOf(e.Span, e) < e.Stage })
-	list = make([]entry, 0, s.Len()+len(news))
-	for _, old := range s.entries() {
-		for len(news) > 0 && compareEntries(news[0], old) < 0 {
-			list, news = append(list, news[0]), news[1:]
-		}
-		if added.StageOf(old.Span) < old.Stage {
-			list = append(list, old)
+	whole := draftOf(s)
+	parts := [...]draft{Closed: draftOf(s.part(Closed)), Sealed: draftOf(s.part(Sealed)), Retired: draftOf(s.part(Retired))}
+	change := func(m Marker, by int) {
+		hash := m.hash()
+		shared := parts[m.Stage].root == whole.root
+		if whole.change(whole.root.toggled(m), hash, by); shared {
+			parts[m.Stage].change(whole.root, hash, by)
+		} else {
+			parts[m.Stage].change(parts[m.Stage].root.toggled(m), hash, by)
 		}
 	}
-	return setOf(append(list, news...), s)
+	for _, m := range markers {
+		if m.Span.Kind == 0 || whole.root.stageOf(m.Span) >= m.Stage {
+			continue
+		}
+		whole.root.under(m.Span.Prefix).each(func(old Marker) bool {
+			if old.Stage <= m.Stage && m.Span.Includes(old.Span) {
+				change(old, -1)
+			}
+			return true
+		})
+		change(m, +1)
+	}
+	if !whole.changed {
+		return s
+	}
+	var only [Retired + 1]*Markers
+	for stage := Closed; stage <= Retired; stage++ {
+		if only[stage] = parts[stage].set(stage); only[stage].Len() == whole.size {
+			return only[stage]
+		}
+	}
+	mixed := whole.set(Open)
+	mixed.only = only
+	return mixed
+}
+
+// draft is a set while With changes it.
+type draft struct {
+	was     *Markers
+	root    *tree
+	size    int
+	changed bool
+	sums    [buckets]uint64 // once changed
+}
+
+func draftOf(s *Markers) draft { return draft{was: s, root: s.tree(), size: s.Len()} }
+
+// change takes in a tree that has one marker more, or with by at -1 one fewer.
+func (d *draft) change(root *tree, hash uint64, by int) {
+	if !d.changed {
+		d.changed, d.sums = true, d.was.Digest().sums()
+	}
+	d.root, d.size = root, d.size+by
+	d.sums[hash%buckets] += hash * uint64(by)
+}
+
+func (d *draft) set(stage Stage) *Markers {
+	switch {
+	case !d.changed:
+		return d.was
+	case d.root == nil:
+		return nil
+	}
+	return &Markers{root: d.root, size: d.size, digest: digestOf(&d.sums), stage: stage}
 }
 
 // Merge is With for all the markers of another set.
-func (s *Markers) Merge(other *Markers) *Markers { return s.With(other.List()...) }
+func (s *Markers) Merge(other *Markers) *Markers {
+	if s == nil {
+		return other
+	}
+	return s.With(other.tree().appendUncovered(nil, s.root)...)
+}
+
+// Since returns the markers that another set does not cover. It is quick if s was made from that set.
+func (s *Markers) Since(before *Markers) (added *Markers) {
+	return added.With(s.tree().appendUncovered(nil, before.tree())...)
+}
 
 // Len returns the number of markers.
-func (s *Markers) Len() int { return len(s.entries()) }
+func (s *Markers) Len() int {
+	if s == nil {
+		return 0
+	}
+	return s.size
+}
 
 // All yields the markers in order of prefix.
-func (s *Markers) All(yield func(Marker) bool) {
-	for i := 0; i < s.Len() && yield(s.list[i].Marker); i++ {
-	}
-}
+func (s *Markers) All(yield func(Marker) bool) { s.tree().each(yield) }
 
 // List returns the markers in order of prefix.
 func (s *Markers) List() []Marker {
 	if s == nil {
 		return nil
 	}
-	return slices.Collect(s.All)
+	return slices.AppendSeq(make([]Marker, 0, s.size), s.All)
 }
 
 // Closed returns the markers whose seals have yet to be finished.
@@ -208,7 +180,7 @@ func (s *Markers) Closed() *Markers { return s.part(Closed) }
 func (s *Markers) Retired() *Markers { return s.part(Retired) }
 
 func (s *Markers) part(stage Stage) *Markers {
-	if s == nil || !s.mixed && s.list[0].Stage == stage {
+	if s == nil || s.stage == stage {
 		return s
 	}
 	return s.only[stage]
@@ -238,7 +210,7 @@ type Digest string
 const buckets = 32
 
 func (m Marker) hash() (h uint64) {
-	for _, b := range m.Append(nil) {
+	for _, b := range m.Append(make([]byte, 0, 64)) {
 		h = paxos.Mix(h + uint64(b) + 1)
 	}
 	return h
@@ -271,7 +243,7 @@ func (s *Markers) Digest() Digest {
 }
 
 // Beyond returns the markers that the set with the given digest may lack.
-func (s *Markers) Beyond(theirs Digest) *Markers {
+func (s *Markers) Beyond(theirs Digest) (beyond *Markers) {
 	switch theirs {
 	case s.Digest():
 		return nil
@@ -279,7 +251,10 @@ func (s *Markers) Beyond(theirs Digest) *Markers {
 		return s
 	}
 	here, there := s.Digest().sums(), theirs.sums()
-	return setOf(s.filter(func(e *entry) bool { return here[e.hash%buckets] != there[e.hash%buckets] }), nil)
+	return beyond.With(slices.DeleteFunc(s.List(), func(m Marker) bool {
+		bucket := m.hash() % buckets
+		return here[bucket] == there[bucket]
+	})...)
 }
 
 // Append appends the set's encoding to b.

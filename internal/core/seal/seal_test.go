@@ -3,6 +3,8 @@ package seal_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -164,8 +166,9 @@ func TestASetAnswersAsAllItsMarkersWouldInAnyOrder(t *testing.T) {
 		stored := wire.NewReader(set.Append(nil))
 		for way, other := range map[string]*seal.Markers{
 			"at once": none.With(all...), "stored": seal.ReadMarkers(&stored), "copied": half.Merge(set.Beyond(half.Digest())),
+			"by difference": half.Merge(set.Since(half)),
 		} {
-			if !slices.Equal(other.List(), set.List()) || other.Digest() != set.Digest() || stored.Finish() != nil {
+			if !reflect.DeepEqual(other, set) || stored.Finish() != nil {
 				t.Fatalf("%s, %v gives %v and not %v", way, all, other.List(), set.List())
 			}
 		}
@@ -190,6 +193,25 @@ func TestThousandsOfSealedDaysStayCheap(t *testing.T) {
 	}
 	if n := set.With(seal.Marker{Span: seal.Dated("batch/", millis(2017, 1, 3001)), Stage: seal.Retired}).Len(); n != 652 {
 		t.Errorf("a watermark and the 651 days above it are %d markers", n)
+	}
+}
+
+func TestManySealsCostNoQuadraticTime(t *testing.T) {
+	allocated := func(seals int) uint64 {
+		var before, after runtime.MemStats
+		var set *seal.Markers
+		runtime.ReadMemStats(&before)
+		for i := range seals {
+			set = set.With(seal.Marker{Span: seal.Prefix(fmt.Sprintf("day/%d/", i)), Stage: seal.Sealed})
+		}
+		runtime.ReadMemStats(&after)
+		if set.Len() != seals {
+			t.Fatalf("%d seals left %d markers", seals, set.Len())
+		}
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if few, many := allocated(500), allocated(2000); many > 8*few {
+		t.Errorf("four times as many seals allocate %d times as much: %d MiB", many/few, many>>20)
 	}
 }
 
