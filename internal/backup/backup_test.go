@@ -307,3 +307,50 @@ func TestANodeWhoseClockIsAheadDoesNotMakeABackupClaimTheFuture(t *testing.T) {
 		}
 	})
 }
+
+func TestANodesClockDoesNotMakeABackupClaimTheFeedsDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := ticking{start: time.Now(), behind: 2 * time.Second, clockAhead: time.Minute}
+		f, _ := memFolder(t)
+		must(t, c.backUp(t, f, 10*time.Second, func(time.Time) {}))
+		r, err := f.Verify(t.Context())
+		must(t, err)
+		if missing := c.decidedBy(r.Complete) - r.Decisions; missing > int(c.behind/tick) {
+			t.Errorf("%d decisions are missing, which is more than the delay explains: %v", missing, r)
+		} else if missing > 0 {
+			t.Errorf("the backup lacks %d decisions from before the time that it states", missing)
+		}
+	})
+}
+
+func TestABackupKeepsItsOwnTimeAcrossNodesWhoseClocksDiffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, watches := ticking{start: time.Now(), clockAhead: -time.Hour}, 0
+		watch := func(ctx context.Context, q stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+			return func(yield func([]stream.Event, error) bool) {
+				if watches++; watches == 1 { // this node fails after 5 s, and the next takes 20 s to answer
+					for events, err := range c.watch(ctx, q) {
+						if !yield(events, err) {
+							return
+						} else if time.Since(c.start) > 5*time.Second {
+							break
+						}
+					}
+					if !yield([]stream.Event{{Kind: stream.ProgressEvent}}, nil) {
+						return
+					}
+					time.Sleep(20 * time.Second)
+				}
+				ticking{start: c.start, clockAhead: time.Hour}.watch(ctx, q)(yield)
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		f, _ := memFolder(t)
+		source := Source{Cluster: "old", Watch: watch, Notes: func(context.Context, string) ([]admin.Note, error) { return nil, nil }}
+		must(t, Backup{Folder: f, Source: source, Saved: func(time.Time, int) { c.expectWhole(t, f) }}.Run(ctx))
+		if r := c.expectWhole(t, f); time.Since(r.Complete) > 2*time.Second {
+			t.Errorf("at %v: %v", time.Now(), r)
+		}
+	})
+}

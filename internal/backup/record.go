@@ -126,10 +126,11 @@ type recorder struct {
 	books  atomic.Pointer[reading] // the latest
 
 	// These belong to the goroutine that follows the feed.
-	sealed   *seal.Markers // in the folder, or pending
-	cursor   string
-	stated   time.Time // the feed's latest Complete
-	caughtUp bool
+	sealed    *seal.Markers // in the folder, or pending
+	cursor    string
+	clock     feedClock
+	rewatched time.Time // for the clock's sake
+	caughtUp  bool
 
 	flushing sync.Mutex
 	failed   error // a later segment would have a cursor beyond the decisions that were not written
@@ -179,9 +180,10 @@ func (r *recorder) follow(ctx context.Context) error {
 	return nil
 }
 
-// watch returns once it is complete, and the books have seals that the earlier reading lacks.
+// watch returns once it is complete, and the books have seals that the earlier reading lacks, or its clock is stale.
 func (r *recorder) watch(ctx context.Context, earlier *reading) error {
 	var taken *reading
+	r.clock = feedClock{began: time.Now()}
 	for events, err := range r.Watch(ctx, stream.WatchQuery{Cursor: r.cursor, Whole: true}) {
 		if err == nil {
 			err = r.take(ctx, events)
@@ -199,6 +201,10 @@ func (r *recorder) watch(ctx context.Context, earlier *reading) error {
 			return nil
 		case latest != taken:
 			taken = r.takeBooks(latest)
+		}
+		if r.clock.stale(r.rewatched) {
+			r.rewatched = time.Now()
+			return nil
 		}
 	}
 	return nil
@@ -243,11 +249,7 @@ func (r *recorder) take(ctx context.Context, events []stream.Event) error {
 			h.Retired = append(h.Retired, *e.Retired)
 		case stream.ConflictEvent:
 		case stream.ProgressEvent:
-			complete := h.Complete
-			if !e.Complete.IsZero() && !e.Complete.Equal(r.stated) {
-				// A node whose clock is ahead would have the folder claim decisions that have yet to be made.
-				r.stated, complete = e.Complete, slices.MinFunc([]time.Time{e.Complete, time.Now().UTC()}, time.Time.Compare)
-			}
+			complete := cmp.Or(r.clock.local(e.Complete), h.Complete)
 			if e.Cursor == h.Cursor && complete.Equal(h.Complete) {
 				continue // an outage adds no segments
 			}

@@ -38,6 +38,7 @@ type Update struct {
 	// Cursor stands for no more than all the news so far.
 	Cursor string
 	// Complete, unless zero, is a time after the watch began. Every decision that a client was told before it has been given.
+	// If the node's clock jumps ahead during the watch, Complete does not.
 	Complete time.Time
 	// Waiting, unless empty, says why the cursor does not move.
 	Waiting string
@@ -49,7 +50,7 @@ type Update struct {
 func (f *Feed) Watch(ctx context.Context, q Query) (iter.Seq[Update], error) {
 	from, err := decodeCursor(f.cluster.Map(), q.Prefix, q.Cursor)
 	return func(yield func(Update) bool) {
-		w := &watcher{Feed: f, queue: f.join(q.Prefix), yield: yield, pace: q.Pace, cursor: from, fromNow: q.FromNow && q.Cursor == ""}
+		w := &watcher{Feed: f, began: time.Now(), queue: f.join(q.Prefix), yield: yield, pace: q.Pace, cursor: from, fromNow: q.FromNow && q.Cursor == ""}
 		defer f.leave(w.queue)
 		if w.beat = time.NewTimer(heartbeat); !w.fromNow && !w.tell() {
 			return
@@ -63,6 +64,7 @@ func (f *Feed) Watch(ctx context.Context, q Query) (iter.Seq[Update], error) {
 // watcher merges the hub's news with what it must catch up on, and keeps a cursor for both.
 type watcher struct {
 	*Feed
+	began   time.Time
 	queue   *queue
 	yield   func(Update) bool
 	pace    func(int) time.Duration
@@ -135,12 +137,17 @@ func (w *watcher) follow(ctx context.Context) bool {
 			w.cursor.ahead = marks
 		default:
 			if w.cursor = (cursor{behind: marks}); live.survey > joined {
-				w.complete, due, given = live.began, due || given != nil, nil
+				w.complete, due, given = w.steady(live.began), due || given != nil, nil
 			}
 		}
 		ok = ok && (!due || w.tell())
 	}
 	return false
+}
+
+// steady returns a time without any jump ahead that the wall clock has made since the watch began.
+func (w *watcher) steady(t time.Time) time.Time {
+	return w.began.Add(min(t.Sub(w.began), t.Round(0).Sub(w.began)))
 }
 
 func (w *watcher) give(decisions []replica.Entry) bool {
