@@ -18,11 +18,12 @@ func newVouchCommand() *cobra.Command {
 votes again once it has compared notes with enough others, and waits if too many
 of them are down. This command ends the wait. A seat that the node is just
 taking over rests on the old holder's disk too, so there the command acts only if
---also names that node, and any other that the 503 names with it.
+--also names that node, and any other that the 503 names with it. A node
+that was drained acts on it only while at most one node of the group is missing:
+if two are, bring one back, or give one up with 'verdict node lost'.
 
 WARNING: if the disk was restored from a backup or snapshot, or lost flushed
-writes, a slot may be decided twice. So may one if the node was drained, and a
-snapshot from that time is restored later. Bringing the other nodes back is always safe.`,
+writes, a slot may be decided twice. Bringing the other nodes back is always safe.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE:              func(cmd *cobra.Command, _ []string) error { return vouch(cmd, &nodes, also, yes) },

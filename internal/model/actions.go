@@ -221,7 +221,7 @@ func (n *node) offerCopying(offer offer) {
 			offer("probe the others", "", func(*check.Env) { ask(true) })
 		}
 		offer(tryEnd, "", func(*check.Env) { n.replica.TryEndCatchUp() })
-		if n.group.Vouches {
+		if n.group.Vouches && !n.restored {
 			offer(vouch, "", func(*check.Env) { n.replica.Vouch() })
 		}
 	case (n.group.Renewal || n.group.Rehome) && n.replica.CatchingUp() && n.group.isHome(n.id):

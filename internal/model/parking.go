@@ -60,6 +60,9 @@ func (g *group) parkLastNodes(nodes []*node, do func(id int, step func(*node) ch
 		} else {
 			act(n.id, plannedReboot)
 		}
+		if g.Vouches {
+			act(n.id, vouch)
+		}
 	}
 	waits := func(n *node) bool { return !n.replica.Voting() }
 	for next := 0; g.Resumed && next < g.Replicas && slices.ContainsFunc(parked, waits); next++ {

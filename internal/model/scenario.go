@@ -108,7 +108,7 @@ type Scenario struct {
 	// See whom-a-catch-up-waits-for.md.
 	Snapshots bool
 	// Resumed narrows Parked: those nodes vote again before the search begins, and as few others as possible know of that.
-	// With Snapshots, each goes back to its last disk that said it was parked. See parking.md.
+	// With Snapshots, each goes back to its last disk that said it was parked, or with Vouches to its first. See parking.md.
 	Resumed bool
 	// Overlap keeps both machines of a node running, and lets its address pass back and forth between them.
 	// See two-machines-under-one-name.md.
@@ -306,8 +306,8 @@ func (s Scenario) Validate() error {
 		return errors.New("recovery cannot go with forming, move or progress")
 	case s.Progress && s.Move && s.Forming:
 		return errors.New("progress is not promised to a group that changes members before it has formed")
-	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
-		return errors.New("vouches needs wipes: to vouch for a disk that was put back is unsafe")
+	case s.Vouches && s.DiskLosses > 0 && !s.Wipes && !s.Snapshots:
+		return errors.New("vouches needs wipes or snapshots: to vouch for a disk that was put back is unsafe")
 	case s.Trusted && s.DiskLosses > 0 && !s.Wipes:
 		return errors.New("trusted needs wipes: to trust a disk that was put back is unsafe")
 	case s.Vouches && s.DiskLosses > 0 && s.Move:

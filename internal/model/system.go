@@ -184,7 +184,7 @@ func (s *Scenario) bounds() []string {
 	add(s.Spares > 0 && s.Move, "only a holder of the first seat goes to a spare machine")
 	add(s.Spares > 0 && !s.Overlap, "a node's first machine is stopped while its spare runs, and the spare for good once the first is back")
 	add(s.Parked > 0, fmt.Sprintf("the last %d of the founders have parked and rebooted before the search begins", s.Parked))
-	add(s.Resumed, "those nodes also vote again by then, the last without a reboot; a snapshot is of the last disk that said it was parked")
+	add(s.Resumed, "those nodes also vote again by then, the last without a reboot; a snapshot is of the last disk that said it was parked, or with vouches of the first")
 	add(s.Lost > 0, "only the first nodes may be declared lost, or a new holder whose seat moves on; each node is told at any time, or never")
 	add(s.Spared, "the first node votes on a spare machine before the search begins")
 	add(s.Reseated, "a spare machine holds its node's seat in a later term")

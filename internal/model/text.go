@@ -111,6 +111,9 @@ func pageText(p *replica.PullReply) string {
 		text += ", trusted"
 	}
 	text += successionText(", ", p.Succession)
+	if p.Unwitnessed {
+		text += ", parked since its last vote"
+	}
 	if p.Unpermitted {
 		text += ", without a permit"
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 	"github.com/verdict-project/verdict/internal/recovery"
@@ -177,6 +178,35 @@ func TestLosingMachinesLowersNoQuorumAndTheCureIsNamed(t *testing.T) {
 	c.stop(2)
 	c.declareLost(2)
 	c.refuses(1, read("fresh"), "verdict recover")
+}
+
+// If the vouch let 3 and 4 vote while 1 and 2 are only away, those four could later pass for a planned reboot beside a dead 0.
+func TestTwoSnapshotsFromBeforeAVouchForADrainedNodeDecideNothingAgain(t *testing.T) {
+	c := startCluster(t, 5, 1)
+	c.drain(3, 4)
+	c.stop(1, 2, 3, 4)
+	snapshots := map[int]*vfs.MemFS{3: c.snapshot(3), 4: c.snapshot(4)}
+	c.reboot(3, 4)
+	c.start(3, 4)
+	for _, i := range []int{3, 4} {
+		c.allReplicasAre(i, host.Unknown)
+		c.members[i].Replicas().Vouch()
+	}
+	c.refuses(0, propose("slot", "first", "x"), "1 of 5 replicas vote")
+	c.declareLost(2)
+	c.ready(3, 4)
+	c.expect(0, propose("slot", "first", "x"), node.Won, "x")
+
+	c.stop(0, 3, 4)
+	for i, disk := range snapshots {
+		c.setDisk(i, disk)
+	}
+	c.reboot(3, 4)
+	c.start(1, 3, 4)
+	c.refuses(1, propose("slot", "second", "y"), "1 of 5 replicas vote")
+	c.start(0)
+	c.allReplicasAre(3, host.Behind)
+	c.allReplicasAre(4, host.Behind)
 }
 
 func TestALostNodesSeatsAreHealedWithoutWaiting(t *testing.T) {

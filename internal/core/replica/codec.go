@@ -37,6 +37,7 @@ func (h *Header) fields(f *wire.Fields) {
 	wire.Bool(f, 11, &h.Recovered)
 	wire.Text(f, 12, &h.Unmerged)
 	wire.Bool(f, 20, &h.Parked)
+	wire.Bool(f, 21, &h.Unwitnessed)
 }
 
 func appendCursors(cursors *[paxos.MaxSeats]Cursor, b []byte) []byte {
@@ -234,6 +235,7 @@ func (c *copyBody) fields(f *wire.Fields) {
 		wire.Bool(f, 15, &p.Unpermitted)
 		wire.Bool(f, 16, &p.Trusted)
 		wire.Uint(f, 17, &p.Floor)
+		wire.Bool(f, 19, &p.Unwitnessed)
 		wire.Compact(f, wire.Required+1, &p.Markers, appendMarkers, seal.ReadMarkers)
 	}
 }

@@ -44,6 +44,7 @@ func (r *Replica) servePull(m *Message) {
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined}
 	page.Page.Inheriting, page.Page.Succession = r.Inheriting(), r.header.Succession
 	page.Page.Unpermitted = r.lacksPermit()
+	page.Page.Unwitnessed = r.header.Unwitnessed
 	page.Page.Floor = r.header.Floor
 	page.Page.Markers, page.Pull.Markers = r.markers.Beyond(m.Pull.Markers), ""
 	if m.Pull.Blank && m.Pull.Probe && !changes.End {

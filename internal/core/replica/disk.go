@@ -110,6 +110,8 @@ type Header struct {
 	Joined bool
 	// Parked is set if the disk holds all that was said in its incarnation, which will never vote again: see parking.go.
 	Parked bool
+	// Unwitnessed is set from then until the seat votes again, also at a new holder that has inherited the disk.
+	Unwitnessed bool
 	// Founders is the epoch in which the group formed, if this disk took part.
 	Founders Epoch
 	// Succession is about the seats that have changed hands.

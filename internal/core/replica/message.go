@@ -108,6 +108,8 @@ type PullReply struct {
 	Unpermitted bool
 	// Trusted is set if the source has lost its seat, and only Config.Trusted speaks for its disk.
 	Trusted bool
+	// Unwitnessed is that of the source's header.
+	Unwitnessed bool
 	// Markers has those of the source that the receiver may lack.
 	Markers *seal.Markers
 	// retired stands for what the source had retired when it made the page. It is not sent: see CompletePage.

@@ -11,12 +11,17 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //  2. Its next claim removes the mark, in the same flush. A snapshot from after the claim is an ordinary one.
 //  3. The process that made that claim takes its disk for current once three of the other four seats, the witnesses,
 //     have flushed the claim. A witness has joined and is not behind. It may have rebooted, and need not be copied.
+//  4. Until the seat has voted again, a vouch for the disk, or for a new holder that has inherited it, takes effect only
+//     while at most one seat is awaited.
 //
 // Say that e parks in Count 4, and a snapshot is taken. After the boot e claims Count 5, has a, b and d as its witnesses,
 // and votes. Then the snapshot is restored, and e claims Count 5 again. Any three witnesses include two of a, b and d.
 // Even if one of them was rolled back too, the other has the first claim, which outranks the second or ties with it. So
 // e learns that it is behind (fence.go). Any other catch-up of a disk that is not current takes three other seats too.
-// Only a vouch takes fewer, so a snapshot of a parked disk must not be restored after a vouch for its node.
+//
+// A vouch usually takes only two other seats. If those were c and d, and then d and e were put back while c is away, a, b
+// and d would be witnesses that know of no claim. Hence rule 4. A seat that has lost its disk can be nobody's witness
+// until it has caught up, so a group with two dead machines goes on once one of them is declared lost.
 //
 // The replica claims only once three witnesses have shown the parked incarnation. So it keeps the mark for as long as it
 // is cut off, however often it reboots.
@@ -35,7 +40,7 @@ func (r *Replica) Park() bool {
 		return r.resting
 	}
 	if r.Pause(); r.size() == paxos.MaxSeats {
-		h.Parked, h.Standing = true, Unknown
+		h.Parked, h.Unwitnessed, h.Standing = true, true, Unknown
 		r.fresh, r.resuming, r.vouched, r.sources = false, false, r.trusted, [paxos.MaxSeats]source{}
 		r.saveHeader()
 	}
@@ -91,7 +96,7 @@ func (r *Replica) hearWitness(m *Message) (claimed bool) {
 		r.claim()
 		return true
 	default:
-		r.header.Standing, r.resuming = Current, false
+		r.header.Standing, r.header.Unwitnessed, r.resuming = Current, false, false
 		r.saveHeader()
 	}
 	return false
@@ -108,6 +113,9 @@ func (r *Replica) witnesses() (count int) {
 	}
 	return count
 }
+
+// exposesSnapshots reports whether enough seats have the present claim to expose any parked snapshot of this seat: rule 4.
+func (r *Replica) exposesSnapshots() bool { return !r.header.Unwitnessed || r.awaited().Len() <= 1 }
 
 // spendParking is part of every claim: rule 2.
 func (r *Replica) spendParking() { r.resuming, r.header.Parked = r.header.Parked, false }

@@ -137,6 +137,7 @@ func (r *Replica) inherit(m *Message) {
 		return // what has become of that disk since the first copy does not matter
 	}
 	r.header.Succession.Inherited, r.header.Succession.Trusted = last, m.Page.Standing == Current || m.Page.Trusted
+	r.header.Unwitnessed = m.Page.Unwitnessed
 	if r.doubtInheritance(m.Page.Standing); !m.Page.Joined {
 		r.doubtInheritance(Behind)
 	}
@@ -160,6 +161,9 @@ func (r *Replica) inheritOwnDisk(saved *Header, evidence Standing) {
 func (r *Replica) vouchForInheritance() bool {
 	s := &r.header.Succession
 	if standing, _ := s.Inheritance(r.header.Seat); standing != Unknown || r.tally().known < paxos.Majority(r.size()) {
+		return false
+	}
+	if !r.exposesSnapshots() {
 		return false
 	}
 	s.Standing = Current

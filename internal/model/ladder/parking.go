@@ -9,6 +9,7 @@ var parkings = withOneRead([]Scenario{
 	{Replicas: 3, Parks: 1, DiskLosses: 1},
 	{Replicas: 3, Parked: 1, Resumed: true, DiskLosses: 1, Snapshots: true, Move: true},
 	{Replicas: 5, Parked: 1, Resumed: true, DiskLosses: 1, Snapshots: true, Move: true, Claimed: true}, // a new holder is a witness
+	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true, Vouches: true},             // both came back by a vouch
 })
 
 // troubledParkings mix too much to be searched completely.
