@@ -93,7 +93,7 @@ func (hs *handshakes) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 // address returns where the client is, without its port.
 func (c *Conn) address() netip.Addr {
 	from, _ := c.RemoteAddr().(*net.TCPAddr)
-	return from.AddrPort().Addr()
+	return from.AddrPort().Addr().Unmap()
 }
 
 // A handshake of over largeHandshake bytes takes one of maxParsing places, from its check of memory until its bytes

@@ -11,57 +11,54 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
-// handshakeQueue decides whose TLS handshake is computed next. Addresses take turns, so that a crowd or a flood
-// keeps only its own address waiting. One host may have a whole /64 in IPv6, so the addresses of such a network share one
-// turn. Nothing is computed for a client that has gone.
+// handshakeQueue decides whose TLS handshake is computed next. Networks take turns, and within each its subnets do, down to single
+// addresses. So a crowd or a flood has one turn in any network that holds all of its addresses, however many those are.
+// Nothing is computed for a client that has gone.
 type handshakeQueue struct {
 	workers int    // how many handshakes may compute at once
 	pace    func() // returns when a worker may begin another
 
-	mu       sync.Mutex
-	working  int
-	lines    map[netip.Addr]*line
-	networks map[netip.Prefix]*network
-	turns    list.List // of the same networks, in the order of their turns
-	waiting  int
-	recent   list.List // of the hellos that wait, oldest first, less some that have for longestPause
-	shorter  sync.Cond // waiting has fallen
+	mu      sync.Mutex
+	working int
+	network                           // all addresses
+	lines   map[netip.Prefix]*network // each network in which a hello waits
+	recent  list.List                 // of the hellos that wait, oldest first, less some that have for longestPause
+	shorter sync.Cond                 // waiting has fallen
 }
 
-// network is the lines of one IPv6 /64, or the line of one IPv4 address.
+// network is the hellos that wait in one prefix. Only a single address holds hellos itself, and is then called a line.
 type network struct {
-	prefix  netip.Prefix
-	turns   list.List // of *line, in the order of their turns
-	waiting int
-	place   *list.Element
-}
-
-func networkOf(address netip.Addr) netip.Prefix {
-	address = address.Unmap()
-	return netip.PrefixFrom(address, min(address.BitLen(), 64)).Masked()
-}
-
-// line is the hellos of one address that wait.
-type line struct {
-	address      netip.Addr
-	network      *network
+	prefix       netip.Prefix
+	within       *network      // nil for all addresses
+	place        *list.Element // in within.turns
+	turns        list.List     // of its subnets, in the order of their turns
+	waiting      int
 	fresh, stale list.List // of *hello, oldest first
-	place        *list.Element
 }
 
-func (l *line) waiting() int { return l.fresh.Len() + l.stale.Len() }
-
-func (l *line) oldest() *hello {
-	if l.stale.Len() > 0 {
-		return l.stale.Front().Value.(*hello)
+// prefixLengths returns the sizes in which addresses are handed out, widest first. In IPv6, for example,
+// one host may have a /64, one site a /48 and one provider a /32.
+func prefixLengths(address netip.Addr) []int {
+	if address.Is4() {
+		return []int{8, 16, 24, 32}
 	}
-	return l.fresh.Front().Value.(*hello)
+	if address.Is6() {
+		return []int{16, 32, 48, 56, 64, 128}
+	}
+	return []int{0} // not TCP
+}
+
+func (n *network) oldest() *hello {
+	if n.stale.Len() > 0 {
+		return n.stale.Front().Value.(*hello)
+	}
+	return n.fresh.Front().Value.(*hello)
 }
 
 // hello is a handshake that waits for its turn.
 type hello struct {
 	conn     *Conn
-	line     *line
+	line     *network
 	arrived  time.Time  // at the machine
 	in       *list.List // nil once it has left its line
 	place    *list.Element
@@ -89,7 +86,7 @@ var (
 )
 
 func newHandshakeQueue(cores int, pace func()) *handshakeQueue {
-	q := &handshakeQueue{workers: max(1, cores/2), pace: pace, lines: map[netip.Addr]*line{}, networks: map[netip.Prefix]*network{}}
+	q := &handshakeQueue{workers: max(1, cores/2), pace: pace, lines: map[netip.Prefix]*network{}}
 	q.shorter.L = &q.mu
 	return q
 }
@@ -127,11 +124,7 @@ func (q *handshakeQueue) join(h *hello) {
 		q.remove(displaced)
 		displaced.turn <- errNoTurn
 	}
-	l := q.lines[address]
-	if l == nil {
-		l = q.addLine(address)
-	}
-	l.network.waiting++
+	l := q.enter(address)
 	h.line, h.in, h.place = l, &l.fresh, l.fresh.PushBack(h)
 	h.joined, h.recent = time.Now(), q.recent.PushBack(h)
 	if q.waiting++; q.working < q.workers {
@@ -140,31 +133,34 @@ func (q *handshakeQueue) join(h *hello) {
 	}
 }
 
-func (q *handshakeQueue) addLine(address netip.Addr) *line {
-	prefix := networkOf(address)
-	n := q.networks[prefix]
-	if n == nil {
-		n = &network{prefix: prefix}
-		q.networks[prefix], n.place = n, q.turns.PushBack(n)
+// enter counts one more hello in each network that holds the address, and returns the address's line.
+func (q *handshakeQueue) enter(address netip.Addr) *network {
+	n := &q.network
+	for _, bits := range prefixLengths(address) {
+		prefix := netip.PrefixFrom(address, bits).Masked()
+		subnet := q.lines[prefix]
+		if subnet == nil {
+			subnet = &network{prefix: prefix, within: n}
+			q.lines[prefix], subnet.place = subnet, n.turns.PushBack(subnet)
+		}
+		n = subnet
+		n.waiting++
 	}
-	l := &line{address: address, network: n}
-	q.lines[address], l.place = l, n.turns.PushBack(l)
-	return l
+	return n
 }
 
-func (q *handshakeQueue) longest() (longest *line) {
-	var fullest *network
-	for e := q.turns.Front(); e != nil; e = e.Next() {
-		if n := e.Value.(*network); fullest == nil || n.waiting > fullest.waiting {
-			fullest = n
+// longest follows the subnets in which most hellos wait, down to a line.
+func (n *network) longest() *network {
+	fullest := n
+	for e := n.turns.Front(); e != nil; e = e.Next() {
+		if subnet := e.Value.(*network); fullest == n || subnet.waiting > fullest.waiting {
+			fullest = subnet
 		}
 	}
-	for e := fullest.turns.Front(); e != nil; e = e.Next() {
-		if l := e.Value.(*line); longest == nil || l.waiting() > longest.waiting() {
-			longest = l
-		}
+	if fullest == n {
+		return n
 	}
-	return longest
+	return fullest.longest()
 }
 
 func (q *handshakeQueue) remove(h *hello) {
@@ -174,14 +170,11 @@ func (q *handshakeQueue) remove(h *hello) {
 	h.in.Remove(h.place)
 	h.in = nil
 	q.recent.Remove(h.recent)
-	n := h.line.network
-	if h.line.waiting() == 0 {
-		delete(q.lines, h.line.address)
-		n.turns.Remove(h.line.place)
-	}
-	if n.waiting--; n.waiting == 0 {
-		delete(q.networks, n.prefix)
-		q.turns.Remove(n.place)
+	for n := h.line; n.within != nil; n = n.within {
+		if n.waiting--; n.waiting == 0 {
+			delete(q.lines, n.prefix)
+			n.within.turns.Remove(n.place)
+		}
 	}
 	q.waiting--
 	q.shorter.Signal()
@@ -207,10 +200,11 @@ func (q *handshakeQueue) next() *hello {
 		q.working--
 		return nil
 	}
-	n := q.turns.Front().Value.(*network)
-	q.turns.MoveToBack(n.place)
-	l := n.turns.Front().Value.(*line)
-	n.turns.MoveToBack(l.place)
+	l := &q.network
+	for l.turns.Len() > 0 {
+		l = l.turns.Front().Value.(*network)
+		l.within.turns.MoveToBack(l.place)
+	}
 	for l.fresh.Len() > 0 {
 		h := l.fresh.Front().Value.(*hello)
 		if time.Since(h.arrived) < staleAfter {
@@ -229,7 +223,7 @@ func (q *handshakeQueue) next() *hello {
 func (q *handshakeQueue) crowded(address netip.Addr) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	l := q.lines[address]
+	l := q.lines[netip.PrefixFrom(address, address.BitLen())]
 	return l != nil && l.fresh.Len() >= crowdSize*q.workers
 }
 
