@@ -75,10 +75,12 @@ type batch struct {
 func (c *Client) runBatch(ctx context.Context, size int, requestAt func(i int) stream.Call) []Answer {
 	b, answers := &batch{client: c, wake: make(signal, 1), calls: make([]*call, size), answeredAt: time.Now()}, make([]Answer, size)
 	deadline, _ := ctx.Deadline()
+	trace := traceOf(ctx)
 	for first := 0; first < size; first += batchStep {
 		calls := make([]call, min(batchStep, size-first))
 		for i := range calls {
 			calls[i] = call{client: c, request: requestAt(first + i), deadline: deadline, batch: b, index: first + i}
+			calls[i].request.Trace = trace
 			if err := check(calls[i].request); err != nil {
 				calls[i].err = because(ErrInvalid, err)
 			}

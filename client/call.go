@@ -83,6 +83,7 @@ func (c *Client) ask(ctx context.Context, request stream.Call, limited bool) (st
 	if err := ctx.Err(); err != nil {
 		return stream.Reply{}, because(ErrUnavailable, err)
 	}
+	request.Trace = traceOf(ctx)
 	call := &call{client: c, request: request, done: c.signals.Get().(signal)}
 	call.deadline, _ = ctx.Deadline()
 	call.limited = limited && call.deadline.IsZero()

@@ -30,6 +30,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server"
 	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -147,6 +148,9 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 			defer context.AfterFunc(r.Context(), func() { time.AfterFunc(halfCloseGrace, cancel) })()
 		}
 		r = r.WithContext(ctx)
+	}
+	if trace := slow.TraceOf(r.Header); trace != (slow.Trace{}) {
+		r = r.WithContext(client.ContextWithTrace(r.Context(), trace.Parent, trace.RequestID))
 	}
 	switch r.URL.Path {
 	case stream.ListPath:

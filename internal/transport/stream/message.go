@@ -46,7 +46,14 @@ type Call struct {
 	Wait             time.Duration
 	// Timeout is how much longer the caller waits, if it is not zero.
 	Timeout time.Duration
+	Trace   *Trace // nil for most calls
 }
+
+// Trace is how a caller names a call, for a node's log of slow calls. Neither field may have over MaxTraceID bytes.
+type Trace struct{ Parent, RequestID string }
+
+// MaxTraceID is far more than a traceparent or a UUID takes.
+const MaxTraceID = 512
 
 // Outcome says how a call ended.
 type Outcome uint8
@@ -82,8 +89,11 @@ func (c Call) append(b []byte) []byte {
 	b = wire.AppendString(b, c.Key)
 	b = wire.AppendString(b, c.Value)
 	b = wire.AppendUint(b, uint64(c.Wait))
-	if c.Timeout > 0 {
+	if c.Timeout > 0 || c.Trace != nil {
 		b = wire.AppendUint(b, uint64(c.Timeout))
+	}
+	if c.Trace != nil {
+		b = wire.AppendString(wire.AppendString(b, c.Trace.Parent), c.Trace.RequestID)
 	}
 	return b
 }
@@ -101,6 +111,12 @@ func decodeCall(b []byte) (Call, error) {
 	}
 	if r.Len() > 0 {
 		c.Timeout = time.Duration(r.UpTo(math.MaxInt64))
+	}
+	if r.Len() > 0 {
+		c.Trace = &Trace{Parent: r.Text(), RequestID: r.Text()}
+		if max(len(c.Trace.Parent), len(c.Trace.RequestID)) > MaxTraceID {
+			return c, wire.ErrMalformed
+		}
 	}
 	return c, r.Finish()
 }

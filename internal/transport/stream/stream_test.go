@@ -48,6 +48,17 @@ func TestALoneCallLeavesAtOnceAndThoseBehindItLeaveTogether(t *testing.T) {
 	})
 }
 
+func TestACallCarriesATraceOfBoundedSize(t *testing.T) {
+	call := Call{Kind: Read, Slot: "s", Trace: &Trace{Parent: "p", RequestID: strings.Repeat("r", MaxTraceID)}}
+	if got, err := decodeCall(call.append(nil)); err != nil || !reflect.DeepEqual(got, call) {
+		t.Errorf("got %v, error %v", got, err)
+	}
+	call.Trace.RequestID += "r"
+	if _, err := decodeCall(call.append(nil)); !errors.Is(err, wire.ErrMalformed) {
+		t.Errorf("too long an id gives %v", err)
+	}
+}
+
 func TestSpacedWritesWaitOutTheGapAndLeaveTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const gap = 8 * time.Millisecond
@@ -98,6 +109,7 @@ func TestAHugeLengthIsRefusedBeforeAnythingIsAllocated(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	f.Add(Call{ID: 9, Kind: Read, Slot: "s", Wait: MaxWait}.append(nil))
+	f.Add(Call{ID: 9, Kind: Read, Slot: "s", Trace: &Trace{RequestID: "r7"}}.append(nil))
 	f.Add(Reply{ID: 9, Outcome: Invalid, Value: "why", MapVersion: 3}.append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, decodeCall)
