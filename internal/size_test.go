@@ -10,7 +10,7 @@ import (
 
 func TestNoFurtherPackageOutgrowsTheLimit(t *testing.T) {
 	const mostLines = 4500 // without tests
-	yetToBeSplit := []string{"internal/store", "internal/node/host"}
+	yetToBeSplit := []string{"internal/store"}
 	lines := map[string]int{}
 	for _, f := range slices.DeleteFunc(readSource(t, "internal"), file.isTest) {
 		text, err := os.ReadFile("../" + f.name)

@@ -16,7 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 var stored = flag.Int("stored", 5_000_000, "how many slots BenchmarkCatchUp begins with")
@@ -133,7 +133,7 @@ func (c *benchCluster) copied(b *testing.B) (records int64) {
 func (c *benchCluster) level(b *testing.B) bool {
 	first := c.status(b, 0).Replicas
 	for i := range c.Nodes {
-		if !slices.EqualFunc(first, c.status(b, i).Replicas, func(a, b host.ReplicaStatus) bool { return a.Records == b.Records }) {
+		if !slices.EqualFunc(first, c.status(b, i).Replicas, func(a, b diagnosis.ReplicaStatus) bool { return a.Records == b.Records }) {
 			return false
 		}
 	}
@@ -160,13 +160,13 @@ func checked(b *testing.B, cfg load.Config) *load.Report {
 	return report
 }
 
-func (c *benchCluster) status(b *testing.B, i int) host.Status {
+func (c *benchCluster) status(b *testing.B, i int) diagnosis.Status {
 	response, err := http.Get(fmt.Sprintf("http://%s/v1/status", c.Endpoints()[i]))
 	if err != nil {
 		b.Fatal(err)
 	}
 	defer response.Body.Close()
-	var status host.Status
+	var status diagnosis.Status
 	if err := json.NewDecoder(response.Body).Decode(&status); err != nil {
 		b.Fatal(err)
 	}

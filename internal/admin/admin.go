@@ -19,6 +19,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
 )
@@ -111,8 +112,8 @@ func (c *Client) ChangeMembers(ctx context.Context, change topology.ChangeReques
 }
 
 // StatusOf returns the status of the node at an address.
-func (c *Client) StatusOf(ctx context.Context, address string) (host.Status, error) {
-	return decode[host.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
+func (c *Client) StatusOf(ctx context.Context, address string) (diagnosis.Status, error) {
+	return decode[diagnosis.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
 }
 
 // Vouch tells the named node at an address, once, that its disk is current, and so are the disks of the nodes in also.

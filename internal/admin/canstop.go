@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // Outage is what stopping some nodes together would cost.
@@ -67,9 +67,9 @@ func (g Group) without(stops func(Replica) bool) Health {
 		switch {
 		case !stops(r):
 			reach = max(reach, r.Reaches)
-		case r.State == host.Voting:
+		case r.State == diagnosis.Voting:
 			seats, votes = seats.With(paxos.Seat(r.Seat)), votes.With(paxos.Seat(r.Seat))
-		case r.State != host.Retired:
+		case r.State != diagnosis.Retired:
 			seats = seats.With(paxos.Seat(r.Seat))
 		}
 	}
@@ -88,7 +88,7 @@ func (g Group) without(stops func(Replica) bool) Health {
 func (g Group) aboutToPause(except paxos.Seats) int {
 	for i, from := range g.Replicas {
 		for _, to := range g.Replicas[i+1:] {
-			if from.Seat == to.Seat && !except.Has(paxos.Seat(to.Seat)) && from.State == host.Voting && to.State != Down && to.State != host.Voting {
+			if from.Seat == to.Seat && !except.Has(paxos.Seat(to.Seat)) && from.State == diagnosis.Voting && to.State != Down && to.State != diagnosis.Voting {
 				return 1
 			}
 		}

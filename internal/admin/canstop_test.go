@@ -6,7 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/admin/admintest"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 func TestAWordNamesANodeBeforeAZone(t *testing.T) {
@@ -28,7 +28,7 @@ func TestAWordNamesANodeBeforeAZone(t *testing.T) {
 func TestANewHolderCannotBeDrainedWithAnotherNodeThatItsGroupWouldNeed(t *testing.T) {
 	c := admintest.New(t, 3, 1)
 	c.Map = replacingN3(t, c.Map)
-	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{{Term: 1, State: host.Behind, Unclaimed: true}}}}
+	c.Reports[4] = admin.NodeReport{Status: diagnosis.Status{Replicas: []diagnosis.ReplicaStatus{{Term: 1, State: diagnosis.Behind, Unclaimed: true}}}}
 	view := c.Overview()
 	for other, want := range map[string]bool{"n1": false, "n3": true, "n4": true} {
 		if outage := view.Without([]string{other, "n4"}); outage.CanStop != want {

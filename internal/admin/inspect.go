@@ -6,7 +6,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // Inspection is what a slot's replicas hold for it.
@@ -27,16 +27,16 @@ type Inspection struct {
 // Holding is one replica's record of a slot. One that knows the decision has
 // dropped its ballots.
 type Holding struct {
-	Node     string            `json:"node"`
-	Seat     paxos.Seat        `json:"seat"`
-	Home     bool              `json:"home,omitempty"`
-	State    host.ReplicaState `json:"state,omitempty"`
-	Error    string            `json:"error,omitempty"` // why nothing more is known
-	Decided  bool              `json:"decided"`
-	Stage    string            `json:"stage,omitempty"` // closed, sealed or retired, if a marker covers the slot
-	Promised string            `json:"promised,omitempty"`
-	Voted    string            `json:"voted,omitempty"`
-	Proposal *Decision         `json:"proposal,omitempty"` // voted for, or decided; nil if it holds conflicting decisions
+	Node     string                 `json:"node"`
+	Seat     paxos.Seat             `json:"seat"`
+	Home     bool                   `json:"home,omitempty"`
+	State    diagnosis.ReplicaState `json:"state,omitempty"`
+	Error    string                 `json:"error,omitempty"` // why nothing more is known
+	Decided  bool                   `json:"decided"`
+	Stage    string                 `json:"stage,omitempty"` // closed, sealed or retired, if a marker covers the slot
+	Promised string                 `json:"promised,omitempty"`
+	Voted    string                 `json:"voted,omitempty"`
+	Proposal *Decision              `json:"proposal,omitempty"` // voted for, or decided; nil if it holds conflicting decisions
 }
 
 // Inspect asks a slot's replicas what they hold, and changes nothing.

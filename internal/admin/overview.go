@@ -14,7 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/process"
 )
@@ -32,7 +32,7 @@ const (
 
 // NodeReport is what a node says of itself.
 type NodeReport struct {
-	host.Status
+	diagnosis.Status
 	Release string       `json:"release"`
 	Uptime  float64      `json:"uptime_seconds"`
 	Rates   Tally        `json:"rates"`
@@ -150,10 +150,10 @@ var worstFirst = []Health{Stopped, Fragile, Short, Full}
 
 // The states that a replica has here, besides those that its node reports.
 const (
-	Down     host.ReplicaState = "down"      // its node does not answer
-	DiskFull host.ReplicaState = "disk-full" // it votes again once there is room
-	DiskHung host.ReplicaState = "disk-hung" // it votes again once its disk answers
-	Absent   host.ReplicaState = "absent"    // its node answers, but does not run it yet
+	Down     diagnosis.ReplicaState = "down"      // its node does not answer
+	DiskFull diagnosis.ReplicaState = "disk-full" // it votes again once there is room
+	DiskHung diagnosis.ReplicaState = "disk-hung" // it votes again once its disk answers
+	Absent   diagnosis.ReplicaState = "absent"    // its node answers, but does not run it yet
 )
 
 // Group is one group of replicas.
@@ -174,10 +174,10 @@ func (g Group) repairing() bool {
 
 // Replica is one node's part in a group.
 type Replica struct {
-	Node    string            `json:"node"`
-	Seat    int               `json:"seat"`
-	State   host.ReplicaState `json:"state"`
-	Records uint64            `json:"records"`
+	Node    string                 `json:"node"`
+	Seat    int                    `json:"seat"`
+	State   diagnosis.ReplicaState `json:"state"`
+	Records uint64                 `json:"records"`
 	// Repairing is set if it votes, but may lack decisions that were made without it.
 	Repairing bool `json:"repairing,omitempty"`
 	// Reaches counts the voters in its reach, if it votes itself.
@@ -329,7 +329,7 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 	for i, seat := range layout.Groups[id] {
 		for _, holder := range seat.Replicas() {
 			status, reaches := a.status(id, holder), 0
-			if status.State == host.Voting {
+			if status.State == diagnosis.Voting {
 				voting, reaches, mostInReach = voting.With(paxos.Seat(i)), status.Voters, max(mostInReach, status.Voters)
 			}
 			if status.InDoubt {
@@ -354,22 +354,22 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 }
 
 // status returns what a seat's holder reports of its replica.
-func (a assessment) status(group uint32, holder moves.Tenure) host.ReplicaStatus {
+func (a assessment) status(group uint32, holder moves.Tenure) diagnosis.ReplicaStatus {
 	report, answered := a.reports[holder.Node]
-	i, found := slices.BinarySearchFunc(report.Replicas, group, func(s host.ReplicaStatus, id uint32) int { return cmp.Compare(s.Group, id) })
+	i, found := slices.BinarySearchFunc(report.Replicas, group, func(s diagnosis.ReplicaStatus, id uint32) int { return cmp.Compare(s.Group, id) })
 	switch {
 	case !answered:
-		return host.ReplicaStatus{State: Down}
+		return diagnosis.ReplicaStatus{State: Down}
 	case !found || report.Replicas[i].Term != holder.Term:
-		return host.ReplicaStatus{State: Absent}
+		return diagnosis.ReplicaStatus{State: Absent}
 	}
 	status := report.Replicas[i]
 	if report.DiskFull {
 		status.State = DiskFull
 	} else if report.DiskHung {
 		status.State = DiskHung
-	} else if report.Drained && status.State == host.Voting {
-		status.State = host.Parked // in a moment
+	} else if report.Drained && status.State == diagnosis.Voting {
+		status.State = diagnosis.Parked // in a moment
 	}
 	return status
 }
@@ -389,16 +389,16 @@ func healthOf(voters, size int) Health {
 // credit adds a replica to its node's figures.
 func (a assessment) credit(n *Node, g *Group, r Replica) {
 	n.weigh(g.without(func(other Replica) bool { return other.Node == r.Node }))
-	if r.State == host.Retired {
+	if r.State == diagnosis.Retired {
 		return
 	}
 	n.Replicas++
 	n.Records += r.Records
-	if r.State == host.Voting {
+	if r.State == diagnosis.Voting {
 		n.Voting++
 	}
 	// In a stopped group no voter can tell whether it is a full copy.
-	copying := r.State != host.Voting || r.Repairing && g.Health != Stopped
+	copying := r.State != diagnosis.Voting || r.Repairing && g.Health != Stopped
 	if copying && (n.State == Up || n.State == CatchingUp) {
 		fullest := slices.MaxFunc(g.Replicas, func(a, b Replica) int { return cmp.Compare(a.Records, b.Records) })
 		n.State, n.Missing = CatchingUp, n.Missing+fullest.Records-r.Records

@@ -11,7 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin/admintest"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // expect checks a cluster's health, and which of its nodes must not be stopped.
@@ -37,7 +37,7 @@ func TestAClusterLosesOneVoterAfterAnother(t *testing.T) {
 	delete(c.Reports, 5)
 	expect(t, c, admin.Short, "")
 
-	c.Edit(4, func(s *host.ReplicaStatus) { s.State, s.Records = host.Behind, admintest.Records/4 })
+	c.Edit(4, func(s *diagnosis.ReplicaStatus) { s.State, s.Records = diagnosis.Behind, admintest.Records/4 })
 	if text := expect(t, c, admin.Fragile, "n1 n2 n3").String(); !strings.Contains(text, "catching-up 25%") {
 		t.Errorf("no progress in\n%s", text)
 	}
@@ -50,7 +50,7 @@ func TestAClusterLosesOneVoterAfterAnother(t *testing.T) {
 
 func TestAVoterThatLacksRecordsIsNotYetWell(t *testing.T) {
 	c := admintest.New(t, 5, 4)
-	c.Edit(4, func(s *host.ReplicaStatus) { s.Repairing, s.Records = true, admintest.Records/2 })
+	c.Edit(4, func(s *diagnosis.ReplicaStatus) { s.Repairing, s.Records = true, admintest.Records/2 })
 	if view := expect(t, c, admin.Full, ""); view.Well() || !strings.Contains(view.String(), "catching-up 50%") {
 		t.Errorf("got\n%v", view)
 	}
@@ -59,7 +59,7 @@ func TestAVoterThatLacksRecordsIsNotYetWell(t *testing.T) {
 func TestVotersThatCannotReachEachOtherDoNotCount(t *testing.T) {
 	c := admintest.New(t, 5, 4)
 	for id := range c.Reports {
-		c.Edit(id, func(s *host.ReplicaStatus) { s.Voters = 3 })
+		c.Edit(id, func(s *diagnosis.ReplicaStatus) { s.Voters = 3 })
 	}
 	expect(t, c, admin.Fragile, "n1 n2 n3 n4 n5")
 }
@@ -72,8 +72,8 @@ func TestASeatThatIsBeingHandedOverHasOneVote(t *testing.T) {
 	}
 
 	// The old holder has not heard yet that the new one votes.
-	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
-		{Group: 0, Term: 1, State: host.Voting, Voters: 3}, {Group: 1, Term: 1, State: host.Voting, Voters: 3},
+	c.Reports[4] = admin.NodeReport{Status: diagnosis.Status{Replicas: []diagnosis.ReplicaStatus{
+		{Group: 0, Term: 1, State: diagnosis.Voting, Voters: 3}, {Group: 1, Term: 1, State: diagnosis.Voting, Voters: 3},
 	}}}
 	delete(c.Reports, 2)
 	expect(t, c, admin.Fragile, "n1 n3 n4")
@@ -123,7 +123,7 @@ func TestHungDisksLetNoThirdNodeStop(t *testing.T) {
 func TestTheOnlyNodeThatReachesAMajorityCannotStop(t *testing.T) {
 	c := admintest.New(t, 5, 4)
 	for id := uint32(2); id <= 5; id++ {
-		c.Edit(id, func(s *host.ReplicaStatus) { s.Voters = 2 })
+		c.Edit(id, func(s *diagnosis.ReplicaStatus) { s.Voters = 2 })
 	}
 	expect(t, c, admin.Full, "n1")
 }
@@ -131,8 +131,8 @@ func TestTheOnlyNodeThatReachesAMajorityCannotStop(t *testing.T) {
 func TestAVoteThatANewHolderIsAboutToEndLetsNoOtherNodeStop(t *testing.T) {
 	c := admintest.New(t, 3, 2)
 	c.Map = replacingN3(t, c.Map)
-	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
-		{Group: 0, Term: 1, State: host.Behind, Unclaimed: true}, {Group: 1, Term: 1, State: host.Behind, Unclaimed: true},
+	c.Reports[4] = admin.NodeReport{Status: diagnosis.Status{Replicas: []diagnosis.ReplicaStatus{
+		{Group: 0, Term: 1, State: diagnosis.Behind, Unclaimed: true}, {Group: 1, Term: 1, State: diagnosis.Behind, Unclaimed: true},
 	}}}
 	expect(t, c, admin.Full, "n1 n2")
 }
@@ -140,9 +140,9 @@ func TestAVoteThatANewHolderIsAboutToEndLetsNoOtherNodeStop(t *testing.T) {
 func TestTheCuresOfAGroupInDoubtComeBeforeAnyOtherTrouble(t *testing.T) {
 	c := admintest.New(t, 5, 4)
 	for id := range c.Reports {
-		c.Edit(id, func(s *host.ReplicaStatus) { s.State, s.Trouble = host.Unknown, "something else" })
+		c.Edit(id, func(s *diagnosis.ReplicaStatus) { s.State, s.Trouble = diagnosis.Unknown, "something else" })
 	}
-	c.Edit(3, func(s *host.ReplicaStatus) { s.InDoubt, s.Trouble = true, "the cures" })
+	c.Edit(3, func(s *diagnosis.ReplicaStatus) { s.InDoubt, s.Trouble = true, "the cures" })
 	for _, g := range c.Overview().Groups {
 		if g.Trouble != "the cures" {
 			t.Errorf("a group says %q", g.Trouble)
@@ -153,12 +153,12 @@ func TestTheCuresOfAGroupInDoubtComeBeforeAnyOtherTrouble(t *testing.T) {
 func TestAnOldHolderCannotStopWhileItsGroupWaitsForItsDisk(t *testing.T) {
 	c := admintest.New(t, 3, 2)
 	c.Map = replacingN3(t, c.Map)
-	c.Reports[4] = admin.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
-		{Group: 0, Term: 1, State: host.Behind}, {Group: 1, Term: 1, State: host.Behind},
+	c.Reports[4] = admin.NodeReport{Status: diagnosis.Status{Replicas: []diagnosis.ReplicaStatus{
+		{Group: 0, Term: 1, State: diagnosis.Behind}, {Group: 1, Term: 1, State: diagnosis.Behind},
 	}}}
-	c.Edit(3, func(s *host.ReplicaStatus) { s.State = host.Retired })
+	c.Edit(3, func(s *diagnosis.ReplicaStatus) { s.State = diagnosis.Retired })
 	expect(t, c, admin.Fragile, "n1 n2")
-	c.Edit(2, func(s *host.ReplicaStatus) { s.State = host.Unknown })
+	c.Edit(2, func(s *diagnosis.ReplicaStatus) { s.State = diagnosis.Unknown })
 	expect(t, c, admin.Stopped, "n1 n2 n3 n4")
 }
 

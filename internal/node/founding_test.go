@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // split returns the nodes of the first group, and the others.
@@ -35,7 +35,7 @@ func TestAGroupWhoseDisksWereAllEmptiedDoesNotFormAgainBesideOtherNodes(t *testi
 	for _, i := range emptied {
 		c.eventually(func() error {
 			s, _ := c.members[i].Replicas().StatusOf(0)
-			if s.State == host.Voting {
+			if s.State == diagnosis.Voting {
 				t.Fatalf("node %d votes on an empty disk", i)
 			}
 			if !strings.Contains(s.Trouble, "verdict recover") {
@@ -57,7 +57,7 @@ func TestANewGroupFormsWithoutTheNodesOfOtherGroups(t *testing.T) {
 	c.start(first...)
 	for _, i := range first {
 		c.eventually(func() error {
-			if s, _ := c.members[i].Replicas().StatusOf(0); s.State != host.Voting {
+			if s, _ := c.members[i].Replicas().StatusOf(0); s.State != diagnosis.Voting {
 				return fmt.Errorf("node %d: %+v", i, s)
 			}
 			return nil

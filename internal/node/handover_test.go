@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // claimInSecret has n3 claim the seat of n0, and stops it. The others lose power before they can flush the claim.
@@ -27,7 +27,7 @@ func claimInSecret(t *testing.T) *cluster {
 		}
 		c.join(3, 0)
 		c.eventually(func() error {
-			if s, _ := c.members[0].Replicas().StatusOf(0); s.State != host.Retired {
+			if s, _ := c.members[0].Replicas().StatusOf(0); s.State != diagnosis.Retired {
 				return errors.New("the old holder has not heard of the claim")
 			}
 			return nil

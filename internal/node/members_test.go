@@ -22,7 +22,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
@@ -105,7 +105,9 @@ func (c *cluster) follow(version uint32, nodes ...int) {
 			if self.ID != 0 {
 				want = layout.GroupsOf(self.ID)
 			}
-			votes := func(s host.ReplicaStatus, group uint32) bool { return s.Group == group && s.State == host.Voting }
+			votes := func(s diagnosis.ReplicaStatus, group uint32) bool {
+				return s.Group == group && s.State == diagnosis.Voting
+			}
 			if layout.Version != version || !slices.EqualFunc(status.Replicas, want, votes) {
 				return fmt.Errorf("at version %d of %d, with seats in %v: %+v", layout.Version, version, want, status)
 			}
@@ -533,7 +535,7 @@ func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 	defer mendOther()
 	c.join(3, 0)
 	c.eventually(func() error {
-		if s, _ := c.members[0].Replicas().StatusOf(0); s.State != host.Retired {
+		if s, _ := c.members[0].Replicas().StatusOf(0); s.State != diagnosis.Retired {
 			return errors.New("the old holder has not heard of the claim")
 		}
 		return nil

@@ -9,7 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
@@ -67,7 +67,7 @@ const topicRecord = "record"
 type Holding struct {
 	Node   string
 	Seat   paxos.Seat
-	State  host.ReplicaState
+	State  diagnosis.ReplicaState
 	Record paxos.Record
 	Stage  seal.Stage // of the slot, by the markers that it has flushed
 	Err    error      // why State, Record and Stage are not known
@@ -93,7 +93,7 @@ func decodeHolding(answer []byte, err error) Holding {
 		return Holding{Err: err}
 	}
 	r := wire.NewReader(answer)
-	return Holding{State: host.ReplicaState(r.Text()), Record: paxos.ReadRecord(&r), Stage: seal.Stage(r.UpTo(uint64(seal.Retired))), Err: r.Finish()}
+	return Holding{State: diagnosis.ReplicaState(r.Text()), Record: paxos.ReadRecord(&r), Stage: seal.Stage(r.UpTo(uint64(seal.Retired))), Err: r.Finish()}
 }
 
 func (rd *RecordReader) answerRecord(question []byte) ([]byte, error) {

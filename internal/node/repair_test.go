@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 func TestAVoterIsCalledAFullCopyOnlyOnceItIsOne(t *testing.T) {
@@ -14,9 +14,9 @@ func TestAVoterIsCalledAFullCopyOnlyOnceItIsOne(t *testing.T) {
 	c.stop(0)
 	c.decide(1, "s", 2000)
 	c.start(0)
-	var s host.ReplicaStatus
+	var s diagnosis.ReplicaStatus
 	c.eventually(func() error {
-		if s, _ = c.members[0].Replicas().StatusOf(0); s.State != host.Voting || s.Repairing {
+		if s, _ = c.members[0].Replicas().StatusOf(0); s.State != diagnosis.Voting || s.Repairing {
 			return fmt.Errorf("%+v", s)
 		}
 		return nil

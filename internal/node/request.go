@@ -9,7 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
@@ -166,6 +166,6 @@ func (n *Node) mayHaveBacklog() bool {
 		return false // the store opens before the network
 	}
 	return slices.ContainsFunc(n.Map().Nodes, func(other topology.Node) bool {
-		return !n.mesh.Peers.Down(other.ID) && (!n.mesh.Peers.UpFor(other.ID, host.BacklogDue) || n.mesh.Peers.BrokeWithin(other.ID, host.BacklogDue))
+		return !n.mesh.Peers.Down(other.ID) && (!n.mesh.Peers.UpFor(other.ID, copying.BacklogDue) || n.mesh.Peers.BrokeWithin(other.ID, copying.BacklogDue))
 	})
 }

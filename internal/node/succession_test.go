@@ -13,7 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // decidesInTime checks that a node gets a new decision within the time of promise 4, with no operator.
@@ -56,7 +56,7 @@ func TestARemovedNewNodeThatVotesIsListedFrom(t *testing.T) {
 	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newNode()}, begun)
 	c.start(3)
 	c.eventually(func() error {
-		if s, _ := c.members[3].Replicas().StatusOf(0); s.State != host.Voting {
+		if s, _ := c.members[3].Replicas().StatusOf(0); s.State != diagnosis.Voting {
 			return errors.New("the removed new node does not vote")
 		}
 		return nil
@@ -166,7 +166,7 @@ func TestASeatMovesOnToItsOldHolderThoughANodeReboots(t *testing.T) {
 		defer stalls[rebooted]()()
 		c.join(3, 0)
 		c.eventually(func() error {
-			if s, _ := c.members[old].Replicas().StatusOf(group); s.State != host.Retired {
+			if s, _ := c.members[old].Replicas().StatusOf(group); s.State != diagnosis.Retired {
 				return errors.New("the old holder has not heard of the claim")
 			}
 			return nil

@@ -12,7 +12,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 	"github.com/verdict-project/verdict/internal/recovery"
 )
@@ -56,11 +56,11 @@ func (c *cluster) unreadyBecause(i int, reason string) {
 	})
 }
 
-func (c *cluster) allReplicasAre(i int, state host.ReplicaState) {
+func (c *cluster) allReplicasAre(i int, state diagnosis.ReplicaState) {
 	c.t.Helper()
 	c.eventually(func() error {
 		replicas := c.members[i].Replicas().Status().Replicas
-		if len(replicas) == 0 || slices.ContainsFunc(replicas, func(s host.ReplicaStatus) bool { return s.State != state }) {
+		if len(replicas) == 0 || slices.ContainsFunc(replicas, func(s diagnosis.ReplicaStatus) bool { return s.State != state }) {
 			return fmt.Errorf("not every replica of node %d is %s: %+v", i, state, replicas)
 		}
 		return nil
@@ -89,7 +89,7 @@ func TestADrainedNodePassesRequestsOnUntilItIsUndrainedOrRestarted(t *testing.T)
 			c := startCluster(t, size, 4)
 			c.drain(1)
 			c.unreadyBecause(1, "is drained")
-			c.allReplicasAre(1, host.Parked)
+			c.allReplicasAre(1, diagnosis.Parked)
 			c.decide(1, "slot/", 20)
 			c.order(upkeep.Undrain, 1)
 			c.drain(2)
@@ -122,8 +122,8 @@ func TestSnapshotsOfDrainedMachinesAreGoodOnlyOnce(t *testing.T) {
 	}
 	c.reboot(3, 4)
 	c.start(1, 2, 3, 4)
-	c.allReplicasAre(3, host.Behind)
-	c.allReplicasAre(4, host.Behind)
+	c.allReplicasAre(3, diagnosis.Behind)
+	c.allReplicasAre(4, diagnosis.Behind)
 	c.refuses(1, read("slot/1"), "")
 	c.start(0)
 	c.challenge(4, "slot/", 20)
@@ -158,7 +158,7 @@ func TestALostMachineIsNotWaitedForAndNeverCountsAgain(t *testing.T) {
 
 	c.start(4)
 	c.unreadyBecause(4, "declared lost")
-	c.allReplicasAre(4, host.Retired)
+	c.allReplicasAre(4, diagnosis.Retired)
 	c.challenge(4, "slot/", 40)
 	c.stop(0, 1)
 	c.refuses(2, propose("fresh", "key", "value"), "2 of 5 replicas vote")
@@ -189,7 +189,7 @@ func TestTwoSnapshotsFromBeforeAVouchForADrainedNodeDecideNothingAgain(t *testin
 	c.reboot(3, 4)
 	c.start(3, 4)
 	for _, i := range []int{3, 4} {
-		c.allReplicasAre(i, host.Unknown)
+		c.allReplicasAre(i, diagnosis.Unknown)
 		c.members[i].Replicas().Vouch()
 	}
 	c.refuses(0, propose("slot", "first", "x"), "1 of 5 replicas vote")
@@ -205,8 +205,8 @@ func TestTwoSnapshotsFromBeforeAVouchForADrainedNodeDecideNothingAgain(t *testin
 	c.start(1, 3, 4)
 	c.refuses(1, propose("slot", "second", "y"), "1 of 5 replicas vote")
 	c.start(0)
-	c.allReplicasAre(3, host.Behind)
-	c.allReplicasAre(4, host.Behind)
+	c.allReplicasAre(3, diagnosis.Behind)
+	c.allReplicasAre(4, diagnosis.Behind)
 }
 
 func TestALostNodesSeatsAreHealedWithoutWaiting(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/server"
 )
 
@@ -68,7 +68,7 @@ func TestAThousandNodesStayReadable(t *testing.T) {
 	for _, seat := range cluster.Map.Groups[130][:2] {
 		delete(cluster.Reports, seat.Node)
 	}
-	cluster.Edit(cluster.Map.Groups[17][3].Node, func(s *host.ReplicaStatus) { s.State, s.Records = host.Behind, admintest.Records/2 })
+	cluster.Edit(cluster.Map.Groups[17][3].Node, func(s *diagnosis.ReplicaStatus) { s.State, s.Records = diagnosis.Behind, admintest.Records/2 })
 
 	page.do(chromedp.Navigate(serve(t, cluster)))
 	page.shows("#summary", "one more failure would stop 1 of 200 groups")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // Records is how many each healthy replica holds.
@@ -33,7 +33,7 @@ func New(t testing.TB, size, groups int) *Cluster {
 	for _, n := range layout.Nodes {
 		report := admin.NodeReport{Release: "v1.0.0", Uptime: 1e6, Rates: admin.Tally{Decisions: 3, Requests: 5}}
 		for _, group := range layout.GroupsOf(n.ID) {
-			report.Replicas = append(report.Replicas, host.ReplicaStatus{Group: group, State: host.Voting, Records: Records, Voters: len(layout.Groups[group])})
+			report.Replicas = append(report.Replicas, diagnosis.ReplicaStatus{Group: group, State: diagnosis.Voting, Records: Records, Voters: len(layout.Groups[group])})
 		}
 		c.Reports[n.ID] = report
 	}
@@ -41,7 +41,7 @@ func New(t testing.TB, size, groups int) *Cluster {
 }
 
 // Edit changes what a node reports of each of its replicas.
-func (c *Cluster) Edit(id uint32, edit func(*host.ReplicaStatus)) {
+func (c *Cluster) Edit(id uint32, edit func(*diagnosis.ReplicaStatus)) {
 	for i := range c.Reports[id].Replicas {
 		edit(&c.Reports[id].Replicas[i])
 	}

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -22,11 +22,8 @@ import (
 const (
 	// hungDisk is longer than any flush or read that a caller still waits for.
 	hungDisk = 2 * time.Second
-	// abstainInterval is how often a node says that it abstains, and abstentionLasts how long that is believed.
-	abstainInterval = 250 * time.Millisecond
-	abstentionLasts = 4 * abstainInterval
-	// abstentionHeard is how long a new neighbour must listen before it can take silence for health.
-	abstentionHeard = 2 * abstainInterval
+	// abstentionLasts is how long a node is believed when it says that it abstains.
+	abstentionLasts = 4 * copying.AbstainInterval
 	// diskProbeInterval is the pause between two probes of a disk that is well.
 	diskProbeInterval = time.Second
 
@@ -85,7 +82,7 @@ func (rs *Replicas) Abstains(id uint32) bool {
 		return time.Since(n.abstentions.of(id).at) < abstentionLasts
 	}
 	h := rs.host.Load()
-	return h == nil || h.full() || h.hung() || n.isDrained(id) || rs.IsLost(id)
+	return h == nil || h.full() || h.hung() || rs.IsDrained(id) || rs.IsLost(id)
 }
 
 // full reports whether the disk has no room for a vote.
@@ -154,14 +151,14 @@ func (h *host) probeDisk(ctx context.Context) {
 // AnnounceAbstention tells the neighbours whenever this node abstains, until ctx ends.
 func (rs *Replicas) AnnounceAbstention(ctx context.Context) {
 	n := rs.node
-	for last := rs.host.Load(); sleep(ctx, abstainInterval); {
+	for last := rs.host.Load(); sleep(ctx, copying.AbstainInterval); {
 		h := rs.host.Load()
 		closed := h == nil || h != last // perhaps only for a moment
 		if last = h; !closed && !rs.Abstains(n.ID) {
 			continue
 		}
 		question := wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, uint64(n.ID)), closed), n.cannotFlush(n.ID))
-		question = wire.AppendBool(question, n.isDrained(n.ID))
+		question = wire.AppendBool(question, rs.IsDrained(n.ID))
 		out := n.Outbox.Begin()
 		for _, id := range n.Neighbours() {
 			if id != n.ID && n.Up(id) {
@@ -170,43 +167,4 @@ func (rs *Replicas) AnnounceAbstention(ctx context.Context) {
 		}
 		out.End()
 	}
-}
-
-// unfitForClaim returns the seats whose copies must not count towards a new holder's claim. The claim ends the old holder's
-// vote, and the new holder then votes only once a majority has flushed it, which may include the old holder. So unless
-// that many are in reach and known to have working disks, the others count as if their links were down.
-func (g *group) unfitForClaim(now time.Time) (unfit paxos.Seats) {
-	header, fit := g.replica.Header(), 0
-	if old := header.Epoch[header.Seat]; old.Term >= header.Term || old.Holder == g.node.ID {
-		return 0 // no claim is to come that would end a vote
-	}
-	for seat := range paxos.Seat(header.Epoch.Size()) {
-		holder, linked := header.Epoch[seat].Holder, &g.copying.linked[seat]
-		if !g.node.Up(holder) {
-			*linked = time.Time{}
-		} else if linked.IsZero() || g.node.Links.BrokeWithin(holder, now.Sub(*linked)) {
-			*linked = now
-		}
-		switch {
-		case linked.IsZero() || now.Sub(*linked) < abstentionHeard || g.node.replicas.Abstains(holder):
-			unfit = unfit.With(seat)
-		case seat == header.Seat || g.copying.seats[seat].voting():
-			fit++
-		}
-	}
-	if fit >= paxos.Majority(header.Epoch.Size()) {
-		return 0
-	}
-	return unfit
-}
-
-// tellUnfit tells the replica which seats must not count towards its claim: those of unfitForClaim, and any whose link is down.
-func (g *group) tellUnfit(now time.Time) {
-	unfit := g.unfitForClaim(now)
-	for seat := range paxos.Seat(g.epoch.Size()) {
-		if g.replica.Copies(seat) && !g.node.Up(g.replica.Holder(seat)) {
-			unfit = unfit.With(seat)
-		}
-	}
-	g.replica.SetUnfit(unfit)
 }

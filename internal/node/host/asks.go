@@ -27,7 +27,7 @@ type Ask struct {
 // but an answer may be delayed by it without limit or never come, so the asker needs a timer.
 func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 	if h := rs.host.Load(); h != nil {
-		h.repair.ration.noteCaller()
+		h.repair.NoteCaller()
 	}
 	for i := range asks {
 		if i%Run == 0 {
@@ -101,8 +101,7 @@ func (g *group) canRunRound() bool {
 func (g *group) reachesMajority() bool {
 	epoch, reached := g.replica.Epoch(), 0
 	for seat, incarnation := range epoch[:epoch.Size()] {
-		s := &g.copying.seats[seat]
-		inReach := incarnation.Holder == g.node.ID || g.node.Up(incarnation.Holder) && (s.heard.IsZero() || s.voting())
+		inReach := incarnation.Holder == g.node.ID || g.node.Up(incarnation.Holder) && g.copying.MayVote(paxos.Seat(seat))
 		if inReach && !g.node.cannotFlush(incarnation.Holder) {
 			reached++
 		}

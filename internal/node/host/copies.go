@@ -6,6 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // A node deletes records only once others hold full copies of them. It finds that out by a question on this topic.
@@ -34,7 +35,7 @@ func (n *machine) answerCopies(question []byte) ([]byte, error) {
 	layout, asked := n.Map(), n.firstAsked(question)
 	b := wire.AppendUint(nil, uint64(layout.Version))
 	for _, s := range n.replicas.Status().Replicas {
-		if s.State == Voting && !s.Repairing && s.Term == layout.Groups[s.Group][s.Seat].Term && n.replicas.group(s.Group).copiedSince(asked) {
+		if g := n.replicas.group(s.Group); g != nil && s.State == diagnosis.Voting && !s.Repairing && s.Term == layout.Groups[s.Group][s.Seat].Term && g.copying.CopiedSince(asked) {
 			b = wire.AppendUint(b, uint64(s.Group))
 		}
 	}

@@ -1,424 +1,81 @@
 package host
 
 import (
-	"cmp"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/node/mesh"
-	"github.com/verdict-project/verdict/internal/store"
 )
 
-// Two words are used here for a pull. A probe only finds out whether a seat holds anything that this replica lacks,
-// and a fetch brings it. A replica probes every seat now and then. It fetches from one seat at a time, since the others
-// mostly hold the same records. Each page leads to the next fetch, as far as the stream from that node has credit
-// (stream.go), until a page says that it is the last.
+// What package copying needs of the host, the flusher and a group.
 
-const (
-	// probeInterval is how often a voting replica compares itself with each other.
-	probeInterval = 5 * time.Second
-	// unsettledInterval replaces it while the two differ, or either is catching up.
-	unsettledInterval = time.Second
-	// fewEntries is the size up to which a copy is small. After a larger one the replica waits for a flush, so
-	// that its summary shows the new records and the next seat does not send them again.
-	fewEntries = 16
-	// entryBytes is how much of their names and values counts as one more entry there.
-	entryBytes = 1 << 10
-	// pullTimeout is how long a node may take to send a page, before the pull is taken for lost. The time that the
-	// page then spends on a slow link does not count: to ask again would make the other pages later still.
-	pullTimeout = time.Second
-)
+// fetchBacklog is the backlog of writes at which fetching pauses, so that
+// the votes that share a flush with copied records do not wait long.
+const fetchBacklog = 1 << 20
 
-// copying is the state of one replica's pulls.
-type copying struct {
-	seats    [paxos.MaxSeats]source
-	fetching *source // the seat of the latest fetch, until its last page
-	brought  int     // the entries since a copy last ended
-	// inLineFor is the seat that the replica wanted to fetch from, while it waits for the node's ration.
-	inLineFor *source
-	// awaitedFlush is the count of the flusher's at which a summary shows those entries.
-	awaitedFlush int64
-	portrait     portrait  // as the others were last told
-	dropped      time.Time // when a vote or a decision was last dropped, because the disk was behind
-	demanded     time.Time // the latest moment that copiedSince was asked about
-	shipping     shipping
-	// terms is the sum of the seats' terms, and handedOver when that last changed.
-	terms      uint64
-	handedOver time.Time
-	// linked is since when a new holder that has yet to claim has had a link to each seat's holder, or zero.
-	linked [paxos.MaxSeats]time.Time
-}
-
-// source is another seat, as seen through its pages.
-type source struct {
-	node    uint32         // that the latest pull went to
-	asked   time.Time      // zero if no pull is out
-	after   replica.Cursor // of the latest pull
-	fetch   *fetch         // set if the pull that is out is a fetch, or a shipment
-	cancel  func()         // set for a shipment
-	due     time.Time      // of the next probe
-	differs bool           // its latest page was not the last
-	told    bool           // it has this replica's news
-	// synced is an estimate, which trusts the clocks. Only a page that ends a copy moves copied.
-	synced, copied syncTimes
-	// unanswered is when the oldest pull was sent that may still be answered. A page shows the seat as of no earlier.
-	unanswered time.Time
-	behind     time.Time // when a page last showed that it does not vote, or lags far behind this replica
-
-	heard      time.Time
-	joined     bool
-	standing   replica.Standing
-	inheriting bool // it has claimed the seat from an earlier holder, and has yet to vote
-	// succession says what a new holder has inherited.
-	succession replica.Succession
-}
-
-func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
-
-func (s *source) lost() bool { return !s.joined || s.standing == replica.Behind }
-
-// endPull ends the wait for the pull that is out, if any.
-func (s *source) endPull() {
-	if s.fetch != nil {
-		s.fetch.release()
-	}
-	if s.cancel != nil {
-		s.cancel()
-	}
-	s.asked, s.fetch, s.cancel = time.Time{}, nil, nil
-}
-
-// giveUp forgets that the seat has anything to fetch, until it answers a probe.
-func (s *source) giveUp() {
-	s.endPull()
-	s.differs, s.due = false, time.Time{}
-}
-
-// stopFetching gives back all the credit of a replica that copies no more.
-func (g *group) stopFetching() {
-	for i := range g.copying.seats {
-		g.copying.seats[i].giveUp()
-	}
-}
-
-// tick sends the pulls that are due, and returns how soon the group needs another
-// tick. The group must be entered.
-func (g *group) tick(now time.Time) (next time.Duration) {
-	g.obey()
-	c, header := &g.copying, g.replica.Header()
-	if g.replica.Retired() {
-		g.stopFetching()
-		return idleTick
-	}
-	g.noteHandOver(&header.Epoch, now)
-	c.shipping.byPages = c.shipping.byPages || header.Joined && c.shipping.from == nil
-	next = idleTick
-	for seat := range paxos.Seat(header.Epoch.Size()) {
-		s := &c.seats[seat]
-		if !g.replica.Copies(seat) {
-			s.endPull()
-			*s = source{}
-			continue
-		}
-		if !s.heard.IsZero() && !g.heardFrom(seat) {
-			s.heard, s.joined, s.due = time.Time{}, false, time.Time{}
-		}
-		if holder := g.replica.Holder(seat); s.node != holder {
-			s.giveUp()
-			s.node, s.told = holder, false
-		}
-		if g.node.Up(s.node) {
-			next = min(next, g.tickSource(seat, now))
-		} else {
-			s.giveUp()
-			s.synced = syncTimes{} // whatever cut it off, one of the two has missed something
-		}
-	}
-	if g.fetchNext(now) {
-		next = busyTick
-	}
-	g.tellUnfit(now)
-	g.replica.TryEndCatchUp()
-	g.spreadNews()
-	return next
-}
-
-// heardFrom reports whether there is a page from a seat that still describes it. Its holder may have restarted if
-// the link has broken since, and its replica has if it has closed its store.
-func (g *group) heardFrom(seat paxos.Seat) bool {
-	heard, holder := g.copying.seats[seat].heard, g.replica.Holder(seat)
-	return !heard.IsZero() && !g.node.Links.BrokeWithin(holder, time.Since(heard)) && !g.node.abstentions.of(holder).closed.After(heard)
-}
-
-// needs reports whether catching up has yet to copy the seat to its end.
-func (g *group) needs(seat paxos.Seat) bool {
-	return g.replica.CatchingUp() && g.replica.Missing().Has(seat)
-}
-
-// tickSource probes one seat if that is due, with a result as for tick.
-func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) {
-	c, urgent := &g.copying, g.replica.CatchingUp()
-	s := &c.seats[seat]
-	if !s.asked.IsZero() && s.cancel == nil && now.Sub(s.asked) >= pullTimeout {
-		if s.fetch != nil {
-			s.fetch.measure(now, false)
-		}
-		if !g.node.Links.Underway(s.node, s.asked, pullTimeout) {
-			s.giveUp()
-		}
-	}
-	if g.replica.LacksWitness(seat) {
-		s.due = time.Time{}
-	}
-	if s.differs && s.voting() && g.makesWay() {
-		return idleTick
-	}
-	known := c.inLineFor != nil && s.differs && s.voting() && !s.due.IsZero() // a probe would only show that it still differs
-	if s.asked.IsZero() && !known && (!now.Before(s.due) || g.needs(seat) && !s.differs && !g.unfitForClaim(now).Has(seat)) {
-		g.pull(seat, now)
-	}
-	if urgent && !g.replica.AwaitsPermit() { // for which it may wait for days, and which wakes the loop
-		return busyTick
-	}
-	return idleTick
-}
-
-// makesWay reports whether the replica should leave a difference alone for now. No answer waits for its copying, and
-// in a backlog most of what it lacks is on its way. But a hand-over does wait for it.
-func (g *group) makesWay() bool {
-	return g.host.repair.backlogged.Load() && g.replica.Voting() && !g.replica.CatchingUp() &&
-		!slices.ContainsFunc(g.node.Map().Groups[g.id], topology.Seat.Moving)
-}
-
-// fetchNext fetches from the best seat that differs, if there is room. It reports whether there is such a seat.
-func (g *group) fetchNext(now time.Time) bool {
-	c, voting := &g.copying, g.replica.Voting()
-	if c.inLineFor != nil && g.rationed(c.inLineFor) {
-		return true
-	}
-	seat, found := g.bestSource(now)
-	if !found || g.makesWay() {
+// HasRoom implements copying.Flusher.
+func (f *flusher) HasRoom() bool {
+	if f.backlog.Load() > fetchBacklog || f.stalled() {
+		f.Wake()
 		return false
-	}
-	s, from := &c.seats[seat], g.host.repair.stream(g.replica.Holder(seat))
-	switch {
-	case !s.asked.IsZero():
-	case c.shipping.from != nil: // it has to end first, and keeps what it has brought
-		if c.shipping.from.cancel != nil {
-			c.shipping.from.endPull()
-		}
-	case voting && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Queues): // most of what it lacks is in those queues
-	case g.host.flusher.ended.Load() < c.awaitedFlush:
-		g.host.flusher.Wake()
-	case g.rationed(s) && !g.host.repair.ration.allows(now, g.node.Links.RoundTrip(from.node)):
-		g.joinLine(s)
-	case !from.hasCredit(voting):
-		if g.replica.CatchingUp() {
-			from.wanted.Store(true)
-		}
-	case !g.host.repair.hasRoom():
-	case g.prefersTables(seat):
-		g.beginShipment(seat, from, now)
-	default:
-		if c.fetching, s.fetch = s, from.spend(now); g.rationed(s) {
-			g.host.repair.ration.begin(s.fetch)
-		}
-		g.pull(seat, now)
 	}
 	return true
 }
 
-// candidate is a seat that a replica could fetch from.
-type candidate struct {
-	seat   paxos.Seat
-	cursor replica.Cursor
-	pace   pace
-	load   int
+func (f *flusher) Flushes() int64         { return f.ended.Load() }
+func (f *flusher) ChargeWrites(count int) { f.backlog.Add(int64(count) * writeOverhead) }
 
-	needed, lost, present, hasCredit bool
+// Groups implements copying.Host.
+func (h *host) Groups() (groups []*copying.Group) {
+	for _, g := range h.all() {
+		groups = append(groups, &g.copying)
+	}
+	return groups
 }
 
-// bestSource chooses which of the seats that differ to fetch from. A voting replica does not fetch from one that has
-// lost its data or lags far behind. It waits for those to copy first.
-func (g *group) bestSource(now time.Time) (best paxos.Seat, found bool) {
-	c, voting := &g.copying, g.replica.Voting()
-	var all [paxos.MaxSeats]candidate
-	candidates, slow := all[:0], 0
-	for seat, cursor := range g.replica.Header().Cursors {
-		s, seat := &c.seats[seat], paxos.Seat(seat)
-		if !s.differs || !g.replica.Copies(seat) || voting && (s.lost() || store.Lagging(cursor)) {
-			continue
-		}
-		from := g.host.repair.stream(g.replica.Holder(seat))
-		pace := from.pace(now)
-		if pace.slow {
-			slow++
-		}
-		candidates = append(candidates, candidate{seat, cursor, pace, from.load(), g.needs(seat), s.lost(), c.fetching == s, from.hasCredit(voting)})
-	}
-	if len(candidates) == 0 {
-		return 0, false
-	}
-	return slices.MaxFunc(candidates, func(a, b candidate) int { return a.compare(b, slow > 1) }).seat, true
+func (h *host) Map() *topology.Map                { return h.node.Map() }
+func (h *host) Go(task func())                    { h.tasks.Go(task) }
+func (h *host) Busy() bool                        { return h.node.cfg.Calls.Busy() }
+func (h *host) Abstains(node uint32) bool         { return h.node.replicas.Abstains(node) }
+func (h *host) ClosedStore(node uint32) time.Time { return h.node.abstentions.of(node).closed }
+
+func (h *host) ClearsBacklog(while time.Duration) bool {
+	return h.node.cfg.Calls.BusyWithin(while) && h.node.cfg.Store.Backlogged()
 }
 
-// compare is positive if a is the better source. The reasons are in order of weight.
-func (a candidate) compare(b candidate, severalSlow bool) int {
-	return cmp.Or(
-		prefer(a.needed, b.needed), // under load, a seat that has been copied soon differs again
-		prefer(!a.lost, !b.lost),   // a seat that is itself catching up differs in much, and has little to give
-		prefer(a.pace.outpaces(b.pace, severalSlow), b.pace.outpaces(a.pace, severalSlow)),
-		store.CompareProgress(a.cursor, b.cursor), // each seat has its own cursor, so a copy that kept changing seats might never end
-		prefer(a.present, b.present),
-		prefer(a.hasCredit, b.hasCredit),
-		cmp.Compare(b.load, a.load),
-	)
+// owner is a group as a copying.Owner.
+type owner struct{ *group }
+
+func (g owner) Lock()                 { g.mu.Lock() }
+func (g owner) Unlock()               { g.mu.Unlock() }
+func (g owner) Enter() bool           { return g.enter() }
+func (g owner) Leave(out *mesh.Batch) { g.leave(out) }
+func (g owner) Obey()                 { g.obey() }
+func (g owner) SolicitAgain()         { g.solicitAgain() }
+
+func (g owner) Pull(seat paxos.Seat, probe, ripeOnly bool) {
+	g.memory.ripeOnly = ripeOnly
+	g.replica.Pull(seat, probe)
 }
 
-func prefer(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
-	}
-	return -1
+func (g owner) Merge(out *mesh.Batch, page *replica.Message) (learned int) {
+	g.deliver(page)
+	return g.apply(out)
 }
 
-// pull fetches from the seat if credit has been spent on that, and otherwise probes it.
-func (g *group) pull(seat paxos.Seat, now time.Time) {
-	s := &g.copying.seats[seat]
-	s.node, s.asked, s.after = g.replica.Holder(seat), now, g.replica.Header().Cursors[seat]
-	s.due = now.Add(unsettledInterval - rand.N(unsettledInterval/4)) // or all groups would probe a node that has returned at once
-	if s.unanswered.IsZero() || g.brokeSince(seat, s.unanswered) {
-		s.unanswered = now
-	}
-	g.memory.ripeOnly = !g.wantsAll(seat)
-	g.replica.Pull(seat, s.fetch == nil)
-}
-
-// wantsAll reports whether a pull asks for all that a seat holds. Otherwise it leaves out the last few seconds, whose
-// decisions are probably on their way. After a break they are probably not, but a busy node would spend much on the rest.
-func (g *group) wantsAll(seat paxos.Seat) bool {
-	return g.awaited(seat) || g.outOfDate(seat) && !g.node.cfg.Calls.Busy()
-}
-
-// awaited reports whether a catch-up, a seal or another node, waits for this replica to copy a seat to its end.
-func (g *group) awaited(seat paxos.Seat) bool {
-	return g.replica.CatchingUp() || g.demanded(&g.copying.seats[seat])
-}
-
-// demanded reports whether a seal or another node waits for the copy from a source.
-func (g *group) demanded(s *source) bool {
-	since := g.copying.demanded
-	return g.replica.Markers().Closed() != nil || !since.IsZero() && !s.copied.reached.After(since)
-}
-
-// outOfDate reports whether decisions may have been lost since this replica was last in sync with a seat.
-func (g *group) outOfDate(seat paxos.Seat) bool {
-	c := &g.copying
-	at := c.seats[seat].synced.reached
-	return at.IsZero() || at.Before(c.handedOver) || at.Before(c.dropped) || g.brokeSince(seat, at)
-}
-
-// takePage hands a page to the replica, and fetches the next.
-func (g *group) takePage(out *mesh.Batch, m *replica.Message) {
-	if !g.replica.Copies(m.Seat) {
-		// The page is from an earlier holder of this replica's own seat, with an old map or a late reply. It must
-		// not start a fetch, which would never end: no pull goes there now.
-		g.deliver(m)
-		return
-	}
-	c, now := &g.copying, time.Now()
-	s, voted := &c.seats[m.Seat], g.replica.Voting()
-	// The answer to an earlier pull must not lead to another, or two pulls would be out from then on.
-	earlier := s.fetch != nil && (s.cancel != nil || m.Pull.Probe || m.Pull.After != s.after)
-	s.synced.flushed, s.copied.flushed = g.syncedWith(m.Seat), g.onDisk(m.Seat, s.copied) // before its cursor moves
-	merges := m.Pull.After == g.replica.Header().Cursors[m.Seat]
-	g.tellUnfit(now) // the replica may claim at the end of this page
-	g.deliver(m)
-	g.countEntries(m.Page, g.apply(out))
-	g.noteSource(s, m.Page, now)
-
-	last := m.Page.End || store.Level(m.Page.Next)
-	synced := last && merges && s.voting() && !s.unanswered.IsZero() && !g.brokeSince(m.Seat, s.unanswered)
-	if synced && m.Page.End {
-		s.synced.reached, s.copied.reached = s.unanswered, s.unanswered
-	} else if ripe := s.unanswered.Add(-store.Ripening); synced && ripe.After(s.synced.reached) {
-		s.synced.reached = ripe
-	}
-	if !earlier {
-		if s.fetch != nil {
-			s.fetch.measure(now, !last && len(m.Page.Entries) > 0)
-			g.host.repair.ration.end(s.fetch, len(m.Page.Entries), now, g.node.Links.RoundTrip(s.node))
-			defer s.fetch.offerCredit()
-		}
-		s.endPull()
-		s.unanswered = time.Time{}
-	}
-	found := !s.differs && !last
-	if s.differs = !last; last {
-		g.reachedEnd(s, now, synced && !g.outOfDate(m.Seat) && !g.awaited(m.Seat))
-	}
-	// On a busy node, a replica that nobody waits for leaves its next fetch to the next tick.
-	if g.awaited(m.Seat) || !g.node.cfg.Calls.Busy() {
-		g.fetchNext(now)
-	}
-	if found && s.voting() && !g.makesWay() || voted != g.replica.Voting() {
-		g.host.repair.hurry()
-	}
-}
-
-// countEntries takes in the size of a page that has been merged, and how many decisions were new in it.
-func (g *group) countEntries(page *replica.PullReply, learned int) {
-	c, size := &g.copying, 0
-	for i := range page.Entries {
-		size += len(page.Entries[i].Slot) + len(page.Entries[i].Record.Proposal.Value)
-	}
-	c.brought += len(page.Entries) + size/entryBytes
-	g.host.flusher.backlog.Add(int64(len(page.Entries)) * writeOverhead)
-	g.host.repair.copied.Add(int64(len(page.Entries)))
-	if learned > fewEntries && !page.End && !store.Level(page.Next) {
-		for i := range c.seats {
-			c.seats[i].synced = syncTimes{}
+// hearNews has the replicas that another node names probe it.
+func (n *machine) hearNews(question []byte) ([]byte, error) {
+	r := wire.NewReader(question)
+	for from := r.Uint32(); r.Len() > 0; {
+		if g := n.replicas.group(r.Uint32()); g.enter() {
+			g.copying.ProbeSoon(from)
+			g.mu.Unlock()
 		}
 	}
-}
-
-// noteSource takes in what a page says about its sender.
-func (g *group) noteSource(s *source, page *replica.PullReply, now time.Time) {
-	voted := s.voting()
-	s.heard, s.joined, s.standing = now, page.Joined, page.Standing
-	s.inheriting, s.succession = page.Inheriting, page.Succession
-	if !voted && s.voting() {
-		g.solicitAgain() // it has dropped what it was asked until now
-	}
-	if !s.voting() || store.Lagging(page.Next) {
-		s.behind = now
-	}
-}
-
-// reachedEnd notes that a seat holds nothing more to copy. Settled says that the next probe is a routine one.
-func (g *group) reachedEnd(s *source, now time.Time, settled bool) {
-	c := &g.copying
-	if settled && !s.due.IsZero() { // which it is if news has come since the pull
-		s.due = now.Add(probeInterval/2 + rand.N(probeInterval))
-	}
-	c.shipping.byPages = c.shipping.byPages || !s.lost() && c.shipping.from == nil
-	if c.fetching == s {
-		if c.brought > fewEntries {
-			g.awaitFlush()
-		}
-		c.fetching, c.brought = nil, 0
-	}
-}
-
-// awaitFlush holds the next fetch back until all that the replica has written is flushed.
-func (g *group) awaitFlush() {
-	g.copying.awaitedFlush = g.host.flusher.ended.Load() + 2 // the one in progress may lack it
-	g.host.flusher.Wake()
+	n.replicas.WakeRepair()
+	return nil, r.Finish()
 }

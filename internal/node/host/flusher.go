@@ -19,6 +19,8 @@ const (
 	maxBacklog = 64 << 20
 	// writeOverhead is roughly the memory of a write, besides its name and value.
 	writeOverhead = 256
+	// flushPoll is how often a task that waits for a flush looks whether it has ended.
+	flushPoll = 20 * time.Millisecond
 	// fullRetry is how often a full disk is asked whether it has room again.
 	fullRetry = 250 * time.Millisecond
 )

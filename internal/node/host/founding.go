@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
@@ -63,23 +62,16 @@ func (rs *Replicas) Founding() Founding {
 func (rs *Replicas) Permit(disk replica.DiskID) {
 	count := rs.eachGroup(func(g *group) bool {
 		g.replica.Permit(disk)
-		for seat := range g.copying.seats {
-			g.copying.seats[seat].due = time.Time{} // the others may have their permits too by now
-		}
+		g.copying.ProbeAllSoon() // the others may have their permits too by now
 		return g.replica.Permitted()
 	})
 	if count > 0 {
 		rs.node.Log.Info("verdict bootstrap has recorded this disk as a founder", "disk", uint64(disk), "replicas", count)
 	}
 	if h := rs.host.Load(); h != nil {
-		h.repair.wake()
+		h.repair.Wake()
 	}
 }
-
-// awaitsBootstrap is the trouble of a replica that has no permit, in a group that it takes for new.
-const awaitsBootstrap = "the disks in reach are empty, and empty disks form no group by themselves. " +
-	"If the cluster has run, check --data, and that the volumes are mounted; for disks that are lost, see 'verdict recover --help'. " +
-	"If it is new, start every node and run once: verdict bootstrap --cluster FILE"
 
 // storedDiskID is the key under which the store keeps its disk's id.
 const storedDiskID = "disk"

@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -45,7 +46,7 @@ type group struct {
 	// The rest is seldom read, and is not prefetched.
 
 	epoch         replica.Epoch // in the last header that went into a flush
-	copying       copying
+	copying       copying.Group
 	displacements displacements
 }
 
@@ -54,6 +55,7 @@ func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
 		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch,
 		shorthand: replica.NewShorthand(r),
 	}
+	g.copying = h.repair.NewGroup(owner{g}, id, r, m.disk)
 	g.timer.Expired = g.lookAtOpenSlots
 	return g
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -112,7 +113,7 @@ func (rs *Replicas) Has(group uint32) bool { return rs.group(group) != nil }
 // WakeRepair says that there may be something to copy, as when a node has come into reach.
 func (rs *Replicas) WakeRepair() {
 	if h := rs.host.Load(); h != nil {
-		h.repair.wake()
+		h.repair.Wake()
 	}
 }
 
@@ -137,7 +138,7 @@ type host struct {
 	began   time.Time               // when the store began to open
 	groups  []atomic.Pointer[group] // by group id
 	flusher *flusher
-	repair  *repair
+	repair  *copying.Repair
 	probe   diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
 	// the other.
@@ -149,7 +150,9 @@ type host struct {
 	damaged bool
 	// purged is set once an operator has retired something, which those files may hold.
 	purged atomic.Bool
-	space  space
+	// discardsTold is set while Replicas.Discarded has nothing new to tell.
+	discardsTold atomic.Bool
+	space        space
 	// fault receives the first error that requires the store to be closed.
 	fault chan error
 }
@@ -169,8 +172,9 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	}
 	h := &host{node: n, metrics: m, store: s, diskID: diskID, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.damaged = s.HasDamagedFiles()
-	h.flusher, h.repair = newFlusher(h), newRepair(h)
-	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, pullTimeout)
+	h.flusher = newFlusher(h)
+	h.repair = copying.New(n.Mesh, h, h.flusher)
+	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, copying.PullTimeout)
 	for _, id := range layout.GroupsOf(n.ID) {
 		h.startReplica(layout, id)
 	}
@@ -252,7 +256,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h.tasks.Go(func() { h.flusher.run(ctx) })
-	h.tasks.Go(func() { h.repair.run(ctx) })
+	h.tasks.Go(func() { h.repair.Run(ctx, (&catchUpReporter{host: h}).update) })
 	h.tasks.Go(func() { h.scrub(ctx) })
 	h.tasks.Go(func() { h.probeDisk(ctx) })
 	h.tasks.Go(func() { h.mergeSurvivors(ctx) })

@@ -10,13 +10,13 @@
 //
 //   - retry.go: when a round is tried again, and when it gives way to a rival, another replica's round for the same slot
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
-//   - repair.go, copying.go, stream.go, news.go, fullcopy.go: copying what was missed, in the background
-//   - shipment.go: copying by whole tables, to a replica that lacks very much
+//   - copying.go, ingest.go: what package copying needs, to bring the replicas what they have missed
+//   - damage.go: removing the files of a store that was damaged
 //   - seating.go, copies.go: following the map, and deleting the records of seats that were handed over
 //   - abstain.go, namesake.go: a disk that hangs, and a second machine under this node's name
 //   - orders.go: a drain, and nodes that were declared lost
 //   - founding.go, recovery.go: the node's part in verdict bootstrap and verdict recover
-//   - status.go, trouble.go, records.go: what an operator is told, and may do
+//   - status.go, metrics.go, records.go: what an operator is told, with package diagnosis, and may do
 //
 // Package replica decides what is safe. docs/architecture.md lists what the replicas take on trust from this one.
 package host
@@ -29,6 +29,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
@@ -75,8 +76,8 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	n.replicas = &Replicas{node: n, opened: make(chan struct{})}
 	n.replicas.metrics = newMetrics(n.replicas, cfg.Metrics)
 	m.RPC.Handle(topicCopies, n.answerCopies)
-	m.RPC.Handle(topicNews, n.hearNews)
-	m.RPC.Handle(topicPiece, n.answerPiece)
+	m.RPC.Handle(copying.TopicNews, n.hearNews)
+	m.RPC.Handle(copying.TopicPiece, n.answerPiece)
 	m.RPC.Handle(topicSurvivor, n.answerSurvivor)
 	m.RPC.Handle(topicAbstains, n.abstentions.hear)
 	return n.replicas

@@ -3,7 +3,6 @@ package host
 import (
 	"encoding/binary"
 	"errors"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -117,7 +116,7 @@ func (rs *Replicas) ReceiveUnknownStamp(from uint32, r *wire.Reader) error {
 func (g *group) admit(kind replica.Kind, size int) bool {
 	switch kind {
 	case replica.Page:
-		// A page is taken whatever the backlog. No pull goes out during one (hasRoom), and a lost page costs pullTimeout.
+		// A page is taken whatever the backlog. No pull goes out during one (HasRoom), and a lost page costs copying.PullTimeout.
 		if g.host.flusher.full.Load() {
 			return false
 		}
@@ -128,7 +127,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 		}
 		if g.host.flusher.stalled() {
 			if kind != replica.Prepare {
-				g.copying.dropped = time.Now()
+				g.copying.NoteDropped()
 			}
 			return false
 		}
@@ -149,7 +148,7 @@ func (g *group) receive(out *mesh.Batch, m *replica.Message) {
 	switch {
 	case m.Kind == replica.Page:
 		later := *m
-		g.lookUp(func(out *mesh.Batch) { g.takePage(out, &later) }, slotsOf(m.Page.Entries)...).start(out, g.host.pages)
+		g.lookUp(func(out *mesh.Batch) { g.copying.TakePage(out, &later) }, slotsOf(m.Page.Entries)...).start(out, g.host.pages)
 	case !g.deliver(m):
 		later := *m
 		l := g.lookUp(func(out *mesh.Batch) { g.receive(out, &later) }, m.Slot)
@@ -175,7 +174,7 @@ func (g *group) deliver(m *replica.Message) bool {
 func (g *group) neededForMajority() bool {
 	header, others := g.replica.Header(), 0
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
-		if holder := incarnation.Holder; holder != g.node.ID && g.copying.seats[seat].voting() && g.node.Up(holder) && !g.node.replicas.Abstains(holder) {
+		if holder := incarnation.Holder; holder != g.node.ID && g.copying.Votes(paxos.Seat(seat)) && g.node.Up(holder) && !g.node.replicas.Abstains(holder) {
 			others++
 		}
 	}

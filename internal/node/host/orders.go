@@ -67,7 +67,7 @@ var errNoStore = errors.New("the store is not open")
 func (rs *Replicas) Drain(ctx context.Context) error {
 	rs.node.orders.drained.Store(true)
 	for rs.passOrdersOn() > 0 {
-		if !sleep(ctx, busyTick) {
+		if !sleep(ctx, flushPoll) {
 			return errors.New("the disk has not flushed in time")
 		}
 	}
@@ -84,8 +84,9 @@ func (rs *Replicas) Undrain() {
 	rs.passOrdersOn()
 }
 
-// isDrained reports whether a node, which may be this one, is known to be drained.
-func (n *machine) isDrained(id uint32) bool {
+// IsDrained reports whether a node, which may be this one, is known to be drained.
+func (rs *Replicas) IsDrained(id uint32) bool {
+	n := rs.node
 	if id == n.ID {
 		return n.orders.drained.Load()
 	}

@@ -57,14 +57,14 @@ func TestAPrepareWaitsBehindSlowReadsIfTheGroupNeedsThisReplica(t *testing.T) {
 			g.receive(g.node.Outbox.Begin(), &replica.Message{Kind: replica.Prepare, Epoch: *g.replica.Epoch(), Slot: "slot"})
 			return len(r.queue) > 1
 		}
-		g.copying.seats[b].joined = true
+		g.pageFrom(b, replica.PullReply{Joined: true})
 		if !kept(2 * recordPatience) {
 			t.Error("it drops a request that no other replica can answer")
 		}
 		if kept(2 * mesh.Deadline) {
 			t.Error("it keeps one that no call would live to see answered")
 		}
-		if g.copying.seats[c].joined = true; kept(2 * recordPatience) {
+		if g.pageFrom(c, replica.PullReply{Joined: true}); kept(2 * recordPatience) {
 			t.Error("it keeps one that the others will answer sooner")
 		}
 	})

@@ -5,10 +5,11 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // Record returns what the group's replica holds for a slot, and the replica's state.
-func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, state ReplicaState, err error) {
+func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, state diagnosis.ReplicaState, err error) {
 	h := rs.host.Load()
 	g := h.group(group)
 	switch {
@@ -19,7 +20,7 @@ func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, stat
 	}
 	look := func() {
 		record, _ = g.replica.Record(slot)
-		state = g.state()
+		state = g.view().State()
 	}
 	if g.host.records.behind() || !g.withRecords(look, slot) {
 		err = errors.New("it cannot read its disk")

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,7 +52,7 @@ func (h *host) mergeSurvivors(ctx context.Context) {
 			merging.Go(func() error { return m.mergeAll(ctx) })
 		}
 		slow = merging.Wait() != nil
-		if h.repair.wake(); !sleep(ctx, pause) {
+		if h.repair.Wake(); !sleep(ctx, pause) {
 			return
 		}
 	}
@@ -97,8 +96,8 @@ func (m merger) mergeAll(ctx context.Context) (late error) {
 
 // mergePage merges a node's next page, and reports whether another follows.
 func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err error) {
-	for !m.host.repair.hasRoom() {
-		if !sleep(ctx, busyTick) {
+	for !m.host.flusher.HasRoom() {
+		if !sleep(ctx, flushPoll) {
 			return false, ctx.Err()
 		}
 	}
@@ -123,10 +122,10 @@ func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err er
 		return false, nil
 	}
 	m.cursors[source] = page.Next
-	m.host.repair.copied.Add(int64(len(page.Entries)))
-	m.host.flusher.backlog.Add(int64(len(page.Entries)*writeOverhead + len(answer)))
+	m.host.repair.NoteMerged(len(page.Entries))
+	m.host.flusher.backlog.Add(int64(len(answer)))
 	// Until the flush, the summary lacks these records, and the next survivor would send them again.
-	for page.End && (after != "" || len(page.Entries) > 0) && m.awaitsFlush() && sleep(ctx, busyTick) {
+	for page.End && (after != "" || len(page.Entries) > 0) && m.awaitsFlush() && sleep(ctx, flushPoll) {
 	}
 	return !page.End, nil
 }
@@ -183,16 +182,6 @@ func decodeSurvivorPage(b []byte) (remains replica.Remains, newRecords bool, pag
 		page.Entries = append(page.Entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
 	}
 	return remains, newRecords, page, markers, r.Finish()
-}
-
-// explainRecovering says whom the replica waits for. The group must be entered.
-func (g *group) explainRecovering() string {
-	var names []string
-	for _, id := range g.replica.Header().Unmerged.Nodes() {
-		names = append(names, g.node.NameOf(id))
-	}
-	return fmt.Sprintf("after the recovery, this node's replica votes once it has merged the records of %s: start each on its "+
-		"recovered directory. If one of those is lost, run 'verdict recover' again", strings.Join(names, ", "))
 }
 
 // NewRecordsKey names a store's note that a group may hold records which were made under a cluster's id, though its

@@ -30,6 +30,7 @@ func votingReplica(t *testing.T, fs vfs.FS) *group {
 	header := g.replica.Header()
 	header.Joined, header.Standing = true, replica.Current
 	g.replica = replica.Start(replica.Config{Self: g.node.ID, Boot: 1, Seat: header.Seat}, g.memory, header, replica.Current)
+	g.copying = g.host.repair.NewGroup(owner{g}, g.id, g.replica, g.disk)
 	g.pin("slot").known = true // which spares the test a reader
 	return g
 }
@@ -429,8 +430,8 @@ func TestNoRequestWaitsForAMajorityThatIsKnownToBeMissing(t *testing.T) {
 	losses := map[string]func(distantReplica){
 		"out of reach": func(r distantReplica) { r.fakeLinks().up = func(uint32) bool { return false } },
 		"not voting": func(r distantReplica) {
-			for i := range r.copying.seats {
-				r.copying.seats[i] = source{heard: time.Now(), joined: true, standing: replica.Behind}
+			for i := range paxos.Seat(2) {
+				r.pageFrom((r.replica.Header().Seat+1+i)%3, replica.PullReply{Joined: true, Standing: replica.Behind})
 			}
 		},
 	}

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
@@ -79,13 +78,7 @@ func (g *group) approach(goal seal.Marker) *replica.Sweep {
 	if begun || g.replica.Gated() || !g.replica.Voting() {
 		return sweep
 	}
-	for seat := range paxos.Seat(g.epoch.Size()) {
-		if s := &g.copying.seats[seat]; g.replica.Copies(seat) && g.node.Up(g.replica.Holder(seat)) && !s.differs {
-			s.due = time.Time{}
-			g.tickSource(seat, time.Now())
-		}
-	}
-	g.fetchNext(time.Now())
+	g.copying.CompareNow()
 	return nil
 }
 

@@ -111,7 +111,7 @@ func (h *host) reseat(layout *topology.Map) {
 		h.startReplica(layout, id)
 	}
 	h.flusher.Wake()
-	h.repair.wake()
+	h.repair.Wake()
 }
 
 // continues reports whether the replica can serve as the one that is wanted, and whether it runs at all.
@@ -131,8 +131,8 @@ func (g *group) follow(layout *topology.Map, want replica.Config) {
 		return
 	}
 	defer g.leave(out)
-	if g.replica.Rehome(layout.HomesOf(g.id)); !want.Learner && g.unclaimed() && want.Term == g.replica.Header().Term {
-		g.tellUnfit(time.Now()) // it may claim at once
+	if g.replica.Rehome(layout.HomesOf(g.id)); !want.Learner && g.view().Unclaimed() && want.Term == g.replica.Header().Term {
+		g.copying.TellUnfit(time.Now()) // it may claim at once
 		g.replica.Grant()
 	}
 }
@@ -142,7 +142,7 @@ func (h *host) stopReplica(g *group) {
 	g.close()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.stopFetching()
+	g.copying.StopFetching()
 }
 
 // reclaimRetry is how soon a host asks again whether it may discard records.
@@ -182,7 +182,7 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 		if failure := disk.Discard(); failure != nil {
 			return failure
 		}
-		h.repair.discardsTold.Store(false)
+		h.discardsTold.Store(false)
 		h.node.Log.Info("discarded the records of a seat that was handed over", "group", id, "records", records)
 	}
 	return err
@@ -192,12 +192,12 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 // after each discard and each opening of the store, and again if purge has failed.
 func (rs *Replicas) Discarded(purge func(groups []uint32) error) {
 	h := rs.host.Load()
-	if h == nil || h.repair.discardsTold.Swap(true) {
+	if h == nil || h.discardsTold.Swap(true) {
 		return
 	}
 	groups := slices.DeleteFunc(h.store.Groups(), func(id uint32) bool { return h.group(id) != nil || h.store.Group(id).Count() > 0 })
 	if len(groups) > 0 && purge(groups) != nil {
-		h.repair.discardsTold.Store(false)
+		h.discardsTold.Store(false)
 	}
 }
 

@@ -1,83 +1,21 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
-
-// Status is a node's view of its own replicas.
-type Status struct {
-	Node string `json:"node"`
-	// Copied counts the records fetched from other nodes since the start.
-	Copied int64 `json:"copied"`
-	// Spare counts the records that it still holds of seats that it has handed over.
-	Spare    uint64          `json:"spare_records"`
-	DiskFull bool            `json:"disk_full"`
-	DiskHung bool            `json:"disk_hung,omitempty"`
-	Replicas []ReplicaStatus `json:"replicas"`
-	// FlushSeconds is how long its recent flushes took.
-	FlushSeconds float64 `json:"flush_seconds,omitempty"`
-	// Drained is set from the announcement of a drain until its end.
-	Drained bool `json:"drained,omitempty"`
-	// Lost has the ids of the members that were declared lost.
-	Lost []uint32 `json:"lost,omitempty"`
-	// AwaitsMap is set while the node runs no replica because its store had no map.
-	AwaitsMap bool `json:"awaits_map,omitempty"`
-}
-
-// ReplicaState is what a replica is doing.
-type ReplicaState string
-
-// The states of a replica. Only a Voting one votes or answers.
-const (
-	Voting  ReplicaState = "voting"
-	Blank   ReplicaState = "blank"   // empty, and waiting to found the group or to catch up with it
-	Unknown ReplicaState = "unknown" // nothing shows whether its disk is current
-	Behind  ReplicaState = "behind"  // its disk is old, damaged or new to the seat
-	Retired ReplicaState = "retired" // its seat has passed to another node
-	Parked  ReplicaState = "parked"  // its node is drained
-	// Recovering: it is merging its group's survivors, at the first start after 'verdict recover'.
-	Recovering ReplicaState = "recovering"
-)
-
-// ReplicaStatus describes one replica.
-type ReplicaStatus struct {
-	Group   uint32       `json:"group"`
-	Seat    uint8        `json:"seat"`
-	Term    uint32       `json:"term"`
-	State   ReplicaState `json:"state"`
-	Records uint64       `json:"records"`
-	// Conflicts counts the slots that were decided more than once.
-	Conflicts int `json:"conflicts,omitempty"`
-	// Repairing is set while a voter may lack decisions that were made without it.
-	// It gives no wrong answer for that, but is not a full copy.
-	Repairing bool `json:"repairing,omitempty"`
-	// Unclaimed is set for a learner, and for a new holder until it claims its seat.
-	Unclaimed bool `json:"heir,omitempty"`
-	// Voters counts the replicas in reach that can vote now, this one included.
-	Voters int `json:"voters"`
-	// Trouble says why the replica cannot decide, and is empty if it can.
-	Trouble string `json:"trouble,omitempty"`
-	// InDoubt is set while the group has stopped because rebooted disks cannot be compared with one that is missing.
-	InDoubt bool `json:"in_doubt,omitempty"`
-
-	Durable bool `json:"-"` // it would vote after a crash too
-}
 
 // Status describes the node's replicas.
-func (rs *Replicas) Status() Status {
-	status := Status{Node: rs.node.Name, Replicas: []ReplicaStatus{}, DiskFull: rs.noRoom.Load()}
+func (rs *Replicas) Status() diagnosis.Status {
+	status := diagnosis.Status{Node: rs.node.Name, Replicas: []diagnosis.ReplicaStatus{}, DiskFull: rs.noRoom.Load()}
 	h := rs.host.Load()
 	if h != nil {
-		status.Copied, status.DiskFull, status.DiskHung = h.repair.copied.Load(), h.full(), h.hung()
+		status.Copied, status.DiskFull, status.DiskHung = h.repair.Copied(), h.full(), h.hung()
 		status.FlushSeconds = time.Duration(h.flusher.usual.Load()).Seconds()
 		for _, id := range h.spare(rs.node.Map()) {
 			status.Spare += h.store.Group(id).Count()
@@ -95,7 +33,9 @@ func (rs *Replicas) Status() Status {
 }
 
 // StatusOf describes the replica of a group, if the node runs one.
-func (rs *Replicas) StatusOf(group uint32) (ReplicaStatus, bool) { return rs.group(group).status() }
+func (rs *Replicas) StatusOf(group uint32) (diagnosis.ReplicaStatus, bool) {
+	return rs.group(group).status()
+}
 
 // Troubled reports whether the node runs a replica of the group that reaches no majority of voters.
 func (rs *Replicas) Troubled(group uint32) bool {
@@ -104,180 +44,170 @@ func (rs *Replicas) Troubled(group uint32) bool {
 		return false
 	}
 	defer g.mu.Unlock()
-	header := g.replica.Header()
-	return len(g.census()[Voting]) < paxos.Majority(header.Epoch.Size())
+	return g.view().Troubled()
 }
 
-func (g *group) status() (ReplicaStatus, bool) {
+func (n *machine) view() diagnosis.Node {
+	return diagnosis.Node{Mesh: n.Mesh, Keeper: n.Keeper, Disks: n.replicas}
+}
+
+// view needs the group entered.
+func (g *group) view() *diagnosis.Group {
+	return g.node.view().View(g.id, g.replica, g.disk, &g.copying)
+}
+
+func (g *group) status() (diagnosis.ReplicaStatus, bool) {
 	if !g.enter() {
-		return ReplicaStatus{}, false
+		return diagnosis.ReplicaStatus{}, false
 	}
 	defer g.mu.Unlock()
-	header, reach := g.replica.Header(), g.census()
-	s := ReplicaStatus{
-		Group: g.id, Seat: uint8(header.Seat), Term: header.Term,
-		State: g.state(), Voters: len(reach[Voting]),
-		Unclaimed: g.unclaimed(), Conflicts: g.disk.Conflicts(),
-	}
-	saved, evidence := g.disk.Saved()
-	s.Durable = saved.Term == header.Term && saved.Unmerged == "" && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
-	if s.State == Recovering {
-		s.Trouble = g.explainRecovering()
-	} else if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
-		missing := g.missing()
-		s.Trouble, s.InDoubt = g.explain(reach, missing), inDoubt(reach, missing, header.Epoch.Size())
-	} else if s.State == Parked {
-		s.Trouble = errDrained.Error()
-	} else if s.State != Voting {
-		s.Trouble = fmt.Sprintf("this node's replica is %s, and does not vote until it has caught up", s.State)
-	} else if !s.Durable {
-		s.Trouble = "this node's replica has caught up, and has yet to flush that" // a crash now would undo it
-	}
-	s.Repairing = s.State == Voting && !g.isFullCopy(time.Now())
-	s.Records = g.disk.Count() // only now, since the flush that makes the copy full may end at any moment
-	if g.host.full() && !s.InDoubt {
-		s.Trouble = "this node's disk is full; it votes again once there is room"
-	}
-	return s, true
+	return g.view().Status(g.host.full()), true
 }
 
-func (g *group) unclaimed() bool {
-	header := g.replica.Header()
-	return header.Epoch[header.Seat].Term < header.Term
-}
-
-func (g *group) state() ReplicaState {
-	if g.replica.Retired() {
-		return Retired
+// Ready returns nil if every replica of the node votes and reaches a majority,
+// and otherwise says what is wrong.
+func (rs *Replicas) Ready() error {
+	h := rs.host.Load()
+	if h == nil {
+		return errNoStore
 	}
-	if g.replica.Recovering() {
-		return Recovering
+	if _, member := rs.node.Map().Node(rs.node.ID); !member {
+		return errors.New("this node has been removed from the cluster; stop it for good")
 	}
-	if g.replica.Parked() {
-		return Parked
+	if rs.IsLost(rs.node.ID) {
+		return errors.New("this node has been declared lost, and never votes again; stop it for good, and add the machine under a new name")
 	}
-	header := g.replica.Header()
-	return stateOf(header.Joined, header.Standing)
-}
-
-func stateOf(joined bool, standing replica.Standing) ReplicaState {
-	switch {
-	case standing == replica.Behind:
-		return Behind
-	case !joined:
-		return Blank
-	case standing == replica.Unknown:
-		return Unknown
+	if rs.IsDrained(rs.node.ID) {
+		return diagnosis.ErrDrained
 	}
-	return Voting
-}
-
-type metrics struct {
-	ballots, retries          prometheus.Counter
-	readsRefused              prometheus.Counter
-	flushSeconds, flushWrites prometheus.Histogram
-}
-
-func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
-	factory := promauto.With(registry)
-	counter := func(name, help string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	if h.hung() {
+		return fmt.Errorf("this node's disk has not answered a flush or a read for over %v, so its votes do not count", hungDisk)
 	}
-	histogram := func(name, help string, buckets []float64) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
-	}
-	registry.MustRegister(statusCollector{rs}, tableCollector{rs})
-	return &metrics{
-		ballots:      counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
-		retries:      counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
-		readsRefused: counter("verdict_disk_reads_refused_total", "Requests and messages left to other replicas because reads of the disk were far behind."),
-		flushSeconds: histogram("verdict_flush_seconds", "Time to make one batch durable.",
-			prometheus.ExponentialBuckets(50e-6, 2, 16)),
-		flushWrites: histogram("verdict_flush_writes", "Records in one batch.",
-			prometheus.ExponentialBuckets(1, 4, 9)),
-	}
-}
-
-// statusCollector reports Status when it is scraped.
-type statusCollector struct{ replicas *Replicas }
-
-var (
-	replicasDesc  = prometheus.NewDesc("verdict_replicas", "This node's replicas, by state.", []string{"state"}, nil)
-	troubledDesc  = prometheus.NewDesc("verdict_replicas_troubled", "Replicas that do not vote or reach no majority.", nil, nil)
-	repairingDesc = prometheus.NewDesc("verdict_replicas_repairing", "Replicas that vote, but may lack decisions that were made without them.", nil, nil)
-	recordsDesc   = prometheus.NewDesc("verdict_records", "Slots of which this node holds a record.", nil, nil)
-	conflictsDesc = prometheus.NewDesc("verdict_conflicting_slots", "Slots for which this node holds several decisions.", nil, nil)
-	shortDesc     = prometheus.NewDesc("verdict_groups_short", "This node's groups in which it reaches fewer voters than there are seats.", nil, nil)
-	spareDesc     = prometheus.NewDesc("verdict_spare_voters", "How many more voters the weakest of this node's groups can lose; negative once it has stopped.", nil, nil)
-	fullDesc      = prometheus.NewDesc("verdict_disk_full", "1 while this node does not vote for lack of room.", nil, nil)
-	hungDesc      = prometheus.NewDesc("verdict_disk_hung", "1 while this node does not vote because its disk has not answered for 2 s.", nil, nil)
-	inDoubtDesc   = prometheus.NewDesc("verdict_groups_in_doubt", "This node's groups that have stopped because rebooted disks cannot be compared with one that is missing.", nil, nil)
-	copiedDesc    = prometheus.NewDesc("verdict_copied_records_total", "Records fetched to repair or catch up.", nil, nil)
-)
-
-func (statusCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{replicasDesc, troubledDesc, repairingDesc, recordsDesc, conflictsDesc, shortDesc, spareDesc, fullDesc, hungDesc, inDoubtDesc, copiedDesc} {
-		out <- desc
-	}
-}
-
-func (c statusCollector) Collect(out chan<- prometheus.Metric) {
-	status := c.replicas.Status()
-	states := map[ReplicaState]float64{Voting: 0, Blank: 0, Unknown: 0, Behind: 0, Retired: 0, Recovering: 0, Parked: 0}
-	var troubled, repairing, records, conflicts float64
-	for _, s := range status.Replicas {
-		states[s.State]++
-		records += float64(s.Records)
-		conflicts += float64(s.Conflicts)
-		if s.Trouble != "" && s.State != Retired {
-			troubled++
-		}
-		if s.Repairing {
-			repairing++
+	replicas := rs.Status().Replicas
+	if len(replicas) == 0 { // perhaps only by an old map, such as the one on a restored disk
+		if layout, err := rs.node.LatestMap(rs.node.Ctx); err != nil {
+			return fmt.Errorf("this node holds no seat, and cannot check that its map is current: %w", err)
+		} else if len(layout.GroupsOf(rs.node.ID)) > 0 {
+			return errors.New("this node's replicas are not running")
 		}
 	}
-	for state, count := range states {
-		out <- prometheus.MustNewConstMetric(replicasDesc, prometheus.GaugeValue, count, string(state))
+	for _, s := range replicas {
+		if s.Trouble != "" && s.State != diagnosis.Retired && !rs.node.standsBy(s) {
+			return fmt.Errorf("group %d: %s", s.Group, s.Trouble)
+		}
 	}
-	out <- prometheus.MustNewConstMetric(troubledDesc, prometheus.GaugeValue, troubled)
-	out <- prometheus.MustNewConstMetric(repairingDesc, prometheus.GaugeValue, repairing)
-	out <- prometheus.MustNewConstMetric(recordsDesc, prometheus.GaugeValue, records)
-	out <- prometheus.MustNewConstMetric(conflictsDesc, prometheus.GaugeValue, conflicts)
-	out <- prometheus.MustNewConstMetric(copiedDesc, prometheus.CounterValue, float64(status.Copied))
-	c.collectMargins(status, out)
+	return nil
 }
 
-func (c statusCollector) collectMargins(status Status, out chan<- prometheus.Metric) {
-	n := c.replicas.node
-	layout := n.Map()
-	size := len(layout.Groups[0])
-	fewest, short, inDoubt := size, 0.0, 0.0
-	count := func(voters int) {
-		if voters < size {
-			fewest = min(fewest, voters)
-			short++
+// standsBy reports whether a replica is only preparing to take over a seat that another node still holds, while
+// this node holds other seats already. Such a replica does not make the node unready. Otherwise removing one node
+// would take all those that inherit its seats out of the load balancer at once.
+func (n *machine) standsBy(s diagnosis.ReplicaStatus) bool {
+	return s.Unclaimed && n.Map().Seated(n.ID)
+}
+
+// refusal caches the result of WhyUnavailable. In an outage clients retry constantly, and working out the reason
+// each time would take processor time that catching up needs.
+type refusal struct {
+	reason string
+	at     time.Time
+}
+
+const refusalLasts = 100 * time.Millisecond
+
+// WhyUnavailable says why a request to a group went unanswered, and what an operator can do.
+func (rs *Replicas) WhyUnavailable(group uint32) string {
+	g := rs.group(group)
+	if g != nil {
+		if last := g.refusal.Load(); last != nil && time.Since(last.at) < refusalLasts {
+			return last.reason
 		}
 	}
-	for _, s := range status.Replicas {
-		if s.State != Retired {
-			count(s.Voters)
-		}
-		if s.InDoubt {
-			inDoubt++
+	trouble := "no majority of its voting replicas answered in time"
+	if s, ok := g.status(); ok && s.Trouble != "" {
+		trouble = s.Trouble
+	}
+	reason := fmt.Sprintf("group %d: %s", group, trouble)
+	if g != nil {
+		g.refusal.Store(&refusal{reason, time.Now()})
+	}
+	return reason
+}
+
+// Vouched is what an operator is told after Vouch.
+type Vouched struct {
+	Replicas int `json:"replicas"` // how many were waiting for it
+}
+
+// Vouch takes an operator's word that this node's disk is current, where
+// nothing else shows it. It returns the number of replicas that were in doubt.
+// A new holder stands for the disk that it has inherited too, so it takes the word only if that node is named as well.
+func (rs *Replicas) Vouch(also ...string) int {
+	count := rs.eachGroup(func(g *group) bool {
+		succession := g.replica.Header().Succession
+		unnamed := func(name string) bool { return !slices.Contains(also, name) }
+		return !slices.ContainsFunc(rs.node.view().AlsoInDoubt(&succession, rs.node.ID), unnamed) && g.replica.Vouch()
+	})
+	rs.node.Log.Warn("an operator vouched for the disk", "replicas", count, "also", also)
+	return count
+}
+
+// eachGroup enters each group in turn, and counts those for which f is true.
+func (rs *Replicas) eachGroup(f func(*group) bool) (count int) {
+	out := rs.node.Outbox.Begin()
+	defer out.End()
+	for _, g := range rs.host.Load().all() {
+		if g.enter() {
+			if f(g) {
+				count++
+			}
+			g.leave(out)
 		}
 	}
-	if len(status.Replicas) == 0 { // the store is closed, so only the links show who may vote
-		for _, id := range layout.GroupsOf(n.ID) {
-			count(len(slices.DeleteFunc(slices.Clone(layout.Groups[id]), func(seat topology.Seat) bool {
-				holder := seat.Incumbent().Node
-				return holder == n.ID || !n.Up(holder) || n.replicas.Abstains(holder)
-			})))
+	return count
+}
+
+// reportInterval is how often the progress of catching up is logged.
+const reportInterval = 2 * time.Second
+
+// remindInterval is how often a node logs that it waits for "verdict bootstrap".
+const remindInterval = time.Minute
+
+// catchUpReporter logs how catching up is going, until it is done.
+type catchUpReporter struct {
+	host     *host
+	last     time.Time
+	reminded time.Time
+	waiting  bool
+}
+
+func (r *catchUpReporter) update(now time.Time) {
+	if now.Sub(r.last) < reportInterval {
+		return
+	}
+	first, log := r.last.IsZero(), r.host.node.Log
+	r.last = now
+	groups, waiting := r.host.all(), []*group(nil)
+	for _, g := range groups {
+		if g.enter() {
+			if !g.replica.Voting() && !g.replica.Retired() && !g.replica.Parked() {
+				waiting = append(waiting, g)
+			}
+			g.mu.Unlock()
 		}
 	}
-	oneIf := map[bool]float64{true: 1}
-	out <- prometheus.MustNewConstMetric(shortDesc, prometheus.GaugeValue, short)
-	out <- prometheus.MustNewConstMetric(spareDesc, prometheus.GaugeValue, float64(fewest-paxos.Majority(size)))
-	out <- prometheus.MustNewConstMetric(inDoubtDesc, prometheus.GaugeValue, inDoubt)
-	out <- prometheus.MustNewConstMetric(fullDesc, prometheus.GaugeValue, oneIf[status.DiskFull])
-	out <- prometheus.MustNewConstMetric(hungDesc, prometheus.GaugeValue, oneIf[status.DiskHung])
+	copied := r.host.repair.Copied()
+	if len(waiting) > 0 && !first {
+		s, _ := waiting[0].status()
+		if !strings.HasSuffix(s.Trouble, diagnosis.AwaitsBootstrap) {
+			log.Warn("catching up", "voting", len(groups)-len(waiting), "replicas", len(groups),
+				"records_copied", copied, "group", s.Group, "because", s.Trouble)
+		} else if now.Sub(r.reminded) >= remindInterval {
+			log.Warn("waiting to be founded", "because", diagnosis.AwaitsBootstrap)
+			r.reminded = now
+		}
+	} else if len(waiting) == 0 && r.waiting {
+		log.Info("every replica votes", "replicas", len(groups), "records_copied", copied)
+	}
+	r.waiting = len(waiting) > 0
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 // The first replica to see that all seats are blank forms the group, and for a moment
@@ -17,11 +18,11 @@ import (
 func TestBlanksThatHaveJustFormedAGroupAreNotTakenForLostDisks(t *testing.T) {
 	g := loneReplica(t, vfs.Default)
 	g.fakeLinks().up = func(uint32) bool { return true }
-	othersSay := func(standing replica.Standing) ReplicaStatus {
+	othersSay := func(standing replica.Standing) diagnosis.ReplicaStatus {
 		header := g.replica.Header()
 		for seat := range paxos.Seat(header.Epoch.Size()) {
 			if seat != header.Seat {
-				g.takePage(g.node.Outbox.Begin(), &replica.Message{
+				g.copying.TakePage(g.node.Outbox.Begin(), &replica.Message{
 					Kind: replica.Page, From: header.Epoch[seat].Holder, Seat: seat, Epoch: header.Epoch,
 					Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot},
 					Page: &replica.PullReply{Standing: standing, Changes: replica.Changes{End: true}},
@@ -32,7 +33,7 @@ func TestBlanksThatHaveJustFormedAGroupAreNotTakenForLostDisks(t *testing.T) {
 		return status
 	}
 
-	if s := othersSay(replica.Current); s.State != Voting || !strings.Contains(s.Trouble, "just formed") {
+	if s := othersSay(replica.Current); s.State != diagnosis.Voting || !strings.Contains(s.Trouble, "just formed") {
 		t.Errorf("a founder is %s, and says: %s", s.State, s.Trouble)
 	}
 	if s := othersSay(replica.Behind); !strings.Contains(s.Trouble, "verdict recover") {
@@ -44,7 +45,7 @@ func TestBlanksThatHaveJustFormedAGroupAreNotTakenForLostDisks(t *testing.T) {
 func (g *group) pageFrom(seat paxos.Seat, page replica.PullReply) {
 	header := g.replica.Header()
 	page.End = true
-	g.takePage(g.node.Outbox.Begin(), &replica.Message{
+	g.copying.TakePage(g.node.Outbox.Begin(), &replica.Message{
 		Kind: replica.Page, From: header.Epoch[seat].Holder, Seat: seat, Epoch: header.Epoch,
 		Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot}, Page: &page,
 	})
@@ -96,23 +97,5 @@ func TestASeatThatBeginsToVoteIsAskedAgainAtOnce(t *testing.T) {
 	g.pageFrom(b, replica.PullReply{Joined: true})
 	if !slices.ContainsFunc(g.replica.Effects().Messages, func(m replica.Message) bool { return m.Kind == replica.Query }) {
 		t.Error("the read waits for its timer")
-	}
-}
-
-func TestAFlushThatHungDoesNotPutOffTheNextFetch(t *testing.T) {
-	g, b, other := loneVoter(t)
-	c, now := &g.copying, time.Now()
-	g.host.flusher.took.Store(int64(35 * time.Second))
-	c.fetching, c.brought = &c.seats[b], fewEntries+1
-	g.reachedEnd(c.fetching, now, true)
-	next := &c.seats[other]
-	next.endPull()
-	next.differs, next.joined = true, true
-	if g.fetchNext(now); next.fetch != nil {
-		t.Error("the next fetch does not wait for the flush of the last")
-	}
-	g.host.flusher.ended.Add(2)
-	if g.fetchNext(now); next.fetch == nil {
-		t.Error("the next fetch waits for more than that flush")
 	}
 }

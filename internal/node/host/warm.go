@@ -2,7 +2,6 @@ package host
 
 import (
 	"encoding/binary"
-	"time"
 	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/byslot"
@@ -117,8 +116,8 @@ func (rs *Replicas) warmAsks(asks []Ask) {
 	for i, g := range groups {
 		if g != nil {
 			g.warmFor(replica.Accepted)
-			for seat := 0; asks[i].Propose && seat < len(g.copying.seats); seat++ {
-				prefetch.Start(&g.copying.seats[seat].heard, unsafe.Sizeof(time.Time{})+2) // see reachesMajority
+			if asks[i].Propose {
+				g.copying.Warm() // see reachesMajority
 			}
 			hints = append(hints, g.disk.Hint(asks[i].Slot))
 		}

@@ -1,14 +1,12 @@
-package host
+package copying
 
 import (
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestAStreamsCreditFollowsHowPromptItsPagesAre(t *testing.T) {
-	s, now := loneReplica(t, vfs.NewMem()).host.repair.stream(2), time.Now()
+	s, now := loneReplica(t).repair.stream(2), time.Now()
 	// round spends all the credit, has each page take so long, and returns how many there were.
 	round := func(voting bool, took time.Duration) int {
 		var out []*fetch

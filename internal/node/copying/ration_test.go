@@ -1,4 +1,4 @@
-package host
+package copying
 
 import (
 	"testing"
@@ -18,7 +18,7 @@ func (r *ration) fill(now time.Time, roundTrip time.Duration) (begun []*fetch) {
 }
 
 func TestANodeWithCallersFetchesOneFullPageAtATime(t *testing.T) {
-	r, now := &ration{line: []*group{{}}}, time.Now()
+	r, now := &ration{line: []*Group{{}}}, time.Now()
 	expect := func(when string, roundTrip time.Duration, want int) []*fetch {
 		t.Helper()
 		begun := r.fill(now, roundTrip)
@@ -47,11 +47,10 @@ func TestANodeWithCallersFetchesOneFullPageAtATime(t *testing.T) {
 }
 
 func TestGroupsFetchInTheOrderInWhichTheyBeganToWait(t *testing.T) {
-	h := &host{}
-	h.repair = newRepair(h)
-	r, first, second := &h.repair.ration, &group{host: h}, &group{host: h}
-	for _, g := range []*group{first, second, first} {
-		g.joinLine(&g.copying.seats[0])
+	repair := New(nil, nil, nil)
+	r, first, second := &repair.ration, &Group{repair: repair}, &Group{repair: repair}
+	for _, g := range []*Group{first, second, first} {
+		g.joinLine(&g.seats[0])
 	}
 	if r.end(&fetch{}, 256, time.Now(), 0); len(r.freed) != 1 {
 		t.Error("the end of a fetch does not wake the line")
@@ -68,18 +67,18 @@ func (r *ration) exhaust() {
 }
 
 // hearOfDifference hands a replica a page of another seat that is not the last.
-func (g *group) hearOfDifference(seat paxos.Seat, standing replica.Standing) {
+func (g *Group) hearOfDifference(seat paxos.Seat, standing replica.Standing) {
 	page := &replica.PullReply{Joined: true, Standing: standing}
-	g.takePage(g.node.Outbox.Begin(), &replica.Message{Kind: replica.Page, Seat: seat, Epoch: g.replica.Header().Epoch, Page: page})
+	g.TakePage(g.node.Outbox.Begin(), &replica.Message{Kind: replica.Page, Seat: seat, Epoch: g.replica.Header().Epoch, Page: page})
 }
 
 func TestAGroupThatHasToWaitAgainKeepsItsPlaceInTheLine(t *testing.T) {
 	first, b, _ := loneVoter(t)
-	r, second := &first.host.repair.ration, &group{host: first.host}
+	r, second := &first.repair.ration, &Group{repair: first.repair}
 	r.exhaust()
 	first.hearOfDifference(b, replica.Current)
-	second.joinLine(&second.copying.seats[0])
-	first.host.repair.serveLine()
+	second.joinLine(&second.seats[0])
+	first.repair.serveLine()
 	if r.next() != first || r.next() != second || r.next() != nil {
 		t.Error("the line does not have each group once, in order")
 	}
@@ -88,7 +87,7 @@ func TestAGroupThatHasToWaitAgainKeepsItsPlaceInTheLine(t *testing.T) {
 // Calls are refused while too few seats are known to vote, and the news that one does may be lost.
 func TestAGroupInLineStillProbesASeatThatDidNotVote(t *testing.T) {
 	g, b, c := loneVoter(t)
-	g.host.repair.ration.exhaust()
+	g.repair.ration.exhaust()
 	g.pull(b, time.Now())
 	g.pull(c, time.Now())
 	g.hearOfDifference(b, replica.Current)
@@ -96,7 +95,7 @@ func TestAGroupInLineStillProbesASeatThatDidNotVote(t *testing.T) {
 	later := time.Now().Add(unsettledInterval)
 	g.tickSource(b, later)
 	g.tickSource(c, later)
-	if voter, other := g.copying.seats[b].asked.Equal(later), g.copying.seats[c].asked.Equal(later); voter || !other {
+	if voter, other := g.seats[b].asked.Equal(later), g.seats[c].asked.Equal(later); voter || !other {
 		t.Errorf("it probes the seat that votes: %t; the seat that did not: %t", voter, other)
 	}
 }

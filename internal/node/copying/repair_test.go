@@ -1,4 +1,4 @@
-package host
+package copying
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 )
 
 func TestRepairMakesWayForABacklogButNotForEver(t *testing.T) {
-	r, began := newRepair(nil), time.Now()
+	r, began := New(nil, nil, nil), time.Now()
 	for _, step := range []struct {
 		after          time.Duration
 		clearing, held bool

@@ -1,4 +1,4 @@
-package host
+package copying
 
 import (
 	"maps"
@@ -13,7 +13,9 @@ import (
 
 // A replica tells the others of its group when it starts, and whenever its pages would describe it differently, as
 // when it begins to vote. They then probe it at once, so nobody has to poll. News that is lost costs unsettledInterval.
-const topicNews = "news"
+
+// TopicNews is that of news: a node's id, and then the groups that are to call Group.ProbeSoon for it.
+const TopicNews = "news"
 
 // portrait is what a replica's pages say about the replica itself.
 type portrait struct {
@@ -28,17 +30,17 @@ type news struct {
 }
 
 // spreadNews tells the holders in reach who have not heard how the replica now stands. The group must be entered.
-func (g *group) spreadNews() {
-	c, now := &g.copying, portrait{g.replica.Header(), g.replica.Permitted(), g.replica.Recovering()}
+func (g *Group) spreadNews() {
+	now := portrait{g.replica.Header(), g.replica.Permitted(), g.replica.Recovering()}
 	own := now.header.Epoch[now.header.Seat] // the other seats tell of their own incarnations
 	now.header.Epoch, now.header.Cursors = replica.Epoch{own}, [paxos.MaxSeats]replica.Cursor{}
-	changed := now != c.portrait
-	c.portrait = now
-	for seat := range paxos.Seat(g.epoch.Size()) {
-		s, holder := &c.seats[seat], g.replica.Holder(seat)
+	changed := now != g.portrait
+	g.portrait = now
+	for seat := range paxos.Seat(g.replica.Epoch().Size()) {
+		s, holder := &g.seats[seat], g.replica.Holder(seat)
 		reached := g.replica.Copies(seat) && g.node.Up(holder)
 		if reached && (changed || !s.told) {
-			g.host.repair.news.add(g.node.ID, holder, g.id)
+			g.repair.news.add(g.node.ID, holder, g.id)
 		}
 		s.told = reached
 	}
@@ -56,28 +58,15 @@ func (n *news) add(from, to, group uint32) {
 
 func (n *news) send(out *mesh.Batch, rpc *mesh.RPC) {
 	for _, to := range slices.Sorted(maps.Keys(n.groups)) {
-		rpc.Tell(out, to, topicNews, n.groups[to])
+		rpc.Tell(out, to, TopicNews, n.groups[to])
 	}
 	n.groups = nil
 }
 
-// hearNews has the replicas that another node names probe it.
-func (n *machine) hearNews(question []byte) ([]byte, error) {
-	r := wire.NewReader(question)
-	for from := r.Uint32(); r.Len() > 0; {
-		if g := n.replicas.group(r.Uint32()); g.enter() {
-			g.probeSoon(from)
-			g.mu.Unlock()
-		}
-	}
-	n.replicas.WakeRepair()
-	return nil, r.Finish()
-}
-
-// probeSoon does not wait for a probe that is out: the node dropped it if its store was still opening.
-func (g *group) probeSoon(node uint32) {
-	for i := range g.copying.seats {
-		if s := &g.copying.seats[i]; s.node == node {
+// ProbeSoon has the next tick probe a node. It does not wait for a probe that is out: the node dropped it if its store was still opening.
+func (g *Group) ProbeSoon(node uint32) {
+	for i := range g.seats {
+		if s := &g.seats[i]; s.node == node {
 			if s.due = (time.Time{}); s.fetch == nil {
 				s.asked = time.Time{}
 			}

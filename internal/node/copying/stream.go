@@ -1,4 +1,4 @@
-package host
+package copying
 
 import (
 	"sync"
@@ -28,7 +28,7 @@ const (
 
 // stream is the fetches from one node.
 type stream struct {
-	repair *repair
+	repair *Repair
 	node   uint32
 	wanted atomic.Bool // a replica that is catching up has found no credit
 
@@ -41,7 +41,7 @@ type stream struct {
 }
 
 // stream returns the stream from a node.
-func (r *repair) stream(node uint32) *stream {
+func (r *Repair) stream(node uint32) *stream {
 	s, ok := r.streams.Load(node)
 	if !ok {
 		s, _ = r.streams.LoadOrStore(node, &stream{repair: r, node: node, credit: firstCredit})
@@ -80,7 +80,7 @@ func (s *stream) spend(now time.Time) *fetch {
 
 // timed returns a fetch that is only measured, such as one of many under a credit.
 func (s *stream) timed(now time.Time) *fetch {
-	return &fetch{stream: s, asked: now, received: s.repair.host.node.Links.BulkReceived(s.node)}
+	return &fetch{stream: s, asked: now, received: s.repair.node.Links.BulkReceived(s.node)}
 }
 
 // release gives the credit of a fetch back.
@@ -93,13 +93,13 @@ func (f *fetch) release() {
 // offerCredit has the groups that found no credit try again, if there is some now.
 func (s *stream) offerCredit() {
 	if s.hasCredit(false) && s.wanted.Swap(false) {
-		s.repair.wake()
+		s.repair.Wake()
 	}
 }
 
 // measure takes in how long a fetch has taken, or has waited so far. Only a full answer can show that a stream is quick.
 func (f *fetch) measure(now time.Time, full bool) {
-	links, took := f.repair.host.node.Links, now.Sub(f.asked)
+	links, took := f.repair.node.Links, now.Sub(f.asked)
 	late, received := took > latePage+links.RoundTrip(f.node), links.BulkReceived(f.node)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -129,7 +129,7 @@ func (s *stream) pace(now time.Time) pace {
 	since, until, p := s.lateSince, s.lateUntil, pace{quick: now.Sub(s.prompt) < slowLasts, rate: s.rate}
 	s.mu.Unlock()
 	// Pages that were late because the link was about to break say nothing of the new link.
-	p.slow = until.Sub(since) >= slowAfter && now.Sub(until) < slowLasts && !s.repair.host.node.Links.BrokeWithin(s.node, now.Sub(until))
+	p.slow = until.Sub(since) >= slowAfter && now.Sub(until) < slowLasts && !s.repair.node.Links.BrokeWithin(s.node, now.Sub(until))
 	p.quick = p.quick && !p.slow
 	return p
 }

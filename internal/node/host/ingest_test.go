@@ -22,48 +22,47 @@ func (g *group) storeRecord(t *testing.T, slot string, record paxos.Record) {
 	}
 }
 
-// arrivedTable returns a shipment to an empty replica, with a table that holds the slot "s".
-func arrivedTable(t *testing.T) (*shipment, *store.Table) {
+// arrivedTable returns an empty replica, and a table for it that holds the slot "s".
+func arrivedTable(t *testing.T) (*group, *store.Table) {
 	source, g := loneReplica(t, vfs.NewMem()), loneReplica(t, vfs.NewMem())
 	source.storeRecord(t, "s", shippedDecision)
-	sh := &shipment{group: g, seat: (g.replica.Header().Seat + 1) % 3}
-	table := g.disk.NewTable(sh.seat, "", sh.rest)
+	table := g.disk.NewTable((g.replica.Header().Seat+1)%3, "", func() {})
 	t.Cleanup(table.Close)
 	encoded, err := source.disk.Ship("")
 	piece, bad := store.OpenPiece(encoded)
-	if err := errors.Join(err, bad, sh.write(table, piece)); err != nil {
+	if err := errors.Join(err, bad, table.Add(piece)); err != nil {
 		t.Fatal(err)
 	}
-	return sh, table
+	return g, table
 }
 
 func TestALookUpFromBeforeATableDoesNotSayThatItsSlotIsNew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sh, table := arrivedTable(t)
+		g, table := arrivedTable(t)
 		expectNotNew := func(*mesh.Batch) {
-			if record, ok := sh.replica.Record("s"); ok && record != shippedDecision {
+			if record, ok := g.replica.Record("s"); ok && record != shippedDecision {
 				t.Errorf("the replica is shown %+v", record)
 			}
 		}
-		late := sh.lookUp(expectNotNew, "s")
+		late := g.lookUp(expectNotNew, "s")
 		ingested := make(chan error, 1)
-		go func() { ingested <- sh.ingest(table) }()
+		go func() { ingested <- g.Ingest(table, 0) }()
 		synctest.Wait()
-		late.finish(sh.node.Outbox.Begin())
+		late.finish(g.node.Outbox.Begin())
 		if err := <-ingested; err != nil {
 			t.Fatal(err)
 		}
 		expectNotNew(nil)
-		if record, err := sh.disk.Record("s"); record != shippedDecision || sh.replica.Header().Cursors[sh.seat] != table.Next {
+		if record, err := g.disk.Record("s"); record != shippedDecision || g.replica.Header().Cursors[(g.replica.Header().Seat+1)%3] != table.Next {
 			t.Errorf("the table has left %+v, or the cursor has not moved: %v", record, err)
 		}
 	})
 }
 
 func TestATableIsRefusedIfTheDiskHasGainedARecordSinceItsRangeWasFoundEmpty(t *testing.T) {
-	sh, table := arrivedTable(t)
-	sh.storeRecord(t, "s", paxos.Record{Promised: paxos.Ballot{Round: 1}})
-	if err := sh.ingest(table); !errors.Is(err, errNotIngested) || sh.disk.Count() != 1 {
-		t.Errorf("the disk counts %d records: %v", sh.disk.Count(), err)
+	g, table := arrivedTable(t)
+	g.storeRecord(t, "s", paxos.Record{Promised: paxos.Ballot{Round: 1}})
+	if err := g.Ingest(table, 0); !errors.Is(err, errNotIngested) || g.disk.Count() != 1 {
+		t.Errorf("the disk counts %d records: %v", g.disk.Count(), err)
 	}
 }

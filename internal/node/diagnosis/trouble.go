@@ -1,91 +1,17 @@
-package host
+package diagnosis
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
-// Ready returns nil if every replica of the node votes and reaches a majority,
-// and otherwise says what is wrong.
-func (rs *Replicas) Ready() error {
-	h := rs.host.Load()
-	if h == nil {
-		return errNoStore
-	}
-	if _, member := rs.node.Map().Node(rs.node.ID); !member {
-		return errors.New("this node has been removed from the cluster; stop it for good")
-	}
-	if rs.IsLost(rs.node.ID) {
-		return errors.New("this node has been declared lost, and never votes again; stop it for good, and add the machine under a new name")
-	}
-	if rs.node.isDrained(rs.node.ID) {
-		return errDrained
-	}
-	if h.hung() {
-		return fmt.Errorf("this node's disk has not answered a flush or a read for over %v, so its votes do not count", hungDisk)
-	}
-	replicas := rs.Status().Replicas
-	if len(replicas) == 0 { // perhaps only by an old map, such as the one on a restored disk
-		if layout, err := rs.node.LatestMap(rs.node.Ctx); err != nil {
-			return fmt.Errorf("this node holds no seat, and cannot check that its map is current: %w", err)
-		} else if len(layout.GroupsOf(rs.node.ID)) > 0 {
-			return errors.New("this node's replicas are not running")
-		}
-	}
-	for _, s := range replicas {
-		if s.Trouble != "" && s.State != Retired && !rs.node.standsBy(s) {
-			return fmt.Errorf("group %d: %s", s.Group, s.Trouble)
-		}
-	}
-	return nil
-}
-
-var errDrained = errors.New("this node is drained; it votes again after a restart, or after 'verdict node undrain'")
-
-// standsBy reports whether a replica is only preparing to take over a seat that another node still holds, while
-// this node holds other seats already. Such a replica does not make the node unready. Otherwise removing one node
-// would take all those that inherit its seats out of the load balancer at once.
-func (n *machine) standsBy(s ReplicaStatus) bool {
-	return s.Unclaimed && n.Map().Seated(n.ID)
-}
-
 // Why a group cannot decide, in words that tell an operator what to do.
-
-// refusal caches the result of WhyUnavailable. In an outage clients retry constantly, and working out the reason
-// each time would take processor time that catching up needs.
-type refusal struct {
-	reason string
-	at     time.Time
-}
-
-const refusalLasts = 100 * time.Millisecond
-
-// WhyUnavailable says why a request to a group went unanswered, and what an operator can do.
-func (rs *Replicas) WhyUnavailable(group uint32) string {
-	g := rs.group(group)
-	if g != nil {
-		if last := g.refusal.Load(); last != nil && time.Since(last.at) < refusalLasts {
-			return last.reason
-		}
-	}
-	trouble := "no majority of its voting replicas answered in time"
-	if s, ok := g.status(); ok && s.Trouble != "" {
-		trouble = s.Trouble
-	}
-	reason := fmt.Sprintf("group %d: %s", group, trouble)
-	if g != nil {
-		g.refusal.Store(&refusal{reason, time.Now()})
-	}
-	return reason
-}
 
 // census lists the addresses of a group's replicas in reach, by state. A new holder
 // does not count itself: it has lost nothing, and the seat is still another's.
@@ -107,39 +33,39 @@ const (
 // current counts the disks that are known to be current.
 func (c census) current() int { return len(c[Voting]) + len(c[entitled]) }
 
-func (g *group) census() census {
+func (g *Group) census() census {
 	header, layout, reach := g.replica.Header(), g.node.Map(), census{}
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
-		s, own, handOver := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat, layout.Groups[g.id][seat]
-		state, inheriting, former := stateOf(s.joined, s.standing), s.inheriting, g.formerHolder(paxos.Seat(seat))
-		succession := &s.succession
+		s, own, handOver := g.copying.Said(paxos.Seat(seat)), paxos.Seat(seat) == header.Seat, layout.Groups[g.id][seat]
+		state, inheriting, former := stateOf(s.Joined, s.Standing), s.Inheriting, g.formerHolder(paxos.Seat(seat))
+		succession := s.Succession
 		if own {
-			state, inheriting, succession = g.state(), !header.Joined && handOver.Moving() && handOver.Node == g.node.ID, &header.Succession
+			state, inheriting, succession = g.State(), !header.Joined && handOver.Moving() && handOver.Node == g.node.ID, &header.Succession
 		}
 		inheritance, inherited := succession.Inheritance(paxos.Seat(seat))
 		switch {
 		case incarnation.Lost():
 			state = gone
-		case own && g.unclaimed(), !own && !(g.node.Up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
+		case own && g.Unclaimed(), !own && !(g.node.Up(incarnation.Holder) && g.copying.HeardFrom(paxos.Seat(seat))):
 			continue
 		case !own && g.dismissed(paxos.Seat(seat), incarnation.Holder):
 			continue // it runs no replica any more, whatever its last page said
-		case !inheriting && state != Behind && state != Blank && g.node.isDrained(incarnation.Holder):
+		case !inheriting && state != Behind && state != Blank && g.node.IsDrained(incarnation.Holder):
 			state = Parked
 		case inheriting && inherited: // it counts as the old holder's disk would
 			state = map[replica.Standing]ReplicaState{replica.Current: entitled, replica.Unknown: Unknown, replica.Behind: Behind}[inheritance]
-		case inheriting && g.node.replicas.IsLost(former):
+		case inheriting && g.node.IsLost(former):
 			state = Behind
 		case inheriting && former != 0 && g.node.Reaches(former):
 			state = arriving
 		case inheriting:
 			state = orphaned
-		case state == Voting && g.node.replicas.Abstains(incarnation.Holder):
+		case state == Voting && g.node.Abstains(incarnation.Holder):
 			state = abstaining
 		}
 		holder, _ := layout.Node(incarnation.Holder)
 		reach[state] = append(reach[state], holder.Address)
-		if names := g.node.alsoInDoubt(succession, incarnation.Holder); state == Unknown && inheriting && len(names) > 0 {
+		if names := g.node.AlsoInDoubt(succession, incarnation.Holder); state == Unknown && inheriting && len(names) > 0 {
 			reach[suspects] = append(reach[suspects], holder.Address+" (or of "+strings.Join(names, " or ")+", whose seat it is taking over)")
 			reach[vouches] = append(reach[vouches], holder.Address+" --also "+strings.ReplaceAll(strings.Join(names, " --also "), "#", `\#`))
 		} else if state == Unknown {
@@ -149,8 +75,8 @@ func (g *group) census() census {
 	return reach
 }
 
-// alsoInDoubt names the other nodes on whose disks a new holder's inheritance rests.
-func (n *machine) alsoInDoubt(s *replica.Succession, newHolder uint32) (names []string) {
+// AlsoInDoubt names the other nodes on whose disks a new holder's inheritance rests.
+func (n Node) AlsoInDoubt(s *replica.Succession, newHolder uint32) (names []string) {
 	if other := s.Inherited.Holder; other != 0 && other != newHolder {
 		names = append(names, n.NameOf(other))
 	}
@@ -158,22 +84,22 @@ func (n *machine) alsoInDoubt(s *replica.Succession, newHolder uint32) (names []
 }
 
 // formerHolder returns the node whose disk the new holder of a seat has to copy, or 0.
-func (g *group) formerHolder(seat paxos.Seat) uint32 {
+func (g *Group) formerHolder(seat paxos.Seat) uint32 {
 	header := g.replica.Header()
 	return cmp.Or(header.Succession.Predecessor(seat), g.node.Map().Groups[g.id][seat].From)
 }
 
 // claimedByNewHolder reports whether a seat's holder is known to have claimed it, and not to vote yet.
-func (g *group) claimedByNewHolder(seat paxos.Seat) bool {
+func (g *Group) claimedByNewHolder(seat paxos.Seat) bool {
 	if seat == g.replica.Header().Seat {
-		return g.replica.Inheriting() && !g.unclaimed()
+		return g.replica.Inheriting() && !g.Unclaimed()
 	}
-	return g.copying.seats[seat].inheriting && g.heardFrom(seat)
+	return g.copying.Said(seat).Inheriting && g.copying.HeardFrom(seat)
 }
 
 // lastClaimant returns the node whose disk stands for a seat: its holder, or the former one until a new holder has copied that.
-func (g *group) lastClaimant(seat paxos.Seat) uint32 {
-	header, succession := g.replica.Header(), &g.copying.seats[seat].succession
+func (g *Group) lastClaimant(seat paxos.Seat) uint32 {
+	header, succession := g.replica.Header(), g.copying.Said(seat).Succession
 	if seat == header.Seat {
 		succession = &header.Succession
 	}
@@ -184,18 +110,18 @@ func (g *group) lastClaimant(seat paxos.Seat) uint32 {
 }
 
 // dismissed reports whether a node has no part in a seat, by a map that is no older than the replica's epoch.
-func (g *group) dismissed(seat paxos.Seat, node uint32) bool {
+func (g *Group) dismissed(seat paxos.Seat, node uint32) bool {
 	mapped := g.node.Map().Groups[g.id][seat]
 	return node != 0 && !mapped.Names(node) && mapped.Term >= g.replica.Header().Epoch[seat].Term
 }
 
 // awaitsFounder reports whether a seat in reach was blank when last heard, and is still in the
 // incarnation in which the group formed. It has lost nothing, and joins as soon as it hears of that.
-func (g *group) awaitsFounder() bool {
+func (g *Group) awaitsFounder() bool {
 	header := g.replica.Header()
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
-		s := &g.copying.seats[seat]
-		if incarnation == header.Founders[seat] && !s.heard.IsZero() && stateOf(s.joined, s.standing) == Blank && g.node.Up(incarnation.Holder) {
+		s := g.copying.Said(paxos.Seat(seat))
+		if incarnation == header.Founders[seat] && s.Heard && stateOf(s.Joined, s.Standing) == Blank && g.node.Up(incarnation.Holder) {
 			return true
 		}
 	}
@@ -218,12 +144,12 @@ type missing struct {
 	inReach []string
 }
 
-func (g *group) missing() (m missing) {
+func (g *Group) missing() (m missing) {
 	header := g.replica.Header()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		for _, node := range slices.Compact([]uint32{header.Epoch[seat].Holder, g.lastClaimant(seat)}) {
 			switch name := g.node.NameOf(node); {
-			case node == 0 || g.node.replicas.IsLost(node):
+			case node == 0 || g.node.IsLost(node):
 			case g.dismissed(seat, node):
 				m.removed = append(m.removed, name)
 			case g.leftUnfinished(seat, node) && !g.node.Reaches(node):
@@ -234,9 +160,9 @@ func (g *group) missing() (m missing) {
 				if m.away = append(m.away, name); g.node.isDisplaced(node) {
 					m.displaced = append(m.displaced, name)
 				}
-			case g.node.isDrained(node):
+			case g.node.IsDrained(node):
 				m.drained = append(m.drained, name)
-			case g.node.replicas.Abstains(node):
+			case g.node.Abstains(node):
 				m.stuck = append(m.stuck, name)
 			}
 		}
@@ -254,7 +180,7 @@ func (g *group) missing() (m missing) {
 }
 
 // isDisplaced reports whether a node is leaving, and a node in reach has been given its address.
-func (n *machine) isDisplaced(id uint32) bool {
+func (n Node) isDisplaced(id uint32) bool {
 	layout := n.Map()
 	old, _ := layout.Node(id)
 	return old.Leaving && slices.ContainsFunc(layout.Nodes, func(other topology.Node) bool {
@@ -263,7 +189,7 @@ func (n *machine) isDisplaced(id uint32) bool {
 }
 
 // leftUnfinished reports whether a node was granted a seat, and was removed before it was known to vote there.
-func (g *group) leftUnfinished(seat paxos.Seat, node uint32) bool {
+func (g *Group) leftUnfinished(seat paxos.Seat, node uint32) bool {
 	layout := g.node.Map()
 	n, _ := layout.Node(node)
 	mapped := layout.Groups[g.id][seat]
@@ -310,7 +236,7 @@ const adviseRecovery = "stop every node and run 'verdict recover', which gives t
 
 // explain says why the group has no majority of voters. It names a command
 // that takes a risk only where no amount of waiting would end the trouble.
-func (g *group) explain(c census, m missing) string {
+func (g *Group) explain(c census, m missing) string {
 	epoch := g.replica.Header().Epoch
 	size, majority := epoch.Size(), paxos.Majority(epoch.Size())
 	voting, unknown, lost := c.current(), len(c[Unknown]), slices.Concat(c[Behind], c[Blank], c[gone])
@@ -321,7 +247,7 @@ func (g *group) explain(c census, m missing) string {
 	allBlank := len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0
 	switch {
 	case allBlank && g.replica.AwaitsPermit() && g.node.Map().Version == 0:
-		return text + "; " + awaitsBootstrap
+		return text + "; " + AwaitsBootstrap
 	case allBlank && g.replica.Permitted():
 		return text + "; a new group forms once all its nodes have started, reach each other, and have heard from 'verdict bootstrap'. If that command was interrupted, run it again"
 	case g.awaitsFounder():
@@ -361,37 +287,19 @@ func (g *group) explain(c census, m missing) string {
 	return text + "; start or reconnect the others"
 }
 
-// Vouched is what an operator is told after Vouch.
-type Vouched struct {
-	Replicas int `json:"replicas"` // how many were waiting for it
-}
+func (g *Group) holderName(seat paxos.Seat) string { return g.node.NameOf(g.replica.Holder(seat)) }
 
-// Vouch takes an operator's word that this node's disk is current, where
-// nothing else shows it. It returns the number of replicas that were in doubt.
-// A new holder stands for the disk that it has inherited too, so it takes the word only if that node is named as well.
-func (rs *Replicas) Vouch(also ...string) int {
-	count := rs.eachGroup(func(g *group) bool {
-		succession := g.replica.Header().Succession
-		unnamed := func(name string) bool { return !slices.Contains(also, name) }
-		return !slices.ContainsFunc(rs.node.alsoInDoubt(&succession, rs.node.ID), unnamed) && g.replica.Vouch()
-	})
-	rs.node.Log.Warn("an operator vouched for the disk", "replicas", count, "also", also)
-	return count
-}
-
-func (g *group) holderName(seat paxos.Seat) string { return g.node.NameOf(g.replica.Holder(seat)) }
-
-// eachGroup enters each group in turn, and counts those for which f is true.
-func (rs *Replicas) eachGroup(f func(*group) bool) (count int) {
-	out := rs.node.Outbox.Begin()
-	defer out.End()
-	for _, g := range rs.host.Load().all() {
-		if g.enter() {
-			if f(g) {
-				count++
-			}
-			g.leave(out)
-		}
+// explainRecovering says whom the replica waits for. The group must be entered.
+func (g *Group) explainRecovering() string {
+	var names []string
+	for _, id := range g.replica.Header().Unmerged.Nodes() {
+		names = append(names, g.node.NameOf(id))
 	}
-	return count
+	return fmt.Sprintf("after the recovery, this node's replica votes once it has merged the records of %s: start each on its "+
+		"recovered directory. If one of those is lost, run 'verdict recover' again", strings.Join(names, ", "))
 }
+
+// AwaitsBootstrap is the trouble of a replica that has no permit, in a group that it takes for new.
+const AwaitsBootstrap = "the disks in reach are empty, and empty disks form no group by themselves. " +
+	"If the cluster has run, check --data, and that the volumes are mounted; for disks that are lost, see 'verdict recover --help'. " +
+	"If it is new, start every node and run once: verdict bootstrap --cluster FILE"

@@ -1,4 +1,4 @@
-package host
+package copying
 
 import (
 	"context"
@@ -15,7 +15,9 @@ import (
 // shipment is one long fetch: it holds a credit of the stream from that node, and is left for a better source like any
 // other. Each table moves the replica's cursor, so whatever ends a shipment, the next goes on from the last table.
 // Pages then bring what was written meanwhile. replica/ingest.go has the rules, and store/shipment.go the format.
-const topicPiece = "piece"
+
+// TopicPiece is that of the questions that Group.Ship answers. Each has a group and a cursor.
+const TopicPiece = "piece"
 
 const (
 	// maxShipments bounds the memory of a node's unfinished tables, and the work that a restart loses.
@@ -38,13 +40,12 @@ type shipping struct {
 	byPages bool
 }
 
-// awaitsTables reports whether the replica should pass by the decisions that it is told of. One of them would be enough
-// to make the rest of the names no empty range. It will find them in its source's change log.
-func (g *group) awaitsTables() bool { return g.replica.TakesTables() && !g.copying.shipping.byPages }
+// ExpectsTables is false once the replica has turned to pages.
+func (g *Group) ExpectsTables() bool { return !g.shipping.byPages }
 
 // prefersTables decides how to make the fetch that is about to go to a seat.
-func (g *group) prefersTables(seat paxos.Seat) bool {
-	sh := &g.copying.shipping
+func (g *Group) prefersTables(seat paxos.Seat) bool {
+	sh := &g.shipping
 	from, worth := store.WorthShipping(g.replica.Header().Cursors[seat])
 	failed := sh.failed
 	sh.byPages, sh.failed = !worth, false
@@ -53,7 +54,7 @@ func (g *group) prefersTables(seat paxos.Seat) bool {
 
 // shipment is the state of one shipment's goroutine.
 type shipment struct {
-	*group
+	*Group
 	seat   paxos.Seat
 	stream *stream
 	count  uint64 // of the disk's records, when the range ahead was found empty
@@ -65,34 +66,32 @@ type shipment struct {
 }
 
 // beginShipment does nothing if the node has enough of them. The group must be entered.
-func (g *group) beginShipment(seat paxos.Seat, from *stream, now time.Time) {
-	c, repair := &g.copying, g.host.repair
+func (g *Group) beginShipment(seat paxos.Seat, from *stream, now time.Time) {
+	repair := g.repair
 	if repair.shipments.Add(1) > maxShipments {
 		repair.shipments.Add(-1)
 		return
 	}
 	ctx, cancel := context.WithCancel(g.node.Ctx)
-	s, after := &c.seats[seat], g.replica.Header().Cursors[seat]
+	s, after := &g.seats[seat], g.replica.Header().Cursors[seat]
 	s.asked, s.fetch, s.cancel = now, from.spend(now), cancel
-	c.fetching, c.shipping.from = s, s
-	g.host.tasks.Go(func() {
-		sh := shipment{group: g, seat: seat, stream: from}
+	g.fetching, g.shipping.from = s, s
+	g.repair.host.Go(func() {
+		sh := shipment{Group: g, seat: seat, stream: from}
 		err := sh.run(ctx, after)
 		if cancel(); errors.Is(err, store.ErrBadPiece) {
 			g.node.Log.Warn("a shipment has ended early", "group", g.id, "source", from.node, "error", err)
 		}
-		g.mu.Lock() // even if it is closed, so that the credit comes back
+		g.owner.Lock() // even if it is closed, so that the credit comes back
 		if s.cancel != nil {
 			s.endPull()
 		}
-		c.shipping = shipping{last: max(sh.last, c.shipping.last), failed: sh.tables == 0}
-		g.mu.Unlock()
+		g.shipping = shipping{last: max(sh.last, g.shipping.last), failed: sh.tables == 0}
+		g.owner.Unlock()
 		repair.shipments.Add(-1)
-		repair.wake()
+		repair.Wake()
 	})
 }
-
-var errNotIngested = errors.New("the replica may not ingest the table")
 
 // run ships what follows a cursor. If the disk holds slots from there on, it only notes the last of them. A failure of the
 // store reaches the host by itself, and any other is mended by the next fetch.
@@ -120,13 +119,16 @@ func (sh *shipment) run(ctx context.Context, after replica.Cursor) (err error) {
 
 // flushed waits until the disk shows what the replica has merged so far, and is false if ctx ends first or the replica stops.
 func (sh *shipment) flushed(ctx context.Context) bool {
-	for sh.enter() {
+	for sh.owner.Enter() {
 		waits := sh.replica.HasUnflushedRecords()
-		if sh.mu.Unlock(); !waits {
+		if sh.owner.Unlock(); !waits {
 			return true
 		}
-		if sh.host.flusher.Wake(); !sleep(ctx, busyTick/4) {
-			break
+		sh.repair.flusher.Wake()
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(busyTick / 4):
 		}
 	}
 	return false
@@ -137,12 +139,12 @@ func (sh *shipment) fetchPieces(ctx context.Context, after replica.Cursor, piece
 	for more := true; more; {
 		f := sh.stream.timed(time.Now())
 		question := wire.AppendString(wire.AppendUint(nil, uint64(sh.id)), string(after))
-		answer, err := sh.node.RPC.AskWhile(ctx, f.node, topicPiece, question, func(waited time.Duration) bool {
-			if waited < pullTimeout {
+		answer, err := sh.node.RPC.AskWhile(ctx, f.node, TopicPiece, question, func(waited time.Duration) bool {
+			if waited < PullTimeout {
 				return true
 			}
 			f.measure(time.Now(), false)
-			return sh.node.Links.Underway(f.node, f.asked, pullTimeout)
+			return sh.node.Links.Underway(f.node, f.asked, PullTimeout)
 		})
 		if err != nil {
 			return err
@@ -181,7 +183,11 @@ func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece
 	if err := sh.inTurn(table.Sync); err != nil {
 		return after, false, err
 	}
-	return table.Next, more, sh.ingest(table)
+	if err := sh.owner.Ingest(table, sh.count); err != nil {
+		return after, false, err
+	}
+	sh.last, sh.count, sh.tables = table.Last, sh.count+uint64(table.Records), sh.tables+1
+	return table.Next, more, nil
 }
 
 // rest sleeps for a share of the time worked. To yield is not enough: Go looks at its sockets when it has nothing to run.
@@ -195,8 +201,8 @@ func (sh *shipment) rest() {
 
 // inTurn has all the node's shipments work on one processor at most, and rest at the same time.
 func (sh *shipment) inTurn(work func() error) error {
-	sh.host.repair.writing.Lock()
-	defer sh.host.repair.writing.Unlock()
+	sh.repair.writing.Lock()
+	defer sh.repair.writing.Unlock()
 	sh.resumed = time.Now()
 	return work()
 }
@@ -204,75 +210,15 @@ func (sh *shipment) inTurn(work func() error) error {
 func (sh *shipment) write(table *store.Table, piece store.Piece) error {
 	before := table.Records
 	err := sh.inTurn(func() error { return table.Add(piece) })
-	sh.host.repair.copied.Add(int64(table.Records - before))
+	sh.repair.copied.Add(int64(table.Records - before))
 	return err
 }
 
-// ingest puts a table on the disk if the replica allows it.
-func (sh *shipment) ingest(table *store.Table) error {
-	sh.host.flusher.ingesting.Lock()
-	defer sh.host.flusher.ingesting.Unlock()
-	sh.ingesting.Lock()
-	defer sh.ingesting.Unlock()
-	if !sh.enter() {
-		return errNotIngested
-	}
-	last := ""
-	if sh.disk.Count() != sh.count {
-		last = table.First // a late page has brought some slot, which may be any
-	}
-	allowed := sh.replica.BeginIngest(table.Table, last)
-	if sh.mu.Unlock(); !allowed {
-		return errNotIngested
-	}
-
-	err := table.Ingest()
-	if err != nil && !errors.Is(err, store.ErrFull) && !errors.Is(err, store.ErrBadPiece) {
-		sh.host.fail(err) // the table may be on the disk or not, so the replica must stay as it is
-		return err
-	}
-	if !sh.enterWithNoRecordInMemory() {
-		return errNotIngested
-	}
-	defer sh.mu.Unlock()
-	if err != nil {
-		sh.replica.AbandonIngest()
-		return err
-	}
-	sh.replica.EndIngest(table.Table)
-	sh.last, sh.count, sh.tables = table.Last, sh.count+uint64(table.Records), sh.tables+1
-	sh.host.flusher.enqueue(sh.group) // for the cursor
-	sh.host.flusher.Wake()
-	return nil
-}
-
-// enterWithNoRecordInMemory waits out the look-ups in progress. One that began before a table was ingested would say that
-// its slot is new.
-func (g *group) enterWithNoRecordInMemory() bool {
-	for g.enter() {
-		if g.memory.forget() {
-			return true
-		}
-		g.mu.Unlock()
-		time.Sleep(time.Millisecond)
-	}
-	return false
-}
-
-// answerPiece reads the next piece of another node's shipment.
-func (n *machine) answerPiece(question []byte) ([]byte, error) {
-	r := wire.NewReader(question)
-	g, after := n.replicas.group(r.Uint32()), replica.Cursor(r.Text())
-	if r.Finish() != nil || !g.enter() {
-		return nil, ErrNoReplica
-	}
-	recovering := g.replica.Recovering() // and so sends nothing at all
-	if g.mu.Unlock(); recovering {
-		return nil, ErrNoReplica
-	}
+// Ship reads the next piece of another node's shipment. The group need not be entered.
+func (g *Group) Ship(after replica.Cursor) ([]byte, error) {
 	// Behind a disk that hangs, the questions would pile up until the node answered no other.
-	defer g.host.repair.reading.Add(-1)
-	if g.host.repair.reading.Add(1) > 4*maxShipments {
+	defer g.repair.reading.Add(-1)
+	if g.repair.reading.Add(1) > 4*maxShipments {
 		return nil, errors.New("its disk is behind")
 	}
 	return g.disk.Ship(after)

@@ -1,4 +1,4 @@
-package host
+package copying
 
 import (
 	"slices"
@@ -37,7 +37,7 @@ type ration struct {
 	out     []*fetch
 	light   int
 	rested  time.Time // when the rest after the last full page ends
-	line    []*group  // that wait to fetch, the longest first
+	line    []*Group  // that wait to fetch, the longest first
 }
 
 // noteCaller is on the path of every burst of requests.
@@ -86,17 +86,17 @@ func (r *ration) end(f *fetch, entries int, now time.Time, roundTrip time.Durati
 }
 
 // joinLine has the group try again in its turn. The group must be entered.
-func (g *group) joinLine(s *source) {
-	if r := &g.host.repair.ration; g.copying.inLineFor == nil {
+func (g *Group) joinLine(s *source) {
+	if r := &g.repair.ration; g.inLineFor == nil {
 		r.mu.Lock()
-		if g.copying.fetching == s { // a copy that has begun goes on, so that its group is soon done
+		if g.fetching == s { // a copy that has begun goes on, so that its group is soon done
 			r.line = slices.Insert(r.line, 0, g)
 		} else {
 			r.line = append(r.line, g)
 		}
 		r.mu.Unlock()
 	}
-	g.copying.inLineFor = s
+	g.inLineFor = s
 }
 
 // rest returns a channel that delivers when the present rest ends, or nil if there is none.
@@ -110,7 +110,7 @@ func (r *ration) rest() <-chan time.Time {
 }
 
 // next takes the first group out of the line, or returns nil.
-func (r *ration) next() (g *group) {
+func (r *ration) next() (g *Group) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.line) > 0 {
@@ -121,7 +121,7 @@ func (r *ration) next() (g *group) {
 }
 
 // putFirst gives a group that has joined the line again the place from which next took it.
-func (r *ration) putFirst(g *group) {
+func (r *ration) putFirst(g *Group) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	copy(r.line[1:], r.line[:slices.Index(r.line, g)])
@@ -129,17 +129,17 @@ func (r *ration) putFirst(g *group) {
 }
 
 // serveLine lets the waiting groups fetch, until one of them has to wait again.
-func (r *repair) serveLine() {
-	out := r.host.node.Outbox.Begin()
+func (r *Repair) serveLine() {
+	out := r.node.Outbox.Begin()
 	defer out.End()
 	for g := r.ration.next(); g != nil; g = r.ration.next() {
-		if !g.enter() {
+		if !g.owner.Enter() {
 			continue
 		}
-		g.copying.inLineFor = nil
+		g.inLineFor = nil
 		g.fetchNext(time.Now())
-		waits := g.copying.inLineFor != nil
-		if g.leave(out); waits {
+		waits := g.inLineFor != nil
+		if g.owner.Leave(out); waits {
 			r.ration.putFirst(g)
 			return
 		}
@@ -148,4 +148,4 @@ func (r *repair) serveLine() {
 
 // rationed reports whether the replica's next fetch from a seat may wait for the node's callers. That of a replica
 // which cannot vote may not, nor one that another node waits for.
-func (g *group) rationed(s *source) bool { return g.replica.Voting() && !g.demanded(s) }
+func (g *Group) rationed(s *source) bool { return g.replica.Voting() && !g.isDemanded(s) }
