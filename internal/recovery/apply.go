@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/stopped"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -34,15 +35,15 @@ func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (appl
 	} else if i < 0 {
 		return false, fmt.Errorf("node %s was not surveyed for this plan, so there is nothing to apply: start it on an empty directory", name)
 	}
-	dir, err := store.LockStopped(opts)
+	dir, err := stopped.Lock(opts)
 	if err != nil {
 		return false, err
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
-	owner := store.Owner{Cluster: p.To, Node: self.ID, Name: name}
-	begun := slices.Contains(dir.Recoveries, store.Recovery{From: p.From, To: p.To})
-	if !begun && dir.Owner == owner && slices.Contains(dir.Recoveries, store.Recovery{From: p.From, To: p.To, Ended: true}) {
+	owner := stopped.Owner{Cluster: p.To, Node: self.ID, Name: name}
+	begun := slices.Contains(dir.Recoveries, stopped.Recovery{From: p.From, To: p.To})
+	if !begun && dir.Owner == owner && slices.Contains(dir.Recoveries, stopped.Recovery{From: p.From, To: p.To, Ended: true}) {
 		return false, nil
 	}
 	now, err := dir.Examine(func(*store.Store) error { return nil })
@@ -74,7 +75,7 @@ func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (appl
 
 // difference says how a directory differs from its survey, apart from what the plan's own steps have done if it has
 // begun, or has renamed the database too.
-func difference(surveyed, now store.State, begun, renamed bool) string {
+func difference(surveyed, now stopped.State, begun, renamed bool) string {
 	switch {
 	case now.Identity != surveyed.Identity:
 		return "is not the directory that was surveyed, or has been copied, restored or given to another user since"
@@ -92,7 +93,7 @@ func difference(surveyed, now store.State, begun, renamed bool) string {
 
 // shortfall says whether the directory has fewer records to salvage than at its survey, as when somebody has cleared a damaged
 // file away. A State cannot show that, since a database that does not open has no last commit.
-func (d Disk) shortfall(ctx context.Context, dir *store.Stopped) (string, error) {
+func (d Disk) shortfall(ctx context.Context, dir *stopped.Dir) (string, error) {
 	found := 0
 	_, err := dir.Salvage(ctx, d.State, func(_ uint32, entries []replica.Entry) error {
 		found += len(entries)
@@ -172,8 +173,8 @@ type writer struct {
 }
 
 // salvage merges the records and the markers of the damaged files.
-func (w *writer) salvage(ctx context.Context, dir *store.Stopped) error {
-	markers, err := dir.Salvage(ctx, store.State{}, w.merge)
+func (w *writer) salvage(ctx context.Context, dir *stopped.Dir) error {
+	markers, err := dir.Salvage(ctx, stopped.State{}, w.merge)
 	if err != nil || len(markers) == 0 {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/stopped"
 )
 
 // database returns the name of the live database.
@@ -87,9 +88,9 @@ func TestNodesThatStartedOnAnAbandonedPlanJoinAnotherUnlessTwoHistoriesWouldMix(
 
 	// Yet another plan is killed just after it has set the damaged files aside.
 	state := b.survey("b").State
-	dir, err := store.LockStopped(b.options())
+	dir, err := stopped.Lock(b.options())
 	must(t, err)
-	db, err := dir.Reassign(further.From, store.Owner{Cluster: second.To, Node: 2, Name: "b"}, state)
+	db, err := dir.Reassign(further.From, stopped.Owner{Cluster: second.To, Node: 2, Name: "b"}, state)
 	must(t, err)
 	must(t, errors.Join(db.Close(), dir.Close()))
 	_, _, err = plan(a.layout)
@@ -117,9 +118,9 @@ func TestAReplicaThatHasCopiedPartOfAnAbandonedHistoryIsNotMixedWithTheOldOne(t 
 
 	// A second plan is killed just after it has renamed the database.
 	state := c.survey("c").State
-	dir, err := store.LockStopped(c.options())
+	dir, err := stopped.Lock(c.options())
 	must(t, err)
-	db, err = dir.Reassign(abandoned.From, store.Owner{Cluster: strings.Repeat("2", 32), Node: 3, Name: "c"}, state)
+	db, err = dir.Reassign(abandoned.From, stopped.Owner{Cluster: strings.Repeat("2", 32), Node: 3, Name: "c"}, state)
 	must(t, err)
 	must(t, errors.Join(db.Close(), dir.Close()))
 	_, _, err = recovery.NewPlan(a.layout, []*recovery.Survey{a.survey("a"), c.survey("c")}, recovery.Choices{})

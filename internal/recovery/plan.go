@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/stopped"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -35,8 +35,8 @@ type Plan struct {
 
 // Disk is a data directory that a plan recovers.
 type Disk struct {
-	Node  string      `json:"node"`
-	State store.State `json:"state"`
+	Node  string        `json:"node"`
+	State stopped.State `json:"state"`
 	// Groups are those of which it is a survivor, in order.
 	Groups []uint32 `json:"groups"`
 	// Salvaged is how many records the report has promised from its logs and damaged files.

@@ -24,6 +24,7 @@ import (
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/stopped"
 )
 
 // These tests follow one directory through a recovery. Those of whole clusters are in internal/node.
@@ -193,7 +194,7 @@ func TestARecoveryThatIsCutOffAtAnyWriteIsFinishedByTheNext(t *testing.T) {
 
 			halfApplied := 0
 			for _, crashed := range crashes {
-				dir, err := store.LockStopped(crashed.options())
+				dir, err := stopped.Lock(crashed.options())
 				must(t, err)
 				must(t, dir.Close())
 				if len(dir.Recoveries) == 0 && dir.Owner.Cluster != plan.From {

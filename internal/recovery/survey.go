@@ -24,15 +24,16 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/stopped"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // Survey describes one data directory. It holds no record, except those in Conflicts and LogEnds.
 type Survey struct {
 	// Node is the name under which the directory is to go on.
-	Node  string      `json:"node"`
-	Owner store.Owner `json:"owner,omitzero"`
-	State store.State `json:"state"`
+	Node  string        `json:"node"`
+	Owner stopped.Owner `json:"owner,omitzero"`
+	State stopped.State `json:"state"`
 	// RecoveredFrom is the cluster from which a plan moved the directory to its Owner, if one did.
 	RecoveredFrom string `json:"recovered_from,omitempty"`
 	// Map is the newest cluster file that the node had stored, or of which it holds the decision.
@@ -88,7 +89,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	if err := topology.CheckLabel(name, "a node"); err != nil {
 		return nil, err
 	}
-	dir, err := store.LockStopped(opts)
+	dir, err := stopped.Lock(opts)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 			s.RecoveredFrom = r.From
 		}
 	}
-	recovered := slices.ContainsFunc(dir.Recoveries, func(r store.Recovery) bool { return r.From == s.RecoveredFrom && r.Ended })
+	recovered := slices.ContainsFunc(dir.Recoveries, func(r stopped.Recovery) bool { return r.From == s.RecoveredFrom && r.Ended })
 	damaged := true
 	s.State, err = dir.Examine(func(db *store.Store) error {
 		damaged = db.HasDamagedFiles() || dir.HasUnsalvaged()
@@ -148,7 +149,7 @@ func spansByStage(markers *seal.Markers) (retired, sealed []stream.Span) {
 }
 
 // read describes a database that has opened. Recovered says that a plan was applied to it, to the end.
-func (s *Survey) read(db *store.Store, plans []store.Recovery, recovered bool) error {
+func (s *Survey) read(db *store.Store, plans []stopped.Recovery, recovered bool) error {
 	file, err := db.Meta(host.StoredMap)
 	if err != nil {
 		return err

@@ -3,17 +3,17 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"regexp"
 	"slices"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/format4"
 )
 
 // A replica's votes rest on every file in its directory, even on files that were put there by cp, rsync or tar,
@@ -38,8 +38,8 @@ type inventory struct {
 const flushesAtOnce = 64
 
 // flushedElsewhere matches the files that are synced or replaced in other ways before Open returns. The live tables
-// have a list of their own, beginWAL syncs the logs, no vote rests on the change log, and the rest are written anew.
-var flushedElsewhere = regexp.MustCompile(`\.(sst|log|changes)$|^(MANIFEST|MARKERS|SEAL-)|` + format4File.String())
+// have a list of their own, wal.Begin syncs the logs, no vote rests on the change log, and the rest are written anew.
+var flushedElsewhere = regexp.MustCompile(`\.(sst|log|changes)$|^(MANIFEST|MARKERS|SEAL-)|` + format4.FileName.String())
 
 // flushFoundFiles syncs the database's files, and the directories on the path to them. A database that Open has
 // just built is synced already, so only those directories are left.
@@ -59,7 +59,7 @@ func (s *Store) flushFoundFiles(built bool) error {
 	var flushes errgroup.Group
 	flushes.SetLimit(flushesAtOnce)
 	take := func(path string, flushed bool, flush func(string) error) evidence.FileID {
-		id := evidence.Identify(s.dir.fs, path)
+		id := evidence.Identify(s.dir.FS, path)
 		if !flushed && (id == evidence.Unidentified || !known[id]) {
 			flushes.Go(func() error { return flush(path) })
 		}
@@ -73,8 +73,8 @@ func (s *Store) flushFoundFiles(built bool) error {
 	for _, path := range others {
 		inv.others = append(inv.others, take(path, built, s.flushFound))
 	}
-	for _, path := range failstop.AncestorDirs(slices.Concat(tables, others, []string{s.dir.fs.PathJoin(s.path, manifestName)})) {
-		inv.others = append(inv.others, take(path, path == s.path, s.dir.flushAncestor)) // the first checkpoint flushes that one
+	for _, path := range failstop.AncestorDirs(slices.Concat(tables, others, []string{s.dir.FS.PathJoin(s.path, datadir.ManifestName)})) {
+		inv.others = append(inv.others, take(path, path == s.path, s.dir.FlushAncestor)) // the first checkpoint flushes that one
 	}
 	s.takeInventory()
 	return errors.Join(flushes.Wait(), s.fuse.Err())
@@ -87,7 +87,7 @@ func (s *Store) lastingFiles() (tables, others []string, err error) {
 		return nil, nil, err
 	}
 	for _, name := range slices.DeleteFunc(names, flushedElsewhere.MatchString) {
-		others = append(others, s.dir.fs.PathJoin(s.path, name))
+		others = append(others, s.dir.FS.PathJoin(s.path, name))
 	}
 	return s.tables.Files(), others, nil
 }
@@ -105,18 +105,6 @@ func (s *Store) flushFound(path string) error {
 		}
 		return nil
 	})
-}
-
-// flushAncestor passes over a directory that is not ours to flush, such as a container's root.
-func (d *directory) flushAncestor(path string) error {
-	err := failstop.SyncDir(d.fs, path)
-	for _, notOurs := range []error{fs.ErrPermission, errors.ErrUnsupported, syscall.EINVAL, syscall.EROFS} {
-		if errors.Is(err, notOurs) {
-			d.log.Info("cannot flush a directory above the data; if that was just moved there, run sync", "dir", path, "cause", err)
-			return nil
-		}
-	}
-	return err
 }
 
 func (s *Store) loadInventory() (map[evidence.FileID]bool, error) {
@@ -137,7 +125,7 @@ func (s *Store) takeInventory() {
 	for _, path := range paths {
 		id, seen := inv.tables[path]
 		if !seen {
-			id = evidence.Identify(s.dir.fs, path)
+			id = evidence.Identify(s.dir.FS, path)
 		}
 		tables[path], b = id, wire.AppendWord(b, uint64(id))
 	}

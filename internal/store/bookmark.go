@@ -33,28 +33,11 @@ func (s *Store) Bookmark() Bookmark {
 	return s.history.At(s.bookmarks.given)
 }
 
-// step says that all of a group's changes before one entry were written by commits before some other.
-type step struct {
-	entry  int
-	before uint64
-}
-
 // noteStep comes before each new entry. The caller holds g.mu and store.bookmarks.
 func (g *Group) noteStep() {
-	if t := g.young; g.flush <= g.store.bookmarks.given || len(t.entries) == 0 {
-		t.steps = append(t.steps, step{len(t.entries), g.flush + 1})
+	if t := g.young; g.flush <= g.store.bookmarks.given || t.Len() == 0 {
+		t.AddStep(g.flush + 1)
 	}
-}
-
-// stepAt returns the step.before of an entry, or 0 if it has no step.
-func (t *recent) stepAt(entry int) uint64 {
-	if len(t.steps) == 0 || t.steps[len(t.steps)-1].entry < entry {
-		return 0
-	}
-	if i, found := slices.BinarySearchFunc(t.steps, entry, func(s step, entry int) int { return s.entry - entry }); found {
-		return t.steps[i].before
-	}
-	return 0
 }
 
 // ErrLogEnded says that the change log does not name all that was written after a bookmark.
@@ -91,8 +74,8 @@ func (g *Group) NamesSince(since Bookmark, at Place, visit func(slot string, dec
 	g.mu.Lock()
 	seq, shipped := at.seq, g.shipped
 	if at.seq == 0 {
-		if votes = g.settle().undecided.after(at.vote); g.flush > since.Flushes {
-			seq = g.head.seq
+		if votes = g.settle().Undecided.After(at.vote); g.flush > since.Flushes {
+			seq = g.head.Seq
 		}
 	}
 	if g.mu.Unlock(); shipped > since.Flushes {
@@ -109,15 +92,15 @@ func (g *Group) NamesSince(since Bookmark, at Place, visit func(slot string, dec
 		if len(changes) == 0 {
 			return Place{}, ErrLogEnded
 		}
-		for _, c := range slices.Backward(changes[:seq-base.seq]) {
-			more := !c.decided || c.slot == "" || visit(c.slot, true)
-			if c.seq == 1 || c.step != 0 && c.step-1 <= since.Flushes {
+		for _, c := range slices.Backward(changes[:seq-base.Seq]) {
+			more := !c.Decided || c.Slot == "" || visit(c.Slot, true)
+			if c.Seq == 1 || c.Step != 0 && c.Step-1 <= since.Flushes {
 				return Place{}, g.store.usable()
 			} else if !more {
-				return Place{lineage: present, seq: c.seq - 1}, nil
+				return Place{lineage: present, seq: c.Seq - 1}, nil
 			}
 		}
-		seq = base.seq
+		seq = base.Seq
 	}
 	return Place{}, g.store.usable()
 }
@@ -139,7 +122,7 @@ func (g *Group) ConflictsAmong(slots []string) (found []string) {
 func (g *Group) Votes(limit int) (slots []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for slot := range g.sums.undecided {
+	for slot := range g.sums.Undecided {
 		if slots = append(slots, slot); len(slots) >= limit {
 			break
 		}

@@ -6,8 +6,11 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/sums"
 )
 
 // Changes implements replica.Disk, in the cheapest of three ways that works:
@@ -27,27 +30,27 @@ func (g *Group) Changes(after replica.Cursor, summary replica.Summary, probe boo
 func (g *Group) beginPage(after replica.Cursor, summary replica.Summary) *page {
 	p := &page{group: g, at: g.store.honour(after)}
 	p.began = p.at
-	if p.compare(decodeSummary(summary)); p.compared && len(p.lacks.Ours) == 0 {
+	if p.compare(sums.DecodeSummary(summary)); p.compared && len(p.lacks.Ours) == 0 {
 		p.reach()
 	}
 	return p
 }
 
 // compare notes the group's head, and how its records there differ from the first of the caller's parts for which that can be told.
-func (p *page) compare(have []summary) {
-	g, ours := p.group, [2]part{}
+func (p *page) compare(have []sums.Summary) {
+	g, ours := p.group, [2]sums.Part{}
 	g.mu.Lock()
 	for i := range have {
-		ours[i] = g.partBefore(have[i].before, have[i].sketch.Width())
+		ours[i] = g.partBefore(have[i].Before, have[i].Sketch.Width())
 	}
 	p.head, p.origin = g.head, g.store.history.At(g.flush)
 	p.deleted = g.deletedTag()
 	g.mu.Unlock()
-	p.have, p.count = have[0], ours[0].count
+	p.have, p.count = have[0], ours[0].Count
 	// If most of the records are unripe, a scan costs less than the log from where those begin.
-	for i := 0; i < len(have) && !p.compared && ours[i].count >= p.count/2; i++ {
-		p.lacks, p.compared = ours[i].against(&have[i])
-		p.upTo, p.wanted = ours[i].upTo, p.compared && i == 0
+	for i := 0; i < len(have) && !p.compared && ours[i].Count >= p.count/2; i++ {
+		p.lacks, p.compared = ours[i].Against(&have[i])
+		p.upTo, p.wanted = ours[i].UpTo, p.compared && i == 0
 	}
 }
 
@@ -59,7 +62,7 @@ func (p *page) reach() {
 }
 
 func (p *page) gainsByReaching() bool {
-	return p.upTo == p.head || p.upTo.seq > p.at.seq || p.at.scanning && p.upTo.seq > 0
+	return p.upTo == p.head || p.upTo.Seq > p.at.Seq || p.at.scanning && p.upTo.Seq > 0
 }
 
 func (p *page) finish(probe bool) (replica.Changes, error) {
@@ -72,10 +75,10 @@ func (p *page) finish(probe bool) (replica.Changes, error) {
 	if err != nil {
 		return replica.Changes{}, err
 	}
-	p.at.lagging = p.have.deleted == p.deleted && p.have.count > p.count+uint64(iblt.Full.Capacity())
-	p.at.large, p.at.level = p.count >= p.have.count+p.group.store.limits.shipRecords, p.level() && !p.done()
-	if !p.at.scanning && p.at.seq > 0 && p.at.seq <= p.head.seq {
-		p.at.backlog = uint64(bits.Len64((p.head.seq - p.at.seq) / uint64(p.group.store.limits.pageEntries)))
+	p.at.lagging = p.have.Deleted == p.deleted && p.have.Count > p.count+uint64(iblt.Full.Capacity())
+	p.at.large, p.at.level = p.count >= p.have.Count+p.group.store.limits.shipRecords, p.level() && !p.done()
+	if !p.at.scanning && p.at.Seq > 0 && p.at.Seq <= p.head.Seq {
+		p.at.backlog = uint64(bits.Len64((p.head.Seq - p.at.Seq) / uint64(p.group.store.limits.pageEntries)))
 	}
 	p.at.origin = p.nextOrigin()
 	return replica.Changes{Entries: p.entries, Next: p.at.encode(), End: p.done()}, nil
@@ -86,7 +89,7 @@ func (p *page) nextOrigin() evidence.Stamp {
 	switch {
 	case p.at == noCursor:
 		return evidence.Stamp{}
-	case p.at.point == p.began.point && p.at.scanning == p.began.scanning && p.at.from == p.began.from && p.began.hasOrigin():
+	case p.at.Point == p.began.Point && p.at.scanning == p.began.scanning && p.at.from == p.began.from && p.began.hasOrigin():
 		return p.began.origin // the caller stores each cursor that differs
 	}
 	return p.origin
@@ -95,15 +98,15 @@ func (p *page) nextOrigin() evidence.Stamp {
 // page is the state of one call of Changes.
 type page struct {
 	group   *Group
-	head    point
+	head    changelog.Point
 	origin  evidence.Stamp // a commit by which the log had its head
-	have    summary        // of the part that the caller asks about
+	have    sums.Summary   // of the part that the caller asks about
 	count   uint64         // of that part here
 	deleted uint64         // as in a summary
 	// If compared is set, the caller holds every record at the log's head but those in lacks, and those written after upTo.
 	compared bool
 	lacks    iblt.Difference
-	upTo     point
+	upTo     changelog.Point
 	// wanted is set if that was the part that the caller asks about, and reached once it has those in lacks too.
 	wanted, reached bool
 
@@ -112,11 +115,11 @@ type page struct {
 	bytes     int
 }
 
-func (p *page) done() bool { return p.at.point == p.head && !p.at.scanning }
+func (p *page) done() bool { return p.at.Point == p.head && !p.at.scanning }
 
 // level reports whether the caller has all that it asks for, or all of that which the log names before the rest.
 func (p *page) level() bool {
-	return p.done() || p.wanted && (p.reached || !p.at.scanning && p.at.seq >= p.upTo.seq && p.at.seq > 0)
+	return p.done() || p.wanted && (p.reached || !p.at.scanning && p.at.Seq >= p.upTo.Seq && p.at.Seq > 0)
 }
 
 func (p *page) full() bool {
@@ -136,7 +139,7 @@ func (p *page) add(slot string, record paxos.Record) {
 // records until then, because a wider sketch will probably show exactly which are missing.
 func (p *page) askForWider() bool {
 	have := &p.have
-	gap := max(have.count, p.count) - min(have.count, p.count)
+	gap := max(have.Count, p.count) - min(have.Count, p.count)
 	switch {
 	case p.wanted:
 		p.at.width = iblt.WidthFor(len(p.lacks.Ours) + len(p.lacks.Theirs))
@@ -146,7 +149,7 @@ func (p *page) askForWider() bool {
 		p.at.width = iblt.Full // a page ahead: under load, an empty page would let the gap grow too large again
 	default:
 		p.at.width = iblt.Full
-		return have.sketch != nil && have.sketch.Width() < iblt.Full
+		return have.Sketch != nil && have.Sketch.Width() < iblt.Full
 	}
 	return false
 }
@@ -161,8 +164,8 @@ func (p *page) fill() error {
 	if p.at.scanning {
 		limit = 1
 	}
-	changes, valid := p.group.since(p.at.point, limit)
-	if !valid || p.at.seq > p.head.seq {
+	changes, valid := p.group.since(p.at.Point, limit)
+	if !valid || p.at.Seq > p.head.Seq {
 		p.at.moveTo(p.head)
 		p.at.scanning = true
 	}
@@ -179,12 +182,12 @@ func (p *page) fill() error {
 func (p *page) pick() error {
 	g, unnamed := p.group, maps.Clone(p.lacks.Ours)
 	var slots []string
-	g.backwards(p.head, func(c change) bool {
-		if unnamed[c.hash] {
-			delete(unnamed, c.hash)
-			slots = append(slots, c.slot)
+	g.backwards(p.head, func(c changelog.Change) bool {
+		if unnamed[c.Hash] {
+			delete(unnamed, c.Hash)
+			slots = append(slots, c.Slot)
 		}
-		return len(unnamed) > 0 && p.head.seq-c.seq < g.store.limits.searchChanges
+		return len(unnamed) > 0 && p.head.Seq-c.Seq < g.store.limits.searchChanges
 	})
 	if len(unnamed) > 0 {
 		return nil
@@ -204,7 +207,7 @@ func (p *page) pick() error {
 // scan adds the next records in order of slot. It skips those that the sketches showed the caller to hold, unless
 // the group was written since the comparison: the iterator may then show newer records.
 func (p *page) scan(records *records) error {
-	sift := p.compared && records.head == p.head && p.at.seq <= p.upTo.seq
+	sift := p.compared && records.head == p.head && p.at.Seq <= p.upTo.Seq
 	read := 0
 	for records.Next() {
 		slot := string(records.Slot())
@@ -215,21 +218,21 @@ func (p *page) scan(records *records) error {
 		if sift && !p.lacks.Ours[iblt.Hash(slot, records.Value())] {
 			continue
 		}
-		record, err := decodeRecord(records.Value())
+		record, err := codec.DecodeRecord(records.Value())
 		if err != nil {
 			return err
 		}
 		p.add(slot, record)
 	}
-	p.at.moveTo(p.at.point)
+	p.at.moveTo(p.at.Point)
 	return nil
 }
 
 // follow adds the present record of each slot that was written after p.at, if the caller may lack it.
-func (p *page) follow(changes []change) error {
+func (p *page) follow(changes []changelog.Change) error {
 	added := map[string]bool{}
 	for i := 0; i < len(changes) && !p.full() && !p.level(); i++ {
-		if slot := changes[i].slot; !added[slot] && p.mayLack(&changes[i]) {
+		if slot := changes[i].Slot; !added[slot] && p.mayLack(&changes[i]) {
 			record, err := p.group.lookUp(slot)
 			if err != nil {
 				return err
@@ -237,13 +240,13 @@ func (p *page) follow(changes []change) error {
 			added[slot] = true
 			p.add(slot, record)
 		}
-		p.at.point = changes[i].point
+		p.at.Point = changes[i].Point
 	}
 	return nil
 }
 
 // mayLack is false for a change whose record the caller is known to hold, or that a later change has replaced. Otherwise a
 // slot that is often written would be sent for each of its changes, which a slow link may never keep up with.
-func (p *page) mayLack(c *change) bool {
-	return !p.compared || c.seq > p.upTo.seq || p.lacks.Ours[c.hash]
+func (p *page) mayLack(c *changelog.Change) bool {
+	return !p.compared || c.Seq > p.upTo.Seq || p.lacks.Ours[c.Hash]
 }

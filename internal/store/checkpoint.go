@@ -9,6 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/frame"
+	"github.com/verdict-project/verdict/internal/store/recent"
 	"github.com/verdict-project/verdict/internal/store/runs"
 )
 
@@ -53,7 +57,7 @@ func (s *Store) takeTurn() error {
 		case c.turn <- struct{}{}:
 			return nil
 		case <-time.After(100 * time.Millisecond):
-			if err := s.checkRoom(openReserveBytes, 0); err != nil {
+			if err := s.checkRoom(datadir.OpenReserveBytes, 0); err != nil {
 				return err
 			}
 		}
@@ -74,7 +78,7 @@ func (s *Store) awaitCheckpoint() {
 func (s *Store) planCheckpoint(manifestBytes int) {
 	least := s.limits.checkpointBytes
 	due := min(max(least, 2*int64(manifestBytes)), 4*least)
-	if usage, err := s.dir.fs.GetDiskUsage(s.dir.path); err == nil && usage.TotalBytes > 0 {
+	if usage, err := s.dir.FS.GetDiskUsage(s.dir.Path); err == nil && usage.TotalBytes > 0 {
 		due = min(due, int64(usage.TotalBytes/32)) // a checkpoint must fit into a small disk's reserve
 	}
 	s.checkpoints.due.Store(due + due/16*int64(s.dir.opts.Node%5))
@@ -94,7 +98,7 @@ func (s *Store) checkpointIfDue() {
 // beginCheckpoint takes over the turn from its caller, who holds s.writing too.
 func (s *Store) beginCheckpoint() {
 	c := s.freeze()
-	s.fail(s.log.switchFile())
+	s.fail(s.log.SwitchFile())
 	s.background.Go(func() {
 		defer s.checkpoints.endTurn()
 		if err := s.tables.AwaitMerges(s.running); !errors.Is(err, context.Canceled) {
@@ -155,7 +159,7 @@ func (s *Store) pauseCheckpoint() {
 // checkpoint is the store as it was after one commit.
 type checkpoint struct {
 	store    *Store
-	position position
+	position frame.Position
 	values   map[string][]byte
 	groups   []*frozenGroup // in order, without those that have never held anything
 }
@@ -164,8 +168,8 @@ type checkpoint struct {
 type frozenGroup struct {
 	group *Group
 	groupState
-	writes *recent // which no longer change once sums is set
-	sums   []byte  // guarded by group.mu: see settleOlder
+	writes *recent.Table // which no longer change once sums is set
+	sums   []byte        // guarded by group.mu: see settleOlder
 }
 
 func (s *Store) freeze() *checkpoint {
@@ -174,10 +178,10 @@ func (s *Store) freeze() *checkpoint {
 	s.mu.Unlock()
 	for _, g := range s.allGroups() {
 		g.mu.Lock()
-		if g.head.seq > 0 || g.saved.flush > 0 || g.markers != nil {
+		if g.head.Seq > 0 || g.saved.flush > 0 || g.markers != nil {
 			g.frozen = &frozenGroup{group: g, groupState: g.groupState, writes: g.young}
 			g.frozen.conflicts = maps.Clone(g.conflicts)
-			g.older, g.young = g.young, g.older.recycle(g.head, len(g.young.entries))
+			g.older, g.young = g.young, g.older.Recycle(g.head, g.young.Len())
 			c.groups = append(c.groups, g.frozen)
 		}
 		g.mu.Unlock()
@@ -191,17 +195,17 @@ func (c *checkpoint) write(pause func()) error {
 	run := s.tables.NewWriter()
 	defer run.Abort()
 	run.Pause = pause
-	changes := s.changes.newWriter(&c.position)
+	changes := s.changes.NewWriter(c.position.Flushes, c.position.Token)
 	err := c.writeGroups(run, changes, pause)
-	if err = cmp.Or(err, changes.finish(), run.Finish()); err != nil {
+	if err = cmp.Or(err, changes.Finish(), run.Finish()); err != nil {
 		return err
 	}
-	files := s.changes.keptWith(changes.file, s.limits.retention(c.groups))
+	files := s.changes.KeptWith(changes.File, s.limits.retention(c.groups))
 	err = s.tables.Add(run, func(manifest []byte) error { return c.saveManifest(s.nextEdition(manifest), files) })
 	if err != nil {
 		return err
 	}
-	s.changes.replace(files)
+	s.changes.Replace(files)
 	for _, f := range c.groups {
 		f.group.mu.Lock()
 		f.group.frozen = nil
@@ -212,7 +216,7 @@ func (c *checkpoint) write(pause func()) error {
 	return nil
 }
 
-func (c *checkpoint) writeGroups(run *runs.Writer, changes *changeWriter, pause func()) error {
+func (c *checkpoint) writeGroups(run *runs.Writer, changes *changelog.Writer, pause func()) error {
 	var slot, scratch []byte
 	work := 0
 	spend := func(records int) {
@@ -221,24 +225,24 @@ func (c *checkpoint) writeGroups(run *runs.Writer, changes *changeWriter, pause 
 			pause()
 		}
 	}
-	sorted := sorter{spend: spend}
+	sorted := recent.Sorter{Spend: spend}
 	for _, f := range c.groups {
 		g := f.group
 		g.mu.Lock()
 		g.settleOlder()
 		g.mu.Unlock()
-		spend(min(len(f.writes.entries), sumStep))
+		spend(min(f.writes.Len(), recent.SumStep))
 
-		f.writes.warmAll()
-		sorted.records = f.writes.appendHeld(sorted.records[:0], "")
-		for record := range sorted.inOrder {
-			slot = append(slot[:0], record.slot...)
-			if err := run.Append(g.id, slot, record.encoded(&scratch)); err != nil {
+		f.writes.WarmAll()
+		sorted.Records = f.writes.AppendHeld(sorted.Records[:0], "")
+		for record := range sorted.InOrder {
+			slot = append(slot[:0], record.Slot...)
+			if err := run.Append(g.id, slot, record.Encoded(&scratch)); err != nil {
 				return err
 			}
 			spend(1)
 		}
-		if err := changes.add(g.id, f.writes); err != nil {
+		if err := f.writes.WriteChanges(changes, g.id); err != nil {
 			return err
 		}
 	}

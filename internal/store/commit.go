@@ -10,6 +10,9 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/frame"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // Update is one group's share of a commit.
@@ -29,20 +32,20 @@ func (s *Store) Commit(updates []Update) error {
 	if err := s.checkRoom(s.commitReserve(), size); err != nil {
 		return err
 	}
-	return s.write(func(f *frame) {
-		f.bytes = slices.Grow(f.bytes, size)
+	return s.write(func(f *draft) {
+		f.Bytes = slices.Grow(f.Bytes, size)
 		for i, warmed := 0, 0; i < len(updates); i++ {
 			if i == warmed {
 				warmed += f.warm(updates[i:])
 			}
 			u := &updates[i]
-			if f.group(u.Group); u.Batch.Header != nil {
+			if f.enter(u.Group); u.Batch.Header != nil {
 				s.fuse.Blow(s.counters.BeforeHeader(*u.Batch.Header)) // after which the commit does not reach the disk
-				f.header(u.Batch.Header)
+				f.Header(u.Batch.Header)
 			}
 			f.writes(u.Group, u.Batch.Writes)
 			if u.Batch.Markers != nil {
-				f.markers(u.Group, u.Batch.Markers)
+				f.setMarkers(u.Group, u.Batch.Markers)
 			}
 		}
 	})
@@ -50,10 +53,10 @@ func (s *Store) Commit(updates []Update) error {
 
 // write is the only way to change the store: it syncs what fill adds, together with the next position, then moves the
 // rollback counter, and only then shows the commit to readers. The caller holds s.writing.
-func (s *Store) write(fill func(*frame)) error {
+func (s *Store) write(fill func(*draft)) error {
 	return s.use(func() error {
 		frame := s.encode(fill)
-		if err := cmp.Or(s.log.append(s.position.Flushes, frame), s.fuse.Err()); err != nil {
+		if err := cmp.Or(s.log.Append(s.position.Flushes, frame), s.fuse.Err()); err != nil {
 			return err
 		}
 		s.fuse.Blow(s.counters.Advance(s.position.Stamp))
@@ -70,62 +73,62 @@ func (s *Store) write(fill func(*frame)) error {
 }
 
 // encode moves on to the next position, and returns its frame, which is valid until the next call.
-func (s *Store) encode(fill func(*frame)) []byte {
+func (s *Store) encode(fill func(*draft)) []byte {
 	s.position.Flushes++
-	s.position.token = rand.Uint64()
-	f := &s.frame
-	if cap(f.bytes) > keptLogBytes {
-		*f = frame{}
+	s.position.Token = rand.Uint64()
+	f := &s.draft
+	if cap(f.Bytes) > wal.KeptBytes {
+		*f = draft{}
 	}
-	f.begin(&s.position)
+	f.start(&s.position)
 	if record := s.inventory.unrecorded.Swap(nil); record != nil {
-		f.value(inventoryKey, *record)
+		f.Value(inventoryKey, *record)
 	}
 	if record := s.identity.TakeRecord(); record != nil {
-		f.value(metaKey(identityKey), record)
+		f.Value(metaKey(identityKey), record)
 	}
 	fill(f)
-	return f.bytes
+	return f.Bytes
 }
 
 // apply shows a durable commit to readers.
-func (s *Store) apply(frame []byte) (err error) {
-	var f frameReader
-	f.begin(frame)
+func (s *Store) apply(commit []byte) (err error) {
+	var f frame.Reader
+	f.Begin(commit)
 	s.bookmarks.Lock()
 	defer s.bookmarks.Unlock()
-	s.bookmarks.shown = f.position.Flushes
+	s.bookmarks.shown = f.Position.Flushes
 	var g *Group // locked
-	encoded := s.frame.groups
-	weight, targets := len(frame), s.frame.targets[min(warmAhead, len(s.frame.targets)):]
-	for err == nil && f.next() {
+	encoded := s.draft.groups
+	weight, targets := len(commit), s.draft.targets[min(warmAhead, len(s.draft.targets)):]
+	for err == nil && f.Next() {
 		weight += entryBytes
-		switch f.kind {
-		case opValue:
+		switch f.Kind {
+		case frame.OpValue:
 			s.mu.Lock()
-			s.values[string(f.key)] = bytes.Clone(f.value)
+			s.values[string(f.Key)] = bytes.Clone(f.Value)
 			s.mu.Unlock()
-		case opTables:
-			s.noteTables(f.tables)
-		case opGroup:
+		case frame.OpTables:
+			s.noteTables(f.Tables)
+		case frame.OpGroup:
 			g.leaveCommit()
-			if len(encoded) > 0 && encoded[0].id == f.group { // which spares a look-up, except in a replay
+			if len(encoded) > 0 && encoded[0].id == f.Group { // which spares a look-up, except in a replay
 				g, encoded = encoded[0], encoded[1:]
 			} else {
-				g = s.Group(f.group)
+				g = s.Group(f.Group)
 			}
 			g.mu.Lock()
-			if g.head.seq != f.seq {
-				err = fmt.Errorf("a commit follows change %d of group %d, which is at %d", f.seq, g.id, g.head.seq)
+			if g.head.Seq != f.Seq {
+				err = fmt.Errorf("a commit follows change %d of group %d, which is at %d", f.Seq, g.id, g.head.Seq)
 			}
-		case opHeader:
-			g.saved.flush = f.position.Flushes
-			g.saved.Header, err = replica.DecodeHeader(f.value)
-		case opMarkers:
-			g.applyMarkers(f.added)
-		case opRestate:
+		case frame.OpHeader:
+			g.saved.flush = f.Position.Flushes
+			g.saved.Header, err = replica.DecodeHeader(f.Value)
+		case frame.OpMarkers:
+			g.applyMarkers(f.Added)
+		case frame.OpRestate:
 			g.applyRestatement(&f)
-		case opNew, opReplace, opRewrite, opMark:
+		case frame.OpNew, frame.OpReplace, frame.OpRewrite, frame.OpMark:
 			if len(targets) > 0 {
 				targets[0].warm()
 				targets = targets[1:]
@@ -138,27 +141,19 @@ func (s *Store) apply(frame []byte) (err error) {
 	return cmp.Or(err, f.Finish())
 }
 
-func (g *Group) applyWrite(f *frameReader) error {
-	t, slot := g.young, textOf(f.key)
-	e := entry{hash: f.was, mark: f.position.mark(), traits: f.traits}
-	if f.kind == opNew {
+func (g *Group) applyWrite(f *frame.Reader) error {
+	g.noteStep()
+	slot, ok := g.young.Apply(f)
+	if !ok {
+		return fmt.Errorf("a decision of group %d has no vote", g.id)
+	}
+	if f.Kind == frame.OpNew {
 		g.count++
 	}
-	if f.kind != opMark {
-		e.chunk, e.offset = t.keep(f.both)
-	} else {
-		if f.back-1 >= uint64(len(t.entries)) {
-			return fmt.Errorf("a decision of group %d has no vote", g.id)
-		}
-		vote := &t.entries[len(t.entries)-int(f.back)]
-		slot, e.chunk, e.offset, e.skip = t.slotOf(vote), vote.chunk, vote.offset, f.skip
+	if f.Traits&codec.Conflicted != 0 || len(g.conflicts) > 0 {
+		g.conflicts.Set(slot, f.Traits&codec.Conflicted != 0)
 	}
-	g.noteStep()
-	t.add(slot, e)
-	if e.traits&conflicted != 0 || len(g.conflicts) > 0 {
-		g.conflicts.set(slot, e.traits&conflicted != 0)
-	}
-	g.head, g.flush = point{f.seq, e.mark}, f.position.Flushes
+	g.head, g.flush = f.Head(), f.Position.Flushes
 	return nil
 }
 
@@ -167,19 +162,12 @@ func (g *Group) leaveCommit() {
 	if g == nil {
 		return
 	}
-	due := !g.queued && g.young.hasStepToSum()
+	due := !g.queued && g.young.HasStepToSum()
 	g.queued = g.queued || due
 	if g.mu.Unlock(); due {
 		g.store.toSum.add(g)
 	}
 }
-
-// Free space that is reserved for checkpoints and merges. On a small disk both reserves are scaled down,
-// so that reserveBytes is at most a quarter of the disk.
-const (
-	reserveBytes     = 256 << 20 // longer logs, checkpoints and the merge in progress
-	openReserveBytes = 32 << 20  // the table that the logs become
-)
 
 // checkRoom refuses a write of about size bytes before the disk would. The few writes by which a node comes to free
 // space, those of its map and of Discard, leave only the smaller reserve.
@@ -188,21 +176,9 @@ func (s *Store) checkRoom(reserve uint64, size int) error {
 		return err
 	}
 	if s.fuse.IsWaiting() {
-		return fmt.Errorf("%w: make room for %s", ErrFull, s.dir.path)
+		return fmt.Errorf("%w: make room for %s", ErrFull, s.dir.Path)
 	}
-	return s.dir.checkRoom(reserve, 2*uint64(size)) // a write goes to the log, and later to a table
-}
-
-func (d *directory) checkRoom(reserve, size uint64) error {
-	usage, err := d.fs.GetDiskUsage(d.path)
-	if err != nil {
-		return nil // not every file system can tell, and the fuse is still there
-	}
-	if need := min(reserve, usage.TotalBytes/(4*reserveBytes/reserve)) + size; usage.AvailBytes < need {
-		return fmt.Errorf("%w: %s has %d MiB free and needs %d MiB; make room, and writing resumes",
-			ErrFull, d.path, usage.AvailBytes>>20, need>>20+1)
-	}
-	return nil
+	return s.dir.CheckRoom(reserve, 2*uint64(size)) // a write goes to the log, and later to a table
 }
 
 func sizeOf(updates []Update) (size int) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
@@ -17,7 +18,7 @@ import (
 // The disk then held that set of records, and since records only grow (paxos.Record.Merge), its present
 // records include them. So a cursor outlasts a restart of its source, but not a rollback to before its origin.
 type cursor struct {
-	point
+	changelog.Point
 	// origin is a commit by which the source had reached the point. A cursor without one stands for nothing.
 	origin   evidence.Stamp
 	scanning bool
@@ -41,7 +42,7 @@ func (c cursor) encode() replica.Cursor {
 	if c == noCursor {
 		return ""
 	}
-	b := wire.AppendString(wire.AppendBool(c.point.append(nil), c.scanning), c.from)
+	b := wire.AppendString(wire.AppendBool(c.Point.Append(nil), c.scanning), c.from)
 	b = wire.AppendUint(wire.AppendUint(b, uint64(c.width)), c.backlog)
 	if b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, c.lagging), c.large), c.level); c.hasOrigin() {
 		b = c.origin.Append(b)
@@ -52,7 +53,7 @@ func (c cursor) encode() replica.Cursor {
 // decodeCursor takes what it cannot read to stand for nothing.
 func decodeCursor(encoded replica.Cursor) cursor {
 	r := wire.NewReader([]byte(encoded))
-	c := cursor{point: readPoint(&r), scanning: r.Bool(), from: r.Text(), width: iblt.ReadWidth(&r), backlog: r.Uint()}
+	c := cursor{Point: changelog.ReadPoint(&r), scanning: r.Bool(), from: r.Text(), width: iblt.ReadWidth(&r), backlog: r.Uint()}
 	if c.lagging, c.large, c.level = r.Bool(), r.Bool(), r.Bool(); r.Len() > 0 {
 		c.origin = evidence.ReadStamp(&r)
 	}
@@ -63,12 +64,12 @@ func decodeCursor(encoded replica.Cursor) cursor {
 }
 
 // moveTo makes the cursor stand for all the records at a point.
-func (c *cursor) moveTo(p point) { *c = cursor{point: p, width: c.width} }
+func (c *cursor) moveTo(p changelog.Point) { *c = cursor{Point: p, width: c.width} }
 
 // Scanning reports whether a cursor, of any store, has no place in a change log yet.
 func Scanning(encoded replica.Cursor) bool {
 	c := decodeCursor(encoded)
-	return c.scanning || c.seq == 0
+	return c.scanning || c.Seq == 0
 }
 
 // CompareProgress is positive if a copy has less left to do from cursor a than from b. They may be of any stores.

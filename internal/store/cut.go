@@ -4,9 +4,11 @@ import (
 	"maps"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/markers"
 	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/sums"
 )
 
 // A cut takes a group's retired records out of its count and its sums: see erase.go. The tables keep no sums of their
@@ -29,9 +31,9 @@ func (g *Group) Measure(r seal.Range) (records, bytes int64) {
 	records, bytes = g.store.tables.Measure(g.id, runs.Bounds(r))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, h := range g.young.appendHeld(nil, r.From) {
-		if runs.Bounds(r).Has(h.slot) {
-			records, bytes = records+1, bytes+int64(len(h.slot)+len(h.stored))
+	for _, h := range g.young.AppendHeld(nil, r.From) {
+		if runs.Bounds(r).Has(h.Slot) {
+			records, bytes = records+1, bytes+int64(len(h.Slot)+len(h.Stored))
 		}
 	}
 	return records, bytes
@@ -49,7 +51,7 @@ type cut struct {
 
 	// What has been read.
 	count uint64
-	sums  sums
+	sums  sums.Sums
 	parts []watchedCut
 }
 
@@ -81,13 +83,13 @@ func (c *cut) make(p *pacer) error {
 	g := c.group
 	w := g.beginWatch()
 	defer g.endWatch(w)
-	c.sums = newSums()
+	c.sums = sums.New()
 	for _, within := range c.read {
 		part := watchedCut{}
 		begin := func(r *records, from string) {
 			g.mu.Lock()
 			defer g.mu.Unlock()
-			for _, e := range w.takeEdits(r.head.seq) {
+			for _, e := range w.takeEdits(r.head.Seq) {
 				if e.slot < from {
 					c.takeIn(e)
 				}
@@ -95,7 +97,7 @@ func (c *cut) make(p *pacer) error {
 		}
 		err := g.readStretches(w, within, p, begin, func(slot string, value []byte) {
 			if isRetired := c.retired.Stage(slot) == seal.Retired; isRetired != c.anew {
-				part.count, part.digest = part.count+1, part.digest.Plus(c.sums.add(slot, value, decided, iblt.Digest{}))
+				part.count, part.digest = part.count+1, part.digest.Plus(c.sums.Add(slot, value, codec.Decided, iblt.Digest{}))
 			}
 		})
 		if err != nil {
@@ -113,7 +115,7 @@ func (c *cut) takeIn(e watchedEdit) {
 	if !c.anew {
 		return
 	}
-	if c.sums.edit(e.was, e.now, nil, 0); e.was == (iblt.Digest{}) {
+	if c.sums.Replace(e.was, e.now); e.was == (iblt.Digest{}) {
 		c.count++
 	}
 }
@@ -127,17 +129,17 @@ func (c *cut) apply(w *watch) error {
 	if g.settle(); g.floor != w.floor {
 		return errRestated
 	}
-	for _, e := range w.takeEdits(g.head.seq) {
+	for _, e := range w.takeEdits(g.head.Seq) {
 		c.takeIn(e)
 	}
 	if c.anew {
-		c.sums.undecided, c.parts = g.sums.undecided, []watchedCut{{}}
+		c.sums.Undecided, c.parts = g.sums.Undecided, []watchedCut{{}}
 		g.count, g.sums = c.count, c.sums
 	} else if c.count > 0 {
 		g.count -= c.count
-		g.sums.minus(&c.sums)
+		g.sums.Minus(&c.sums)
 	}
-	for _, slots := range []names{g.sums.undecided, g.conflicts} {
+	for _, slots := range []sums.Names{g.sums.Undecided, g.conflicts} {
 		maps.DeleteFunc(slots, func(slot string, _ struct{}) bool { return c.retired.Stage(slot) == seal.Retired })
 	}
 	g.deleted = c.retired

@@ -5,170 +5,143 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"net/url"
-	"regexp"
-	"slices"
-	"strconv"
+	"io/fs"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/frame"
+	"github.com/verdict-project/verdict/internal/store/markers"
+	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
-const lockName = "verdict.lock"
-
-// directory is a node's data directory:
-//
-//	verdict.lock
-//	.probe                                  see probe.go
-//	store-v5-CLUSTER-NODE-NAME/             the live database
-//	new.store-v5-CLUSTER-NODE-NAME/         one that is being built
-//	damaged-N.store-v5-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
-//
-// Format and owner are in the name rather than in a file, where a flipped bit
-// would leave a choice between refusing our own data and taking another's.
-type directory struct {
-	fs   vfs.FS
-	path string
-	name string // of the live database
+// Directory is a data directory, and the options for a store in it.
+type Directory struct {
+	*datadir.Dir
 	opts Options
-	log  *slog.Logger
-
-	counted []uint64 // the lineages that Open found in the counters, for a salvage
 }
 
-var (
-	databaseName = regexp.MustCompile(`^(new\.|damaged-(\d+)\.)?(store-v(\d+)-(.*))$`)
-	ownerName    = regexp.MustCompile(`^([0-9a-f]{32})-(\d+)-(.*)$`)
-)
-
-func newDirectory(opts Options) *directory {
-	name := fmt.Sprintf("store-v%d-%x-%d-%s", FormatVersion, opts.Cluster, opts.Node, url.QueryEscape(opts.NodeName))
-	return &directory{fs: opts.FS, path: opts.Dir, name: name, opts: opts, log: opts.Logger}
+// NewDirectory touches no file.
+func NewDirectory(opts Options) *Directory {
+	owner := datadir.Owner{Cluster: opts.Cluster, Node: opts.Node, NodeName: opts.NodeName}
+	return &Directory{datadir.New(opts.FS, opts.Dir, owner, opts.Logger), opts}
 }
 
-func (d *directory) live() string       { return d.fs.PathJoin(d.path, d.name) }
-func (d *directory) unfinished() string { return d.fs.PathJoin(d.path, "new."+d.name) }
-
-func (d *directory) liveDatabase() failstop.Database {
-	return failstop.Database{FS: d.fs, Path: d.live()}
+// HasDamagedFiles reports whether any files have been set aside.
+func (s *Store) HasDamagedFiles() bool {
+	found, err := s.dir.Survey()
+	return err != nil || found.LastDamaged > 0
 }
 
-func (d *directory) damaged(n int) string {
-	return d.fs.PathJoin(d.path, fmt.Sprintf("damaged-%d.%s", n, d.name))
-}
-
-// lock claims the directory. It leaves one that is not this node's untouched.
-func (d *directory) lock() (io.Closer, error) {
-	if err := failstop.MakeDir(d.fs, d.path); err != nil {
-		return nil, fmt.Errorf("create the data directory: %w", err)
+// DamagedFiles returns the paths of the tables, their lists and the two kinds of log that were set aside in a node's directory, whether or not
+// its store is open. They may be removed, but their directories must stay until the node has caught up: without a
+// live database, only those show that an empty one is not new.
+func DamagedFiles(opts Options) (paths []string, err error) {
+	opts.FS = cmp.Or(opts.FS, vfs.Default)
+	dir := NewDirectory(opts)
+	found, err := dir.Survey()
+	for n := found.LastDamaged; n > 0; n-- {
+		names, failure := dir.FS.List(dir.Damaged(n))
+		if !errors.Is(failure, fs.ErrNotExist) {
+			err = cmp.Or(err, failure)
+		}
+		for _, name := range names {
+			if failstop.IsTable(name) || failstop.IsLog(name) || tables.IsBlockList(name) || strings.HasSuffix(name, changelog.Suffix) {
+				paths = append(paths, dir.FS.PathJoin(dir.Damaged(n), name))
+			}
+		}
 	}
-	if _, err := d.survey(); err != nil {
-		return nil, cmp.Or(d.checkNotRecovering(), err)
-	}
-	lock, err := d.fs.Lock(d.fs.PathJoin(d.path, lockName))
-	if err != nil {
-		return nil, fmt.Errorf("cannot lock %s (%w): if another process is using it, stop that one or choose another directory", d.path, err)
-	}
-	if err := d.checkNotRecovering(); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return lock, nil
+	return paths, err
 }
 
-// contents is what a directory holds of this node's.
-type contents struct {
-	live        bool
-	lastDamaged int // 0 if nothing was ever set aside
+// DamagePredatesRetirement reports whether something has been retired that the files which were set aside had not deleted.
+func (s *Store) DamagePredatesRetirement() bool {
+	retired := map[seal.Digest]*seal.Markers{}
+	for _, g := range s.allGroups() {
+		if set := g.Markers().Retired(); set != nil {
+			retired[set.Digest()] = set
+		}
+	}
+	if len(retired) == 0 {
+		return false
+	}
+	found, _ := s.dir.Survey() // if that fails, the files are kept
+	for n := found.LastDamaged; n > 0; n-- {
+		encoded, _ := failstop.ReadFile(s.dir.FS, s.dir.FS.PathJoin(s.dir.Damaged(n), datadir.MarkersName))
+		deleted := markers.DeletedByAny(encoded)
+		for _, set := range retired {
+			if deleted.Merge(set) != deleted {
+				return true
+			}
+		}
+	}
+	return false
 }
 
-// survey lists the directory, and fails if it belongs to someone else.
-func (d *directory) survey() (contents, error) {
-	names, err := d.fs.List(d.path)
-	if err != nil {
-		return contents{}, fmt.Errorf("read the data directory: %w", failstop.ExplainUnreadable(err))
-	}
-	var found contents
-	var ours bool
-	var stranger string
+// noteOwnLineage is made durable by the lineage's first commit. Like any failure, one here is left in the fuse.
+func (s *Store) noteOwnLineage() {
+	note, _ := s.fuse.Create(s.fuse.PathJoin(s.path, fmt.Sprintf(datadir.LineageNote, s.position.Lineage)), vfs.WriteCategoryUnspecified)
+	_ = note.Close()
+}
+
+// removeOtherLineageNotes follows that commit. A note that stays does no harm.
+func (s *Store) removeOtherLineageNotes() {
+	names, _ := s.dir.FS.List(s.path)
 	for _, name := range names {
-		switch m := databaseName.FindStringSubmatch(name); {
-		case m != nil && m[3] != d.name && m[3] != d.format4Name():
-			return contents{}, d.refuse(m[4], m[5])
-		case m != nil:
-			n, _ := strconv.Atoi(m[2])
-			ours, found.live, found.lastDamaged = true, found.live || m[1] == "", max(found.lastDamaged, n)
-		case name == lockName:
-			ours = true
-		case name != "lost+found" && !strings.HasPrefix(name, "."):
-			stranger = name
-		}
-	}
-	if stranger != "" && !ours {
-		return contents{}, fmt.Errorf("%s is not a Verdict data directory, and is not empty (it holds %q): choose an empty or new one", d.path, stranger)
-	}
-	return found, nil
-}
-
-// refuse explains why a database of the given version and owner is not ours.
-func (d *directory) refuse(version, owner string) error {
-	m := ownerName.FindStringSubmatch(owner)
-	if version != strconv.Itoa(FormatVersion) || m == nil {
-		return fmt.Errorf("%s holds data in format %s, and this build reads formats 4 and %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.path, version, FormatVersion)
-	}
-	if ours := fmt.Sprintf("%x", d.opts.Cluster); m[1] != ours {
-		return fmt.Errorf("%s belongs to cluster %s, not to cluster %s: use that cluster's file, or choose another directory. "+
-			"A node that 'verdict recover' left out joins on an empty one", d.path, m[1], ours)
-	}
-	return fmt.Errorf("%s belongs to node %q (id %s), not to node %q (id %d): start that node on it, or choose another directory", d.path, m[3], m[2], d.opts.NodeName, d.opts.Node)
-}
-
-// setAside moves the live database out of the way.
-func (d *directory) setAside(cause error) error {
-	found, err := d.survey()
-	if err != nil || !found.live {
-		return errors.Join(cause, err)
-	}
-	aside := d.damaged(found.lastDamaged + 1)
-	d.log.Error("setting damaged files aside; remove them once this node has caught up", "to", aside, "cause", cause)
-	d.noteLineages(d.live())
-	return d.rename(d.live(), aside)
-}
-
-// noteLineages keeps what the counters name with files that are set aside, since the counters move on to a new lineage.
-// Few salvages need it, so failure is only logged.
-func (d *directory) noteLineages(path string) {
-	for _, lineage := range slices.Compact(slices.Sorted(slices.Values(d.counted))) {
-		if err := failstop.Note(d.fs, path, fmt.Sprintf(lineageNote, lineage)); err != nil {
-			d.log.Warn("cannot leave a note with the damaged files, so a salvage after a restart may find less in their logs", "in", path)
+		if strings.HasPrefix(name, datadir.LineagePrefix) && name != fmt.Sprintf(datadir.LineageNote, s.position.Lineage) {
+			_ = s.fuse.Remove(s.fuse.PathJoin(s.path, name))
 		}
 	}
 }
 
-// copyLogsAside keeps the logs of a database that ends too early. It may be an
-// old copy, or its last commit may be damaged, and about to be
-// overwritten. Catching up does not need them, so failure is only logged.
-func (d *directory) copyLogsAside(n int) {
-	d.log.Warn("copied the logs aside in case they are damaged; remove them once this node has caught up", "to", d.damaged(n), "error", d.copyLogs(n))
-}
+// The three methods below are for a caller who has locked the directory.
 
-func (d *directory) copyLogs(n int) error {
-	names, err := d.fs.List(d.live())
-	err = errors.Join(err, failstop.MakeDir(d.fs, d.damaged(n)))
-	for _, name := range names {
-		if failstop.IsLog(name) || strings.HasPrefix(name, lineagePrefix) {
-			err = errors.Join(err, vfs.Copy(d.fs, d.fs.PathJoin(d.live(), name), d.fs.PathJoin(d.damaged(n), name)))
-		}
-	}
-	d.noteLineages(d.damaged(n))
-	return errors.Join(err, failstop.SyncDir(d.fs, d.damaged(n)))
-}
-
-func (d *directory) rename(from, to string) error {
-	if err := d.fs.Rename(from, to); err != nil {
+// Inspect shows look the live database, its last commit, and what a start would find. Nothing is committed, and no counter moves.
+func (d *Directory) Inspect(look func(*Store, frame.Position, evidence.Finding) error) (err error) {
+	counters, err := d.openCounters()
+	if err != nil {
 		return err
 	}
-	return failstop.SyncDir(d.fs, d.path)
+	defer func() { err = cmp.Or(err, counters.Close()) }()
+	if err := d.LiveDatabase().ReadNotes(); err != nil {
+		return err
+	}
+	s := newStore(d, d.Live())
+	finding, err := s.inspect(counters)
+	if err == nil && finding.Standing != replica.Behind {
+		finding, err = s.checkOriginal(finding)
+	}
+	if err == nil {
+		err = look(s, s.position, finding)
+	}
+	return cmp.Or(err, s.Close())
+}
+
+// OpenLocked is Open, except that damage is an error. The lock stays with the caller.
+func (d *Directory) OpenLocked() (*Store, error) {
+	counters, err := d.openCounters()
+	if err != nil {
+		return nil, err
+	}
+	s, err := start(d, counters)
+	if err != nil {
+		return nil, errors.Join(failstop.ExplainFull(err), counters.Close())
+	}
+	s.lock = io.NopCloser(nil)
+	return s, nil
+}
+
+// WasOpened reports whether the counters show that a store of this owner has been opened.
+func (d *Directory) WasOpened() (bool, error) {
+	counters, err := d.openCounters()
+	if err != nil {
+		return false, err
+	}
+	return len(d.Counted) > 0, counters.Close()
 }

@@ -1,20 +1,20 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/markers"
 	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // Once a commit has retired a span, no read shows its records. One goroutine then erases them, for all groups together:
@@ -77,8 +77,8 @@ type Loan uint64
 
 // A rule borrows less, so that an operator can still retire more after its steps have freed too little.
 const (
-	LoanToRule  Loan = reserveBytes / 4
-	LoanToOrder Loan = reserveBytes / 2
+	LoanToRule  Loan = datadir.ReserveBytes / 4
+	LoanToOrder Loan = datadir.ReserveBytes / 2
 
 	loanLasts = 30 * time.Second
 )
@@ -94,9 +94,9 @@ func (s *Store) Lend(loan Loan) {
 
 func (s *Store) commitReserve() uint64 {
 	if loan := s.loan.Load(); loan != nil {
-		return reserveBytes - uint64(min(*loan, LoanToOrder))
+		return datadir.ReserveBytes - uint64(min(*loan, LoanToOrder))
 	}
-	return reserveBytes
+	return datadir.ReserveBytes
 }
 
 func (s *Store) erasing() markers.Ranges { return markers.DecodeRanges(s.value(erasingKey)) }
@@ -115,10 +115,10 @@ func (s *Store) changeErasing(change func(markers.Ranges) markers.Ranges) error 
 	if slices.Equal(now, s.erasing()) {
 		return nil
 	}
-	if err := s.checkRoom(openReserveBytes, 0); err != nil {
+	if err := s.checkRoom(datadir.OpenReserveBytes, 0); err != nil {
 		return err
 	}
-	return s.write(func(f *frame) { f.value(erasingKey, now.Append(nil)) })
+	return s.write(func(f *draft) { f.Value(erasingKey, now.Append(nil)) })
 }
 
 // Erasing reports whether the files may still hold records that are retired.
@@ -172,7 +172,7 @@ func (s *Store) erase() error {
 		}
 		g.mu.Unlock()
 	}
-	var wiped [len(walNames)]bool
+	var wiped [len(wal.Names)]bool
 	if err := s.wipeOneLog(&wiped, e.Pause); err != nil {
 		return err
 	}
@@ -182,14 +182,14 @@ func (s *Store) erase() error {
 	if s.tables.Stats().Bytes < before/2 {
 		clear(wiped[:]) // so that both logs shrink
 	}
-	err := s.changes.erase(e)
+	err := s.eraseChanges(e)
 	for err == nil && slices.Contains(wiped[:], false) {
 		err = s.wipeOneLog(&wiped, e.Pause)
 	}
 	if err != nil {
 		return err
 	}
-	s.dir.log.Info("erased retired records", "took", time.Since(began).Round(time.Millisecond), "table_mib_before", before>>20, "table_mib", s.tables.Stats().Bytes>>20)
+	s.dir.Log.Info("erased retired records", "took", time.Since(began).Round(time.Millisecond), "table_mib_before", before>>20, "table_mib", s.tables.Stats().Bytes>>20)
 	return s.changeErasing(func(now markers.Ranges) markers.Ranges {
 		if s.notedErasing.Load() != noted {
 			return now // a group may have been discarded since its tables were passed over
@@ -242,11 +242,11 @@ func (s *Store) cutGroups() error {
 }
 
 // wipeOneLog makes a checkpoint at the usual pace, and wipes the log that is free afterwards, unless it has been.
-func (s *Store) wipeOneLog(wiped *[len(walNames)]bool, pause func()) error {
+func (s *Store) wipeOneLog(wiped *[len(wal.Names)]bool, pause func()) error {
 	if err := s.inTurn(func() error { return nil }); err != nil {
 		return err
 	}
-	if err := s.checkRoom(openReserveBytes, 0); err != nil {
+	if err := s.checkRoom(datadir.OpenReserveBytes, 0); err != nil {
 		return err
 	}
 	if err := s.forceCheckpoint(); err != nil {
@@ -254,15 +254,15 @@ func (s *Store) wipeOneLog(wiped *[len(walNames)]bool, pause func()) error {
 	}
 	return s.inTurn(func() error {
 		s.writing.Lock()
-		idle := s.log.idle()
-		if s.writing.Unlock(); wiped[idle.index] {
+		idle := s.log.Idle()
+		if s.writing.Unlock(); wiped[idle.Index] {
 			return nil
 		}
-		wiped[idle.index] = true
-		if err := idle.wipe(pause); err != nil || idle.bytes < max(s.tables.Stats().Bytes/2, 4*quickStep) {
+		wiped[idle.Index] = true
+		if err := idle.Wipe(pause); err != nil || idle.Bytes < max(s.tables.Stats().Bytes/2, 4*wal.QuickStep) {
 			return err
 		}
-		return idle.shrink(quickStep, s.fuse.Err) // or the logs would take more room than the records
+		return idle.Shrink(wal.QuickStep, s.fuse.Err) // or the logs would take more room than the records
 	})
 }
 
@@ -277,116 +277,19 @@ func (s *Store) inTurn(f func() error) error {
 	}
 }
 
-// erase blanks the changes of an erasure's slots, and of any slot within its bounds in a group that was discarded. Each
-// change keeps its place, so no cursor is lost. The next checkpoint deletes the files that this replaces.
-func (l *changeFiles) erase(e *runs.Erasure) error {
-	files, within, discarded := l.list(), markers.Ranges(e.Within), map[uint32]bool{}
-	for _, g := range l.store.allGroups() {
+// eraseChanges blanks the changes of an erasure's slots, and of any slot within its bounds in a group that was discarded.
+func (s *Store) eraseChanges(e *runs.Erasure) error {
+	within, discarded := markers.Ranges(e.Within), map[uint32]bool{}
+	for _, g := range s.allGroups() {
 		discarded[g.id] = g.Count() == 0
 	}
-	doomed := func(group uint32, slot string) bool {
-		i, names := within.Before(slot), e.Groups[group]
-		return i >= 0 && within[i].Has(slot) && (discarded[group] || names != nil && names.Covers(slot))
-	}
-	for _, file := range files {
-		if file.lacks.Include(within) {
-			continue
-		}
-		lacks, found, unread := l.search(file, within, doomed, e.Pause)
-		var successor *changeFile // none for a file that cannot be read
-		var err error
-		if unread == nil && !found {
-			file.lacks = lacks
-			continue
-		} else if unread == nil {
-			successor, err = l.rewrite(file, doomed, e.Pause)
-		}
-		if successor != nil {
-			successor.lacks = lacks
-		}
-		if err = cmp.Or(err, l.store.usable()); err == nil {
-			err = l.store.inTurn(func() error { l.swap(file, successor); return nil })
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// search reports whether a file names a doomed slot. It also returns ranges in which the file names no other slot: from
-// the start of each of the given ones, as far as that is so. A watermark's later steps then need not read the file.
-func (l *changeFiles) search(file *changeFile, within markers.Ranges, doomed func(uint32, string) bool, pause func()) (_ markers.Ranges, found bool, _ error) {
-	gaps := make([]runs.Bounds, len(within))
-	for i := range within {
-		if gaps[i].From = within[i].From; i > 0 {
-			gaps[i-1].To = within[i].From
-		}
-	}
-	err := l.eachBlock(file, pause, func(block changeBlock, changes []change) error {
-		for _, c := range changes {
-			if doomed(block.group, c.slot) {
-				found = true
-			} else if i := within.Before(c.slot); i >= 0 && gaps[i].Has(c.slot) {
-				gaps[i].To = strings.Clone(c.slot)
-			}
-		}
-		return nil
+	return s.changes.Erase(&changelog.Erasure{
+		Within: within,
+		Doomed: func(group uint32, slot string) bool {
+			i, names := within.Before(slot), e.Groups[group]
+			return i >= 0 && within[i].Has(slot) && (discarded[group] || names != nil && names.Covers(slot))
+		},
+		Pause: e.Pause, Stopped: s.usable, InTurn: s.inTurn,
+		CheckRoom: func(bytes int) error { return s.checkRoom(datadir.OpenReserveBytes, bytes) },
 	})
-	return file.lacks.With(gaps...), found, err
-}
-
-// rewrite returns a durable copy of a file, without the doomed names, or nil if the file cannot be read.
-func (l *changeFiles) rewrite(file *changeFile, doomed func(uint32, string) bool, pause func()) (*changeFile, error) {
-	if err := l.store.checkRoom(openReserveBytes, int(file.index.offset)); err != nil {
-		return nil, err
-	}
-	w := l.newWriter(&position{token: rand.Uint64()})
-	w.file.written = file.written
-	w.file.read.Store(file.read.Load())
-	unread := l.eachBlock(file, pause, func(block changeBlock, changes []change) error {
-		return w.addBlock(block.group, block.base, len(changes), func(i int) change {
-			c := changes[i]
-			if doomed(block.group, c.slot) {
-				c = change{point: c.point, step: c.step}
-			}
-			return c
-		})
-	})
-	if err := w.finish(); err != nil || unread != nil {
-		_ = l.store.fuse.Remove(l.pathOf(w.file.name)) // or it is a stray
-		return nil, err
-	}
-	return w.file, nil
-}
-
-// eachBlock reads a whole file.
-func (l *changeFiles) eachBlock(file *changeFile, pause func(), visit func(changeBlock, []change) error) error {
-	blocks, err := l.blocksOf(file)
-	for i, work := 0, 0; i < len(blocks) && err == nil; i++ {
-		var changes []change
-		if changes, err = l.readBlock(file, blocks[i]); err == nil {
-			err = cmp.Or(visit(blocks[i], changes), l.store.usable())
-		}
-		if work += len(changes) + blockChanges/4; work >= 8*blockChanges {
-			work = 0
-			pause()
-		}
-	}
-	return err
-}
-
-// swap puts a file's successor, if it has one, in its place. The caller has the turn of checkpoints.
-func (l *changeFiles) swap(file, successor *changeFile) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var successors []*changeFile
-	if successor != nil {
-		successors = append(successors, successor)
-	}
-	if i := slices.Index(l.files, file); i >= 0 {
-		l.files, l.replaced = slices.Concat(l.files[:i], successors, l.files[i+1:]), append(l.replaced, file)
-	} else {
-		l.replaced = append(l.replaced, successors...)
-	}
 }

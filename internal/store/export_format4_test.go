@@ -12,19 +12,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/format4"
 	"github.com/verdict-project/verdict/internal/store/runs"
 	"github.com/verdict-project/verdict/internal/store/tables"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // CloseAsFormat4 leaves what the store holds as an earlier release would have, if that was killed. Without an identity
 // it leaves no identity file and no record of one, like release 0.1.0. For those releases' own files, see test/upgrade.
 func (s *Store) CloseAsFormat4(identity bool) error {
-	disk := s.dir.fs
+	disk := s.dir.FS
 	db, err := pebble.Open(s.path, &pebble.Options{
 		FS: disk, FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true, MemTableSize: 64 << 20,
-		Merger: tallyMerger, Logger: pebbleLogger{s.fuse, s.dir.log}, TargetFileSizes: [7]int64{16 << 20},
+		Merger: format4.TallyMerger, TargetFileSizes: [7]int64{16 << 20},
 	})
 	if err != nil {
 		return err
@@ -34,26 +38,26 @@ func (s *Store) CloseAsFormat4(identity bool) error {
 	for _, g := range s.allGroups() {
 		id := string(binary.BigEndian.AppendUint32(nil, g.id))
 		if g.saved.flush != 0 {
-			set(string(headerSpace)+id, g.saved.Append(wire.AppendWord(nil, g.saved.flush)))
+			set(string(format4.HeaderSpace)+id, g.saved.Append(wire.AppendWord(nil, g.saved.flush)))
 		}
 		failure := g.iterate("", func(r *records) error {
 			for r.Next() {
-				set(string(recordSpace)+id+string(r.Slot()), r.Value())
+				set(string(format4.RecordSpace)+id+string(r.Slot()), r.Value())
 			}
-			last := wire.AppendUint(r.digest.Append(wire.AppendUint(nil, r.head.seq)), r.count)
-			set(string(logSpace)+id, r.digest.Append(wire.AppendString(last, "")))
+			last := wire.AppendUint(r.digest.Append(wire.AppendUint(nil, r.head.Seq)), r.count)
+			set(string(format4.LogSpace)+id, r.digest.Append(wire.AppendString(last, "")))
 			return nil
 		})
 		err = errors.Join(err, failure)
 	}
 	s.identity.Close()
-	s.identity = evidence.NewIdentity(disk, s.fuse, s.path, walNames, s.dir.log) // which knows of no file to rename
+	s.identity = evidence.NewIdentity(disk, s.fuse, s.path, wal.Names, s.dir.Log) // which knows of no file to rename
 	err = errors.Join(err, s.Close())
 
 	names, failure := disk.List(s.path)
 	s.values[inventoryKey] = nil
 	for _, name := range names {
-		if path := disk.PathJoin(s.path, name); name == manifestName || runs.IsTable(name) || strings.HasSuffix(name, changesSuffix) ||
+		if path := disk.PathJoin(s.path, name); name == datadir.ManifestName || runs.IsTable(name) || strings.HasSuffix(name, changelog.Suffix) ||
 			!identity && strings.HasPrefix(name, "SEAL-") {
 			err = errors.Join(err, disk.Remove(path))
 		} else {
@@ -65,10 +69,10 @@ func (s *Store) CloseAsFormat4(identity bool) error {
 			set(key, value)
 		}
 	}
-	set(string(positionSpace), s.position.append(nil))
-	set(string(tallySpace), wire.AppendWord(nil, s.position.token))
+	set(string(format4.PositionSpace), s.position.Append(nil))
+	set(string(format4.TallySpace), wire.AppendWord(nil, s.position.Token))
 	return errors.Join(err, failure, batch.Commit(pebble.NoSync), db.Flush(), db.Close(), writeBlockLists(disk, s.path), failstop.SyncDir(disk, s.path),
-		s.dir.rename(s.path, disk.PathJoin(s.dir.path, s.dir.format4Name())))
+		s.dir.Rename(s.path, disk.PathJoin(s.dir.Path, s.dir.Format4Name())))
 }
 
 // writeBlockLists puts a list of its blocks beside each table.
@@ -84,7 +88,7 @@ func writeBlockLists(disk vfs.FS, dir string) error {
 
 func writeBlockList(disk vfs.FS, path string) error {
 	content, unread := failstop.ReadFile(disk, path)
-	opts := &pebble.Options{Merger: tallyMerger}
+	opts := &pebble.Options{Merger: format4.TallyMerger}
 	opts.EnsureDefaults()
 	table, err := sstable.NewMemReader(content, opts.MakeReaderOptions())
 	if err != nil {

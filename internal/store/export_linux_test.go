@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // TellsCopies reports whether the store's file system has inodes that last.
@@ -25,7 +26,7 @@ func (s *Store) identityFiles() []string {
 // CloseAsIfKilled leaves the identity file as it is while the store runs.
 func (s *Store) CloseAsIfKilled() error {
 	s.identity.Close()
-	s.identity = evidence.NewIdentity(s.dir.fs, s.fuse, s.path, walNames, s.dir.log) // which knows of no file to rename
+	s.identity = evidence.NewIdentity(s.dir.FS, s.fuse, s.path, wal.Names, s.dir.Log) // which knows of no file to rename
 	return s.Close()
 }
 

@@ -4,10 +4,14 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/salvage"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // Shrink makes checkpoints, change logs and pages so short that a few writes overflow them.
@@ -32,7 +36,7 @@ func (s *Store) setLimits(change func(*limits)) {
 func (g *Group) Digest() iblt.Digest {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.settle().digest
+	return g.settle().Digest
 }
 
 // ChangesAround is Changes, with something happening after the summary is compared.
@@ -94,49 +98,47 @@ var MakeDir = failstop.MakeDir
 
 // OutwaitBadSectors lets the time pass for which a salvage waits for the sectors that it could not read.
 func (s *Store) OutwaitBadSectors() {
-	for path, bad := range s.salvager().failing {
-		s.salvager().failing[path] = badSectors{bad.offsets, bad.since.Add(-badSectorPatience)}
-	}
+	was := s.salvager().Now
+	s.salvager().Now = func() time.Time { return was().Add(salvage.BadSectorPatience) }
 }
 
 // FrameOf returns a log's entry that commits a record of group 0.
 func FrameOf(lineage uint64, e replica.Entry) []byte {
-	var f frame
-	g := &Group{young: &recent{}}
-	f.begin(&position{})
-	f.group(g)
-	f.writes(g, []replica.Write{{Slot: e.Slot, Now: e.Record}})
-	return walEntry{lineage, 1, f.bytes}.append(nil)
+	var f frame.Writer
+	f.Begin(&frame.Position{})
+	f.Group(0, 0)
+	f.Insert(&replica.Write{Slot: e.Slot, Now: e.Record})
+	return wal.Entry{Lineage: lineage, Number: 1, Batch: f.Bytes}.Append(nil)
 }
 
 // EndMarkerOf returns the bytes in which a log of some lineage ends.
-func EndMarkerOf(lineage uint64) []byte { return endMarker(lineage).append(nil) }
+func EndMarkerOf(lineage uint64) []byte { return wal.EndMarker(lineage).Append(nil) }
 
 // WithoutOrigin returns a cursor as release 0.1.0 would have stored it.
 func WithoutOrigin(encoded replica.Cursor) replica.Cursor {
 	c := decodeCursor(encoded)
-	return cursor{point: c.point, width: c.width}.encode()
+	return cursor{Point: c.Point, width: c.width}.encode()
 }
 
 // salvagers has the salvage of each store that has begun one, and not ended it.
 var salvagers sync.Map
 
-func (s *Store) salvager() *salvager {
-	sv, _ := salvagers.LoadOrStore(s, newSalvager(s.dir))
-	return sv.(*salvager)
+func (s *Store) salvager() *salvage.Salvager {
+	sv, _ := salvagers.LoadOrStore(s, salvage.New(s.dir.Dir))
+	return sv.(*salvage.Salvager)
 }
 
 // Salvage is one of the attempts that Stopped.Salvage makes, on the files that an open store has set aside.
 func (s *Store) Salvage(take func(uint32, []replica.Entry) error) error {
-	found, err := s.dir.survey()
+	found, err := s.dir.Survey()
 	if err != nil {
 		return errors.Join(ErrUnreadable, err)
 	}
 	var paths []string
-	for n := range found.lastDamaged {
-		paths = append(paths, s.dir.damaged(n+1))
+	for n := range found.LastDamaged {
+		paths = append(paths, s.dir.Damaged(n+1))
 	}
-	if err = s.salvager().run(paths, take); !errors.Is(err, ErrUnreadable) {
+	if err = s.salvager().Run(paths, take); !errors.Is(err, ErrUnreadable) {
 		salvagers.Delete(s)
 	}
 	return err

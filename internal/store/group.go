@@ -9,6 +9,11 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/frame"
+	"github.com/verdict-project/verdict/internal/store/recent"
+	"github.com/verdict-project/verdict/internal/store/sums"
 )
 
 // Group is one replica's part of the store. What every write touches comes first: see groupFront.
@@ -22,13 +27,13 @@ type Group struct {
 
 	// mu guards the rest. Only a holder of store.writing changes groupState, young, or young's index.
 	mu    sync.Mutex
-	young *recent // the writes since the last checkpoint began
-	older *recent // the writes that it took
+	young *recent.Table // the writes since the last checkpoint began
+	older *recent.Table // the writes that it took
 	// frozen is set until the tables have all that older has.
 	frozen *frozenGroup
 	queued bool // in store.toSum
 	groupState
-	sums    sums
+	sums    sums.Sums
 	watches []*watch
 	cuts    int // since Open
 
@@ -42,10 +47,10 @@ var _ replica.Disk = (*Group)(nil)
 
 // groupState is what a checkpoint stores of a group, besides its sums and its records.
 type groupState struct {
-	head      point
+	head      changelog.Point
 	flush     uint64 // the commit that wrote the head
 	count     uint64
-	conflicts names
+	conflicts sums.Names
 	saved     savedHeader
 	shipped   uint64 // the last commit that added records which the change log does not name
 	floor     uint64 // no point before this seq is honoured
@@ -64,13 +69,13 @@ func (s *Store) Group(id uint32) *Group {
 	defer s.mu.Unlock()
 	g := s.groups[id]
 	if g == nil { // Open has loaded all that hold anything
-		g = s.addGroup(id, groupState{}, newSums())
+		g = s.addGroup(id, groupState{}, sums.New())
 	}
 	return g
 }
 
-func (s *Store) addGroup(id uint32, state groupState, sums sums) *Group {
-	g := &Group{store: s, id: id, groupState: state, sums: sums, young: &recent{base: state.head}, older: &recent{base: state.head}}
+func (s *Store) addGroup(id uint32, state groupState, summed sums.Sums) *Group {
+	g := &Group{store: s, id: id, groupState: state, sums: summed, young: recent.New(state.head), older: recent.New(state.head)}
 	s.groups[id] = g
 	return g
 }
@@ -117,10 +122,10 @@ func (g *Group) Count() uint64 {
 // speaks of the records beside it. The space comes back in the background.
 func (g *Group) Discard() error {
 	drop := func(save func([]byte) error) error { return g.store.tables.DropGroup(g.id, save) }
-	err := g.editTables(drop, func() error { return nil }, func(r *restatement) {
+	err := g.editTables(drop, func() error { return nil }, func(r *frame.Restatement) {
 		was := g.header()
 		header := replica.Header{Seat: was.Seat, Term: was.Term, Epoch: was.Epoch, Standing: replica.Behind}
-		*r = restatement{forget: true, sums: newSums(), deleted: r.deleted, header: &header}
+		*r = frame.Restatement{Forget: true, Sums: sums.New(), Deleted: r.Deleted, Header: &header}
 	})
 	if err != nil {
 		return err
@@ -128,31 +133,12 @@ func (g *Group) Discard() error {
 	return g.purgeUnheard()
 }
 
-// restatement says what a group holds after its tables were changed other than by a checkpoint. The change log cannot
-// tell of those records, so no cursor from before is honoured.
-type restatement struct {
-	forget    bool // the records that are not yet in the tables go too
-	count     uint64
-	sums      sums
-	conflicts names
-	deleted   *seal.Markers
-	header    *replica.Header // if set, it is part of the same commit
-}
-
-func (r *restatement) append(b []byte) []byte {
-	return r.deleted.Append(r.conflicts.append(r.sums.append(wire.AppendUint(wire.AppendBool(b, r.forget), r.count))))
-}
-
-func readRestatement(r *wire.Reader) *restatement {
-	return &restatement{forget: r.Bool(), count: r.Uint(), sums: readSums(r), conflicts: readNames(r), deleted: seal.ReadMarkers(r)}
-}
-
 // editTables makes one commit of an edit of the tables, and of what restate does to a copy of the group's totals.
 // No other commit comes between that copy and this commit.
 // Just before the commit, check may refuse it with an error that is no failure.
-func (g *Group) editTables(edit func(save func([]byte) error) error, check func() error, restate func(*restatement)) error {
+func (g *Group) editTables(edit func(save func([]byte) error) error, check func() error, restate func(*frame.Restatement)) error {
 	s := g.store
-	if err := s.checkRoom(openReserveBytes, 0); err != nil {
+	if err := s.checkRoom(datadir.OpenReserveBytes, 0); err != nil {
 		return err
 	}
 	if err := s.takeTurn(); err != nil { // a checkpoint in progress would add records from before the edit
@@ -168,14 +154,14 @@ func (g *Group) editTables(edit func(save func([]byte) error) error, check func(
 		if refusal = check(); refusal != nil {
 			return refusal
 		}
-		return s.write(func(f *frame) {
-			f.tables(s.nextEdition(manifest))
+		return s.write(func(f *draft) {
+			f.Tables(s.nextEdition(manifest))
 			r := g.totals()
 			restate(r)
-			f.group(g)
-			if f.restate(r); r.header != nil {
-				s.fuse.Blow(s.counters.BeforeHeader(*r.header))
-				f.header(r.header)
+			f.enter(g)
+			if f.Restate(r); r.Header != nil {
+				s.fuse.Blow(s.counters.BeforeHeader(*r.Header))
+				f.Header(r.Header)
 			}
 		})
 	}
@@ -190,27 +176,27 @@ func (g *Group) editTables(edit func(save func([]byte) error) error, check func(
 }
 
 // totals returns a restatement that changes nothing, and shares no memory with the group.
-func (g *Group) totals() *restatement {
+func (g *Group) totals() *frame.Restatement {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r := wire.NewReader((&restatement{count: g.count, sums: *g.settle(), conflicts: g.conflicts, deleted: g.deleted}).append(nil))
-	return readRestatement(&r)
+	r := wire.NewReader((&frame.Restatement{Count: g.count, Sums: *g.settle(), Conflicts: g.conflicts, Deleted: g.deleted}).Append(nil))
+	return frame.ReadRestatement(&r)
 }
 
-func (g *Group) applyRestatement(f *frameReader) {
+func (g *Group) applyRestatement(f *frame.Reader) {
 	g.settle() // the new sums have all that was written before
-	r := f.restated
-	if r.forget {
-		g.young.forget()
+	r := f.Restated
+	if r.Forget {
+		g.young.Forget()
 	}
-	g.older = &recent{base: g.young.base} // the tables have its records, or have been rid of them
-	if g.noteStep(); r.count > g.count {
-		g.shipped = f.position.Flushes
+	g.older = recent.New(g.young.Start()) // the tables have its records, or have been rid of them
+	if g.noteStep(); r.Count > g.count {
+		g.shipped = f.Position.Flushes
 	}
-	g.young.entries = append(g.young.entries, entry{mark: f.position.mark(), traits: blank | superseded})
-	g.head, g.floor, g.flush = point{f.seq, f.position.mark()}, f.seq, f.position.Flushes
-	g.count, g.sums, g.conflicts = r.count, r.sums, r.conflicts
-	if g.deleted = r.deleted; r.forget {
+	g.young.AddBlank(f.Position.Mark())
+	g.head, g.floor, g.flush = f.Head(), f.Seq, f.Position.Flushes
+	g.count, g.sums, g.conflicts = r.Count, r.Sums, r.Conflicts
+	if g.deleted = r.Deleted; r.Forget {
 		g.markers = g.markers.Retired()
 	}
 }

@@ -6,52 +6,58 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/format4"
+	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // newStore returns an empty Store for the database at path, and touches no file.
-func newStore(dir *directory, path string) *Store {
+func newStore(dir *Directory, path string) *Store {
 	s := &Store{dir: dir, path: path, limits: defaultLimits, groups: map[uint32]*Group{}, values: map[string][]byte{}}
 	s.running, s.stop = context.WithCancel(context.Background())
-	s.fuse = failstop.NewFuse(dir.fs, path, s.notes().NoteFailure)
-	s.identity = evidence.NewIdentity(dir.fs, s.fuse, path, walNames, dir.log)
+	s.fuse = failstop.NewFuse(dir.FS, path, s.notes().NoteFailure)
+	s.identity = evidence.NewIdentity(dir.FS, s.fuse, path, wal.Names, dir.Log)
 	s.close = sync.OnceValue(s.shutDown)
-	s.checkpoints.turn, s.toSum.grew, s.changes.store = make(chan struct{}, 1), make(chan struct{}, 1), s
+	s.checkpoints.turn, s.toSum.grew = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.changes = changelog.New(dir.FS, s.fuse, path, dir.Log)
 	s.toErase = make(chan struct{}, 1)
 	return s
 }
 
 // notes is where failures are recorded for the next Open.
-func (s *Store) notes() failstop.Database { return failstop.Database{FS: s.dir.fs, Path: s.path} }
+func (s *Store) notes() failstop.Database { return failstop.Database{FS: s.dir.FS, Path: s.path} }
 
 // load reads the manifest and the commits after it, and opens the tables. It changes nothing that a later load would read.
 func (s *Store) load() error {
-	manifest, err := failstop.ReadFile(s.fuse, s.fuse.PathJoin(s.path, manifestName))
+	manifest, err := failstop.ReadFile(s.fuse, s.fuse.PathJoin(s.path, datadir.ManifestName))
 	if err != nil {
 		return err
 	}
 	if manifest == nil {
 		if names, err := s.fuse.List(s.path); err != nil {
 			return err
-		} else if isFormat4(names) {
+		} else if format4.Unconverted(names) {
 			return s.loadFormat4()
 		}
 	}
 	if err := s.loadManifest(manifest); err != nil {
 		return err
 	}
-	commits, err := s.laterCommits(true)
+	commits, err := wal.LaterCommits(s.fuse, s.path, s.position.Lineage, s.position.Flushes, true)
 	if err != nil {
 		return err
 	}
 	for _, c := range commits {
-		var f frameReader
-		f.begin(c.batch)
-		s.position, s.bookmarks.given = f.position, s.position.Flushes // any commit may have been a bookmark
-		if err := s.apply(c.batch); err != nil {
-			return fmt.Errorf("commit %d: %w", c.number, err)
+		var f frame.Reader
+		f.Begin(c.Batch)
+		s.position, s.bookmarks.given = f.Position, s.position.Flushes // any commit may have been a bookmark
+		if err := s.apply(c.Batch); err != nil {
+			return fmt.Errorf("commit %d: %w", c.Number, err)
 		}
 	}
 	return s.openTables()
@@ -62,9 +68,9 @@ const tableBytes = 16 << 20
 
 func (s *Store) openTables() (err error) {
 	s.tables, err = runs.Open(runs.Options{
-		FS: s.fuse, Dir: s.path, Save: s.commitTables, Hold: s.holdMerges(), Logger: s.dir.log, FileBytes: tableBytes,
+		FS: s.fuse, Dir: s.path, Save: s.commitTables, Hold: s.holdMerges(), Logger: s.dir.Log, FileBytes: tableBytes,
 		Memory: s.dir.opts.FilterMemory,
-	}, s.listed.manifest)
+	}, s.listed.Manifest)
 	return err
 }
 
@@ -109,7 +115,7 @@ func (s *Store) removeStraysEarly() error {
 	if err := s.use(s.load); err != nil {
 		return err
 	}
-	for _, name := range []string{walNames[0], walNames[1], manifestName} {
+	for _, name := range []string{wal.Names[0], wal.Names[1], datadir.ManifestName} {
 		if err := s.flushFound(s.fuse.PathJoin(s.path, name)); err != nil {
 			return err
 		}
@@ -124,9 +130,9 @@ func (s *Store) removeStraysEarly() error {
 // removeStrays may fail, and then the next Open tries again.
 func (s *Store) removeStrays() {
 	_ = s.tables.RemoveStrays()
-	names, _ := s.dir.fs.List(s.path)
+	names, _ := s.dir.FS.List(s.path)
 	for _, name := range names {
-		if s.changes.isStray(name) {
+		if s.changes.IsStray(name) {
 			_ = s.fuse.Remove(s.fuse.PathJoin(s.path, name))
 		}
 	}

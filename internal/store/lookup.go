@@ -9,8 +9,10 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/recent"
 	"github.com/verdict-project/verdict/internal/store/runs"
 )
 
@@ -30,16 +32,16 @@ func (g *Group) Recall(slot string) (record paxos.Record, known bool) {
 	if g.store.fuse.Err() != nil {
 		return record, false
 	}
-	hash := hashOf(slot)
+	hash := recent.HashOf(slot)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch tables := g.store.tables; {
-	case g.young.get(slot, hash, &record):
+	case g.young.Get(slot, hash, &record):
 		known = true
 	case g.frozen != nil:
-		known = g.older.get(slot, hash, &record) || !tables.MayContain(g.id, slot)
+		known = g.older.Get(slot, hash, &record) || !tables.MayContain(g.id, slot)
 	default:
-		known = !tables.MayContain(g.id, slot) || g.older.get(slot, hash, &record)
+		known = !tables.MayContain(g.id, slot) || g.older.Get(slot, hash, &record)
 	}
 	return record, known
 }
@@ -58,16 +60,10 @@ func (g *Group) lookUpStored(slot string) (record paxos.Record, err error) {
 		return record, nil
 	}
 	err = g.store.tables.Get(g.id, slot, func(value []byte) (err error) {
-		record, err = decodeRecord(value)
+		record, err = codec.DecodeRecord(value)
 		return err
 	})
 	return record, err
-}
-
-func decodeRecord(b []byte) (paxos.Record, error) {
-	r := wire.NewReader(b)
-	record := paxos.ReadRecord(&r)
-	return record, r.Finish()
 }
 
 // Scan shows visit the records whose slots have the prefix and sort after the
@@ -83,7 +79,7 @@ func (g *Group) ScanFrom(from string, visit func(replica.Entry) bool) error {
 		return g.iterate(from, func(r *records) error {
 			for r.Next() {
 				slot := string(r.Slot())
-				record, err := decodeRecord(r.Value())
+				record, err := codec.DecodeRecord(r.Value())
 				if err != nil || !visit(replica.Entry{Slot: slot, Record: record}) {
 					return err
 				}
@@ -103,7 +99,7 @@ func (g *Group) Conflicts() int {
 // ScanConflicts is Scan for those slots alone.
 func (g *Group) ScanConflicts(after string, visit func(replica.Entry) bool) error {
 	g.mu.Lock()
-	slots := g.conflicts.after(after)
+	slots := g.conflicts.After(after)
 	g.mu.Unlock()
 	return g.visitEach(slots, visit)
 }
@@ -112,12 +108,12 @@ func (g *Group) ScanConflicts(after string, visit func(replica.Entry) bool) erro
 // other record. A slot that has been decided since is shown as decided.
 func (g *Group) ScanUndecided(after string, visit func(replica.Entry) bool) error {
 	g.mu.Lock()
-	slots, head := g.settle().undecided.after(after), g.head
+	slots, head := g.settle().Undecided.After(after), g.head
 	g.mu.Unlock()
 	return g.visitEach(slots, func(e replica.Entry) bool {
 		g.mu.Lock()
 		if g.head == head && g.markers.Stage(e.Slot) == seal.Sealed && !replica.Unfinished(e.Record, seal.Sealed) {
-			g.sums.undecided.set(e.Slot, false) // the seal has outranked its vote, and nothing else would remove the name
+			g.sums.Undecided.Set(e.Slot, false) // the seal has outranked its vote, and nothing else would remove the name
 		}
 		g.mu.Unlock()
 		return visit(e)
@@ -140,7 +136,7 @@ func (g *Group) visitEach(slots []string, visit func(replica.Entry) bool) error 
 // records is a group's records as they were at one moment, in order of slot.
 type records struct {
 	// These are of that moment, and of the whole group.
-	head    point
+	head    changelog.Point
 	count   uint64
 	digest  iblt.Digest
 	cuts    int
@@ -161,10 +157,10 @@ type records struct {
 func (g *Group) iterate(from string, read func(*records) error) error {
 	g.editing.Lock()
 	g.mu.Lock()
-	r := &records{head: g.head, count: g.count, digest: g.settle().digest, tookTable: true}
+	r := &records{head: g.head, count: g.count, digest: g.settle().Digest, tookTable: true}
 	r.cuts, r.deleted, r.hidden = g.cuts, g.deleted, g.markers.Retired()
-	if r.recent[0] = g.young.appendHeld(nil, from); g.frozen != nil {
-		r.recent[1] = g.older.appendHeld(nil, from)
+	if r.recent[0] = g.young.AppendHeld(nil, from); g.frozen != nil {
+		r.recent[1] = g.older.AppendHeld(nil, from)
 	}
 	view := g.store.tables.View()
 	g.mu.Unlock()
@@ -182,7 +178,7 @@ func (g *Group) iterate(from string, read func(*records) error) error {
 // Next moves to the next record, and reports whether there is one.
 func (r *records) Next() bool {
 	for r.nextStored() {
-		if r.hidden.Stage(textOf(r.slot)) != seal.Retired {
+		if r.hidden.Stage(codec.TextOf(r.slot)) != seal.Retired {
 			return true
 		}
 	}
@@ -194,10 +190,10 @@ func (r *records) nextStored() bool {
 		r.inTables = r.tables.Next()
 	}
 	first := &r.recent[0]
-	if older := &r.recent[1]; len(*older) > 0 && (len(*first) == 0 || (*older)[0].slot < (*first)[0].slot) {
+	if older := &r.recent[1]; len(*older) > 0 && (len(*first) == 0 || (*older)[0].Slot < (*first)[0].Slot) {
 		first = older
 	}
-	if len(*first) == 0 || r.inTables && string(r.tables.Slot()) < (*first)[0].slot {
+	if len(*first) == 0 || r.inTables && string(r.tables.Slot()) < (*first)[0].Slot {
 		if r.tookTable = r.inTables; r.inTables {
 			r.slot, r.value = r.tables.Slot(), r.tables.Value()
 		}
@@ -205,13 +201,13 @@ func (r *records) nextStored() bool {
 	}
 	next := (*first)[0]
 	for i := range r.recent {
-		if h := &r.recent[i]; len(*h) > 0 && (*h)[0].slot == next.slot {
+		if h := &r.recent[i]; len(*h) > 0 && (*h)[0].Slot == next.Slot {
 			heap.Pop(h)
 		}
 	}
-	r.name = append(r.name[:0], next.slot...)
-	r.slot, r.value = r.name, next.encoded(&r.scratch)
-	r.tookTable = r.inTables && string(r.tables.Slot()) == next.slot
+	r.name = append(r.name[:0], next.Slot...)
+	r.slot, r.value = r.name, next.Encoded(&r.scratch)
+	r.tookTable = r.inTables && string(r.tables.Slot()) == next.Slot
 	return true
 }
 
@@ -220,12 +216,12 @@ func (r *records) Slot() []byte  { return r.slot }
 func (r *records) Value() []byte { return r.value }
 
 // heldHeap has the least slot on top.
-type heldHeap []held
+type heldHeap []recent.Held
 
 func (h *heldHeap) Len() int           { return len(*h) }
-func (h *heldHeap) Less(i, j int) bool { return (*h)[i].slot < (*h)[j].slot }
+func (h *heldHeap) Less(i, j int) bool { return (*h)[i].Slot < (*h)[j].Slot }
 func (h *heldHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *heldHeap) Push(x any)         { *h = append(*h, x.(held)) }
+func (h *heldHeap) Push(x any)         { *h = append(*h, x.(recent.Held)) }
 
 // Pop returns nothing, since its caller has read the top.
 func (h *heldHeap) Pop() any {

@@ -14,8 +14,13 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/markers"
+	"github.com/verdict-project/verdict/internal/store/sums"
 )
 
 // The manifest is one file with all that a checkpoint stores besides records and changes:
@@ -25,36 +30,19 @@ import (
 // Each checkpoint writes it anew, and renames it into place. So it is whole or it is damaged, and the store is exactly
 // the manifest and the commits that follow its position in the log.
 const (
-	manifestName     = "MANIFEST"
 	nextSuffix       = ".next"
-	nextManifestName = manifestName + nextSuffix
-	// markersName is a second copy of the manifest's markers, which only a salvage reads. The records of a retired span are
-	// gone, so without its marker a recovery would let those slots be decided again.
-	markersName = "MARKERS"
+	nextManifestName = datadir.ManifestName + nextSuffix
 )
 
-// tableList is the manifest of package runs. A checkpoint stores one, and so does the commit of each merge or other
-// edit. A checkpoint's list may be later than that of a commit after its position, so the highest edition counts.
-type tableList struct {
-	edition  uint64
-	manifest []byte
-}
-
-func (l tableList) append(b []byte) []byte {
-	return appendBytes(wire.AppendUint(b, l.edition), l.manifest)
-}
-
-func readTableList(r *wire.Reader) tableList { return tableList{r.Uint(), r.Bytes()} }
-
 // nextEdition is called within an edit of the tables, of which there is one at a time.
-func (s *Store) nextEdition(manifest []byte) tableList {
-	s.listed = tableList{edition: s.listed.edition + 1}
-	return tableList{s.listed.edition, manifest}
+func (s *Store) nextEdition(manifest []byte) frame.TableList {
+	s.listed = frame.TableList{Edition: s.listed.Edition + 1}
+	return frame.TableList{Edition: s.listed.Edition, Manifest: manifest}
 }
 
 // noteTables takes in the list of a commit, which matters only in a replay.
-func (s *Store) noteTables(list tableList) {
-	if s.tables == nil && list.edition > s.listed.edition {
+func (s *Store) noteTables(list frame.TableList) {
+	if s.tables == nil && list.Edition > s.listed.Edition {
 		s.listed = list
 	}
 }
@@ -63,7 +51,7 @@ func (s *Store) noteTables(list tableList) {
 func (s *Store) commitTables(manifest []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	return s.write(func(f *frame) { f.tables(s.nextEdition(manifest)) })
+	return s.write(func(f *draft) { f.Tables(s.nextEdition(manifest)) })
 }
 
 // spareBuffers keeps buffers from one checkpoint to the next, for as long as the node is busy. With 200 groups the sums
@@ -82,39 +70,39 @@ func (s *spareBuffers) get(size int) (b []byte) {
 
 func (s *spareBuffers) put(b []byte) { s.pool.Put(&b) }
 
-func (c *checkpoint) encode(tables tableList, changes []*changeFile) []byte {
-	size := len(tables.manifest) + len(c.store.marked.encoded)
+func (c *checkpoint) encode(tables frame.TableList, changes []*changelog.File) []byte {
+	size := len(tables.Manifest) + len(c.store.marked.encoded)
 	for _, g := range c.groups {
 		size += len(g.sums) + 512
 	}
-	b := appendBytes(c.position.append(spareManifests.get(size)), c.store.marked.encoded)
-	b = wire.AppendUint(tables.append(b), uint64(len(changes)))
+	b := codec.AppendBytes(c.position.Append(spareManifests.get(size)), c.store.marked.encoded)
+	b = wire.AppendUint(tables.Append(b), uint64(len(changes)))
 	for _, file := range changes {
-		b = file.append(b)
+		b = file.Append(b)
 	}
 	b = wire.AppendUint(b, uint64(len(c.values)))
 	for _, key := range slices.Sorted(maps.Keys(c.values)) {
-		b = appendBytes(wire.AppendString(b, key), c.values[key])
+		b = codec.AppendBytes(wire.AppendString(b, key), c.values[key])
 	}
 	b = wire.AppendUint(b, uint64(len(c.groups)))
 	for _, g := range c.groups {
 		for _, n := range [...]uint64{uint64(g.group.id), g.flush, g.shipped, g.floor, g.count, g.saved.flush} {
 			b = wire.AppendUint(b, n)
 		}
-		b = append(appendBytes(g.conflicts.append(g.head.append(b)), g.saved.Append(nil)), g.sums...)
+		b = append(codec.AppendBytes(g.conflicts.Append(g.head.Append(b)), g.saved.Append(nil)), g.sums...)
 	}
 	return wire.AppendWord(b, xxhash.Sum64(b))
 }
 
 // saveManifest also makes the name of the new file of changes durable.
-func (c *checkpoint) saveManifest(tables tableList, changes []*changeFile) error {
+func (c *checkpoint) saveManifest(tables frame.TableList, changes []*changelog.File) error {
 	if err := c.encodeMarkers(); err != nil {
 		return err
 	}
 	s, b := c.store, c.encode(tables, changes)
 	defer spareManifests.put(b)
 	s.planCheckpoint(len(b))
-	return s.replaceFile(manifestName, b)
+	return s.replaceFile(datadir.ManifestName, b)
 }
 
 // storedMarkers is the markers of the last manifest. It is guarded by the turn of checkpoints.
@@ -136,7 +124,7 @@ func (c *checkpoint) encodeMarkers() error {
 		return nil
 	}
 	s.marked = storedMarkers{groups, markers.Encode(groups)}
-	return s.replaceFile(markersName, bytes.Clone(s.marked.encoded))
+	return s.replaceFile(datadir.MarkersName, bytes.Clone(s.marked.encoded))
 }
 
 // replaceFile durably gives a file new content, all of it or none. Like vfs.File.Write, it may spoil b.
@@ -153,39 +141,26 @@ func (s *Store) replaceFile(name string, b []byte) error {
 	return cmp.Or(s.fuse.Rename(next, s.fuse.PathJoin(s.path, name)), failstop.SyncDir(s.fuse, s.path), s.fuse.Err())
 }
 
-// openManifest returns a manifest's position and a reader of the rest, or false unless it passes its checksum.
-func openManifest(b []byte) (p position, rest wire.Reader, whole bool) {
-	end := len(b) - wordBytes
-	if end <= 0 || walOrder.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
-		return p, rest, false
-	}
-	rest = wire.NewReader(b[:end])
-	p.read(&rest)
-	return p, rest, true
-}
-
 // loadManifest gives an empty Store the contents of a manifest.
 func (s *Store) loadManifest(b []byte) (err error) {
-	position, r, whole := openManifest(b)
+	position, r, whole := datadir.OpenManifest(b)
 	if !whole {
 		return fmt.Errorf("%w: its manifest is missing, or fails its checksum", ErrDamaged)
 	}
 	marked := r.Bytes()
-	s.position, s.listed = position, readTableList(&r)
-	for range r.Count() {
-		s.changes.files = append(s.changes.files, readChangeFile(&r))
-	}
+	s.position, s.listed = position, frame.ReadTableList(&r)
+	s.changes.Load(&r)
 	for range r.Count() {
 		key := r.Text()
 		s.values[key] = bytes.Clone(r.Bytes())
 	}
 	for range r.Count() {
 		id := r.Uint32()
-		state := groupState{flush: r.Uint(), shipped: r.Uint(), floor: r.Uint(), count: r.Uint(), saved: savedHeader{flush: r.Uint()}, head: readPoint(&r), conflicts: readNames(&r)}
+		state := groupState{flush: r.Uint(), shipped: r.Uint(), floor: r.Uint(), count: r.Uint(), saved: savedHeader{flush: r.Uint()}, head: changelog.ReadPoint(&r), conflicts: sums.ReadNames(&r)}
 		if state.saved.Header, err = replica.DecodeHeader(r.Bytes()); err != nil {
 			return err
 		}
-		s.addGroup(id, state, readSums(&r))
+		s.addGroup(id, state, sums.Read(&r))
 	}
 	return cmp.Or(s.loadMarkers(marked), r.SkipFields())
 }

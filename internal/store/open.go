@@ -10,9 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/format4"
 	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // Options says where a store is and whose it is.
@@ -54,8 +57,8 @@ func Open(opts Options) (*Store, error) {
 	if opts.Logger == nil {
 		opts.Logger = slog.Default()
 	}
-	dir := newDirectory(opts)
-	lock, err := dir.lock()
+	dir := NewDirectory(opts)
+	lock, err := dir.Lock()
 	if err != nil {
 		return nil, failstop.ExplainFull(err)
 	}
@@ -65,7 +68,7 @@ func Open(opts Options) (*Store, error) {
 	}
 	s, err := start(dir, counters)
 	if errors.Is(err, ErrDamaged) {
-		if err = dir.setAside(err); err == nil {
+		if err = dir.SetAside(err); err == nil {
 			s, err = start(dir, counters)
 		}
 	}
@@ -78,48 +81,48 @@ func Open(opts Options) (*Store, error) {
 	return s, nil
 }
 
-func (d *directory) openCounters() (*evidence.Counters, error) {
+func (d *Directory) openCounters() (*evidence.Counters, error) {
 	opts := d.opts
 	counters, err := evidence.OpenCounters(evidence.Options{
 		Cluster: opts.Cluster, Node: opts.Node, NodeName: opts.NodeName, DataDir: opts.Dir,
 		CounterDir: opts.CounterDir, Sync: opts.SyncCounter, Boot: currentBoot(), StateDirs: opts.StateDirs,
 	})
 	if err == nil {
-		d.counted = counters.Lineages()
+		d.Counted = counters.Lineages()
 	}
 	return counters, err
 }
 
 // start opens the database, judges it, makes it durable, and begins a new lineage in it.
-func start(dir *directory, counters *evidence.Counters) (*Store, error) {
-	if err := dir.convert(); err != nil {
+func start(dir *Directory, counters *evidence.Counters) (*Store, error) {
+	if err := format4.Rename(dir.Dir); err != nil {
 		return nil, err
 	}
 	// An attempt that runs out of room leaves files behind, and attempts are repeated.
 	if err := makeRoomToStart(dir); err != nil {
 		return nil, err
 	}
-	found, err := dir.survey()
-	if err == nil && !found.live {
-		err = build(dir, found.lastDamaged > 0)
+	found, err := dir.Survey()
+	if err == nil && !found.Live {
+		err = build(dir, found.LastDamaged > 0)
 	}
 	if err == nil {
-		err = dir.liveDatabase().ReadNotes()
+		err = dir.LiveDatabase().ReadNotes()
 	}
 	if err != nil {
 		return nil, err
 	}
-	s := newStore(dir, dir.live())
-	s.built = !found.live
+	s := newStore(dir, dir.Live())
+	s.built = !found.Live
 	finding, err := s.inspect(counters)
-	if err == nil && found.live && finding.Standing == replica.Behind {
-		dir.copyLogsAside(found.lastDamaged + 1)
+	if err == nil && found.Live && finding.Standing == replica.Behind {
+		dir.CopyLogsAside(found.LastDamaged + 1)
 	}
 	if err == nil && finding.Standing != replica.Behind {
 		finding, err = s.checkOriginal(finding)
 	}
 	if err == nil {
-		err = s.flushFoundFiles(!found.live)
+		err = s.flushFoundFiles(!found.Live)
 	}
 	if err == nil {
 		err = s.beginLineage(counters, finding)
@@ -132,19 +135,19 @@ func start(dir *directory, counters *evidence.Counters) (*Store, error) {
 }
 
 // makeRoomToStart fails if the disk is too full for a start, even without the unfinished tables that a crash has left.
-func makeRoomToStart(dir *directory) error {
-	full := dir.checkRoom(openReserveBytes, 0)
+func makeRoomToStart(dir *Directory) error {
+	full := dir.CheckRoom(datadir.OpenReserveBytes, 0)
 	if full == nil || dir.opts.WasFull {
 		return full
 	}
-	if _, err := dir.fs.Stat(dir.fs.PathJoin(dir.live(), manifestName)); err != nil {
+	if _, err := dir.FS.Stat(dir.FS.PathJoin(dir.Live(), datadir.ManifestName)); err != nil {
 		return full
 	}
-	s := newStore(dir, dir.live())
+	s := newStore(dir, dir.Live())
 	if err := errors.Join(s.removeStraysEarly(), s.Close()); err != nil {
-		dir.log.Warn("cannot look for unfinished tables to delete", "dir", dir.path, "cause", err) // a start with room will judge that
+		dir.Log.Warn("cannot look for unfinished tables to delete", "dir", dir.Path, "cause", err) // a start with room will judge that
 	}
-	return dir.checkRoom(openReserveBytes, 0)
+	return dir.CheckRoom(datadir.OpenReserveBytes, 0)
 }
 
 // inspect loads the database, checks that it is whole, and judges it.
@@ -192,9 +195,9 @@ func (s *Store) beginLineage(counters *evidence.Counters, f evidence.Finding) er
 		return err
 	}
 	s.noteOwnLineage()
-	err := s.writeFirst(func(f *frame) {
+	err := s.writeFirst(func(f *draft) {
 		for i, part := range s.history.Encode() {
-			f.value(historyKeys[i], part)
+			f.Value(historyKeys[i], part)
 		}
 	})
 	if err != nil {
@@ -211,15 +214,15 @@ func (s *Store) beginLineage(counters *evidence.Counters, f evidence.Finding) er
 		return err
 	}
 	s.counters = counters
-	s.dir.log.Info("opened the store", "dir", s.dir.path, "evidence", f.Standing.String(), "because", f.Reason)
+	s.dir.Log.Info("opened the store", "dir", s.dir.Path, "evidence", f.Standing.String(), "because", f.Reason)
 	return nil
 }
 
 // writeFirst makes the first commit of a lineage durable by a checkpoint, with all that was replayed before it. The log
 // can then start afresh, with no torn commit of its lineage in it.
-func (s *Store) writeFirst(fill func(*frame)) error {
+func (s *Store) writeFirst(fill func(*draft)) error {
 	return s.use(func() (err error) {
-		if s.log, err = beginWAL(s.fuse, s.path, s.position.Lineage); err != nil {
+		if s.log, err = wal.Begin(s.fuse, s.path, s.position.Lineage); err != nil {
 			return err
 		}
 		if err := s.apply(s.encode(fill)); err != nil {
@@ -240,14 +243,14 @@ func (s *Store) writeFirst(fill func(*frame)) error {
 // abandonFirst deletes what the first checkpoint has added to the files that were found, unless its manifest is in place.
 // Open is repeated on a full disk, and would otherwise use up each bit of room that is made. A file that stays is a stray.
 func (s *Store) abandonFirst(found []string) {
-	disk := s.dir.fs // the fuse has blown
-	manifest, _ := failstop.ReadFile(disk, disk.PathJoin(s.path, manifestName))
-	if stored, _, whole := openManifest(manifest); !whole || stored.Lineage == s.position.Lineage {
+	disk := s.dir.FS // the fuse has blown
+	manifest, _ := failstop.ReadFile(disk, disk.PathJoin(s.path, datadir.ManifestName))
+	if stored, _, whole := datadir.OpenManifest(manifest); !whole || stored.Lineage == s.position.Lineage {
 		return
 	}
 	names, _ := disk.List(s.path)
 	for _, name := range names {
-		if name == nextManifestName || (runs.IsTable(name) || s.changes.isStray(name)) && !slices.Contains(found, name) {
+		if name == nextManifestName || (runs.IsTable(name) || s.changes.IsStray(name)) && !slices.Contains(found, name) {
 			_ = disk.Remove(disk.PathJoin(s.path, name))
 		}
 	}
@@ -264,19 +267,19 @@ func (s *Store) hasVoter() bool {
 
 // build makes an empty database, under another name so that a live one is never
 // half made.
-func build(dir *directory, afterDamage bool) error {
-	if err := dir.fs.RemoveAll(dir.unfinished()); err != nil {
+func build(dir *Directory, afterDamage bool) error {
+	if err := dir.FS.RemoveAll(dir.Unfinished()); err != nil {
 		return err
 	}
-	s := newStore(dir, dir.unfinished())
+	s := newStore(dir, dir.Unfinished())
 	if err := s.fuse.MkdirAll(s.path, 0o755); err != nil {
 		return err
 	}
 	if afterDamage {
 		s.position.ReplaceDamaged()
 	}
-	if err := errors.Join(cmp.Or(s.use(s.openTables), s.writeFirst(func(*frame) {})), s.Close()); err != nil {
+	if err := errors.Join(cmp.Or(s.use(s.openTables), s.writeFirst(func(*draft) {})), s.Close()); err != nil {
 		return err
 	}
-	return dir.rename(dir.unfinished(), dir.live())
+	return dir.Rename(dir.Unfinished(), dir.Live())
 }

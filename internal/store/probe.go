@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // diskProbeName is a file in the data directory whose contents mean nothing. Every release overlooks a name with a dot.
@@ -36,7 +37,7 @@ func (p *Probe) Write() error {
 		return err
 	}
 	began := time.Now()
-	if err := p.writeBlock(); err != nil || time.Since(began) > slowSync {
+	if err := p.writeBlock(); err != nil || time.Since(began) > wal.SlowSync {
 		return err
 	}
 	return p.store.syncLog() // a vote needs that very file, and on a quick disk no commit waits long for this
@@ -48,12 +49,12 @@ func (s *Store) syncLog() error {
 		return nil
 	}
 	defer s.writing.Unlock()
-	return s.use(func() error { return s.log.file.SyncData() })
+	return s.use(s.log.Probe)
 }
 
 func (p *Probe) writeBlock() (err error) {
 	if dir := p.store.dir; p.file == nil {
-		p.file, err = dir.fs.Create(dir.fs.PathJoin(dir.path, diskProbeName), vfs.WriteCategoryUnspecified)
+		p.file, err = dir.FS.Create(dir.FS.PathJoin(dir.Path, diskProbeName), vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
 		_, err = p.file.WriteAt(p.block[:], 0)

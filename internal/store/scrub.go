@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/runs"
@@ -125,7 +126,7 @@ func (sc *scrubber) checkGroup(g *Group) error {
 				count, digest, straddled = count-c.count, digest.Minus(c.digest), straddled || c.within.Has(from)
 			}
 		}
-		for _, e := range w.takeEdits(r.head.seq) {
+		for _, e := range w.takeEdits(r.head.Seq) {
 			if e.slot < from {
 				if digest = digest.Minus(e.was).Plus(e.now); e.was == (iblt.Digest{}) {
 					count++
@@ -156,8 +157,8 @@ func (sc *scrubber) storePlace(place []byte) {
 	s := sc.store
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if sc.storedAt = time.Now(); s.checkRoom(reserveBytes, 0) == nil {
-		_ = s.write(func(f *frame) { f.value(scrubKey, place) })
+	if sc.storedAt = time.Now(); s.checkRoom(datadir.ReserveBytes, 0) == nil {
+		_ = s.write(func(f *draft) { f.Value(scrubKey, place) })
 	}
 }
 
@@ -166,7 +167,7 @@ func (g *Group) unsound(count uint64, digest iblt.Digest, wantCount uint64, want
 	return errors.Join(
 		fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
 			ErrDamaged, g.id, count, digest, wantCount, wantDigest),
-		failstop.Note(g.store.dir.fs, g.store.path, fmt.Sprintf(unsoundNote, g.id)))
+		failstop.Note(g.store.dir.FS, g.store.path, fmt.Sprintf(datadir.UnsoundNote, g.id)))
 }
 
 // pacer spreads a long read over time.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,8 +12,12 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/sums"
 )
 
 // A shipment is the scan of Changes, with the same cursors, but the records stay encoded and go straight into a table of
@@ -27,30 +32,30 @@ import (
 func (g *Group) Ship(after replica.Cursor) (piece []byte, err error) {
 	at := g.store.honour(after)
 	err = g.store.use(func() error {
-		if _, valid := g.since(at.point, 1); !valid {
+		if _, valid := g.since(at.Point, 1); !valid {
 			g.mu.Lock()
-			at = cursor{point: g.head, origin: g.store.history.At(g.flush), scanning: true, width: at.width, large: true}
+			at = cursor{Point: g.head, origin: g.store.history.At(g.flush), scanning: true, width: at.width, large: true}
 			g.mu.Unlock()
 		}
 		from, limit := at.from, g.store.limits.pageBytes
-		piece = make([]byte, wordBytes, limit+limit/16)
+		piece = make([]byte, codec.WordBytes, limit+limit/16)
 		err := g.iterate(from, func(r *records) error {
 			for at.scanning && r.Next() {
-				if len(piece)-wordBytes >= limit {
+				if len(piece)-codec.WordBytes >= limit {
 					at.from = string(r.Slot())
 					return nil
 				}
-				piece = appendBytes(appendBytes(piece, r.Slot()), r.Value())
+				piece = codec.AppendBytes(codec.AppendBytes(piece, r.Slot()), r.Value())
 			}
 			at.scanning, at.from, at.large = false, "", false
 			return nil
 		})
 		g.mu.Lock()
-		if g.floor > at.seq { // as after a Discard: the piece may lack records, and a rollback must not revive its cursor
+		if g.floor > at.Seq { // as after a Discard: the piece may lack records, and a rollback must not revive its cursor
 			at.origin = g.store.history.At(g.flush)
 		}
 		g.mu.Unlock()
-		walOrder.PutUint64(piece, uint64(len(piece)))
+		binary.LittleEndian.PutUint64(piece, uint64(len(piece)))
 		piece = wire.AppendString(wire.AppendString(wire.AppendUint(piece, uint64(g.id)), from), string(at.encode()))
 		piece = g.Markers().Retired().Append(piece)
 		return err
@@ -73,13 +78,13 @@ type Piece struct {
 
 // OpenPiece keeps b, which must not change afterwards.
 func OpenPiece(b []byte) (Piece, error) {
-	end := len(b) - wordBytes
-	if end < wordBytes || walOrder.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
+	end := len(b) - codec.WordBytes
+	if end < codec.WordBytes || binary.LittleEndian.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
 		return Piece{}, fmt.Errorf("%w: it fails its checksum", ErrBadPiece)
 	}
-	records := min(max(walOrder.Uint64(b), wordBytes), uint64(end))
+	records := min(max(binary.LittleEndian.Uint64(b), codec.WordBytes), uint64(end))
 	r := wire.NewReader(b[records:end])
-	p := Piece{body: b[wordBytes:records], group: r.Uint32(), from: r.Text(), Next: replica.Cursor(r.Text()), retired: seal.ReadMarkers(&r)}
+	p := Piece{body: b[codec.WordBytes:records], group: r.Uint32(), from: r.Text(), Next: replica.Cursor(r.Text()), retired: seal.ReadMarkers(&r)}
 	if r.Finish() != nil {
 		return Piece{}, fmt.Errorf("%w: it is malformed", ErrBadPiece)
 	}
@@ -93,8 +98,8 @@ func (p *Piece) check(group uint32, from string) error {
 	}
 	r, last, next := wire.NewReader(p.body), "", decodeCursor(p.Next)
 	for r.Len() > 0 {
-		slot, value := textOf(r.Bytes()), r.Bytes()
-		record := wire.NewSharingReader(value, textOf(value))
+		slot, value := codec.TextOf(r.Bytes()), r.Bytes()
+		record := wire.NewSharingReader(value, codec.TextOf(value))
 		if paxos.ReadRecord(&record); record.Finish() != nil || slot <= last || slot < from || next.scanning && slot >= next.from {
 			return fmt.Errorf("%w: a record is malformed, or out of order", ErrBadPiece)
 		}
@@ -111,8 +116,8 @@ type Table struct {
 
 	group     *Group
 	writer    *runs.Writer
-	sums      sums
-	conflicts names
+	sums      sums.Sums
+	conflicts sums.Names
 	leftOut   *seal.Markers // what the group had retired when the table began
 }
 
@@ -120,7 +125,7 @@ type Table struct {
 func (g *Group) NewTable(seat paxos.Seat, after replica.Cursor, pause func()) *Table {
 	writer := g.store.tables.NewBaseWriter()
 	writer.Pause = pause
-	return &Table{Table: replica.Table{Seat: seat, After: after, Next: after}, group: g, writer: writer, sums: newSums(), leftOut: g.Markers().Retired()}
+	return &Table{Table: replica.Table{Seat: seat, After: after, Next: after}, group: g, writer: writer, sums: sums.New(), leftOut: g.Markers().Retired()}
 }
 
 // Add checks the next piece and writes it. After ErrBadPiece or ErrFull the table is as it was.
@@ -132,7 +137,7 @@ func (t *Table) Add(p Piece) error {
 	if err := p.check(g.id, decodeCursor(t.Next).from); err != nil {
 		return err
 	}
-	if err := g.store.checkRoom(reserveBytes, len(p.body)); err != nil {
+	if err := g.store.checkRoom(datadir.ReserveBytes, len(p.body)); err != nil {
 		return err
 	}
 	t.Next, t.Bytes, t.Retired = p.Next, t.Bytes+len(p.body), t.Retired.Merge(p.retired)
@@ -142,13 +147,13 @@ func (t *Table) Add(p Piece) error {
 			if r.Len() == 0 {
 				t.Last = string(name)
 			}
-			if t.leftOut.Stage(textOf(name)) == seal.Retired {
+			if t.leftOut.Stage(codec.TextOf(name)) == seal.Retired {
 				continue
 			}
 			if err := t.writer.Append(g.id, name, value); err != nil {
 				return err
 			}
-			if t.count(textOf(name), value); t.Records%paceRecords == 0 {
+			if t.count(codec.TextOf(name), value); t.Records%paceRecords == 0 {
 				t.writer.Pause()
 			}
 		}
@@ -157,13 +162,13 @@ func (t *Table) Add(p Piece) error {
 }
 
 func (t *Table) count(slot string, value []byte) {
-	traits := decided
-	if value[0] != decidedByte {
-		record, _ := decodeRecord(value) // it has been checked
-		traits = traitsOf(&record)
+	traits := codec.Decided
+	if value[0] != codec.DecidedByte {
+		record, _ := codec.DecodeRecord(value) // it has been checked
+		traits = codec.TraitsOf(&record)
 	}
-	if t.sums.add(slot, value, traits, iblt.Digest{}); traits&conflicted != 0 {
-		t.conflicts.set(slot, true)
+	if t.sums.Add(slot, value, traits, iblt.Digest{}); traits&codec.Conflicted != 0 {
+		t.conflicts.Set(slot, true)
 	}
 	if t.Records++; t.Records == 1 {
 		t.First = strings.Clone(slot)
@@ -177,11 +182,11 @@ func (t *Table) Sync() error { return t.group.store.use(t.writer.Finish) }
 // none meanwhile: see replica.Replica.BeginIngest. After ErrFull or ErrBadPiece the group is as it was, or the store has failed.
 func (t *Table) Ingest() error {
 	ingest := func(save func([]byte) error) error { return t.group.store.tables.Ingest(t.writer, save) }
-	return t.group.editTables(ingest, t.checkNoneDeleted, func(r *restatement) {
-		r.count += uint64(t.Records)
-		r.sums.plus(&t.sums)
+	return t.group.editTables(ingest, t.checkNoneDeleted, func(r *frame.Restatement) {
+		r.Count += uint64(t.Records)
+		r.Sums.Plus(&t.sums)
 		for slot := range t.conflicts {
-			r.conflicts.set(slot, true)
+			r.Conflicts.Set(slot, true)
 		}
 	})
 }

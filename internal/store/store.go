@@ -1,10 +1,10 @@
 // Package store keeps all the replicas of one node in one database, so that they share each fsync. It does four things:
 //
-//   - It holds records. Start with commit.go, the only way to change one. A commit is a frame (frame.go) in the
-//     write-ahead log (wal.go), and look-ups (lookup.go) read it from memory (recent.go) until a checkpoint
+//   - It holds records. Start with commit.go, the only way to change one. A commit is a frame (package frame) in the
+//     write-ahead log (package wal), and look-ups (lookup.go) read it from memory (package recent) until a checkpoint
 //     (checkpoint.go, manifest.go) has moved its records to the sorted tables of package runs.
 //   - It works out which records another replica lacks (changes.go), from a log of each group's changes
-//     (changelog.go) and the sums of its records (sums.go, package iblt).
+//     (package changelog) and the sums of its records (summing.go, package sums).
 //   - It erases the records that the core has retired (erase.go).
 //   - It detects lost writes (open.go). Commits are numbered, so none can be missing from the middle of its history.
 //     Package evidence shows that none is missing from the end, and checksums cover the rest (scrub.go). It syncs the
@@ -21,9 +21,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/format4"
+	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 var (
@@ -44,7 +49,7 @@ var (
 
 // Store is a node's durable state. Its methods may be called concurrently.
 type Store struct {
-	dir      *directory
+	dir      *Directory
 	path     string // of the database
 	limits   limits
 	fuse     *failstop.Fuse
@@ -63,14 +68,14 @@ type Store struct {
 	background sync.WaitGroup
 
 	writing  sync.Mutex // guards the four below
-	log      *wal       // nil until a lineage has begun
-	position position
-	frame    frame
+	log      *wal.Log   // nil until a lineage has begun
+	position frame.Position
+	draft    draft
 	identity *evidence.Identity
 
 	tables       *runs.Set
-	listed       tableList // see nextEdition
-	changes      changeFiles
+	listed       frame.TableList // see nextEdition
+	changes      *changelog.Log
 	checkpoints  checkpoints
 	bookmarks    bookmarks
 	toSum        sumQueue
@@ -131,7 +136,7 @@ func (s *Store) shutDown() (err error) {
 		s.tables.Close()
 	}
 	if s.converted {
-		err = s.dir.abandonConversion(s.path)
+		err = format4.AbandonConversion(s.dir.Dir, s.path)
 	}
 	if s.log != nil {
 		err = errors.Join(err, s.log.Close())
@@ -177,9 +182,8 @@ func (s *Store) usable() error {
 	return s.fuse.Err()
 }
 
-// FormatVersion covers the log, the manifest, the tables and the change log. It is part of the
-// database's name, so an unknown version is refused before anything is opened. format4.go converts the last one.
-const FormatVersion = 5
+// FormatVersion is that of the files which this build writes.
+const FormatVersion = datadir.FormatVersion
 
 // The keys of Store.values are those of format 4.
 const (
@@ -211,8 +215,8 @@ func (s *Store) Meta(key string) (value []byte, err error) {
 func (s *Store) SetMeta(key string, value []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if err := s.checkRoom(openReserveBytes, len(value)); err != nil {
+	if err := s.checkRoom(datadir.OpenReserveBytes, len(value)); err != nil {
 		return err
 	}
-	return s.write(func(f *frame) { f.value(metaKey(key), value) })
+	return s.write(func(f *draft) { f.Value(metaKey(key), value) })
 }

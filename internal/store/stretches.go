@@ -7,6 +7,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/runs"
 )
@@ -68,7 +69,7 @@ func (g *Group) endWatch(w *watch) {
 // tellWatches follows each edit of the sums. The caller holds g.mu.
 func (g *Group) tellWatches(slot string, was, now iblt.Digest) {
 	for _, w := range g.watches {
-		w.edits = append(w.edits, watchedEdit{strings.Clone(slot), was, now, g.head.seq})
+		w.edits = append(w.edits, watchedEdit{strings.Clone(slot), was, now, g.head.Seq})
 	}
 }
 
@@ -96,7 +97,7 @@ func (g *Group) readStretches(w *watch, within runs.Bounds, p *pacer, begin func
 				r.hidden = r.deleted
 				begin(r, from)
 				for left := stretchPages * g.store.limits.pageBytes; ; {
-					if more = r.Next() && within.Has(textOf(r.Slot())); !more {
+					if more = r.Next() && within.Has(codec.TextOf(r.Slot())); !more {
 						return nil
 					}
 					size := len(r.Slot()) + len(r.Value())
@@ -104,7 +105,7 @@ func (g *Group) readStretches(w *watch, within runs.Bounds, p *pacer, begin func
 						from = string(r.Slot())
 						return nil
 					}
-					visit(textOf(r.Slot()), r.Value())
+					visit(codec.TextOf(r.Slot()), r.Value())
 					left -= size
 				}
 			})

@@ -1,30 +1,33 @@
-package store
+// Package recent keeps in memory what one group has written between two checkpoints. Its caller does the locking.
+package recent
 
 import (
 	"hash/maphash"
 	"math"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
-// recent is one group's writes between two checkpoints. It is at once the newest part of the group's change log, a
+// Table is one group's writes between two checkpoints. It is at once the newest part of the group's change log, a
 // hash table of its latest records, and the queue of what its sums have yet to take in.
 //
 // Neither an entry nor the index holds a pointer, so the garbage collector does not look inside them.
-type recent struct {
+type Table struct {
 	// chunks hold each slot and its record, as a frame has them. A group's records lie side by side, because memory is
 	// ten times as quick to read in order. Those bytes are never used again, so a record that refers to them may be kept.
 	chunks [][]byte
 	tail   []byte // the used part of the last chunk
 
-	base    point   // before the first entry
-	entries []entry // one for each change, in order
-	steps   []step  // see bookmark.go
+	base    changelog.Point // before the first entry
+	entries []entry         // one for each change, in order
+	steps   []step          // see changes.go
 
 	// index is a hash table with linear probing, at most half full. A place holds the upper half of a slot's hash, and
 	// 1 + the index of its last entry.
@@ -37,45 +40,58 @@ type recent struct {
 	summedDecisions, summedAll int
 }
 
+// New returns an empty table for the changes after base.
+func New(base changelog.Point) *Table { return &Table{base: base} }
+
+// Start returns the point before the first entry.
+func (t *Table) Start() changelog.Point { return t.base }
+
+// Len returns the number of entries.
+func (t *Table) Len() int { return len(t.entries) }
+
 // entry is one change of a slot.
 type entry struct {
 	// hash is what the group's sums held for the slot when this entry was last its latest. Until the entry is summed,
 	// that is the hash of an earlier record, or zero.
 	hash          iblt.Digest
 	chunk, offset uint32 // of the slot, which the record follows
-	mark          uint32 // see point
+	mark          uint32 // see changelog.Point
 	back          uint16 // how many entries ago the slot was last changed; 0 if never, or too many
-	skip          uint8  // as in opMark; 0 if the record is stored as it is
-	traits        traits
+	skip          uint8  // as in frame.OpMark; 0 if the record is stored as it is
+	traits        codec.Traits
 }
 
 // The traits that an entry gains in memory.
 const (
-	superseded = conflicted << (iota + 1) // the slot has a later entry, or none at all
+	superseded = codec.Conflicted << (iota + 1) // the slot has a later entry, or none at all
 	summed
-	blank // it names no slot: see restatement
+	blank // it names no slot: see frame.Restatement
 )
 
 var slotSeed = maphash.MakeSeed()
 
-func hashOf(slot string) uint32 { return uint32(maphash.String(slotSeed, slot) >> 32) }
-
-// textOf returns bytes that will never change as a string.
-func textOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+// HashOf returns the hash by which any table finds a slot.
+func HashOf(slot string) uint32 { return uint32(maphash.String(slotSeed, slot) >> 32) }
 
 // bytesOf returns an entry's slot and its stored record, which for a mark is the vote.
-func (t *recent) bytesOf(e *entry) (slot string, record []byte) {
+func (t *Table) bytesOf(e *entry) (slot string, record []byte) {
 	r := wire.NewReader(t.chunks[e.chunk][e.offset:])
-	return textOf(r.Bytes()), r.Bytes()
+	return codec.TextOf(r.Bytes()), r.Bytes()
 }
 
-func (t *recent) slotOf(e *entry) string {
+// StoredAt returns the stored record of the entry with index i.
+func (t *Table) StoredAt(i int) []byte {
+	_, record := t.bytesOf(&t.entries[i])
+	return record
+}
+
+func (t *Table) slotOf(e *entry) string {
 	r := wire.NewReader(t.chunks[e.chunk][e.offset:])
-	return textOf(r.Bytes())
+	return codec.TextOf(r.Bytes())
 }
 
 // place returns the slot's place in the index, which holds 0 if the slot has no entry.
-func (t *recent) place(slot string, hash uint32) *uint64 {
+func (t *Table) place(slot string, hash uint32) *uint64 {
 	mask := uint32(len(t.index) - 1)
 	for i := hash; ; i++ {
 		at := &t.index[i&mask]
@@ -85,24 +101,24 @@ func (t *recent) place(slot string, hash uint32) *uint64 {
 	}
 }
 
-// find returns the index of the slot's last entry, or -1.
-func (t *recent) find(slot string, hash uint32) int {
+// Find returns the index of the slot's last entry, or -1.
+func (t *Table) Find(slot string, hash uint32) int {
 	if t.slots == 0 {
 		return -1
 	}
 	return int(uint32(*t.place(slot, hash))) - 1
 }
 
-// get reads the slot's record, if it has one here. The record's strings are parts of a chunk.
-func (t *recent) get(slot string, hash uint32, record *paxos.Record) bool {
-	i := t.find(slot, hash)
+// Get reads the slot's record, if it has one here. The record's strings are parts of a chunk.
+func (t *Table) Get(slot string, hash uint32, record *paxos.Record) bool {
+	i := t.Find(slot, hash)
 	if i < 0 {
 		return false
 	}
 	e := &t.entries[i]
 	_, b := t.bytesOf(e)
 	b = b[e.skip:]
-	r := wire.NewSharingReader(b, textOf(b))
+	r := wire.NewSharingReader(b, codec.TextOf(b))
 	if e.skip > 0 {
 		*record = paxos.Decision(paxos.ReadProposal(&r))
 	} else {
@@ -111,12 +127,34 @@ func (t *recent) get(slot string, hash uint32, record *paxos.Record) bool {
 	return true
 }
 
+// Apply adds the write that f is at, and returns its slot. It returns false for a mark whose vote is not here.
+func (t *Table) Apply(f *frame.Reader) (slot string, ok bool) {
+	e := entry{hash: f.Was, mark: f.Position.Mark(), traits: f.Traits}
+	if f.Kind != frame.OpMark {
+		slot = codec.TextOf(f.Key)
+		e.chunk, e.offset = t.keep(f.Both)
+	} else {
+		if f.Back-1 >= uint64(len(t.entries)) {
+			return "", false
+		}
+		vote := &t.entries[len(t.entries)-int(f.Back)]
+		slot, e.chunk, e.offset, e.skip = t.slotOf(vote), vote.chunk, vote.offset, f.Skip
+	}
+	t.add(slot, e)
+	return slot, true
+}
+
+// AddBlank adds a change that names no slot.
+func (t *Table) AddBlank(mark uint32) {
+	t.entries = append(t.entries, entry{mark: mark, traits: blank | superseded})
+}
+
 // add makes e the slot's last entry.
-func (t *recent) add(slot string, e entry) {
+func (t *Table) add(slot string, e entry) {
 	if 2*t.slots >= len(t.index) {
 		t.grow()
 	}
-	hash := hashOf(slot)
+	hash := HashOf(slot)
 	at := t.place(slot, hash)
 	if *at == 0 {
 		t.slots++
@@ -135,17 +173,17 @@ func (t *recent) add(slot string, e entry) {
 	*at = uint64(hash)<<32 | uint64(len(t.entries))
 }
 
-// recycle returns an empty table for the changes after base. It takes over t's entries if they are of about the right
+// Recycle returns an empty table for the changes after base. It takes over t's entries if they are of about the right
 // size, so t must not be used again.
-func (t *recent) recycle(base point, expected int) *recent {
-	next := &recent{base: base, expected: expected}
+func (t *Table) Recycle(base changelog.Point, expected int) *Table {
+	next := &Table{base: base, expected: expected}
 	if expected <= cap(t.entries) && cap(t.entries) < 3*expected {
 		next.entries = t.entries[:0]
 	}
 	return next
 }
 
-func (t *recent) grow() {
+func (t *Table) grow() {
 	if t.entries == nil {
 		t.entries = make([]entry, 0, t.expected+t.expected/4)
 	}
@@ -164,8 +202,8 @@ func (t *recent) grow() {
 	}
 }
 
-// forget leaves no slot a record. The entries stay, so that each keeps its seq.
-func (t *recent) forget() {
+// Forget leaves no slot a record. The entries stay, so that each keeps its seq.
+func (t *Table) Forget() {
 	for i := range t.entries {
 		t.entries[i].traits |= superseded
 	}
@@ -173,35 +211,35 @@ func (t *recent) forget() {
 }
 
 // pointBefore returns the point before the entry with index i, which may be one beyond the last.
-func (t *recent) pointBefore(i int) point {
+func (t *Table) pointBefore(i int) changelog.Point {
 	if i == 0 {
 		return t.base
 	}
-	return point{t.base.seq + uint64(i), t.entries[i-1].mark}
+	return changelog.Point{Seq: t.base.Seq + uint64(i), Mark: t.entries[i-1].mark}
 }
 
-// held is a slot's last record, apart from the entry, which may change.
-type held struct {
-	slot   string
-	stored []byte
+// Held is a slot's last record, apart from the entry, which may change.
+type Held struct {
+	Slot   string
+	Stored []byte
 	skip   uint8
 }
 
-// encoded returns the record. It may use scratch.
-func (h *held) encoded(scratch *[]byte) []byte {
+// Encoded returns the record. It may use scratch.
+func (h *Held) Encoded(scratch *[]byte) []byte {
 	if h.skip == 0 {
-		return h.stored
+		return h.Stored
 	}
-	*scratch = appendMarked((*scratch)[:0], h.stored, h.skip)
+	*scratch = frame.AppendMarked((*scratch)[:0], h.Stored, h.skip)
 	return *scratch
 }
 
-// appendHeld appends the records of the slots from some name on, in no order.
-func (t *recent) appendHeld(to []held, from string) []held {
+// AppendHeld appends the records of the slots from some name on, in no order.
+func (t *Table) AppendHeld(to []Held, from string) []Held {
 	for i := range t.entries {
 		if e := &t.entries[i]; e.traits&superseded == 0 {
 			if slot, stored := t.bytesOf(e); slot >= from {
-				to = append(to, held{slot, stored, e.skip})
+				to = append(to, Held{slot, stored, e.skip})
 			}
 		}
 	}
@@ -212,7 +250,7 @@ func (t *recent) appendHeld(to []held, from string) []held {
 const chunkBytes = 16 << 10
 
 // keep copies an encoded slot and record, and returns their place.
-func (t *recent) keep(b []byte) (chunk, offset uint32) {
+func (t *Table) keep(b []byte) (chunk, offset uint32) {
 	if len(b) > cap(t.tail)-len(t.tail) {
 		t.tail = slices.Grow([]byte(nil), max(len(b), min(max(2*cap(t.tail), 16*t.expected), chunkBytes)))
 		t.chunks = append(t.chunks, t.tail[:cap(t.tail)])

@@ -1,4 +1,4 @@
-package store
+package recent
 
 import (
 	"cmp"
@@ -8,15 +8,15 @@ import (
 	"strings"
 )
 
-// sorter puts a group's records in order of slot, for a checkpoint.
+// Sorter puts a group's records in order of slot, for a checkpoint.
 //
 // To compare two names is to read two places in memory, and mostly their common prefix. So it sorts words instead,
 // each of which has a few bytes of a name above the record's number. Where those bytes are equal, it goes on to the next few.
-type sorter struct {
-	// spend is told of the work as it is done, in records.
-	spend func(records int)
+type Sorter struct {
+	// Spend is told of the work as it is done, in records.
+	Spend func(records int)
 
-	records []held
+	Records []Held
 	words   []uint64
 	mask    uint64 // of the number in a word
 }
@@ -28,24 +28,24 @@ const (
 	quickSort = 2048
 )
 
-// inOrder yields the records in order.
-func (s *sorter) inOrder(yield func(*held) bool) {
-	s.words, s.mask = s.words[:0], 1<<bits.Len(uint(len(s.records)))-1
-	for i := range s.records {
+// InOrder yields the records in order.
+func (s *Sorter) InOrder(yield func(*Held) bool) {
+	s.words, s.mask = s.words[:0], 1<<bits.Len(uint(len(s.Records)))-1
+	for i := range s.Records {
 		s.words = append(s.words, uint64(i))
 	}
 	s.sort(s.words, 0)
 	for _, word := range s.words {
-		if !yield(&s.records[word&s.mask]) {
+		if !yield(&s.Records[word&s.mask]) {
 			return
 		}
 	}
 }
 
-func (s *sorter) name(word uint64) string { return s.records[word&s.mask].slot }
+func (s *Sorter) name(word uint64) string { return s.Records[word&s.mask].Slot }
 
 // sort orders the words of names whose first depth bytes are equal, if each is taken to go on in zeros.
-func (s *sorter) sort(words []uint64, depth int) {
+func (s *Sorter) sort(words []uint64, depth int) {
 	if len(words) <= fewNames || !slices.ContainsFunc(words, func(word uint64) bool { return len(s.name(word)) > depth }) {
 		slices.SortFunc(words, func(a, b uint64) int { return strings.Compare(s.name(a), s.name(b)) })
 		return
@@ -69,16 +69,16 @@ func (s *sorter) sort(words []uint64, depth int) {
 	}
 }
 
-func (s *sorter) sortWords(words []uint64) {
+func (s *Sorter) sortWords(words []uint64) {
 	if len(words) <= quickSort {
 		slices.Sort(words)
-		s.spend(len(words) / 16)
+		s.Spend(len(words) / 16)
 		return
 	}
 	comparisons := 0
 	slices.SortFunc(words, func(a, b uint64) int {
 		if comparisons++; comparisons%2048 == 0 {
-			s.spend(16)
+			s.Spend(16)
 		}
 		return cmp.Compare(a, b)
 	})

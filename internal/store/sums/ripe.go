@@ -1,11 +1,12 @@
-package store
+package sums
 
 import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"time"
 
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
@@ -17,19 +18,17 @@ import (
 // two replicas leave out different records, and the comparison then shows a difference.
 
 const (
-	// ripeSeconds is how old a proposal must be, at least, to be ripe. By then its call has ended.
-	ripeSeconds = 2
+	// RipeSeconds is how old a proposal must be, at least, to be ripe. By then its call has ended.
+	RipeSeconds = 2
 	// keptSeconds is how far from the present a second is kept apart. The rest of it is for clocks that differ.
 	keptSeconds = 5
-	// Ripening is the longest that a record stays unripe.
-	Ripening = (ripeSeconds + 1) * time.Second
 )
 
 // second is the records whose proposals were made in one second.
 type second struct {
 	unix int64
 	// since is a point of the change log before all their writes.
-	since              point
+	since              changelog.Point
 	hash               iblt.SetHash
 	digest             iblt.Digest
 	decided, undecided []iblt.Digest
@@ -39,14 +38,14 @@ type second struct {
 var spareSeconds = sync.Pool{New: func() any { return new(second) }}
 
 // putIn adds a record to the set hash of its second, or of the ripe records if that is nil, and sooner or later to the sketch.
-func (s *sums) putIn(hash iblt.Digest, sec *second, t traits) {
+func (s *Sums) putIn(hash iblt.Digest, sec *second, t codec.Traits) {
 	if sec == nil {
 		s.ripe.Add(hash)
 		s.sketch.Add(hash)
 		return
 	}
 	sec.hash.Add(hash)
-	if sec.digest = sec.digest.Plus(hash); t&decided != 0 {
+	if sec.digest = sec.digest.Plus(hash); t&codec.Decided != 0 {
 		sec.decided = append(sec.decided, hash)
 	} else {
 		sec.undecided = append(sec.undecided, hash)
@@ -56,7 +55,7 @@ func (s *sums) putIn(hash iblt.Digest, sec *second, t traits) {
 
 // sketchSecond adds a second's decisions to the sketch. A node has hundreds of sketches, so each cell misses the
 // processor's cache, unless many records are added at once.
-func (s *sums) sketchSecond(sec *second) {
+func (s *Sums) sketchSecond(sec *second) {
 	for _, hash := range sec.decided[sec.sketched:] {
 		s.sketch.Add(hash)
 	}
@@ -64,7 +63,7 @@ func (s *sums) sketchSecond(sec *second) {
 }
 
 // wholeSketch returns the sketch of all the records.
-func (s *sums) wholeSketch() iblt.Sketch {
+func (s *Sums) wholeSketch() iblt.Sketch {
 	for _, sec := range s.unripe {
 		s.sketchSecond(sec)
 	}
@@ -76,7 +75,7 @@ func isRecent(unix, now int64) bool { return now-keptSeconds <= unix && unix <= 
 // proposedIn returns the second of an encoded record's proposal. Its time in milliseconds is the record's last field, and
 // takes six bytes from 1971 to 2109. Any other record gives a second at random, but the same one on every replica.
 func proposedIn(record []byte, now int64) int64 {
-	if record[0] != decidedByte && record[len(record)-1] == 0 {
+	if record[0] != codec.DecidedByte && record[len(record)-1] == 0 {
 		return now // a promise bears no time
 	}
 	at, _ := binary.Uvarint(record[max(0, len(record)-6):])
@@ -84,14 +83,14 @@ func proposedIn(record []byte, now int64) int64 {
 }
 
 // secondOf returns the second of a record that was written just after a point, or nil if that is not recent.
-func (s *sums) secondOf(record []byte, after point, now int64) *second {
+func (s *Sums) secondOf(record []byte, after changelog.Point, now int64) *second {
 	unix := proposedIn(record, now)
 	if !isRecent(unix, now) {
 		return nil
 	}
 	for _, sec := range slices.Backward(s.unripe) {
 		if sec.unix == unix {
-			if after.seq < sec.since.seq { // a vote is summed after the decisions that follow it
+			if after.Seq < sec.since.Seq { // a vote is summed after the decisions that follow it
 				sec.since = after
 			}
 			return sec
@@ -106,8 +105,8 @@ func (s *sums) secondOf(record []byte, after point, now int64) *second {
 	return sec
 }
 
-// ripen stops keeping apart the seconds that are no longer recent.
-func (s *sums) ripen(now int64) {
+// Ripen stops keeping apart the seconds that are no longer recent.
+func (s *Sums) Ripen(now int64) {
 	s.unripe = slices.DeleteFunc(s.unripe, func(sec *second) bool {
 		if isRecent(sec.unix, now) {
 			return false
@@ -121,7 +120,7 @@ func (s *sums) ripen(now int64) {
 
 // takeOut forgets a record that is replaced, and returns the set hash to remove it from. A decision is replaced only by
 // a conflict, and is not looked for. Until its second ripens, comparisons of the ripe records may then fail.
-func (s *sums) takeOut(hash iblt.Digest) *iblt.SetHash {
+func (s *Sums) takeOut(hash iblt.Digest) *iblt.SetHash {
 	for _, sec := range s.unripe {
 		if i := slices.Index(sec.undecided, hash); i >= 0 {
 			sec.undecided[i] = sec.undecided[0]
@@ -133,7 +132,7 @@ func (s *sums) takeOut(hash iblt.Digest) *iblt.SetHash {
 }
 
 // setHash returns the set hash of all the records.
-func (s *sums) setHash() *iblt.SetHash {
+func (s *Sums) setHash() *iblt.SetHash {
 	all := s.ripe
 	for _, sec := range s.unripe {
 		all.Plus(&sec.hash)
@@ -141,20 +140,20 @@ func (s *sums) setHash() *iblt.SetHash {
 	return &all
 }
 
-// part is a group's records, without those of the recent seconds from some one on.
-type part struct {
-	count  uint64
+// Part is a group's records, without those of the recent seconds from some one on.
+type Part struct {
+	Count  uint64
 	digest iblt.Digest
 	hash   iblt.SetHash
 	sketch iblt.Sketch // nil if none was asked for
-	// upTo is a point after which every record that is left out was written: the head, if none is.
-	upTo point
+	// UpTo is a point after which every record that is left out was written: the head, if none is.
+	UpTo changelog.Point
 }
 
-// partBefore returns the records from before a second, with a sketch of some width unless that is 0. The caller holds g.mu.
-func (g *Group) partBefore(unix int64, width iblt.Width) part {
-	s := g.settle()
-	p := part{count: g.count, digest: s.digest, hash: s.ripe, upTo: g.head}
+// PartBefore returns the records from before a second, with a sketch of some width unless that is 0.
+// The sums must be those of the count records that the group holds at head.
+func (s *Sums) PartBefore(unix int64, width iblt.Width, count uint64, head changelog.Point) Part {
+	p := Part{Count: count, digest: s.Digest, hash: s.ripe, UpTo: head}
 	if width > 0 {
 		p.sketch = s.wholeSketch().Fold(width)
 	}
@@ -163,16 +162,16 @@ func (g *Group) partBefore(unix int64, width iblt.Width) part {
 			p.hash.Plus(&sec.hash)
 			continue
 		}
-		if sec.since.seq < p.upTo.seq {
-			p.upTo = sec.since
+		if sec.since.Seq < p.UpTo.Seq {
+			p.UpTo = sec.since
 		}
 		p.leaveOut(sec)
 	}
 	return p
 }
 
-func (p *part) leaveOut(sec *second) {
-	p.count, p.digest = p.count-uint64(len(sec.decided)+len(sec.undecided)), p.digest.Minus(sec.digest)
+func (p *Part) leaveOut(sec *second) {
+	p.Count, p.digest = p.Count-uint64(len(sec.decided)+len(sec.undecided)), p.digest.Minus(sec.digest)
 	if p.sketch != nil {
 		for _, hash := range slices.Concat(sec.decided, sec.undecided) {
 			p.sketch.Remove(hash)

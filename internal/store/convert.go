@@ -1,0 +1,95 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/format4"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/sums"
+)
+
+// loadFormat4 reads a database of format 4 into an empty Store. It is the second step that package format4 lists.
+func (s *Store) loadFormat4() error {
+	old, err := format4.Open(s.fuse, s.path, s.dir.Log)
+	if err != nil {
+		return err
+	}
+	s.converted = true
+	for _, step := range []func(*format4.Database) error{s.copyState, s.copyRecords, s.checkConverted} {
+		if err == nil {
+			err = cmp.Or(step(old), s.fuse.Err())
+		}
+	}
+	return cmp.Or(err, old.Close())
+}
+
+// copyState starts each group's change log afresh at its last change.
+func (s *Store) copyState(old *format4.Database) error {
+	if err := old.Load(append(historyKeys[:], inventoryKey, metaPrefix)); err != nil {
+		return err
+	}
+	s.position, s.values = old.Position, old.Values
+	for id, g := range old.Groups {
+		head := changelog.Point{Seq: g.Last.Seq, Mark: s.position.Mark()}
+		s.addGroup(id, groupState{head: head, floor: head.Seq, saved: savedHeader{g.Header, g.Flush}}, sums.New())
+	}
+	return s.openTables()
+}
+
+func (s *Store) copyRecords(old *format4.Database) error {
+	run := s.tables.NewBaseWriter()
+	defer run.Abort()
+	var g *Group
+	copied, reported := 0, time.Now()
+	err := old.Records(func(id uint32, slot, value []byte) error {
+		if g == nil || g.id != id {
+			g = s.Group(id)
+		}
+		// These strings are parts of Pebble's buffers, and none is kept.
+		r := wire.NewSharingReader(value, codec.TextOf(value))
+		record := paxos.ReadRecord(&r)
+		g.count++
+		g.sums.Add(codec.TextOf(slot), value, codec.TraitsOf(&record), iblt.Digest{})
+		g.conflicts.Set(codec.TextOf(slot), record.Conflicted())
+		if copied++; copied%4096 == 0 && time.Since(reported) > 10*time.Second {
+			s.dir.Log.Info("still converting data of format 4", "records", copied)
+			reported = time.Now()
+		}
+		return cmp.Or(r.Finish(), run.Append(g.id, slot, value), s.fuse.Err())
+	})
+	if err != nil {
+		return err
+	}
+	return s.tables.Ingest(run, func([]byte) error { return s.fuse.Err() })
+}
+
+func (s *Store) checkConverted(old *format4.Database) error {
+	for _, g := range s.allGroups() {
+		if want := old.Groups[g.id].Last; g.count != want.Count || g.sums.Digest != want.Digest {
+			return g.unsound(g.count, g.sums.Digest, want.Count, want.Digest)
+		}
+	}
+	return nil
+}
+
+// removeFormat4 follows the first manifest, and must be durable before the next commit. If that manifest were lost
+// while Pebble's files are there, later tables would pass for those of a conversion that has not ended.
+func (s *Store) removeFormat4() error {
+	names, err := s.fuse.List(s.path)
+	names = slices.DeleteFunc(names, func(name string) bool { return !format4.FileName.MatchString(name) })
+	for _, name := range names {
+		err = cmp.Or(err, s.fuse.Remove(s.fuse.PathJoin(s.path, name)))
+	}
+	if len(names) == 0 || err != nil {
+		return cmp.Or(s.fuse.Err(), err)
+	}
+	err = failstop.SyncDir(s.fuse, s.path)
+	return cmp.Or(s.fuse.Err(), err)
+}

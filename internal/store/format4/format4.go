@@ -1,0 +1,357 @@
+// Package format4 reads the stores of earlier releases.
+//
+// Format 4 kept everything in Pebble, and its logs hold Pebble's batches. It is converted in three steps:
+//
+//  1. The directory is renamed, which keeps the older releases out.
+//  2. Pebble's files and the logs are read, and not changed. The records go to new tables in the same directory, byte
+//     for byte (paxos/format4.go), so replicas that are converted at different times still hold equal ones.
+//  3. The first checkpoint writes a manifest, as at any start. Only then are Pebble's files deleted.
+//
+// Without a manifest the second step starts again from nothing, so a crash at any moment loses only time. The logs and
+// the identity file stay where they are, so the store is judged as it would have been before.
+package format4
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/frame"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/tables"
+	"github.com/verdict-project/verdict/internal/store/wal"
+)
+
+// The first byte of a key of format 4, besides the keys of Store.values. A group is four bytes, big-endian.
+const (
+	markedSpace   = 'e' //              -> the last lineage whose logs have end markers
+	HeaderSpace   = 'h' // group        -> flush that wrote it, replica.Header
+	journalSpace  = 'j' // place        -> for each group, its id and changes
+	LogSpace      = 'l' // group, seq   -> the changes up to seq
+	PositionSpace = 'p' //              -> position, whose token is the sum of a number from each commit
+	RecordSpace   = 'r' // group, slot  -> paxos.Record
+	TallySpace    = 't' //              -> the sum of those numbers, from the commits that Pebble really has
+
+	groupKeyLen = 1 + 4
+)
+
+func groupOf(key []byte) uint32 { return binary.BigEndian.Uint32(key[1:]) }
+
+// FileName matches the names of Pebble's files, and of the lists of their blocks.
+var FileName = regexp.MustCompile(`^(\d+\.(sst|log|blocks)|(MANIFEST|OPTIONS)-\d+|marker\..*|temporary\..*|LOCK)$`)
+
+// Unconverted reports whether a database with these files has yet to be converted.
+func Unconverted(names []string) bool {
+	return !slices.Contains(names, datadir.ManifestName) && slices.ContainsFunc(names, FileName.MatchString)
+}
+
+// Rename renames this node's databases of format 4, damaged ones too. The caller holds the directory's lock.
+// After a crash, the next call renames the rest.
+func Rename(d *datadir.Dir) error {
+	names, err := d.FS.List(d.Path)
+	if err != nil {
+		return failstop.ExplainUnreadable(err)
+	}
+	for _, name := range []string{d.Name, d.Format4Name()} {
+		if slices.Contains(names, name) {
+			if err := checkRoomToConvert(d, d.FS.PathJoin(d.Path, name)); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		role, old := strings.CutSuffix(name, d.Format4Name())
+		if !old || !datadir.DatabaseName.MatchString(name) {
+			continue
+		}
+		to := d.FS.PathJoin(d.Path, role+d.Name)
+		if slices.Contains(names, role+d.Name) {
+			// A backup from before the upgrade was unpacked here. The converted database is the later of the two.
+			found, err := d.Survey()
+			if err != nil {
+				return err
+			}
+			to = d.Damaged(found.LastDamaged + 1)
+			d.Log.Warn("setting aside data of format 4 that lies beside its conversion; remove it", "to", to)
+		} else {
+			d.Log.Info("converting data of format 4; earlier releases can no longer open it", "to", to)
+		}
+		if err := d.Rename(d.FS.PathJoin(d.Path, name), to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRoomToConvert refuses a database of format 4 unless there is room for a second copy of its tables, uncompressed.
+func checkRoomToConvert(d *datadir.Dir, path string) error {
+	names, err := d.FS.List(path)
+	if err != nil || !Unconverted(names) {
+		return failstop.ExplainUnreadable(err)
+	}
+	if err := AbandonConversion(d, path); err != nil {
+		return err
+	}
+	var size uint64
+	for _, name := range names {
+		if failstop.IsTable(name) {
+			size += uncompressedBytes(d, d.FS.PathJoin(path, name))
+		}
+	}
+	if err := d.CheckRoom(datadir.OpenReserveBytes, size); err != nil {
+		return fmt.Errorf("converting data of format 4 needs room for a second copy of it: %w", err)
+	}
+	return nil
+}
+
+// uncompressedBytes returns the size of what one of Pebble's tables holds, or 0 if the table cannot be read. The
+// conversion will then meet that failure, and judge it.
+func uncompressedBytes(d *datadir.Dir, path string) uint64 {
+	file, err := d.FS.Open(path)
+	if err != nil {
+		return 0
+	}
+	var opened io.Closer = file
+	defer func() { _ = opened.Close() }()
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return 0
+	}
+	opts := &pebble.Options{FS: d.FS, Merger: TallyMerger}
+	opts.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), readable, opts.MakeReaderOptions())
+	if err != nil {
+		return 0
+	}
+	opened = table
+	properties, _ := table.ReadPropertiesBlock(context.Background(), nil)
+	return properties.RawKeySize + properties.RawValueSize
+}
+
+// AbandonConversion deletes the tables of a conversion that has not ended.
+func AbandonConversion(d *datadir.Dir, path string) error {
+	names, err := d.FS.List(path)
+	if err != nil || !Unconverted(names) {
+		return failstop.ExplainUnreadable(err)
+	}
+	for _, name := range names {
+		if runs.IsTable(name) {
+			err = cmp.Or(err, d.FS.Remove(d.FS.PathJoin(path, name)))
+		}
+	}
+	return err
+}
+
+// Database is an open database of format 4.
+type Database struct {
+	// Load sets these.
+	Position frame.Position
+	Values   map[string][]byte
+	Groups   map[uint32]Group
+
+	fuse *failstop.Fuse
+	path string
+	db   *pebble.DB
+	old  *pebble.Batch // Pebble's tables, beneath the commits that were only in the logs
+}
+
+// Group is what the database has of a group, besides its records.
+type Group struct {
+	Header replica.Header
+	Flush  uint64 // the commit that wrote the header; 0 if none did
+	Last   Change
+}
+
+// Change is an entry of a group's change log. It says what the group's records must add up to.
+type Change struct {
+	Seq    uint64
+	Digest iblt.Digest
+	Count  uint64
+}
+
+// Open changes no file.
+func Open(fuse *failstop.Fuse, path string, log *slog.Logger) (*Database, error) {
+	db, err := pebble.Open(path, &pebble.Options{
+		FS: fuse, ReadOnly: true, ErrorIfNotExists: true, DisableWAL: true, Merger: TallyMerger, Logger: pebbleLogger{fuse, log},
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			fuse.Blow(fmt.Errorf("%w: %s: %w", failstop.ErrDamaged, info.Path, info.Details))
+		}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Database{Values: map[string][]byte{}, Groups: map[uint32]Group{}, fuse: fuse, path: path, db: db, old: db.NewIndexedBatch()}, nil
+}
+
+// Load replays the logs, and reads the groups and the values whose keys begin with some letters.
+func (c *Database) Load(letters []string) (err error) {
+	for _, step := range []func() error{c.replay, func() error { return c.readValues(letters) }, c.readGroups} {
+		if err == nil {
+			err = cmp.Or(step(), c.fuse.Err())
+		}
+	}
+	return err
+}
+
+// Records follows Load, and visits every record in order of group and slot. The bytes are valid until visit returns.
+func (c *Database) Records(visit func(group uint32, slot, record []byte) error) error {
+	return c.each(RecordSpace, func(key, value []byte) error { return visit(groupOf(key), key[groupKeyLen:], value) })
+}
+
+// Close closes Pebble's files.
+func (c *Database) Close() error { return cmp.Or(c.old.Close(), c.db.Close()) }
+
+// each visits the keys that begin with a byte.
+func (c *Database) each(space byte, visit func(key, value []byte) error) error {
+	it, err := c.old.NewIter(&pebble.IterOptions{LowerBound: []byte{space}, UpperBound: []byte{space + 1}})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		err = visit(it.Key(), it.Value())
+	}
+	return cmp.Or(it.Close(), err)
+}
+
+// readPosition fails if a commit before the position is missing, as after a cut of Pebble's manifest.
+func (c *Database) readPosition() error {
+	var sum tally
+	err := cmp.Or(
+		c.each(PositionSpace, func(_, value []byte) error { return c.Position.Decode(value) }),
+		c.each(TallySpace, func(_, value []byte) error { return sum.MergeNewer(value) }))
+	if err == nil && (c.Position.Flushes == 0 || uint64(sum) != c.Position.Token) {
+		return fmt.Errorf("%w: commits are missing from its logs or its manifest", failstop.ErrDamaged)
+	}
+	return err
+}
+
+func (c *Database) replay() error {
+	if err := c.readPosition(); err != nil {
+		return err
+	}
+	marked := false
+	err := c.each(markedSpace, func(_, value []byte) error {
+		r := wire.NewReader(value)
+		marked = r.Word() == c.Position.Lineage
+		return r.Finish()
+	})
+	if err != nil {
+		return err
+	}
+	commits, err := wal.LaterCommits(c.fuse, c.path, c.Position.Lineage, c.Position.Flushes, marked)
+	if err != nil {
+		return err
+	}
+	for _, commit := range commits {
+		var batch pebble.Batch
+		if err := cmp.Or(batch.SetRepr(commit.Batch), c.old.Apply(&batch, nil)); err != nil {
+			return err
+		}
+	}
+	return c.readPosition()
+}
+
+func (c *Database) readValues(letters []string) (err error) {
+	for _, prefix := range letters {
+		err = cmp.Or(err, c.each(prefix[0], func(key, value []byte) error {
+			c.Values[string(key)] = bytes.Clone(value)
+			return nil
+		}))
+	}
+	return err
+}
+
+func (c *Database) readGroups() error {
+	return cmp.Or(
+		c.each(HeaderSpace, func(key, value []byte) (err error) {
+			if len(value) < codec.WordBytes {
+				return wire.ErrMalformed
+			}
+			g := c.Groups[groupOf(key)]
+			g.Flush = binary.LittleEndian.Uint64(value)
+			g.Header, err = replica.DecodeHeader(value[codec.WordBytes:])
+			c.Groups[groupOf(key)] = g
+			return err
+		}),
+		c.each(LogSpace, func(key, value []byte) error { return c.noteChanges(groupOf(key), value) }),
+		c.each(journalSpace, func(_, value []byte) (err error) {
+			r := wire.NewReader(value)
+			for r.Len() > 0 && err == nil {
+				err = c.noteChanges(r.Uint32(), r.Bytes())
+			}
+			return cmp.Or(err, r.Finish())
+		}))
+}
+
+// noteChanges finds a group's last change.
+func (c *Database) noteChanges(id uint32, encoded []byte) error {
+	r, g := wire.NewReader(encoded), c.Groups[id]
+	for r.Len() > 0 {
+		if change := (Change{r.Uint(), iblt.ReadDigest(&r), r.Uint()}); change.Seq > g.Last.Seq {
+			g.Last = change
+		}
+		_, _ = r.Bytes(), iblt.ReadDigest(&r) // the slot, and its record's hash
+	}
+	c.Groups[id] = g
+	return r.Finish()
+}
+
+// tally adds up the numbers under TallySpace for Pebble.
+type tally uint64
+
+// TallyMerger is the merger that the tables name.
+var TallyMerger = &pebble.Merger{
+	Name: tables.MergerName,
+	Merge: func(_, token []byte) (pebble.ValueMerger, error) {
+		sum := new(tally)
+		return sum, sum.MergeNewer(token)
+	},
+}
+
+func (t *tally) MergeNewer(token []byte) error {
+	if len(token) != codec.WordBytes {
+		return wire.ErrMalformed
+	}
+	*t += tally(binary.LittleEndian.Uint64(token))
+	return nil
+}
+
+func (t *tally) MergeOlder(token []byte) error { return t.MergeNewer(token) }
+
+func (t *tally) Finish(bool) ([]byte, io.Closer, error) {
+	return wire.AppendWord(nil, uint64(*t)), nil, nil
+}
+
+// pebbleLogger passes on what Pebble says.
+type pebbleLogger struct {
+	fuse *failstop.Fuse
+	log  *slog.Logger
+}
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.log.Debug("pebble", "says", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Warn("pebble", "says", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.fuse.Fatalf(format, args...) }

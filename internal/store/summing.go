@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"sync"
+
+	"github.com/verdict-project/verdict/internal/store/sums"
+)
+
+// settle brings the sums up to the head, and returns them. The caller holds g.mu.
+func (g *Group) settle() *sums.Sums {
+	g.settleOlder()
+	g.young.SumAll(&g.sums, g.tellWatches)
+	return &g.sums
+}
+
+// settleOlder brings the sums to the point at which a checkpoint began, and encodes them for it. It must come before
+// the sums take in anything later.
+func (g *Group) settleOlder() {
+	if g.frozen != nil && g.frozen.sums == nil {
+		g.older.SumAll(&g.sums, g.tellWatches)
+		g.frozen.sums = g.sums.Append(spareSums.get(0))
+	}
+}
+
+// sumSome takes in the decisions of one step, and reports whether it did. If not, the group is no longer queued.
+func (g *Group) sumSome() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t := g.young
+	if g.queued = t.HasStepToSum(); g.queued {
+		g.settleOlder()
+		t.SumDecisions(&g.sums, g.tellWatches)
+	}
+	return g.queued
+}
+
+// sumQueue holds the groups that have a step to sum.
+type sumQueue struct {
+	mu     sync.Mutex
+	groups []*Group
+	grew   chan struct{}
+}
+
+func (q *sumQueue) add(g *Group) {
+	q.mu.Lock()
+	q.groups = append(q.groups, g)
+	q.mu.Unlock()
+	select {
+	case q.grew <- struct{}{}:
+	default:
+	}
+}
+
+func (q *sumQueue) run(ctx context.Context) {
+	var groups []*Group
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-q.grew:
+		}
+		q.mu.Lock()
+		groups, q.groups = q.groups, groups[:0]
+		q.mu.Unlock()
+		for _, g := range groups {
+			for g.sumSome() {
+			}
+		}
+	}
+}
