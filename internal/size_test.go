@@ -8,9 +8,8 @@ import (
 	"testing"
 )
 
-func TestNoFurtherPackageOutgrowsTheLimit(t *testing.T) {
+func TestNoPackageOutgrowsTheLimit(t *testing.T) {
 	const mostLines = 4500 // without tests
-	yetToBeSplit := []string{"internal/store"}
 	lines := map[string]int{}
 	for _, f := range slices.DeleteFunc(readSource(t, "internal"), file.isTest) {
 		text, err := os.ReadFile("../" + f.name)
@@ -20,7 +19,7 @@ func TestNoFurtherPackageOutgrowsTheLimit(t *testing.T) {
 		lines[path.Dir(f.name)] += bytes.Count(text, []byte("\n"))
 	}
 	for folder, n := range lines {
-		if n > mostLines && !slices.Contains(yetToBeSplit, folder) {
+		if n > mostLines {
 			t.Errorf("%s has %d lines, and may have %d: give one of its concerns a package", folder, n, mostLines)
 		}
 	}

@@ -9,7 +9,7 @@
 could tell, and a reboot ends it. Even after a clean stop, up to 8 MiB of decisions were in the logs alone.
 
 **Fix.** Each log ends in an end marker, and a commit is written only in front of a marker that is durable
-(`store/wal.go`). So a crash leaves a marker, and a cut that takes any byte of a commit leaves none. A log that is
+(`wal/wal.go`). So a crash leaves a marker, and a cut that takes any byte of a commit leaves none. A log that is
 missing or has no marker is damage. A clean stop moves everything to the tables, where a salvage finds it.
 
 **What cannot be known.** A log of release 0.1.0 has no marker until this release has opened it once; until then only
