@@ -16,6 +16,10 @@ import (
 const (
 	// A link in use is pinged in every pingInterval, which shows its distance and that it is alive.
 	pingInterval = time.Second
+	// After its firstPings, a sound link on which no call waits is pinged only in every quietPingInterval. Thousands of
+	// clients that each ask a node once a second would otherwise double its packets.
+	firstPings        = 3
+	quietPingInterval = 10 * time.Second
 	// deadTimeout is how long a dial may take, and a ping while nothing else is heard. Another connection
 	// is then sought, because after a long cut TCP's own backoff would take minutes to mend this one.
 	deadTimeout = 2 * time.Second
@@ -207,6 +211,12 @@ func (l *link) mayBeBalancer() bool {
 	return m == nil || !slices.ContainsFunc(m.Nodes, func(n topology.Node) bool { return n.Address == l.address })
 }
 
+// needsPing reports whether a link in use is in any doubt, or has not had its distance measured for a while.
+func (l *link) needsPing(now time.Time) bool {
+	return len(l.pending) > 0 || l.suspect || l.pings.count < firstPings || l.pingTook >= maxRoundTrip ||
+		now.Sub(l.pingedAt) >= quietPingInterval
+}
+
 // keepAlive runs in every pingInterval for as long as conn is the link's stream.
 func (l *link) keepAlive(conn stream.Caller) {
 	if conn != l.conn {
@@ -226,7 +236,7 @@ func (l *link) keepAlive(conn stream.Caller) {
 	case now.Sub(l.wantedAt) >= idleTimeout && len(l.queue) == 0 && (l.silent || !inUse):
 		l.replace(nil)
 		return
-	case (inUse || l.mayBeBalancer()) && !l.pinging: // behind a balancer, the next call may have no other stream to go to
+	case (inUse && l.needsPing(now) || l.mayBeBalancer()) && !l.pinging: // behind a balancer, the next call may have no other stream to go to
 		l.pinging, l.pingedAt, l.heardAt = true, now, now
 		l.request(stream.Ping, func(_ stream.Reply, took time.Duration) {
 			l.pings.add(took)

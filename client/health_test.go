@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -213,5 +214,26 @@ func TestAClientWithNoMapGetsPastFarDeadEndpointsToOneThatItHasNeverDialled(t *t
 		calls := s.offer(1, time.Second, time.Minute)
 		calls.Wait()
 		atMost(t, "the wait", calls.longest, 2*time.Second)
+	})
+}
+
+func TestAQuietClientSeldomPingsAndStillLeavesAFrozenNodeAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 5)
+		s.offer(7, 5*time.Second, time.Minute).Wait()
+		s.tallies()
+		s.offer(7, time.Minute, time.Minute).Wait()
+		for i, node := range s.tallies() {
+			if node.pings < 5 || node.pings > 10 {
+				t.Errorf("node %d had %d pings in a minute", i, node.pings)
+			}
+		}
+
+		frozen := behaviour{thaw: make(chan struct{})}
+		defer close(frozen.thaw)
+		s.set(frozen, 0)
+		calls := s.offer(7, 20*time.Second, time.Minute)
+		calls.Wait()
+		atMost(t, "the wait", calls.longest, 500*time.Millisecond)
 	})
 }

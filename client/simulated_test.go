@@ -54,6 +54,7 @@ type simulatedNode struct {
 // tally is what a node has seen.
 type tally struct {
 	refused      int
+	pings        int
 	served       []string // proposals, in their order
 	longestQueue time.Duration
 }
@@ -258,6 +259,9 @@ func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, ti
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reply := stream.Reply{ID: call.ID, MapVersion: s.layout.Version}
+	if call.Kind == stream.Ping.Kind && call.Slot == stream.Ping.Slot {
+		n.pings++
+	}
 	switch {
 	case call.Kind == stream.GetMap:
 		reply.Outcome, reply.Value = stream.Decided, string(s.layout.Marshal())
