@@ -33,7 +33,7 @@ type clientStream struct {
 	closed         atomic.Bool
 }
 
-// serveStream takes r's connection over, and serves it until the client hangs up or the node
+// serveStream takes r's connection over, and has it served until the client hangs up or the node
 // stops. A stop cuts it off at once: the client then takes its calls to other nodes,
 // which is quicker than any grace.
 func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
@@ -44,40 +44,56 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	x := exchangeOf(r.Context())
 	x.memory.Shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
 	s := &clientStream{api: a, from: x.caller, calls: &x.memory, replies: x.memory.Sibling()}
-	defer s.replies.Release()
 	conn, err := stream.Accept(meteredHijacker{w, s.replies}, access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)})
 	if err != nil {
 		return // the client has gone
 	}
 	s.deliver = conn.Send
-	defer s.closed.Store(true)
 	x.conn.Switch()
-	defer conn.Close()
-	defer context.AfterFunc(a.gate.stopping, conn.Close)()
 	open, cancel := a.gate.whileWanted(r.Context())
-	defer cancel()
-	defer context.AfterFunc(open, conn.Close)()
-	for deadline := time.Now(); ; {
-		if time.Until(deadline) < edge.IdleTimeout/2 {
-			deadline = time.Now().Add(edge.IdleTimeout)
-			conn.SetReadDeadline(deadline)
+	context.AfterFunc(open, conn.Close)
+	unwatch, idle := context.AfterFunc(a.gate.stopping, conn.Close), time.AfterFunc(edge.IdleTimeout, conn.Close)
+	postponed := time.Now()
+	go x.conn.ReadOnInput(func() (rests bool) {
+		for s.serveBurst(open, x.conn, conn) {
+			if time.Since(postponed) > edge.IdleTimeout/2 {
+				postponed = time.Now()
+				idle.Reset(edge.IdleTimeout)
+			}
+			if conn.Quiet() && x.conn.Drained() {
+				return true
+			}
 		}
-		conn.AwaitRoom()
-		calls, err := conn.Receive()
-		if err != nil {
-			return
-		}
-		if _, lapsed := a.gate.identify(s.from); lapsed != nil {
-			return // the client dials again, perhaps with a newer credential
-		}
-		x.conn.ResetReceived()
-		burst := a.gate.beginBurst()
-		for i := range calls {
-			x.conn.NoteValue(len(calls[i].Value))
-			s.serveCall(open, burst, &calls[i])
-		}
-		burst.End()
+		return false
+	}, func() {
+		s.closed.Store(true)
+		cancel()
+		unwatch()
+		idle.Stop()
+		conn.Close()
+		s.replies.Release()
+		s.calls.Release()
+	})
+}
+
+// serveBurst waits for calls and begins them. It reports whether the stream goes on.
+func (s *clientStream) serveBurst(open context.Context, socket *edge.Conn, conn *stream.NodeEnd) bool {
+	conn.AwaitRoom()
+	calls, err := conn.Receive()
+	if err != nil {
+		return false
 	}
+	if _, lapsed := s.gate.identify(s.from); lapsed != nil {
+		return false // the client dials again, perhaps with a newer credential
+	}
+	socket.ResetReceived()
+	burst := s.gate.beginBurst()
+	for i := range calls {
+		socket.NoteValue(len(calls[i].Value))
+		s.serveCall(open, burst, &calls[i])
+	}
+	burst.End()
+	return true
 }
 
 // servePosted answers one call that came as a request of its own.

@@ -4,11 +4,7 @@ import (
 	"net"
 
 	"github.com/verdict-project/verdict/internal/server/h2"
-	"github.com/verdict-project/verdict/internal/transport/socket"
 )
-
-// A quiet connection in HTTP/2 has a goroutine only while it has input. Otherwise each collection of garbage would walk and
-// shrink thousands of stacks, for long enough to set the 99th percentile (journal/where-packets-are-dear.md).
 
 // serveHTTP2 returns when the connection ends, or first rests.
 func (a *acceptor) serveHTTP2(c *Conn, plain net.Conn) {
@@ -20,28 +16,10 @@ func (a *acceptor) serveHTTP2(c *Conn, plain net.Conn) {
 	}, a.http2(c))
 	c.http2.Start(a.open)
 	a.serving.Add(1)
-	var onInput func()
-	read := func() {
-		h2.GrowStack(0)
-		a.readHTTP2(c, onInput)
-	}
-	onInput = func() { go read() }
-	read()
-}
-
-// readHTTP2 reads until the connection ends, or until it rests and onInput is sure to be called.
-func (a *acceptor) readHTTP2(c *Conn, onInput func()) {
-	resting := false
-	defer func() {
-		if !resting {
-			c.http2.Close()
-			a.serving.Done()
-		}
-	}()
-	defer ContainPanic(a.log, c) // before Close, which might wait for a lock that a panic inside the node has left held
-	for !resting && c.http2.Read() {
-		resting = socket.OnInput(c.Conn, onInput)
-	}
+	c.ReadOnInput(c.http2.Read, func() {
+		c.http2.Close()
+		a.serving.Done()
+	})
 }
 
 // beforeWaiting is for a connection's reader. In HTTP/2 it sends the requests that have been read on their way.

@@ -12,7 +12,7 @@ import (
 // record, Gather reads on while the connection beneath TLS pretends that its deadline has passed.
 //
 // It is for the one goroutine that reads the connection.
-type Gatherer struct{ shut bool }
+type Gatherer struct{ shut, drained bool }
 
 // errShut is temporary, and so leaves a tls.Conn as it was.
 var errShut net.Error = shutError{}
@@ -38,11 +38,14 @@ func (g *Gatherer) Gather(secured io.Reader, b []byte) (int, error) {
 	for more := n; more > 0 && err == nil && n < len(b); n += more {
 		more, err = secured.Read(b[n:])
 	}
-	if g.shut = false; err == errShut {
+	if g.shut, g.drained = false, err == errShut; g.drained {
 		err = nil
 	}
 	return n, err
 }
+
+// Drained reports whether the last Gather left no whole record in the TLS connection.
+func (g *Gatherer) Drained() bool { return g.drained }
 
 // Beneath returns the connection to put TLS on.
 func (g *Gatherer) Beneath(c net.Conn) net.Conn { return beneath{c, g} }

@@ -54,10 +54,13 @@ type Conn[Out, In message] struct {
 	// minus sign at the node's end.
 	balance atomic.Int64
 	gap     atomic.Int64 // the time to leave after each write
+	// A stream is busy once it has received busyCalls at a time. Until then its writer lasts only while there is output.
+	busy atomic.Bool
 
 	mu      sync.Mutex
 	backlog []byte
 	closed  bool
+	writing bool      // the writer's goroutine exists
 	filled  sync.Cond // the backlog has something in it
 	drained sync.Cond // the writer has taken the backlog
 }
@@ -71,7 +74,6 @@ type (
 func newConn[Out, In message](socket net.Conn, reader *bufio.Reader, decode func([]byte) (In, error), maxBytes uint32) *Conn[Out, In] {
 	c := &Conn[Out, In]{socket: socket, reader: reader, decode: decode, maxBytes: maxBytes}
 	c.filled.L, c.drained.L = &c.mu, &c.mu
-	go c.write()
 	return c
 }
 
@@ -84,6 +86,10 @@ func (c *Conn[Out, In]) Send(m Out) {
 		start := len(c.backlog)
 		c.backlog = m.append(append(c.backlog, make([]byte, headerBytes)...))
 		binary.BigEndian.PutUint32(c.backlog[start:], uint32(len(c.backlog)-start-headerBytes))
+		if !c.writing {
+			c.writing = true
+			go c.write()
+		}
 	}
 	c.mu.Unlock()
 	c.filled.Signal()
@@ -103,7 +109,6 @@ func (c *Conn[Out, In]) AwaitRoom() {
 }
 
 func (c *Conn[Out, In]) write() {
-	defer c.Close()
 	var batch []byte
 	for {
 		if cap(batch) > keptBytes {
@@ -113,17 +118,22 @@ func (c *Conn[Out, In]) write() {
 			return
 		}
 		if _, err := c.socket.Write(batch); err != nil {
+			c.Close()
 			return
 		}
 		time.Sleep(time.Duration(c.gap.Load()))
 	}
 }
 
-// take waits for a backlog and swaps it for spare. It returns nil once closed.
+// take waits for a backlog and swaps it for spare. It returns nil if the writer is to end.
 func (c *Conn[Out, In]) take(spare []byte) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.backlog) == 0 && !c.closed {
+		if !c.busy.Load() {
+			c.backlog, c.writing = spare, false
+			return nil
+		}
 		c.filled.Wait()
 	}
 	if n := c.balance.Load(); max(n, -n) > busyCalls {
@@ -156,13 +166,14 @@ func (c *Conn[Out, In]) Receive() ([]In, error) {
 	}
 	c.balance.Add(-int64(len(c.received)))
 	if len(c.received) > busyCalls {
+		c.busy.Store(true)
 		c.reader = bufio.NewReaderSize(c.reader, busyReadBytes) // which returns a reader of that size as it is
 	}
 	return c.received, nil
 }
 
-// SetReadDeadline says when Receive fails if it is still waiting.
-func (c *Conn[Out, In]) SetReadDeadline(t time.Time) { c.socket.SetReadDeadline(t) }
+// Quiet reports whether the stream has never been busy, and holds no input. It is for the goroutine that calls Receive.
+func (c *Conn[Out, In]) Quiet() bool { return !c.busy.Load() && c.reader.Buffered() == 0 }
 
 // frameBuffered reports whether a message can be received without waiting.
 func (c *Conn[Out, In]) frameBuffered() bool {
