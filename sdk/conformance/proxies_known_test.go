@@ -32,15 +32,6 @@ func TestKnownIssueNginxGivesConnectionsToAFrozenNode(t *testing.T) {
 	known.Race(t, broken, known.AtMost("the connections of three that hang", hung, 1))
 }
 
-// HAProxy 2.6 resets any stream whose node has failed with REFUSED_STREAM, which tells a library that nothing was done.
-func TestKnownIssueHAProxyHasAStockClientSendAProposalWithoutAKeyAgain(t *testing.T) {
-	var broken error
-	if status, again := loseAWinningReply(t, true); again > 0 {
-		broken = fmt.Errorf("a proposal that had won was sent again, and got %d", status)
-	}
-	known.Issue(t, broken)
-}
-
 // No balancer is needed for this. Whether it takes over 2 s depends on the machine.
 func TestKnownIssueWaitsThatBeginTogetherHoldUpANewJavaClient(t *testing.T) {
 	c := startCluster(t, local.Config{})

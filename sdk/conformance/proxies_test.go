@@ -67,7 +67,7 @@ func (c *cluster) runProxy(t *testing.T, file, config string, replacements ...st
 	web, passthrough = fmt.Sprint("127.0.0.1:", ports.First), fmt.Sprint("127.0.0.1:", ports.First+1)
 	config = strings.NewReplacer(append(replacements,
 		"10.0.0.1:7400", c.Nodes[0].Addr, "10.0.0.2:7400", c.Nodes[1].Addr, "10.0.0.3:7400", c.Nodes[2].Addr,
-		"listen 443", "listen "+web, "bind :443", "bind "+web, "bind :7400", "bind "+passthrough,
+		"listen 443", "listen "+web, "bind :443", "bind "+web, "bind :7400", "bind "+passthrough, "abns@verdict-once", "abns@verdict-once-"+fmt.Sprint(ports.First),
 		"/etc/verdict/proxy.pem", c.file("node-n0.pem"), "/etc/verdict/ca.pem", c.file("ca.pem"),
 	)...).Replace(config)
 
