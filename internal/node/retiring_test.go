@@ -160,6 +160,43 @@ func TestARecoveryGivesEveryGroupTheSealsOfAnyUnlessAnImportIsToComeFirst(t *tes
 	}
 }
 
+// The seal is ordered while group 1 has no majority, as a nightly job would do.
+func TestASealThatWasUnderWayDoesNotOvertakeTheImportAfterARecovery(t *testing.T) {
+	t.Parallel()
+	onWires(t, 7, 2, func(t *testing.T, w *wired) {
+		paid := w.nameIn(1, "day/paid")
+		w.expect(0, propose(paid, "first", "v"), node.Won, "v")
+		var lost, both []int
+		for i := range w.members {
+			_, inControl := w.layout.SeatOf(0, uint32(i+1))
+			if _, seated := w.layout.SeatOf(1, uint32(i+1)); seated && inControl {
+				both = append(both, i)
+			} else if seated {
+				lost = append(lost, i)
+			}
+		}
+		w.stop(append(lost, both...)[:3]...)
+		w.eventually(func() error {
+			_, err := w.members[both[len(both)-1]].Books().Carry(t.Context(), books.Order{Span: stream.Span{Span: seal.Prefix("day/")}})
+			return err
+		})
+		time.Sleep(5 * time.Second)
+		for i, m := range w.members {
+			if m.Node != nil {
+				w.stop(i)
+			}
+		}
+		for _, i := range append(lost, both...) {
+			w.setDisk(i, vfs.NewCrashableMem())
+		}
+		w.recover(recovery.Choices{SealLater: true}, w.all()...)
+		w.start(w.all()...)
+		w.ready(w.all()...)
+		time.Sleep(30 * time.Second)
+		w.expect(0, propose(paid, "first", "v"), node.Won, "v")
+	})
+}
+
 // nameIn returns a name of a group that begins with a prefix.
 func (c *cluster) nameIn(group uint32, name string) string {
 	for c.layout.GroupOf(name) != group {

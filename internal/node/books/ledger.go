@@ -63,14 +63,18 @@ func (k *Keeper) known() Ledger {
 	return k.ledger
 }
 
-// learn takes in a decided version. A recovery pauses every rule, since it may have lost the version that ended one.
+// learn takes in a decided version. A recovery pauses every rule, since it may have lost the version that ended one. It also
+// drops the seals that were under way, which would call a lost decision void before an import could restore it.
 func (k *Keeper) learn(text []byte) error {
 	var l Ledger
 	if err := json.Unmarshal(text, &l); err != nil {
 		return fmt.Errorf("the ledger of seals cannot be read: %w", err)
 	}
-	for i := range l.Rules {
-		l.Rules[i].Paused = l.Rules[i].Paused || l.Cluster != k.maps.Map().Cluster.String()
+	if l.Cluster != k.maps.Map().Cluster.String() {
+		for i := range l.Rules {
+			l.Rules[i].Paused = true
+		}
+		l.UnderWay = slices.DeleteFunc(l.UnderWay, func(p Pending) bool { return !p.Retire })
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
