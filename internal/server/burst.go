@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // This file is the gate for requests that have no goroutine of their own. Such a request allocates nothing here.
@@ -29,7 +30,7 @@ type tracer interface{ trace() slow.Trace }
 func (x *exchange) trace() slow.Trace     { return slow.TraceOf(x.request.Header) }
 func (c *slotCall) trace() slow.Trace     { return c.named }
 func (part *batchPart) trace() slow.Trace { return part.of.exchange.trace() }
-func (*streamCall) trace() slow.Trace     { return slow.Trace{} }
+func (c *streamCall) trace() slow.Trace   { return slow.Trace(*cmp.Or(c.named, new(stream.Trace))) }
 
 // gateBurst takes requests that arrived together, as a [node.Burst] does. It is for one
 // goroutine, which must not block before End.

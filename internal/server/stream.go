@@ -152,12 +152,15 @@ func (s *clientStream) serveCall(open context.Context, burst *gateBurst, call *s
 	if call.Kind == stream.Read && call.Wait > 0 {
 		req.Wait, size = call.Wait, size+waitBytes
 	}
+	if call.Trace != nil {
+		size += len(call.Trace.Parent) + len(call.Trace.RequestID)
+	}
 	if !s.calls.Grow(size) {
 		s.send(stream.Reply{ID: id, Outcome: stream.Overloaded, MapVersion: s.node.Map().Version})
 		return
 	}
 	c := streamCalls.Get().(*streamCall)
-	*c = streamCall{stream: s, id: id, bytes: size}
+	*c = streamCall{stream: s, id: id, bytes: size, named: call.Trace}
 	switch {
 	case call.Kind == stream.Probe:
 		s.probe(call.Slot, c)
@@ -195,6 +198,7 @@ type streamCall struct {
 	stream *clientStream
 	id     uint64
 	bytes  int // that it has reserved
+	named  *stream.Trace
 }
 
 var streamCalls = sync.Pool{New: func() any { return new(streamCall) }}
