@@ -5,7 +5,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/frame"
-	"github.com/verdict-project/verdict/internal/store/markers"
 	"github.com/verdict-project/verdict/internal/store/recent"
 )
 
@@ -33,7 +32,7 @@ func (f *draft) enter(g *Group) {
 }
 
 func (f *draft) setMarkers(g *Group, now *seal.Markers) {
-	f.Markers(markers.Added(g.markers, now))
+	f.Markers(now.Since(g.markers))
 	g.committing = now
 }
 

@@ -11,20 +11,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// Added returns the markers of a set that an earlier state of it did not cover. A commit stores only those.
-func Added(before, now *seal.Markers) (added *seal.Markers) {
-	var news []seal.Marker
-	old := before.List() // in the same order, so most markers take one comparison
-	for m := range now.All {
-		if (len(old) == 0 || old[0] != m) && before.StageOf(m.Span) < m.Stage {
-			news = append(news, m)
-		} else {
-			old = old[slices.Index(old, m)+1:]
-		}
-	}
-	return added.With(news...)
-}
-
 // Group is what a checkpoint stores of one group's markers.
 type Group struct {
 	ID  uint32

@@ -26,7 +26,7 @@ func TestRangesAndEncodingsAgreeWithTheCore(t *testing.T) {
 		var before *seal.Markers
 		before = before.With(rapid.SliceOfN(marker, 0, 5).Draw(t, "before")...)
 		now := before.With(rapid.SliceOfN(marker, 1, 5).Draw(t, "added")...)
-		if got := before.Merge(Added(before, now)); !slices.Equal(got.List(), now.List()) {
+		if got := before.Merge(now.Since(before)); !slices.Equal(got.List(), now.List()) {
 			t.Fatalf("a replay gives %v in place of %v", got.List(), now.List())
 		}
 		groups, err := Decode(Encode([]Group{{1, before, nil}, {7, now, before.Retired()}}))

@@ -81,7 +81,7 @@ func NewlyRetired(before, now *seal.Markers) Ranges {
 		watermarks[seal.Span{Kind: m.Span.Kind, Prefix: m.Span.Prefix}] = m.Span.Watermark
 	}
 	var all []runs.Bounds
-	for m := range Added(before.Retired(), now.Retired()).All {
+	for m := range now.Retired().Since(before.Retired()).All {
 		for _, r := range m.Span.Ranges(watermarks[seal.Span{Kind: m.Span.Kind, Prefix: m.Span.Prefix}]) {
 			all = append(all, runs.Bounds(r))
 		}
