@@ -192,7 +192,7 @@ func TestTwoSnapshotsFromBeforeAVouchForADrainedNodeDecideNothingAgain(t *testin
 		c.allReplicasAre(i, diagnosis.Unknown)
 		c.members[i].Replicas().Vouch()
 	}
-	c.refuses(0, propose("slot", "first", "x"), "1 of 5 replicas vote")
+	c.refuses(0, propose("slot", "first", "x"), "A node that was drained can do without only one of them")
 	c.declareLost(2)
 	c.ready(3, 4)
 	c.expect(0, propose("slot", "first", "x"), node.Won, "x")

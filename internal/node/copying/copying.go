@@ -81,10 +81,11 @@ type source struct {
 	unanswered time.Time
 	behind     time.Time // when a page last showed that it does not vote, or lags far behind this replica
 
-	heard      time.Time
-	joined     bool
-	standing   replica.Standing
-	inheriting bool // it has claimed the seat from an earlier holder, and has yet to vote
+	heard       time.Time
+	joined      bool
+	standing    replica.Standing
+	unwitnessed bool
+	inheriting  bool // it has claimed the seat from an earlier holder, and has yet to vote
 	// succession says what a new holder has inherited.
 	succession replica.Succession
 }
@@ -419,7 +420,7 @@ func (g *Group) countEntries(page *replica.PullReply, learned int) {
 func (g *Group) noteSource(s *source, page *replica.PullReply, now time.Time) {
 	voted := s.voting()
 	s.heard, s.joined, s.standing = now, page.Joined, page.Standing
-	s.inheriting, s.succession = page.Inheriting, page.Succession
+	s.inheriting, s.succession, s.unwitnessed = page.Inheriting, page.Succession, page.Unwitnessed
 	if !voted && s.voting() {
 		g.owner.SolicitAgain() // it has dropped what it was asked until now
 	}

@@ -28,6 +28,8 @@ const (
 	entitled ReplicaState = "entitled"
 	// These two list the Unknown ones again: by the disks that are in doubt, and as the arguments of a vouch.
 	suspects, vouches ReplicaState = "suspects", "vouches"
+	// lateVouches has those arguments in place of vouches for a disk that was parked: see rule 4 of replica/parking.go.
+	lateVouches ReplicaState = "late vouches"
 )
 
 // current counts the disks that are known to be current.
@@ -38,7 +40,10 @@ func (g *Group) census() census {
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
 		s, own, handOver := g.copying.Said(paxos.Seat(seat)), paxos.Seat(seat) == header.Seat, layout.Groups[g.id][seat]
 		state, inheriting, former := stateOf(s.Joined, s.Standing), s.Inheriting, g.formerHolder(paxos.Seat(seat))
-		succession := s.Succession
+		succession, list := s.Succession, vouches
+		if own && header.Unwitnessed || !own && s.Unwitnessed {
+			list = lateVouches
+		}
 		if own {
 			state, inheriting, succession = g.State(), !header.Joined && handOver.Moving() && handOver.Node == g.node.ID, &header.Succession
 		}
@@ -67,9 +72,9 @@ func (g *Group) census() census {
 		reach[state] = append(reach[state], holder.Address)
 		if names := g.node.AlsoInDoubt(succession, incarnation.Holder); state == Unknown && inheriting && len(names) > 0 {
 			reach[suspects] = append(reach[suspects], holder.Address+" (or of "+strings.Join(names, " or ")+", whose seat it is taking over)")
-			reach[vouches] = append(reach[vouches], holder.Address+" --also "+strings.ReplaceAll(strings.Join(names, " --also "), "#", `\#`))
+			reach[list] = append(reach[list], holder.Address+" --also "+strings.ReplaceAll(strings.Join(names, " --also "), "#", `\#`))
 		} else if state == Unknown {
-			reach[suspects], reach[vouches] = append(reach[suspects], holder.Address), append(reach[vouches], holder.Address)
+			reach[suspects], reach[list] = append(reach[suspects], holder.Address), append(reach[list], holder.Address)
 		}
 	}
 	return reach
@@ -220,11 +225,14 @@ func cures(c census, m missing, size int) string {
 	} else if c.current()+len(c[Unknown]) > majority {
 		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk, or give it up with 'verdict node lost " + strings.Join(awaited, " ") + "'."
 	}
-	enough := c[vouches][:majority-c.current()]
+	enough, next := slices.Concat(c[vouches], c[lateVouches])[:majority-c.current()], " Or"
+	if len(enough) > len(c[vouches]) && len(awaited) > 1 {
+		next = " A node that was drained can do without only one of them. If one is lost for good, start it on an empty disk, or give it up with 'verdict node lost'. Then"
+	}
 	if len(enough) == 1 {
-		text += " Or, if one of those in doubt is certainly current, run for it:"
+		text += next + ", if one of those in doubt is certainly current, run for it:"
 	} else {
-		text += fmt.Sprintf(" Or, if %d of those in doubt are certainly current, run for each:", len(enough))
+		text += next + fmt.Sprintf(", if %d of those in doubt are certainly current, run for each:", len(enough))
 	}
 	return text + " verdict node vouch --endpoints " + strings.Join(enough, "; verdict node vouch --endpoints ")
 }
@@ -270,7 +278,7 @@ func (g *Group) explain(c census, m missing) string {
 		return text + "; the others are catching up"
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
 		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too many others were lost to tell. "+
-			"If that disk is certainly current, run: verdict node vouch --endpoints %s", c[suspects][0], c[vouches][0])
+			"If that disk is certainly current, run: verdict node vouch --endpoints %s", c[suspects][0], slices.Concat(c[vouches], c[lateVouches])[0])
 	case len(lost) > 0 && len(c[Behind])+len(c[Blank])+len(m.lingering) >= majority:
 		return text + "; first start " + commas(m.lingering) + " once more on its own disk, though it has been removed. " +
 			"If that disk is lost too, so may decisions be. To go on regardless, " + adviseRecovery
