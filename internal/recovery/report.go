@@ -113,6 +113,17 @@ func (r *Report) groups() (lines []string) {
 	if groups := r.Groups[replica.Wounded]; len(groups) > 0 {
 		lines = append(lines, count(len(groups), "group", "groups")+" MAY HAVE LOST DECISIONS, and would decide those slots again: "+ranges(groups))
 	}
+	for _, s := range r.surveys {
+		nameless := 0
+		groups := slices.DeleteFunc(slices.Clone(r.Groups[replica.Wounded]), func(group uint32) bool { return s.Groups[group].Nameless == 0 })
+		for _, group := range groups {
+			nameless += s.Groups[group].Nameless
+		}
+		if nameless > 0 {
+			lines = append(lines, "The log of "+s.Node+" shows "+count(nameless, "recent decision whose name is", "recent decisions whose names are")+
+				" damaged. Each IS LOST unless another disk has it, so check your own records for these groups: "+ranges(groups))
+		}
+	}
 	return lines
 }
 

@@ -63,6 +63,8 @@ type Holdings struct {
 	Records uint64 `json:"records"`
 	// Salvaged counts the records in damaged files, where one slot may have several.
 	Salvaged uint64 `json:"salvaged,omitempty"`
+	// Nameless counts the decisions that its logs show, and whose names and values are damaged.
+	Nameless int `json:"nameless,omitempty"`
 	// Marked is set if it has a marker, which may be all that is left of a retired span.
 	Marked bool `json:"marked,omitempty"`
 	// Resumed is set if the replica may have voted, or copied a vote, since the directory left the cluster RecoveredFrom.
@@ -133,6 +135,11 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	for group, found := range markers {
 		salvaged(group, 0, found != nil)
 		s.markers = s.markers.Merge(found)
+	}
+	for _, group := range dir.Nameless {
+		held := s.Groups[group]
+		held.Nameless++
+		s.Groups[group] = held
 	}
 	s.LogEnds = s.logs.Ends()
 	s.Retired, s.Sealed = spansByStage(s.markers)

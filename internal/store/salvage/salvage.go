@@ -74,6 +74,8 @@ type Salvager struct {
 	Now func() time.Time
 	// LogsOnly is the path of a database whose tables are sound, and need no salvage.
 	LogsOnly string
+	// Nameless has the group of each logged decision whose name and value cannot be read.
+	Nameless []uint32
 	// Markers are those that have been found, by group, as a disk may hold them that has lost records.
 	Markers map[uint32]*seal.Markers
 
@@ -136,20 +138,21 @@ func (sv *Salvager) readDirectory(from string) (unread error) {
 	for _, log := range logs {
 		sv.lineages = append(sv.lineages, wal.LineageOf(log))
 	}
-	votes, lost := map[changeID][2][]byte{}, 0
+	votes, lost := map[changeID][2][]byte{}, []uint32(nil)
 	for _, commit := range wal.CommitsIn(logs, sv.lineages...) {
 		if len(commit.Batch) > 0 && commit.Batch[0] == frame.Format {
 			// A log is reused, so old commits lose their votes in the ordinary way. The tables have their decisions.
 			if orphans := sv.readFrame(commit, votes); commit.Number > checkpointed.Flushes {
-				lost += orphans
+				lost = append(lost, orphans...)
 			}
 		} else {
 			format4.SalvageCommit(commit.Batch, sv.add)
 		}
 	}
-	if lost > 0 && unread == nil {
+	if len(lost) > 0 && unread == nil {
+		sv.Nameless = append(sv.Nameless, lost...)
 		sv.dir.Log.Warn("the logs show decisions whose names and values cannot be read; each is lost unless a table or another disk has the decision or its vote",
-			"in", from, "decisions", lost)
+			"in", from, "decisions", len(lost))
 	}
 	sv.handOver()
 	sv.done[from] = unread == nil
@@ -221,8 +224,8 @@ type changeID struct {
 	seq     uint64
 }
 
-// readFrame keeps each vote's slot and record for its mark. A mark whose vote is lost names no slot, and is only counted.
-func (sv *Salvager) readFrame(commit wal.Entry, votes map[changeID][2][]byte) (orphans int) {
+// readFrame keeps each vote's slot and record for its mark. A mark whose vote is lost names no slot, so only its group is returned.
+func (sv *Salvager) readFrame(commit wal.Entry, votes map[changeID][2][]byte) (orphans []uint32) {
 	var f frame.Reader
 	for f.Begin(commit.Batch); f.Next(); {
 		switch f.Kind {
@@ -233,7 +236,7 @@ func (sv *Salvager) readFrame(commit wal.Entry, votes map[changeID][2][]byte) (o
 			if vote, found := votes[changeID{commit.Lineage, f.Group, f.Seq - f.Back}]; found && int(f.Skip) <= len(vote[1]) {
 				sv.add(f.Group, vote[0], frame.AppendMarked(nil, vote[1], f.Skip))
 			} else {
-				orphans++
+				orphans = append(orphans, f.Group)
 			}
 		case frame.OpMarkers:
 			sv.addMarkers(f.Group, f.Added)

@@ -84,6 +84,8 @@ type Dir struct {
 	Owner Owner
 	// Recoveries are those that the directory has been through, or is in.
 	Recoveries []Recovery
+	// Nameless is as in [salvage.Salvager], for the last Salvage.
+	Nameless []uint32
 
 	opts  store.Options
 	lock  io.Closer
@@ -270,6 +272,7 @@ func (d *Dir) Salvage(ctx context.Context, state State, take func(group uint32, 
 		case <-time.After(salvage.BadSectorPatience / 4):
 		}
 	}
+	d.Nameless = sv.Nameless
 	return sv.Markers, err
 }
 

@@ -1,0 +1,63 @@
+package recovery_test
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/recovery"
+	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/failstop"
+)
+
+// Nodes a and c have decided a slot, and b has not heard. Then c loses its disk, and the vote in a's log rots.
+func TestAPlanReportsADecisionWhoseVoteIsDamaged(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	m := newMachine(t, disk, 1)
+	s, err := m.open(m.layout)
+	must(t, err)
+	ballot, proposal := paxos.Ballot{Round: 1}, paxos.Proposal{Key: "k", Value: "the vote"}
+	vote := paxos.Record{Promised: ballot, Voted: ballot, Proposal: proposal}
+	for _, w := range []replica.Write{{Slot: "paid", Now: vote}, {Slot: "paid", Was: vote, Now: paxos.Decision(proposal)}} {
+		must(t, s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Writes: []replica.Write{w}}}}))
+	}
+	m.disk, m.counters = disk.CrashClone(vfs.CrashCloneCfg{}), t.TempDir()
+	must(t, s.Close())
+	m.spoilText(proposal.Value)
+
+	b := m.emptySurvey("b")
+	header := replica.Header{Seat: 1, Joined: true, Epoch: replica.Epoch{{Holder: 1}, {Holder: 2}, {Holder: 3}}}
+	b.Owner.Cluster, b.Groups[0] = m.layout.Cluster.String(), recovery.Holdings{Header: header.Append(nil)}
+	_, report, err := recovery.NewPlan(m.layout, []*recovery.Survey{m.survey("a"), b}, recovery.Choices{})
+	must(t, err)
+	for _, want := range []string{"1 group MAY HAVE LOST DECISIONS", "The log of a shows 1 recent decision whose name is damaged"} {
+		if !strings.Contains(report.String(), want) {
+			t.Errorf("the report does not say %q:\n%s", want, report)
+		}
+	}
+}
+
+// spoilText changes the first byte of a text in each file that holds it.
+func (m *machine) spoilText(text string) {
+	dirs, err := m.disk.List("/data")
+	must(m.t, err)
+	for _, dir := range dirs {
+		names, _ := m.disk.List("/data/" + dir) // it may be a file
+		for _, name := range names {
+			path := "/data/" + dir + "/" + name
+			content, err := failstop.ReadFile(m.disk, path)
+			must(m.t, err)
+			if at := bytes.Index(content, []byte(text)); at >= 0 {
+				file, err := m.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+				must(m.t, err)
+				_, err = file.WriteAt([]byte{0}, int64(at))
+				must(m.t, errors.Join(err, file.Sync(), file.Close()))
+			}
+		}
+	}
+}
