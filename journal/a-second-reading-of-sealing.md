@@ -43,3 +43,13 @@ So the notation is a kind of span of its own, which `--yyyymmdd` asks for.
 Forty callers raced for the slots of a day that was sealed about once a second, and every second day was retired. Meanwhile two nodes were killed or frozen, or one was emptied, given an old disk or stopped.
 In 83 days and 86,065 answers, no slot had two values, or both a value and "sealed". No slot was won or "undecided" after its seal, no digest changed, and the slowest seal took 2.3 s.
 Thirty seconds later no file held a retired value. The first such run wrongly reported late wins and leftover values: its script credited retried slots to the wrong day.
+
+## A third reading
+
+**A seal overtook the import after a recovery.** A nightly `verdict seal` that meets a stopped group stays in the ledger. After a recovery the stewards carried it out within seconds, in spite of
+`--seal-later`. Lost decisions then read as never decided, and no import could restore them. A recovery now drops such orders, as it pauses the rules.
+`TestASealThatWasUnderWayDoesNotOvertakeTheImportAfterARecovery` shows it.
+
+**Markers were a sorted list,** which each seal copied. They are now a radix tree whose versions share nodes. A balanced tree would also do, but its shape depends on the order
+of insertion, and the checker tells states apart by shape. Among 3,650 markers a new one took 328 µs and takes 5, and a look-up took 49 ns and takes 12 (`BenchmarkWith`, `BenchmarkStage`).
+A commit finds its new markers by passing over the shared nodes. A page for a replica whose markers differ still reads them all.

@@ -42,10 +42,22 @@ Some 500 waits took all 1,024 streams, and that client's proposals were never se
 A second connection for waits would have needed probes of its own, since a balancer may lead it to another node. The JDK does not tell Java the limit,
 so Java leaves a full connection to its waits, and goes on with a new one. The test is `TestWaitsDoNotTakeEveryStreamThatABalancerAllows`.
 
+## A proposal without a key
+
+HAProxy 2.6 answers an HTTP/2 caller with `REFUSED_STREAM` when a node fails after it was sent the request. That code means that nothing was done, so Go's client sent the request again,
+and a proposal without a key was told that it had lost.
+
+| option | outcome |
+|---|---|
+| A setting | We found none. |
+| A newer HAProxy | Not tried: Debian 12 has only 2.6, and our conda-forge mirror none. |
+| A key added by HAProxy | The second request would get another. |
+| Refuse every proposal without a key | That breaks callers who follow the manual. |
+| **Pass such a proposal through HAProxy twice** | Chosen. HAProxy does say `502` to the first request of a connection in HTTP/1.1, so the inner hop opens a local socket for each. |
+
+A `PUT` with a key pays nothing. The keys of batches and of gRPC are in the body, so those take the hop too. A batch in gRPC also opens a new connection to its node.
+
 ## What remains
 
 - **nginx does not check its nodes, and no longer does the handshake that showed a frozen one.** With two of three frozen, a new Go client took 2.5 s to find the third,
   and a package 11 s. The old file took 1.4 s. That is the price of passing TLS through, and HAProxy does not pay it.
-- **HAProxy 2.6 answers an HTTP/2 caller with `REFUSED_STREAM` when a node fails after it was sent the request.** That code means that nothing was done, so Go's client sends the request again,
-  and a proposal without a key is told that it lost. The old file did the same. We found no setting against it. A key added by HAProxy does not help, since the second request
-  would get another. Refusing every proposal without a key would, but breaks callers who follow the manual.

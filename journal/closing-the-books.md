@@ -38,7 +38,7 @@ Five nodes with 200 groups, sharing three cores of a busy machine, one run each:
 Those runs counted five groups at a time, so most of an empty seal was round trips. Each group's first page is now short, and 64 groups count theirs at once:
 the empty seal took 0.23 s.
 
-Each order changes every replica's set of markers, at a cost in proportion to that set. With 600 sealed days a seal took 0.43 s. An import gives one order for each
+Each order changes every replica's set of markers, at first at a cost in proportion to that set ([since mended](a-second-reading-of-sealing.md#a-third-reading)). With 600 sealed days a seal took 0.43 s. An import gives one order for each
 seal, and applied 343 in its first minute and 243 in its second. One order for many spans would mend that, and is not built.
 
 The cost to clients is not known. In the one run tried, on a shared machine, the peak's p99 was 112 ms with no order, 33 ms during a seal of 853,026 decisions, and 5 ms during their

@@ -25,6 +25,13 @@ The receipt's time and the feed's time come from different clocks, so they are n
 
 Nothing is dropped from old segments after a retirement. To rewrite them would erase nothing in the copies, which are the point of a backup.
 
+## Whose clock
+
+The folder first stated the feed's time, or its own if that was earlier. With a node's clock ahead, it then claimed the feed's delay: 2 s of decisions in the test.
+To begin the watch again every second would need no clock at all, but would repeat up to half of the decisions. So the backup takes the first "complete" of a connection for the moment
+at which it connected, and adds only differences. A node lets no jump ahead into those, and 0.05% is taken off for its rate. The watch begins again every five minutes, and after a slow start.
+The figures below are from before this change.
+
 ## The gate
 
 | option | why not |

@@ -22,8 +22,7 @@ A parked disk has stopped voting, so a snapshot of it lacks nothing of its incar
 
 With the rule, all groups decided again about 1 s after each zone's return.
 
-A `vouch` takes only two other seats. If a parked node comes back that way, and then it and one of those two are put back while the other is dead, three witnesses
-know nothing. A [test](#a-second-reading) shows it; the checker does not mix vouches with rollbacks. To refuse the vouch would leave a drained group with two dead machines only a recovery. So the warning of `vouch` says it.
+A `vouch` at first took only two other seats, also for a parked disk. [That was unsafe](#a-vouch-for-a-parked-disk).
 
 ## What the checker could do
 
@@ -73,9 +72,23 @@ and with lists of nodes in CRLF, UTF-16, with a BOM, a duplicate or nothing. It 
 | A learner is drained together with a voter of its group | **A fault.** The check took the learner for stopped. But a drained node still claims its seat, which ends the old holder's vote, and then parks. Such a drain is now refused if the group needs that vote. |
 | A drained node returns by a `vouch`, and then two machines are put back | **A slot is decided twice,** in ten runs of ten. |
 
-The last cannot be mended while both the drain and the vouch do their jobs. Say that d and e are drained, and vouched for while a and b are away. They decide with c.
-Then d and e are put back, and c is away. The four disks in reach are the very ones of a planned reboot beside a dead c, which has to go on.
-Only to refuse the vouch would help. That would cost a recovery whenever a drain meets two dead machines, and would miss a disk that has spent its mark on a claim. So it is a known issue.
-
 The ladder keeps parking apart from most other settings. Eight searches of random schedules at five replicas, of 70 s each, mixed it with a change of homes, seals, retirements,
 spare machines, vouches, exports, tables and crossing moves. They found nothing, which is no proof.
+
+## A vouch for a parked disk
+
+Say that d and e are drained, and vouched for while a and b are away. They decide with c. Then d and e are put back, and c is away.
+The four disks in reach are the very ones of a planned reboot beside a dead c, which has to go on. So we listed this among the things that no protocol can mend.
+
+That was a wrong guess. The vouch was truthful and only two disks had forgotten, and `d01b7dfa`, which waits for c, was safe. Parking had weakened promise 1.
+The last state cannot be told apart, but the vouch that leads to it can be refused.
+
+| option | outcome |
+|---|---|
+| Count no rebooted disk as a witness | Not built. A zone that reboots beside a dead machine would stop again. |
+| Refuse every vouch for a parked disk | Not built. A drain that meets two dead machines would cost a recovery. |
+| **Let the vouch wait until at most one seat is missing** | Chosen. A seat that is declared lost or emptied is not missing, and is no witness later. So two dead machines cost one more command. |
+
+The mark goes with the next claim, which two seats may never hear of. So a second bit, `Unwitnessed`, stays until the seat votes again, and a new holder inherits it.
+The checker proves the case above in 5 s, and finds the old rule as the planted bug `vouch-hides-from-a-parked-snapshot`. It first missed that bug, since its snapshot
+of e was the last parked one, which had d's claim. With `--vouches` it now takes the first. A spent mark, a lost seat and a new holder have only stories.
