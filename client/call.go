@@ -40,6 +40,7 @@ type call struct {
 	first     attempt     // most calls make no other, and so are one allocation
 	onlyFirst [1]*attempt // likewise, the memory of attempts
 	backedOff bool
+	stranded  bool     // at some time no node would take it
 	trialFor  *backoff // set if this call is the half-open probe of that circuit breaker
 
 	sent  bool  // some node may have received the request
@@ -87,17 +88,30 @@ func (c *Client) ask(ctx context.Context, request stream.Call, limited bool) (st
 	call := &call{client: c, request: request, done: c.signals.Get().(signal)}
 	call.deadline, _ = ctx.Deadline()
 	call.limited = limited && call.deadline.IsZero()
+	grace, _ := ctx.(stream.Grace)
+	call.deadline = call.deadline.Add(grace.Extra)
 	c.arrive(call)
 	select {
 	case <-call.done:
 	case <-ctx.Done():
 		c.mu.Lock()
-		call.giveUp(ctx.Err())
+		if err := ctx.Err(); grace.Extra > 0 && err == context.DeadlineExceeded && !call.metOutage() {
+			c.after(time.Until(call.deadline), func() { call.giveUp(err) })
+		} else {
+			call.giveUp(err)
+		}
 		c.unlock()
 		<-call.done
 	}
 	c.signals.Put(call.done)
 	return call.reply, call.err
+}
+
+// metOutage reports whether the call has been stranded, or is now only with nodes that do not even answer a ping.
+func (call *call) metOutage() bool {
+	return call.stranded || !slices.ContainsFunc(call.attempts, func(a *attempt) bool {
+		return !a.withdrawn() && a.link.connected() && (!a.link.pinging || time.Since(a.link.heardAt) < maxRoundTrip)
+	})
 }
 
 // arrive has a call begun. The first of some arrivals waits for the lock, and begins all that have come by then. If each
@@ -301,6 +315,7 @@ func (call *call) backOff() {
 		c.after(retryInterval, func() { c.makeTrial(b) })
 	}
 	call.backedOff, b.calls = true, append(b.calls, call)
+	call.stranded = call.stranded || call.inFlight() == 0
 }
 
 func (c *Client) makeTrial(b *backoff) {

@@ -65,7 +65,7 @@ func (b *Burst) Submit(req *Request, from Caller) {
 	b.entering = append(b.entering, call{
 		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
 		direct: req.Direct, caller: from, route: n.replicasFor(req), began: b.now, deadline: deadline,
-		refuseFrom: b.now + max(req.left(b.began)-refusalMargin, mesh.Patience),
+		refuseFrom: b.now + max(req.left(b.began)-mesh.RefusalMargin, mesh.Patience),
 		admitBy:    min(b.now+maxQueueWait-req.Unread, deadline),
 	})
 	last := len(b.entering) - 1

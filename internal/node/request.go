@@ -35,10 +35,6 @@ type Request struct {
 	MakeWay bool
 }
 
-// refusalMargin is how much sooner a call is refused if its group has no majority. Callers then come in crowds,
-// and spend time on their dials that no node sees.
-const refusalMargin = 350 * time.Millisecond
-
 // Outcome is how a Request ended.
 type Outcome uint8
 

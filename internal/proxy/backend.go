@@ -52,15 +52,57 @@ func (b backend) checkCluster(r *http.Request) *problem.Problem {
 
 // Do implements [server.Backend].
 func (b backend) Do(ctx context.Context, req node.Request) (node.Result, *problem.Problem) {
-	b.deadline = b.deadline.Add(b.upload.Took())
-	return b.do(ctx, req)
+	if req.Wait > 0 {
+		if !b.memory.mayWait() {
+			return node.Result{}, errBusy
+		}
+		// A wait that runs out ends with a read, since only that tells "undecided" from an outage.
+		if value, err := b.wait(ctx, req); err != errWaitRanOut {
+			return b.resultOf(req, node.Decided, value, err)
+		}
+	}
+	deadline := b.deadline.Add(b.upload.Took() + req.Wait)
+	// As at a node, a call that has met an outage is refused sooner. Its refusal is one of thousands, and may be held up.
+	margin := min(mesh.RefusalMargin, max(time.Until(deadline)-mesh.Patience, 0))
+	refuseFrom := deadline.Add(-margin)
+	if stated, ok := ctx.Deadline(); ok {
+		margin = min(margin, max(stated.Sub(refuseFrom), 0))
+	}
+	ctx, cancel := context.WithDeadline(ctx, refuseFrom)
+	defer cancel()
+	return b.ask(stream.Grace{Context: ctx, Extra: margin}, req)
 }
 
-func (b backend) do(ctx context.Context, req node.Request) (node.Result, *problem.Problem) {
-	if req.Wait > 0 && !b.memory.mayWait() {
-		return node.Result{}, errBusy
+var errWaitRanOut = errors.New("the wait has run out")
+
+func (b backend) wait(ctx context.Context, req node.Request) ([]byte, error) {
+	waiting, cancel := context.WithTimeout(ctx, req.Wait)
+	defer cancel()
+	defer context.AfterFunc(b.stopping, cancel)()
+	switch value, err := b.client.Wait(waiting, req.Slot); {
+	case err == nil || waiting.Err() == nil:
+		return value, err
+	case b.stopping.Err() != nil:
+		return nil, errors.New("the proxy is stopping")
 	}
-	outcome, value, err := b.ask(ctx, req)
+	return nil, errWaitRanOut
+}
+
+// ask makes one call, without its wait.
+func (b backend) ask(ctx context.Context, req node.Request) (node.Result, *problem.Problem) {
+	if !req.Propose {
+		value, err := b.client.Read(ctx, req.Slot)
+		return b.resultOf(req, node.Decided, value, err)
+	}
+	// The key goes on unchanged, so a retry may go through another proxy, or straight to a node.
+	decision, err := b.client.Propose(ctx, req.Slot, []byte(req.Proposal.Value), client.WithKey(req.Proposal.Key))
+	if decision.Won {
+		return b.resultOf(req, node.Won, decision.Value, err)
+	}
+	return b.resultOf(req, node.Lost, decision.Value, err)
+}
+
+func (b backend) resultOf(req node.Request, outcome node.Outcome, value []byte, err error) (node.Result, *problem.Problem) {
 	switch {
 	case errors.Is(err, client.ErrUndecided):
 		return node.Result{Outcome: node.Undecided}, nil
@@ -110,14 +152,14 @@ func isWorthRetrying(p *problem.Problem) bool {
 // tryAll makes the open calls of a batch. It ends them if none is answered within patience, or after that for as long
 // as one call may take.
 func (b backend) tryAll(ctx context.Context, reqs []node.Request, open []int, answers []server.Answer, patience time.Duration) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithDeadline(ctx, b.deadline)
 	defer cancel()
 	silence := time.AfterFunc(patience, cancel)
 	defer silence.Stop()
 	var calls sync.WaitGroup
 	for _, i := range open {
 		calls.Go(func() {
-			result, refusal := b.do(ctx, reqs[i])
+			result, refusal := b.ask(ctx, reqs[i])
 			if refusal == nil {
 				b.answered.Add(1)
 				silence.Reset(mesh.Deadline)
@@ -128,32 +170,6 @@ func (b backend) tryAll(ctx context.Context, reqs []node.Request, open []int, an
 		})
 	}
 	calls.Wait()
-}
-
-func (b backend) ask(ctx context.Context, req node.Request) (node.Outcome, []byte, error) {
-	if req.Wait > 0 {
-		waiting, cancel := context.WithTimeout(ctx, req.Wait)
-		defer cancel()
-		defer context.AfterFunc(b.stopping, cancel)()
-		// A wait that runs out ends with a read, since only that tells "undecided" from an outage.
-		if value, err := b.client.Wait(waiting, req.Slot); err == nil || waiting.Err() == nil {
-			return node.Decided, value, err
-		} else if b.stopping.Err() != nil {
-			return 0, nil, errors.New("the proxy is stopping")
-		}
-	}
-	ctx, cancel := context.WithDeadline(ctx, b.deadline.Add(req.Wait))
-	defer cancel()
-	if !req.Propose {
-		value, err := b.client.Read(ctx, req.Slot)
-		return node.Decided, value, err
-	}
-	// The key goes on unchanged, so a retry may go through another proxy, or straight to a node.
-	decision, err := b.client.Propose(ctx, req.Slot, []byte(req.Proposal.Value), client.WithKey(req.Proposal.Key))
-	if decision.Won {
-		return node.Won, decision.Value, err
-	}
-	return node.Lost, decision.Value, err
 }
 
 func (b backend) serveListing(w http.ResponseWriter, r *http.Request) {
