@@ -50,6 +50,9 @@ Thirty seconds later no file held a retired value. The first such run wrongly re
 `--seal-later`. Lost decisions then read as never decided, and no import could restore them. A recovery now drops such orders, as it pauses the rules.
 `TestASealThatWasUnderWayDoesNotOvertakeTheImportAfterARecovery` shows it.
 
+**So did a half-done seal on a survivor.** That same command closes the span at the replicas that are left, and a salvage turns a damaged disk's seals into closed spans. `--seal-later` only added no markers, so
+the import got `410` for each lost decision. It now drops closed spans, which took one more operation in the log. `TestAHalfDoneSealOnASurvivorDoesNotKeepTheImportOut` shows it. The checker does not cover that step.
+
 **Markers were a sorted list,** which each seal copied. They are now a radix tree whose versions share nodes. A balanced tree would also do, but its shape depends on the order
 of insertion, and the checker tells states apart by shape. Among 3,650 markers a new one took 328 µs and takes 5, and a look-up took 49 ns and takes 12 (`BenchmarkWith`, `BenchmarkStage`).
 A commit finds its new markers by passing over the shared nodes. A page for a replica whose markers differ still reads them all.

@@ -197,6 +197,39 @@ func TestASealThatWasUnderWayDoesNotOvertakeTheImportAfterARecovery(t *testing.T
 	})
 }
 
+// Node 0 lacks the decision that is imported. It has closed the span, or has sealed it and then been damaged.
+func TestAHalfDoneSealOnASurvivorDoesNotKeepTheImportOut(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		onWires(t, 3, 1, func(t *testing.T, w *wired) {
+			w.decide(0, "day/", 20)
+			if damaged {
+				w.advance("day/", seal.Sealed, w.all()...)
+			}
+			if w.emptyDisks(1, 2); !damaged {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				if _, _, err := w.members[0].Replicas().Advance(ctx, 0, seal.Marker{Span: seal.Prefix("day/"), Stage: seal.Sealed}); err == nil {
+					t.Fatal("one replica of three has sealed the span")
+				}
+				w.refuses(0, propose("day/paid", "first", "v"), "") // which leaves a promise above the seal's ballot
+			}
+			if w.stop(0); damaged {
+				w.loseManifests(0)
+			}
+			w.recover(recovery.Choices{SealLater: true}, w.all()...)
+			w.start(w.all()...)
+			w.ready(w.all()...)
+			time.Sleep(30 * time.Second)
+			w.expect(1, propose("day/paid", "first", "v"), node.Won, "v")
+			w.advance("day/", seal.Sealed, w.all()...)
+			w.expect(2, propose("day/paid", "rival", "w"), node.Lost, "v")
+			w.expect(2, propose("day/late", "rival", "w"), node.Sealed, "")
+			w.challenge(0, "day/", 20)
+		})
+	}
+}
+
 // nameIn returns a name of a group that begins with a prefix.
 func (c *cluster) nameIn(group uint32, name string) string {
 	for c.layout.GroupOf(name) != group {

@@ -131,7 +131,7 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error
 	slices.Sort(ids)
 	var headers []store.Update
 	for _, id := range slices.Compact(ids) {
-		update := store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}}
+		update := store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}, Reopen: p.Choices.SealLater}
 		if _, seated := layout.SeatOf(id, self); seated {
 			update.Batch.Markers = update.Group.Markers().Merge(p.markersOf(layout, id, groups[id]))
 		}
@@ -146,6 +146,9 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error
 // markersOf returns the plan's markers for one group. Sealed is a vote that every undecided slot is void, which only a
 // group without any record can be given. In any other a span is Closed: no new proposal wins, an old vote can still be
 // finished, and a survivor that has the seal passes it on with its records.
+//
+// With SealLater a disk drops even its own Closed markers, which would keep the import out. If any survivor has voted for void
+// on those promises, it is Sealed, and every replica takes that marker before it votes.
 func (p *Plan) markersOf(layout *topology.Map, group uint32, begins replica.Recovery) *seal.Markers {
 	here := func(spans []stream.Span, stage seal.Stage) *seal.Markers {
 		elsewhere := func(s stream.Span) bool { return s.Kind == seal.KindSlot && layout.GroupOf(s.Prefix) != group }

@@ -51,7 +51,7 @@ type Choices struct {
 	Addresses []topology.Node `json:"addresses,omitempty"`
 	// Keep has the ids of decisions, as admin.ChoiceID gives them: at most one of each slot that was decided twice.
 	Keep []string `json:"keep,omitempty"`
-	// SealLater leaves a group without the seals that it has lost, so that an import can restore its decisions under them.
+	// SealLater leaves a group without the seals that it has lost or had not finished, so that an import can restore its decisions under them.
 	// It is off because anybody can win those slots until they are sealed again. Set it if there is an export to import
 	// (journal/a-second-reading-of-sealing.md).
 	SealLater bool `json:"seal_later,omitempty"`

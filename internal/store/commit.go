@@ -19,6 +19,8 @@ import (
 type Update struct {
 	Group *Group
 	Batch replica.Batch
+	// Reopen then drops the group's Closed markers. Those are promises, so only a recovery may do that.
+	Reopen bool
 }
 
 // Commit makes all the updates durable with one sync, or none of them. After
@@ -46,6 +48,9 @@ func (s *Store) Commit(updates []Update) error {
 			f.writes(u.Group, u.Batch.Writes)
 			if u.Batch.Markers != nil {
 				f.setMarkers(u.Group, u.Batch.Markers)
+			}
+			if u.Reopen {
+				f.Reopen()
 			}
 		}
 	})
@@ -126,6 +131,8 @@ func (s *Store) apply(commit []byte) (err error) {
 			g.saved.Header, err = replica.DecodeHeader(f.Value)
 		case frame.OpMarkers:
 			g.applyMarkers(f.Added)
+		case frame.OpReopen:
+			g.markers = g.markers.Since(g.markers.Closed())
 		case frame.OpRestate:
 			g.applyRestatement(&f)
 		case frame.OpNew, frame.OpReplace, frame.OpRewrite, frame.OpMark:

@@ -33,13 +33,15 @@ const (
 	OpRestate           // restatement
 	OpMarkers           // the markers that were added
 
-	// The rest write a record. Each is followed by the record's traits.
+	// These write a record. Each is followed by the record's traits.
 	OpNew     // slot, record
 	OpReplace // the hash of the record that a checkpoint has taken; slot, record
 	OpRewrite // slot, record, in place of a record that no checkpoint has taken
 	// OpMark is a decision that follows this replica's own vote. It says how many changes ago the vote was, and how
 	// many of the vote's first bytes to replace by codec.DecidedByte. So neither the name nor the value is written again.
 	OpMark
+
+	OpReopen // nothing: the group's Closed markers are dropped
 )
 
 // Writer encodes a frame. It can be used again, and then keeps its buffers.
@@ -74,6 +76,9 @@ func (f *Writer) Header(h *replica.Header) {
 func (f *Writer) Markers(added *seal.Markers) {
 	f.Bytes = added.Append(append(f.Bytes, byte(OpMarkers)))
 }
+
+// Reopen drops the group's Closed markers.
+func (f *Writer) Reopen() { f.Bytes = append(f.Bytes, byte(OpReopen)) }
 
 // Restate replaces the group's totals.
 func (f *Writer) Restate(r *Restatement) { f.Bytes = r.Append(append(f.Bytes, byte(OpRestate))) }
@@ -158,7 +163,7 @@ func (f *Reader) Next() bool {
 		return false
 	}
 	r := &f.Reader
-	switch f.Kind = Op(r.UpTo(uint64(OpMark))); f.Kind {
+	switch f.Kind = Op(r.UpTo(uint64(OpReopen))); f.Kind {
 	case OpValue:
 		f.Key, f.Value = r.Bytes(), r.Bytes()
 	case OpTables:
@@ -169,6 +174,7 @@ func (f *Reader) Next() bool {
 		f.Value = r.Bytes()
 	case OpMarkers:
 		f.Added = seal.ReadMarkers(r)
+	case OpReopen:
 	case OpRestate:
 		f.Seq, f.Restated = f.Seq+1, ReadRestatement(r)
 	case OpNew, OpReplace, OpRewrite:
