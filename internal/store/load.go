@@ -63,13 +63,17 @@ func (s *Store) load() error {
 	return s.openTables()
 }
 
-// tableBytes is the size of a table.
-const tableBytes = 16 << 20
+const (
+	// tableBytes is the size of a table.
+	tableBytes = 16 << 20
+	// wideRecords have filters that pass hardly any new slot, for about 100 MiB more.
+	wideRecords = 80_000_000
+)
 
 func (s *Store) openTables() (err error) {
 	s.tables, err = runs.Open(runs.Options{
 		FS: s.fuse, Dir: s.path, Save: s.commitTables, Hold: s.holdMerges(), Logger: s.dir.Log, FileBytes: tableBytes,
-		Memory: s.dir.opts.FilterMemory,
+		Memory: s.dir.opts.FilterMemory, WideRecords: wideRecords,
 	}, s.listed.Manifest)
 	return err
 }

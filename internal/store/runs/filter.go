@@ -225,6 +225,25 @@ func (t *table) setFilter(f filter) {
 	f.memory.free()
 }
 
+// narrowed returns how many of the oldest runs make do with 8-bit fingerprints. Each costs one new slot in 256 a read
+// whatever its size, so the memory for 16 bits is spent on the newest runs, which are the smallest.
+func (v *View) narrowed() int {
+	spare := v.set.opts.Memory / 3 * 2 // in records: either half of a fingerprint takes under 1.5 bytes
+	for f := range v.files() {
+		spare -= f.records
+	}
+	spare = min(spare, v.set.opts.WideRecords)
+	for i, r := range slices.Backward(v.stack) {
+		for _, f := range r.files {
+			spare -= f.records
+		}
+		if spare < 0 {
+			return min(i+1, narrowRuns)
+		}
+	}
+	return 0
+}
+
 // beyondBudget returns the tables whose filters do not fit into memory. They are the oldest: every run without filters
 // costs a new slot one read, whatever its size, and the oldest runs are the largest.
 func (v *View) beyondBudget() map[*table]bool {

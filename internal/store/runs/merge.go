@@ -129,7 +129,7 @@ func (v *View) mergeStep(at int, merged run, firstInput int) *step {
 	for i := range s.inputs {
 		total += s.inputs[i].bytes()
 	}
-	if s.narrow = at < narrowRuns && total >= narrowFiles*fileBytes; total >= 32*fileBytes {
+	if s.narrow = at < v.narrowed() && total >= narrowFiles*fileBytes; total >= 32*fileBytes {
 		s.bytes *= 2
 	}
 	s.apply = func(l *layout, output []file, upTo string) {

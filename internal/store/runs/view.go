@@ -174,7 +174,7 @@ func (s *Set) newView(l layout) *View {
 	for r := range v.runs() {
 		r.prepare()
 	}
-	for _, r := range v.stack[:min(narrowRuns, len(v.stack))] {
+	for _, r := range v.stack[:v.narrowed()] {
 		if r.bytes() >= narrowFiles*int64(s.opts.FileBytes) {
 			for _, f := range r.files {
 				f.halve.Store(f.isWide())
