@@ -2,12 +2,9 @@ package runs
 
 import (
 	"cmp"
-	"encoding/binary"
 	"iter"
-	"math/bits"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -59,56 +56,11 @@ type run struct {
 	level int
 	// inputs is how many of the next newer runs are being merged into this one.
 	inputs int
-
-	// Every name of the run begins with prefix, and ends has the next eight bytes of each file's last name.
-	// They spare a look-up most comparisons of names. Only a View's runs have them.
-	prefix string
-	ends   []uint64
-}
-
-// leadingWord returns a name's first eight bytes. If that of one name is less than another's, so is the name.
-func leadingWord(name string) uint64 {
-	if len(name) >= 8 {
-		return binary.BigEndian.Uint64(bytesOf(name))
-	}
-	var padded [8]byte
-	copy(padded[:], name)
-	return binary.BigEndian.Uint64(padded[:])
-}
-
-func (r *run) prepare() {
-	if r.prefix, r.ends = "", make([]uint64, len(r.files)); len(r.files) > 0 {
-		first, last := r.files[0].first, r.files[len(r.files)-1].last
-		r.prefix = first[:sharedPrefix(bytesOf(first), bytesOf(last))]
-	}
-	for i := range r.files {
-		r.ends[i] = leadingWord(r.files[i].last[len(r.prefix):])
-	}
 }
 
 // seek returns the index of the first file that has the name or a later one.
 func (r *run) seek(slot string) int {
 	return sort.Search(len(r.files), func(i int) bool { return r.files[i].last >= slot })
-}
-
-// fileFor returns the only file that can hold a slot, or nil.
-func (r *run) fileFor(slot string) *file {
-	rest, within := strings.CutPrefix(slot, r.prefix)
-	if !within || len(r.ends) == 0 || r.from != "" && slot < r.from {
-		return nil
-	}
-	i, word := 0, leadingWord(rest)
-	for n := len(r.ends) + 1; n > 1; n -= n / 2 { // a binary search with no branch to mispredict
-		_, before := bits.Sub64(r.ends[i+n/2-1], word, 0)
-		i += n / 2 & -int(before)
-	}
-	if i < len(r.ends) && r.ends[i] == word {
-		i = r.seek(slot)
-	}
-	if i == len(r.files) {
-		return nil
-	}
-	return &r.files[i]
 }
 
 func (r *run) bytes() (bytes int64) {
@@ -159,6 +111,7 @@ func (l *layout) files() iter.Seq[*file] {
 type View struct {
 	layout
 	set      *Set
+	ranges   ranges            // of the stack
 	baseOf   map[uint32][]*run // the base runs that hold each group
 	users    atomic.Int32
 	replaced chan struct{}
@@ -166,13 +119,10 @@ type View struct {
 }
 
 func (s *Set) newView(l layout) *View {
-	v := &View{layout: l, set: s, baseOf: map[uint32][]*run{}, replaced: make(chan struct{})}
+	v := &View{layout: l, set: s, ranges: rangesOf(l.stack), baseOf: map[uint32][]*run{}, replaced: make(chan struct{})}
 	v.users.Store(1)
 	for f := range v.files() {
 		f.views.Add(1)
-	}
-	for r := range v.runs() {
-		r.prepare()
 	}
 	for _, r := range v.stack[:v.narrowed()] {
 		if r.bytes() >= narrowFiles*int64(s.opts.FileBytes) {
@@ -217,17 +167,13 @@ const usualRuns = 48
 
 // candidates appends the files that may hold a slot, the newest first. The caller holds set.mu.
 func (v *View) candidates(files []*file, group uint32, slot string) []*file {
-	for i := len(v.stack) - 1; i >= 0; i-- {
-		if f := v.stack[i].fileFor(slot); f != nil {
-			files = append(files, f)
-		}
-	}
+	files = v.ranges.appendFiles(files, slot)
 	for _, r := range v.baseOf[group] {
-		if f := r.fileFor(slot); f != nil {
-			files = append(files, f)
+		if i := r.seek(slot); i < len(r.files) {
+			files = append(files, &r.files[i])
 		}
 	}
-	var probes [16]probe
+	var probes [24]probe
 	hash, passed := v.set.hash(group, bytesOf(slot)), files[:0]
 	for from := 0; from < len(files); from += len(probes) {
 		some := files[from:min(from+len(probes), len(files))]
