@@ -16,7 +16,7 @@ import (
 
 const (
 	// speedUp multiplies the pace of the first check of the tables after a start, when corruption is likeliest. That
-	// takes little processor time. It covers the newest quickBytes, which take a minute at the usual pace.
+	// only compares checksums. It covers the newest quickBytes, which take a minute at the usual pace.
 	speedUp    = 32
 	quickBytes = 2 << 30
 	// longestPass raises the pace for a large store, so that rot is found while the other replicas are still sound.
@@ -58,7 +58,7 @@ func (s *Store) Scrub(ctx context.Context, pace int) error {
 		}
 		sc.bytesPerSecond = max(pace, int(2*s.tables.Stats().Bytes/int64(longestPass.Seconds()))) // a pass reads each record twice
 	}
-	if err := sc.checkTables(&sc.table, sc.lastTable); err != nil {
+	if err := sc.checkTables(&sc.table, sc.lastTable, true); err != nil {
 		return err
 	}
 	for _, g := range s.allGroups() {
@@ -85,7 +85,7 @@ func (sc *scrubber) checkNewestOnce(pace int) error {
 	}
 	after, last := tables.BeforeNewest(quickBytes), tables.LastNumber()
 	sc.bytesPerSecond = pace
-	if err := sc.checkTables(new(after), last); err != nil {
+	if err := sc.checkTables(new(after), last, false); err != nil {
 		return err
 	}
 	sc.lastTable = min(sc.lastTable, after)
@@ -93,11 +93,11 @@ func (sc *scrubber) checkNewestOnce(pace int) error {
 }
 
 // checkTables checks the tables with numbers after *at and up to last, and moves *at along.
-func (sc *scrubber) checkTables(at *uint64, last uint64) error {
+func (sc *scrubber) checkTables(at *uint64, last uint64, thorough bool) error {
 	for *at < last {
 		var checked uint64
 		err := sc.store.use(func() (err error) {
-			checked, err = sc.store.tables.Scrub(*at, sc.spend)
+			checked, err = sc.store.tables.Scrub(*at, thorough, sc.spend)
 			return err
 		})
 		if err = cmp.Or(err, sc.stopped()); err != nil {

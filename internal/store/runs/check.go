@@ -10,8 +10,9 @@ import (
 // Scrub checks the table with the least number after the given one, and returns its number, or 0 if there is none. It
 // calls pace after each block. If that returns false, Scrub stops and returns after.
 //
-// It checks the file on the disk against its checksums, and the filter and the index in memory against the file.
-func (s *Set) Scrub(after uint64, pace func(bytes int) bool) (next uint64, err error) {
+// It checks the file on the disk against its checksums, and the index in memory against the file. If thorough is set it
+// also asks the filter about every record, which takes most of the time.
+func (s *Set) Scrub(after uint64, thorough bool, pace func(bytes int) bool) (next uint64, err error) {
 	v := s.View()
 	var t *table
 	for f := range v.files() {
@@ -28,7 +29,7 @@ func (s *Set) Scrub(after uint64, pace func(bytes int) bool) (next uint64, err e
 	v.Release()
 
 	s.handles.forget(t) // an open file would hide that it has been deleted or replaced
-	if whole, err := t.checkRecords(pace); err != nil || !whole {
+	if whole, err := t.checkRecords(thorough, pace); err != nil || !whole {
 		return after, err
 	}
 	if _, err := t.readBlock(make([]byte, t.filterBytes()), t.filterAt, filterBlock); err != nil {
@@ -62,7 +63,7 @@ func (s *Set) BeforeNewest(bytes int64) uint64 {
 	return 0
 }
 
-func (t *table) checkRecords(pace func(bytes int) bool) (whole bool, err error) {
+func (t *table) checkRecords(thorough bool, pace func(bytes int) bool) (whole bool, err error) {
 	var r blockReader
 	var count int64
 	var hashes []uint64
@@ -70,7 +71,7 @@ func (t *table) checkRecords(pace func(bytes int) bool) (whole bool, err error) 
 		start, end := t.section(group)
 		for r.open(t, group, start, end, longestRead); r.nextBlock(); {
 			size := headerBytes + len(r.rest)
-			for hashes = hashes[:0]; r.records.next(); count++ {
+			for hashes = hashes[:0]; thorough && r.records.next(); count++ {
 				hashes = append(hashes, t.set.hash(group, r.slot))
 			}
 			t.set.mu.RLock()
@@ -87,7 +88,7 @@ func (t *table) checkRecords(pace func(bytes int) bool) (whole bool, err error) 
 			return false, r.err
 		}
 	}
-	if count != t.records {
+	if thorough && count != t.records {
 		return false, damaged("%s holds %d records, and should hold %d", t.path(), count, t.records)
 	}
 	return true, nil

@@ -154,7 +154,7 @@ func (f *fixture) check(groups ...uint32) {
 
 func (f *fixture) scrub() (err error) {
 	for at := uint64(0); ; {
-		if at, err = f.Scrub(at, func(int) bool { return true }); at == 0 || err != nil {
+		if at, err = f.Scrub(at, true, func(int) bool { return true }); at == 0 || err != nil {
 			return err
 		}
 	}
