@@ -32,6 +32,11 @@ const (
 	// maxRoundTrip is more than any distance on earth explains.
 	maxRoundTrip = 400 * time.Millisecond
 
+	// While other replicas serve, a failed node is dialled once detoursPerDial calls have passed it over, or after
+	// quietRetryInterval. Thousands of quiet clients would otherwise make more dials and probes than calls.
+	detoursPerDial     = 8
+	quietRetryInterval = 5 * time.Second
+
 	// spareConnections beyond the limit may go to endpoints, so that every slot
 	// stays in reach when the limit has been spent on replicas of others.
 	spareConnections = 2
@@ -49,6 +54,7 @@ type connection struct {
 	dialling bool
 	fault    error // why the last dial or stream failed, until another works
 	failedAt time.Time
+	detours  int   // calls that have passed the link over since then
 	foreign  error // set if the last dial led to another cluster
 
 	refusingSince time.Time // zero if the node has reached a majority for a call since it last refused one
@@ -66,6 +72,20 @@ type connection struct {
 }
 
 func (l *link) connected() bool { return l.conn != nil && !l.silent }
+
+// worthMending reports whether a call that has a healthy replica should dial or probe this one. passedOver says that
+// the call would have preferred this one.
+func (l *link) worthMending(passedOver bool) bool {
+	switch {
+	case l.healthy():
+		return false
+	case l.connected():
+		return passedOver || time.Since(l.probedAt) >= quietRetryInterval
+	case passedOver:
+		l.detours++
+	}
+	return l.detours >= detoursPerDial || time.Since(l.failedAt) >= quietRetryInterval
+}
 
 // want opens the link if need be. It is called for each node that a call might use, and at no other time, so an
 // idle client dials and probes nothing. It reports whether it has begun a dial.
@@ -201,7 +221,7 @@ func (l *link) noteFault(cause error) error {
 	if !errors.Is(cause, ErrDenied) {
 		cause = errors.New(cause.Error())
 	}
-	l.fault, l.failedAt = fmt.Errorf("%s: %w", l.address, cause), time.Now()
+	l.fault, l.failedAt, l.detours = fmt.Errorf("%s: %w", l.address, cause), time.Now(), 0
 	return cause
 }
 

@@ -237,3 +237,20 @@ func TestAQuietClientSeldomPingsAndStillLeavesAFrozenNodeAtOnce(t *testing.T) {
 		atMost(t, "the wait", calls.longest, 500*time.Millisecond)
 	})
 }
+
+func TestAQuietClientSeldomDialsADeadNodeUnlessItNeedsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 5)
+		s.set(behaviour{down: true}, 0)
+		s.offer(5, time.Minute, time.Minute).Wait()
+		if dials := s.tallies()[0].dials; dials < 10 || dials > 20 {
+			t.Errorf("%d dials in a minute", dials)
+		}
+
+		s.set(usual, 0)
+		s.set(behaviour{down: true}, 1, 2, 3, 4)
+		calls := s.offer(5, time.Second, time.Minute)
+		calls.Wait()
+		atMost(t, "the wait for the only node left", calls.longest, 500*time.Millisecond)
+	})
+}

@@ -53,8 +53,14 @@ func (call *call) formers() []*link {
 // A node that is chosen only because a better one is not connected may forward the call to that.
 func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 	slot, replicas := call.request.Slot, call.replicas(make([]*link, 0, paxos.MaxSeats))
-	for _, l := range replicas {
-		l.want(slot, false)
+	best := slices.IndexFunc(replicas, func(l *link) bool {
+		_, spent := call.history(l)
+		return l.healthy() && !spent
+	})
+	for rank, l := range replicas {
+		if l.wanted = true; best < 0 || l.worthMending(rank < best) {
+			l.want(slot, false)
+		}
 	}
 	var suspect, opening *link
 	var detour, sick, dialled bool

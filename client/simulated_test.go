@@ -54,7 +54,7 @@ type simulatedNode struct {
 // tally is what a node has seen.
 type tally struct {
 	refused      int
-	pings        int
+	pings, dials int
 	served       []string // proposals, in their order
 	longestQueue time.Duration
 }
@@ -208,7 +208,7 @@ func (s *simulation) accept(ctx context.Context, address string) (stream.Caller,
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n.down {
+	if n.dials++; n.down {
 		return nil, access.Binding{}, errors.New("connection refused")
 	}
 	if n.hangsUp > 0 {
