@@ -56,6 +56,8 @@ and a proposal without a key was told that it had lost.
 | **Pass such a proposal through HAProxy twice** | Chosen. HAProxy does say `502` to the first request of a connection in HTTP/1.1, so the inner hop opens a local socket for each. |
 
 A `PUT` with a key pays nothing. The keys of batches and of gRPC are in the body, so those take the hop too. A batch in gRPC also opens a new connection to its node.
+The hop is dear. With `h2load`, HAProxy and five nodes on two busy cores, three runs of each file gave 13,000 to 16,300 keyless `PUT`s a second before, and 3,100 to 4,600 after.
+HAProxy's time for each rose from about 35 µs to 180. We pay that, since the alternative tells a winner that it lost.
 
 ## What remains
 
