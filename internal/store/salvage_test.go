@@ -141,6 +141,35 @@ func TestASalvageThatMetErrorsHasNotEnded(t *testing.T) {
 	}
 }
 
+// 'verdict recover apply' refuses a directory that gives fewer records than it did at its survey.
+func TestASalvageThatHadToTryAgainHandsOverAsManyRecordsAsOneThatDidNot(t *testing.T) {
+	for _, kind := range []string{".sst", "a.log", "b.log"} {
+		n := agedNode(t)
+		n.writeFile(n.largest("MANIFEST"), nil)
+		var out atomic.Bool
+		n.inject(func(op errorfs.Op) error {
+			if out.Load() && op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "damaged-") && strings.HasSuffix(op.Path, kind) {
+				return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		})
+		var counts [2]int
+		for i := range counts {
+			count := func(_ uint32, entries []replica.Entry) error { counts[i] += len(entries); return nil }
+			n.open()
+			if out.Store(i == 1); i == 1 && !errors.Is(n.Salvage(count), store.ErrUnreadable) {
+				t.Fatalf("no read of *%s has failed", kind)
+			}
+			out.Store(false)
+			must(t, n.Salvage(count))
+			n.stop()
+		}
+		if counts[0] == 0 || counts[1] != counts[0] {
+			t.Errorf("a salvage gives %d records, and %d after *%s could not be read", counts[0], counts[1], kind)
+		}
+	}
+}
+
 func TestASalvageDoesWithoutASectorThatStaysBadAndReadsTheRest(t *testing.T) {
 	n := agedNode(t)
 	table := n.largest(".sst")

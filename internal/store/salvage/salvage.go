@@ -42,8 +42,8 @@ func New(dir *datadir.Dir) *Salvager {
 // Run hands over the records that can still be read from the files in some directories. Only a recovery does that:
 // see stopped.Dir.Salvage. A slot may come more than once. It stops at take's first error.
 //
-// If a read failed, it hands over all the rest and returns ErrUnreadable. The salvage has then not ended: call it
-// again, and it goes on with the files that are left.
+// If a read failed, it returns ErrUnreadable. The salvage has then not ended: call it again, and it goes on with the
+// files that are left. Each file is handed over once, so the number of records does not depend on the number of calls.
 //
 // It needs no manifest: Record.Merge gives the same result in any order, so it
 // reads every table and log there is. Each record that passes its checksum was
@@ -135,6 +135,10 @@ func (sv *Salvager) readDirectory(from string) (unread error) {
 		logs[i], err = sv.readFile(disk.PathJoin(from, name))
 		unread = cmp.Or(unread, err)
 	}
+	if unread != nil {
+		sv.handOver()
+		return unread
+	}
 	for _, log := range logs {
 		sv.lineages = append(sv.lineages, wal.LineageOf(log))
 	}
@@ -149,7 +153,7 @@ func (sv *Salvager) readDirectory(from string) (unread error) {
 			format4.SalvageCommit(commit.Batch, sv.add)
 		}
 	}
-	if len(lost) > 0 && unread == nil {
+	if len(lost) > 0 {
 		sv.Nameless = append(sv.Nameless, lost...)
 		sv.dir.Log.Warn("the logs show decisions whose names and values cannot be read; each is lost unless a table or another disk has the decision or its vote",
 			"in", from, "decisions", len(lost))
@@ -161,20 +165,25 @@ func (sv *Salvager) readDirectory(from string) (unread error) {
 
 func (sv *Salvager) readTable(path string) error {
 	table, err := sv.readFile(path)
+	if err != nil {
+		return err
+	}
 	if name := sv.dir.FS.PathBase(path); runs.IsTable(name) {
 		runs.Salvage(name, table, sv.add)
-		return err
+		return nil
 	}
 	list, unread := sv.readFile(tables.BlockListOf(path))
+	if unread != nil {
+		if _, complete := format4.SalvageTable(table, list, func(uint32, []byte, []byte) {}); !complete {
+			return unread
+		}
+	}
 	lineages, complete := format4.SalvageTable(table, list, sv.add)
 	sv.lineages = append(sv.lineages, lineages...)
-	if complete {
-		return err
-	}
-	if err = cmp.Or(err, unread); err == nil {
+	if !complete {
 		sv.dir.Log.Warn("a table has neither an index nor a whole list of its blocks, so those after a bad one may not be salvaged", "file", path)
 	}
-	return err
+	return nil
 }
 
 // readFile returns what can be read of a file, with zeros for the rest. It fails unless the rest is lost for good:
