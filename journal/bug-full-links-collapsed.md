@@ -38,5 +38,17 @@ At 2 Mbit/s, four copies of the largest value take most of a call's time to leav
 (`TestKnownIssueOneLargeValueFillsAVerySlowLink`). The links [no longer break](bug-slow-frame-broke-its-link.md), but each try rewrites the record, and a catch-up copies it each time.
 A simulated run with 0.8 Mbit/s for each machine showed it first. The simulator now gives each connection a speed of its own, which is kinder than a shared card.
 It still meets the case: of 200 seeds that were all given such links and values, one had not caught up after a minute.
+
+A later try at the first two kept nothing. Each row is of two to six runs of the tests below.
+
+| change | result | why it was not kept |
+|---|---|---|
+| A call waits 50 ms for the links, and not 850 | At twice capacity the longest answer takes 660 to 780 ms, and not 1.8 s. | It would refuse bursts, and callers with a fixed pool, that are now served. |
+| That, with a queue of 25 ms and a least window of 16 KiB | 420 to 770 ms, and a sixth fewer decisions | A link that idles between echoes wastes more than it spares. |
+| Small messages hold calls back from 16 KiB in flight | At 3 Mbit/s, 1,900 to 2,200 answers in place of 1,000 | The test wants 2,676. |
+| From 32 KiB. Besides, a small call waits for the link to its home, is let go sixteen at a time, and 16 KiB in flight keep the distance from growing | 3,500 to 4,650 answers, and under 340 failures | A route that grows longer under load would stay at 32 KiB a round trip, less than the peak needs at 300 ms. That is likelier than such a link. |
+| The same, but the distance may grow | 2,000 to 4,200 answers | The queue passes for distance, every other second. |
+| Calls are held back only once an echo is later than any distance | 1,200 to 2,200 answers | By then the queue holds over a second. |
+
 An overload of the processor is [as it was](admission.md#twice-capacity-with-tls).
 `TestKnownIssueAtTwiceCapacityTheCallsThatAreServedAreNotPrompt`, `TestKnownIssueCallsWaitLongAsAnOverloadBegins`, `TestKnownIssueSmallValuesOverloadAVerySlowLink`.

@@ -73,6 +73,15 @@ Now it finds all 45, and CI requires that. Most fall to one of the first 250 see
 at what a minute's search does with the next one. A check from inside usually beat a sharper schedule: it turns a bug
 that needs three more faults into one that needs none.
 
+**Two bugs drifted out of reach.** `fetch-waits-for-dead-source` came to need 10,715 seeds, and `salvage-drops-errors` 1,202.
+
+- The first had become nearly harmless. A broken link also marks its seat as not joined, so `bestSource` leaves it even if the pull is never given up.
+  A step that kills the source of a fetch did not find the old diff in 300 seeds. The diff now removes both defences. Independent faults missed that too in 1,000 seeds, and the step finds it in 31 of its 31, from seed 16 on.
+- The second needs a recovery in which every disk is damaged. One seed in 16 now ends with that, and 5 of the first 500 find it, from seed 81 on.
+
+Those recoveries found a real bug, in one of some 400. A salvage that had to try a file again handed its logs over again. The survey then counted too many records, and `recover apply`
+refused the directory for having fewer. Each file is now handed over once (`TestASalvageThatHadToTryAgainHandsOverAsManyRecordsAsOneThatDidNot`).
+
 ## Wrong guesses
 
 - *Only the world outside the process has to be simulated.* The server reads its own process's memory, and in a large

@@ -19,3 +19,7 @@ In the store, `evidence` has one pure `judge(facts)`, and opens no database. `fa
 **What went wrong.** Both cuts were made by script, so that they could be made again on a newer commit. One rename also changed the string `LINEAGE-`, which names files on disk.
 Reading the diff found that, and a comparison of all string literals before and after found no other. One call was lost, which removes old notes. No test failed, and staticcheck found the unused function.
 The simulator found a third slip at its first seed: the judge took the boot id from another copy of the options than the counter did.
+
+**The second cut of `host`.** It had grown to 5,773 lines, and kept 4,150. `copying` took 1,460, and calls back through three interfaces, none of them on a decision's path.
+A group holds its `copying.Group` by value, so a proposal reads the same memory as before. `diagnosis` took 480. It needs no callback into a group, since it is handed a view of one that is locked already.
+Retry timing stayed, since it runs for every request. So did the ingestion of a table, which shares its locks with the flusher and the look-ups.

@@ -41,6 +41,17 @@ func (a action) loseMajority() {
 	if how == "damaged" && a.random.IntN(2) == 0 {
 		lost, away = a.members(), nil
 	}
+	a.loseDisks(lost, away, how)
+}
+
+// damageAll leaves every decision only in damaged files, so that a recovery has to salvage it.
+func (a action) damageAll() {
+	if a.goBeyond() {
+		a.loseDisks(a.members(), nil, "damaged")
+	}
+}
+
+func (a action) loseDisks(lost, away []*machine, how string) {
 	a.say(lost, "lose-majority", how, "away:", names(away))
 	a.killAll(slices.Concat(lost, away))
 	real := map[*machine]*disk.Inode{}

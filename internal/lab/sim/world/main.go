@@ -8,6 +8,7 @@
 //   - members.go: changes of members, and the faults that are aimed at them
 //   - upkeep.go: drains with reboots, and machines that are declared lost
 //   - beyond.go: faults that are not survived, and the splits that they leave
+//   - sources.go: a node dies while another copies from it
 //   - spares.go: two machines under one node's name
 //   - recovery.go: how the cluster goes on after those, under a new id
 //   - books.go: seals, retirements and retention rules

@@ -34,6 +34,10 @@ const (
 	freshNodes            // that the round has not struck yet
 )
 
+// rareVerbs make cases that independent faults reach in one seed of a thousand or fewer. Each is the only step of a
+// further round, with which one seed in 16 begins.
+var rareVerbs = []verb{{do: action.loseSource}, {do: last(action.damageAll)}}
+
 func drawSchedule(s setup) (rounds [][]step) {
 	r := hook.Random("schedule")
 	// Each seed has only some of the verbs, so that those meet each other often.
@@ -47,6 +51,9 @@ func drawSchedule(s setup) (rounds [][]step) {
 	}
 	const ms = time.Millisecond
 	gaps := []time.Duration{0, 5 * ms, 100 * ms, 500 * ms, 500 * ms, 1500 * ms, 1500 * ms, 100 * ms, 20 * ms, 4000 * ms, 8000 * ms}
+	if i := int(hook.Ordered.Seed % 16); i < len(rareVerbs) && !slices.Contains(hook.Ordered.Without, "0.1") {
+		rounds = append(rounds, []step{{name: "0.1", gap: 500 * ms, verb: &rareVerbs[i], count: 1, seed: hook.Random("rare step").Uint64()}})
+	}
 	for round := range s.Rounds {
 		var steps []step
 		for i := range 2 + r.IntN(7) {
