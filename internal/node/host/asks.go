@@ -181,6 +181,9 @@ func (g *group) ask(req *Request, from mesh.Ticket) {
 	if g.replica.Open(req.Slot) {
 		a.since = time.Now()
 		s := g.openSlot(req.Slot, a.since)
+		if req.Propose && !s.prepared {
+			g.timeRound(s, a.since.Sub(g.host.began))
+		}
 		a.open, s.asks, s.prepared = s, append(s.asks, a.id), s.prepared || req.Propose
 	}
 }
@@ -188,6 +191,9 @@ func (g *group) ask(req *Request, from mesh.Ticket) {
 func (g *group) answer(out *mesh.Batch, answer *replica.Answer) {
 	a := g.asks.end(answer.Request)
 	if out.Answer(a.asker, answer.Outcome, answer.Decision.Value); a.open != nil {
+		if a.open.timed != 0 && a.proposes {
+			g.host.phases.end(a.open.timed, time.Since(g.host.began))
+		}
 		g.tellTap(a.open.slot, answer)
 		g.closeIfDone(out, a.open)
 	}

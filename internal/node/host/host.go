@@ -138,6 +138,7 @@ type host struct {
 	began   time.Time               // when the store began to open
 	groups  []atomic.Pointer[group] // by group id
 	flusher *flusher
+	phases  phaseTimer
 	repair  *copying.Repair
 	probe   diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind

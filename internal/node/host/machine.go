@@ -90,8 +90,8 @@ func (rs *Replicas) Failed() <-chan error { return rs.node.failed }
 func (rs *Replicas) HasStore() bool { return rs.host.Load() != nil }
 
 // Suspects reports whether a node is so late that another replica should take over its rounds. That replica must
-// first run phase one, which costs a flush, so the threshold is raised by this node's own flush time.
+// first run phase one, which costs a flush, so the threshold is raised by that.
 func (rs *Replicas) Suspects(id uint32) bool {
 	n := rs.node
-	return id != n.ID && n.Links.Suspects(id, rs.flushTime())
+	return id != n.ID && n.Links.Suspects(id, rs.ballotCost())
 }

@@ -37,7 +37,8 @@ type openSlot struct {
 	firstAsk [1]replica.RequestID // the memory of asks, at first
 	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
 	parked      []parked
-	rejectedFor paxos.Ballot // the highest that a rejection has named
+	rejectedFor paxos.Ballot  // the highest that a rejection has named
+	timed       time.Duration // when its round began, if the host's phaseTimer times that
 	closed      bool
 	prepared    bool // the replica has asked for promises or votes
 }
@@ -130,6 +131,8 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 	case len(s.parked) > 0:
 		s.began, s.asked = now, now
 		g.unpark(s)
+	case needsBallot && !g.proposes(slot) && g.rival(slot).heard.IsZero() && now.Sub(s.began) < g.node.replicas.ballotCost()/2:
+		// A read has met another seat's vote, whose Accept may still be on its way here.
 	case needsBallot || waited >= mesh.Patience && !g.waitsForLinks(waited) || g.linkBrokeWithin(waited):
 		if s.asked = now; needsBallot {
 			s.began = now

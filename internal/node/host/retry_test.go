@@ -485,3 +485,56 @@ func TestAReadWaitsForAHomesRoundUntilThatIsAbandonedOrOld(t *testing.T) {
 		})
 	}
 }
+
+func TestOnASlowDiskAReadGivesTheAcceptOfAVoteTimeToArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.host.flusher.took.Store(int64(3 * aLook))
+		r.read()
+		r.hear(replica.Message{Kind: replica.HasVote})
+		if r.roundAfter(aLook) != 0 {
+			t.Error("the read preempts a round that it may be about to hear")
+		}
+		if r.roundAfter(2*aLook) != 1 {
+			t.Error("the read still waits for a round that it has never heard")
+		}
+	})
+}
+
+func TestARoundThatIsStuckOrLongPastSaysNothingOfTheDisks(t *testing.T) {
+	const began, slow = time.Minute, RoundLasts / 2
+	var p phaseTimer
+	p.began.Store(int64(began))
+	if running, stuck := p.takes(began+slow), p.takes(began+2*RoundLasts); running != slow || stuck != 0 {
+		t.Errorf("a round counts as %v while it runs, and as %v once it is stuck", running, stuck)
+	}
+	p.end(began, began+slow)
+	if lately, past := p.takes(began+2*slow), p.takes(2*began); lately != slow || past != 0 {
+		t.Errorf("a round counts as %v after its end, and as %v a minute later", lately, past)
+	}
+}
+
+// lateLinks suspects every node, unless taking over from it would cost more than a hiccup of 40 ms.
+type lateLinks struct{ *fakeLinks }
+
+func (lateLinks) Suspects(_ uint32, cost time.Duration) bool { return cost < 40*time.Millisecond }
+
+func TestANodeWithAQuickDiskTakesOverNoRoundOfASlowMajorityForAHiccup(t *testing.T) {
+	for _, ballot := range []paxos.Ballot{{Boot: 1}, {Round: 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDistantReplica(t)
+			r.node.replicas.host.Store(r.host)
+			r.node.Links = lateLinks{r.fakeLinks()}
+			r.hear(replica.Message{Kind: replica.Accept, Ballot: ballot})
+			time.Sleep(time.Second)
+			r.event(func(*mesh.Batch) { r.timeRound(&openSlot{slot: "slot"}, time.Since(r.host.began)) })
+			if time.Sleep(roundTrip); !r.node.replicas.Suspects(r.node.ID + 1) {
+				t.Error("distance passes for slow disks")
+			}
+			// Only a home round shows the disks. Any other has two phases, and perhaps rivals.
+			if time.Sleep(mesh.Patience); r.node.replicas.Suspects(r.node.ID+1) == ballot.IsHome() {
+				t.Errorf("beside a slow round of ballot %v, a hiccup raises suspicion: %t", ballot, ballot.IsHome())
+			}
+		})
+	}
+}
