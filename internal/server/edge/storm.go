@@ -33,7 +33,6 @@ type stormDetector struct {
 	excess   float64 // a moving average of how many more overtook a handshake than is normal. Above 0 is a storm
 	measured time.Time
 	since    time.Time // when the use of the processor was last read
-	began    time.Time
 	usedThen time.Duration
 }
 
@@ -108,11 +107,10 @@ func (d *stormDetector) raging() bool {
 func (d *stormDetector) setExcess(excess float64) {
 	if excess > 0 && d.excess <= 0 {
 		if time.Since(d.since) > stormGap {
-			d.began = time.Now()
 			d.setRate(0)
 		}
 		d.since, d.usedThen = time.Now(), d.used()
-		d.setBacklog(int(d.accepts.Limit()))
+		d.shortenBacklog()
 	} else if excess <= 0 && d.excess > 0 {
 		d.setBacklog(math.MaxInt32)
 	}
@@ -135,9 +133,8 @@ const (
 	spareRate = 2000
 	// idleWindow is the least time over which the use of the processor is measured.
 	idleWindow = 100 * time.Millisecond
-	// For a storm's first stormOnset the node may be idle only because the client is stalled by its dials, and more would
-	// keep it so. A storm that follows another within stormGap goes on with it, or a caller could make all of them onsets.
-	stormOnset, stormGap = time.Second, 10 * time.Second
+	// A storm that follows another within stormGap goes on at its rate, or a caller could keep each shorter than idleWindow.
+	stormGap = 10 * time.Second
 )
 
 func (d *stormDetector) start(cores, workers int) {
@@ -156,19 +153,21 @@ func (d *stormDetector) delay(next *rate.Limiter) time.Duration {
 	if took := time.Since(d.since); took >= idleWindow && d.excess > 0 {
 		before := d.usedThen
 		d.since, d.usedThen = time.Now(), d.used()
-		if time.Since(d.began) >= stormOnset {
-			d.setRate(max(float64(d.cores)-float64(d.usedThen-before)/float64(took), 0))
-		}
+		d.setRate(max(float64(d.cores)-float64(d.usedThen-before)/float64(took), 0))
 	}
 	return next.Reserve().Delay()
 }
 
-// setRate also has the kernel keep only a second's worth of dials. It drops the others, and TCP repeats them after that
-// second. A client computes its key share as soon as the kernel has taken its connection, and thousands of those would
-// stall it for longer than the node was ever behind.
 func (d *stormDetector) setRate(idleCores float64) {
 	perSecond := float64(stormRate*d.workers) + spareRate*idleCores
 	d.accepts.SetLimit(rate.Limit(perSecond))
 	d.turns.SetLimit(rate.Limit(perSecond))
-	d.setBacklog(int(perSecond))
+	d.shortenBacklog()
+}
+
+// shortenBacklog has the kernel keep only the dials that the node may accept within a second. It drops the others, and TCP
+// repeats them after that second. A client computes its key share as soon as the kernel has taken its connection, and
+// thousands of those would stall it for longer than the node was ever behind.
+func (d *stormDetector) shortenBacklog() {
+	d.setBacklog(int(float64(d.accepts.Limit()) + max(d.accepts.Tokens(), 0)))
 }
