@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -62,11 +62,21 @@ func (c Crowd) Close() {
 type GoCrowd []*client.Client
 
 // Connect has every client dial every node. A client dials the replicas of the slots that it is asked for, so each reads
-// a few slots that cover the nodes. It reads them twice, since its first calls leave before it has the map.
+// a few slots that cover the nodes. That takes several rounds: a client's first calls leave before it has the map, and no
+// call waits for the dials that it begins.
 func (c GoCrowd) Connect(ctx context.Context, layout *topology.Map, prefix string) error {
-	slots := slices.Repeat(covering(layout, prefix), 2)
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
+	for range 3 {
+		if err := c.read(ctx, covering(layout, prefix)); err != nil {
+			return err
+		}
+		sleep(ctx, time.Duration(len(c))*time.Millisecond) // about what a node's core takes for their handshakes
+	}
+	return nil
+}
+
+func (c GoCrowd) read(ctx context.Context, slots []string) error {
 	dials, ctx := errgroup.WithContext(ctx)
 	dials.SetLimit(dialsAtOnce)
 	for i, caller := range c {
