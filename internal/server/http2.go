@@ -90,6 +90,8 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 		p = m.deny(identified, who, "")
 	}
 	switch {
+	case p != nil && who.unidentified != nil:
+		call.refuseAfter(m.conn.AnonymousDelay(), p)
 	case p != nil:
 		call.Answer(node.Result{}, p)
 	case unary:
@@ -109,7 +111,16 @@ func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *origin, p
 		return
 	}
 	s.Charge(&x.memory)
-	serveOnGoroutine(s, m.conn, m.log, func(w http.ResponseWriter, r *http.Request) { m.serve(x, w, r, p) })
+	var hold time.Duration // slows a flood for which the connection cannot be paused
+	if who.unidentified != nil && !isProbe(r.RequestURI) {
+		hold = m.conn.AnonymousDelay()
+	} else if m.conn.SoleCaller() == nil {
+		hold = m.gate.tenants.of(who.identity).intakeDelay(who.identity, 1)
+	}
+	serveOnGoroutine(s, m.conn, m.log, func(w http.ResponseWriter, r *http.Request) {
+		sleep(r.Context(), hold)
+		m.serve(x, w, r, p)
+	})
 }
 
 func serveOnGoroutine(s *h2.Stream, c *edge.Conn, log *slog.Logger, handler http.HandlerFunc) {
@@ -173,6 +184,10 @@ func (c *slotCall) Body(body string, err error) {
 
 func (c *slotCall) reject(p *problem.Problem) {
 	c.Answer(node.Result{}, SlotHandler{Rejected: c.on.gate.reject}.reject(c.Request, p))
+}
+
+func (c *slotCall) refuseAfter(hold time.Duration, p *problem.Problem) {
+	time.AfterFunc(hold, func() { c.Answer(node.Result{}, p) })
 }
 
 func (c *slotCall) submit() {

@@ -65,6 +65,19 @@ func (c *Conn) AwaitPause() bool {
 	return !c.isClosed()
 }
 
+// A node answers anonymousRate requests a second without a valid credential at once, and holds any more for up to
+// maxAnonymousHold. That leaves a client time to ask again with a renewed credential.
+const anonymousRate, maxAnonymousHold = 250, time.Second
+
+// AnonymousDelay returns how long to hold the answer to such a request. Callers that ask again at once, as a flooder's do
+// once it is revoked, are slowed by that. To pause their connection would stop everybody who shares it at a load balancer.
+func (c *Conn) AnonymousDelay() time.Duration {
+	if -c.set.anonymousPace.Tokens() >= anonymousRate*maxAnonymousHold.Seconds() { // so the debt ends with the flood
+		return maxAnonymousHold
+	}
+	return c.set.anonymousPace.Reserve().Delay()
+}
+
 // active reports whether the connection is paused, or was a moment ago.
 func (b *backpressure) active() bool { return b.paused.Load().active() }
 

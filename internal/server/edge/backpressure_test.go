@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,24 @@ func TestAFloodIsLeftUnreadUnlessItsConnectionIsShared(t *testing.T) {
 		}
 		if lasted := time.Since(began); lasted != RequestTimeout {
 			t.Errorf("a lasting flood kept its connection for %v", lasted)
+		}
+	})
+}
+
+func TestAnonymousRequestsAreHeldOnlyInAFloodAndForASecondAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newConnSet(slog.New(slog.DiscardHandler)).add(nil)
+		for range 2 {
+			if delay := c.AnonymousDelay(); delay != 0 {
+				t.Errorf("a lone request is held for %v", delay)
+			}
+			for range 10_000 {
+				c.AnonymousDelay()
+			}
+			if delay := c.AnonymousDelay(); delay != time.Second {
+				t.Errorf("a request of a flood is held for %v", delay)
+			}
+			time.Sleep(1100 * time.Millisecond)
 		}
 	})
 }

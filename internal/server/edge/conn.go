@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server/h2"
@@ -19,10 +21,11 @@ import (
 
 // connSet is the connections that clients have open to a node, and the memory that they hold.
 type connSet struct {
-	log      *slog.Logger
-	guarded  bool // callers need a credential
-	budget   budget
-	refusals Refusals
+	log           *slog.Logger
+	guarded       bool // callers need a credential
+	budget        budget
+	refusals      Refusals
+	anonymousPace *rate.Limiter // see AnonymousDelay
 
 	pooled, multiplexed *turns
 	handshakes          *handshakes
@@ -47,8 +50,9 @@ func newConnSet(log *slog.Logger) *connSet {
 	pooled := newTurns()
 	s := &connSet{
 		log: log, pooled: pooled, multiplexed: newTurns(),
-		handshakes: newHandshakes(process.Cores, pooled),
-		open:       map[*Conn]struct{}{}, parsing: make(chan struct{}, maxParsing),
+		anonymousPace: rate.NewLimiter(anonymousRate, anonymousRate/4),
+		handshakes:    newHandshakes(process.Cores, pooled),
+		open:          map[*Conn]struct{}{}, parsing: make(chan struct{}, maxParsing),
 	}
 	s.memoryIsShort = func() bool { return processMemoryIsShort(s.expected.Load()) }
 	return s

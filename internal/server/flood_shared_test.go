@@ -1,10 +1,7 @@
-//go:build known
-
 package server_test
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -16,11 +13,12 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
-	"github.com/verdict-project/verdict/internal/lab/known"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // Each flood follows a request that shows whose the connection is. A very busy machine may be slower than the pace.
-func TestKnownIssueAFloodInHTTP2CanEvadeItsPace(t *testing.T) {
+func TestAFloodInHTTP2IsPacedWithTwoIdentitiesOrNone(t *testing.T) {
+	heavy.Skip(t)
 	const rate, perSecond, saved, count = 100, 350, 75 + 32, 2000
 	l := layOutLocked(t)
 	token := func(name string) string {
@@ -84,12 +82,12 @@ func TestKnownIssueAFloodInHTTP2CanEvadeItsPace(t *testing.T) {
 					exchange(100)
 				}
 			}
-			var broken error
 			if took := time.Since(began); count > saved+perSecond*took.Seconds() {
-				broken = fmt.Errorf("%d were answered in %v, at a pace of %d a second", count, took, perSecond)
+				t.Errorf("%d were answered in %v, at a pace of %d a second", count, took, perSecond)
 			}
-			beside.Wait()
-			known.Race(t, broken, known.AtMost("another caller's wait", waited, 2*time.Second))
+			if beside.Wait(); waited > 2*time.Second {
+				t.Errorf("another caller waited for %v", waited)
+			}
 		})
 	}
 }
