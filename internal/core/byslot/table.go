@@ -1,7 +1,10 @@
 // Package byslot has the table in which a replica and its node keep what they know of the slots in flight.
 package byslot
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // few entries are quicker to find by their tags, which fill four cache lines, than through a map.
 const few = 64
@@ -32,24 +35,25 @@ func New[V any]() Table[V] { return Table[V]{tags: []uint32{}, entries: []entry[
 // Tag hashes a name. Names with equal tags cost only a comparison, of which there are few. The last 32 bytes are read as
 // four words that may overlap, because the end of a loop over names of mixed lengths cannot be predicted.
 func Tag(slot string) uint32 {
-	const odd = 0x9e3779b97f4a7c15
 	h := uint64(len(slot))
-	add := func(word uint64) { h = bits.RotateLeft64((h^word)*odd, 29) }
 	if len(slot) < 8 {
 		for i := range len(slot) {
 			h = h<<8 | uint64(slot[i])
 		}
-	} else {
-		for ; len(slot) > 32; slot = slot[8:] {
-			add(word(slot))
-		}
-		last := len(slot) - 8
-		add(word(slot))
-		add(word(slot[last/3:]))
-		add(word(slot[2*last/3:]))
-		add(word(slot[last:]))
+		return uint32(fold(h, 0) >> 32)
 	}
-	return uint32(h * odd >> 32)
+	for ; len(slot) > 32; slot = slot[16:] {
+		h = fold(word(slot), word(slot[8:])^h)
+	}
+	last := len(slot) - 8
+	h = fold(word(slot), word(slot[min(8, last):])^h) + fold(word(slot[last:]), word(slot[max(last-8, 0):]))
+	return uint32(h >> 32)
+}
+
+// fold mixes two words by one multiplication.
+func fold(a, b uint64) uint64 {
+	high, low := bits.Mul64(a^0xbf58476d1ce4e5b9, b^0x9e3779b97f4a7c15)
+	return high ^ low
 }
 
 func bitOf(tag uint32) uint64 { return 1 << (tag >> 26) }
@@ -164,10 +168,20 @@ type Memory struct {
 
 // Memory returns the table's.
 func (t *Table[V]) Memory() Memory {
-	n := len(t.entries)
-	if n == cap(t.entries) {
+	n := min(len(t.entries)+1, cap(t.entries))
+	if n == 0 {
 		return Memory{}
 	}
-	entries := t.entries[:n+1]
-	return Memory{&t.tags[:1][0], &entries[0].slot, &entries[n].slot}
+	entries := t.entries[:n]
+	return Memory{&t.tags[:1][0], &entries[0].slot, &entries[n-1].slot}
+}
+
+// Guess returns an entry whose name has the tag, or zeros. It reads no name, and is for prefetching.
+func (t *Table[V]) Guess(tag uint32) (slot string, value V) {
+	if t.index == nil {
+		if i := slices.Index(t.tags, tag); i >= 0 {
+			return t.entries[i].slot, t.entries[i].value
+		}
+	}
+	return slot, value
 }

@@ -135,7 +135,12 @@ func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool
 func (r *Replica) open(slot string, record *paxos.Record) *question {
 	q := r.questions.Get(slot)
 	if q == nil {
-		q = &question{proposers: []proposer{}, readers: []reader{}, record: *record}
+		both := new(struct { // so that the usual question is one allocation, and one piece of memory
+			question
+			first [1]proposer
+		})
+		q = &both.question
+		q.proposers, q.readers, q.record = both.first[:0], []reader{}, *record
 		r.questions.Add(slot, q)
 		r.effects.Timers = append(r.effects.Timers, slot)
 	}

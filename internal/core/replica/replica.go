@@ -219,6 +219,11 @@ func (r *Replica) Memory(m *Memory) {
 	}
 }
 
+// QuestionMemory returns the name of an open slot that has some byslot.Tag, and where its question begins, or zeros.
+func (r *Replica) QuestionMemory(tag uint32) (slot string, start *question) {
+	return r.questions.Guess(tag)
+}
+
 // Epoch returns the epoch of Header. It is valid until the next event, and must not be changed.
 func (r *Replica) Epoch() *Epoch { return &r.header.Epoch }
 

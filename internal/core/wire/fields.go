@@ -181,16 +181,13 @@ func AppendSizedFields(b []byte, list func(*Fields)) []byte {
 
 // SizedFields reads what AppendSizedFields wrote. A bad length is reported by Finish.
 func (r *Reader) SizedFields(list func(*Fields)) error {
-	size := r.Count()
-	fields := r.rest[:size]
-	r.rest = r.rest[size:]
-	return DecodeFields(fields, list)
+	return DecodeFields(r.Bytes(), list)
 }
 
 // SkipFields is Finish for an input to which a later release may append tagged fields.
 func (r *Reader) SkipFields() error {
-	if len(r.rest) == 0 {
+	if r.Len() == 0 {
 		return r.Finish()
 	}
-	return DecodeFields(r.rest, func(*Fields) {})
+	return DecodeFields(r.input[r.at:], func(*Fields) {})
 }

@@ -31,55 +31,50 @@ func AppendBool(b []byte, v bool) []byte {
 // Reader decodes what the Append functions wrote. After its first failure
 // every method returns zero, so a decoder checks once, with Finish.
 type Reader struct {
-	rest   []byte
+	input  []byte
+	at     int    // of the next byte. To move an offset is cheaper than to move a slice, which the collector must be told of
 	text   string // a copy of the whole input, or empty
 	failed bool
 }
 
 // NewReader reads from b. Only what Bytes returns refers to b.
-func NewReader(b []byte) Reader { return Reader{rest: b} }
+func NewReader(b []byte) Reader { return Reader{input: b} }
 
 // NewSharingReader reads from b, of which text is a copy. The strings that it returns are parts of text, and so cost
 // no allocation. Each of them keeps all of text's memory alive.
-func NewSharingReader(b []byte, text string) Reader { return Reader{rest: b, text: text} }
+func NewSharingReader(b []byte, text string) Reader { return Reader{input: b, text: text} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { r.at, r.failed = len(r.input), true }
 
 // Len returns the number of bytes left.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.input) - r.at }
 
 // Finish reports whether the input was well formed and read to its end.
 func (r *Reader) Finish() error {
-	if r.failed || len(r.rest) > 0 {
+	if r.failed || r.Len() > 0 {
 		return ErrMalformed
 	}
 	return nil
 }
 
 // Uint reads a varint.
-func (r *Reader) Uint() uint64 {
-	if len(r.rest) > 0 && r.rest[0] < 0x80 {
-		v := r.rest[0]
-		r.rest = r.rest[1:]
-		return uint64(v)
-	}
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
-		r.Fail()
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
-}
+func (r *Reader) Uint() uint64 { return r.UpTo(math.MaxUint64) }
 
 // UpTo reads a varint that may not exceed limit.
 func (r *Reader) UpTo(limit uint64) uint64 {
-	v := r.Uint()
-	if v > limit {
+	var v uint64
+	n := 1
+	if r.at < len(r.input) && r.input[r.at] < 0x80 {
+		v = uint64(r.input[r.at])
+	} else {
+		v, n = binary.Uvarint(r.input[r.at:])
+	}
+	if n <= 0 || v > limit {
 		r.Fail()
 		return 0
 	}
+	r.at += n
 	return v
 }
 
@@ -93,7 +88,7 @@ func (r *Reader) Bool() bool { return r.UpTo(1) == 1 }
 // hostile length cannot make the caller allocate more than the input's worth.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}
@@ -102,31 +97,31 @@ func (r *Reader) Count() int {
 
 // Word reads what AppendWord wrote.
 func (r *Reader) Word() uint64 {
-	if len(r.rest) < 8 {
+	if r.Len() < 8 {
 		r.Fail()
 		return 0
 	}
-	v := binary.LittleEndian.Uint64(r.rest)
-	r.rest = r.rest[8:]
-	return v
+	r.at += 8
+	return binary.LittleEndian.Uint64(r.input[r.at-8:])
 }
 
 // Text reads what AppendString wrote.
-func (r *Reader) Text() (s string) {
-	n := r.Count()
-	if r.text == "" {
-		s = string(r.rest[:n])
-	} else if n > 0 {
-		s = r.text[len(r.text)-len(r.rest):][:n]
+func (r *Reader) Text() string {
+	b := r.Bytes()
+	if r.text == "" || len(b) == 0 {
+		return string(b)
 	}
-	r.rest = r.rest[n:]
-	return s
+	return r.text[r.at-len(b) : r.at]
 }
 
 // Bytes is Text without a copy: it returns a part of the input.
 func (r *Reader) Bytes() []byte {
-	n := r.Count()
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	var n int
+	if r.at < len(r.input) && int(r.input[r.at]) < min(0x80, r.Len()) { // the usual case of Count, without its calls
+		n, r.at = int(r.input[r.at]), r.at+1
+	} else {
+		n = r.Count()
+	}
+	r.at += n
+	return r.input[r.at-n : r.at : r.at]
 }

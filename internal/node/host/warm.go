@@ -50,6 +50,10 @@ func (g *group) warmFor(kind replica.Kind) {
 		prefetch.Start(m.Waiting.Next, 24)
 		prefetch.Start(m.NextWrite, unsafe.Sizeof(*m.NextWrite))
 	}
+	if kind == replica.Mark && len(g.flushing) > 0 { // the slowest two replicas hear the decision while their votes are at the disk
+		prefetch.Start(m.Flushing.Tags, 1)
+		prefetch.Start(m.Flushing.First, 24)
+	}
 	if homes := g.rivals.homes; kind == replica.Accept && len(homes) > 0 {
 		prefetch.Start(&homes[len(homes)-1], 2*unsafe.Sizeof(homes[0]))
 	}
@@ -61,6 +65,22 @@ func (g *group) warmFor(kind replica.Kind) {
 		if len(g.asks.places) > 0 {
 			prefetch.Start(g.asks.place(g.asks.last), 2*unsafe.Sizeof(ask{}))
 		}
+	}
+}
+
+// warmOpenSlot follows warmFor, and prefetches what a reply reads if its slot is still open.
+func (g *group) warmOpenSlot(name []byte) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.open.Len() == 0 {
+		return
+	}
+	tag := byslot.Tag(unsafe.String(unsafe.SliceData(name), len(name)))
+	if slot, question := g.replica.QuestionMemory(tag); question != nil {
+		_, open := g.open.Guess(tag)
+		prefetch.Start(unsafe.StringData(slot), uintptr(len(slot)))
+		prefetch.Start(question, unsafe.Sizeof(*question)+unsafe.Sizeof(Request{}))
+		prefetch.Start(open, unsafe.Sizeof(*open))
 	}
 }
 
@@ -90,6 +110,7 @@ func (rs *Replicas) Warm(messages [][]byte) {
 	}
 	warmGroups(groups[:])
 	hints := make([]store.Hint, 0, Run)
+	var replies [Run][]byte // the slots that they are about
 	for i, g := range groups {
 		if g == nil {
 			continue
@@ -97,9 +118,16 @@ func (rs *Replicas) Warm(messages [][]byte) {
 		kind, slot := replica.Peek(messages[i][1+groupBytes:])
 		if g.warmFor(kind); kind == replica.Accept || kind == replica.Mark || kind == replica.Query {
 			hints = append(hints, g.disk.HintBytes(slot))
+		} else if kind == replica.Accepted || kind == replica.NoVote {
+			replies[i] = slot
 		}
 	}
 	store.Warm(hints)
+	for i, slot := range &replies {
+		if slot != nil {
+			groups[i].warmOpenSlot(slot)
+		}
+	}
 }
 
 // warmAsks prepares for a run of requests.
@@ -120,6 +148,31 @@ func (rs *Replicas) warmAsks(asks []Ask) {
 				g.copying.Warm() // see reachesMajority
 			}
 			hints = append(hints, g.disk.Hint(asks[i].Slot))
+		}
+	}
+	store.Warm(hints)
+}
+
+// GroupSlot is a slot with its group.
+type GroupSlot struct {
+	Group uint32
+	Slot  string
+}
+
+// WarmRecords prepares for a run of calls to AskIfDecided.
+func (rs *Replicas) WarmRecords(slots []GroupSlot) {
+	if len(slots) < leastRun {
+		return
+	}
+	var groups [Run]*group
+	hints := make([]store.Hint, 0, Run)
+	for i, s := range slots {
+		groups[i] = rs.group(s.Group)
+	}
+	warmGroups(groups[:])
+	for i, g := range groups {
+		if g != nil {
+			hints = append(hints, g.disk.Hint(slots[i].Slot))
 		}
 	}
 	store.Warm(hints)
