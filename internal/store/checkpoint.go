@@ -219,10 +219,15 @@ func (c *checkpoint) write(pause func()) error {
 func (c *checkpoint) writeGroups(run *runs.Writer, changes *changelog.Writer, pause func()) error {
 	var slot, scratch []byte
 	work := 0
-	spend := func(records int) {
-		if work += records; work >= paceRecords {
-			work = 0
+	rest := func() {
+		for ; work >= paceRecords; work -= paceRecords {
 			pause()
+		}
+	}
+	// During a pause other work empties the processor's cache. So within a group, a pause may be put off until the next is due.
+	spend := func(records int) {
+		if work += records; work >= 2*paceRecords {
+			rest()
 		}
 	}
 	sorted := recent.Sorter{Spend: spend}
@@ -231,7 +236,8 @@ func (c *checkpoint) writeGroups(run *runs.Writer, changes *changelog.Writer, pa
 		g.mu.Lock()
 		g.settleOlder()
 		g.mu.Unlock()
-		spend(min(f.writes.Len(), recent.SumStep))
+		work += min(f.writes.Len(), recent.SumStep)
+		rest()
 
 		f.writes.WarmAll()
 		sorted.Records = f.writes.AppendHeld(sorted.Records[:0], "")
