@@ -33,6 +33,7 @@ type Group struct {
 	frozen *frozenGroup
 	queued bool // in store.toSum
 	groupState
+	absent  absence
 	sums    sums.Sums
 	watches []*watch
 	cuts    int // since Open

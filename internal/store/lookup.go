@@ -35,13 +35,13 @@ func (g *Group) Recall(slot string) (record paxos.Record, known bool) {
 	hash := recent.HashOf(slot)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	switch tables := g.store.tables; {
+	switch {
 	case g.young.Get(slot, hash, &record):
 		known = true
 	case g.frozen != nil:
-		known = g.older.Get(slot, hash, &record) || !tables.MayContain(g.id, slot)
+		known = g.older.Get(slot, hash, &record) || !g.tablesMayContain(slot)
 	default:
-		known = !tables.MayContain(g.id, slot) || g.older.Get(slot, hash, &record)
+		known = !g.tablesMayContain(slot) || g.older.Get(slot, hash, &record)
 	}
 	return record, known
 }

@@ -131,6 +131,33 @@ func TestAVoteIsRecalledWithoutTheDiskEvenAfterACheckpoint(t *testing.T) {
 	}
 }
 
+func TestWarmingNeverHasAStoredSlotCalledNew(t *testing.T) {
+	n := newNode(t)
+	warm := func(group uint32, slot string) { store.Warm([]store.Hint{n.Group(group).Hint(slot)}) }
+	for i, suffix := range []string{"", strings.Repeat("x", 200)} {
+		e := decision(i)
+		e.Slot += suffix
+		expectStored := func(when string) {
+			t.Helper()
+			if record, err := n.Group(0).Record(e.Slot); err != nil || record != e.Record {
+				t.Errorf("%s, %q reads as %+v, %v", when, e.Slot, record, err)
+			}
+		}
+		warm(0, e.Slot)
+		n.merge(0, e)
+		expectStored("once it is written")
+		for range 2 {
+			must(t, n.FlushTables())
+			expectStored("after a checkpoint")
+		}
+		for _, other := range []string{e.Slot, e.Slot + "x", e.Slot[:min(len(e.Slot)-1, 119)], "x" + e.Slot[1:]} {
+			warm(0, other)
+			warm(1, e.Slot)
+			expectStored("after a hint for " + other)
+		}
+	}
+}
+
 func TestADecisionThatFollowsItsVoteDoesNotWriteTheValueAgain(t *testing.T) {
 	n := newNode(t)
 	n.merge(0, voteFor(1, 1), voteFor(2, 1))

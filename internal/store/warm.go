@@ -1,12 +1,14 @@
 package store
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/prefetch"
 	"github.com/verdict-project/verdict/internal/store/recent"
+	"github.com/verdict-project/verdict/internal/store/runs"
 )
 
 // groupFront is the part of a Group that every write touches.
@@ -15,35 +17,87 @@ const groupFront = unsafe.Offsetof(Group{}.saved)
 // A Hint names a slot that is about to be recalled.
 type Hint struct {
 	group *Group
+	slot  string
 	hash  uint32
 }
 
 // Hint returns the hint for one of the group's slots.
 func (g *Group) Hint(slot string) Hint {
 	prefetch.Start(g, unsafe.Offsetof(g.queued))
-	return Hint{g, recent.HashOf(slot)}
+	return Hint{g, slot, recent.HashOf(slot)}
 }
 
-// HintBytes is Hint for a name that is still part of a message.
+// HintBytes is Hint for a name that is still part of a message. It must not change until Warm returns.
 func (g *Group) HintBytes(slot []byte) Hint { return g.Hint(codec.TextOf(slot)) }
 
-// Warm brings what Recall will read into the processor's cache: a slot's place in the index, its entry and its record.
-// Each of those gives the address of the next, so there is a pass over all hints for each. It uses the hints up.
+// Warm prepares for calls of Recall on one store, and uses the hints up.
+//
+// For a recent slot it brings into the processor's cache its place in the index, its entry and its record. Each of those
+// gives the address of the next, so there is a pass over all hints for each. About the other slots it asks the tables' filters.
 func Warm(hints []Hint) {
-	for depth := 0; len(hints) > 0; depth++ {
-		deeper := hints[:0]
-		for _, h := range hints {
-			h.group.mu.Lock()
-			if depth == 0 {
-				h.group.older.Warm(h.hash, 0) // where a new slot is looked for too
-			}
-			if h.group.young.Warm(h.hash, depth) {
-				deeper = append(deeper, h)
-			}
-			h.group.mu.Unlock()
-		}
-		hints = deeper
+	for _, h := range hints {
+		h.group.mu.Lock()
+		h.group.young.Warm(h.hash, 0)
+		h.group.mu.Unlock()
 	}
+	young, others := hints[:0], make([]Hint, 0, usualHints)
+	for _, h := range hints {
+		g := h.group
+		if g.mu.Lock(); g.young.Warm(h.hash, 1) {
+			young = append(young, h)
+		} else {
+			g.older.Warm(h.hash, 0)
+			prefetch.Start(&g.absent, unsafe.Offsetof(g.absent.name)+uintptr(len(h.slot)))
+			others = append(others, h)
+		}
+		g.mu.Unlock()
+	}
+	screen(others)
+	for _, h := range young {
+		h.group.mu.Lock()
+		h.group.young.Warm(h.hash, 2)
+		h.group.mu.Unlock()
+	}
+}
+
+// usualHints are handled without an allocation.
+const usualHints = 24
+
+// absence is a slot of which one version of the tables has no record.
+type absence struct {
+	version uint64
+	length  uint8
+	name    [119]byte
+}
+
+// screen asks the filters about one slot of each group, and notes the absent ones for [Group.tablesMayContain].
+func screen(hints []Hint) {
+	asked, questions := hints[:0], make([]runs.Question, 0, usualHints)
+	for _, h := range hints {
+		if len(h.slot) <= len(absence{}.name) && !slices.ContainsFunc(asked, func(other Hint) bool { return other.group == h.group }) {
+			asked, questions = append(asked, h), append(questions, runs.Question{Group: h.group.id, Slot: h.slot})
+		}
+	}
+	if len(asked) == 0 {
+		return
+	}
+	version := asked[0].group.store.tables.Screen(questions)
+	for i, h := range asked {
+		if g := h.group; !questions[i].MayContain {
+			g.mu.Lock()
+			g.absent.version, g.absent.length = version, uint8(copy(g.absent.name[:], h.slot))
+			g.mu.Unlock()
+		}
+	}
+}
+
+// tablesMayContain is runs.Set.MayContain, unless Warm has had the answer from the very same tables. The caller holds g.mu.
+func (g *Group) tablesMayContain(slot string) bool {
+	a, tables := &g.absent, g.store.tables
+	if a.version == tables.Version() && string(a.name[:a.length]) == slot {
+		return false
+	}
+	return tables.MayContain(g.id, slot)
 }
 
 // warmWrites is about how many writes are prepared at once, so that all that they need stays in the nearest cache.
@@ -69,7 +123,7 @@ func (f *draft) warm(updates []Update) (count int) {
 	for _, u := range updates[:count] {
 		for i := range u.Batch.Writes {
 			if w := &u.Batch.Writes[i]; w.Was.HasVote() {
-				hints = append(hints, Hint{u.Group, recent.HashOf(w.Slot)})
+				hints = append(hints, Hint{group: u.Group, hash: recent.HashOf(w.Slot)})
 			}
 		}
 	}

@@ -7,5 +7,10 @@ package prefetch
 
 import "unsafe"
 
-// Start prefetches the first bytes of a value, and always at least one.
-func Start[T any](value *T, bytes uintptr) { lines(unsafe.Pointer(value), bytes) }
+// Start prefetches the first bytes of a value, and always at least one. It passes over nil, for which the processor would walk
+// the page tables each time.
+func Start[T any](value *T, bytes uintptr) {
+	if value != nil {
+		lines(unsafe.Pointer(value), bytes)
+	}
+}

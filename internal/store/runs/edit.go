@@ -56,6 +56,7 @@ func (s *Set) commit(w *Writer, save func([]byte) error, change func(*layout) bo
 func (s *Set) replaceView(v *View) {
 	s.mu.Lock()
 	v, s.current = s.current, v
+	s.replacements.Add(1)
 	s.mu.Unlock()
 	close(v.replaced)
 	v.Release()

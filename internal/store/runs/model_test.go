@@ -145,9 +145,18 @@ func (f *fixture) check(groups ...uint32) {
 	v := f.View()
 	defer v.Release()
 	f.checkView(v, f.want, groups, "")
+	var questions []Question
 	for k := range f.want {
 		if !f.MayContain(k.group, k.slot) {
 			f.t.Fatalf("%v is stored, and is called new", k)
+		}
+		questions = append(questions, Question{Group: k.group, Slot: k.slot}, Question{Group: k.group, Slot: k.slot + "a", MayContain: true})
+	}
+	questions = questions[:min(len(questions), 200)]
+	f.Screen(questions)
+	for _, q := range questions {
+		if q.MayContain != f.MayContain(q.Group, q.Slot) {
+			f.t.Fatalf("%+v has another answer by itself", q)
 		}
 	}
 }

@@ -68,6 +68,8 @@ type Set struct {
 	// mu guards current and each table's filter. It is never held during I/O.
 	mu      sync.RWMutex
 	current *View
+	// replacements counts the changes of current. It is written under mu, and read without.
+	replacements atomic.Uint64
 
 	editing turn // held from reading current until its successor is installed
 	working turn // held during a step of maintenance

@@ -165,14 +165,25 @@ func (v *View) Release() {
 // usualRuns is more than a look-up usually has to ask.
 const usualRuns = 48
 
-// candidates appends the files that may hold a slot, the newest first. The caller holds set.mu.
-func (v *View) candidates(files []*file, group uint32, slot string) []*file {
+// covering appends the files whose ranges of names include a slot, the newest first.
+func (v *View) covering(files []*file, group uint32, slot string) []*file {
 	files = v.ranges.appendFiles(files, slot)
 	for _, r := range v.baseOf[group] {
 		if i := r.seek(slot); i < len(r.files) {
 			files = append(files, &r.files[i])
 		}
 	}
+	return files
+}
+
+// mayHold follows the aim of a probe at the file's filter.
+func (f *file) mayHold(p *probe, group uint32, slot string) bool {
+	return p.passed() && slot >= f.first && f.holds(group)
+}
+
+// candidates appends the files that may hold a slot, the newest first. The caller holds set.mu.
+func (v *View) candidates(files []*file, group uint32, slot string) []*file {
+	files = v.covering(files, group, slot)
 	var probes [24]probe
 	hash, passed := v.set.hash(group, bytesOf(slot)), files[:0]
 	for from := 0; from < len(files); from += len(probes) {
@@ -184,7 +195,7 @@ func (v *View) candidates(files []*file, group uint32, slot string) []*file {
 			probes[i].aim(hash)
 		}
 		for i, f := range some {
-			if probes[i].passed() && slot >= f.first && f.holds(group) {
+			if f.mayHold(&probes[i], group, slot) {
 				passed = append(passed, f)
 			}
 		}
