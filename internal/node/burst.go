@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ type Burst struct {
 	now   instant // the same
 
 	entering      []call     // new calls, for admission
+	mayBeKnown    []int      // indexes in entering: see answerKnown
 	vacated       []int      // the places of calls that have ended, for admission
 	vacatedWeight int        // of those calls
 	admitted      []admitted // from admission
@@ -95,10 +97,8 @@ func (b *Burst) refuse(req *Request, from Caller) {
 func (b *Burst) needsPlace(c *call, req *Request) bool {
 	n, a := b.node, &b.node.admission
 	stale, held := req.Unread >= maxQueueWait, c.req.Large() && a.holding.Load() || !c.hasRoom()
-	delayed := req.MakeWay || stale || held || len(b.entering) > int(a.room.Load())
-	elsewhere := n.Map().Groups[c.route.Group][c.route.Order[0]].Node != n.mesh.ID
 	switch {
-	case (delayed || elsewhere) && b.answerIfKnown(&c.req, c.route.Group, c.caller): // otherwise this node's replica is about to be asked anyway
+	case (req.MakeWay || stale || held) && b.answerIfKnown(&c.req, c.route.Group, c.caller):
 	case req.MakeWay:
 		c.caller.Done(madeWay)
 	case stale, held && a.held.refuses():
@@ -106,6 +106,10 @@ func (b *Burst) needsPlace(c *call, req *Request) bool {
 	case held:
 		a.hold(c)
 	default:
+		elsewhere := n.Map().Groups[c.route.Group][c.route.Order[0]].Node != n.mesh.ID
+		if elsewhere || len(b.entering) > int(a.room.Load()) { // otherwise this node's replica is about to be asked anyway
+			b.mayBeKnown = append(b.mayBeKnown, len(b.entering)-1)
+		}
 		return true
 	}
 	return false
@@ -131,6 +135,28 @@ func (b *Burst) answerIfKnown(req *host.Request, group uint32, from Caller) bool
 		k.node, k.callers = b.node, append(k.callers, from)
 	}
 	return known
+}
+
+// answerKnown is answerIfKnown for the entering calls that would otherwise queue, or go to another node. It takes them a
+// run at a time, so that their waits for memory overlap.
+func (b *Burst) answerKnown() {
+	if len(b.mayBeKnown) == 0 {
+		return
+	}
+	slots := make([]host.GroupSlot, 0, host.Run)
+	for run := range slices.Chunk(b.mayBeKnown, host.Run) {
+		slots = slots[:0]
+		for _, i := range run {
+			slots = append(slots, host.GroupSlot{Group: b.entering[i].route.Group, Slot: b.entering[i].req.Slot})
+		}
+		b.node.replicas.WarmRecords(slots)
+		for _, i := range run {
+			if c := &b.entering[i]; b.answerIfKnown(&c.req, c.route.Group, c.caller) {
+				c.caller = nil
+			}
+		}
+	}
+	b.entering, b.mayBeKnown = slices.DeleteFunc(b.entering, func(c call) bool { return c.caller == nil }), b.mayBeKnown[:0]
 }
 
 func (k *knownCalls) Answered(_ *mesh.Batch, answers []mesh.Answer) {
@@ -159,6 +185,7 @@ func (b *Burst) sendSoFar() {
 
 // dispatch trades places with admission, starts the calls that it lets in, and asks this node's replicas.
 func (b *Burst) dispatch() {
+	b.answerKnown()
 	for len(b.entering)+len(b.vacated)+len(b.admitted) > 0 { // a call may end as it starts, and make room for another
 		b.node.admission.trade(b)
 		for i := range b.admitted {
