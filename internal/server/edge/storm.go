@@ -168,6 +168,8 @@ func (d *stormDetector) setRate(idleCores float64) {
 // shortenBacklog has the kernel keep only the dials that the node may accept within a second. It drops the others, and TCP
 // repeats them after that second. A client computes its key share as soon as the kernel has taken its connection, and
 // thousands of those would stall it for longer than the node was ever behind.
+//
+// The kernel keeps one more for each call at work. Those are many if calls wait for disks, and then have no second to lose.
 func (d *stormDetector) shortenBacklog() {
-	d.setBacklog(int(float64(d.accepts.Limit()) + max(d.accepts.Tokens(), 0)))
+	d.setBacklog(int(float64(d.accepts.Limit())+max(d.accepts.Tokens(), 0)) + int(d.begun.Load()-d.ended.Load()))
 }
