@@ -59,20 +59,6 @@ func (c *Conn) inspect(version int) socket.State {
 	return state
 }
 
-// abandonedAfter is how late a node must be to take a client that has closed its half of a connection for gone.
-const abandonedAfter = 500 * time.Millisecond
-
-// abandoned reports whether the input just read is from a pool in HTTP/1 that closed the connection long ago. A node
-// that was frozen finds thousands of those, and their refusals would stand before the answers that it owes.
-func (c *Conn) abandoned() bool {
-	answered := c.answered.Load()
-	if answered == nil || c.served.switched.Load() || time.Since(*answered) < abandonedAfter {
-		return false
-	}
-	state := socket.Inspect(c.Conn)
-	return state.Closed && state.Silence >= abandonedAfter
-}
-
 // Used reports whether a request has asked for its Arrival.
 func (c *Conn) Used() bool { return c.used.Load() }
 

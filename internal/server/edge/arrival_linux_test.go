@@ -68,17 +68,15 @@ func TestAPipelinedRequestIsNotChargedForTheAnswersBeforeIt(t *testing.T) {
 	}
 }
 
-func TestALateNodeReadsNoRequestFromAPoolThatHasClosedTheConnection(t *testing.T) {
-	const late = abandonedAfter + 50*time.Millisecond
+// Until it writes, a node cannot tell this client from those that have left during a freeze.
+func TestALateNodeReadsAHalfClosedRequest(t *testing.T) {
 	for name, story := range map[string]struct {
-		first, closed bool
-		idle, unread  time.Duration
-		read          bool
+		first        bool
+		idle, unread time.Duration
 	}{
-		"closed long ago":          {closed: true, unread: late},
-		"still open":               {unread: late, read: true},
-		"half closed just now":     {closed: true, idle: late, read: true},
-		"half closed, and no pool": {first: true, closed: true, unread: late, read: true},
+		"on a reused connection": {unread: time.Second},
+		"after a pause":          {idle: time.Second},
+		"on a new connection":    {first: true, unread: time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,14 +85,11 @@ func TestALateNodeReadsNoRequestFromAPoolThatHasClosedTheConnection(t *testing.T
 				_, _ = c.served.Write([]byte("an earlier answer"))
 			}
 			time.Sleep(story.idle)
-			sent := time.Now()
-			if caller.Write([]byte("a request")); story.closed {
-				_ = caller.CloseWrite()
-			}
+			caller.Write([]byte("a request"))
+			_ = caller.CloseWrite()
 			time.Sleep(story.unread)
-			n, err := c.Read(make([]byte, 100))
-			if stalled := story.unread == 0 && time.Since(sent) > abandonedAfter/2; n > 0 != story.read && !stalled {
-				t.Errorf("read %d bytes: %v", n, err)
+			if n, err := c.Read(make([]byte, 100)); n == 0 {
+				t.Errorf("a request whose client still listens was not read: %v", err)
 			}
 		})
 	}

@@ -151,10 +151,6 @@ func (c *Conn) Read(b []byte) (int, error) {
 func (c *Conn) readSocket(b []byte) (int, error) {
 	c.yieldHandshake()
 	n, err := c.Conn.Read(b)
-	if n > 0 && c.abandoned() {
-		c.Close()
-		return 0, net.ErrClosed
-	}
 	if c.received.Add(int64(n)) > access.MaxHandshakeBytes && c.handshaking {
 		return 0, errHandshakeTooLarge
 	}
