@@ -27,6 +27,7 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 		return false // two new holders that have not heard of each other are not yet a group
 	}
 	voters, parked, intact, seats := 0, 0, 0, paxos.Seats(0)
+	unwitnessed := 0 // of the intact
 	for _, n := range connected {
 		header := n.replica.Header()
 		seats |= n.lostSeats() &^ movedSeats(connected)
@@ -40,11 +41,14 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 			seats = seats.With(header.Seat)
 			if intact++; standing == replica.Current {
 				voters++
+			} else if header.Unwitnessed {
+				unwitnessed++
 			}
 		}
 		if !header.Joined || header.Standing == replica.Behind || n.replica.Retired() || slices.ContainsFunc(connected, n.givesWayTo) {
 			continue
 		}
+		unwitnessed += once(header.Unwitnessed)
 		if intact++; n.replica.Voting() {
 			voters++
 		} else if n.replica.SeeksWitnesses() {
@@ -55,7 +59,9 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 		voters += parked // each has three witnesses
 	}
 	if g.Vouches || g.Trusted {
-		voters = intact
+		if voters = intact; seats.Len() < g.Replicas-1 {
+			voters -= unwitnessed // rule 4 of replica/parking.go
+		}
 	}
 	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.
 	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas
