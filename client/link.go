@@ -34,7 +34,7 @@ const (
 	queueingPerGap = 4
 )
 
-// errRefused is a node's word that it cannot reach a majority.
+// errRefused is a node's answer that it cannot reach a majority.
 var errRefused = errors.New("refused")
 
 // link is all that the client has for one address.

@@ -147,3 +147,6 @@ counted as waits; it has had a ballast since `6b0a68b`. With that, the proxy add
 The proxy's cost was taken at `48d326d`, in six runs of `peak` in turn. The p99 was 2.74, 2.39, 2.27, 2.42, 2.63 and 2.34 ms through the Go client, and
 3.26, 3.36, 3.25, 3.16, 3.45 and 3.29 through the proxy. The longest waits are of `d487638`, on a busy machine: 48, 62, 32, 23 and 33 ms in `peak-kill`;
 22, 64, 48, 14 and 22 in `peak-pause`; 31, 85, 26, 22 and 25 in `peak-cut-off`.
+
+At `c341ec9d` we tried to take the cost again, on a machine with a load average near 100. The p99 was 8.0, 7.4 and 2.7 ms through the Go client, and 16.6, 4.8 and 6.8
+through the proxy. The load generator was itself up to 4.6 ms late, so that says nothing of the aim. The medians differed by 0.5 to 0.6 ms.

@@ -167,3 +167,5 @@ call, where the Go client sends one for many ([batching](../docs/flow-control.md
 
 The p99 on one machine is of `48d326d`, and the reads and the loss of a region are of `bc309e2`. The separate machines ran `8ea9411`.
 On one machine HTTP/2's tail was shortened after that, and those runs were not repeated.
+
+At `c341ec9d`, in runs of 11 s on a machine with a load average near 200, the p99 was 37.1, 34.8 and 35.6 ms through the Go client, and 35.9, 35.4 and 42.3 over HTTP/2.

@@ -64,7 +64,9 @@ func (s *Store) AwaitCheckpoint() {
 }
 
 // MergeTables does all the merges that are due.
-func (s *Store) MergeTables() error { return s.use(func() error { return s.tables.Settle(s.running) }) }
+func (s *Store) MergeTables() error {
+	return s.use(func() error { return s.tables.MergeAllDue(s.running) })
+}
 
 // TableBytes returns the size of the live tables.
 func (s *Store) TableBytes() int64 { return s.tables.Stats().Bytes }

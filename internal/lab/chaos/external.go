@@ -19,6 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -158,7 +159,7 @@ func (r *run) awaitMembers(ctx context.Context) {
 		isReady := func() bool { return r.external.poll(ctx, node, r.Endpoints[node]) == ready }
 		recovered := isReady()
 		for ; !recovered && ctx.Err() == nil && time.Now().Before(patience); recovered = isReady() {
-			sleep(ctx, pollInterval)
+			load.Sleep(ctx, pollInterval)
 		}
 		if recovered {
 			r.kept(history.Recovers, 1)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -36,7 +37,7 @@ func (r *run) play(ctx context.Context) error {
 	var late time.Duration
 	var last workload.Nodes
 	for _, f := range r.Workload.Faults {
-		if sleep(ctx, f.At()+late-r.now()); ctx.Err() != nil {
+		if load.Sleep(ctx, f.At()+late-r.now()); ctx.Err() != nil {
 			return ctx.Err()
 		}
 		switch f.Nodes.Role {
@@ -57,7 +58,7 @@ func (r *run) play(ctx context.Context) error {
 		}
 		late = r.now() - f.At()
 	}
-	sleep(ctx, r.Workload.Duration()+late-r.now())
+	load.Sleep(ctx, r.Workload.Duration()+late-r.now())
 	return r.mend(ctx)
 }
 
@@ -71,7 +72,7 @@ func (r *run) mend(ctx context.Context) error {
 		}
 	}
 	err := r.strike(ctx, workload.Fault{Do: "await", Nodes: workload.Nodes{Numbers: r.members()}})
-	sleep(ctx, coolDown)
+	load.Sleep(ctx, coolDown)
 	return cmp.Or(err, ctx.Err())
 }
 
@@ -133,14 +134,7 @@ const watchInterval = 50 * time.Millisecond
 func every(ctx context.Context, pause time.Duration, do func()) {
 	for ctx.Err() == nil {
 		do()
-		sleep(ctx, pause)
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
+		load.Sleep(ctx, pause)
 	}
 }
 
@@ -173,7 +167,7 @@ func (r *run) noticeExit(node int) {
 func (r *run) watchDeadlines(ctx context.Context) {
 	const interval = 10 * time.Second
 	for ctx.Err() == nil {
-		sleep(ctx, interval)
+		load.Sleep(ctx, interval)
 		now := r.now()
 		recent := r.stateLog.since(now - interval - clientPatience - history.Settling)
 		last, _ := recent.current()

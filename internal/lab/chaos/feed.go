@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -37,7 +38,7 @@ func (c *clients) Watch(ctx context.Context, prefix string, longest time.Duratio
 	w.hurry = hurry
 	go func() {
 		defer close(w.ended)
-		for sleep(leisure, rand.N(longest/4)); leisure.Err() == nil; sleep(leisure, rand.N(longest)) {
+		for load.Sleep(leisure, rand.N(longest/4)); leisure.Err() == nil; load.Sleep(leisure, rand.N(longest)) {
 			connected, cancel := context.WithTimeout(leisure, rand.N(longest)>>(rand.N(2)*rand.N(10))) // often too short to catch up
 			w.follow(connected)
 			cancel()

@@ -42,7 +42,7 @@ func (w *prober) run(ctx, sending context.Context) {
 	every(sending, probeInterval, func() {
 		for range w.loadSlots {
 			out.Go(func() {
-				sleep(ctx, rand.N(probeInterval))
+				load.Sleep(ctx, rand.N(probeInterval))
 				w.revisitLoad(ctx)
 			})
 		}
@@ -220,7 +220,7 @@ func (r *run) confirm(ctx context.Context, node int, p history.Promise, want loa
 					return false
 				}
 				if a = r.attempt(ctx, HTTP1, node, batch[i]); a.Answer.Err != nil {
-					sleep(ctx, 100*time.Millisecond)
+					load.Sleep(ctx, 100*time.Millisecond)
 				}
 			}
 			if a.Answer.Outcome == want && r.history.Agrees(batch[i].Slot, a.Answer.Value) {

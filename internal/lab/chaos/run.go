@@ -31,6 +31,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -310,7 +311,7 @@ func (r *run) underLoad(ctx, probing context.Context) (end time.Duration, err er
 		beside.Go(func() { r.external.watch(ctx) })
 	}
 	if r.cluster == nil {
-		sleep(ctx, r.Workload.Duration())
+		load.Sleep(ctx, r.Workload.Duration())
 	} else {
 		for node := range r.cluster.Nodes {
 			beside.Go(func() { r.watchNode(ctx, node) })

@@ -71,7 +71,7 @@ func (c GoCrowd) Connect(ctx context.Context, layout *topology.Map, prefix strin
 		if err := c.read(ctx, covering(layout, prefix)); err != nil {
 			return err
 		}
-		sleep(ctx, time.Duration(len(c))*time.Millisecond) // about what a node's core takes for their handshakes
+		Sleep(ctx, time.Duration(len(c))*time.Millisecond) // about what a node's core takes for their handshakes
 	}
 	return nil
 }

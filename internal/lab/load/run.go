@@ -101,7 +101,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 		}
 	}
 	r.score = newScore(r.Workload, r.callers[0].Timeout)
-	sleep(ctx, time.Until(cfg.Start))
+	Sleep(ctx, time.Until(cfg.Start))
 	busy := process.Used()
 	r.start = time.Now()
 	if err := r.drive(ctx); err != nil {
@@ -165,7 +165,7 @@ func (r *run) drive(ctx context.Context) (err error) {
 	})
 	if r.Progress != nil {
 		beside.Go(func() {
-			for sleep(traffic, 250*time.Millisecond) {
+			for Sleep(traffic, 250*time.Millisecond) {
 				r.Progress(r.score.progress(time.Since(r.start)))
 			}
 		})
@@ -304,8 +304,8 @@ func inParallel(ctx context.Context, clients int, next func() (workload.Request,
 	wg.Wait()
 }
 
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
+// Sleep reports whether d passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false
@@ -320,7 +320,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 func (r *run) injectAll(ctx, traffic context.Context) error {
 	var last []int
 	for _, f := range r.Workload.Faults {
-		sleep(traffic, f.At()-time.Since(r.start))
+		Sleep(traffic, f.At()-time.Since(r.start))
 		if ctx.Err() != nil || f.At() > time.Since(r.start) {
 			return nil
 		}

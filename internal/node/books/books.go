@@ -91,7 +91,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	var purging sync.WaitGroup
 	purging.Go(func() { k.purgeDiscarded(ctx) })
 	defer purging.Wait()
-	for sleep(ctx, stewardPoll) {
+	for mesh.Sleep(ctx, stewardPoll) {
 		seat, steward := k.maps.Map().SeatOf(topology.ControlGroup, k.mesh.ID)
 		if !steward || k.maps.CannotAsk() != nil {
 			continue
@@ -104,15 +104,6 @@ func (k *Keeper) Run(ctx context.Context) {
 		k.adoptOrphans(ctx, seat)
 		k.retain(ctx, seat)
 	}
-}
-
-// sleep reports whether ctx has lasted.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
 
 // The questions of this package, and their answers, are JSON.

@@ -62,7 +62,7 @@ func (k *Keeper) answerAdvance(q advanceQuestion) ([]attested, error) {
 	var advancing sync.WaitGroup
 	for i, group := range q.Groups {
 		advancing.Go(func() {
-			sleep(ctx, time.Duration(i)*min(groupGap, firstPatience*3/4/time.Duration(len(q.Groups))))
+			mesh.Sleep(ctx, time.Duration(i)*min(groupGap, firstPatience*3/4/time.Duration(len(q.Groups))))
 			switch attestation, stage, err := k.replicas.Advance(ctx, group, seal.Marker{Span: q.Span.Span, Stage: q.Stage}); {
 			case err != nil:
 				answers[i].Failure = err.Error()
@@ -177,7 +177,7 @@ const purgePoll = 10 * time.Second
 // purgeDiscarded erases the single slots that were retired from seats which this node discards later. Only a slot's own
 // group gets its marker, so the store cannot know of them, as it does of wider spans.
 func (k *Keeper) purgeDiscarded(ctx context.Context) {
-	for sleep(ctx, purgePoll) {
+	for mesh.Sleep(ctx, purgePoll) {
 		k.replicas.Discarded(func(groups []uint32) error {
 			if err := k.maps.CannotAsk(); err != nil {
 				return err

@@ -153,7 +153,7 @@ func (k *Keeper) work(ctx context.Context, j *job) {
 	if !j.Retire {
 		own.Tally, own.PartlyRetired = &counting.total, counting.partlyRetired
 	}
-	for ; ctx.Err() == nil; sleep(ctx, retryGap) {
+	for ; ctx.Err() == nil; mesh.Sleep(ctx, retryGap) {
 		var err error
 		if receipt == nil {
 			receipt, err = k.receipt(ctx, j.Order, encode(own))
@@ -183,7 +183,7 @@ func (k *Keeper) take(ctx context.Context, j *job, s step) *Receipt {
 			return nil
 		}
 		j.note(func(p *Progress) { p.Done, p.Trouble = p.Groups-len(left), err.Error() })
-		if receipt, _ := k.receipt(ctx, j.Order, nil); receipt != nil || !sleep(ctx, retryGap) {
+		if receipt, _ := k.receipt(ctx, j.Order, nil); receipt != nil || !mesh.Sleep(ctx, retryGap) {
 			return receipt
 		}
 	}

@@ -293,7 +293,7 @@ func (k *Keeper) beginStep(ctx context.Context, rule Rule) {
 		err := k.step(ctx, rule)
 		if err != nil && ctx.Err() == nil {
 			k.mesh.Log.Warn("a retention rule is held up", "prefix", rule.Prefix, "error", err)
-			sleep(ctx, min(rule.Keep(), maxRoundGap))
+			mesh.Sleep(ctx, min(rule.Keep(), maxRoundGap))
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()

@@ -207,7 +207,7 @@ func (c *counting) countGroup(ctx context.Context, group uint32) error {
 			}
 		})
 		// After a full page it rests twice as long as it worked, to leave the cores to the clients.
-		if sleep(ctx, min(2*time.Since(began)*time.Duration(page.Tally.Count)/tallyRecords, retryGap)); page.Next == "" {
+		if mesh.Sleep(ctx, min(2*time.Since(began)*time.Duration(page.Tally.Count)/tallyRecords, retryGap)); page.Next == "" {
 			return nil
 		} else if q.Limit != tallyRecords {
 			q.Limit = tallyRecords

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -24,7 +25,7 @@ const fullDiskCheck = time.Second
 // makeRoomIfFull gives up the damaged files if they leave no room for the copy that replaces them, or may hold
 // records that are to be erased.
 func (h *host) makeRoomIfFull(ctx context.Context) {
-	for h.damaged && sleep(ctx, fullDiskCheck) {
+	for h.damaged && mesh.Sleep(ctx, fullDiskCheck) {
 		if h.flusher.full.Load() || h.purged.Load() || h.store.DamagePredatesRetirement() {
 			h.node.removeDamagedFiles(ctx)
 		}

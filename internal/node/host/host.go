@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/copying"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -85,7 +86,7 @@ func (rs *Replicas) Run(ctx context.Context) {
 		if again && errors.Is(err, store.ErrFull) {
 			rs.node.removeDamagedFiles(ctx)
 		}
-		if !again || ctx.Err() != nil || !errors.Is(err, store.ErrDamaged) && !sleep(ctx, 4*fullRetry) {
+		if !again || ctx.Err() != nil || !errors.Is(err, store.ErrDamaged) && !mesh.Sleep(ctx, 4*fullRetry) {
 			return
 		}
 	}
@@ -291,20 +292,10 @@ func (h *host) close() {
 // scrub reads the whole store over and over, slowly, to find rot
 // while the other replicas still have what it destroyed.
 func (h *host) scrub(ctx context.Context) {
-	for pause := firstScrubPause; sleep(ctx, pause); pause = scrubPause {
+	for pause := firstScrubPause; mesh.Sleep(ctx, pause); pause = scrubPause {
 		if err := h.store.Scrub(ctx, scrubBytesPerSecond); err != nil && ctx.Err() == nil {
 			h.fail(err)
 			return
 		}
-	}
-}
-
-// sleep reports whether ctx outlasted the delay.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay):
-		return true
 	}
 }

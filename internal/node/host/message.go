@@ -102,7 +102,7 @@ func (rs *Replicas) Receive(out *mesh.Batch, from uint32, b []byte) (err error) 
 	return nil
 }
 
-// ReceiveUnknownStamp takes in another node's word that it could not read the stamp of a message.
+// ReceiveUnknownStamp takes in another node's notice that it could not read the stamp of a message.
 func (rs *Replicas) ReceiveUnknownStamp(from uint32, r *wire.Reader) error {
 	if g := rs.group(r.Uint32()); r.Finish() == nil && g.enter() {
 		defer g.mu.Unlock()

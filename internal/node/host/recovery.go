@@ -52,7 +52,7 @@ func (h *host) mergeSurvivors(ctx context.Context) {
 			merging.Go(func() error { return m.mergeAll(ctx) })
 		}
 		slow = merging.Wait() != nil
-		if h.repair.Wake(); !sleep(ctx, pause) {
+		if h.repair.Wake(); !mesh.Sleep(ctx, pause) {
 			return
 		}
 	}
@@ -97,7 +97,7 @@ func (m merger) mergeAll(ctx context.Context) (late error) {
 // mergePage merges a node's next page, and reports whether another follows.
 func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err error) {
 	for !m.host.flusher.HasRoom() {
-		if !sleep(ctx, flushPoll) {
+		if !mesh.Sleep(ctx, flushPoll) {
 			return false, ctx.Err()
 		}
 	}
@@ -125,7 +125,7 @@ func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err er
 	m.host.repair.NoteMerged(len(page.Entries))
 	m.host.flusher.backlog.Add(int64(len(answer)))
 	// Until the flush, the summary lacks these records, and the next survivor would send them again.
-	for page.End && (after != "" || len(page.Entries) > 0) && m.awaitsFlush() && sleep(ctx, flushPoll) {
+	for page.End && (after != "" || len(page.Entries) > 0) && m.awaitsFlush() && mesh.Sleep(ctx, flushPoll) {
 	}
 	return !page.End, nil
 }

@@ -160,7 +160,7 @@ func (g *group) sendAbandoned(out *mesh.Batch, slot string) {
 	}
 }
 
-// ReceiveAbandoned takes in another node's word that it has dropped its round for a slot.
+// ReceiveAbandoned takes in another node's notice that it has dropped its round for a slot.
 func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
 	group, slot := r.Uint32(), r.Text()
 	if err := r.Finish(); err != nil {

@@ -48,7 +48,7 @@ func (rs *Replicas) Advance(ctx context.Context, group uint32, goal seal.Marker)
 				pause = shortestSealPause
 			}
 		}
-		if !sleep(ctx, pause) {
+		if !mesh.Sleep(ctx, pause) {
 			return replica.Attestation{}, seal.Open, ctx.Err()
 		}
 	}

@@ -118,7 +118,7 @@ func (d *Dir) Survey() (Contents, error) {
 	}
 	var found Contents
 	var ours bool
-	var stranger string
+	var foreign string
 	for _, name := range names {
 		switch m := DatabaseName.FindStringSubmatch(name); {
 		case m != nil && m[3] != d.Name && m[3] != d.Format4Name():
@@ -129,11 +129,11 @@ func (d *Dir) Survey() (Contents, error) {
 		case name == LockName:
 			ours = true
 		case name != "lost+found" && !strings.HasPrefix(name, "."):
-			stranger = name
+			foreign = name
 		}
 	}
-	if stranger != "" && !ours {
-		return Contents{}, fmt.Errorf("%s is not a Verdict data directory, and is not empty (it holds %q): choose an empty or new one", d.Path, stranger)
+	if foreign != "" && !ours {
+		return Contents{}, fmt.Errorf("%s is not a Verdict data directory, and is not empty (it holds %q): choose an empty or new one", d.Path, foreign)
 	}
 	return found, nil
 }

@@ -46,7 +46,7 @@ func BenchmarkFill(b *testing.B) {
 				stored = append(stored, key{group, string(slot)})
 			}
 		})
-		f.must(errors.Join(set.Add(w, nil), set.Settle(b.Context())))
+		f.must(errors.Join(set.Add(w, nil), set.MergeAllDue(b.Context())))
 	}
 	b.StopTimer()
 	sortedRandom(func(group uint32, slot, _ []byte) { absent = append(absent, key{group, string(slot)}) })

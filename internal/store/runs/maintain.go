@@ -49,8 +49,8 @@ func (s *Set) Maintain(ctx context.Context) error {
 	}
 }
 
-// Settle does the work of Maintain without pauses, and returns once none is left that the disk has room for.
-func (s *Set) Settle(ctx context.Context) error {
+// MergeAllDue does the work of Maintain without pauses, and returns once none is left that the disk has room for.
+func (s *Set) MergeAllDue(ctx context.Context) error {
 	for {
 		if outcome, err := s.work(ctx, false); outcome != worked || err != nil {
 			return err

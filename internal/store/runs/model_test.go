@@ -228,7 +228,7 @@ func TestTheTablesHoldWhatAMapWouldWhateverHappens(t *testing.T) {
 			f.checkSlot(f.current, f.want, key{modelGroups[f.random.IntN(len(modelGroups))], f.oddName()})
 		}
 		pinned.Release()
-		f.must(errors.Join(f.Settle(t.Context()), f.scrub()))
+		f.must(errors.Join(f.MergeAllDue(t.Context()), f.scrub()))
 		f.check(modelGroups...)
 		if names, _ := f.disk.List("/data"); len(names) != len(f.Files()) {
 			t.Fatalf("seed %d: the disk has %d files, of which %d are in use", seed, len(names), len(f.Files()))

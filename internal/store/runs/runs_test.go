@@ -34,7 +34,7 @@ func (f *fixture) write(path string, content []byte) {
 func (f *fixture) grow(checkpoints, records, groups int) {
 	for range checkpoints {
 		f.add(f.fresh(records, groups))
-		f.must(f.Settle(f.t.Context()))
+		f.must(f.MergeAllDue(f.t.Context()))
 	}
 }
 
@@ -84,11 +84,11 @@ func TestARunThatSinksAmongTheOldestHalvesItsFilters(t *testing.T) {
 		f.add(map[key]string{{0, "slot"}: ""})
 	}
 	f.add(f.fresh(2000, 2))
-	f.must(f.Settle(t.Context()))
+	f.must(f.MergeAllDue(t.Context()))
 	newest := f.current.stack[narrowRuns].files[0].table
 	before := len(newest.filter.memory.bytes)
 	f.erase("slot", "", 0)
-	f.must(f.Settle(t.Context()))
+	f.must(f.MergeAllDue(t.Context()))
 	if now := len(newest.filter.memory.bytes); now > before/2 || now < before*4/10 {
 		t.Errorf("its filter went from %d bytes to %d", before, now)
 	}
@@ -159,7 +159,7 @@ func TestDroppingGroupsWritesAtMostThriceWhatItFrees(t *testing.T) {
 	f.grow(8, 2000, 20)
 	before := f.Stats()
 	for group := range uint32(20) {
-		f.must(errors.Join(f.DropGroup(group, nil), f.Settle(t.Context())))
+		f.must(errors.Join(f.DropGroup(group, nil), f.MergeAllDue(t.Context())))
 		now := f.Stats()
 		if written, freed := now.WrittenBytes-before.WrittenBytes, before.Bytes-now.Bytes; written > freed*31/10 || now.Bytes > before.Bytes*int64(19-group)/13 {
 			t.Fatalf("after %d of 20 groups, %d of %d bytes are left, and %d were written", group+1, now.Bytes, before.Bytes, written)
@@ -190,11 +190,11 @@ func TestAMergeNeedsRoomForOnlyAFewTables(t *testing.T) {
 	f.add(f.fresh(60, 2))
 	disk := &smallDisk{FS: f.disk, size: uint64(f.Stats().Bytes)}
 	f.opts.FS = disk
-	if f.must(f.Settle(t.Context())); f.Stats().Runs != 18 {
+	if f.must(f.MergeAllDue(t.Context())); f.Stats().Runs != 18 {
 		t.Fatalf("a full disk is left with %d runs", f.Stats().Runs)
 	}
 	disk.size += 20 * fileBytes
-	if f.must(f.Settle(t.Context())); f.Stats().Runs != 1 || disk.peak > disk.size || disk.size < 100*fileBytes {
+	if f.must(f.MergeAllDue(t.Context())); f.Stats().Runs != 1 || disk.peak > disk.size || disk.size < 100*fileBytes {
 		t.Errorf("%d runs are left, and the disk of %d bytes held %d", f.Stats().Runs, disk.size, disk.peak)
 	}
 	f.check(0, 1)
@@ -207,12 +207,12 @@ func TestASmallDroppedGroupIsFreedOnceTheDiskRunsShort(t *testing.T) {
 	before := f.Stats().Bytes
 	disk := &smallDisk{FS: f.disk, size: uint64(2 * before)}
 	f.opts.FS = disk
-	f.must(errors.Join(f.DropGroup(0, nil), f.Settle(t.Context())))
+	f.must(errors.Join(f.DropGroup(0, nil), f.MergeAllDue(t.Context())))
 	if f.Stats().Bytes != before {
 		t.Error("tables were rewritten on a disk with plenty of room")
 	}
 	disk.size = uint64(before + 3*fileBytes)
-	if f.must(f.Settle(t.Context())); f.Stats().Bytes > before*96/100 || disk.peak > disk.size {
+	if f.must(f.MergeAllDue(t.Context())); f.Stats().Bytes > before*96/100 || disk.peak > disk.size {
 		t.Errorf("%d of %d bytes are left, and the disk of %d held %d", f.Stats().Bytes, before, disk.size, disk.peak)
 	}
 }

@@ -32,7 +32,7 @@ const (
 	redialGap = 250 * time.Millisecond
 )
 
-// ErrDenied is a node's word that it does not accept a credential, or that it gives no such right.
+// ErrDenied is a node's answer that it does not accept a credential, or that it gives no such right.
 var ErrDenied = errors.New("access is denied")
 
 // errNoUpgrade says that an HTTP server answered, but did not switch protocols.
