@@ -7,7 +7,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG COMMIT
-RUN CGO_ENABLED=0 go build -trimpath -o /verdict \
+RUN CGO_ENABLED=0 go build -trimpath -pgo deploy/release/verdict.pgo -o /verdict \
     -ldflags "-X github.com/verdict-project/verdict/internal/process.commit=$COMMIT" ./cmd/verdict
 
 FROM alpine:3

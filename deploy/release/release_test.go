@@ -45,6 +45,9 @@ func check(err error) {
 
 func artifact(suffix string) string { return filepath.Join(dist, "verdict_"+version+"_"+suffix) }
 
+// profileFlag lets a build use the packages that ./build has compiled.
+func profileFlag() string { return "-pgo=" + must(filepath.Abs("verdict.pgo")) }
+
 func native() string { return artifact(runtime.GOOS + "_" + runtime.GOARCH) }
 
 func output(t *testing.T, cmd *exec.Cmd) string {
@@ -119,7 +122,7 @@ func TestGoInstallWorksAndKnowsTheCommit(t *testing.T) {
 
 	output(t, exec.Command("go", "-C", "../..", "mod", "download"))
 	cache := strings.TrimSpace(output(t, exec.Command("go", "env", "GOMODCACHE")))
-	install := exec.Command("go", "install", "-trimpath", "-modcacherw", m.Path+"/cmd/verdict@"+m.Version)
+	install := exec.Command("go", "install", "-trimpath", profileFlag(), "-modcacherw", m.Path+"/cmd/verdict@"+m.Version)
 	install.Env = append(os.Environ(), "GOPROXY=file://"+dir+"/proxy,file://"+cache+"/cache/download", "GOSUMDB=off",
 		"GOMODCACHE="+dir+"/modules", "GOBIN="+dir, "CGO_ENABLED=0")
 	output(t, install)

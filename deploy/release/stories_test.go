@@ -26,7 +26,7 @@ import (
 func TestInstallUpgradeLoseAVolumeGrowShrinkAndGrowUnderLoad(t *testing.T) {
 	c := newCluster(t)
 	next := filepath.Join(c.dir, "next")
-	build := exec.Command("go", "-C", "../..", "build", "-trimpath", "-o", next, "-ldflags=-s -w -X "+modulePath+"/internal/process.commit=next", "./cmd/verdict")
+	build := exec.Command("go", "-C", "../..", "build", "-trimpath", profileFlag(), "-o", next, "-ldflags=-s -w -X "+modulePath+"/internal/process.commit=next", "./cmd/verdict")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output(t, build)
 	check(writeImage(next, runtime.GOARCH, "verdict:next", next+".tar"))
