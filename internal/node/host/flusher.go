@@ -83,14 +83,6 @@ func (f *flusher) Wake() {
 	}
 }
 
-// flushTime returns how long this node's disk now takes for a flush.
-func (rs *Replicas) flushTime() time.Duration {
-	if h := rs.host.Load(); h != nil {
-		return h.flusher.flushTime()
-	}
-	return 0
-}
-
 // flushTime returns how long the last flush took, or the one in progress if that is longer.
 func (f *flusher) flushTime() time.Duration {
 	return max(time.Duration(f.took.Load()), f.running())
