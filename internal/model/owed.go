@@ -41,7 +41,7 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 			seats = seats.With(header.Seat)
 			if intact++; standing == replica.Current {
 				voters++
-			} else if header.Unwitnessed {
+			} else if slices.ContainsFunc(connected, func(o *node) bool { return o.replica.Header().Seat == header.Seat && o.replica.Header().Unwitnessed }) {
 				unwitnessed++
 			}
 		}
