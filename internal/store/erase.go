@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/markers"
@@ -218,7 +219,9 @@ func (s *Store) cutGroups() error {
 	var cuts []*cut
 	var news []runs.Bounds
 	var records int64
+	share := background.NewShare(yieldPercent)
 	for _, g := range s.allGroups() {
+		share.Rest()
 		if c := g.planCut(); c != nil {
 			cuts, news, records = append(cuts, c), append(news, c.news...), records+c.records
 		}
@@ -231,7 +234,9 @@ func (s *Store) cutGroups() error {
 	for i, c := range cuts {
 		cuts[i] = nil // so that its sums are freed
 		workers.Go(func() error {
-			err := c.make(&pacer{ctx: s.running, store: s, stride: max(paceRecords, int(records/mostPauses))})
+			p := s.newPacer(s.running)
+			p.stride = max(paceRecords, int(records/mostPauses))
+			err := c.make(&p)
 			if errors.Is(err, errRestated) {
 				return nil
 			}

@@ -28,7 +28,7 @@ func (s *Store) CloseAsFormat4(identity bool) error {
 	disk := s.dir.FS
 	db, err := pebble.Open(s.path, &pebble.Options{
 		FS: disk, FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true, MemTableSize: 64 << 20,
-		Merger: format4.TallyMerger, TargetFileSizes: [7]int64{16 << 20},
+		Merger: format4.TallyMerger, Logger: quietLogger{pebble.DefaultLogger}, TargetFileSizes: [7]int64{16 << 20},
 	})
 	if err != nil {
 		return err
@@ -74,6 +74,11 @@ func (s *Store) CloseAsFormat4(identity bool) error {
 	return errors.Join(err, failure, batch.Commit(pebble.NoSync), db.Flush(), db.Close(), writeBlockLists(disk, s.path), failstop.SyncDir(disk, s.path),
 		s.dir.Rename(s.path, disk.PathJoin(s.dir.Path, s.dir.Format4Name())))
 }
+
+// quietLogger passes on only what goes wrong.
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
 
 // writeBlockLists puts a list of its blocks beside each table.
 func writeBlockLists(disk vfs.FS, dir string) error {

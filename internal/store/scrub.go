@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -47,7 +48,7 @@ type scrubber struct {
 // It reads about pace bytes a second, or more if the store is large, and goes on where the last call ended, even
 // after a restart. If pace is 0 it makes a whole pass as fast as it can, and commits nothing.
 func (s *Store) Scrub(ctx context.Context, pace int) error {
-	sc := &scrubber{pacer: pacer{ctx: ctx, store: s}, storedAt: time.Now()}
+	sc := &scrubber{pacer: s.newPacer(ctx), storedAt: time.Now()}
 	sc.lastTable = s.tables.LastNumber()
 	if pace > 0 {
 		if r := wire.NewReader(s.value(scrubKey)); r.Len() > 0 {
@@ -178,6 +179,17 @@ type pacer struct {
 	owed           int // bytes read since the last pause
 	// If stride is set, it pauses for a millisecond after that many records instead.
 	stride, records int
+	share           background.Share
+}
+
+const (
+	// A long read offers its core to callers after yieldRecords, for up to yieldPercent of the time that it works.
+	yieldRecords = 64
+	yieldPercent = 100
+)
+
+func (s *Store) newPacer(ctx context.Context) pacer {
+	return pacer{ctx: ctx, store: s, share: background.NewShare(yieldPercent)}
 }
 
 // spend accounts for bytes read, and reports whether to go on.
@@ -185,6 +197,9 @@ func (p *pacer) spend(bytes int) bool {
 	if p.records++; p.records == p.stride {
 		p.records = 0
 		time.Sleep(time.Millisecond)
+		p.share.Resume()
+	} else if p.records%yieldRecords == 0 {
+		p.share.Yield()
 	}
 	burst := max(32<<10, p.bytesPerSecond/500) // a third of a millisecond of work, in the quick check
 	if p.owed += bytes; p.owed < burst {
@@ -196,6 +211,7 @@ func (p *pacer) spend(bytes int) bool {
 		case <-p.ctx.Done():
 		case <-p.store.running.Done():
 		}
+		p.share.Resume()
 	}
 	p.owed = 0
 	return p.stopped() == nil

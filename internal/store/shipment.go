@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/frame"
@@ -28,8 +30,11 @@ import (
 //
 // Package replica says when a table may be ingested.
 
-// Ship returns the piece that follows a cursor. It has no records unless the cursor is Scanning.
-func (g *Group) Ship(after replica.Cursor) (piece []byte, err error) {
+// pieceBytes is about the size of a piece. It fits the buffers that a link keeps, and so makes no garbage there.
+const pieceBytes = 192 << 10
+
+// Ship returns the piece that follows a cursor, in the memory of buffer if it fits. It has no records unless the cursor is Scanning.
+func (g *Group) Ship(buffer []byte, after replica.Cursor) (piece []byte, err error) {
 	at := g.store.honour(after)
 	err = g.store.use(func() error {
 		if _, valid := g.since(at.Point, 1); !valid {
@@ -37,10 +42,14 @@ func (g *Group) Ship(after replica.Cursor) (piece []byte, err error) {
 			at = cursor{Point: g.head, origin: g.store.history.At(g.flush), scanning: true, width: at.width, large: true}
 			g.mu.Unlock()
 		}
-		from, limit := at.from, g.store.limits.pageBytes
-		piece = make([]byte, codec.WordBytes, limit+limit/16)
+		from, limit := at.from, min(g.store.limits.pageBytes, pieceBytes)
+		piece = slices.Grow(buffer[:0], limit+limit/32)[:codec.WordBytes]
+		share := background.NewShare(yieldPercent)
 		err := g.iterate(from, func(r *records) error {
-			for at.scanning && r.Next() {
+			for n := 0; at.scanning && r.Next(); n++ {
+				if n%yieldRecords == 0 {
+					share.Yield()
+				}
 				if len(piece)-codec.WordBytes >= limit {
 					at.from = string(r.Slot())
 					return nil
@@ -68,7 +77,8 @@ var ErrBadPiece = errors.New("a piece of a shipment was refused")
 
 // Piece is what Ship returned, once it has passed its checksum.
 type Piece struct {
-	Next replica.Cursor
+	Next  replica.Cursor
+	Bytes []byte // what OpenPiece was given. A Table keeps no part of it
 
 	group   uint32
 	from    string
@@ -76,7 +86,7 @@ type Piece struct {
 	retired *seal.Markers
 }
 
-// OpenPiece keeps b, which must not change afterwards.
+// OpenPiece keeps b, which must not change while the piece is in use.
 func OpenPiece(b []byte) (Piece, error) {
 	end := len(b) - codec.WordBytes
 	if end < codec.WordBytes || binary.LittleEndian.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
@@ -84,7 +94,7 @@ func OpenPiece(b []byte) (Piece, error) {
 	}
 	records := min(max(binary.LittleEndian.Uint64(b), codec.WordBytes), uint64(end))
 	r := wire.NewReader(b[records:end])
-	p := Piece{body: b[codec.WordBytes:records], group: r.Uint32(), from: r.Text(), Next: replica.Cursor(r.Text()), retired: seal.ReadMarkers(&r)}
+	p := Piece{Bytes: b, body: b[codec.WordBytes:records], group: r.Uint32(), from: r.Text(), Next: replica.Cursor(r.Text()), retired: seal.ReadMarkers(&r)}
 	if r.Finish() != nil {
 		return Piece{}, fmt.Errorf("%w: it is malformed", ErrBadPiece)
 	}
@@ -92,12 +102,15 @@ func OpenPiece(b []byte) (Piece, error) {
 }
 
 // check returns an error unless the piece is of a group, and holds whole records in order, from one slot up to its cursor.
-func (p *Piece) check(group uint32, from string) error {
+func (p *Piece) check(group uint32, from string, pause func()) error {
 	if p.group != group || p.from != from {
 		return fmt.Errorf("%w: it does not follow the last, as when its source has begun again", ErrBadPiece)
 	}
 	r, last, next := wire.NewReader(p.body), "", decodeCursor(p.Next)
-	for r.Len() > 0 {
+	for n := 1; r.Len() > 0; n++ {
+		if n%yieldRecords == 0 {
+			pause()
+		}
 		slot, value := codec.TextOf(r.Bytes()), r.Bytes()
 		record := wire.NewSharingReader(value, codec.TextOf(value))
 		if paxos.ReadRecord(&record); record.Finish() != nil || slot <= last || slot < from || next.scanning && slot >= next.from {
@@ -121,7 +134,7 @@ type Table struct {
 	leftOut   *seal.Markers // what the group had retired when the table began
 }
 
-// NewTable begins a table of what a seat ships after a cursor. It calls pause after every fraction of a millisecond of work.
+// NewTable begins a table of what a seat ships after a cursor. It calls pause every few dozen microseconds.
 func (g *Group) NewTable(seat paxos.Seat, after replica.Cursor, pause func()) *Table {
 	writer := g.store.tables.NewBaseWriter()
 	writer.Pause = pause
@@ -134,7 +147,7 @@ func (g *Group) NewTable(seat paxos.Seat, after replica.Cursor, pause func()) *T
 // table to the set hashes of the other seats.
 func (t *Table) Add(p Piece) error {
 	g := t.group
-	if err := p.check(g.id, decodeCursor(t.Next).from); err != nil {
+	if err := p.check(g.id, decodeCursor(t.Next).from, t.writer.Pause); err != nil {
 		return err
 	}
 	if err := g.store.checkRoom(datadir.ReserveBytes, len(p.body)); err != nil {
@@ -153,7 +166,7 @@ func (t *Table) Add(p Piece) error {
 			if err := t.writer.Append(g.id, name, value); err != nil {
 				return err
 			}
-			if t.count(codec.TextOf(name), value); t.Records%paceRecords == 0 {
+			if t.count(codec.TextOf(name), value); t.Records%yieldRecords == 0 {
 				t.writer.Pause()
 			}
 		}

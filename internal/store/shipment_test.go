@@ -28,7 +28,7 @@ func shipper(t *testing.T) *node {
 
 func (n *node) piece(after replica.Cursor) []byte {
 	n.t.Helper()
-	piece, err := n.Group(0).Ship(after)
+	piece, err := n.Group(0).Ship(nil, after)
 	must(n.t, err)
 	return piece
 }
@@ -131,7 +131,7 @@ func TestAPieceThatIsDamagedOrOutOfPlaceIsRefusedAndSpoilsNothing(t *testing.T) 
 	first := source.piece("")
 	opened, err := store.OpenPiece(first)
 	must(t, err)
-	otherGroup, err := source.Group(1).Ship("")
+	otherGroup, err := source.Group(1).Ship(nil, "")
 	must(t, err)
 	// resealed is damage from before the checksum was made.
 	resealed := func(old, now string) []byte {
@@ -243,4 +243,27 @@ func TestAPieceThatMetADiscardDoesNotStandForTheDiscardedRecords(t *testing.T) {
 	must(t, errors.Join(table.Sync(), table.Ingest()))
 	n.pull(source.swap(backup).open(), table.Next)
 	n.expectDecided(0, agedSlots+1)
+}
+
+func TestATableKeepsNoPartOfAPiecesBuffer(t *testing.T) {
+	source, n := newNode(t), newNode(t)
+	source.SetPieceBytes(1 << 10)
+	source.decide(0, 200)
+	source.merge(0, replica.Entry{Slot: "open", Record: paxos.Record{Promised: paxos.Ballot{Round: 1}, Voted: paxos.Ballot{Round: 1}, Proposal: paxos.Proposal{Value: "v"}}})
+	table, buffer := n.Group(0).NewTable(0, "", func() {}), make([]byte, 4<<10)
+	defer table.Close()
+	for store.Scanning(table.Next) {
+		piece, err := source.Group(0).Ship(buffer, table.Next)
+		must(t, errors.Join(err, addPiece(table, piece)))
+		if &piece[0] != &buffer[0] {
+			t.Fatal("the piece is not in the buffer")
+		}
+		clear(buffer)
+	}
+	must(t, table.Ingest())
+	n.expectDecided(0, 200)
+	must(t, n.Scrub(t.Context(), 0))
+	if votes := n.Group(0).Votes(2); len(votes) != 1 || votes[0] != "open" || n.record(0, table.First) == (paxos.Record{}) || n.record(0, table.Last) == (paxos.Record{}) {
+		t.Errorf("it has votes in %q, and a table from %q to %q", votes, table.First, table.Last)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -26,7 +27,7 @@ const (
 	shippedTableBytes = 15 << 20
 	tablePatience     = 30 * time.Second
 	// restPercent is how long a shipment rests, as a share of the time that it works. The node has callers meanwhile.
-	restPercent = 75
+	restPercent = 130
 )
 
 // shipping is what a replica knows of its shipments.
@@ -60,9 +61,6 @@ type shipment struct {
 	count  uint64 // of the disk's records, when the range ahead was found empty
 	last   string // the greatest slot that the disk is known to hold
 	tables int    // ingested so far
-
-	resumed time.Time     // when it last began to work
-	owed    time.Duration // of rest
 }
 
 // beginShipment does nothing if the node has enough of them. The group must be entered.
@@ -167,7 +165,7 @@ func (sh *shipment) fetchPieces(ctx context.Context, after replica.Cursor, piece
 
 // receiveTable makes one table of the next pieces, and ingests it. It reports whether more pieces may follow.
 func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece) (next replica.Cursor, more bool, err error) {
-	table, began := sh.disk.NewTable(sh.seat, after, sh.rest), time.Now()
+	table, began := sh.disk.NewTable(sh.seat, after, sh.repair.share.Rest), time.Now()
 	defer table.Close()
 	for piece := range pieces {
 		if err := sh.write(table, piece); err != nil {
@@ -190,36 +188,28 @@ func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece
 	return table.Next, more, nil
 }
 
-// rest sleeps for a share of the time worked. To yield is not enough: Go looks at its sockets when it has nothing to run.
-func (sh *shipment) rest() {
-	paused := time.Now()
-	sh.owed += paused.Sub(sh.resumed) * restPercent / 100
-	time.Sleep(min(sh.owed, time.Millisecond))
-	sh.resumed = time.Now()
-	sh.owed = max(min(sh.owed-sh.resumed.Sub(paused), 0), -time.Millisecond) // a sleep often lasts too long
-}
-
 // inTurn has all the node's shipments work on one processor at most, and rest at the same time.
 func (sh *shipment) inTurn(work func() error) error {
 	sh.repair.writing.Lock()
 	defer sh.repair.writing.Unlock()
-	sh.resumed = time.Now()
+	sh.repair.share.Resume()
 	return work()
 }
 
 func (sh *shipment) write(table *store.Table, piece store.Piece) error {
 	before := table.Records
 	err := sh.inTurn(func() error { return table.Add(piece) })
+	mesh.Recycle(piece.Bytes)
 	sh.repair.copied.Add(int64(table.Records - before))
 	return err
 }
 
 // Ship reads the next piece of another node's shipment. The group need not be entered.
-func (g *Group) Ship(after replica.Cursor) ([]byte, error) {
+func (g *Group) Ship(to []byte, after replica.Cursor) ([]byte, error) {
 	// Behind a disk that hangs, the questions would pile up until the node answered no other.
 	defer g.repair.reading.Add(-1)
 	if g.repair.reading.Add(1) > 4*maxShipments {
 		return nil, errors.New("its disk is behind")
 	}
-	return g.disk.Ship(after)
+	return g.disk.Ship(to, after)
 }

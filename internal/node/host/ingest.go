@@ -68,7 +68,7 @@ func (g *group) enterWithNoRecordInMemory() bool {
 }
 
 // answerPiece reads the next piece of another node's shipment.
-func (n *machine) answerPiece(question []byte) ([]byte, error) {
+func (n *machine) answerPiece(to, question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
 	g, after := n.replicas.group(r.Uint32()), replica.Cursor(r.Text())
 	if r.Finish() != nil || !g.enter() {
@@ -78,5 +78,5 @@ func (n *machine) answerPiece(question []byte) ([]byte, error) {
 	if g.mu.Unlock(); recovering {
 		return nil, ErrNoReplica
 	}
-	return g.copying.Ship(after)
+	return g.copying.Ship(to, after)
 }

@@ -77,7 +77,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	n.replicas.metrics = newMetrics(n.replicas, cfg.Metrics)
 	m.RPC.Handle(topicCopies, n.answerCopies)
 	m.RPC.Handle(copying.TopicNews, n.hearNews)
-	m.RPC.Handle(copying.TopicPiece, n.answerPiece)
+	m.RPC.HandleBulk(copying.TopicPiece, n.answerPiece)
 	m.RPC.Handle(topicSurvivor, n.answerSurvivor)
 	m.RPC.Handle(topicAbstains, n.abstentions.hear)
 	return n.replicas

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +37,7 @@ type RPCHandler func(question []byte) ([]byte, error)
 type RPC struct {
 	mesh *Mesh
 
-	handlers sync.Map // topic -> RPCHandler
+	handlers sync.Map // topic -> RPCHandler or BulkHandler
 	waiting  sync.Map // id -> chan response
 	serving  atomic.Int64
 }
@@ -52,6 +51,37 @@ type response struct {
 // Handle makes f the handler of a topic.
 func (rpc *RPC) Handle(topic string, f RPCHandler) { rpc.handlers.Store(topic, f) }
 
+// A BulkHandler is an RPCHandler for a stream of large answers. It appends each to an empty buffer, and keeps none.
+type BulkHandler func(to, question []byte) ([]byte, error)
+
+// HandleBulk makes f the handler of a topic.
+func (rpc *RPC) HandleBulk(topic string, f BulkHandler) { rpc.handlers.Store(topic, f) }
+
+// spareBuffers are for large answers. A refill would otherwise have both its ends collect garbage every second.
+var spareBuffers sync.Pool
+
+func spareBuffer() []byte {
+	if b, ok := spareBuffers.Get().(*[]byte); ok {
+		return (*b)[:0]
+	}
+	return nil
+}
+
+// bufferFor returns an empty buffer, which is a spare one if it is to hold much.
+func bufferFor(size int) []byte {
+	if size <= maxUrgentResponse {
+		return []byte{}
+	}
+	return spareBuffer()
+}
+
+// Recycle takes back the memory of an answer, of which no part may be used again. Calling it is optional.
+func Recycle(answer []byte) {
+	if cap(answer) > maxUrgentResponse {
+		spareBuffers.Put(&answer)
+	}
+}
+
 // Ask puts a question to a node, which may be this one.
 func (rpc *RPC) Ask(ctx context.Context, to uint32, topic string, question []byte) ([]byte, error) {
 	return rpc.AskWhile(ctx, to, topic, question, func(waited time.Duration) bool { return waited < RPCTimeout })
@@ -60,7 +90,8 @@ func (rpc *RPC) Ask(ctx context.Context, to uint32, topic string, question []byt
 // AskWhile is Ask, but waits for as long as patient says. It calls that some forty times a second.
 func (rpc *RPC) AskWhile(ctx context.Context, to uint32, topic string, question []byte, patient func(waited time.Duration) bool) ([]byte, error) {
 	if to == rpc.mesh.ID {
-		return rpc.answer(topic, question)
+		body, _, err := rpc.answer(topic, question)
+		return body, err
 	}
 	id, arrived := rand.Uint64(), make(chan response, 1)
 	rpc.waiting.Store(id, arrived)
@@ -122,22 +153,28 @@ func (rpc *RPC) AskEach(ctx context.Context, nodes []uint32, topic string, quest
 	return answers
 }
 
-func (rpc *RPC) answer(topic string, question []byte) ([]byte, error) {
+// answer also reports whether the body may be recycled.
+func (rpc *RPC) answer(topic string, question []byte) (body []byte, spare bool, err error) {
 	f, known := rpc.handlers.Load(topic)
 	if !known {
-		return nil, fmt.Errorf("it cannot answer for %q; it is starting, or runs an older release", topic)
+		return nil, false, fmt.Errorf("it cannot answer for %q; it is starting, or runs an older release", topic)
 	}
-	return f.(RPCHandler)(question)
+	if bulk, ok := f.(BulkHandler); ok {
+		body, err = bulk(spareBuffer(), question)
+		return body, true, err
+	}
+	body, err = f.(RPCHandler)(question)
+	return body, false, err
 }
 
 // Receive acts on a question or on its answer. Both are an id and two
 // strings: the topic and the question, or an error and the answer.
 func (rpc *RPC) Receive(from uint32, tag byte, r *wire.Reader) error {
-	id, text, body := r.Word(), r.Text(), bytes.Clone(r.Bytes())
+	id, text, body := r.Word(), r.Text(), r.Bytes()
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	if tag == TagRPCResponse {
+	if body = append(bufferFor(len(body)), body...); tag == TagRPCResponse {
 		rpc.deliver(id, text, body)
 	} else if rpc.serving.Add(1) > maxRPCs {
 		rpc.serving.Add(-1) // drop the question, as the network might have
@@ -150,7 +187,10 @@ func (rpc *RPC) Receive(from uint32, tag byte, r *wire.Reader) error {
 func (rpc *RPC) serve(from uint32, id uint64, topic string, question []byte) {
 	defer rpc.serving.Add(-1)
 	var failure string
-	body, err := rpc.answer(topic, question)
+	body, spare, err := rpc.answer(topic, question)
+	if spare {
+		defer Recycle(body)
+	}
 	if id == 0 {
 		return // it was only told
 	} else if err != nil {
@@ -162,8 +202,12 @@ func (rpc *RPC) serve(from uint32, id uint64, topic string, question []byte) {
 	}
 	out := rpc.mesh.Outbox.Begin()
 	defer out.End()
-	b := wire.AppendString(wire.AppendWord([]byte{TagRPCResponse}, id), failure)
-	out.Send(from, lane, append(wire.AppendUint(b, uint64(len(body))), body...))
+	b := wire.AppendString(wire.AppendWord(append(bufferFor(len(body)), TagRPCResponse), id), failure)
+	b = append(wire.AppendUint(b, uint64(len(body))), body...)
+	scratch := out.scratch
+	out.Send(from, lane, b)
+	out.scratch = scratch // in place of b
+	Recycle(b)
 }
 
 func (rpc *RPC) deliver(id uint64, failure string, body []byte) {
@@ -184,7 +228,7 @@ func (rpc *RPC) Tell(out *Batch, to uint32, topic string, question []byte) {
 // TellInBulk is Tell for what no vote should wait behind.
 func (rpc *RPC) TellInBulk(out *Batch, to uint32, topic string, question []byte) {
 	if to == rpc.mesh.ID {
-		_, _ = rpc.answer(topic, question)
+		_, _, _ = rpc.answer(topic, question)
 	} else {
 		out.Send(to, peer.Bulk, rpcRequest(out, 0, topic, question))
 	}

@@ -101,6 +101,30 @@ func TestARunThatSinksAmongTheOldestHalvesItsFilters(t *testing.T) {
 	f.check(0, 1)
 }
 
+func TestTheNewestRecordsKeepWideFiltersAsFarAsMemoryAllows(t *testing.T) {
+	const records = 50_000
+	f := newFixture(t, 1, 8<<10)
+	for run := range 4 {
+		w := f.NewWriter()
+		for i := range records {
+			f.must(w.Append(0, fmt.Appendf(nil, "%06d/%d", i, run), nil))
+		}
+		f.must(f.Add(w, nil))
+	}
+	for _, c := range []struct {
+		wide, memory int64
+		halved       int
+	}{{0, 0, 4}, {2 * records, 0, 2}, {4 * records, 0, 0}, {4 * records, 8 * records, 3}} {
+		f.options.WideRecords, f.options.Memory = c.wide, c.memory
+		f.must(f.reopen())
+		for i, r := range f.current.stack {
+			if filter := &r.files[0].filter; !filter.loaded() || filter.halved != (i < c.halved) {
+				t.Errorf("%+v: run %d has a filter: %t, which is halved: %t", c, i, filter.loaded(), filter.halved)
+			}
+		}
+	}
+}
+
 func TestALargeTableTakesLittleMemory(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	w, value := f.NewBaseWriter(), make([]byte, 50)

@@ -1,7 +1,6 @@
 package runs
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -27,8 +26,13 @@ func (f *file) isDropped(group uint32) bool {
 
 // extent returns the offsets of the blocks that can hold a group's names within a span. It decodes the index with r.
 func (f *file) extent(group uint32, within span, r *records) (start, end int64) {
-	start, _ = f.locate(group, within.from, r)
-	_, end = f.locate(group, cmp.Or(within.to, f.last), r)
+	start, end = f.section(group)
+	if within.from > f.first {
+		start, _ = f.locate(group, within.from, r)
+	}
+	if !within.endsAfter(f.last) {
+		_, end = f.locate(group, within.to, r)
+	}
 	return start, end
 }
 

@@ -19,7 +19,7 @@ const (
 	// writeBytes is how much is written at once, and between two pauses. It is about 0.2 ms of work.
 	writeBytes = 128 << 10
 	// syncBytes is how much may wait in the page cache. The log's syncs queue behind a table's.
-	syncBytes = 2 << 20
+	syncBytes = 512 << 10
 	// samplesPerFile is about how many of its names a table keeps, by which merges choose where to end their tables.
 	samplesPerFile = 128
 	// maxTableBytes bounds the offsets in a table.
