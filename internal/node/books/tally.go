@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,9 @@ import (
 const (
 	topicEstimate = "estimate"
 	maxEstimating = 16
+	// An estimate of costlyRecords or more takes milliseconds. The groups are then spread over up to estimateSpread.
+	costlyRecords  = 1000
+	estimateSpread = 2 * time.Second
 )
 
 type estimateQuestion struct {
@@ -43,9 +47,15 @@ func (k *Keeper) Estimate(ctx context.Context, span stream.Span) (total usage.Si
 	sizes := make([]usage.Size, len(groups))
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(min(maxEstimating+len(k.maps.Map().Nodes), maxAsked))
+	var costly atomic.Bool
 	for i, group := range groups {
+		if costly.Load() {
+			mesh.Sleep(ctx, min(2*groupGap, estimateSpread/time.Duration(len(groups))))
+		}
 		asking.Go(func() (err error) {
-			sizes[i], err = k.estimateIn(ctx, estimateQuestion{span, group})
+			if sizes[i], err = k.estimateIn(ctx, estimateQuestion{span, group}); sizes[i].Records >= costlyRecords {
+				costly.Store(true)
+			}
 			return err
 		})
 	}
