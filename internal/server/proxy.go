@@ -25,7 +25,9 @@ func ServeProxy(ctx context.Context, listener net.Listener, maxConns int, log *s
 		MaxConns: maxConns, Log: log, Refusals: refusals(nil),
 		BatchGap: func() time.Duration { return 0 }, Busy: func() bool { return true },
 		HTTP1: func(c *edge.Conn, w http.ResponseWriter, r *http.Request) { handler.serve(c, w, r, c.Arrival(1)) },
-		HTTP2: func(c *edge.Conn) h2.Handler { return proxyMultiplexer{heads, c, log, handler} },
+		HTTP2: func(c *edge.Conn) h2.Handler {
+			return &proxyMultiplexer{heads: heads, conn: c, log: log, handler: handler}
+		},
 	}).Serve(ctx)
 }
 
@@ -50,10 +52,11 @@ type proxyMultiplexer struct {
 	conn    *edge.Conn
 	log     *slog.Logger
 	handler ProxyHandler
+	opened  []func() // since the reader last paused
 }
 
 // Open reserves what a request takes until the proxy's own budget covers it.
-func (m proxyMultiplexer) Open(s *h2.Stream, r *http.Request) {
+func (m *proxyMultiplexer) Open(s *h2.Stream, r *http.Request) {
 	memory := new(edge.Reservation)
 	if memory.Open(m.conn, nil); !memory.Grow(requestBytes/4 + largeHeaderBytes(r)) {
 		m.shed(s, r)
@@ -64,8 +67,16 @@ func (m proxyMultiplexer) Open(s *h2.Stream, r *http.Request) {
 		m.conn.ResetReceived()
 	}
 	arrived := m.conn.Arrival(2)
-	serveOnGoroutine(s, m.conn, m.log, func(w http.ResponseWriter, r *http.Request) { m.handler.serve(m.conn, w, r, arrived) })
+	m.opened = append(m.opened, s.Prepare(context.Background(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer edge.ContainPanic(m.log, m.conn)
+		m.handler.serve(m.conn, w, r, arrived)
+	})))
 }
 
-// Pause implements h2.Handler.
-func (proxyMultiplexer) Pause() {}
+// Pause starts the requests' goroutines. Started sooner, each would wait for its body, and compete with the reader for its lock.
+func (m *proxyMultiplexer) Pause() {
+	for _, run := range m.opened {
+		go run()
+	}
+	m.opened = nil
+}
