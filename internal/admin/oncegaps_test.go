@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,7 +12,10 @@ import (
 )
 
 func TestTheBridgesOfARunWithManyRenewalsGoInBatches(t *testing.T) {
-	for _, test := range []struct{ bridges, valueBytes, requests int }{{2500, 10, 4}, {100, 60_000, 3}} {
+	for _, test := range []struct {
+		kind                                 string
+		lines, bridges, valueBytes, requests int
+	}{{"claim", 1, 2500, 10, 4}, {"result", 100, 100, 60_000, 4}} {
 		requests, offered := 0, map[string]bool{}
 		importer := admin.Importer{Progress: func(int, int, admin.Imported) {}, Send: func(_ context.Context, batch []byte) (admin.Imported, error) {
 			var decisions []admin.Decision
@@ -24,9 +28,37 @@ func TestTheBridgesOfARunWithManyRenewalsGoInBatches(t *testing.T) {
 			}
 			return admin.Imported{}, err
 		}}
-		line := fmt.Sprintf(`{"slot":"job/once/%d","key":"k","value":"once/2 %s"}`+"\n", 16*test.bridges, strings.Repeat("v", test.valueBytes))
-		if _, err := importer.Import(t.Context(), strings.NewReader(line), 0); err != nil || len(offered) != test.bridges+1 || requests != test.requests {
+		line := fmt.Sprintf(`{"slot":"job/once/%d","key":"k","value":"once/2 %s\n%s"}`+"\n", 16*test.bridges, test.kind, strings.Repeat("v", test.valueBytes))
+		if _, err := importer.Import(t.Context(), strings.NewReader(strings.Repeat(line, test.lines)), 0); err != nil || len(offered) != test.bridges+1 || requests != test.requests {
 			t.Errorf("%+v: it has offered %d slots in %d requests, and returned %v", test, len(offered), requests, err)
+		}
+	}
+}
+
+func TestALoneHighSlotIsBridgedWithLittleWhateverTheClusterHoldsOfItsLog(t *testing.T) {
+	body := strings.Repeat("v", 1000)
+	for _, test := range []struct {
+		value, copy string
+		most        int
+	}{{"once/2 result d 1\n" + body, "once/2 result d 1\n" + body, 100}, {"once/2 release d 1\n" + body, "once/2 release d 1\n", 1000}} {
+		const held = 1000
+		slots := map[string]string{}
+		for n := range held {
+			slots[fmt.Sprint("job/once/", n)] = "once/2 claim d 1\n"
+		}
+		importer := admin.Importer{Progress: func(int, int, admin.Imported) {}, Send: func(_ context.Context, batch []byte) (result admin.Imported, err error) {
+			var decisions []admin.Decision
+			err = json.Unmarshal(batch, &decisions)
+			for _, d := range decisions {
+				if slots[d.Slot] = cmp.Or(slots[d.Slot], d.Proposal.Value); slots[d.Slot] != d.Proposal.Value {
+					result.Conflicts = append(result.Conflicts, d.Slot)
+				}
+			}
+			return result, err
+		}}
+		_, err := importer.Import(t.Context(), strings.NewReader(fmt.Sprintf(`{"slot":"job/once/16000","key":"k","value":%q}`+"\n", test.value)), 0)
+		if err != nil || slots["job/once/1008"] != test.copy || len(slots)-held > test.most {
+			t.Errorf("%.14s: %d slots were added, and the first gap has %.30q: %v", test.value, len(slots)-held, slots["job/once/1008"], err)
 		}
 	}
 }

@@ -19,10 +19,10 @@ func (p *Plan) bridgeGaps(layout *topology.Map, surveys []*Survey) {
 	logs := admin.LongLogs{}
 	for _, s := range surveys {
 		for slot, record := range s.LogEnds {
-			logs.Note(slot, record.Merge(p.Kept[slot]))
+			logs.NoteEnd(slot, record.Merge(p.Kept[slot]), s.LogSizes[slot])
 		}
 	}
-	p.LogEnds = logs.Ends()
+	p.LogEnds, p.LogSizes = logs.Ends()
 	for slot := range logs.Bridges() {
 		group := layout.Locate(slot).Group
 		if !slices.ContainsFunc(p.Disks, func(d Disk) bool { return slices.Contains(d.Groups, group) }) {
@@ -33,11 +33,11 @@ func (p *Plan) bridgeGaps(layout *topology.Map, surveys []*Survey) {
 }
 
 // Bridges returns the votes that keep the gaps in the logs short. Layout is the plan's map. The plan's file leaves
-// them out, since one log may have 62,499, each with a copy of the value.
+// them out, since one log may have 62,499.
 func (p *Plan) Bridges(layout *topology.Map) Records {
 	logs, bridges := admin.LongLogs{}, Records{}
 	for slot, record := range p.LogEnds {
-		logs.Note(slot, record)
+		logs.NoteEnd(slot, record, p.LogSizes[slot])
 	}
 	// A real ballot has a round or an era. The version orders the bridges of successive recoveries.
 	ballot := paxos.Ballot{Boot: uint64(layout.Version)}

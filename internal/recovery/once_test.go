@@ -45,17 +45,43 @@ func TestABridgeInALogOfOnceReplacesNoRealRecord(t *testing.T) {
 }
 
 // withALoneHighSlot returns a machine that holds the highest slot of a log of once, and no other of that log.
-func withALoneHighSlot(t *testing.T) *machine {
+func withALoneHighSlot(t *testing.T, value string) *machine {
 	m := newMachine(t, vfs.NewMem(), 1)
 	s, err := m.open(m.layout)
 	must(t, err)
-	lone := replica.Batch{Writes: []replica.Write{{Slot: "x/once/999999", Now: paxos.Decision(paxos.Proposal{Key: "k", Value: "once/2 result"})}}}
+	lone := replica.Batch{Writes: []replica.Write{{Slot: "x/once/999999", Now: paxos.Decision(paxos.Proposal{Key: "k", Value: value})}}}
 	must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: lone}}), s.Close()))
 	return m
 }
 
+func TestOneHighSlotOfOnceIsNotCopiedThousandsOfTimes(t *testing.T) {
+	m := withALoneHighSlot(t, "once/2 result")
+	plan, next := m.plan()
+	must(t, m.apply(plan))
+	s, err := m.open(next)
+	must(t, err)
+	if added := s.Group(0).Count() - slots - 1; added > 1000 {
+		t.Errorf("a recovery stored %d copies of one value", added)
+	}
+	must(t, s.Close())
+}
+
+func TestAResultIsCopiedIntoTheFirstGapHoweverManyRealRecordsPrecedeIt(t *testing.T) {
+	m := withALoneHighSlot(t, "once/2 result")
+	s, err := m.open(m.layout)
+	must(t, err)
+	var claims replica.Batch
+	for n := 15; n < 800; n += 16 {
+		claims.Writes = append(claims.Writes, replica.Write{Slot: fmt.Sprint("x/once/", n), Now: voteFor("once/2 claim", paxos.Ballot{Round: 1})})
+	}
+	must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: claims}}), s.Close()))
+	if plan, next := m.plan(); plan.Bridges(next)["x/once/815"].Proposal.Value != "once/2 result" {
+		t.Error("the gap after slot 799 has no bridge")
+	}
+}
+
 func TestAPlanDoesNotGrowWithTheNumberInASlotsName(t *testing.T) {
-	plan, next := withALoneHighSlot(t).plan()
+	plan, next := withALoneHighSlot(t, "once/2 claim").plan()
 	var file bytes.Buffer
 	must(t, recovery.Encode(&file, plan))
 	if bridges := len(plan.Bridges(next)); file.Len() > 10_000 || bridges != 999999/16 {

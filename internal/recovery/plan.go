@@ -24,8 +24,9 @@ type Plan struct {
 	Choices Choices `json:"choices"`
 	// Kept has the records of the slots that were decided twice, and of which the operator has kept one decision.
 	Kept Records `json:"kept,omitempty"`
-	// LogEnds has the last record of each long log of once, from which its bridges follow: see once.go.
-	LogEnds Records `json:"log_ends,omitempty"`
+	// LogEnds has the last record of each long log of once, and LogSizes how many all disks hold of that log. The bridges follow from them: see once.go.
+	LogEnds  Records        `json:"log_ends,omitempty"`
+	LogSizes map[string]int `json:"log_sizes,omitempty"`
 	// Retired has the spans that any group on any disk has retired. Every group gets them, since one that has lost all its
 	// markers would let late rivals win those slots again.
 	Retired []stream.Span `json:"retired,omitempty"`

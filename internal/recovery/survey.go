@@ -44,8 +44,9 @@ type Survey struct {
 	LastVersion uint32              `json:"last_version"`
 	Groups      map[uint32]Holdings `json:"groups"`
 	Conflicts   Records             `json:"conflicts,omitempty"`
-	// LogEnds has the directory's last record of each long log of once: see once.go.
-	LogEnds Records `json:"log_ends,omitempty"`
+	// LogEnds has the directory's last record of each long log of once, and LogSizes how many it holds of that log: see once.go.
+	LogEnds  Records        `json:"log_ends,omitempty"`
+	LogSizes map[string]int `json:"log_sizes,omitempty"`
 	// Retired has the spans that any of its groups has retired.
 	Retired []stream.Span `json:"retired,omitempty"`
 	// Sealed has the other spans that any of its groups has sealed, or begun to seal.
@@ -141,7 +142,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 		held.Nameless++
 		s.Groups[group] = held
 	}
-	s.LogEnds = s.logs.Ends()
+	s.LogEnds, s.LogSizes = s.logs.Ends()
 	s.Retired, s.Sealed = spansByStage(s.markers)
 	return s, err
 }
