@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
@@ -94,8 +95,11 @@ func order(ctx context.Context, n *node.Node, step upkeep.Step, names []string, 
 }
 
 func drain(ctx context.Context, n *node.Node, view Overview, names []string, force bool) UpkeepResult {
-	if why := view.objection(names); why != "" && !force {
-		return UpkeepResult{Refused: why}
+	survey := func() Overview { view = Survey(ctx, n); return view }
+	if !force {
+		if why := lastingObjection(ctx, view, survey, names); why != "" {
+			return UpkeepResult{Refused: why}
+		}
 	}
 	// An order for a node that is down waits in its link, and could drain it after its boot.
 	var silent UpkeepResult
@@ -108,13 +112,32 @@ func drain(ctx context.Context, n *node.Node, view Overview, names []string, for
 	})
 	announced := order(ctx, n, upkeep.Announce, up, silent.Failed)
 	if !force {
-		view = Survey(ctx, n) // which shows a drain that was announced meanwhile
-		if why := view.objection(names); why != "" {
+		// This survey shows a drain that was announced meanwhile.
+		if why := lastingObjection(ctx, survey(), survey, names); why != "" {
 			order(context.WithoutCancel(ctx), n, upkeep.Withdraw, up, nil)
 			return UpkeepResult{Refused: why}
 		}
 	}
 	return order(ctx, n, upkeep.Park, announced.Done, announced.Failed)
+}
+
+// objectionPatience bounds the time in which a drain looks again. Its announcement must not lapse meanwhile.
+const objectionPatience = 6 * time.Second
+
+// lastingObjection returns an objection once two surveys in a row have raised it, and nothing as soon as one raises
+// none. In a large, busy cluster any one survey may miss some node that is up.
+func lastingObjection(ctx context.Context, view Overview, survey func() Overview, names []string) string {
+	why := view.objection(names)
+	for began, before := time.Now(), ""; why != "" && why != before && time.Since(began) < objectionPatience; {
+		select {
+		case <-ctx.Done():
+			return why
+		case <-time.After(upkeep.LinkMends):
+		}
+		view = survey()
+		before, why = why, view.objection(names)
+	}
+	return why
 }
 
 // objection says why the nodes should not be drained now, if there is a reason.

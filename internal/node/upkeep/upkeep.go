@@ -39,6 +39,10 @@ const (
 	announcementLasts = 30 * time.Second
 	// maxAsked bounds the handshakes that one command begins at once.
 	maxAsked = 256
+	// orderTries is how often a silent node is asked to take a step.
+	orderTries = 3
+	// LinkMends is how long a command waits before it asks again, so that a link which has broken is back.
+	LinkMends = time.Second
 )
 
 // Agent is one node's part in those commands.
@@ -69,12 +73,28 @@ func (a *Agent) Order(ctx context.Context, step Step, nodes []uint32) []error {
 		}
 		places <- struct{}{}
 		asking.Go(func() {
-			_, errs[i] = a.mesh.RPC.AskWhile(ctx, id, string(step), nil, func(waited time.Duration) bool { return waited < stepPatience+mesh.RPCTimeout })
+			errs[i] = a.order(ctx, step, id)
 			<-places
 		})
 	}
 	asking.Wait()
 	return errs
+}
+
+// order asks a silent node again, since every step is safe to repeat. Among the hundreds of links to a zone, one may
+// break at any moment and lose the question or its answer.
+func (a *Agent) order(ctx context.Context, step Step, id uint32) error {
+	for try := 1; ; try++ {
+		_, err := a.mesh.RPC.AskWhile(ctx, id, string(step), nil, func(waited time.Duration) bool { return waited < stepPatience+mesh.RPCTimeout })
+		if !errors.Is(err, mesh.ErrSilent) || try == orderTries {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(LinkMends):
+		}
+	}
 }
 
 // DrainSelf drains this node whatever that costs its groups, since its machine is going down.
