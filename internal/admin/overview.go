@@ -471,6 +471,9 @@ func (t Tally) since(before Tally, elapsed time.Duration) Tally {
 	var rates Tally
 	rates.add(t, 1/elapsed.Seconds())
 	rates.add(before, -1/elapsed.Seconds())
+	if rates.Requests == 0 {
+		rates.Waits = nil // they would be half of an idle node's report
+	}
 	return rates
 }
 

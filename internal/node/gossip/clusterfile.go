@@ -128,7 +128,7 @@ func (k *Keeper) Recall(file []byte, dir string) (*topology.Map, error) {
 	if err := k.checkFile(stored, "the one with which "+dir+" was written"); err != nil {
 		return nil, err
 	}
-	return stored, k.learn(file)
+	return stored, k.learnMap(stored)
 }
 
 // Asking is closed once AwaitConfirmation waits for the network.

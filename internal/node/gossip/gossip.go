@@ -22,7 +22,7 @@ import (
 const (
 	// gossipInterval is how often a node tells its version to one other at random.
 	gossipInterval = 5 * time.Second
-	// gossipFanOut is how many nodes, chosen at random, each node tells of a new map besides its neighbours.
+	// gossipFanOut is how many nodes each node tells of a new map besides its neighbours.
 	// Neighbours alone would not do: some sets of nodes share no group with the rest.
 	gossipFanOut = 3
 	// maxAskedAtRandom bounds how many nodes, chosen at random, a node without a map calls at once besides its neighbours.
@@ -45,6 +45,10 @@ func (k *Keeper) learn(file []byte) error {
 	if err != nil {
 		return err
 	}
+	return k.learnMap(layout)
+}
+
+func (k *Keeper) learnMap(layout *topology.Map) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.Unconfirmed() != nil {
@@ -104,9 +108,20 @@ func (k *Keeper) Run(ctx context.Context) {
 		case <-k.spread:
 			k.KeepLinks()
 			k.mesh.Peers.DropLapsed() // those of a removed node, which dials again and is told why
-			k.Announce(slices.Concat(k.Neighbours(), k.randomNodes(gossipFanOut))...)
+			k.Announce(slices.Concat(k.Neighbours(), contacts(k.Map().Nodes, k.mesh.ID))...)
 		}
 	}
+}
+
+// contacts returns the nodes that one node tells of every new map. They are the same each time, so a run of versions
+// needs no new connections. Counting around the list, the node at place i tells those at 3i+1, 3i+2 and 3i+3. So each
+// node is told by three, and a map reaches 2,000 nodes in seven steps from any of them.
+func contacts(nodes []topology.Node, self uint32) (ids []uint32) {
+	place := max(0, slices.IndexFunc(nodes, func(n topology.Node) bool { return n.ID == self }))
+	for i := range gossipFanOut {
+		ids = append(ids, nodes[(gossipFanOut*place+i+1)%len(nodes)].ID)
+	}
+	return ids
 }
 
 func (k *Keeper) randomNodes(count int) (ids []uint32) {
