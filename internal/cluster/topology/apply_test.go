@@ -75,6 +75,25 @@ func TestAListIsReachedWithFewMovesAndBatchesLikeANewCluster(t *testing.T) {
 	}
 }
 
+func TestAClusterThatGrowsInManyStepsKeepsFewNeighbours(t *testing.T) {
+	for zones, most := range map[int]float64{0: 6.2, 3: 8.2, 5: 5.5} {
+		m := foundOn(t, fleet(0, 5, zones), 200)
+		for _, size := range []int{7, 9, 12, 16, 22, 30, 40, 50} {
+			after, moved := carryOut(t, m, topology.Change{Nodes: fleet(0, size, zones)})
+			least := 0
+			for _, seats := range after.Held()[1+len(m.Nodes):] {
+				least += seats
+			}
+			if m = after; 5*moved > 6*least {
+				t.Errorf("to %d nodes in %d zones: %d moves for %d", size, zones, moved, least)
+			}
+		}
+		if _, neighbours := loads(m); neighbours > most {
+			t.Errorf("%.1f neighbours in %d zones", neighbours, zones)
+		}
+	}
+}
+
 func TestTwoThousandNodesJoinInDecisionsThatFitTheirSlots(t *testing.T) {
 	m, change := foundOn(t, fleet(0, 5, 5), 2000), topology.Change{Nodes: fleet(0, topology.MaxNodes, 5)}
 	for whole := false; !whole || len(m.Moves()) == 0; {

@@ -35,8 +35,11 @@ func (p *planner) starved() bool {
 
 // affords reports whether so many more seats may move in vain.
 func (p *planner) affords(seats int) bool {
-	return p.effort == Even || p.effort == Thrifty && (seats == 0 || 5*(p.moved-p.gained+seats) <= p.gained)
+	return p.effort == Even || p.effort == Thrifty && (seats == 0 || seats <= p.allowance())
 }
+
+// allowance returns how many more seats a Thrifty plan may move in vain.
+func (p *planner) allowance() int { return p.gained/5 - (p.moved - p.gained) }
 
 // worthwhile reports whether the plan's effort covers a move that only evens out the load.
 func (p *planner) worthwhile(m move) bool {

@@ -26,7 +26,8 @@ func (m *Map) verify(checksum string) error {
 
 // checksum covers the members and their seats, and not their addresses. What it covers at a level must never change.
 func (m *Map) checksum() string {
-	b := wire.AppendWord(wire.AppendString(nil, string(m.Cluster[:])), m.fingerprint)
+	b := make([]byte, 0, 16*len(m.Nodes)+48*len(m.Groups))
+	b = wire.AppendWord(wire.AppendString(b, string(m.Cluster[:])), m.fingerprint)
 	numbers := func(numbers ...uint32) {
 		for _, n := range numbers {
 			b = wire.AppendUint(b, uint64(n))

@@ -41,9 +41,11 @@ type Decision struct {
 	Restore   Restore   // likewise
 	Steps     []Step
 
-	// These two are for Plan, and are not part of what is decided.
+	// These are for Plan, and are not part of what is decided.
 	Effort  Effort
-	removal uint32 // the node that the operator removes, which may have been leaving already
+	Full    map[uint32]bool // the nodes whose disks have no room
+	gathers bool            // the plan ends with the exchanges of gather.go
+	removal uint32          // the node that the operator removes, which may have been leaving already
 }
 
 const maxStepBytes = 12
@@ -112,17 +114,17 @@ func (m *Map) change(d Decision) error {
 	if m.HealAfter = cmp.Or(d.HealAfter, m.HealAfter); len(d.Nodes) == 0 && !d.SetsHome {
 		return nil
 	}
-	rezoned := false
+	rezoned, members := false, false
 	for _, n := range d.Nodes {
 		switch i, member := indexOf(m.Nodes, n.ID); {
 		case n.ID == m.nextID():
-			m.Nodes = append(m.Nodes, n)
+			m.Nodes, members = append(m.Nodes, n), true
 		case !member || m.Nodes[i].Leaving && !n.Leaving:
 			return fmt.Errorf("version %d of the map cannot bring back node %d", m.Version, n.ID)
 		default:
 			was := m.Nodes[i]
 			n.Name, n.Address = was.Name, was.Address
-			m.Nodes[i], rezoned = n, rezoned || n.Zone != was.Zone
+			m.Nodes[i], rezoned, members = n, rezoned || n.Zone != was.Zone, members || n.Leaving != was.Leaving
 		}
 	}
 	if d.SetsHome {
@@ -130,7 +132,11 @@ func (m *Map) change(d Decision) error {
 	} else if rezoned && len(m.HomeRules) > 0 {
 		m.rehomeAll()
 	}
-	return errors.Join(checkNodes(m.Nodes), m.checkHomes(len(m.Groups[0])))
+	var err error
+	if members || rezoned { // healing and drains change nothing that this checks
+		err = checkNodes(m.Nodes)
+	}
+	return errors.Join(err, m.checkHomes(len(m.Groups[0])))
 }
 
 // changesTo returns the Nodes of a decision that leads to these nodes. They are the map's own, and then those that join.
@@ -167,6 +173,9 @@ func (m *Map) Follow(decision []byte) (*Map, error) {
 
 // WithAddressesOf returns the map with the addresses that its nodes have in a cluster file, as ParseVersion does.
 func (m *Map) WithAddressesOf(file *Map) *Map {
+	if !slices.ContainsFunc(m.Nodes, file.hasMoved) {
+		return m
+	}
 	edited := *m
 	edited.Nodes = append([]Node(nil), m.Nodes...)
 	file.readdress(edited.Nodes)

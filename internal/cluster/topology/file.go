@@ -33,9 +33,12 @@ type file struct {
 	Rehomed     map[uint32]uint32
 }
 
-// Marshal returns the cluster file. Equal maps give equal bytes.
+// Marshal returns the cluster file. Equal maps give equal bytes. Every node does this for every version, so the lines
+// of nodes and groups are written without package fmt.
 func (m *Map) Marshal() []byte {
-	b := []byte("# A Verdict cluster. Only addresses may be edited; `verdict node` changes the members, and `verdict home` the home rules.\n")
+	const usualLine = 80
+	b := make([]byte, 0, usualLine*(len(m.Nodes)+len(m.Groups)))
+	b = append(b, "# A Verdict cluster. Only addresses may be edited; `verdict node` changes the members, and `verdict home` the home rules.\n"...)
 	b = fmt.Appendf(b, "format: %d\ncluster: \"%s\"\nversion: %d\n", m.Level, m.Cluster, m.Version)
 	if m.Version > 0 {
 		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n%s\n", m.fingerprint, m.ChecksumLine())
@@ -45,9 +48,11 @@ func (m *Map) Marshal() []byte {
 	}
 	b = append(m.Restore.appendLine(b), "nodes:\n"...)
 	for _, n := range m.Nodes {
-		b = fmt.Appendf(b, "  - {id: %d, name: %q, address: %q", n.ID, n.Name, n.Address)
+		b = strconv.AppendUint(append(b, "  - {id: "...), uint64(n.ID), 10)
+		b = strconv.AppendQuote(append(b, ", name: "...), n.Name)
+		b = strconv.AppendQuote(append(b, ", address: "...), n.Address)
 		if n.Zone != "" {
-			b = fmt.Appendf(b, ", zone: %q", n.Zone)
+			b = strconv.AppendQuote(append(b, ", zone: "...), n.Zone)
 		}
 		if n.Leaving {
 			b = append(b, ", leaving: true"...)
@@ -81,11 +86,12 @@ func (m *Map) Marshal() []byte {
 	b = fmt.Appendf(b, "groups: %d\n", len(m.Groups))
 	b = append(b, "placement: # who holds each seat of each group; NAME/V was chosen in version V, and A>B is a hand-over\n"...)
 	for group, seats := range m.Groups {
-		holders := make([]string, len(seats))
-		for i, seat := range seats {
-			holders[i] = m.seatText(seat)
+		b = strconv.AppendInt(append(b, "  "...), int64(group), 10)
+		before := ": ["
+		for _, seat := range seats {
+			b, before = m.appendSeat(append(b, before...), seat), ", "
 		}
-		b = fmt.Appendf(b, "  %d: %s\n", group, list(holders))
+		b = append(b, "]\n"...)
 	}
 	if b = m.appendLearners(b); len(m.Rehomed) > 0 {
 		b = append(b, "rehomed:\n"...)
@@ -102,7 +108,7 @@ func (m *Map) appendLearners(b []byte) []byte {
 		var learners []string
 		for i, seat := range seats {
 			if seat.Learner.Node != 0 {
-				learners = append(learners, fmt.Sprintf("%d: %q", i, m.tenureText(seat.Learner)))
+				learners = append(learners, fmt.Sprintf("%d: %q", i, m.appendTenure(nil, seat.Learner)))
 			}
 		}
 		if learners != nil {
@@ -121,22 +127,23 @@ func list(items []string) string {
 	return "[" + strings.Join(quoted, ", ") + "]"
 }
 
-func (m *Map) seatText(seat Seat) (text string) {
-	if seat.Moving() {
-		text = m.tenureText(seat.Incumbent()) + ">"
+// appendSeat writes a seat's holders in quotes. A node's name has no character that needs an escape.
+func (m *Map) appendSeat(b []byte, seat Seat) []byte {
+	if b = append(b, '"'); seat.Moving() {
+		b = append(m.appendTenure(b, seat.Incumbent()), '>')
 	}
 	if seat.Skipped.Node != 0 {
-		text += m.tenureText(seat.Skipped) + ">"
+		b = append(m.appendTenure(b, seat.Skipped), '>')
 	}
-	return text + m.tenureText(seat.Holder())
+	return append(m.appendTenure(b, seat.Holder()), '"')
 }
 
-func (m *Map) tenureText(t moves.Tenure) string {
+func (m *Map) appendTenure(b []byte, t moves.Tenure) []byte {
 	n, _ := m.Node(t.Node)
-	if t.Term == 0 {
-		return n.Name
+	if b = append(b, n.Name...); t.Term == 0 {
+		return b
 	}
-	return fmt.Sprintf("%s/%d", n.Name, t.Term)
+	return strconv.AppendUint(append(b, '/'), uint64(t.Term), 10)
 }
 
 // Load reads the cluster file at path.

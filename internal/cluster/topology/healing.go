@@ -58,6 +58,7 @@ func (h *HealAfter) UnmarshalText(text []byte) error {
 // Findings are what a steward has found of the nodes, by id.
 type Findings struct {
 	Down    map[uint32]bool // now
+	Full    map[uint32]bool // those of Down that answer, and whose disks have no room
 	Overdue []uint32        // down for too long
 	Back    []uint32        // away, and sound again
 	// Parked says, of each node that has answered, whether it is drained.
@@ -79,7 +80,12 @@ func (m *Map) Heal(found Findings) (_ Decision, stuck []uint32) {
 		i, _ := indexOf(nodes, id)
 		was, groups := nodes[i], m.GroupsOf(id)
 		nodes[i].Away, nodes[i].Maintenance = true, found.Parked[id]
-		if j := m.spareFor(nodes, was, groups, found.Down); j >= 0 {
+		if j := m.spareFor(nodes, was, groups, found); j >= 0 {
+			for k, full := range nodes {
+				if full.Covers == id && m.Held()[full.ID] == 0 {
+					nodes[k].Covers = 0
+				}
+			}
 			nodes[j].Covers = id
 		}
 		if len(groups) > 0 && !m.canRelieve(nodes, id, groups, found.Down) {
@@ -90,11 +96,13 @@ func (m *Map) Heal(found Findings) (_ Decision, stuck []uint32) {
 }
 
 // spareFor returns the index of a spare that can take the seats which a node has in these groups, or -1. One of the node's own zone is best.
-func (m *Map) spareFor(nodes []Node, dead Node, groups []uint32, down map[uint32]bool) int {
-	if len(groups) == 0 || dead.inReserve() || coverOf(nodes, dead.ID) >= 0 {
+// A node gets a further spare only if those that cover for it are full.
+func (m *Map) spareFor(nodes []Node, dead Node, groups []uint32, found Findings) int {
+	covers := func(n Node) bool { return n.Covers == dead.ID && !found.Full[n.ID] }
+	if len(groups) == 0 || dead.inReserve() || slices.ContainsFunc(nodes, covers) {
 		return -1
 	}
-	free := func(n Node) bool { return n.inReserve() && !n.Leaving && !n.Away && !n.Maintenance && !down[n.ID] }
+	free := func(n Node) bool { return n.FreeSpare() && !n.Maintenance && !found.Down[n.ID] }
 	if i := slices.IndexFunc(nodes, func(n Node) bool { return free(n) && n.Zone == dead.Zone }); i >= 0 {
 		return i
 	}
@@ -124,10 +132,13 @@ func (m *Map) canRelieve(nodes []Node, id uint32, groups []uint32, down map[uint
 	})
 }
 
-// coverOf returns the index of the spare that covers for a node, or -1.
+// coverOf returns the index of a spare that covers for a node, or -1.
 func coverOf(nodes []Node, id uint32) int {
 	return slices.IndexFunc(nodes, func(n Node) bool { return n.Covers == id })
 }
+
+// FreeSpare reports whether the node is a spare that healing may still call on.
+func (n Node) FreeSpare() bool { return n.inReserve() && !n.Leaving && !n.Away }
 
 // releaseSpares puts each spare back in reserve whose node no longer needs it.
 func releaseSpares(nodes []Node) {

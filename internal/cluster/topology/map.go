@@ -100,6 +100,9 @@ func (m *Map) Node(id uint32) (Node, bool) {
 }
 
 func indexOf(nodes []Node, id uint32) (int, bool) {
+	if i := int(id) - 1; i >= 0 && i < len(nodes) && nodes[i].ID == id {
+		return i, true // no earlier node has been removed
+	}
 	return slices.BinarySearchFunc(nodes, id, func(n Node, id uint32) int { return cmp.Compare(n.ID, id) })
 }
 
@@ -172,6 +175,12 @@ func (m *Map) Neighbours(node uint32) []uint32 {
 	}
 	slices.Sort(others)
 	return slices.DeleteFunc(slices.Compact(others), func(other uint32) bool { return other == node })
+}
+
+// hasMoved reports whether the node has another address in m.
+func (m *Map) hasMoved(n Node) bool {
+	known, ok := m.Node(n.ID)
+	return ok && known.Address != n.Address
 }
 
 // readdress gives the nodes the addresses that they have in m, except for an address that has since passed to

@@ -54,7 +54,9 @@ func (m *Map) Plan(d Decision, down map[uint32]bool) (Decision, error) {
 	if p.effort = d.Effort; p.starved() {
 		p.effort = max(p.effort, Thrifty)
 	}
-	p.plan()
+	if p.plan(); d.gathers {
+		p.gather()
+	}
 	d.Steps = slices.Concat(d.Steps, p.steps())
 	return d, nil
 }
@@ -92,11 +94,17 @@ func newPlanner(m *Map, down map[uint32]bool) *planner {
 func (p *planner) vacates(node uint32) bool { return !p.nodes[node].TakesSeats() }
 
 // release frees the seats that nodes have just been told to give up from learners that are down, or those nodes would wait for them.
+// A learner that goes down later keeps what it has copied, since it may only be restarting. One whose disk is full makes way at any time, if
+// a node that is up can take the seat.
 func (p *planner) release(d Decision) {
 	for group, seats := range p.m.Groups {
 		for i, seat := range seats {
 			if _, told := indexOf(d.Nodes, seat.Node); (told || seat.Node == d.removal) && p.vacates(seat.Node) && p.down[seat.Learner.Node] {
 				p.make(move{group, i, seat.Node})
+			} else if p.vacates(seat.Node) && d.Full[seat.Learner.Node] {
+				if m, ok := p.best(group, i, func(m move) bool { return p.possible(m) && !p.down[m.to] }); ok {
+					p.make(m)
+				}
 			}
 		}
 	}
@@ -405,14 +413,19 @@ func (p *planner) share(node uint32, others []uint32, groups int) {
 	}
 }
 
+// further returns how many more seats would have to move after m, which is -1 if it leaves one with its holder.
+func (p *planner) further(m move) int {
+	holder := p.m.Groups[m.group][m.seat].Node
+	return count(p.target[m.group][m.seat] == holder) - count(m.to == holder)
+}
+
 func (p *planner) make(m move) {
 	holders := p.target[m.group]
 	from := holders[m.seat]
 	p.share(from, holders, -1)
+	p.moved += p.further(m)
 	holders[m.seat] = m.to
 	p.share(m.to, holders, 1)
-	holder := p.m.Groups[m.group][m.seat].Node
-	p.moved += count(from == holder) - count(m.to == holder)
 	p.gained -= count(p.load[from] > p.held[from])
 	p.load[from]--
 	p.load[m.to]++

@@ -33,9 +33,10 @@ type healer struct {
 	wake chan struct{}
 
 	// These belong to the goroutine of Changer.watch.
-	clocks map[uint32]clock
-	last   time.Time // when the last round ended
-	due    time.Time // since when the map has called for a change, or zero
+	clocks  map[uint32]clock
+	last    time.Time // when the last round ended
+	due     time.Time // since when the map has called for a change, or zero
+	checked time.Time // when the free spares were last asked
 
 	mu      sync.Mutex
 	noticed map[uint32]bool
@@ -123,7 +124,7 @@ func (c *Changer) watch(ctx context.Context) {
 		if layout != known {
 			known, unhealed = layout, layout.Unhealed()
 		}
-		c.healer.note(false, c.newlyLost(layout))
+		c.healer.note(false, append(c.newlyLost(layout), c.healer.sparesToCheck(layout)...))
 		c.heal(ctx, layout, unhealed)
 	}
 }
@@ -179,7 +180,7 @@ func (c *Changer) heal(ctx context.Context, layout *topology.Map, unhealed map[u
 
 // judge fills in a round's findings, and returns the clocks as they are after it.
 func (h *healer) judge(r *round, elapsed time.Duration) map[uint32]clock {
-	r.Findings, r.waiting = topology.Findings{Down: r.heard.away(), Parked: r.heard.parked}, map[uint32]time.Duration{}
+	r.Findings, r.waiting = topology.Findings{Down: r.heard.away(), Full: r.heard.full(), Parked: r.heard.parked}, map[uint32]time.Duration{}
 	if len(r.heard.nodes) == 0 {
 		return nil
 	}

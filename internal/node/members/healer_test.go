@@ -2,10 +2,19 @@ package members
 
 import (
 	"fmt"
+	"log/slog"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/gossip"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // inThreeZones returns nodes of which the first, the fourth and so on are in zone z0.
@@ -72,4 +81,39 @@ func TestNewNodesThatHaveYetToStartHideNoOutage(t *testing.T) {
 			t.Errorf("with the outage %q, %v are overdue", outage, r.Overdue)
 		}
 	}
+}
+
+// deadNetwork reaches no node, and notes which ones it was given messages for.
+type deadNetwork struct {
+	mesh.FailureDetector
+	mesh.OutboxNetwork
+	asked sync.Map
+}
+
+func (n *deadNetwork) Send(to uint32, _ peer.Lane, _ []byte) { n.asked.Store(to, true) }
+func (*deadNetwork) Flush(uint32)                            {}
+func (*deadNetwork) Nearest() time.Duration                  { return 0 }
+func (*deadNetwork) Up(uint32) bool                          { return false }
+
+func TestARoundKeepsToItsMapThoughNodesHaveJoinedSince(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layout, network := sixNodes(t), new(deadNetwork)
+		grown, err := layout.Apply(topology.Decision{Nodes: inThreeZones(9)[6:]})
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := mesh.New(t.Context(), layout.Nodes[0], nil, slog.New(slog.DiscardHandler))
+		m.Links = network
+		m.Outbox.Connect(network)
+		close(m.Started)
+		keeper := gossip.New(m, grown, nil)
+		c := New(m, keeper, host.New(m, keeper, host.Config{Metrics: prometheus.NewRegistry()}))
+		c.healer.clocks = map[uint32]clock{2: {down: true, counted: topology.DefaultHealAfter}}
+		c.heal(t.Context(), layout, nil)
+		for _, n := range grown.Nodes[1:] {
+			if _, asked := network.asked.Load(n.ID); asked != (n.ID <= 6) {
+				t.Errorf("%s was asked: %v", n.Name, asked)
+			}
+		}
+	})
 }

@@ -175,5 +175,5 @@ func (c *Changer) Register(metrics prometheus.Registerer) {
 	gauge("verdict_nodes_away", "Members that were down for so long that healing takes or has taken their seats.", nil,
 		nodes(func(n topology.Node) bool { return n.Away }))
 	gauge("verdict_spares_free", "Spares that cover for no node, and are not away.", nil,
-		nodes(func(n topology.Node) bool { return n.Spare && n.Covers == 0 && !n.Away && !n.Leaving }))
+		nodes(topology.Node.FreeSpare))
 }

@@ -13,6 +13,7 @@ import (
 func (c *Changer) plan(ctx context.Context, layout *topology.Map, d topology.Decision, heard *survey) (topology.Decision, error) {
 	for {
 		away := heard.away()
+		d.Full = heard.full()
 		planned, err := layout.Plan(d, away)
 		if err != nil {
 			return d, err

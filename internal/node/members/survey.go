@@ -2,6 +2,7 @@ package members
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -59,6 +60,13 @@ func (s *survey) away() map[uint32]bool {
 		}
 	}
 	return away
+}
+
+// full returns those of them whose disks have no room.
+func (s *survey) full() map[uint32]bool {
+	nodes := s.away()
+	maps.DeleteFunc(nodes, func(id uint32, _ bool) bool { return s.nodes[id] != full })
+	return nodes
 }
 
 // othersReach reports whether most of a node's neighbours have answered, and do not miss it. It is then only out of this node's reach.

@@ -12,7 +12,7 @@ import (
 
 // No node polls the whole cluster. Each has links to its neighbours anyway, and tells the stewards which of them are down.
 // It also tells them of itself when the map has it wrong: it is back, or has been drained. The stewards then ask those
-// nodes themselves. So a healthy cluster of any size sends nothing.
+// nodes themselves. So a healthy cluster of any size sends nothing, but for a question now and then to each free spare.
 
 const (
 	topicNotice = "notice"
@@ -32,6 +32,23 @@ func (c *Changer) newlyLost(layout *topology.Map) []uint32 {
 		n, member := layout.Node(id)
 		return !member || n.Away
 	})
+}
+
+// spareChecks is how many times in HealAfter a steward asks the free spares, which have no neighbour that would miss them.
+const spareChecks = 10
+
+// sparesToCheck returns the free spares, if it is time to ask them.
+func (h *healer) sparesToCheck(layout *topology.Map) (ids []uint32) {
+	if time.Since(h.checked) < layout.HealAfter.Duration()/spareChecks {
+		return nil
+	}
+	h.checked = time.Now()
+	for _, n := range layout.Nodes {
+		if n.FreeSpare() {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
 }
 
 // missed returns the neighbours that are down, or cannot vote.
@@ -74,17 +91,21 @@ func (c *Changer) notify(urgent bool) {
 
 func (c *Changer) hearNotice(notice []byte) ([]byte, error) {
 	r := wire.NewReader(notice)
-	c.healer.note(r.Bool(), readIDs(&r))
+	c.healer.note(r.Bool() && c.isFirstSteward(c.maps.Map()), readIDs(&r))
 	return nil, r.Finish()
 }
 
 // AwaitMaintenance returns once the map says that this node, which has been drained, is in maintenance.
 func (c *Changer) AwaitMaintenance(ctx context.Context) error {
-	for {
-		if self, _ := c.maps.Map().Node(c.mesh.ID); self.Maintenance {
+	for told := (*topology.Map)(nil); ; {
+		layout := c.maps.Map()
+		if self, _ := layout.Node(c.mesh.ID); self.Maintenance {
 			return nil
 		}
-		c.notify(true)
+		if layout != told { // once for each version, since a whole zone may be drained at once
+			c.notify(true)
+			told = layout
+		}
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("the control group has not recorded the maintenance: %w", ctx.Err())

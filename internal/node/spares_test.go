@@ -1,9 +1,6 @@
-//go:build known
-
 package node_test
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -11,8 +8,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
-	"github.com/verdict-project/verdict/internal/lab/known"
-	"github.com/verdict-project/verdict/internal/node/members"
 )
 
 // addSpare adds and starts one, whose disk has no room while full says so.
@@ -27,21 +22,21 @@ func (c *cluster) addSpare(full func() bool) {
 }
 
 // A spare shares no group, so no neighbour misses it.
-func TestKnownIssueADeadSpareCountsAsFree(t *testing.T) {
+func TestADeadSpareDoesNotCountAsFree(t *testing.T) {
 	c := startHealing(t, 3)
 	c.addSpare(func() bool { return false })
 	c.gauge("verdict_spares_free", 1, 0)
 	c.stop(3)
 	time.Sleep(history.Settling + history.Patience)
-	var broken error
 	if spare, _ := c.members[0].Map().NodeNamed("n3"); !spare.Away {
-		c.gauge("verdict_spares_free", 1, 0)
-		broken = errors.New("a spare counts as free, long after healing would have given up any other node")
+		t.Error("a spare counts as free, long after healing would have given up any other node")
 	}
-	known.Issue(t, broken)
+	c.gauge("verdict_spares_free", 0, 0)
+	c.start(3)
+	c.gauge("verdict_spares_free", 1, 0)
 }
 
-func TestKnownIssueALearnerWithAFullDiskIsNotReplaced(t *testing.T) {
+func TestALearnerWithAFullDiskIsReplaced(t *testing.T) {
 	c := startCluster(t, 3, 2)
 	c.decide(0, "slot/", 20)
 	var full [2]atomic.Bool
@@ -58,13 +53,10 @@ func TestKnownIssueALearnerWithAFullDiskIsNotReplaced(t *testing.T) {
 	c.eventually(func() error { return c.members[0].Maps().Propose(t.Context(), layout, d) })
 	c.changeUntil(0, topology.Change{HealAfter: topology.HealAfter(time.Second)}, done)
 	time.Sleep(history.Settling + history.Patience)
-	var broken error
 	if slices.ContainsFunc(c.members[0].Map().Moves(), func(m topology.Move) bool { return m.To.Node == 4 }) {
-		c.healingSays(members.Stuck, "wait for n3")
-		broken = errors.New("a dead node's seats wait for a spare whose disk is full, though another is free")
+		t.Error("a dead node's seats wait for a spare whose disk is full, though another is free")
 	}
 	full[0].Store(false)
 	c.hasSeats(0, 2, false)
 	c.challenge(0, "slot/", 20)
-	known.Issue(t, broken)
 }
