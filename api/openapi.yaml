@@ -13,7 +13,7 @@ info:
     A request with that header gets 421 from any other cluster, and changes nothing.
 
     A node that runs with `--tls` wants a bearer token or a client certificate; any other ignores them. Slots need a right
-    to their prefix. `/metrics` and `/v1/cluster` take any valid credential, `/readyz` and `/status` none,
+    to their prefix. `/metrics` and `/v1/cluster` take any valid credential, the probes and `/status` none,
     `/v1/status` and `/v1/overview` the right to observe, and the rest an administrator's. See `docs/security.md`.
 security: [{token: []}, {}]
 servers:
@@ -259,6 +259,21 @@ paths:
       responses:
         "200":
           description: It does.
+          content:
+            text/plain: {schema: {type: string}}
+        "503":
+          description: It does not, and the detail says why. The node still passes requests on.
+          content:
+            application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+
+  /votingz:
+    get:
+      operationId: voting
+      security: []
+      summary: Whether every replica of this node votes, and at least one reaches a majority
+      responses:
+        "200":
+          description: It does, though some of its groups may have stopped for lack of other nodes.
           content:
             text/plain: {schema: {type: string}}
         "503":

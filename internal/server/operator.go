@@ -33,12 +33,14 @@ import (
 // This file serves the routes for operators: health, status and metrics, changes of members, vouching for a
 // disk, conflicts, export and import. routes.go says who may use each.
 
-func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
-	if err := a.node.Replicas().Ready(); err != nil {
-		problem.NotReady.Because("%v", err).ServeHTTP(w, r)
-		return
+func (a *api) serveProbe(check func(*host.Replicas) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := check(a.node.Replicas()); err != nil {
+			problem.NotReady.Because("%v", err).ServeHTTP(w, r)
+			return
+		}
+		io.WriteString(w, "ready\n")
 	}
-	io.WriteString(w, "ready\n")
 }
 
 // serveLive depends on neither the disk nor other nodes: a restart mends neither,

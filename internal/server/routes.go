@@ -14,6 +14,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/watch"
@@ -40,7 +41,8 @@ type route struct {
 func (a *api) routes() map[string]route {
 	return map[string]route{
 		"GET /livez":      {anyone, serveLive},
-		"GET /readyz":     {anyone, a.serveReady},
+		"GET /readyz":     {anyone, a.serveProbe((*host.Replicas).Ready)},
+		"GET /votingz":    {anyone, a.serveProbe((*host.Replicas).Voting)},
 		"GET /metrics":    {identified, a.serveMetrics},
 		"GET /v1/cluster": {identified, a.serveCluster},
 		"GET /v1/status":  {observers, a.serveStatus},
@@ -121,7 +123,7 @@ func (a *api) admit(r *http.Request, path string) *problem.Problem {
 	switch err := a.node.Maps().Unconfirmed(); {
 	case sameOrigin.Check(r) != nil:
 		return errCrossOrigin
-	case err != nil && path == "/readyz":
+	case err != nil && (path == "/readyz" || path == "/votingz"):
 		return problem.NotReady.Because("%v", err)
 	case err != nil && !needsNoMap.MatchString(path):
 		return problem.Unavailable.Because("%v", err) // or a client would route, list or export by the file

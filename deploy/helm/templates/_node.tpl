@@ -50,8 +50,9 @@ containers:
     ports:
       - {name: clients, containerPort: 7400}
       - {name: peers, containerPort: 7401}
+    # Not /readyz, which one stopped group can fail at every pod, though they serve the other groups.
     readinessProbe:
-      httpGet: {scheme: HTTPS, port: clients, path: /readyz}
+      httpGet: {scheme: HTTPS, port: clients, path: /votingz}
       periodSeconds: 2
       timeoutSeconds: 3
     # Patient, since an overloaded node may close new connections, and a restart would add to the load.

@@ -66,7 +66,12 @@ func (g *group) status() (diagnosis.ReplicaStatus, bool) {
 
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.
-func (rs *Replicas) Ready() error {
+func (rs *Replicas) Ready() error { return rs.ready(false) }
+
+// Voting is Ready, except that groups may lack a majority while one other has it.
+func (rs *Replicas) Voting() error { return rs.ready(true) }
+
+func (rs *Replicas) ready(someMayStop bool) error {
 	h := rs.host.Load()
 	if h == nil {
 		return errNoStore
@@ -91,7 +96,11 @@ func (rs *Replicas) Ready() error {
 			return errors.New("this node's replicas are not running")
 		}
 	}
+	someMayStop = someMayStop && slices.ContainsFunc(replicas, func(s diagnosis.ReplicaStatus) bool { return s.Trouble == "" })
 	for _, s := range replicas {
+		if someMayStop && s.State == diagnosis.Voting && s.Durable {
+			continue
+		}
 		if s.Trouble != "" && s.State != diagnosis.Retired && !rs.node.standsBy(s) {
 			return fmt.Errorf("group %d: %s", s.Group, s.Trouble)
 		}

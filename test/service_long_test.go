@@ -1,10 +1,9 @@
-//go:build known
+//go:build long
 
 package test
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"regexp"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -38,7 +36,7 @@ func serviceProbe(t *testing.T) string {
 
 // The test plays the part of Kubernetes. Three of six nodes are down, so each of the others sits in a group that has
 // stopped, and in one that has not.
-func TestKnownIssueTheChartsServiceLeadsNowhereOnceAGroupHasStopped(t *testing.T) {
+func TestTheChartsServiceLeadsToTheSoundGroupsThoughOneHasStopped(t *testing.T) {
 	t.Parallel()
 	probe := serviceProbe(t)
 	c := startClusterOf(t, local.Config{Nodes: 6, Groups: 10})
@@ -52,10 +50,9 @@ func TestKnownIssueTheChartsServiceLeadsNowhereOnceAGroupHasStopped(t *testing.T
 		c.check(response.Body.Close())
 		return response.StatusCode == http.StatusOK
 	}
-	var broken error
-	for end := time.Now().Add(30 * time.Second); broken == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		if !slices.ContainsFunc(c.Nodes[:3], passes) {
-			broken = fmt.Errorf("some groups decide, and no node passes %s", probe)
+			t.Fatalf("some groups decide, and no node passes %s", probe)
 		}
 	}
 	slot := "sound"
@@ -63,5 +60,11 @@ func TestKnownIssueTheChartsServiceLeadsNowhereOnceAGroupHasStopped(t *testing.T
 		slot += "x"
 	}
 	c.expect(0, proposal(slot, "v"), http.StatusCreated, "v")
-	known.Issue(t, broken)
+
+	c.do("kill", 1, 2)
+	for end := time.Now().Add(30 * time.Second); passes(c.Nodes[0]); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("a node that reaches no majority passes %s", probe)
+		}
+	}
 }
