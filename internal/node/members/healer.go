@@ -37,6 +37,7 @@ type healer struct {
 	last    time.Time // when the last round ended
 	due     time.Time // since when the map has called for a change, or zero
 	checked time.Time // when the free spares were last asked
+	told    lastNotice
 
 	mu      sync.Mutex
 	noticed map[uint32]bool

@@ -117,3 +117,18 @@ func TestARoundKeepsToItsMapThoughNodesHaveJoinedSince(t *testing.T) {
 		}
 	})
 }
+
+func TestANoticeIsRepeatedLessOftenInALargeClusterAndNewsIsNotHeldBack(t *testing.T) {
+	for nodes, want := range map[int]int{200: 10, 1000: 2} {
+		var last lastNotice
+		sent := 0
+		for range 10 {
+			if last.due([]uint32{7}, nodes) {
+				sent++
+			}
+		}
+		if sent != want || !last.due([]uint32{7, 8}, nodes) {
+			t.Errorf("among %d nodes it was sent %d times, or news was not", nodes, sent)
+		}
+	}
+}

@@ -75,7 +75,7 @@ func (c *Changer) notify(urgent bool) {
 	if self.Away && c.condition() == sound || self.Maintenance != c.parked() {
 		ids = append(ids, self.ID)
 	}
-	if len(ids) == 0 {
+	if !urgent && !c.healer.told.due(ids, len(layout.Nodes)) || len(ids) == 0 {
 		return
 	}
 	out := c.mesh.Outbox.Begin()
@@ -87,6 +87,24 @@ func (c *Changer) notify(urgent bool) {
 			c.mesh.RPC.Tell(out, seat.Node, topicNotice, appendIDs(wire.AppendBool(nil, urgent), ids))
 		}
 	}
+}
+
+// repeatsPerSecond bounds the repeated notices that a steward gets. While a zone reboots, every other node misses a neighbour.
+const repeatsPerSecond = 200
+
+// lastNotice is what a node last told the stewards in one of its looks, and how many looks ago.
+type lastNotice struct {
+	ids []uint32
+	age int
+}
+
+// due reports whether a look's notice is to be sent, in a cluster of so many nodes.
+func (last *lastNotice) due(ids []uint32, nodes int) bool {
+	if last.age++; slices.Equal(ids, last.ids) && last.age*repeatsPerSecond < nodes {
+		return false
+	}
+	*last = lastNotice{ids: ids}
+	return true
 }
 
 func (c *Changer) hearNotice(notice []byte) ([]byte, error) {

@@ -13,6 +13,10 @@ import (
 // not time, so that a process that was paused does not blame its peers when it wakes.
 var maxMissedBeats = [lanes]int{Urgent: 4, Bulk: 40}
 
+// maxMissedOnDemand is the least for a link to a node other than a neighbour. A node that asks a whole fleet has a
+// thousand of those. If all ended whenever it fell a second behind, their handshakes would keep it behind.
+const maxMissedOnDemand = 12
+
 // maxFrameBeats is for how many beats one frame counts as a sign of life while it arrives. That ends the wait for a
 // frame whose length is false, if it has further damage that hides this from lengthCheck. At 1.5 Mbit/s a node, sound
 // frames have taken up to 8 and 14.
@@ -221,19 +225,27 @@ func (l *link) beat() {
 			c.pulse.missed = 0
 		}
 	}
-	if l.conn != nil && l.conn.pulse.beat() > maxMissedBeats[l.lane] {
+	if l.conn != nil && l.conn.pulse.beat() > l.patience() {
 		// A fresh connection is free of the back-off that TCP builds up in a cut.
 		l.fail(errNoEcho)
 	}
 	l.dropIfLapsed()
 	switch {
 	case l.conn == nil:
-		if l.steady.Load() || l.lane == Urgent && l.remote.state() == down {
+		if l.steady.Load() || l.lane == Urgent && l.remote.state() == down && l.remote.missed.Load() {
 			l.dial()
 		}
 	case l.steady.Load() || l.conn.pulse.owes || l.conn.pulse.partial:
 		l.write()
 	}
+}
+
+// patience returns how many beats the link waits for an echo.
+func (l *link) patience() int {
+	if l.steady.Load() {
+		return maxMissedBeats[l.lane]
+	}
+	return max(maxMissedBeats[l.lane], maxMissedOnDemand)
 }
 
 func (l *link) keep(steady bool) {

@@ -125,7 +125,7 @@ func (n *Network) Keep(nodes []uint32) {
 // drops the message if the node is down or the queue is full.
 func (n *Network) Send(to uint32, lane Lane, message []byte) {
 	r := n.open(to)
-	if r == nil || r.state() == down || !r.links[lane].enqueue(message) {
+	if r == nil || r.foundDown() || !r.links[lane].enqueue(message) {
 		n.metrics.lanes[lane].dropped.Inc()
 	}
 }
@@ -133,7 +133,7 @@ func (n *Network) Send(to uint32, lane Lane, message []byte) {
 // SendPack is Send on the Urgent lane for many messages, none of which waits for the window.
 func (n *Network) SendPack(to uint32, p *Pack) {
 	r := n.open(to)
-	if r == nil || r.state() == down || !r.links[Urgent].enqueuePack(p) {
+	if r == nil || r.foundDown() || !r.links[Urgent].enqueuePack(p) {
 		n.metrics.lanes[Urgent].dropped.Add(float64(p.messages))
 	}
 }
@@ -164,14 +164,14 @@ func (n *Network) Connected(node uint32) bool {
 // Down reports whether the last attempt to reach the node failed. Before the first has ended, a neighbour is neither up nor down.
 func (n *Network) Down(node uint32) bool {
 	r := n.find(node)
-	return r != nil && r.state() == down
+	return r != nil && r.foundDown()
 }
 
 // UpFor reports whether this network has run for the last while, and has not found the node down in it.
 func (n *Network) UpFor(node uint32, while time.Duration) bool {
 	var rose int64
 	if r := n.find(node); r != nil {
-		if r.state() == down {
+		if r.foundDown() {
 			return false
 		}
 		rose = r.rose.Load()
@@ -246,6 +246,9 @@ type remote struct {
 	used    atomic.Int64           // the instant at which either end last wanted the link
 	address atomic.Pointer[string] // as it told us or was last reached, in case our map lacks it
 
+	// missed is set if somebody has had a use for the node since it went down. Only then is a link on demand dialled again.
+	missed atomic.Bool
+
 	bulkBroke atomic.Int64 // like broke, for the Bulk lane
 }
 
@@ -261,8 +264,23 @@ func newRemote(n *Network, id uint32) *remote {
 func (r *remote) state() state { return state(r.reach.Load()) }
 
 func (r *remote) up() bool {
-	state := r.state()
-	return state == up || state == untried && !r.links[Urgent].steady.Load()
+	return r.state() == up || !r.foundDown() && !r.links[Urgent].steady.Load()
+}
+
+// foundDown reports whether the node is down, to a caller that has a use for it.
+func (r *remote) foundDown() bool {
+	if r.state() != down {
+		return false
+	}
+	if !r.missed.Load() {
+		r.missed.Store(true)
+	}
+	return true
+}
+
+// unmissed reports whether the node has been down for a while, and nobody has had a use for it.
+func (r *remote) unmissed() bool {
+	return r.state() == down && !r.missed.Load() && time.Duration(r.network.now()-instant(r.broke.Load())) > unmissedAfter
 }
 
 // found records what the Urgent link found: nil for a working connection.
@@ -278,6 +296,7 @@ func (r *remote) found(failure error) {
 	if was == now {
 		return
 	}
+	r.missed.Store(was == untried) // a first dial was for somebody
 	r.network.reports.changed(r.id, now == up)
 	if was == untried && now == up && !r.links[Urgent].steady.Load() {
 		return // a link on demand is not worth a line in the log
@@ -315,6 +334,10 @@ const Beat = 250 * time.Millisecond
 // that it talks to, and not with the cluster.
 const idleAfter = 30 * time.Second
 
+// unmissedAfter is how soon such a link is forgotten if it has failed, and nobody has asked for the node since. So the
+// nodes that have only answered a survey do not all dial the surveyor when it fails.
+const unmissedAfter = time.Second
+
 // watch gives every link its beat.
 func (n *Network) watch() {
 	ticker, most := time.NewTicker(Beat), mostOnDemand()
@@ -344,7 +367,7 @@ func (n *Network) evict(remotes []*remote, most int) {
 		slices.SortFunc(remotes, func(a, b *remote) int { return cmp.Compare(b.used.Load(), a.used.Load()) })
 	}
 	for rank, r := range remotes {
-		if rank >= most || time.Duration(n.now()-instant(r.used.Load())) > idleAfter {
+		if rank >= most || r.unmissed() || time.Duration(n.now()-instant(r.used.Load())) > idleAfter {
 			n.forget(r)
 		}
 	}

@@ -231,6 +231,24 @@ func TestLinksOnDemandStayWhileInUseAndNeighboursForEver(t *testing.T) {
 	two.expect(t, message{1, peer.Urgent, "still here"})
 }
 
+func TestANodeThatHasOnlyAnsweredDoesNotDialASilentAsker(t *testing.T) {
+	t.Parallel()
+	var b book
+	var c cable
+	hub, leaf := start(t, &b, 1), start(t, &b, 2, func(config *peer.Config) {
+		config.Dial = func(string) (net.Conn, error) {
+			t.Error("it dials")
+			return nil, net.ErrClosed
+		}
+	})
+	c.inFrontOf(t, &b, 2)
+	hub.tell(2, peer.Urgent, "question")
+	leaf.next(t)
+	c.mute.Store(1)
+	leaf.tell(1, peer.Urgent, "answer")
+	eventually(t, "the link fails, and is forgotten", func() bool { return leaf.logged("peer is down") > 0 && leaf.EvictAfter(0) == 0 })
+}
+
 func TestMisconfiguredNodesAreRefusedWithOneLineAtEachEnd(t *testing.T) {
 	t.Parallel()
 	for want, edit := range map[string]func(*peer.Config){
