@@ -35,7 +35,7 @@ type healer struct {
 	// These belong to the goroutine of Changer.watch.
 	clocks  map[uint32]clock
 	last    time.Time // when the last round ended
-	due     time.Time // since when the map has called for a change, or zero
+	due     time.Time // since when the present map has called for a change, or zero
 	checked time.Time // when the free spares were last asked
 	told    lastNotice
 
@@ -115,6 +115,7 @@ func (c *Changer) watch(ctx context.Context) {
 		case <-ticker.C:
 			c.notify(false)
 		case <-c.healer.wake:
+			time.Sleep(stewardPoll) // for the other nodes of the same drain, so that one version records them all
 		}
 		layout := c.maps.Map()
 		if !c.isSteward(layout) {
@@ -123,7 +124,7 @@ func (c *Changer) watch(ctx context.Context) {
 			continue
 		}
 		if layout != known {
-			known, unhealed = layout, layout.Unhealed()
+			known, unhealed, c.healer.due = layout, layout.Unhealed(), time.Time{}
 		}
 		c.healer.note(false, append(c.newlyLost(layout), c.healer.sparesToCheck(layout)...))
 		c.heal(ctx, layout, unhealed)

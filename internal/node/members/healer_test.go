@@ -1,6 +1,7 @@
 package members
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -95,6 +96,33 @@ func (*deadNetwork) Flush(uint32)                            {}
 func (*deadNetwork) Nearest() time.Duration                  { return 0 }
 func (*deadNetwork) Up(uint32) bool                          { return false }
 
+func (n *deadNetwork) firstNodeOf(t *testing.T, layout *topology.Map) *Changer {
+	m := mesh.New(t.Context(), layout.Nodes[0], nil, slog.New(slog.DiscardHandler))
+	m.Links = n
+	m.Outbox.Connect(n)
+	close(m.Started)
+	keeper := gossip.New(m, layout, nil)
+	return New(m, keeper, host.New(m, keeper, host.Config{Metrics: prometheus.NewRegistry()}))
+}
+
+func TestALearnerIsDroppedForADeadNodesSeatOnlyIfItGetsThatSeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		founded, _, err1 := topology.New(inThreeZones(3), 6)
+		d, err2 := founded.Plan(topology.Decision{Nodes: []topology.Node{{ID: 4, Name: "new", Address: "new:1"}}}, nil)
+		layout, err3 := founded.Apply(d)
+		if err := errors.Join(err1, err2, err3); err != nil {
+			t.Fatal(err)
+		}
+		for third, want := range map[condition]bool{sound: true, silent: false} {
+			heard := newSurvey()
+			heard.nodes = map[uint32]condition{1: sound, 2: silent, 3: third, 4: sound}
+			if drops := new(deadNetwork).firstNodeOf(t, layout).unblock(t.Context(), layout, map[uint32]bool{2: true}, heard); len(drops) > 0 != want {
+				t.Errorf("with the third node in condition %d it drops %v", third, drops)
+			}
+		}
+	})
+}
+
 func TestARoundKeepsToItsMapThoughNodesHaveJoinedSince(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		layout, network := sixNodes(t), new(deadNetwork)
@@ -102,12 +130,7 @@ func TestARoundKeepsToItsMapThoughNodesHaveJoinedSince(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		m := mesh.New(t.Context(), layout.Nodes[0], nil, slog.New(slog.DiscardHandler))
-		m.Links = network
-		m.Outbox.Connect(network)
-		close(m.Started)
-		keeper := gossip.New(m, grown, nil)
-		c := New(m, keeper, host.New(m, keeper, host.Config{Metrics: prometheus.NewRegistry()}))
+		c := network.firstNodeOf(t, grown)
 		c.healer.clocks = map[uint32]clock{2: {down: true, counted: topology.DefaultHealAfter}}
 		c.heal(t.Context(), layout, nil)
 		for _, n := range grown.Nodes[1:] {

@@ -123,7 +123,7 @@ func (c *Changer) step(ctx context.Context, layout *topology.Map, s *steward) er
 	}
 	if lasting := c.healer.downFor(lastingAfter); len(due.Steps) == 0 && len(lasting) > 0 {
 		maps.DeleteFunc(lasting, func(id uint32, _ bool) bool { return heard.nodes[id] == sound })
-		due.Steps = layout.Unblock(lasting)
+		due.Steps = c.unblock(ctx, layout, lasting, heard)
 	}
 	due, err := c.plan(ctx, layout, due, heard)
 	if err != nil {
@@ -138,6 +138,19 @@ func (c *Changer) step(ctx context.Context, layout *topology.Map, s *steward) er
 	}
 	due, _ = due.Trimmed()
 	return c.maps.Propose(ctx, layout, due)
+}
+
+// unblock returns the steps of [topology.Map.Unblock] for the learners that would get another seat. A new node that was left
+// with none would pass for one whose add is done.
+func (c *Changer) unblock(ctx context.Context, layout *topology.Map, down map[uint32]bool, heard *survey) []topology.Step {
+	drops := layout.Unblock(down)
+	if len(drops) == 0 {
+		return nil
+	}
+	after, _ := c.plan(ctx, layout, topology.Decision{Steps: drops}, heard) // a plan that fails enrols nobody
+	return slices.DeleteFunc(slices.Clone(drops), func(drop topology.Step) bool {
+		return !slices.ContainsFunc(after.Steps, func(s topology.Step) bool { return s.Kind == moves.Enrol && s.Node == drop.Node })
+	})
 }
 
 func witnessesOf(layout *topology.Map) (nodes []uint32) {
