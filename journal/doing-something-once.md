@@ -100,3 +100,17 @@ A seal reaches a name's slots group by group. A caller that has seen slot 7 seal
 whose result can hardly be recorded. If it says "sealed", another caller may still win slot 0 and run. So it waits for slot 0, which soon says which is true.
 
 A sealed slot after a claim is an error of its own, *unfinished*. "Sealed" would tell the caller to pay another way, and "in progress" to retry for ever.
+
+## Bridges without 4 GB
+
+One slot named `x/once/999999`, with 64 KiB that began like a record, made an import or a recovery store 62,499 copies of it.
+
+| option | verdict |
+|---|---|
+| bridge only the last few hundred gaps | a client would stop before them, and run the action again |
+| call a log invalid if too few of its records are left | safe, but it refuses a result that is known, and any threshold still allows thousands of copies |
+| **copy only what a client reads** | kept |
+
+A client stops at the first result or failure. So a log with k real records needs the lowest k + 2 copies of one, of which at least one must land. That is 3 for the slot above.
+An import cannot know what the cluster holds already, so it doubles its offers until one wins. A claim or a release must still be copied to every sixteenth slot,
+since the next record belongs after the last real one. Those copies have lost their bodies, so the worst name now costs about 10 MB.

@@ -67,5 +67,10 @@ Two planted mistakes in that step broke no promise of safety in a search of 20 s
 - **An upgrade in the middle of a change could leave healing off.** The old map was raised only with the next step, and no step came while the new node stayed away.
 - **A spare that was declared lost counted as free,** since it has no neighbour to miss it.
 
-Two limits remain. Healing does not replace a learner whose disk is full; it names it. And while the map has never changed, healing waits until each group
+Two more were mended later:
+
+- **A dead spare counted as free** for the same reason. Each steward now asks the free spares ten times in a healing time. To ask in every round would cost 500 questions a second with 100 spares.
+- **A learner whose disk was full held a dead node's seats up.** It now makes way if another node or spare can take the seat. A learner that is down still keeps its place for the healing time, since it may only be restarting.
+
+One limit remains. While the map has never changed, healing waits until each group
 has a replica in reach that votes or holds a record, since it cannot otherwise tell that the group has formed.

@@ -28,6 +28,26 @@ A plan from 5 nodes to 2,000 with 10,000 groups takes 0.3 to 0.5 s, and the slow
 
 A slot holds 64 KiB, and that plan has 50,000 steps. So new nodes first join as spares, some hundreds in each version, and the learners follow once all are members.
 
+## Exchanges
+
+The table above is without this step. A list's plan now ends with a local search (`topology/gather.go`). Two nodes exchange a seat each, which changes no load,
+if that lowers the sum of the square roots of the groups that each pair of nodes shares. With 200 groups, as neighbours and seats moved over the least:
+
+| nodes | before | no further moves | further moves are free | **each costs 0.3** | new cluster |
+|---|---|---|---|---|---|
+| 5 to 50 in eight uneven steps, three zones | 9.9; 1.00 | 8.5; 1.00 | 7.2; 1.09 | 8.0; 1.02 | 4.0 |
+| the same, from three zones to five | 12.2; 1.01 | 11.0; 1.01 | 9.4; 1.07 | 9.1; 1.04 | 6.9 |
+| 30 to 60, from three zones to five | 10.4; 1.12 | 8.2; 1.12 | 8.1; 1.13 | 8.2; 1.13 | 6.0 |
+| 64 to 100, five zones | 5.0; 1.00 | 4.8; 1.00 | 4.5; 1.01 | 4.3; 1.01 | 4.0 |
+| 47 to 50, no zones | 11.6; 1.00 | 11.0; 1.00 | 11.0; 1.20 | 10.4; 1.18 | 4.0 |
+| 60 to 50, three zones | 13.4; 1.02 | 12.8; 1.02 | 11.9; 1.11 | 11.2; 1.19 | 4.0 |
+
+The two middle columns are of a first version, which weighed the two halves of an exchange apart. A fourth root did no better than the square root.
+From 1,000 nodes in three zones to 2,000 in five, with 10,000 groups, it gives 12.4 neighbours, and the slowest plan took 2.7 s on a busy machine.
+
+So the gain is a tenth to a quarter, and the gap to a new cluster stays. Much of that gap is luck: a new cluster has 4 neighbours only if its shares line up, and
+otherwise nearly 8, as with 47 nodes. Three more nodes must then take a seat or two from every one of the 47, and the few moves allowed cannot undo the old overlaps.
+
 ## Wrong guesses
 
 - *"With quotas no seat moves in vain."* One node more or fewer, in three zones, moved 1.2 to 1.6 times the least. A new node cannot enter a group in which its zone has two seats, so it takes a third node's seat, and that node one of the busy node's.

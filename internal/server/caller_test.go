@@ -62,7 +62,7 @@ func TestEveryRouteTurnsAwayEveryKindOfStranger(t *testing.T) {
 			a := l.members[0].as(credential)
 			a.t = t
 			for _, pattern := range server.Patterns() {
-				if got := a.ask(requestFor(pattern)); pattern != "GET /livez" && pattern != "GET /readyz" && pattern != "GET /status" {
+				if got := a.ask(requestFor(pattern)); pattern != "GET /livez" && pattern != "GET /readyz" && pattern != "GET /votingz" && pattern != "GET /status" {
 					got.isProblem(401, "unauthenticated")
 				} else if got.StatusCode != http.StatusOK {
 					t.Errorf("%s is not open: %d", pattern, got.StatusCode)
@@ -91,7 +91,7 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	admin := l.members[0].as(l.token("admin", access.Rights{Admin: true}, tomorrow))
 	observer := l.members[0].as(l.token("observer", access.Rights{Observe: true}, tomorrow))
 	l.start()
-	forUsers := []string{"GET /livez", "GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
+	forUsers := []string{"GET /livez", "GET /readyz", "GET /votingz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
 	forObservers := append([]string{"GET /v1/status", "GET /v1/overview"}, forUsers...)
 	for _, pattern := range server.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions" || strings.HasSuffix(pattern, stream.WatchPath)
