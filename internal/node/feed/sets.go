@@ -2,6 +2,7 @@ package feed
 
 import (
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/prefetch"
 )
 
 // prefixes is sorted, and none of them begins with another.
@@ -107,6 +109,12 @@ func (s *hashSet) place(h hash) *hash {
 	}
 }
 
+func (s *hashSet) prefetch(h hash) {
+	if s.count > 0 {
+		prefetch.Start(&s.places[h[0]&uint64(len(s.places)-1)], 1)
+	}
+}
+
 func (s *hashSet) has(h hash) bool { return s.count > 0 && *s.place(h) == h }
 
 func (s *hashSet) add(h hash) {
@@ -126,23 +134,61 @@ func (r *recent) has(slot string) bool {
 	h := hashOf(slot)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.young.has(h) || r.old.has(h)
+	return r.holds(h)
 }
 
 // admit adds the entries' slots, and returns the entries that are news. It reuses their memory.
 func (r *recent) admit(entries []replica.Entry) []replica.Entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.DeleteFunc(entries, func(e replica.Entry) bool {
-		h := hashOf(e.Slot)
-		if r.young.has(h) || r.old.has(h) {
-			return !e.Record.Conflicted()
+	news := entries[:0]
+	for i, h := range r.hashes(len(entries), func(i int) string { return entries[i].Slot }) {
+		if !r.holds(h) {
+			if r.young.add(h); r.young.count >= r.limit {
+				r.young, r.old = hashSet{}, r.young
+			}
+		} else if !entries[i].Record.Conflicted() {
+			continue
 		}
-		if r.young.add(h); r.young.count >= r.limit {
-			r.young, r.old = hashSet{}, r.young
+		news = append(news, entries[i])
+	}
+	clear(entries[len(news):])
+	return news
+}
+
+// lacking returns those of the slots that were not given lately.
+func (r *recent) lacking(slots []string) (lacked []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, h := range r.hashes(len(slots), func(i int) string { return slots[i] }) {
+		if !r.holds(h) {
+			lacked = append(lacked, slots[i])
 		}
-		return false
-	})
+	}
+	return lacked
+}
+
+func (r *recent) holds(h hash) bool { return r.young.has(h) || r.old.has(h) }
+
+// hashes yields the hash of each of some slots. It prefetches their places in runs, so that the waits for memory overlap.
+// It needs r.mu.
+func (r *recent) hashes(count int, slotAt func(int) string) iter.Seq2[int, hash] {
+	return func(yield func(int, hash) bool) {
+		var room [16]hash
+		for first := 0; first < count; first += len(room) {
+			run := room[:min(len(room), count-first)]
+			for i := range run {
+				run[i] = hashOf(slotAt(first + i))
+				r.young.prefetch(run[i])
+				r.old.prefetch(run[i])
+			}
+			for i, h := range run {
+				if !yield(first+i, h) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // age forgets the slots from before it was last called.

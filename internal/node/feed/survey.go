@@ -169,8 +169,8 @@ func (s *survey) fetchAll(ctx context.Context, pages []*page) (undecided []name)
 	pages = slices.DeleteFunc(slices.Clone(pages), func(p *page) bool { return p.err != nil })
 	claimed := map[string]bool{}
 	claim := func(p *page, t *task, slots []string) {
-		for _, slot := range slots {
-			if !s.given.has(slot) && !claimed[slot] {
+		for _, slot := range s.given.lacking(slots) {
+			if !claimed[slot] {
 				p.wanted, claimed[slot] = append(p.wanted, name{t, slot}), true
 			}
 		}
