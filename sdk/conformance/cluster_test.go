@@ -200,3 +200,6 @@ func (r *relays) reset() {
 	r.conns = nil
 	r.heal()
 }
+
+// alone keeps startCluster from running a test beside the others, whose clients' starts can take every core for seconds.
+type alone struct{ *testing.T }

@@ -156,6 +156,16 @@ func TestAFrozenNodeIsHedgedInTimeAfterEarlierTrouble(t *testing.T) {
 	}
 }
 
+func TestAFrozenNodeIsHedgedInTimeJustAfterASlowAnswer(t *testing.T) {
+	c := startCluster(alone{t}, local.Config{Nodes: 3, Groups: 10})
+	forEach(t, packages, func(t *testing.T, name string) {
+		after := c.hedgeAfter(t, name, answerSlowly)
+		if t.Log("another node was asked after", after); after > history.Patience {
+			t.Error("that is too late")
+		}
+	})
+}
+
 // Calls are slow because a link is full, and each hedge would make them slower.
 func TestCallsThatAreAllSlowAreNotHedged(t *testing.T) {
 	const calls = 5

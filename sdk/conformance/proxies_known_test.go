@@ -31,13 +31,3 @@ func TestKnownIssueNginxGivesConnectionsToAFrozenNode(t *testing.T) {
 	}
 	known.Race(t, broken, known.AtMost("the connections of three that hang", hung, 1))
 }
-
-// No balancer is needed for this. Whether it takes over 2 s depends on the machine.
-func TestKnownIssueWaitsThatBeginTogetherHoldUpANewJavaClient(t *testing.T) {
-	c := startCluster(t, local.Config{})
-	d := c.driver(t, "java", endpoints(c.Nodes[0].Addr), c.credential(token))
-	broken := beginWaitsTogether(t, d)
-	began := time.Now()
-	d.propose("after", "v").is(t, "won", "v")
-	known.Race(t, broken, known.AtMost("a proposal's wait afterwards", time.Since(began), 10*time.Second))
-}

@@ -109,23 +109,29 @@ func beginWaitsTogether(t *testing.T, d *driver) error {
 	}
 	var calls sync.WaitGroup
 	var late atomic.Int64
+	took := make([]time.Duration, proposals)
 	for i := range proposals {
 		at, call := time.Now(), d.begin("propose", 10*time.Second, fmt.Sprint(i), "v", "")
 		calls.Go(func() {
 			if call.result().kind() != "won" || time.Since(at) > 2*time.Second {
 				late.Add(1)
 			}
-			if i == 0 {
-				t.Log("the first proposal took", time.Since(at))
-			}
+			took[i] = time.Since(at)
 		})
 		time.Sleep(gap)
 	}
 	calls.Wait()
-	if late.Load() > 0 {
+	if t.Log("the slowest proposal took", slices.Max(took)); late.Load() > 0 {
 		return fmt.Errorf("the cluster is well, and %d of %d proposals are late or fail", late.Load(), proposals)
 	}
 	return nil
+}
+
+func TestWaitsThatBeginTogetherDoNotHoldUpANewJavaClient(t *testing.T) {
+	c := startCluster(alone{t}, local.Config{Groups: 10})
+	d := c.driver(t, "java", endpoints(c.Nodes[0].Addr), c.credential(token))
+	must(t, beginWaitsTogether(t, d))
+	d.begin("propose", 10*time.Second, "after", "v", "").result().is(t, "won", "v")
 }
 
 // The limit is lowered, so that a few waits reach it. Java cannot learn it, and opens a connection for each that is full.

@@ -10,6 +10,8 @@ const MIN_HEDGE_DELAY = 25;
 const MAX_UPLOAD_DELAY = 600; // what a batch's upload may add to that
 const FIRST_LATENCY = 75; // assumed until some have been measured
 const SLOWNESS_LASTS = 3000; // for which slow answers show that the cluster is slow
+const OVER_LONGEST = 1.1; // while it is, a call is hedged only after so many times the longest latency that is kept
+const OVER_MEDIAN = 1.5; // and so many times the median, since on a full link all calls slow down together
 const RETRY_BUDGET = 50;
 const RETRY_SHARE = 0.1;
 const RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
@@ -92,8 +94,9 @@ class Pace {
   /** Only calls that were slow just now take the delay beyond `patience`. */
   hedgeDelay(patience: number): number {
     const sorted = this.#latencies.slice(0, this.#count).sort();
-    const most = patience + (performance.now() < this.#slowUntil ? 2 * this.#slowest : 0);
-    return Math.min(Math.max(MIN_HEDGE_DELAY, 2 * sorted[Math.floor(sorted.length * 0.9)]!), most);
+    const unusual = Math.max(OVER_LONGEST * sorted.at(-1)!, OVER_MEDIAN * sorted[Math.floor(sorted.length / 2)]!);
+    const slow = performance.now() < this.#slowUntil ? Math.min(unusual, 2 * this.#slowest) : 0;
+    return Math.min(Math.max(MIN_HEDGE_DELAY, 2 * sorted[Math.floor(sorted.length * 0.9)]!), Math.max(patience, slow));
   }
 }
 
@@ -221,7 +224,7 @@ class Call {
       this.#paid++;
     }
     this.#firstSent = Math.min(this.#firstSent, now);
-    this.#due = now + this.pace.hedgeDelay(node.patienceFor(this.request)) * 2 ** this.#open.size;
+    this.#due = now + this.pace.hedgeDelay(node.patienceFor(this.request)) * 2 ** Math.max(this.#open.size - 1, 0); // two nodes may be frozen
     this.#free = Infinity;
     // A hedge of a batch that is still being sent would only share the link with it.
     if (this.request.method === 'POST') this.#due += Math.min(this.request.body!.length / SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);

@@ -20,6 +20,8 @@ _MIN_HEDGE_DELAY = 0.025
 _MAX_UPLOAD_DELAY = 0.6  # what a batch's upload may add to that
 _FIRST_LATENCY = 0.075  # assumed until some have been measured
 _SLOWNESS_LASTS = 3.0  # for which slow answers show that the cluster is slow
+_OVER_LONGEST = 1.1  # while it is, a call is hedged only after so many times the longest latency that is kept
+_OVER_MEDIAN = 1.5  # and so many times the median, since on a full link all calls slow down together
 _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
 _RETRY_REWARD = 2  # earned by a call that was refused and then answered, or a spent budget would stay so
@@ -96,8 +98,10 @@ class _Pace:
 
     def hedge_delay(self, patience: float) -> float:
         """Only calls that were slow just now take the delay beyond `patience`."""
-        most = patience + (2 * self._slowest if monotonic() < self._slow_until else 0)
-        return min(max(_MIN_HEDGE_DELAY, 2 * sorted(self._latencies)[len(self._latencies) * 9 // 10]), most)
+        latencies = sorted(self._latencies)
+        unusual = max(_OVER_LONGEST * latencies[-1], _OVER_MEDIAN * latencies[len(latencies) // 2])
+        slow = min(unusual, 2 * self._slowest) if monotonic() < self._slow_until else 0
+        return min(max(_MIN_HEDGE_DELAY, 2 * latencies[len(latencies) * 9 // 10]), max(patience, slow))
 
 
 class Cluster:
@@ -195,7 +199,7 @@ class _Call:
             self._paid += 1
         self._first_sent = min(self._first_sent, now)
         delay = self._pace.hedge_delay(node.patience_for(self._request))
-        self._due, self._free = now + delay * 2 ** len(self._open), math.inf
+        self._due, self._free = now + delay * 2 ** max(len(self._open) - 1, 0), math.inf  # two nodes may be frozen
         if self._request.method == "POST":  # a hedge of a batch that is still being sent would only share the link with it
             self._due += min(len(self._request.body) / SLOWEST_UPLOAD, _MAX_UPLOAD_DELAY)
         if self._request.path.startswith(WATCH_PATH):  # a second node would have to find the watcher's place anew

@@ -10,6 +10,7 @@ import io.github.verdictproject.client.VerdictException.Retired;
 import io.github.verdictproject.client.VerdictException.Sealed;
 import io.github.verdictproject.client.VerdictException.Unavailable;
 import java.net.http.HttpResponse;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -38,9 +40,14 @@ final class Cluster {
   private static final double MAX_UPLOAD_DELAY = 600; // what a batch's upload may add to that
   private static final double FIRST_LATENCY = 75; // assumed until some have been measured
   private static final double SLOWNESS_LASTS = 3000; // for which slow answers show that the cluster is slow
+  private static final double OVER_LONGEST = 1.1; // while it is, a call is hedged only after so many times the longest latency that is kept
+  private static final double OVER_MEDIAN = 1.5; // and so many times the median, since on a full link all calls slow down together
   private static final double RETRY_BUDGET = 50;
   private static final double RETRY_SHARE = 0.1;
   private static final double RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
+  private static final double FIRST_WAITS = 2; // so many may begin at once in a new client
+  private static final double WAITS_GROWTH = 1.0 / 16; // and so many more for each that has begun
+  private static final long WAITS_TURN = 50; // after which one makes room without an answer, so that distance costs little
   static final double NEVER = Double.POSITIVE_INFINITY;
   private static final long ORIGIN = System.nanoTime();
 
@@ -54,6 +61,8 @@ final class Cluster {
   final Batch.PartSize partSize = new Batch.PartSize();
   private final List<Endpoint> endpoints;
   private final Map<String, Pace> paces = new HashMap<>();
+  private final Queue<Call> unbegunWaits = new ArrayDeque<>();
+  private double roomForWaits = FIRST_WAITS;
 
   Cluster(Settings settings) {
     this.settings = settings;
@@ -92,6 +101,25 @@ final class Cluster {
     return endpoints.stream().allMatch(endpoint -> endpoint.nodes.stream().anyMatch(some::contains)) && nodes().filter(Node::usable).allMatch(some::contains);
   }
 
+  /**
+   * A new JVM takes a millisecond or more over each request, in the order of their coming. So waits begin a few at a time, or
+   * hundreds of them would stand before a proposal for seconds.
+   */
+  private void beginWaits() {
+    while (roomForWaits >= 1 && !unbegunWaits.isEmpty()) {
+      Call call = unbegunWaits.remove();
+      roomForWaits--;
+      call.reply.copy().completeOnTimeout(null, WAITS_TURN, TimeUnit.MILLISECONDS).whenCompleteAsync((reply, error) -> {
+        roomForWaits += 1 + WAITS_GROWTH;
+        beginWaits();
+      }, thread);
+      if (call.tried.isEmpty()) {
+        call.due = 0;
+        call.step();
+      }
+    }
+  }
+
   /** The deadline and the cancellation of a caller, who makes one request at a time. */
   final class Limit {
     final double deadline;
@@ -104,10 +132,20 @@ final class Cluster {
     }
 
     CompletableFuture<Reply> ask(Request request) {
+      return ask(request, false);
+    }
+
+    /** The request that begins a wait takes its turn, for half of its time at most. */
+    CompletableFuture<Reply> ask(Request request, boolean beginsWait) {
       var reply = new CompletableFuture<Reply>();
       thread.execute(() -> {
         try {
           call = new Call(request, this, reply);
+          if (beginsWait) {
+            call.due = (now() + deadline) / 2;
+            unbegunWaits.add(call);
+            beginWaits();
+          }
           call.step();
         } catch (RuntimeException | Error e) {
           reply.completeExceptionally(e);
@@ -210,8 +248,9 @@ final class Cluster {
     double hedgeDelay(double patience) {
       double[] sorted = Arrays.copyOf(latencies, (int) Math.min(count, latencies.length));
       Arrays.sort(sorted);
-      double most = patience + (now() < slowUntil ? 2 * slowest : 0);
-      return Math.min(Math.max(MIN_HEDGE_DELAY, 2 * sorted[sorted.length * 9 / 10]), most);
+      double unusual = Math.max(OVER_LONGEST * sorted[sorted.length - 1], OVER_MEDIAN * sorted[sorted.length / 2]);
+      double slow = now() < slowUntil ? Math.min(unusual, 2 * slowest) : 0;
+      return Math.min(Math.max(MIN_HEDGE_DELAY, 2 * sorted[sorted.length * 9 / 10]), Math.max(patience, slow));
     }
   }
 
@@ -322,7 +361,7 @@ final class Cluster {
         pace.budget--;
         paid++;
       }
-      due = now + pace.hedgeDelay(node.patienceFor(request)) * Math.pow(2, open.size());
+      due = now + pace.hedgeDelay(node.patienceFor(request)) * Math.pow(2, Math.max(open.size() - 1, 0)); // two nodes may be frozen
       free = NEVER;
       if (request.method().equals("POST")) { // a hedge of a batch that is still being sent would only share the link with it
         due += Math.min(request.body().length / Node.SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);

@@ -132,13 +132,13 @@ public final class VerdictClient implements AutoCloseable {
   /** Returns the decided value. Throws Undecided or Unavailable. */
   public byte[] read(String slot) {
     Limit limit = limit(timeout);
-    return block(limit, read(slot, 0, limit).thenApply(reply -> valueIn(reply, slot)));
+    return block(limit, limit.ask(reading(slot, 0)).thenApply(reply -> valueIn(reply, slot)));
   }
 
   /** The same, without blocking. */
   public CompletableFuture<byte[]> readAsync(String slot) {
     Limit limit = limit(timeout);
-    return detach(limit, read(slot, 0, limit).thenApply(reply -> valueIn(reply, slot)));
+    return detach(limit, limit.ask(reading(slot, 0)).thenApply(reply -> valueIn(reply, slot)));
   }
 
   /**
@@ -157,7 +157,7 @@ public final class VerdictClient implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> poll(String slot, long hold, Limit limit) {
-    return read(slot, hold, limit).thenCompose(reply -> {
+    return limit.ask(reading(slot, hold), hold == 0).thenCompose(reply -> {
       if (hold > 0 && reply.error() instanceof Unavailable && !cluster.closed) {
         throw new Undecided(slot, reply.error());
       }
@@ -166,9 +166,9 @@ public final class VerdictClient implements AutoCloseable {
     });
   }
 
-  private static CompletableFuture<Reply> read(String slot, long hold, Limit limit) {
+  private static Request reading(String slot, long hold) {
     String target = path(Proposal.checkName(slot)) + (hold > 0 ? "?wait=" + hold + "ms" : "");
-    return limit.ask(new Request("GET", target, Map.of("Verdict-Slot", nameHeader(slot)), null, hold));
+    return new Request("GET", target, Map.of("Verdict-Slot", nameHeader(slot)), null, hold);
   }
 
   private static byte[] valueIn(Reply reply, String slot) {
