@@ -21,6 +21,9 @@ that shared their connection (`TestStrangersOnAnIdentitysConnectionDoNotSpendIts
 **Cost.** For an identity with a rate, all requests in HTTP/2 count towards that rate and 250 more a second, such as those for metrics. On any new
 connection with TLS, the seventeenth request waits until the first has reached its handler.
 
-**What remains.** The neighbour's p99 has not been measured again on a quiet machine, so `TestKnownIssueAFloodingTenantSlowsItsNeighbour` stays.
-A flooder that holds two identities can make its connection pass for a load balancer's, which is never slowed. Nor are frames that begin no request,
-such as pings, or requests without a credential (`TestKnownIssueAFloodInHTTP2CanEvadeItsPace`).
+**Connections that cannot be paused.** A flood with two identities on a connection, or with no valid credential, was not slowed at all. So to revoke a flooder gave it more of the node.
+A pause would stop everybody on a load balancer's connection. The node holds the answers instead, which slows only their own callers (`TestAFloodInHTTP2IsPacedWithTwoIdentitiesOrNone`).
+Without a credential that lasts a second at most, since a client whose token was replaced needs its `401` to load the new one. An attacker who does not wait for answers, or asks for `/readyz`, is not slowed.
+
+**What remains.** On twelve cores that nodes and callers shared, the neighbour's p99 still grew 2.1 to 2.4 times in four runs, so `TestKnownIssueAFloodingTenantSlowsItsNeighbour` stays. How much of that is the
+flooder's own process is not known: in the runs with pinned nodes, the machine was so busy that the p99 with no flood was 19 and 88 ms.

@@ -17,8 +17,11 @@ In a storm the node still accepts nobody while 64 wait, but a hello counts for 3
 **IPv6.** One host may have a whole /64, and with an address for each hello it kept another client waiting for 4.2 s. So networks take turns, and addresses within each.
 To key the lines by /64 alone would be shorter, but a data centre's subnet is one /64 too, and one host's crowd would again hold up its neighbours.
 
-**Still open.** A storm at a node that is full keeps everybody waiting, and a flood those who share its address, or everybody if it has many networks or outruns the reading of hellos, or meets a node that is busy with calls in HTTP/1.1. Both are known issues.
+**Many networks.** A flood with a /64 for each hello, as a site's /48 allows, still kept everybody out. So the two levels became a tree of prefixes, in which each network's subnets take turns.
+Beside 3,000 hellos from 200 networks of /8, a client waits for 200 handshakes. No turn is wasted, so a crowd connects as quickly as before.
+
+**Still open.** A storm at a node that is full keeps everybody waiting, and a flood those who share its address, or everybody if it outruns the reading of hellos, or meets a node that is busy with calls in HTTP/1.1. Both are known issues.
 The first goes if no dial is ever dropped, and that was tried in five forms: [the runs](bug-crowd-after-an-outage.md#every-run). But Go's stock client then stalls itself on
 17,500 key shares, even if the node computes only six handshakes, and a surge that has no late proposal gets up to 89,000. To drop only one
 address's dials takes a socket filter, which the kernel that we tried refuses to a process without privileges.
-`TestKnownIssueAStormKeepsOtherClientsOutOfAFullNode`, `TestKnownIssueAFloodOfHellosKeepsOutThoseWhoShareItsAddress`, `TestKnownIssueAFloodOfHellosFromManyAddressesKeepsEverybodyOut`.
+`TestKnownIssueAStormKeepsOtherClientsOutOfAFullNode`, `TestKnownIssueAFloodOfHellosKeepsOutThoseWhoShareItsAddress`.

@@ -23,3 +23,10 @@ So did 450 waits that began together, and there the packages did worse with thes
 In six more runs of Java with each package, on three shared cores, proposals were late in all twelve. Most of them failed in two runs with the fixes, and in none without. But they also did in the one run
 that had only the three changes to Java undone, so chance plays a large part. Wherever nginx's log was read, it had given up hundreds or thousands of handshakes at its limit of 700 ms, which [two frozen nodes](bug-nginx-waited-for-two-frozen-nodes.md) need.
 `TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage`, `TestKnownIssueWaitsThatBeginTogetherPutNginxBehind`
+
+## A new Java client
+
+With no balancer, 450 waits that began together held up a new JVM's proposals: their 1,350 requests went first, through code that was not compiled yet. Now two waits begin at a time, and one more for every 16 that have begun.
+On two busy cores that also ran five nodes, the slowest proposal went from 1.6 to 2.2 s to 0.8 to 1.4 s. On twelve quiet ones it takes 0.2 s. If no wait is ever sent, the first proposal takes 0.3 to 0.4 s there on the two.
+
+Eight at a time left the first proposal 0.9 to 1.4 s, against 0.7 to 0.9 with two. A pool of two threads for the JDK's client gained nothing. To hold a turn for 250 ms in place of 50 gained nothing either, and would cost distant clients more.
