@@ -41,6 +41,8 @@ Not built: all five replicas sending whole records, which is five times the byte
 - With Go maps for the slots that were given lately, the serving node spent 5.5 µs on a decision, and 2.5 of that in look-ups. One flat table of hashes and one copy less made that 2.6 and 0.8.
   These are from one profile each, on clusters of five and of three nodes. The machine's noise hides any gain in the rate: before, 94,000 to 99,000 a second against 114,000 to 125,000
   with no watcher; after, 101,000 once, and later 79,000 to 98,000 against 89,000 to 111,000. So a consumer cost 17 to 21% of the rate, and now costs 9 to 13%.
+- Those look-ups still took 8.2% of the serving node's time, and prefetching them in runs of 16 made that 5.8% (one profile each). In four alternating runs, no gain showed through the noise: 110,000, 105,000, 112,000 and 119,000
+  a second without it, and 127,000, 95,000, 109,000 and 119,000 with it. The proposers and the three nodes set that rate, and not the consumer, which catches up at twice as much.
 - At the machine's busiest, the p99 of 200 watchers was 8 to 15 ms.
 - Twice as many callers gave 81,000 to 89,000, while the machine was busier still. The same cluster then made 95,000 to 102,000 with no watcher.
 - With 10,000 groups and ten nodes on three busy cores, a watch from the beginning took 9 s for three decisions, since it lists each group. From a cursor it took 0.7 s.
