@@ -55,9 +55,17 @@ and a proposal without a key was told that it had lost.
 | Refuse every proposal without a key | That breaks callers who follow the manual. |
 | **Pass such a proposal through HAProxy twice** | Chosen. HAProxy does say `502` to the first request of a connection in HTTP/1.1, so the inner hop opens a local socket for each. |
 
-A `PUT` with a key pays nothing. The keys of batches and of gRPC are in the body, so those take the hop too. A batch in gRPC also opens a new connection to its node.
+A proposal with a key pays nothing. The keys of a batch are in its body, so it takes the hop too, unless it is in JSON and has an `Idempotency-Key`.
 The hop is dear. With `h2load`, HAProxy and five nodes on two busy cores, three runs of each file gave 13,000 to 16,300 keyless `PUT`s a second before, and 3,100 to 4,600 after.
 HAProxy's time for each rose from about 35 µs to 180. We pay that, since the alternative tells a winner that it lost.
+
+The first version of the hop had three faults in gRPC. The times are HAProxy's, beside three nodes on two busy cores.
+
+| fault | cure | gain |
+|---|---|---|
+| Every error of `Propose` reached its caller as `INTERNAL`. The tests missed that, since their stand-in for a node added a length. | The hop states a length of 0. | The status arrives. |
+| A proposal with a key took the hop too. | HAProxy reads the key from the message. It takes the first field 3 and a node the last, but generated code sends only one. | 72 to 84 µs, from 182 to 196 (three runs) |
+| Each batch had a TLS handshake with its node. | It borrows a connection in HTTP/1.1, as a batch in JSON does. | 0.37 ms for an empty batch, from 5.5 (one run) |
 
 ## What remains
 
