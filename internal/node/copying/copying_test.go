@@ -28,6 +28,20 @@ func TestAPageFromAReplicasOwnSeatDoesNotKeepItFromFetching(t *testing.T) {
 	}
 }
 
+func TestAFetchEndsWhenItsSourceGoesDown(t *testing.T) {
+	g, b, _ := loneVoter(t)
+	differs := &replica.PullReply{Joined: true, Standing: replica.Current}
+	g.TakePage(g.node.Outbox.Begin(), &replica.Message{Kind: replica.Page, Seat: b, Epoch: g.replica.Header().Epoch, Page: differs})
+	source := &g.seats[b]
+	if g.tick(source.asked); source.fetch == nil {
+		t.Fatal("the replica does not fetch from a seat that differs")
+	}
+	g.fakeLinks().up = func(node uint32) bool { return node != source.node }
+	if g.tick(source.asked); source.fetch != nil || source.differs {
+		t.Error("the fetch keeps its credit or its turn")
+	}
+}
+
 // A node whose store is still opening drops probes, and the group's majority may depend on this replica's catching up.
 func TestAProbeThatWasDroppedIsRepeatedAsSoonAsItsNodeHasNews(t *testing.T) {
 	g, began := loneReplica(t), time.Now()

@@ -71,12 +71,13 @@ func TestAPipelinedRequestIsNotChargedForTheAnswersBeforeIt(t *testing.T) {
 // Until it writes, a node cannot tell this client from those that have left during a freeze.
 func TestALateNodeReadsAHalfClosedRequest(t *testing.T) {
 	for name, story := range map[string]struct {
-		first        bool
+		first, open  bool
 		idle, unread time.Duration
 	}{
 		"on a reused connection": {unread: time.Second},
 		"after a pause":          {idle: time.Second},
 		"on a new connection":    {first: true, unread: time.Second},
+		"or one still open":      {open: true, unread: time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -85,8 +86,9 @@ func TestALateNodeReadsAHalfClosedRequest(t *testing.T) {
 				_, _ = c.served.Write([]byte("an earlier answer"))
 			}
 			time.Sleep(story.idle)
-			caller.Write([]byte("a request"))
-			_ = caller.CloseWrite()
+			if caller.Write([]byte("a request")); !story.open {
+				_ = caller.CloseWrite()
+			}
 			time.Sleep(story.unread)
 			if n, err := c.Read(make([]byte, 100)); n == 0 {
 				t.Errorf("a request whose client still listens was not read: %v", err)
