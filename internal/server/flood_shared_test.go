@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -16,9 +17,18 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
-// Each flood follows a request that shows whose the connection is. A very busy machine may be slower than the pace.
 func TestAFloodInHTTP2IsPacedWithTwoIdentitiesOrNone(t *testing.T) {
 	heavy.Skip(t)
+	floodSharedConnections(t, "/v1/cluster", 100, func(t *testing.T, unpaced error, waited time.Duration) {
+		if must(t, unpaced); waited > 2*time.Second {
+			t.Errorf("another caller waited for %v", waited)
+		}
+	})
+}
+
+// floodSharedConnections sends so many requests at once, and then takes their answers. Each flood follows a request that shows
+// whose the connection is. A very busy machine may be slower than the pace.
+func floodSharedConnections(t *testing.T, path string, atOnce uint32, judge func(t *testing.T, unpaced error, neighbourWaited time.Duration)) {
 	const rate, perSecond, saved, count = 100, 350, 75 + 32, 2000
 	l := layOutLocked(t)
 	token := func(name string) string {
@@ -41,7 +51,7 @@ func TestAFloodInHTTP2IsPacedWithTwoIdentitiesOrNone(t *testing.T) {
 			var out, block bytes.Buffer
 			frames, encoder := http2.NewFramer(&out, conn.answers), hpack.NewEncoder(&block)
 			request := func(stream uint32, authorization string) {
-				fields := []string{":method", "GET", ":scheme", "https", ":authority", "verdict", ":path", "/v1/cluster"}
+				fields := []string{":method", "GET", ":scheme", "https", ":authority", "verdict", ":path", path}
 				if authorization != "" {
 					fields = append(fields, "authorization", authorization)
 				}
@@ -78,16 +88,16 @@ func TestAFloodInHTTP2IsPacedWithTwoIdentitiesOrNone(t *testing.T) {
 			})
 			for i := range uint32(count) {
 				request(2*i+3, c.rest)
-				if i%100 == 99 {
-					exchange(100)
+				if (i+1)%atOnce == 0 {
+					exchange(int(atOnce))
 				}
 			}
+			var unpaced error
 			if took := time.Since(began); count > saved+perSecond*took.Seconds() {
-				t.Errorf("%d were answered in %v, at a pace of %d a second", count, took, perSecond)
+				unpaced = fmt.Errorf("%d were answered in %v, at a pace of %d a second", count, took, perSecond)
 			}
-			if beside.Wait(); waited > 2*time.Second {
-				t.Errorf("another caller waited for %v", waited)
-			}
+			beside.Wait()
+			judge(t, unpaced, waited)
 		})
 	}
 }
