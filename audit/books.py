@@ -77,7 +77,9 @@ class Site:
             return all(by[i] >= 3 for i in nodes) if nodes else by.total() >= 100
         if not within(90, enough):
             say(f"too few answers {outcome} under {prefix}")
-            Ledger(self.callers.calls[:], self.orders, []).judge_calls()  # wrong answers may be why
+            ledger = Ledger(self.callers.calls[:], self.orders, [])
+            ledger.judge_calls()  # wrong answers may be why
+            ledger.judge_rule()
             raise TimeoutError(outcome)
 
     @contextlib.contextmanager
@@ -158,6 +160,7 @@ class Site:
         report("judge", "record.1", "--fault-log", "faults.json", "--out", ".")
         ledger = Ledger(self.callers.calls, self.orders, open("record.1"))
         ledger.judge_calls()
+        ledger.judge_rule()
         ledger.judge_listings(self.listings)
         hold("a watch and a backup run until they are killed", ((code == -9, code) for follower in self.followers for code in follower.result()))
         ledger.judge_stream("the feed", [fed()])

@@ -134,10 +134,10 @@ class Cluster:
         links = [(dialler, 17401 + 2 * listener) for i in nodes for j in to for dialler, listener in ((i, j), (j, i))]
         with contextlib.ExitStack() as cut:
             with self.fault("isolate", *nodes, to=to):
-                cut.enter_context(self.dropping("".join(f"meta skgid {NODE_GROUP + i} tcp dport {port} drop; " for i, port in links), contextlib.nullcontext()))
+                table = cut.enter_context(self.dropping("".join(f"meta skgid {NODE_GROUP + i} tcp dport {port} drop; " for i, port in links), contextlib.nullcontext()))
                 # What a listener sends on a connection that is already open can be told only by the dialler's port.
                 sockets = subprocess.check_output(["ss", "-Htnp"], text=True)
-                replies = [f"add rule inet audit out tcp sport {port} tcp dport {own} drop\n"
+                replies = [f"add rule inet {table} out tcp sport {port} tcp dport {own} drop\n"
                            for i, port in links for own in re.findall(rf":(\d+) +127.0.0.1:{port} .*pid={self.processes[i].pid},", sockets)]
                 subprocess.run(["nft", "-f", "-"], input="".join(replies), text=True, check=True)
                 print(len(replies), "open connections are cut", file=sys.stderr)
@@ -145,13 +145,15 @@ class Cluster:
             yield
 
     @contextlib.contextmanager
-    def dropping(self, rules: str, fault: contextlib.AbstractContextManager[None]) -> Iterator[None]:
+    def dropping(self, rules: str, fault: contextlib.AbstractContextManager[None]) -> Iterator[str]:
+        """Yields the name of the firewall's table. Cuts may be nested if they end together, since a "heal" in the log ends them all."""
+        table = f"audit{time.monotonic_ns()}"
         with fault:
-            subprocess.run(["nft", f"add table inet audit {{ chain out {{ type filter hook output priority 0; {rules}}}; }}"], check=True)
+            subprocess.run(["nft", f"add table inet {table} {{ chain out {{ type filter hook output priority 0; {rules}}}; }}"], check=True)
             time.sleep(0.05)
-        yield
+        yield table
         with self.fault("heal"):
-            subprocess.run(["nft", "delete table inet audit"], check=True)
+            subprocess.run(["nft", f"delete table inet {table}"], check=True)
 
     def ask(self, node, method, path, body=None, headers={}):
         """Returns a status and a body. The status is 0 if there was no answer."""

@@ -94,6 +94,9 @@ class Ledger:
         gone = [call for call in answered if call.outcome in ("sealed", "retired")]
         hold("no 410 comes without its order", ((call.ended > self.closed(call.slot, ("retire", "seal") if call.outcome == "sealed" else ("retire",), "began"), call)
                                                 for call in gone if call.slot.startswith("day/")))
+
+    def judge_rule(self) -> None:
+        gone = [call for call in self.calls if call.outcome in ("sealed", "retired")]
         hold("a rule retires nothing early, and no name without a time", ((call.ended >= dated(call.slot) + RETENTION_S, call) for call in gone if call.slot.startswith("dated/")))
 
     def judge_listings(self, listings: list[tuple[Order, dict[str, bytes]]]) -> None:

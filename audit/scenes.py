@@ -1,9 +1,9 @@
 """The scenes of audit/run. Each runs in a folder and a network namespace of its own, and prints its reports as lines of JSON."""
-import collections, concurrent.futures, contextlib, itertools, json, os, re, shutil, subprocess, sys, time
+import collections, concurrent.futures, contextlib, itertools, json, os, re, shutil, subprocess, sys, threading, time
 from functools import partial
 from pathlib import Path
 
-import books, identity, probes, programs, storage
+import books, callers, identity, ledger, probes, programs, storage, votes
 from cluster import AUDIT, Cluster, address, can_pin, probe, report, verdict, within
 
 
@@ -66,8 +66,8 @@ def refuses(c):
     return not others
 
 
-def recover(c, *options):
-    """Stops every node, recovers the cluster under a new id, and starts it with new credentials. Each of SLOTS must then hold "first"."""
+def recover(c, *options, export: str = ""):
+    """Stops every node, recovers the cluster under a new id, starts it with new credentials, and imports any export. Each of SLOTS must then hold "first"."""
     c.kill(*c.members)
     disks = {i: (f"n{i}=data.{i}", "--rollback-counter-dir", f"data.{i}.counter") for i in c.members}
     on_machine = lambda i, *args: verdict("recover", *args, *disks[i], env={**os.environ, "XDG_STATE_HOME": os.path.abspath(f"data.{i}.state")}, check=True)
@@ -81,6 +81,8 @@ def recover(c, *options):
     verdict("certs", "--like", "certs.old", check=True)
     c.start(*c.members)
     probe("a recovery lets the groups go on", within(60, c.ready))
+    if export:
+        probe("an import after a recovery ends well", verdict("import", export, stdout=sys.stderr).returncode == 0)
     probe("a recovery keeps every decision that a disk holds", (told := rivals(c)) == {(200, b"first")}, told)
 
 
@@ -370,6 +372,123 @@ def conflict():
     probe("the decision that was kept stays", within(30, c.ready) and rivals(c) == {(200, b"first")})
 
 
+def parked_snapshots() -> None:
+    """P158: two drained machines are vouched for while two others are away, and decide with the fifth. Their snapshots then return beside one that was away."""
+    c = Cluster(groups=20)
+    verdict("node", "drain", "n3", "n4", check=True)
+    c.kill(1, 2)
+    c.reboot(3, 4)
+    images = [take_image(f"data.{i}{part}") for i in (3, 4) for part in ("", ".state")]
+    c.start(3, 4)
+    assert within(30, lambda: all(c.status(i).get("replicas") for i in (3, 4))), "the drained nodes do not start"
+    for i in 3, 4:
+        verdict("node", "vouch", "--yes", "--endpoints", address(i), stdout=sys.stderr)
+    time.sleep(3)
+    probe("a vouch for a drained node waits while two are away", waits := c.ask(0, "PUT", "/v1/slots/trial", b"first")[0] == 503)
+    if waits:
+        verdict("node", "lost", "--yes", "n2", check=True)
+    decide(c, 0, SLOTS, b"first")
+    c.kill(0)
+    c.reboot(3, 4)
+    for roll_back in images:
+        roll_back()
+    c.members = []
+    for returning in [1, 3, 4] if waits else [1, 2, 3, 4], [0]:  # a machine that was declared lost stays off
+        c.start(*returning)
+        c.members += returning
+        time.sleep(8)
+        probe("snapshots from before a vouch decide nothing again", refuses(c))
+
+
+def seal_later() -> None:
+    """P159: three nodes decide and seal alone, and lose their disks. The fourth has only just begun to copy from them, and the fifth has nothing."""
+    c = Cluster(groups=20, bad_disks=True)
+    c.kill(3, 4)
+    decide(c, 0, SLOTS, b"first")
+    receipt = verdict("seal", "--yes", "s/", check=True).stdout
+    verdict("export", "--output", "export", check=True)
+    Path("data.3.disk").write_text(json.dumps({"Flush": 100_000_000}))
+    c.start(3)
+    assert within(30, lambda: storage.metric(c, 3, "records"), pause=0.002), "nothing is copied"
+    c.kill(0, 1, 2, 3)
+    Path("data.3.disk").unlink()
+    c.wipe(0, 1, 2)
+    for i in 0, 1, 2:
+        os.mkdir(f"data.{i}")
+    recover(c, "--seal-later", export="export")
+    again = verdict("seal", "--yes", "s/").stdout
+    probe("a seal after a recovery and an import has its old count and digest", again == receipt and c.ask(4, "PUT", "/v1/slots/s/new", b"late")[0] == 410, again)
+
+
+def backup_beside_wrong_clocks() -> None:
+    """P160: the nodes' clocks are wrong, and jump, while a backup follows them and nodes are killed and frozen. Every copy of its folder is held to its time."""
+    c, calls, stop = Cluster(binary=programs.with_a_clock_to_set(), groups=20), [], threading.Event()
+
+    def keep_deciding(node: int) -> None:
+        way = callers.HTTP()
+        while not stop.wait(0.01):
+            began, ask = time.time(), (f"day/{os.urandom(8).hex()}", "first")
+            [answer] = way.http1(node, [ask])
+            calls.append(callers.Call("http1", node, *ask, began, time.time(), *answer))
+    verdict("backup", "--until-complete", "data.backup", check=True)
+    with concurrent.futures.ThreadPoolExecutor(5) as pool, contextlib.ExitStack() as ending:
+        ending.callback(stop.set)
+        deciding, backup = [pool.submit(keep_deciding, i) for i in c.members], books.spawn("backup", "data.backup")
+        ending.callback(backup.kill)
+        for turn, seconds in enumerate([1, 2, 5, 600, 3600, 86400, 0, -3600, -2, 0]):  # back last: the stated time then lags, and claims little
+            for i in c.members:
+                Path(f"clock.n{i}").write_text(str(seconds * (i + 1)))
+            time.sleep(1.5)
+            end, begin = (c.pause, c.resume) if turn % 2 else (c.kill, c.start)
+            end(turn % 5)
+            time.sleep(1.5)
+            os.mkdir(f"data.backup.{turn}")
+            for segment in sorted(Path("data.backup").glob("*.gz")):
+                shutil.copy(segment, f"data.backup.{turn}")
+            begin(turn % 5)
+    for caller in deciding:
+        caller.result()
+    ledger.Ledger(calls, [], []).judge_stream("a backup beside wrong clocks", map(books.backed_up, Path().glob("data.backup.*")))
+
+
+def keyless_behind_haproxy() -> None:
+    """P161: curl proposes each slot once, without a key, on connections that it reuses, while nodes are killed. So a 200 means that a proposal lost to itself."""
+    c = Cluster(groups=20, bad_disks=True)
+    for i in c.members:
+        Path(f"data.{i}.disk").write_text(json.dumps({"Flush": 30_000_000}))  # so that each kill meets proposals that others have voted for
+    with c.balancer("haproxy.cfg") as front:
+        curls = [subprocess.Popen(["curl", "-s", "--no-progress-meter", version, "--parallel", "--parallel-max", "20", "--cacert", "certs/ca.pem", "-H", "Authorization: " + callers.token(), "-X", "PUT", "-d", "first",
+                                   "-w", "%{stderr}%{http_code} %{url}\\n", f"https://{front}/v1/slots/{n}/[1-1000000]"], stdout=subprocess.DEVNULL, stderr=open(f"record.{n}", "w"))
+                 for n, version in ((1, "--http1.1"), (2, "--http2"))]
+        for node in (0, 1, 2) * 3:
+            time.sleep(2)
+            c.kill(node)
+            c.start(node)
+            assert within(30, c.ready), "a killed node does not return"
+        for curl in curls:
+            curl.kill()
+    for n in 1, 2:
+        told = Path(f"record.{n}").read_text().splitlines()
+        storage.say(f"HTTP/{n}", statuses := collections.Counter(line[:3] for line in told))
+        ledger.hold("behind HAProxy a proposal without a key never loses to itself", ((not line.startswith("200"), line) for line in told))
+        assert statuses["201"] and statuses["502"] + statuses["200"], "no kill met a proposal"
+
+
+def crowd_of_go_clients() -> None:
+    """P162: a thousand Go clients, each with a call every second or so, go through a kill and a freeze. 'verdict bench' checks the answers."""
+    c = Cluster()
+    crowd = books.spawn("bench", "peak", "--endpoints", c.endpoints, "--credential", "certs/client-audit.pem", "--go-client", "--connections", "1000",
+                        "--rate", "500", "--duration", "40s", "--read-back", "--json", output=subprocess.PIPE)
+    assert within(120, lambda: storage.metric(c, 0, "records") > 500), "the crowd does not begin"
+    for end, begin, node in (c.kill, c.start, 0), (c.pause, c.resume, 1):
+        time.sleep(5)
+        end(node)
+        time.sleep(8)
+        begin(node)
+    found = crowd.communicate()[0]
+    probe("a crowd of Go clients gets no wrong answer, and reads all back", crowd.returncode == 0, found)
+
+
 def spare_records():
     """P54: seats are handed to a sixth node while the fifth is down."""
     c = Cluster()
@@ -432,9 +551,13 @@ SCENES = {
     "books-crashes.all": ("books", books.crashes),
     "books-disks.all": ("books", books.disks),
     "books-fleet.all": ("books", books.fleet),
+    "lone-votes": ("books", votes.lone_votes),
+    "seal-later": ("books", seal_later),
+    "backup-clocks": ("books", backup_beside_wrong_clocks),
     "spare-machine.all": ("identity", identity.spare_machine),
     "twins": ("identity", identity.twins),
     "recovery-under-load.all": ("identity", identity.recovery_under_load),
+    "parked-snapshots": ("identity", parked_snapshots),
     "bootstrap": ("identity", identity.bootstrap),
     "lasting-counter": ("identity", identity.lasting_counter),
     "another-cluster": ("identity", identity.another_cluster),
@@ -442,6 +565,8 @@ SCENES = {
     "packages-nginx": ("clients", partial(packages, "nginx.conf")),
     "packages-haproxy": ("clients", partial(packages, "haproxy.cfg")),
     "packages-once": ("clients", once),
+    "haproxy-keyless": ("clients", keyless_behind_haproxy),
+    "go-crowd": ("clients", crowd_of_go_clients),
     "conflict": ("probe", conflict),
     "doors": ("probe", probes.doors),
     "moved-directory": ("probe", probes.moved_directory),
