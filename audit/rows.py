@@ -33,7 +33,7 @@ ROWS = {
     1: "same, Known:AMajorityPutBack, Known:ANodeResumed, Known:ABootstrapWithoutItsRecord, TestADiskThatReplacesAnotherDoesNotOpen, TestAnEditedFileWithANewChecksum, Known:ADecisionThatSurvivesOnly, (a node that lies)",
     2: "proposed, (a node that lies: see the known issues)",
     3: "same, linearizable, Known:AMajorityPutBack, Known:ANodeResumed, Known:ABootstrapWithoutItsRecord, TestADiskThatReplacesAnotherDoesNotOpen",
-    4: "owed, owed-impaired, Known:AMajorityWaitsAfterReboots, Known:RebootedNodesWait, Known:FailingLinks, Known:ACutDuringAPartial, Known:ARestartBesideSlow, Known:SlowDisks, TestACounterThatComesBackAfterAThousand, Known:ALateNodeDrops, Known:ACrowdWaits, Known:TheBacklogOfALongFreeze, Known:ASurgeInHTTP1, Known:ARebootNeedsAVouchAsASeatMovesOn, Known:SmallValuesOverload, Known:OneLargeValue",
+    4: "owed, owed-impaired, Known:AMajorityWaitsAfterReboots, Known:RebootedNodesWait, Known:FailingLinks, Known:ACutDuringAPartial, Known:ARestartBesideSlow, Known:SlowDisks, TestACounterThatComesBackAfterAThousand, TestALateNodeReadsAHalfClosed, Known:ACrowdWaits, Known:TheBacklogOfALongFreeze, Known:ASurgeInHTTP1, Known:ARebootNeedsAVouchAsASeatMovesOn, Known:SmallValuesOverload, Known:OneLargeValue",
     5: "minority",
     6: "replays:replays, TestNoMethodReportsAViolationThatDoesNotReplay, TestAnEndingIsSearchedAsItIsReplayed, TestEveryMessageAndEventHasATrace",
     7: "peak-kill.all:majority up, TestFortyRivalsOverAllNodes, (a thousand rivals)",
@@ -81,7 +81,7 @@ ROWS = {
     48: "all-five-unmounted.all:five disks, TestFiveMachinesThatRebootWithout",
     49: "conflict, Known:ADecisionThatSurvivesOnly, TestAMachineThatWasStoodInFor, TestAStoredChoice",
     50: "surge.all, TestFullLinks, Known:ASurgeInHTTP1, Known:AtTwiceCapacity, Known:CallsWaitLong, Known:SmallValuesOverload, Known:OneLargeValue",
-    51: "peak-replace, Known:ANewNodeIsLate, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all, TestANewHolderThatCannotReachTheOldHolder, Known:AnAddWaitsForADeadNode, TestARemovalEndsWithoutAMember, TestARemovalGivesNoSeat",
+    51: "peak-replace, Known:ANewNodeIsLate, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all, TestANewHolderThatCannotReachTheOldHolder, TestAnAddEndsBesideABareMajority, TestARemovalEndsWithoutAMember, TestARemovalGivesNoSeat",
     52: "interrupted-changes.all, TestALearnerThatWaitsForADeadNode",
     53: "removed-node, Known:WithTLSARemovedNodePasses, (given up with TLS: it passes no request on)",
     54: "spare-records",
@@ -127,7 +127,7 @@ ROWS = {
     94: "judge, TestEachRuleOfSafetyCanFail, TestOnlyWhatLeavesNoTime, TestARecorderThatFellShort",
     95: "(the figures need the machines that they name)",
     96: "bootstrap, Known:ABootstrapWithoutItsRecord, TestAnInterruptedBootstrap",
-    97: "recovery-under-load.all:a recovery, recovery-under-load.all:an apply, (damaged disks, and the report of groups)",
+    97: "recovery-under-load.all:a recovery, recovery-under-load.all:an apply, TestAPlanReportsADecisionWhoseVote, Known:ASalvageLosesADecision, (damaged disks, and the report of groups)",
     98: "recovery-under-load.all:the new id, Known:AMachineThatIsPutBackWhole, Known:PlainHTTPReaches",
     99: "spare-machine.all:spare, spare-machine.all:same value, spare-machine.all:one proposal wins, spare-machine.all:linearizable, (--trust-disk)",
     100: "twins",
@@ -135,7 +135,7 @@ ROWS = {
     102: "upgrade.all:same value, upgrade.all:one proposal wins, upgrade.all:read back, upgrade.all:upgraded nodes, upgrade.all:a new node",
     103: "another-cluster:knows its cluster, (the packages and the proxy)",
     104: "packages-once:declares, (the Go client)",
-    105: "TestOnceGoesOnFromEverySubset, TestAnImportLeavesNoGap, TestOnceDoesNotRunAgainAfterARecovery",
+    105: "TestOnceGoesOnFromEverySubset, TestAnImportLeavesNoGap, TestOnceDoesNotRunAgainAfterARecovery, TestOneHighSlotOfOnceIsNotCopied",
     106: "another-cluster:export, another-cluster:import",
     107: "another-cluster:stated twice",
     108: "doors:keeps its identity, TestACallKeepsItsIdentity, TestOfNodeProcessesFromOneSnapshot, TestOfAPythonProgramsForks",
@@ -152,14 +152,14 @@ ROWS = {
     119: "moves.all:same value, moves.all:one proposal wins, moves.all:read back, moves.all:old slot, moves.all:a move ends, seats-come-and-go.all:a move ends, seats-come-and-go.all:old slot, seats-come-and-go.all:same value",
     120: "TestANodeThatNeverCameIsNamed, TestAStoppedGroupHoldsUpNoMove, TestALearnerIsDroppedAtNoCost",
     121: "control-group-stopped.all:same value, control-group-stopped.all:one proposal wins, control-group-stopped.all:read back, control-group-stopped.all:old slot, control-group-stopped.all:control group",
-    122: "overload.all:same value, overload.all:one proposal wins, overload.all:read back, overload.all:old slot, overload.all:flood, overload.all:catches up, TestAtTwiceCapacityCallsAreRefused, (the 80% on real nodes)",
+    122: "overload.all:same value, overload.all:one proposal wins, overload.all:read back, overload.all:old slot, overload.all:flood, overload.all:catches up, TestAtTwiceCapacityCallsAreRefused, Known:AnOverloadOfLargeValues, (the 80% on real nodes)",
     123: "TestAMalformedRequestCostsOnly, TestACutBodyIsNeverTaken, TestAFloodOfFramesThatAskForNothing",
     124: "TestABatchLeavesOutTheValues",
     125: "upgrade.all:read back, TestAConversionSurvives, TestAConversionWithoutRoom, TestAMapOfAnEarlierReleaseIsRaised",
     126: "(it needs the fifty machines)",
-    127: books("was never decided", "never called undecided or sealed", "only the winner") + ", TestReadersOfASealedSlot",
+    127: books("was never decided", "never called undecided or sealed", "only the winner") + ", TestReadersOfASealedSlot, lone-votes:was never decided, lone-votes:never called undecided or sealed",
     128: books("late rival", "a closed slot", "has one value") + ", TestARecoveryKeepsMarkers, TestAGroupThatHasLostAllItsDisksGets",
-    129: books("count and digest", "a sealed listing"),
+    129: books("count and digest", "a sealed listing") + ", lone-votes:listing, lone-votes:late rival",
     130: books("without its order") + ", books-crashes.all:an order goes on, TestARetirementOutlives",
     131: books("a rule retires") + ", TestNoWatermarkIsEarly, TestAShortRetentionBounds",
     132: books("a restored cluster") + ", TestAnImportRetiresFirst",
@@ -167,27 +167,38 @@ ROWS = {
     134: "TestALiveOwnerKeepsItsClaim, TestASilentOwnerIsTakenOver, TestListRunsGivesTheLastRun",
     135: "TestAWatchMissesNothingWhileNodesFail",
     136: "books-fleet.all:healed unaided, books-fleet.all:used again, TestASpareHoldsSeatsOnly, TestADeadSpareDoesNotCount, TestALearnerWithAFullDiskIsReplaced, TestHealingHoldsOff",
-    137: "books-fleet.all:a list , TestAListIsReachedWithFewMoves",
+    137: "books-fleet.all:a list , TestAListIsReachedWithFewMoves, TestAClusterThatGrowsInManySteps",
     138: "books-fleet.all:drain, TestTheUnitDrainsAtAShutdown, (a real systemd)",
     139: "TestSnapshotsOfDrainedMachines, TestTwoSnapshotsFromBeforeAVouch",
     140: "books-fleet.all:lost, TestALostMachineIsNotWaitedFor, TestLosingMachinesLowersNoQuorum, TestOneCommandEndsTheWait",
     141: "books-disks.all:retired values, TestAnErasureGoesOn, (billions of records)",
-    142: books("a backup") + ", TestABackupGoesOnAfter, TestDamageIsReported, TestAMergeLosesNothing, (the 5 s)",
+    142: books("a backup") + ", TestABackupGoesOnAfter, TestDamageIsReported, TestAMergeLosesNothing, lone-votes:a backup, (the 5 s)",
     143: books("a restore") + ", TestAClosedClusterAnswersNoClient",
-    144: "TestASlowCallIsLogged, TestAnOverloadIsCountedAndNot",
-    145: books("the feed") + ", TestAFeedWaitsForAMajority",
+    144: "TestASlowCallIsLogged, TestAnOverloadIsCountedAndNot, TestATraceReachesTheNodesLog",
+    145: books("the feed") + ", TestAFeedWaitsForAMajority, lone-votes:the feed",
     146: books("the feed catches up") + ", TestACursorIsRefused, TestAFeedShowsKeysOnly, TestAFeedScansOnceEveryNode",
     147: "TestAConsumerThatStandsStill, (the figures)",
     148: "TestVotesThatNobodyAsksFor",
     149: "TestADrainedNodeKeepsItsSeats, TestHealingAndAChangeSaySo, TestHealingCanBeTurnedOff, (the order and the rate)",
-    150: "TestDrainsThatRunAtOnce, TestADrainedNodePassesRequestsOn, TestAWordNamesANodeBeforeAZone, (given up for groups of three: a reboot needs all three)",
-    151: "TestTwoThousandNodesJoin, (a thousand processes, and the chart on Kubernetes)",
+    150: "TestDrainsThatRunAtOnce, TestADrainedNodePassesRequestsOn, TestAWordNamesANodeBeforeAZone, TestADrainIsRefusedOnlyForWhatLasts, (given up for groups of three: a reboot needs all three)",
+    151: "TestTwoThousandNodesJoin, TestContactsAloneBringAMap, (a thousand processes, and the chart on Kubernetes)",
     152: "TestTheStatusGivesEachStoppedGroup, TestTheStatusNamesASlow, TestTheStatusShowsTheSpace, TestAnExportThatSkipsAGroup",
     153: "books-disks.all:count and digest, TestASpanKeepsToItsRange, TestEachRouteNeedsItsRight, (the question, and the audit log)",
     154: "(it needs a quiet machine)",
     155: "TestScripts",
     156: books("a restored cluster") + ", TestALaterRunSkipsWhatWasLoaded, TestADamagedBackupIsRestoredOnly, TestASlotWithTwoDecisionsHoldsUp, (the rate)",
     157: "TestPagesOfTheFeedGoOn, TestTheFeedInGRPC, TestAFeedThroughTheProxy, TestANodeThatReachesNoMajoritySends, (its cost)",
+    158: "parked-snapshots, TestTwoSnapshotsFromBeforeAVouch",
+    159: "seal-later, TestAHalfDoneSealOnASurvivor, TestASealThatWasUnderWayDoesNotOvertake",
+    160: "backup-clocks, TestABackupKeepsItsOwnTime, TestANodesClockDoesNotMakeABackup",
+    161: "haproxy-keyless, TestHAProxySaysThatTheOutcomeIsUnknown, TestHAProxyKeepsTheStatusOfAnErrorInGRPC",
+    162: "go-crowd, TestAQuietClientSeldom, TestAQuietStreamHasNoGoroutines, (200,000 connections)",
+    163: "TestTheChartsServiceLeadsToTheSound, (Kubernetes itself)",
+    164: "TestHellosFromEveryIPv4Network, TestAnonymousRequestsAreHeldOnly",
+    165: "TestTheServerTheChartAndThePackagesHaveOneVersion",
+    166: "TestManySealsCostNoQuadraticTime",
+    167: "(it needs stores of 100 million records)",
+    168: "(it needs the fifty machines)",
 }
 
 
@@ -245,8 +256,11 @@ def result(row, counts):
         return "open", "not shown by this run: " + ", ".join(known)
     if doubtful:
         return "unsure", ", ".join(doubtful)
-    if not kept or missing:
-        return "unchecked", ", ".join([f"no result of {name}" for name in missing] + beyond)
+    if tests_left := {name for name in missing if name.startswith("`Test")}:
+        beyond.insert(0, f"{len(tests_left)} test{'s' * (len(tests_left) > 1)}")
+    beyond = sorted(set(missing) - tests_left) + beyond
+    if not kept:
+        return "unchecked", "not run: " * bool(missing) + ", ".join(beyond)
     return ("kept in part", "not checked: " + ", ".join(beyond)) if beyond else ("kept", "")
 
 
