@@ -44,10 +44,12 @@ def doors():
         probe("by default the proxy has a private socket", within(10, lambda: curl(0).stdout == value) and curl("nobody").returncode == 7)
         private.kill()
     paths = re.findall(r"^  (/\S+):", (Path(__file__).parent.parent / "api/openapi.yaml").read_text(), re.M) + ["/v1/slots/../export", "/debug/pprof/heap"]
-    others = [path for path in paths if not re.match(r"/v\d/(slots(/\{|$)|batch|decisions$|stream$)|/readyz|/livez", path)]
+    others = [path for path in paths if not re.match(r"/v\d/(slots(/\{|$)|batch|decisions$|stream$|watch$)|/readyz|/livez", path)]
     stated = {"/v1/slots/../export": {"Verdict-Slot": base64.urlsafe_b64encode(b"../export")}}  # it is a slot's name, and gets 400 unless it is stated twice
     passed = [(method, path) for path in others for method in ("GET", "POST") if plain(7399, method, path, headers=stated.get(path, {})) not in (404, 405)]
     passed += [path for path in stated if plain(7399, "GET", path) != 400]
+    feeds = {"/v1/watch?wait=1s": 200, "/v1/watch?wait=1s&whole=true": 403, "/v1/watch?whole=true": 403}  # only the whole feed is an administrator's
+    passed += [(method, path, status) for path, wanted in feeds.items() for method in ("GET", "POST") if (status := plain(7399, method, path)) != wanted]
     probe("the proxy passes on no administrator's route", len(others) > 8 and not passed, passed, others)
     verdict("certs", "--client", "meek", "--read", "", check=True)
     shutil.copy("certs/client-meek.pem", "proxy.pem")
