@@ -67,6 +67,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Links between nodes](links-between-nodes.md) | Writing to the socket directly, with no writer goroutine, makes the median 12 to 23% better on several cores | One core gains most. |
 | [A batch at a time](a-batch-at-a-time.md) | Batches span groups; marks, stamps and prefetching, in place of a message for many slots of one group | It is the maps and the allocations. |
 | [The tail at 30,000 a second](batches-that-grow.md) | One batch for all the TLS records that have arrived; a short gap in dense traffic; a ration on a returning node's copying | Batches grow by themselves when a reader is behind. |
+| [The last per cents of a decision](the-last-per-cents.md) | Filters and known decisions a run at a time; a profile for releases | Some lock limits four cores. |
 | [Batching](batching.md) | One batch for each round trip, and threads that do not preempt each other, in place of a budget of writes | HTTP/2 needs fewer packets than HTTP/1.1. |
 | [Go's runtime](runtime-settings.md) | Two threads even on one core, where one had a p99 of 89 ms; four fed a collapse | Spare threads cost nothing. |
 | [The tail at the peak](the-tail-at-the-peak.md) | A stale round trip held batches at the start of a load; the p99 of 10 s went from 5.9 to 3.3 ms | Two threads on one core stall each other for a kernel tick. |

@@ -73,7 +73,7 @@ No part is large. The 200 hottest instructions, most of which wait for memory, a
 | a build with PGO | 53.9, 43.9, 41.0, 43.0, 43.5, 44.5, 47.7, 54.6, 49.4 | 47.7, 41.1, 42.0, 39.7, 43.8, 39.4, 45.2, 53.2, 42.5 | See below. |
 
 **PGO does gain about 6%.** But with a `default.pgo`, `go test ./...` compiles every dependency of the command a second time, which took four and a half minutes of processor. A profile for releases alone would avoid that,
-but would ship a binary that the tests have not run. It is the next thing to take.
+but would ship a binary that the tests have not run. [Releases now use one](the-last-per-cents.md#a-profile-for-releases).
 
 | p99 at 30,000, ms, against 37, 15 and 135; the large ones are probably the generator's start | |
 |---|---|
