@@ -230,14 +230,58 @@ func slotsOf(entries []replica.Entry) []string {
 type blankPage struct {
 	group *group
 	replica.Message
-	err error
+	joined bool // it may hold several of the store's pages
+	err    error
+}
+
+// A replica fetches one page at a time. If its group decides more in that time than a page holds, as in an overload or
+// over a long link, it never reaches the end of its source's change log, and so never votes. Such a replica is
+// therefore sent up to joinedPages as one, as far as they fit into the bytes of one and are read within joinPatience.
+const (
+	joinedPages  = 16
+	joinedBytes  = 256 << 10
+	joinPatience = 100 * time.Millisecond
+)
+
+// catchesUp reports whether a node holds a seat, and has said that it does not vote.
+func (g *group) catchesUp(node uint32) bool {
+	epoch := g.replica.Epoch()
+	for seat, incarnation := range epoch[:epoch.Size()] {
+		if incarnation.Holder == node && !g.copying.MayVote(paxos.Seat(seat)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *blankPage) read() {
-	p.Page.Changes, p.err = p.group.disk.Changes(p.Pull.After, replica.Summary(p.Page.Next), false)
+	disk, have, page, began := p.group.disk, replica.Summary(p.Page.Next), &p.Page.Changes, time.Now()
+	*page, p.err = disk.Changes(p.Pull.After, have, false)
+	for count, size := 1, sizeOf(page.Entries); p.joined && p.err == nil && count < joinedPages; count++ {
+		if size == 0 || size+size/count > joinedBytes || page.End || store.Scanning(page.Next) || time.Since(began) > joinPatience {
+			break
+		}
+		var next replica.Changes
+		next, p.err = disk.Changes(page.Next, have, false)
+		if size += sizeOf(next.Entries); size > joinedBytes {
+			break
+		}
+		next.Entries = append(page.Entries, next.Entries...)
+		*page = next
+	}
 	if p.err != nil {
 		p.group.host.fail(p.err)
 	}
+}
+
+// sizeOf returns about how many bytes some entries take in a page.
+func sizeOf(entries []replica.Entry) (size int) {
+	const ballots = 32
+	for i := range entries {
+		p := &entries[i].Record.Proposal
+		size += len(entries[i].Slot) + len(p.Owner) + len(p.Key) + len(p.Value) + len(entries[i].Record.Dispute) + ballots
+	}
+	return size
 }
 
 func (p *blankPage) finish(out *mesh.Batch) {

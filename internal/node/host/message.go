@@ -25,7 +25,7 @@ func (g *group) send(out *mesh.Batch, m *replica.Message) {
 		g.rivals.rounds.Delete(m.Slot) // such as that of a former home, which every seat rejects
 	}
 	if m.Kind == replica.Page && !m.Pull.Probe {
-		g.host.pages.add(&blankPage{group: g, Message: *m}, false)
+		g.host.pages.add(&blankPage{group: g, Message: *m, joined: g.catchesUp(m.To)}, false)
 	} else {
 		g.transmitStamped(out, m)
 	}
