@@ -17,6 +17,9 @@ costs about as much as a flush. And a lossy replica that cannot hear a sound one
 - Besides that, a rival was given two of this node's flushes and at least 0.5 s, in place of a second since it last asked. The counts were 16 and 6.
   With three to five disks at 450 ms, half of 100 seeds then took too many ballots, where none does now.
 
+A third was kept, since it [mends another bug](bug-cut-during-a-partial-partition.md): a replica whose own links keep breaking no longer takes that for a sign that its rival is dead.
+With it 10 of 2,000 seeds miss an answer. In their traces a lossy home's repeats keep sound replicas waiting, or two impaired replicas take turns.
+
 **What is left to try.** Only the proposer counts votes, so a decision that three sound replicas have flushed waits for the lossy one to learn of it.
 Acceptors could tell each other their votes when a second replica asks. That is a change of the core.
 

@@ -7,6 +7,8 @@ export GOGC=400 # for the compiler, which builds the simulator again for each bu
 out=$(mktemp -d)
 go build -o "$out/simulate" ./cmd/simulate
 "$out/simulate" --seeds 3000 --dir "$out"
+# This diff is no bug: it gives every seed a cut during a partial partition.
+"$out/simulate" --seeds 400 --dir "$out" --plant internal/lab/sim/testdata/draws/one-way-cuts.diff
 
 # Some bugs take a thousand seeds to find. So the seed that last found one is tried first, and then all in order.
 export lucky=${XDG_CACHE_HOME:-$HOME/.cache}/verdict-ci/seeds

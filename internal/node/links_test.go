@@ -170,6 +170,29 @@ func TestACatchUpOverASlowLinkCopiesEachRecordOnce(t *testing.T) {
 	}
 }
 
+// The node's delay stands for the queues of an overload: its group decides 300 slots while one pull is out.
+func TestACatchUpEndsThoughTheGroupDecidesMoreThanAPageForEachPull(t *testing.T) {
+	heavy.Skip(t)
+	t.Parallel()
+	onWires(t, 5, 1, func(t *testing.T, w *wired) {
+		calls := w.offer(3000, 15*time.Second, []int{0, 1, 2, 3}, values(8))
+		defer calls()
+		time.Sleep(time.Second)
+		w.stop(4)
+		w.reboot(4)
+		time.Sleep(time.Second / 2)
+		w.cards[4].delay.Store(int64(100 * time.Millisecond))
+		began := time.Now()
+		for w.start(4); w.members[4].Replicas().Ready() != nil; time.Sleep(time.Second / 10) {
+			if time.Since(began) > 12*time.Second {
+				t.Error("the node does not vote while the load lasts")
+				return
+			}
+		}
+		t.Log("it votes after", time.Since(began))
+	})
+}
+
 func TestACatchUpLeavesASourceWhoseLinkIsSlow(t *testing.T) {
 	heavy.Skip(t)
 	t.Parallel()
@@ -239,4 +262,22 @@ func TestALinkIsNotTakenForDeadWhileALargeValueCrossesIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Its neighbours may close their connections before it does, and its new dials then get no answer.
+func TestANodeThatCannotBeHeardDoesNotWaitOutItsDialsToNotice(t *testing.T) {
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		w.stop(0)
+		time.Sleep(125 * time.Millisecond) // so that its beats fall between theirs
+		w.start(0)
+		for try := range 5 {
+			time.Sleep(10 * time.Second)
+			w.ready(w.all()...)
+			w.cards[0].delay.Store(int64(3 * time.Second))
+			if time.Sleep(1800 * time.Millisecond); w.members[0].Reaches(w.layout.Nodes[1].ID) {
+				t.Errorf("in try %d, it still takes a neighbour for up", try)
+			}
+			w.cards[0].delay.Store(0)
+		}
+	})
 }

@@ -19,10 +19,6 @@ func TestKnownIssueFailingLinksOnSlowDisksCostAnAnswer(t *testing.T) {
 	missesPromiseFour(t, "failing-links-on-slow-disks")
 }
 
-func TestKnownIssueACutDuringAPartialPartitionCostsAnAnswer(t *testing.T) {
-	missesPromiseFour(t, "one-way-cuts")
-}
-
 // The product is as shipped, and only the draw of faults is bent. Any change to the code changes which seeds fail.
 func missesPromiseFour(t *testing.T, faults string) {
 	draw, err := plant.Load("testdata/draws/" + faults + ".diff")

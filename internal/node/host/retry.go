@@ -127,13 +127,15 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 	switch {
 	case needsBallot && g.rivalAtWork(slot):
 		r := g.rival(slot)
-		rivalLasts = g.lasts(slot, r) - now.Sub(r.heard)
+		if left := g.lasts(slot, r) - now.Sub(r.heard); left > 0 { // it is not, once this replica only stands back
+			rivalLasts = left
+		}
 	case len(s.parked) > 0:
 		s.began, s.asked = now, now
 		g.unpark(s)
 	case needsBallot && !g.proposes(slot) && g.rival(slot).heard.IsZero() && now.Sub(s.began) < g.node.replicas.ballotCost()/2:
 		// A read has met another seat's vote, whose Accept may still be on its way here.
-	case needsBallot || waited >= mesh.Patience && !g.waitsForLinks(waited) || g.linkBrokeWithin(waited):
+	case needsBallot || waited >= mesh.Patience && !g.waitsForLinks(waited) && !g.standsBack(waited) || g.linkBrokeWithin(waited):
 		if s.asked = now; needsBallot {
 			s.began = now
 		}

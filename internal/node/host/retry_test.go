@@ -138,6 +138,11 @@ func (r distantReplica) hear(m replica.Message) {
 	})
 }
 
+// isRival reports whether a node is the one whose messages hear delivers.
+func (r distantReplica) isRival(id uint32) bool {
+	return id == r.replica.Holder((r.replica.Header().Seat+1)%3)
+}
+
 // roundAfter lets some time pass, and returns the round that the replica has promised.
 func (r distantReplica) roundAfter(delay time.Duration) (round uint64) {
 	time.Sleep(delay)
@@ -187,7 +192,9 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 		},
 		"for a node that has restarted": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*mesh.Batch) { r.fakeLinks().brokeWithin = func(uint32, time.Duration) bool { return true } })
+			r.event(func(*mesh.Batch) {
+				r.fakeLinks().brokeWithin = func(id uint32, _ time.Duration) bool { return r.isRival(id) }
+			})
 		},
 		"over a link too slow for it to end in time": func(r distantReplica) {
 			r.hear(accept)
@@ -197,7 +204,7 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 		},
 		"for a node that has just died": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*mesh.Batch) { r.fakeLinks().suspects = func(uint32) bool { return true } })
+			r.event(func(*mesh.Batch) { r.fakeLinks().suspects = r.isRival })
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -338,7 +345,7 @@ func TestAProposalWaitsForARivalAtWorkAndNoLonger(t *testing.T) {
 	})
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := meet(t)
-		r.event(func(*mesh.Batch) { r.fakeLinks().suspects = func(uint32) bool { return true } })
+		r.event(func(*mesh.Batch) { r.fakeLinks().suspects = r.isRival })
 		if r.roundAfter(aLook*5/4) != 2 {
 			t.Error("a proposal goes on waiting for a node that is suspected")
 		}

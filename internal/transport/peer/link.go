@@ -37,6 +37,7 @@ type link struct {
 	conn     *conn
 	dialling bool
 	resets   int // a dial from before the latest one is no longer waited for
+	grace    int // beats left for a dial to replace a connection that had long been silent when it ended, or 0
 	closed   bool
 	queue    frame
 	window   window // what waits to join the queue
@@ -229,6 +230,10 @@ func (l *link) beat() {
 		// A fresh connection is free of the back-off that TCP builds up in a cut.
 		l.fail(errNoEcho)
 	}
+	if l.grace == 1 {
+		l.fail(errNoEcho) // the dial goes on
+	}
+	l.grace = max(l.grace-1, 0)
 	l.dropIfLapsed()
 	switch {
 	case l.conn == nil:
@@ -301,7 +306,7 @@ func (l *link) adopt(c *conn) {
 		old.retire()
 		l.noteBreak()
 	}
-	if l.conn = c; l.remote.state() == down {
+	if l.conn, l.grace = c, 0; l.remote.state() == down {
 		l.noteBreak() // what was sent until now was dropped
 	}
 	l.refill(l.network.now())
@@ -347,6 +352,10 @@ func (l *link) lose(c *conn) {
 	}
 	l.conn = nil
 	l.noteBreak()
+	if l.lane == Urgent && c.pulse.missed >= maxMissedBeats[Urgent]-1 {
+		// In a cut of one direction the other end may give up first. To wait out the dial would double the time to notice.
+		l.grace = 2
+	}
 	wanted := l.steady.Load() || l.queue.messages > 0 || c.pulse.waiting()
 	switch {
 	case !wanted:
