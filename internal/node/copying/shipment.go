@@ -27,7 +27,7 @@ const (
 	shippedTableBytes = 15 << 20
 	tablePatience     = 30 * time.Second
 	// restPercent is how long a shipment rests, as a share of the time that it works. The node has callers meanwhile.
-	restPercent = 130
+	restPercent = 160
 )
 
 // shipping is what a replica knows of its shipments.
