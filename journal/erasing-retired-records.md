@@ -36,3 +36,12 @@ The change log could simply be dropped, but every watermark's step would then ma
 With 33 million records, the quick check of the tables took 11 to 16% of a node's core, and half of that was cache misses in the filters. Asking about 32 slots at a time
 brought it from 12.2 and 10.6% to 7.4 and 8.8%. Its bursts are also a fifth as long now. The p99 varied too much between runs, from 5 to 24 ms, to show a gain.
 Before that change such a node held 0.81 of an empty one's rate, in one run. Its profile had 7% in the scrub, 5% in reads after a filter's false yes, and 3.5% more in the filters.
+
+## A hundred million under the peak
+
+[The docs](../docs/store.md#erasing-what-is-retired) have the runs. On one core both aims are missed if as many records remain, because the cut must hash 100 million records beside the callers.
+Only sums that are kept for each range of names would avoid that.
+
+- **The first seconds had a p99 of 28 to 42 ms,** in five runs of five. The command's estimate read 2,000 records in each of 200 groups at once. With the groups spread over a second,
+  the first two seconds after the command had 10 and 36 ms on one core, so that was not the whole cause.
+- **A cut offers its core every 64 records.** By itself that took the p50 from 2.6 ms to 1.2 and 1.4, against 1.1 with no erasure. The disk's noise hid the p99.

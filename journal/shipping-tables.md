@@ -92,3 +92,23 @@ We did not measure that, nor what a node that is merely down costs.
   6,300 records for 1,700. A cursor now says about how many changes are left.
 - **That a failed shipment would be noticed.** The first build answered no request for a piece. Every refill fell back on pages, and only the test that counts them failed.
 - A tenth of the receiver's time went on reading its own new tables, to learn that the second source's range was not empty. It now remembers the last name.
+
+## Garbage was most of the processor's tail
+
+With all files in memory, the p99 was 1.0 ms before a refill, 1.6 with the node merely down, and 8 to 15 during it. Each piece was copied into three new buffers at its source and two at its receiver,
+since it was just larger than what a link keeps. So every node collected garbage once a second, for 20 to 35 ms. These are single runs of 4 or 5 s, on three nodes of one core:
+
+| files in memory | the peak's p99, ms | records a second |
+|---|--:|--:|
+| as it was | 7.9 | 797,000 |
+| no collections | 5.0 | 771,000 |
+| `sched_yield` every 64 records | 4.0 | 511,000 |
+| pieces of 192 KiB in buffers that are used again, and a look at the rest owed every 64 records | 2.3 | 806,000 |
+| that, and a raw `sched_yield` | 3.3 | 1,006,000 |
+| **that, and `sched_yield` as an ordinary system call** | 2.4 | 830,000 |
+
+The yield gains nothing there. With the sources' tables on a disk it took the p50 from 2.0 ms to 1.5, so it stays. Writing tables out every 256 KiB and not every 2 MiB took the p50 from 2.4 to 2.0; we chose 512.
+The receiver now rests for 160% of the time that it works.
+
+**On a disk the aim is still missed:** the p99 rises [2.5 to 4 times](../docs/store.md#how-large-a-store-can-be). With the sources' first scrub running too and a rest of 130%, it went from 2.8 ms to 15.8.
+In a trace, a source's commits were often slow at the disk. Other programs used that disk, and the p99 without any refill ranged from 2 to 20 ms, so we cannot say how much of the rest is ours.

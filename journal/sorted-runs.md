@@ -83,7 +83,7 @@ snapshots still read, and the simulated disks could not check it.
 One snapshot of a group of 125 million records would be held for over an hour, and keep every table that is merged meanwhile. The scrub
 takes a new snapshot for each 4 MiB. The group tells it of each write, and it corrects its running digest for the names that it has passed.
 
-## Three real nodes: both aims are missed
+## Three real nodes: both aims were missed at first
 
 At 100 million records a node, the aims were 0.7 of an empty cluster's rate and 1.5 times its p99. On a busy machine and without TLS, both seemed met:
 53, 49 and 41 thousand decisions a second against 69, 66 and 61, and a p99 of 18, 17 and 23 ms against 16, 14 and 15.
@@ -107,3 +107,26 @@ and about 4,000 reads and late proposals checked the slots just decided. None wa
 We took no profile, so the cause of the gap is open. Every run fell within the scrub that follows a start, which has 2 GiB to check in a large store and nothing in an empty one.
 That is probably not all of it: minutes later, after [a refill](shipping-tables.md#on-a-quiet-machine), the p99 was still 4.7 ms.
 Runs of 10 s are also too short to show the lasting cost of large merges, and the virtual machine's host may have cached the disk.
+
+## Closing the gap
+
+A profile of a large node flat out had 15% in the filters, 7% in reads after a filter's false yes, 5% in merges and 4% in the scrub. An empty node had 4% in the filters.
+Each change below was added to the one above it, on 100 million records in twelve runs. These are single runs of 8 or 10 s on a machine with a load of 60 to 300.
+
+| | reads a new slot | the peak's p99, ms | µs of a node for a decision | the same, in another series |
+|---|--:|--:|--:|--:|
+| an empty store | 0.0001 | 1.8 | 11.0 | 11.8, 10.7 |
+| as it was | 0.025 | 5.9 | 17.7 | 18.1 |
+| 16-bit filters for the newest 80 million records | 0.013 | 2.4 | 17.1 | 12.8 |
+| one search for a slot's file in all runs | 0.012 | 3.0 | 17.3 | 12.7 |
+| only checksums in the scrub after a start | 0.013 | 3.2 | 16.9 | 11.5 |
+
+- **The tail was the reads.** With 2.5% of new slots at the disk, the p99 is a read. Each narrow run costs as many reads as any other, so narrowing a small one was a bad trade.
+  Three runs of this store had been written with 8 bits. In a store that the new rule has filled, 0.4% of new slots are read. At billions of records most of the six oldest runs are narrow again.
+- **The two series disagree on the rate,** so noise hides what each change gains there. The scrub's share of the profile fell from 4.0% to 2.4%.
+- **Wrong guess: the search for each run's file,** a third of the filters' time, could be saved. With one search the filters still take 15%: the wait for memory has only moved.
+  It is kept, since it replaces a shortcut that failed for names with several long prefixes.
+- **Not built:** one Bloom filter in front of all the small runs. It would speed up an empty store as much, and is one more filter that must never be wrong.
+
+[The docs](../docs/store.md#how-large-a-store-can-be) have the final runs, in which both aims are met. Those stores were filled anew, and had fewer runs than twelve, which is a part of the gain:
+on the store of nine runs, the old build made 63,000 decisions a second against 67,000 and 71,000, with 0.016 reads a slot and a p99 of 2.6 ms.
