@@ -47,4 +47,4 @@ Nodes built with profile-guided optimisation used as much processor at the peak 
 
 **Tests.** `TestRepairWaitsWhileABusyNodeClearsTheBacklogOfAnOutage`, `TestRepairMakesWayForABacklogButNotForEver`, `TestRequestsBeyondTheLimitBeginInOrderAsSoonAsOthersEnd`, `TestABacklogLastsFromAnOutageToItsLastSlowProposal`.
 
-**Cost.** A busy node may become a full copy 7 s later. The generator takes some 3 GB in this scene, where it took 1.5. A late node still drops a half-closed request: `TestKnownIssueALateNodeDropsAHalfClosedRequest`.
+**Cost.** A busy node may become a full copy 7 s later. The generator takes some 3 GB in this scene, where it took 1.5. A late node dropped a half-closed request, which has [since been mended](late-on-small-nodes.md#half-closed-requests).
