@@ -40,6 +40,37 @@ With 100 nodes and twelve months it took 279 s. No answer for its 20,133 slots w
 With 300 nodes it ended in the sixth month: other work starved 14 live nodes of processor time, and `node drain` refused to stop a zone beside them.
 With 500, on that machine, most links were down from just after the founding. Whether the machine alone was the cause is not known. A steward then began a round at each notice of a further node, and now makes one a second.
 
+## A year of 1,000 processes
+
+**The whole year has not passed at this size.** The best run lived ten months. All three shared one virtual machine of 32 cores with builds and other tests.
+
+| run | cores | data | it lived | and ended when |
+|---|---|---|---|---|
+| before the changes below | 32 | on disk | 1 month, 218 s | a drain was refused, since one survey had missed one node |
+| after the first four | 15 | in memory | 4 months, 12 minutes | the stewards collapsed, and a drain reached too few of its nodes |
+| after all of them | 15, and 18 from the ninth month | in memory | 10 months, 39 minutes | a drain had no answer in 60 s |
+
+Those ten months held 41 deaths, 50 reboots of a zone, 8 lost disks, a zone's outage and growth to 1,100 nodes, and each ended with every seat voting.
+The test judges its answers only at the end, so none of these runs had them judged. A month took 2 minutes at best, and 5.5 at worst. At times other work had about half of the cores.
+
+| what cost too much | the change | by itself |
+|---|---|---|
+| For each version of the map, every node checked all names and addresses, and wrote the file with `fmt`. | It checks them only when members change, and appends the lines. | 6.4 ms and 13,444 allocations became 0.9 ms and 31 (`BenchmarkAVersionOfTheMap`) |
+| Every node told three nodes at random of each version: 3,000 new connections. | It tells the same three each time. | not measured |
+| A draining node sent each steward ten notices a second, and each began a round. | It sends one for each version, and only the first steward hurries. | not measured |
+| One lost message failed a drain of 200 nodes. | It asks three times, and refuses only if two surveys agree. | With the three above, 350 nodes on five cores lived the four months that were played. Two of three runs before had failed in their first month. |
+| When a steward fell a second behind, every node that had answered it ended the link and dialled again. | A link on demand waits 3 s, and is dialled again only if somebody needs it. | not measured |
+| While a zone rebooted, 800 nodes told each steward so every second. | An unchanged notice is repeated less often in a large cluster. | not measured |
+
+**What remains.** The five stewards are also the nodes that this test sends its callers and its status to, so each has a link to every node. The kernel gives them no more
+processor than any other process. In the last minute of the last run, the links that failed were again mostly theirs, and about a third of those failures were handshakes that took over their second.
+A pause that grows between the dials of a link on demand is the next thing to try. It was left out since it would also delay the news that a node is back.
+
+**Wrong guess:** *"Some one thing is dear."* In a profile of 350 nodes, maps took 9%, dialling 6% and reading the cluster file 4%. Most of the rest was waking up for heartbeats and calls. Bursts did the harm.
+
+The simulator found one more fault meanwhile. A steward dropped a new node's learners, to give it a dead node's seats, and its plan then gave it none. `node add` took that for done.
+A learner is now dropped only if the same plan enrols it again.
+
 ## Two stalls, and one that remains
 
 - **An add beside a bare majority** waited, since a live holder's seat is copied from a majority without that holder. The planner now gives the new node the dead node's seats.
