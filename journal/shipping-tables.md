@@ -112,3 +112,6 @@ The receiver now rests for 160% of the time that it works.
 
 **On a disk the aim is still missed:** the p99 rises [2.5 to 4 times](../docs/store.md#how-large-a-store-can-be). With the sources' first scrub running too and a rest of 130%, it went from 2.8 ms to 15.8.
 In a trace, a source's commits were often slow at the disk. Other programs used that disk, and the p99 without any refill ranged from 2 to 20 ms, so we cannot say how much of the rest is ours.
+
+All those runs had pieces of 192 KiB. Pieces have 256 KiB again, and a link keeps buffers that are large enough for them. The smaller pieces had changed the timing of a test, and so shown
+**a waste that is still there:** after a restart, one table was fetched, refused and fetched again. Probably a page from the other source had changed the group's count meanwhile.

@@ -30,9 +30,6 @@ import (
 //
 // Package replica says when a table may be ingested.
 
-// pieceBytes is about the size of a piece. It fits the buffers that a link keeps, and so makes no garbage there.
-const pieceBytes = 192 << 10
-
 // Ship returns the piece that follows a cursor, in the memory of buffer if it fits. It has no records unless the cursor is Scanning.
 func (g *Group) Ship(buffer []byte, after replica.Cursor) (piece []byte, err error) {
 	at := g.store.honour(after)
@@ -42,7 +39,7 @@ func (g *Group) Ship(buffer []byte, after replica.Cursor) (piece []byte, err err
 			at = cursor{Point: g.head, origin: g.store.history.At(g.flush), scanning: true, width: at.width, large: true}
 			g.mu.Unlock()
 		}
-		from, limit := at.from, min(g.store.limits.pageBytes, pieceBytes)
+		from, limit := at.from, g.store.limits.pageBytes
 		piece = slices.Grow(buffer[:0], limit+limit/32)[:codec.WordBytes]
 		share := background.NewShare(yieldPercent)
 		err := g.iterate(from, func(r *records) error {

@@ -20,8 +20,8 @@ const (
 	headerSize = 33
 	// maxFrame bounds a frame, and so a message, and all that a link may queue.
 	maxFrame = 8 << 20
-	// maxKept bounds the buffers that a link holds on to between frames.
-	maxKept = 256 << 10
+	// maxKept bounds the buffers that a link holds on to between frames. A page or a piece of a copy fits.
+	maxKept = 288 << 10
 
 	probeFlag, receivingFlag = 1, 2
 )
