@@ -17,6 +17,9 @@ const watchBytes = 256 << 10
 
 func (b backend) serveWatch(w http.ResponseWriter, r *http.Request, pages *watch.Pages) {
 	server.ServeWatch(w, r, pages, func(call *watch.Call) (context.Context, func(), *problem.Problem) {
+		if call.Whole { // whatever the proxy's own credential may do
+			return nil, nil, problem.Forbidden.Because("whole=true shows every winner's key, so the proxy does not pass it on; ask a node as an administrator")
+		}
 		call.Reserve = func(bytes int) error {
 			if !b.memory.grow(bytes) || bytes > 0 && !b.memory.mayWait() {
 				return errBusy

@@ -9,6 +9,7 @@ import (
 func TestAFeedThroughTheProxyOutlivesEachNode(t *testing.T) {
 	cluster, _, c := start(t)
 	c.expect(400, "damaged", "GET", "/v1/watch?cursor=abc", "")
+	c.expect(403, "administrator", "GET", "/v1/watch?whole=true", "")
 	response, err := c.web.Get(c.url + "/v1/watch?prefix=a/")
 	if err != nil {
 		t.Fatal(err)
