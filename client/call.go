@@ -231,7 +231,6 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 		call.deny(because(ErrDenied, errors.New(reply.Value)))
 	default:
 		beaten := call.beatenBy(a, now)
-		call.noteVainHedge(a, beaten, now)
 		call.end(reply, nil)
 		if a.immediate {
 			a.link.observe(reply.Outcome, now.Sub(a.since))

@@ -49,7 +49,6 @@ type Client struct {
 	layout      *layout          // nil until fetched
 	mapAskedAt  time.Time
 	latency     latency // of all nodes
-	inVain      vainHedge
 	backoffs    map[int]*backoff
 	calls       uint64    // begun so far
 	answeredAt  time.Time // when a node last answered one

@@ -97,9 +97,6 @@ func (l *link) updateDelay() {
 	if usual == 0 {
 		least = retryInterval // nothing has been answered yet
 	}
-	if vain := l.client.inVain; time.Since(vain.at) < vainHedgeLasts {
-		least = max(least, vain.took)
-	}
 	l.lateAfter = max(hedgeFactor*max(usual, l.roundTrip), least)
 	l.hedgeDelay = min(l.lateAfter, maxHedgeDelay+min(l.roundTrip, maxRoundTrip))
 }
@@ -181,26 +178,6 @@ func (call *call) beatenBy(winner *attempt, now time.Time) (beaten []*link) {
 		}
 	}
 	return beaten
-}
-
-// vainHedge is the slowest recent call that was hedged to no purpose, since its whole group was slow. For vainHedgeLasts,
-// no call is late before it has taken as long. A quiet client has no other calls by which to see that a group has stalled,
-// and the hedges of thousands of them would keep it overloaded.
-type vainHedge struct {
-	took time.Duration
-	at   time.Time
-}
-
-const vainHedgeLasts = time.Second
-
-func (call *call) noteVainHedge(winner *attempt, beaten []*link, now time.Time) {
-	first, vain := call.attempts[0], &call.client.inVain
-	if len(beaten) > 0 || len(call.attempts) == 1 || !first.late || first != winner && first.withdrawn() {
-		return
-	}
-	if took := 2 * now.Sub(first.since); took > vain.took || now.Sub(vain.at) >= vainHedgeLasts {
-		*vain = vainHedge{took, now}
-	}
 }
 
 // markSuspect makes calls pass the node over, those in flight included.
