@@ -43,8 +43,9 @@ type call struct {
 	stranded  bool     // at some time no node would take it
 	trialFor  *backoff // set if this call is the half-open probe of that circuit breaker
 
-	sent  bool  // some node may have received the request
-	cause error // the latest failure
+	sent   bool      // some node may have received the request
+	sentAt time.Time // when the latest attempt was
+	cause  error     // the latest failure
 
 	ended bool
 	reply stream.Reply

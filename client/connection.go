@@ -211,7 +211,7 @@ func (l *link) replace(conn stream.Caller) {
 		go l.conn.Close() // TLS may block as it says goodbye
 	}
 	l.setState(conn, l.dialling)
-	l.pending, l.inFlight = map[uint64]*attempt{}, 0
+	l.pending, l.inFlight, l.quickest = map[uint64]*attempt{}, 0, 0
 	l.silent, l.pinging, l.probing, l.served, l.refusingSince = false, false, false, false, time.Time{}
 }
 
@@ -233,7 +233,7 @@ func (l *link) mayBeBalancer() bool {
 
 // needsPing reports whether a link in use is in any doubt, or has not had its distance measured for a while.
 func (l *link) needsPing(now time.Time) bool {
-	return len(l.pending) > 0 || l.suspect || l.pings.count < firstPings || l.pingTook >= maxRoundTrip ||
+	return len(l.pending) > 0 || l.suspect || l.pings.count < firstPings || l.pingTook >= maxRoundTrip || l.quickest > l.lateAfter ||
 		now.Sub(l.pingedAt) >= quietPingInterval
 }
 
@@ -243,6 +243,7 @@ func (l *link) keepAlive(conn stream.Caller) {
 		return
 	}
 	now, inUse := time.Now(), l.wanted || len(l.pending) > 0
+	l.newCalls, l.newCallsBefore = 0, l.newCalls
 	if l.wanted {
 		l.wanted, l.wantedAt = false, now
 	}
@@ -260,7 +261,7 @@ func (l *link) keepAlive(conn stream.Caller) {
 		l.pinging, l.pingedAt, l.heardAt = true, now, now
 		l.request(stream.Ping, func(_ stream.Reply, took time.Duration) {
 			l.pings.add(took)
-			l.pinging, l.pingTook = false, took
+			l.pinging, l.pingTook, l.quickest = false, took, took
 			l.roundTrip, _ = l.pings.summary()
 		})
 	}

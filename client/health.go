@@ -193,7 +193,7 @@ func (l *link) markSuspect(cause error) {
 // starts small and doubles, so a node is soon cleared after a short stall.
 func (l *link) probeIfDue(slot string) {
 	gap := min(max(l.probedAt.Sub(l.suspectedAt), l.hedgeDelay), retryInterval)
-	if l.probing || l.suspect && time.Since(l.probedAt) < gap {
+	if l.probing || l.suspect && (time.Since(l.probedAt) < gap || l.lags(l.probedAt)) {
 		return
 	}
 	l.probing = true

@@ -44,6 +44,7 @@ type link struct {
 
 	connection
 	health
+	demand
 
 	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
 	lastID   uint64
@@ -171,6 +172,7 @@ func (l *link) send(a *attempt) {
 	if request.Direct = a.direct; !a.call.deadline.IsZero() {
 		request.Timeout = max(a.call.deadline.Sub(now), 1)
 	}
+	a.call.sentAt = now
 	if a.immediate {
 		l.inFlight++
 		l.watched = append(l.watched, a)
@@ -216,6 +218,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		return
 	}
 	delete(l.pending, a.id)
+	l.quickest = min(l.quickest, now.Sub(a.since))
 	if a.immediate {
 		l.inFlight--
 		l.adjustWindow(reply.Outcome, now)

@@ -58,21 +58,38 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 		return l.healthy() && !spent
 	})
 	for rank, l := range replicas {
+		if call.first.link == nil && !call.stranded {
+			l.newCalls++
+		}
 		if l.wanted = true; best < 0 || l.worthMending(rank < best) {
 			l.want(slot, false)
 		}
 	}
 	var suspect, opening *link
 	var detour, sick, dialled bool
+	var asked, relays int // of the replicas, and of the other nodes
 	for part, links := range [...][]*link{replicas, call.client.endpoints, call.formers()} {
 		isEndpoint := part > 0
 		for _, l := range links {
+			if part == 1 && relays >= maxRelays {
+				break
+			}
 			if isEndpoint && !dialled || part == 2 {
 				dialled = l.want(slot, true)
 			}
 			tried, spent := call.history(l)
 			switch {
-			case spent, avoid != nil && avoid(l):
+			case spent:
+				if !isEndpoint {
+					asked++
+				} else if asked > len(replicas)/2 && !slices.Contains(replicas, l) {
+					relays++
+				}
+			case l.lags(call.sentAt):
+				if !isEndpoint && !l.suspect {
+					relays = maxRelays // they would pass the call on to this replica
+				}
+			case avoid != nil && avoid(l):
 			case l.healthy():
 				return l, sick || !detour && !isEndpoint
 			case tried:

@@ -38,6 +38,7 @@ type behaviour struct {
 	cost     time.Duration  // of processor time, for each call
 	distance time.Duration  // which each call takes besides
 	sync     time.Duration  // which each proposal takes besides
+	lag      time.Duration  // for which everything queues, pings too
 	majority time.Duration  // the round trip to one, which a probe takes once, and a proposal twice
 }
 
@@ -230,6 +231,9 @@ type simulatedConn struct {
 
 func (c *simulatedConn) Send(call stream.Call) {
 	reply, delay := c.simulation.serve(c.node, call)
+	c.simulation.mu.Lock()
+	delay += c.node.lag
+	c.simulation.mu.Unlock()
 	time.AfterFunc(delay, func() {
 		if !c.simulation.awake(c.open, c.node) {
 			return

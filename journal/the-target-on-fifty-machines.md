@@ -41,3 +41,5 @@ Two recorders sent 3,000 slots a second through every kind of client, and `bench
 **No answer was wrong, and no decision was lost.** All 503,515 decisions that the recorders had been told were read back from each of the five nodes, and every node voted again unaided.
 The judge still calls the runs inconclusive, since 2,838 of 2.7 million requests could not be sent during the outages. Deadlines were not judged.
 `bench` read back 952,880 of its 953,729 slots. Its other 849 reads got no answer, and it had begun to read during the last outage; they were not read again.
+
+**A further question,** for fifteen machines: does a crowd of Go clients still keep five nodes overloaded, now that each client holds its repeats back?

@@ -1,0 +1,40 @@
+package client
+
+import "time"
+
+// One quiet client among thousands.
+//
+// A busy client sees an overload in its own calls, and its windows hold it back. A quiet one has a call or two in flight,
+// and would send each late one to replica after replica. When thousands do that, five nodes that were slow for a moment
+// get several times their load, and never recover (journal/the-target-on-fifty-machines.md).
+//
+// So a quiet client repeats a call at a node only once the call has waited several times that node's lag, which is how
+// long a ping queues there. If node a freezes and b's pings take 1 ms, the call goes to b as soon as ever. If b's take
+// 300 ms, the call waits for 1.2 s. A ping needs no disk and no majority, so slow disks and outages delay no retry.
+const (
+	// A call queues at its node, at the other replicas and at its node again. So it is not late before three lags.
+	lagsPerRepeat = 4
+	// A link is busy if so many new calls could have used it within a pingInterval.
+	busyCalls = 50
+	// maxRelays is how many nodes without a seat in its group a call may ask, after most of the replicas, before it
+	// backs off. Each passes it on to the same replicas.
+	maxRelays = 2
+)
+
+// demand is what the client asks of a node, and how far behind that node is.
+type demand struct {
+	newCalls, newCallsBefore int           // in this pingInterval, and in the one before
+	quickest                 time.Duration // of the last ping and the replies since
+}
+
+// lags reports whether the node is too far behind for a repeat of what was last sent at the given time.
+func (l *link) lags(sent time.Time) bool {
+	if sent.IsZero() || !l.connected() || max(l.newCalls, l.newCallsBefore) >= busyCalls {
+		return false
+	}
+	lag := l.quickest
+	if l.pinging {
+		lag = max(lag, time.Since(l.heardAt))
+	}
+	return time.Since(sent) < lagsPerRepeat*(lag-l.roundTrip-minHedgeDelay)
+}

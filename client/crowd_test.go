@@ -1,0 +1,55 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAQuietClientDoesNotMultiplyItsCallsAtNodesThatLag(t *testing.T) {
+	for name, fault := range map[string]behaviour{"answering": usual, "refusing": refusing} {
+		t.Run(name, func(t *testing.T) {
+			simulated(t, func(t *testing.T, s *simulation) {
+				fault.lag = 1200 * time.Millisecond
+				s.set(fault)
+				s.offer(5, 3*time.Second, 4*time.Second).Wait()
+				s.tallies()
+				s.offer(5, 8*time.Second, 4*time.Second).Wait()
+				asked := 0
+				for _, node := range s.tallies() {
+					asked += len(node.served) + max(node.refused-node.pings, 0)
+				}
+				atMost(t, "requests for 40 calls", asked, 50)
+			})
+		})
+	}
+}
+
+func TestAQuietClientLeavesAFrozenNodeForOnesThatLag(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		lagging, frozen := usual, behaviour{thaw: make(chan struct{})}
+		defer close(frozen.thaw)
+		lagging.lag = 200 * time.Millisecond
+		s.set(lagging)
+		s.offer(5, 5*time.Second, forever).Wait()
+		s.set(frozen, 0, 1)
+		calls := s.offer(5, 10*time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 2*time.Second)
+	})
+}
+
+func TestARefusedCallDoesNotGoThroughEveryEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 10)
+		s.set(refusing)
+		s.offer(1, time.Second, retryInterval/2).Wait()
+		asked := 0
+		for _, node := range s.tallies() {
+			asked += node.refused - node.pings
+		}
+		if asked != 5+maxRelays {
+			t.Errorf("%d nodes were asked", asked)
+		}
+	})
+}
