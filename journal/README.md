@@ -56,7 +56,8 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [The main job, step by step](the-main-job-step-by-step.md) | Every step from the baseline, in one table | Asking only a majority gives 15% more. |
 | [The rebuilt data path](the-rebuilt-data-path.md) | Half the peak's p99, and 1.9 to 2.7 times the decisions on a core | The parts' budgets will add up to four times. |
 | [The rebuilt data path, where packets are dear](where-packets-are-dear.md) | Keep holding batches; a quiet connection has no goroutine | Stacks are all that the collector spends on a connection. |
-| [The target, on fifty machines](the-target-on-fifty-machines.md) | The questions that only separate machines can answer | none recorded |
+| [The target, on fifty machines](the-target-on-fifty-machines.md) | 100,000 a second, crowds of quiet clients, and real losses of power | a p99 of 19.5 ms over few connections, and of 41 or more over 200,000 |
+| [Earlier designs on separate machines](earlier-designs-on-separate-machines.md) | The figures that the manual once had | a p99 of 10.8 ms at 3,000 a second |
 | [The other interfaces](the-other-interfaces.md) | All timed against the last release; listings and exports take half to two thirds of the time | HTTP/1.1 is slow because each request makes its own burst. |
 | [An overload of large values](an-overload-of-large-values.md) | Turns, places and refusals count a value by what it costs; over nine tenths of capacity is kept | Memory and copies were the cause. |
 | [How we measure](measuring.md) | Waits count from when a request was due, not sent; the client's retries can move etcd's figure sixfold | Retrying after 250 ms is fair to both systems. |

@@ -547,7 +547,7 @@ Those who wrote the code ran these. They are no part of the audit, and the first
 |---|---|---|---|
 | `verdict chaos --duration 30m --rate 3000`, seeds 1001 (HTTP) and 1002 (the Go client) | `fe4c2cb` | 4,239 | No promise broken in 10.8 million decisions. 7,299 requests could not be sent, none of them owed an answer. |
 | `verdict chaos`, 204 seeds ([journal](fault-testing.md)) | `fe4c2cb` | 9,384 | No promise broken. |
-| [Fifty machines](../docs/performance.md#on-fifty-machines) with 72 million slots | `d0cc3f8` | 111 | No promise broken in 4.1 million requests. |
+| [Fifty machines](earlier-designs-on-separate-machines.md#on-fifty-machines) with 72 million slots | `d0cc3f8` | 111 | No promise broken in 4.1 million requests. |
 
 ### What it missed
 

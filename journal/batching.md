@@ -71,7 +71,7 @@ them for 2 to 10% of the time. On the five, one run for each figure:
 Before those, with one machine of load: 54 ms without `SCHED_BATCH`, and with it 36, but 57 with a gap of at most 0.7 ms
 and 123 with none. So the gap earns its place here, though not on loopback. Notices that wait gave nothing.
 
-With both changes, on fresh machines, [five are still slower than they were, and fifty no faster](../docs/performance.md#as-deployed).
+With both changes, on fresh machines, [five are still slower than they were, and fifty no faster](earlier-designs-on-separate-machines.md#as-deployed).
 What stands in the way is about 90 µs a request in `net/http`'s HTTP/2, with its goroutines for each request and
 flush, and the tunnel. The store is a sixth of a node, so fewer writes would not make that up, and
 [asking only a majority](the-main-job-step-by-step.md#what-stands-between-3-and-4-times-etcd) has failed before.

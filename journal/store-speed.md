@@ -232,7 +232,7 @@ On `3629457` the p99 was **10.76 ms full and 10.06 empty, a ratio of 1.07**, ove
 floods before it had brought the store to 68 million slots. Every node compacted, in three of its turns on average, and
 wrote some 365 MiB of tables.
 
-[The plot of the turns](../docs/performance.md#waits) shows what had misled us. Within the half hour the p99 of a turn's
+[The plot of the turns](earlier-designs-on-separate-machines.md#waits) shows what had misled us. Within the half hour the p99 of a turn's
 median second ranged from 6 ms to 15 in each cluster, and followed the time that the hosts took, with a correlation of
 about 0.95. The empty store's worst turn was 2.6 times its own best. Neither store met the aim of 10 ms over the whole
 run. The full one's median second had 8.5.

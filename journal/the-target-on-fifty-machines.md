@@ -42,4 +42,33 @@ Two recorders sent 3,000 slots a second through every kind of client, and `bench
 The judge still calls the runs inconclusive, since 2,838 of 2.7 million requests could not be sent during the outages. Deadlines were not judged.
 `bench` read back 952,880 of its 953,729 slots. Its other 849 reads got no answer, and it had begun to read during the last outage; they were not read again.
 
+## Fifty machines
+
+The build was `78f07e52`. [The manual](../docs/performance.md#on-fifty-machines) has the figures. A decision took about 480 µs of the nodes' processors at the target's rate, and 80 to 120 flat out: at 2,000 decisions
+a second for each node, nearly all of it is packets, flushes and wake-ups. With 32 clients the senders' p99s ranged from 18.6 to 73 ms, so the median's 19.5 has no margin.
+
+- **We have not traced the silent zone.** Killed nodes cost little, but while the same number were cut off, the machines' cores were full (99% at the median, tunnels included). Packets for the cut zone may be what filled them.
+- With 4,000 clients, the first run had five seconds at a p99 of 400 to 840 ms, with no fault. We suspected hedges, and tried hedging later after a hedge that had been in vain (the commit "Try hedging later after a hedge that was in vain").
+  In turn, the p99 was 34 and 47 ms with it, and 41 and 50 without. That is within the drift, and the bad spell did not come again, so it was removed.
+- **Then 4,000 clients made five nodes collapse.** Six seconds after two nodes froze, the other three of their groups stopped answering in time, and stayed so for the remaining 40 s, though the two woke after ten. Of 11.1 million calls, 1.14 million timed out. None was answered wrongly.
+
+## A crowd multiplies an overload
+
+Every brake in the Go client worked on that client's own calls: one hedge at a time on a link, no hedge to a node with stalled calls, one retry for each group. A client with one call in flight meets none of them.
+So each late call went to three replicas, and each refused one also through all 45 other endpoints, which passed it on to the same five nodes.
+
+A budget of retries would have to be small for the crowd's sake, and large for a lone client, which must notice the end of an outage within 0.6 s. What tells the two apart is a ping, which is quick in an outage and slow in an overload.
+So a quiet client now repeats a call at a node only after four times that node's lag, and asks at most two nodes outside the group (`client/crowd.go`).
+
 **A further question,** for fifteen machines: does a crowd of Go clients still keep five nodes overloaded, now that each client holds its repeats back?
+
+They took 30,000 slots a second from 4,000 clients, for 50 s. Two nodes of one group were frozen from 4 s to 14, a third of it at 9 s, and a zone was dead from 24 s to 36.
+
+| client | third node frozen for | calls missed, of 3.3 million | p99 of the run, ms | from 5 to 10 s after the zone's death |
+|---|---|--:|--:|--:|
+| before | 0.5 s | 1,255,272 | 5,446 | 5,530 |
+| now | 0.5 s | 0 and 0 | 394 and 436 | 84 and 65 |
+| now | 4 s | **1,370,989** | 5,544 | 5,505 |
+
+**The last row remains open.** The two nodes that are left refuse promptly, so each client tries each stopped group five times a second. That filled the senders, which ran 400 clients each and fell 5 s behind.
+We do not know whether the nodes would have recovered with a machine for each client. The fifty machines were not taken again for the new client. All these runs took 97 core-hours.
