@@ -114,4 +114,13 @@ The receiver now rests for 160% of the time that it works.
 In a trace, a source's commits were often slow at the disk. Other programs used that disk, and the p99 without any refill ranged from 2 to 20 ms, so we cannot say how much of the rest is ours.
 
 All those runs had pieces of 192 KiB. Pieces have 256 KiB again, and a link keeps buffers that are large enough for them. The smaller pieces had changed the timing of a test, and so shown
-**a waste that is still there:** after a restart, one table was fetched, refused and fetched again. Probably a page from the other source had changed the group's count meanwhile.
+a waste: after a restart, one table was fetched, refused and fetched again.
+
+## A late page cost a whole table
+
+A trace showed the cause. A page that had been taken for lost arrived during the next shipment, with 50 new slots that sorted before the table.
+The table was refused, because the group's count had changed since the shipment began. No record was lost.
+Going back to 256 KiB had only hidden this: it still happened at three of eleven speeds from 0.5 to 1.7 Mbit/s. At 1.5 Mbit/s, a replica that lacked 3,143 records copied 6,642, in 37 s.
+
+The receiver now looks at each table's own range just before it ingests the table, and the count only has to stay the same from then on. That replica copies 3,449 records, in 19 s.
+A late page that does reach into the range, or moves the same source's cursor, still costs the table.

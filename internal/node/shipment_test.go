@@ -42,16 +42,25 @@ func TestRepairUnderSteadyLoadCopiesNothing(t *testing.T) {
 
 // The link takes 48 s for the records, and the first table is ingested after 30.
 func TestARefillGoesOnFromItsLastTableAfterARestartAndMissesNothingThatWasDecidedMeanwhile(t *testing.T) {
+	restartARefill(t, 6000, mbit)
+}
+
+// At this speed, a page that was taken for lost arrives during the second table, with slots that sort before it.
+func TestALatePageDoesNotCostARefillItsTable(t *testing.T) {
+	restartARefill(t, 9000, mbit*3/2)
+}
+
+func restartARefill(t *testing.T, slots uint64, bitsPerSecond int64) {
 	heavy.Skip(t)
 	t.Parallel()
 	onWires(t, 3, 1, func(t *testing.T, w *wired) {
-		const slots, size = 6000, 1000
-		if got := w.offer(slots, time.Second, w.all(), values(size))(); got.answered != slots {
+		const size = 1000
+		if got := w.offer(int(slots), time.Second, w.all(), values(size))(); uint64(got.answered) != slots {
 			t.Fatal(got)
 		}
 		w.stop(2)
 		w.setDisk(2, vfs.NewMem())
-		w.cards[2].in.bitsPerSecond.Store(mbit)
+		w.cards[2].in.bitsPerSecond.Store(bitsPerSecond)
 		w.start(2)
 		time.Sleep(20 * time.Second)
 		w.decide(0, "!before the scan/", 50)

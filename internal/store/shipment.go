@@ -188,6 +188,19 @@ func (t *Table) count(slot string, value []byte) {
 // Sync makes the table's files durable, so that Ingest takes only a commit. Nothing can be added afterwards.
 func (t *Table) Sync() error { return t.group.store.use(t.writer.Finish) }
 
+// RangeIsEmpty reports whether the group holds no record from the table's first slot on, and returns its Count at that moment.
+// A record that was retired after the table began is in the way too, since the sums would count it twice.
+func (t *Table) RangeIsEmpty() (count uint64, empty bool, err error) {
+	err = t.group.store.use(func() error {
+		return t.group.iterate(t.First, func(r *records) error {
+			r.hidden = t.leftOut
+			count, empty = r.count, !r.Next()
+			return nil
+		})
+	})
+	return count, empty && err == nil, err
+}
+
 // Ingest makes the table part of its group, with one commit. The group must hold no record in the table's range, and gain
 // none meanwhile: see replica.Replica.BeginIngest. After ErrFull or ErrBadPiece the group is as it was, or the store has failed.
 func (t *Table) Ingest() error {
@@ -213,18 +226,17 @@ func (t *Table) checkNoneDeleted() error {
 // Close deletes the table's files, unless it was ingested.
 func (t *Table) Close() { t.writer.Abort() }
 
-// LastFrom returns the greatest slot held, or "" if that sorts before from, and the Count at that moment. It reads
-// every record from there on.
-func (g *Group) LastFrom(from string) (last string, count uint64, err error) {
+// LastFrom returns the greatest slot held, or "" if that sorts before from. It reads every record from there on.
+func (g *Group) LastFrom(from string) (last string, err error) {
 	err = g.store.use(func() error {
 		return g.iterate(from, func(r *records) error {
 			var name []byte
 			for r.Next() && g.store.running.Err() == nil {
 				name = append(name[:0], r.Slot()...)
 			}
-			last, count = string(name), r.count
+			last = string(name)
 			return g.store.usable()
 		})
 	})
-	return last, count, err
+	return last, err
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -76,10 +78,11 @@ func TestAShipmentGoesOnAfterBothEndsRestartAndLeavesOnlyWhatWasWrittenMeanwhile
 
 	source.crash().open().merge(0, replica.Entry{Slot: "behind the scan", Record: decision(0).Record})
 	from, _ := store.WorthShipping(cursor)
-	if last, count, err := n.crash().open().Group(0).LastFrom(from); last != "" || count == 0 || err != nil {
+	count := n.crash().open().Group(0).Count()
+	if last, err := n.Group(0).LastFrom(from); last != "" || count == 0 || err != nil {
 		t.Fatalf("%d records are left, and the range ahead holds %q: %v", count, last, err)
 	}
-	if last, _, _ := n.Group(0).LastFrom(""); last == "" || last >= from {
+	if last, _ := n.Group(0).LastFrom(""); last == "" || last >= from {
 		t.Errorf("the last slot before %q is said to be %q", from, last)
 	}
 	if _, sent := n.pull(source, n.ship(source, cursor)); sent != 1 {
@@ -266,4 +269,32 @@ func TestATableKeepsNoPartOfAPiecesBuffer(t *testing.T) {
 	if votes := n.Group(0).Votes(2); len(votes) != 1 || votes[0] != "open" || n.record(0, table.First) == (paxos.Record{}) || n.record(0, table.Last) == (paxos.Record{}) {
 		t.Errorf("it has votes in %q, and a table from %q to %q", votes, table.First, table.Last)
 	}
+}
+
+func TestOnlyARecordThatATableMayHoldTooIsInItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, n := newNode(t), newNode(t)
+		source.decide(0, 400)
+		begin := func() *store.Table {
+			table := n.Group(0).NewTable(0, "", func() {})
+			must(t, addPiece(table, source.piece("")))
+			return table
+		}
+		expect := func(table *store.Table, beside string, wantCount uint64, wantEmpty bool) {
+			if count, empty, err := table.RangeIsEmpty(); count != wantCount || empty != wantEmpty || err != nil {
+				t.Errorf("beside %s it counts %d, and finds the range empty: %t, %v", beside, count, empty, err)
+			}
+		}
+		table := begin()
+		defer table.Close()
+		n.merge(0, replica.Entry{Slot: "a", Record: decision(0).Record})
+		expect(table, "a lesser slot", 1, true)
+		n.merge(0, decision(151))
+		expect(table, "one of its slots", 2, false)
+		n.mark(seal.Retired, few, 0)
+		expect(table, "one of its slots that was retired meanwhile", 2, false)
+		later := begin()
+		defer later.Close()
+		expect(later, "a slot that it leaves out", 2, true)
+	})
 }

@@ -1,6 +1,7 @@
 package copying
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -58,7 +59,6 @@ type shipment struct {
 	*Group
 	seat   paxos.Seat
 	stream *stream
-	count  uint64 // of the disk's records, when the range ahead was found empty
 	last   string // the greatest slot that the disk is known to hold
 	tables int    // ingested so far
 }
@@ -98,7 +98,7 @@ func (sh *shipment) run(ctx context.Context, after replica.Cursor) (err error) {
 		return ctx.Err()
 	}
 	from, _ := store.WorthShipping(after)
-	if sh.last, sh.count, err = sh.disk.LastFrom(from); sh.last != "" || err != nil {
+	if sh.last, err = sh.disk.LastFrom(from); sh.last != "" || err != nil {
 		return err
 	}
 	pieces := make(chan store.Piece) // the next is fetched while the last is written
@@ -163,6 +163,8 @@ func (sh *shipment) fetchPieces(ctx context.Context, after replica.Cursor, piece
 	return nil
 }
 
+var errRangeTaken = errors.New("the disk has gained a record in the table's range")
+
 // receiveTable makes one table of the next pieces, and ingests it. It reports whether more pieces may follow.
 func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece) (next replica.Cursor, more bool, err error) {
 	table, began := sh.disk.NewTable(sh.seat, after, sh.repair.share.Rest), time.Now()
@@ -181,10 +183,14 @@ func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece
 	if err := sh.inTurn(table.Sync); err != nil {
 		return after, false, err
 	}
-	if err := sh.owner.Ingest(table, sh.count); err != nil {
+	count, empty, err := table.RangeIsEmpty() // a page that was taken for lost may have come meanwhile
+	if !empty {
+		return after, false, cmp.Or(err, errRangeTaken)
+	}
+	if err := sh.owner.Ingest(table, count); err != nil {
 		return after, false, err
 	}
-	sh.last, sh.count, sh.tables = table.Last, sh.count+uint64(table.Records), sh.tables+1
+	sh.last, sh.tables = table.Last, sh.tables+1
 	return table.Next, more, nil
 }
 
