@@ -44,7 +44,7 @@ type call struct {
 	trialFor  *backoff // set if this call is the half-open probe of that circuit breaker
 
 	sent   bool      // some node may have received the request
-	sentAt time.Time // when the latest attempt was
+	sentAt time.Time // when the first attempt was
 	cause  error     // the latest failure
 
 	ended bool

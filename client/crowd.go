@@ -27,7 +27,8 @@ type demand struct {
 	quickest                 time.Duration // of the last ping and the replies since
 }
 
-// lags reports whether the node is too far behind for a repeat of what was last sent at the given time.
+// lags reports whether the node is too far behind for a repeat of what was sent at the given time. For a call that is its first
+// attempt. Otherwise a node that refuses at once would renew the time again and again, and the others would never be asked.
 func (l *link) lags(sent time.Time) bool {
 	if sent.IsZero() || !l.connected() || max(l.newCalls, l.newCallsBefore) >= busyCalls {
 		return false

@@ -53,3 +53,17 @@ func TestARefusedCallDoesNotGoThroughEveryEndpoint(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatRefusesAtOnceDoesNotKeepAQuietClientFromOnesThatLag(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.offer(5, 5*time.Second, forever).Wait()
+		lagging := usual
+		lagging.lag = 200 * time.Millisecond
+		s.set(lagging)
+		s.offer(5, 5*time.Second, forever).Wait()
+		s.set(refusing, 0, 1)
+		calls := s.offer(10, 10*time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 2*time.Second)
+	})
+}

@@ -172,7 +172,9 @@ func (l *link) send(a *attempt) {
 	if request.Direct = a.direct; !a.call.deadline.IsZero() {
 		request.Timeout = max(a.call.deadline.Sub(now), 1)
 	}
-	a.call.sentAt = now
+	if a.call.sentAt.IsZero() {
+		a.call.sentAt = now
+	}
 	if a.immediate {
 		l.inFlight++
 		l.watched = append(l.watched, a)
