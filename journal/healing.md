@@ -42,16 +42,18 @@ With 500, on that machine, most links were down from just after the founding. Wh
 
 ## A year of 1,000 processes
 
-**The whole year has not passed at this size.** The best run lived ten months. All three shared one virtual machine of 32 cores with builds and other tests.
+**The year passed in the fourth of four runs, the only one with cores of its own.** The others shared their cores with builds and other tests. All ran on one virtual machine of 32 cores, without TLS.
+Nothing was mended for the third run's failure, so starved stewards can still make a drain time out.
 
 | run | cores | data | it lived | and ended when |
 |---|---|---|---|---|
 | before the changes below | 32 | on disk | 1 month, 218 s | a drain was refused, since one survey had missed one node |
 | after the first four | 15 | in memory | 4 months, 12 minutes | the stewards collapsed, and a drain reached too few of its nodes |
 | after all of them | 15, and 18 from the ninth month | in memory | 10 months, 39 minutes | a drain had no answer in 60 s |
+| the same changes | 20 of its own | in memory | **12 months, 1,424 s** | it had passed |
 
-Those ten months held 41 deaths, 50 reboots of a zone, 8 lost disks, a zone's outage and growth to 1,100 nodes, and each ended with every seat voting.
-The test judges its answers only at the end, so none of these runs had them judged. A month took 2 minutes at best, and 5.5 at worst. At times other work had about half of the cores.
+That year held 50 deaths, 60 reboots of a zone, 10 lost disks, a zone's outage, growth to 1,100 nodes and the return of a dead one. No answer for its 160,443 slots was wrong,
+and the longest wait was 3.1 s. The test judges its answers only at the end, so the runs that failed had none judged. In the third, other work at times had about half of the cores.
 
 | what cost too much | the change | by itself |
 |---|---|---|
@@ -63,7 +65,7 @@ The test judges its answers only at the end, so none of these runs had them judg
 | While a zone rebooted, 800 nodes told each steward so every second. | An unchanged notice is repeated less often in a large cluster. | not measured |
 
 **What remains.** The five stewards are also the nodes that this test sends its callers and its status to, so each has a link to every node. The kernel gives them no more
-processor than any other process. In the last minute of the last run, the links that failed were again mostly theirs, and about a third of those failures were handshakes that took over their second.
+processor than any other process. In the last minute of the third run, the links that failed were again mostly theirs, and about a third of those failures were handshakes that took over their second.
 A pause that grows between the dials of a link on demand is the next thing to try. It was left out since it would also delay the news that a node is back.
 
 **Wrong guess:** *"Some one thing is dear."* In a profile of 350 nodes, maps took 9%, dialling 6% and reading the cluster file 4%. Most of the rest was waking up for heartbeats and calls. Bursts did the harm.
