@@ -29,3 +29,20 @@ func TestKnownIssueAQuietClientMultipliesItsCallsInAnOutage(t *testing.T) {
 	}
 	known.Issue(t, broken)
 }
+
+func TestKnownIssueAQuietClientIsSlowToLeaveAFrozenNodeInAnOverload(t *testing.T) {
+	var broken error
+	simulated(t, func(_ *testing.T, s *simulation) {
+		lagging, frozen := usual, behaviour{thaw: make(chan struct{})}
+		defer close(frozen.thaw)
+		lagging.lag = 600 * time.Millisecond
+		s.set(lagging)
+		s.offer(5, 15*time.Second, forever).Wait()
+		s.set(frozen, 0, 1)
+		calls := s.offer(20, 5*time.Second, forever)
+		if calls.Wait(); calls.longest > 2*time.Second {
+			broken = fmt.Errorf("a call took %v", calls.longest)
+		}
+	})
+	known.Issue(t, broken)
+}

@@ -71,4 +71,11 @@ They took 30,000 slots a second from 4,000 clients, for 50 s. Two nodes of one g
 | now | 4 s | **1,370,989** | 5,544 | 5,505 |
 
 **The last row remains open.** The two nodes that are left refuse promptly, so each client tries each stopped group five times a second. That filled the senders, which ran 400 clients each and fell 5 s behind.
-We do not know whether the nodes would have recovered with a machine for each client. The fifty machines were not taken again for the new client. All these runs took 97 core-hours.
+We do not know whether the nodes would have recovered with a machine for each client. The fifty machines were not taken again for the new client.
+
+**The same question again,** since a second reader has changed the rule. It had counted from a call's latest attempt, so a node that refused at once kept a lagging majority from being asked for over a minute.
+It now counts from the first. With the freeze of 0.5 s, two more runs missed no call: their p99s were 214 and 253 ms, and 61 and 110 after the zone's death. These machines were quicker, and the old client was not run on them.
+
+The rule has a price. If a node fails while the others lag by 400 to 600 ms, a quiet client's calls take 2 to 3.3 s for a while, where they took 1.8 at most.
+
+All these runs took 103 core-hours.
