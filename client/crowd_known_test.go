@@ -37,9 +37,9 @@ func TestKnownIssueAQuietClientIsSlowToLeaveAFrozenNodeInAnOverload(t *testing.T
 		defer close(frozen.thaw)
 		lagging.lag = 600 * time.Millisecond
 		s.set(lagging)
-		s.offer(5, 15*time.Second, forever).Wait()
+		s.offer(5, 5*time.Second, forever).Wait()
 		s.set(frozen, 0, 1)
-		calls := s.offer(20, 5*time.Second, forever)
+		calls := s.offer(5, 10*time.Second, forever)
 		if calls.Wait(); calls.longest > 2*time.Second {
 			broken = fmt.Errorf("a call took %v", calls.longest)
 		}

@@ -268,13 +268,17 @@ func (l *readyPoller) readyAfter(since time.Duration, nodes []int) (took time.Du
 func (l *readyPoller) judgeExits(node int, awake []history.Span, found history.Findings) {
 	for _, span := range awake {
 		listened, exited := false, false
+		firstHeard := span.To // a poll that began before this may have come before the node listened, however late it ended
 		for _, s := range l.polls {
-			if s.Node != node || s.From < span.From || s.To > span.To {
+			if s.Node != node || s.From < span.From || s.To > span.To || s.State == absent && s.From < firstHeard {
 				continue
 			}
 			if listened && s.State == absent {
 				found.Broke(history.StaysUp, history.Breach{At: s.To, What: fmt.Sprintf("node %d stopped listening", node)})
 				exited = true
+			}
+			if s.State >= unready {
+				firstHeard = min(firstHeard, s.To)
 			}
 			listened = s.State >= unready || listened && s.State == silent
 		}
