@@ -81,6 +81,10 @@ class Ledger:
         """Says whether a decision agrees with every answer, and was proposed before the slot was closed."""
         return self.told.get(slot, (0, value))[1] == value and slot not in self.void and self.offered[slot, value] < min(self.closed(slot), self.gone.get(slot, math.inf))
 
+    def is_ordered(self, span: dict[str, str]) -> bool:
+        """A feed that finds a vote's slot retired gives a marker for that one name, which an order must then cover."""
+        return any(order.verb == "retire" and (order.span == span or "name" in span and covers(order.span, span["name"])) for order in self.orders)
+
     def judge_calls(self) -> None:
         answered = [call for call in self.calls if call.outcome != "unknown"]
         decided = [call for call in answered if call.outcome in ("won", "decided")]
@@ -120,6 +124,6 @@ class Ledger:
                 while "complete" in line and due and due[-1][0] < seconds(line["complete"]):
                     at, slot = due.pop()
                     complete.append((slot in given or any(covers(span, slot) for span in spans), (slot, at, line["complete"])))
-            ordered += [("dated_before" in span or any(order.verb == "retire" and order.span == span for order in self.orders), span) for span in spans]
+            ordered += [("dated_before" in span or self.is_ordered(span), span) for span in spans]
         hold(f"{what} has all that was told before its time", complete)
         hold(f"{what} gives only decisions, and markers that were ordered", sound + ordered)

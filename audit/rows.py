@@ -192,7 +192,7 @@ ROWS = {
     159: "seal-later, TestAHalfDoneSealOnASurvivor, TestASealThatWasUnderWayDoesNotOvertake",
     160: "backup-clocks, TestABackupKeepsItsOwnTime, TestANodesClockDoesNotMakeABackup",
     161: "haproxy-keyless, TestHAProxySaysThatTheOutcomeIsUnknown, TestHAProxyKeepsTheStatusOfAnErrorInGRPC",
-    162: "go-crowd, TestAQuietClientSeldom, TestAQuietStreamHasNoGoroutines, (200,000 connections)",
+    162: "go-crowd, TestAQuietClientSeldom, TestAQuietStreamHasNoGoroutines, Known:AQuietClient, (200,000 connections)",
     163: "TestTheChartsServiceLeadsToTheSound, (Kubernetes itself)",
     164: "TestHellosFromEveryIPv4Network, TestAnonymousRequestsAreHeldOnly",
     165: "TestTheServerTheChartAndThePackagesHaveOneVersion",
