@@ -1,0 +1,64 @@
+# The comparison, repeated on the rebuilt data path
+
+**Problem.** The published comparison with etcd was of `893a446`, before [the data path was rebuilt](the-rebuilt-data-path.md). Its flat-out load counted its names up,
+which flatters a sorted store, and as deployed it had no load that etcd could carry.
+
+## The series
+
+Each series had a fresh virtual machine of 32 cores, and ran the two commits in turn, three times, with no warm-up. The new commit was built with the release's profile.
+It made the load for the old nodes too, through its own Go client. The last column is how long the machine's cores waited for their host in each round.
+
+| series | new | old | what ran | seconds waited: new; old |
+|---|---|---|---|---|
+| 1 | `29f626cf` | `d01b7dfa` | [the first table](../docs/performance.md#on-one-machine), but for the dead node and the connections | **115**, 2, 2; 4, 7, 5 |
+| 2 | `6a4bb391`, and etcd | `1b129bd` | 500 slots a second as deployed, and then plain text | **50**, 7, **321**; 5, 2, 0 |
+| 3 | `cbc73009`, and etcd | `d01b7dfa` | the dead node, the connections, and [the peak as deployed](../docs/comparison.md#as-deployed) | all under 0.4 |
+
+In series 2 the host was busy during two rounds of etcd and the new commit, and during none of the baseline's. Its figures in plain text:
+
+| | etcd 3.7 | Verdict, HTTP | Verdict, Go client | [baseline](baseline.md), HTTP |
+|---|---|---|---|---|
+| `peak`, proposal p50, ms | 4.7 (4.1–26) | 1.5 (1.5–14) | 1.3 (1.3–8.3) | 3.7 (3.5–4.4) |
+| `peak`, proposal p99, ms | 10.9 (9.6–76) | 2.6 (2.4–41) | 2.2 (2.1–39) | 11.1 (8.4–15) |
+| `peak`, read p99, ms | 12.9 (11.4–90) | 1.8 (1.7–28) | 1.7 (1.6–34) | 4.4 (2.9–4.4) |
+| `peak-kill`, proposal p99, ms | 2,009 (1,419–2,072) | 51 (5.1–163) | 18 (2.7–32) | 10.4 (7.3–48) |
+| longest time with no decision, ms | 1,323 (1,224–1,430) | 20 (5.1–33) | 12 (5.8–44) | 8.0 (4.5–13) |
+| `flat-random`, decisions a second | 23,000 (16,800–28,200) | 53,300 (34,100–62,800) | 124,800 (76,800–141,100) | 21,700 (17,400–22,400) |
+
+## The aims against `d01b7dfa`
+
+| by the medians | aim | result |
+|---|---|---|
+| the peak's p99 | half | 0.37: met |
+| single `PUT`s in HTTP/2 | four times | 4.2: met narrowly. The three pairs gave 2.6 (on the busy host), 4.4 and 3.3 |
+| the same with rivals, reads and mixed sizes | four times | 3.3: **missed** |
+| the Go client | four times | 2.3: **missed** |
+| batches | four times | 2.1: **missed** |
+| batches on four cores | three times one core | 2.2: **missed** |
+| p99 at 30,000 a second | under 20 ms | 14.6, 4.8, 7.1: met |
+| the same, after a node dies and after it returns | under 50 ms | 14 and 18: met in every run |
+
+Twice capacity was not run.
+
+## The figures that these replace
+
+As deployed, at `893a446`. `9d2984a` is the last build before HTTP/2. In all three rounds of `peak-kill` etcd had no leader to kill.
+
+| | etcd 3.7 | Verdict, HTTPS | Verdict, Go client | `9d2984a`, HTTPS |
+|---|---|---|---|---|
+| `peak`, proposal p50, ms | 48 (36–58) | **2.1** (2.0–2.1) | **1.3** (1.3–1.3) | 9.4 (8.8–9.5) |
+| `peak`, proposal p99, ms | 3,115 (3,088–3,156) | **5.5** (5.1–5.7) | **2.7** (2.6–3.1) | 17.6 (15.8–17.8) |
+| `peak`, read p99, ms | 3,172 (3,125–3,242) | **3.4** (3.1–3.5) | **2.0** (1.9–2.3) | 10.9 (9.8–10.9) |
+| `peak-kill`, proposal p99, ms | no run | **27** (25–28) | **3.7** (3.5–4.6) | 36 (35–36) |
+| `flat-out`, decisions a second | 5,800 (5,400–5,900) | **28,100** (26,000–29,400) | **49,500** (46,100–53,800) | 18,100 (17,100–19,800) |
+
+In plain text on shared cores, on another machine. An aim is a multiple of etcd's figure.
+
+| | etcd 3.7 | Verdict, HTTP | Verdict, Go client | aim | [baseline](baseline.md), HTTP |
+|---|---|---|---|---|---|
+| `peak`, proposal p50, ms | 4.8 (4.1–5.3) | **1.4** (1.4–1.9) | **1.2** (1.2–1.4) | | 3.8 (3.1–4.0) |
+| `peak`, proposal p99, ms | 11.3 (8.4–14.7) | **2.6** (2.5–3.9) | **2.2** (2.1–2.5) | 0.4 ×: met | 8.9 (5.6–10.1) |
+| `peak`, read p99, ms | 12.9 (10.3–17.6) | **1.7** (1.7–2.6) | **1.6** (1.6–1.9) | 0.3 ×: met | 2.9 (2.2–3.3) |
+| `peak-kill`, proposal p99, ms | 2,006 (1,018–2,017) | **4.0** (3.4–4.8) | **2.9** (2.9–3.6) | 0.02 ×: met | 7.8 (6.5–8.9) |
+| longest time with no decision, ms | 1,150 (1,061–1,532) | **3.6** (2.8–6.1) | **4.2** (4.1–4.3) | 0.1 ×: met | 5.6 (5.0–6.1) |
+| `flat-out`, decisions a second | 28,200 (24,900–28,500) | **48,100** (40,900–48,500) | **77,300** (73,700–80,600) | 1.5 × over HTTP: met; 4 × through the client: **missed**, 2.75 × | 21,800 (19,200–23,300) |
