@@ -13,6 +13,7 @@ It made the load for the old nodes too, through its own Go client. The last colu
 | 1 | `29f626cf` | `d01b7dfa` | [the first table](../docs/performance.md#on-one-machine), but for the dead node and the connections | **115**, 2, 2; 4, 7, 5 |
 | 2 | `6a4bb391`, and etcd | `1b129bd` | 500 slots a second as deployed, and then plain text | **50**, 7, **321**; 5, 2, 0 |
 | 3 | `cbc73009`, and etcd | `d01b7dfa` | the dead node, the connections, and [the peak as deployed](../docs/comparison.md#as-deployed) | all under 0.4 |
+| 4 | `cbc73009`, and etcd | `1b129bd` | plain text again | **154**, **135**, 0; **79**, **55**, 0 |
 
 In series 2 the host was busy during two rounds of etcd and the new commit, and during none of the baseline's. Its figures in plain text:
 
@@ -24,6 +25,20 @@ In series 2 the host was busy during two rounds of etcd and the new commit, and 
 | `peak-kill`, proposal p99, ms | 2,009 (1,419–2,072) | 51 (5.1–163) | 18 (2.7–32) | 10.4 (7.3–48) |
 | longest time with no decision, ms | 1,323 (1,224–1,430) | 20 (5.1–33) | 12 (5.8–44) | 8.0 (4.5–13) |
 | `flat-random`, decisions a second | 23,000 (16,800–28,200) | 53,300 (34,100–62,800) | 124,800 (76,800–141,100) | 21,700 (17,400–22,400) |
+
+Series 4 repeated that, and its host was busy during two rounds as well:
+
+| | etcd 3.7 | Verdict, HTTP | Verdict, Go client | baseline, HTTP |
+|---|---|---|---|---|
+| `peak`, proposal p50, ms | 15 (4.0–19) | 11 (1.4–12) | 2.3 (1.2–3.3) | 7.9 (3.4–14) |
+| `peak`, proposal p99, ms | 34 (9.5–200) | 40 (2.6–167) | 8.3 (2.0–24) | 35 (7.0–127) |
+| `peak`, read p99, ms | 44 (11–230) | 27 (1.7–110) | 6.5 (1.5–18) | 13 (2.7–47) |
+| `peak-kill`, proposal p99, ms | 2,013 (1,092–2,061) | 29 (6.1–43) | 6.6 (3.6–6.7) | 58 (11–206) |
+| longest time with no decision, ms | 1,348 (939–1,404) | 11 (9.2–17) | 6.7 (5.2–8.2) | 15 (7.4–51) |
+| `flat-random`, decisions a second | 22,900 (20,000–27,900) | 54,100 (53,100–55,700) | 132,100 (130,400–136,300) | 12,300 (8,700–19,900) |
+
+The manual gives the round of each series in which the cores waited least. Both meet every aim against etcd in the last table below. On a busy host the aims for the tails were not always met.
+Those for throughput were met in all six rounds: 1.9 to 2.8 times etcd's over HTTP, and 4.6 to 6.8 times through the Go client.
 
 ## The aims against `d01b7dfa`
 
