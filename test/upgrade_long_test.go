@@ -24,7 +24,7 @@ func buildRelease(t *testing.T, disk, wire int) string {
 --- internal/process/version.go
 -var commit string
 +var commit = "v9"
---- internal/store/store.go
+--- internal/store/datadir/datadir.go
 -const FormatVersion = %d
 +const FormatVersion = %[1]d + %d
 --- internal/transport/peer/handshake.go

@@ -29,7 +29,8 @@ type clientStream struct {
 	from    credentials
 	// Memory is reserved for each call until it ends, and for each reply until it is written.
 	calls, replies *edge.Reservation
-	waits          sync.Map // the function that cancels each read that waits, by its id
+	waits          sync.Map       // the function that cancels each read that waits, by its id
+	waiting        sync.WaitGroup // their goroutines
 	closed         atomic.Bool
 }
 
@@ -72,6 +73,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 		idle.Stop()
 		conn.Close()
 		s.replies.Release()
+		s.waiting.Wait() // or other streams would be given the memory that these goroutines still hold
 		s.calls.Release()
 	})
 }
@@ -167,7 +169,9 @@ func (s *clientStream) serveCall(open context.Context, burst *gateBurst, call *s
 	case req.Wait > 0:
 		ctx, cancel := context.WithTimeout(open, cmp.Or(call.Timeout, 2*stream.MaxWait))
 		s.waits.Store(id, cancel)
+		s.waiting.Add(1)
 		go func(req node.Request) {
+			defer s.waiting.Done()
 			defer cancel()
 			defer s.waits.Delete(id)
 			c.Answer(s.gate.ask(ctx, s.from, req, c.bytes))
