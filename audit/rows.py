@@ -80,7 +80,7 @@ ROWS = {
     47: "mistyped-data.all:recovery, mistyped-data.all:same value, mistyped-data.all:an export, TestARecoveryKeeps, TestNoReplicaVotesUntilItHasMerged, Known:AMachineThatIsPutBackWhole, TestARemovalEndsWithoutAMember, TestABadFirstCommit",
     48: "all-five-unmounted.all:five disks, TestFiveMachinesThatRebootWithout",
     49: "conflict, Known:ADecisionThatSurvivesOnly, TestAMachineThatWasStoodInFor, TestAStoredChoice",
-    50: "surge.all, TestFullLinks, Known:ASurgeInHTTP1, Known:AtTwiceCapacity, Known:CallsWaitLong, Known:SmallValuesOverload, Known:OneLargeValue",
+    50: "surge.all, TestFullLinks, Known:ASurgeInHTTP1, Known:AtTwiceCapacity, Known:CallsWaitLong, Known:SmallValuesOverload, Known:LargeCallsOnFullLinks, Known:OneLargeValue",
     51: "peak-replace, Known:ANewNodeIsLate, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all, TestANewHolderThatCannotReachTheOldHolder, TestAnAddEndsBesideABareMajority, TestARemovalEndsWithoutAMember, TestARemovalGivesNoSeat",
     52: "interrupted-changes.all, TestALearnerThatWaitsForADeadNode",
     53: "removed-node, Known:WithTLSARemovedNodePasses, (given up with TLS: it passes no request on)",

@@ -49,8 +49,11 @@ and 4.2 and 5.0 s without. The rule is deleted.
 ## Large calls ahead of small ones
 
 A large call that waits for a place fills no link, so all that were held for the links followed it into the line for places. On two threads `TestFullLinksShedCallsAndDoNotCollapse` then
-refused small calls, in 4 runs of 16 with groups of three. Now none follows while a large call is last in that line, and 16 of 16 passed. Offered 3,500 values of 64 KiB a second,
+refused small calls, in 4 runs of 16 with groups of three. We let none follow while a large call is last in that line, and 16 of 16 passed. Offered 3,500 values of 64 KiB a second,
 real nodes decided 1,228 and 1,353, against 1,209 and 1,175 before.
+
+**That rule was removed again.** Where disks and not links were the limit, answers then took over a second: `TestAnOverloadOfLargeValuesDoesNotFeedItself` failed 18 runs of 20, and none of 16 without it.
+Applied only while the neighbours were behind, or only while the links were in use, it passed that test, but the first still failed 7 of 32 and 11 of 48 runs on two threads. So that is a known issue.
 
 ## What is left
 

@@ -213,9 +213,6 @@ func (a *admission) feed(b *Burst) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	l := &a.held
-	if q := a.queue.calls; len(q) > 0 && q[len(q)-1].req.Large() {
-		return false // a large call that waits for a place fills no link, so all would follow it, and small calls would wait behind them
-	}
 	for i, left := l.first, heldLookedAt; left > 0 && i < len(l.calls) && b.largeBytes < linkStep; i++ {
 		c := &l.calls[i]
 		if c.caller == nil {
