@@ -460,6 +460,7 @@ paths:
         - {name: before, in: query, description: "With prefix: only those that sort before this whole name.", schema: {type: string}}
         - {name: dated_before, in: query, description: "With prefix: only those in which it is followed by an earlier time.", schema: {type: string}}
         - {name: yyyymmdd_before, in: query, description: "Like dated_before, for dates such as 20270108.", schema: {type: string}}
+        - {name: dates, in: query, description: "With either of those two. `loose` also takes the names in which a letter follows the date, to restore a marker of release 0.2.0.", schema: {type: string, enum: [strict, loose], default: strict}}
         - {name: name, in: query, description: "Alone: one slot.", schema: {type: string}}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -501,6 +502,7 @@ paths:
         - {name: before, in: query, description: "With prefix: only those that sort before this whole name.", schema: {type: string}}
         - {name: dated_before, in: query, description: "With prefix: only those in which it is followed by an earlier time.", schema: {type: string}}
         - {name: yyyymmdd_before, in: query, description: "Like dated_before, for dates such as 20270108.", schema: {type: string}}
+        - {name: dates, in: query, description: "With either of those two. `loose` also takes the names in which a letter follows the date, to restore a marker of release 0.2.0.", schema: {type: string, enum: [strict, loose], default: strict}}
         - {name: name, in: query, description: "Alone: one slot.", schema: {type: string}}
         - {name: all, in: query, description: "Alone: every slot of the cluster.", schema: {type: boolean}}
       responses:

@@ -42,7 +42,7 @@ func (c *Client) Books(ctx context.Context) (Books, error) {
 
 // Estimate returns about how many slots a span has.
 func (c *Client) Estimate(ctx context.Context, span stream.Span) (usage.Size, error) {
-	return decode[usage.Size](c.callAny(ctx, http.MethodGet, "/v1/books/estimate?"+span.Query().Encode(), nil))
+	return decode[usage.Size](c.callAny(ctx, http.MethodGet, "/v1/books/estimate?"+span.OrderQuery().Encode(), nil))
 }
 
 // ParseOrder reads the query of a seal or a retirement. The whole cluster is all=true, since an empty prefix is more
@@ -51,7 +51,7 @@ func ParseOrder(query url.Values, retire bool) (books.Order, error) {
 	if query.Encode() == "all=true" {
 		return books.Order{Span: stream.Span{Span: seal.Prefix("")}, Retire: retire}, nil
 	}
-	span, err := stream.ParseSpan(query)
+	span, err := stream.ParseOrdered(query)
 	if span.Span == seal.Prefix("") {
 		err = errors.New("the prefix is empty; for the whole cluster, give all=true alone")
 	}
@@ -61,7 +61,7 @@ func ParseOrder(query url.Values, retire bool) (books.Order, error) {
 // Carry gives an order, and waits for its receipt. It tells report how far the order has come, about once a second. If
 // that is no further after the client's Timeout, it fails with an UnavailableError, and the cluster goes on by itself.
 func (c *Client) Carry(ctx context.Context, o books.Order, report func(books.Progress)) (books.Receipt, error) {
-	path, query := "/v1/books/seal?", o.Span.Query().Encode()
+	path, query := "/v1/books/seal?", o.Span.OrderQuery().Encode()
 	if o.Retire {
 		path = "/v1/books/retire?"
 	}

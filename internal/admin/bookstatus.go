@@ -16,6 +16,8 @@ import (
 type BooksStatus struct {
 	UnderWay  []books.Pending `json:"under_way,omitempty"`
 	Retention []books.Rule    `json:"retention,omitempty"`
+	// RulesWait says why no rule retires anything for now, if that is so.
+	RulesWait string `json:"rules_wait,omitempty"`
 	// Space has the slots under each first segment of names, and the bytes of all their copies, the largest first.
 	Space []usage.Prefix `json:"space,omitempty"`
 }
@@ -44,6 +46,9 @@ func assessBooks(layout *topology.Map, reports map[uint32]NodeReport) BooksStatu
 		rule.Watermark = watermarks[rule.ID]
 		status.Retention = append(status.Retention, rule)
 	}
+	if err := layout.Needs(topology.StrictLevel); err != nil && len(newest.Rules) > 0 {
+		status.RulesWait = err.Error()
+	}
 	oneCopy := float64(len(layout.Groups)) / float64(max(replicas, 1)) // some nodes may not have answered
 	for prefix, size := range sizes {
 		size = usage.Size{Records: uint64(float64(size.Records)*oneCopy + 0.5), Bytes: uint64(float64(size.Bytes) * oneCopy * float64(len(layout.Groups[0])))}
@@ -70,6 +75,9 @@ func (s BooksStatus) writeRows(row func(...any)) {
 		}
 		return text
 	})
+	if s.RulesWait != "" {
+		row("", "the rules WAIT: "+s.RulesWait)
+	}
 	writeSome(row, "space", s.Space, func(p usage.Prefix) string {
 		where := fmt.Sprintf("under %q", p.Prefix)
 		if p.Prefix == "" {

@@ -43,7 +43,7 @@ func (a *api) readBooks(r *http.Request, _ url.Values) (any, error) {
 }
 
 func (a *api) estimate(r *http.Request, query url.Values) (any, error) {
-	span, err := stream.ParseSpan(query)
+	span, err := stream.ParseOrdered(query)
 	if err != nil {
 		return nil, books.Mistaken(err)
 	}

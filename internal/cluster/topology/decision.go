@@ -39,6 +39,7 @@ type Decision struct {
 	SetsHome  bool
 	HealAfter HealAfter // unless it is zero
 	Restore   Restore   // likewise
+	Level     uint32    // likewise; it never lowers the map's
 	Steps     []Step
 
 	// These are for Plan, and are not part of what is decided.
@@ -73,6 +74,7 @@ func (d *Decision) fields(f *wire.Fields) {
 	wire.Repeated(f, 9, &d.Nodes, (*Node).append, readNode)
 	wire.Uint(f, 10, &d.HealAfter)
 	wire.Nested(f, 11, &d.Restore, (*Restore).fields)
+	wire.UpTo(f, wire.Required, &d.Level, Level)
 }
 
 func (n *Node) append(b []byte) []byte {
@@ -111,6 +113,7 @@ func (m *Map) Apply(d Decision) (*Map, error) {
 // change makes all of a decision but its steps, in place.
 func (m *Map) change(d Decision) error {
 	m.Restore = cmp.Or(d.Restore, m.Restore)
+	m.Level = max(m.Level, int(d.Level))
 	if m.HealAfter = cmp.Or(d.HealAfter, m.HealAfter); len(d.Nodes) == 0 && !d.SetsHome {
 		return nil
 	}

@@ -110,7 +110,7 @@ func TestAFileWithEditedRulesOrZonesNeverSharesTheOriginalsHomesID(t *testing.T)
 	later, _ := carryOut(t, founded, setHome("us/", "b"))
 	for _, m := range []*topology.Map{founded, later} {
 		for _, edit := range [][2]string{{`"eu/"`, `"asia/"`}, {`zone: "c"`, `zone: "a"`}} {
-			file := strings.NewReplacer(m.ChecksumLine(), "", "format: 3", "format: 1").Replace(string(m.Marshal())) // with a checksum, no edit would be read at all
+			file := strings.NewReplacer(m.ChecksumLine(), "", "format: 4", "format: 1").Replace(string(m.Marshal())) // with a checksum, no edit would be read at all
 			if m == founded {
 				file = string(m.Marshal()) // it has none, and its format is part of its fingerprint
 			}

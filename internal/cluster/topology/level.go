@@ -15,7 +15,9 @@ import (
 
 const (
 	// Level is the highest that this release understands, and that of a new cluster.
-	Level = 3
+	Level = 4
+	// StrictLevel brought the strict kinds of dated spans, and orders that retire a span only if it has no decision.
+	StrictLevel = 4
 	// stepsLevel brought learners, and the control group. Below it each version was decided whole, in a slot of any group.
 	stepsLevel = 3
 	// leastLevel came with peer protocol 5. Every node that speaks that protocol has it, so an older map is raised to it as it is read.
@@ -50,6 +52,15 @@ func (m *Map) CheckLater(later *Map) error {
 		return fmt.Errorf("version %d of the map lowers its format from %d to %d", later.Version, m.Level, later.Level)
 	}
 	return nil
+}
+
+// Needs returns nil if the map has a level, and otherwise says how it gets there.
+func (m *Map) Needs(level int) error {
+	if m.Level >= level {
+		return nil
+	}
+	return fmt.Errorf("the cluster's map has format %d, and gets format %d a few seconds after every member runs this release; "+
+		"upgrade or start the others, and remove those that are gone", m.Level, level)
 }
 
 // TakesSteps reports whether the next version is a Decision of the control group. If not, it can only be Raised.

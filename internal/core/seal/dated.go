@@ -40,14 +40,41 @@ func TimeOf(text string) (at uint64, length int) {
 	return 0, 0
 }
 
-// TimeOf is the function of that name, for the span's notation. For KindCompact that is a date such as 20270108, which
-// no letter or digit follows, unless that is the T of 20270108T120000.
+// TimeOf is the function of that name, for the span's notation. For Compact that is a date such as 20270108, which
+// no letter or digit follows, unless that is a T.
+//
+// In a strict span, the only letters and digits that may follow a date are a time of day, as in 2027-01-08T12:00 or
+// 20270108T120000Z. They count towards the length, since the name is known to be dated only where they end.
 func (s Span) TimeOf(text string) (at uint64, length int) {
-	if s.Kind != KindCompact {
-		return TimeOf(text)
+	if s.isCompact() {
+		at, length = readCompact(text)
+	} else {
+		at, length = TimeOf(text)
 	}
-	if endsAt(text, 8) || len(text) > 8 && text[8] == 'T' {
-		if at, ok := endOfDay(text[:8]); ok {
+	if !s.IsStrict() || length == 0 {
+		return at, length
+	}
+	end := length
+	for !endsAt(text, end) {
+		end++
+	}
+	if end > length && !isTimeOfDay(text[length:end]) {
+		return 0, 0
+	}
+	return at, end
+}
+
+// isTimeOfDay accepts a T, the digits of an hour and perhaps of its minute, second and millisecond, and perhaps a Z.
+// A T and a digit would not be enough: some ULIDs of 2033 begin with 01T0.
+func isTimeOfDay(word string) bool {
+	digits, marked := strings.CutPrefix(strings.TrimSuffix(word, "Z"), "T")
+	_, decimal := number(hex[:10], digits)
+	return marked && decimal && slices.Contains([]int{2, 4, 6, 9}, len(digits)) && digits[:2] < "24"
+}
+
+func readCompact(s string) (at uint64, length int) {
+	if endsAt(s, 8) || len(s) > 8 && s[8] == 'T' {
+		if at, ok := endOfDay(s[:8]); ok {
 			return at, 8
 		}
 	}
@@ -143,7 +170,7 @@ func dateOf(at uint64) string {
 // spellings returns how a time begins a name, in each of the span's notations, the dates first. In each, later times
 // sort later.
 func (s Span) spellings(at uint64) []string {
-	if s.Kind == KindCompact {
+	if s.isCompact() {
 		return []string{strings.ReplaceAll(dateOf(at), "-", "")}
 	}
 	id := max(at, firstID)

@@ -64,6 +64,34 @@ func TestCompactDatesAreASpanOfTheirOwn(t *testing.T) {
 	}
 }
 
+func TestAStrictSpanSparesAMonthAndAnID(t *testing.T) {
+	dated, compact := seal.Dated("b/", millis(2034, 1, 8)), seal.Compact("b/", millis(2034, 1, 8))
+	for loose, names := range map[seal.Span]map[string]bool{
+		dated: {
+			"2027/01/07": true, "2027/01/07/42": true, "2027-01-07-x": true, "2027-01-07T23:59": true, "2027-01-07T235959Z/1": true,
+			"01ARZ3NDEKTSV4RRFFQ69G5FAV": true, "017f22e2-79b0-7cc3-98c4-dc0c0c07398f/1": true,
+			"2027/01/01MB1Z16RYQ4T8N2W7XKJ5C3VD": false, "2027-01-01a2c3f0-9b1e-7c4d-8a55-0e6f1d2b7c90": false, "2027/01/07f": false,
+			"2033/06/01T01216RYQ4T8N2W7XKJ5C3VD": false, "2027/01/07T": false, "2027/01/07T99": false, "2027/01/07Z": false,
+		},
+		compact: {"20270107/1": true, "20270107T120000": true, "20270107TX42": false, "20270107T12ab": false},
+	} {
+		strict := loose.Strict()
+		for rest, want := range names {
+			if strict.Contains("b/"+rest) != want || !loose.Contains("b/"+rest) {
+				t.Errorf("b/%s: want %v of the strict span, while a stored marker keeps its meaning", rest, want)
+			}
+		}
+		for _, span := range []seal.Span{loose, strict} {
+			if stored := wire.NewReader(span.Append(nil)); seal.ReadSpan(&stored) != span || span.Loose() != loose {
+				t.Errorf("%#v is read back as another", span)
+			}
+		}
+		if !loose.Includes(strict) || strict.Includes(loose) || strict.Includes(seal.Prefix("b/2027-01-07T12")) {
+			t.Errorf("%v would take the place of a marker that it does not cover", strict)
+		}
+	}
+}
+
 func TestEveryDateMeansTheEndOfItsDay(t *testing.T) {
 	for day := time.Unix(0, 0).UTC(); day.Year() < 2200; day = day.AddDate(0, 0, 1) {
 		date, end := day.Format(time.DateOnly), uint64(day.AddDate(0, 0, 1).UnixMilli())
@@ -113,7 +141,7 @@ func TestAWatermarksStepIsFoundInItsRanges(t *testing.T) {
 
 var (
 	someNames = []string{
-		"\x00step/1", " ", "a", "a/", "a/1", "a/2026", "a/2026-01-01", "a/2026-01-01/x", "a/2026-01-019", "a/2026-01-02/x", "a/2026-06-01/", "a/x", "a/x/y", "a0", "b", "é",
+		"\x00step/1", " ", "a", "a/", "a/1", "a/2026", "a/2026-01-01", "a/2026-01-01/x", "a/2026-01-019", "a/2026-01-01T12", "a/2026-01-01T12/", "a/2026-01-01T12x", "a/2026-01-02/x", "a/2026-06-01/", "a/x", "a/x/y", "a0", "b", "é",
 	}
 	somePrefixes = append([]string{"", "\x00", "a/2026-01-01/", "a/2026-01-02/"}, someNames...)
 )
@@ -121,6 +149,7 @@ var (
 func someMarker(random *rand.Rand) seal.Marker {
 	pick := func() string { return somePrefixes[random.IntN(len(somePrefixes))] }
 	spans := []seal.Span{seal.Prefix(pick()), seal.Before(pick(), pick()), seal.Slot(pick()), seal.Dated("a/", millis(2026, 1, 1+random.IntN(4))), seal.Dated(pick(), 1<<41)}
+	spans = append(spans, spans[3].Strict(), spans[4].Strict())
 	return seal.Marker{Span: spans[random.IntN(len(spans))], Stage: seal.Closed + seal.Stage(random.IntN(3))}
 }
 

@@ -15,11 +15,13 @@ type Kind uint8
 
 // The shapes, each with the function that makes it.
 const (
-	KindPrefix  Kind = iota + 1 // Prefix
-	KindBefore                  // Before
-	KindSlot                    // Slot
-	KindDated                   // Dated
-	KindCompact                 // Compact
+	KindPrefix        Kind = iota + 1 // Prefix
+	KindBefore                        // Before
+	KindSlot                          // Slot
+	KindDated                         // Dated
+	KindCompact                       // Compact
+	KindStrictDated                   // Dated, and then Strict
+	KindStrictCompact                 // Compact, and then Strict
 )
 
 // Span is a set of clients' names. It never holds one of the cluster's own slots, whose names begin with a control
@@ -63,7 +65,30 @@ func Compact(prefix string, watermark uint64) Span {
 }
 
 // IsDated reports whether the span has a Watermark.
-func (s Span) IsDated() bool { return s.Kind == KindDated || s.Kind == KindCompact }
+func (s Span) IsDated() bool { return s.Kind == KindDated || s.Kind == KindCompact || s.IsStrict() }
+
+// IsStrict reports whether the span is a dated one that Strict has made.
+func (s Span) IsStrict() bool { return s.Kind == KindStrictDated || s.Kind == KindStrictCompact }
+
+func (s Span) isCompact() bool { return s.Kind == KindCompact || s.Kind == KindStrictCompact }
+
+// Strict returns a dated span without the names whose date runs on into a word, such as 2027/01/01MB1Z16, which is a year,
+// a month and an id. Every new retirement by date is strict. The other kinds remain for the markers that are stored.
+// Any other span is returned as it is.
+func (s Span) Strict() Span {
+	if s.IsDated() && !s.IsStrict() {
+		s.Kind += KindStrictDated - KindDated
+	}
+	return s
+}
+
+// Loose is the reverse of Strict. Its result includes s.
+func (s Span) Loose() Span {
+	if s.IsStrict() {
+		s.Kind -= KindStrictDated - KindDated
+	}
+	return s
+}
 
 // Contains reports whether the span holds a name. It alone decides both what is refused and what is deleted.
 func (s Span) Contains(name string) bool {
@@ -78,7 +103,7 @@ func (s Span) Contains(name string) bool {
 		return name < s.Bound
 	case KindSlot:
 		return rest == ""
-	case KindDated, KindCompact:
+	case KindDated, KindCompact, KindStrictDated, KindStrictCompact:
 		at, length := s.TimeOf(rest)
 		return length > 0 && at < s.Watermark
 	}
@@ -100,7 +125,7 @@ func (s Span) Includes(other Span) bool {
 	case s.Kind == KindBefore:
 		return other.Prefix < s.Bound
 	case s.IsDated() && rest == "":
-		return other.Kind == s.Kind && other.Watermark <= s.Watermark
+		return (other.Kind == s.Kind || other.Loose().Kind == s.Kind) && other.Watermark <= s.Watermark
 	case s.IsDated():
 		// The prefix must show where the time ends: 2027-01-08/ does, but under 2027-01-08 is also 2027-01-089.
 		at, length := s.TimeOf(rest)
@@ -116,7 +141,7 @@ type Range struct{ From, To string }
 func (s Span) Range() (r Range, exact bool) {
 	r = Range{max(s.Prefix, firstName), after(s.Prefix)}
 	switch s.Kind {
-	case KindPrefix, KindDated, KindCompact:
+	case KindPrefix, KindDated, KindCompact, KindStrictDated, KindStrictCompact:
 	case KindBefore:
 		r.To = max(s.Bound, r.From)
 	case KindSlot:
@@ -155,10 +180,10 @@ func (s Span) String() string {
 		return fmt.Sprintf("names under %q before %q", s.Prefix, s.Bound)
 	case KindSlot:
 		return fmt.Sprintf("the slot %q", s.Prefix)
-	case KindDated:
+	case KindDated, KindStrictDated:
 		second := s.Watermark % day / 1000
 		return fmt.Sprintf("names under %q dated before %sT%02d:%02d:%02dZ", s.Prefix, dateOf(s.Watermark), second/3600, second/60%60, second%60)
-	case KindCompact:
+	case KindCompact, KindStrictCompact:
 		return fmt.Sprintf("names under %q dated YYYYMMDD before %s", s.Prefix, s.spellings(s.Watermark)[0])
 	}
 	return "no names"
@@ -170,7 +195,7 @@ func (s Span) Append(b []byte) []byte {
 	switch s.Kind {
 	case KindBefore:
 		return wire.AppendString(b, s.Bound)
-	case KindDated, KindCompact:
+	case KindDated, KindCompact, KindStrictDated, KindStrictCompact:
 		return wire.AppendUint(b, s.Watermark)
 	case KindPrefix, KindSlot:
 	}
@@ -179,7 +204,7 @@ func (s Span) Append(b []byte) []byte {
 
 // ReadSpan decodes what Span.Append wrote.
 func ReadSpan(r *wire.Reader) Span {
-	switch kind, prefix := Kind(r.UpTo(uint64(KindCompact))), r.Text(); kind {
+	switch kind, prefix := Kind(r.UpTo(uint64(KindStrictCompact))), r.Text(); kind {
 	case KindPrefix:
 		return Prefix(prefix)
 	case KindBefore:
@@ -190,6 +215,10 @@ func ReadSpan(r *wire.Reader) Span {
 		return Dated(prefix, r.Uint())
 	case KindCompact:
 		return Compact(prefix, r.Uint())
+	case KindStrictDated:
+		return Dated(prefix, r.Uint()).Strict()
+	case KindStrictCompact:
+		return Compact(prefix, r.Uint()).Strict()
 	}
 	r.Fail()
 	return Span{}

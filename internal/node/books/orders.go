@@ -83,6 +83,9 @@ func (k *Keeper) Carry(ctx context.Context, o Order) (Progress, error) {
 	} else if int64(o.Span.Watermark) > time.Now().Add(clockSlack).UnixMilli() {
 		return Progress{}, fmt.Errorf("by this node's clock, %v include future ones; %w", o.Span, ErrMistaken)
 	}
+	if err := k.maps.Map().Needs(topology.StrictLevel); err != nil && o.Span.IsStrict() {
+		return Progress{}, fmt.Errorf("this order cannot be taken yet: %w", err)
+	}
 	if o.Retire {
 		k.lend(store.LoanToOrder)
 	}

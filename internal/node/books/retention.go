@@ -24,7 +24,7 @@ import (
 // So a restart loses only seconds, and a rule adds nothing to the ledger as it runs. Whenever a watermark has moved by a
 // whole step, the names before it are sealed and retired. If that is cut short, the next step covers the same names.
 
-// Rule retires the names in which Prefix is followed by a time that is older than KeepSeconds: see seal.TimeOf.
+// Rule retires the names in which Prefix is followed by a time that is older than KeepSeconds: see seal.Span.TimeOf.
 type Rule struct {
 	Prefix      string `json:"prefix"`
 	KeepSeconds int64  `json:"keep_seconds"`
@@ -46,7 +46,7 @@ func (r Rule) Span() stream.Span {
 	if r.Compact {
 		span = seal.Compact
 	}
-	return stream.Span{Span: span(r.Prefix, uint64(max(r.Watermark.UnixMilli(), 0)))}
+	return stream.Span{Span: span(r.Prefix, uint64(max(r.Watermark.UnixMilli(), 0))).Strict()}
 }
 
 const (
@@ -75,6 +75,9 @@ func (r Rule) Check() error {
 func (k *Keeper) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 	if err := rule.Check(); err != nil {
 		return rule, err
+	}
+	if err := k.maps.Map().Needs(topology.StrictLevel); err != nil && !rule.Paused {
+		return rule, fmt.Errorf("no rule can be set yet: %w", err)
 	}
 	if due := now().Add(-rule.Keep()); rule.Watermark.After(due) {
 		rule.Watermark = due
@@ -162,7 +165,8 @@ func (w *watermarks) latest(rules []Rule) []Rule {
 	return rules
 }
 
-const topicOffers = "watermarks"
+// topicOffers is not that of release 0.2.0, whose stewards retire loose spans. They get no offer from this release.
+const topicOffers = "strict watermarks"
 
 // offersQuestion spreads the agreed watermarks, and asks for offers.
 type offersQuestion struct {
@@ -216,6 +220,9 @@ func (k *Keeper) retain(ctx context.Context, own paxos.Seat) {
 	}
 	latest := w.latest(rules)
 	k.tell(k.slots.Holders(topology.ControlGroup), topicOffers, offersQuestion{ledger.Version, latest, &own})
+	if k.maps.Map().Level < topology.StrictLevel {
+		return // the watermarks keep time meanwhile
+	}
 	for i, rule := range latest {
 		step := time.Duration(retention.Step(rule.Keep().Milliseconds())) * time.Millisecond
 		if rule.Watermark = rule.Watermark.Truncate(step); rule.Watermark.Before(rules[i].Watermark) {

@@ -26,7 +26,9 @@ func (k *Keeper) LatestMap(ctx context.Context) (*topology.Map, error) {
 func (k *Keeper) Propose(ctx context.Context, layout *topology.Map, d topology.Decision) error {
 	value := d.Marshal()
 	if !layout.TakesSteps() {
-		value = layout.Raised().Marshal()
+		raised := layout.Raised()
+		raised.Level = max(raised.Level, int(d.Level))
+		value = raised.Marshal()
 	} else if _, err := layout.Follow(value); err != nil {
 		return fmt.Errorf("%w: %w", topology.ErrMistaken, err) // a decision that nobody could follow would be the last
 	}

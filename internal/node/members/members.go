@@ -36,6 +36,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas) *Changer 
 	c := &Changer{mesh: m, maps: keeper, replicas: replicas, replan: make(chan struct{}, 1)}
 	c.healer.wake, c.healer.noticed = make(chan struct{}, 1), map[uint32]bool{}
 	m.RPC.Handle(topicNotice, c.hearNotice)
+	m.RPC.Handle(topicLevel, answerLevel)
 	m.RPC.Handle(topicStages, c.answerStages)
 	return c
 }

@@ -22,8 +22,6 @@ const (
 	// stewardPoll is how often the first steward asks, and deputyPoll how often each other does.
 	stewardPoll = 100 * time.Millisecond
 	deputyPoll  = time.Second
-	// raisePoll is how often a steward sees whether it can raise a map that takes no steps.
-	raisePoll = 5 * time.Second
 )
 
 // Run does this node's part in healing, and a steward's work whenever it is one, until ctx ends.
@@ -31,6 +29,7 @@ func (c *Changer) Run(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { c.watch(ctx) })
+	watching.Go(func() { c.raiseLevel(ctx) })
 
 	var s steward
 	var poll <-chan time.Time
@@ -51,13 +50,7 @@ func (c *Changer) Run(ctx context.Context) {
 		case <-poll:
 			poll = nil
 		}
-		var err error
-		if layout.TakesSteps() {
-			err = c.step(ctx, layout, &s)
-		} else if c.hasFormed(ctx, layout) {
-			err = c.maps.Propose(ctx, layout, topology.Decision{})
-		}
-		if err != nil && ctx.Err() == nil {
+		if err := c.step(ctx, layout, &s); err != nil && ctx.Err() == nil {
 			c.mesh.Log.Warn("cannot decide the next version of the map yet", "error", err)
 			c.rest(ctx)
 		}
@@ -83,11 +76,11 @@ func (c *Changer) rest(ctx context.Context) {
 
 // pause returns how long this node waits before it acts on a map, and false if it has nothing to do.
 func (c *Changer) pause(layout *topology.Map, s *steward) (time.Duration, bool) {
-	if !c.isSteward(layout) {
+	if !c.isSteward(layout) || !layout.TakesSteps() {
 		return 0, false
 	}
 	if !layout.Moving() && (!s.wary || !s.makeshift && c.Healing().Seats == 0) {
-		return raisePoll, !layout.TakesSteps()
+		return 0, false
 	}
 	if c.isFirstSteward(layout) {
 		return stewardPoll, true

@@ -52,9 +52,9 @@ func spanOf(s seal.Span) *verdictv1.Span {
 	case seal.KindPrefix:
 	case seal.KindBefore:
 		out.Limit = &verdictv1.Span_Before{Before: s.Bound}
-	case seal.KindDated:
+	case seal.KindDated, seal.KindStrictDated:
 		out.Limit = &verdictv1.Span_DatedBefore{DatedBefore: timestamppb.New(time.UnixMilli(int64(s.Watermark)))}
-	case seal.KindCompact:
+	case seal.KindCompact, seal.KindStrictCompact:
 		out.Limit = &verdictv1.Span_YyyymmddBefore{YyyymmddBefore: timestamppb.New(time.UnixMilli(int64(s.Watermark)))}
 	case seal.KindSlot:
 		out.Limit = &verdictv1.Span_Exact{Exact: true}

@@ -21,6 +21,8 @@ import (
 //	{"prefix": "batch/", "dated_before": "2027-01-31T12:00:00Z"}
 //	{"prefix": "batch/", "yyyymmdd_before": "2027-01-31T12:00:00Z"}
 //	{"name": "batch/0042"}
+//
+// A dated form may also have "dates": "strict", for [seal.Span.Strict]. Without that it is "loose", as in older exports.
 type Span struct{ seal.Span }
 
 type spanJSON struct {
@@ -28,22 +30,26 @@ type spanJSON struct {
 	Before        *string `json:"before,omitzero"`
 	DatedBefore   *string `json:"dated_before,omitzero"`
 	CompactBefore *string `json:"yyyymmdd_before,omitzero"`
+	Dates         *string `json:"dates,omitzero"`
 	Name          *string `json:"name,omitzero"`
 }
 
 func (j *spanJSON) fields() map[string]**string {
-	return map[string]**string{"prefix": &j.Prefix, "before": &j.Before, "dated_before": &j.DatedBefore, "yyyymmdd_before": &j.CompactBefore, "name": &j.Name}
+	return map[string]**string{"prefix": &j.Prefix, "before": &j.Before, "dated_before": &j.DatedBefore, "yyyymmdd_before": &j.CompactBefore, "dates": &j.Dates, "name": &j.Name}
 }
 
 func (s Span) json() *spanJSON {
 	j := &spanJSON{Prefix: &s.Prefix}
+	if s.IsStrict() {
+		j.Dates = new("strict")
+	}
 	switch s.Kind {
 	case seal.KindPrefix:
 	case seal.KindBefore:
 		j.Before = &s.Bound
-	case seal.KindDated:
+	case seal.KindDated, seal.KindStrictDated:
 		j.DatedBefore = s.watermarkText()
-	case seal.KindCompact:
+	case seal.KindCompact, seal.KindStrictCompact:
 		j.CompactBefore = s.watermarkText()
 	case seal.KindSlot:
 		j.Prefix, j.Name = nil, &s.Prefix
@@ -72,6 +78,8 @@ func (j *spanJSON) span() (seal.Span, error) {
 		return seal.Slot(*j.Name), topology.CheckName(*j.Name)
 	case j.Name != nil || j.Prefix == nil || j.Before != nil && j.DatedBefore != nil || j.CompactBefore != nil && cmp.Or(j.Before, j.DatedBefore) != nil:
 		return seal.Span{}, errors.New(`give either "name", or "prefix" and at most one of "before", "dated_before" and "yyyymmdd_before"`)
+	case j.Dates != nil && (cmp.Or(j.DatedBefore, j.CompactBefore) == nil || *j.Dates != "strict" && *j.Dates != "loose"):
+		return seal.Span{}, errors.New(`"dates" is "strict" or "loose", and goes with "dated_before" or "yyyymmdd_before"`)
 	case *j.Prefix != "" && topology.CheckName(*j.Prefix) != nil:
 		return seal.Span{}, fmt.Errorf("no slot's name can begin with this prefix: %w", topology.CheckName(*j.Prefix))
 	case j.Before != nil && (!strings.HasPrefix(*j.Before, *j.Prefix) || *j.Before == *j.Prefix):
@@ -133,7 +141,28 @@ func ParseSpan(query url.Values) (Span, error) {
 	if err != nil {
 		return Span{}, err
 	}
+	if query.Get("dates") == "strict" {
+		span = span.Strict()
+	}
 	return Span{span}, nil
+}
+
+// OrderQuery is Query for ParseOrdered.
+func (s Span) OrderQuery() url.Values {
+	query := s.Query()
+	if s.IsDated() && !s.IsStrict() {
+		query.Set("dates", "loose")
+	}
+	return query
+}
+
+// ParseOrdered is ParseSpan for a new order. Its dates are strict, unless it asks for loose ones to restore a stored marker.
+func ParseOrdered(query url.Values) (Span, error) {
+	span, err := ParseSpan(query)
+	if !query.Has("dates") {
+		span.Span = span.Strict()
+	}
+	return span, err
 }
 
 // Under returns the part of the span whose names begin with a prefix, and false if there is none. A dated span cannot

@@ -17,8 +17,9 @@ var spans = map[string]seal.Span{
 	`{"prefix":"a/"}`:                 seal.Prefix("a/"),
 	`{"prefix":"a/","before":"a/55"}`: seal.Before("a/", "a/55"),
 	`{"name":"a/5"}`:                  seal.Slot("a/5"),
-	`{"prefix":"a/","dated_before":"2027-01-15T08:00:00.001Z"}`: seal.Dated("a/", 1_800_000_000_001),
-	`{"prefix":"c/","yyyymmdd_before":"2027-01-15T08:00:00Z"}`:  seal.Compact("c/", 1_800_000_000_000),
+	`{"prefix":"a/","dated_before":"2027-01-15T08:00:00.001Z","dates":"strict"}`: seal.Dated("a/", 1_800_000_000_001).Strict(),
+	`{"prefix":"a/","dated_before":"2027-01-15T08:00:00.001Z"}`:                  seal.Dated("a/", 1_800_000_000_001),
+	`{"prefix":"c/","yyyymmdd_before":"2027-01-15T08:00:00Z"}`:                   seal.Compact("c/", 1_800_000_000_000),
 }
 
 func TestASpanSurvivesJSONAndAQuery(t *testing.T) {
@@ -40,7 +41,7 @@ func TestASpanInDoubtIsRefused(t *testing.T) {
 	for _, text := range []string{
 		`{}`, `"a/"`, `{"prefix":null}`, `{"prefix":"a/","before":null}`, `{"prefix":"a/","befor":"a/5"}`, `{"prefix":"a/","before":"m"}`,
 		`{"prefix":"a/","before":""}`, `{"prefix":"a/","name":"a/1"}`, `{"name":""}`, `{"prefix":"\u0000"}`, `{"prefix":"a","prefix":""}`,
-		`{"prefix":"a/","dated_before":"yesterday"}`, `{"prefix":"a/","dated_before":"1969-01-01T00:00:00Z"}`,
+		`{"prefix":"a/","dates":"strict"}`, `{"prefix":"a/","dated_before":"yesterday"}`, `{"prefix":"a/","dated_before":"1969-01-01T00:00:00Z"}`,
 		`{"prefix":"a/","before":"a/5","yyyymmdd_before":"2027-01-01T00:00:00Z"}`,
 	} {
 		if read := new(stream.Span); json.Unmarshal([]byte(text), read) == nil {
@@ -56,7 +57,7 @@ func TestASpanUnderAPrefixHoldsTheSameNamesThere(t *testing.T) {
 			part, some := stream.Span{Span: span}.Under(prefix)
 			for _, name := range names {
 				under := strings.HasPrefix(name, prefix)
-				if got := some && part.Contains(name); got != (under && span.Contains(name)) && (under || span.Kind != seal.KindDated) {
+				if got := some && part.Contains(name); got != (under && span.Contains(name)) && (under || span.Loose().Kind != seal.KindDated) {
 					t.Errorf("%v under %q: holds %q: %v", span, prefix, name, got)
 				}
 			}

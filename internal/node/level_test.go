@@ -1,0 +1,50 @@
+package node_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/books"
+)
+
+// A member that is down may have the old release, which cannot read a strict marker.
+func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) {
+	c := newCluster(t, 3, 2)
+	var err error
+	if c.layout, err = topology.Parse([]byte(strings.Replace(string(c.layout.Marshal()), "format: 4", "format: 3", 1))); err != nil {
+		t.Fatal(err)
+	}
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	absent := c.newNode()
+	absent.Spare = true
+	c.changeUntil(0, topology.Change{Add: absent}, begun)
+	waits := c.members[0].Map().Level == 3 // unless the machine is so slow that the raise came first
+
+	const dated, undated = "pay/2024/03/05/42", "pay/2024/03/01HR1Z16RYQ4T8N2W7XKJ5C3VD"
+	c.expect(0, propose(dated, "k", "v"), node.Won, "v")
+	c.expect(0, propose(undated, "k", "v"), node.Won, "v")
+	rule := books.Rule{Prefix: "pay/", KeepSeconds: 1, Watermark: time.Now().Add(-time.Second), ID: "1"}
+	stored, _ := json.Marshal(books.Ledger{Version: 1, Cluster: c.layout.Cluster.String(), Rules: []books.Rule{rule}})
+	c.expect(0, propose(topology.LedgerPrefix+"version/fffffffffffffffe", "k", string(stored)), node.Won, string(stored))
+
+	if waits {
+		c.awaitEach([]int{0, 1, 2}, "has a watermark that has not outlasted a try to raise the level", func(m *member) bool {
+			rules := m.Books().Report().Ledger.Rules
+			return len(rules) == 1 && rules[0].Watermark.Sub(rule.Watermark) > 6*time.Second
+		})
+		if _, err := c.members[0].Books().SetRule(t.Context(), rule); err == nil || c.members[0].Map().Level != 3 {
+			t.Fatalf("beside a member that has never answered, the level is %d, and a new rule gets %v", c.members[0].Map().Level, err)
+		}
+		c.expect(0, read(dated), node.Decided, "v")
+	}
+	c.join(3, 0)
+	for i := range 3 {
+		c.awaitRead(i, dated, node.Retired)
+		c.expect(i, propose(undated, "k", "v"), node.Won, "v")
+	}
+}
