@@ -18,6 +18,13 @@ func (c *Client) Cluster() string {
 	return c.binding.Cluster
 }
 
+// Identity returns whom the nodes take the client for, which is empty without TLS. It is known once a node has answered.
+func (c *Client) Identity() (name string, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.binding.Identity, c.admitted
+}
+
 // admit takes what a node has said of its cluster and of the client's identity, and any error in asking it. It returns
 // nil if the node's answers may be used.
 func (c *Client) admit(named access.Binding, err error) error {
@@ -29,6 +36,7 @@ func (c *Client) admit(named access.Binding, err error) error {
 	if named.Cluster == "" {
 		return access.ErrUnnamed
 	}
+	c.admitted = true
 	c.binding = access.Binding{Cluster: named.Cluster, Identity: cmp.Or(c.binding.Identity, named.Identity)}
 	if named.Identity != "" && named.Identity != c.binding.Identity {
 		return because(ErrDenied, fmt.Errorf("the credential is now that of %s, but this client began as %s; to change identity, restart it",

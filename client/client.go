@@ -46,6 +46,7 @@ type Client struct {
 	endpoints   []*link          // shuffled, so that clients with one list spread over it
 	connections int              // links that are open or opening
 	binding     access.Binding   // each part is set once
+	admitted    bool             // a node has confirmed the binding
 	layout      *layout          // nil until fetched
 	mapAskedAt  time.Time
 	latency     latency // of all nodes

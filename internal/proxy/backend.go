@@ -37,17 +37,21 @@ func (b backend) ping(ctx context.Context) error {
 	return b.client.Ping(ctx)
 }
 
-// checkCluster refuses a request that names a cluster, unless that is known to be the client's.
-func (b backend) checkCluster(r *http.Request) *problem.Problem {
-	if r.Header[access.ClusterHeader] == nil {
+// checkBinding refuses a request that names a cluster or an identity, unless that is known to be the client's. The client
+// keeps both for life, so the check holds for all that the request does.
+func (b backend) checkBinding(r *http.Request) *problem.Problem {
+	meant := server.MeantBy(r)
+	if meant == (access.Binding{}) {
 		return nil
 	}
-	if b.client.Cluster() == "" {
-		if err := b.ping(r.Context()); b.client.Cluster() == "" {
+	identity, answered := b.client.Identity()
+	if !answered && (meant.Identity != "" || b.client.Cluster() == "") {
+		err := b.ping(r.Context())
+		if identity, answered = b.client.Identity(); !answered {
 			return problemOf(err, node.Request{})
 		}
 	}
-	return server.CheckCluster(r, b.client.Cluster())
+	return server.CheckBinding(meant, access.Binding{Cluster: b.client.Cluster(), Identity: identity})
 }
 
 // Do implements [server.Backend].

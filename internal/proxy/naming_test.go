@@ -30,3 +30,16 @@ func TestTheProxyNamesItsClusterAndRefusesARequestForAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestTheProxyRefusesARequestThatMeansAnotherIdentity(t *testing.T) {
+	o := startTenant(t)
+	file, _ := o.issue("rival")
+	c := o.startProxy(file)
+	for _, r := range [][3]string{
+		{"PUT", "/v1/slots/s", "wrong"}, {"GET", "/v1/slots/s"}, {"GET", "/v1/decisions"}, {"GET", "/v1/watch?wait=0s"},
+		{"POST", "/v2/batch", `{"calls": [{"propose": {"slot": "s", "value": "wrong"}}]}`},
+	} {
+		c.expect(401, "that of rival", r[0], r[1], r[2], "Verdict-Identity", "billing")
+	}
+	c.expect(201, "right", "PUT", "/v1/slots/s", "right", key, "k", "Verdict-Identity", "rival")
+}

@@ -128,7 +128,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	b.deadline, b.upload = (&node.Request{Arrived: arrived}).DeadlineFrom(time.Now()), upload
 	b.paced = server.MayBePaced(r)
 	w = namingWriter{w, b.client}
-	if refusal := b.checkCluster(r); refusal != nil {
+	if refusal := b.checkBinding(r); refusal != nil {
 		refusal.ServeHTTP(w, r)
 		return
 	}

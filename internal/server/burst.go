@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
+	"github.com/verdict-project/verdict/internal/server/tenant"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -52,13 +53,14 @@ func (b *gateBurst) Submit(from credentials, req node.Request, to Answerer) {
 	if b.latest.id == nil || b.latest.from != from {
 		b.latest = g.recognize(from)
 	}
-	tenant, hold, p := g.admit(b.latest, &req)
-	c := g.newCall(tenant, &req, b.burst.Began(), p, to)
+	hold, p := g.admit(&b.latest, &req)
+	c := g.newCall(b.latest.tenant, &req, b.burst.Began(), p, to)
 	if hold == 0 {
 		b.pass(c)
 		return
 	}
 	time.AfterFunc(hold, func() {
+		c.checkAgain(from)
 		b := g.beginBurst()
 		b.pass(c)
 		b.End()
@@ -68,8 +70,9 @@ func (b *gateBurst) Submit(from credentials, req node.Request, to Answerer) {
 // Wait is Submit for a read that waits for a decision. The wait also ends when cancel is called, or the node stops.
 func (b *gateBurst) Wait(from credentials, req node.Request, to Answerer) (cancel func()) {
 	g := b.gate
-	tenant, hold, p := g.admit(g.recognize(from), &req)
-	c := &gateCall{gate: g, req: req, tenant: tenant, began: b.burst.Began(), problem: p, tracer: to}
+	v := g.recognize(from)
+	hold, p := g.admit(&v, &req)
+	c := &gateCall{gate: g, req: req, tenant: v.tenant, began: b.burst.Began(), problem: p, tracer: to}
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		waiting, stop := context.WithCancel(ctx)
@@ -93,7 +96,7 @@ func (b *gateBurst) pass(c *gateCall) {
 type gateCall struct {
 	gate    *gate
 	req     node.Request
-	tenant  *tenant
+	tenant  *tenant.Tenant
 	began   time.Time
 	problem *problem.Problem // set if the request is to be refused
 	to      Answerer
@@ -102,9 +105,9 @@ type gateCall struct {
 
 var gateCalls = sync.Pool{New: func() any { return new(gateCall) }}
 
-func (g *gate) newCall(tenant *tenant, req *node.Request, began time.Time, p *problem.Problem, to Answerer) *gateCall {
+func (g *gate) newCall(of *tenant.Tenant, req *node.Request, began time.Time, p *problem.Problem, to Answerer) *gateCall {
 	c := gateCalls.Get().(*gateCall)
-	c.gate, c.req, c.tenant, c.began, c.problem, c.to = g, *req, tenant, began, p, to
+	c.gate, c.req, c.tenant, c.began, c.problem, c.to = g, *req, of, began, p, to
 	return c
 }
 
@@ -125,7 +128,7 @@ func (c *gateCall) Done(result node.Result) {
 func (c *gateCall) conclude(result node.Result) (node.Result, *problem.Problem) {
 	took := time.Since(c.began)
 	c.gate.metrics.of(&c.req).observe(result.Outcome, took)
-	c.tenant.observe(c.req, result.Outcome, took)
+	c.tenant.Observe(c.req, result.Outcome, took)
 	if c.gate.slow.IsSlow(&c.req, took) {
 		c.logSlow(took, result.Outcome.String())
 	}

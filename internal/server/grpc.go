@@ -63,7 +63,7 @@ func (a *api) grpcHandler() http.Handler {
 			to = anyone
 		}
 		x.answerCopies = grpcCopies
-		if p := a.deny(to, &x.origin, "gRPC"); p != nil {
+		if p := a.gate.check(&x.visitor, to, "gRPC"); p != nil {
 			refuse(w, r, p)
 		} else if method := methods[r.URL.Path]; method == nil {
 			refuse(w, r, problem.NoSuchRoute.Because("there is no such method; see verdict.v1.VerdictService"))
@@ -292,7 +292,7 @@ func (a *api) checkHealth(_ context.Context, in *health.HealthCheckRequest) (*he
 }
 
 func (a *api) watchHealth(ctx context.Context, in *health.HealthCheckRequest, out *connect.ServerStream[health.HealthCheckResponse]) error {
-	ctx, cancel := a.gate.whileWanted(ctx)
+	ctx, cancel := a.gate.whileWanted(ctx, identified)
 	defer cancel()
 	for told := health.HealthCheckResponse_UNKNOWN; ctx.Err() == nil; {
 		exchangeOf(ctx).allowMoreTime(maxWait)
@@ -342,7 +342,7 @@ func (a *api) serveReflection(ctx context.Context, bidi *connect.BidiStream[refl
 	x := exchangeOf(ctx)
 	x.allowMoreTime(edge.IdleTimeout) // a tool may keep the stream open while its user thinks
 	_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(edge.IdleTimeout))
-	ctx, cancel := a.gate.whileWanted(ctx)
+	ctx, cancel := a.gate.whileWanted(ctx, identified)
 	defer cancel()
 	// A stream's writer must not be touched once its handler has returned.
 	interrupted := make(chan struct{})

@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/server/h2"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
+	"github.com/verdict-project/verdict/internal/server/tenant"
 )
 
 // In HTTP/2, a PUT or GET of a slot has no goroutine. The connection's reader checks it with the functions of slots.go, and
@@ -28,7 +29,7 @@ type multiplexer struct {
 	// These last until the reader pauses.
 	burst   *gateBurst // nil until a request needs it
 	arrived time.Time  // when the requests of the burst reached the machine
-	latest  *origin    // so that a credential is checked once for all of them
+	latest  *visitor   // so that a credential is checked once for all of them
 }
 
 func (f *front) newMultiplexer(c *edge.Conn) h2.Handler { return &multiplexer{front: f, conn: c} }
@@ -54,20 +55,20 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	if s.Others() == 0 {
 		m.conn.ResetReceived()
 	}
-	if from := credentialsOf(m.conn, r); m.latest == nil || m.latest.caller != from {
-		m.latest = new(m.originOf(m.conn, from))
+	if from := credentialsOf(m.conn, r); m.latest == nil || m.latest.from != from {
+		m.latest = new(m.greet(m.conn, from))
 	}
 	who := m.latest
-	if who.identity != nil && who.identity.Rate > 0 {
+	if who.id != nil && who.id.Rate > 0 {
 		if r.Header["X-Forwarded-For"] != nil {
 			m.conn.Share()
 		}
-		if m.gate.tenants.pace(m.conn, 1); !m.conn.AwaitPause() {
+		if m.gate.tenants.Pace(m.conn, 1); !m.conn.AwaitPause() {
 			m.shed(s, r)
 			return
 		}
 	}
-	p := m.screen(r, who.identity)
+	p := m.screen(r, who)
 	name, query, isSlot := cutSlotTarget(r.RequestURI)
 	deadline, unary := plainUnary(r)
 	if !unary && (!isSlot || !isSlotMethod(r.Method)) {
@@ -75,9 +76,9 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 		return
 	}
 
-	call := &slotCall{on: m, stream: s, from: who, named: slow.TraceOf(r.Header), unary: unary}
+	call := &slotCall{on: m, stream: s, who: who, named: slow.TraceOf(r.Header), unary: unary}
 	call.Deadline = deadline
-	call.memory.Open(m.conn, who.identity)
+	call.memory.Open(m.conn, who.id)
 	if !call.memory.Grow(slotBytes + max(s.HeaderBytes()-smallBytes, 0)) {
 		m.shed(s, r)
 		return
@@ -87,10 +88,10 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 		p = m.admit(r, slotsPath)
 	}
 	if p == nil {
-		p = m.deny(identified, who, "")
+		p = m.gate.check(who, identified, "")
 	}
 	switch {
-	case p != nil && who.unidentified != nil:
+	case p != nil && who.invalid != nil:
 		call.refuseAfter(m.conn.AnonymousDelay(), p)
 	case p != nil:
 		call.Answer(node.Result{}, p)
@@ -104,21 +105,21 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 // fewRequests is how many a connection may have open, if a probe is to pass without any memory.
 const fewRequests = 16
 
-func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *origin, p *problem.Problem) {
-	x := &exchange{conn: m.conn, origin: *who, arrived: m.arrival(), unread: m.conn.Unread()}
+func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *visitor, p *problem.Problem) {
+	x := &exchange{conn: m.conn, visitor: *who, arrived: m.arrival(), unread: m.conn.Unread()}
 	if !x.reserve(r) && (!isProbe(r.RequestURI) || s.Others() >= fewRequests) {
 		m.shed(s, r)
 		return
 	}
 	s.Charge(&x.memory)
 	var hold time.Duration // slows a flood for which the connection cannot be paused
-	if who.unidentified != nil && !isProbe(r.RequestURI) {
+	if who.invalid != nil && !isProbe(r.RequestURI) {
 		hold = m.conn.AnonymousDelay()
 	} else if m.conn.SoleCaller() == nil {
-		hold = m.gate.tenants.of(who.identity).intakeDelay(who.identity, 1)
+		hold = who.tenant.IntakeDelay(who.id, 1)
 	}
 	serveOnGoroutine(s, m.conn, m.log, func(w http.ResponseWriter, r *http.Request) {
-		sleep(r.Context(), hold)
+		tenant.Sleep(r.Context(), hold)
 		m.serve(x, w, r, p)
 	})
 }
@@ -136,7 +137,7 @@ type slotCall struct {
 	slotRequest
 	on     *multiplexer
 	stream *h2.Stream
-	from   *origin
+	who    *visitor
 	named  slow.Trace
 	memory edge.Reservation
 	wait   *slotWait // nil unless it is a read that waits
@@ -200,7 +201,7 @@ func (c *slotCall) submit() {
 		return
 	}
 	c.Unread = m.conn.Unread()
-	m.burst.Submit(c.from.caller, c.Request, c)
+	m.burst.Submit(c.who.from, c.Request, c)
 }
 
 // Gone implements Answerer.
@@ -246,7 +247,7 @@ func (c *slotCall) beginWait() {
 		return
 	}
 	c.wait = w
-	cancel := c.on.burst.Wait(c.from.caller, c.Request, c)
+	cancel := c.on.burst.Wait(c.who.from, c.Request, c)
 	c.stream.OnGone(cancel)
 	c.watchWait(cancel)
 }
@@ -263,7 +264,7 @@ func (c *slotCall) watchWait(cancel func()) {
 		return
 	}
 	w.timer = time.AfterFunc(next, func() {
-		if last || !c.on.isValid(c.from.caller) {
+		if last || c.on.gate.checkNow(c.who.from, identified, "") != nil {
 			cancel()
 		} else {
 			c.watchWait(cancel)

@@ -55,7 +55,7 @@ func TestAPanicInsideTheNodeStopsTheProcess(t *testing.T) {
 	}
 	broken := new(node.Node) // a node that was never started panics at its first request
 	log, registry := slog.New(slog.DiscardHandler), prometheus.NewRegistry()
-	f := newFront(&api{node: broken, gate: &gate{node: broken, metrics: newMetrics(registry)}}, "", log, nil)
+	f := newFront(&api{node: broken, gate: &gate{node: broken, metrics: newMetrics(registry)}}, log, nil)
 	go edge.NewPort(listener, edge.Config{
 		MaxConns: 1, Log: log, BatchGap: func() time.Duration { return 0 }, Busy: func() bool { return false },
 		HTTP1: f.serveHTTP1, HTTP2: func(c *edge.Conn) h2.Handler { return &multiplexer{front: f, conn: c} },

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"hash/crc32"
@@ -17,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/server/tenant"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -50,9 +52,9 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 	if err != nil {
 		return page, problem.BadRequest.Because("%v", err)
 	}
-	if x.identity != nil && !x.identity.MayRead(q.Prefix) {
-		return page, a.gate.forbid(x.caller, x.identity, "list", "prefix", q.Prefix)
-	} else if p := a.gate.closed(); p != nil {
+	hold, limited := x.tenant.Reserve(x.id, 1)
+	tenant.Sleep(ctx, hold)
+	if p := cmp.Or(a.gate.checkNow(x.from, listing, q.Prefix), limited); p != nil {
 		return page, p
 	}
 	at, ok := decodeCursor(layout, q)
@@ -69,18 +71,13 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 	}
 	page.Decisions = []stream.Listed{}
 	var retired *seal.Markers
-	tenant, began, size, cost := a.gate.tenants.of(x.identity), time.Now(), 0, 1
+	began, size, owed := time.Now(), 0, time.Duration(0)
 	for first := true; int(at.Group) < len(layout.Groups); first = false {
-		hold, p := tenant.reserve(x.identity, cost) // the records that one step read are charged to the rate limit before the next step
-		if p != nil && first {
-			sleep(ctx, hold)
-			return page, p
-		}
-		if !first && (p != nil || len(page.Decisions) == q.Limit || size >= pageBytes || time.Since(began) >= pageTime) {
+		if !first && (len(page.Decisions) == q.Limit || size >= pageBytes || time.Since(began)+owed >= pageTime) {
 			page.Next = encodeCursor(layout, at)
 			break
 		}
-		if sleep(ctx, hold); q.Since.IsZero() {
+		if tenant.Sleep(ctx, owed); q.Since.IsZero() {
 			room.Store(uint32(q.Limit - len(page.Decisions) + spareRecords))
 		}
 		found, err := groups.Page(ctx, at.Group, at.After, ahead)
@@ -96,11 +93,11 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 			if entry.Record.Conflicted() {
 				return page, problem.Conflict.Because("the slot %q has conflicting decisions, so no listing of it is complete until an operator has run 'verdict recover'", entry.Slot)
 			}
-			if d := listed(entry, x.identity); !d.At.Before(q.Since.Truncate(time.Millisecond)) {
+			if d := listed(entry, x.id); !d.At.Before(q.Since.Truncate(time.Millisecond)) {
 				page.Decisions, size = append(page.Decisions, d), size+len(d.Slot)+len(d.Value)
 			}
 		}
-		if at.After, cost = found.Next, 1+len(found.Decisions)/recordsPerCall; found.Next == "" {
+		if at.After, owed = found.Next, x.tenant.ChargeRead(x.id, len(found.Decisions)); found.Next == "" {
 			at.Group++
 		}
 		// Read only as many groups ahead as the page has room for, if they are like this one.

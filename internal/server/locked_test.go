@@ -110,11 +110,13 @@ func (l *locked) token(name string, rights access.Rights, expires time.Time) acc
 }
 
 // revoke lists a serial number in the access file, as an operator would.
-func (l *locked) revoke(serial string) {
+func (l *locked) revoke(serial string) { l.editAccess("revoked: [", "revoked: ["+serial+",") }
+
+func (l *locked) editAccess(old, edited string) {
 	path := filepath.Join(l.dir, access.AccessFile)
 	file, err := os.ReadFile(path)
 	must(l.t, err)
-	must(l.t, os.WriteFile(path, bytes.Replace(file, []byte("revoked: ["), []byte("revoked: ["+serial+","), 1), 0o644))
+	must(l.t, os.WriteFile(path, bytes.Replace(file, []byte(old), []byte(edited), 1), 0o644))
 }
 
 // as returns m as it is seen by the holder of a credential.

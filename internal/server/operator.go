@@ -3,19 +3,13 @@ package server
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	_ "embed"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/pprof"
-	"net/url"
-	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -62,7 +56,7 @@ func (a *api) serveCluster(w http.ResponseWriter, r *http.Request) {
 
 // serveMetrics shows a tenant nothing of the others.
 func (a *api) serveMetrics(w http.ResponseWriter, r *http.Request) {
-	visible := append(a.gate.tenants.metricsFor(exchangeOf(r.Context()).identity), a.metrics)
+	visible := append(a.gate.tenants.MetricsFor(exchangeOf(r.Context()).id), a.metrics)
 	promhttp.HandlerFor(visible, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 
@@ -94,37 +88,6 @@ func serveProfile(w http.ResponseWriter, r *http.Request) {
 	default:
 		problem.BadRequest.Because("the profiles are profile (for the processor), trace, heap, allocs and goroutine").ServeHTTP(w, r)
 	}
-}
-
-var (
-	//go:embed page.html
-	skeleton string
-	//go:embed page.css
-	style string
-	//go:embed map.js
-	mapScript string
-	//go:embed page.js
-	pageScript string
-
-	script   = "'use strict';\n" + mapScript + pageScript
-	document = strings.NewReplacer("<style></style>", "<style>"+style+"</style>", "<script></script>", "<script>"+script+"</script>").Replace(skeleton)
-
-	// The page shows values, which are any client's bytes. Should one ever be
-	// taken for markup, this keeps it from running.
-	policy = fmt.Sprintf("default-src 'none'; connect-src 'self'; img-src data:; frame-ancestors 'none'; style-src %s; script-src %s", hash(style), hash(script))
-)
-
-func hash(source string) string {
-	sum := sha256.Sum256([]byte(source))
-	return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
-}
-
-// ServeStatusPage answers with the page that every node serves at /status. It is one document, which loads nothing
-// but its data, from the node that served it.
-func ServeStatusPage(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Content-Security-Policy", policy)
-	io.WriteString(w, document)
 }
 
 const (
@@ -233,14 +196,14 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	listing, err := a.node.Records().List(r.Context(), node.Range{Group: group, Prefix: query.Get("prefix"), After: query.Get("after")})
+	found, err := a.node.Records().List(r.Context(), node.Range{Group: group, Prefix: query.Get("prefix"), After: query.Get("after")})
 	if err != nil {
 		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
-	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(listing.Decisions)), Next: listing.Next}
-	page.Retired, page.Notes = stream.SpansOf(listing.Retired), before.Notes(query.Get("prefix"))
-	for _, entry := range listing.Decisions {
+	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(found.Decisions)), Next: found.Next}
+	page.Retired, page.Notes = stream.SpansOf(found.Retired), before.Notes(query.Get("prefix"))
+	for _, entry := range found.Decisions {
 		if entry.Record.Conflicted() {
 			page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))
 		} else {
@@ -253,26 +216,12 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 var errNoImport = problem.BadRequest.Because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
 	admin.MaxBatchDecisions, admin.MaxBatchBytes)
 
-// readImport refuses what a proposal would, since an import cannot be undone either.
-func readImport(w http.ResponseWriter, r *http.Request) (decisions []admin.Decision, keys admin.Keys, p *problem.Problem) {
-	query, err := url.ParseQuery(r.URL.RawQuery)
+func readImport(r *http.Request) ([]admin.Decision, admin.Keys, *problem.Problem) {
+	query := r.URL.Query()
 	on := func(name string) bool { return query.Get(name) == "true" }
-	keys = admin.Keys{Identity: query.Get("identity"), Verbatim: on("verbatim"), Plain: on("plain"), Joined: on("joined")}
-	for name, values := range query {
-		if !slices.Contains([]string{"identity", "verbatim", "plain", "joined"}, name) || len(values) > 1 {
-			err = errors.ErrUnsupported
-		}
-	}
-	if err != nil { // "?dry_run=1" would seem to be honoured
-		return nil, keys, problem.BadRequest.Because("an import takes no query but one identity, verbatim, plain and joined; nothing was proposed")
-	}
-	body, p := readBody(w, r, admin.MaxBatchBytes, errNoImport)
-	if p == problem.ErrOverloaded {
-		p = problem.Unavailable.Because("this node has no memory to spare; it is safe to send the same decisions again")
-	} else if p == nil {
-		decisions, p = decodeImport(body)
-	}
-	return decisions, keys, p
+	body, _ := io.ReadAll(r.Body) // which is in memory
+	decisions, p := decodeImport(body)
+	return decisions, admin.Keys{Identity: query.Get("identity"), Verbatim: on("verbatim"), Plain: on("plain"), Joined: on("joined")}, p
 }
 
 func decodeImport(body []byte) (decisions []admin.Decision, _ *problem.Problem) {
@@ -293,7 +242,7 @@ func decodeImport(body []byte) (decisions []admin.Decision, _ *problem.Problem) 
 }
 
 func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
-	decisions, keys, p := readImport(w, r)
+	decisions, keys, p := readImport(r)
 	if p != nil {
 		p.ServeHTTP(w, r)
 		return
@@ -346,6 +295,9 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 // proposed.
 func (a *api) restore(ctx context.Context, d admin.Decision) (outcome node.Outcome, err error) {
 	for ctx.Err() == nil {
+		if p := a.gate.checkNow(exchangeOf(ctx).from, admins, "POST /v1/import"); p != nil {
+			return outcome, p
+		}
 		switch result := a.node.Do(ctx, node.Request{Slot: d.Slot, Propose: true, Proposal: d.Proposal}); result.Outcome {
 		case node.Overloaded:
 			outcome = node.Unavailable

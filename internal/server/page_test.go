@@ -22,7 +22,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
-	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/server/statuspage"
 )
 
 func TestAnOperatorWatchesANodeDie(t *testing.T) {
@@ -107,7 +107,7 @@ func TestOnlyAValidTokenOpensThePage(t *testing.T) {
 // serve returns the address of the page of a made-up cluster.
 func serve(t *testing.T, cluster *admintest.Cluster) string {
 	mux := http.NewServeMux()
-	mux.HandleFunc("/status", server.ServeStatusPage)
+	mux.HandleFunc("/status", statuspage.Serve)
 	mux.HandleFunc("/v1/overview", func(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(cluster.Overview())
 	})

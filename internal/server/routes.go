@@ -15,8 +15,8 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/host"
-	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/server/statuspage"
 	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -32,56 +32,55 @@ type api struct {
 }
 
 type route struct {
-	audience audience
+	audience *action
 	handler  http.HandlerFunc
+	takes    arguments // of an administrator's route
 }
 
 // routes returns the routes by their ServeMux patterns, except for those of [SlotHandler] and gRPC. Each is
 // described in api/openapi.yaml.
 func (a *api) routes() map[string]route {
 	return map[string]route{
-		"GET /livez":      {anyone, serveLive},
-		"GET /readyz":     {anyone, a.serveProbe((*host.Replicas).Ready)},
-		"GET /votingz":    {anyone, a.serveProbe((*host.Replicas).Voting)},
-		"GET /metrics":    {identified, a.serveMetrics},
-		"GET /v1/cluster": {identified, a.serveCluster},
-		"GET /v1/status":  {observers, a.serveStatus},
+		"GET /livez":       {audience: anyone, handler: serveLive},
+		"GET /readyz":      {audience: anyone, handler: a.serveProbe((*host.Replicas).Ready)},
+		"GET /votingz":     {audience: anyone, handler: a.serveProbe((*host.Replicas).Voting)},
+		"GET /status":      {audience: anyone, handler: statuspage.Serve},
+		"GET /metrics":     {audience: identified, handler: a.serveMetrics},
+		"GET /v1/cluster":  {audience: identified, handler: a.serveCluster},
+		"GET /v1/status":   {audience: observers, handler: a.serveStatus},
+		"GET /v1/overview": {audience: observers, handler: a.serveOverview},
 
-		"GET " + stream.ListPath: {identified, a.serveListing},
+		"GET " + stream.ListPath:   {audience: identified, handler: a.serveListing},
+		"GET " + stream.WatchPath:  {audience: identified, handler: a.serveWatch},
+		"POST " + stream.WatchPath: {audience: identified, handler: a.serveWatch},
+		"GET " + stream.Path:       {audience: identified, handler: a.serveStream},
+		"POST " + stream.Path:      {audience: identified, handler: a.servePosted},
 
-		"GET " + stream.WatchPath:  {identified, a.serveWatch},
-		"POST " + stream.WatchPath: {identified, a.serveWatch},
+		"GET /v1/inspect": {admins, a.serveInspect, inQuery("slot")},
+		"GET /v1/export":  {admins, a.serveExport, inQuery("group", "prefix", "after")},
+		"POST /v1/import": {admins, a.serveImport, arguments{query: []string{"identity"}, switches: []string{"verbatim", "plain", "joined"}, body: true}},
+		restoreRoute:      {admins, a.serveRestore, inBody},
 
-		"GET /status":      {anyone, ServeStatusPage},
-		"GET /v1/overview": {observers, a.serveOverview},
-		"GET /v1/inspect":  {admins, a.serveInspect},
-		"GET /v1/export":   {admins, a.serveExport},
-		"POST /v1/import":  {admins, a.serveImport},
-		restoreRoute:       {admins, a.serveRestore},
+		"GET /v1/books":                  {admins, booksHandler(a.readBooks), inQuery()},
+		"GET /v1/books/estimate":         {admins, booksHandler(a.estimate), inOwnQuery},
+		"POST /v1/books/seal":            {admins, booksHandler(a.seal), inOwnQuery},
+		"POST /v1/books/retire":          {admins, booksHandler(a.retire), inOwnQuery},
+		"POST /v1/books/retention/set":   {admins, booksHandler(a.setRule), inOwnQuery},
+		"POST /v1/books/retention/unset": {admins, booksHandler(a.unsetRule), inOwnQuery},
 
-		"GET /v1/books":                  {admins, booksHandler(a.readBooks)},
-		"GET /v1/books/estimate":         {admins, booksHandler(a.estimate)},
-		"POST /v1/books/seal":            {admins, booksHandler(a.seal)},
-		"POST /v1/books/retire":          {admins, booksHandler(a.retire)},
-		"POST /v1/books/retention/set":   {admins, booksHandler(a.setRule)},
-		"POST /v1/books/retention/unset": {admins, booksHandler(a.unsetRule)},
+		"GET /v1/conflicts": {admins, a.serveConflicts, inQuery("group", "after")},
 
-		"GET /v1/conflicts": {admins, a.serveConflicts},
+		"GET /debug/pprof/{profile}": {admins, serveProfile, inQuery("seconds", "debug", "gc")},
 
-		"GET /debug/pprof/{profile}": {admins, serveProfile},
+		membersRoute: {admins, a.serveMembers, inBody},
+		drainRoute:   {admins, a.serveUpkeep(admin.Drain), inBody},
+		undrainRoute: {admins, a.serveUpkeep(admin.Undrain), inBody},
+		lostRoute:    {admins, a.serveUpkeep(admin.DeclareLost), inBody},
 
-		membersRoute: {admins, a.serveMembers},
-		drainRoute:   {admins, a.serveUpkeep(admin.Drain)},
-		undrainRoute: {admins, a.serveUpkeep(admin.Undrain)},
-		lostRoute:    {admins, a.serveUpkeep(admin.DeclareLost)},
+		"GET /v1/founding":  {admins, a.serveFounding, inQuery()},
+		"POST /v1/founding": {admins, a.servePermit, inQuery("disk")},
 
-		"GET /v1/founding":  {admins, a.serveFounding},
-		"POST /v1/founding": {admins, a.servePermit},
-
-		"GET " + stream.Path:  {identified, a.serveStream},
-		"POST " + stream.Path: {identified, a.servePosted},
-
-		"POST /v1/nodes/{node}/vouch": {admins, a.serveVouch},
+		"POST /v1/nodes/{node}/vouch": {admins, a.serveVouch, arguments{repeated: "also"}},
 	}
 }
 
@@ -95,7 +94,7 @@ var needsNoMap = regexp.MustCompile(`^/(livez|metrics|v1/status|v1/founding)$`)
 
 // handler serves all that a node serves. Its requests must carry an [exchange].
 func (a *api) handler() http.Handler {
-	slots := a.restrict(identified, SlotHandler{Backend: a.gate, Rejected: a.gate.reject}.ServeHTTP)
+	slots := a.restrict(route{audience: identified, handler: SlotHandler{Backend: a.gate, Rejected: a.gate.reject}.ServeHTTP})
 	rpc, others := a.grpcHandler(), a.router()
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -141,7 +140,7 @@ func (a *api) router() http.Handler {
 		if route.audience != anyone && !strings.HasSuffix(pattern, stream.Path) && !strings.HasSuffix(pattern, stream.WatchPath) {
 			route.handler = withRoomForAReport(route.handler)
 		}
-		mux.Handle(pattern, a.restrict(route.audience, route.handler))
+		mux.Handle(pattern, a.restrict(route))
 		method, path, _ := strings.Cut(pattern, " ")
 		allowed[path] = append(allowed[path], method)
 	}
@@ -172,70 +171,18 @@ func writeJSON(w http.ResponseWriter, body any) {
 	w.Write(append(text, '\n'))
 }
 
-// audience is who may use a route.
-type audience int
-
-const (
-	admins     audience = iota // first, so that a route that names none is locked
-	observers                  // administrators, and those who may only look
-	identified                 // any valid credential; each slot's rights are checked besides
-	anyone
-)
-
-// restrict keeps a handler to an audience. It reads no body before it knows.
-func (a *api) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
+// restrict keeps a route to its audience. It reads no body before it knows.
+func (a *api) restrict(to route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		x := exchangeOf(r.Context())
-		if p := a.deny(to, &x.origin, r.Pattern); p != nil {
+		switch p := a.gate.checkNow(exchangeOf(r.Context()).from, to.audience, r.Pattern); {
+		case p != nil:
 			p.ServeHTTP(w, r)
-			return
+		case to.audience == admins:
+			a.serveCommand(to, w, r)
+		default:
+			to.handler(w, r)
 		}
-		if to == admins {
-			x.allowMoreTime(edge.IdleTimeout) // an import or a copy may take long
-			a.auditCommand(r)
-			ctx, cancel := a.gate.whileWanted(r.Context())
-			defer cancel()
-			r = r.WithContext(ctx)
-		}
-		handler(w, r)
 	}
-}
-
-// deny returns the problem of a caller who is not of the audience, or nil.
-func (a *api) deny(to audience, x *origin, route string) *problem.Problem {
-	switch {
-	case a.gate.guard == nil || to == anyone:
-	case x.identity == nil:
-		return a.gate.unauthenticated(x.caller, x.unidentified)
-	case to == admins && !x.identity.Admin:
-		return a.gate.forbid(x.caller, x.identity, "administer", "route", route)
-	case to == observers && !x.identity.MayObserve():
-		return a.gate.forbid(x.caller, x.identity, "observe", "route", route)
-	}
-	return nil
-}
-
-// auditCommand records an administrator's request before it is carried out.
-func (a *api) auditCommand(r *http.Request) {
-	switch query := r.URL.Query(); {
-	case slices.Contains([]string{membersRoute, drainRoute, undrainRoute, lostRoute, restoreRoute}, r.Pattern): // which record what they have read from the body
-	case r.Method == http.MethodPost:
-		a.gate.audit.record(adminEvent("command", r), "from", r.RemoteAddr)
-	default: // all the pages of an export are one event
-		query.Del("group")
-		query.Del("after")
-		e := adminEvent("read", r)
-		e.action = strings.TrimSuffix(r.Method+" "+r.URL.Path+"?"+query.Encode(), "?")
-		a.gate.audit.recordOrCount(e, "from", r.RemoteAddr)
-	}
-}
-
-func adminEvent(kind string, r *http.Request) auditEvent {
-	e := auditEvent{kind: kind, action: r.Method + " " + r.URL.RequestURI()}
-	if id := exchangeOf(r.Context()).identity; id != nil {
-		e.identity = id.Name
-	}
-	return e
 }
 
 // withRoomForAReport reserves memory for a route whose answer is large, such as the metrics or a page of an export.

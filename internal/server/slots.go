@@ -16,7 +16,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/h2"
@@ -381,14 +380,6 @@ func checkLimits(req node.Request) *problem.Problem {
 		return errValueTooLarge
 	case req.Wait < 0 || req.Wait > maxWait:
 		return problem.BadWait.Because("cannot wait for %v; wait for 0s to %v, and then ask again", req.Wait, maxWait)
-	}
-	return nil
-}
-
-// CheckCluster returns the problem of a request that is meant for another cluster than the given one, or nil.
-func CheckCluster(r *http.Request, own string) *problem.Problem {
-	if meant := strings.Join(r.Header[access.ClusterHeader], ","); meant != "" && meant != own {
-		return problem.Misdirected.Because("this is cluster %s, not %.64q; check the endpoints and any load balancer. Nothing was proposed", own, meant)
 	}
 	return nil
 }

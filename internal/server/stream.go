@@ -44,14 +44,15 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	}
 	x := exchangeOf(r.Context())
 	x.memory.Shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
-	s := &clientStream{api: a, from: x.caller, calls: &x.memory, replies: x.memory.Sibling()}
-	conn, err := stream.Accept(meteredHijacker{w, s.replies}, access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)})
+	s := &clientStream{api: a, from: x.from, calls: &x.memory, replies: x.memory.Sibling()}
+	s.from.meant = access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)} // for the stream's life
+	conn, err := stream.Accept(meteredHijacker{w, s.replies}, s.from.meant)
 	if err != nil {
 		return // the client has gone
 	}
 	s.deliver = conn.Send
 	x.conn.Switch()
-	open, cancel := a.gate.whileWanted(r.Context())
+	open, cancel := a.gate.whileWanted(r.Context(), identified)
 	context.AfterFunc(open, conn.Close)
 	unwatch, idle := context.AfterFunc(a.gate.stopping, conn.Close), time.AfterFunc(edge.IdleTimeout, conn.Close)
 	postponed := time.Now()
@@ -85,7 +86,7 @@ func (s *clientStream) serveBurst(open context.Context, socket *edge.Conn, conn 
 	if err != nil {
 		return false
 	}
-	if _, lapsed := s.gate.identify(s.from); lapsed != nil {
+	if s.gate.checkNow(s.from, identified, stream.Path) != nil {
 		return false // the client dials again, perhaps with a newer credential
 	}
 	socket.ResetReceived()
@@ -114,7 +115,7 @@ func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	x, replies := exchangeOf(r.Context()), make(chan stream.Reply, 1)
-	s := &clientStream{api: a, from: x.caller, calls: &x.memory, replies: &x.memory, deliver: func(out stream.Reply) { replies <- out }}
+	s := &clientStream{api: a, from: x.from, calls: &x.memory, replies: &x.memory, deliver: func(out stream.Reply) { replies <- out }}
 	burst := a.gate.beginBurst()
 	s.serveCall(r.Context(), burst, &call)
 	burst.End()

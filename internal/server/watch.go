@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/feed"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/server/tenant"
 	"github.com/verdict-project/verdict/internal/server/watch"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -96,23 +96,23 @@ func (a *api) watch(ctx context.Context, in *verdictv1.WatchRequest, out *connec
 
 func (a *api) admitWatch(ctx context.Context, call *watch.Call) (_ context.Context, end func(), _ *problem.Problem) {
 	x := exchangeOf(ctx)
-	hold, p := a.gate.tenants.of(x.identity).reserve(x.identity, 1)
-	if sleep(ctx, hold); p != nil {
+	hold, p := x.tenant.Reserve(x.id, 1)
+	if tenant.Sleep(ctx, hold); p != nil {
 		return nil, nil, p
-	} else if p = cmp.Or(a.mayWatch(x, call.WatchQuery), a.gate.closed()); p != nil {
+	} else if p = a.mayWatch(x, call.WatchQuery); p != nil {
 		return nil, nil, p
 	}
 	memory := &lasting{Reservation: &x.memory}
 	if call.Reserve = memory.add; memory.add(watchBytes) != nil {
 		return nil, nil, problem.ErrOverloaded
 	}
-	if x.identity != nil {
-		call.Reader = x.identity.Name
+	if x.id != nil {
+		call.Reader = x.id.Name
 	}
 	if x.allowMoreTime(call.Wait); call.Whole {
-		a.gate.audit.recordOrCount(auditEvent{"read", call.Reader, "GET " + stream.WatchPath + "?whole=true&prefix=" + call.Prefix}, "from", x.caller.address)
+		a.gate.audit.recordOrCount(auditEvent{"read", call.Reader, "GET " + stream.WatchPath + "?whole=true&prefix=" + call.Prefix}, "from", x.from.address)
 	}
-	call.Source = a.feedFor(x.identity)
+	call.Source = a.feedFor(x.id)
 	call.Check = func() error {
 		if p := a.mayWatch(x, call.WatchQuery); p != nil {
 			return p
@@ -143,15 +143,10 @@ func (m *lasting) add(bytes int) error {
 
 // mayWatch goes by the caller's credential and rights as they are now.
 func (a *api) mayWatch(x *exchange, q stream.WatchQuery) *problem.Problem {
-	switch id, p := a.gate.identify(x.caller); {
-	case id == nil:
-		return p
-	case q.Whole && !id.Admin:
-		return a.gate.forbid(x.caller, id, "administer", "route", stream.WatchPath+"?whole=true")
-	case !q.Whole && !id.MayRead(q.Prefix):
-		return a.gate.forbid(x.caller, id, "watch", "prefix", q.Prefix)
+	if q.Whole {
+		return a.gate.checkNow(x.from, watchingWhole, stream.WatchPath+"?whole=true")
 	}
-	return nil
+	return a.gate.checkNow(x.from, watching, q.Prefix)
 }
 
 func (a *api) feedFor(reader *access.Identity) watch.Source {
@@ -179,10 +174,7 @@ func (a *api) paceOf(reader *access.Identity) func(decisions int) time.Duration 
 	if reader == nil || reader.Rate == 0 {
 		return nil
 	}
-	return func(decisions int) time.Duration {
-		now := time.Now()
-		return a.gate.tenants.of(reader).limiter.ReserveN(now, min(1+decisions/recordsPerCall, maxCost)).DelayFrom(now)
-	}
+	return func(decisions int) time.Duration { return a.gate.tenants.Of(reader).ChargeRead(reader, decisions) }
 }
 
 func eventsOf(u *feed.Update, reader *access.Identity, whole bool) []stream.Event {

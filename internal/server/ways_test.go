@@ -106,5 +106,5 @@ func statusOf(won bool, err error) int {
 	if won {
 		return http.StatusCreated
 	}
-	return map[codes.Code]int{codes.OK: 200, codes.Unauthenticated: 401, codes.PermissionDenied: 403}[status.Code(err)]
+	return map[codes.Code]int{codes.OK: 200, codes.Unauthenticated: 401, codes.PermissionDenied: 403, codes.Unavailable: 503}[status.Code(err)]
 }

@@ -1,4 +1,4 @@
-package server
+package tenant
 
 import (
 	"testing"
@@ -13,12 +13,12 @@ func TestAFloodIsNotPaidForLongAfterItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant := newTenant("a")
 		for range 100_000 {
-			tenant.refusalDelay()
+			tenant.RefusalDelay()
 		}
-		if delay := tenant.refusalDelay(); delay != edge.RequestTimeout {
+		if delay := tenant.RefusalDelay(); delay != edge.RequestTimeout {
 			t.Errorf("during the flood, a refusal is held for %v", delay)
 		}
-		if time.Sleep(edge.RequestTimeout + time.Second); tenant.refusalDelay() > 0 {
+		if time.Sleep(edge.RequestTimeout + time.Second); tenant.RefusalDelay() > 0 {
 			t.Error("a refusal is still held after it")
 		}
 	})
@@ -28,11 +28,11 @@ func TestCallsWaitTheirTurnAndThoseBeyondAreRefusedLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, id := newTenant("a"), new(access.Identity)
 		for _, id.Rate = range []uint{1000, 100, 1} { // as after each reload
-			_, _ = tenant.reserve(id, 1)
+			_, _ = tenant.Reserve(id, 1)
 			time.Sleep(time.Minute)
 			var admitted uint
 			for range 100_000 { // for ten seconds
-				hold, p := tenant.reserve(id, 2)
+				hold, p := tenant.Reserve(id, 2)
 				if p == nil && hold <= maxRateWait {
 					admitted += 2
 				} else if p == nil || hold < maxRefusalHold/2 || hold > maxRefusalHold {

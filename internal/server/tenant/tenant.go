@@ -1,4 +1,5 @@
-package server
+// Package tenant keeps each identity's rate limit and metrics.
+package tenant
 
 import (
 	"context"
@@ -38,16 +39,20 @@ const (
 	recordsPerCall = 64
 	maxCost        = 17 // of the largest value, or of an excerpt
 
-	// For the intake a batch counts as one request more for each callsPerRequest, which cost about as much to refuse.
-	callsPerRequest = 16
+	// For the intake a batch counts as one request more for each CallsPerRequest, which cost about as much to refuse.
+	CallsPerRequest = 16
 )
 
-var errRateLimited = problem.Overloaded.Because(
+// ErrRateLimited refuses a call that would wait too long for its identity's rate.
+var ErrRateLimited = problem.Overloaded.Because(
 	"this identity is over its rate limit in %s; slow down and ask again. A proposal may still win, so use the same key", access.AccessFile)
 
-// tenant is what a node keeps for one identity: its rate limit and its metrics. It outlasts
-// a reload of the access file. The nil tenant is everybody on a node without TLS.
-type tenant struct {
+// DurationBuckets are those of every histogram of calls, in seconds.
+var DurationBuckets = prometheus.ExponentialBuckets(0.000125, 2, 16)
+
+// Tenant is what a node keeps for one identity: its rate limit and its metrics. It outlasts
+// a reload of the access file. The nil Tenant is everybody on a node without TLS.
+type Tenant struct {
 	limiter  *rate.Limiter
 	refusals *rate.Limiter
 	intake   *rate.Limiter
@@ -62,10 +67,11 @@ type tenant struct {
 	duration           prometheus.Observer
 }
 
-// tenants holds the *tenant of each identity that has called, by its name.
-type tenants struct{ byName sync.Map }
+// Set holds the *Tenant of each identity that has called, by its name.
+type Set struct{ byName sync.Map }
 
-func (ts *tenants) of(id *access.Identity) *tenant {
+// Of returns the identity's Tenant.
+func (ts *Set) Of(id *access.Identity) *Tenant {
 	if id == nil {
 		return nil
 	}
@@ -73,21 +79,21 @@ func (ts *tenants) of(id *access.Identity) *tenant {
 	if !known {
 		t, _ = ts.byName.LoadOrStore(id.Name, newTenant(id.Name))
 	}
-	return t.(*tenant)
+	return t.(*Tenant)
 }
 
-// metricsFor returns the metrics of the identities that a caller may know of.
-func (ts *tenants) metricsFor(caller *access.Identity) (visible prometheus.Gatherers) {
+// MetricsFor returns the metrics of the identities that a caller may know of.
+func (ts *Set) MetricsFor(caller *access.Identity) (visible prometheus.Gatherers) {
 	for name, t := range ts.byName.Range {
 		if caller.MayObserve() || name == caller.Name {
-			visible = append(visible, t.(*tenant).registry)
+			visible = append(visible, t.(*Tenant).registry)
 		}
 	}
 	return visible
 }
 
-func newTenant(name string) *tenant {
-	t := &tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond/10), registry: prometheus.NewRegistry()}
+func newTenant(name string) *Tenant {
+	t := &Tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond/10), registry: prometheus.NewRegistry()}
 	t.batchTurn = make(chan struct{}, 1)
 	t.intake = rate.NewLimiter(rate.Inf, 2*maxCost+refusalsPerSecond/10)
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
@@ -106,13 +112,13 @@ func newTenant(name string) *tenant {
 	t.duration = factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "verdict_identity_request_duration_seconds",
 		Help:    "How long an identity waited for this node, its rate limit included. Reads that wait, and requests shed or rejected, are left out.",
-		Buckets: durationBuckets,
+		Buckets: DurationBuckets,
 	})
 	return t
 }
 
-// reserve returns how long to hold a call of the given cost, and the problem to refuse it with after that, if any.
-func (t *tenant) reserve(id *access.Identity, cost int) (time.Duration, *problem.Problem) {
+// Reserve returns how long to hold a call of the given cost, and the problem to refuse it with after that, if any.
+func (t *Tenant) Reserve(id *access.Identity, cost int) (time.Duration, *problem.Problem) {
 	if t == nil || id.Rate == 0 {
 		return 0, nil
 	}
@@ -120,7 +126,7 @@ func (t *tenant) reserve(id *access.Identity, cost int) (time.Duration, *problem
 	owed := t.debt(id, now)
 	if timeToRepay(id, owed) > maxRateWait {
 		t.limited.Inc()
-		return maxRefusalHold/2 + rand.N(maxRefusalHold/2), errRateLimited
+		return maxRefusalHold/2 + rand.N(maxRefusalHold/2), ErrRateLimited
 	}
 	// A call waits for the debt of earlier calls, and its own cost delays the next one. So even the most expensive
 	// call gets through at any rate.
@@ -128,11 +134,21 @@ func (t *tenant) reserve(id *access.Identity, cost int) (time.Duration, *problem
 	return timeToRepay(id, owed), nil
 }
 
-// costOf returns how many calls a request counts as.
-func costOf(req *node.Request) int { return 1 + len(req.Proposal.Value)/bytesPerCall }
+// ChargeRead counts records that a listing or a feed has read from the disks, whatever the identity owes already. It
+// returns how long the reader should wait before it reads more.
+func (t *Tenant) ChargeRead(id *access.Identity, records int) time.Duration {
+	if t == nil || id.Rate == 0 {
+		return 0
+	}
+	now := time.Now()
+	return t.limiter.ReserveN(now, min(1+records/recordsPerCall, maxCost)).DelayFrom(now)
+}
+
+// CostOf returns how many calls a request counts as.
+func CostOf(req *node.Request) int { return 1 + len(req.Proposal.Value)/bytesPerCall }
 
 // debt returns how many calls the identity is ahead of its rate. It is negative if the identity has saved some up.
-func (t *tenant) debt(id *access.Identity, now time.Time) float64 {
+func (t *Tenant) debt(id *access.Identity, now time.Time) float64 {
 	if limit := rate.Limit(id.Rate); t.limiter.Limit() != limit {
 		t.limiter.SetBurstAt(now, max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost))
 		t.limiter.SetLimitAt(now, limit)
@@ -144,23 +160,23 @@ func timeToRepay(id *access.Identity, debt float64) time.Duration {
 	return time.Duration(max(debt, 0) / float64(id.Rate) * float64(time.Second))
 }
 
-// refusalDelay returns how long to hold the identity's next request back, for one more refusal. The debt is bounded,
+// RefusalDelay returns how long to hold the identity's next request back, for one more refusal. The debt is bounded,
 // or a flood would be paid for long after its end.
-func (t *tenant) refusalDelay() time.Duration {
+func (t *Tenant) RefusalDelay() time.Duration {
 	if -t.refusals.Tokens() >= refusalsPerSecond*edge.RequestTimeout.Seconds() {
 		return edge.RequestTimeout
 	}
 	return t.refusals.Reserve().Delay()
 }
 
-// intakeDelay returns how long to wait before going on with so many requests. Its debt is bounded in the same way.
-func (t *tenant) intakeDelay(id *access.Identity, requests int) time.Duration {
+// IntakeDelay returns how long to wait before going on with so many requests. Its debt is bounded in the same way.
+func (t *Tenant) IntakeDelay(id *access.Identity, requests int) time.Duration {
 	if t == nil || id.Rate == 0 || requests == 0 {
 		return 0
 	}
 	now, limit := time.Now(), rate.Limit(id.Rate+refusalsPerSecond)
 	if t.intake.Limit() != limit {
-		// The burst is what reserve lets in at once: the calls that were saved up, and those that may wait.
+		// The burst is what Reserve lets in at once: the calls that were saved up, and those that may wait.
 		t.intake.SetBurstAt(now, 2*max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost)+refusalsPerSecond/10)
 		t.intake.SetLimitAt(now, limit)
 	}
@@ -170,7 +186,7 @@ func (t *tenant) intakeDelay(id *access.Identity, requests int) time.Duration {
 	return t.intake.ReserveN(now, min(requests, t.intake.Burst())).DelayFrom(now)
 }
 
-func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Duration) {
+func (t *Tenant) Observe(req node.Request, outcome node.Outcome, took time.Duration) {
 	if t == nil {
 		return
 	}
@@ -182,15 +198,21 @@ func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Durat
 	}
 }
 
-// pace counts requests that are about to begin in HTTP/2, and pauses the connection if its identity has had too many.
-func (ts *tenants) pace(c *edge.Conn, requests int) {
+// Pace counts requests that are about to begin in HTTP/2, and pauses the connection if its identity has had too many.
+func (ts *Set) Pace(c *edge.Conn, requests int) {
 	if id := c.SoleCaller(); id != nil && id.Rate > 0 {
-		c.Pause(ts.of(id).intakeDelay(id, requests))
+		c.Pause(ts.Of(id).IntakeDelay(id, requests))
 	}
 }
 
-// sleep returns after the delay, or sooner if ctx ends.
-func sleep(ctx context.Context, delay time.Duration) {
+// CountLimited counts a call that the rate limit has kept out.
+func (t *Tenant) CountLimited() { t.limited.Inc() }
+
+// CountForbidden counts a call for which the identity has no right.
+func (t *Tenant) CountForbidden() { t.forbidden.Inc() }
+
+// Sleep returns after the delay, or sooner if ctx ends.
+func Sleep(ctx context.Context, delay time.Duration) {
 	if delay > 0 {
 		select {
 		case <-time.After(delay):

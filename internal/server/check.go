@@ -1,0 +1,164 @@
+package server
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/server/tenant"
+)
+
+// Time passes between a request's headers and its effect: its body has to arrive, a rate limit may hold it back, and it
+// may wait for hours. Meanwhile a credential can be revoked, or a right withdrawn. So every way in calls [gate.check] just
+// before each effect, and again before it answers after a wait. No other function decides who may do what.
+
+// credentials is what a request says of its caller. A server without TLS ignores them, and lets anyone do anything.
+type credentials struct {
+	authorization string // the header of that name
+	chain         *access.Chain
+	meant         access.Binding // the cluster and identity that the caller has named, if any
+	address       string         // for the audit log
+}
+
+// visitor is what some credentials have proved to be.
+type visitor struct {
+	from    credentials
+	id      *access.Identity // nil without TLS, or if the credentials are not valid
+	tenant  *tenant.Tenant
+	invalid error // why they are not
+}
+
+// recognize goes by the access file as it is now.
+func (g *gate) recognize(from credentials) visitor {
+	v := visitor{from: from}
+	if g.guard != nil {
+		v.id, v.invalid = g.guard.Identify(from.authorization, from.chain)
+		v.tenant = g.tenants.Of(v.id)
+	}
+	return v
+}
+
+// An action is a kind of thing that a caller may ask for.
+type action struct {
+	verb, object string                           // for refusals and the audit log
+	allowed      func(access.Rights, string) bool // of an object's name
+	onSlots      bool                             // it tells of slots or decides them, so a closed cluster refuses it
+}
+
+var (
+	proposing = &action{"propose", "slot", access.Rights.MayPropose, true}
+	reading   = &action{"read", "slot", access.Rights.MayRead, true}
+	listing   = &action{"list", "prefix", access.Rights.MayRead, true}
+	watching  = &action{"watch", "prefix", access.Rights.MayRead, true}
+	// watchingWhole shows every winner's key, as a backup needs.
+	watchingWhole = &action{"administer", "route", isAdmin, true}
+
+	// These are the audiences of routes. A route for the identified checks each slot's rights besides.
+	admins     = &action{"administer", "route", isAdmin, false}
+	observers  = &action{"observe", "route", func(r access.Rights, _ string) bool { return r.MayObserve() }, false}
+	identified = &action{"call", "route", func(access.Rights, string) bool { return true }, false}
+	anyone     = new(action)
+)
+
+func isAdmin(r access.Rights, _ string) bool { return r.Admin }
+
+// check returns the problem that keeps a caller from an action on the named object, or nil.
+func (g *gate) check(v *visitor, a *action, name string) *problem.Problem {
+	if p := g.checkMeant(v); p != nil {
+		return p
+	}
+	switch {
+	case a == anyone:
+	case v.invalid != nil:
+		return g.unauthenticated(v)
+	case v.id != nil && !a.allowed(v.id.Rights, name):
+		return g.forbid(v, a, name)
+	case a.onSlots:
+		return g.closed()
+	}
+	return nil
+}
+
+// checkNow is check for credentials that were last looked at some time ago.
+func (g *gate) checkNow(from credentials, a *action, name string) *problem.Problem {
+	return g.check(new(g.recognize(from)), a, name)
+}
+
+// checkCall is check for a proposal or a read. It makes the caller's identity the owner of a proposal's key.
+func (g *gate) checkCall(v *visitor, req *node.Request) *problem.Problem {
+	if p := checkLimits(*req); p != nil && v.invalid == nil {
+		return g.reject(*req, p)
+	}
+	if !req.Propose {
+		return g.check(v, reading, req.Slot)
+	}
+	if v.id != nil {
+		req.Proposal.Owner = v.id.Name
+	}
+	return g.check(v, proposing, req.Slot)
+}
+
+// admit checks a call, and charges it to its caller's rate limit. The call must be delayed by the time returned, and only
+// then refused if there is a problem. A flood of forbidden requests is thus slowed down too.
+func (g *gate) admit(v *visitor, req *node.Request) (time.Duration, *problem.Problem) {
+	hold, limited := v.tenant.Reserve(v.id, tenant.CostOf(req))
+	return hold, cmp.Or(g.checkCall(v, req), limited)
+}
+
+// checkAgain is for a call that has been delayed, or has waited, since it was admitted.
+func (c *gateCall) checkAgain(from credentials) {
+	if c.problem == nil {
+		c.problem = c.gate.checkCall(new(c.gate.recognize(from)), &c.req)
+	}
+}
+
+func (g *gate) checkMeant(v *visitor) *problem.Problem {
+	actual := access.Binding{Cluster: g.cluster}
+	if v.id != nil {
+		actual.Identity = v.id.Name
+	}
+	return CheckBinding(v.from.meant, actual)
+}
+
+// MeantBy returns the cluster that a request is meant for, and the identity that it means to come from.
+func MeantBy(r *http.Request) access.Binding {
+	return access.Binding{Cluster: strings.Join(r.Header[access.ClusterHeader], ","), Identity: strings.Join(r.Header[access.IdentityHeader], ",")}
+}
+
+// CheckBinding returns the problem of a request that means another cluster or identity than the actual ones, or nil.
+// Without TLS there is no actual identity.
+func CheckBinding(meant, actual access.Binding) *problem.Problem {
+	switch {
+	case meant.Cluster != "" && meant.Cluster != actual.Cluster:
+		return problem.Misdirected.Because("this is cluster %s, not %.64q; check the endpoints and any load balancer. Nothing was proposed", actual.Cluster, meant.Cluster)
+	case meant.Identity != "" && actual.Identity != "" && meant.Identity != actual.Identity:
+		return problem.Unauthenticated.Because("the credential is that of %s, and not of %.64q; a retry under another identity could lose to itself. Nothing was proposed", actual.Identity, meant.Identity)
+	}
+	return nil
+}
+
+// identities returns the test of whether an identity exists, or nil on a server without TLS.
+func (g *gate) identities() func(name string) bool {
+	if g.guard == nil {
+		return nil
+	}
+	return g.guard.HasIdentity
+}
+
+// unauthenticated refuses a caller who has no valid credential.
+func (g *gate) unauthenticated(v *visitor) *problem.Problem {
+	g.metrics.denied.WithLabelValues(problem.Unauthenticated.Name).Inc()
+	g.audit.recordOrCount(auditEvent{kind: "refused", action: "authenticate"}, "reason", v.invalid, "from", v.from.address)
+	return problem.Unauthenticated.Because("%v", v.invalid)
+}
+
+func (g *gate) forbid(v *visitor, a *action, name string) *problem.Problem {
+	g.metrics.denied.WithLabelValues(problem.Forbidden.Name).Inc()
+	v.tenant.CountForbidden()
+	g.audit.recordOrCount(auditEvent{"refused", v.id.Name, a.verb}, a.object, name, "from", v.from.address)
+	return problem.Forbidden.Because("%s may not %s (%s %q); ask for the right in %s", v.id.Name, a.verb, a.object, name, access.AccessFile)
+}
