@@ -16,7 +16,6 @@ import (
 
 type importOptions struct {
 	endpoints
-	skip  int
 	yes   bool
 	keys  admin.Keys
 	wider admin.Wider
@@ -25,7 +24,7 @@ type importOptions struct {
 func newImportCommand() *cobra.Command {
 	var o importOptions
 	cmd := &cobra.Command{
-		Use:   "import [--identity NAME] [--skip LINES] FILE",
+		Use:   "import [--identity NAME] FILE",
 		Short: "Load an export into a cluster, overwriting nothing",
 		Long: `Load an export into a cluster, from FILE or, for -, from standard input.
 
@@ -56,7 +55,9 @@ Exit codes:
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
-	cmd.Flags().IntVar(&o.skip, "skip", 0, "leave out this many `LINES`, as an interrupted import advises; they are not checked")
+	// A count of lines cannot show that they are the lines of the earlier run, or that the cluster still holds them.
+	cmd.Flags().Int("skip", 0, "")
+	_ = cmd.Flags().MarkDeprecated("skip", "and has no effect: every line is checked against the cluster") // the flag exists
 	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that owns the keys of lines that name no owner")
 	cmd.Flags().BoolVar(&o.keys.Plain, "plain-keys", false, "the keys of lines that name no owner have none, so any identity may retry them")
 	cmd.Flags().BoolVar(&o.keys.Joined, "joined-keys", false, "the keys of lines that name no owner are IDENTITY:KEY, as in an export without a header")
@@ -113,7 +114,6 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		}
 		return o.applyNote(ctx, cluster, note)
 	}
-	clean := o.skip // lines before the first batch with a conflict: a run that skipped more could exit 0
 	proposed := 0
 	importer := admin.Importer{Send: send, Apply: apply, Wider: o.wider, Progress: func(line, decisions int, result admin.Imported) {
 		proposed, retired = proposed+decisions, retired+result.Retired
@@ -122,16 +122,13 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 			fmt.Fprintln(cmd.OutOrStdout(), slot)
 			conflicts++
 		}
-		if conflicts == 0 {
-			clean = line
-		}
 		read, size := extent(file)
 		meter.set(read, size, fmt.Sprintf("%d lines, %d conflicts", line, conflicts))
 	}}
-	done, err := importer.Import(cmd.Context(), file, o.skip)
+	_, err = importer.Import(cmd.Context(), file, 0)
 	meter.clear()
 	if err != nil {
-		cmd.PrintErrf("The import is INCOMPLETE, with %d conflicts so far. To go on, run it again with --skip %d.\n", conflicts, min(done, clean))
+		cmd.PrintErrf("The import is INCOMPLETE, with %d conflicts so far. Put right what follows, and run it again with the whole file.\n", conflicts)
 		return err
 	}
 	cmd.PrintErrf("Imported %d decisions.\n", proposed-conflicts-retired)

@@ -147,7 +147,8 @@ func (f *framing) next(text []byte) (isDecision bool, err error) {
 	case !f.open:
 		return false, errors.New("the export has a trailer and no header, so it has lost its beginning")
 	case found.Lines != f.lines:
-		return false, fmt.Errorf("the export had %d decisions, and now has %d; if that is meant, take out its header and its trailer", found.Lines, f.lines)
+		return false, fmt.Errorf(`the export had %d decisions, and now has %d: export again. If that is meant, take out its header, its trailer `+
+			`and its lines with "sealed", since a seal calls each missing slot undecided for ever`, found.Lines, f.lines)
 	default:
 		f.open, f.prefix = false, ""
 	}

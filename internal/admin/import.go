@@ -164,6 +164,7 @@ func (im Importer) retireFirst(ctx context.Context, from io.Reader) (_ bool, err
 }
 
 // Import proposes the decisions that follow the first skip lines. It returns how many lines are done with, those included.
+// The caller must know that the cluster holds the skipped decisions, as a restore does by its segments' checksums.
 // Unless AtOnce is set, a batch is sent once the one before is decided, so among lines for one slot the first wins. Seals and rules
 // come last, and only if the file is whole: a seal would call each decision that is still missing "never decided".
 func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done int, err error) {
