@@ -35,8 +35,8 @@ the export was cut short.
 
 With TLS a win belongs to an identity, which an export gives as "owner". That is
 never guessed. For lines without one, as from another system or a cluster without
-TLS, give --identity or --plain-keys. For an older export, which has no header
-and gives each key as IDENTITY:KEY, give --joined-keys.
+TLS, give --identity or --plain-keys. For an export of a cluster with TLS and disk
+format 4, which gives each key as IDENTITY:KEY, give --joined-keys.
 
 A slot that is retired here stays retired. What the export gives as retired is
 retired here too; if this cluster holds slots there, that needs --yes. The export's
@@ -60,7 +60,7 @@ Exit codes:
 	_ = cmd.Flags().MarkDeprecated("skip", "and has no effect: every line is checked against the cluster") // the flag exists
 	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that owns the keys of lines that name no owner")
 	cmd.Flags().BoolVar(&o.keys.Plain, "plain-keys", false, "the keys of lines that name no owner have none, so any identity may retry them")
-	cmd.Flags().BoolVar(&o.keys.Joined, "joined-keys", false, "the keys of lines that name no owner are IDENTITY:KEY, as in an export without a header")
+	cmd.Flags().BoolVar(&o.keys.Joined, "joined-keys", false, "the keys of lines that name no owner are IDENTITY:KEY, as in an export of disk format 4")
 	// These three say what only the operator knows, and gain no speed. Each is off because a wrong owner tells the
 	// winner's retry that it lost. Give one when the import asks for it (journal/an-import-guesses-nothing.md).
 	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept owners that are no identity of this cluster")

@@ -37,7 +37,8 @@ type line struct {
 type proposal struct {
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
-	// Owner is the identity that won. It is empty for a key that only looks like IDENTITY:KEY, such as job:7.
+	// Owner is the identity that won. It is empty for a key that only looks like IDENTITY:KEY, such as job:7, and for
+	// one without an owner that is longer than a client can send.
 	Owner     *string `json:"owner,omitzero"`
 	Key       *string `json:"key,omitempty"`
 	KeyBase64 []byte  `json:"key_base64,omitempty"`
@@ -60,12 +61,22 @@ func (d Decision) Time() time.Time {
 // MarshalJSON implements json.Marshaler.
 func (d Decision) MarshalJSON() ([]byte, error) { return json.Marshal(d.line()) }
 
-func (d Decision) line() line { return line{d.Slot, proposalOf(d.Proposal)} }
+func (d Decision) line() line {
+	l := line{d.Slot, proposalOf(d.Proposal)}
+	// A node of disk format 4 gives the key 7 of billing as billing:7. To state that this has no owner would disown billing.
+	if _, _, looksOwned := paxos.SplitJoinedKey(d.Key); looksOwned && d.OwnerUnstated {
+		l.Owner = nil
+	}
+	return l
+}
+
+// maxStoredKey is the longest key that any release has stored: those of disk format 4 imported longer keys than a client can send.
+const maxStoredKey = topology.MaxLabel + len(":") + topology.MaxKey
 
 func proposalOf(from paxos.Proposal) (p proposal) {
 	p.Value, p.ValueBase64 = split(from.Value)
 	p.Key, p.KeyBase64 = split(from.Key)
-	if _, _, looksOwned := paxos.SplitJoinedKey(from.Key); looksOwned || from.Owner != "" {
+	if _, _, looksOwned := paxos.SplitJoinedKey(from.Key); looksOwned || from.Owner != "" || len(from.Key) > topology.MaxKey {
 		p.Owner, p.Joined = &from.Owner, from.Format4 == paxos.Joined
 	}
 	if from.At != 0 {
@@ -96,13 +107,9 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 		return fmt.Errorf(`"slot": %w`, err)
 	}
 	*d = Decision{Slot: l.Slot, OwnerUnstated: l.Owner == nil && !l.PlainKey}
-	longestKey := topology.MaxKey
-	if d.OwnerUnstated {
-		longestKey += topology.MaxLabel + len(":")
-	}
 	var badValue, badKey error
 	d.Value, badValue = join("value", l.Value, l.ValueBase64, 0, topology.MaxValue)
-	d.Key, badKey = join("key", l.Key, l.KeyBase64, 1, longestKey)
+	d.Key, badKey = join("key", l.Key, l.KeyBase64, 1, maxStoredKey)
 	d.At = uint64(max(0, l.At.UnixMilli()))
 	switch d.Owner = either(l.Owner, nil); {
 	case badValue != nil || badKey != nil:

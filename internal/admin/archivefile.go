@@ -12,6 +12,8 @@ import (
 	strict "github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 // An export begins with a header and ends with a trailer, so that one which was cut at the end of a line does not
@@ -59,7 +61,21 @@ type Line struct {
 	note *Note // in place of the Decision
 	// prefix is that of the export which holds the note.
 	prefix string
+	// exported is set between a header and its trailer.
+	exported bool
 }
+
+// toSend returns a copy of a decision's text. A key that is too long for a client needs a stated owner, to tell it from
+// a mistake, and release 0.2.0 exported it without one.
+func (l Line) toSend() []byte {
+	if l.exported && len(l.Key) > topology.MaxKey {
+		text, _ := l.MarshalJSON() // it was read from JSON
+		return text
+	}
+	return bytes.Clone(l.Text)
+}
+
+var errHalfCharacter = errors.New(`it is not valid UTF-16, or has the character U+FFFD, which stands for one that was lost. If that is meant, write it as \ufffd`)
 
 var errCutShort = errors.New("the export has a header and no trailer, so it was cut short and lacks decisions: export again")
 
@@ -77,14 +93,23 @@ func ReadLines(from io.Reader, skip int) iter.Seq2[Line, error] {
 // readLines also yields every note, skipped or not, and gives the text of each decision that it skips to skipped.
 func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
-		in := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
+		raw := bufio.NewReader(from)
+		mark, err := raw.Peek(2)
+		if err != nil && err != io.EOF {
+			yield(Line{}, err)
+			return
+		}
+		wide := string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+		in := bufio.NewScanner(transform.NewReader(raw, unicode.BOMOverride(transform.Nop)))
 		in.Buffer(nil, maxLine)
 		var l Line
 		var frames framing
 		for in.Scan() {
 			l.Number, l.Text = l.Number+1, bytes.TrimSpace(in.Bytes())
 			isDecision, err := frames.next(l.Text)
-			if l.note = nil; isDecision && isNote(l.Text) {
+			if l.note, l.exported = nil, frames.open; wide && bytes.Contains(l.Text, []byte("\ufffd")) {
+				err = errHalfCharacter // the decoder has no way to fail, and puts that in place of half a surrogate pair
+			} else if isDecision && isNote(l.Text) {
 				l.prefix = frames.prefix
 				if l.note, err = parseNote(l.Text); err == nil && !yield(l, nil) {
 					return

@@ -32,7 +32,7 @@ type Imported struct {
 
 // Keys is what an operator says of the keys of lines that name no owner. With TLS only the owner's retry wins, so an
 // import never guesses one. For example, billing:7 may be a token from another system, or the key 7 of the identity
-// billing in an export that has no header.
+// billing in an export of disk format 4.
 type Keys struct {
 	Identity string // owns them
 	Plain    bool   // nobody owns them, so the retry of any identity wins
@@ -56,8 +56,9 @@ func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) err
 		d := &decisions[i]
 		if err := k.findOwner(d, exists); err != nil {
 			return fmt.Errorf("slot %q: %w", d.Slot, err)
-		} else if len(d.Key) > topology.MaxKey {
-			return fmt.Errorf(`slot %q: "key" is longer than the %d bytes that a client can send`, d.Slot, topology.MaxKey)
+		} else if len(d.Key) > topology.MaxKey && d.OwnerUnstated && !k.Plain && !k.Joined {
+			return fmt.Errorf(`slot %q: "key" is longer than the %d bytes that a client can send, so its winner could not retry. `+
+				`To keep it all the same, add "owner": "" to its line`, d.Slot, topology.MaxKey)
 		} else if d.Owner != "" && exists != nil && !exists(d.Owner) && !k.Verbatim {
 			return fmt.Errorf("slot %q: its owner %s is not in %s, so the winner could not retry: "+
 				"make the identity first, or give --verbatim-keys if it is gone for good", d.Slot, d.Owner, access.AccessFile)
@@ -75,13 +76,13 @@ func (k Keys) findOwner(d *Decision, exists func(identity string) bool) error {
 	case k.Joined && d.OwnerUnstated:
 		return d.splitKey()
 	case likeOldExport:
-		return fmt.Errorf(`its key may begin with the identity %s, as in an export that has no header. If so, give --joined-keys. `+
-			`If not, give --plain-keys, or add "owner" to its line`, prefix)
+		return fmt.Errorf(`its key may begin with the identity %s, as in an export of a cluster with TLS and disk format 4 (see 'verdict --version'). `+
+			`If so, give --joined-keys. If not, give --plain-keys, or add "owner" to its line`, prefix)
 	case k.Identity != "":
 		d.Owner = k.Identity
 	case d.OwnerUnstated && exists != nil && (looksOwned || !k.Verbatim):
 		return errors.New(`its line has no "owner", and with TLS a win belongs to an identity. Name that with --identity, or give ` +
-			`--plain-keys to let any identity retry, or --joined-keys for the IDENTITY:KEY of an export that has no header`)
+			`--plain-keys to let any identity retry, or --joined-keys for the IDENTITY:KEY of a cluster with TLS and disk format 4`)
 	}
 	return nil
 }
@@ -198,7 +199,8 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 			retirements, bad = im.addRetirement(retirements, l)
 		case l.note == nil && (im.Omit == nil || !im.Omit(l.Slot)):
 			logs.note(l.Decision)
-			batch, size, last = append(batch, bytes.Clone(l.Text)), size+len(l.Text)+1, l.Number
+			text := l.toSend()
+			batch, size, last = append(batch, text), size+len(text)+1, l.Number
 		}
 		if bad != nil {
 			err = cmp.Or(send(0), bad)
