@@ -1,7 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"time"
@@ -29,7 +34,8 @@ which an import knows that it is whole. The cluster goes on deciding meanwhile.
 
 An export holds every decision that a client was told before it began, and some
 later ones. If a group stays unavailable it stops there, rather than leave a gap.
-With --output, FILE appears only once it is complete.
+With --output, FILE appears only once it is complete. A link is followed, and a
+named pipe or a device is written to like standard output.
 
 Lines without a slot name the retired spans, the sealed prefixes and the
 retention rules.
@@ -58,9 +64,43 @@ Exit codes:
 	return cmd
 }
 
+// resolveOutput leaves in o.output only a name that the finished export may be renamed to: a new one, or that of a
+// regular file itself. Anything else is returned as a stream, which stays open until the process ends.
+func (o *exportOptions) resolveOutput(cmd *cobra.Command) (stream io.Writer, err error) {
+	if o.output == "" && o.resume {
+		return nil, usagef("--resume needs the --output of the interrupted export")
+	} else if o.output == "" {
+		return cmd.OutOrStdout(), nil
+	}
+	if entry, err := os.Lstat(o.output); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil || entry.Mode().IsRegular() {
+		return nil, err
+	}
+	target, err := os.Stat(o.output)
+	if err != nil {
+		return nil, fmt.Errorf("%s is a link that leads to no file (%w): is its volume mounted? For the first export, give the file's own path", o.output, err)
+	}
+	stdout, _ := os.Stdout.Stat() // if that fails, no file is the same
+	isStdout := os.SameFile(target, stdout)
+	if target.Mode().IsRegular() && !isStdout {
+		o.output, err = filepath.EvalSymlinks(o.output)
+		return nil, err
+	}
+	path := o.output
+	switch o.output = ""; {
+	case o.resume:
+		return nil, usagef("--resume needs a regular file, and %s is none", path)
+	case isStdout:
+		return cmd.OutOrStdout(), nil
+	}
+	return os.OpenFile(path, os.O_WRONLY, 0)
+}
+
 func (o *exportOptions) run(cmd *cobra.Command) error {
-	if o.resume && o.output == "" {
-		return usagef("--resume needs the --output of the interrupted export")
+	stream, err := o.resolveOutput(cmd)
+	if err != nil {
+		return err
 	}
 	if o.output != "" && !o.resume {
 		if err := admin.DiscardPartial(o.output); err != nil {
@@ -93,7 +133,7 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 	}
 	var at admin.Position
 	if o.output == "" {
-		at, err = exporter.Export(cmd.Context(), at, cmd.OutOrStdout())
+		at, err = exporter.Export(cmd.Context(), at, stream)
 	} else {
 		at, err = exporter.ToFile(cmd.Context(), o.output, o.resume)
 	}
