@@ -75,12 +75,6 @@ func (b Books) Notes(prefix string) (notes []Note) {
 	return notes
 }
 
-// Notes is [Books.Notes] of the cluster's books.
-func (c *Client) Notes(ctx context.Context, prefix string) ([]Note, error) {
-	b, err := c.Books(ctx)
-	return b.Notes(prefix), err
-}
-
 // ApplyNote carries out a note in the client's cluster. A rule is added as paused, unless its prefix has one.
 func (c *Client) ApplyNote(ctx context.Context, n Note) (err error) {
 	switch quiet := func(books.Progress) {}; {

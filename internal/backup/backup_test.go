@@ -21,7 +21,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -42,7 +41,7 @@ func memFolder(t *testing.T) (Folder, *vfs.MemFS) {
 type ticking struct {
 	start  time.Time
 	behind time.Duration
-	notes  func() []admin.Note
+	books  func() admin.Books
 
 	clockAhead time.Duration
 }
@@ -75,16 +74,19 @@ func (c ticking) watch(ctx context.Context, q stream.WatchQuery) iter.Seq2[[]str
 	}
 }
 
+func (c ticking) source() Source {
+	return Source{Cluster: "old", Watch: c.watch, Books: func(context.Context) (admin.Books, error) {
+		if c.books == nil {
+			return admin.Books{}, nil
+		}
+		return c.books(), nil
+	}}
+}
+
 func (c ticking) backUp(t *testing.T, f Folder, lasts time.Duration, saved func(time.Time)) error {
 	ctx, cancel := context.WithTimeout(t.Context(), lasts)
 	defer cancel()
-	notes := func(context.Context, string) ([]admin.Note, error) {
-		if c.notes == nil {
-			return nil, nil
-		}
-		return c.notes(), nil
-	}
-	return Backup{Folder: f, Source: Source{Cluster: "old", Watch: c.watch, Notes: notes}, Saved: func(complete time.Time, _ int) { saved(complete) }}.Run(ctx)
+	return Backup{Folder: f, Source: c.source(), Saved: func(complete time.Time, _ int) { saved(complete) }}.Run(ctx)
 }
 
 // expectWhole checks that a folder is sound, and has every slot from before the time that it states.
@@ -156,12 +158,7 @@ func TestAFullDiskIsNamedAndNothingIsSkipped(t *testing.T) {
 func TestASealIsRecordedOnlyAfterAllThatWasDecidedBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sealedAt := time.Now().Add(7 * time.Second)
-		c := ticking{start: time.Now(), behind: 5 * time.Second, notes: func() []admin.Note {
-			if time.Now().Before(sealedAt) {
-				return nil
-			}
-			return []admin.Note{{Sealed: &stream.Span{Span: seal.Prefix("2")}}}
-		}}
+		c := ticking{start: time.Now(), behind: 5 * time.Second, books: sealing(sealedAt, sealedAt)}
 		f, _ := memFolder(t)
 		sealed := false
 		must(t, c.backUp(t, f, 20*time.Second, func(time.Time) {
@@ -347,7 +344,7 @@ func TestABackupKeepsItsOwnTimeAcrossNodesWhoseClocksDiffer(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		f, _ := memFolder(t)
-		source := Source{Cluster: "old", Watch: watch, Notes: func(context.Context, string) ([]admin.Note, error) { return nil, nil }}
+		source := Source{Cluster: "old", Watch: watch, Books: c.source().Books}
 		must(t, Backup{Folder: f, Source: source, Saved: func(time.Time, int) { c.expectWhole(t, f) }}.Run(ctx))
 		if r := c.expectWhole(t, f); time.Since(r.Complete) > 2*time.Second {
 			t.Errorf("at %v: %v", time.Now(), r)

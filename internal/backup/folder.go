@@ -37,11 +37,6 @@ func (f Folder) list() (all []segment, _ error) {
 	return all, err
 }
 
-// covers reports whether part was merged into s.
-func (s *segment) covers(part *segment) bool {
-	return s.first <= part.first && part.last <= s.last && s.last-s.first > part.last-part.first
-}
-
 // Report says what a folder holds.
 type Report struct {
 	Cluster   string `json:"cluster"`
@@ -54,60 +49,106 @@ type Report struct {
 	Books time.Time `json:"books,omitzero"`
 	// Conflicts are the slots that the cluster has decided twice.
 	Conflicts []string `json:"conflicts,omitempty"`
-	// Damage names each segment that is missing or unsound. The two times count only the segments before the first.
+	// Damage names each segment that is missing, unsound or of another backup. The two times count only the sound
+	// segments that follow each other from the first.
 	Damage []string `json:"damage,omitempty"`
 
 	sound     []segment
-	unbroken  int // so many of them come before any damage
+	unbroken  int  // so many of them follow each other from the first
+	broken    bool // those are not the whole backup
+	mixed     bool // some segments are of another backup
+	rules     []admin.Retention
 	conflicts []admin.Conflict
 }
 
 // Status reads only the names and the headers, so it finds no damage further into a file.
-func (f Folder) Status(ctx context.Context) (Report, error) { return f.survey(ctx, 0) }
+func (f Folder) Status(ctx context.Context) (Report, error) {
+	return f.survey(ctx, func(s *segment) error { return f.read(s, nil) })
+}
 
-// Verify reads every byte that a restore would.
-func (f Folder) Verify(ctx context.Context) (Report, error) { return f.survey(ctx, 1<<63-1) }
+// Verify reads every byte that a restore would, and parses every decision.
+func (f Folder) Verify(ctx context.Context) (Report, error) { return f.survey(ctx, f.parse) }
 
-// survey checks the whole of each segment that is smaller than checkBelow.
-func (f Folder) survey(ctx context.Context, checkBelow int64) (r Report, _ error) {
+// sorting divides a folder's segments. Each list has the latest first.
+type sorting struct {
+	Folder
+	check func(*segment) error
+
+	chain   []segment // sound, and covered by no sound one
+	strays  []segment // sound, and covered by one of another backup
+	unsound []unsound
+}
+
+type unsound struct {
+	segment
+	fault error
+}
+
+// take sorts a listing. An unsound segment gives way to its parts, if the folder still has any.
+func (o *sorting) take(ctx context.Context, listed []segment) {
+	var runs [][]segment // each is a segment, and then those that it covers
+	for _, s := range listed {
+		if last := len(runs) - 1; last >= 0 && runs[last][0].covers(&s) {
+			runs[last] = append(runs[last], s)
+		} else {
+			runs = append(runs, []segment{s})
+		}
+	}
+	for _, run := range slices.Backward(runs) { // a running backup will merge the latest segments away
+		whole, parts := run[0], run[1:]
+		if ctx.Err() != nil {
+			return
+		} else if fault := o.check(&whole); fault != nil {
+			o.take(ctx, parts)
+			o.unsound = append(o.unsound, unsound{whole, fault})
+			continue
+		}
+		o.chain = append(o.chain, whole)
+		for _, part := range parts { // one that cannot be read is not needed, and may just have been pruned
+			if o.read(&part, nil) != nil || whole.hasPart(&part) {
+				continue
+			} else if fault := o.check(&part); fault != nil {
+				o.unsound = append(o.unsound, unsound{part, fault})
+			} else {
+				o.strays = append(o.strays, part)
+			}
+		}
+	}
+}
+
+// survey takes a segment for sound if it passes check, which must read its header.
+func (f Folder) survey(ctx context.Context, check func(*segment) error) (r Report, _ error) {
 	all, err := f.list()
 	if err != nil {
 		return r, err
 	}
-	var chain []segment
+	found := sorting{Folder: f, check: check}
+	if found.take(ctx, all); ctx.Err() != nil {
+		return r, ctx.Err()
+	}
+	var named uint64 // the highest number of any file
 	for _, s := range all {
-		if len(chain) == 0 || !chain[len(chain)-1].covers(&s) {
-			chain = append(chain, s)
+		if s.first > named+1 {
+			r.Damage = append(r.Damage, fmt.Sprintf("segments %d to %d are missing", named+1, s.first-1))
+		}
+		named = max(named, s.last)
+	}
+	for _, s := range slices.Backward(found.unsound) {
+		r.Damage = append(r.Damage, fmt.Sprintf("%s: %v", s.name(), s.fault))
+	}
+	var before segment
+	for _, s := range slices.Backward(found.chain) {
+		r.Cluster = cmp.Or(r.Cluster, s.Cluster)
+		gap := s.first > before.last+1
+		mixed := s.Cluster != r.Cluster || s.first <= before.last || !gap && s.Follows != before.End
+		r.broken, before = r.broken || gap || mixed, s
+		if r.add(s, mixed); !r.broken {
+			r.Complete, r.Books, r.unbroken = s.Complete, s.Books, len(r.sound)
 		}
 	}
-	faults := make([]error, len(chain))
-	for i := range slices.Backward(chain) { // a running backup will merge the latest segments away
-		if faults[i] = f.read(&chain[i], nil); faults[i] == nil && chain[i].size < checkBelow {
-			faults[i] = f.check(&chain[i])
-		}
-		if ctx.Err() != nil {
-			return r, ctx.Err()
-		}
-	}
-	before, linked := &segment{}, true
-	for i := range chain {
-		s := &chain[i]
-		if s.first > before.last+1 {
-			r.Damage, linked = append(r.Damage, fmt.Sprintf("segments %d to %d are missing", before.last+1, s.first-1)), false
-		}
-		switch {
-		case faults[i] != nil:
-		case s.Cluster != cmp.Or(r.Cluster, s.Cluster):
-			faults[i] = fmt.Errorf("it is of cluster %s, and the earlier segments are of %s", s.Cluster, r.Cluster)
-		case s.first <= before.last || linked && s.Follows != before.End:
-			// Its decisions are the cluster's all the same, but some before them may be in neither backup.
-			r.Damage = append(r.Damage, s.name()+": it does not follow the segment before it, so two backups have been mixed")
-		}
-		if before, linked = s, faults[i] == nil; linked {
-			r.add(s)
-		} else {
-			r.Damage = append(r.Damage, fmt.Sprintf("%s: %v", s.name(), faults[i]))
-		}
+	r.broken, r.rules = r.broken || named > before.last, join(r.sound).Rules
+	for _, s := range found.strays {
+		r.add(s, true)
 	}
 	together := join(r.sound)
 	retired := setOf(together.Retired)
@@ -119,12 +160,16 @@ func (f Folder) survey(ctx context.Context, checkBelow int64) (r Report, _ error
 	return r, nil
 }
 
-func (r *Report) add(s *segment) {
-	r.Cluster, r.sound = s.Cluster, append(r.sound, *s)
-	r.Segments, r.Bytes, r.Decisions = len(r.sound), r.Bytes+s.size, r.Decisions+s.Decisions
-	if r.Damage == nil {
-		r.Complete, r.Books, r.unbroken = s.Complete, s.Books, len(r.sound)
+// add takes a sound segment, which may be of another backup than the one before it.
+func (r *Report) add(s segment, mixed bool) {
+	if r.mixed = r.mixed || mixed; s.Cluster != r.Cluster {
+		r.Damage = append(r.Damage, fmt.Sprintf("%s: it is of cluster %s, and the first segment is of %s", s.name(), s.Cluster, r.Cluster))
+		return
+	} else if mixed { // its decisions are the cluster's all the same, but some before them may be in neither backup
+		r.Damage = append(r.Damage, s.name()+": it does not follow the segment before it, so two backups have been mixed")
 	}
+	r.sound = append(r.sound, s)
+	r.Segments, r.Bytes, r.Decisions = len(r.sound), r.Bytes+s.size, r.Decisions+s.Decisions
 }
 
 // Stamp returns a time as backups and restores state it. It rounds down.
@@ -147,7 +192,7 @@ func (r Report) String() string {
 	switch {
 	case !r.Complete.IsZero():
 		text += "It is complete up to " + Stamp(r.Complete) + ".\n"
-	case r.Damage == nil:
+	case !r.broken:
 		text += "It is INCOMPLETE: its first copy of all decisions has not ended.\n"
 	default:
 		text += "It is complete up to no time.\n"

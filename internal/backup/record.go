@@ -21,7 +21,6 @@ import (
 
 const (
 	writeEvery = time.Second
-	booksEvery = 2 * time.Second
 	// maxPending is how many bytes of decisions may wait for the disk before the feed has to.
 	maxPending = 64 << 20
 )
@@ -31,8 +30,8 @@ type Source struct {
 	Cluster string
 	// Watch is the Go client's WatchBatches.
 	Watch func(context.Context, stream.WatchQuery) iter.Seq2[[]stream.Event, error]
-	// Notes and Inspect are those of an [admin.Client].
-	Notes   func(ctx context.Context, prefix string) ([]admin.Note, error)
+	// Books and Inspect are those of an [admin.Client].
+	Books   func(context.Context) (admin.Books, error)
 	Inspect func(ctx context.Context, slot string) (admin.Inspection, error)
 }
 
@@ -80,12 +79,21 @@ func (b Backup) Run(ctx context.Context) error {
 	defer stop()
 	all, running := errgroup.WithContext(running)
 	all.Go(func() error { return every(running, writeEvery, r.flush) })
+	tried := make(chan struct{})
 	all.Go(func() error {
-		defer stop()
 		if err := r.readBooks(running); err != nil {
 			return err
 		}
-		all.Go(func() error { return every(running, booksEvery, func() error { return r.readBooks(running) }) })
+		close(tried)
+		return every(running, booksEvery, func() error { return r.readBooks(running) })
+	})
+	all.Go(func() error {
+		defer stop()
+		select { // a first reading spares a second watch, but the other groups must not wait for a stopped control group
+		case <-tried:
+		case <-running.Done():
+		case <-time.After(writeEvery):
+		}
 		return r.follow(running)
 	})
 	all.Go(func() error {
@@ -103,7 +111,7 @@ func (b Backup) Run(ctx context.Context) error {
 	} else if b.UntilComplete && !r.caughtUp {
 		return ErrStopped
 	}
-	return w.merge(ctx) // a short run has had no time to
+	return cmp.Or(w.merge(ctx), w.audit()) // a short run has had no time to merge
 }
 
 func every(ctx context.Context, period time.Duration, do func() error) error {
@@ -141,33 +149,6 @@ type recorder struct {
 	news    bool
 }
 
-// reading is the cluster's seals and rules at some time.
-type reading struct {
-	began  time.Time
-	sealed []stream.Span
-	rules  []admin.Retention
-}
-
-func (r *recorder) readBooks(ctx context.Context) error {
-	read := &reading{began: time.Now().UTC()}
-	notes, err := r.Notes(ctx, "")
-	if _, passing := errors.AsType[admin.UnavailableError](err); ctx.Err() != nil {
-		return nil
-	} else if err != nil && (passing || r.books.Load() != nil) { // if a right has ended, the feed says so too
-		r.Waiting(fmt.Sprint("the seals cannot be read: ", err))
-		return nil
-	}
-	for _, note := range notes {
-		if note.Sealed != nil {
-			read.sealed = append(read.sealed, *note.Sealed)
-		} else if note.Retention != nil {
-			read.rules = append(read.rules, *note.Retention)
-		}
-	}
-	r.books.Store(read)
-	return err
-}
-
 // follow records the feed. A restored seal says that whatever the backup lacks under it was never decided. So a seal is
 // recorded only once the feed is complete up to a time after the seal was read. No clocks are compared for that: a
 // watch is complete only up to times after it began, so each new seal has the watch begin again, from its cursor.
@@ -180,10 +161,11 @@ func (r *recorder) follow(ctx context.Context) error {
 	return nil
 }
 
-// watch returns once it is complete, and the books have seals that the earlier reading lacks, or its clock is stale.
+// watch returns once it is complete, and the books have seals that the earlier reading lacks, or are complete for the
+// first time, or its clock is stale.
 func (r *recorder) watch(ctx context.Context, earlier *reading) error {
 	var taken *reading
-	r.clock = feedClock{began: time.Now()}
+	r.clock = feedClock{began: readClocks()}
 	for events, err := range r.Watch(ctx, stream.WatchQuery{Cursor: r.cursor, Whole: true}) {
 		if err == nil {
 			err = r.take(ctx, events)
@@ -197,12 +179,12 @@ func (r *recorder) watch(ctx context.Context, earlier *reading) error {
 			taken = r.takeBooks(earlier)
 		}
 		switch latest := r.books.Load(); {
-		case r.UntilComplete && r.caughtUp, latest != taken && len(r.newSeals(latest)) > 0:
+		case r.UntilComplete && r.caughtUp, latest != taken && (len(r.newSeals(latest)) > 0 || !r.caughtUp && !latest.complete().IsZero()):
 			return nil
 		case latest != taken:
 			taken = r.takeBooks(latest)
 		}
-		if r.clock.stale(r.rewatched) {
+		if r.clock.stale(readClocks(), r.rewatched) {
 			r.rewatched = time.Now()
 			return nil
 		}
@@ -218,8 +200,11 @@ func (r *recorder) takeBooks(books *reading) *reading {
 	seals := r.newSeals(books)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sealed, r.caughtUp, r.news = r.sealed.Merge(setOf(seals)), true, true
-	r.pending.Sealed, r.pending.Rules, r.pending.Books = append(r.pending.Sealed, seals...), books.rules, books.began
+	r.sealed, r.news = r.sealed.Merge(setOf(seals)), true
+	r.pending.Sealed, r.pending.Rules = append(r.pending.Sealed, seals...), books.rules
+	if complete := books.complete(); !complete.IsZero() {
+		r.pending.Books, r.caughtUp = complete, true
+	}
 	return books
 }
 
@@ -249,7 +234,7 @@ func (r *recorder) take(ctx context.Context, events []stream.Event) error {
 			h.Retired = append(h.Retired, *e.Retired)
 		case stream.ConflictEvent:
 		case stream.ProgressEvent:
-			complete := cmp.Or(r.clock.local(e.Complete), h.Complete)
+			complete := cmp.Or(r.clock.local(readClocks(), e.Complete), h.Complete)
 			if e.Cursor == h.Cursor && complete.Equal(h.Complete) {
 				continue // an outage adds no segments
 			}

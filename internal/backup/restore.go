@@ -95,9 +95,12 @@ func (r Restore) verify(ctx context.Context) (Report, error) {
 	switch r.Verified(report); {
 	case report.Segments == 0:
 		return report, fmt.Errorf("%w, and has no sound segment", ErrDamaged)
-	case report.Damage != nil && !r.AcceptDamage:
+	case report.mixed && !r.AcceptDamage:
+		return report, fmt.Errorf("%w: two backups are mixed in it, so nothing was loaded. Copy the one that you want into an empty folder. "+
+			"If there is no other copy, --accept-damage restores the segments of cluster %s, and no others", ErrDamaged, report.Cluster)
+	case report.broken && !r.AcceptDamage: // an unsound segment whose parts are all there lacks nothing
 		return report, fmt.Errorf("%w, so nothing was loaded. Copy those segments again. If no copy has them, --accept-damage restores the others", ErrDamaged)
-	case report.Damage == nil && report.Complete.IsZero():
+	case !report.broken && report.Complete.IsZero():
 		return report, errors.New("the backup was never complete, so decisions of any time may be missing, and nothing was loaded")
 	}
 	return report, nil
@@ -186,7 +189,7 @@ func (l *loading) frame(all header) (head []any, tail any) {
 	for _, span := range unbroken.Sealed {
 		head = append(head, admin.Note{Sealed: &span})
 	}
-	for _, rule := range all.Rules {
+	for _, rule := range l.report.rules {
 		head = append(head, admin.Note{Retention: &rule})
 	}
 	first, tail := admin.Frames(all.Cluster, len(head)+all.Decisions)

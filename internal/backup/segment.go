@@ -3,6 +3,7 @@
 //   - segment.go: one file of the folder
 //   - folder.go: which files make up the backup, and whether it is sound
 //   - record.go: follows the feed, and writes a segment each second
+//   - books.go: reads the seals and rules, and says as of when they are complete
 //   - writer.go: adds segments durably, and merges small ones
 //   - restore.go: imports the segments into a closed cluster
 //
@@ -41,6 +42,8 @@ const format = 1
 type header struct {
 	Format  int    `json:"verdict_backup"`
 	Cluster string `json:"cluster"`
+	// Backup is random, and the same in all of a folder's segments. A folder that release 0.2.0 began has none.
+	Backup string `json:"backup,omitempty"`
 	// End is random, and Follows is the End of the segment before. So segments of two backups never pass for one.
 	Follows string `json:"follows,omitempty"`
 	End     string `json:"end"`
@@ -59,7 +62,7 @@ type header struct {
 type place struct {
 	// Complete is as in the feed, and zero until the first copy of all decisions has ended.
 	Complete time.Time `json:"complete,omitzero"`
-	// Books is when the seals and the Rules were read, by the clock of the backup's machine.
+	// Books is a time such that the backup has every seal and rule from before it, by the clock of the backup's machine.
 	Books  time.Time         `json:"books,omitzero"`
 	Rules  []admin.Retention `json:"rules,omitempty"`
 	Cursor string            `json:"cursor"`
@@ -71,7 +74,7 @@ func join(segments []segment) (h header) {
 		return h
 	}
 	last := segments[len(segments)-1]
-	h = header{Format: format, Cluster: last.Cluster, Follows: segments[0].Follows, End: last.End, place: last.place}
+	h = header{Format: format, Cluster: last.Cluster, Backup: last.Backup, Follows: segments[0].Follows, End: last.End, place: last.place}
 	for _, s := range segments {
 		h.Decisions += s.Decisions
 		h.Retired, h.Sealed = append(h.Retired, s.Retired...), append(h.Sealed, s.Sealed...)
@@ -96,11 +99,12 @@ const inSet = seal.Retired
 
 func setOf(spans []stream.Span) *seal.Markers { return stream.SetOf(spans, inSet) }
 
-// segment is a file. Its size and header are set once it has been read.
+// segment is a file. Its size, time and header are set once it has been read.
 type segment struct {
 	first, last uint64
 	sum         string
 	size        int64
+	modified    time.Time
 	header
 }
 
@@ -121,6 +125,17 @@ func parseName(name string) (s segment, ok bool) {
 	s.last, _ = strconv.ParseUint(parts[2], 10, 64)
 	s.sum = parts[3]
 	return s, true
+}
+
+// covers reports whether part has numbers that were merged into s.
+func (s *segment) covers(part *segment) bool {
+	return s.first <= part.first && part.last <= s.last && s.last-s.first > part.last-part.first
+}
+
+// hasPart reports, from the two headers, whether a segment that s covers is of the same backup.
+func (s *segment) hasPart(part *segment) bool {
+	return part.Cluster == s.Cluster && part.Backup == s.Backup &&
+		(part.first > s.first || part.Follows == s.Follows) && (part.last < s.last || part.End == s.End)
 }
 
 func sumOf(h hash.Hash) string { return fmt.Sprintf("%.16x", h.Sum(nil)) }
@@ -150,7 +165,7 @@ func (f Folder) read(s *segment, body func(members *bufio.Reader) error) error {
 	}
 	sum := sha256.New()
 	in := bufio.NewReader(io.TeeReader(file, sum))
-	s.size = info.Size()
+	s.size, s.modified = info.Size(), info.ModTime()
 	s.header, err = readHeader(in)
 	if err == nil && body == nil {
 		return nil
@@ -184,16 +199,40 @@ func readHeader(in *bufio.Reader) (h header, _ error) {
 	return h, err
 }
 
-// unpack writes a segment's decisions.
-func (f Folder) unpack(s segment, to io.Writer) error {
-	return f.read(&s, func(members *bufio.Reader) error {
+// readLines is read for the text of a segment's decisions, if it has any.
+func (f Folder) readLines(s *segment, use func(lines io.Reader) error) error {
+	return f.read(s, func(members *bufio.Reader) error {
 		if s.Decisions == 0 {
 			return nil
 		}
 		lines, err := gzip.NewReader(members)
-		if err == nil {
-			_, err = io.Copy(to, lines)
+		if err != nil {
+			return err
 		}
+		return use(lines)
+	})
+}
+
+// unpack writes a segment's decisions.
+func (f Folder) unpack(s segment, to io.Writer) error {
+	return f.readLines(&s, func(lines io.Reader) error {
+		_, err := io.Copy(to, lines)
 		return err
+	})
+}
+
+// parse is check, and also reads each decision as a restore does.
+func (f Folder) parse(s *segment) error {
+	return f.readLines(s, func(lines io.Reader) error {
+		count := 0
+		for _, err := range admin.ReadLines(lines, 0) {
+			if count++; err != nil {
+				return err
+			}
+		}
+		if count != s.Decisions {
+			return fmt.Errorf("it has %d decisions, and its header says %d", count, s.Decisions)
+		}
+		return nil
 	})
 }

@@ -40,13 +40,19 @@ type writer struct {
 	Folder
 	cluster string
 
-	mu    sync.Mutex
-	chain []segment
+	mu      sync.Mutex
+	chain   []segment
+	merging [2]uint64 // the numbers of the latest merge, whose file appears before it is in the chain
 }
 
 // openWriter goes on with the backup in a folder, or begins one.
 func openWriter(ctx context.Context, f Folder, cluster string) (*writer, error) {
-	r, err := f.survey(ctx, fullBytes)
+	r, err := f.survey(ctx, func(s *segment) error {
+		if err := f.read(s, nil); err != nil || s.size >= fullBytes {
+			return err
+		}
+		return f.check(s)
+	})
 	switch {
 	case err != nil:
 		return nil, err
@@ -85,9 +91,15 @@ func (w *writer) latest() (s segment) {
 	return s
 }
 
-// append adds a segment. It fills in the header's format, cluster and links.
+// append adds a segment. It fills in the header's format, ids and links.
 func (w *writer) append(h header, lines []byte) error {
+	if err := w.audit(); err != nil {
+		return err
+	}
 	before := w.latest()
+	if h.Backup = before.Backup; before.last == 0 {
+		h.Backup = rand.Text()
+	}
 	h.Format, h.Cluster, h.Follows, h.End = format, w.cluster, before.End, rand.Text()
 	s := segment{first: before.last + 1, last: before.last + 1, header: h}
 	err := w.publish(&s, writeDraft, func(to io.Writer) error {
@@ -104,7 +116,36 @@ func (w *writer) append(h header, lines []byte) error {
 	return err
 }
 
-// publish writes a segment durably, and fills in its sum and size.
+// audit fails unless the path still leads to every segment of the chain, and to no rival of them. A new segment's time
+// speaks for all the earlier ones, which a job that expires old files, or a volume that is unmounted, may have taken away.
+func (w *writer) audit() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i := range w.chain {
+		s := w.chain[i]
+		info, err := w.FS.Stat(w.path(s.name()))
+		if err == nil && (info.Size() != s.size || !info.ModTime().Equal(s.modified)) {
+			err = w.check(&s)
+		}
+		if err != nil {
+			return w.explain(&s, err)
+		}
+		w.chain[i].modified = s.modified
+	}
+	all, err := w.list()
+	rest := w.chain
+	for _, s := range all {
+		for len(rest) > 0 && rest[0].last < s.first {
+			rest = rest[1:]
+		}
+		if own := len(rest) > 0 && (rest[0].sum == s.sum || rest[0].covers(&s)); !own && w.merging != [2]uint64{s.first, s.last} {
+			return fmt.Errorf("%w: %s is of another backup. Begin a backup in a new folder", ErrDamaged, w.path(s.name()))
+		}
+	}
+	return err
+}
+
+// publish writes a segment durably, and fills in its sum, size and time.
 func (w *writer) publish(s *segment, draft string, body func(io.Writer) error) error {
 	err := w.writeDraft(s, w.path(draft), body)
 	if err == nil {
@@ -148,7 +189,7 @@ func (w *writer) writeDraft(s *segment, path string, body func(io.Writer) error)
 	if err != nil {
 		return err
 	}
-	s.sum, s.size = sumOf(sum), info.Size()
+	s.sum, s.size, s.modified = sumOf(sum), info.Size(), info.ModTime()
 	return file.Sync()
 }
 
@@ -181,6 +222,9 @@ func (w *writer) merge(ctx context.Context) error {
 			break
 		}
 		merged := segment{first: chain[from].first, last: chain[to-1].last, header: join(chain[from:to])}
+		w.mu.Lock()
+		w.merging = [2]uint64{merged.first, merged.last}
+		w.mu.Unlock()
 		if err := w.publish(&merged, mergeDraft, func(out io.Writer) error { return w.copyBodies(out, chain[from:to]) }); err != nil {
 			return err
 		}
@@ -206,12 +250,13 @@ func (w *writer) copyBodies(to io.Writer, parts []segment) error {
 
 func (w *writer) explain(s *segment, err error) error {
 	if errors.Is(err, errChecksum) || errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w. %s", w.path(s.name()), err, mendIt)
+		return fmt.Errorf("%w: %s: %w. %s", ErrDamaged, w.path(s.name()), err, mendIt)
 	}
 	return err
 }
 
 // prune deletes the parts of the segments that were merged before a time, once it has read those back.
+// It leaves any file whose header does not show it to be such a part.
 func (w *writer) prune(before time.Time) error {
 	all, err := w.list()
 	for i := 0; i+1 < len(all) && err == nil; i++ {
@@ -225,7 +270,9 @@ func (w *writer) prune(before time.Time) error {
 			continue
 		}
 		for err = w.explain(merged, w.check(merged)); err == nil && i+1 < len(all) && merged.covers(&all[i+1]); i++ {
-			err = w.FS.Remove(w.path(all[i+1].name()))
+			if part := &all[i+1]; w.read(part, nil) == nil && merged.hasPart(part) {
+				err = w.FS.Remove(w.path(part.name()))
+			}
 		}
 	}
 	return err

@@ -1,0 +1,77 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// A seal that is under way has answered clients in some groups, while others may still decide. So a backup can neither
+// record it, nor claim to have all seals. It says that its seals are as of the last reading before that order appeared.
+// The same goes for a retirement, which seals first.
+
+const booksEvery = 2 * time.Second
+
+// reading is the cluster's finished seals and its rules at some time.
+type reading struct {
+	began  time.Time
+	sealed []stream.Span
+	rules  []admin.Retention
+	// underWay has, for each unfinished order, when the last reading without it began. That is zero if this run has had none.
+	underWay map[books.Order]time.Time
+}
+
+// complete returns a time of this run such that the reading has every seal which a client met before it, or else zero.
+func (read *reading) complete() time.Time {
+	earliest := read.began
+	for _, absent := range read.underWay {
+		if absent.Before(earliest) {
+			earliest = absent
+		}
+	}
+	return earliest
+}
+
+// lastWithout returns when the last reading up to this one began that lacked an order.
+func (read *reading) lastWithout(order books.Order) time.Time {
+	if read == nil {
+		return time.Time{}
+	} else if absent, known := read.underWay[order]; known {
+		return absent
+	}
+	return read.began
+}
+
+func (r *recorder) readBooks(ctx context.Context) error {
+	earlier, read := r.books.Load(), &reading{began: time.Now().UTC(), underWay: map[books.Order]time.Time{}}
+	ordered, err := r.Books(ctx)
+	if _, passing := errors.AsType[admin.UnavailableError](err); ctx.Err() != nil {
+		return nil
+	} else if err != nil && (passing || earlier != nil) { // if a right has ended, the feed says so too
+		r.Waiting(fmt.Sprint("the seals cannot be read: ", err))
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, note := range ordered.Notes("") {
+		if note.Sealed != nil {
+			read.sealed = append(read.sealed, *note.Sealed)
+		} else if note.Retention != nil {
+			read.rules = append(read.rules, *note.Retention)
+		}
+	}
+	for _, pending := range ordered.UnderWay {
+		if pending.Retire || pending.Span.Prefix != "" { // the seal of the whole cluster is never restored
+			read.underWay[pending.Order] = earlier.lastWithout(pending.Order)
+		}
+	}
+	if r.books.Store(read); read.complete().IsZero() {
+		r.Waiting("a seal or a retirement is under way: see 'verdict books'")
+	}
+	return nil
+}
