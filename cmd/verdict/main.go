@@ -71,7 +71,8 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
-	root := newRootCommand()
+	root, messages := newRootCommand(), process.OpenMessages(os.Stderr)
+	root.SetErr(messages)
 	root.InitDefaultCompletionCmd()
 	assignExitCodes(root)
 	cmd, err := root.ExecuteContextC(ctx)
@@ -79,8 +80,7 @@ func main() {
 		err = refuseHelpAsAnswer(cmd, os.Args[1:])
 	}
 	code, message := explain(cmd, err)
-	if message != "" { // even an empty write would block if a write of the log is blocked
-		fmt.Fprint(os.Stderr, message)
-	}
+	fmt.Fprint(messages, message)
+	messages.Close()
 	os.Exit(code)
 }

@@ -11,11 +11,16 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+
+	"github.com/verdict-project/verdict/internal/process"
 )
 
 // This file has what several subcommands need to print their results and show their progress.
 
 func isTerminal(stream any) bool {
+	if messages, ok := stream.(*process.Messages); ok {
+		stream = messages.File()
+	}
 	file, ok := stream.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
 }

@@ -74,7 +74,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	context.AfterFunc(machine, stop)
 	o.cfg.DrainAtStop = func() bool { return o.drainAtStop || machine.Err() != nil }
 	defer exitIfStuck(ctx)()
-	log, err := process.OpenLog(cmd.ErrOrStderr(), o.logFormat, o.logLevel)
+	log, err := process.OpenLog(os.Stderr, o.logFormat, o.logLevel)
 	if err != nil {
 		return exit(exitUsage, err)
 	}
