@@ -109,7 +109,7 @@ func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
 	go func() { _ = backend{client: c, deadline: time.Now().Add(mesh.Deadline)}.ping(ctx) }() // so that the first caller finds the client connected
 	// A caller of HTTP/1.1 dials just when answers are late, and growing the table of descriptors then stalls them all.
 	socket.MakeRoom()
-	server.ServeProxy(ctx, listener, maxConnections, slog.Default(), p.serve)
+	server.ServeProxy(ctx, listener, maxConnections, slog.Default(), c.Cluster, p.serve)
 }
 
 type proxy struct {
@@ -120,6 +120,7 @@ type proxy struct {
 }
 
 func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time, upload *server.Upload) {
+	w = namingWriter{w, p.backend.client}
 	if refusal := p.checkCaller(r); refusal != nil {
 		refusal.ServeHTTP(w, r)
 		return
@@ -127,7 +128,6 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	b := p.backend
 	b.deadline, b.upload = (&node.Request{Arrived: arrived}).DeadlineFrom(time.Now()), upload
 	b.paced = server.MayBePaced(r)
-	w = namingWriter{w, b.client}
 	if refusal := b.checkBinding(r); refusal != nil {
 		refusal.ServeHTTP(w, r)
 		return

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -106,6 +107,9 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 const fewRequests = 16
 
 func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *visitor, p *problem.Problem) {
+	if m.refuseBadTarget(s, r) {
+		return
+	}
 	x := &exchange{conn: m.conn, visitor: *who, arrived: m.arrival(), unread: m.conn.Unread()}
 	if !x.reserve(r) && (!isProbe(r.RequestURI) || s.Others() >= fewRequests) {
 		m.shed(s, r)
@@ -333,3 +337,12 @@ func (h *heads) shed(s *h2.Stream, r *http.Request) {
 
 // Oversized implements h2.Handler.
 func (h *heads) Oversized(s *h2.Stream) { s.Answer(h.headOf(errUnparsable.Kind), errUnparsable.Body) }
+
+// refuseBadTarget answers a request whose target is no URL, as HTTP/1.1 would, and reports whether it has.
+func (h *heads) refuseBadTarget(s *h2.Stream, r *http.Request) bool {
+	_, err := url.ParseRequestURI(r.RequestURI)
+	if err != nil {
+		s.Answer(h.headOf(errUnparsable.Kind), errUnparsable.Body)
+	}
+	return err != nil
+}

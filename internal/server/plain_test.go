@@ -2,7 +2,9 @@ package server_test
 
 import (
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -104,4 +106,43 @@ func TestPipelinedRequestsAreAnsweredInOrder(t *testing.T) {
 	a.read("owner?wait=500ms").isProblem(404, "undecided")
 	a.stop()
 	c.receive().isProblem(503, "unavailable")
+}
+
+func TestAValueThatLooksLikeHeadersSpoilsNoRequest(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	chunked := func(slot, value string, headers ...string) string {
+		return head("PUT", "/v1/slots/"+slot, append(headers, "Transfer-Encoding: chunked")...) + fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(value), value)
+	}
+	for i, value := range []string{"x\ncontent-length: 1\ntransfer-encoding: x\n", "\ncontent-length: 99999\n\n", "\ncontent-length: 9"} {
+		slot := fmt.Sprint(i)
+		c := a.dial().send(put("/v1/slots/a"+slot, value) + chunked("b"+slot, value) + chunked("c"+slot, value) +
+			head("PUT", "/v1/slots/d"+slot, fmt.Sprint("Content-Length:\r\n   ", len(value))) + value + chunked("e"+slot, value, "Content-Length: 3"))
+		for range 4 {
+			c.receive().is(201, value)
+		}
+		c.receive().has("either Content-Length or")
+	}
+}
+
+func TestAForwardedValueNeedsItsLength(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	for _, inHTTP2 := range []bool{false, true} {
+		transport := &http.Transport{Protocols: new(http.Protocols)}
+		transport.Protocols.SetUnencryptedHTTP2(inHTTP2)
+		defer transport.CloseIdleConnections()
+		for header, want := range map[string]int{"X-Forwarded-For": 400, "Forwarded": 400, "Via": 400, "X-Other": 201} {
+			slot := fmt.Sprint(header, inHTTP2)
+			request, err := http.NewRequest("PUT", "http://"+a.addr+"/v1/slots/"+slot, io.MultiReader(strings.NewReader("streamed")))
+			must(t, err)
+			request.Header.Set(header, "192.0.2.1")
+			response, err := transport.RoundTrip(request)
+			must(t, err)
+			if response.Body.Close(); response.StatusCode != want || (a.read(slot).StatusCode == 200) != (want == 201) {
+				t.Errorf("%s: got %d, want %d", slot, response.StatusCode, want)
+			}
+		}
+	}
+	a.propose("whole", "v", "X-Forwarded-For: 192.0.2.1").is(201, "v")
 }

@@ -19,14 +19,13 @@ type ProxyHandler func(w http.ResponseWriter, r *http.Request, arrived time.Time
 
 // ServeProxy serves the proxy's handler as a node without TLS is served: with the same checks of a request's
 // length, and the same watch on the process's memory. It returns as [Server.Serve] does.
-func ServeProxy(ctx context.Context, listener net.Listener, maxConns int, log *slog.Logger, handler ProxyHandler) {
-	heads := newHeads(http.Header{})
+func ServeProxy(ctx context.Context, listener net.Listener, maxConns int, log *slog.Logger, cluster func() string, handler ProxyHandler) {
 	edge.NewPort(listener, edge.Config{
-		MaxConns: maxConns, Log: log, Refusals: refusals(nil),
+		MaxConns: maxConns, Log: log, Refusals: refusals(cluster),
 		BatchGap: func() time.Duration { return 0 }, Busy: func() bool { return true },
 		HTTP1: func(c *edge.Conn, w http.ResponseWriter, r *http.Request) { handler.serve(c, w, r, c.Arrival(1)) },
 		HTTP2: func(c *edge.Conn) h2.Handler {
-			return &proxyMultiplexer{heads: heads, conn: c, log: log, handler: handler}
+			return &proxyMultiplexer{heads: newHeads(naming(cluster())), conn: c, log: log, handler: handler}
 		},
 	}).Serve(ctx)
 }
@@ -57,6 +56,9 @@ type proxyMultiplexer struct {
 
 // Open reserves what a request takes until the proxy's own budget covers it.
 func (m *proxyMultiplexer) Open(s *h2.Stream, r *http.Request) {
+	if m.refuseBadTarget(s, r) {
+		return
+	}
 	memory := new(edge.Reservation)
 	if memory.Open(m.conn, nil); !memory.Grow(requestBytes/4 + largeHeaderBytes(r)) {
 		m.shed(s, r)

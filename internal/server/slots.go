@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -229,7 +230,22 @@ func (req *slotRequest) readHead(r *http.Request, name, query string) (p *proble
 	if kinds := r.Header["Content-Type"]; kinds != nil {
 		req.contentType = kinds[0]
 	}
+	if r.Header["Content-Length"] == nil && isForwarded(r) {
+		return errForwardedWithoutLength
+	}
 	return checkBodyHeaders(r)
+}
+
+// A value has no end mark of its own. If its caller leaves, a balancer may end the body where it stands, as HAProxy does in
+// HTTP/2. Only a stated length then shows that the rest is missing.
+var errForwardedWithoutLength = problem.BadRequest.Because("a value that comes through a load balancer needs a Content-Length, " +
+	"or a part of it could be decided; send one, or have the balancer add it. Nothing was proposed")
+
+var forwardingHeaders = []string{"X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip", "Forwarded", "Via"}
+
+// isForwarded reports whether a load balancer says that it has passed the request on.
+func isForwarded(r *http.Request) bool {
+	return slices.ContainsFunc(forwardingHeaders, func(name string) bool { return r.Header[name] != nil })
 }
 
 // takeBody completes req with its whole body, which is empty for a read, and checks it.

@@ -101,7 +101,7 @@ func (a *acceptor) run() {
 			a.serving.Go(func() { a.serve(c) })
 		default:
 			if a.tls == nil { // a handshake is too dear to spend on a refusal
-				_, _ = tcp.Write(a.conns.refusals.TooManyConns.LastResponse()) // a new socket has room for it
+				_, _ = tcp.Write(a.conns.refusals.TooManyConns.LastResponse(a.conns.refusals.header())) // a new socket has room for it
 			}
 			tcp.Close()
 		}

@@ -19,6 +19,10 @@ type backpressure struct {
 // pauses is a run of them, each within a second of the one before.
 type pauses struct{ since, until time.Time }
 
+// A gap of more than minRest between two pauses shows that the socket had no backlog. It does not count towards the run's
+// length, and takes as much off it. So bursts that keep to the rate on average are never taken for a flood.
+const minRest = 100 * time.Millisecond
+
 func (p *pauses) active() bool { return p != nil && time.Since(p.until) <= time.Second }
 
 var errFlooding = errors.New("the connection has long been far over its identity's rate limit")
@@ -86,7 +90,11 @@ func (b *backpressure) pause(delay time.Duration) {
 		now := time.Now()
 		run := pauses{since: now, until: now.Add(delay)}
 		if before := b.paused.Load(); before.active() {
-			run.since = before.since
+			throttled := now.Sub(before.since)
+			if gap := now.Sub(before.until); gap > minRest {
+				throttled = max(throttled-2*gap, 0)
+			}
+			run.since = now.Add(-throttled)
 		}
 		b.paused.Store(&run)
 	}

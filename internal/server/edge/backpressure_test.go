@@ -74,3 +74,16 @@ func TestTwoPausesFarApartAreNoLastingFlood(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstsThatEachMeetAShortPauseAreNoFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b backpressure
+		for i := range 10_000 {
+			b.pause(40 * time.Millisecond)
+			if _, ok := b.await(nil); !ok {
+				t.Fatalf("burst %d closed the connection", i+1)
+			}
+			time.Sleep(800 * time.Millisecond)
+		}
+	})
+}

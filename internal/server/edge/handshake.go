@@ -26,7 +26,7 @@ func (a *acceptor) handshake(c *Conn) (*tls.Conn, error) {
 		c.measured = c.set.handshakes.storm.measure(c.admitted, socket.Inspect(c.Conn).RoundTrip)
 	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
-		_, _ = c.Write(c.set.refusals.NeedsTLS.LastResponse())
+		_, _ = c.Write(c.set.refusals.NeedsTLS.LastResponse(c.set.refusals.header()))
 		_ = linger(c)
 	}
 	c.chain = access.NewChain(secure.ConnectionState().PeerCertificates)

@@ -21,9 +21,9 @@ func newHTTP1Server(log *slog.Logger, handler func(*Conn, http.ResponseWriter, *
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			c := r.Context().Value(connKey{}).(*Conn)
 			defer ContainPanic(log, c)
-			if refusal := c.begin(r); refusal != nil {
+			if refusal := c.begin(w, r); refusal != nil {
 				w.Header().Set("Connection", "close") // what follows may be a request that a proxy took for part of this one
-				maps.Copy(w.Header(), c.set.refusals.Header)
+				maps.Copy(w.Header(), c.set.refusals.header())
 				refusal.ServeHTTP(w, r)
 				return
 			}
@@ -71,21 +71,26 @@ func noteState(served net.Conn, state http.ConnState) {
 	h := served.(*servedConn)
 	h.base.ResetReceived()
 	h.answering.Store(false)
+	h.endRequest()
 	// The next request may lie in net/http's buffer, and is then parsed without a read.
 	_ = h.base.noteArrival(readWeight, parsedBytes*bufferBytes) // a closed connection ends at its next read or write
 }
 
 // begin notes that a request has reached its handler. It refuses one whose headers give its
 // length in two ways (see [servedConn]).
-func (c *Conn) begin(r *http.Request) Refusal {
+func (c *Conn) begin(w http.ResponseWriter, r *http.Request) Refusal {
 	h := c.served
 	h.answering.Store(true)
 	c.expect(0)
-	switch {
+	switch head := h.head.Load(); {
 	case r.ProtoMajor != 1: // net/http passes "PRI * HTTP/2.0" on, and then goes on in HTTP/1
 		return c.set.refusals.Unparsable
-	case r.TransferEncoding != nil && h.sawBothLengths.Load() || r.ProtoMinor == 0 && h.sawEncoding.Load():
+	case head&hasEncoding != 0 && (head&hasLength != 0 || r.ProtoMinor == 0):
 		return c.set.refusals.TwoLengths
+	case head == 0: // net/http has read ahead into this request, as it does after a trailer that ends in a bare LF
+		if w.Header().Set("Connection", "close"); r.TransferEncoding != nil || r.ProtoMinor == 0 {
+			return c.set.refusals.TwoLengths
+		}
 	}
 	return nil
 }
@@ -98,8 +103,7 @@ func (c *Conn) begin(r *http.Request) Refusal {
 //
 // Second, net/http silently drops Content-Length if there is a Transfer-Encoding, and drops Transfer-Encoding in
 // HTTP/1.0. A sender or proxy that meant the other header would have the wrong bytes decided (request smuggling).
-// So servedConn watches for those header names in the raw input. A value that holds such lines can cause a false
-// alarm, which refuses only a request that is chunked or in HTTP/1.0.
+// So servedConn watches for those header names in the raw input (framing.go).
 type servedConn struct {
 	net.Conn
 	base   *Conn
@@ -110,13 +114,8 @@ type servedConn struct {
 
 	requests context.Context // for a node's handlers, in place of net/http's: see inputEnded
 
-	line                        []byte // the start of the line being read
-	lineBytes                   int    // of that line and those before it, since the last empty one
-	hasLength, hasEncoding      bool   // among the lines since the last empty one
-	sawEncoding, sawBothLengths atomic.Bool
+	framing
 }
-
-const lengthHeader, encodingHeader = "content-length:", "transfer-encoding:"
 
 func (c *servedConn) Read(b []byte) (int, error) {
 	c.base.expect(0)
@@ -149,7 +148,7 @@ func (c *servedConn) meter(input []byte, before int) error {
 	switch {
 	case !c.answering.Load(): // this may be the end of a request's headers
 		weight, headers = max(weight, int(min(pending, checkBytes))), before+len(input)
-	case c.sawEncoding.Load() && !c.switched.Load():
+	case c.inChunks() && !c.switched.Load():
 		headers = min(before+len(input), bufferBytes)
 	}
 	return c.base.noteArrival(weight, parsedBytes*headers)
@@ -195,36 +194,12 @@ func (c *servedConn) inputEnded() {
 	}
 }
 
-// watchLengths looks at the lines of input, and returns how much of it net/http may have. After
-// a Transfer-Encoding it stops at each empty line, so that no request is blamed for the next.
+// watchLengths returns how much of the input net/http may have.
 func (c *servedConn) watchLengths(input []byte) (passed int) {
 	if c.switched.Load() {
 		return len(input)
 	}
-	begins := func(name string) bool { return bytes.EqualFold(c.line[:min(len(name), len(c.line))], []byte(name)) }
-	for part := range bytes.Lines(input) {
-		passed += len(part)
-		c.lineBytes = min(c.lineBytes+len(part), MaxHeaderBytes)
-		c.line = append(c.line, part[:min(len(part), len(encodingHeader)-len(c.line))]...)
-		switch {
-		case part[len(part)-1] != '\n':
-			return passed
-		case string(c.line) == "\r\n" || string(c.line) == "\n":
-			c.hasLength, c.hasEncoding, c.line, c.lineBytes = false, false, c.line[:0], 0
-			if c.sawEncoding.Load() {
-				return passed
-			}
-		case begins(lengthHeader):
-			c.hasLength = true
-		case begins(encodingHeader):
-			c.hasEncoding = true
-			c.sawEncoding.Store(true)
-		}
-		if c.line = c.line[:0]; c.hasLength && c.hasEncoding {
-			c.sawBothLengths.Store(true)
-		}
-	}
-	return passed
+	return c.follow(input)
 }
 
 func (c *servedConn) Write(b []byte) (int, error) {
@@ -238,7 +213,7 @@ func (c *servedConn) Write(b []byte) (int, error) {
 	c.base.expect(0)
 	var err error
 	if !agreedHTTP2(c.Conn) { // or else the client could not read it
-		_, err = c.Conn.Write(c.base.set.refusals.Unparsable.LastResponse())
+		_, err = c.Conn.Write(c.base.set.refusals.Unparsable.LastResponse(c.base.set.refusals.header()))
 	}
 	if half, ok := c.Conn.(halfCloser); ok {
 		_ = half.CloseWrite() // the connection is closed after the linger in any case

@@ -64,15 +64,22 @@ type Config struct {
 // Refusals are the answers that a Port gives by itself, in HTTP/1.
 type Refusals struct {
 	TooManyConns, NeedsTLS, Unparsable, TwoLengths Refusal
-	// Header is added to those that answer a request which net/http could parse.
-	Header http.Header
+	// Header, unless nil, returns the headers to add to each.
+	Header func() http.Header
+}
+
+func (r *Refusals) header() http.Header {
+	if r.Header == nil {
+		return nil
+	}
+	return r.Header()
 }
 
 // A Refusal is an error to tell a client.
 type Refusal interface {
 	http.Handler
 	// LastResponse returns it as the last answer on a connection that reaches no handler.
-	LastResponse() []byte
+	LastResponse(more http.Header) []byte
 }
 
 // Port serves the clients that connect to one listener.

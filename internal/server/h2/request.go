@@ -26,7 +26,7 @@ type headerBlock struct {
 	pseudo     uint8 // a bit for each pseudo-header that has come
 	fields     int   // the other headers
 	size       int   // decoded, as SETTINGS_MAX_HEADER_LIST_SIZE counts
-	sent       int   // as it came, with the frames' own headers
+	sent       int   // as it came, and a weight for each frame
 }
 
 const (
@@ -34,8 +34,9 @@ const (
 	usualFields = 32
 	usualName   = 64
 	// A block of up to oversizeFactor times the limit is decoded and refused, which costs only its own request. A larger one
-	// ends the connection, since no later block can be decoded without it.
-	oversizeFactor = 4
+	// ends the connection, since no later block can be decoded without it. The factor exceeds what fits into HAProxy's
+	// buffer, because callers share that balancer's connections.
+	oversizeFactor = 8
 )
 
 func (b *headerBlock) init(limit int, remote string) {
@@ -62,8 +63,8 @@ func (b *headerBlock) forget() {
 }
 
 func (b *headerBlock) decode(fragment []byte, last bool) error {
-	const frameHeaderBytes = 9
-	if b.sent += frameHeaderBytes + len(fragment); b.sent > oversizeFactor*b.limit {
+	const frameWeight = 18 // so that empty frames end too
+	if b.sent += frameWeight + len(fragment); b.sent > oversizeFactor*b.limit {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
 	_, err := b.decoder.Write(fragment)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -90,9 +91,10 @@ func (p *Problem) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 }
 
 // LastResponse returns p in HTTP/1.1, as the last answer on a connection that reaches no handler.
-func (p *Problem) LastResponse() []byte {
+func (p *Problem) LastResponse(more http.Header) []byte {
 	answer := http.Response{StatusCode: p.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true, Header: http.Header{},
 		ContentLength: int64(len(p.Body)), Body: io.NopCloser(strings.NewReader(p.Body))}
+	maps.Copy(answer.Header, more)
 	p.describe(answer.Header)
 	var b bytes.Buffer
 	_ = answer.Write(&b) // a buffer takes everything

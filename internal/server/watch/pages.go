@@ -20,7 +20,8 @@ import (
 
 const (
 	keptFor = 10 * time.Second
-	// The feeds between polls may take roomBetweenPolls. Each counts for feedBytes, and pageCopies times its last page.
+	// The feeds between polls may take roomBetweenPolls. Each counts for feedBytes, and pageCopies times its last page and
+	// the events that have come since. One that does not fit is ended, and its next poll goes on from the cursor.
 	roomBetweenPolls, feedBytes, pageCopies = 128 << 20, 32 << 10, 4
 	// The first page of a feed goes on until the feed has caught up, or for firstWait, or until it has pageBytes and a
 	// later cursor. So a client makes progress even if a load balancer never sends it to one node twice.
@@ -54,11 +55,15 @@ type feed struct {
 	events chan []stream.Event
 	err    error // why events was closed
 	stop   context.CancelFunc
+
+	// These are guarded by Pages.mu.
+	unread int    // bytes of the events that no page has taken
+	keptBy *claim // nil during a poll
+	bytes  int    // that it counts for while it is kept
 	expiry *time.Timer
-	bytes  int
 }
 
-func open(source Source, q stream.WatchQuery) *feed {
+func (p *Pages) open(source Source, q stream.WatchQuery) *feed {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &feed{events: make(chan []stream.Event, 4), err: context.Canceled, stop: stop}
 	go func() {
@@ -67,6 +72,9 @@ func open(source Source, q stream.WatchQuery) *feed {
 		for events, err := range source(ctx, q) {
 			if err != nil {
 				f.err = err
+				return
+			}
+			if p.addUnread(f, sizeOf(events)); ctx.Err() != nil {
 				return
 			}
 			select {
@@ -79,47 +87,68 @@ func open(source Source, q stream.WatchQuery) *feed {
 	return f
 }
 
+// addUnread counts events that have come, or with a negative number those that a page has taken.
+func (p *Pages) addUnread(f *feed, bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if f.unread += bytes; f.keptBy != nil {
+		p.charge(f, pageCopies*bytes)
+	}
+}
+
+// charge adds to what a kept feed counts for, and ends it if there is no room. It needs p.mu.
+func (p *Pages) charge(f *feed, bytes int) {
+	f.bytes += bytes
+	if p.bytes += bytes; p.bytes > roomBetweenPolls {
+		p.release(f)
+		f.stop()
+	}
+}
+
+// release needs p.mu.
+func (p *Pages) release(f *feed) {
+	delete(p.kept, *f.keptBy)
+	f.expiry.Stop()
+	p.bytes, f.bytes, f.keptBy = p.bytes-f.bytes, 0, nil
+}
+
 func (p *Pages) take(by claim) *feed {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	f := p.kept[by]
-	if delete(p.kept, by); f != nil {
-		f.expiry.Stop()
-		p.bytes -= f.bytes
+	if f != nil {
+		p.release(f)
 	}
 	return f
 }
 
-func (p *Pages) keep(by claim, f *feed) {
+func (p *Pages) keep(by claim, f *feed, lastPage int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.bytes+f.bytes > roomBetweenPolls {
-		f.stop()
-		return
-	} else if p.kept == nil {
+	if p.kept == nil {
 		p.kept = map[claim]*feed{}
 	}
-	p.bytes += f.bytes
-	p.kept[by], f.expiry = f, time.AfterFunc(keptFor, func() {
-		if p.take(by) != nil {
-			f.stop()
+	p.kept[by], f.keptBy, f.expiry = f, &by, time.AfterFunc(keptFor, func() {
+		if expired := p.take(by); expired != nil {
+			expired.stop()
 		}
 	})
+	p.charge(f, feedBytes+pageCopies*(lastPage+f.unread))
 }
 
 // Serve answers with one page, or else returns why it has written nothing.
 func (p *Pages) Serve(ctx context.Context, w http.ResponseWriter, c *Call) error {
 	cursor, ticket := cutTicket(c.Cursor)
-	page := page{feed: p.take(c.claim(cursor, ticket)), progress: stream.Event{Kind: stream.ProgressEvent, Cursor: cursor}}
+	page := page{of: p, feed: p.take(c.claim(cursor, ticket)), progress: stream.Event{Kind: stream.ProgressEvent, Cursor: cursor}}
 	if page.first = page.feed == nil; page.first {
-		page.feed, c.Wait = open(c.Source, c.WatchQuery), max(c.Wait, firstWait)
+		page.feed, c.Wait = p.open(c.Source, c.WatchQuery), max(c.Wait, firstWait)
 	}
 	if err := cmp.Or(page.fill(ctx, c), c.Check()); err != nil {
 		page.stop()
 		return err
 	}
-	ticket, page.bytes = rand.Text(), feedBytes+pageCopies*min(len(page.body), pageBytes)
-	p.keep(c.claim(page.progress.Cursor, ticket), page.feed)
+	ticket = rand.Text()
+	p.keep(c.claim(page.progress.Cursor, ticket), page.feed, min(len(page.body), pageBytes))
 	page.progress.Cursor += "." + ticket
 
 	b := append(append([]byte(`{"events":[`), page.body...), ']', ',')
@@ -132,6 +161,7 @@ func (p *Pages) Serve(ctx context.Context, w http.ResponseWriter, c *Call) error
 
 type page struct {
 	*feed
+	of       *Pages
 	first    bool
 	body     []byte // its events
 	progress stream.Event
@@ -154,6 +184,7 @@ func (p *page) fill(ctx context.Context, c *Call) error {
 			if !open {
 				return p.err
 			}
+			p.of.addUnread(p.feed, -sizeOf(events))
 			p.add(events)
 			if err := c.pass(pageCopies * len(p.body)); err != nil {
 				return err

@@ -59,3 +59,30 @@ func TestAPollGoesOnWithoutRepeatsOnceAndOnlyForItsOwnReader(t *testing.T) {
 		}
 	})
 }
+
+func TestFeedsBetweenPollsCountTheEventsThatComeMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var held atomic.Int64
+		large := []stream.Event{{Kind: stream.DecisionEvent, Listed: stream.Listed{Value: make([]byte, 256<<10)}}}
+		source := func(context.Context, stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+			return func(yield func([]stream.Event, error) bool) {
+				more := yield([]stream.Event{{Kind: stream.DecisionEvent}, {Kind: stream.ProgressEvent, Cursor: "start", Complete: time.Now()}}, nil)
+				for time.Sleep(time.Second); more; more = yield(large, nil) {
+					held.Add(256 << 10)
+					defer held.Add(-256 << 10)
+				}
+			}
+		}
+		var pages watch.Pages
+		for range 1000 {
+			call := &watch.Call{Source: source, Check: t.Context().Err, Reserve: func(int) error { return nil }}
+			if err := pages.Serve(t.Context(), httptest.NewRecorder(), call); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if time.Sleep(2 * time.Second); held.Load() == 0 || held.Load() > 128<<20 {
+			t.Errorf("the feeds hold %d MiB between their polls", held.Load()>>20)
+		}
+		time.Sleep(time.Minute)
+	})
+}

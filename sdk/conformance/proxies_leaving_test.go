@@ -1,0 +1,105 @@
+package conformance
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+// The ways in which a caller in HTTP/2 can leave.
+var departures = map[string]func(net.Conn, *http2.Framer){
+	"reset":      func(_ net.Conn, frames *http2.Framer) { _ = frames.WriteRSTStream(1, http2.ErrCodeCancel) },
+	"close":      func(conn net.Conn, _ *http2.Framer) { conn.Close() },
+	"half-close": func(conn net.Conn, _ *http2.Framer) { _ = conn.(*tls.Conn).CloseWrite() },
+}
+
+func TestHAProxyDecidesAStreamedValueWholeOrNotAtAll(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
+	const parts = 4
+	part, key := strings.Repeat("x", 15000), []string{"idempotency-key", "k"}
+	whole := strings.Repeat(part, parts)
+	ended := map[string]bool{}
+	for round := range 30 {
+		stayed := fmt.Sprint("stayed/", round) // which also keeps connections to the nodes open
+		frames := c.beginInHTTP2(t, address, stayed, key, false)
+		for i := range parts {
+			must(t, frames.WriteData(1, i == parts-1, []byte(part)))
+		}
+		awaitAnswer(frames)
+		c.holds(stayed).is(t, "value", whole)
+		for way, leave := range departures {
+			slot, conn, sent := fmt.Sprint(way, "/", round), c.dial(t, address, "h2"), min(round%10, parts)
+			frames := c.beginOn(conn, slot, key, false)
+			for range sent {
+				must(t, frames.WriteData(1, false, []byte(part)))
+			}
+			time.Sleep(time.Duration(round%3) * 5 * time.Millisecond)
+			if ended[slot] = sent == parts; ended[slot] {
+				must(t, frames.WriteData(1, true, nil))
+			}
+			leave(conn, frames)
+		}
+	}
+	for slot, ended := range ended {
+		if got := c.holds(slot); ended && got.kind() == "value" {
+			got.is(t, "value", whole)
+		} else {
+			got.is(t, "Undecided")
+		}
+	}
+}
+
+func TestHAProxyEndsTheWaitOfACallerThatHasGone(t *testing.T) {
+	c, f, address := startHAProxyBeforeAFront(t)
+	var open atomic.Int64
+	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+		open.Add(1)
+		defer open.Add(-1)
+		select {
+		case <-r.Context().Done():
+		case <-t.Context().Done():
+		}
+		return true
+	})
+	conn := c.dial(t, address, "http/1.1")
+	io.WriteString(conn, "GET /v1/slots/s?wait=24h HTTP/1.1\r\nHost: verdict\r\n\r\n")
+	eventually(t, "the wait has begun", func() bool { return open.Load() == 1 })
+	conn.Close()
+	eventually(t, "the wait has ended", func() bool { return open.Load() == 0 })
+}
+
+func TestHugeHeadersThroughHAProxyEndNobodyElsesCall(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	onlyOneNode := []string{"10.0.0.2:7400", c.Nodes[0].Addr + " disabled", "10.0.0.3:7400", c.Nodes[0].Addr + " disabled"}
+	// Without the file's own limit, since the node must cope by itself.
+	address, _ := c.startProxy(t, "haproxy.cfg", slices.Concat(withoutChecks(), oneThread, onlyOneNode, []string{"length gt 20480", "length gt 999999"})...)
+	wait := func(headers string) *bufio.Reader {
+		conn := c.dial(t, address, "http/1.1")
+		fmt.Fprintf(conn, "GET /v1/slots/s?wait=1h HTTP/1.1\r\nHost: verdict\r\n%s\r\n", headers)
+		return bufio.NewReader(conn)
+	}
+	expect := func(answers *bufio.Reader, status string) {
+		if line, err := answers.ReadString('\n'); !strings.Contains(line, status) {
+			t.Errorf("got %q and %v, want %s", line, err, status)
+		}
+	}
+	tenant, half := wait("Authorization: Bearer "+c.Client.Token()+"\r\n"), strings.Repeat("a", 44000)
+	for range 10 {
+		expect(wait("Cookie: "+half+"\r\nX-Other: "+half+"\r\n"), "400")
+	}
+	c.put(t, address, "s")
+	expect(tenant, "200")
+}
