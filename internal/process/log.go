@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -32,15 +33,18 @@ type Log struct {
 func OpenLog(w io.Writer, format string, level slog.Level) (*Log, error) {
 	l := &Log{lines: make(chan []byte, maxUnwrittenLines), ended: make(chan struct{})}
 	options := &slog.HandlerOptions{Level: level}
+	var handler func(io.Writer) slog.Handler
 	switch format {
 	case "text":
-		l.Logger = slog.New(slog.NewTextHandler(l, options))
+		handler = func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, options) }
 	case "json":
-		l.Logger = slog.New(slog.NewJSONHandler(l, options))
+		handler = func(w io.Writer) slog.Handler { return slog.NewJSONHandler(w, options) }
 	default:
 		return nil, fmt.Errorf("--log-format is text or json, not %q", format)
 	}
-	go l.copyTo(w)
+	out := &lineWriter{to: w}
+	l.Logger = slog.New(handler(l))
+	go l.copyTo(out, handler(out))
 	return l, nil
 }
 
@@ -49,19 +53,62 @@ func (l *Log) Write(line []byte) (int, error) {
 	select {
 	case l.lines <- bytes.Clone(line):
 	default:
-		l.dropped.Add(1)
+		l.drop()
 	}
 	return len(line), nil
 }
 
-func (l *Log) copyTo(w io.Writer) {
+// droppedLines counts the lines that any of the process's logs has lost.
+var droppedLines atomic.Int64
+
+// DroppedLines returns how many lines the process's logs have lost. A log that stays unwritable cannot say so itself.
+func DroppedLines() int64 { return droppedLines.Load() }
+
+func (l *Log) drop() {
+	l.dropped.Add(1)
+	droppedLines.Add(1)
+}
+
+// copyTo says how many lines were lost once it can write again. It words that through notices, which writes to w.
+func (l *Log) copyTo(w *lineWriter, notices slog.Handler) {
 	defer close(l.ended)
-	for line := <-l.lines; line != nil; line = <-l.lines {
-		_, _ = w.Write(line)
-		if len(l.lines) == 0 && l.dropped.Load() > 0 {
-			l.Warn("the log could not be written for a while", "lines_dropped", l.dropped.Swap(0))
+	var retry <-chan time.Time
+	for open := true; open; {
+		select {
+		case line := <-l.lines:
+			if open = line != nil; !open {
+				break
+			} else if _, err := w.Write(line); err != nil {
+				l.drop()
+			}
+		case <-retry:
+		}
+		if lost := l.dropped.Load(); lost > 0 && len(l.lines) == 0 {
+			notice := slog.NewRecord(time.Now(), slog.LevelWarn, "the log could not be written for a while", 0)
+			if notice.Add("lines_dropped", lost); notices.Handle(context.Background(), notice) == nil {
+				l.dropped.Add(-lost)
+			} else {
+				retry = time.After(time.Second)
+			}
 		}
 	}
+}
+
+// lineWriter ends a line that a failed write has cut, so that the next one can be read.
+type lineWriter struct {
+	to  io.Writer
+	cut bool
+}
+
+func (w *lineWriter) Write(line []byte) (int, error) {
+	if w.cut {
+		if _, err := io.WriteString(w.to, "\n"); err != nil {
+			return 0, err
+		}
+	}
+	n, err := w.to.Write(line)
+	w.cut = n > 0 && n < len(line)
+	return n, err
 }
 
 // Close waits a little for the lines so far to be written.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server/edge"
 )
 
@@ -101,6 +102,9 @@ func Run(ctx context.Context, cfg Config) error {
 func newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "verdict_log_lines_dropped_total", Help: "Lines of the log and the audit log that could not be written.",
+	}, func() float64 { return float64(process.DroppedLines()) }))
 	return registry
 }
 
