@@ -1,7 +1,6 @@
 package access
 
 import (
-	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -125,7 +124,7 @@ func (t *trust) verify(certificates []*x509.Certificate, r role) (*holder, error
 	listed := func(entry *big.Int) bool {
 		return slices.ContainsFunc(t.policy.revoked, func(revoked *big.Int) bool { return revoked.Cmp(entry) == 0 })
 	}
-	if err := checkRevocation(paths[0], listed); err != nil {
+	if err := checkRevocation(paths, t.issuers, listed); err != nil {
 		return nil, err
 	}
 	for _, c := range paths[0] {
@@ -137,22 +136,6 @@ func (t *trust) verify(certificates []*x509.Certificate, r role) (*holder, error
 		return nil, err
 	}
 	return h, nil
-}
-
-// checkRevocation returns an error if any certificate of a chain is listed, by its serial number or its SHA-256 fingerprint.
-// A serial number is unique only for one issuer: "openssl ca" may give 1000 to an intermediate, and again to its first leaf.
-func checkRevocation(chain []*x509.Certificate, listed func(*big.Int) bool) error {
-	for i, c := range chain {
-		switch fingerprint := sha256.Sum256(c.Raw); {
-		case !listed(c.SerialNumber) && !listed(new(big.Int).SetBytes(fingerprint[:])):
-		case i == 0:
-			return errors.New("the certificate is revoked")
-		default:
-			return fmt.Errorf("the certificate is revoked with its authority %q, whose serial number is %X; "+
-				"to revoke another certificate of that number, list its SHA-256 fingerprint instead", c.Subject, c.SerialNumber)
-		}
-	}
-	return nil
 }
 
 func verdictURIs(c *x509.Certificate) []*url.URL {

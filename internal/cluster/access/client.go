@@ -36,7 +36,9 @@ type Client struct {
 func LoadClient(caFile, credentialFile string) (c Client, err error) {
 	c.TLS = &tls.Config{MinVersion: tls.VersionTLS13, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	if caFile != "" {
-		c.TLS.RootCAs, err = loadAuthorities(caFile)
+		var authorities []*x509.Certificate
+		authorities, err = loadAuthorities(caFile)
+		c.TLS.RootCAs = poolOf(authorities)
 	}
 	if err != nil || credentialFile == "" {
 		return c, err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 )
@@ -44,8 +43,7 @@ func (s Settings) Client() (Client, error) {
 	}
 	c, err := LoadClient(s.CA, "")
 	if c.Cluster = s.Cluster; err == nil && s.CA != "" {
-		c.Authorities, err = follow(s.CA, loadAuthorities)
-		err = cmp.Or(err, c.refuseRevoked(filepath.Join(filepath.Dir(s.CA), AccessFile)))
+		err = c.followAuthorities(s.CA)
 	}
 	if err == nil && s.Credential != "" {
 		err = c.followCredential(s.Credential)

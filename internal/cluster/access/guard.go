@@ -43,6 +43,7 @@ type trust struct {
 	cluster     topology.ClusterID
 	ownTokens   string // how the tokens of that cluster begin
 	authorities *x509.CertPool
+	issuers     []*x509.Certificate // the same
 	policy      *policy
 	certificate tls.Certificate
 	expires     time.Time // of that certificate, or of its authority if sooner
@@ -86,9 +87,10 @@ func (g *Guard) read() (f files, err error) {
 
 func (g *Guard) adopt(f files) (err error) {
 	t := &trust{files: f, cluster: g.cluster, ownTokens: tokenPrefix + g.cluster.String() + "_"}
-	if t.authorities, err = parseAuthorities([]byte(f.ca)); err != nil {
+	if t.issuers, err = parseAuthorities([]byte(f.ca)); err != nil {
 		return fmt.Errorf("%s: %w", CAFile, err)
 	}
+	t.authorities = poolOf(t.issuers)
 	if t.policy, err = parsePolicy([]byte(f.access)); err != nil {
 		return fmt.Errorf("%s: %w", AccessFile, err)
 	}

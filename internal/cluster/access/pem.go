@@ -43,15 +43,24 @@ func pemBlocks(file []byte) (blocks []*pem.Block) {
 
 func isKey(block *pem.Block) bool { return strings.HasSuffix(block.Type, "PRIVATE KEY") }
 
-func parseAuthorities(file []byte) (*x509.CertPool, error) {
-	pool, found := x509.NewCertPool(), false
+func parseAuthorities(file []byte) (found []*x509.Certificate, _ error) {
 	for _, block := range pemBlocks(file) {
-		found = pool.AppendCertsFromPEM(pem.EncodeToMemory(block)) || found
+		if c, err := x509.ParseCertificate(block.Bytes); err == nil && block.Type == "CERTIFICATE" {
+			found = append(found, c)
+		}
 	}
-	if !found {
+	if found == nil {
 		return nil, errNotPEM
 	}
-	return pool, nil
+	return found, nil
+}
+
+func poolOf(authorities []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, c := range authorities {
+		pool.AddCert(c)
+	}
+	return pool
 }
 
 // readWithKey reads a credential's file. To a certificate without its key it adds the key beside it: tls.key for

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -42,16 +43,26 @@ func follow[T any](path string, load func(path string) (T, error)) (func() T, er
 	}, err
 }
 
-func loadAuthorities(path string) (*x509.CertPool, error) {
+func loadAuthorities(path string) ([]*x509.Certificate, error) {
 	file, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	pool, err := parseAuthorities(file)
+	authorities, err := parseAuthorities(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return pool, nil
+	return authorities, nil
+}
+
+// followAuthorities has c trust the authorities in a file, but for what the access file beside it revokes.
+func (c *Client) followAuthorities(path string) error {
+	current, err := follow(path, loadAuthorities)
+	if err != nil {
+		return err
+	}
+	c.Authorities = func() *x509.CertPool { return poolOf(current()) }
+	return c.refuseRevoked(filepath.Join(filepath.Dir(path), AccessFile), current)
 }
 
 // credential is a token, or else a certificate with its key.
@@ -130,10 +141,17 @@ func withEarlier(read func() string) (newest, earlier func() string) {
 
 // refuseRevoked has c check each node against an access file: before a token is sent, and again whenever c.Recheck is
 // called. What the file has once revoked stays so, since it may be missing or half written for a moment.
-func (c *Client) refuseRevoked(path string) error {
+func (c *Client) refuseRevoked(path string, authorities func() []*x509.Certificate) error {
 	var revoked sync.Map
+	var issuers atomic.Pointer[[]*x509.Certificate]
+	warnings := rate.Sometimes{Interval: time.Minute}
 	reload, err := follow(path, func(path string) (struct{}, error) {
 		serials, err := readRevoked(path)
+		if running := issuers.Swap(new(authorities())) != nil; running && err != nil {
+			warnings.Do(func() {
+				slog.Warn("Verdict's client cannot read which certificates are revoked", "file", path, "reason", err)
+			})
+		}
 		for _, serial := range serials {
 			revoked.Store(serial.String(), true)
 		}
@@ -147,10 +165,8 @@ func (c *Client) refuseRevoked(path string) error {
 		return is
 	}
 	check := func(state tls.ConnectionState) error {
-		for _, chain := range state.VerifiedChains {
-			if err := checkRevocation(chain, listed); err != nil {
-				return fmt.Errorf("%s refuses the node: %w", path, err)
-			}
+		if err := checkRevocation(state.VerifiedChains, *issuers.Load(), listed); err != nil {
+			return fmt.Errorf("%s refuses the node: %w", path, err)
 		}
 		return nil
 	}

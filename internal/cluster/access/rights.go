@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -112,40 +111,6 @@ type bearer struct {
 const policyHeader = `# Who may do what. Copy it to every node; they read it again by themselves.
 # To revoke a token, delete its entry. To revoke a certificate, list its serial number.
 `
-
-func parseSerials(revoked []string) (serials []*big.Int, _ error) {
-	for i, text := range revoked {
-		serial, ok := new(big.Int).SetString(strings.ReplaceAll(text, ":", ""), 16)
-		if !ok {
-			return nil, fmt.Errorf("entry %d of revoked is no serial number in hex", i+1)
-		}
-		serials = append(serials, serial)
-	}
-	return serials, nil
-}
-
-// A client reads just one list of the access file, as the packages do, so a mistake elsewhere in it stops no client.
-var (
-	comment     = regexp.MustCompile(`#.*`)
-	revokedList = regexp.MustCompile(`(?m)(?:^|[{,]\s*)["']?revoked["']? *:(\s*\[[^]]*]|(?:\s*-.*)*)`)
-	serialText  = regexp.MustCompile(`[\w:]+`)
-)
-
-// readRevoked returns what an access file revokes. A client need not have the file, nor the right to read a node's.
-func readRevoked(path string) ([]*big.Int, error) {
-	file, err := textfile.Read(path)
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	var revoked []string
-	for _, list := range revokedList.FindAllStringSubmatch(comment.ReplaceAllString(string(file), ""), -1) {
-		revoked = append(revoked, serialText.FindAllString(list[1], -1)...)
-	}
-	return parseSerials(revoked)
-}
 
 func parsePolicy(file []byte) (*policy, error) {
 	p := &policy{bearers: map[tokenHash]bearer{}, subjects: map[string]member{}}

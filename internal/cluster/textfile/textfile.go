@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"regexp"
 	"strings"
 	"time"
@@ -29,11 +30,18 @@ func Read(path string) ([]byte, error) {
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
-// DecodeYAML refuses a field that the target does not have. Its errors speak of the file, and not of Go's types.
+// DecodeYAML takes all of a text, or refuses it, as for a field that the target does not have. The target must have no
+// field of a floating-point type. The errors speak of the file, and not of Go's types.
 func DecodeYAML(text []byte, target any) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	err := decoder.Decode(target)
+	document, err := plainDocument(text)
+	if err == nil {
+		err = document.Decode(reflect.New(reflect.TypeOf(target).Elem()).Interface()) // which refuses a fraction for a whole number
+	}
+	if err == nil {
+		decoder := yaml.NewDecoder(bytes.NewReader(text))
+		decoder.KnownFields(true)
+		err = decoder.Decode(target)
+	}
 	if errors.Is(err, io.EOF) {
 		return errors.New("it is empty")
 	}
