@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -33,8 +34,12 @@ func (n *node) restart(paths []string) (flushed []string) {
 		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock()
 			defer mu.Unlock()
-			if isSync(op) && slices.Contains(paths, op.Path) {
-				flushed = append(flushed, op.Path)
+			path := op.Path
+			if dir, err := os.Readlink(filepath.Dir(path)); err == nil && strings.HasPrefix(path, "/proc/") { // see package pinned
+				path = filepath.Join(dir, filepath.Base(path))
+			}
+			if isSync(op) && slices.Contains(paths, path) {
+				flushed = append(flushed, path)
 			}
 			return nil
 		}))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/recent"
 	"github.com/verdict-project/verdict/internal/store/runs"
@@ -104,7 +105,7 @@ func (s *Store) beginCheckpoint() {
 		if err := s.tables.AwaitMerges(s.running); !errors.Is(err, context.Canceled) {
 			s.fail(err)
 		}
-		s.fail(c.write(s.pauseCheckpoint))
+		c.complete(s.pauseCheckpoint)
 	})
 }
 
@@ -142,7 +143,7 @@ func (s *Store) forceCheckpoint() error {
 
 // checkpointNow is for Open and Close, when there are no commits.
 func (s *Store) checkpointNow() error {
-	s.fail(s.freeze().write(func() {}))
+	s.freeze().complete(func() {})
 	return s.fuse.Err()
 }
 
@@ -188,6 +189,13 @@ func (s *Store) freeze() *checkpoint {
 	}
 	s.checkpoints.weight.Store(0)
 	return c
+}
+
+// complete blows the fuse after any error, since the next checkpoint would leave out the writes that this one has taken.
+func (c *checkpoint) complete(pause func()) {
+	if err := c.write(pause); err != nil {
+		c.store.fuse.Blow(failstop.Classify(err))
+	}
 }
 
 func (c *checkpoint) write(pause func()) error {

@@ -34,7 +34,7 @@ func (s *Store) Commit(updates []Update) error {
 	if err := s.checkRoom(s.commitReserve(), size); err != nil {
 		return err
 	}
-	return s.write(func(f *draft) {
+	return s.confirm(func(f *draft) {
 		f.Bytes = slices.Grow(f.Bytes, size)
 		for i, warmed := 0, 0; i < len(updates); i++ {
 			if i == warmed {
@@ -56,14 +56,23 @@ func (s *Store) Commit(updates []Update) error {
 	})
 }
 
+// confirm is write for a caller who will rely on the commit, which a later start must therefore find.
+func (s *Store) confirm(fill func(*draft)) error {
+	err := s.write(fill)
+	return cmp.Or(s.Displaced(), err)
+}
+
 // write is the only way to change the store: it syncs what fill adds, together with the next position, then moves the
 // rollback counter, and only then shows the commit to readers. The caller holds s.writing.
+//
+// A commit that finds the store displaced still succeeds, so that the memory, which rescue saves, agrees with the log.
 func (s *Store) write(fill func(*draft)) error {
-	return s.use(func() error {
+	return s.useToTheEnd(func() error {
 		frame := s.encode(fill)
 		if err := cmp.Or(s.log.Append(s.position.Flushes, frame), s.fuse.Err()); err != nil {
 			return err
 		}
+		s.checkLog(s.log.Current())
 		s.fuse.Blow(s.counters.Advance(s.position.Stamp))
 		s.identity.NoteProgress(s.position.Flushes, time.Now())
 		if err := s.fuse.Err(); err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/datadir"
@@ -113,10 +112,7 @@ func (d *Directory) Inspect(look func(*Store, frame.Position, evidence.Finding) 
 		return err
 	}
 	s := newStore(d, d.Live())
-	finding, err := s.inspect(counters)
-	if err == nil && finding.Standing != replica.Behind {
-		finding, err = s.checkOriginal(finding)
-	}
+	finding, err := s.inspectFully(counters)
 	if err == nil {
 		err = look(s, s.position, finding)
 	}

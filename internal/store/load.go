@@ -1,11 +1,17 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
@@ -108,16 +114,25 @@ func (s *Store) run() {
 	s.background.Go(func() { s.toSum.run(s.running) })
 	s.background.Go(func() { s.fail(s.tables.Maintain(s.running)) })
 	s.background.Go(s.keepErasing)
+	s.background.Go(s.keepCheckingPlace)
 }
 
 // removeStraysEarly is for a start that has no room for its first commit. The list of tables that it finds may not be
 // durable, and a loss of power would bring back an older one, which names the inputs of a merge. So it syncs that list first.
-func (s *Store) removeStraysEarly() error {
+func (s *Store) removeStraysEarly(counters *evidence.Counters) error {
 	if err := s.notes().ReadNotes(); err != nil {
 		return err
 	}
-	if err := s.use(s.load); err != nil {
+	finding, err := s.inspectFully(counters)
+	if err != nil {
 		return err
+	}
+	if finding.Standing == replica.Behind {
+		found, err := s.dir.Survey()
+		if err != nil {
+			return err
+		}
+		return s.setStraysAside(found.LastDamaged + 1)
 	}
 	for _, name := range []string{wal.Names[0], wal.Names[1], datadir.ManifestName} {
 		if err := s.flushFound(s.fuse.PathJoin(s.path, name)); err != nil {
@@ -129,6 +144,29 @@ func (s *Store) removeStraysEarly() error {
 	}
 	s.removeStrays()
 	return nil
+}
+
+// setStraysAside moves the tables that no manifest names to the nth directory of damaged files. It is for a store that
+// is behind: its manifest may be an old one, and those tables the last copy of what was decided since.
+func (s *Store) setStraysAside(n int) error {
+	strays, err := s.tables.Strays()
+	if err != nil || len(strays) == 0 {
+		return cmp.Or(s.fuse.Err(), err)
+	}
+	disk, aside := s.dir.FS, s.dir.Damaged(n)
+	s.dir.Log.Warn("setting aside tables that the manifest does not name; remove them once this node has caught up", "to", aside, "tables", len(strays))
+	if err := failstop.MakeDir(disk, aside); err != nil {
+		return err
+	}
+	for _, name := range strays {
+		from, to := disk.PathJoin(s.path, name), disk.PathJoin(aside, name)
+		failure := disk.Rename(from, to)
+		if errors.Is(failure, syscall.EXDEV) { // the database is a volume of its own
+			failure = vfs.Copy(disk, from, to)
+		}
+		err = errors.Join(err, failure)
+	}
+	return errors.Join(err, failstop.SyncDir(disk, aside))
 }
 
 // removeStrays may fail, and then the next Open tries again.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -102,7 +103,7 @@ func (c *checkpoint) saveManifest(tables frame.TableList, changes []*changelog.F
 	s, b := c.store, c.encode(tables, changes)
 	defer spareManifests.put(b)
 	s.planCheckpoint(len(b))
-	return s.replaceFile(datadir.ManifestName, b)
+	return s.replaceFile(s.path, datadir.ManifestName, bytes.NewReader(b))
 }
 
 // storedMarkers is the markers of the last manifest. It is guarded by the turn of checkpoints.
@@ -124,21 +125,21 @@ func (c *checkpoint) encodeMarkers() error {
 		return nil
 	}
 	s.marked = storedMarkers{groups, markers.Encode(groups)}
-	return s.replaceFile(datadir.MarkersName, bytes.Clone(s.marked.encoded))
+	return s.replaceFile(s.path, datadir.MarkersName, bytes.NewReader(bytes.Clone(s.marked.encoded)))
 }
 
-// replaceFile durably gives a file new content, all of it or none. Like vfs.File.Write, it may spoil b.
-func (s *Store) replaceFile(name string, b []byte) error {
-	next := s.fuse.PathJoin(s.path, name+nextSuffix)
+// replaceFile durably gives a file new content, all of it or none. Like vfs.File.Write, it may spoil the bytes that it reads.
+func (s *Store) replaceFile(dir, name string, content io.Reader) error {
+	next := s.fuse.PathJoin(dir, name+nextSuffix)
 	file, err := s.fuse.Create(next, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(b)
+	_, err = io.Copy(file, content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return cmp.Or(s.fuse.Rename(next, s.fuse.PathJoin(s.path, name)), failstop.SyncDir(s.fuse, s.path), s.fuse.Err())
+	return cmp.Or(s.fuse.Rename(next, s.fuse.PathJoin(dir, name)), failstop.SyncDir(s.fuse, dir), s.fuse.Err())
 }
 
 // loadManifest gives an empty Store the contents of a manifest.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 
@@ -43,6 +44,8 @@ type Options struct {
 	Backlogged func() bool
 	// WasFull says that the last Open returned ErrFull. That one has deleted the stray files, which takes a look at every table.
 	WasFull bool
+	// Reopening says that this process has had the store open. Open then returns ErrAbsent if it finds no trace of it.
+	Reopening bool
 }
 
 // currentBoot is a variable so that tests can reboot.
@@ -58,6 +61,11 @@ func Open(opts Options) (*Store, error) {
 		opts.Logger = slog.Default()
 	}
 	dir := NewDirectory(opts)
+	if opts.Reopening {
+		if found, err := dir.Survey(); errors.Is(err, fs.ErrNotExist) || err == nil && found == (datadir.Contents{}) {
+			return nil, dir.absent()
+		}
+	}
 	lock, err := dir.Lock()
 	if err != nil {
 		return nil, failstop.ExplainFull(err)
@@ -99,7 +107,7 @@ func start(dir *Directory, counters *evidence.Counters) (*Store, error) {
 		return nil, err
 	}
 	// An attempt that runs out of room leaves files behind, and attempts are repeated.
-	if err := makeRoomToStart(dir); err != nil {
+	if err := makeRoomToStart(dir, counters); err != nil {
 		return nil, err
 	}
 	found, err := dir.Survey()
@@ -112,7 +120,10 @@ func start(dir *Directory, counters *evidence.Counters) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := newStore(dir, dir.Live())
+	s, err := newPinnedStore(dir)
+	if err != nil {
+		return nil, err
+	}
 	s.built = !found.Live
 	finding, err := s.inspect(counters)
 	if err == nil && found.Live && finding.Standing == replica.Behind {
@@ -121,11 +132,17 @@ func start(dir *Directory, counters *evidence.Counters) (*Store, error) {
 	if err == nil && finding.Standing != replica.Behind {
 		finding, err = s.checkOriginal(finding)
 	}
+	if err == nil && finding.Standing == replica.Behind {
+		err = s.setStraysAside(found.LastDamaged + 1)
+	}
 	if err == nil {
 		err = s.flushFoundFiles(!found.Live)
 	}
 	if err == nil {
 		err = s.beginLineage(counters, finding)
+	}
+	if err == nil {
+		err = s.notePlace()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -135,7 +152,7 @@ func start(dir *Directory, counters *evidence.Counters) (*Store, error) {
 }
 
 // makeRoomToStart fails if the disk is too full for a start, even without the unfinished tables that a crash has left.
-func makeRoomToStart(dir *Directory) error {
+func makeRoomToStart(dir *Directory, counters *evidence.Counters) error {
 	full := dir.CheckRoom(datadir.OpenReserveBytes, 0)
 	if full == nil || dir.opts.WasFull {
 		return full
@@ -144,7 +161,7 @@ func makeRoomToStart(dir *Directory) error {
 		return full
 	}
 	s := newStore(dir, dir.Live())
-	if err := errors.Join(s.removeStraysEarly(), s.Close()); err != nil {
+	if err := errors.Join(s.removeStraysEarly(counters), s.Close()); err != nil {
 		dir.Log.Warn("cannot look for unfinished tables to delete", "dir", dir.Path, "cause", err) // a start with room will judge that
 	}
 	return dir.CheckRoom(datadir.OpenReserveBytes, 0)
@@ -154,6 +171,15 @@ func makeRoomToStart(dir *Directory) error {
 func (s *Store) inspect(counters *evidence.Counters) (evidence.Finding, error) {
 	err := cmp.Or(s.use(s.load), s.use(s.loadHistory))
 	return counters.Judge(s.position.Position, &s.history, len(s.groups) == 0), err
+}
+
+// inspectFully also looks whether the files are copies.
+func (s *Store) inspectFully(counters *evidence.Counters) (evidence.Finding, error) {
+	finding, err := s.inspect(counters)
+	if err != nil || finding.Standing == replica.Behind {
+		return finding, err
+	}
+	return s.checkOriginal(finding)
 }
 
 func (s *Store) loadHistory() error {
@@ -221,23 +247,25 @@ func (s *Store) beginLineage(counters *evidence.Counters, f evidence.Finding) er
 // writeFirst makes the first commit of a lineage durable by a checkpoint, with all that was replayed before it. The log
 // can then start afresh, with no torn commit of its lineage in it.
 func (s *Store) writeFirst(fill func(*draft)) error {
-	return s.use(func() (err error) {
-		if s.log, err = wal.Begin(s.fuse, s.path, s.position.Lineage); err != nil {
-			return err
-		}
-		if err := s.apply(s.encode(fill)); err != nil {
-			return err
-		}
-		s.converted = false
-		found, err := s.fuse.List(s.path)
-		if err != nil {
-			return err
-		}
-		if err = s.checkpointNow(); errors.Is(err, ErrFull) {
-			s.abandonFirst(found)
-		}
+	return s.use(func() error { return s.beginLog(fill) })
+}
+
+func (s *Store) beginLog(fill func(*draft)) (err error) {
+	if s.log, err = wal.Begin(s.fuse, s.path, s.position.Lineage); err != nil {
 		return err
-	})
+	}
+	if err := s.apply(s.encode(fill)); err != nil {
+		return err
+	}
+	s.converted = false
+	found, err := s.fuse.List(s.path)
+	if err != nil {
+		return err
+	}
+	if err = s.checkpointNow(); errors.Is(err, ErrFull) {
+		s.abandonFirst(found)
+	}
+	return err
 }
 
 // abandonFirst deletes what the first checkpoint has added to the files that were found, unless its manifest is in place.

@@ -14,9 +14,11 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +45,11 @@ var (
 	// in the middle of a write, it comes from Failed too: that is like a crash,
 	// and the store must be closed and opened again.
 	ErrFull = failstop.ErrFull
+	// ErrDisplaced reports that the store's files were deleted, or that its path leads to others. Close saves what it holds.
+	ErrDisplaced = errors.New("the store's files were changed under the running node")
+	// ErrAbsent reports that the store's path leads to no database, as when its volume is detached. Close the store, and
+	// open it again later, with Options.Reopening.
+	ErrAbsent = errors.New("the store has gone")
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("the store is closed")
 )
@@ -51,6 +58,7 @@ var (
 type Store struct {
 	dir      *Directory
 	path     string // of the database
+	place    place
 	limits   limits
 	fuse     *failstop.Fuse
 	counters *evidence.Counters // nil while the database is being built or inspected
@@ -126,8 +134,13 @@ func (s *Store) shutDown() (err error) {
 	s.inUse.Lock()
 	defer s.inUse.Unlock()
 	s.background.Wait()
+	defer s.place.release()
 	if s.lock != nil {
-		if s.fuse.Err() == nil && s.checkpoints.weight.Load() > 0 {
+		if s.checkPlace(); s.fuse.Err() == nil && s.Displaced() != nil {
+			if failure := s.rescue(); failure != nil {
+				s.dir.Log.Error("cannot save what the store holds", "dir", s.dir.Path, "cause", failure)
+			}
+		} else if s.fuse.Err() == nil && s.checkpoints.weight.Load() > 0 {
 			_ = s.checkpointNow() // like any failure, one here is left in the fuse
 		}
 		s.identity.MarkStopped()
@@ -152,8 +165,14 @@ func (s *Store) shutDown() (err error) {
 }
 
 // use runs f, which may use the database, and may call use. Its result counts only if the store
-// has not failed by the time it ends, and any error that it returns, but ErrClosed, is a failure.
+// has not failed by the time it ends, and any error that it returns, but that of usable, is a failure.
 func (s *Store) use(f func() error) error {
+	err := s.useToTheEnd(f)
+	return cmp.Or(s.Displaced(), err)
+}
+
+// useToTheEnd is use, except that f's result stands if the store is displaced meanwhile.
+func (s *Store) useToTheEnd(f func() error) error {
 	if !s.inUse.TryRLock() {
 		return ErrClosed
 	}
@@ -170,14 +189,17 @@ func (s *Store) use(f func() error) error {
 
 // fail ends all use of the store, unless err is nil or only says that it is closing.
 func (s *Store) fail(err error) {
-	if err != nil && !errors.Is(err, ErrClosed) {
+	switch {
+	case err == nil, errors.Is(err, ErrClosed), errors.Is(err, ErrDisplaced), errors.Is(err, ErrAbsent):
+	case errors.Is(err, fs.ErrNotExist) && s.place.logs[0] != nil && s.displaceIfAny(s.missingTables()): // rescue puts them back
+	default:
 		s.fuse.Blow(failstop.Classify(err))
 	}
 }
 
 func (s *Store) usable() error {
 	if s.running.Err() != nil {
-		return ErrClosed
+		return cmp.Or(s.Displaced(), ErrClosed)
 	}
 	return s.fuse.Err()
 }
@@ -218,5 +240,5 @@ func (s *Store) SetMeta(key string, value []byte) error {
 	if err := s.checkRoom(datadir.OpenReserveBytes, len(value)); err != nil {
 		return err
 	}
-	return s.write(func(f *draft) { f.Value(metaKey(key), value) })
+	return s.confirm(func(f *draft) { f.Value(metaKey(key), value) })
 }

@@ -57,3 +57,19 @@ func TestAStartThatFindsNoRoomDeletesNothingThatIsNeeded(t *testing.T) {
 		t.Errorf("the disk is %v, with %d of 100 records", n.evidence(0), n.Group(0).Count())
 	}
 }
+
+func TestAStoreThatIsBehindKeepsTheTablesThatItsManifestLacks(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		n := newNode(t)
+		n.join(0)
+		old := n.backup()
+		n.decide(0, 100)
+		must(t, n.FlushTables())
+		table := n.largest(".sst")
+		content := n.readFile(table)
+		if n.swap(old).writeFile(table, content); full {
+			n.wrap = func(disk vfs.FS) vfs.FS { return filledBy{disk, table} }
+		}
+		n.open().crash().open().salvage().expectDecided(0, 100)
+	}
+}

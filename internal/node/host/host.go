@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func (rs *Replicas) open() error {
 }
 
 // Run keeps the replicas going until ctx ends, and then closes the store. It opens the
-// store again after damage, a failed read or a full disk. Any other failure goes to the node, and ends it.
+// store again after damage, a failed read, a full disk or a detached volume. Any other failure goes to the node, and ends it.
 func (rs *Replicas) Run(ctx context.Context) {
 	<-rs.opened
 	for err := rs.openErr; ; err = rs.open() {
@@ -78,7 +79,10 @@ func (rs *Replicas) Run(ctx context.Context) {
 			err = h.run(ctx)
 			rs.host.Store(nil)
 		}
-		// The failure is told first, since closing may take as long as the disk hangs.
+		if h != nil && errors.Is(err, store.ErrDisplaced) {
+			h.close() // which saves what it holds, however long that takes
+		}
+		// Any other failure is told first, since closing may take as long as the disk hangs.
 		again := ctx.Err() == nil && rs.report(err)
 		if h != nil {
 			h.close()
@@ -101,6 +105,9 @@ func (rs *Replicas) report(err error) (again bool) {
 		rs.node.Log.Error("the disk is full; this node only passes requests on until there is room", "error", err)
 	case errors.Is(err, store.ErrUnreadable):
 		rs.node.Log.Error("a read failed; check the disk. This node only passes requests on until its store has opened again", "error", err)
+	case errors.Is(err, store.ErrAbsent):
+		// If the node ended, its supervisor would start it on the empty mount point, and the volume would then count as old.
+		rs.node.Log.Error("the data directory has gone; this node only passes requests on until it is back", "error", err)
 	default:
 		rs.node.failed <- fmt.Errorf("the store failed: %w", err)
 		return false
@@ -186,11 +193,12 @@ func openHost(n *machine, m *metrics) (*host, error) {
 // openStore also returns the stored map. The node may have heard of a newer one, which followMap stores before it follows it.
 func (n *machine) openStore() (*store.Store, *topology.Map, error) {
 	opts := n.cfg.Store
-	opts.WasFull = n.wasFull.Load()
+	opts.WasFull, opts.Reopening = n.wasFull.Load(), n.wasOpen.Load()
 	s, err := store.Open(opts)
 	if n.wasFull.Store(errors.Is(err, store.ErrFull)); err != nil {
 		return nil, nil, err
 	}
+	n.wasOpen.Store(true)
 	layout, err := n.recallMap(s)
 	if err == nil {
 		err = errors.Join(n.recallPlainText(s), n.replicas.storeLost(s))
@@ -277,7 +285,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	for _, g := range h.all() {
 		g.close()
 	}
-	return err
+	return cmp.Or(h.store.Displaced(), err)
 }
 
 // close follows run. It waits for whatever is using the disk, which may take long.

@@ -65,8 +65,10 @@ type machine struct {
 	damage        damage
 	ranWithoutTLS atomic.Bool // as the store has noted
 	wasFull       atomic.Bool // at the last attempt to open the store
-	failed        chan error
-	tap           atomic.Pointer[func(replica.Entry)] // nil while nobody watches
+	// wasOpen is set once the store has opened.
+	wasOpen atomic.Bool
+	failed  chan error
+	tap     atomic.Pointer[func(replica.Entry)] // nil while nobody watches
 }
 
 // New returns a node's replicas, with their store not yet open.

@@ -34,7 +34,7 @@ const (
 // Dir is a node's data directory:
 //
 //	verdict.lock
-//	.probe                                  see store.Probe
+//	.probe                                  see package probe
 //	store-v5-CLUSTER-NODE-NAME/             the live database
 //	new.store-v5-CLUSTER-NODE-NAME/         one that is being built
 //	damaged-N.store-v5-CLUSTER-NODE-NAME/   files set aside, for an operator to remove

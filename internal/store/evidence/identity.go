@@ -336,6 +336,14 @@ func (id *Identity) TakeRecord() (record []byte) {
 	return record
 }
 
+// Files returns the paths of the files without which the next Open would take the store for a copy.
+func (id *Identity) Files() []string {
+	if id.number == 0 {
+		return nil
+	}
+	return []string{id.pathOf(id.number), id.progress.path}
+}
+
 // Close releases the progress file.
 func (id *Identity) Close() {
 	if id.progress.file != nil {

@@ -65,8 +65,16 @@ func (f *Fuse) Blow(err error) {
 	f.once.Do(func() {
 		err := f.onBlow(err)
 		f.failure.Store(&err)
-		f.blown <- err
+		f.Tell(err)
 	})
+}
+
+// Tell has Failed deliver err, unless another waits there. It does not blow the fuse.
+func (f *Fuse) Tell(err error) {
+	select {
+	case f.blown <- err:
+	default:
+	}
 }
 
 // WaitForRoom lets background writes wait out a full disk until giveUp is closed.

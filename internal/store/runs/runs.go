@@ -155,13 +155,32 @@ func (s *Set) Files() (paths []string) {
 	return paths
 }
 
-// RemoveStrays deletes the tables that a crash has left outside the manifest.
-func (s *Set) RemoveStrays() error {
+// KeepOpen opens the tables, if there are handles for all, so that one which is deleted can still be read.
+func (s *Set) KeepOpen() {
+	v := s.View()
+	defer v.Release()
+	if files := slices.Collect(v.files()); len(files) <= maxHandles {
+		for _, f := range files {
+			if h, err := s.handles.get(f.table); err == nil { // a read will meet any failure
+				h.release()
+			}
+		}
+	}
+}
+
+// Strays returns the names of the tables that are outside the manifest, as after a crash.
+func (s *Set) Strays() ([]string, error) {
 	names, err := s.opts.FS.List(s.opts.Dir)
 	slices.Sort(names)
 	s.namesMu.Lock()
 	names = slices.DeleteFunc(names, func(name string) bool { return !IsTable(name) || s.names[name] })
 	s.namesMu.Unlock()
+	return names, err
+}
+
+// RemoveStrays deletes them.
+func (s *Set) RemoveStrays() error {
+	names, err := s.Strays()
 	for _, name := range names {
 		_ = s.opts.FS.Remove(s.opts.FS.PathJoin(s.opts.Dir, name)) // the next start tries again
 	}

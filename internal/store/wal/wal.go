@@ -44,6 +44,7 @@ type Log struct {
 	current  int      // which of names that is
 	written  int64    // where its next commit goes
 	size     [2]int64 // of each file, up to the end of its last marker
+	cut      bool     // a file was shorter than that when it was extended, which hides the cut
 	syncTook time.Duration
 	buffer   []byte
 	filling  []byte // zeros, and then an end marker
@@ -141,7 +142,12 @@ func (l *Log) Append(number uint64, batch []byte) error {
 	}
 	l.written += int64(len(frame))
 	var err error
-	switch size, step := l.size[l.current], l.growth(int64(len(frame))); {
+	size, step := l.size[l.current], l.growth(int64(len(frame)))
+	if step > 0 && l.file.Fd() != vfs.InvalidFd {
+		info, err := l.file.Stat()
+		l.cut = l.cut || err == nil && info.Size() < size
+	}
+	switch {
 	case l.written > size-markerBytes:
 		err = l.extendDurably(max(size, l.written), step)
 	case step > 0:
@@ -154,6 +160,14 @@ func (l *Log) Append(number uint64, batch []byte) error {
 		return err
 	}
 	return l.sync()
+}
+
+// Current returns the index in Names of the file that the log is being written to.
+func (l *Log) Current() int { return l.current }
+
+// WasCut reports whether something else has shortened a file, which now has the given size. Shrink may shorten the idle one.
+func (l *Log) WasCut(index int, size int64) bool {
+	return size < firstStep || index == l.current && (l.cut || size < l.size[index])
 }
 
 // Probe syncs the current file with nothing to write, to see whether it still can be.

@@ -1,0 +1,109 @@
+// Package pinned reaches the files of a directory through an open handle, and not by the directory's path. A mount, a
+// rename or a changed link can make that path lead elsewhere at any moment, and a write would then spoil other data.
+package pinned
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// machine is the real file system, even if a simulation replaces vfs.Default.
+var machine = vfs.Default
+
+// IsReal reports whether a file system is the machine's own, which Pin needs.
+func IsReal(disk vfs.FS) bool { return vfs.Root(disk) == machine }
+
+// Dir is a file system on which the paths below one directory keep their meaning. Other paths are passed on.
+type Dir struct {
+	vfs.FS
+	path   string
+	handle *os.File
+	info   fs.FileInfo
+	// alias leads to the handle. Without Linux's /proc it is empty, and each call first checks the path instead.
+	alias string
+
+	mu   sync.Mutex
+	held map[*heldFile]struct{}
+}
+
+// Pin opens the directory at path. The caller must close it.
+func Pin(disk vfs.FS, path string) (*Dir, error) {
+	handle, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	d := &Dir{FS: disk, path: path, handle: handle, held: map[*heldFile]struct{}{}}
+	if d.info, err = handle.Stat(); err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	alias := fmt.Sprint("/proc/self/fd/", handle.Fd())
+	if info, err := os.Stat(alias); err == nil && os.SameFile(info, d.info) {
+		d.alias = alias
+	}
+	return d, nil
+}
+
+// Close releases the directory. No call may be in progress, and later ones go by path.
+func (d *Dir) Close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.alias = ""
+	return d.handle.Close()
+}
+
+// HasMoved reports whether the directory's path no longer leads to it.
+func (d *Dir) HasMoved() bool {
+	_, moved := Follow(d.path, d.info)
+	return moved
+}
+
+// Follow returns what is at path now, and whether that is known not to be the file that was there. A disk that fails to
+// answer shows neither. That file must still be open, or another may have been given its inode.
+func Follow(path string, was fs.FileInfo) (now fs.FileInfo, moved bool) {
+	now, err := os.Stat(path)
+	if err != nil {
+		return nil, errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
+	}
+	return now, !os.SameFile(was, now)
+}
+
+// heldFile is open for reading, so its content outlasts its name.
+type heldFile struct {
+	vfs.File
+	dir  *Dir
+	path string
+}
+
+func (d *Dir) hold(file vfs.File, path string) vfs.File {
+	f := &heldFile{file, d, path}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.held[f] = struct{}{}
+	return f
+}
+
+func (f *heldFile) Close() error {
+	f.dir.mu.Lock()
+	delete(f.dir.held, f)
+	f.dir.mu.Unlock()
+	return f.File.Close()
+}
+
+// Held returns the file that Open has opened at path, though it may have been deleted since, or nil if none is open.
+func (d *Dir) Held(path string) io.ReaderAt {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for f := range d.held {
+		if f.path == path {
+			return f
+		}
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/wal"
+)
+
+// rescue makes the database of a displaced store whole again, in the directory that it opened: see place.go. All that
+// the logs and the manifest held is in memory, and a deleted table can be read for as long as it is open.
+// It is for Close, when there are no commits. If it fails, the next start finds the files damaged or behind.
+func (s *Store) rescue() error {
+	if s.hasForeignFiles() {
+		return s.rescueAside()
+	}
+	if err := s.copyDeletedTables(s.path); err != nil {
+		return err
+	}
+	// The checkpoint comes first, or a crash would leave logs that look whole and lack commits.
+	s.marked = storedMarkers{} // so that their second copy is written too
+	if err := s.checkpointNow(); err != nil || s.place.dir.HasMoved() {
+		return err // an identity is made of what the kernel says of the paths, so a store that has moved keeps its own
+	}
+	s.identity.Close()
+	next := s.position.Flushes + 1
+	if err := cmp.Or(s.log.Close(), s.identity.Renew(next)); err != nil {
+		return err
+	}
+	s.noteOwnLineage()
+	if err := s.beginLog(func(*draft) {}); err != nil {
+		return err
+	}
+	return s.identity.Recorded(next)
+}
+
+// rescueAside leaves the directory to the store whose files were put there. It keeps its own beside it, for a salvage.
+func (s *Store) rescueAside() error {
+	found, err := s.dir.Survey()
+	if err != nil || s.place.dir.HasMoved() {
+		return err
+	}
+	aside := s.dir.Damaged(found.LastDamaged + 1)
+	if err := failstop.MakeDir(s.dir.FS, aside); err != nil {
+		return err
+	}
+	err = failstop.Note(s.dir.FS, aside, fmt.Sprintf(datadir.LineageNote, s.position.Lineage))
+	for i, log := range s.place.logs {
+		err = errors.Join(err, s.replaceFile(aside, wal.Names[i], log))
+	}
+	return errors.Join(err, s.copyDeletedTables(aside))
+}
+
+func (s *Store) copyDeletedTables(to string) error {
+	for _, path := range s.missingTables() {
+		if held := s.place.dir.Held(path); held != nil {
+			if err := s.replaceFile(to, s.dir.FS.PathBase(path), io.NewSectionReader(held, 0, math.MaxInt64)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
