@@ -101,7 +101,7 @@ def conclude(c: Cluster, old: OldSlots) -> None:
 
 
 def tables(node: int) -> set[Path]:
-    return set(Path(f"data.{node}").glob("store-v5-*/*.sst"))
+    return set(Path(f"data.{node}").glob("store-v*-*/*.sst"))
 
 
 def damaged() -> list[str]:

@@ -21,8 +21,14 @@ import (
 )
 
 // FormatVersion covers the log, the manifest, the tables and the change log. It is part of the
-// database's name, so an unknown version is refused before anything is opened. Package format4 reads the last one.
-const FormatVersion = 5
+// database's name, so an unknown version is refused before anything is opened.
+//
+// Format 6 is format 5 with more kinds of marker, which release 0.2.0 would take for damage. So a database of format 5
+// needs only its new name. Package format4 converts one of format 4.
+const FormatVersion = 6
+
+// earlierFormats are those that this build opens too, the latest first.
+var earlierFormats = [...]int{5, 4}
 
 const (
 	// LockName is the file that a running node has locked.
@@ -35,9 +41,9 @@ const (
 //
 //	verdict.lock
 //	.probe                                  see package probe
-//	store-v5-CLUSTER-NODE-NAME/             the live database
-//	new.store-v5-CLUSTER-NODE-NAME/         one that is being built
-//	damaged-N.store-v5-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
+//	store-v6-CLUSTER-NODE-NAME/             the live database
+//	new.store-v6-CLUSTER-NODE-NAME/         one that is being built
+//	damaged-N.store-v6-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
 //
 // Format and owner are in the name rather than in a file, where a flipped bit
 // would leave a choice between refusing our own data and taking another's.
@@ -121,7 +127,7 @@ func (d *Dir) Survey() (Contents, error) {
 	var foreign string
 	for _, name := range names {
 		switch m := DatabaseName.FindStringSubmatch(name); {
-		case m != nil && m[3] != d.Name && m[3] != d.Format4Name():
+		case m != nil && m[3] != d.Name && !slices.Contains(d.EarlierNames(), m[3]):
 			return Contents{}, d.refuse(m[4], m[5])
 		case m != nil:
 			n, _ := strconv.Atoi(m[2])
@@ -141,8 +147,8 @@ func (d *Dir) Survey() (Contents, error) {
 // refuse explains why a database of the given version and owner is not ours.
 func (d *Dir) refuse(version, owner string) error {
 	m := OwnerName.FindStringSubmatch(owner)
-	if version != strconv.Itoa(FormatVersion) || m == nil {
-		return fmt.Errorf("%s holds data in format %s, and this build reads formats 4 and %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.Path, version, FormatVersion)
+	if n, _ := strconv.Atoi(version); n != FormatVersion && !slices.Contains(earlierFormats[:], n) || m == nil {
+		return fmt.Errorf("%s holds data in format %s, and this build reads formats 4, 5 and %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.Path, version, FormatVersion)
 	}
 	if ours := fmt.Sprintf("%x", d.owner.Cluster); m[1] != ours {
 		return fmt.Errorf("%s belongs to cluster %s, not to cluster %s: use that cluster's file, or choose another directory. "+
@@ -199,13 +205,6 @@ func (d *Dir) Rename(from, to string) error {
 		return err
 	}
 	return failstop.SyncDir(d.FS, d.Path)
-}
-
-const format4Prefix = "store-v4-"
-
-// Format4Name returns what this node's live database was called in format 4.
-func (d *Dir) Format4Name() string {
-	return format4Prefix + strings.TrimPrefix(d.Name, "store-v"+strconv.Itoa(FormatVersion)+"-")
 }
 
 // checkNotRecovering keeps a node from starting on a directory that is between two clusters.

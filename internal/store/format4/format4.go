@@ -21,7 +21,6 @@ import (
 	"log/slog"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -61,14 +60,13 @@ func Unconverted(names []string) bool {
 	return !slices.Contains(names, datadir.ManifestName) && slices.ContainsFunc(names, FileName.MatchString)
 }
 
-// Rename renames this node's databases of format 4, damaged ones too. The caller holds the directory's lock.
-// After a crash, the next call renames the rest.
+// Rename is [datadir.Dir.RenameEarlier], unless the live database is of format 4 and there is no room to convert it.
 func Rename(d *datadir.Dir) error {
 	names, err := d.FS.List(d.Path)
 	if err != nil {
 		return failstop.ExplainUnreadable(err)
 	}
-	for _, name := range []string{d.Name, d.Format4Name()} {
+	for _, name := range append([]string{d.Name}, d.EarlierNames()...) {
 		if slices.Contains(names, name) {
 			if err := checkRoomToConvert(d, d.FS.PathJoin(d.Path, name)); err != nil {
 				return err
@@ -76,29 +74,7 @@ func Rename(d *datadir.Dir) error {
 			break
 		}
 	}
-	slices.Sort(names)
-	for _, name := range names {
-		role, old := strings.CutSuffix(name, d.Format4Name())
-		if !old || !datadir.DatabaseName.MatchString(name) {
-			continue
-		}
-		to := d.FS.PathJoin(d.Path, role+d.Name)
-		if slices.Contains(names, role+d.Name) {
-			// A backup from before the upgrade was unpacked here. The converted database is the later of the two.
-			found, err := d.Survey()
-			if err != nil {
-				return err
-			}
-			to = d.Damaged(found.LastDamaged + 1)
-			d.Log.Warn("setting aside data of format 4 that lies beside its conversion; remove it", "to", to)
-		} else {
-			d.Log.Info("converting data of format 4; earlier releases can no longer open it", "to", to)
-		}
-		if err := d.Rename(d.FS.PathJoin(d.Path, name), to); err != nil {
-			return err
-		}
-	}
-	return nil
+	return d.RenameEarlier()
 }
 
 // checkRoomToConvert refuses a database of format 4 unless there is room for a second copy of its tables, uncompressed.
