@@ -16,7 +16,6 @@ import (
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
-	"github.com/verdict-project/verdict/internal/store/markers"
 	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
@@ -59,7 +58,7 @@ func DamagedFiles(opts Options) (paths []string, err error) {
 	return paths, err
 }
 
-// DamagePredatesRetirement reports whether something has been retired that the files which were set aside had not deleted.
+// DamagePredatesRetirement reports whether something has been retired that the files which were set aside had not erased.
 func (s *Store) DamagePredatesRetirement() bool {
 	retired := map[seal.Digest]*seal.Markers{}
 	for _, g := range s.allGroups() {
@@ -72,15 +71,32 @@ func (s *Store) DamagePredatesRetirement() bool {
 	}
 	found, _ := s.dir.Survey() // if that fails, the files are kept
 	for n := found.LastDamaged; n > 0; n-- {
-		encoded, _ := failstop.ReadFile(s.dir.FS, s.dir.FS.PathJoin(s.dir.Damaged(n), datadir.MarkersName))
-		deleted := markers.DeletedByAny(encoded)
+		known, ok := s.erasedAside.Load(n)
+		if !ok {
+			known = s.dir.erasedFrom(s.dir.Damaged(n))
+			s.erasedAside.Store(n, known)
+		}
 		for _, set := range retired {
-			if deleted.Merge(set) != deleted {
+			if erased, _ := known.(*seal.Markers); erased.Merge(set) != erased {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// erasedFrom returns the retired spans whose records are known to be in no file of a database that was set aside.
+func (d *Directory) erasedFrom(path string) (erased *seal.Markers) {
+	s := newStore(d, path)
+	defer s.stop()
+	manifest, _ := failstop.ReadFile(d.FS, d.FS.PathJoin(path, datadir.ManifestName)) // which then fails its checksum
+	if s.loadManifest(manifest) != nil || len(s.erasing()) > 0 {
+		return nil
+	}
+	for _, g := range s.allGroups() {
+		erased = erased.Merge(g.deleted)
+	}
+	return erased
 }
 
 // noteOwnLineage is made durable by the lineage's first commit. Like any failure, one here is left in the fuse.

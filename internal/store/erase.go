@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/changelog"
@@ -57,8 +58,26 @@ func (s *Store) Purge(span seal.Span) error {
 	return s.noteErasing(markers.NewlyRetired(none, none.With(seal.Marker{Span: span, Stage: seal.Retired})))
 }
 
+// everything is what a node purges once it has no seat, since it will get no marker any more.
+var everything = seal.Prefix("")
+
+func (s *Store) hasDiscardedAll() (discarded bool) {
+	for _, g := range s.allGroups() {
+		g.mu.Lock()
+		inUse, written := g.count > 0 || g.saved.Joined, g.head.Seq > 0
+		if g.mu.Unlock(); inUse {
+			return false
+		}
+		discarded = discarded || written && g.header().Standing == replica.Behind
+	}
+	return discarded
+}
+
 // purgeUnheard has the eraser look for what other groups have retired, and a group that was just discarded never will.
 func (g *Group) purgeUnheard() error {
+	if g.store.hasDiscardedAll() {
+		return g.store.Purge(everything)
+	}
 	var unheard markers.Ranges
 	seen := map[seal.Digest]bool{}
 	for _, other := range g.store.allGroups() {
@@ -142,6 +161,9 @@ func (s *Store) keepErasing() {
 		}
 		return false
 	}
+	for s.hasDiscardedAll() && errors.Is(s.Purge(everything), ErrFull) { // a crash may have followed the last discard
+		wait(nil, time.After(eraseRest))
+	}
 	for s.usable() == nil {
 		if !s.Erasing() {
 			wait(s.toErase, nil)
@@ -183,7 +205,7 @@ func (s *Store) erase() error {
 	if s.tables.Stats().Bytes < before/2 {
 		clear(wiped[:]) // so that both logs shrink
 	}
-	err := s.eraseChanges(e)
+	err := s.changes.Erase(s.erasureOfChanges(e))
 	for err == nil && slices.Contains(wiped[:], false) {
 		err = s.wipeOneLog(&wiped, e.Pause)
 	}
@@ -282,19 +304,23 @@ func (s *Store) inTurn(f func() error) error {
 	}
 }
 
-// eraseChanges blanks the changes of an erasure's slots, and of any slot within its bounds in a group that was discarded.
-func (s *Store) eraseChanges(e *runs.Erasure) error {
-	within, discarded := markers.Ranges(e.Within), map[uint32]bool{}
+// erasureOfChanges blanks the changes of an erasure's slots, and of any slot within its bounds in a group that was discarded.
+// A group that is empty now may be given records at any moment, and the bounds may hold live names. So only its changes so far go.
+func (s *Store) erasureOfChanges(e *runs.Erasure) *changelog.Erasure {
+	within, emptyAt := markers.Ranges(e.Within), map[uint32]uint64{}
 	for _, g := range s.allGroups() {
-		discarded[g.id] = g.Count() == 0
+		if g.mu.Lock(); g.count == 0 {
+			emptyAt[g.id] = g.head.Seq
+		}
+		g.mu.Unlock()
 	}
-	return s.changes.Erase(&changelog.Erasure{
+	return &changelog.Erasure{
 		Within: within,
-		Doomed: func(group uint32, slot string) bool {
-			i, names := within.Before(slot), e.Groups[group]
-			return i >= 0 && within[i].Has(slot) && (discarded[group] || names != nil && names.Covers(slot))
+		Doomed: func(group uint32, c changelog.Change) bool {
+			i, names := within.Before(c.Slot), e.Groups[group]
+			return c.Slot != "" && i >= 0 && within[i].Has(c.Slot) && (c.Seq <= emptyAt[group] || names != nil && names.Covers(c.Slot))
 		},
 		Pause: e.Pause, Stopped: s.usable, InTurn: s.inTurn,
 		CheckRoom: func(bytes int) error { return s.checkRoom(datadir.OpenReserveBytes, bytes) },
-	})
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/runs"
 	"github.com/verdict-project/verdict/internal/store/salvage"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
@@ -151,3 +152,10 @@ func (s *Store) SetPieceBytes(size int) { s.setLimits(func(l *limits) { l.pageBy
 
 // CutGroups takes the first two steps of an erasure. It is for a fake clock, on which it ends before eraseQuiet.
 func (s *Store) CutGroups() error { return s.cutGroups() }
+
+// EraseChangesAround is the step of an erasure that blanks names, for bounds that span a prefix.
+func (s *Store) EraseChangesAround(prefix string, meanwhile func()) error {
+	e := s.erasureOfChanges(&runs.Erasure{Within: []runs.Bounds{{From: prefix, To: prefix + "\xff"}}, Pause: func() {}})
+	meanwhile()
+	return s.changes.Erase(e)
+}

@@ -191,7 +191,7 @@ func (g *Group) applyRestatement(f *frame.Reader) {
 		g.young.Forget()
 	}
 	g.older = recent.New(g.young.Start()) // the tables have its records, or have been rid of them
-	if g.noteStep(); r.Count > g.count {
+	if g.noteStep(); !r.Forget {          // the count cannot tell, since a replay lacks the cuts that came before
 		g.shipped = f.Position.Flushes
 	}
 	g.young.AddBlank(f.Position.Mark())

@@ -91,6 +91,7 @@ type Store struct {
 	marked       storedMarkers
 	notedErasing atomic.Uint64        // counts the calls of noteErasing
 	loan         atomic.Pointer[Loan] // nil if none runs
+	erasedAside  sync.Map             // Directory.erasedFrom, by the number of the damaged files
 	inventory    inventory
 	scrubbed     atomic.Bool // a scrub has begun since Open
 

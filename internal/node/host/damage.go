@@ -26,9 +26,11 @@ const fullDiskCheck = time.Second
 // records that are to be erased.
 func (h *host) makeRoomIfFull(ctx context.Context) {
 	for h.damaged && mesh.Sleep(ctx, fullDiskCheck) {
-		if h.flusher.full.Load() || h.purged.Load() || h.store.DamagePredatesRetirement() {
+		retired := h.purged.Load() || h.store.DamagePredatesRetirement()
+		if retired || h.flusher.full.Load() {
 			h.node.removeDamagedFiles(ctx)
 		}
+		h.retiredAside.Store(retired && len(h.node.damage.paths) > 0)
 	}
 }
 

@@ -159,6 +159,8 @@ type host struct {
 	damaged bool
 	// purged is set once an operator has retired something, which those files may hold.
 	purged atomic.Bool
+	// retiredAside is set while those files may hold retired records, and cannot be removed yet.
+	retiredAside atomic.Bool
 	// discardsTold is set while Replicas.Discarded has nothing new to tell.
 	discardsTold atomic.Bool
 	space        space

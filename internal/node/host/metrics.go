@@ -131,7 +131,7 @@ func (c tableCollector) Collect(out chan<- prometheus.Metric) {
 	var stats runs.Stats
 	var erasing int64
 	if h := c.replicas.host.Load(); h != nil {
-		if stats = h.store.TableStats(); h.store.Erasing() {
+		if stats = h.store.TableStats(); h.store.Erasing() || h.retiredAside.Load() {
 			erasing = 1
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // Erasure says which names to blank, and how to fit in with the rest of the store.
 type Erasure struct {
 	Within markers.Ranges // has every doomed slot
-	Doomed func(group uint32, slot string) bool
+	Doomed func(group uint32, c Change) bool
 
 	Pause     func()                   // follows each fraction of a millisecond of work
 	Stopped   func() error             // says why to give up, or nil
@@ -62,7 +62,7 @@ func (l *Log) search(file *File, e *Erasure) (_ markers.Ranges, found bool, _ er
 	}
 	err := l.eachBlock(file, e, func(block changeBlock, changes []Change) error {
 		for _, c := range changes {
-			if e.Doomed(block.group, c.Slot) {
+			if e.Doomed(block.group, c) {
 				found = true
 			} else if i := within.Before(c.Slot); i >= 0 && gaps[i].Has(c.Slot) {
 				gaps[i].To = strings.Clone(c.Slot)
@@ -84,7 +84,7 @@ func (l *Log) rewrite(file *File, e *Erasure) (*File, error) {
 	unread := l.eachBlock(file, e, func(block changeBlock, changes []Change) error {
 		return w.AddBlock(block.group, block.base, len(changes), func(i int) Change {
 			c := changes[i]
-			if e.Doomed(block.group, c.Slot) {
+			if e.Doomed(block.group, c) {
 				c = Change{Point: c.Point, Step: c.Step}
 			}
 			return c

@@ -3,7 +3,6 @@ package markers
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -69,13 +68,4 @@ func Decode(b []byte) (groups []Group, err error) {
 		groups = append(groups, Group{r.Uint32(), sets[r.UpTo(last)], sets[r.UpTo(last)]})
 	}
 	return groups, r.Finish()
-}
-
-// DeletedByAny returns what any group of an encoding has deleted, and nothing if the encoding is damaged.
-func DeletedByAny(encoded []byte) (deleted *seal.Markers) {
-	groups, _ := Decode(encoded)
-	for _, g := range slices.CompactFunc(groups, func(a, b Group) bool { return a.Deleted == b.Deleted }) {
-		deleted = deleted.Merge(g.Deleted)
-	}
-	return deleted
 }
