@@ -1,4 +1,7 @@
 // One node of the cluster: its HTTP/2 connection, and what the client knows of its health.
+//
+// Node emits a stream's events while nghttp2 is still parsing, and runs the caller's code after an `await` there too. To destroy
+// a session or reset a stream at that moment frees memory that the parser goes on to use. So both wait for setImmediate.
 import {X509Certificate} from 'node:crypto';
 import http2 from 'node:http2';
 import net from 'node:net';
@@ -76,7 +79,7 @@ export class Node {
   #nextProbe = 0;
   #redialAt = Infinity;
   #redialAfter = FIRST_REDIAL;
-  #session?: http2.ClientHttp2Session;
+  #session: http2.ClientHttp2Session | undefined;
 
   constructor(private readonly place: Place, readonly ip: string, private readonly settings: Settings) {
     this.#name = place.host.replace(/\.$|%.*/, '');
@@ -111,10 +114,11 @@ export class Node {
 
   probeIfDue(): void {
     const began = performance.now();
-    if (this.#session?.closed || this.#session?.destroyed) this.up = false;
+    const hasEnded = !this.#session || this.#session.closed || this.#session.destroyed;
+    if (hasEnded) this.up = false;
     if ((this.usable() && !this.suspect && this.#probes >= DISTANCE_PROBES) || began < this.#nextProbe) return;
     this.#nextProbe = Infinity;
-    if (!this.#session || this.#session.closed || this.#session.destroyed) this.#connect();
+    if (hasEnded) this.#connect();
     this.#probe('/readyz', response => {
       if (!response || response.cluster) return this.#probed(began, response, true);
       // A proxy may keep /readyz to itself, but a node names its cluster on any path.
@@ -211,7 +215,7 @@ export class Node {
       this.#inFlight -= load;
       this.#arriving.delete(stream);
       clearTimeout(timer);
-      if (!stream?.readableEnded) stream?.close(http2.constants.NGHTTP2_CANCEL);
+      if (stream && !stream.readableEnded) setImmediate(() => stream!.close(http2.constants.NGHTTP2_CANCEL));
       if (request.wait && !this.#unsentWaits.delete(begin)) {
         this.#waiting--;
         this.#sendWaits();
@@ -243,7 +247,8 @@ export class Node {
     this.#inFlight += load;
     const begin = (): void => {
       try {
-        stream = this.#session!.request(headers, {endStream: !request.body});
+        if (!this.#session) throw CUT_SHORT;
+        stream = this.#session.request(headers, {endStream: !request.body});
         collect(stream, end);
         stream.on('response', () => (this.#heardAt = performance.now()));
         stream.on('data', () => { // the timeout is for silence, so a long reply may take its time
@@ -277,7 +282,9 @@ export class Node {
   }
 
   close(): void {
-    this.#session?.destroy();
+    const session = this.#session;
+    this.#session = undefined;
+    if (session) setImmediate(() => session.destroy());
   }
 }
 
