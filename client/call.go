@@ -33,6 +33,7 @@ type call struct {
 	route    topology.Route
 	routedBy *layout // the map that route is from
 	limited  bool    // it has DefaultTimeout for its deadline
+	urgent   bool    // see urgent.go; set when it begins
 	timeout  timeout
 	next     *call // among the client's arrivals
 
@@ -63,6 +64,7 @@ type attempt struct {
 	direct bool   // see [stream.Call]
 	rank   uint64 // in the link's queue
 	queued int    // its index in the link's queue plus one, or 0
+	urgent bool   // as its call is
 	hedge  bool   // another attempt of the call was in flight when this one began
 
 	since     time.Time // when it was queued, and then when it was sent
@@ -153,6 +155,9 @@ func (c *Client) beginArrivals() {
 func (call *call) begin() {
 	call.client.calls++
 	call.rank, call.attempts = call.client.calls, call.onlyFirst[:0]
+	if call.urgent = call.batch == nil && isUrgent(call.request); call.urgent {
+		call.client.urgentCalls++
+	}
 	call.advance()
 }
 
@@ -185,7 +190,7 @@ func (call *call) try(l *link, direct bool) {
 	if a.link != nil { // a link may still know of it
 		a = new(attempt)
 	}
-	*a = attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0, immediate: call.request.Wait == 0}
+	*a = attempt{call: call, link: l, direct: direct, rank: call.rank, urgent: call.urgent, hedge: call.inFlight() > 0, immediate: call.request.Wait == 0}
 	call.attempts = append(call.attempts, a)
 	l.enqueue(a)
 }
@@ -274,6 +279,9 @@ func (call *call) end(reply stream.Reply, err error) {
 	c := call.client
 	call.withdraw()
 	c.stopTimeout(call)
+	if call.urgent {
+		c.endUrgentCall()
+	}
 	if call.ended, call.reply, call.err = true, reply, err; call.batch != nil {
 		call.batch.noteEnd(call)
 	} else {
@@ -315,7 +323,11 @@ func (call *call) backOff() {
 		c.backoffs[group] = b
 		c.after(retryInterval, func() { c.makeTrial(b) })
 	}
-	call.backedOff, b.calls = true, append(b.calls, call)
+	place := len(b.calls)
+	if call.urgent {
+		place = 0
+	}
+	call.backedOff, b.calls = true, slices.Insert(b.calls, place, call)
 	call.stranded = call.stranded || call.inFlight() == 0
 }
 

@@ -55,6 +55,7 @@ type Client struct {
 	answeredAt  time.Time // when a node last answered one
 	timeouts    timeouts
 	toWake      []signal // when the lock is released
+	urgency
 }
 
 // Option configures a Client.

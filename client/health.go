@@ -143,9 +143,13 @@ func (call *call) hedge(late *attempt, age time.Duration) {
 		late.late = true
 		return
 	}
+	givesWay := call.client.givesWay() // replicas then seem stalled because they hold their refusals
+	if givesWay && !call.urgent {
+		return
+	}
 	avoided := false
 	l, direct := call.choose(func(l *link) bool {
-		stalled := l.shedsAll() || l.stalledFor() > age/2
+		stalled := !givesWay && (l.shedsAll() || l.stalledFor() > age/2)
 		avoided = avoided || stalled
 		return stalled
 	})

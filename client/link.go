@@ -46,10 +46,11 @@ type link struct {
 	health
 	demand
 
-	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
-	lastID   uint64
-	inFlight int // how many of those are immediate
-	queue    queue
+	pending        map[uint64]*attempt // sent and not answered, withdrawn or not
+	lastID         uint64
+	inFlight       int // how many of those are immediate
+	urgentInFlight int // and how many of these are urgent
+	queue          queue
 
 	pace         float64 // how many calls the node has lately answered in a second
 	counted      int     // answers, since countedSince
@@ -65,12 +66,18 @@ type link struct {
 	toMajority time.Duration
 }
 
-func (l *link) hasRoom() bool {
+func (l *link) hasRoomFor(a *attempt) bool {
+	if a.urgent {
+		return l.connected() && l.urgentInFlight < int(min(l.window(), maxWindow))
+	}
+	return l.connected() && l.inFlight < int(min(l.window(), l.allowed)) && !l.client.givesWay()
+}
+
+func (l *link) window() float64 {
 	// A replica that stands in for a slot's home needs two round trips to a majority. Twice that leaves room to
 	// clear a backlog.
 	slowness := max(l.unloaded, 4*l.toMajority)
-	window := max(baseWindow, nodeRate*slowness.Seconds(), l.pace*(2*l.unloaded+queueAllowance).Seconds())
-	return l.connected() && l.inFlight < int(min(window, l.allowed))
+	return max(baseWindow, nodeRate*slowness.Seconds(), l.pace*(2*l.unloaded+queueAllowance).Seconds())
 }
 
 // countAnswer keeps the node's pace up to date. One stall only halves it, since a backlog then needs the window.
@@ -81,11 +88,17 @@ func (l *link) countAnswer(now time.Time) {
 	}
 }
 
-// queue implements heap.Interface, with the lowest rank first. It holds no attempt that is withdrawn.
+// queue implements heap.Interface, with urgent attempts first, and then the lowest rank. It holds no attempt that is withdrawn.
 type queue []*attempt
 
-func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].rank < q[j].rank }
+func (q queue) Len() int { return len(q) }
+
+func (q queue) Less(i, j int) bool {
+	if q[i].urgent != q[j].urgent {
+		return q[i].urgent
+	}
+	return q[i].rank < q[j].rank
+}
 
 func (q queue) Swap(i, j int) {
 	q[i], q[j] = q[j], q[i]
@@ -132,7 +145,7 @@ func (l *link) noteWin(a *attempt, now time.Time) {
 // enqueue sends the attempt, or queues it until the window has room. A hedge is sent at once. Otherwise, in an
 // overload, no hedge would ever be answered in time to expose a frozen node.
 func (l *link) enqueue(a *attempt) {
-	if l.hasRoom() && len(l.queue) == 0 || l.connected() && (a.hedge && !l.shedsAll() || !a.immediate) {
+	if l.hasRoomFor(a) && (len(l.queue) == 0 || a.urgent) || l.connected() && (a.hedge && !l.shedsAll() || !a.immediate) {
 		l.send(a)
 		return
 	}
@@ -146,7 +159,7 @@ func (l *link) enqueue(a *attempt) {
 
 // drain sends from the queue while there is room.
 func (l *link) drain(now time.Time) {
-	for len(l.queue) > 0 && l.hasRoom() {
+	for len(l.queue) > 0 && l.hasRoomFor(l.queue[0]) {
 		a := heap.Pop(&l.queue).(*attempt)
 		call := a.call
 		if a.rank == call.rank && !call.deadline.IsZero() && call.deadline.Sub(now) < l.lateAfter {
@@ -179,6 +192,10 @@ func (l *link) send(a *attempt) {
 		l.inFlight++
 		l.watched = append(l.watched, a)
 		l.watchFor(l.hedgeDelay)
+	}
+	if a.urgent {
+		l.urgentInFlight++
+		l.hedgeWhenLate(a)
 	}
 	l.write(a, request, now)
 }
@@ -225,6 +242,12 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		l.inFlight--
 		l.adjustWindow(reply.Outcome, now)
 	}
+	if a.urgent {
+		l.urgentInFlight--
+	}
+	if reply.Outcome == stream.Overloaded {
+		l.client.noteShed(now)
+	}
 	if reply.Outcome == stream.Won {
 		l.noteWin(a, now)
 	}
@@ -240,7 +263,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		call.fail(a, because(errRefused, errors.New(reply.Value)))
 	case reply.Outcome != stream.Overloaded:
 		call.answer(a, reply, now)
-	case a.immediate && call.inFlight() == 1:
+	case a.immediate && !a.urgent && call.inFlight() == 1:
 		// The node shed the call. It goes back to its old place in this link's queue, since any other replica
 		// would need an extra round of Paxos.
 		call.sent, call.cause = true, ErrOverloaded

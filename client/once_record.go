@@ -14,6 +14,8 @@ import (
 // Or it holds the same claim again, by which the owner has renewed it.
 // A run's result and a takeover therefore compete for one slot, which is why no two callers can be told different results.
 
+const recordPrefix = "once/2 "
+
 type recordKind string
 
 const (
@@ -34,12 +36,12 @@ type record struct {
 }
 
 var (
-	recordLine  = regexp.MustCompile(`^once/2 (claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n`)
+	recordLine  = regexp.MustCompile(`^` + recordPrefix + `(claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n`)
 	layout1Line = regexp.MustCompile(`^once/1 (?:claim ([0-9a-f]{64})|(result|failure))\n`)
 )
 
 func (r record) line() []byte {
-	return fmt.Appendf(nil, "once/2 %s %s %d\n", r.kind, r.digest, r.fence)
+	return fmt.Appendf(nil, recordPrefix+"%s %s %d\n", r.kind, r.digest, r.fence)
 }
 
 func (r record) encode() []byte { return append(r.line(), r.body...) }

@@ -3,13 +3,13 @@ package io.github.verdictproject.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.github.verdictproject.client.Node.Request;
+import io.github.verdictproject.client.Node.Response;
 import io.github.verdictproject.client.VerdictException.Conflict;
 import io.github.verdictproject.client.VerdictException.Denied;
 import io.github.verdictproject.client.VerdictException.Invalid;
 import io.github.verdictproject.client.VerdictException.Retired;
 import io.github.verdictproject.client.VerdictException.Sealed;
 import io.github.verdictproject.client.VerdictException.Unavailable;
-import java.net.http.HttpResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +30,9 @@ import java.util.stream.Stream;
 /**
  * Gets a request answered by some node: balancing, hedging and retries. sdk/README.md describes the policy, which the
  * Python and Node packages share. All its state belongs to one thread, which waits for nothing but the files of the credentials.
+ *
+ * <p>The records of {@code once} go through a second Cluster, with its own thread, connections and budget. Behind the caller's
+ * other calls a renewal could be so late that a live owner is taken for dead.
  */
 final class Cluster {
   static final String LIST_PATH = "/v1/decisions";
@@ -51,20 +54,24 @@ final class Cluster {
   static final double NEVER = Double.POSITIVE_INFINITY;
   private static final long ORIGIN = System.nanoTime();
 
-  final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(1, task -> {
-    var daemon = new Thread(task, "verdict");
-    daemon.setDaemon(true);
-    return daemon;
-  });
+  final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(1, task -> Threads.daemon("verdict", task));
   volatile boolean closed;
   final Settings settings;
   final Batch.PartSize partSize = new Batch.PartSize();
+  final Urgency urgency;
+  private final Cluster forRecords; // null in that one itself
   private final List<Endpoint> endpoints;
   private final Map<String, Pace> paces = new HashMap<>();
   private final Queue<Call> unbegunWaits = new ArrayDeque<>();
   private double roomForWaits = FIRST_WAITS;
 
   Cluster(Settings settings) {
+    this(settings, new Cluster(settings, null));
+  }
+
+  private Cluster(Settings settings, Cluster forRecords) {
+    this.forRecords = forRecords;
+    urgency = forRecords == null ? new Urgency() : forRecords.urgency;
     this.settings = settings;
     endpoints = settings.endpoints.stream().map(place -> new Endpoint(this, place)).toList();
     thread.setRemoveOnCancelPolicy(true);
@@ -85,8 +92,16 @@ final class Cluster {
     return thread.schedule(task, (long) (delay * 1e6), TimeUnit.NANOSECONDS);
   }
 
+  /** Returns the Cluster through which a value is to be proposed. */
+  Cluster carrying(byte[] value) {
+    return Urgency.isRecord(value) ? forRecords : this;
+  }
+
   void close() {
     closed = true;
+    if (forRecords != null) {
+      forRecords.close();
+    }
     thread.execute(() -> nodes().forEach(Node::retire));
   }
 
@@ -109,7 +124,9 @@ final class Cluster {
     while (roomForWaits >= 1 && !unbegunWaits.isEmpty()) {
       Call call = unbegunWaits.remove();
       roomForWaits--;
-      call.reply.copy().completeOnTimeout(null, WAITS_TURN, TimeUnit.MILLISECONDS).whenCompleteAsync((reply, error) -> {
+      CompletableFuture<Reply> turn = call.reply.copy();
+      after(WAITS_TURN, () -> turn.complete(null));
+      turn.whenCompleteAsync((reply, error) -> {
         roomForWaits += 1 + WAITS_GROWTH;
         beginWaits();
       }, thread);
@@ -138,6 +155,9 @@ final class Cluster {
     /** The request that begins a wait takes its turn, for half of its time at most. */
     CompletableFuture<Reply> ask(Request request, boolean beginsWait) {
       var reply = new CompletableFuture<Reply>();
+      if (forRecords == null) {
+        urgency.noteRecord(reply);
+      }
       thread.execute(() -> {
         try {
           call = new Call(request, this, reply);
@@ -165,7 +185,7 @@ final class Cluster {
    * {@code inDoubt} counts the attempts that were sent and not rejected, and so may take effect.
    * {@code node} sent the response.
    */
-  record Reply(HttpResponse<byte[]> response, VerdictException error, int inDoubt, Node node) {
+  record Reply(Response response, VerdictException error, int inDoubt, Node node) {
     /** Keeps a page that a proxy serves with status 200 from passing for a decision. */
     byte[] body(String contentType) {
       if (error != null) {
@@ -186,7 +206,7 @@ final class Cluster {
     private static final String SEALED = "urn:verdict:problem:sealed";
     private static final String RETIRED = "urn:verdict:problem:retired";
 
-    static Problem in(HttpResponse<byte[]> response) {
+    static Problem in(Response response) {
       int status = response.statusCode();
       try {
         Map<?, ?> document = Json.parse(new String(response.body(), UTF_8));
@@ -353,7 +373,7 @@ final class Cluster {
         return;
       }
       boolean arriving = !open.isEmpty() && now < heardAt + Node.PROBE_INTERVAL; // a hedge would only share the link with it
-      if (node == null || arriving || now < free && pace.budget < 1) {
+      if (node == null || arriving || forRecords != null && urgency.holdsOthersBack() || now < free && pace.budget < 1) {
         due = now + pauseAfter(now - began);
         return;
       }
@@ -382,7 +402,7 @@ final class Cluster {
       inDoubt++;
     }
 
-    private void ended(Attempt attempt, HttpResponse<byte[]> response) {
+    private void ended(Attempt attempt, Response response) {
       open.remove(attempt);
       if (response == null) {
         due = free = 0;
@@ -392,7 +412,7 @@ final class Cluster {
       step();
     }
 
-    private void met(Attempt attempt, HttpResponse<byte[]> response) {
+    private void met(Attempt attempt, Response response) {
       String named = Node.clusterOf(response);
       if (!named.isEmpty() && !named.equals(settings.cluster)) {
         inDoubt -= response.statusCode() == 421 ? 1 : 0;
@@ -413,7 +433,10 @@ final class Cluster {
       if (error instanceof Conflict) {
         finish(null, error);
       } else if (error instanceof Unavailable) {
-        shed |= response.statusCode() == 429;
+        if (response.statusCode() == 429) {
+          shed = true;
+          urgency.noteShed();
+        }
         refused(error, attempt.node);
       } else if (!named.isEmpty()) {
         inDoubt--;
@@ -452,7 +475,7 @@ final class Cluster {
       free = Math.min(free, now() + 1000 * (1 + Math.random()));
     }
 
-    private void answered(Attempt attempt, HttpResponse<byte[]> response, VerdictException gone) {
+    private void answered(Attempt attempt, Response response, VerdictException gone) {
       answeredBy = attempt.node;
       if (attempt.sent > firstSent && !shed) { // one node was in trouble, and not the cluster
         pace.budget = Math.min(pace.budget + paid + (refusal != null ? RETRY_REWARD : 0), RETRY_BUDGET);
@@ -465,7 +488,7 @@ final class Cluster {
       finish(response, gone);
     }
 
-    private void finish(HttpResponse<byte[]> response, VerdictException error) {
+    private void finish(Response response, VerdictException error) {
       timer.cancel(false);
       // Other attempts stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,
       // and to cancel it would cost a balancer its connection to the node.

@@ -14,12 +14,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
  * The last good contents of a client's authority, credential and revocations. The identity never changes: a retry under
- * another would lose to its own first try. Once it is made, only the cluster's thread uses it.
+ * another would lose to its own first try. The threads of both of a client's Clusters use it.
  */
 final class Credentials {
   private static final double RELOAD_INTERVAL = 1000; // milliseconds
@@ -37,16 +38,16 @@ final class Credentials {
 
   // If the credential names neither, a setting gives the cluster, and a node tells the identity.
   String cluster;
-  String identity;
-  Trust trust;
-  List<String> tokens; // the newest, and then the one before it, for nodes that have yet to hear of the newest
-  long maybeAdmitted; // proposals and batches sent, less those that got 401; at zero there is no unknown identity to keep
+  volatile String identity;
+  volatile Trust trust;
+  volatile List<String> tokens; // the newest, and then the one before it, for nodes that have yet to hear of the newest
+  final AtomicLong maybeAdmitted = new AtomicLong(); // proposals and batches sent, less those that got 401; at zero there is no unknown identity to keep
   private final Path caFile;
   private final Path credentialFile;
   private List<X509Certificate> authorities;
   private Credential credential;
   private Credential passedOver;
-  private double readAt = Cluster.now();
+  private volatile double readAt = Cluster.now();
 
   /** Either file may be null. */
   Credentials(Path ca, Path own) {
@@ -69,6 +70,13 @@ final class Credentials {
     return credentialFile != null && identity.isEmpty();
   }
 
+  /** Takes the identity that a node has named, if any, unless one is known. */
+  synchronized void learnIdentity(String named) {
+    if (lacksIdentity()) {
+      identity = named;
+    }
+  }
+
   void reloadIfDue() {
     if (Cluster.now() >= readAt + RELOAD_INTERVAL) {
       reload();
@@ -76,7 +84,7 @@ final class Credentials {
   }
 
   /** Takes up each file by itself, so that one that is missing or half written holds up no other. */
-  void reload() {
+  synchronized void reload() {
     readAt = Cluster.now();
     unlessUnreadable(() -> {
       Set<BigInteger> revoked = new HashSet<>(trust.revoked());
@@ -87,7 +95,7 @@ final class Credentials {
     unlessUnreadable(() -> use(readAuthorities(), credential));
     unlessUnreadable(() -> {
       Credential renewed = readCredential();
-      boolean isOurs = List.of("", cluster).contains(renewed.cluster) && (identity.isEmpty() ? maybeAdmitted == 0 : List.of("", identity).contains(renewed.identity));
+      boolean isOurs = List.of("", cluster).contains(renewed.cluster) && (identity.isEmpty() ? maybeAdmitted.get() == 0 : List.of("", identity).contains(renewed.identity));
       if (isOurs && renewed.token.isEmpty() == credential.token.isEmpty()) {
         use(authorities, renewed);
       } else if (!renewed.equals(credential) && !renewed.equals(passedOver)) {

@@ -50,9 +50,7 @@ final class Endpoint {
       serving += serves(nodes.get(i)) ? 1 : 0;
     }
     if (serving < Math.max(nodes.size(), 1) && now() >= lookedUp + (serving > 0 ? LOOKUP_INTERVAL : Node.PROBE_INTERVAL)) {
-      var resolver = new Thread(this::lookUp, "verdict resolver");
-      resolver.setDaemon(true);
-      resolver.start();
+      Threads.daemon("verdict resolver", this::lookUp).start();
       lookedUp = NEVER;
     }
   }

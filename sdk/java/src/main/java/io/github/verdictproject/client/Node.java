@@ -4,17 +4,19 @@ import static io.github.verdictproject.client.Cluster.NEVER;
 import static io.github.verdictproject.client.Cluster.now;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpResponse.ResponseInfo;
 import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -47,6 +49,8 @@ final class Node {
 
   /** The node may hold a request for {@code hold}. A GET has a null body. */
   record Request(String method, String path, Map<String, String> headers, byte[] body, long hold) {}
+
+  record Response(int statusCode, HttpHeaders headers, byte[] body) {}
 
   final String address;
   final InetAddress ip;
@@ -123,13 +127,13 @@ final class Node {
   }
 
   /** Hedges a probe until one attempt ends. Calls may be waiting for it, and a balancer may give it to a frozen node. */
-  private void probe(String path, Consumer<HttpResponse<byte[]>> ended) {
-    var first = new CompletableFuture<HttpResponse<byte[]>>();
+  private void probe(String path, Consumer<Response> ended) {
+    var first = new CompletableFuture<Response>();
     first.thenAccept(ended);
     attemptProbe(path, PROBE_HEDGE_DELAY, first);
   }
 
-  private void attemptProbe(String path, long delay, CompletableFuture<HttpResponse<byte[]>> first) {
+  private void attemptProbe(String path, long delay, CompletableFuture<Response> first) {
     Runnable hedgeLater = () -> cluster.after(delay, () -> {
       if (!first.isDone() && !retired) {
         attemptProbe(path, 2 * delay, first);
@@ -152,10 +156,10 @@ final class Node {
         }
       };
     }
-    send(new Request("GET", path, Map.of(), null, 0), body, NEVER, cluster.settings.tokens().get(0), () -> {}, first::complete);
+    send(new Request("GET", path, Map.of(), null, 0), body, true, NEVER, cluster.settings.tokens().get(0), () -> {}, first::complete);
   }
 
-  private void probed(double began, HttpResponse<byte[]> response, boolean named) {
+  private void probed(double began, Response response, boolean named) {
     nextProbe = now() + PROBE_INTERVAL;
     if (response == null && up) {
       return; // send() has found that the connection works
@@ -199,7 +203,7 @@ final class Node {
   }
 
   /** Returns the cluster that a response names, or "". */
-  static String clusterOf(HttpResponse<byte[]> response) {
+  static String clusterOf(Response response) {
     return response.headers().firstValue("Verdict-Cluster").orElse("");
   }
 
@@ -207,7 +211,7 @@ final class Node {
    * In HTTP/2 the JDK does not hold a body to its Content-Length. A proxy may also drop that, and then end a reply that
    * was cut short as if it were whole.
    */
-  private static boolean isWhole(HttpResponse<byte[]> response) {
+  private static boolean isWhole(Response response) {
     byte[] body = response.body();
     String length = Integer.toString(body.length);
     String type = response.headers().firstValue("Content-Type").orElse("");
@@ -227,11 +231,11 @@ final class Node {
    * Sends a request, and later calls {@code ended}, with null if no whole response came. As each part of one arrives,
    * {@code heard} is called on any thread. Returns what cancels the request.
    */
-  Runnable send(Request request, double timeLeft, String token, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
-    return send(request, request.body == null ? null : BodyPublishers.ofByteArray(request.body), timeLeft, token, heard, ended);
+  Runnable send(Request request, double timeLeft, String token, Runnable heard, Consumer<Response> ended) {
+    return send(request, request.body == null ? null : BodyPublishers.ofByteArray(request.body), false, timeLeft, token, heard, ended);
   }
 
-  private Runnable send(Request request, BodyPublisher body, double timeLeft, String token, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
+  private Runnable send(Request request, BodyPublisher body, boolean isProbe, double timeLeft, String token, Runnable heard, Consumer<Response> ended) {
     long timeout = probes == 0 ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + request.hold + (request.body == null ? 0 : request.body.length / SLOWEST_UPLOAD);
     var exchange = new Exchange(heard);
     try {
@@ -239,9 +243,9 @@ final class Node {
       if (probes == 0) {
         builder.timeout(Duration.ofMillis(timeout));
       }
-      exchange.response = http().sendAsync(builder.build(), head -> exchange.body());
+      exchange.begin(http(), builder.build(), isProbe);
     } catch (GeneralSecurityException | RuntimeException | Error e) { // such as when no file descriptor is free
-      exchange.response = CompletableFuture.failedFuture(e);
+      exchange.response.completeExceptionally(e);
     }
     exchange.cancelAfterSilence(probes == 0 ? timeout + ATTEMPT_TIMEOUT : timeout); // after the JDK's timer, for hungUp
     int load = request.hold > 0 ? 0 : 1;
@@ -261,7 +265,7 @@ final class Node {
       }
       exchange.silentAlone |= cause instanceof HttpTimeoutException && exchange.othersAreHeard();
       suspect |= exchange.silentAlone;
-      ended.accept(exchange.silentAlone ? null : check(response, cause));
+      ended.accept(exchange.silentAlone ? null : check(request, response, cause));
     }, cluster.thread);
     return () -> {
       exchanges.remove(exchange);
@@ -269,7 +273,7 @@ final class Node {
     };
   }
 
-  private HttpResponse<byte[]> check(HttpResponse<byte[]> response, Throwable cause) {
+  private Response check(Request request, Response response, Throwable cause) {
     unreachable = cause instanceof ConnectException;
     hungUp = cause instanceof HttpConnectTimeoutException || cause instanceof HttpTimeoutException && trust == null;
     if (cause != null || !isWhole(response)) {
@@ -284,10 +288,10 @@ final class Node {
       } else if (!named.equals(cluster.settings.cluster)) {
         trouble = address + " belongs to cluster " + named + ", and this client to " + cluster.settings.cluster;
       } else if (trust != null && cluster.settings.credentials.lacksIdentity()) {
-        cluster.settings.credentials.identity = response.headers().firstValue("Verdict-Identity").orElse("");
+        cluster.settings.credentials.learnIdentity(response.headers().firstValue("Verdict-Identity").orElse(""));
       }
-      if (trust != null && !response.request().method().equals("GET") && response.statusCode() == 401) {
-        cluster.settings.credentials.maybeAdmitted--;
+      if (trust != null && !request.method.equals("GET") && response.statusCode() == 401) {
+        cluster.settings.credentials.maybeAdmitted.decrementAndGet();
       }
     }
     return response;
@@ -322,7 +326,7 @@ final class Node {
       builder.header("Verdict-Identity", cluster.settings.credentials.identity);
     }
     if (trust != null && !request.method.equals("GET")) {
-      cluster.settings.credentials.maybeAdmitted++;
+      cluster.settings.credentials.maybeAdmitted.incrementAndGet();
     }
     if (timeLeft < NEVER) {
       builder.header("Verdict-Timeout", (long) Math.ceil(timeLeft) + "ms");
@@ -332,7 +336,7 @@ final class Node {
 
   /** One request and its response. The timeout is for silence, so a long reply may take its time. */
   private final class Exchange {
-    CompletableFuture<HttpResponse<byte[]>> response;
+    final CompletableFuture<Response> response = new CompletableFuture<>();
     Future<?> timer;
     boolean silentAlone; // it timed out, but the connection works: a balancer may have given just this request to a frozen node
     private final Runnable heard;
@@ -343,15 +347,51 @@ final class Node {
       this.heard = heard;
     }
 
-    BodySubscriber<byte[]> body() {
+    /**
+     * The JDK completes the future of sendAsync on the common pool, which may be busy for any time. So a response is taken
+     * from its body's subscriber. That future only tells of a failed connection sooner than a hedge or the timer would.
+     * A probe has to know at once, since no call goes to its node meanwhile. Probes are few, so each blocks a thread.
+     */
+    void begin(HttpClient client, HttpRequest request, boolean isProbe) {
+      Future<?> sending;
+      if (isProbe) {
+        sending = Threads.SPARE.submit(() -> {
+          try {
+            client.send(request, this::body);
+          } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            response.completeExceptionally(e);
+          }
+        });
+      } else {
+        var sent = client.sendAsync(request, this::body);
+        sent.whenComplete(this::passOnFailure);
+        sending = sent;
+      }
+      response.whenComplete((whole, error) -> {
+        if (response.isCancelled()) {
+          sending.cancel(true);
+        }
+      });
+    }
+
+    private void passOnFailure(Object unused, Throwable error) {
+      if (error != null) {
+        response.completeExceptionally(error);
+      }
+    }
+
+    private BodySubscriber<Void> body(ResponseInfo head) {
       lastHeardAt = now();
       var bytes = new ByteArrayOutputStream();
-      return BodySubscribers.mapping(BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(some -> {
+      BodySubscriber<Void> subscriber = BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(some -> {
         bytes.writeBytes(some);
         lastHeardAt = heardAt = now();
         arriving = true;
         heard.run();
-      })), done -> bytes.toByteArray());
+      }));
+      subscriber.getBody().thenRun(() -> response.complete(new Response(head.statusCode(), head.headers(), bytes.toByteArray())))
+          .whenComplete(this::passOnFailure);
+      return subscriber;
     }
 
     boolean othersAreHeard() {

@@ -249,8 +249,7 @@ final class Once {
       return action.run(fence);
     }
     var free = new AtomicLong(next);
-    var renewer = new Thread(() -> renew(fence, free), "verdict-once");
-    renewer.setDaemon(true);
+    var renewer = Threads.daemon("verdict-once", () -> renew(fence, free));
     renewer.start();
     try {
       return action.run(fence);
@@ -306,15 +305,15 @@ final class Once {
     byte[] line = line(kind, fence).getBytes(UTF_8);
     byte[] end = ByteBuffer.allocate(line.length + body.length).put(line).put(body).array();
     Decision decision;
-    try { // with join, since an interrupt must not keep work that is done from being recorded
+    try { // an interrupt must not keep work that is done from being recorded
       for (; ; next++) {
-        decision = client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).proposeAsync(new Proposal(slot(next), end)).join();
+        decision = client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).proposeThroughInterrupts(new Proposal(slot(next), end));
         if (!isRenewal(decision, fence)) { // one may have won unanswered
           break;
         }
       }
     } catch (RuntimeException e) {
-      throw new NotRecorded(fence, result, e.getCause());
+      throw new NotRecorded(fence, result, e);
     }
     try {
       advance(next, decision.value());

@@ -40,7 +40,7 @@ final class Settings {
 
   final List<Place> endpoints;
   final Credentials credentials; // null without TLS
-  String cluster; // for `verdict dev` alone, empty until its first answer
+  volatile String cluster; // for `verdict dev` alone, empty until its first answer
 
   /** Any argument may be null. Null endpoints are those of {@code verdict dev}. */
   Settings(List<String> given, Path ca, Path credential, String id) {

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -108,14 +107,20 @@ public final class VerdictClient implements AutoCloseable {
 
   /** The same, under the proposal's key. */
   public Decision propose(Proposal proposal) {
-    Limit limit = limit(timeout);
+    Limit limit = limit(proposal);
     return block(limit, propose(proposal, limit));
   }
 
   /** The same, without blocking. */
   public CompletableFuture<Decision> proposeAsync(Proposal proposal) {
-    Limit limit = limit(timeout);
+    Limit limit = limit(proposal);
     return detach(limit, propose(proposal, limit));
+  }
+
+  Decision proposeThroughInterrupts(Proposal proposal) {
+    CompletableFuture<Decision> call = propose(proposal, limit(proposal));
+    Threads.awaitThroughInterrupts(call);
+    return resultOf(call);
   }
 
   private CompletableFuture<Decision> propose(Proposal proposal, Limit limit) {
@@ -307,29 +312,36 @@ public final class VerdictClient implements AutoCloseable {
     return cluster.new Limit(Cluster.now() + millis(timeout));
   }
 
+  private Limit limit(Proposal proposal) {
+    return cluster.carrying(proposal.value()).new Limit(Cluster.now() + millis(timeout));
+  }
+
   static double millis(Duration time) {
     return time.getSeconds() * 1e3 + time.getNano() / 1e6;
   }
 
   static <T> T block(Limit limit, CompletableFuture<T> call) {
     try {
-      return call.get();
+      Threads.await(call);
     } catch (InterruptedException e) {
       limit.abort();
-      call.exceptionally(error -> null).join();
-      try {
-        return block(limit, call);
-      } finally {
-        Thread.currentThread().interrupt();
-      }
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof VerdictException error ? (VerdictException) error.fillInStackTrace() : new CompletionException(e.getCause());
+      Threads.awaitThroughInterrupts(call);
+      Thread.currentThread().interrupt();
+    }
+    return resultOf(call);
+  }
+
+  private static <T> T resultOf(CompletableFuture<T> done) {
+    try {
+      return done.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof VerdictException error ? (VerdictException) error.fillInStackTrace() : e;
     }
   }
 
   /** Keeps the caller's callbacks off the cluster's thread, and passes a cancellation on. */
   private static <T> CompletableFuture<T> detach(Limit limit, CompletableFuture<T> call) {
-    CompletableFuture<T> detached = call.whenCompleteAsync((value, error) -> {});
+    CompletableFuture<T> detached = call.whenCompleteAsync((value, error) -> {}, Threads.SPARE);
     detached.whenComplete((value, error) -> {
       if (!call.isDone()) {
         limit.abort();

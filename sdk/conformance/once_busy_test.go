@@ -1,0 +1,64 @@
+package conformance
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// The other calls would take minutes at this rate.
+func TestAnOwnerKeepsItsClaimAndRecordsItsResultAheadOfItsClientsOtherCalls(t *testing.T) {
+	const lease = 9 * time.Second
+	c := startLimited(t, 20)
+	rival := c.driver(t, "go")
+	forEach(t, clientsAndProxy, func(t *testing.T, job string) {
+		owner := c.driver(t, job, c.credential("client-"+job+".pem"))
+		kept := owner.leasing(job, lease, patience).running(t, 1)
+		c.awaitDecision(t, job+"/once/1")
+		follower := rival.leasing(job, lease, 2*patience)
+		owner.begin("proposeMany", time.Hour, pairsUnder(job+" batch", 5000)...)
+		for i := range 900 {
+			owner.begin("propose", time.Hour, fmt.Sprint(job, " alone ", i), "v", "")
+		}
+		c.awaitDecision(t, job+"/once/5")
+		kept.end("return", "first").result().is(t, "ran", "first", "1")
+		follower.result().is(t, "replayed", "first", "1")
+	})
+}
+
+// The pool has two threads, and may add none. One is held throughout. The other has a second task waiting, which it
+// must not take up while its calls wait.
+const withoutTheCommonPool = `
+import io.github.verdictproject.client.*;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.*;
+
+public class Main {
+  public static void main(String[] unused) throws Exception {
+    var client = VerdictClient.fromEnvironment().withTimeout(Duration.ofSeconds(30));
+    var held = new Semaphore(0);
+    Runnable hold = () -> {
+      held.release();
+      new Semaphore(0).acquireUninterruptibly();
+    };
+    CompletableFuture.runAsync(hold);
+    held.acquire();
+    CompletableFuture.runAsync(() -> {
+      CompletableFuture.runAsync(hold);
+      var outcome = client.once("job", new byte[0], Duration.ofMillis(300), fence -> client.await("job/once/3", Duration.ofSeconds(30)));
+      if (!outcome.ran() || !client.proposeMany(List.of(new Proposal("a", "v"))).get(0).get().won()) throw new AssertionError();
+    }).get();
+    if (client.proposeAsync(new Proposal("a", "w")).get().won()) throw new AssertionError();
+    System.exit(0);
+  }
+}`
+
+func TestNoCallOfJavasNeedsTheCommonPool(t *testing.T) {
+	const pool = "-Djava.util.concurrent.ForkJoinPool.common."
+	jar, source := filepath.Join(installed(t), "java/verdict-client.jar"), filepath.Join(t.TempDir(), "Main.java")
+	t.Parallel()
+	write(t, source, []byte(withoutTheCommonPool))
+	startPlain(t, 3).expectSuccess(t, "127.0.0.1", "java", pool+"parallelism=2", pool+"maximumSpares=0", "-cp", jar, source)
+}
