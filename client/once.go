@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -109,7 +110,8 @@ func (e *InProgressError) Error() string {
 func (e *InProgressError) Unwrap() error { return e.Err }
 
 // UnfinishedError says that a run was claimed, and that the name was sealed before the run's end was recorded.
-// That is final. The action may have taken effect, so this error is not [ErrSealed].
+// That is final. The action may have taken effect, so this error is not [ErrSealed]. The run need not be the last:
+// one that was taken over may have had an effect, though every later one did nothing.
 type UnfinishedError struct {
 	Fence int
 	Owner string // as in [InProgressError]
@@ -174,6 +176,9 @@ type once struct {
 	sealing     bool      // some slot of the name is sealed, so no run may begin
 
 	claimedAt time.Time // when this call's latest claim was sent
+
+	released int    // each run up to this one is known to have done nothing
+	doubted  string // who claimed the run after that, if its claim has been seen
 }
 
 // runOnce supersedes the run numbered takeOver, unless that is 0.
@@ -240,10 +245,14 @@ func (o *once) await(ctx context.Context) (overdue bool, _ error) {
 	}
 }
 
-// explainSeal keeps ErrSealed from saying that nothing happened, if a run was claimed.
+// explainSeal keeps ErrSealed from saying that nothing happened, unless every run has recorded that.
 func (o *once) explainSeal(err error) error {
-	if errors.Is(err, ErrSealed) && o.last.kind == claimRecord {
+	switch {
+	case !errors.Is(err, ErrSealed):
+	case o.last.kind == claimRecord:
 		return &UnfinishedError{Fence: o.last.fence, Owner: string(o.last.body)}
+	case o.released < o.last.fence: // a run was taken over, or a restore has lost its end
+		return &UnfinishedError{Fence: o.released + 1, Owner: cmp.Or(o.doubted, "an unknown owner")}
 	}
 	return err
 }
@@ -282,6 +291,11 @@ func (o *once) advance(n int, value []byte) error {
 	}
 	if r.digest != o.digest {
 		return ErrMismatch
+	}
+	if r.fence == o.released+1 && r.kind == releaseRecord {
+		o.released, o.doubted = r.fence, ""
+	} else if r.fence == o.released+1 && r.kind == claimRecord {
+		o.doubted = string(r.body)
 	}
 	o.last, o.next, o.silentSince = r, n+1, time.Now()
 	return nil

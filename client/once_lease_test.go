@@ -257,3 +257,20 @@ func TestARunThatASealOvertakesIsNeverSaidNotToHaveHappened(t *testing.T) {
 		}
 	})
 }
+
+func TestASealedNameSaysThatNothingHappenedOnlyIfEveryRunHasRecordedThat(t *testing.T) {
+	inMemory(t, func(t *testing.T, c *Client, m *memory) {
+		idle := func(context.Context, int) ([]byte, error) { return nil, NothingHappened(nil) }
+		for name, first := range map[string]Action{"day/paid": dying, "day/idle": idle} {
+			_, _ = c.Once(t.Context(), name, nil, first)
+			_ = failsWith[*ReleasedError](t)(c.TakeOver(t.Context(), name, nil, 1, idle))
+		}
+		m.change(func() { m.sealed = "day/" })
+		if e := failsWith[*UnfinishedError](t)(c.Once(t.Context(), "day/paid", nil, forbidden(t))); e.Fence != 1 || !strings.HasPrefix(e.Owner, "process ") {
+			t.Errorf("got %v", e)
+		}
+		if _, err := c.Once(t.Context(), "day/idle", nil, forbidden(t)); !errors.Is(err, ErrSealed) {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -50,30 +50,36 @@ func (c *Client) ListRuns(ctx context.Context, q ListQuery) (runs []Run, next st
 	if err != nil {
 		return nil, "", err
 	}
-	var unsure, renewals []listedRun
+	var unsure, mayBeRenewals []listedRun
 	for _, d := range page.Decisions {
 		switch run, ok := runIn(d); {
 		case !ok:
 		case run.record.isFinal():
 			runs = append(runs, run.Run)
-		case run.record.age() != 0:
-			renewals = append(renewals, run)
+		case !run.Renewed.IsZero():
+			mayBeRenewals = append(mayBeRenewals, run)
 		default:
 			unsure = append(unsure, run)
 		}
 	}
-	orphans, err := c.afterGaps(ctx, renewals)
+	first, err := c.withoutRenewals(ctx, mayBeRenewals)
 	if err != nil {
 		return nil, "", err
 	}
-	unsure = append(unsure, orphans...)
+	unsure = append(unsure, first...)
 	// Most claims are followed by their result, so one read rules them out.
 	for ahead := 1; len(unsure) > 0; ahead = onceLookahead {
-		var last []Run
+		var last []listedRun
 		if last, unsure, err = c.readAhead(ctx, unsure, ahead); err != nil {
 			return nil, "", err
 		}
-		runs = append(runs, last...)
+		for _, run := range last {
+			if ended, err := c.hasEarlierOutcome(ctx, run); err != nil {
+				return nil, "", err
+			} else if !ended {
+				runs = append(runs, run.Run)
+			}
+		}
 	}
 	return runs, page.Next, nil
 }
@@ -86,35 +92,59 @@ func runIn(d Listed) (run listedRun, ok bool) {
 	}
 	n, _ := strconv.Atoi(m[2]) // it has nine digits at most
 	r, ok := decodeRecord(d.Value, n, record{layout1: true})
-	run = listedRun{Run{Name: m[1], Fence: r.fence, State: runStates[r.kind], At: d.At.Add(-r.age())}, n, r}
+	run = listedRun{Run{Name: m[1], Fence: r.fence, State: runStates[r.kind], At: d.At}, n, r}
 	if r.kind == claimRecord {
 		run.Owner = string(r.body)
 	}
-	if r.age() != 0 {
-		run.Renewed = d.At
+	if n > 0 && r.age() != 0 {
+		run.At, run.Renewed = d.At.Add(-r.age()), d.At
 	}
 	return run, ok
 }
 
-// afterGaps returns the renewals that follow a gap, such as a restore leaves. Any other is found from its run's first claim.
-func (c *Client) afterGaps(ctx context.Context, renewals []listedRun) (orphans []listedRun, _ error) {
+// withoutRenewals drops the claims that follow a claim of their own run, since each run is found from its first. A claim's
+// times cannot tell: in a first claim by the packages of 0.2.0, the two may differ too.
+func (c *Client) withoutRenewals(ctx context.Context, claims []listedRun) (first []listedRun, _ error) {
 	var slots []string
-	for _, run := range renewals {
+	for _, run := range claims {
 		slots = append(slots, onceSlot(run.Name, run.slot-1))
 	}
 	for i, answer := range c.ReadMany(ctx, slots) {
-		if errors.Is(answer.Err, ErrUndecided) || isGone(answer.Err) {
-			orphans = append(orphans, renewals[i])
-		} else if answer.Err != nil {
+		run := claims[i]
+		switch before, _ := decodeRecord(answer.Value, run.slot-1, record{}); {
+		case errors.Is(answer.Err, ErrUndecided) || isGone(answer.Err): // a gap, such as a restore leaves
+		case answer.Err != nil:
 			return nil, answer.Err
+		case run.isClaimedBy(before):
+			continue
+		default:
+			run.At, run.Renewed = run.Renewed, time.Time{}
 		}
+		first = append(first, run)
 	}
-	return orphans, nil
+	return first, nil
+}
+
+func (run *listedRun) isClaimedBy(r record) bool {
+	return r.kind == claimRecord && r.fence == run.Fence
+}
+
+// hasEarlierOutcome reports whether Once finds a result or a failure before it comes to the run. A restore copies
+// one into the first long gap of a name's log, and may leave the last claim with nothing after it.
+func (c *Client) hasEarlierOutcome(ctx context.Context, run listedRun) (bool, error) {
+	if run.slot < onceLookahead {
+		return false, nil
+	}
+	o := &once{client: c, name: run.Name, digest: run.record.digest}
+	if err := o.readToEnd(ctx); errors.Is(err, ErrUnavailable) {
+		return false, err
+	}
+	return o.last.isFinal(), nil // after any other error Once gives no outcome either
 }
 
 // readAhead reads so many slots after each run's. It drops the runs that have a successor, and returns those that are
 // the last of their names, and those that need more reads.
-func (c *Client) readAhead(ctx context.Context, runs []listedRun, ahead int) (last []Run, unsure []listedRun, _ error) {
+func (c *Client) readAhead(ctx context.Context, runs []listedRun, ahead int) (last, unsure []listedRun, _ error) {
 	var slots []string
 	for _, run := range runs {
 		for i := range ahead {
@@ -127,24 +157,26 @@ func (c *Client) readAhead(ctx context.Context, runs []listedRun, ahead int) (la
 		case err != nil:
 			return nil, nil, err
 		case superseded:
-		case ahead < onceLookahead || answers[ahead-1].Err == nil:
+		case ahead < onceLookahead || run.slot > runs[0].slot:
 			unsure = append(unsure, run)
 		default:
-			last = append(last, run.Run)
+			last = append(last, run)
 		}
 		runs = runs[1:]
 	}
 	return last, unsure, nil
 }
 
-// follow takes in the reads of the slots after the run's, and reports whether one may hold anything but a renewal.
+// follow takes in the reads of the slots after the run's, and reports whether one holds a record that is no renewal.
 func (run *listedRun) follow(answers []Answer) (superseded bool, _ error) {
 	first := run.slot + 1
 	for i, answer := range answers {
 		switch n, err := first+i, answer.Err; {
 		case err == nil:
-			r, _ := decodeRecord(answer.Value, n, record{})
-			if r.kind != claimRecord || r.fence != run.Fence {
+			r, ok := decodeRecord(answer.Value, n, record{layout1: true})
+			if !ok { // it ends no run, and is not listed itself
+				continue
+			} else if !run.isClaimedBy(r) {
 				return true, nil
 			}
 			run.slot, run.Renewed = n, run.At.Add(r.age())

@@ -515,6 +515,13 @@ func TestListRunsGivesTheLastRunOfEachName(t *testing.T) {
 		"1 succeeded":                     append(slices.Clone(long), record("result", 1, "")),
 		"3 succeeded/after a gap":         {claim, "", "", record("result", 3, "")},
 		"":                                {"no record"},
+
+		"2 in progress/two times, after a release":  {claim, record("release", 1, ""), record("claim", 2, renewal)},
+		"2 in progress/two times, after a takeover": {claim, renewed, record("claim", 2, renewal)},
+		"1 in progress/two times":                   {renewed},
+		"1 in progress/before another value":        {claim, "no record"},
+		"1 succeeded/after renewals and a gap":      slices.Concat(long[:6], make([]string, 14), []string{record("result", 1, "")}),
+		"1 succeeded/copied into a gap":             slices.Concat(make([]string, 15), []string{record("result", 1, ""), "", renewed}),
 	} {
 		for n, value := range log {
 			if value != "" {

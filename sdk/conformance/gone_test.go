@@ -124,6 +124,10 @@ func TestOnceRunsNothingUnderASealAndOwnsUpToARunThatOneOvertook(t *testing.T) {
 		d, other, day := c.driver(t, name), c.driver(t, after(name)), name+"/"
 		d.once(day+"paid", 0, patience).running(t, 1).end("return", "receipt").result().is(t, "ran")
 		d.once(day+"released", 0, patience).running(t, 1).end("release", "").result().is(t, "Released")
+		d.once(day+"taken over", 0, patience).running(t, 1).end("release", "").result().is(t, "Released")
+		d.once(day+"taken over", 0, patience).running(t, 2).end("time out", "").result().is(t, "Abandoned")
+		d.once(day+"taken over", 2, patience).running(t, 3).end("release", "").result().is(t, "Released")
+		d.propose(day+"restored/once/4", c.holds(day + "taken over/once/4")[1]).is(t, "won")
 		superseded := d.once(day+"open", 0, time.Hour).running(t, 1)
 		owner := d.once(day+"open", 1, patience).running(t, 2)
 		superseded.end("return", "first")
@@ -138,6 +142,8 @@ func TestOnceRunsNothingUnderASealAndOwnsUpToARunThatOneOvertook(t *testing.T) {
 		other.leasing(day+"late", 100*time.Millisecond, patience).result().is(t, "Unfinished", "1")
 		other.once(day+"paid", 0, patience).result().is(t, "replayed", "receipt", "1")
 		other.once(day+"released", 0, patience).result().is(t, "Sealed")
+		other.once(day+"taken over", 0, patience).result().is(t, "Unfinished", "2")
+		other.once(day+"restored", 0, patience).result().is(t, "Unfinished", "1")
 		other.once(day+"new", 0, patience).result().is(t, "Sealed")
 		open, err := commandWith(c.settings(), localtest.Binary(t), "once", "list", "--open", day).CombinedOutput()
 		if err != nil || strings.Count(string(open), "\n") != 2 || strings.Count(string(open), `"state":"unfinished"`) != 2 {

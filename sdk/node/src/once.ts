@@ -65,8 +65,7 @@ export async function once(
   await log.readToEnd(readMany);
   if (takeOver && takeOver > log.last.fence) throw new InvalidError(`"${name}" has no run ${takeOver} to take over`);
   const won = await claim(log, action, takeOver).catch(error => {
-    // SealedError would say that nothing has happened.
-    throw error instanceof SealedError && log.last.kind === 'claim' ? new UnfinishedError(log.last.fence, log.last.body.toString()) : error;
+    throw error instanceof SealedError ? log.explainSeal(error) : error;
   });
   return won ? run(log, action) : outcomeOf(log.last, false);
 }
@@ -159,6 +158,8 @@ class Log {
   /** Some slot of the name is sealed, so no run may begin. */
   sealing = false;
   #silentSince = 0; // when the last record was sent, as far as this call can tell
+  #released = 0; // each run up to this one is known to have done nothing
+  #doubted = ''; // who claimed the run after that, if its claim has been seen
   #owner = ''; // who sent this call's latest claim, and when
   #claimSent = 0; // when that claim, or its latest renewal, was sent
 
@@ -195,21 +196,31 @@ class Log {
       throw new InvalidError(`the slot "${this.#slot(number)}" holds no record of once, or one whose claim was lost; read it to see what was done`);
     }
     if (entry.digest !== this.digest) throw new MismatchError(`"${this.name}" was claimed for another request`);
+    if (entry.fence === this.#released + 1 && entry.kind === 'release') [this.#released, this.#doubted] = [entry.fence, ''];
+    else if (entry.fence === this.#released + 1 && entry.kind === 'claim') this.#doubted = entry.body.toString();
     this.last = entry;
     this.#next = number + 1;
     this.#silentSince = performance.now();
   }
 
+  /** SealedError says that nothing has happened, so every run must have recorded that. */
+  explainSeal(error: SealedError): VerdictError {
+    if (this.last.kind === 'claim') return new UnfinishedError(this.last.fence, this.last.body.toString());
+    // A run may have been taken over, or a restore may have lost its end.
+    return this.#released < this.last.fence ? new UnfinishedError(this.#released + 1, this.#doubted || 'an unknown owner') : error;
+  }
+
   /** Offers the next run's claim for the next slot, takes in that slot's decision, and says whether the offer won. */
   async claim(): Promise<boolean> {
-    this.#owner = `${cut(hostname(), MAX_HOST)} pid ${process.pid} at ${new Date().toISOString()}`;
-    const {value, won} = await this.#offerClaim(this.last.fence + 1, this.timeLeft());
+    const now = new Date().toISOString();
+    this.#owner = `${cut(hostname(), MAX_HOST)} pid ${process.pid} at ${now}`;
+    const {value, won} = await this.#offerClaim(this.last.fence + 1, now, this.timeLeft());
     this.advance(value);
     return won;
   }
 
-  #offerClaim(fence: number, options: CallOptions): Promise<Decision> {
-    const lease = this.lease ? ` for ${this.lease} ms from ${new Date().toISOString()}` : '';
+  #offerClaim(fence: number, now: string, options: CallOptions): Promise<Decision> {
+    const lease = this.lease ? ` for ${this.lease} ms from ${now}` : '';
     this.#claimSent = performance.now();
     return this.client.propose(this.#slot(this.#next), this.#line('claim', fence) + this.#owner + lease, options);
   }
@@ -232,7 +243,7 @@ class Log {
     while (!signal.aborted) {
       try {
         await sleep(Math.max(this.#claimSent + this.lease / RENEWALS_PER_LEASE - performance.now(), 0), undefined, {signal, ref: false});
-        if (!this.#isRenewal((await this.#offerClaim(this.last.fence, {signal})).value)) return;
+        if (!this.#isRenewal((await this.#offerClaim(this.last.fence, new Date().toISOString(), {signal})).value)) return;
         this.#next++;
       } catch (error) {
         if (isGone(error)) return;

@@ -101,6 +101,8 @@ class Once:
         self._digest, self._take_over = hashlib.sha256(request).hexdigest(), take_over or 0
         self._deadline = time.monotonic() + timeout
         self._last, self._next = _Record("", "", 0, b""), 0  # the latest record seen, and the number of the slot after it
+        self._released = 0  # each run up to this one is known to have done nothing
+        self._doubted = ""  # who claimed the run after that, if its claim has been seen
         self._own_fence = 0
         self._own_result: bytes | None = None
         self._declared: Exception | None = None
@@ -124,6 +126,10 @@ class Once:
             raise Invalid(f"the slot {self._slot(number)!r} holds no record of once, or one whose claim was lost; read it to see what was done")
         if record.digest != self._digest:
             raise Mismatch(f"{self._name!r} was claimed for another request")
+        if record.fence == self._released + 1 and record.kind == "release":
+            self._released, self._doubted = record.fence, ""
+        elif record.fence == self._released + 1 and record.kind == "claim":
+            self._doubted = record.text
         self._last, self._next, self._silent_since = record, number + 1, time.monotonic()
 
     async def _read_to_end(self) -> None:
@@ -144,8 +150,8 @@ class Once:
     def _encode(self, kind: str, fence: int, body: bytes) -> bytes:
         return f"once/2 {kind} {self._digest} {fence}\n".encode() + body
 
-    def _claim_of(self, fence: int) -> bytes:
-        lease = f" for {round(self._lease * 1000)} ms from {_now()}" if self._lease else ""
+    def _claim_of(self, fence: int, now: str) -> bytes:
+        lease = f" for {round(self._lease * 1000)} ms from {now}" if self._lease else ""
         return self._encode("claim", fence, (self._owner + lease).encode())
 
     def _is_renewal(self, value: bytes) -> bool:
@@ -192,14 +198,17 @@ class Once:
         except Sealed:
             if self._last.kind == "claim":  # Sealed would say that nothing has happened
                 raise Unfinished(self._last.fence, self._last.text) from None
+            if self._released < self._last.fence:  # a run was taken over, or a restore has lost its end
+                raise Unfinished(self._released + 1, self._doubted or "an unknown owner") from None
             raise
         return self._own_fence
 
     async def _offer_claim(self) -> None:
         if not self._can_run:  # it can replay a result, but must not claim
             raise Invalid("the action must be a function, which is given the fence")
-        self._owner, sent = f"{_cut(socket.gethostname(), _MAX_HOST).decode()} pid {os.getpid()} at {_now()}", time.monotonic()
-        value, won = await self._client.propose(self._slot(self._next), self._claim_of(self._last.fence + 1), timeout=self._left())
+        now = _now()
+        self._owner, sent = f"{_cut(socket.gethostname(), _MAX_HOST).decode()} pid {os.getpid()} at {now}", time.monotonic()
+        value, won = await self._client.propose(self._slot(self._next), self._claim_of(self._last.fence + 1, now), timeout=self._left())
         self._advance(self._next, value)
         if won:
             self._own_fence = self._last.fence
@@ -214,7 +223,7 @@ class Once:
                 continue
             sent = time.monotonic()
             try:
-                value, _ = await self._client.propose(self._slot(self._next), self._claim_of(self._own_fence))
+                value, _ = await self._client.propose(self._slot(self._next), self._claim_of(self._own_fence, _now()))
             except (Sealed, Retired):
                 return
             except VerdictError:

@@ -108,6 +108,8 @@ final class Once {
   private long next; // the number of the slot after the last record
   private boolean sealing; // some slot of the name is sealed, so no run may begin
   private double silentSince; // when the last record was sent, as far as this call can tell
+  private long released; // each run up to this one is known to have done nothing
+  private String doubted = ""; // who claimed the run after that, if its claim has been seen
   private String owner; // who sent this call's latest claim, and when
   private double claimedAt;
 
@@ -148,10 +150,19 @@ final class Once {
         boolean mustWait = sealing || last.kind.equals("claim") && last.fence != takeOver;
         won = !(mustWait && awaitUnlessOverdue()) && offerClaim(action);
       }
-    } catch (Sealed e) { // which would say that nothing has happened
-      throw last.kind.equals("claim") ? new Unfinished(last.fence, last.text()) : e;
+    } catch (Sealed e) {
+      throw explainSeal(e);
     }
     return won ? run(action) : outcome(false, null);
+  }
+
+  /** Sealed says that nothing has happened, so every run must have recorded that. */
+  private VerdictException explainSeal(Sealed error) {
+    if (last.kind.equals("claim")) {
+      return new Unfinished(last.fence, last.text());
+    }
+    // A run may have been taken over, or a restore may have lost its end.
+    return released < last.fence ? new Unfinished(released + 1, doubted.isEmpty() ? "an unknown owner" : doubted) : error;
   }
 
   /** Offers the next run's claim for the next slot, takes in that slot's decision, and says whether the offer won. */
@@ -160,15 +171,16 @@ final class Once {
       throw new Invalid("the action is null");
     }
     String host = new String(cut(System.getenv().getOrDefault("HOSTNAME", "a JVM"), MAX_HOST), UTF_8);
-    owner = host + " pid " + ProcessHandle.current().pid() + " at " + now();
+    Instant now = now();
+    owner = host + " pid " + ProcessHandle.current().pid() + " at " + now;
     claimedAt = Cluster.now();
-    Decision decision = client.withTimeout(left()).propose(claimOf(next, last.fence + 1));
+    Decision decision = client.withTimeout(left()).propose(claimOf(next, last.fence + 1, now));
     advance(next, decision.value());
     return decision.won();
   }
 
-  private Proposal claimOf(long number, long fence) {
-    return new Proposal(slot(number), line("claim", fence) + owner + (lease > 0 ? " for " + lease + " ms from " + now() : ""));
+  private Proposal claimOf(long number, long fence, Instant now) {
+    return new Proposal(slot(number), line("claim", fence) + owner + (lease > 0 ? " for " + lease + " ms from " + now : ""));
   }
 
   private static Instant now() {
@@ -204,6 +216,12 @@ final class Once {
     }
     if (!entry.digest.equals(digest)) {
       throw new Mismatch(name);
+    }
+    if (entry.fence == released + 1 && entry.kind.equals("release")) {
+      released = entry.fence;
+      doubted = "";
+    } else if (entry.fence == released + 1 && entry.kind.equals("claim")) {
+      doubted = entry.text();
     }
     last = entry;
     next = number + 1;
@@ -265,7 +283,7 @@ final class Once {
       try {
         Thread.sleep((long) Math.max(sent + lease / RENEWALS_PER_LEASE - Cluster.now(), 0));
         sent = Cluster.now();
-        if (!isRenewal(client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).propose(claimOf(free.get(), fence)), fence)) {
+        if (!isRenewal(client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).propose(claimOf(free.get(), fence, now())), fence)) {
           return;
         }
         free.incrementAndGet();
