@@ -155,9 +155,7 @@ func (c *Client) beginArrivals() {
 func (call *call) begin() {
 	call.client.calls++
 	call.rank, call.attempts = call.client.calls, call.onlyFirst[:0]
-	if call.urgent = call.batch == nil && isUrgent(call.request); call.urgent {
-		call.client.urgentCalls++
-	}
+	call.urgent = call.batch == nil && stream.IsUrgent(call.request.Value)
 	call.advance()
 }
 
@@ -279,9 +277,6 @@ func (call *call) end(reply stream.Reply, err error) {
 	c := call.client
 	call.withdraw()
 	c.stopTimeout(call)
-	if call.urgent {
-		c.endUrgentCall()
-	}
 	if call.ended, call.reply, call.err = true, reply, err; call.batch != nil {
 		call.batch.noteEnd(call)
 	} else {

@@ -55,7 +55,6 @@ type Client struct {
 	answeredAt  time.Time // when a node last answered one
 	timeouts    timeouts
 	toWake      []signal // when the lock is released
-	urgency
 }
 
 // Option configures a Client.
@@ -108,7 +107,7 @@ func WithDialer(dial func(ctx context.Context, network, address string) (net.Con
 }
 
 // WithMaxConnections sets how many nodes the client stays connected to, besides
-// two endpoints; by default 1,000, which is all. A call for which it has no
+// two endpoints and any endpoints that are frozen or refuse calls; by default 1,000, which is all. A call for which it has no
 // connection takes one hop more.
 //
 // A lower number saves connections, which was not measured. It is not the default since 256, among 1,000 nodes, left nearly

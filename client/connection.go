@@ -42,7 +42,10 @@ const (
 	spareConnections = 2
 )
 
-var errSilent = errors.New("the node has fallen silent")
+var (
+	errSilent  = errors.New("the node has fallen silent")
+	errSurplus = errors.New("the client had too many connections")
+)
 
 // connection is the state of a link's stream.
 type connection struct {
@@ -97,15 +100,43 @@ func (l *link) want(slot string, isEndpoint bool) bool {
 		}
 		return false
 	}
-	limit := c.maxConnections
-	if isEndpoint {
-		limit += spareConnections
-	}
-	if l.dialling || l.conn == nil && c.connections >= limit || time.Since(l.failedAt) < retryInterval || c.open.Err() != nil {
+	if l.dialling || time.Since(l.failedAt) < retryInterval || c.open.Err() != nil || l.conn == nil && !c.mayConnect(isEndpoint) {
 		return false
 	}
 	l.open()
 	return true
+}
+
+// mayConnect reports whether the limit on connections allows one more. An endpoint may also be dialled for each endpoint
+// that is failing, or a few such would keep the client from all the others.
+func (c *Client) mayConnect(isEndpoint bool) bool {
+	over := c.connections - c.maxConnections
+	if over < 0 || !isEndpoint {
+		return over < 0
+	}
+	for _, l := range c.endpoints {
+		if l.failing() {
+			over--
+		}
+	}
+	return over < spareConnections
+}
+
+// failing reports whether the link has a stream on which its node is silent, or refuses calls.
+func (l *link) failing() bool { return l.silent || !l.refusingSince.IsZero() }
+
+// hasTooManyStreams reports whether failing links have recovered, and so taken the client over its limit.
+func (c *Client) hasTooManyStreams() bool {
+	if c.connections-spareConnections <= c.maxConnections {
+		return false
+	}
+	sound := 0
+	for _, l := range c.links {
+		if l.connected() && !l.failing() {
+			sound++
+		}
+	}
+	return sound-spareConnections > c.maxConnections
 }
 
 func (l *link) open() {
@@ -254,6 +285,9 @@ func (l *link) keepAlive(conn stream.Caller) {
 		l.markSuspect(l.noteFault(errSilent))
 	case !l.refusingSince.IsZero() && now.Sub(l.refusingSince) >= refusalTimeout && l.mayBeBalancer():
 		l.drop(errRefused)
+		return
+	case !l.failing() && l.client.hasTooManyStreams():
+		l.drop(errSurplus)
 		return
 	case now.Sub(l.wantedAt) >= idleTimeout && len(l.queue) == 0 && (l.silent || !inUse):
 		l.replace(nil)

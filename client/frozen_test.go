@@ -96,3 +96,36 @@ func TestAProposalInFlightIsNotCalledDeniedBecauseNewConnectionsAre(t *testing.T
 		}
 	})
 }
+
+func TestAClientWithFewConnectionsGetsPastTheNodesThatHaveThem(t *testing.T) {
+	for _, fault := range []string{"frozen", "cut off"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := simulate(t, 5)
+			s.Client.mu.Lock()
+			s.maxConnections = 0
+			for _, l := range s.endpoints[spareConnections:] {
+				l.replace(nil)
+			}
+			kept := []int{int(s.endpoints[0].address[0] - '0'), int(s.endpoints[1].address[0] - '0')}
+			s.Client.mu.Unlock()
+			thaw := s.freeze(kept...)
+			if fault == "cut off" {
+				s.set(behaviour{refusal: stream.Unavailable}, kept...)
+			}
+			calls := s.offer(10, time.Second, 5*time.Second)
+			if calls.Wait(); calls.answered != 10 {
+				t.Errorf("with two nodes %s, %d of 10 calls were answered", fault, calls.answered)
+			}
+
+			s.set(usual)
+			close(thaw)
+			calls = s.offer(10, 5*time.Second, time.Second)
+			calls.Wait()
+			s.Client.mu.Lock()
+			defer s.Client.mu.Unlock()
+			if calls.answered != 50 || fault == "frozen" && s.connections > spareConnections {
+				t.Errorf("after two nodes were %s, %d of 50 calls were answered, and %d connections are left", fault, calls.answered, s.connections)
+			}
+		})
+	}
+}

@@ -143,13 +143,12 @@ func (call *call) hedge(late *attempt, age time.Duration) {
 		late.late = true
 		return
 	}
-	givesWay := call.client.givesWay() // replicas then seem stalled because they hold their refusals
-	if givesWay && !call.urgent {
-		return
-	}
 	avoided := false
 	l, direct := call.choose(func(l *link) bool {
-		stalled := !givesWay && (l.shedsAll() || l.stalledFor() > age/2)
+		if call.urgent && time.Since(l.shedAt) < deadTimeout {
+			return false // the node may only be holding its refusals of other calls, which are over a rate limit
+		}
+		stalled := l.shedsAll() || l.stalledFor() > age/2
 		avoided = avoided || stalled
 		return stalled
 	})

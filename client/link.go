@@ -70,7 +70,7 @@ func (l *link) hasRoomFor(a *attempt) bool {
 	if a.urgent {
 		return l.connected() && l.urgentInFlight < int(min(l.window(), maxWindow))
 	}
-	return l.connected() && l.inFlight < int(min(l.window(), l.allowed)) && !l.client.givesWay()
+	return l.connected() && l.inFlight < int(min(l.window(), l.allowed))
 }
 
 func (l *link) window() float64 {
@@ -244,9 +244,6 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 	}
 	if a.urgent {
 		l.urgentInFlight--
-	}
-	if reply.Outcome == stream.Overloaded {
-		l.client.noteShed(now)
 	}
 	if reply.Outcome == stream.Won {
 		l.noteWin(a, now)

@@ -7,14 +7,14 @@ import (
 	"regexp"
 	"strconv"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // The slots of a name are a log of records, in a layout that the other languages' packages share: docs/once.md.
 // The slot after a claim says how that run ended: with a result, a failure, a release, or the claim of a takeover.
 // Or it holds the same claim again, by which the owner has renewed it.
 // A run's result and a takeover therefore compete for one slot, which is why no two callers can be told different results.
-
-const recordPrefix = "once/2 "
 
 type recordKind string
 
@@ -36,12 +36,12 @@ type record struct {
 }
 
 var (
-	recordLine  = regexp.MustCompile(`^` + recordPrefix + `(claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n`)
+	recordLine  = regexp.MustCompile(`^` + stream.OncePrefix + `(claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n`)
 	layout1Line = regexp.MustCompile(`^once/1 (?:claim ([0-9a-f]{64})|(result|failure))\n`)
 )
 
 func (r record) line() []byte {
-	return fmt.Appendf(nil, recordPrefix+"%s %s %d\n", r.kind, r.digest, r.fence)
+	return fmt.Appendf(nil, stream.OncePrefix+"%s %s %d\n", r.kind, r.digest, r.fence)
 }
 
 func (r record) encode() []byte { return append(r.line(), r.body...) }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -14,8 +15,13 @@ import (
 // DefaultTimeout limits a Propose or Read whose context has no deadline.
 const DefaultTimeout = 10 * time.Second
 
-// longPoll is how long Wait lets one node hold its request before it asks again.
-const longPoll = 5 * time.Second
+const (
+	// longPoll is how long Wait lets one node hold its request before it asks again.
+	longPoll = 5 * time.Second
+	// While its requests are not held, Wait pauses between them for a time that grows.
+	firstWaitPause   = 50 * time.Millisecond
+	longestWaitPause = 2 * time.Second
+)
 
 // Decision is a slot's decision, as one of its proposers sees it.
 type Decision struct {
@@ -72,10 +78,22 @@ func (c *Client) Read(ctx context.Context, slot string) ([]byte, error) {
 // undecided, and else with [ErrUnavailable]. Both wrap the context's error.
 func (c *Client) Wait(ctx context.Context, slot string) ([]byte, error) {
 	value, err := c.read(ctx, slot, 0, false)
-	for errors.Is(err, ErrUndecided) {
+	for pause := time.Duration(0); errors.Is(err, ErrUndecided); {
+		if pause > 0 {
+			select {
+			case <-time.After(pause/2 + mathrand.N(pause/2)):
+			case <-ctx.Done():
+			case <-c.open.Done():
+			}
+		}
+		asked := time.Now()
 		value, err = c.read(ctx, slot, longPoll, false)
 		if err != nil && ctx.Err() != nil {
 			return nil, because(ErrUndecided, ctx.Err())
+		}
+		// An "undecided" comes early when no node would hold the request, as when all have too many waits.
+		if pause = min(max(4*pause, firstWaitPause), longestWaitPause); time.Since(asked) >= longPoll/2 {
+			pause = 0
 		}
 	}
 	return value, err

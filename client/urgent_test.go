@@ -23,17 +23,19 @@ type limitedConn struct {
 	limit *rateLimit // the client's lock guards it
 }
 
+func (c memoryConn) shedCall(call stream.Call) {
+	select {
+	case c.replies <- stream.Reply{ID: call.ID, Outcome: stream.Overloaded}:
+	case <-c.open.Done():
+	}
+}
+
 func (c limitedConn) Send(call stream.Call) {
 	switch debt := max(time.Until(c.limit.paidUntil), 0); {
 	case call.Kind != stream.Propose:
 		c.memoryConn.Send(call)
-	case debt > 250*time.Millisecond:
-		time.AfterFunc(1800*time.Millisecond, func() {
-			select {
-			case c.replies <- stream.Reply{ID: call.ID, Outcome: stream.Overloaded}:
-			case <-c.open.Done():
-			}
-		})
+	case debt > 250*time.Millisecond && !strings.Contains(call.Slot, "/once/"):
+		time.AfterFunc(1800*time.Millisecond, func() { c.shedCall(call) })
 	default:
 		if c.limit.paidUntil = time.Now().Add(debt + time.Second/20); strings.Contains(call.Slot, "/once/") {
 			c.limit.records = append(c.limit.records, time.Now())
@@ -43,7 +45,7 @@ func (c limitedConn) Send(call stream.Call) {
 }
 
 func TestTheRecordsOfOnceDoNotWaitForABatchThatUsesUpTheRateLimit(t *testing.T) {
-	const lease = 4 * time.Second
+	const lease = time.Second
 	inMemory(t, func(t *testing.T, c *Client, _ *memory) {
 		limit, dial := new(rateLimit), c.dial
 		c.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {

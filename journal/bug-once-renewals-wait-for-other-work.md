@@ -16,18 +16,19 @@
 | Java | the client's one thread, and the common pool, on which the JDK completes `sendAsync`. On a thread of that pool `CompletableFuture.get` also runs other tasks while it waits. |
 | all | the identity's rate limit |
 
-**Fix.** A single proposal whose value begins with `once/2 ` is urgent. The value is the sign so that the proxy sees it too. Claims count,
+**Fix.** A single proposal whose value begins with `once/2 ` is urgent. The value is the sign so that the proxy and the nodes see it too. Claims count,
 since a claim states when it was sent, and one that has queued looks silent as soon as it wins.
 
 - Go gives such calls a window, a place in the queue and a hedge of their own (`client/urgent.go`).
 - The packages send them through a second set of connections, with its own budget, and in Java its own thread.
-- A place at the head of the queue does not help if the batch has used up the rate. So while nodes shed and a record is open, the other calls wait.
-  They do not wait otherwise, since a record for a stopped group would then hold up the calls of sound ones.
+- A node lets them in by a bucket of their own, and charges them to the common one as well. So an identity's rate stays what it was.
 - Java takes each response from its body's subscriber, waits on a queue, and completes the caller's futures on its own threads.
   Probes use the blocking `send`, so that they learn of a failed connection without the pool. Using that for every request would take two threads for each open wait.
 
-**Tests.** `TestTheRecordsOfOnceDoNotWaitForABatchThatUsesUpTheRateLimit` in `client`. In `sdk/conformance`,
+**What failed.** The first fix left the nodes alone: while they shed calls and a record was open, the client held its other calls back.
+With 6,000 proposals open, an asyncio owner still lost its claim. Calls that are already in a socket cannot be held back, nor can another client's.
+
+**Tests.** `TestTheRecordsOfOncePassAFloodAndStillCountAgainstTheRate` in `server/tenant`, and `TestTheRecordsOfOnceDoNotWaitForABatchThatUsesUpTheRateLimit` in `client`. In `sdk/conformance`,
 `TestAnOwnerKeepsItsClaimAndRecordsItsResultAheadOfItsClientsOtherCalls` and `TestNoCallOfJavasNeedsTheCommonPool`.
 
-**Cost.** A package that runs actions has two connections to each address. Over a rate limit, other calls pause for up to 2 s at each record.
-A node does not tell records from other calls, so a flood from another client of the same identity can still delay a renewal.
+**Cost.** A package that runs actions has two connections to each address. A node of 0.2.0 still refuses a renewal over the rate, which is then tried again.

@@ -102,9 +102,11 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 			if err != nil {
 				return describe(err)
 			}
-			results = append(results, result{"listed", d.Slot, string(d.Value), d.Winner, d.Key, fmt.Sprint(d.At.UnixMilli())})
+			results = append(results, listed(d))
 		}
 		return results
+	case "watch":
+		return g.watch(ctx, client.WatchQuery{Prefix: args[0], Cursor: args[1], FromNow: args[2] != ""}, args[3])
 	case "retired":
 		page, err := g.client.ListPage(ctx, client.ListQuery{Prefix: args[0]})
 		words := []string{"retired"}
@@ -117,6 +119,27 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 		return describe(err, map[bool]string{true: "ran", false: "replayed"}[r.Ran], string(r.Value), strconv.Itoa(r.Fence))
 	}
 	return g.batch(ctx, op, args)
+}
+
+// watch ends with the first cursor after the slot last.
+func (g *goCall) watch(ctx context.Context, q client.WatchQuery, last string) (decisions []result) {
+	for e, err := range g.client.Watch(ctx, q) {
+		switch {
+		case err != nil:
+			return describe(err)
+		case e.Kind == client.DecisionEvent:
+			if decisions = append(decisions, listed(e.Listed)); e.Slot == last {
+				last = ""
+			}
+		case e.Cursor != "" && last == "":
+			return append([]result{{"cursor", e.Cursor}}, decisions...)
+		}
+	}
+	panic("a watch ends with an error")
+}
+
+func listed(d client.Listed) result {
+	return result{"listed", d.Slot, string(d.Value), d.Winner, d.Key, fmt.Sprint(d.At.UnixMilli())}
 }
 
 func (g *goCall) batch(ctx context.Context, op string, args []string) (results []result) {

@@ -43,7 +43,15 @@ func balance(t *testing.T, address func() string) string {
 	return listener.Addr().String()
 }
 
-func TestAClientBehindABalancerLeavesANodeThatIsCutOff(t *testing.T) {
+// balanced is three nodes in plain text, behind a balancer.
+type balanced struct {
+	*cluster
+	balancer        string       // as a setting
+	node            atomic.Int64 // which gets the new connections
+	cutOffFirstNode func()
+}
+
+func startBalanced(t *testing.T) *balanced {
 	installed(t)
 	t.Parallel()
 	c := &cluster{Cluster: localtest.New(t, local.Config{Nodes: 3, Groups: 4})}
@@ -52,15 +60,20 @@ func TestAClientBehindABalancerLeavesANodeThatIsCutOff(t *testing.T) {
 	must(t, err)
 	t.Cleanup(rig.Close)
 	localtest.StartAll(t, c.Cluster)
-	var node atomic.Int64
-	balancer := endpoints(balance(t, func() string { return c.Nodes[node.Load()].Addr }))
+	b := &balanced{cluster: c, cutOffFirstNode: func() { must(t, rig.Apply(t.Context(), cut)) }}
+	b.balancer = endpoints(balance(t, func() string { return c.Nodes[b.node.Load()].Addr }))
+	return b
+}
+
+func TestAClientBehindABalancerLeavesANodeThatIsCutOff(t *testing.T) {
+	c := startBalanced(t)
 	drivers := map[string]*driver{}
 	for _, name := range clients {
-		drivers[name] = c.only(t, name, balancer)
+		drivers[name] = c.only(t, name, c.balancer)
 		drivers[name].propose(name, "v").is(t, "won", "v")
 	}
-	must(t, rig.Apply(t.Context(), cut))
-	node.Store(1)
+	c.cutOffFirstNode()
+	c.node.Store(1)
 	forEach(t, clients, func(t *testing.T, name string) {
 		drivers[name].begin("proposeMany", patience, name+"/batch", "v").result().is(t, "won", "v")
 		drivers[name].propose(name+"/alone", "v").is(t, "won", "v")
@@ -69,25 +82,16 @@ func TestAClientBehindABalancerLeavesANodeThatIsCutOff(t *testing.T) {
 
 // In the outage the balancer has no better node to give. Afterwards the client is still connected to one that is cut off.
 func TestAClientBehindABalancerLeavesANodeThatStaysCutOffAfterALongOutage(t *testing.T) {
-	installed(t)
-	t.Parallel()
 	const outage = 20 * time.Second
-	c := &cluster{Cluster: localtest.New(t, local.Config{Nodes: 3, Groups: 4})}
-	cut := workload.Fault{Do: "isolate", Nodes: workload.Nodes{Numbers: []int{0}}}
-	rig, err := local.NewRig(c.Cluster, []workload.Fault{cut})
-	must(t, err)
-	t.Cleanup(rig.Close)
-	localtest.StartAll(t, c.Cluster)
-	var node atomic.Int64
-	balancer := endpoints(balance(t, func() string { return c.Nodes[node.Load()].Addr }))
+	c := startBalanced(t)
 	drivers := map[string]*driver{}
 	for _, name := range clients {
-		drivers[name] = c.only(t, name, balancer)
+		drivers[name] = c.only(t, name, c.balancer)
 		drivers[name].propose(name, "v").is(t, "won", "v")
 	}
-	must(t, rig.Apply(t.Context(), cut))
+	c.cutOffFirstNode()
 	back := time.Now().Add(outage)
-	time.AfterFunc(outage, func() { node.Store(1) })
+	time.AfterFunc(outage, func() { c.node.Store(1) })
 	var calling sync.WaitGroup
 	for name, d := range drivers {
 		calling.Go(func() {

@@ -18,7 +18,11 @@ func TestAnOwnerKeepsItsClaimAndRecordsItsResultAheadOfItsClientsOtherCalls(t *t
 		c.awaitDecision(t, job+"/once/1")
 		follower := rival.leasing(job, lease, 2*patience)
 		owner.begin("proposeMany", time.Hour, pairsUnder(job+" batch", 5000)...)
-		for i := range 900 {
+		calls := 6000
+		if job == "java" || job == "python" { // whose drivers take a thread for each
+			calls = 900
+		}
+		for i := range calls {
 			owner.begin("propose", time.Hour, fmt.Sprint(job, " alone ", i), "v", "")
 		}
 		c.awaitDecision(t, job+"/once/5")

@@ -55,3 +55,17 @@ async def main():
 asyncio.run(main())
 `)
 }
+
+// Only root can choose a process's id, so this one is told that it has its parent's.
+func TestAPythonClientWorksInAForkThatHasTheIDOfAnAncestor(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
+import os, signal
+client, first = verdict.Client(), os.getpid()
+assert client.propose("before", "v", timeout=20).won
+os.getpid = lambda: first
+if not os.fork():
+    signal.alarm(30)
+    os._exit(0 if client.propose("child", "v", timeout=20).won else 1)
+assert os.wait()[1] == 0
+`)
+}

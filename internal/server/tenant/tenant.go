@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // An identity's rate limit delays a call that is over the rate. One that
@@ -54,6 +55,7 @@ var DurationBuckets = prometheus.ExponentialBuckets(0.000125, 2, 16)
 // a reload of the access file. The nil Tenant is everybody on a node without TLS.
 type Tenant struct {
 	limiter  *rate.Limiter
+	urgent   *rate.Limiter // see ReserveFor
 	refusals *rate.Limiter
 	intake   *rate.Limiter
 	registry *prometheus.Registry
@@ -95,6 +97,7 @@ func (ts *Set) MetricsFor(caller *access.Identity) (visible prometheus.Gatherers
 func newTenant(name string) *Tenant {
 	t := &Tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond/10), registry: prometheus.NewRegistry()}
 	t.batchTurn = make(chan struct{}, 1)
+	t.urgent = rate.NewLimiter(rate.Inf, maxCost)
 	t.intake = rate.NewLimiter(rate.Inf, 2*maxCost+refusalsPerSecond/10)
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
@@ -122,15 +125,34 @@ func (t *Tenant) Reserve(id *access.Identity, cost int) (time.Duration, *problem
 	if t == nil || id.Rate == 0 {
 		return 0, nil
 	}
+	return t.reserveIn(t.limiter, id, cost)
+}
+
+// ReserveFor is Reserve for a proposal or a read. An urgent proposal waits only for others of its kind, or a batch could
+// cost the owner of a run its claim. It still counts against the rate, so the identity's other calls pay for it.
+func (t *Tenant) ReserveFor(id *access.Identity, req *node.Request) (time.Duration, *problem.Problem) {
+	if t == nil || id.Rate == 0 || !stream.IsUrgent(req.Proposal.Value) {
+		return t.Reserve(id, CostOf(req))
+	}
+	hold, refusal := t.reserveIn(t.urgent, id, CostOf(req))
+	if now := time.Now(); refusal == nil {
+		setRate(t.limiter, id, now)
+		t.limiter.ReserveN(now, min(CostOf(req), maxCost))
+	}
+	return hold, refusal
+}
+
+func (t *Tenant) reserveIn(limiter *rate.Limiter, id *access.Identity, cost int) (time.Duration, *problem.Problem) {
 	now := time.Now()
-	owed := t.debt(id, now)
+	setRate(limiter, id, now)
+	owed := -limiter.TokensAt(now)
 	if timeToRepay(id, owed) > maxRateWait {
 		t.limited.Inc()
 		return maxRefusalHold/2 + rand.N(maxRefusalHold/2), ErrRateLimited
 	}
 	// A call waits for the debt of earlier calls, and its own cost delays the next one. So even the most expensive
 	// call gets through at any rate.
-	t.limiter.ReserveN(now, min(cost, maxCost))
+	limiter.ReserveN(now, min(cost, maxCost))
 	return timeToRepay(id, owed), nil
 }
 
@@ -149,11 +171,15 @@ func CostOf(req *node.Request) int { return 1 + len(req.Proposal.Value)/bytesPer
 
 // debt returns how many calls the identity is ahead of its rate. It is negative if the identity has saved some up.
 func (t *Tenant) debt(id *access.Identity, now time.Time) float64 {
-	if limit := rate.Limit(id.Rate); t.limiter.Limit() != limit {
-		t.limiter.SetBurstAt(now, max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost))
-		t.limiter.SetLimitAt(now, limit)
-	}
+	setRate(t.limiter, id, now)
 	return -t.limiter.TokensAt(now)
+}
+
+func setRate(limiter *rate.Limiter, id *access.Identity, now time.Time) {
+	if limit := rate.Limit(id.Rate); limiter.Limit() != limit {
+		limiter.SetBurstAt(now, max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost))
+		limiter.SetLimitAt(now, limit)
+	}
 }
 
 func timeToRepay(id *access.Identity, debt float64) time.Duration {

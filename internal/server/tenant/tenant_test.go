@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 )
 
@@ -45,4 +46,29 @@ func TestCallsWaitTheirTurnAndThoseBeyondAreRefusedLate(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheRecordsOfOncePassAFloodAndStillCountAgainstTheRate(t *testing.T) {
+	for _, recordsPerSecond := range []int{10, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			tenant, id := newTenant("a"), new(access.Identity)
+			var other, record node.Request
+			id.Rate, record.Proposal.Value = 100, "once/2 claim"
+			var others, records int
+			for i := range 10_000 { // for ten seconds
+				if _, p := tenant.ReserveFor(id, &other); p == nil {
+					others++
+				}
+				if i%(1000/recordsPerSecond) == 0 {
+					if hold, p := tenant.ReserveFor(id, &record); p == nil && hold <= maxRateWait {
+						records++
+					}
+				}
+				time.Sleep(time.Millisecond)
+			}
+			if records < min(10*recordsPerSecond, 1000) || records+others > 1100 {
+				t.Errorf("with %d records a second, %d were let in, and %d other calls", recordsPerSecond, records, others)
+			}
+		})
+	}
 }

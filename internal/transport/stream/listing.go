@@ -2,12 +2,14 @@ package stream
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
@@ -180,7 +182,8 @@ type ListError struct {
 
 func (e *ListError) Error() string { return e.Detail }
 
-// Lister fetches pages, and keeps its connections for the next.
+// Lister fetches pages and opens feeds. It keeps a connection only after a page. Behind a load balancer, one that was
+// kept after a refusal, or after a feed, would take each retry to the same node.
 type Lister struct {
 	dialer Dialer
 	web    *http.Client
@@ -194,7 +197,14 @@ func (d Dialer) Lister() Lister {
 		if err != nil {
 			return nil, err
 		}
-		return secure(tcp, d.TLSFor(address)), nil // the transport shakes hands
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		link := secure(tcp, d.TLSFor(address)).(*tls.Conn) // only a dialer with TLS has https in its URLs
+		if err := link.HandshakeContext(ctx); err != nil {
+			tcp.Close()
+			return nil, err
+		}
+		return link, nil
 	}
 	return Lister{d, &http.Client{Transport: transport, CheckRedirect: noRedirect}}
 }
@@ -203,28 +213,39 @@ func (d Dialer) Lister() Lister {
 func (l Lister) Close() { l.web.CloseIdleConnections() }
 
 func (l Lister) send(ctx context.Context, method, url, body string) (*http.Response, error) {
+	var conn net.Conn
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	authorize(request, l.dialer.token())
-	return l.dialer.send(l.web, request)
+	request.Close = request.URL.Path == WatchPath
+	response, err := l.dialer.send(l.web, request)
+	if err == nil && response.StatusCode != http.StatusOK {
+		response.Body = lastBody{response.Body, conn}
+	}
+	return response, err
 }
+
+// lastBody closes its connection with it.
+type lastBody struct {
+	io.ReadCloser
+	conn net.Conn
+}
+
+func (b lastBody) Close() error { return errors.Join(b.conn.Close(), b.ReadCloser.Close()) }
 
 // do is send, and allows for a credential that has just been renewed.
 func (l Lister) do(ctx context.Context, method, url, body string) (*http.Response, error) {
 	response, err := l.send(ctx, method, url, body)
-	discard := func() {
-		_, _ = io.CopyN(io.Discard, response.Body, maxPageBytes) // so that its connection is idle
-		response.Body.Close()
-	}
 	if err == nil && response.StatusCode == http.StatusUnauthorized {
-		discard()
+		response.Body.Close()
 		l.Close() // a kept connection may have shown a certificate that has been renewed since
 		response, err = l.send(ctx, method, url, body)
 	}
 	if earlier, renewed := l.dialer.beforeRenewal(); renewed && err == nil && response.StatusCode == http.StatusUnauthorized {
-		discard()
+		response.Body.Close()
 		response, err = Lister{earlier, l.web}.send(ctx, method, url, body)
 	}
 	return response, err

@@ -9,6 +9,7 @@ package stream
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -16,6 +17,13 @@ import (
 
 // MaxWait is the longest that a read may wait. It bounds what a client that has gone leaves behind.
 const MaxWait = 10 * time.Second
+
+// OncePrefix begins each record that a client's call "once" writes.
+const OncePrefix = "once/2 "
+
+// IsUrgent reports whether a proposal must not wait behind its caller's other calls; client/urgent.go says why. It goes by
+// the value, which reaches the proxy and the nodes from every client and through any load balancer.
+func IsUrgent(value string) bool { return strings.HasPrefix(value, OncePrefix) }
 
 // Kind says what a call asks for.
 type Kind uint8

@@ -38,6 +38,7 @@ type Poster struct {
 // dialPoster makes one call, to see that it is answered, by which cluster and for which identity.
 func (d Dialer) dialPoster(ctx context.Context, address string) (*Poster, error) {
 	transport := &http.Transport{DialContext: d.connect, TLSClientConfig: d.TLSFor(address), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: maxBurst}
+	transport.TLSHandshakeTimeout = handshakeTimeout
 	p := &Poster{dialer: d, url: d.URL(address, Path), token: d.token(), replies: make(chan Reply)}
 	p.web = &http.Client{Transport: transport, CheckRedirect: noRedirect}
 	var err error

@@ -30,6 +30,12 @@ const (
 	// redialGap bounds how long it takes to notice that a machine which was without power or network is back. TCP
 	// would retransmit its SYN only after a second or more.
 	redialGap = 250 * time.Millisecond
+	// redialTimeout is more than a round trip. It keeps a dial to three sockets.
+	redialTimeout = 2 * redialGap
+
+	// net/http goes on with a dial and a handshake after their request has been given up, so each has its own limit.
+	dialTimeout      = 3 * time.Second
+	handshakeTimeout = 10 * time.Second
 )
 
 // ErrDenied is a node's answer that it does not accept a credential, or that it gives no such right.
@@ -153,10 +159,10 @@ func (d Dialer) send(web *http.Client, request *http.Request) (*http.Response, e
 	return response, err
 }
 
-// dialRepeatedly starts a new dial in every redialGap, without ending the earlier ones, and returns the first
+// dialRepeatedly starts a brief new dial in every redialGap, without ending the first one, and returns the first
 // result.
 func dialRepeatedly(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	type result struct {
 		conn net.Conn
@@ -164,9 +170,14 @@ func dialRepeatedly(ctx context.Context, dial func(context.Context) (net.Conn, e
 	}
 	first := make(chan result, 1)
 	var once sync.Once
-	for {
+	for timeout := dialTimeout; ; timeout = redialTimeout {
 		go func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
 			conn, err := dial(ctx)
+			if deadline, _ := ctx.Deadline(); err != nil && timeout == redialTimeout && !time.Now().Before(deadline) {
+				return
+			}
 			spare := err == nil
 			once.Do(func() { first <- result{conn, err}; spare = false })
 			if spare {

@@ -99,7 +99,6 @@ export class Batcher {
     this.#resize(part.length, shed.length, Math.max(text.length, answer.length, leftOut.length ? this.#bytes : 0), performance.now() - sent);
     fitting.calls = (leftOut.length ? part.length - leftOut.length : Math.min(2 * fitting.calls, MOST_CALLS)) + 1;
     pending.push(...leftOut.reverse(), ...shed.reverse());
-    if (shed.length) this.cluster.urgency.noteShed();
     if (refusals) request.answeredBy?.refused();
     if (refusals + leftOut.length < part.length) return 'answered';
     return shed.length ? 'crowded out' : 'refused';

@@ -15,7 +15,7 @@ const OVER_MEDIAN = 1.5; // and so many times the median, since on a full link a
 const RETRY_BUDGET = 50;
 const RETRY_SHARE = 0.1;
 const RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
-const SHED_MEMORY = 2000; // for which a 429 counts; longer than a node holds one
+
 const RECORD_PREFIX = 'once/2 ';
 
 export const LIST_PATH = '/v1/decisions';
@@ -102,27 +102,12 @@ class Pace {
   }
 }
 
-/** A rate limit is one for all of a client's calls. So while nodes shed them, the others wait for the records of `once`. */
-class Urgency {
-  openRecords = 0;
-  #shedAt = -Infinity;
-
-  noteShed(): void {
-    this.#shedAt = performance.now();
-  }
-
-  holdsBack(request: Request): boolean {
-    return this.openRecords > 0 && performance.now() < this.#shedAt + SHED_MEMORY && !isRecord(request);
-  }
-}
-
 function isRecord({method, body}: Request): boolean {
   return method === 'PUT' && body?.toString('latin1', 0, RECORD_PREFIX.length) === RECORD_PREFIX;
 }
 
 export class Cluster {
   closed = false;
-  readonly urgency: Urgency;
   /**
    * The records of `once` have their own connections and budget. Behind the caller's other calls a renewal could be so late
    * that a live owner is taken for dead.
@@ -131,9 +116,8 @@ export class Cluster {
   readonly #endpoints: Endpoint[];
   readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), wait: new Pace(), list: new Pace()};
 
-  constructor(readonly settings: Settings, first?: Cluster) {
-    this.urgency = first?.urgency ?? new Urgency();
-    this.#forRecords = first ? undefined : new Cluster(settings, this);
+  constructor(readonly settings: Settings, isForRecords = false) {
+    this.#forRecords = isForRecords ? undefined : new Cluster(settings, true);
     this.#endpoints = settings.endpoints.map(place => new Endpoint(place, settings));
   }
 
@@ -151,10 +135,7 @@ export class Cluster {
 
   /** Returns the first answer of any node, or nothing if that is "undecided". */
   ask(request: Request, limit: Limit): Promise<Response | undefined> {
-    if (this.#forRecords && isRecord(request)) {
-      this.urgency.openRecords++;
-      return this.#forRecords.ask(request, limit).finally(() => this.urgency.openRecords--);
-    }
+    if (this.#forRecords && isRecord(request)) return this.#forRecords.ask(request, limit);
     const pace = this.#paces[request.wait ? 'wait' : request.path.startsWith(LIST_PATH) ? 'list' : request.method];
     pace.budget = Math.min(pace.budget + RETRY_SHARE, RETRY_BUDGET);
     return new Promise((resolve, reject) => new Call(this, pace, request, limit, resolve, reject).start());
@@ -248,7 +229,7 @@ class Call {
       return;
     }
     const arriving = this.#open.size && now < (this.request.heardAt ?? -Infinity) + PROBE_INTERVAL; // a hedge would only share the link with it
-    if (!node || arriving || this.cluster.urgency.holdsBack(this.request) || (now < this.#free && this.pace.budget < 1)) {
+    if (!node || arriving || (now < this.#free && this.pace.budget < 1)) {
       this.#due = now + pauseAfter(now - this.#began);
       return;
     }
@@ -293,10 +274,7 @@ class Call {
     const error = isAnswer ? new UnavailableError(`${attempt.node.address}: ${UNNAMED}`) : errorOf(problem);
     if (error instanceof ConflictError) return this.#finish(error);
     if (error instanceof UnavailableError) {
-      if (response.status === 429) {
-        this.#shed = true;
-        this.cluster.urgency.noteShed();
-      }
+      this.#shed ||= response.status === 429;
       this.#refused(error, attempt.node);
     } else if (response.cluster) {
       this.request.inDoubt--;

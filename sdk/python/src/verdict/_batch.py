@@ -93,8 +93,6 @@ async def run_batch(
         fitting = (len(part) - len(left_out) if left_out else min(2 * fitting, _MOST_CALLS)) + 1
         pending.extendleft(reversed(shed + left_out))
         pending.extend(refused)  # last, so that a group that has stopped holds up no other
-        if shed:
-            cluster.urgency.note_shed()
         if (shed or refused) and request.answered_by:
             request.answered_by.refused()
         if len(shed) + len(refused) + len(left_out) < len(part):

@@ -1,6 +1,5 @@
 """The blocking client: an AsyncClient on a thread of its own."""
 import inspect
-import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
@@ -8,6 +7,7 @@ from pathlib import Path
 
 from ._client import DEFAULT_TIMEOUT, AsyncClient, Watch, list_of_slots, to_bytes
 from ._once import Once
+from ._threads import Process, this_process
 from ._types import Abandon, Decision, Invalid, Listed, Outcome, Page, Proposal, Unavailable, Update, VerdictError
 from ._worker import Worker
 
@@ -27,12 +27,12 @@ class Client:
         cluster: str | None = None,
     ) -> None:
         self._client = AsyncClient(endpoints, ca=ca, credential=credential, cluster=cluster)
-        self._workers: dict[int, Worker] = {}  # by process: a fork inherits the sockets, but not the thread
+        self._workers: dict[Process, Worker] = {}  # by process: a fork inherits the sockets, but not the thread
         weakref.finalize(self, _close_own, self._workers).atexit = False  # a handler at exit may still make calls
 
     @property
     def _worker(self) -> Worker:
-        return self._workers.get(os.getpid()) or self._workers.setdefault(os.getpid(), Worker(self._client))
+        return self._workers.get(this_process()) or self._workers.setdefault(this_process(), Worker(self._client))
 
     def __enter__(self) -> "Client":
         return self
@@ -128,7 +128,7 @@ def _act(once: Once, action: Callable[[int], object], fence: int) -> None:
         once.returned(result)
 
 
-def _close_own(workers: dict[int, Worker]) -> None:
+def _close_own(workers: dict[Process, Worker]) -> None:
     """End the thread and connections of a client that was dropped without being closed."""
-    if worker := workers.get(os.getpid()):
+    if worker := workers.get(this_process()):
         worker.close()

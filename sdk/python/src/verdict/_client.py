@@ -4,7 +4,6 @@ import base64
 import inspect
 import json
 import math
-import os
 import re
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
@@ -19,6 +18,7 @@ from ._cluster import LIST_PATH, NOT_VERDICT, WATCH_PATH, Cluster, holding
 from ._node import Node, Request
 from ._once import Once
 from ._settings import Settings
+from ._threads import Process, this_process
 from ._types import (
     Conflict,
     Decision,
@@ -70,13 +70,13 @@ class AsyncClient:
     ) -> None:
         self._settings = Settings(endpoints, ca, credential, cluster)
         self._part_size = PartSize()
-        self._clusters: dict[tuple[int, asyncio.AbstractEventLoop], Cluster] = {}
+        self._clusters: dict[tuple[Process, asyncio.AbstractEventLoop], Cluster] = {}
         self._closed = False
 
     @property
     def _cluster(self) -> Cluster:
         """A fork must not use its parent's connections: each could read the other's answers."""
-        here = os.getpid(), asyncio.get_running_loop()
+        here = this_process(), asyncio.get_running_loop()
         if here not in self._clusters:
             for ended in [place for place in list(self._clusters) if place[1].is_closed()]:
                 self._clusters.pop(ended, None)

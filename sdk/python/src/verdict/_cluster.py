@@ -25,7 +25,6 @@ _OVER_MEDIAN = 1.5  # and so many times the median, since on a full link all cal
 _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
 _RETRY_REWARD = 2  # earned by a call that was refused and then answered, or a spent budget would stay so
-_SHED_MEMORY = 2.0  # for which a 429 counts; longer than a node holds one
 
 LIST_PATH = "/v1/decisions"
 WATCH_PATH = "/v1/watch"
@@ -105,20 +104,6 @@ class _Pace:
         return min(max(_MIN_HEDGE_DELAY, 2 * latencies[len(latencies) * 9 // 10]), max(patience, slow))
 
 
-class _Urgency:
-    """A rate limit is one for all of a client's calls. So while nodes shed them, the others wait for the records of `once`."""
-
-    def __init__(self) -> None:
-        self.records: set[asyncio.Future[Response | None]] = set()  # those that are open
-        self._shed_at = -math.inf
-
-    def note_shed(self) -> None:
-        self._shed_at = monotonic()
-
-    def holds_back(self, request: Request) -> bool:
-        return bool(self.records) and monotonic() < self._shed_at + _SHED_MEMORY and not _is_record(request)
-
-
 def _is_record(request: Request) -> bool:
     return request.method == "PUT" and request.body.startswith(b"once/2 ")
 
@@ -130,10 +115,9 @@ class Cluster:
     calls a renewal could be so late that a live owner is taken for dead.
     """
 
-    def __init__(self, settings: Settings, first: "Cluster | None" = None) -> None:
+    def __init__(self, settings: Settings, *, is_for_records: bool = False) -> None:
         self.settings = settings
-        self.urgency: _Urgency = first.urgency if first else _Urgency()
-        self._for_records = None if first else Cluster(settings, self)
+        self._for_records = None if is_for_records else Cluster(settings, is_for_records=True)
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
         self.closed = False
@@ -152,10 +136,7 @@ class Cluster:
     def ask(self, request: Request, deadline: float) -> "asyncio.Future[Response | None]":
         """Return the first answer of any node, or None if that is "undecided"."""
         if self._for_records and _is_record(request) and not self.closed:
-            answer = self._for_records.ask(request, deadline)
-            self.urgency.records.add(answer)
-            answer.add_done_callback(self.urgency.records.discard)
-            return answer
+            return self._for_records.ask(request, deadline)
         kind = "wait" if request.wait else "list" if request.path.startswith(LIST_PATH) else request.method
         return _Call(self, self._paces[kind], request, deadline).answer
 
@@ -224,7 +205,7 @@ class _Call:
             self._rejection, self._due = Invalid(why), now
             return
         arriving = self._open and now < self._request.heard_at + PROBE_INTERVAL  # a hedge would only share the link with it
-        if not node or arriving or self._cluster.urgency.holds_back(self._request) or (now < self._free and self._pace.budget < 1):
+        if not node or arriving or (now < self._free and self._pace.budget < 1):
             self._due = now + pause_after(now - self._began)
             return
         if now < self._free:
@@ -273,9 +254,7 @@ class _Call:
         elif isinstance(error := error_of(problem), Conflict):
             self.answer.set_exception(error)
         elif isinstance(error, Unavailable):
-            if response.status == 429:
-                self._shed = True
-                self._cluster.urgency.note_shed()
+            self._shed |= response.status == 429
             self._refused(error, node)
         elif response.cluster:
             self._request.in_doubt -= 1

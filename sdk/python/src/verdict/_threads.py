@@ -11,8 +11,25 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Any
 
+Process = tuple[int, int]
+
 _EXIT_PATIENCE = 2.0  # seconds
-_running: dict[object, tuple[int, Callable[[], None]]] = {}  # for each thread under gevent: its process, and what ends it
+_running: dict[object, tuple[Process, Callable[[], None]]] = {}  # for each thread under gevent: its process, and what ends it
+_forks = 0  # that lie between this process and the one which loaded the package
+
+
+def _count_fork() -> None:
+    global _forks
+    _forks += 1
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_count_fork)
+
+
+def this_process() -> Process:
+    """A process may get the id of an ancestor that has ended. The id still counts, since a fork from C need not tell Python."""
+    return os.getpid(), _forks
 
 
 def _gevent() -> Any:
@@ -33,7 +50,7 @@ def start_thread(name: str, work: Callable[[], None], stop: Callable[[], None] =
             gevent.get_hub().destroy(destroy_loop=True)  # each thread gets one, with descriptors of its own
             del _running[run]
 
-    _running[run] = os.getpid(), stop
+    _running[run] = this_process(), stop
     gevent.monkey.get_original("_thread", "start_new_thread")(run, ())
 
 
@@ -42,7 +59,7 @@ def _end_threads() -> None:
     """A thread that still switches greenlets while Python shuts down can crash the process."""
     deadline = monotonic() + _EXIT_PATIENCE
     for thread, (process, stop) in list(_running.items()):
-        if process == os.getpid():
+        if process == this_process():
             stop()
             while thread in _running and monotonic() < deadline:
                 _gevent().monkey.get_original("time", "sleep")(0.005)

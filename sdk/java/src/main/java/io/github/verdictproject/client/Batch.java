@@ -141,9 +141,6 @@ final class Batch {
     leftOut.descendingIterator().forEachRemaining(pending::addFirst);
     shed.descendingIterator().forEachRemaining(pending::addFirst);
     pending.addAll(refused); // last, so that a group that has stopped holds up no other
-    if (!shed.isEmpty()) {
-      cluster.urgency.noteShed();
-    }
     if (shed.size() + refused.size() > 0) {
       cluster.thread.execute(reply.node()::refused);
     }

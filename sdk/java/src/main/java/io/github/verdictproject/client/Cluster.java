@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 final class Cluster {
   static final String LIST_PATH = "/v1/decisions";
   static final String WATCH_PATH = "/v1/watch";
+  private static final byte[] RECORD_PREFIX = "once/2 ".getBytes(UTF_8);
 
   // Times are in milliseconds.
   private static final double MIN_HEDGE_DELAY = 25;
@@ -58,7 +59,6 @@ final class Cluster {
   volatile boolean closed;
   final Settings settings;
   final Batch.PartSize partSize = new Batch.PartSize();
-  final Urgency urgency;
   private final Cluster forRecords; // null in that one itself
   private final List<Endpoint> endpoints;
   private final Map<String, Pace> paces = new HashMap<>();
@@ -71,7 +71,6 @@ final class Cluster {
 
   private Cluster(Settings settings, Cluster forRecords) {
     this.forRecords = forRecords;
-    urgency = forRecords == null ? new Urgency() : forRecords.urgency;
     this.settings = settings;
     endpoints = settings.endpoints.stream().map(place -> new Endpoint(this, place)).toList();
     thread.setRemoveOnCancelPolicy(true);
@@ -94,7 +93,7 @@ final class Cluster {
 
   /** Returns the Cluster through which a value is to be proposed. */
   Cluster carrying(byte[] value) {
-    return Urgency.isRecord(value) ? forRecords : this;
+    return Arrays.equals(Arrays.copyOf(value, RECORD_PREFIX.length), RECORD_PREFIX) ? forRecords : this;
   }
 
   void close() {
@@ -155,9 +154,6 @@ final class Cluster {
     /** The request that begins a wait takes its turn, for half of its time at most. */
     CompletableFuture<Reply> ask(Request request, boolean beginsWait) {
       var reply = new CompletableFuture<Reply>();
-      if (forRecords == null) {
-        urgency.noteRecord(reply);
-      }
       thread.execute(() -> {
         try {
           call = new Call(request, this, reply);
@@ -373,7 +369,7 @@ final class Cluster {
         return;
       }
       boolean arriving = !open.isEmpty() && now < heardAt + Node.PROBE_INTERVAL; // a hedge would only share the link with it
-      if (node == null || arriving || forRecords != null && urgency.holdsOthersBack() || now < free && pace.budget < 1) {
+      if (node == null || arriving || now < free && pace.budget < 1) {
         due = now + pauseAfter(now - began);
         return;
       }
@@ -433,10 +429,7 @@ final class Cluster {
       if (error instanceof Conflict) {
         finish(null, error);
       } else if (error instanceof Unavailable) {
-        if (response.statusCode() == 429) {
-          shed = true;
-          urgency.noteShed();
-        }
+        shed |= response.statusCode() == 429;
         refused(error, attempt.node);
       } else if (!named.isEmpty()) {
         inDoubt--;
