@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/textfile"
-	"github.com/verdict-project/verdict/internal/process"
 )
 
 type watchOptions struct {
@@ -44,7 +42,8 @@ with "conflict" a slot that was decided twice.
 
 Exit codes:
   0  stopped, or with --until-complete up to date
-  1  the right to read is lacking, or the cursor is of another prefix or cluster`,
+  1  the right to read is lacking, the cursor is of another prefix or cluster,
+     or --from-now finds the cursor file empty`,
 		Example: `  verdict watch --cursor-file payments.cursor payment/ >> payments.jsonl
   verdict watch --from-now shard/ | jq -r .slot`,
 		Args:              cobra.ExactArgs(1),
@@ -65,12 +64,17 @@ Exit codes:
 }
 
 func (o *watchOptions) run(cmd *cobra.Command, prefix string) error {
+	resumed := false
 	if o.query.Prefix = prefix; o.cursorFile != "" {
 		saved, err := textfile.Read(o.cursorFile)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		o.query.Cursor = string(bytes.TrimSpace(saved))
+		_, err = os.Lstat(o.cursorFile) // which also finds a link whose target is gone
+		if resumed, o.query.Cursor = err == nil, string(bytes.TrimSpace(saved)); resumed && o.query.Cursor == "" && o.query.FromNow {
+			return fmt.Errorf("%s exists but holds no cursor, so --from-now would skip what was decided since the last run; "+
+				"leave out --from-now to get every decision, or delete the file to begin from now", o.cursorFile)
+		}
 	} else if cmd.Flags().Changed("cursor-file") {
 		return usagef("--cursor-file is empty, so the place would not be kept")
 	}
@@ -81,7 +85,7 @@ func (o *watchOptions) run(cmd *cobra.Command, prefix string) error {
 	defer c.Close()
 	// Cursors are saved in the background, so that no decision waits for the disk.
 	both, ctx := errgroup.WithContext(cmd.Context())
-	out, printed := &watchOutput{to: cmd.OutOrStdout()}, make(chan printedCursor, 1)
+	out, printed := newWatchOutput(cmd.OutOrStdout(), resumed), make(chan printedCursor, 1)
 	both.Go(func() error {
 		defer close(printed)
 		return o.print(ctx, cmd, c, out, printed)
@@ -96,41 +100,16 @@ type printedCursor struct {
 	offset int64
 }
 
-// watchOutput counts the bytes that are printed.
-type watchOutput struct {
-	to      io.Writer
-	written atomic.Int64
-}
-
-func (out *watchOutput) Write(b []byte) (int, error) {
-	n, err := out.to.Write(b)
-	out.written.Add(int64(n))
-	return n, err
-}
-
-// awaitReader reports whether the output has been read up to an offset before ctx ended. What waits in a pipe is lost when
-// its reader ends, as after Ctrl-C. Any other output counts as read at once.
-func (out *watchOutput) awaitReader(ctx context.Context, offset int64) (bool, error) {
-	for ; ; time.Sleep(10 * time.Millisecond) {
-		written := out.written.Load() // first, so that a write in between only makes the reader seem slower
-		switch unread, abandoned := process.PipeBacklog(out.to); {
-		case written-int64(unread) >= offset:
-			return true, nil
-		case ctx.Err() != nil:
-			return false, nil
-		case abandoned:
-			return false, errors.New("the pipe was closed before all lines were read; the next run prints them again")
-		}
-	}
-}
-
 // wholeWrite is how much a pipe takes in one piece, even from a process that is killed.
 const wholeWrite = 4096
 
 // print passes on the latest cursor whose events it has printed.
 func (o *watchOptions) print(ctx context.Context, cmd *cobra.Command, c *client.Client, out *watchOutput, printed chan printedCursor) error {
-	lines, warned := endOfTornLine(out.to), time.Time{}
-	placeless := o.query.FromNow && o.query.Cursor == "" && o.cursorFile != "" // so the next run would begin from a later "now"
+	lines, warned := []byte(nil), time.Time{}
+	// The first cursor comes before any decision, and is saved at once. Without it the next run would begin from a later
+	// "now", and would not expect a torn line.
+	placeless := o.query.Cursor == "" && o.cursorFile != ""
+	begun := !o.query.FromNow || o.query.Cursor != ""
 	for events, err := range c.WatchBatches(ctx, o.query) {
 		if ctx.Err() != nil {
 			break
@@ -152,18 +131,22 @@ func (o *watchOptions) print(ctx context.Context, cmd *cobra.Command, c *client.
 				lines = append(e.AppendJSON(lines), '\n')
 			}
 			if len(lines) > wholeWrite && earlier > 0 {
-				_, err = out.Write(lines[:earlier])
+				err = out.print(lines[:earlier])
 				lines = append(lines[:0], lines[earlier:]...)
 			}
 		}
 		if err == nil && len(lines) > 0 {
-			_, err = out.Write(lines)
+			err = out.print(lines)
 		}
 		if lines = lines[:0]; err != nil {
 			return err
 		}
-		if progress.Waiting != "" && time.Since(warned) > 10*time.Second {
-			cmd.PrintErrf("Waiting, and nothing is skipped: %s%s\n", progress.Waiting, o.hint())
+		if begun = begun || progress.Cursor != ""; progress.Waiting != "" && time.Since(warned) > 10*time.Second {
+			state := "Waiting, and nothing is skipped"
+			if !begun {
+				state = "Waiting to begin, and --from-now leaves out what is decided until then"
+			}
+			cmd.PrintErrf("%s: %s%s\n", state, progress.Waiting, o.hint())
 			warned = time.Now()
 		}
 		if progress.Cursor != "" {
@@ -181,35 +164,6 @@ func (o *watchOptions) print(ctx context.Context, cmd *cobra.Command, c *client.
 		return exit(exitUnknown, errors.New("stopped before the output was complete"))
 	}
 	return nil
-}
-
-// regularFile returns out if that is a file on a disk, with its size.
-func regularFile(out io.Writer) (*os.File, int64) {
-	if file, ok := out.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return file, info.Size()
-		}
-	}
-	return nil, 0
-}
-
-// endOfTornLine returns a newline if out is a file in which a killed run has left half a line. The next decision would
-// otherwise be a part of that line, and be lost with it.
-func endOfTornLine(out io.Writer) []byte {
-	file, size := regularFile(out)
-	if size == 0 {
-		return nil
-	}
-	readable, err := os.Open(file.Name())
-	if err != nil {
-		return nil
-	}
-	defer readable.Close()
-	var last [1]byte
-	if _, err := readable.ReadAt(last[:], size-1); err != nil || last[0] == '\n' {
-		return nil
-	}
-	return []byte{'\n'}
 }
 
 func (o *watchOptions) saveEach(ctx context.Context, out *watchOutput, printed <-chan printedCursor) error {

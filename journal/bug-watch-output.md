@@ -1,0 +1,21 @@
+# `verdict watch` skipped decisions in sockets, after torn lines, and with an emptied cursor file
+
+**Found by** model-run tests of the feed and of the clients. The emptied file was a lead from reading.
+
+**How it showed.** A Node program, whose "pipe" is a Unix socket, was killed while busy: the next run skipped 500 of 500 decisions.
+After 15 kills with values of 10 kB, the reader of a pipe lacked 12 of 4,239. With an empty cursor file, `--from-now` began anew and said nothing.
+
+**Cause.** Any output but a pipe counted as read. Any output but a readable file counted as ending in a whole line. An empty file counted as none.
+
+**Fix.** The backlog of a socket or a terminal is its send queue. A reader that leaves empties that queue, so after a hang-up nothing more counts as read.
+A run that goes on from a cursor file prints its first line twice, unless it can see how the output ends. The first cursor is saved before any
+decision is printed, so a missing file means that no line was torn. `--from-now` refuses a file without a cursor, and a link to nothing.
+
+Beginning with an empty line was rejected: it breaks every reader that parses each line, even if nothing was ever killed.
+
+**Not mended.** The writer cannot see what waits at the far end of a TCP connection or of a pseudo-terminal, or in a pipe outside Linux.
+
+**Tests.** `TestWatchSavesNoCursorPastLinesThatWereLeftInASocket`, `TestWatchGivesEveryDecisionWholeAfterATornLine`,
+`TestWatchFromTheBeginningSavesItsPlaceBeforeItPrints`, `TestWatchFromNowRefusesACursorFileThatHasLostItsCursor`.
+
+**Cost.** One repeated line for each run into a pipe, and one sync before a first run prints.
