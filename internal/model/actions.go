@@ -46,6 +46,9 @@ func (n *node) Act(env *check.Env, action string) {
 }
 
 func (n *node) offers(offer offer) {
+	if n.onlyAnswers() {
+		return
+	}
 	if n.group.Steps {
 		if n.offerSteps(offer); n.idle {
 			return
@@ -64,6 +67,8 @@ func (n *node) offers(offer offer) {
 	n.offerMachines(offer)
 	n.offerParking(offer)
 	n.offerDiskLoss(offer)
+	n.offerHandingOn(offer)
+	n.offerLaterLoss(offer)
 	if n.group.Rehome && !n.rehomed {
 		offer("learn of the new home", "", func(*check.Env) {
 			n.rehomed = true
@@ -286,10 +291,9 @@ func (n *node) offerDiskLoss(offer offer) {
 			if budget == diskLosses {
 				env.Observe(doomed{})
 			}
-			if n.disk.durable = *to; to == n.backup {
+			if n.putBack(*to, evidence); to == n.backup {
 				n.backup = nil
 			}
-			n.restart(evidence)
 		}
 		offer(name, budget, do)
 		if n.group.AnyBoot {
@@ -299,8 +303,8 @@ func (n *node) offerDiskLoss(offer offer) {
 	if g := n.group; g.Snapshots {
 		if n.id >= g.Replicas-g.DiskLosses && n.holdsRecord() && !n.restored {
 			offer("restore a snapshot, unnoticed", diskLosses, func(*check.Env) {
-				n.disk.durable, n.restored = g.snapshots[n.id], true
-				n.restart(replica.Unknown)
+				n.restored = true
+				n.putBack(g.snapshots[n.id], replica.Unknown)
 			})
 		}
 		return
@@ -321,6 +325,13 @@ func (n *node) offerDiskLoss(offer offer) {
 	if n.group.DiskLosses > 0 && !n.group.Wipes {
 		lose("wipe the disk, and take it for new", diskLosses, &image{}, replica.Current)
 	}
+}
+
+// putBack restarts the node on a disk that has forgotten.
+func (n *node) putBack(to image, evidence replica.Standing) {
+	n.disk.durable = to
+	n.noteLoss()
+	n.restart(evidence)
 }
 
 func (n *node) holdsRecord() bool { return n.disk.durable.records != records{} }

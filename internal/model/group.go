@@ -22,7 +22,7 @@ type group struct {
 	snapshots []image
 	// spare is the incarnation in which the first node's spare machine votes at the start of the search, if it does.
 	spare replica.Incarnation
-	// parked holds the last disks that said so, and resumed the incarnations in which those nodes vote at the start.
+	// parked holds the last disks that said so, and resumed the incarnations in which those nodes, or one that has rebooted, vote at the start.
 	parked  [paxos.MaxSeats]image
 	resumed replica.Epoch
 	// decoded remembers what the codec made of each packet, since a large search
@@ -87,6 +87,15 @@ func (g *group) form() [][]func(*node) {
 		for id := range g.Replicas {
 			catchUp(id)
 		}
+	}
+	if g.LaterLosses > 0 && g.Snapshots && g.Spares == 0 {
+		do(0, func(n *node) check.Effects { n.restart(replica.Unknown); return check.Effects{} })
+		flush(0)
+		do(0, func(n *node) check.Effects { n.takeSnapshot(); return check.Effects{} })
+		for range patience {
+			catchUp(0)
+		}
+		g.resumed[0] = nodes[0].replica.Header().Epoch[0]
 	}
 	if g.Spared {
 		act(0, emptySpare)

@@ -37,10 +37,12 @@ func (n *node) offerMachines(offer offer) {
 		}
 		goBack("go back to the first machine", replica.Current)
 		goBack("go back to the first machine, which has rebooted", replica.Unknown)
-	case g.Spares > 0 && !n.spared && (!g.Move || n.replica.Header().Seat == 0):
+	case g.Spares > 0 && !n.spared && (!g.Move || n.replica.Header().Seat == 0) && (g.LaterLosses == 0 || n.losses.allowed > 0):
 		useSpare := func(name string, holds image, evidence replica.Standing) {
 			do := func(env *check.Env) {
-				env.Observe(doomed{})
+				if env.Observe(doomed{}); g.LaterLosses > 0 {
+					n.spendLoss(env) // for good, since the node may go back at any time
+				}
 				n.shown, n.spared = true, true
 				n.other = n.switchTo(machine{disk: disk{durable: holds, paged: g.Paged}, settled: n.settled, returned: n.returned || g.Reseated})
 				if !g.Overlap {

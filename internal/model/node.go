@@ -17,6 +17,8 @@ type node struct {
 	disk disk
 	// backup is an earlier image, to which the disk may be put back.
 	backup *image
+	// losses is used with Scenario.LaterLosses: see later.go.
+	losses losses
 	// other is the node's other machine, and spared is set once the node has gone to a spare one: see machines.go.
 	other  *machine
 	spared bool
@@ -132,6 +134,9 @@ func (n *node) close(id replica.RequestID) request {
 
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
+	if n.group.LaterLosses > 0 && n.receiveLoss(from, message.(packet)) {
+		return
+	}
 	if n.group.Recovery && n.receiveMerging(env, from, message.(packet)) {
 		return
 	}
@@ -198,6 +203,8 @@ func (n *node) send(env *check.Env, m *replica.Message) {
 		env.Reach(goalPreempted)
 	case m.Kind == replica.Accept && !slices.ContainsFunc(n.requests, func(r request) bool { return r.proposal == m.Proposal }):
 		env.Reach(goalAdopted)
+	case m.Kind == replica.Page && m.Page.Unclaimed != 0:
+		n.shown = true
 	}
 	n.keepPage(m)
 	encoded := packet(m.Append(make([]byte, 0, 256)))

@@ -7,6 +7,7 @@
 package model
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,10 @@ type Scenario struct {
 	Reboots int
 	// DiskLosses empty a disk, or put it back to any earlier flush.
 	DiskLosses int
+	// LaterLosses each follow the catch-up of a disk that was lost, so DiskLosses bounds those that have forgotten at one moment.
+	// Spares are then among the later losses. With Snapshots one strikes the first node, which goes to a spare machine if there
+	// is one, and otherwise back to a snapshot from between a reboot and its catch-up.
+	LaterLosses int
 	// Spares are nodes that go to a spare machine, with an empty or a copied disk, and may go back to their first.
 	// With Move, only the holders of the seat that moves do so.
 	Spares int
@@ -192,6 +197,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "crashes", Count: &s.Crashes, Help: "crashes, which lose unflushed writes"},
 		{Name: "reboots", Count: &s.Reboots, Help: "crashes after which nothing shows that the disk is current"},
 		{Name: "disk-losses", Count: &s.DiskLosses, Help: "disks emptied, or put back to any earlier flush"},
+		{Name: "later-losses", Count: &s.LaterLosses, Help: "further disk losses, each once an earlier one has caught up"},
 		{Name: "spares", Count: &s.Spares, Help: "nodes that go to a spare machine, and may go back to their first"},
 		{Name: "copies", Count: &s.Copies, Help: "restarts on a whole copy of the disk, which counts as behind"},
 		{Name: "parks", Count: &s.Parks, Help: "replicas that park, and then reboot or resume"},
@@ -320,14 +326,14 @@ func (s Scenario) Validate() error {
 		return errors.New("reseated cannot go with move")
 	case s.Overlap && (s.Spares == 0 || s.Progress):
 		return errors.New("overlap needs spares, and cannot go with progress")
-	case s.Spares > 0 && s.Spares+s.DiskLosses > s.Replicas/2+once(s.Wipes || s.DiskLosses == 0):
+	case s.Spares > 0 && s.LaterLosses == 0 && s.Spares+s.DiskLosses > s.Replicas/2+once(s.Wipes || s.DiskLosses == 0):
 		return errors.New("spares and disk losses may together be a minority of the replicas, or a bare majority if no disk is put back")
 	case s.Each && (s.Anywhere || s.Move || s.Reads > 0):
 		return errors.New("each gives retries to the first proposers only, so it cannot go with anywhere, move or reads")
 	case s.Slots > len(slotNames):
 		return fmt.Errorf("slots must be at most %d", len(slotNames))
 	}
-	return s.validateParking()
+	return cmp.Or(s.validateParking(), s.validateLaterLosses())
 }
 
 func once(happens bool) int {

@@ -93,6 +93,7 @@ func (s *Scenario) budgets() map[string]int {
 		unnoticed: min(s.DiskLosses, s.mostUnnoticed()),
 		closings:  once(s.Seal), retirements: once(s.Retire) * (s.Replicas/2 + 1),
 		newMachines: once(s.AllEmptied) * s.Replicas,
+		laterLosses: s.LaterLosses, lossesHandedOn: s.LaterLosses, laterSnapshots: s.LaterLosses * once(!s.Snapshots && !s.Wipes),
 	} {
 		if limit > 0 {
 			budgets[name] = limit
@@ -137,6 +138,7 @@ func (s *Scenario) goals() []string {
 	when(s.Retire, goalDeleted, goalToldRetired)
 	when(s.Tables, goalIngested)
 	when(s.Reboots+s.DiskLosses+s.Spares+s.Copies > 0 || s.Move || s.Forming, goalCaughtUp)
+	when(s.LaterLosses > 0, goalLaterLoss)
 	when(s.Move, goalRetired)
 	when((s.Parks > 0 || s.Parked > 0 && !s.Resumed) && s.Replicas == 5, goalResumed)
 	when(s.Lost > 0, goalHeardEnd)
@@ -180,6 +182,8 @@ func (s *Scenario) bounds() []string {
 	add(s.waits(), "while a replica flushes a new epoch or standing, messages to it wait")
 	add(s.Wipes, "a lost disk is emptied, never put back, and the loss is noticed")
 	add(s.Snapshots, "the lost disks are the last nodes'; each is put back to the start once it holds a record, and nobody notices")
+	add(s.LaterLosses > 0, fmt.Sprintf("at most %d disk(s) have forgotten at one moment: a later loss, or a move to a spare machine, follows the catch-up of a lost disk", s.DiskLosses))
+	add(s.LaterLosses > 0 && s.Snapshots, "the later loss follows the catch-up of the first of those nodes; it strikes node a, whose snapshot is from between a reboot and its catch-up, and which then only answers")
 	add(s.Copies > 0 && s.Snapshots, "only the disk of the first seat's latest holder is copied")
 	add(s.Spares > 0 && s.Move, "only a holder of the first seat goes to a spare machine")
 	add(s.Spares > 0 && !s.Overlap, "a node's first machine is stopped while its spare runs, and the spare for good once the first is back")

@@ -22,6 +22,7 @@ var glossary = []check.Term{
 	{Pattern: `\b([xy])-([a-g])r\b`, Meaning: "The value of a rival, which joined the round that node $2 had open for the slot $1."},
 	{Pattern: `\bseal\b\+?`, Meaning: "The ballot that all replicas share for a seal. It is above every ordinary ballot, and proposes only void: that the slot is never decided. Ballots after a plus are higher still."},
 	{Pattern: `\bepoch\b`, Meaning: "The newest incarnation known in each seat. Those in which the group formed are not shown."},
+	{Pattern: `doubts [0-9a-f]+`, Meaning: "A checksum of the possible losses of disks that the copying replica has heard of, and that no epoch shows. A page counts only while they are the same."},
 	{Pattern: `under map ([0-9]+)`, Meaning: "The homes are those that version $1 of the cluster map assigns."},
 }
 
@@ -31,7 +32,7 @@ type packet string
 // String prints every field that the message's kind uses, because a trace
 // knows a message only by this text.
 func (p packet) String() string {
-	if text := p.survivorText() + p.moveText(); text != "" {
+	if text := p.survivorText() + p.moveText() + p.lossText(); text != "" {
 		return text
 	}
 	m, err := replica.DecodeMessage(0, 0, []byte(p))
@@ -82,6 +83,9 @@ func pullText(p replica.PullRequest) string {
 	if p.Probe {
 		text += " (probe)"
 	}
+	if p.Doubts != replica.NoDoubts {
+		text += fmt.Sprintf(" (doubts %08x)", crc32.ChecksumIEEE([]byte(p.Doubts)))
+	}
 	if p.Have != "" {
 		text += " having [" + recordsText(readCursor(replica.Cursor(p.Have))) + "]"
 	}
@@ -106,6 +110,9 @@ func pageText(p *replica.PullReply) string {
 	text += ", " + standingText(p.Standing, p.Joined) + markersText(", ", p.Markers)
 	if p.Inheriting {
 		text += ", taking the seat over"
+	}
+	if p.Unclaimed != 0 {
+		text += ", no claim by boot " + bootText(p.Unclaimed)
 	}
 	if p.Trusted {
 		text += ", trusted"

@@ -222,6 +222,7 @@ func (c *copyBody) fields(f *wire.Fields) {
 	wire.Bool(f, 5, &c.pull.Probe)
 	wire.Bool(f, 6, &c.pull.Blank)
 	wire.Text(f, 18, &c.pull.Markers)
+	wire.Text(f, 20, &c.pull.Doubts)
 	wire.Compact(f, wire.Required, &c.pull.Closed, appendMarkers, seal.ReadMarkers)
 	if p := c.page; p != nil {
 		wire.Repeated(f, 7, &p.Entries, (*Entry).append, readEntry)
@@ -236,6 +237,7 @@ func (c *copyBody) fields(f *wire.Fields) {
 		wire.Bool(f, 16, &p.Trusted)
 		wire.Uint(f, 17, &p.Floor)
 		wire.Bool(f, 19, &p.Unwitnessed)
+		wire.Uint(f, 21, &p.Unclaimed)
 		wire.Compact(f, wire.Required+1, &p.Markers, appendMarkers, seal.ReadMarkers)
 	}
 }

@@ -21,6 +21,7 @@ func (r *Replica) Pull(seat paxos.Seat, probe bool) {
 		Probe: probe,
 		Blank: !r.header.Joined,
 	}
+	m.Pull.Doubts = r.doubts()
 	m.Pull.Markers, m.Pull.Closed = r.markers.Digest(), r.markers.Closed()
 	r.send(&m)
 }
@@ -44,6 +45,7 @@ func (r *Replica) servePull(m *Message) {
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined}
 	page.Page.Inheriting, page.Page.Succession = r.Inheriting(), r.header.Succession
 	page.Page.Unpermitted = r.lacksPermit()
+	page.Page.Unclaimed = r.unclaimedBoot()
 	page.Page.Unwitnessed = r.header.Unwitnessed
 	page.Page.Floor = r.header.Floor
 	page.Page.Markers, page.Pull.Markers = r.markers.Beyond(m.Pull.Markers), ""

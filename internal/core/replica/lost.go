@@ -45,8 +45,10 @@ func (r *Replica) Lose(node NodeID) {
 	// A new holder keeps what it has inherited from the node. If it has nothing yet, its pages now say that it never will.
 	former := &h.Succession.Former[h.Seat]
 	if r.Inheriting() && r.holdsSeat() && former.Holder == node && !former.Lost() && !h.Succession.Inherited.sharesTerm(*former) {
+		doubts := r.doubts()
 		*former = former.last()
 		r.doubtInheritance(Behind)
 		r.saveHeader()
+		r.askAgain(doubts)
 	}
 }

@@ -88,6 +88,8 @@ type PullRequest struct {
 	Probe bool
 	// Blank asks for the Founders too.
 	Blank bool
+	// Doubts are those that the sender knows of: see doubts.go.
+	Doubts Doubts
 	// Markers stands for those of the sender. Closed has the ones that it is sealing, which the receiver closes too.
 	Markers seal.Digest
 	Closed  *seal.Markers
@@ -110,6 +112,8 @@ type PullReply struct {
 	Trusted bool
 	// Unwitnessed is that of the source's header.
 	Unwitnessed bool
+	// Unclaimed is the source's boot id, if its disk may have forgotten and the epoch does not show that.
+	Unclaimed uint64
 	// Markers has those of the source that the receiver may lack.
 	Markers *seal.Markers
 	// retired stands for what the source had retired when it made the page. It is not sent: see CompletePage.

@@ -9,6 +9,7 @@
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
+//   - doubts.go: when a catch-up has to ask every seat again
 //   - ingest.go: when a copy may put whole tables on the disk
 //   - succession.go: whose disk counts while a seat changes hands
 //   - parking.go, lost.go: when a rebooted replica need not wait for a dead machine
@@ -146,7 +147,9 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	r.effects = r.own
 	r.markers = cfg.Markers
 	r.listClosing()
-	r.inheriting, r.learner = cfg.Holders[cfg.Seat].Term < cfg.Term, cfg.Learner
+	// The disk's term is the greater if the seat came back to this node and has moved on twice since. The disk is then still
+	// a new holder's, and may hold votes though it has not joined in that term.
+	r.inheriting, r.learner = cfg.Holders[cfg.Seat].Term < max(cfg.Term, saved.Term), cfg.Learner || cfg.Term < saved.Term
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
 		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}

@@ -20,9 +20,11 @@ import (
 //
 //	propose a VALUE | read a | timeout a | vouch a | standing a
 //	try-end a         a ends its catch-up without a current majority, if the rules allow
+//	catch-up a b c    a copies all that it can while only these reach each other; the messages are not shown
+//	form a b c        begin again, with a group of these
 //	park a | resume a
 //	lose a e          a is told that e is lost for good
-//	backup a          for "restart a restored"
+//	backup a          for "restart a restored", which otherwise goes back to just before the group formed
 //	pull a b c        a pulls from b and c; "probe" brings no records
 //	deliver a b       what is in flight to these, once
 //	flush a b
@@ -33,7 +35,10 @@ import (
 //	restart a [empty|restored] [unknown|behind]
 //	restart a low     with a boot id below all earlier ones
 //	restart a reseated   under a later map, by which its seat has left it and come back
+//	restart a returning  the same, but that move has not finished
 //	restart f empty   a sixth node starts, to take the seat of c over
+//	restart f finished   under a map by which that move has finished
+//	restart f learner    under a map by which the seat has moved on from f, and f is its learner again
 //	restart g empty   so does a seventh, to which a later map gives that seat
 //	unfit f [a b]     f's links to these, and no others, are down just now
 //	close a | retire a   the span that holds the slot; a retired record is deleted as soon as that is flushed
@@ -66,6 +71,7 @@ const (
 
 type group struct {
 	t          testing.TB
+	absent     int // of the five seats
 	members    [len(names + newHolder)]member
 	inFlight   []replica.Message
 	requests   replica.RequestID
@@ -84,10 +90,18 @@ type member struct {
 }
 
 func formGroup(t testing.TB) *group {
-	g, all := &group{t: t}, strings.Split(names, "")
+	g := &group{t: t}
+	g.form(strings.Split(names, ""))
+	return g
+}
+
+func (g *group) form(all []string) {
+	*g = group{t: g.t, absent: len(names) - len(all)}
 	for _, name := range all {
 		g.command("restart", []string{name, "empty"})
 		g.command("permit", []string{name})
+		g.command("flush", []string{name})
+		g.command("backup", []string{name})
 	}
 	for range 3 {
 		for _, name := range all {
@@ -95,7 +109,24 @@ func formGroup(t testing.TB) *group {
 		}
 		g.command("run", all)
 	}
-	return g
+	g.transcript.Reset()
+}
+
+func (g *group) catchUp(among []string) {
+	for range 6 {
+		g.command("pull", append(among[:1:1], strings.Split(names[:len(names)-g.absent], "")...))
+		g.command("run", among)
+		g.command("try-end", among[:1])
+		g.command("run", among)
+		g.command("drop", nil)
+	}
+	told := g.transcript.String()
+	g.transcript.Reset()
+	for line := range strings.Lines(told) {
+		if !strings.Contains(line, " -> ") {
+			g.transcript.WriteString(line)
+		}
+	}
 }
 
 func index(name string) int { return strings.Index(names+newHolder, name) }
@@ -111,6 +142,10 @@ func seats(named []string) (set paxos.Seats) {
 
 func (g *group) command(verb string, args []string) {
 	switch verb {
+	case "form":
+		g.form(args)
+	case "catch-up":
+		g.catchUp(args)
 	case "drop":
 		g.inFlight = nil
 	case "deliver":
@@ -188,7 +223,7 @@ func (g *group) event(verb string, i int, args []string) {
 		}
 		m.boots++
 		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots << bootShift, Disk: m.diskID, Seat: paxos.Seat(i)}
-		for seat := range names {
+		for seat := range len(names) - g.absent {
 			cfg.Holders[seat].Holder = replica.NodeID(seat + 1)
 		}
 		if i >= len(names) {
@@ -199,6 +234,15 @@ func (g *group) event(verb string, i int, args []string) {
 		}
 		if slices.Contains(args, "reseated") {
 			cfg.Term, cfg.Holders[i].Term = 3, 3
+		}
+		if slices.Contains(args, "returning") {
+			cfg.Term = 3
+		}
+		if slices.Contains(args, "finished") {
+			cfg.Holders[cfg.Seat] = replica.Incarnation{Term: cfg.Term, Holder: cfg.Self}
+		}
+		if slices.Contains(args, "learner") {
+			cfg.Term, cfg.Learner = 5, true
 		}
 		cfg.Markers = m.disk.markers
 		m.Replica = replica.Start(cfg, m.disk, m.disk.header, evidence)

@@ -144,16 +144,19 @@ func (r *Replica) inherit(m *Message) {
 }
 
 // inheritOwnDisk is inherit for a node that was itself the seat's last holder, as far as it knows. The seat has moved on
-// to it from a node whose claim, if any, it has not heard. This start has ended its old vote, so it claims at once.
+// to it from a node whose claim, if any, it has not heard. This start has ended its old vote, so it claims at once, unless
+// it is a learner (see Grant). A disk that is not the one that voted claims too, or it would speak in the other disk's incarnation.
 func (r *Replica) inheritOwnDisk(saved *Header, evidence Standing) {
 	last, s := r.incarnation(), &r.header.Succession
 	if !saved.Joined || saved.Seat != r.header.Seat || saved.Term != last.Term || saved.Epoch[saved.Seat] != last {
 		r.doubtInheritance(Behind)
-		return
+	} else {
+		s.Inherited, s.Trusted = last, true // one vouch covers both, since they are one disk
+		r.doubtInheritance(max(saved.Standing, evidence))
 	}
-	s.Inherited, s.Trusted = last, true // one vouch covers both, since they are one disk
-	r.doubtInheritance(max(saved.Standing, evidence))
-	r.claim()
+	if !r.learner {
+		r.claim()
+	}
 }
 
 // vouchForInheritance takes an operator's vouch for both disks, the new holder's and the former holder's. Unlike other

@@ -35,10 +35,12 @@ func standard() []rung {
 		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:2]), rungs(2*swarmSamples, recoveries[2:3]), rungs(pairSamples/4, recoveries[3:]),
-		narrow(pairSamples, shipments), byCases(seals), byCases(retirements), rungs(pairSamples, troubledSeals), rungs(pairSamples/4, wideSeals), rungs(pairCalms, sealCalms),
+		narrow(swarmSamples, shipments[:1]), narrow(pairSamples, shipments[1:]), byCases(seals), byCases(retirements),
+		rungs(swarmSamples, troubledSeals[:1]), rungs(pairSamples, troubledSeals[1:]), rungs(pairSamples/4, wideSeals), rungs(pairCalms, sealCalms),
 		byCases(parkings), rungs(swarmSamples, troubledParkings[:1]), rungs(pairSamples/4, troubledParkings[1:]), rungs(pairSamples/10, slowParking),
 		rungs(pairCalms/2, parkingCalms[:1]), rungs(2*pairCalms, parkingCalms[1:]),
 		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(6*swarmSamples, lastCopy), rungs(calmSamples, []Scenario{spareCalm}),
+		byCases(lossesInTurn), rungs(pairSamples, troubledTurns), rungs(pairCalms, turnCalms),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
@@ -298,6 +300,26 @@ var moreMachines = withOneRead([]Scenario{
 
 // lastCopy says that it is behind, while two other disks are put back. A run that shows it is long, and so rare.
 var lastCopy = withOneRead([]Scenario{{Replicas: 5, DiskLosses: 2, Snapshots: true, Copies: 1}})
+
+// lossesInTurn let each member of a quorum forget while one catch-up lasts, though never more than two at a time.
+var lossesInTurn = withOneRead([]Scenario{
+	{Replicas: 5, DiskLosses: 2, LaterLosses: 1, Snapshots: true},                            // the third was stored as unknown, and so does not claim
+	{Replicas: 5, DiskLosses: 2, LaterLosses: 1, Snapshots: true, Spares: 1, Reseated: true}, // or is an empty spare, whose seat comes back
+})
+
+// troubledTurns take their snapshots in any state, and mix too much to be searched completely.
+var troubledTurns = withOneRead([]Scenario{
+	{Replicas: 3, Reboots: 1, DiskLosses: 1, LaterLosses: 2},
+	{Replicas: 5, Reboots: 1, DiskLosses: 2, LaterLosses: 1},
+	{Replicas: 3, Reboots: 1, DiskLosses: 1, LaterLosses: 1, Move: true},
+	{Replicas: 3, Reboots: 1, Spares: 1, Reseated: true}, // a spare that speaks in its first machine's incarnation
+})
+
+// turnCalms require a catch-up to end, though it has had to ask every seat again.
+var turnCalms = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 2, DiskLosses: 1, LaterLosses: 1, Prompt: true, Progress: true},
+	{Replicas: 5, Proposers: 1, Crashes: 2, Reboots: 2, DiskLosses: 1, LaterLosses: 1, Prompt: true, Progress: true},
+})
 
 var spareCalm = Scenario{Replicas: 3, Proposers: 1, Spares: 1, Reboots: 1, Prompt: true, NoJoins: true, Progress: true}
 

@@ -13,7 +13,7 @@ import (
 func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
 	// These narrow a scenario, or mean something only beside a certain other setting.
 	apart := []string{"each", "steps", "back", "claimed", "redirect", "crossing", "vouches", "trusted", "snapshots", "hurried", "any-boot", "one-reader",
-		"parks", "parked", "resumed", "lost", "spares", "copies", "overlap", "spared", "reseated", "unfit", "prompt", "wipes", "restarted", "no-joins", "all-emptied", "recovery", "old-votes", "tables", "seal", "retire"}
+		"later-losses", "parks", "parked", "resumed", "lost", "spares", "copies", "overlap", "spared", "reseated", "unfit", "prompt", "wipes", "restarted", "no-joins", "all-emptied", "recovery", "old-votes", "tables", "seal", "retire"}
 	met := map[[2]string]bool{}
 	for _, r := range standard() {
 		if err := r.Validate(); err != nil {

@@ -111,6 +111,7 @@ var events = []event{
 	{"a crash", "crashes", "crashes", func(s Scenario) int { return s.Crashes }},
 	{"a reboot", "reboots", "reboots", func(s Scenario) int { return s.Reboots }},
 	{"a lost disk", "lost disks", "lost disks", func(s Scenario) int { return s.DiskLosses }},
+	{"a disk lost after another has caught up", "disks lost after others have caught up", "disks lost after others have caught up", func(s Scenario) int { return s.LaterLosses }},
 	{"a parked replica", "parked replicas", "parked replicas", func(s Scenario) int { return s.Parks + s.Parked }},
 	{"a machine declared lost", "machines declared lost", "machines declared lost", func(s Scenario) int { return s.Lost }},
 	{"a spare machine", "spare machines", "spare machines", func(s Scenario) int { return s.Spares }},

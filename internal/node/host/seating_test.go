@@ -44,8 +44,8 @@ func TestAReplicaIsNotReplacedInTheMiddleOfItsFlush(t *testing.T) {
 	h.tasks.Wait()
 	<-reseated
 
-	next := h.group(0)
-	if got := next.replica.Header().Epoch[seat]; next == g || got != claimed[seat] {
+	next := h.group(0) // it has claimed the new term, and remembers which incarnation that replaced
+	if got := next.replica.Header().Succession.Former[seat]; next == g || got != claimed[seat] {
 		t.Errorf("the next replica knows of incarnation %+v, and the disk of %+v", got, claimed[seat])
 	}
 }
