@@ -33,13 +33,13 @@ func TestKnownIssueAnOldKeyThatBeginsLikeAnIdentityLosesAtANewNode(t *testing.T)
 	known.Issue(t, broken)
 }
 
+// No node has run without TLS since release 0.1.0, which kept no note of that.
 func TestKnownIssueAnIdentityInheritsAnOldWinWhoseKeyBeginsWithItsName(t *testing.T) {
 	l := layOutLocked(t)
 	billing := l.certificate("billing", almighty, tomorrow)
-	l.restart(false)
-	a := l.members[0]
-	a.decideAsTheFirstRelease("slot", "billing:7")
 	l.restart(true)
+	a := l.members[0]
+	a.as(billing).decideAsTheFirstRelease("slot", "billing:7")
 
 	var broken error
 	a.as(billing).read("slot").is(200, "v")

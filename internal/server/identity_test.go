@@ -88,6 +88,20 @@ func TestAKeyThatBeginsLikeAnIdentityWinsAgainAtANewNode(t *testing.T) {
 	}
 }
 
+func TestAnIdentityDoesNotInheritAnOldWinAtNodesThatHaveRunWithoutTLS(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	billing := l.certificate("billing", almighty, tomorrow)
+	l.restart(false)
+	l.members[0].decideAsTheFirstRelease("slot", "billing:7")
+	l.restart(true)
+
+	for _, m := range l.members {
+		m.as(billing).read("slot").is(200, "v")
+		m.as(billing).propose("slot", "v", "Idempotency-Key: 7").mayHaveWon()
+	}
+}
+
 func TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName(t *testing.T) {
 	t.Parallel()
 	l := layOutLocked(t)

@@ -13,6 +13,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //	7 of billing         billing:7, no TLS      Won: without TLS that is how a caller names its identity
 //	7 of billing         7, no TLS              Unclear: the caller may be billing, or an identity that lost with 7
 //	7 of job, Joined     job:7 of any identity  Unclear unless AlwaysTLS: release 0.1.0 may have taken job:7 without TLS
+//	7 of job, Joined     7 of job               Unclear if OnceWithoutTLS, for the same reason; else Won
 //
 // Anything else has lost.
 
@@ -26,11 +27,15 @@ const (
 	AlwaysTLS
 	// WithoutTLS: callers have no identities.
 	WithoutTLS
+	// OnceWithoutTLS: callers have identities, and the node knows that it has run without.
+	OnceWithoutTLS
 )
 
 // Judge returns what a proposal is told of its slot's decision: Won, Lost or Unclear.
 func Judge(asked, decided paxos.Proposal, security Security) Outcome {
 	switch {
+	case security == OnceWithoutTLS && decided.Format4 == paxos.Joined && asked.Format4 != paxos.Joined && asked.Same(decided):
+		return Unclear // only an import of that very record is Joined itself
 	case asked.Same(decided):
 		return Won
 	case asked.Value != decided.Value:

@@ -25,6 +25,8 @@ func TestWhoIsToldThatItWon(t *testing.T) {
 		{replica.WithTLS, "bill", "job:7", "lost won lost unclear won"},
 		{replica.WithTLS, "job", "job:7", "lost won lost unclear lost"},
 		{replica.AlwaysTLS, "bill", "job:7", "lost won lost lost won"},
+		{replica.OnceWithoutTLS, "bill", "job:7", "lost won lost unclear won"},
+		{replica.OnceWithoutTLS, "job", "7", "won lost won unclear lost"},
 		// Imports:
 		{replica.WithTLS, "", "7", "won lost lost lost lost"},
 		{replica.WithTLS, "", "job:7", "lost won lost lost lost"},

@@ -13,7 +13,10 @@ func (n *machine) security(key string) replica.Security {
 	if n.Guard == nil {
 		return replica.WithoutTLS
 	}
-	if name, _, joined := strings.Cut(key, ":"); joined && !n.ranWithoutTLS.Load() && n.Guard.HasIdentity(name) {
+	if n.ranWithoutTLS.Load() {
+		return replica.OnceWithoutTLS
+	}
+	if name, _, joined := strings.Cut(key, ":"); joined && n.Guard.HasIdentity(name) {
 		return replica.AlwaysTLS
 	}
 	return replica.WithTLS
