@@ -49,6 +49,8 @@ type header struct {
 	End     string `json:"end"`
 	// Decisions counts the other lines, among which a slot may come more than once.
 	Decisions int `json:"decisions"`
+	// Bytes is the length of the other gzip members. Release 0.2.0 left it out, and it is then taken from the file.
+	Bytes int64 `json:"bytes,omitempty"`
 
 	// These are what the segment adds to the earlier ones.
 	Retired   []stream.Span    `json:"retired,omitempty"`
@@ -76,7 +78,7 @@ func join(segments []segment) (h header) {
 	last := segments[len(segments)-1]
 	h = header{Format: format, Cluster: last.Cluster, Backup: last.Backup, Follows: segments[0].Follows, End: last.End, place: last.place}
 	for _, s := range segments {
-		h.Decisions += s.Decisions
+		h.Decisions, h.Bytes = h.Decisions+s.Decisions, h.Bytes+s.Bytes
 		h.Retired, h.Sealed = append(h.Retired, s.Retired...), append(h.Sealed, s.Sealed...)
 		for _, c := range s.Conflicts {
 			h.addConflict(c)
@@ -163,10 +165,15 @@ func (f Folder) read(s *segment, body func(members *bufio.Reader) error) error {
 	if err != nil {
 		return err
 	}
-	sum := sha256.New()
-	in := bufio.NewReader(io.TeeReader(file, sum))
+	sum, rest := sha256.New(), &io.LimitedReader{R: file, N: info.Size()}
+	in := bufio.NewReader(io.TeeReader(rest, sum))
 	s.size, s.modified = info.Size(), info.ModTime()
 	s.header, err = readHeader(in)
+	if left := rest.N + int64(in.Buffered()); s.Bytes == 0 {
+		s.Bytes = left
+	} else if err == nil && s.Bytes != left {
+		return errChecksum
+	}
 	if err == nil && body == nil {
 		return nil
 	} else if err == nil {

@@ -111,3 +111,15 @@ func TestTheLongestKeysOfEarlierReleasesAreRestored(t *testing.T) {
 	must(t, err)
 	c.expect("1=v 2=v 3=v")
 }
+
+func TestTheStatusShowsASegmentThatWasCut(t *testing.T) {
+	for i := range 2 { // a merged one, and a plain one
+		f, _ := memFolder(t)
+		w := ticking{start: time.Now()}.fill(t, f, 33)
+		must(t, w.merge(t.Context()))
+		rewrite(t, f, f, w.chain[i].name(), func(b []byte) []byte { return b[:len(b)-1] })
+		if r, err := f.Status(t.Context()); err != nil || len(r.Damage) != 1 {
+			t.Error(r, err)
+		}
+	}
+}

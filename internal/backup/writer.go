@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -101,12 +102,15 @@ func (w *writer) append(h header, lines []byte) error {
 		h.Backup = rand.Text()
 	}
 	h.Format, h.Cluster, h.Follows, h.End = format, w.cluster, before.End, rand.Text()
+	var body bytes.Buffer
+	if len(lines) > 0 {
+		_ = compress(&body, lines) // a buffer takes everything
+	}
+	h.Bytes = int64(body.Len())
 	s := segment{first: before.last + 1, last: before.last + 1, header: h}
 	err := w.publish(&s, writeDraft, func(to io.Writer) error {
-		if len(lines) == 0 {
-			return nil
-		}
-		return compress(to, lines)
+		_, err := body.WriteTo(to)
+		return err
 	})
 	if err == nil {
 		w.mu.Lock()
