@@ -146,6 +146,9 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	cmd.PrintErrf("Exported %d decisions.\n", at.Written)
+	if at.Beside != "" {
+		cmd.PrintErrf("They are in %s. %s is unchanged, since it may hold what they lack.\n", at.Beside, o.output)
+	}
 	if at.Skipped > 0 {
 		return exit(exitUnknown, fmt.Errorf("the export is INCOMPLETE: it lacks decisions of the groups %s", strings.Join(skipped, ", ")))
 	} else if at.Conflicts > 0 {

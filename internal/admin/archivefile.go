@@ -104,6 +104,7 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 		in.Buffer(nil, maxLine)
 		var l Line
 		var frames framing
+		looseSeal := 0 // the number of a line with a seal that is in no export
 		for in.Scan() {
 			l.Number, l.Text = l.Number+1, bytes.TrimSpace(in.Bytes())
 			isDecision, err := frames.next(l.Text)
@@ -113,6 +114,8 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 				l.prefix = frames.prefix
 				if l.note, err = parseNote(l.Text); err == nil && !yield(l, nil) {
 					return
+				} else if err == nil && l.note.Sealed != nil && !l.exported {
+					looseSeal = l.Number
 				}
 			} else if isDecision && l.Number > skip {
 				if err = l.UnmarshalJSON(l.Text); err == nil && !yield(l, nil) {
@@ -137,6 +140,9 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 			yield(l, errCutShort)
 		case frames.gaps != nil:
 			yield(l, fmt.Errorf("the export skipped the groups %s, so it lacks their decisions: export again", strings.Join(frames.gaps, ", ")))
+		case looseSeal > 0:
+			yield(l, fmt.Errorf(`line %d has a seal, but no header and trailer show that all its decisions are here, so nothing was sealed. `+
+				`Take out the lines with "sealed", and run 'verdict seal' once every decision is imported`, looseSeal))
 		case !frames.anyLine:
 			yield(l, errors.New("the input is empty, as when an export fails before it begins"))
 		}

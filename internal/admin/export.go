@@ -71,6 +71,8 @@ type Position struct {
 	Conflicts int
 	// Skipped counts the groups that were left out, wholly or in part.
 	Skipped int
+	// Beside is where ToFile has put an export with gaps, if its path was taken.
+	Beside  string
 	begun   bool          // the header is written
 	notes   int           // lines
 	retired *seal.Markers // of which a note is written
@@ -243,7 +245,10 @@ func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Posi
 	if err := checkSum(private, written.Sum(nil)); err != nil {
 		return at, err
 	}
-	return at, access.RenameDurably(private, path)
+	if _, err := os.Lstat(path); at.Skipped > 0 && !errors.Is(err, fs.ErrNotExist) { // it may be the last copy of the skipped groups
+		at.Beside = path + ".incomplete-" + rand.Text()[:8]
+	}
+	return at, access.RenameDurably(private, cmp.Or(at.Beside, path))
 }
 
 func lockPartial(partial, path string) (unlock func(), err error) {

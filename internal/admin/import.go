@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // The most that one request to import may hold.
@@ -114,16 +115,20 @@ const (
 	SkipWider  Wider = "skip"
 )
 
+const widerAdvice = "Give --wider-retirements=apply to retire them all here, or --wider-retirements=skip to retire none of them, so that they can be won again"
+
 // addRetirement adds that of a line to some others, unless it is to be skipped.
 func (im Importer) addRetirement(notes []Note, l Line) ([]Note, error) {
+	unknown := !l.exported && l.note.Retired.Kind != seal.KindPrefix // only the header says what was exported
 	switch {
-	case strings.HasPrefix(l.note.Retired.Prefix, l.prefix) || im.Wider == ApplyWider:
+	case !unknown && strings.HasPrefix(l.note.Retired.Prefix, l.prefix) || im.Wider == ApplyWider:
 		return append(notes, *l.note), nil
 	case im.Wider == SkipWider:
 		return notes, nil
+	case unknown:
+		return notes, fmt.Errorf("line %d would retire all %v, and without a header that may be more than was exported. "+widerAdvice, l.Number, l.note.Retired)
 	}
-	return notes, fmt.Errorf("line %d: the export is of %q, and would retire all %v, since a watermark cannot be cut inside a time. "+
-		"Give --wider-retirements=apply to retire them all here, or --wider-retirements=skip to retire none of them, so that they can be won again",
+	return notes, fmt.Errorf("line %d: the export is of %q, and would retire all %v, since a watermark cannot be cut inside a time. "+widerAdvice,
 		l.Number, l.prefix, l.note.Retired)
 }
 

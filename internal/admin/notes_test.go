@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -123,6 +125,40 @@ func TestAnImportRetiresNothingBeyondTheExportedPrefixUnlessItIsToldTo(t *testin
 			if retired != (wider == admin.ApplyWider) || (err != nil) != (wider == "") {
 				t.Errorf("with %q from a %T: retired %v, and %v", wider, from, retired, err)
 			}
+		}
+	}
+}
+
+func TestLinesWithoutAHeaderSealNothingAndApplyNoWatermarkUnasked(t *testing.T) {
+	const decision = `{"slot":"day/1","value":"v","key":"k"}`
+	if steps, err := stepsOfImport(t, strings.NewReader(`{"sealed":{"prefix":"day/"}}`+"\n"+decision), 0); err == nil || !slices.Equal(steps, []string{"decide"}) {
+		t.Errorf("with a seal: %v, %v", steps, err)
+	}
+	for _, wider := range []admin.Wider{"", admin.SkipWider, admin.ApplyWider} {
+		retired := false
+		apply := func(context.Context, admin.Note) error { retired = true; return nil }
+		_, err := admin.Importer{Apply: apply, Wider: wider}.Import(t.Context(), strings.NewReader(`{"retired":{"prefix":"batch/","dated_before":"2025-03-01T00:00:00Z"}}`), 0)
+		if retired != (wider == admin.ApplyWider) || (err != nil) != (wider == "") {
+			t.Errorf("a watermark with %q: retired %v, and %v", wider, retired, err)
+		}
+	}
+}
+
+func TestAnExportWithGapsReplacesNoFile(t *testing.T) {
+	e, path := exporter(t), filepath.Join(t.TempDir(), "all.jsonl")
+	if _, err := e.ToFile(t.Context(), path, false); err != nil {
+		t.Fatal(err)
+	}
+	whole, _ := os.ReadFile(path)
+	e.Skip = func(uint32, error) {}
+	e.Fetch = func(context.Context, uint32, string, string) (admin.Page, error) {
+		return admin.Page{}, admin.UnavailableError{}
+	}
+	for run := range 2 {
+		_, err := e.ToFile(t.Context(), path, false)
+		beside, _ := filepath.Glob(path + ".incomplete-*")
+		if left, _ := os.ReadFile(path); err != nil || !bytes.Equal(left, whole) || len(beside) != run+1 {
+			t.Fatalf("%v; beside %v the file holds\n%s", err, beside, left)
 		}
 	}
 }
