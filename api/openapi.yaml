@@ -473,15 +473,34 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/books/settle:
+    post:
+      operationId: settleBooks
+      summary: Settle the orders whose commands have failed
+      description: Afterwards each such seal, retirement or rule is in the books, or never will be.
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: {type: object}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/books/seal:
     post:
       operationId: seal
       summary: Close a prefix for ever
       description: Repeat it, at any node, until the answer has a receipt. After one 200 the cluster goes on by itself.
       parameters:
+        - {$ref: "#/components/parameters/Ticket"}
         - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
         - {name: all, in: query, description: "Alone: every slot of the cluster.", schema: {type: boolean}}
+        - {name: partial, in: query, description: "Take any span that a retirement takes, to restore the seal that `if_empty` has left.", schema: {type: boolean}}
       responses:
+        "409": {$ref: "#/components/responses/OutdatedOrder"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200":
@@ -498,6 +517,7 @@ paths:
       summary: Seal some names, and delete their records for ever
       description: It is repeated like a seal.
       parameters:
+        - {$ref: "#/components/parameters/Ticket"}
         - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
         - {name: before, in: query, description: "With prefix: only those that sort before this whole name.", schema: {type: string}}
         - {name: dated_before, in: query, description: "With prefix: only those in which it is followed by an earlier time.", schema: {type: string}}
@@ -505,7 +525,9 @@ paths:
         - {name: dates, in: query, description: "With either of those two. `loose` also takes the names in which a letter follows the date, to restore a marker of release 0.2.0.", schema: {type: string, enum: [strict, loose], default: strict}}
         - {name: name, in: query, description: "Alone: one slot.", schema: {type: string}}
         - {name: all, in: query, description: "Alone: every slot of the cluster.", schema: {type: boolean}}
+        - {name: if_empty, in: query, description: "Seal the names, and retire them only if none was decided. Otherwise the receipt is that of a seal.", schema: {type: boolean}}
       responses:
+        "409": {$ref: "#/components/responses/OutdatedOrder"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200":
@@ -522,12 +544,14 @@ paths:
       summary: Add, change or resume a retention rule
       description: The names that are dated before the watermark are retired at once.
       parameters:
+        - {$ref: "#/components/parameters/Ticket"}
         - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
         - {name: keep_seconds, in: query, description: "The period.", schema: {type: integer}}
         - {name: yyyymmdd, in: query, description: "Go by dates such as 20270108, and by no other notation.", schema: {type: boolean}}
         - {name: watermark, in: query, description: "The first: your own time less the period, in RFC 3339.", schema: {type: string}}
         - {name: paused, in: query, description: "In place of watermark: add the rule as paused, unless the prefix has one.", schema: {type: boolean}}
       responses:
+        "409": {$ref: "#/components/responses/OutdatedOrder"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200":
@@ -544,8 +568,10 @@ paths:
       summary: Remove a retention rule
       description: What it has retired stays retired.
       parameters:
+        - {$ref: "#/components/parameters/Ticket"}
         - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
       responses:
+        "409": {$ref: "#/components/responses/OutdatedOrder"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200":
@@ -568,7 +594,10 @@ paths:
         content:
           application/json:
             schema: {$ref: "#/components/schemas/Restore"}
+      parameters:
+        - {$ref: "#/components/parameters/Ticket"}
       responses:
+        "409": {$ref: "#/components/responses/OutdatedOrder"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200":
@@ -654,7 +683,10 @@ paths:
                   properties:
                     prefix: {type: string, example: eu/}
                     zone: {type: string, example: frankfurt}
+      parameters:
+        - {$ref: "#/components/parameters/Ticket"}
       responses:
+        "409": {$ref: "#/components/responses/OutdatedOrder"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200":
@@ -717,7 +749,10 @@ paths:
       summary: Prepare nodes or zones for a reboot
       description: Safe to repeat, at any node. See `verdict node drain --help`.
       requestBody: {$ref: "#/components/requestBodies/Upkeep"}
+      parameters:
+        - {$ref: "#/components/parameters/Ticket"}
       responses:
+        "409": {$ref: "#/components/responses/OutdatedOrder"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200": {$ref: "#/components/responses/Upkeep"}
@@ -729,7 +764,10 @@ paths:
       summary: Let drained nodes or zones vote again without a restart
       description: Safe to repeat, at any node.
       requestBody: {$ref: "#/components/requestBodies/Upkeep"}
+      parameters:
+        - {$ref: "#/components/parameters/Ticket"}
       responses:
+        "409": {$ref: "#/components/responses/OutdatedOrder"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200": {$ref: "#/components/responses/Upkeep"}
@@ -741,7 +779,10 @@ paths:
       summary: Declare that machines and their disks will never return
       description: Safe to repeat, at any node, but it cannot be undone. See `verdict node lost --help`.
       requestBody: {$ref: "#/components/requestBodies/Upkeep"}
+      parameters:
+        - {$ref: "#/components/parameters/Ticket"}
       responses:
+        "409": {$ref: "#/components/responses/OutdatedOrder"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "200": {$ref: "#/components/responses/Upkeep"}
@@ -785,6 +826,13 @@ components:
     Length: {required: true, description: The value's length in bytes. A shorter body was cut on the way., schema: {type: integer}}
 
   parameters:
+    Ticket:
+      name: Verdict-Ticket
+      in: header
+      description: >-
+        Makes the order take effect once, and never after a later one. Begin with `{"id": N}`, for a random number N, and repeat the request with the
+        ticket that each 409 returns. Without the header, a request is carried out whenever it arrives.
+      schema: {type: string}
     Timeout:
       name: Verdict-Timeout
       in: header
@@ -953,6 +1001,7 @@ components:
             - urn:verdict:problem:value-too-large
             - urn:verdict:problem:bad-request
             - urn:verdict:problem:bad-change
+            - urn:verdict:problem:outdated-order
             - urn:verdict:problem:misdirected
             - urn:verdict:problem:unauthenticated
             - urn:verdict:problem:forbidden
@@ -963,6 +1012,12 @@ components:
         detail: {type: string, description: "What happened, and what to do next."}
 
   responses:
+    OutdatedOrder:
+      description: With a new ticket, repeat the request with that. Without one, another command has changed the same thing meanwhile.
+      headers:
+        Verdict-Ticket: {schema: {type: string}}
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Founding:
       description: The node's disk.
       content:

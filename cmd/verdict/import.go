@@ -146,12 +146,8 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 
 // applyNote deletes nothing unless the user has confirmed that.
 func (o *importOptions) applyNote(ctx context.Context, cluster *admin.Client, note admin.Note) error {
-	if note.Retired != nil && !o.yes {
-		if size, err := cluster.Estimate(ctx, *note.Retired); err != nil {
-			return err
-		} else if size.Records > 0 {
-			return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: give --yes to delete those for ever", note.Retired, size.Records)
-		}
+	if !o.yes {
+		return cluster.ApplyNoteSparingly(ctx, note)
 	}
 	return cluster.ApplyNote(ctx, note)
 }

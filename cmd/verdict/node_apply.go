@@ -65,7 +65,7 @@ Run this first, and start any new nodes afterwards:
 			}
 			change := topology.ListRequest(list.Nodes, layout)
 			change.HealAfter, change.DryRun = list.HealAfter, dryRun
-			progress, err := askForChange(cmd, cluster, change)
+			progress, err := askForChange(cmd, cluster.ChangeMembers, change)
 			if err != nil {
 				return err
 			}

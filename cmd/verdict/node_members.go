@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,7 +19,8 @@ import (
 const aboutChanges = `
 
 The cluster goes on deciding meanwhile. The command is safe to interrupt, to
-repeat and to run twice at once: once begun, a change ends without it.`
+repeat and to run twice at once: once begun, a change ends without it. If a
+later command undoes the change, this one stops waiting, and exits 1.`
 
 const aboutDetach = "return as soon as the change has begun"
 
@@ -106,11 +108,11 @@ func newChangeCommand(use, short, more string, parse func(args []string) (topolo
 // changePoll is how often a change is asked how far it has come.
 const changePoll = 100 * time.Millisecond
 
-// changeMembers repeats the request until the change is done.
+// changeMembers asks for a change once, and follows it until it is done.
 func changeMembers(cmd *cobra.Command, cluster *admin.Client, change topology.ChangeRequest, detach bool) error {
 	view := changeView{meter: newMeter(cmd)}
-	for {
-		progress, err := askForChange(cmd, cluster, change)
+	for ask := cluster.ChangeMembers; ; ask = cluster.FollowChange {
+		progress, err := askForChange(cmd, ask, change)
 		if err != nil {
 			view.clear()
 			return err
@@ -124,8 +126,8 @@ func changeMembers(cmd *cobra.Command, cluster *admin.Client, change topology.Ch
 	}
 }
 
-func askForChange(cmd *cobra.Command, cluster *admin.Client, change topology.ChangeRequest) (members.Progress, error) {
-	progress, err := cluster.ChangeMembers(cmd.Context(), change)
+func askForChange(cmd *cobra.Command, ask func(context.Context, topology.ChangeRequest) (members.Progress, error), change topology.ChangeRequest) (members.Progress, error) {
+	progress, err := ask(cmd.Context(), change)
 	if _, unavailable := errors.AsType[admin.UnavailableError](err); unavailable && !change.DryRun {
 		err = fmt.Errorf("%w\nIf the change has begun, it goes on. Run the same command to follow it", err)
 	}

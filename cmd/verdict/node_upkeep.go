@@ -92,6 +92,9 @@ given to other nodes at once. It works while every group has stopped. It lowers
 no quorum: a group with too few disks left stays stopped, and 'verdict status'
 names its cure.
 
+It exits 3 and does nothing if any member reaches one of the nodes, or if too few
+members answer to confirm that they are gone.
+
 WARNING: this cannot be undone. The nodes never vote again, even if their disks
 turn up. A group that loses most of its nodes in this way needs 'verdict recover'.`,
 		Args:              cobra.MinimumNArgs(1),

@@ -61,10 +61,8 @@ func newSetRetentionCommand(long string) *cobra.Command {
 			}
 			warning := "The rule retires them at once, and then more as time passes. That deletes their decisions, and cannot be undone.\n" +
 				"It goes by the date, UUIDv7 or ULID in each name, and not by when the slot was decided."
-			if err := showAndConfirm(cmd, cluster, rule.Span(), warning, yes); err != nil {
-				return err
-			}
-			if rule, err = cluster.SetRule(cmd.Context(), rule); err != nil {
+			confirm := func() error { return showAndConfirm(cmd, cluster, rule.Span(), warning, yes) }
+			if rule, err = cluster.ConfirmRule(cmd.Context(), rule, confirm); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Slots under %q are kept for %s, by the time in their names.\n", rule.Prefix, admin.PeriodText(rule.Keep()))

@@ -22,6 +22,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 )
 
 // Client reaches a cluster through some of its nodes. Until its Cluster is set, it is for one goroutine.
@@ -105,10 +106,21 @@ func (c *Client) Conflicts(ctx context.Context) (all []Conflict, err error) {
 	return all, nil
 }
 
-// ChangeMembers begins a change if it has not begun, and says how far it has come.
+// ChangeMembers begins a change, and says how far it has come.
 func (c *Client) ChangeMembers(ctx context.Context, change topology.ChangeRequest) (members.Progress, error) {
+	return c.askForChange(ctx, change, false)
+}
+
+// FollowChange says how far a change has come that ChangeMembers has begun. It changes nothing, and fails if a later change has undone it.
+func (c *Client) FollowChange(ctx context.Context, change topology.ChangeRequest) (members.Progress, error) {
+	return c.askForChange(ctx, change, true)
+}
+
+func (c *Client) askForChange(ctx context.Context, change topology.ChangeRequest, follows bool) (members.Progress, error) {
 	request, _ := json.Marshal(change) // strings always encode
-	return decode[members.Progress](c.callAny(ctx, http.MethodPost, "/v1/members", request))
+	t := ticket.New(c.Timeout)
+	t.Follows = follows || change.Await != nil
+	return decode[members.Progress](c.order(ctx, t, "/v1/members", request))
 }
 
 // StatusOf returns the status of the node at an address.
@@ -140,6 +152,9 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 	defer cancel()
 	as := c.Access
 	as.Cluster = c.Cluster
+	if t, is := ctx.Value(ticketKey{}).(*ticket.Ticket); is && method == http.MethodPost {
+		as.Header = http.Header{ticket.Header: {t.String()}}
+	}
 	var resp *http.Response
 	var err error
 	if strings.HasPrefix(path, exportRoute) {
@@ -158,7 +173,7 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		problem := struct{ Detail string }{"is this a Verdict node?"}
 		_ = json.NewDecoder(resp.Body).Decode(&problem) // a proxy's page has no detail
-		return nil, &refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail)}
+		return nil, &refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail), resp.Header.Get(ticket.Header)}
 	}
 	if cluster == "" {
 		return nil, fmt.Errorf("%s: %w", address, access.ErrUnnamed)
@@ -173,6 +188,7 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 type refusal struct {
 	status int
 	text   string
+	ticket string // a newer one, with which to ask again
 }
 
 func (r *refusal) Error() string { return r.text }
@@ -180,7 +196,35 @@ func (r *refusal) Error() string { return r.text }
 // retryGap is the rest between two tries of a request.
 const retryGap = 100 * time.Millisecond
 
-// callAny is call for a request that is safe to repeat and that any node can answer. It asks the node that last
+// ticketKey is for the ticket in the context of an order's calls.
+type ticketKey struct{}
+
+// order is callAny for a request that would do harm if it took effect late or twice. It keeps the ticket up to date.
+func (c *Client) order(ctx context.Context, t *ticket.Ticket, path string, body []byte) ([]byte, error) {
+	const leastTries = 4 // so that a silent node, which takes a whole Timeout, leaves time for the next
+	for spent := time.Duration(0); ; {
+		began := time.Now()
+		answer, renewed, err := c.present(ctx, t, path, body)
+		if !renewed {
+			return answer, err
+		} else if spent += min(time.Since(began), c.Timeout/leastTries); spent > c.Timeout {
+			return nil, UnavailableError{fmt.Errorf("%w; the cluster is too slow or too busy with other orders", err)}
+		}
+	}
+}
+
+// present sends an order with its ticket until one node answers, and reports whether that has renewed the ticket instead.
+func (c *Client) present(ctx context.Context, t *ticket.Ticket, path string, body []byte) (answer []byte, renewed bool, err error) {
+	answer, err = c.callAny(context.WithValue(ctx, ticketKey{}, t), http.MethodPost, path, body)
+	if r, refused := errors.AsType[*refusal](err); refused {
+		if newer, bad := ticket.Parse(r.ticket); bad == nil {
+			*t, renewed = newer, true
+		}
+	}
+	return answer, renewed, err
+}
+
+// callAny is call for a request that is safe at any later time, and that any node can answer. It asks the node that last
 // answered, or else the readiest, until the timeout has passed and each node that answers at all has had a try.
 func (c *Client) callAny(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
 	var refusedWith error // a node's own words say more than a failure to reach the next

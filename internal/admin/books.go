@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/store/usage"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -40,6 +42,22 @@ func (c *Client) Books(ctx context.Context) (Books, error) {
 	return decode[Books](c.callAny(ctx, http.MethodGet, "/v1/books", nil))
 }
 
+const settlePath = "/v1/books/settle"
+
+// Settle is [books.Keeper.Settle]. It reports false if the node is of a release that cannot do that.
+func (c *Client) Settle(ctx context.Context) (settled bool, _ error) {
+	_, err := c.callAny(ctx, http.MethodPost, settlePath, nil)
+	if lacksRoute(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func lacksRoute(err error) bool {
+	r, refused := errors.AsType[*refusal](err)
+	return refused && r.status == http.StatusNotFound
+}
+
 // Estimate returns about how many slots a span has.
 func (c *Client) Estimate(ctx context.Context, span stream.Span) (usage.Size, error) {
 	return decode[usage.Size](c.callAny(ctx, http.MethodGet, "/v1/books/estimate?"+span.OrderQuery().Encode(), nil))
@@ -47,36 +65,55 @@ func (c *Client) Estimate(ctx context.Context, span stream.Span) (usage.Size, er
 
 // ParseOrder reads the query of a seal or a retirement. The whole cluster is all=true, since an empty prefix is more
 // often a variable that was not set.
-func ParseOrder(query url.Values, retire bool) (books.Order, error) {
+func ParseOrder(query url.Values, retire bool) (o books.Order, err error) {
+	option, query := orderOptions[retire], maps.Clone(query)
+	chosen := slices.Equal(query[option], []string{"true"})
+	if chosen {
+		query.Del(option)
+	}
+	o = books.Order{Span: stream.Span{Span: seal.Prefix("")}, Retire: retire && !chosen, RetireIfEmpty: retire && chosen}
 	if query.Encode() == "all=true" {
-		return books.Order{Span: stream.Span{Span: seal.Prefix("")}, Retire: retire}, nil
+		return o, nil
 	}
-	span, err := stream.ParseOrdered(query)
-	if span.Span == seal.Prefix("") {
+	switch o.Span, err = stream.ParseOrdered(query); {
+	case o.Span.Span == seal.Prefix(""):
 		err = errors.New("the prefix is empty; for the whole cluster, give all=true alone")
+	case err == nil && !retire && !chosen && o.Span.Kind != seal.KindPrefix:
+		err = errors.New("only a whole prefix can be sealed")
 	}
-	return books.Order{Span: span, Retire: retire}, err
+	return o, err
+}
+
+// orderOptions has the switch of a retirement, and that of a seal. A partial seal restores what a retirement with if_empty has left.
+var orderOptions = map[bool]string{true: "if_empty", false: "partial"}
+
+func orderPath(o books.Order) string {
+	path, query, retires := "/v1/books/seal?", o.Span.OrderQuery(), o.Retire || o.RetireIfEmpty
+	if retires {
+		path = "/v1/books/retire?"
+	}
+	if o.Span.Span == seal.Prefix("") {
+		query = url.Values{"all": {"true"}}
+	}
+	if o.RetireIfEmpty || !retires && o.Span.Kind != seal.KindPrefix {
+		query.Set(orderOptions[retires], "true")
+	}
+	return path + query.Encode()
 }
 
 // Carry gives an order, and waits for its receipt. It tells report how far the order has come, about once a second. If
 // that is no further after the client's Timeout, it fails with an UnavailableError, and the cluster goes on by itself.
 func (c *Client) Carry(ctx context.Context, o books.Order, report func(books.Progress)) (books.Receipt, error) {
-	path, query := "/v1/books/seal?", o.Span.OrderQuery().Encode()
-	if o.Retire {
-		path = "/v1/books/retire?"
-	}
-	if o.Span.Span == seal.Prefix("") {
-		query = "all=true"
-	}
+	t := ticket.New(c.Timeout)
 	var last books.Progress
 	for moved, taken := time.Now(), false; ; taken = true {
-		p, err := decode[books.Progress](c.callAny(ctx, http.MethodPost, path+query, nil))
+		p, err := decode[books.Progress](c.order(ctx, t, orderPath(o), nil))
 		_, unavailable := errors.AsType[UnavailableError](err)
 		switch {
 		case err != nil && taken:
 			return books.Receipt{}, fmt.Errorf("%w\n%s", err, goesOn)
 		case unavailable:
-			return books.Receipt{}, fmt.Errorf("%w\nThe order may have been taken: run the same command again", err)
+			return books.Receipt{}, fmt.Errorf("%w\nThe order may have been taken: run the same command again, or 'verdict books' to settle that", err)
 		case err != nil:
 			return books.Receipt{}, err
 		case p.Receipt != nil:
@@ -95,6 +132,24 @@ const goesOn = "The cluster goes on with the order by itself. Run the same comma
 
 // SetRule is [books.Keeper.SetRule].
 func (c *Client) SetRule(ctx context.Context, rule books.Rule) (books.Rule, error) {
+	return c.setRule(ctx, ticket.New(c.Timeout), rule)
+}
+
+// ConfirmRule is SetRule if confirm returns nil. It fails if another command sets or unsets the prefix's rule from the start of the call on.
+func (c *Client) ConfirmRule(ctx context.Context, rule books.Rule, confirm func() error) (books.Rule, error) {
+	t := ticket.New(c.Timeout)
+	if _, renewed, err := c.present(ctx, t, settlePath, nil); lacksRoute(err) {
+		return rule, errors.New("the node runs an older release, whose rules also delete names without a date; upgrade every node first")
+	} else if !renewed && err != nil {
+		return rule, fmt.Errorf("nothing was done: %w", err)
+	}
+	if err := confirm(); err != nil {
+		return rule, err
+	}
+	return c.setRule(ctx, t, rule)
+}
+
+func (c *Client) setRule(ctx context.Context, t *ticket.Ticket, rule books.Rule) (books.Rule, error) {
 	query := url.Values{"prefix": {rule.Prefix}, "keep_seconds": {fmt.Sprint(rule.KeepSeconds)}}
 	if rule.Compact {
 		query.Set("yyyymmdd", "true")
@@ -104,7 +159,11 @@ func (c *Client) SetRule(ctx context.Context, rule books.Rule) (books.Rule, erro
 	} else {
 		query.Set("watermark", rule.Watermark.UTC().Format(time.RFC3339Nano))
 	}
-	return decode[books.Rule](c.callAny(ctx, http.MethodPost, "/v1/books/retention/set?"+query.Encode(), nil))
+	rule, err := decode[books.Rule](c.order(ctx, t, "/v1/books/retention/set?"+query.Encode(), nil))
+	if _, unavailable := errors.AsType[UnavailableError](err); unavailable {
+		err = fmt.Errorf("%w\nThe rule may have been set, or may yet be: 'verdict books' settles that, and shows it", err)
+	}
+	return rule, err
 }
 
 // ParseRule reads the query of SetRule.
@@ -133,6 +192,6 @@ type Unset struct {
 
 // UnsetRule is [books.Keeper.UnsetRule].
 func (c *Client) UnsetRule(ctx context.Context, prefix string) (found bool, _ error) {
-	answer, err := decode[Unset](c.callAny(ctx, http.MethodPost, "/v1/books/retention/unset?prefix="+url.QueryEscape(prefix), nil))
+	answer, err := decode[Unset](c.order(ctx, ticket.New(c.Timeout), "/v1/books/retention/unset?prefix="+url.QueryEscape(prefix), nil))
 	return answer.Found, err
 }

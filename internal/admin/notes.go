@@ -46,7 +46,7 @@ func parseNote(text []byte) (*Note, error) {
 	}
 	switch {
 	case err != nil || n == Note{}:
-	case n == Note{Retired: n.Retired}, n == Note{Sealed: n.Sealed} && n.Sealed.Kind == seal.KindPrefix && n.Sealed.Prefix != "":
+	case n == Note{Retired: n.Retired}, n == Note{Sealed: n.Sealed} && n.Sealed.Span != seal.Prefix(""):
 		return &n, nil
 	case n == Note{Retention: n.Retention}:
 		return &n, n.Retention.paused().Check()
@@ -60,7 +60,7 @@ func parseNote(text []byte) (*Note, error) {
 func (b Books) Notes(prefix string) (notes []Note) {
 	var sealed []seal.Marker
 	for _, r := range b.Receipts {
-		if part, some := r.Span.Under(prefix); some && !r.Retire && r.Span.Prefix != "" {
+		if part, some := r.Span.Under(prefix); some && !r.Retire && r.Span.Span != seal.Prefix("") && strings.HasPrefix(part.Prefix, prefix) {
 			sealed = append(sealed, seal.Marker{Span: part.Span, Stage: seal.Sealed})
 		}
 	}
@@ -84,6 +84,24 @@ func (c *Client) ApplyNote(ctx context.Context, n Note) (err error) {
 		_, err = c.Carry(ctx, books.Order{Span: *n.Sealed}, quiet)
 	case n.Retention != nil:
 		_, err = c.SetRule(ctx, n.Retention.paused())
+	}
+	return err
+}
+
+// ApplyNoteSparingly is ApplyNote, but fails rather than delete a decision. The estimate only spares the names a needless seal.
+func (c *Client) ApplyNoteSparingly(ctx context.Context, n Note) error {
+	if n.Retired == nil {
+		return c.ApplyNote(ctx, n)
+	}
+	if size, err := c.Estimate(ctx, *n.Retired); err != nil {
+		return err
+	} else if size.Records > 0 {
+		return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: give --yes to delete those for ever", n.Retired, size.Records)
+	}
+	receipt, err := c.Carry(ctx, books.Order{Span: *n.Retired, RetireIfEmpty: true}, func(books.Progress) {})
+	if err == nil && !receipt.Retire {
+		return fmt.Errorf("the export has retired %v, where this cluster has decided %d slots. The names are now sealed, and those decisions are kept: "+
+			"give --yes to delete them for ever", n.Retired, receipt.Tally.Count)
 	}
 	return err
 }

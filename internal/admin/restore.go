@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/gossip"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 )
 
 // This file has both ends of the request by which a restore records its progress, and an operator opens the cluster.
@@ -21,7 +22,7 @@ const maxRestoreBytes = 1 << 10
 // SetRestore records the state of a restore in the cluster's map, and returns it. To open the cluster, give only the stage.
 func (c *Client) SetRestore(ctx context.Context, r topology.Restore) (topology.Restore, error) {
 	request, _ := json.Marshal(r) // strings always encode
-	return decode[topology.Restore](c.callAny(ctx, http.MethodPost, "/v1/restore", request))
+	return decode[topology.Restore](c.order(ctx, ticket.New(c.Timeout), "/v1/restore", request))
 }
 
 // ReadRestore reads the request of [Client.SetRestore].
@@ -40,13 +41,24 @@ func SetRestore(ctx context.Context, maps *gossip.Keeper, next topology.Restore)
 		if next.Stage == topology.RestoreOpened {
 			next = topology.Restore{Stage: next.Stage, Source: layout.Restore.Source, Complete: layout.Restore.Complete}
 		}
-		if err != nil || layout.Restore == next {
-			return layout.Restore, err
+		if err != nil {
+			return next, err
 		}
-		if err := layout.Restore.CheckNext(next); err != nil {
-			return next, books.Mistaken(err)
+		id, ticketed := ticket.ID(ctx)
+		decision := topology.Decision{Order: id, Subjects: []string{"restore"}}
+		taken, err := maps.Review(ctx, layout, decision.Subjects)
+		if taken || layout.Restore == next && (!ticketed || errors.Is(err, ticket.ErrOvertaken)) {
+			return next, nil
+		} else if err != nil {
+			return next, err
 		}
-		if err := maps.Propose(ctx, layout, topology.Decision{Restore: next}); err != nil {
+		if layout.Restore != next {
+			if err := layout.Restore.CheckNext(next); err != nil {
+				return next, books.Mistaken(err)
+			}
+			decision.Restore = next
+		}
+		if err := maps.Propose(ctx, layout, decision); err != nil {
 			return next, err
 		}
 	}

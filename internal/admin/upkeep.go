@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 )
 
@@ -51,16 +51,26 @@ func (r *UpkeepResult) add(name string, err error) {
 	r.Failed[name] = err.Error()
 }
 
-// Upkeep has any node carry a command out. Each is safe to repeat.
+// Upkeep has any node carry a command out.
 func (c *Client) Upkeep(ctx context.Context, command Upkeep, request UpkeepRequest) (UpkeepResult, error) {
+	if command == DeclareLost {
+		if alive, err := c.answering(ctx, request.Nodes); err != nil {
+			return UpkeepResult{}, err
+		} else if len(alive) > 0 {
+			return stillAnswer(alive), nil
+		}
+	}
 	body, _ := json.Marshal(request) // strings always encode
-	return decode[UpkeepResult](c.callAny(ctx, http.MethodPost, "/v1/"+string(command), body))
+	return decode[UpkeepResult](c.order(ctx, ticket.New(c.Timeout), "/v1/"+string(command), body))
 }
 
-// Run carries the command out from n. An error is a mistake in the request, and nothing was done then.
+// Run carries the command out from n. An error is a mistake in the request or its ticket, and nothing was done then.
 func (command Upkeep) Run(ctx context.Context, n *node.Node, request UpkeepRequest) (UpkeepResult, error) {
 	if len(request.Nodes) == 0 || request.Force && command != Drain {
 		return UpkeepResult{}, errors.New(`send {"nodes": ["NAME", ...]}; only a drain takes "force": true`)
+	}
+	if err := ticket.Check(ctx); err != nil {
+		return UpkeepResult{}, err
 	}
 	if command == DeclareLost {
 		return declareLost(ctx, n, request.Nodes)
@@ -161,28 +171,4 @@ func idsOf(n *node.Node, names []string) (ids []uint32) {
 		}
 	}
 	return ids
-}
-
-func declareLost(ctx context.Context, n *node.Node, names []string) (result UpkeepResult, err error) {
-	for _, name := range names {
-		if _, member := n.Map().NodeNamed(name); !member && !n.Map().HasRemoved(name) {
-			return result, fmt.Errorf("the cluster has no node named %q; 'verdict status' lists them", name)
-		}
-	}
-	ids := idsOf(n, names)
-	var alive []string
-	for _, id := range n.Upkeep().Answering(ctx, slices.DeleteFunc(slices.Clone(ids), n.Replicas().IsLost)) {
-		alive = append(alive, n.Maps().NameOf(id))
-	}
-	if len(alive) > 0 {
-		result.Refused = "A node that answers is not lost: " + someOf(alive) + ". Check the names, or use 'verdict node remove'. If only its disk has died, stop it first."
-		return result, nil
-	}
-	if err := ctx.Err(); err != nil {
-		return result, err // the nodes were not given their time to answer
-	}
-	for _, response := range n.Upkeep().DeclareLost(ctx, ids) {
-		result.add(n.Maps().NameOf(response.From), response.Err)
-	}
-	return result, nil
 }

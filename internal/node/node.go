@@ -38,6 +38,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
@@ -74,6 +75,7 @@ type Node struct {
 	replicas *host.Replicas
 	members  *members.Changer
 	upkeep   *upkeep.Agent
+	tickets  *ticket.Desk
 	records  *RecordReader
 	books    *books.Keeper
 	feed     *feed.Feed
@@ -133,7 +135,8 @@ func newNode(cfg Config, self topology.Node) *Node {
 	})
 	n.members = members.New(n.mesh, n.maps, n.replicas)
 	n.members.Register(cfg.Metrics)
-	n.upkeep = upkeep.New(n.mesh, n.maps, n.replicas, n.members)
+	n.tickets = ticket.NewDesk(n.mesh)
+	n.upkeep = upkeep.New(n.mesh, n.maps, n.replicas, n.members, n.tickets)
 	n.records = newRecordReader(n)
 	n.books = n.newBooks()
 	n.feed = feed.New(n.mesh, n.replicas, feedCluster{n}, cfg.Metrics)
@@ -196,6 +199,9 @@ func (n *Node) Close() error {
 // Failed delivers the error that stopped the node's replicas, such as a failed
 // flush. The process should then exit: what the disk holds is no longer known.
 func (n *Node) Failed() <-chan error { return n.replicas.Failed() }
+
+// Tickets returns the node's way to judge the tickets of operators' orders.
+func (n *Node) Tickets() *ticket.Desk { return n.tickets }
 
 // Map returns the newest cluster map that the node knows.
 func (n *Node) Map() *topology.Map { return n.maps.Map() }

@@ -17,18 +17,14 @@ import (
 // booksHandler makes a handler of a function from a query to an answer.
 func booksHandler(answer func(*http.Request, url.Values) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		query, err := url.ParseQuery(r.URL.RawQuery)
-		if n, _ := r.Body.Read(make([]byte, 1)); err != nil || n > 0 { // a bound in the body would seem to be honoured
-			problem.BadRequest.Because("give the arguments in the query, percent-encoded, and no body; nothing was done").ServeHTTP(w, r)
-			return
-		}
-		body, err := answer(r, query)
+		body, err := answer(r, r.URL.Query())
 		writeOutcome(w, r, body, err)
 	}
 }
 
 func writeOutcome(w http.ResponseWriter, r *http.Request, body any, err error) {
 	switch {
+	case refuseTicket(w, r, err):
 	case errors.Is(err, books.ErrMistaken):
 		problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
 	case err != nil:
@@ -40,6 +36,12 @@ func writeOutcome(w http.ResponseWriter, r *http.Request, body any, err error) {
 
 func (a *api) readBooks(r *http.Request, _ url.Values) (any, error) {
 	return admin.ReadBooks(r.Context(), a.node.Books())
+}
+
+const settleRoute = "POST /v1/books/settle"
+
+func (a *api) settle(r *http.Request, _ url.Values) (any, error) {
+	return struct{}{}, a.node.Books().Settle(r.Context())
 }
 
 func (a *api) estimate(r *http.Request, query url.Values) (any, error) {

@@ -103,7 +103,11 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 		// Read only as many groups ahead as the page has room for, if they are like this one.
 		ahead = min(2*ahead+1, maxGroupsAhead, (q.Limit-len(page.Decisions))/(len(found.Decisions)+1), (pageBytes-size)/(bytesOf(found)+1))
 	}
-	page.Retired = stream.SpansOf(retired)
+	// A reader is told which names may be missing, so one form serves for both kinds of dates. Only an export or a backup,
+	// from which the names are retired again, needs the exact span.
+	for m := range retired.All {
+		page.Retired = append(page.Retired, stream.Span{Span: m.Span.Loose()})
+	}
 	return page, nil
 }
 

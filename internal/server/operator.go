@@ -20,6 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -103,6 +104,7 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switch progress, err := a.node.Members().Change(r.Context(), change, proposing); {
+	case refuseTicket(w, r, err):
 	case errors.Is(err, topology.ErrMistaken):
 		problem.BadChange.Because("%v", err).ServeHTTP(w, r)
 	case err != nil:
@@ -112,13 +114,13 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// auditChange records a change of members in the audit log, unless it repeats the last one: the command polls by
+// auditChange records a change of members in the audit log, unless it repeats the last one: a caller without a ticket polls by
 // sending the same request until the change is done. A repeat that does change the map, because the change was undone
 // or had to wait, is recorded by the function that it returns.
 func (a *api) auditChange(r *http.Request, change topology.Change) (proposing func()) {
 	e := adminEvent("command", r)
 	record := sync.OnceFunc(func() { a.gate.audit.record(e, append(change.LogFields(), "from", r.RemoteAddr)...) })
-	if asked := fmt.Sprintf("%q", append(change.LogFields(), e.identity)); change.Await == nil && a.latestChange.Swap(asked) != asked {
+	if asked := fmt.Sprintf("%q", append(change.LogFields(), e.identity)); change.Await == nil && (change.DryRun || !ticket.Unstamped(r.Context())) && a.latestChange.Swap(asked) != asked {
 		record()
 	}
 	return record

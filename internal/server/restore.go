@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
@@ -22,7 +23,10 @@ const restoreRoute = "POST /v1/restore"
 
 func (a *api) serveRestore(w http.ResponseWriter, r *http.Request) {
 	state, err := admin.ReadRestore(r)
-	if a.gate.audit.record(adminEvent("command", r), "stage", state.Stage, "from", r.RemoteAddr); err == nil {
+	if !ticket.Unstamped(r.Context()) {
+		a.gate.audit.record(adminEvent("command", r), "stage", state.Stage, "from", r.RemoteAddr)
+	}
+	if err == nil {
 		state, err = admin.SetRestore(r.Context(), a.node.Maps(), state)
 	}
 	writeOutcome(w, r, state, err)

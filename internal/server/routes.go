@@ -63,6 +63,7 @@ func (a *api) routes() map[string]route {
 
 		"GET /v1/books":                  {admins, booksHandler(a.readBooks), inQuery()},
 		"GET /v1/books/estimate":         {admins, booksHandler(a.estimate), inOwnQuery},
+		settleRoute:                      {admins, booksHandler(a.settle), inQuery()},
 		"POST /v1/books/seal":            {admins, booksHandler(a.seal), inOwnQuery},
 		"POST /v1/books/retire":          {admins, booksHandler(a.retire), inOwnQuery},
 		"POST /v1/books/retention/set":   {admins, booksHandler(a.setRule), inOwnQuery},

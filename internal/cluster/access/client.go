@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -28,6 +29,8 @@ type Client struct {
 	Recheck func(tls.ConnectionState) error
 	// Cluster, unless empty, is the id of the cluster that the client means its requests for.
 	Cluster string
+	// Header has further headers for each request.
+	Header http.Header
 }
 
 // LoadClient returns a Client that trusts the authorities in one file, or the
@@ -114,6 +117,7 @@ func (c Client) send(ctx context.Context, transport *http.Transport, method, add
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(req.Header, c.Header)
 	if c.Token != nil {
 		req.Header.Set("Authorization", "Bearer "+c.Token())
 	}

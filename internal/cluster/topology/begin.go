@@ -9,6 +9,9 @@ import (
 // maxJoiningBytes is how much of a decision the nodes that join may take. The rest has room for a change to every other node.
 const maxJoiningBytes = 16 << 10
 
+// maxOrderBytes is the room that is left for a decision's Order and Subjects.
+const maxOrderBytes = 1 << 10
+
 // Begin returns the decision that begins a change, without its steps: see Plan. It returns false if the change has been
 // made or begun already.
 //
@@ -41,7 +44,7 @@ func (m *Map) Begin(change Change) (_ Decision, needed bool, err error) {
 		n.Spare = true
 		spares = append(spares, n)
 	}
-	if _, err := m.Apply(d); err != nil || len(d.Marshal()) > MaxValue {
+	if _, err := m.Apply(d); err != nil || len(d.Marshal()) > MaxValue-maxOrderBytes {
 		return Decision{}, false, errors.New("one version of the map has no room for so many changes; apply half of them first")
 	}
 	return d, needed, nil

@@ -36,6 +36,40 @@ type Change struct {
 // AwaitsAll reports whether the change is done only once no seat moves.
 func (c Change) AwaitsAll() bool { return c.Nodes != nil || c.Await != nil }
 
+// Subjects names what the change is about. Rivals adds the subjects of the other changes that it could undo.
+func (c Change) Subjects() (own, rivals []string) {
+	const wholeList, someNode = "all nodes", "some node"
+	if c.SetsHome {
+		own = append(own, "home "+c.Home.Prefix)
+	}
+	if c.HealAfter != 0 {
+		own = append(own, "heal after")
+	}
+	for _, name := range []string{c.Add.Name, c.Remove} {
+		if name != "" {
+			own = append(own, "node "+name)
+		}
+	}
+	switch {
+	case c.Nodes != nil:
+		return append(slices.Clip(own), wholeList), append(own, wholeList, someNode)
+	case c.Add.Name != "" || c.Remove != "":
+		return append(slices.Clip(own), someNode), append(own, wholeList)
+	}
+	return own, own
+}
+
+// Undoes reports whether the map, which is from after a change began, has something else in that change's place.
+func (m *Map) Undoes(c Change) bool {
+	var zone string
+	if i := slices.IndexFunc(m.HomeRules, func(r HomeRule) bool { return r.Prefix == c.Home.Prefix }); i >= 0 {
+		zone = m.HomeRules[i].Zone
+	}
+	added, member := m.NodeNamed(c.Add.Name)
+	return c.SetsHome && zone != c.Home.Zone || c.HealAfter != 0 && c.HealAfter != m.HealAfter ||
+		c.Add.Name != "" && (!member || added.Leaving || added.Spare != c.Add.Spare)
+}
+
 // LogFields describes the change, as keys and values for a structured log.
 func (c Change) LogFields() []any {
 	fields := []any{"add", c.Add.Name, "remove", c.Remove}

@@ -41,6 +41,9 @@ type Decision struct {
 	Restore   Restore   // likewise
 	Level     uint32    // likewise; it never lowers the map's
 	Steps     []Step
+	// Order is the id of the operator's order, if it is one, and Subjects names what that is about. They do not change the map.
+	Order    uint64
+	Subjects []string
 
 	// These are for Plan, and are not part of what is decided.
 	Effort  Effort
@@ -74,6 +77,8 @@ func (d *Decision) fields(f *wire.Fields) {
 	wire.Repeated(f, 9, &d.Nodes, (*Node).append, readNode)
 	wire.Uint(f, 10, &d.HealAfter)
 	wire.Nested(f, 11, &d.Restore, (*Restore).fields)
+	wire.Uint(f, 12, &d.Order)
+	wire.Repeated(f, 13, &d.Subjects, func(s *string, b []byte) []byte { return wire.AppendString(b, *s) }, (*wire.Reader).Text)
 	wire.UpTo(f, wire.Required, &d.Level, Level)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -22,6 +23,8 @@ type Ledger struct {
 	Cluster  string    `json:"cluster,omitempty"`
 	UnderWay []Pending `json:"under_way,omitempty"`
 	Rules    []Rule    `json:"rules,omitempty"`
+	// Cause says why this version was decided.
+	Cause ticket.Entry `json:"cause,omitzero"`
 }
 
 // Pending is an order that some group has yet to carry out.
@@ -107,37 +110,76 @@ func (k *Keeper) Latest(ctx context.Context) (Ledger, error) {
 	}
 }
 
-// update decides the version that change makes of the newest. Change reports whether there is anything to decide.
-func (k *Keeper) update(ctx context.Context, change func(*Ledger) (bool, error)) error {
+// version returns a version that has been decided.
+func (k *Keeper) version(ctx context.Context, version uint64) (l Ledger, _ error) {
+	if known := k.known(); known.Version == version {
+		return known, nil
+	}
+	text, err := k.slots.Decide(ctx, versionSlot(version), nil)
+	if text != nil {
+		err = json.Unmarshal(text, &l)
+	}
+	return l, err
+}
+
+// order is update for an operator's order about some subjects: see package ticket. It also finds an order that an earlier request got decided.
+func (k *Keeper) order(ctx context.Context, subjects []string, change func(*Ledger) (bool, error)) (takenIn uint64, _ error) {
+	id, _ := ticket.ID(ctx)
+	decided, err := k.update(ctx, func(l *Ledger) (changed bool, err error) {
+		var objection error
+		takenIn, objection = ticket.Review(ctx, l.Version-1, subjects, func(version uint64) (ticket.Entry, error) {
+			earlier, err := k.version(ctx, version)
+			return earlier.Cause, err
+		})
+		if takenIn > 0 {
+			return false, nil
+		}
+		if changed, err = change(l); !changed || err != nil {
+			return false, err
+		}
+		l.Cause = ticket.Entry{Order: id, Subjects: subjects}
+		return true, objection
+	})
+	return max(takenIn, decided), err
+}
+
+// Settle decides a version that changes nothing. The order of a command that has ended is then in the ledger, or never will be.
+func (k *Keeper) Settle(ctx context.Context) error {
+	_, err := k.order(ctx, nil, func(*Ledger) (bool, error) { return true, nil })
+	return err
+}
+
+// update decides the version that change makes of the newest, and returns its number. Change reports whether there is anything to decide.
+func (k *Keeper) update(ctx context.Context, change func(*Ledger) (bool, error)) (version uint64, _ error) {
 	select {
 	case k.writing <- struct{}{}:
 		defer func() { <-k.writing }()
 	case <-ctx.Done():
-		return ctx.Err()
+		return 0, ctx.Err()
 	}
 	for {
 		l, err := k.Latest(ctx)
 		if err != nil {
-			return err
+			return 0, err
 		}
-		l = Ledger{l.Version + 1, k.maps.Map().Cluster.String(), slices.Clone(l.UnderWay), slices.Clone(l.Rules)}
+		l = Ledger{l.Version + 1, k.maps.Map().Cluster.String(), slices.Clone(l.UnderWay), slices.Clone(l.Rules), ticket.Entry{Routine: true}}
 		if changed, err := change(&l); !changed || err != nil {
-			return err
+			return 0, err
 		}
 		proposed := encode(l)
 		if len(proposed) > topology.MaxValue {
-			return errors.New("too many seals and retirements are under way; ask again when some have ended")
+			return 0, errors.New("too many seals and retirements are under way; ask again when some have ended")
 		}
 		decided, err := k.slots.Decide(ctx, versionSlot(l.Version), proposed)
 		if err == nil {
 			err = k.learn(decided)
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if slices.Equal(decided, proposed) {
 			k.tell(k.slots.Holders(topology.ControlGroup), topicVersion, l.Version)
-			return nil
+			return l.Version, nil
 		}
 	}
 }

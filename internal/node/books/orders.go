@@ -23,6 +23,31 @@ import (
 type Order struct {
 	Span   stream.Span `json:"span"`
 	Retire bool        `json:"retire"`
+	// RetireIfEmpty, on a seal, makes it a retirement if it counts no decision. No client can overtake that count.
+	// The receipt is that of a plain seal or a plain retirement.
+	RetireIfEmpty bool `json:"retire_if_empty,omitzero"`
+}
+
+// level returns the level that the map needs for every node to understand the order.
+func (o Order) level() int {
+	if o.Span.IsStrict() || o.RetireIfEmpty || !o.Retire && o.Span.Kind != seal.KindPrefix {
+		return topology.StrictLevel
+	}
+	return 0
+}
+
+// outcome returns the receipt with which an order has ended, or nil.
+func (k *Keeper) outcome(ctx context.Context, o Order) (*Receipt, error) {
+	if !o.RetireIfEmpty {
+		return k.receipt(ctx, o, nil)
+	}
+	if r, err := k.receipt(ctx, Order{Span: o.Span, Retire: true}, nil); r != nil || err != nil {
+		return r, err
+	}
+	if r, err := k.receipt(ctx, o, nil); err != nil || r != nil && r.Tally.Count > 0 {
+		return r, err
+	}
+	return nil, nil
 }
 
 func (o Order) marker() seal.Marker {
@@ -78,24 +103,22 @@ const (
 // Carry gives an order if that has not been done, and says how far it has come. The caller repeats the call, at any
 // node, until there is a Receipt. After a call without an error, the order is carried out even if nobody asks again.
 func (k *Keeper) Carry(ctx context.Context, o Order) (Progress, error) {
-	if !o.Retire && o.Span.Kind != seal.KindPrefix {
-		return Progress{}, fmt.Errorf("only a whole prefix can be sealed; %w", ErrMistaken)
-	} else if int64(o.Span.Watermark) > time.Now().Add(clockSlack).UnixMilli() {
+	if int64(o.Span.Watermark) > time.Now().Add(clockSlack).UnixMilli() {
 		return Progress{}, fmt.Errorf("by this node's clock, %v include future ones; %w", o.Span, ErrMistaken)
 	}
-	if err := k.maps.Map().Needs(topology.StrictLevel); err != nil && o.Span.IsStrict() {
+	if err := k.maps.Map().Needs(o.level()); err != nil {
 		return Progress{}, fmt.Errorf("this order cannot be taken yet: %w", err)
 	}
 	if o.Retire {
 		k.lend(store.LoanToOrder)
 	}
-	if r, err := k.receipt(ctx, o, nil); r != nil || err != nil {
-		if r != nil && o.Retire {
+	if r, err := k.outcome(ctx, o); r != nil || err != nil {
+		if r != nil && r.Retire {
 			go k.purge(k.mesh.Ctx, o.Span) // for the nodes that were away the first time
 		}
 		return Progress{Receipt: r}, err
 	}
-	err := k.update(ctx, func(l *Ledger) (bool, error) {
+	_, err := k.order(ctx, nil, func(l *Ledger) (bool, error) {
 		isNew := !slices.ContainsFunc(l.UnderWay, o.is)
 		l.UnderWay = append(l.UnderWay, Pending{o, now(), k.mesh.ID})
 		return isNew, nil
@@ -143,8 +166,9 @@ func (k *Keeper) work(ctx context.Context, j *job) {
 	}()
 	counting := k.newCounting(j)
 	steps := []step{{"sealing", k.newAdvance(j.Span, seal.Sealed).try}, {"counting", counting.try}}
+	retiring := step{"retiring", k.newAdvance(j.Span, seal.Retired).try}
 	if j.Retire {
-		steps[1] = step{"retiring", k.newAdvance(j.Span, seal.Retired).try}
+		steps[1] = retiring
 	}
 	var receipt *Receipt
 	for _, s := range steps {
@@ -152,22 +176,25 @@ func (k *Keeper) work(ctx context.Context, j *job) {
 			break
 		}
 	}
-	own := Receipt{Order: j.Order, At: now()}
-	if !j.Retire {
+	own := Receipt{Order: Order{Span: j.Span, Retire: j.Retire}}
+	if j.RetireIfEmpty && receipt == nil && ctx.Err() == nil && counting.total.Count == 0 {
+		own.Retire, receipt = true, k.take(ctx, j, retiring)
+	}
+	if own.At = now(); !own.Retire {
 		own.Tally, own.PartlyRetired = &counting.total, counting.partlyRetired
 	}
 	for ; ctx.Err() == nil; mesh.Sleep(ctx, retryGap) {
 		var err error
 		if receipt == nil {
-			receipt, err = k.receipt(ctx, j.Order, encode(own))
+			receipt, err = k.receipt(ctx, own.Order, encode(own))
 		}
 		if err == nil {
 			err = k.strikeOut(ctx, j.Order)
 		}
 		if err == nil {
 			j.note(func(p *Progress) { *p = Progress{Receipt: receipt} })
-			k.mesh.Log.Info("an order is carried out", "now", j.marker().String())
-			if j.Retire {
+			k.mesh.Log.Info("an order is carried out", "now", receipt.marker().String())
+			if receipt.Retire {
 				go k.purge(ctx, j.Span)
 			}
 			return
@@ -186,18 +213,19 @@ func (k *Keeper) take(ctx context.Context, j *job, s step) *Receipt {
 			return nil
 		}
 		j.note(func(p *Progress) { p.Done, p.Trouble = p.Groups-len(left), err.Error() })
-		if receipt, _ := k.receipt(ctx, j.Order, nil); receipt != nil || !mesh.Sleep(ctx, retryGap) {
+		if receipt, _ := k.outcome(ctx, j.Order); receipt != nil || !mesh.Sleep(ctx, retryGap) {
 			return receipt
 		}
 	}
 }
 
 func (k *Keeper) strikeOut(ctx context.Context, o Order) error {
-	return k.update(ctx, func(l *Ledger) (bool, error) {
+	_, err := k.update(ctx, func(l *Ledger) (bool, error) {
 		before := len(l.UnderWay)
 		l.UnderWay = slices.DeleteFunc(l.UnderWay, o.is)
 		return len(l.UnderWay) < before, nil
 	})
+	return err
 }
 
 const topicJobs = "orders in hand"

@@ -83,7 +83,11 @@ func (k *Keeper) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 		rule.Watermark = due
 	}
 	rule.ID = fmt.Sprintf("%016x", rand.Uint64())
-	return rule, k.update(ctx, func(l *Ledger) (bool, error) {
+	var subjects []string
+	if !rule.Paused {
+		subjects = ruleSubjects(rule.Prefix)
+	}
+	takenIn, err := k.order(ctx, subjects, func(l *Ledger) (bool, error) {
 		i, found := l.ruleFor(rule.Prefix)
 		if found {
 			l.Rules[i] = rule
@@ -92,18 +96,35 @@ func (k *Keeper) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 		}
 		return !found || !rule.Paused, nil
 	})
+	if takenIn > 0 { // perhaps by an earlier request, which drew another ID
+		rule, _, err = k.ruleIn(ctx, takenIn, rule.Prefix)
+	}
+	return rule, err
+}
+
+func ruleSubjects(prefix string) []string { return []string{"rule " + prefix} }
+
+// ruleIn returns the rule that a prefix has in a version of the ledger.
+func (k *Keeper) ruleIn(ctx context.Context, version uint64, prefix string) (_ Rule, found bool, _ error) {
+	l, err := k.version(ctx, version)
+	if i, found := l.ruleFor(prefix); found {
+		return l.Rules[i], true, err
+	}
+	return Rule{}, false, err
 }
 
 // UnsetRule removes the rule for a prefix, and reports whether there was one. Names that were due before it returns may
 // still be retired.
 func (k *Keeper) UnsetRule(ctx context.Context, prefix string) (found bool, _ error) {
-	err := k.update(ctx, func(l *Ledger) (bool, error) {
-		var i int
-		if i, found = l.ruleFor(prefix); found {
+	takenIn, err := k.order(ctx, ruleSubjects(prefix), func(l *Ledger) (bool, error) {
+		if i, found := l.ruleFor(prefix); found {
 			l.Rules = slices.Delete(l.Rules, i, i+1)
 		}
-		return found, nil
+		return true, nil // without a rule too, so that one which has only a lone vote is never decided
 	})
+	if err == nil {
+		_, found, err = k.ruleIn(ctx, takenIn-1, prefix)
+	}
 	return found, err
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store/usage"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -40,8 +41,8 @@ func (k *Keeper) answerEstimate(q estimateQuestion) (usage.Size, error) {
 	return k.replicas.Estimate(q.Group, q.Span.Span)
 }
 
-// Estimate returns about how many records a span has, from one replica of each group. It reads few of them.
-// It takes a majority's word that a group has none, so a result of zero means that nothing is decided there.
+// Estimate returns about how many records a span has, for a person to read. It reads few of them, and clients may decide
+// more at any moment, so it must never permit a deletion: see Order.RetireIfEmpty.
 func (k *Keeper) Estimate(ctx context.Context, span stream.Span) (total usage.Size, _ error) {
 	groups := k.groupsOf(span)
 	sizes := make([]usage.Size, len(groups))
@@ -66,15 +67,16 @@ func (k *Keeper) Estimate(ctx context.Context, span stream.Span) (total usage.Si
 	return total, err
 }
 
-// hedgeAfter is how long one holder has for an estimate, before the next is asked as well.
+// hedgeAfter is how long the holders have for an estimate, before one more is asked as well.
 const hedgeAfter = 100 * time.Millisecond
 
-func (k *Keeper) estimateIn(ctx context.Context, q estimateQuestion) (usage.Size, error) {
-	unasked := k.slots.Holders(q.Group)
+// estimateIn returns the largest estimate of a majority, since a replica that votes may have yet to copy what it has missed.
+func (k *Keeper) estimateIn(ctx context.Context, q estimateQuestion) (largest usage.Size, _ error) {
+	unasked, majority := k.slots.Holders(q.Group), paxos.Majority(len(k.maps.Map().Groups[q.Group]))
 	sizes, failures := make(chan usage.Size, len(unasked)), make(chan error, len(unasked))
 	var err error
-	for answered, empty := 0, 0; answered < cap(sizes); {
-		if len(unasked) > 0 {
+	for answered, sound, more := 0, 0, majority; answered < cap(sizes); {
+		for ; more > 0 && len(unasked) > 0; more-- {
 			go func(id uint32) {
 				if size, err := ask[usage.Size](ctx, k, id, topicEstimate, q, mesh.RPCTimeout); err != nil {
 					failures <- fmt.Errorf("node %s: %w", k.nameOf(id), err)
@@ -86,12 +88,16 @@ func (k *Keeper) estimateIn(ctx context.Context, q estimateQuestion) (usage.Size
 		}
 		select {
 		case size := <-sizes:
-			if answered, empty = answered+1, empty+1; size.Records > 0 || empty == paxos.Majority(len(k.maps.Map().Groups[q.Group])) {
-				return size, nil
+			if size.Records > largest.Records {
+				largest = size
+			}
+			if answered, sound = answered+1, sound+1; sound == majority {
+				return largest, nil
 			}
 		case err = <-failures:
-			answered++
+			answered, more = answered+1, 1
 		case <-time.After(hedgeAfter):
+			more = 1
 		}
 	}
 	return usage.Size{}, fmt.Errorf("group %d has no majority of voting replicas in reach; %w", q.Group, err)
@@ -116,10 +122,14 @@ type tallyQuestion struct {
 	Group         uint32
 	Prefix, After string
 	Limit         uint64 // of records
+	// Only, unless it is zero, has the names under the prefix that count.
+	Only stream.Span `json:",omitzero"`
 }
 
-func (q tallyQuestion) full(t stream.Tally, size int) bool {
-	return t.Count >= q.Limit || uint64(size) >= q.Limit*tallyRecordBytes
+func (q tallyQuestion) counts(slot string) bool { return q.Only.Kind == 0 || q.Only.Contains(slot) }
+
+func (q tallyQuestion) full(records, size int) bool {
+	return uint64(records) >= q.Limit || uint64(size) >= q.Limit*tallyRecordBytes
 }
 
 // tallyPage is the tally of a group's decisions from one slot up to Next, which is empty at the end.
@@ -135,11 +145,13 @@ type tallyAnswer struct {
 }
 
 func (k *Keeper) answerTally(q tallyQuestion) (a tallyAnswer, _ error) {
-	size, plain := 0, true
+	records, size, plain := 0, 0, true
 	attestation, err := k.replicas.Scan(q.Group, q.Prefix, q.After, func(e replica.Entry) bool {
 		if plain = !e.Record.Conflicted() && (e.Record.Decided || !e.Record.HasVote()); e.Record.Decided {
-			a.Page.Tally.Add(e.Slot, e.Record.Proposal.Value)
-			if size += len(e.Record.Proposal.Value); q.full(a.Page.Tally, size) {
+			if q.counts(e.Slot) {
+				a.Page.Tally.Add(e.Slot, e.Record.Proposal.Value)
+			}
+			if records, size = records+1, size+len(e.Record.Proposal.Value); q.full(records, size) {
 				a.Page.Next = e.Slot
 			}
 		}
@@ -156,7 +168,7 @@ func (k *Keeper) answerTally(q tallyQuestion) (a tallyAnswer, _ error) {
 	return a, cmp.Or(err, gone)
 }
 
-// counting adds up the decisions under a prefix that every group has sealed.
+// counting adds up the decisions of a span that every group has sealed.
 type counting struct {
 	*Keeper
 	job      *job
@@ -195,8 +207,11 @@ func (c *counting) try(ctx context.Context, groups []uint32) (left []uint32, _ e
 
 func (c *counting) countGroup(ctx context.Context, group uint32) error {
 	c.mu.Lock()
-	q := tallyQuestion{group, c.job.Span.Prefix, max(c.after[group], afterOwnSlots), firstTallyRecords}
+	q := tallyQuestion{Group: group, Prefix: c.job.Span.Prefix, After: max(c.after[group], afterOwnSlots), Limit: firstTallyRecords}
 	c.mu.Unlock()
+	if c.job.Span.Kind != seal.KindPrefix {
+		q.Only = c.job.Span
+	}
 	for ctx.Err() == nil {
 		began := time.Now()
 		page, agreed := c.agreedPage(ctx, q)
@@ -259,17 +274,18 @@ func (c *counting) agreedPage(ctx context.Context, q tallyQuestion) (_ tallyPage
 
 func (k *Keeper) listedPage(ctx context.Context, q tallyQuestion) (tallyPage, error) {
 	page := tallyPage{Next: q.After}
-	for size := 0; page.Next != "" && !q.full(page.Tally, size); {
+	for records, size := 0, 0; page.Next != "" && !q.full(records, size); {
 		listing, err := k.slots.List(ctx, q.Group, q.Prefix, page.Next)
 		if err != nil {
 			return page, err
 		}
 		for _, e := range listing.Decisions {
-			if e.Record.Conflicted() {
+			if records, size = records+1, size+len(e.Record.Proposal.Value); !q.counts(e.Slot) {
+				continue
+			} else if e.Record.Conflicted() {
 				return page, fmt.Errorf("the slot %q was decided more than once, so the decisions cannot be counted; see 'verdict conflicts'", e.Slot)
 			}
 			page.Tally.Add(e.Slot, e.Record.Proposal.Value)
-			size += len(e.Record.Proposal.Value)
 		}
 		page.Next, page.PartlyRetired = listing.Next, page.PartlyRetired || listing.Retired != nil
 	}

@@ -12,6 +12,7 @@ package members
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -20,6 +21,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 )
 
 // Changer is one node's part in changes of members.
@@ -86,17 +88,30 @@ func (p *Plan) note(layout *topology.Map, d topology.Decision) {
 	}
 }
 
-// Change begins the change if it has not begun yet, and says how far
-// it has come. The caller repeats the call, at any node, until it is Done.
-// It calls proposing before it proposes a new map.
+// Change begins the change if it has not begun yet, and says how far it has come. The caller repeats the call, at any node, until it is
+// Done, with a ticket that only follows: see package ticket. It calls proposing before it proposes a new map.
 func (c *Changer) Change(ctx context.Context, change topology.Change, proposing func()) (Progress, error) {
 	heard, whole := newSurvey(), true
 	var made Plan
+	id, ticketed := ticket.ID(ctx)
+	subjects, rivals := change.Subjects()
 	for {
 		layout, err := c.maps.LatestMap(ctx)
 		// A node that has been removed may be unable to ask, and still knows that its own removal is done.
 		if _, done := layout.Awaited(change); err != nil && (change.Remove != c.mesh.Name || !layout.HasRemoved(c.mesh.Name) || !done) {
 			return Progress{}, err
+		}
+		if ticket.Follows(ctx) && layout.Undoes(change) {
+			return Progress{}, ticket.ErrOvertaken
+		} else if ticket.Follows(ctx) {
+			return c.progress(ctx, layout, change), nil
+		}
+		// An order that changes nothing takes a version too, unless one has been decided since its ticket.
+		settled, objection := !ticketed || err != nil, error(nil)
+		if err == nil && !change.DryRun {
+			var taken bool
+			taken, objection = c.maps.Review(ctx, layout, rivals)
+			settled = settled || taken || errors.Is(objection, ticket.ErrOvertaken)
 		}
 		decision, needed, err := layout.Begin(change)
 		if err != nil {
@@ -105,10 +120,19 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 		if change.Nodes != nil || change.DryRun {
 			made.note(layout, decision)
 		}
-		if !needed && whole && !change.DryRun {
+		if !needed && settled && (whole || objection != nil) && !change.DryRun { // the stewards plan any steps that are left
 			progress := c.progress(ctx, layout, change)
 			progress.Plan = made
 			return progress, nil
+		}
+		if objection != nil {
+			return Progress{}, objection
+		}
+		if !needed && whole && !change.DryRun {
+			if err := c.maps.Propose(ctx, layout, topology.Decision{Order: id, Subjects: subjects}); err != nil {
+				return Progress{}, err
+			}
+			continue
 		}
 		for _, n := range layout.Nodes {
 			if slices.Contains(made.Added, n.Name) {
@@ -126,6 +150,7 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 		}
 		proposing()
 		c.mesh.Log.Info("proposing a change of the map", append(change.LogFields(), "version", layout.Version+1)...)
+		decision.Order, decision.Subjects = id, subjects
 		decision, whole = decision.Trimmed()
 		if err := c.maps.Propose(ctx, layout, decision); err != nil {
 			return Progress{}, err

@@ -4,6 +4,7 @@ package upkeep
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 )
 
 // Step is a part of a drain, and the topic of the question that asks for it.
@@ -51,15 +53,20 @@ type Agent struct {
 	maps     *gossip.Keeper
 	replicas *host.Replicas
 	members  *members.Changer
+	tickets  *ticket.Desk
+
+	mu    sync.Mutex
+	taken map[Step]time.Time // when this node last took each step
 }
 
 // New returns an Agent, which answers the other nodes from now on.
-func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas, changer *members.Changer) *Agent {
-	a := &Agent{m, keeper, replicas, changer}
+func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas, changer *members.Changer, tickets *ticket.Desk) *Agent {
+	a := &Agent{mesh: m, maps: keeper, replicas: replicas, members: changer, tickets: tickets, taken: map[Step]time.Time{}}
 	for _, step := range []Step{Announce, Withdraw, Park, Undrain} {
-		m.RPC.Handle(string(step), func([]byte) ([]byte, error) { return nil, a.take(step) })
+		m.RPC.Handle(string(step), func(question []byte) ([]byte, error) { return nil, a.hearStep(step, question) })
 	}
 	m.RPC.Handle(topicLost, a.hearOfLost)
+	m.RPC.Handle(topicWitness, a.testify)
 	return a
 }
 
@@ -81,11 +88,11 @@ func (a *Agent) Order(ctx context.Context, step Step, nodes []uint32) []error {
 	return errs
 }
 
-// order asks a silent node again, since every step is safe to repeat. Among the hundreds of links to a zone, one may
+// order asks a silent node again, since a step may be repeated. Among the hundreds of links to a zone, one may
 // break at any moment and lose the question or its answer.
 func (a *Agent) order(ctx context.Context, step Step, id uint32) error {
 	for try := 1; ; try++ {
-		_, err := a.mesh.RPC.AskWhile(ctx, id, string(step), nil, func(waited time.Duration) bool { return waited < stepPatience+mesh.RPCTimeout })
+		err := a.askForStep(ctx, step, id)
 		if !errors.Is(err, mesh.ErrSilent) || try == orderTries {
 			return err
 		}
@@ -97,8 +104,60 @@ func (a *Agent) order(ctx context.Context, step Step, id uint32) error {
 	}
 }
 
+// stepQuestion says when the command was given, by the clock of the node that is asked. A question can wait long in a link or a socket.
+type stepQuestion struct {
+	Stamp   ticket.Stamp
+	Earlier time.Duration // than the stamp
+}
+
+func (a *Agent) askForStep(ctx context.Context, step Step, id uint32) error {
+	var question []byte // release 0.2.0 gives no stamp, and needs none
+	earlier := ticket.Age(ctx)
+	if stamp, err := ticket.StampOf(ctx, a.mesh, id); err == nil {
+		question, _ = json.Marshal(stepQuestion{stamp, earlier}) // numbers always encode
+	} else if errors.Is(err, mesh.ErrSilent) {
+		return err
+	}
+	if err := ticket.Check(ctx); err != nil && step != Withdraw {
+		return errLate
+	}
+	_, err := a.mesh.RPC.AskWhile(ctx, id, string(step), question, func(waited time.Duration) bool { return waited < stepPatience+mesh.RPCTimeout })
+	return err
+}
+
+var errLate = errors.New("the command came too late; run it again")
+
+// undoneBy has the step of a later command that each step must not undo.
+var undoneBy = map[Step]Step{Announce: Undrain, Park: Undrain, Undrain: Park}
+
+func (a *Agent) hearStep(step Step, question []byte) error {
+	given := time.Now()
+	if len(question) > 0 {
+		var q stepQuestion
+		if err := json.Unmarshal(question, &q); err != nil {
+			return err
+		}
+		age, good := a.tickets.Age(q.Stamp)
+		if given = time.Now().Add(-age - q.Earlier); !good {
+			return errLate
+		}
+	}
+	a.mu.Lock()
+	overtaken := a.taken[undoneBy[step]].After(given)
+	if !overtaken {
+		a.taken[step] = time.Now()
+	}
+	a.mu.Unlock()
+	if overtaken {
+		return ticket.ErrOvertaken
+	}
+	return a.take(step)
+}
+
 // DrainSelf drains this node whatever that costs its groups, since its machine is going down.
-func (a *Agent) DrainSelf() error { return errors.Join(a.take(Announce), a.take(Park)) }
+func (a *Agent) DrainSelf() error {
+	return errors.Join(a.hearStep(Announce, nil), a.hearStep(Park, nil))
+}
 
 func (a *Agent) take(step Step) error {
 	ctx, cancel := context.WithTimeout(a.mesh.Ctx, stepPatience)
@@ -148,16 +207,6 @@ func (a *Agent) awaitReady(ctx context.Context) error {
 // The lost nodes are a set that only grows. Each node stores it, and tells it to its neighbours when it has grown and to
 // any node that connects. So a node that was down, or has lost its disk, learns the set again.
 
-// Answering returns those of the nodes that answer this one.
-func (a *Agent) Answering(ctx context.Context, nodes []uint32) (answering []uint32) {
-	for _, response := range a.mesh.RPC.AskEach(ctx, nodes, topicLost, nil) {
-		if !errors.Is(response.Err, mesh.ErrSilent) {
-			answering = append(answering, response.From)
-		}
-	}
-	return answering
-}
-
 // DeclareLost tells every other member that the nodes are lost, and returns what each said. No error means that it has stored that.
 func (a *Agent) DeclareLost(ctx context.Context, lost []uint32) []mesh.Response {
 	isLost := func(id uint32) bool { return slices.Contains(lost, id) || a.replicas.IsLost(id) }
@@ -187,20 +236,24 @@ func encode(ids []uint32) (b []byte) {
 	return b
 }
 
-func (a *Agent) hearOfLost(question []byte) ([]byte, error) {
-	var ids []uint32
-	var news []string
-	r := wire.NewReader(question)
+func decode(b []byte) (ids []uint32, _ error) {
+	r := wire.NewReader(b)
 	for r.Len() > 0 {
-		id := r.Uint32()
-		if ids = append(ids, id); !a.replicas.IsLost(id) {
-			news = append(news, a.maps.NameOf(id))
-		}
+		ids = append(ids, r.Uint32())
 	}
-	if err := r.Finish(); err != nil || len(ids) == 0 {
+	return ids, r.Finish()
+}
+
+func (a *Agent) hearOfLost(question []byte) ([]byte, error) {
+	ids, err := decode(question)
+	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
-	err := a.replicas.Lose(ids)
+	var news []string
+	for _, id := range slices.DeleteFunc(slices.Clone(ids), a.replicas.IsLost) {
+		news = append(news, a.maps.NameOf(id))
+	}
+	err = a.replicas.Lose(ids)
 	if len(news) > 0 {
 		a.mesh.Log.Warn("an operator has declared nodes lost; their disks never count again", "nodes", news)
 		a.Greet(a.maps.Neighbours()...)

@@ -64,30 +64,66 @@ func partsOf(span seal.Span) (parts []seal.Range) {
 	return parts
 }
 
-// Estimate returns about how much a group holds in a span. It is shown before a deletion, so where the first names of a
-// range have no time, and say nothing of the rest, it counts the whole range.
+// maxSamples bounds the reads in one range.
+const maxSamples = 32
+
+// Estimate returns about how much a group holds in a span. It is shown before a deletion, so where the names that it has read
+// say nothing of the rest of a range, it counts all of that.
 func Estimate(g *store.Group, span seal.Span) (total Size, err error) {
 	for _, r := range partsOf(span) {
-		var read, inside, undated Size
-		err = cmp.Or(err, g.ScanFrom(r.From, func(e replica.Entry) bool {
-			if r.To != "" && e.Slot >= r.To {
-				return false
+		for samples := 0; r.From != "" && err == nil; samples++ {
+			var inside Size
+			if samples < maxSamples {
+				inside, r.From, err = estimateStart(g, span, r)
+			} else {
+				inside, r.From = measured(g, r, Size{Records: 1}), ""
 			}
-			if read = read.Plus(sizeOf(&e)); span.Contains(e.Slot) {
-				inside = inside.Plus(sizeOf(&e))
-			} else if _, length := span.TimeOf(strings.TrimPrefix(e.Slot, span.Prefix)); length == 0 {
-				undated = undated.Plus(sizeOf(&e))
-			}
-			return !read.large()
-		}))
-		if read.large() && read == undated {
-			inside = measured(g, r, read)
-		} else if read.large() {
-			inside = measured(g, r, read).scaled(float64(inside.Records) / float64(read.Records-undated.Records))
+			total = total.Plus(inside)
 		}
-		total = total.Plus(inside)
 	}
 	return total, err
+}
+
+// estimateStart reads the first names of a range, and estimates as much of it as they are typical of. It returns where the rest begins, if any is left.
+func estimateStart(g *store.Group, span seal.Span, r seal.Range) (inside Size, rest string, err error) {
+	var read, undated Size
+	var last, notation string // of the last name that is too young
+	err = g.ScanFrom(r.From, func(e replica.Entry) bool {
+		if r.To != "" && e.Slot >= r.To {
+			return false
+		}
+		if read, last = read.Plus(sizeOf(&e)), e.Slot; span.Contains(e.Slot) {
+			inside = inside.Plus(sizeOf(&e))
+		} else if _, length := span.TimeOf(strings.TrimPrefix(e.Slot, span.Prefix)); length == 0 {
+			undated = undated.Plus(sizeOf(&e))
+		} else {
+			notation = notationOf(e.Slot[len(span.Prefix):][:length])
+		}
+		return !read.large()
+	})
+	if !read.large() {
+		return inside, "", err
+	} else if notation == "" {
+		return measured(g, r, read), "", err
+	}
+	// Young names of one notation may sort before old ones of another, as the ULID 01MB... does before the UUIDv7 01a0...
+	alike, _ := seal.Prefix(span.Prefix + notation).Range()
+	if end := max(alike.To, last+"\x00"); end < r.To {
+		r.To, rest = end, end
+	}
+	return measured(g, r, read).scaled(float64(inside.Records) / float64(read.Records-undated.Records)), rest, err
+}
+
+// notationOf returns as much of the start of a time as tells it from the times in other notations: 01M, 01a0 or 2027-.
+func notationOf(time string) string {
+	const ulidBytes, uuidBytes = 26, 36
+	switch len(time) {
+	case ulidBytes:
+		return time[:3]
+	case uuidBytes:
+		return time[:4]
+	}
+	return time[:5]
 }
 
 // Prefix is how much lies under a first segment of names, such as "batch/". The empty prefix stands for all the rest.

@@ -68,4 +68,19 @@ func TestSmallSpansAreCountedAndLargeOnesEstimated(t *testing.T) {
 	if got, err := usage.Estimate(s.Group(0), seal.Dated("mixed/", secondOfJanuary)); got.Records < 2500 {
 		t.Errorf("2,500 dated slots are shown as %+v: %v", got, err)
 	}
+
+	// In each pair, the young names sort before the old ones.
+	for i, pair := range [][2]string{{"01MZ1Z16RYQ4T8N2W7XKJ%05d", "01a00000-0000-7000-8000-0000000%05d"}, {"2027-06-01/%05d", "2027/01/01/%05d"}} {
+		var batch replica.Batch
+		prefix := fmt.Sprint("pair", i, "/")
+		for _, notation := range pair {
+			for n := range 2500 {
+				batch.Writes = append(batch.Writes, replica.Write{Slot: prefix + fmt.Sprintf(notation, n), Now: paxos.Decision(paxos.Proposal{Key: "k"})})
+			}
+		}
+		must(s.Commit([]store.Update{{Group: s.Group(0), Batch: batch}}))
+		if got, err := usage.Estimate(s.Group(0), seal.Dated(prefix, secondOfJanuary).Strict()); got.Records < 2000 || got.Records > 3000 {
+			t.Errorf("2,500 slots such as %s are shown as %+v: %v", pair[1], got, err)
+		}
+	}
 }

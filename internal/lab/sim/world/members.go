@@ -225,7 +225,11 @@ func (w *world) keepAsking(c *change) {
 }
 
 func (w *world) pursue(command *admin.Client, c *change) {
-	progress, err := command.ChangeMembers(context.Background(), c.request)
+	ask := command.ChangeMembers
+	if c.begun {
+		ask = command.FollowChange
+	}
+	progress, err := ask(context.Background(), c.request)
 	if c.trouble = fmt.Sprintf("%+v, %v", progress, err); err != nil || !progress.Begun {
 		return
 	}
