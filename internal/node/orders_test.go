@@ -211,6 +211,28 @@ func TestOnlyNodesThatTheOtherMembersMissAreDeclaredLost(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsTooBusyForQuestionsIsNotLost(t *testing.T) {
+	onWires(t, 5, 1, func(t *testing.T, w *wired) {
+		for _, topic := range []string{"lost", "who answers"} {
+			w.members[4].RPC().Handle(topic, func([]byte) ([]byte, error) { time.Sleep(30 * time.Second); return nil, nil })
+		}
+		if result, err := admin.DeclareLost.Run(t.Context(), w.members[0].Node, admin.UpkeepRequest{Nodes: []string{"n4"}}); result.Refused == "" {
+			t.Errorf("%+v, %v", result, err)
+		}
+	})
+}
+
+func TestARuleThatIsResumedKeepsItsNotation(t *testing.T) {
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		if _, err := w.members[0].Books().SetRule(t.Context(), books.Rule{Prefix: "pay/", KeepSeconds: 1, Compact: true, Paused: true}); err != nil {
+			t.Fatal(err)
+		}
+		if err := setRule(time.Hour)(t.Context(), w.members[1].Node); !errors.Is(err, books.ErrMistaken) {
+			t.Errorf("a rule in another notation gets %v", err)
+		}
+	})
+}
+
 func TestARemovedNodeIsNotSaidToBeStoredAsLost(t *testing.T) {
 	onWires(t, 4, 1, func(t *testing.T, w *wired) {
 		w.changeUntil(0, topology.Change{Remove: "n3"}, done)

@@ -89,7 +89,9 @@ func (k *Keeper) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 	}
 	takenIn, err := k.order(ctx, subjects, func(l *Ledger) (bool, error) {
 		i, found := l.ruleFor(rule.Prefix)
-		if found {
+		if found && !rule.Paused && l.Rules[i].Compact && !rule.Compact { // it would delete names that it has always kept
+			return false, fmt.Errorf("the rule for %q was set with --yyyymmdd: give that flag again, or unset it first to change its notation; %w", rule.Prefix, ErrMistaken)
+		} else if found {
 			l.Rules[i] = rule
 		} else if l.Rules = slices.Insert(l.Rules, i, rule); len(encode(l.Rules)) > maxRuleBytes {
 			return false, fmt.Errorf("there is no room for more than these %d rules; %w", len(l.Rules)-1, ErrMistaken)

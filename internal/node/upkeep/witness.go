@@ -63,7 +63,7 @@ func (a *Agent) Inquire(ctx context.Context, nodes []uint32) (t Testimony) {
 	return t
 }
 
-// testify returns those of the nodes that answer this one.
+// testify returns those of the nodes that answer this one, or keep their link to it. A busy node may drop the question.
 func (a *Agent) testify(question []byte) ([]byte, error) {
 	nodes, err := decode(question)
 	if <-a.mesh.Started; err != nil {
@@ -73,7 +73,7 @@ func (a *Agent) testify(question []byte) ([]byte, error) {
 	for _, response := range a.mesh.RPC.AskEach(a.mesh.Ctx, nodes, topicLost, nil) {
 		if _, known := a.maps.Map().Node(response.From); !known {
 			return nil, errors.New("its map lacks one of those nodes")
-		} else if !errors.Is(response.Err, mesh.ErrSilent) {
+		} else if !errors.Is(response.Err, mesh.ErrSilent) || a.mesh.Up(response.From) && a.mesh.Peers.Connected(response.From) {
 			answering = append(answering, response.From)
 		}
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -230,6 +231,9 @@ func (w *world) pursue(command *admin.Client, c *change) {
 		ask = command.FollowChange
 	}
 	progress, err := ask(context.Background(), c.request)
+	if _, unavailable := errors.AsType[admin.UnavailableError](err); c.begun && err != nil && !unavailable {
+		progress, err = command.ChangeMembers(context.Background(), c.request) // a later change has undone it, and this operator insists
+	}
 	if c.trouble = fmt.Sprintf("%+v, %v", progress, err); err != nil || !progress.Begun {
 		return
 	}
