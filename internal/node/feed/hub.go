@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -36,6 +37,7 @@ type hub struct {
 	lengths  []int                          // of those prefixes, or nil if they have changed
 	surveys  int                            // begun
 	reached  *point                         // the latest that the queues were sent; nil at first
+	now      present                        // as of that point
 	answered map[uint32]time.Time           // since when each node has answered without fail
 }
 
@@ -132,6 +134,13 @@ func (h *hub) ranks() map[uint32]time.Duration {
 	return rank
 }
 
+// answering returns those of a group's holders that have a rank, the best first.
+func (h *hub) answering(group uint32, rank map[uint32]time.Duration) []uint32 {
+	ids := slices.DeleteFunc(h.cluster.Holders(group), func(id uint32) bool { return rank[id] == 0 })
+	slices.SortStableFunc(ids, func(a, b uint32) int { return cmp.Compare(rank[b], rank[a]) })
+	return ids
+}
+
 // follow makes a survey after each set of bookmarks. Each group has a point of its own, so that one without a majority does
 // not have the others read from ever further back.
 func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
@@ -140,7 +149,7 @@ func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
 	for marks := range latest {
 		if points == nil {
 			points = slices.Repeat([]*point{{bookmarks: marks}}, len(h.cluster.Map().Groups))
-			h.publish(&item{reached: points[0]})
+			h.publish(&item{reached: points[0], now: h.presentAt(points[0])})
 		}
 		h.mu.Lock()
 		h.surveys++
@@ -167,7 +176,7 @@ func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
 		if gap { // a scan may be long, so each watcher catches up by itself, at its own pace
 			h.lapseAll()
 		}
-		h.publish(&item{reached: reached, waiting: waiting, cutOff: next.began.Sub(advanced) >= cutOffAfter})
+		h.publish(&item{reached: reached, now: h.presentAt(next), waiting: waiting, cutOff: next.began.Sub(advanced) >= cutOffAfter})
 		if time.Since(aged) >= givenLasts && (reached == next || time.Since(aged) >= distrustLasts) {
 			h.given.age()
 			aged = time.Now()
@@ -219,7 +228,8 @@ func (h *hub) give(decisions []replica.Entry) {
 func (h *hub) publish(news *item) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.reached, news.bytes = news.reached, 256+len(news.reached.bookmarks) // the bookmarks are shared by all queues
+	h.reached, h.now = news.reached, news.now
+	news.bytes = 256 + len(news.reached.bookmarks) // the bookmarks are shared by all queues
 	for prefix := range h.queues {
 		h.send(prefix, news)
 	}

@@ -13,6 +13,7 @@ const (
 type item struct {
 	decisions []replica.Entry
 	reached   *point
+	now       present
 	waiting   string
 	cutOff    bool
 	bytes     int
@@ -71,7 +72,7 @@ func (q *queue) restart() (surveys int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if q.items, q.bytes, q.lapsed = nil, 0, false; h.reached != nil {
-		q.items = []*item{{reached: h.reached}}
+		q.items = []*item{{reached: h.reached, now: h.now}}
 		signal(q.ready)
 	}
 	signal(h.hurry)
@@ -119,7 +120,7 @@ func (q *queue) take() (sum item, lapsed bool) {
 	q.hub.mu.Unlock()
 	for _, news := range taken {
 		if sum.decisions = append(sum.decisions, news.decisions...); news.reached != nil {
-			sum.reached, sum.waiting, sum.cutOff = news.reached, news.waiting, news.cutOff
+			sum.reached, sum.now, sum.waiting, sum.cutOff = news.reached, news.now, news.waiting, news.cutOff
 		}
 	}
 	clear(taken)

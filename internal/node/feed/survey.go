@@ -112,10 +112,9 @@ func (s *survey) run(ctx context.Context, tasks []*task) {
 	layout, rank := s.hub.cluster.Map(), s.hub.ranks()
 	s.queues = map[uint32][]*reading{}
 	for _, t := range tasks {
-		t.majority, t.unasked = paxos.Majority(len(layout.Groups[t.group])), s.hub.cluster.Holders(t.group)
-		slices.SortStableFunc(t.unasked, func(a, b uint32) int { return cmp.Compare(rank[b], rank[a]) })
+		t.majority, t.unasked = paxos.Majority(len(layout.Groups[t.group])), s.hub.answering(t.group, rank)
 		// Without a majority, the rest would be read from the same bookmarks again and again.
-		if t.unasked = slices.DeleteFunc(t.unasked, func(id uint32) bool { return rank[id] == 0 }); len(t.unasked) >= t.majority {
+		if len(t.unasked) >= t.majority {
 			s.enlist(t)
 		}
 	}

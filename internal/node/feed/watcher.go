@@ -23,7 +23,7 @@ const (
 type Query struct {
 	Prefix string
 	Cursor string // empty for the beginning
-	// FromNow, with no Cursor, leaves out what was decided before the first Update.
+	// FromNow, with no Cursor, leaves out what was decided before the first Update that has a Cursor.
 	FromNow bool
 	// Pace, unless nil, returns how long to pause after so many decisions were read from the disks for this watcher alone.
 	Pace func(decisions int) time.Duration
@@ -69,7 +69,8 @@ type watcher struct {
 	yield   func(Update) bool
 	pace    func(int) time.Duration
 	cursor  cursor
-	fromNow bool // and it has no cursor yet
+	fromNow bool  // and it has no cursor yet
+	start   point // its "now", if it has one
 
 	// retired is what it has been given of known, the node's retirements at that time.
 	retired, known *seal.Markers
@@ -91,6 +92,7 @@ func (w *watcher) follow(ctx context.Context) bool {
 	var live *point       // the hub's latest
 	var steps <-chan step // nil unless it is catching up
 	moved := false        // the catch-up has moved the cursor, so the part that is ahead keeps up with the hub
+	behind := !w.fromNow  // it lacks more than its queue will bring
 
 	for ok := true; ok; {
 		select {
@@ -106,12 +108,15 @@ func (w *watcher) follow(ctx context.Context) bool {
 			if lapsed {
 				return true
 			}
-			if news.reached != nil && live == nil && !w.fromNow {
-				steps = w.catchUp(ctx, given)
-			} else if w.fromNow && news.reached != nil {
-				// A watcher that had a decision and no cursor would begin from a later "now" after a failure.
-				if w.fromNow, moved, w.cursor = false, true, (cursor{behind: news.reached.bookmarks}); !w.tell() {
-					return false
+			if w.fromNow && news.reached != nil && !w.begin(ctx, news.now) {
+				return false
+			} else if w.fromNow { // with a decision and no cursor, it would begin from a later "now" after a failure
+				behind = behind || len(news.decisions) > 0
+				continue
+			}
+			if news.reached != nil && live == nil {
+				if moved = !behind; behind {
+					steps = w.catchUp(ctx, given)
 				}
 			}
 			if given != nil {
@@ -131,7 +136,7 @@ func (w *watcher) follow(ctx context.Context) bool {
 			}
 		}
 		due := w.untold >= perCursor || time.Since(w.told) >= cursorGap
-		switch marks := live.bookmarks.over(w.cursor.behind, w.cluster.Map()); {
+		switch marks := w.bookmarksAt(live); {
 		case !moved:
 		case steps != nil:
 			w.cursor.ahead = marks
@@ -151,7 +156,7 @@ func (w *watcher) steady(t time.Time) time.Time {
 }
 
 func (w *watcher) give(decisions []replica.Entry) bool {
-	if len(decisions) == 0 || w.fromNow {
+	if len(decisions) == 0 {
 		return true
 	}
 	w.untold += len(decisions)

@@ -43,7 +43,9 @@ type claim struct {
 }
 
 func cutTicket(cursor string) (rest, ticket string) {
-	rest, ticket, _ = strings.Cut(cursor, ".")
+	if rest, ticket, _ = strings.Cut(cursor, "."); rest == "" {
+		return cursor, "" // a ticket alone is a damaged cursor, and must not pass for none
+	}
 	return rest, ticket
 }
 
@@ -140,6 +142,7 @@ func (p *Pages) keep(by claim, f *feed, lastPage int) {
 func (p *Pages) Serve(ctx context.Context, w http.ResponseWriter, c *Call) error {
 	cursor, ticket := cutTicket(c.Cursor)
 	page := page{of: p, feed: p.take(c.claim(cursor, ticket)), progress: stream.Event{Kind: stream.ProgressEvent, Cursor: cursor}}
+	page.placeless = c.FromNow && cursor == ""
 	if page.first = page.feed == nil; page.first {
 		page.feed, c.Wait = p.open(c.Source, c.WatchQuery), max(c.Wait, firstWait)
 	}
@@ -161,11 +164,13 @@ func (p *Pages) Serve(ctx context.Context, w http.ResponseWriter, c *Call) error
 
 type page struct {
 	*feed
-	of       *Pages
-	first    bool
-	body     []byte // its events
-	progress stream.Event
-	moved    bool // the cursor, since the first event
+	of    *Pages
+	first bool
+	// placeless says that the client asks from now and has no cursor. If this node failed, it would begin from a later "now".
+	placeless bool
+	body      []byte // its events
+	progress  stream.Event
+	moved     bool // the cursor, since the first event
 }
 
 // fill returns once the page has a cursor and is worth sending, or the wait is over.
@@ -196,7 +201,11 @@ func (p *page) fill(ctx context.Context, c *Call) error {
 
 func (p *page) full(waited time.Duration) bool {
 	switch {
-	case len(p.body) == 0 || p.progress.Cursor == "":
+	case p.progress.Cursor == "":
+		return false
+	case p.placeless:
+		return true
+	case len(p.body) == 0:
 		return false
 	case !p.first:
 		return len(p.body) >= pageBytes || len(p.events) == 0

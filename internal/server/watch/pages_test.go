@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -82,6 +83,28 @@ func TestFeedsBetweenPollsCountTheEventsThatComeMeanwhile(t *testing.T) {
 		}
 		if time.Sleep(2 * time.Second); held.Load() == 0 || held.Load() > 128<<20 {
 			t.Errorf("the feeds hold %d MiB between their polls", held.Load()>>20)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// Until a client has a cursor, each repeat of its request means a later "now".
+func TestTheFirstPageFromNowComesWithTheFirstCursor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := func(ctx context.Context, _ stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+			return func(yield func([]stream.Event, error) bool) {
+				yield([]stream.Event{{Kind: stream.ProgressEvent, Cursor: "now"}}, nil)
+				<-ctx.Done()
+			}
+		}
+		var pages watch.Pages
+		for cursor, want := range map[string]time.Duration{"": 0, "now": time.Minute} {
+			call := &watch.Call{Source: source, Check: t.Context().Err, Reserve: func(int) error { return nil }}
+			call.FromNow, call.Cursor, call.Wait = true, cursor, time.Minute
+			w, began := httptest.NewRecorder(), time.Now()
+			if err := pages.Serve(t.Context(), w, call); err != nil || time.Since(began) != want || !strings.Contains(w.Body.String(), `"cursor":"now.`) {
+				t.Errorf("with the cursor %q, got %s and %v after %v", cursor, w.Body, err, time.Since(began))
+			}
 		}
 		time.Sleep(time.Minute)
 	})

@@ -58,7 +58,7 @@ func (c *Call) Follow(ctx context.Context, send func([]stream.Event) error) erro
 		if err == nil {
 			err = c.pass(eventCopies * sizeOf(events))
 		}
-		if err == nil {
+		if err == nil && len(events) > 0 { // so a feed that cannot begin is refused by its status
 			err = send(events)
 		}
 		if err != nil {
