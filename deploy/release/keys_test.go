@@ -81,3 +81,26 @@ func TestEachPodIsGivenOnlyTheSecretThatItNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryPodWithACredentialKnowsTheRevocationsAndEachRenewalHasANewKey(t *testing.T) {
+	t.Parallel()
+	o, _, err := render(valuesOf(found(t, 0, 1, 2, 3, 4), "revoked: [1F2E]\nadminPod: true"), nil)
+	for name, pod := range podsOf(must(o, err)) {
+		knows := name == "verdict-update" // which has no credential
+		for _, volume := range pod.Spec.Volumes {
+			for _, source := range cmp.Or(volume.Projected, new(corev1.ProjectedVolumeSource)).Sources {
+				for _, item := range cmp.Or(source.ConfigMap, new(corev1.ConfigMapProjection)).Items {
+					knows = knows || item.Path == "access.yaml" && strings.Contains(find[*corev1.ConfigMap](o, source.ConfigMap.Name).Data[item.Key], "1F2E")
+				}
+			}
+		}
+		if !knows {
+			t.Errorf("%s would believe a revoked node", name)
+		}
+	}
+	for _, certificate := range all[*certv1.Certificate](o) {
+		if spec := certificate.Spec; !spec.IsCA && spec.PrivateKey.RotationPolicy != certv1.RotationPolicyAlways {
+			t.Errorf("%s may be renewed with its old key", certificate.Name)
+		}
+	}
+}

@@ -59,6 +59,11 @@ securityContext:
   {{- include "verdict.securityContext" . | nindent 2 }}
 {{- end }}
 
+{{/* The sources of a client's files: its Secret, and beside ca.crt the revocations, so that it believes no revoked node. */}}
+{{- define "verdict.clientSources" -}}
+[{secret: {name: {{ .release }}-client-{{ .client }}, items: [{key: tls.crt, path: tls.crt}, {key: tls.key, path: tls.key}, {key: ca.crt, path: ca.crt}]}}, {configMap: {name: {{ .release }}-access, items: [{key: revoked.yaml, path: access.yaml}]}}]
+{{- end }}
+
 {{/* The credential names the cluster, so VERDICT_CLUSTER is not needed. */}}
 {{- define "verdict.adminEnv" -}}
 - {name: VERDICT_CA, value: /credential/ca.crt}

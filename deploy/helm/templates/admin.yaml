@@ -26,5 +26,5 @@ spec:
             - {name: credential, mountPath: /credential, readOnly: true}
       volumes:
         - name: credential
-          secret: {secretName: {{ .Release.Name }}-client-admin, defaultMode: 288} # 0440
+          projected: {sources: {{ include "verdict.clientSources" (dict "release" .Release.Name "client" "admin") }}, defaultMode: 288} # 0440
 {{- end }}

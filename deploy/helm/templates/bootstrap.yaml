@@ -25,4 +25,4 @@ and the release. At each upgrade the job runs again, and founds nothing.
         - name: config
           configMap: {name: {{ .Release.Name }}}
         - name: credential
-          secret: {secretName: {{ .Release.Name }}-client-admin, defaultMode: 288} # 0440
+          projected: {sources: {{ include "verdict.clientSources" (dict "release" .Release.Name "client" "admin") }}, defaultMode: 288} # 0440

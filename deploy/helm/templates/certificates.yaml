@@ -48,7 +48,7 @@ spec:
   dnsNames: [{{ . }}.{{ $cluster.domain }}, {{ $release }}-clients.{{ $.Release.Namespace }}.svc]
   usages: [digital signature, server auth, client auth]
   duration: 8760h # renewed with 120 days left, long before VerdictCertificateExpiring would warn
-  privateKey: {algorithm: ECDSA}
+  privateKey: {algorithm: ECDSA, rotationPolicy: Always} # or a stolen key would outlast its revocation
 {{- end }}
 {{- range $name, $_ := include "verdict.identities" . | fromJson }}
 ---
@@ -63,6 +63,6 @@ spec:
   commonName: {{ quote $name }}
   uris: ["verdict://{{ $cluster.id }}/client/{{ $name }}"]
   usages: [digital signature, client auth]
-  privateKey: {algorithm: ECDSA}
+  privateKey: {algorithm: ECDSA, rotationPolicy: Always} # or a stolen key would outlast its revocation
 {{- end }}
 {{- end }}

@@ -28,3 +28,5 @@ metadata:
 data:
   access.yaml: |
     {{- include "verdict.access" . | nindent 4 }}
+  revoked.yaml: |
+    revoked: {{ toJson .Values.revoked }}

@@ -31,5 +31,5 @@ data:
                 - {name: verdict-credential, mountPath: /etc/verdict, readOnly: true}
           volumes:
             - name: verdict-credential
-              secret: {secretName: {{ $.Release.Name }}-client-{{ . }}}
+              projected: {sources: {{ include "verdict.clientSources" (dict "release" $.Release.Name "client" .) }}}
 {{- end }}
