@@ -69,7 +69,7 @@ func (m *Map) TakesSteps() bool { return m.Level >= stepsLevel }
 // Raised returns the next version of a map that takes no steps, which differs only in that it does.
 func (m *Map) Raised() *Map {
 	next := m.successor()
-	next.Level = stepsLevel
+	next.Level = max(m.Level, stepsLevel)
 	return next
 }
 
