@@ -8,6 +8,6 @@
 
 **Fix.** They find the key first, and then require a list after it. A client does not start on one that it cannot read. A running client warns, and keeps the revocations that it has.
 
-**Tests.** `TestClientsSendNothingToANodeWhoseCertificateIsRevoked`.
+**Tests.** `TestARevocationHoldsInEveryFormOfTheFileAndOfTheCertificate`, `TestRevocationsThatCannotBeReadStopANewClientAndWarnARunningOne`.
 
 **Cost.** None.

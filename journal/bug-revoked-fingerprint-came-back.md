@@ -8,6 +8,6 @@
 
 **Fix.** Nodes and all four clients rebuild each form that the certificate could have been issued in, and look up all their fingerprints. Another hash would have voided the revocations that are already written.
 
-**Tests.** `TestNoRewrittenSignatureBringsARevokedFingerprintBack`, `TestClientsSendNothingToANodeWhoseCertificateIsRevoked`.
+**Tests.** `TestNoRewrittenSignatureBringsARevokedFingerprintBack`, `TestARevocationHoldsInEveryFormOfTheFileAndOfTheCertificate`.
 
 **Cost.** Up to six hashes for each certificate that is checked.

@@ -6,8 +6,8 @@
 
 **Cause.** Only the first path was checked, and it ends at the first authority that is trusted.
 
-**Fix.** Every path is checked, and so is each authority of `ca.pem` above it. All paths alone would not do, since a holder can leave the upper certificates out. The clients do the same.
+**Fix.** Every path is checked, and so is each authority of `ca.pem` above it. All paths alone would not do, since a holder can leave the upper certificates out. The clients do the same. Python cannot check one signature, so it finds an issuer by its name and its key's id.
 
-**Tests.** `TestARevokedIntermediateCountsThoughALowerOneIsTrusted`.
+**Tests.** `TestARevokedIntermediateCountsThoughALowerOneIsTrusted`, `TestARevocationHoldsInEveryFormOfTheFileAndOfTheCertificate`.
 
 **Cost.** One check of a signature for each such authority.

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 // The other calls would take minutes at this rate.
@@ -65,4 +67,28 @@ func TestNoCallOfJavasNeedsTheCommonPool(t *testing.T) {
 	t.Parallel()
 	write(t, source, []byte(withoutTheCommonPool))
 	startPlain(t, 3).expectSuccess(t, "127.0.0.1", "java", pool+"parallelism=2", pool+"maximumSpares=0", "-cp", jar, source)
+}
+
+// The last call of each batch is invalid, so nothing is sent. The event loop must get turns while the others are checked.
+func TestCheckingALargeBatchDoesNotHoldTheEventLoop(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	c.runProgram(t, "python", `
+import asyncio
+async def main():
+    client, slots = verdict.AsyncClient(), ["slot"] * 100_000 + [""]
+    for batch in client.read_many(slots), client.propose_many((slot, "v") for slot in slots):
+        task, turns = asyncio.create_task(batch), 0
+        while not task.done():
+            turns += await asyncio.sleep(0, 1)
+        assert isinstance(task.exception(), verdict.Invalid) and turns > 10, turns
+asyncio.run(main())
+`)
+	c.runProgram(t, "node", `
+const client = new verdict.Client(), slots = [...Array(100_000).fill('slot'), ''];
+for (const batch of [() => client.readMany(slots), () => client.proposeMany(slots.map(slot => ({slot, value: 'v'})))]) {
+  let error, turns = 0;
+  for (batch().catch(thrown => (error = thrown)); !error; turns++) await new Promise(setImmediate);
+  if (!(error instanceof verdict.InvalidError && turns > 10)) throw new Error(turns + ' turns', {cause: error});
+}
+`)
 }

@@ -7,6 +7,7 @@ import {type Action, once, type OnceOptions, type Outcome} from './once.js';
 import {type ClientOptions, Settings} from './settings.js';
 
 const DEFAULT_TIMEOUT = 10_000;
+const STEP = 5000; // of a batch's calls are dealt with in one turn of the event loop
 const LONG_POLL = 5000;
 const WATCH_POLL = 2000; // a frozen node holds a watch up for 3 s more than this
 
@@ -142,17 +143,16 @@ export class Client {
     return response && holding(response, 'application/octet-stream').body;
   }
 
-  /** Proposes in bulk, which is no transaction. Each gets what `propose` would return or throw, in order. */
+  /**
+   * Proposes in bulk, which is no transaction. Each gets what `propose` would return or throw, in order.
+   * Of more than 5,000, change no proposal or value until the call has ended.
+   */
   async proposeMany(proposals: Iterable<Proposal>, options: CallOptions = {}): Promise<(Decision | VerdictError)[]> {
-    const checked = Array.from(proposals, ({slot, value, key}) => (
-      {slot: nameOf(slot), value_base64: valueOf(value).toString('base64'), key: keyOf(key)}
-    ));
-    const keyless = checked.filter(({key}) => !key);
-    drawKeys(keyless.length).forEach((key, i) => (keyless[i]!.key = key));
-    const calls = await this.#batcher.run(checked.map(propose => ({propose})), limitOf(options));
-    return calls.map(({result, inDoubt}, i) => result instanceof VerdictError
-      ? proposalError(result, checked[i]!.slot, checked[i]!.key, inDoubt)
-      : {value: valueIn(result.propose), won: result.propose.won});
+    const checked = await inSteps(Array.from(proposals), checkProposals);
+    const calls = await this.#batcher.run(checked, limitOf(options));
+    return inSteps(calls, (some, first) => some.map(({result, inDoubt}, i) => result instanceof VerdictError
+      ? proposalError(result, checked[first + i]!.propose.slot, checked[first + i]!.propose.key, inDoubt)
+      : {value: valueIn(result.propose), won: result.propose.won}));
   }
 
   /** Reads in bulk. Each slot gets what `read` would return or throw, in order. */
@@ -161,11 +161,11 @@ export class Client {
   }
 
   async #readMany(slots: readonly string[], limit: Limit, renews: boolean): Promise<(Buffer | VerdictError)[]> {
-    const calls = await this.#batcher.run(slots.map(slot => ({read: {slot: nameOf(slot)}})), limit, renews);
-    return calls.map(({result}, i) => {
+    const calls = await this.#batcher.run(await inSteps(slots.slice(), some => some.map(slot => ({read: {slot: nameOf(slot)}}))), limit, renews);
+    return inSteps(calls, (some, first) => some.map(({result}, i) => {
       if (result instanceof VerdictError) return result;
-      return result.read.decided ? valueIn(result.read) : new UndecidedError(`"${slots[i]}" is undecided`);
-    });
+      return result.read.decided ? valueIn(result.read) : new UndecidedError(`"${slots[first + i]}" is undecided`);
+    }));
   }
 
   /**
@@ -228,6 +228,23 @@ export class Client {
     const limit = limitOf(options);
     return once(this, name, bytesOf(request), action, options, limit, slots => this.#readMany(slots, limit, false));
   }
+}
+
+/** A million at once would hold the event loop for seconds, and with it the renewals of `once`. */
+async function inSteps<From, To>(items: From[], convert: (some: From[], first: number) => To[]): Promise<To[]> {
+  const converted: To[] = [];
+  for (let first = 0; first < items.length; first += STEP) {
+    if (first) await new Promise(resolve => setImmediate(resolve));
+    converted.push(...convert(items.slice(first, first + STEP), first));
+  }
+  return converted;
+}
+
+function checkProposals(proposals: Proposal[]): {propose: {slot: string; value_base64: string; key: string}}[] {
+  const checked = proposals.map(({slot, value, key}) => ({slot: nameOf(slot), value_base64: valueOf(value).toString('base64'), key: keyOf(key)}));
+  const keyless = checked.filter(({key}) => !key);
+  drawKeys(keyless.length).forEach((key, i) => (keyless[i]!.key = key));
+  return checked.map(propose => ({propose}));
 }
 
 function limitOf(options: CallOptions, byDefault = DEFAULT_TIMEOUT): Limit {

@@ -6,6 +6,7 @@ import {createSecureContext, type SecureContext} from 'node:tls';
 import {isDeepStrictEqual} from 'node:util';
 
 import {InvalidError} from './errors.js';
+import {revokedIn} from './revocation.js';
 
 const RELOAD_INTERVAL = 1000; // milliseconds
 const TOKEN = /^verdict_([0-9a-f]{32})_(.+)_[A-Z2-7]{26}$/;
@@ -13,8 +14,9 @@ const CLIENT_URI = /(?:^|, )URI:verdict:\/\/([0-9a-f]{32})\/client\/([^,]+)/;
 
 export interface Trust {
   context: SecureContext;
-  /** The serial numbers of nodes' certificates. */
+  /** Serial numbers and fingerprints. */
   revoked: readonly bigint[];
+  authorities: X509Certificate[];
 }
 
 interface Credential {
@@ -41,6 +43,8 @@ export class Credentials {
   #authorities: string | undefined;
   #credential: Credential;
   #passedOver?: Credential;
+  /** Since the revocations were last read. */
+  #hasWarned = false;
   #readAt = performance.now();
 
   constructor(ca: string | undefined, credential: string | undefined) {
@@ -50,7 +54,7 @@ export class Credentials {
     try {
       this.#authorities = readAuthorities(this.#caFile);
       this.#credential = readCredential(this.#credentialFile);
-      this.trust = {context: contextOf(this.#authorities, this.#credential), revoked: readRevoked(this.#caFile)};
+      this.trust = trustOf(this.#authorities, this.#credential, readRevoked(this.#caFile));
     } catch (cause) {
       throw new InvalidError(`cannot load the authority ${ca}, the access.yaml beside it or the credential ${credential}: ${cause}`, {cause});
     }
@@ -70,11 +74,15 @@ export class Credentials {
   /** Takes up each file by itself, so that one that is missing or half written holds up no other. */
   reload(): void {
     this.#readAt = performance.now();
-    unlessUnreadable(() => {
-      const {context, revoked} = this.trust;
+    try {
+      const {revoked} = this.trust;
       const more = readRevoked(this.#caFile).filter(serial => !revoked.includes(serial));
-      if (more.length) this.trust = {context, revoked: [...revoked, ...more]};
-    });
+      if (more.length) this.trust = {...this.trust, revoked: [...revoked, ...more]};
+      this.#hasWarned = false;
+    } catch (error) {
+      if (!this.#hasWarned) process.emitWarning(`Verdict's client keeps the revocations that it has, and cannot read any more from access.yaml: ${error}`);
+      this.#hasWarned = true;
+    }
     unlessUnreadable(() => this.#use(readAuthorities(this.#caFile), this.#credential));
     unlessUnreadable(() => {
       const renewed = readCredential(this.#credentialFile);
@@ -90,7 +98,7 @@ export class Credentials {
 
   #use(authorities: string | undefined, credential: Credential): void {
     if (authorities !== this.#authorities || credential.cert !== this.#credential.cert) {
-      this.trust = {context: contextOf(authorities, credential), revoked: this.trust.revoked};
+      this.trust = trustOf(authorities, credential, this.trust.revoked);
     }
     // Until the identity is known, the two tokens may be of different ones.
     if (credential.token !== this.tokens[0]) this.tokens = this.identity ? [credential.token, this.tokens[0]] : [credential.token];
@@ -128,15 +136,12 @@ function readAuthorities(file: string | undefined): string | undefined {
 
 /** Returns the list `revoked` of the access file beside the authority's. A client need not have that, nor the right to read a node's. */
 function readRevoked(caFile: string | undefined): bigint[] {
-  let text;
   try {
-    text = caFile ? read(join(dirname(caFile), 'access.yaml')).replace(/#.*/g, '') : '';
+    return caFile ? revokedIn(read(join(dirname(caFile), 'access.yaml'))) : [];
   } catch (error) {
     if (['ENOENT', 'EACCES', 'EPERM'].includes((error as NodeJS.ErrnoException).code!)) return [];
     throw error;
   }
-  const lists = [...text.matchAll(/(?:^|[{,]\s*)["']?revoked["']? *:(\s*\[[^\]]*\]|(?:\s*-.*)*)/gm)].map(match => match[1]).join(' ');
-  return (lists.match(/[\w:]+/g) ?? []).map(serial => BigInt(`0x${serial.replaceAll(':', '')}`));
 }
 
 function readCredential(file: string | undefined): Credential {
@@ -168,9 +173,9 @@ function leafFirst(certificates: X509Certificate[]): X509Certificate[] {
   return certificates.toSorted((a, b) => depth(b) - depth(a));
 }
 
-function contextOf(ca: string | undefined, {cert, key}: Credential): SecureContext {
+function trustOf(ca: string | undefined, {cert, key}: Credential, revoked: readonly bigint[]): Trust {
   if (cert && key && !new X509Certificate(cert).checkPrivateKey(createPrivateKey(key))) throw new Error('the key does not match the first certificate');
   // As in the other clients, an intermediate may be the authority. Node knows that option since 20.18.
   const options = {ca, cert, key, minVersion: 'TLSv1.3', allowPartialTrustChain: true} as const;
-  return createSecureContext(options);
+  return {context: createSecureContext(options), revoked, authorities: blocks(ca ?? '', 'CERTIFICATE').map(block => new X509Certificate(block))};
 }

@@ -8,6 +8,7 @@ import net from 'node:net';
 import tls from 'node:tls';
 
 import type {Trust} from './credentials.js';
+import {isRevoked} from './revocation.js';
 import type {Place, Settings} from './settings.js';
 
 // Times are in milliseconds.
@@ -79,6 +80,7 @@ export class Node {
   #nextProbe = 0;
   #redialAt = Infinity;
   #redialAfter = FIRST_REDIAL;
+  #socket: net.Socket | undefined;
   #session: http2.ClientHttp2Session | undefined;
 
   constructor(private readonly place: Place, readonly ip: string, private readonly settings: Settings) {
@@ -177,7 +179,7 @@ export class Node {
     this.#redialAt = Infinity;
     const settings = {initialWindowSize: 1 << 21}; // so that a large answer needs no further round trip
     // Each request states its own authority.
-    this.#session = http2.connect(`${this.#trust ? 'https' : 'http'}://verdict`, {createConnection: () => this.#dial(), maxSessionMemory: 1024, settings})
+    this.#session = http2.connect(`${this.#trust ? 'https' : 'http'}://verdict`, {createConnection: () => (this.#socket = limitDial(this.#dial())), maxSessionMemory: 1024, settings})
       .on('error', () => {}) // each stream reports it
       .on('connect', (session: http2.ClientHttp2Session) => session.destroyed || session.setLocalWindowSize(1 << 24));
     this.#session.unref(); // it is the timers of calls that keep the process alive
@@ -282,16 +284,19 @@ export class Node {
   }
 
   close(): void {
-    const session = this.#session;
-    this.#session = undefined;
-    if (session) setImmediate(() => session.destroy());
+    const [session, socket] = [this.#session, this.#socket];
+    this.#session = this.#socket = undefined;
+    setImmediate(() => {
+      session?.destroy();
+      if (socket?.connecting) socket.destroy(); // the session would wait for it
+    });
   }
 }
 
-function isRevoked(leaf: tls.DetailedPeerCertificate, {revoked}: Trust): boolean {
-  const chain = new Set([leaf]);
-  for (const certificate of chain) chain.add(certificate.issuerCertificate ?? certificate);
-  return [...chain].flatMap(each => [each.serialNumber, each.fingerprint256.replaceAll(':', '')]).some(hex => revoked.includes(BigInt(`0x${hex}`)));
+/** A socket keeps its process alive while it is connecting, whatever unref() says, and the kernel would try for minutes. */
+function limitDial(socket: net.Socket): net.Socket {
+  const timer = setTimeout(() => socket.destroy(new Error('no connection in time')), ATTEMPT_TIMEOUT).unref();
+  return socket.once('connect', () => clearTimeout(timer));
 }
 
 function collect(stream: http2.ClientHttp2Stream, end: (result: Response | Error) => void): void {

@@ -6,14 +6,14 @@ import json
 import math
 import re
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Sequence
 from datetime import datetime, timezone
 from pathlib import Path
 from time import monotonic
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from ._batch import PartSize, run_batch
+from ._batch import Item, PartSize, Result, run_batch
 from ._cluster import LIST_PATH, NOT_VERDICT, WATCH_PATH, Cluster, holding
 from ._node import Node, Request
 from ._once import Once
@@ -40,6 +40,7 @@ from ._types import (
 DEFAULT_TIMEOUT = 10.0
 _LONG_POLL = 5.0
 _WATCH_POLL = 2.0  # a frozen node holds a watch up for 3 s more than this
+_STEP = 1000  # of a batch's calls are checked in one turn of the event loop
 _CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
 _KEY = re.compile("[!-~]([ -~]{0,126}[!-~])?")
 
@@ -146,7 +147,7 @@ class AsyncClient:
 
         The timeout begins anew whenever some of the calls are answered, so a batch of any size can end.
         """
-        checked = [Proposal(_name(p.slot), _value(p.value), _key(p.key)) for p in map(_proposal, proposals)]
+        checked = await _map_in_steps(_proposal, proposals)
         results, in_doubt = await run_batch(self._cluster, self._part_size, checked, _encode_proposal, _decode_proposal, timeout)
         for i in in_doubt:
             if isinstance(error := results[i], VerdictError):
@@ -155,7 +156,7 @@ class AsyncClient:
 
     async def read_many(self, slots: Iterable[str], *, timeout: float = DEFAULT_TIMEOUT) -> list[bytes | VerdictError]:
         """Read in bulk. Each slot gets what `read` would return or raise, in order. The timeout is as in `propose_many`."""
-        checked = list(map(_name, list_of_slots(slots)))
+        checked = await _map_in_steps(_name, list_of_slots(slots))
         return (await run_batch(self._cluster, self._part_size, checked, _encode_read, _decode_read, timeout))[0]
 
     async def _read_within(self, slots: Iterable[str], timeout: float) -> list[bytes | VerdictError]:
@@ -272,6 +273,16 @@ class Watch:
         return update
 
 
+async def _map_in_steps(check: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
+    """A million at once would hold the event loop for seconds, and with it the renewals of `once`."""
+    checked = []
+    for item in list(items) if isinstance(items, Collection) else items:  # another task may change a collection meanwhile
+        checked.append(check(item))
+        if len(checked) % _STEP == 0:
+            await asyncio.sleep(0)
+    return checked
+
+
 def _encode_proposal(p: Proposal) -> str:
     return f'{{"propose":{{"slot":{json.dumps(p.slot)},"value_base64":"{_base64(p.value)}","key":{json.dumps(p.key)}}}}}'
 
@@ -305,7 +316,8 @@ def _request(method: str, slot: str, hold: float = 0) -> Request:
 def _proposal(given: Proposal | tuple[str, bytes | str]) -> Proposal:
     if not isinstance(given, (tuple, list)):  # a dict would be unpacked into its keys
         raise Invalid("give each proposal as a Proposal, or as a pair of slot and value")
-    return Proposal(*given)
+    slot, value, key = Proposal(*given)
+    return Proposal(_name(slot), _value(value), _key(key))
 
 
 def list_of_slots(slots: Iterable[str]) -> list[str]:

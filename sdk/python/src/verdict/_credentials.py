@@ -7,14 +7,17 @@ import re
 import ssl
 import tempfile
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from time import monotonic
 
+from ._der import fields_of
+from ._revocation import revoked_in
 from ._types import Invalid
 
 _RELOAD_INTERVAL = 1.0  # seconds
 _KEPT = "Verdict's client keeps its earlier credential until it is restarted: %s is not known to be of the same cluster, identity and kind"
+_UNREAD = "Verdict's client keeps the revocations that it has, and cannot read any more from access.yaml: %s"
 _TOKEN = re.compile("verdict_([0-9a-f]{32})_(.+)_[A-Z2-7]{26}")
 _CLIENT_URI = re.compile("verdict://([0-9a-f]{32})/client/(.+)")
 
@@ -22,7 +25,12 @@ _CLIENT_URI = re.compile("verdict://([0-9a-f]{32})/client/(.+)")
 @dataclass(frozen=True)
 class Trust:
     context: ssl.SSLContext
-    revoked: frozenset[int]  # the serial numbers of nodes' certificates
+    revoked: frozenset[int]  # serial numbers and fingerprints
+    authorities: tuple[bytes, ...]  # in DER
+
+
+def _trust(authorities: str, pair: str, revoked: frozenset[int]) -> Trust:
+    return Trust(_context(authorities, pair), revoked, tuple(der for _, der in _blocks(authorities, "CERTIFICATE")))
 
 
 @dataclass(frozen=True)
@@ -41,7 +49,7 @@ class Credentials:
         self._ca_file, self._credential_file = (Path(path).absolute() if path else None for path in (ca, credential))
         try:
             self._authorities, self._credential = _read_authorities(self._ca_file), _read_credential(self._credential_file)
-            self.trust = Trust(_context(self._authorities, self._credential.pair), _read_revoked(self._ca_file))
+            self.trust = _trust(self._authorities, self._credential.pair, _read_revoked(self._ca_file))
         except (OSError, ValueError) as error:
             raise Invalid(f"cannot load the authority {ca}, the access.yaml beside it or the credential {credential}: {error}") from error
         # If the credential names neither, a setting gives the cluster, and a node tells the identity.
@@ -49,6 +57,7 @@ class Credentials:
         self.tokens = [self._credential.token]  # the newest, and then the one before it, for nodes that have yet to hear of the newest
         self.maybe_admitted = 0  # proposals and batches sent, less those that got 401; at zero there is no unknown identity to keep
         self._passed_over: _Credential | None = None
+        self._has_warned = False  # since the revocations were last read
         self._read_at = monotonic()
 
     def lacks_identity(self) -> bool:
@@ -61,9 +70,14 @@ class Credentials:
     def reload(self) -> None:
         """Take up each file by itself, so that one that is missing or half written holds up no other."""
         self._read_at = monotonic()
-        with contextlib.suppress(OSError, ValueError):
+        try:
             if more := _read_revoked(self._ca_file) - self.trust.revoked:
-                self.trust = Trust(self.trust.context, self.trust.revoked | more)
+                self.trust = replace(self.trust, revoked=self.trust.revoked | more)
+            self._has_warned = False
+        except (OSError, ValueError) as error:
+            if not self._has_warned:
+                logging.getLogger("verdict").warning(_UNREAD, error)
+            self._has_warned = True
         with contextlib.suppress(OSError, ValueError):
             self._use(_read_authorities(self._ca_file), self._credential)
         with contextlib.suppress(OSError, ValueError):
@@ -77,7 +91,7 @@ class Credentials:
 
     def _use(self, authorities: str, credential: _Credential) -> None:
         if (authorities, credential.pair) != (self._authorities, self._credential.pair):
-            self.trust = Trust(_context(authorities, credential.pair), self.trust.revoked)
+            self.trust = _trust(authorities, credential.pair, self.trust.revoked)
         if credential.token != self.tokens[0]:
             self.tokens = [credential.token, self.tokens[0]] if self.identity else [credential.token]  # the two may be of different identities
         self._authorities, self._credential = authorities, credential
@@ -110,11 +124,9 @@ def _read_authorities(path: Path | None) -> str:
 def _read_revoked(ca: Path | None) -> frozenset[int]:
     """Return the list `revoked` of the access file beside the authority's. A client need not have that, nor the right to read a node's."""
     try:
-        text = re.sub("#.*", "", _read(ca.with_name("access.yaml"))) if ca else ""
+        return revoked_in(_read(ca.with_name("access.yaml")) if ca else "")
     except (FileNotFoundError, PermissionError):
         return frozenset()
-    lists = re.findall(r"""(?:^|[{,]\s*)["']?revoked["']? *:(\s*\[[^]]*]|(?:\s*-.*)*)""", text, re.M)
-    return frozenset(int(serial.replace(":", ""), 16) for serial in re.findall(r"[\w:]+", " ".join(lists)))
 
 
 def _read_credential(path: Path | None) -> _Credential:
@@ -140,8 +152,7 @@ def _read_credential(path: Path | None) -> _Credential:
 def _leaf_first(certificates: list[bytes]) -> list[bytes]:
     """Put each certificate before its issuer, as TLS sends them."""
     try:
-        # A certificate's first sequence holds these: the algorithm, the issuer, the validity, the subject and the key.
-        fields = {certificate: _sequences(_sequences(_sequences(certificate)[0])[0]) for certificate in certificates}
+        fields = {certificate: fields_of(certificate) for certificate in certificates}
         issuers = {each[3]: each[1] for each in fields.values()}
     except IndexError:
         raise ValueError("a certificate is damaged") from None
@@ -153,18 +164,6 @@ def _leaf_first(certificates: list[bytes]) -> list[bytes]:
         return len(names)
 
     return sorted(fields, key=depth, reverse=True)
-
-
-def _sequences(der: bytes) -> list[bytes]:
-    """Return the contents of those of some elements of DER that are sequences."""
-    found = []
-    while der:
-        start = 2 + max(der[1] - 0x80, 0)
-        end = start + (int.from_bytes(der[2:start], "big") if start > 2 else der[1])
-        if der[0] == 0x30:
-            found.append(der[start:end])
-        der = der[end:]
-    return found
 
 
 def _names_in(certificate: bytes) -> tuple[str, str]:

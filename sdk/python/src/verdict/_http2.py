@@ -2,7 +2,6 @@
 import asyncio
 import concurrent.futures
 import functools
-import hashlib
 import math
 import socket
 import ssl
@@ -18,6 +17,7 @@ import h2.exceptions
 import h2.settings
 
 from ._credentials import Trust
+from ._revocation import numbers_of
 from ._threads import start_thread
 
 _RECEIVE_WINDOW = 1 << 24
@@ -197,17 +197,15 @@ class Connection(asyncio.Protocol):
 async def connect(name: str, ip: str, port: int, tls: Trust | None) -> Connection:
     dial = asyncio.get_running_loop().create_connection(Connection, ip, port, ssl=tls.context if tls else None, server_hostname=name if tls else None)
     transport, connection = await dial
-    if tls and tls.revoked and tls.revoked & _serials_and_fingerprints(transport):
+    if tls and tls.revoked and tls.revoked & numbers_of(_verified_path(transport), tls.authorities):
         connection.close("its certificate is revoked")
         raise ConnectionError("its certificate is revoked")
     return connection
 
 
-def _serials_and_fingerprints(transport: asyncio.BaseTransport) -> set[int]:
-    """Return those of the node's certificate and its issuers. The ssl module has no public way to the chain before Python 3.13."""
-    chain = transport.get_extra_info("ssl_object")._sslobj.get_verified_chain()
-    fingerprints = [hashlib.sha256(ssl.PEM_cert_to_DER_cert(each.public_bytes())).hexdigest() for each in chain]
-    return {int(text, 16) for text in fingerprints + [each.get_info()["serialNumber"] for each in chain]}
+def _verified_path(transport: asyncio.BaseTransport) -> list[bytes]:
+    """Return the node's certificate and its issuers. The ssl module has no public way to them before Python 3.13."""
+    return [ssl.PEM_cert_to_DER_cert(each.public_bytes()) for each in transport.get_extra_info("ssl_object")._sslobj.get_verified_chain()]
 
 
 async def resolve(host: str) -> set[str]:

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * The last good contents of a client's authority, credential and revocations. The identity never changes: a retry under
@@ -26,6 +25,7 @@ final class Credentials {
   private static final double RELOAD_INTERVAL = 1000; // milliseconds
   private static final String KEPT =
       "Verdict's client keeps its earlier credential until it is restarted: %s is not known to be of the same cluster, identity and kind";
+  private static final String UNREAD = "Verdict's client keeps the revocations that it has, and cannot read any more from access.yaml: ";
   private static final Pattern TOKEN = Pattern.compile("verdict_([0-9a-f]{32})_(.+)_[A-Z2-7]{26}");
   private static final Pattern CLIENT_URI = Pattern.compile("verdict://([0-9a-f]{32})/client/(.+)");
 
@@ -47,6 +47,7 @@ final class Credentials {
   private List<X509Certificate> authorities;
   private Credential credential;
   private Credential passedOver;
+  private boolean hasWarned; // since the revocations were last read
   private volatile double readAt = Cluster.now();
 
   /** Either file may be null. */
@@ -86,12 +87,18 @@ final class Credentials {
   /** Takes up each file by itself, so that one that is missing or half written holds up no other. */
   synchronized void reload() {
     readAt = Cluster.now();
-    unlessUnreadable(() -> {
+    try {
       Set<BigInteger> revoked = new HashSet<>(trust.revoked());
       if (revoked.addAll(readRevoked())) {
         trust = new Trust(trust.authorities(), trust.identity(), revoked);
       }
-    });
+      hasWarned = false;
+    } catch (IOException | IllegalArgumentException e) {
+      if (!hasWarned) {
+        System.getLogger("verdict").log(System.Logger.Level.WARNING, UNREAD + e);
+      }
+      hasWarned = true;
+    }
     unlessUnreadable(() -> use(readAuthorities(), credential));
     unlessUnreadable(() -> {
       Credential renewed = readCredential();
@@ -166,16 +173,10 @@ final class Credentials {
 
   /** Returns the list "revoked" of the access file beside the authority's. A client need not have that, nor the right to read a node's. */
   private Set<BigInteger> readRevoked() throws IOException {
-    String text;
     try {
-      text = caFile == null ? "" : Pem.read(caFile.resolveSibling("access.yaml")).replaceAll("#.*", "");
+      return caFile == null ? Set.of() : Revocation.listedIn(Pem.read(caFile.resolveSibling("access.yaml")));
     } catch (NoSuchFileException | AccessDeniedException e) {
       return Set.of();
     }
-    String lists = Pattern.compile("(?m)(?:^|[{,]\\s*)[\"']?revoked[\"']? *:(\\s*\\[[^\\]]*]|(?:\\s*-.*)*+)").matcher(text).results()
-        .map(match -> match.group(1)).collect(Collectors.joining(" "));
-    return Pattern.compile("[\\w:]+").matcher(lists).results()
-        .map(serial -> new BigInteger(serial.group().replace(":", ""), 16)).collect(Collectors.toSet());
   }
-
 }

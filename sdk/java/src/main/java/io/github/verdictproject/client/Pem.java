@@ -102,7 +102,7 @@ final class Pem {
   }
 
   /** Encodes one element of up to 64 KiB. */
-  private static byte[] der(int tag, byte[]... parts) {
+  static byte[] der(int tag, byte[]... parts) {
     int length = Arrays.stream(parts).mapToInt(part -> part.length).sum();
     var out = new ByteArrayOutputStream();
     out.write(tag);

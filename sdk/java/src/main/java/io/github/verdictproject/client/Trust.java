@@ -72,11 +72,7 @@ record Trust(X509TrustManager authorities, KeyManager[] identity, Set<BigInteger
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
       authorities.checkServerTrusted(chain, type);
-      for (X509Certificate each : chain) {
-        if (revoked.contains(each.getSerialNumber()) || revoked.contains(new BigInteger(1, Once.sha256(each.getEncoded())))) {
-          throw new CertificateException("its certificate is revoked");
-        }
-      }
+      Revocation.check(chain, authorities.getAcceptedIssuers(), revoked);
       if (Objects.requireNonNullElse(chain[0].getSubjectAlternativeNames(), List.<List<?>>of()).stream().noneMatch(this::isTheHost)) {
         throw new CertificateException("its certificate is not for " + host);
       }

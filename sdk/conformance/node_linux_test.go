@@ -1,7 +1,11 @@
 package conformance
 
 import (
+	"fmt"
+	"net"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
@@ -42,4 +46,29 @@ assert.deepEqual([...early], []);
 
 func TestNodeEndsNoSessionOrStreamInsideACallbackOfHTTP2(t *testing.T) {
 	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "node", closingInCallbacks)
+}
+
+// Linux drops a dial's packets once the listener's backlog is full.
+func TestANodeProgramExitsThoughAnEndpointDropsItsPackets(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	full, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer full.Close()
+	raw, err := full.SyscallConn()
+	must(t, err)
+	must(t, raw.Control(func(fd uintptr) { must(t, syscall.Listen(int(fd), 0)) }))
+	for {
+		conn, err := net.DialTimeout("tcp", full.Addr().String(), time.Second)
+		if err != nil {
+			break
+		}
+		t.Cleanup(func() { conn.Close() })
+	}
+	for _, ending := range []string{"client.close();", ""} {
+		c.runProgram(t, "node", fmt.Sprintf(`
+process.env.VERDICT_ENDPOINTS += ',%s';
+const client = new verdict.Client();
+await client.propose('a', 'v', {timeout: 30_000});
+%s`, full.Addr(), ending))
+	}
 }
