@@ -159,9 +159,6 @@ func (b *batch) giveUp(reason error) {
 }
 
 func (b *batch) noteEnd(call *call) {
-	if call.err == nil {
-		b.answeredAt = b.client.answeredAt
-	}
 	b.calls[call.index], b.ended = nil, append(b.ended, call)
 	if b.underWay--; b.underWay < b.wakeAt {
 		b.wakeAt, b.client.toWake = 0, append(b.client.toWake, b.wake)

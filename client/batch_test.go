@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/heavy"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // proposeMany returns how many of a batch have won, how many were doomed, and how long it took.
@@ -74,17 +76,48 @@ func TestOnceKeepsTryingUntilItsCallersDeadline(t *testing.T) {
 	})
 }
 
+func simulateStoppedGroup(t *testing.T) *simulation {
+	s := simulate(t, 9)
+	s.mu.Lock()
+	s.strict = true
+	s.mu.Unlock()
+	for _, seat := range s.layout.Groups[0][:3] {
+		s.set(behaviour{down: true}, int(seat.Node-1))
+	}
+	return s
+}
+
 func TestABatchGoesOnPastAGroupThatHasStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := simulate(t, 9)
-		s.mu.Lock()
-		s.strict = true
-		s.mu.Unlock()
-		for _, seat := range s.layout.Groups[0][:3] {
-			s.set(behaviour{down: true}, int(seat.Node-1))
-		}
+		s := simulateStoppedGroup(t)
 		if won, doomed, _ := s.proposeMany(t.Context(), 2*batchWidth); doomed == 0 || won+doomed != 2*batchWidth {
 			t.Errorf("%d of %d won, and %d had no majority", won, 2*batchWidth, doomed)
+		}
+	})
+}
+
+func TestABatchGoesOnWhileItsAnswersAreErrors(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(behaviour{refusal: stream.Retired, distance: 1500 * time.Millisecond})
+		slots, began := make([]string, 32*batchWidth), time.Now()
+		for i := range slots {
+			slots[i] = strconv.Itoa(i)
+		}
+		if err := s.ReadMany(t.Context(), slots)[len(slots)-1].Err; !errors.Is(err, ErrRetired) || time.Since(began) < batchPatience {
+			t.Errorf("after %v, the last read got %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAPingSucceedsBesideAGroupThatHasStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulateStoppedGroup(t)
+		for range 100 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			err := s.Ping(ctx)
+			if cancel(); err != nil {
+				t.Fatal(err)
+			}
 		}
 	})
 }

@@ -222,6 +222,9 @@ func (call *call) fail(a *attempt, cause error) {
 // answer ends the call with the reply to one of its attempts.
 func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 	a.call, call.client.answeredAt = nil, now
+	if call.batch != nil { // also if the answer is an error, such as "retired"
+		call.batch.answeredAt = now
+	}
 	switch reply.Outcome {
 	case stream.Invalid:
 		call.end(stream.Reply{}, because(ErrInvalid, errors.New(reply.Value)))

@@ -21,6 +21,10 @@ const (
 	// While its requests are not held, Wait pauses between them for a time that grows.
 	firstWaitPause   = 50 * time.Millisecond
 	longestWaitPause = 2 * time.Second
+
+	// Until Ping has an answer, it tries another slot after each pingProbeGap.
+	pingProbeGap  = 50 * time.Millisecond
+	maxPingProbes = 64
 )
 
 // Decision is a slot's decision, as one of its proposers sees it.
@@ -103,8 +107,23 @@ func (c *Client) Wait(ctx context.Context, slot string) ([]byte, error) {
 //
 // It fails with [ErrDenied] or [ErrUnavailable].
 func (c *Client) Ping(ctx context.Context) error {
-	_, err := c.ask(ctx, stream.Call{Kind: stream.Probe, Slot: stream.ProbePrefix + rand.Text()}, true)
-	return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan error, maxPingProbes)
+	for range maxPingProbes { // each keeps to the group of its slot, which may have stopped
+		go func() {
+			_, err := c.ask(ctx, stream.Call{Kind: stream.Probe, Slot: stream.ProbePrefix + rand.Text()}, true)
+			ended <- err
+		}()
+		select {
+		case err := <-ended:
+			return err
+		case <-ctx.Done():
+			return <-ended
+		case <-time.After(pingProbeGap):
+		}
+	}
+	return <-ended
 }
 
 func (c *Client) read(ctx context.Context, slot string, wait time.Duration, limited bool) ([]byte, error) {

@@ -83,12 +83,16 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 		defer stop(nil)
 		defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
 		l, q, unfit := c.lister, watch{WatchQuery: q}, 0 // so many endpoints in a row have no feed of this cluster
+		deniers := map[string]bool{}                     // since a feed last began
 		for turn := l.current.Load(); ; turn++ {
 			feed := c.openFeed(ctx, turn, q.WatchQuery)
 			l.current.CompareAndSwap(turn, feed.turn)
 			address, err := feed.address, feed.follow(&q, yield)
 			if turn = feed.turn; err == nil {
 				return
+			}
+			if feed.err == nil {
+				clear(deniers)
 			}
 			refusal, refused := errors.AsType[*stream.ListError](err)
 			refused = refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusTooManyRequests
@@ -98,7 +102,8 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 			switch {
 			case ctx.Err() != nil:
 				yield(nil, context.Cause(ctx))
-			case refused && (refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden):
+			case refused && l.isFinalDenial(refusal, deniers, address):
+				l.current.CompareAndSwap(turn, turn+1)
 				yield(nil, because(ErrDenied, err))
 			case refused && refusal.Type == "urn:verdict:problem:bad-request":
 				yield(nil, because(ErrInvalid, err))

@@ -224,8 +224,24 @@ func (l Lister) send(ctx context.Context, method, url, body string) (*http.Respo
 	response, err := l.dialer.send(l.web, request)
 	if err == nil && response.StatusCode != http.StatusOK {
 		response.Body = lastBody{response.Body, conn}
+	} else if err == nil && l.dialer.Recheck != nil && response.TLS != nil {
+		response.Body = &recheckedBody{response.Body, l.dialer.recheckerOf(*response.TLS)}
 	}
 	return response, err
+}
+
+// recheckedBody gives no more of a feed once its node's certificate has been revoked.
+type recheckedBody struct {
+	io.ReadCloser
+	rechecker
+}
+
+func (b *recheckedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err := b.checkIfDue(); err != nil {
+		return 0, err
+	}
+	return n, err
 }
 
 // lastBody closes its connection with it.

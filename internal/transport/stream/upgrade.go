@@ -123,8 +123,7 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (Caller, http.H
 	}
 	var conn Caller = newConn[Call](link, reader, decodeReply, maxReplyBytes)
 	if secured, ok := link.(*tls.Conn); ok && d.Recheck != nil {
-		state := secured.ConnectionState()
-		conn = &rechecked{Caller: conn, check: func() error { return d.Recheck(state) }, checkedAt: time.Now()}
+		conn = &rechecked{conn, d.recheckerOf(secured.ConnectionState())}
 	}
 	return conn, header, nil
 }
@@ -132,19 +131,35 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (Caller, http.H
 // rechecked is a stream that gives no more replies once its node's certificate has been revoked.
 type rechecked struct {
 	Caller
-	check     func() error
-	checkedAt time.Time
+	rechecker
 }
 
 func (r *rechecked) Receive() ([]Reply, error) {
 	replies, err := r.Caller.Receive()
-	if err == nil && time.Since(r.checkedAt) >= access.RecheckPeriod {
+	if err := r.checkIfDue(); err != nil {
+		return nil, err
+	}
+	return replies, err
+}
+
+// rechecker checks the certificate of an open connection again, once in each [access.RecheckPeriod].
+type rechecker struct {
+	check     func() error
+	checkedAt time.Time
+}
+
+func (d Dialer) recheckerOf(state tls.ConnectionState) rechecker {
+	return rechecker{func() error { return d.Recheck(state) }, time.Now()}
+}
+
+func (r *rechecker) checkIfDue() error {
+	if time.Since(r.checkedAt) >= access.RecheckPeriod {
 		if err := r.check(); err != nil {
-			return nil, err
+			return err
 		}
 		r.checkedAt = time.Now()
 	}
-	return replies, err
+	return nil
 }
 
 // send makes an HTTP request. It takes no answer over a kept connection whose node has been revoked since.
