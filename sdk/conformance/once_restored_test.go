@@ -136,7 +136,7 @@ func TestAnImportLeavesNoGapThatOnceCannotReadPast(t *testing.T) {
 			}
 			skip := len(kept) / 3 // the longest file's first line was imported by a run that was interrupted
 			if skip > 0 {
-				d.propose(fmt.Sprint(job, "/once/", kept[0]), string(at(kept[0]).value())).is(t, "won")
+				d.begin("propose", patience, fmt.Sprint(job, "/once/", kept[0]), string(at(kept[0]).value()), "k").result().is(t, "won")
 			}
 			importing := commandWith(c.settings(c.credential("client-restorer.pem")), localtest.Binary(t), "import", "--skip", strconv.Itoa(skip), "-")
 			importing.Stdin = strings.NewReader(file.String())
