@@ -27,6 +27,7 @@ find_bug() {
 }
 export -f find_bug
 printf '%s\n' internal/lab/sim/testdata/*.diff home-ballot-after-restart every-seat-is-home \
-	settle-passes-over-a-paused-seat new-holder-never-copies-the-old-holder equal-claims-do-not-tie restarted-new-holder-claims behind-source-taken-for-empty |
+	settle-passes-over-a-paused-seat new-holder-never-copies-the-old-holder equal-claims-do-not-tie restarted-new-holder-claims behind-source-taken-for-empty \
+	old-pages-outlast-a-new-doubt |
 	xargs -P 4 -n 1 bash -c 'find_bug "$@"' - "$out"
 rm -r "$out"

@@ -259,13 +259,6 @@ func (a action) goDown(how string) {
 
 // What is stored.
 
-// snapshot is a copy of a machine's devices.
-type snapshot struct{ data, counter, system *disk.Inode }
-
-func (m *machine) snapshot() {
-	m.snapshots = append(m.snapshots, snapshot{m.data.Root.Image(), m.counter.Root.Image(), m.system.Root.Image()})
-}
-
 func (a action) wipe() {
 	nodes := a.harming(a.nodes, harm{lossy: true})
 	a.say(nodes, "wipe")

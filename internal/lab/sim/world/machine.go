@@ -53,6 +53,14 @@ type harm struct {
 	moved    bool // it is lossy only in that its files are copies, so it is behind and must still hold all its records
 }
 
+// snapshot is a copy of a machine's devices.
+type snapshot struct{ data, counter, system *disk.Inode }
+
+func (m *machine) snapshot() snapshot {
+	m.snapshots = append(m.snapshots, snapshot{m.data.Root.Image(), m.counter.Root.Image(), m.system.Root.Image()})
+	return m.snapshots[len(m.snapshots)-1]
+}
+
 func (m *machine) address() string { return addressOf(m, clientPort).String() }
 
 func (m *machine) node() topology.Node {

@@ -166,20 +166,17 @@ func (a action) copyLastHolder() {
 	rolled := a.members()[:2]
 	var earlier []snapshot
 	for _, m := range rolled {
-		m.snapshot()
-		earlier = append(earlier, m.snapshots[len(m.snapshots)-1])
+		earlier = append(earlier, m.snapshot())
 	}
 	a.say(rolled, "roll-back-beside-a-copy")
 	_, voters := a.decideWithout(rolled)
 	last := voters[0]
 	a.killAll(a.members())
 	for i, m := range rolled {
-		a.world.reboot(m, false)
-		m.harm, m.data.Root, m.counter.Root, m.system.Root = wholeMachine, earlier[i].data.Image(), disk.NewDirectory(), earlier[i].system.Image()
+		a.revert(m, earlier[i])
 	}
 	last.harm, last.data.Root = harm{lossy: true, moved: true}, last.data.Root.Copy(true)
-	a.strike("restore", rolled[0], rolled[1], last)
-	a.strike("reboot", rolled...)
+	a.strike("restore", last)
 	a.startAll(a.allBut(rolled))
 	a.awaitOpen(a.allBut(rolled))
 	a.strikeWith(workload.Fault{Do: "slow-reads", Ms: 100}, last)
