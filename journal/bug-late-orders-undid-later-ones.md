@@ -18,6 +18,9 @@ had said that there was no rule. Both rules deleted slots. And `home set` and `n
 | a stamp that only its own node accepts | Behind a balancer the two requests reach different nodes. |
 | a parameter in place of a header | Release 0.2.0 refuses unknown ones, so a half-upgraded cluster could not be drained. |
 
+The first fix let a quick run of orders that change nothing stop every move, since each version restarted the stewards' timers. The first steward now keeps its timer.
+`TestWithTLSARemovedNodeKeepsNoReadWaiting` showed that.
+
 **Tests.** `TestALateRequestBringsNoRuleBack`, `TestARetirementThatIsLateForTheSettlingOfTheBooksIsNotTaken`, `TestAnOrderThatChangesNothingStillEndsALoneVote`,
 `TestALateOrWaitingChangeOfTheMapUndoesNoLaterOne`, `TestALateDrainOrUndrainUndoesNoLaterOne`, and the script `waiting.txtar`.
 

@@ -35,14 +35,18 @@ func (c *Changer) Run(ctx context.Context) {
 	var poll <-chan time.Time
 	for {
 		layout := c.maps.Map()
-		if pause, due := c.pause(layout, &s); due && poll == nil {
+		if pause, due := c.pause(layout, &s); !due {
+			poll = nil
+		} else if poll == nil {
 			poll = time.After(pause)
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.maps.Moved():
-			poll = nil
+			if !c.isFirstSteward(c.maps.Map()) { // the first keeps its time, or a quick run of orders would hold every move up
+				poll = nil
+			}
 			continue
 		case <-c.replan:
 			s.planned, s.wary = nil, true
