@@ -218,7 +218,7 @@ func (c *checkpoint) write(pause func()) error {
 		f.group.mu.Lock()
 		f.group.frozen = nil
 		f.group.mu.Unlock()
-		spareSums.put(f.sums)
+		spareSums.Put(f.sums)
 	}
 	s.takeInventory()
 	return nil

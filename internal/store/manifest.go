@@ -8,13 +8,13 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/datadir"
@@ -55,28 +55,16 @@ func (s *Store) commitTables(manifest []byte) error {
 	return s.write(func(f *draft) { f.Tables(s.nextEdition(manifest)) })
 }
 
-// spareBuffers keeps buffers from one checkpoint to the next, for as long as the node is busy. With 200 groups the sums
-// and the manifest take 3 MB each, which would be a quarter of all the node's garbage.
-type spareBuffers struct{ pool sync.Pool }
-
-var spareManifests, spareSums spareBuffers
-
-// get returns an empty buffer with room for size bytes.
-func (s *spareBuffers) get(size int) (b []byte) {
-	if spare, ok := s.pool.Get().(*[]byte); ok {
-		b = (*spare)[:0]
-	}
-	return slices.Grow(b, size)
-}
-
-func (s *spareBuffers) put(b []byte) { s.pool.Put(&b) }
+// These keep buffers from one checkpoint to the next. With 200 groups the sums and the manifest take 3 MB each, which
+// would be a quarter of all the node's garbage.
+var spareManifests, spareSums background.Buffers
 
 func (c *checkpoint) encode(tables frame.TableList, changes []*changelog.File) []byte {
 	size := len(tables.Manifest) + len(c.store.marked.encoded)
 	for _, g := range c.groups {
 		size += len(g.sums) + 512
 	}
-	b := codec.AppendBytes(c.position.Append(spareManifests.get(size)), c.store.marked.encoded)
+	b := codec.AppendBytes(c.position.Append(spareManifests.Get(size)), c.store.marked.encoded)
 	b = wire.AppendUint(tables.Append(b), uint64(len(changes)))
 	for _, file := range changes {
 		b = file.Append(b)
@@ -101,7 +89,7 @@ func (c *checkpoint) saveManifest(tables frame.TableList, changes []*changelog.F
 		return err
 	}
 	s, b := c.store, c.encode(tables, changes)
-	defer spareManifests.put(b)
+	defer spareManifests.Put(b)
 	s.planCheckpoint(len(b))
 	return s.replaceFile(s.path, datadir.ManifestName, bytes.NewReader(b))
 }

@@ -19,7 +19,7 @@ func (g *Group) settle() *sums.Sums {
 func (g *Group) settleOlder() {
 	if g.frozen != nil && g.frozen.sums == nil {
 		g.older.SumAll(&g.sums, g.tellWatches)
-		g.frozen.sums = g.sums.Append(spareSums.get(0))
+		g.frozen.sums = g.sums.Append(spareSums.Get(0))
 	}
 }
 
