@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -80,10 +81,16 @@ func (c *cluster) log(name rune) string {
 	return string(text)
 }
 
+// id returns the cluster's id, or "" before it has one.
+func (c *cluster) id() string {
+	text, _ := os.ReadFile(c.path("cluster.yaml"))
+	return string(regexp.MustCompile(`[0-9a-f]{32}`).Find(text))
+}
+
 // try runs a command against a node, and returns its output.
 func (c *cluster) try(at rune, args ...string) (string, error) {
 	cmd := exec.Command(c.binary, args...)
-	cmd.Dir, cmd.Env = c.dir, append(os.Environ(), "VERDICT_ENDPOINTS="+c.address(at))
+	cmd.Dir, cmd.Env = c.dir, append(os.Environ(), "VERDICT_ENDPOINTS="+c.address(at), "VERDICT_CLUSTER="+c.id())
 	var complaint strings.Builder
 	cmd.Stderr = &complaint
 	out, err := cmd.Output()

@@ -41,7 +41,7 @@ func forEachRelease(t *testing.T, test func(t *testing.T, binary, release string
 // Unlike a recording, these files are the ones that the release wrote, so the nodes' checks for copies apply in full.
 func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, binary, release string) {
-		for scene := range scenes {
+		for _, scene := range scenesOf(release) {
 			t.Run(scene, func(t *testing.T) {
 				t.Parallel()
 				c := play(t, binary, release, scene)
@@ -52,7 +52,11 @@ func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
 		for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 			t.Run("under load until "+signal.String(), func(t *testing.T) { upgradeUnderLoad(t, binary, signal) })
 		}
-		t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary) })
+		if speaksProtocol4(release) {
+			t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary) })
+		} else {
+			t.Run("one node at a time", func(t *testing.T) { upgradeInTurn(t, binary, release) })
+		}
 		t.Run("old callers", func(t *testing.T) { keepOldCallers(t, binary) })
 	})
 }
@@ -107,6 +111,37 @@ func upgradeOneNode(t *testing.T, binary string) {
 	c.end(syscall.SIGKILL, "a")
 	c.binary = localtest.Binary(t)
 	c.expectUpgrade()
+}
+
+// upgradeInTurn has every majority of old and new nodes decide, and each node catch up from the other release.
+func upgradeInTurn(t *testing.T, binary, release string) {
+	c := play(t, binary, release, "books")
+	c.start("abc")
+	c.awaitReady("abc")
+	for i, name := range "abc" {
+		c.end([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[i%2], string(name))
+		for n := range 24 {
+			won := answer{"", fmt.Sprint("without/", i, "/", n), "k", "v", http.StatusCreated, "v"}
+			c.expect(rune('a'+(i+1+n%2)%3), won)
+			c.Answers = append(c.Answers, answer{"", won.Slot, "rival", "w", http.StatusOK, "v"}, won)
+		}
+		c.binary = localtest.Binary(t)
+		c.start(string(name))
+		c.awaitReady("abc")
+
+		c.end(syscall.SIGTERM, string(name))
+		c.binary = binary
+		c.start(string(name))
+		c.until("the old release refuses the data", func() bool { return strings.Contains(c.log(name), "holds data in format") })
+		c.end(syscall.SIGKILL, string(name))
+		c.binary = localtest.Binary(t)
+		c.start(string(name))
+		c.awaitReady("abc")
+		c.decide("", fmt.Sprint("with/", i, "/"), 24)
+	}
+	c.end(syscall.SIGTERM, "abc")
+	c.expectUpgrade()
+	c.expectBooks()
 }
 
 // keepOldCallers upgrades only the nodes. The old release's commands call them through its Go client.

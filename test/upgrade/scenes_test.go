@@ -7,10 +7,12 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +21,18 @@ import (
 
 // firstRelease did not mark a key like job:7 that was won without TLS.
 const firstRelease = "21d62ee"
+
+// speaksProtocol4 reports whether a release is one of those from before 0.2.0.
+func speaksProtocol4(release string) bool { return release == firstRelease || release == "d01b7dfa" }
+
+// scenesOf returns the scenes for which a release has the commands.
+func scenesOf(release string) []string {
+	lacking := []string{"accepted-loss", "conflicts"}
+	if speaksProtocol4(release) {
+		lacking = []string{"books"}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(scenes)), func(scene string) bool { return slices.Contains(lacking, scene) })
+}
 
 // scenes each take a running cluster of a, b and c through some history, and leave every node stopped.
 var scenes = map[string]func(c *cluster, release string){
@@ -29,6 +43,7 @@ var scenes = map[string]func(c *cluster, release string){
 		c.win("", "empty", "k", "")
 		c.end(syscall.SIGTERM, "abc")
 	},
+	"books": keepBooks,
 	"killed": func(c *cluster, _ string) {
 		c.decide("", "in-tables/", 20)
 		c.end(syscall.SIGTERM, "abc")
@@ -139,14 +154,21 @@ func play(t *testing.T, binary, release, scene string) *cluster {
 	return c
 }
 
-func (c *cluster) found(withTLS bool) {
+func (c *cluster) found(withTLS bool, flags ...string) {
 	c.Members = "abc"
-	file := c.run("init", "--groups", "12", "a="+c.address('a')+"@east", "b="+c.address('b')+"@west", "c="+c.address('c')+"@north")
+	file := c.run(append([]string{"init", "--groups", "12", "a=" + c.address('a') + "@east", "b=" + c.address('b') + "@west", "c=" + c.address('c') + "@north"}, flags...)...)
 	c.check(os.WriteFile(c.path("cluster.yaml"), []byte(file), 0o600))
 	if withTLS {
 		c.useTLS()
 	}
 	c.start("abc")
+	if !strings.Contains(c.run("--version"), "peer protocol 4") {
+		args := []string{"bootstrap", "--cluster", "cluster.yaml"}
+		if withTLS {
+			args = append(args, "--ca", "certs/ca.pem", "--credential", "certs/client-admin.pem")
+		}
+		c.run(args...)
+	}
 	c.awaitReady("abc")
 }
 
@@ -213,7 +235,7 @@ func TestRecord(t *testing.T) {
 		t.Skip("it needs -record")
 	}
 	release := (*record)[strings.LastIndex(*record, "-")+1:]
-	for scene := range scenes {
+	for _, scene := range scenesOf(release) {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()
 			c := play(t, *record, release, scene)
