@@ -11,14 +11,12 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
-
-	"github.com/verdict-project/verdict/internal/process"
 )
 
 // This file has what several subcommands need to print their results and show their progress.
 
 func isTerminal(stream any) bool {
-	if messages, ok := stream.(*process.Messages); ok {
+	if messages, ok := stream.(interface{ File() *os.File }); ok {
 		stream = messages.File()
 	}
 	file, ok := stream.(*os.File)

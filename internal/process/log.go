@@ -76,8 +76,8 @@ func (l *Log) copyTo(w *lineWriter, notices slog.Handler) {
 	for open := true; open; {
 		select {
 		case line := <-l.lines:
-			if open = line != nil; !open {
-				break
+			if line == nil {
+				open = false
 			} else if _, err := w.Write(line); err != nil {
 				l.drop()
 			}
