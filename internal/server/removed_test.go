@@ -33,7 +33,7 @@ func (l *locked) replaceFirstAfter(started func()) (d *member) {
 	must(t, err)
 	d.start()
 	eventually(t, "a is replaced", func() bool {
-		progress, err := command.FollowChange(t.Context(), change)
+		progress, err := command.ChangeMembers(t.Context(), change)
 		must(t, err)
 		return progress.Done
 	})
