@@ -74,8 +74,13 @@ func objectionToLoss(ctx context.Context, n *node.Node, ids []uint32) UpkeepResu
 		return names
 	}
 	for began, agreed := time.Now(), false; ; {
+		asked := time.Now()
 		said := n.Upkeep().Inquire(ctx, ids)
 		if len(said.Answering) > 0 {
+			// If some node was silent, this may be only the link to a machine that has just lost its power.
+			if agreed = false; time.Since(asked) >= mesh.RPCTimeout && time.Since(began) < 4*mesh.RPCTimeout {
+				continue
+			}
 			return stillAnswer(namesOf(said.Answering))
 		} else if said.Agreed && agreed {
 			return UpkeepResult{}
