@@ -354,6 +354,68 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [One large frame broke a slow link](bug-slow-frame-broke-its-link.md)
 - [A damaged length left a link up but deaf](bug-false-length-left-a-link-deaf.md)
 
+Found in release 0.2.0:
+
+- [A count that was wrong or stale permitted a deletion](bug-a-count-permitted-a-deletion.md)
+- [A retention rule took a month and an id for a date](bug-a-month-and-an-id-passed-for-a-date.md)
+- [A replay hid a shipment from the feed, and an erasure blanked live names](bug-a-replay-hid-a-shipment.md)
+- [A rule that was resumed changed its notation](bug-a-resumed-rule-changed-its-notation.md)
+- [A slip in an access file granted every slot](bug-access-file-was-half-obeyed.md)
+- [Audit lines vanished on a full disk](bug-audit-lines-vanished.md)
+- [A backup lacked a seal that was being counted](bug-backup-lacked-a-seal-under-way.md)
+- [A backup stated too late a time after its machine was suspended](bug-backup-time-after-a-suspension.md)
+- [A running backup vouched for a folder that had lost segments](bug-backup-vouched-for-a-gutted-folder.md)
+- [A backup's folder was judged by its segments' numbers](bug-backup-went-by-segment-numbers.md)
+- [A blocked standard error stopped a backup and a watch](bug-blocked-log-stopped-commands.md)
+- [One request's body got later requests refused](bug-body-spoiled-the-next-request.md)
+- [Bursts within the rate limit lost their connection](bug-bursts-were-taken-for-a-flood.md)
+- [The chart's sidecars believed a revoked node](bug-chart-gave-sidecars-no-revocations.md)
+- [Clients ignored a revocation that was indented](bug-clients-ignored-a-revocation.md)
+- [`?dry_run=true` removed a node](bug-commands-ignored-arguments.md)
+- [The documented copy spread a cut segment](bug-copy-spread-a-cut-segment.md)
+- [A slot decided part of a value behind HAProxy](bug-cut-value-behind-haproxy.md)
+- [Behind HAProxy, the waits of departed callers stayed](bug-departed-waits-behind-haproxy.md)
+- [Values that were reported as erased stayed on disks](bug-erased-values-stayed-on-disks.md)
+- [An export of a cluster that was not upgraded yet disowned every winner](bug-export-disowned-old-winners.md)
+- [An export replaced a link, a pipe or a device](bug-export-replaced-a-link.md)
+- [An export with gaps replaced a whole one](bug-export-with-gaps-replaced-a-whole-one.md)
+- [An open feed went on with a node that was revoked](bug-feed-believed-a-revoked-node.md)
+- [A watch from now skipped decisions, or gave all the old ones](bug-from-now.md)
+- [A batch of the Go client gave up among retired slots](bug-go-batch-gave-up-among-retired-slots.md)
+- [A Go client with few connections stayed with two frozen nodes](bug-go-client-with-few-connections-stays-with-frozen-nodes.md)
+- [Waits of the Go client were repeated without a pause](bug-go-waits-that-are-shed-spin.md)
+- [A watch of the Go client took every descriptor in an outage](bug-go-watch-takes-every-descriptor.md)
+- [An identity inherited the win of an old key that begins with its name](bug-identity-inherited-an-old-win.md)
+- [An import advised a `--skip` that lost decisions](bug-import-advised-a-skip.md)
+- [An import replaced half a UTF-16 character](bug-import-replaced-half-a-character.md)
+- [An import without a header sealed and retired too much](bug-import-without-a-header-sealed-and-retired.md)
+- [Checking a large batch stopped the renewals of `once`](bug-large-batch-stopped-renewals.md)
+- [Large headers ended other callers' calls behind HAProxy](bug-large-headers-ended-a-shared-connection.md)
+- [Late, lone and waiting orders undid later ones](bug-late-orders-undid-later-ones.md)
+- [Listings evaded the rate limit](bug-listings-evaded-the-rate-limit.md)
+- [One long key made every backup unrestorable](bug-long-key-stopped-restores.md)
+- [`node lost` ended nodes that were voting](bug-lost-took-nodes-that-voted.md)
+- [The Node package crashed its process](bug-node-package-crashes-its-process.md)
+- [A Node program could not exit beside a dead machine](bug-node-program-could-not-exit.md)
+- [A catch-up believed old pages, and a slot had two winners](bug-old-pages-gave-two-winners.md)
+- [`once list` left out open runs](bug-once-list-misses-an-open-run.md)
+- [A live owner of `once` lost its claim to its own program's other work](bug-once-renewals-wait-for-other-work.md)
+- [`once` said "sealed" after a run that had paid](bug-once-says-sealed-after-a-run-that-paid.md)
+- [One node without a new token ended listings and watches](bug-one-node-ended-listings-and-watches.md)
+- [A paced batch entered a closed cluster](bug-paced-batch-entered-a-closed-cluster.md)
+- [Feeds between polls took a node to 3 GiB](bug-polled-feeds-took-uncounted-memory.md)
+- [The proxy ignored `Verdict-Identity`](bug-proxy-ignored-the-meant-identity.md)
+- [The proxy was unready at random beside a stopped group](bug-proxy-was-unready-beside-a-stopped-group.md)
+- [A Python worker hung if it got an ancestor's process id](bug-python-hangs-when-a-process-id-comes-again.md)
+- [Some rejections named no cluster](bug-rejections-named-no-cluster.md)
+- [A revoked administrator's import was carried out](bug-revoked-administrator-still-imported.md)
+- [A revoked certificate came back with another fingerprint](bug-revoked-fingerprint-came-back.md)
+- [A revoked intermediate was passed over](bug-revoked-intermediate-was-passed-over.md)
+- [A salvage loses a decision whose vote is damaged](bug-salvage-of-a-damaged-vote.md)
+- [The store trusted paths](bug-the-store-trusted-paths.md)
+- [A watch and a listing stayed with a node that was cut off](bug-watch-and-list-stay-with-a-cut-off-node.md)
+- [`verdict watch` skipped decisions in sockets, after torn lines, and with an emptied cursor file](bug-watch-output.md)
+
 ## Words
 
 | word | means |
