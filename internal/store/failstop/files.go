@@ -43,8 +43,12 @@ func SyncDir(fs vfs.FS, path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// Note leaves an empty file in the database at path, for the next Open.
+// Note leaves an empty file in the database at path, for the next Open. One that is there stays: Create would remove it first, and a
+// kill could then lose it.
 func Note(disk vfs.FS, path, name string) error {
+	if _, err := disk.Stat(disk.PathJoin(path, name)); err == nil {
+		return SyncDir(disk, path)
+	}
 	note, err := disk.Create(disk.PathJoin(path, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
