@@ -415,6 +415,12 @@ Found in release 0.2.0:
 - [The store trusted paths](bug-the-store-trusted-paths.md)
 - [A watch and a listing stayed with a node that was cut off](bug-watch-and-list-stay-with-a-cut-off-node.md)
 - [`verdict watch` skipped decisions in sockets, after torn lines, and with an emptied cursor file](bug-watch-output.md)
+- [A `recover apply` that was killed twice forgot that it had begun](bug-killed-apply-lost-its-note.md)
+- [The planner looped for ever](bug-planner-never-ended.md)
+- [The map got eight versions a second, and no seat moved](bug-map-changed-for-ever.md)
+- [A zone held a majority in the middle of a plan](bug-zone-majority-midway.md)
+- [Healing left a zone a majority for good](bug-makeshift-plan-stayed.md)
+- [A free spare was never used](bug-dead-spare-still-covered.md)
 
 ## Words
 

@@ -96,9 +96,11 @@ func (m *Map) Heal(found Findings) (_ Decision, stuck []uint32) {
 }
 
 // spareFor returns the index of a spare that can take the seats which a node has in these groups, or -1. One of the node's own zone is best.
-// A node gets a further spare only if those that cover for it are full.
+// A node gets a further spare only if those that cover for it are full, or are away and have no seat to pass on.
 func (m *Map) spareFor(nodes []Node, dead Node, groups []uint32, found Findings) int {
-	covers := func(n Node) bool { return n.Covers == dead.ID && !found.Full[n.ID] }
+	covers := func(n Node) bool {
+		return n.Covers == dead.ID && !found.Full[n.ID] && (!n.Away || m.Held()[n.ID] > 0)
+	}
 	if len(groups) == 0 || dead.inReserve() || slices.ContainsFunc(nodes, covers) {
 		return -1
 	}

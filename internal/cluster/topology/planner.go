@@ -13,7 +13,7 @@ import (
 //
 // Each move serves one of these goals, in order of priority: to empty a node that is to have no seats, to give a home zone a
 // seat in a group, to keep a zone from holding too many seats of a group, and to bring each node to its quota (balance.go). No move
-// harms an earlier goal, so plans cannot undo each other, and every change comes to an end.
+// harms an earlier goal, so plans cannot undo each other, and every change comes to an end. cost.go measures the goals.
 type planner struct {
 	m      *Map
 	target [][]uint32 // by group and seat
@@ -57,6 +57,7 @@ func (m *Map) Plan(d Decision, down map[uint32]bool) (Decision, error) {
 	if p.plan(); d.gathers {
 		p.gather()
 	}
+	p.pairZones(d.Full)
 	d.Steps = slices.Concat(d.Steps, p.steps())
 	return d, nil
 }
@@ -110,36 +111,47 @@ func (p *planner) release(d Decision) {
 	}
 }
 
+// plan makes rounds of moves for as long as they lower the cost, so it ends on every map.
 func (p *planner) plan() {
-	for before := -1; before < p.made; {
-		before = p.made
-		p.balance()
-		for group, holders := range p.target {
-			for seat := range holders {
-				if p.vacates(holders[seat]) {
-					p.vacate(group, seat)
-				}
-			}
-			p.seatHomeZone(group)
-			p.spread(group)
+	for was := p.cost(); ; {
+		p.round()
+		now := p.cost()
+		if !now.below(was) {
+			return
 		}
-		if before == p.made {
-			p.relay(true)
-		}
-		if before == p.made {
-			p.trade()
-		}
-		if before == p.made {
-			p.relay(false)
-		}
+		was = now
 	}
 }
 
-// Unblock returns the steps that drop each learner which cannot copy a majority while these nodes are down, and could
-// if it took the seat of one of them. The next plan gives it such a seat. Say that a group is on a, b and c, and that c is dead:
-// a new node cannot take the seat of a, since it would have to copy b and c.
-func (m *Map) Unblock(down map[uint32]bool) (steps []Step) {
-	p := newPlanner(m, down)
+func (p *planner) round() {
+	before := p.made
+	p.balance()
+	for group, holders := range p.target {
+		for seat := range holders {
+			if p.vacates(holders[seat]) {
+				p.vacate(group, seat)
+			}
+		}
+		p.seatHomeZone(group)
+		p.spread(group)
+	}
+	if before == p.made {
+		p.relay(true)
+	}
+	if before == p.made {
+		p.trade()
+	}
+	if before == p.made {
+		p.relay(false)
+	}
+}
+
+// Unblock returns the steps that drop each learner which cannot copy a majority while the lasting nodes are down, if the next
+// plan would then give it the seat of one of them. Say that a group is on a, b and c, and that c is dead:
+// a new node cannot take the seat of a, since it would have to copy b and c. Down is as for that plan.
+func (m *Map) Unblock(lasting, down map[uint32]bool) []Step {
+	p := newPlanner(m, lasting)
+	var drops []Step
 	for group, seats := range m.Groups {
 		stranded := false
 		for i := range seats {
@@ -147,11 +159,29 @@ func (m *Map) Unblock(down map[uint32]bool) (steps []Step) {
 		}
 		for i, s := range seats {
 			if s.Learner.Node != 0 && !p.vacates(s.Node) && stranded && !p.canCopy(group, i) {
-				steps = append(steps, Step{uint32(group), moves.Step{Kind: moves.Drop, Seat: paxos.Seat(i), Node: s.Learner.Node}})
+				drops = append(drops, Step{uint32(group), moves.Step{Kind: moves.Drop, Seat: paxos.Seat(i), Node: s.Learner.Node}})
 			}
 		}
 	}
-	return steps
+	// A drop that is left out changes the plan for the others.
+	for tried := 0; len(drops) != tried && len(drops) > 0; {
+		tried = len(drops)
+		after, _ := m.Plan(Decision{Steps: drops}, down) // a plan that fails enrols nobody
+		freed := map[[2]uint32]bool{}
+		for _, s := range after.Steps {
+			if s.Kind == moves.Enrol && p.canCopy(int(s.Group), int(s.Seat)) {
+				freed[[2]uint32{s.Group, s.Node}] = true
+			}
+		}
+		drops = slices.DeleteFunc(drops, func(drop Step) bool { return !freed[[2]uint32{drop.Group, drop.Node}] })
+	}
+	return drops
+}
+
+// Settled reports whether a plan would leave the map as it is, if every node were up.
+func (m *Map) Settled() bool {
+	d, err := m.Plan(Decision{}, nil)
+	return err == nil && len(d.Steps) == 0
 }
 
 // othersUp counts the other seats of a group that have a holder which is up.
@@ -220,20 +250,35 @@ func (p *planner) crowded(group, seat int) bool {
 // was to take another seat of the group, from a holder that can as well keep it, or whose seat cannot move before this one.
 func (p *planner) vacate(group, seat int) {
 	allowed := func(m move) bool { return p.possible(m) && (!p.down[m.to] || p.nodes[p.target[group][seat]].Leaving) }
-	if m, ok := p.best(group, seat, allowed); !ok || p.down[m.to] {
-		for i, s := range p.m.Groups[group] {
-			waits := !p.canCopy(group, i) && p.canCopy(group, seat) && !p.down[p.target[group][i]] && !s.Moving()
-			keeper := s.Node
-			if p.stalled(group, i) && p.canCopy(group, seat) {
-				keeper = s.From // which frees the new holder
+	m, ok := p.best(group, seat, allowed)
+	if !ok || p.down[m.to] {
+		made, was := p.made, slices.Clone(p.target[group])
+		p.free(group, seat)
+		if freed, found := p.best(group, seat, allowed); found && (!ok || !p.down[freed.to]) {
+			m, ok = freed, true
+		} else { // in vain
+			for i, node := range was {
+				p.make(move{group, i, node})
 			}
-			if (!p.vacates(s.Node) || waits) && p.target[group][i] != keeper {
-				p.make(move{group, i, keeper})
-			}
+			p.made = made
 		}
 	}
-	if m, ok := p.best(group, seat, allowed); ok {
+	if ok {
 		p.make(m)
+	}
+}
+
+// free leaves the other seats of a group with their holders where it can, so that one of their learners may take this seat.
+func (p *planner) free(group, seat int) {
+	for i, s := range p.m.Groups[group] {
+		waits := !p.canCopy(group, i) && p.canCopy(group, seat) && !p.down[p.target[group][i]] && !s.Moving()
+		keeper := s.Node
+		if p.stalled(group, i) && p.canCopy(group, seat) {
+			keeper = s.From // which frees the new holder
+		}
+		if (!p.vacates(s.Node) || waits) && p.target[group][i] != keeper {
+			p.make(move{group, i, keeper})
+		}
 	}
 }
 
@@ -294,6 +339,7 @@ func (p *planner) seatHomeZone(group int) {
 		p.make(slices.MinFunc(choices, func(a, b move) int {
 			return cmp.Or(
 				falseFirst(p.down[a.to], p.down[b.to]),
+				falseFirst(!p.canCopy(group, a.seat), !p.canCopy(group, b.seat)),
 				cmp.Compare(p.surplus(a.to), p.surplus(b.to)),
 				cmp.Compare(p.surplus(seats[b.seat]), p.surplus(seats[a.seat])),
 				p.compareTies(a, b),

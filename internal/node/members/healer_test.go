@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
@@ -88,13 +89,14 @@ func TestNewNodesThatHaveYetToStartHideNoOutage(t *testing.T) {
 type deadNetwork struct {
 	mesh.FailureDetector
 	mesh.OutboxNetwork
-	asked sync.Map
+	asked   sync.Map
+	seemsUp bool
 }
 
 func (n *deadNetwork) Send(to uint32, _ peer.Lane, _ []byte) { n.asked.Store(to, true) }
 func (*deadNetwork) Flush(uint32)                            {}
 func (*deadNetwork) Nearest() time.Duration                  { return 0 }
-func (*deadNetwork) Up(uint32) bool                          { return false }
+func (n *deadNetwork) Up(uint32) bool                        { return n.seemsUp }
 
 func (n *deadNetwork) firstNodeOf(t *testing.T, layout *topology.Map) *Changer {
 	m := mesh.New(t.Context(), layout.Nodes[0], nil, slog.New(slog.DiscardHandler))
@@ -102,23 +104,39 @@ func (n *deadNetwork) firstNodeOf(t *testing.T, layout *topology.Map) *Changer {
 	m.Outbox.Connect(n)
 	close(m.Started)
 	keeper := gossip.New(m, layout, nil)
+	confirmation := wire.NewReader(wire.AppendString(wire.AppendUint(nil, uint64(layout.Version)), string(layout.Marshal())))
+	if err := keeper.ReceiveMap(&confirmation); err != nil {
+		t.Fatal(err)
+	}
 	return New(m, keeper, host.New(m, keeper, host.Config{Metrics: prometheus.NewRegistry()}))
 }
 
 func TestALearnerIsDroppedForADeadNodesSeatOnlyIfItGetsThatSeat(t *testing.T) {
+	founded, _, err1 := topology.New(inThreeZones(3), 6)
+	d, err2 := founded.Plan(topology.Decision{Nodes: []topology.Node{{ID: 4, Name: "new", Address: "new:1"}}}, nil)
+	layout, err3 := founded.Apply(d)
+	if err := errors.Join(err1, err2, err3); err != nil {
+		t.Fatal(err)
+	}
+	for _, thirdDown := range []bool{false, true} {
+		if drops := layout.Unblock(map[uint32]bool{2: true}, map[uint32]bool{2: true, 3: thirdDown}); len(drops) > 0 == thirdDown {
+			t.Errorf("with the third node down (%v) it drops %v", thirdDown, drops)
+		}
+	}
+}
+
+// Nothing tells a steward that has just started what its last plan had to do without.
+func TestAStewardLooksAgainAtAMapThatCouldBeBetter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		founded, _, err1 := topology.New(inThreeZones(3), 6)
-		d, err2 := founded.Plan(topology.Decision{Nodes: []topology.Node{{ID: 4, Name: "new", Address: "new:1"}}}, nil)
-		layout, err3 := founded.Apply(d)
-		if err := errors.Join(err1, err2, err3); err != nil {
+		unplanned, err := sixNodes(t).Apply(topology.Decision{Nodes: inThreeZones(7)[6:]})
+		if err != nil {
 			t.Fatal(err)
 		}
-		for third, want := range map[condition]bool{sound: true, silent: false} {
-			heard := newSurvey()
-			heard.nodes = map[uint32]condition{1: sound, 2: silent, 3: third, 4: sound}
-			if drops := new(deadNetwork).firstNodeOf(t, layout).unblock(t.Context(), layout, map[uint32]bool{2: true}, heard); len(drops) > 0 != want {
-				t.Errorf("with the third node in condition %d it drops %v", third, drops)
-			}
+		network := &deadNetwork{seemsUp: true}
+		go network.firstNodeOf(t, unplanned).Run(t.Context())
+		time.Sleep(3 * reviewEvery)
+		if _, asked := network.asked.Load(uint32(7)); !asked {
+			t.Error("the node without a seat was never asked whether it is up")
 		}
 	})
 }

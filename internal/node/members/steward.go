@@ -22,6 +22,9 @@ const (
 	// stewardPoll is how often the first steward asks, and deputyPoll how often each other does.
 	stewardPoll = 100 * time.Millisecond
 	deputyPoll  = time.Second
+	// reviewEvery is how often a steward compares the map with what it should be. No event need show that a better plan has
+	// become possible: a disk gets room, or the steward that knew has restarted.
+	reviewEvery = 10 * time.Second
 )
 
 // Run does this node's part in healing, and a steward's work whenever it is one, until ctx ends.
@@ -33,6 +36,8 @@ func (c *Changer) Run(ctx context.Context) {
 
 	var s steward
 	var poll <-chan time.Time
+	review := time.NewTicker(reviewEvery)
+	defer review.Stop()
 	for {
 		layout := c.maps.Map()
 		if pause, due := c.pause(layout, &s); !due {
@@ -51,6 +56,9 @@ func (c *Changer) Run(ctx context.Context) {
 		case <-c.replan:
 			s.planned, s.wary = nil, true
 			continue
+		case <-review.C:
+			signal(c.replan)
+			continue
 		case <-poll:
 			poll = nil
 		}
@@ -64,9 +72,17 @@ func (c *Changer) Run(ctx context.Context) {
 // steward is what a steward remembers, to spare itself needless plans.
 type steward struct {
 	planned *topology.Map // the last map that called for no learner, since a node last went down or came back
-	wary    bool          // a node has done so since the last step
-	// makeshift is set if the last plan had to do without some node, so that a better one may be possible once it is back.
-	makeshift bool
+	wary    bool          // a node has done so since the last step, or a review is due
+	judged  *topology.Map // the last map that was found settled, or not
+	settled bool
+}
+
+// mayImprove reports whether the map lacks something that a plan could give it, were every node up.
+func (s *steward) mayImprove(layout *topology.Map) bool {
+	if layout != s.judged {
+		s.judged, s.settled = layout, layout.Version == 0 || layout.Settled() // see hasFormed
+	}
+	return !s.settled
 }
 
 // rest keeps a steward from filling the log while the control group refuses.
@@ -83,7 +99,7 @@ func (c *Changer) pause(layout *topology.Map, s *steward) (time.Duration, bool) 
 	if !c.isSteward(layout) || !layout.TakesSteps() {
 		return 0, false
 	}
-	if !layout.Moving() && (!s.wary || !s.makeshift && c.Healing().Seats == 0) {
+	if !layout.Moving() && (!s.wary || c.Healing().Seats == 0 && !s.mayImprove(layout)) {
 		return 0, false
 	}
 	if c.isFirstSteward(layout) {
@@ -120,13 +136,13 @@ func (c *Changer) step(ctx context.Context, layout *topology.Map, s *steward) er
 	}
 	if lasting := c.healer.downFor(lastingAfter); len(due.Steps) == 0 && len(lasting) > 0 {
 		maps.DeleteFunc(lasting, func(id uint32, _ bool) bool { return heard.nodes[id] == sound })
-		due.Steps = c.unblock(ctx, layout, lasting, heard)
+		due.Steps = layout.Unblock(lasting, heard.away())
 	}
 	due, err := c.plan(ctx, layout, due, heard)
 	if err != nil {
 		return err
 	}
-	if s.makeshift = len(heard.away()) > 0; len(due.Steps) == 0 {
+	if len(due.Steps) == 0 {
 		// An empty decision serves only to drop a leaving node that has nothing left to hand over.
 		if next, err := layout.Apply(due); err != nil || len(next.Nodes) == len(layout.Nodes) {
 			s.planned = layout
@@ -135,19 +151,6 @@ func (c *Changer) step(ctx context.Context, layout *topology.Map, s *steward) er
 	}
 	due, _ = due.Trimmed()
 	return c.maps.Propose(ctx, layout, due)
-}
-
-// unblock returns the steps of [topology.Map.Unblock] for the learners that would get another seat. A new node that was left
-// with none would pass for one whose add is done.
-func (c *Changer) unblock(ctx context.Context, layout *topology.Map, down map[uint32]bool, heard *survey) []topology.Step {
-	drops := layout.Unblock(down)
-	if len(drops) == 0 {
-		return nil
-	}
-	after, _ := c.plan(ctx, layout, topology.Decision{Steps: drops}, heard) // a plan that fails enrols nobody
-	return slices.DeleteFunc(slices.Clone(drops), func(drop topology.Step) bool {
-		return !slices.ContainsFunc(after.Steps, func(s topology.Step) bool { return s.Kind == moves.Enrol && s.Node == drop.Node })
-	})
 }
 
 func witnessesOf(layout *topology.Map) (nodes []uint32) {
