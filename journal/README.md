@@ -411,6 +411,9 @@ Found in release 0.2.0:
 - [A revoked administrator's import was carried out](bug-revoked-administrator-still-imported.md)
 - [A revoked certificate came back with another fingerprint](bug-revoked-fingerprint-came-back.md)
 - [A revoked intermediate was passed over](bug-revoked-intermediate-was-passed-over.md)
+- [`recover plan` advised leaving out the only disks with data](bug-plan-advised-dropping-the-only-data.md)
+- [An abandoned plan defeated `--seal-later`](bug-abandoned-plan-kept-its-seals.md)
+- [Step 8 of the upgrade from 0.1.0 founded the cluster again](bug-upgrade-founded-the-cluster-again.md)
 - [A salvage loses a decision whose vote is damaged](bug-salvage-of-a-damaged-vote.md)
 - [The store trusted paths](bug-the-store-trusted-paths.md)
 - [A watch and a listing stayed with a node that was cut off](bug-watch-and-list-stay-with-a-cut-off-node.md)

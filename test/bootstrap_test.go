@@ -192,3 +192,15 @@ func TestAClusterFileWithATimeInItsIDAndAFoundingLineIsStillRead(t *testing.T) {
 	c.do("start", 0, 1, 2)
 	c.awaitRefusal(0, waitsForBootstrap)
 }
+
+// Such a cluster has run, and has no record. Its volumes are not mounted, and it never had lasting counters.
+func TestBootstrapDoesNotFoundAClusterOfTheFirstReleaseAgain(t *testing.T) {
+	t.Parallel()
+	c := adopt(t, localtest.New(t, local.Config{Nodes: 3, Groups: 2}))
+	file, err := os.ReadFile(c.File)
+	c.check(err)
+	c.check(os.WriteFile(c.File, regexp.MustCompile(`format: \d+`).ReplaceAll(file, []byte("format: 1")), 0o600))
+	c.do("start", 0, 1, 2)
+	c.bootstrap(1, "founded it by themselves. Check each node's --data")
+	c.awaitRefusal(0, waitsForBootstrap)
+}

@@ -149,6 +149,8 @@ func (f *founding) survey(ctx context.Context) error {
 		f.used = "the cluster has already decided a later map than its first"
 	} else if f.RecordOnly {
 		f.used = "the cluster is known to have run"
+	} else if !f.Map.TakesSteps() {
+		f.used = "its cluster file is from a release whose nodes founded it by themselves"
 	}
 	for i, n := range nodes {
 		report, err := reports[i], errs[i]

@@ -64,7 +64,7 @@ func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (appl
 		return false, err
 	}
 	w := &writer{db: db, survives: p.Disks[i].Groups, found: map[uint32]Records{}}
-	if err = errors.Join(p.Disks[i].noteResumed(db, p.From), w.salvage(ctx, dir)); err == nil {
+	if err = errors.Join(p.Disks[i].noteResumed(db, p.From), p.Disks[i].unseal(db), w.salvage(ctx, dir)); err == nil {
 		err = p.write(w, layout, self.ID)
 	}
 	if err := errors.Join(err, db.Close()); err != nil {
@@ -114,6 +114,15 @@ func (d Disk) noteResumed(db *store.Store, from string) error {
 		list = wire.AppendUint(list, uint64(group))
 	}
 	return db.SetMeta(resumedKey+from, list)
+}
+
+func (d Disk) unseal(db *store.Store) error {
+	for _, group := range d.Unsealed {
+		if err := db.Group(group).Discard(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // write commits what is left to do after the salvage.

@@ -44,6 +44,8 @@ type Disk struct {
 	Salvaged int `json:"salvaged,omitempty"`
 	// Resumed are those of Groups in which it may have voted under an abandoned plan.
 	Resumed []uint32 `json:"resumed,omitempty"`
+	// Unsealed are the groups in which it has no record, and drops the seals that an abandoned plan may have given it.
+	Unsealed []uint32 `json:"unsealed,omitempty"`
 }
 
 // Choices are what an operator adds to the surveys.
@@ -61,6 +63,9 @@ type Choices struct {
 // NewPlan plans the recovery of the cluster that file describes. Each call draws another id.
 func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Report, error) {
 	surveys = slices.SortedFunc(slices.Values(surveys), func(a, b *Survey) int { return strings.Compare(a.Node, b.Node) })
+	for i, s := range surveys {
+		surveys[i] = s.seenFrom(file.Cluster.String(), surveys)
+	}
 	if err := checkHistories(file.Cluster.String(), surveys); err != nil {
 		return nil, nil, err
 	}
@@ -104,7 +109,7 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 }
 
 func (p *Plan) diskOf(s *Survey) Disk {
-	d := Disk{Node: s.Node, State: s.State}
+	d := Disk{Node: s.Node, State: s.State, Unsealed: s.unsealed}
 	_, d.Salvaged = s.total()
 	for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
 		if s.Groups[group].empty() {
@@ -122,39 +127,6 @@ func (p *Plan) Answers(file *topology.Map, nodes []string, choices Choices) bool
 	return p.From == file.Cluster.String() && slices.Equal(p.Choices.Addresses, choices.Addresses) && slices.Equal(p.Choices.Keep, choices.Keep) &&
 		p.Choices.SealLater == choices.SealLater &&
 		slices.EqualFunc(p.Disks, slices.Sorted(slices.Values(nodes)), func(d Disk, name string) bool { return d.Node == name })
-}
-
-// checkHistories requires that all records of each group come from one history, since the ballots of two cannot be compared.
-//
-// A directory that took an abandoned plan has another id, but holds just what the old cluster left of each group in which
-// it has not voted. Say that d took a plan and started, and e refused it. Then d waits in every group of which e had records,
-// and votes only in the rest, so a new plan can take both.
-func checkHistories(id string, surveys []*Survey) error {
-	for _, s := range surveys {
-		if s.Owner.Cluster == "" || s.Owner.Cluster == id {
-			continue
-		}
-		belongs := fmt.Sprintf("the directory of %s belongs to cluster %s, and the cluster file to %s", s.Node, s.Owner.Cluster, id)
-		others := slices.DeleteFunc(slices.Clone(surveys), func(o *Survey) bool { return o.Owner.Cluster == "" || o.Owner.Cluster == s.Owner.Cluster })
-		if s.RecoveredFrom != id {
-			for _, o := range others {
-				if from := o.RecoveredFrom; from != "" && (from == s.Owner.Cluster || from == s.RecoveredFrom) {
-					return fmt.Errorf("%s: a plan was applied to some directories only, so use the file of the cluster before it, %s", belongs, from)
-				}
-			}
-			return fmt.Errorf("%s: use the newest cluster file, and survey an empty directory in place of any other cluster's", belongs)
-		}
-		for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
-			held, rival := s.Groups[group], slices.IndexFunc(others, func(o *Survey) bool { return !o.Groups[group].empty() })
-			if held.Resumed && len(others) == 0 {
-				return fmt.Errorf("%s: use the newest cluster file", belongs)
-			} else if held.Resumed && !held.empty() && rival >= 0 {
-				return fmt.Errorf("%s. It may have voted in group %d without the records of %s, which can no longer be merged: "+
-					"use the newest cluster file, and survey an empty directory for %[3]s", belongs, group, others[rival].Node)
-			}
-		}
-	}
-	return nil
 }
 
 // newestMap returns the newest of the file and the stored maps, and the greatest version that anything has a trace of.

@@ -55,6 +55,7 @@ type Survey struct {
 	markers    *seal.Markers
 	mapVersion uint32
 	logs       admin.LongLogs
+	unsealed   []uint32 // see seenFrom
 }
 
 // Holdings is what one directory has of one group.
