@@ -589,6 +589,7 @@ paths:
       description: |
         For a cluster from `verdict init --for-restore`. `verdict restore` sends the stages `loading` and `whole`.
         `verdict open` sends `{"stage": "opened"}`, which is refused before `whole`, and cannot be undone.
+        That also opens a recovered cluster to the callers that do not name it.
       requestBody:
         required: true
         content:
@@ -848,9 +849,9 @@ components:
   schemas:
     Restore:
       type: object
-      required: [stage]
       properties:
-        stage: {type: string, enum: [loading, whole, opened]}
+        stage: {type: string, enum: [loading, whole, opened], description: A request must have it.}
+        recovery: {type: string, enum: [closed, closed with gaps, opened], readOnly: true, description: Only a recovered cluster has it.}
         source: {type: string, description: The id of the cluster that was backed up.}
         loaded: {type: string, description: What a later run of the restore may skip.}
         complete: {type: string, format: date-time, description: Decisions made after this time may be missing.}
@@ -939,6 +940,7 @@ components:
       properties:
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
         under_way: {type: array, items: {type: object}}
+        inherited: {type: array, items: {type: object}, description: "The spans that a recovery has sealed, and of which no receipt is left."}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
     BatchCall:
       type: object

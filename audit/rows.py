@@ -128,7 +128,7 @@ ROWS = {
     95: "(the figures need the machines that they name)",
     96: "bootstrap, Known:ABootstrapWithoutItsRecord, TestAnInterruptedBootstrap",
     97: "recovery-under-load.all:a recovery, recovery-under-load.all:an apply, TestAPlanReportsADecisionWhoseVote, Known:ASalvageLosesADecision, (damaged disks, and the report of groups)",
-    98: "recovery-under-load.all:the new id, Known:AMachineThatIsPutBackWhole, Known:PlainHTTPReaches",
+    98: "recovery-under-load.all:the new id, Known:AMachineThatIsPutBackWhole, TestARecoveredClusterAnswersOnly",
     99: "spare-machine.all:spare, spare-machine.all:same value, spare-machine.all:one proposal wins, spare-machine.all:linearizable, (--trust-disk)",
     100: "twins",
     101: "lasting-counter",

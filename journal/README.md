@@ -414,6 +414,9 @@ Found in release 0.2.0:
 - [`recover plan` advised leaving out the only disks with data](bug-plan-advised-dropping-the-only-data.md)
 - [An abandoned plan defeated `--seal-later`](bug-abandoned-plan-kept-its-seals.md)
 - [Step 8 of the upgrade from 0.1.0 founded the cluster again](bug-upgrade-founded-the-cluster-again.md)
+- [Callers of the old cluster reached a recovered one](bug-old-callers-reached-a-recovered-cluster.md)
+- [A recovery's bridges displaced records that an export held](bug-bridges-displaced-exported-records.md)
+- [A recovered cluster exported the wrong seals](bug-recovered-cluster-exported-the-wrong-seals.md)
 - [A salvage loses a decision whose vote is damaged](bug-salvage-of-a-damaged-vote.md)
 - [The store trusted paths](bug-the-store-trusted-paths.md)
 - [A watch and a listing stayed with a node that was cut off](bug-watch-and-list-stay-with-a-cut-off-node.md)

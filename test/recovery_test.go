@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -21,9 +25,9 @@ func (c *cluster) newClient() *client.Client {
 }
 
 // recoverWithLoss recovers a stopped cluster that has lost most of its disks, and starts it.
-func (c *cluster) recoverWithLoss() {
+func (c *cluster) recoverWithLoss(flags ...string) {
 	out := c.t.TempDir()
-	args := []string{"recover", "--cluster", c.File, "--yes", "--out", out}
+	args := append([]string{"recover", "--cluster", c.File, "--yes", "--out", out}, flags...)
 	for _, n := range c.Nodes {
 		c.check(os.MkdirAll(n.Data, 0o700))
 		args = append(args, n.Name+"="+n.Data)
@@ -85,4 +89,107 @@ func TestOnceDoesNotRunAgainAfterARecoveryHasLostSixteenSlotsInARow(t *testing.T
 	_, err = caller.Read(ctx, fmt.Sprint(name(16), "/once/", slots-1))
 	c.check(err)
 	c.check(again(16))
+}
+
+func (c *cluster) output(args ...string) string {
+	c.t.Helper()
+	out, err := c.verdict(args...)
+	c.check(err)
+	return string(out)
+}
+
+func (c *cluster) exportToFile() string {
+	file := filepath.Join(c.t.TempDir(), "export")
+	c.output("export", "--output", file)
+	return file
+}
+
+func TestARecoveredClusterAnswersOnlyCallersThatNameItUntilItIsOpened(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
+	c.do("stop", 2)
+	c.expect(0, proposal("payment", "capture"), http.StatusCreated, "capture")
+	export := c.exportToFile()
+	c.do("kill", 0, 1)
+	for range 2 { // a further recovery closes it again
+		c.do("wipe", 0, 1)
+		c.recoverWithLoss()
+		for node := range c.Nodes {
+			c.awaitRefusal(node, "verdict open")
+		}
+		_, err := c.newClient().Propose(t.Context(), "new", []byte("v"))
+		c.check(err)
+		if status, _ := c.verdict("status"); !strings.Contains(string(status), "until 'verdict open'") {
+			t.Errorf("the status hides that callers are refused:\n%s", status)
+		}
+		c.output("import", export)
+		c.output("open")
+		c.output("open")
+		for node := range c.Nodes {
+			c.expect(node, proposal("payment", "refund"), http.StatusOK, "capture")
+		}
+		c.do("kill", 0, 1, 2)
+	}
+}
+
+func TestARecoveryBridgesOnlyTheGapsThatAnImportHasLeft(t *testing.T) {
+	t.Parallel()
+	const claim, result = "once/2 claim 0 1\n", "once/2 result 0 1\npaid"
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
+	c.do("kill", 0)
+	for _, name := range []string{"exported", "sealed", "opened"} {
+		c.expect(2, proposal(name+"/once/17", result), http.StatusCreated, result)
+	}
+	c.startAll()
+	c.do("stop", 2)
+	c.expect(0, proposal("exported/once/1", claim), http.StatusCreated, claim)
+	export := filepath.Join(t.TempDir(), "export")
+	c.output("export", "--prefix", "exported/", "--output", export)
+	c.do("kill", 0, 1)
+	c.do("wipe", 0, 1)
+	c.recoverWithLoss()
+
+	c.output("import", export)
+	c.output("seal", "--yes", "sealed/")
+	c.output("open")
+	for name, want := range map[string]string{"exported": claim, "sealed": result, "opened": result} {
+		c.expect(0, read(name+"/once/1"), http.StatusOK, want)
+	}
+}
+
+// carriesSeal reports whether an export has a seal. A backup takes its seals from the same notes.
+func (c *cluster) carriesSeal() bool { return strings.Contains(c.output("export"), `{"sealed":`) }
+
+func TestARecoveredClusterExportsTheSealsWhoseReceiptsAreLost(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
+	layout, err := topology.Load(c.File)
+	c.check(err)
+	var stewards []int
+	for _, seat := range layout.Groups[topology.ControlGroup] {
+		stewards = append(stewards, int(seat.Node)-1)
+	}
+	c.do("kill", stewards[0]) // so that the seal needs the fourth node
+	c.output("seal", "--yes", "day/")
+	c.do("kill", slices.Delete([]int{0, 1, 2, 3}, stewards[0], stewards[0]+1)...)
+	c.do("wipe", stewards...)
+	if c.recoverWithLoss(); !c.carriesSeal() {
+		t.Error("every group has the seal, and a cluster that is restored from this one would not")
+	}
+}
+
+func TestARecoveredClusterExportsNoSealThatWaitsForAnImport(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
+	c.do("kill", 0)
+	c.output("seal", "--yes", "day/")
+	export := c.exportToFile()
+	c.do("kill", 1, 2)
+	c.do("wipe", 0, 1)
+	if c.recoverWithLoss("--seal-later"); c.carriesSeal() {
+		t.Error("a restore would seal the slots that have yet to be imported")
+	}
+	if c.output("import", export); !c.carriesSeal() {
+		t.Error("the imported seal is missing")
+	}
 }

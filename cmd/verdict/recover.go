@@ -236,6 +236,7 @@ func applyPlan(cmd *cobra.Command, plan *recovery.Plan, dirs []dataDir, planDir 
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), `The cluster's id is now %s, and its cluster file is %s.
 With TLS, issue new credentials: verdict certs --cluster %[2]s --dir NEW --like OLD
 Start every node with the new file, and then restart each client with the new id, or the new ca.pem and credential.
+Callers that name no cluster are refused until you run 'verdict open', which should follow any import.
 `, plan.To, filepath.Join(planDir, recovery.ClusterFile))
 	return err
 }

@@ -91,12 +91,13 @@ func newOpenCommand() *cobra.Command {
 	var o endpoints
 	cmd := &cobra.Command{
 		Use:   "open",
-		Short: "Let clients into a restored cluster, for good",
-		Long: `Let clients into a cluster whose 'verdict restore' has exited 0. That cannot be
+		Short: "Let clients into a restored or recovered cluster, for good",
+		Long: `Let clients into a cluster whose 'verdict restore' has exited 0. After 'verdict
+recover', it lets in the callers that do not name the cluster. That cannot be
 undone. It is safe to run again.
 
 First make sure that the old cluster has stopped for good, and 'verdict import'
-what your own records show it to have decided after the backup's last time.`,
+what an export or your own records show it to have decided, and this one lacks.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -25,6 +25,8 @@ type Books struct {
 	Rules    []books.Rule    `json:"rules,omitempty"`
 	UnderWay []books.Pending `json:"under_way,omitempty"`
 	Receipts []books.Receipt `json:"receipts"`
+	// Inherited has the spans that a recovery has sealed, and of which no receipt is left.
+	Inherited []stream.Span `json:"inherited,omitempty"`
 }
 
 // ReadBooks reads them from a majority of the control group.
@@ -34,7 +36,14 @@ func ReadBooks(ctx context.Context, k *books.Keeper) (Books, error) {
 		return Books{}, err
 	}
 	receipts, err := k.Receipts(ctx)
-	return Books{ledger.Rules, ledger.UnderWay, receipts}, err
+	if err != nil {
+		return Books{}, err
+	}
+	inherited, err := k.InheritedSeals(ctx)
+	inherited = slices.DeleteFunc(inherited, func(span stream.Span) bool {
+		return slices.ContainsFunc(receipts, func(r books.Receipt) bool { return r.Span == span })
+	})
+	return Books{ledger.Rules, ledger.UnderWay, receipts, inherited}, err
 }
 
 // Books returns the retention rules, and every seal and retirement that was ordered.

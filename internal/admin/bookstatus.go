@@ -140,6 +140,9 @@ func (b Books) String() string {
 				row("sealed", fmt.Sprintf("%v at %s: %v", r.Span, at, r.Tally))
 			}
 		}
+		for _, span := range b.Inherited {
+			row("sealed", fmt.Sprintf("%v by the recovery; 'verdict seal' counts its decisions", span))
+		}
 		for _, p := range b.UnderWay {
 			row("under way", pendingText(p))
 		}

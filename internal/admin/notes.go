@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	strict "github.com/go-json-experiment/json"
@@ -58,9 +59,15 @@ func parseNote(text []byte) (*Note, error) {
 // export lacks was never decided, so the books must have been read before the export's first decision. The seal of the
 // whole cluster is left out: it closes the cluster that is being left, and would close the new one.
 func (b Books) Notes(prefix string) (notes []Note) {
-	var sealed []seal.Marker
+	spans := slices.Clone(b.Inherited)
 	for _, r := range b.Receipts {
-		if part, some := r.Span.Under(prefix); some && !r.Retire && r.Span.Span != seal.Prefix("") && strings.HasPrefix(part.Prefix, prefix) {
+		if !r.Retire {
+			spans = append(spans, r.Span)
+		}
+	}
+	var sealed []seal.Marker
+	for _, span := range spans {
+		if part, some := span.Under(prefix); some && span.Span != seal.Prefix("") && strings.HasPrefix(part.Prefix, prefix) {
 			sealed = append(sealed, seal.Marker{Span: part.Span, Stage: seal.Sealed})
 		}
 	}

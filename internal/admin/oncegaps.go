@@ -43,9 +43,15 @@ func (logs LongLogs) Note(slot string, record paxos.Record) { logs.NoteEnd(slot,
 
 // NoteEnd is Note for the last of so many records of a log.
 func (logs LongLogs) NoteEnd(slot string, record paxos.Record, count int) {
-	if !isOnceRecord(record.Proposal) && !(record.Conflicted() && slices.ContainsFunc(record.Decisions(), isOnceRecord)) {
-		return
+	if isOnceRecord(record.Proposal) || record.Conflicted() && slices.ContainsFunc(record.Decisions(), isOnceRecord) {
+		logs.add(slot, record, count)
 	}
+}
+
+// logOf returns what the slots of a log have in common.
+func logOf(slot string) string { return strings.TrimRight(slot, "0123456789") }
+
+func (logs LongLogs) add(slot string, record paxos.Record, count int) {
 	m := onceSlot.FindStringSubmatch(slot)
 	if m == nil {
 		return
@@ -122,7 +128,7 @@ func (im Importer) bridgeGaps(ctx context.Context, logs LongLogs) error {
 	lost := map[string]int{}
 	im.Progress = func(_, _ int, result Imported) { // nearly every offer loses, and that is no conflict
 		for _, slot := range result.Conflicts {
-			lost[strings.TrimRight(slot, "0123456789")]++
+			lost[logOf(slot)]++
 		}
 	}
 	for ; len(logs) > 0; clear(lost) {

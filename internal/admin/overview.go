@@ -289,7 +289,7 @@ func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport
 		}
 		o.Health, o.Summary = Conflicted, conflicts
 	}
-	if o.Restore.Closed() {
+	if o.Restore.Closed() || o.Restore.NeedsName() {
 		o.Summary = o.Restore.String() + " " + o.Summary
 	}
 	return o

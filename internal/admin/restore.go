@@ -28,19 +28,17 @@ func (c *Client) SetRestore(ctx context.Context, r topology.Restore) (topology.R
 // ReadRestore reads the request of [Client.SetRestore].
 func ReadRestore(request *http.Request) (r topology.Restore, _ error) {
 	err := strict.UnmarshalRead(io.LimitReader(request.Body, maxRestoreBytes), &r, strict.RejectUnknownMembers(true))
-	if err != nil || r.Stage == "" || request.URL.RawQuery != "" {
+	if err != nil || r.Stage == "" || r.Recovery != "" || request.URL.RawQuery != "" {
 		return r, books.Mistaken(errors.New(`send a stage, as in {"stage": "opened"}, and no query`))
 	}
 	return r, nil
 }
 
 // SetRestore is the node's end of [Client.SetRestore].
-func SetRestore(ctx context.Context, maps *gossip.Keeper, next topology.Restore) (topology.Restore, error) {
+func SetRestore(ctx context.Context, maps *gossip.Keeper, asked topology.Restore) (topology.Restore, error) {
 	for {
 		layout, err := maps.LatestMap(ctx)
-		if next.Stage == topology.RestoreOpened {
-			next = topology.Restore{Stage: next.Stage, Source: layout.Restore.Source, Complete: layout.Restore.Complete}
-		}
+		next := layout.Restore.Then(asked)
 		if err != nil {
 			return next, err
 		}

@@ -25,7 +25,7 @@ func (o Overview) String() string {
 	fmt.Fprintf(&b, "%s\n\n", o.Summary)
 	table(&b, func(row func(...any)) {
 		row("cluster", fmt.Sprintf("%s, map version %d, seen from %s", o.Cluster, o.MapVersion, o.SeenFrom))
-		if o.Restore.Stage == topology.RestoreOpened {
+		if o.Restore.Stage == topology.RestoreOpened && !o.Restore.NeedsName() {
 			row("", o.Restore)
 		}
 		row("traffic", o.Traffic)

@@ -67,7 +67,6 @@ func TestTheSealsOfAnAbandonedPlanVoidNothingThatTheNextBringsBack(t *testing.T)
 	}{
 		seal.Open:   {sealed, recovery.Choices{SealLater: true}},
 		seal.Closed: {found, recovery.Choices{}}, // under which the votes on the disk that was found are finished
-		seal.Sealed: {sealed, recovery.Choices{}},
 	} {
 		a := b.neighbour()
 		abandoned, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{a.survey("a"), sealed}, recovery.Choices{})

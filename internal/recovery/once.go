@@ -7,15 +7,21 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // Lost disks can leave gaps in a log of the clients' once, as an export can, and a recovery bridges them in the same
-// slots as an import does (admin/oncegaps.go). The plan cannot know which of those slots some disk still holds. So a
-// bridge is not a decision, but a vote whose ballot is below every real one. When the survivors are merged, any real
-// vote or decision replaces the bridge. Otherwise the first read finds the vote, and completes it.
+// slots as an import does (admin/oncegaps.go). An import may yet bring the real records, so the plan only names the
+// logs, and leaves the bridges to the nodes (admin/recoveredgaps.go).
+//
+// No proposal can win in a log that the plan seals, so there the plan writes the bridges itself. It cannot know which of
+// those slots some disk still holds. So such a bridge is not a decision, but a vote whose ballot is below every real
+// one. When the survivors are merged, any real vote or decision replaces it. Otherwise the seal completes it.
 
-// bridgeGaps adds the end of each log to the plan, and sees that each bridge has a survivor to hold it.
-func (p *Plan) bridgeGaps(layout *topology.Map, surveys []*Survey) {
+// findLogs adds the end of each long log to the plan.
+func (p *Plan) findLogs(surveys []*Survey) {
 	logs := admin.LongLogs{}
 	for _, s := range surveys {
 		for slot, record := range s.LogEnds {
@@ -23,21 +29,35 @@ func (p *Plan) bridgeGaps(layout *topology.Map, surveys []*Survey) {
 		}
 	}
 	p.LogEnds, p.LogSizes = logs.Ends()
-	for slot := range logs.Bridges() {
-		group := layout.Locate(slot).Group
-		if !slices.ContainsFunc(p.Disks, func(d Disk) bool { return slices.Contains(d.Groups, group) }) {
-			p.Disks[0].Groups = append(p.Disks[0].Groups, group)
-			slices.Sort(p.Disks[0].Groups)
-		}
-	}
 }
 
-// Bridges returns the votes that keep the gaps in the logs short. Layout is the plan's map. The plan's file leaves
+// closed returns the markers under which no import can restore a decision.
+func (p *Plan) closed() *seal.Markers {
+	if p.Choices.SealLater {
+		return nil
+	}
+	return stream.SetOf(p.Sealed, seal.Sealed)
+}
+
+// openLogs returns the logs that the nodes are to bridge.
+func (p *Plan) openLogs() (logs []books.LogEnd) {
+	closed := p.closed()
+	for _, slot := range slices.Sorted(maps.Keys(p.LogEnds)) {
+		if closed.Stage(slot) == seal.Open {
+			logs = append(logs, books.LogEnd{Slot: slot, Size: p.LogSizes[slot]})
+		}
+	}
+	return logs
+}
+
+// Bridges returns the votes that keep the gaps in the sealed logs short. Layout is the plan's map. The plan's file leaves
 // them out, since one log may have 62,499.
 func (p *Plan) Bridges(layout *topology.Map) Records {
-	logs, bridges := admin.LongLogs{}, Records{}
+	logs, bridges, closed := admin.LongLogs{}, Records{}, p.closed()
 	for slot, record := range p.LogEnds {
-		logs.NoteEnd(slot, record, p.LogSizes[slot])
+		if closed.Stage(slot) != seal.Open {
+			logs.NoteEnd(slot, record, p.LogSizes[slot])
+		}
 	}
 	// A real ballot has a round or an era. The version orders the bridges of successive recoveries.
 	ballot := paxos.Ballot{Boot: uint64(layout.Version)}
@@ -45,11 +65,4 @@ func (p *Plan) Bridges(layout *topology.Map) Records {
 		bridges[slot] = paxos.Record{Promised: ballot, Voted: ballot, Proposal: proposal}
 	}
 	return bridges
-}
-
-// records returns all that the plan itself adds to the survivors.
-func (p *Plan) records(layout *topology.Map) Records {
-	all := p.Bridges(layout)
-	maps.Copy(all, p.Kept)
-	return all
 }

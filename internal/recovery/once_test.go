@@ -12,12 +12,25 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 func voteFor(value string, ballot paxos.Ballot) paxos.Record {
 	return paxos.Record{Promised: ballot, Voted: ballot, Proposal: paxos.Proposal{Key: "k", Value: value}}
+}
+
+// Only in sealed logs does the plan write the bridges itself.
+var sealedLogs = []stream.Span{{Span: seal.Prefix("pay/")}, {Span: seal.Prefix("x/")}}
+
+func (m *machine) planSealed() (*recovery.Plan, *topology.Map) {
+	b := m.emptySurvey("b")
+	b.Sealed = sealedLogs
+	plan, _, err := recovery.NewPlan(m.layout, []*recovery.Survey{m.survey("a"), b}, recovery.Choices{})
+	must(m.t, err)
+	return plan, mapOf(m.t, plan)
 }
 
 func TestABridgeInALogOfOnceReplacesNoRealRecord(t *testing.T) {
@@ -31,7 +44,7 @@ func TestABridgeInALogOfOnceReplacesNoRealRecord(t *testing.T) {
 		{Slot: "pay/once/17", Now: paxos.Record{Promised: paxos.Ballot{Round: 3}}},
 	}}
 	must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: log}}), s.Close()))
-	plan, next := m.plan()
+	plan, next := m.planSealed()
 	must(t, m.apply(plan))
 
 	s, err = m.open(next)
@@ -56,7 +69,7 @@ func withALoneHighSlot(t *testing.T, value string) *machine {
 
 func TestOneHighSlotOfOnceIsNotCopiedThousandsOfTimes(t *testing.T) {
 	m := withALoneHighSlot(t, "once/2 result")
-	plan, next := m.plan()
+	plan, next := m.planSealed()
 	must(t, m.apply(plan))
 	s, err := m.open(next)
 	must(t, err)
@@ -75,13 +88,13 @@ func TestAResultIsCopiedIntoTheFirstGapHoweverManyRealRecordsPrecedeIt(t *testin
 		claims.Writes = append(claims.Writes, replica.Write{Slot: fmt.Sprint("x/once/", n), Now: voteFor("once/2 claim", paxos.Ballot{Round: 1})})
 	}
 	must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: claims}}), s.Close()))
-	if plan, next := m.plan(); plan.Bridges(next)["x/once/815"].Proposal.Value != "once/2 result" {
+	if plan, next := m.planSealed(); plan.Bridges(next)["x/once/815"].Proposal.Value != "once/2 result" {
 		t.Error("the gap after slot 799 has no bridge")
 	}
 }
 
 func TestAPlanDoesNotGrowWithTheNumberInASlotsName(t *testing.T) {
-	plan, next := withALoneHighSlot(t, "once/2 claim").plan()
+	plan, next := withALoneHighSlot(t, "once/2 claim").planSealed()
 	var file bytes.Buffer
 	must(t, recovery.Encode(&file, plan))
 	if bridges := len(plan.Bridges(next)); file.Len() > 10_000 || bridges != 999999/16 {
@@ -94,6 +107,7 @@ func TestABridgeCopiesTheVoteThatWillWinEvenIntoAGroupOfWhichNothingIsLeft(t *te
 	must(t, err)
 	m := &machine{t: t}
 	a, b, c := m.emptySurvey("a"), m.emptySurvey("b"), m.emptySurvey("c")
+	a.Sealed = sealedLogs
 	a.LogEnds = recovery.Records{"pay/once/17": voteFor("once/2 result", paxos.Ballot{Round: 2})}
 	b.LogEnds = recovery.Records{"pay/once/17": voteFor("once/2 claim", paxos.Ballot{Round: 1})}
 	c.LogEnds = recovery.Records{"pay/once/16": voteFor("once/2 claim", paxos.Ballot{Round: 3})}

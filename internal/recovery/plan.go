@@ -32,6 +32,8 @@ type Plan struct {
 	Retired []stream.Span `json:"retired,omitempty"`
 	// Sealed has the other spans that any group has sealed, or begun to seal. Every group gets those too.
 	Sealed []stream.Span `json:"sealed,omitempty"`
+	// LacksSeals is set if SealLater may leave some group without a seal that the old cluster had finished.
+	LacksSeals bool `json:"lacks_seals,omitempty"`
 }
 
 // Disk is a data directory that a plan recovers.
@@ -95,7 +97,7 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; --address NAME=HOST:PORT gives a node another address", err)
 	}
-	p.To, p.Map = layout.Cluster.String(), string(layout.Marshal())
+	p.To = layout.Cluster.String()
 	p.Retired, p.Sealed = spansByStage(markers)
 	if err := p.checkViable(layout); err != nil {
 		return nil, nil, err
@@ -103,9 +105,16 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	if p.Kept, err = keep(conflicts, choices.Keep); err != nil {
 		return nil, nil, err
 	}
-	p.bridgeGaps(layout, surveys)
+	if p.findLogs(surveys); len(p.openLogs()) > 0 {
+		layout.Restore.Recovery = topology.RecoveryWithGaps
+	}
 	report, err := newReport(p, old, layout, surveys, conflicts)
-	return p, report, err
+	if err != nil {
+		return nil, nil, err
+	}
+	p.Map, p.LacksSeals = string(layout.Marshal()), choices.SealLater && len(report.Groups[replica.Sound]) < len(layout.Groups)
+	p.placeRecords(layout)
+	return p, report, nil
 }
 
 func (p *Plan) diskOf(s *Survey) Disk {

@@ -59,6 +59,10 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 	order, err := admin.ParseOrder(query, retire)
 	if err != nil {
 		return nil, books.Mistaken(err)
+	} else if !retire {
+		if err := a.gate.gaps.BridgeAll(r.Context(), order.Span.Span); err != nil {
+			return nil, err
+		}
 	}
 	progress, err := a.node.Books().Carry(r.Context(), order)
 	if receipt := progress.Receipt; receipt != nil && retire {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/server/problem"
 )
@@ -11,10 +12,22 @@ import (
 // errClosed stands in for every answer that could say or imply that a slot is undecided: see topology/restore.go.
 var errClosed = problem.Unavailable.Because("this cluster is being restored from a backup, and is closed until an operator runs 'verdict open'")
 
-// closed returns the problem of a cluster that is closed to clients, or nil.
-func (g *gate) closed() *problem.Problem {
-	if g.node.Map().Restore.Closed() {
+var (
+	errUnnamed = problem.Unavailable.Because("this cluster was recovered under a new id, and may lack decisions. " +
+		"Until an operator runs 'verdict open', it answers only callers that name it, by their credential or the header Verdict-Cluster")
+	errBridging = problem.Unavailable.Because(admin.StillBridging)
+)
+
+// closed returns the problem of a restored or recovered cluster that cannot yet answer a caller, or nil.
+func (g *gate) closed(from *credentials, a *action, slot string) *problem.Problem {
+	switch state := &g.node.Map().Restore; {
+	case state.Closed():
 		return errClosed
+	case !state.NeedsName():
+	case from.meant.Cluster == "" && (g.guard == nil || !g.guard.NamesCluster(from.authorization, from.chain)):
+		return errUnnamed
+	case a == reading && !g.gaps.MayRead(slot):
+		return errBridging
 	}
 	return nil
 }
@@ -25,6 +38,9 @@ func (a *api) serveRestore(w http.ResponseWriter, r *http.Request) {
 	state, err := admin.ReadRestore(r)
 	if !ticket.Unstamped(r.Context()) {
 		a.gate.audit.record(adminEvent("command", r), "stage", state.Stage, "from", r.RemoteAddr)
+	}
+	if err == nil && state.Stage == topology.RestoreOpened {
+		err = a.gate.gaps.BeforeOpening(r.Context())
 	}
 	if err == nil {
 		state, err = admin.SetRestore(r.Context(), a.node.Maps(), state)

@@ -45,7 +45,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	x := exchangeOf(r.Context())
 	x.memory.Shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
 	s := &clientStream{api: a, from: x.from, calls: &x.memory, replies: x.memory.Sibling()}
-	s.from.meant = access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)} // for the stream's life
+	s.from.meant = access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)} // for the stream's life; its client checks them
 	conn, err := stream.Accept(meteredHijacker{w, s.replies}, s.from.meant)
 	if err != nil {
 		return // the client has gone

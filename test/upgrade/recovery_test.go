@@ -66,6 +66,9 @@ func TestTheRecordedDataOfEveryReleaseIsRecoveredWhole(t *testing.T) {
 			c.recover()
 			c.start(c.Members)
 			c.awaitReady(c.Members)
+			if !c.TLS { // a token names the cluster
+				c.run("open")
+			}
 			// Rivals go first, or a winner's retry would decide a lost slot again and hide the loss.
 			for _, winners := range []bool{false, true} {
 				for _, want := range c.Answers {

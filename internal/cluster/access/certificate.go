@@ -59,6 +59,7 @@ type holder struct {
 	by      *trust
 	role    role
 	name    string
+	bound   bool // the certificate names the cluster
 	expires time.Time
 	refusal error // if set, there is no name
 }
@@ -120,7 +121,7 @@ func (t *trust) verify(certificates []*x509.Certificate, r role) (*holder, error
 	if err != nil {
 		return nil, fmt.Errorf("the certificate is not trusted: %w", err)
 	}
-	h := &holder{by: t, role: r, expires: leaf.NotAfter}
+	h := &holder{by: t, role: r, expires: leaf.NotAfter, bound: len(verdictURIs(leaf)) > 0}
 	listed := func(entry *big.Int) bool {
 		return slices.ContainsFunc(t.policy.revoked, func(revoked *big.Int) bool { return revoked.Cmp(entry) == 0 })
 	}

@@ -208,6 +208,13 @@ func TestACertificateThatNamesNoClusterCountsOnlyIfItsSubjectIsListed(t *testing
 	if id, err := guard.Identify("", NewChain([]*x509.Certificate{listed.Certificate})); err != nil || id.Name != "billing" {
 		t.Errorf("a listed subject is %v, error %v", id, err)
 	}
+	bound := root.sign("pay", naming(1, clientRole, "billing"), nil)
+	if guard.NamesCluster("", NewChain([]*x509.Certificate{listed.Certificate})) || !guard.NamesCluster("", NewChain([]*x509.Certificate{bound.Certificate})) {
+		t.Error("only a certificate with the URI names the cluster")
+	}
+	if guard.NamesCluster("Bearer from-elsewhere", NewChain([]*x509.Certificate{bound.Certificate})) || !guard.NamesCluster("Bearer verdict_"+(topology.ClusterID{1}).String()+"_billing_X", nil) {
+		t.Error("only a token with the id names the cluster")
+	}
 	for name, s := range map[string]signed{
 		"an identity's bare name": root.sign("admin", x509.Certificate{}, nil),
 		"a node's":                node,

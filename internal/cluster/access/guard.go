@@ -179,6 +179,17 @@ func (g *Guard) Identify(authorization string, chain *Chain) (*Identity, error) 
 	return id, nil
 }
 
+// NamesCluster reports whether a credential that Identify has accepted names this cluster. One that is known by its
+// subject, or a token from elsewhere, may have been given out for an earlier cluster.
+func (g *Guard) NamesCluster(authorization string, chain *Chain) bool {
+	t := g.trust.Load()
+	if _, token, _ := strings.Cut(authorization, " "); authorization != "" {
+		return strings.HasPrefix(token, t.ownTokens)
+	}
+	h, err := chain.holderFor(t, clientRole)
+	return err == nil && h.bound
+}
+
 func (t *trust) identifyBearer(authorization string) (*Identity, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	// How long the look-up takes says something of a hash at most, and nothing of a token.

@@ -24,6 +24,7 @@ func (m *Map) Recovered(version uint32, disks []string, addresses []Node) (*Map,
 	if m.Restore.Closed() { // what was loaded may be among the losses
 		next.Restore = Restore{Stage: RestoreAwaited, Source: m.Restore.Source}
 	}
+	next.Restore.Recovery = RecoveryClosed
 	if len(m.HomeRules) > 0 {
 		next.HomesVersion = version
 	}

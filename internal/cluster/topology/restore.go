@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -25,19 +26,51 @@ const (
 	RestoreOpened  RestoreStage = "opened"
 )
 
-// Restore is the state of a cluster that was made for a restore. It is zero in any other.
+// RecoveryStage says whether a recovered cluster answers callers that do not name it. They may mean the old cluster,
+// whose decisions this one may lack until an import.
+type RecoveryStage string
+
+// A recovered cluster begins at one of the first two. RecoveryWithGaps also has logs of once that may need bridges.
+const (
+	RecoveryClosed   RecoveryStage = "closed"
+	RecoveryWithGaps RecoveryStage = "closed with gaps"
+	RecoveryOpened   RecoveryStage = "opened"
+)
+
+// Restore is the state of a cluster that was made for a restore, or by a recovery. It is zero in any other.
 type Restore struct {
-	Stage RestoreStage `json:"stage"`
+	Stage RestoreStage `json:"stage,omitempty"`
 	// Source is the id of the cluster that was backed up.
 	Source string `json:"source,omitempty"`
 	// Loaded tells a later run of the restore what it may skip.
 	Loaded string `json:"loaded,omitempty"`
 	// Complete is the time, in RFC 3339, after which decisions may be missing. Without one, any may be.
 	Complete string `json:"complete,omitempty"`
+	// Recovery is no Stage, since a client of 0.2.0 refuses a map with a stage that it does not know.
+	Recovery RecoveryStage `json:"recovery,omitempty"`
 }
 
 // Closed reports whether clients must be refused.
 func (r *Restore) Closed() bool { return r.Stage != "" && r.Stage != RestoreOpened }
+
+// NeedsName reports whether callers that do not name the cluster must be refused.
+func (r *Restore) NeedsName() bool { return r.Recovery != "" && r.Recovery != RecoveryOpened }
+
+// Then returns the state that a request asks for. To open a cluster, that gives only the stage.
+func (r Restore) Then(asked Restore) Restore {
+	if asked.Stage != RestoreOpened {
+		asked.Recovery = r.Recovery
+		return asked
+	}
+	next := Restore{Source: r.Source, Complete: r.Complete}
+	if r.Recovery != "" {
+		next.Recovery = RecoveryOpened
+	}
+	if r.Recovery == "" || r.Stage != "" {
+		next.Stage = RestoreOpened
+	}
+	return next
+}
 
 // ForRestore returns a founding map as that of a closed cluster.
 func (m *Map) ForRestore() *Map {
@@ -52,6 +85,9 @@ func (r Restore) String() string {
 	missing := "Decisions made there after " + r.Complete + " may be missing."
 	if r.Complete == "" {
 		missing = "The backup was damaged, so decisions of any time may be missing."
+	}
+	if r.NeedsName() && !r.Closed() {
+		return "Recovered, and CLOSED to callers that do not name this cluster until 'verdict open'."
 	}
 	switch r.Stage {
 	case RestoreAwaited:
@@ -69,6 +105,7 @@ func (r Restore) String() string {
 // CheckNext says why a restore cannot go on to a state.
 func (r Restore) CheckNext(next Restore) error {
 	switch {
+	case r.NeedsName() && !r.Closed() && next.Recovery == RecoveryOpened:
 	case r.Stage == "":
 		return errors.New("this cluster has been open to clients from the start: make a new one for the restore, with 'verdict init --for-restore'")
 	case r.Stage == RestoreOpened:
@@ -86,8 +123,10 @@ func (r Restore) CheckNext(next Restore) error {
 func (r Restore) check() error {
 	if _, err := time.Parse(time.RFC3339, r.Complete); err != nil && r.Complete != "" {
 		return fmt.Errorf("a restore cannot be complete up to %.40q, which is no time", r.Complete)
-	} else if r != (Restore{}) && !slices.Contains([]RestoreStage{RestoreAwaited, RestoreLoading, RestoreWhole, RestoreOpened}, r.Stage) {
+	} else if r != (Restore{Recovery: r.Recovery}) && !slices.Contains([]RestoreStage{RestoreAwaited, RestoreLoading, RestoreWhole, RestoreOpened}, r.Stage) {
 		return fmt.Errorf("a restore has no stage %.40q", r.Stage)
+	} else if !slices.Contains([]RecoveryStage{"", RecoveryClosed, RecoveryWithGaps, RecoveryOpened}, r.Recovery) {
+		return fmt.Errorf("a recovery has no stage %.40q", r.Recovery)
 	}
 	return nil
 }
@@ -97,18 +136,22 @@ func (r *Restore) fields(f *wire.Fields) {
 	wire.Text(f, 2, &r.Source)
 	wire.Text(f, 3, &r.Loaded)
 	wire.Text(f, 4, &r.Complete)
+	wire.Text(f, 5, &r.Recovery)
 }
 
 // appendLine adds the line of the cluster file, if there is one.
 func (r Restore) appendLine(b []byte) []byte {
-	if r.Stage == "" {
+	if r == (Restore{}) {
 		return b
 	}
-	b = fmt.Appendf(b, "restore: {stage: %s", r.Stage)
-	for _, field := range [][2]string{{"source", r.Source}, {"complete", r.Complete}, {"loaded", r.Loaded}} {
+	var fields []string
+	if r.Stage != "" {
+		fields = []string{"stage: " + string(r.Stage)}
+	}
+	for _, field := range [][2]string{{"source", r.Source}, {"complete", r.Complete}, {"loaded", r.Loaded}, {"recovery", string(r.Recovery)}} {
 		if field[1] != "" {
-			b = fmt.Appendf(b, ", %s: %+q", field[0], field[1])
+			fields = append(fields, fmt.Sprintf("%s: %+q", field[0], field[1]))
 		}
 	}
-	return append(b, "}\n"...)
+	return fmt.Appendf(b, "restore: {%s}\n", strings.Join(fields, ", "))
 }

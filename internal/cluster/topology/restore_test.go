@@ -32,7 +32,7 @@ func TestOnlyADecisionOpensAClusterThatWasMadeForARestore(t *testing.T) {
 	if state.CheckNext(topology.Restore{Stage: topology.RestoreLoading, Source: "other"}) == nil {
 		t.Error("it takes the backup of a second cluster")
 	}
-	if got := sure(whole.Recovered(9, []string{"a"}, nil)).Restore; got != (topology.Restore{Stage: topology.RestoreAwaited, Source: "old"}) {
+	if got := sure(whole.Recovered(9, []string{"a"}, nil)).Restore; got != (topology.Restore{Stage: topology.RestoreAwaited, Source: "old", Recovery: topology.RecoveryClosed}) {
 		t.Errorf("a recovery, which may lose slots, leaves %#v", got)
 	}
 }

@@ -212,21 +212,20 @@ func (k *Keeper) receipt(ctx context.Context, o Order, proposed []byte) (r *Rece
 }
 
 // Receipts returns those of all the orders that were finished before the call, the oldest first.
+// It leaves out the seals that a recovery has not kept: see [Handover].
 func (k *Keeper) Receipts(ctx context.Context) ([]Receipt, error) {
+	unsealed, err := handedOver[bool](ctx, k, unsealedPart)
+	if err != nil {
+		return nil, err
+	}
 	receipts := []Receipt{}
-	for after, more := "", true; more; more = after != "" {
-		listing, err := k.slots.List(ctx, topology.ControlGroup, receiptPrefix, after)
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range listing.Decisions {
-			var r Receipt
-			if err := json.Unmarshal([]byte(entry.Record.Decisions()[0].Value), &r); err != nil {
-				return nil, fmt.Errorf("a receipt cannot be read: %w", err)
-			}
+	err = eachUnder(ctx, k, receiptPrefix, func(slot string, r Receipt) {
+		if len(unsealed) == 0 || r.Retire || slot == k.receiptSlot(r.Order) {
 			receipts = append(receipts, r)
 		}
-		after = listing.Next
+	})
+	if err != nil {
+		return nil, err
 	}
 	slices.SortStableFunc(receipts, func(a, b Receipt) int { return a.At.Compare(b.At) })
 	return receipts, nil

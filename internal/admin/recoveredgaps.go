@@ -1,0 +1,191 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// A recovery can leave gaps in a log of once (oncegaps.go), whose real records an export may still hold. So a log is
+// bridged as late as can be: before a client reads any of its slots, before it is sealed, and before the cluster is
+// opened. Several nodes may bridge one log. They all copy the slot that the plan has named, and so offer the same.
+
+const (
+	// readPatience is how long reads wait for one job, from its start. Later ones are refused until it has ended.
+	readPatience = 500 * time.Millisecond
+	// bridgesAtOnce bounds the logs that a command bridges at once, and the offers to each.
+	bridgesAtOnce = 16
+	bridgePause   = 100 * time.Millisecond
+)
+
+// Gaps bridges the logs of a recovered cluster, at one node.
+type Gaps struct {
+	node    *node.Node
+	running context.Context
+	loading job
+	logs    map[string]*gappedLog // by the prefix of their slots, once loading is done
+}
+
+type gappedLog struct {
+	books.LogEnd
+	bridging job
+}
+
+// job is work that is begun on demand, and tried until it succeeds.
+type job struct {
+	once sync.Once
+	due  time.Time
+	done chan struct{}
+}
+
+// NewGaps returns a Gaps whose work ends with ctx.
+func NewGaps(ctx context.Context, n *node.Node) *Gaps { return &Gaps{node: n, running: ctx} }
+
+func (g *Gaps) exist() bool { return g.node.Map().Restore.Recovery == topology.RecoveryWithGaps }
+
+// MayRead bridges the log that a slot is part of, if any. It reports false if that takes a while.
+func (g *Gaps) MayRead(slot string) bool {
+	if !g.exist() || !strings.HasSuffix(logOf(slot), "/once/") {
+		return true
+	} else if !g.load().endsSoon() {
+		return false
+	}
+	log := g.logs[logOf(slot)]
+	return log == nil || g.bridge(log).endsSoon()
+}
+
+// BridgeAll bridges the logs in a span.
+func (g *Gaps) BridgeAll(ctx context.Context, span seal.Span) error {
+	if !g.exist() {
+		return nil
+	} else if err := g.load().wait(ctx); err != nil {
+		return err
+	}
+	var bridging errgroup.Group
+	bridging.SetLimit(bridgesAtOnce)
+	for _, log := range g.logs {
+		if span.Contains(log.Slot) {
+			bridging.Go(func() error {
+				if ctx.Err() != nil {
+					return ctx.Err()
+				}
+				return g.bridge(log).wait(ctx)
+			})
+		}
+	}
+	return bridging.Wait()
+}
+
+// BeforeOpening bridges every log, unless a restore has yet to end, and the cluster will therefore stay closed.
+func (g *Gaps) BeforeOpening(ctx context.Context) error {
+	if state := g.node.Map().Restore; state.Closed() && g.exist() {
+		latest, err := g.node.Maps().LatestMap(ctx)
+		if err != nil || latest.Restore.Stage != topology.RestoreWhole {
+			return err
+		}
+	}
+	return g.BridgeAll(ctx, seal.Prefix(""))
+}
+
+func (g *Gaps) load() *job {
+	return g.loading.begin(g.running, func(ctx context.Context) error {
+		ends, err := g.node.Books().InheritedLogs(ctx)
+		g.logs = map[string]*gappedLog{}
+		for _, end := range ends {
+			g.logs[logOf(end.Slot)] = &gappedLog{LogEnd: end}
+		}
+		return err
+	})
+}
+
+func (g *Gaps) bridge(log *gappedLog) *job {
+	return log.bridging.begin(g.running, func(ctx context.Context) error {
+		last, err := g.do(ctx, node.Request{Slot: log.Slot})
+		if err != nil || last.Value == "" && last.Outcome != node.Conflict { // it is retired, or its vote has lost
+			return err
+		}
+		logs := LongLogs{}
+		logs.add(log.Slot, paxos.Decision(paxos.Proposal{Value: last.Value}), log.Size)
+		return Importer{Send: g.offer}.bridgeGaps(ctx, logs)
+	})
+}
+
+func (g *Gaps) offer(ctx context.Context, batch []byte) (result Imported, _ error) {
+	var bridges []Decision
+	if err := json.Unmarshal(batch, &bridges); err != nil {
+		return result, err
+	}
+	var offering errgroup.Group
+	offering.SetLimit(bridgesAtOnce)
+	answers := make([]node.Result, len(bridges))
+	for i, d := range bridges {
+		offering.Go(func() (err error) {
+			answers[i], err = g.do(ctx, node.Request{Slot: d.Slot, Propose: true, Proposal: d.Proposal})
+			return err
+		})
+	}
+	err := offering.Wait()
+	for i, d := range bridges {
+		if answers[i].Outcome != node.Won {
+			result.Conflicts = append(result.Conflicts, d.Slot)
+		}
+	}
+	return result, err
+}
+
+func (g *Gaps) do(ctx context.Context, req node.Request) (node.Result, error) {
+	result := g.node.Do(ctx, req)
+	if result.Outcome == node.Overloaded || result.Outcome == node.Unavailable && !result.WinnerUnknown() {
+		return result, fmt.Errorf("slot %q is %s", req.Slot, result.Outcome)
+	}
+	return result, nil
+}
+
+func (j *job) begin(ctx context.Context, try func(context.Context) error) *job {
+	j.once.Do(func() {
+		j.due, j.done = time.Now().Add(readPatience), make(chan struct{})
+		go func() {
+			for try(ctx) != nil {
+				if !mesh.Sleep(ctx, bridgePause) {
+					return
+				}
+			}
+			close(j.done)
+		}()
+	})
+	return j
+}
+
+func (j *job) endsSoon() bool {
+	ctx, cancel := context.WithDeadline(context.Background(), j.due)
+	defer cancel()
+	return j.wait(ctx) == nil
+}
+
+func (j *job) wait(ctx context.Context) error {
+	select {
+	case <-j.done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-j.done:
+		return nil
+	default:
+		return fmt.Errorf("%s: %w", StillBridging, ctx.Err())
+	}
+}
+
+// StillBridging says why a call has to wait for Gaps.
+const StillBridging = "the gaps that the recovery may have left in a log of once are still being bridged; ask again, and if this lasts, see 'verdict status'"
