@@ -417,6 +417,8 @@ Found in release 0.2.0:
 - [Callers of the old cluster reached a recovered one](bug-old-callers-reached-a-recovered-cluster.md)
 - [A recovery's bridges displaced records that an export held](bug-bridges-displaced-exported-records.md)
 - [A recovered cluster exported the wrong seals](bug-recovered-cluster-exported-the-wrong-seals.md)
+- [An import skipped a retirement, and applied its seal](bug-skipped-retirement-left-its-seal.md)
+- [A recovery revived a slot that the books showed as retired](bug-recovery-revived-a-retired-slot.md)
 - [A salvage loses a decision whose vote is damaged](bug-salvage-of-a-damaged-vote.md)
 - [The store trusted paths](bug-the-store-trusted-paths.md)
 - [A watch and a listing stayed with a node that was cut off](bug-watch-and-list-stay-with-a-cut-off-node.md)

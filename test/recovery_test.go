@@ -193,3 +193,25 @@ func TestARecoveredClusterExportsNoSealThatWaitsForAnImport(t *testing.T) {
 		t.Error("the imported seal is missing")
 	}
 }
+
+func TestARecoveryKeepsASlotRetiredOfWhichOnlyTheReceiptIsLeft(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
+	layout, err := topology.Load(c.File)
+	c.check(err)
+	stewards := layout.Groups[topology.ControlGroup]
+	kept, slot := int(stewards[0].Node)-1, "payment"
+	for slices.Contains(layout.GroupsOf(stewards[0].Node), layout.GroupOf(slot)) {
+		slot += "x"
+	}
+	c.output("retire", "--yes", "--slot", slot)
+	c.do("kill", kept)
+	c.do("wipe", kept) // once it has caught up, it is sure to have the receipt
+	c.startAll()
+	c.do("kill", 0, 1, 2, 3)
+	c.do("wipe", slices.Delete([]int{0, 1, 2, 3}, kept, kept+1)...)
+	c.recoverWithLoss()
+	if _, err := c.newClient().Propose(t.Context(), slot, []byte("rival")); !errors.Is(err, client.ErrRetired) {
+		t.Errorf("a rival gets the error %v", err)
+	}
+}

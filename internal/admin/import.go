@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // The most that one request to import may hold.
@@ -115,17 +117,32 @@ const (
 	SkipWider  Wider = "skip"
 )
 
-const widerAdvice = "Give --wider-retirements=apply to retire them all here, or --wider-retirements=skip to retire none of them, so that they can be won again"
+const widerAdvice = "Give --wider-retirements=apply to retire them all here, or --wider-retirements=skip to retire and seal none of them, so that they can be won again"
+
+// reachesBeyond reports whether a line's retirement may cover more than was exported, which only the header says.
+func (l Line) reachesBeyond() bool {
+	return !l.exported && l.note.Retired.Kind != seal.KindPrefix || !strings.HasPrefix(l.note.Retired.Prefix, l.prefix)
+}
+
+// withoutSealsOf drops the seals that may hold names whose retirement was skipped. The export lacks those decisions,
+// and a seal would call them never decided.
+func withoutSealsOf(skipped []stream.Span, notes []Note) []Note {
+	return slices.DeleteFunc(notes, func(n Note) bool {
+		return n.Sealed != nil && slices.ContainsFunc(skipped, func(retired stream.Span) bool {
+			_, some := retired.Under(n.Sealed.Prefix)
+			return some
+		})
+	})
+}
 
 // addRetirement adds that of a line to some others, unless it is to be skipped.
 func (im Importer) addRetirement(notes []Note, l Line) ([]Note, error) {
-	unknown := !l.exported && l.note.Retired.Kind != seal.KindPrefix // only the header says what was exported
 	switch {
-	case !unknown && strings.HasPrefix(l.note.Retired.Prefix, l.prefix) || im.Wider == ApplyWider:
+	case !l.reachesBeyond() || im.Wider == ApplyWider:
 		return append(notes, *l.note), nil
 	case im.Wider == SkipWider:
 		return notes, nil
-	case unknown:
+	case !l.exported:
 		return notes, fmt.Errorf("line %d would retire all %v, and without a header that may be more than was exported. "+widerAdvice, l.Number, l.note.Retired)
 	}
 	return notes, fmt.Errorf("line %d: the export is of %q, and would retire all %v, since a watermark cannot be cut inside a time. "+widerAdvice,
@@ -179,6 +196,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		return skip, err
 	}
 	var retirements, closing []Note
+	var skipped []stream.Span
 	var batch [][]byte
 	var size, last int
 	ctx, cancel := context.WithCancel(ctx)
@@ -200,6 +218,8 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		case bad != nil:
 		case l.note != nil && l.note.Retired == nil:
 			closing = append(closing, *l.note)
+		case l.note != nil && im.Wider == SkipWider && l.reachesBeyond():
+			skipped = append(skipped, *l.note.Retired)
 		case l.note != nil && !retiredFirst:
 			retirements, bad = im.addRetirement(retirements, l)
 		case l.note == nil && (im.Omit == nil || !im.Omit(l.Slot)):
@@ -220,7 +240,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		err = im.bridgeGaps(ctx, logs)
 	}
 	if err == nil {
-		err = im.applyAll(ctx, closing)
+		err = im.applyAll(ctx, withoutSealsOf(skipped, closing))
 	}
 	return sent.done, err
 }

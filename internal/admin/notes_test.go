@@ -129,6 +129,23 @@ func TestAnImportRetiresNothingBeyondTheExportedPrefixUnlessItIsToldTo(t *testin
 	}
 }
 
+func TestAnImportSealsNothingOfWhichItSkipsTheRetirement(t *testing.T) {
+	const file = `{"verdict_export":"header","prefix":"batch/2025-0"}
+{"sealed":{"prefix":"batch/2025-01-07/"}}
+{"sealed":{"prefix":"batch/2025-02"}}
+{"sealed":{"prefix":"batch/2025-03-07/"}}
+{"retired":{"prefix":"batch/","dated_before":"2025-02-15T00:00:00Z"}}
+{"verdict_export":"trailer","lines":4}`
+	for _, from := range []io.Reader{strings.NewReader(file), bytes.NewBufferString(file)} {
+		applied := make(chan string, 4)
+		apply := func(_ context.Context, n admin.Note) error { applied <- n.Sealed.Prefix; return nil }
+		_, err := admin.Importer{Apply: apply, Wider: admin.SkipWider}.Import(t.Context(), from, 0)
+		if count := len(applied); err != nil || count != 1 || <-applied != "batch/2025-03-07/" {
+			t.Errorf("from a %T: %d seals, and %v; want only that of March", from, count, err)
+		}
+	}
+}
+
 func TestLinesWithoutAHeaderSealNothingAndApplyNoWatermarkUnasked(t *testing.T) {
 	const decision = `{"slot":"day/1","value":"v","key":"k"}`
 	if steps, err := stepsOfImport(t, strings.NewReader(`{"sealed":{"prefix":"day/"}}`+"\n"+decision), 0); err == nil || !slices.Equal(steps, []string{"decide"}) {

@@ -22,6 +22,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/stopped"
@@ -208,6 +209,8 @@ func (s *Survey) note(entry replica.Entry) bool {
 		if entry.Record.Decided && uint32(version) > s.mapVersion {
 			s.Decisions.merge(entry.Slot, entry.Record)
 		}
+	} else if marker, shown := books.MarkerShownBy(entry); shown {
+		s.markers = s.markers.With(marker)
 	} else if entry.Record.Conflicted() {
 		s.Conflicts.merge(entry.Slot, entry.Record)
 	}

@@ -4,8 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -48,6 +51,16 @@ func (h Handover) Slots(cluster topology.ClusterID) map[string][]byte {
 		slots[handoverPrefix(cluster, unsealedPart)] = encode(true)
 	}
 	return slots
+}
+
+// MarkerShownBy returns the marker of a single slot, if a record is its receipt. Only the slot's own group has that
+// marker, so a recovery may find nothing else of it. A vote will do, since a receipt is proposed only once it is true.
+func MarkerShownBy(entry replica.Entry) (seal.Marker, bool) {
+	var r Receipt
+	if !strings.HasPrefix(entry.Slot, receiptPrefix) || json.Unmarshal([]byte(entry.Record.Proposal.Value), &r) != nil {
+		return seal.Marker{}, false
+	}
+	return r.marker(), r.Span.Kind == seal.KindSlot
 }
 
 // InheritedSeals returns [Handover.Sealed].
