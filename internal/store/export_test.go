@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -94,7 +95,7 @@ func (s *Store) SayCheckpointsAreFarBehind() {
 func (s *Store) Runs() int { return s.tables.Stats().Runs }
 
 // MergePause is how long a merge waits after Open.
-const MergePause = mergePause
+const MergePause = background.MergePause
 
 // MakeDir creates a directory so that it survives a loss of power.
 var MakeDir = failstop.MakeDir

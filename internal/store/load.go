@@ -3,15 +3,11 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
-	"syscall"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
@@ -78,34 +74,10 @@ const (
 
 func (s *Store) openTables() (err error) {
 	s.tables, err = runs.Open(runs.Options{
-		FS: s.fuse, Dir: s.path, Save: s.commitTables, Hold: s.holdMerges(), Logger: s.dir.Log, FileBytes: tableBytes,
-		Memory: s.dir.opts.FilterMemory, WideRecords: wideRecords,
+		FS: s.fuse, Dir: s.path, Save: s.commitTables, Hold: background.HoldMerges(!s.built, s.dir.opts.Backlogged),
+		Logger: s.dir.Log, FileBytes: tableBytes, Memory: s.dir.opts.FilterMemory, WideRecords: wideRecords,
 	}, s.listed.Manifest)
 	return err
-}
-
-// mergePause leaves the disk and the processors, after a start, to the callers that have waited for it. A merge that
-// a loss of power interrupted is due again at once.
-const mergePause = 10 * time.Second
-
-// holdMerges returns a function that says whether a merge should wait: after a start, and for a backlog of calls. Their
-// writes bring a merge on, just when the answers are owed. Merges make way for a backlog for half of the time at most,
-// so a link that keeps breaking cannot stop them.
-func (s *Store) holdMerges() func() bool {
-	opened, backlogged := time.Now(), s.dir.opts.Backlogged
-	heldSince := opened.Add(-mergePause) // or repeated restarts would hold them back for ever
-	return func() bool {
-		if time.Since(opened) < mergePause && !s.built {
-			return true
-		}
-		if backlogged == nil || !backlogged() {
-			return false
-		}
-		if time.Since(heldSince) >= 2*mergePause {
-			heldSince = time.Now()
-		}
-		return time.Since(heldSince) < mergePause
-	}
 }
 
 // run deletes what no manifest names, and starts the background work. It follows the first commit of a lineage.
@@ -153,20 +125,7 @@ func (s *Store) setStraysAside(n int) error {
 	if err != nil || len(strays) == 0 {
 		return cmp.Or(s.fuse.Err(), err)
 	}
-	disk, aside := s.dir.FS, s.dir.Damaged(n)
-	s.dir.Log.Warn("setting aside tables that the manifest does not name; remove them once this node has caught up", "to", aside, "tables", len(strays))
-	if err := failstop.MakeDir(disk, aside); err != nil {
-		return err
-	}
-	for _, name := range strays {
-		from, to := disk.PathJoin(s.path, name), disk.PathJoin(aside, name)
-		failure := disk.Rename(from, to)
-		if errors.Is(failure, syscall.EXDEV) { // the database is a volume of its own
-			failure = vfs.Copy(disk, from, to)
-		}
-		err = errors.Join(err, failure)
-	}
-	return errors.Join(err, failstop.SyncDir(disk, aside))
+	return s.dir.MoveStraysAside(strays, n)
 }
 
 // removeStrays may fail, and then the next Open tries again.

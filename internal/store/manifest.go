@@ -3,14 +3,11 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -30,10 +27,7 @@ import (
 //
 // Each checkpoint writes it anew, and renames it into place. So it is whole or it is damaged, and the store is exactly
 // the manifest and the commits that follow its position in the log.
-const (
-	nextSuffix       = ".next"
-	nextManifestName = datadir.ManifestName + nextSuffix
-)
+const nextManifestName = datadir.ManifestName + failstop.NextSuffix
 
 // nextEdition is called within an edit of the tables, of which there is one at a time.
 func (s *Store) nextEdition(manifest []byte) frame.TableList {
@@ -91,7 +85,7 @@ func (c *checkpoint) saveManifest(tables frame.TableList, changes []*changelog.F
 	s, b := c.store, c.encode(tables, changes)
 	defer spareManifests.Put(b)
 	s.planCheckpoint(len(b))
-	return s.replaceFile(s.path, datadir.ManifestName, bytes.NewReader(b))
+	return s.fuse.ReplaceFile(s.path, datadir.ManifestName, bytes.NewReader(b))
 }
 
 // storedMarkers is the markers of the last manifest. It is guarded by the turn of checkpoints.
@@ -113,21 +107,7 @@ func (c *checkpoint) encodeMarkers() error {
 		return nil
 	}
 	s.marked = storedMarkers{groups, markers.Encode(groups)}
-	return s.replaceFile(s.path, datadir.MarkersName, bytes.NewReader(bytes.Clone(s.marked.encoded)))
-}
-
-// replaceFile durably gives a file new content, all of it or none. Like vfs.File.Write, it may spoil the bytes that it reads.
-func (s *Store) replaceFile(dir, name string, content io.Reader) error {
-	next := s.fuse.PathJoin(dir, name+nextSuffix)
-	file, err := s.fuse.Create(next, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return cmp.Or(s.fuse.Rename(next, s.fuse.PathJoin(dir, name)), failstop.SyncDir(s.fuse, dir), s.fuse.Err())
+	return s.fuse.ReplaceFile(s.path, datadir.MarkersName, bytes.NewReader(bytes.Clone(s.marked.encoded)))
 }
 
 // loadManifest gives an empty Store the contents of a manifest.

@@ -51,7 +51,7 @@ func (s *Store) rescueAside() error {
 	}
 	err = failstop.Note(s.dir.FS, aside, fmt.Sprintf(datadir.LineageNote, s.position.Lineage))
 	for i, log := range s.place.logs {
-		err = errors.Join(err, s.replaceFile(aside, wal.Names[i], log))
+		err = errors.Join(err, s.fuse.ReplaceFile(aside, wal.Names[i], log))
 	}
 	return errors.Join(err, s.copyDeletedTables(aside))
 }
@@ -59,7 +59,7 @@ func (s *Store) rescueAside() error {
 func (s *Store) copyDeletedTables(to string) error {
 	for _, path := range s.missingTables() {
 		if held := s.place.dir.Held(path); held != nil {
-			if err := s.replaceFile(to, s.dir.FS.PathBase(path), io.NewSectionReader(held, 0, math.MaxInt64)); err != nil {
+			if err := s.fuse.ReplaceFile(to, s.dir.FS.PathBase(path), io.NewSectionReader(held, 0, math.MaxInt64)); err != nil {
 				return err
 			}
 		}

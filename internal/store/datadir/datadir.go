@@ -199,6 +199,24 @@ func (d *Dir) CopyLogs(n int) error {
 	return errors.Join(err, failstop.SyncDir(d.FS, d.Damaged(n)))
 }
 
+// MoveStraysAside moves some tables of the live database to Damaged(n).
+func (d *Dir) MoveStraysAside(strays []string, n int) (err error) {
+	disk, aside := d.FS, d.Damaged(n)
+	d.Log.Warn("setting aside tables that the manifest does not name; remove them once this node has caught up", "to", aside, "tables", len(strays))
+	if err := failstop.MakeDir(disk, aside); err != nil {
+		return err
+	}
+	for _, name := range strays {
+		from, to := disk.PathJoin(d.Live(), name), disk.PathJoin(aside, name)
+		failure := disk.Rename(from, to)
+		if errors.Is(failure, syscall.EXDEV) { // the database is a volume of its own
+			failure = vfs.Copy(disk, from, to)
+		}
+		err = errors.Join(err, failure)
+	}
+	return errors.Join(err, failstop.SyncDir(disk, aside))
+}
+
 // Rename durably renames an entry of the directory.
 func (d *Dir) Rename(from, to string) error {
 	if err := d.FS.Rename(from, to); err != nil {

@@ -130,3 +130,20 @@ func AncestorDirs(paths []string) (dirs []string) {
 	slices.Sort(dirs)
 	return slices.Compact(dirs)
 }
+
+// ReplaceFile durably gives a file new content, all of it or none. Like vfs.File.Write, it may spoil the bytes that it reads.
+func (f *Fuse) ReplaceFile(dir, name string, content io.Reader) error {
+	next := f.PathJoin(dir, name+NextSuffix)
+	file, err := f.Create(next, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(f.Rename(next, f.PathJoin(dir, name)), SyncDir(f, dir), f.Err())
+}
+
+// NextSuffix ends the name under which ReplaceFile writes.
+const NextSuffix = ".next"
