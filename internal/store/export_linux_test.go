@@ -55,3 +55,10 @@ func TruncatingFreesReserve(dir string) bool {
 	info, failure := file.Stat()
 	return err == nil && failure == nil && info.Sys().(*syscall.Stat_t).Blocks*512 < reserve
 }
+
+// Flushes returns the number of the last commit.
+func (s *Store) Flushes() uint64 {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.position.Flushes
+}

@@ -156,6 +156,22 @@ func (s *Store) checkPlace() {
 	s.displaceIfAny(append(missing, s.missingTables()...))
 }
 
+// acceptChanges records, by calling commit, what has been done to the running store's files and would make them look like copies.
+func (s *Store) acceptChanges(commit func(fill func(*draft)) error) {
+	if s.place.dir == nil {
+		return
+	}
+	seen := s.identity.Look()
+	if s.place.dir.HasMoved() || s.fuse.Err() != nil || s.dir.CheckRoom(datadir.OpenReserveBytes, 0) != nil {
+		return
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.identity.Accept(seen) {
+		s.fail(commit(func(*draft) {}))
+	}
+}
+
 func (s *Store) displaceIfAny(missing []string) bool {
 	if len(missing) > 0 {
 		s.displace(s.dir.FS.PathBase(missing[0]) + " has been deleted")
@@ -193,6 +209,7 @@ func (s *Store) keepCheckingPlace() {
 		select {
 		case <-time.After(placeCheck):
 			s.checkPlace()
+			s.acceptChanges(s.write)
 			s.tables.KeepOpen()
 		case <-s.running.Done():
 			return

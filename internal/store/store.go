@@ -137,6 +137,7 @@ func (s *Store) shutDown() (err error) {
 	s.background.Wait()
 	defer s.place.release()
 	if s.lock != nil {
+		s.acceptChanges(func(fill func(*draft)) error { return s.apply(s.encode(fill)) }) // the checkpoint stores it
 		if s.checkPlace(); s.fuse.Err() == nil && s.Displaced() != nil {
 			if failure := s.rescue(); failure != nil {
 				s.dir.Log.Error("cannot save what the store holds", "dir", s.dir.Path, "cause", failure)

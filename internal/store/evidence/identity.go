@@ -22,7 +22,7 @@ import (
 //   - A file that is made anew has another inode or, if the number is reused, another time of birth.
 //   - An identity file that is written over has another time of modification. If that is set back too, as by cp -a, it
 //     has lost the space that was reserved beyond its end.
-//   - A tool that skips unchanged files, as rsync does, sets the times of a log and leaves the identity file alone.
+//   - A tool that skips unchanged files, as rsync does, sets the times of a log and leaves the identity file alone (touched.go).
 //   - Files that are laid over those of a later Open bring back an identity file that was removed.
 //   - A clean stop renames the identity file, so a backup of the running store brings back a name that was gone.
 //   - After a kill, the progress file shows that the store had gone further (progress.go).
@@ -41,7 +41,7 @@ const (
 	identityReserve = 128 << 10
 )
 
-// fileFacts is what the file system says of a file. Times are only ever compared for equality.
+// fileFacts is what the file system says of a file. Its times are never compared with the clock.
 type fileFacts struct {
 	Inode             uint64 // 0 if the file is missing, or the file system does not keep inode numbers
 	Born              int64  // 0 if unknown
@@ -78,8 +78,9 @@ type Identity struct {
 	logs [2]string
 	log  *slog.Logger
 
-	number     uint64 // of the identity file; 0 if there is none
-	unrecorded []byte // a description that the next commit is to store
+	number     uint64      // of the identity file; 0 if there is none
+	recorded   description // the latest
+	unrecorded []byte      // a description that the next commit is to store
 	progress   progressFile
 }
 
@@ -166,7 +167,13 @@ func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes
 	if sign := was.differs(now); sign != "" {
 		return sign, nil
 	}
-	return id.signInProgress(was, now, flushes)
+	if sign, err := id.signInProgress(was, &now, flushes); sign != "" || err != nil {
+		return sign, err
+	}
+	if was.logsWereRestored(now) {
+		return "its logs have been written over", nil
+	}
+	return "", nil
 }
 
 // signWithoutIdentity is for a store of release 0.1.0, which has no identity file. But its inventory (adopt.go) has Pebble's format
@@ -218,12 +225,8 @@ func (was description) differs(now description) string {
 		}
 	}
 	for i, log := range now.Logs {
-		switch then := was.Logs[i]; {
-		case then.Inode == 0:
-		case !then.sameFile(log):
+		if then := was.Logs[i]; then.Inode != 0 && !then.sameFile(log) {
 			return "its logs are not the ones that it wrote"
-		case !touched && log.Access == then.Access && log.Changed != then.Changed && log.Changed != log.Modified:
-			return "its logs have been written over" // a write of the store's own leaves the two times equal
 		}
 	}
 	return ""
@@ -325,8 +328,14 @@ func (id *Identity) record(number uint64) error {
 		now.Progress, err = id.factsAbout(id.progress.path)
 	}
 	if err == nil && now.File.Inode != 0 {
-		id.unrecorded, err = json.Marshal(now)
+		err = id.setRecord(now)
 	}
+	return err
+}
+
+func (id *Identity) setRecord(d description) (err error) {
+	id.recorded = d
+	id.unrecorded, err = json.Marshal(d)
 	return err
 }
 
