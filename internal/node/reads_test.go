@@ -90,3 +90,53 @@ func TestAReadThatFailsIsNotTakenForNoVote(t *testing.T) {
 	c.start(1)
 	c.challenge(2, "slot/", slots)
 }
+
+func TestTablesThatNoNodeCanReadForAWhileAreNotGivenUp(t *testing.T) {
+	const slots = 100
+	c := startCluster(t, 3, 1)
+	c.decide(0, "slot/", slots)
+	c.holds(slots, c.all()...)
+	c.stop(c.all()...)
+	var mended atomic.Bool
+	var struck [3]atomic.Int64
+	for i := range struck {
+		c.failReadsOfOneTable(i, func() bool { struck[i].Add(1); return !mended.Load() })
+	}
+	c.start(c.all()...)
+	for i := range struck {
+		c.eventually(func() error {
+			if struck[i].Load() < 60 { // which takes three rechecks
+				return errors.New("the table has not been tried often")
+			}
+			return nil
+		})
+	}
+	mended.Store(true)
+	c.ready(c.all()...)
+	c.challenge(0, "slot/", slots)
+}
+
+func TestANodeThatCanBeSparedGivesUpATableThatItCannotRead(t *testing.T) {
+	const slots = 100
+	c := startCluster(t, 3, 1)
+	c.decide(0, "slot/", slots)
+	c.holds(slots, c.all()...)
+	c.stop(0)
+	c.failReadsOfOneTable(0, func() bool { return true })
+	c.start(0)
+	c.ready(0)
+	c.holds(slots, 0)
+}
+
+// failReadsOfOneTable has the first table that a stopped node goes on to read fail, whenever fails says so.
+func (c *cluster) failReadsOfOneTable(i int, fails func() bool) {
+	var table atomic.Value
+	c.beforeEachCall(i, func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead) && strings.HasSuffix(op.Path, ".sst") {
+			if table.CompareAndSwap(nil, op.Path); table.Load() == op.Path && fails() {
+				return syscall.EIO
+			}
+		}
+		return nil
+	})
+}

@@ -419,3 +419,63 @@ func TestADiskThatFailsEveryReadOfItsMediumCondemnsNoStore(t *testing.T) {
 	n.open().expectEvidence(0, replica.Current)
 	n.expectDecided(0, agedSlots)
 }
+
+// flakyDisk fails each page of a read by chance, so that long reads nearly always fail and short ones seldom.
+type flakyDisk struct {
+	vfs.FS
+	fails func() bool
+}
+
+func (d flakyDisk) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(path, opts...)
+	return flakyFile{file, d.fails}, err
+}
+
+type flakyFile struct {
+	vfs.File
+	fails func() bool
+}
+
+func (f flakyFile) read(b []byte, read func() (int, error)) (int, error) {
+	for range slices.Chunk(b, 4096) {
+		if f.fails() {
+			return 0, syscall.EIO
+		}
+	}
+	return read()
+}
+
+func (f flakyFile) Read(b []byte) (int, error) {
+	return f.read(b, func() (int, error) { return f.File.Read(b) })
+}
+
+func (f flakyFile) ReadAt(b []byte, offset int64) (int, error) {
+	return f.read(b, func() (int, error) { return f.File.ReadAt(b, offset) })
+}
+
+func TestReadsThatFailAtRandomCondemnNoStore(t *testing.T) {
+	for _, percent := range []int{5, 10, 30, 50, 80} {
+		n := newNode(t)
+		n.join(0)
+		n.voteBulky(1, 1000)
+		n.decide(0, 10)
+		var mu sync.Mutex
+		chance := rand.New(rand.NewPCG(1, 2))
+		n.crash().wrap = func(fs vfs.FS) vfs.FS {
+			return flakyDisk{fs, func() bool {
+				mu.Lock()
+				defer mu.Unlock()
+				return chance.IntN(100) < percent
+			}}
+		}
+		for range 50 {
+			if err := n.tryOpen(); err != nil && !errors.Is(err, store.ErrUnreadable) {
+				t.Fatalf("Open, as %d%% of reads fail: %v", percent, err)
+			}
+			n.stop()
+		}
+		n.wrap = nil
+		n.open().expectEvidence(0, replica.Current)
+		n.expectDecided(0, 10)
+	}
+}

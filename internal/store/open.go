@@ -46,6 +46,8 @@ type Options struct {
 	WasFull bool
 	// Reopening says that this process has had the store open. Open then returns ErrAbsent if it finds no trace of it.
 	Reopening bool
+	// AwaitBadSector, if set, is asked before the store is set aside for a bad sector. If it says so, Open returns ErrUnreadable.
+	AwaitBadSector func() bool
 }
 
 // currentBoot is a variable so that tests can reboot.
@@ -75,7 +77,9 @@ func Open(opts Options) (*Store, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	s, err := start(dir, counters)
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, failstop.ErrBadSector) && opts.AwaitBadSector != nil && opts.AwaitBadSector() {
+		err = fmt.Errorf("%w, and is tried again since the other nodes cannot do without this one (%v)", ErrUnreadable, err)
+	} else if errors.Is(err, ErrDamaged) {
 		if err = dir.SetAside(err); err == nil {
 			s, err = start(dir, counters)
 		}

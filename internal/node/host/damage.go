@@ -38,6 +38,8 @@ func (h *host) makeRoomIfFull(ctx context.Context) {
 type damage struct {
 	paths []string
 	id    atomic.Uint64
+	// badSince is when a bad sector first kept the store from opening. It is zero once that has opened.
+	badSince time.Time
 }
 
 // removeDamagedFiles removes the files that were set aside, if they hold the last copy of nothing: in every group,
@@ -49,9 +51,18 @@ func (n *machine) removeDamagedFiles(ctx context.Context) {
 		n.damage.paths = found
 		n.damage.id.Store(rand.Uint64())
 	}
-	if err != nil || len(paths) == 0 {
+	if err != nil || len(paths) == 0 || !n.othersHoldAll(ctx) {
 		return
 	}
+	n.damage.paths = nil // later files may get the same names
+	for _, path := range paths {
+		err = errors.Join(err, cmp.Or(n.cfg.Store.FS, vfs.Default).Remove(path))
+	}
+	n.Log.Warn("removed the damaged files to make room or to erase retired records, since a majority of each group has a full copy", "files", len(paths), "error", err)
+}
+
+// othersHoldAll reports whether, in every group, the other nodes that vote and have a full copy are a majority.
+func (n *machine) othersHoldAll(ctx context.Context) bool {
 	layout := n.Map()
 	full := n.replicas.FullCopies(ctx, layout, n.OtherMembers())
 	for id, seats := range layout.Groups {
@@ -62,12 +73,21 @@ func (n *machine) removeDamagedFiles(ctx context.Context) {
 			}
 		}
 		if copies < paxos.Majority(len(seats)) {
-			return
+			return false
 		}
 	}
-	n.damage.paths = nil // later files may get the same names
-	for _, path := range paths {
-		err = errors.Join(err, cmp.Or(n.cfg.Store.FS, vfs.Default).Remove(path))
+	return true
+}
+
+// badSectorPatience is how long a store that is needed waits for a sector. It ends, since rebooted nodes wait for that store.
+const badSectorPatience = 2 * time.Minute
+
+// awaitBadSector is [store.Options.AwaitBadSector]. One fault of shared storage can look like a bad sector to every node,
+// and no group outlasts the loss of a majority's stores.
+func (n *machine) awaitBadSector() bool {
+	if n.damage.badSince.IsZero() {
+		n.damage.badSince = time.Now()
+		return true // the node's links may not be running yet
 	}
-	n.Log.Warn("removed the damaged files to make room or to erase retired records, since a majority of each group has a full copy", "files", len(paths), "error", err)
+	return time.Since(n.damage.badSince) < badSectorPatience && !n.othersHoldAll(n.Ctx)
 }

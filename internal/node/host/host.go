@@ -195,12 +195,13 @@ func openHost(n *machine, m *metrics) (*host, error) {
 // openStore also returns the stored map. The node may have heard of a newer one, which followMap stores before it follows it.
 func (n *machine) openStore() (*store.Store, *topology.Map, error) {
 	opts := n.cfg.Store
-	opts.WasFull, opts.Reopening = n.wasFull.Load(), n.wasOpen.Load()
+	opts.WasFull, opts.Reopening, opts.AwaitBadSector = n.wasFull.Load(), n.wasOpen.Load(), n.awaitBadSector
 	s, err := store.Open(opts)
 	if n.wasFull.Store(errors.Is(err, store.ErrFull)); err != nil {
 		return nil, nil, err
 	}
 	n.wasOpen.Store(true)
+	n.damage.badSince = time.Time{}
 	layout, err := n.recallMap(s)
 	if err == nil {
 		err = errors.Join(n.recallPlainText(s), n.replicas.storeLost(s))

@@ -42,8 +42,12 @@ func Classify(err error) error {
 // ExplainUnreadable adds ErrUnreadable to the error of a read, if it is one that a bad sector or a file system's
 // own checksum can cause.
 func ExplainUnreadable(err error) error {
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+	if isUnreadable(err) {
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	return err
+}
+
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }

@@ -80,33 +80,43 @@ const SectorBytes = 512
 
 // ReadSectors reads a file around its bad sectors. It returns their offsets, and zeros in their place.
 func ReadSectors(disk vfs.FS, path string) (content []byte, bad []int64, err error) {
-	file, err := disk.Open(path)
+	content, err = readAround(disk, path, func(_ vfs.File, sector []byte, offset int64) error {
+		clear(sector)
+		bad = append(bad, offset)
+		return nil
+	})
+	return content, bad, err
+}
+
+// readAround reads a file in ever smaller pieces where it fails, and leaves each sector that fails to onBad.
+func readAround(disk vfs.FS, path string, onBad func(file vfs.File, sector []byte, offset int64) error) ([]byte, error) {
+	file, err := disk.Open(path, vfs.RandomReadsOption) // or the kernel would ask for a sector's neighbours too
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	content = make([]byte, info.Size())
-	var read func(from, to int64)
-	read = func(from, to int64) {
-		switch n, failure := file.ReadAt(content[from:to], from); {
+	content := make([]byte, info.Size())
+	var read func(from, to int64) error
+	read = func(from, to int64) error {
+		switch n, err := file.ReadAt(content[from:to], from); {
 		case int64(n) == to-from:
-		case !errors.Is(ExplainUnreadable(failure), ErrUnreadable):
-			err = cmp.Or(err, failure)
+			return nil
+		case !isUnreadable(err):
+			return err
 		case to-from <= SectorBytes:
-			clear(content[from:to])
-			bad = append(bad, from)
-		default:
-			middle := from + max(1, (to-from)/SectorBytes/2)*SectorBytes
-			read(from, middle)
-			read(middle, to)
+			return onBad(file, content[from:to], from)
 		}
+		middle := from + max(1, (to-from)/SectorBytes/2)*SectorBytes
+		if err := read(from, middle); err != nil {
+			return err
+		}
+		return read(middle, to)
 	}
-	read(0, info.Size())
-	return content, bad, err
+	return content, read(0, info.Size())
 }
 
 // AncestorDirs returns the directories that hold the names by which paths are reached:

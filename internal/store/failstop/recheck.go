@@ -13,7 +13,7 @@ import (
 )
 
 // A group can lose only a minority of its disks, so a store is set aside only on evidence that its data is gone:
-// bytes that were read and are wrong, a file that is missing, or a file that stays unreadable on a working disk.
+// bytes that were read and are wrong, a file that is missing, or a sector that stays unreadable on a working disk.
 //
 // One failed call is no such evidence. A bad sector and a disk that is briefly out of reach both give EIO. So the
 // call ends this opening of the store, and leaves a note that names the file. The next Open tells the two apart.
@@ -67,30 +67,40 @@ func (d Database) ReadNotes() error {
 	return ExplainUnreadable(err)
 }
 
-// Rereads is how often a suspect file must fail again, each time between two probes that show the disk to work.
-const Rereads = 2
+// rereads is how often one sector must fail again, each time between two probes that show the disk to work. On a disk
+// that fails at random, at whatever rate, a probe passes and the next read fails less than one time in four.
+const rereads = 16
 
-// recheck reads the file that a note names, and writes the same bytes back. The writing is for a file whose sync
-// failed: Linux then marks its pages as clean, and still serves them, so another sync alone would falsely succeed.
-func (d Database) recheck(note string) (err error) {
-	notePath := d.FS.PathJoin(d.Path, note)
-	path := d.FS.PathJoin(d.Path, strings.TrimSuffix(strings.TrimPrefix(note, suspectPrefix), suspectSuffix))
-	var content []byte
-	for range Rereads {
+// ErrBadSector is damage that may yet pass, as when a part of a storage server is out of reach.
+var ErrBadSector = fmt.Errorf("%w: one file stays unreadable on a disk that works", ErrDamaged)
+
+// insist reads a sector that has failed.
+func (d Database) insist(path string, file vfs.File, sector []byte, offset int64) (err error) {
+	for range rereads {
 		if err := d.Probe(path); err != nil {
 			return err
 		}
-		if content, err = ReadFile(d.FS, path); !errors.Is(ExplainUnreadable(err), ErrUnreadable) {
-			break
+		DropCached(file) // or the kernel would try all of a large page again
+		if _, err = file.ReadAt(sector, offset); !isUnreadable(err) {
+			return err
 		}
 	}
-	if errors.Is(ExplainUnreadable(err), ErrUnreadable) {
-		return cmp.Or(d.Probe(path), fmt.Errorf("%w: one file stays unreadable on a disk that works: %w", ErrDamaged, err))
+	return cmp.Or(d.Probe(path), fmt.Errorf("%w, at offset %d: %w", ErrBadSector, offset, err))
+}
+
+// recheck reads the file that a note names, and writes the same bytes back. The writing is for a file whose sync
+// failed: Linux then marks its pages as clean, and still serves them, so another sync alone would falsely succeed.
+func (d Database) recheck(note string) error {
+	notePath := d.FS.PathJoin(d.Path, note)
+	path := d.FS.PathJoin(d.Path, strings.TrimSuffix(strings.TrimPrefix(note, suspectPrefix), suspectSuffix))
+	if err := d.Probe(path); err != nil { // the file may come from the cache, and a failing disk is not to be written
+		return err
 	}
+	content, err := readAround(d.FS, path, func(file vfs.File, sector []byte, offset int64) error { return d.insist(path, file, sector, offset) })
 	if err == nil && len(content) > 0 {
 		err = d.overwrite(path, content)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // a missing file is for the start to judge
 		return err
 	}
 	return d.FS.Remove(notePath)

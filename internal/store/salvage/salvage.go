@@ -32,6 +32,8 @@ const (
 	// mostBadBytes is the most of a file that it does without. More may be an outage, in which the rest comes from
 	// the page cache or from another disk of the volume.
 	mostBadBytes = 16 << 10
+	// wholeReads is how often it tries a file in one piece first.
+	wholeReads = 3
 )
 
 // New begins a salvage of files in a directory.
@@ -191,7 +193,7 @@ func (sv *Salvager) readTable(path string) error {
 func (sv *Salvager) readFile(path string) (content []byte, err error) {
 	dir, was := sv.dir, sv.failing[path]
 	delete(sv.failing, path)
-	for range 1 + failstop.Rereads {
+	for range wholeReads {
 		if content, err = failstop.ReadFile(dir.FS, path); err == nil {
 			return content, nil
 		}
