@@ -421,6 +421,8 @@ Found in release 0.2.0:
 - [A recovery revived a slot that the books showed as retired](bug-recovery-revived-a-retired-slot.md)
 - [A salvage loses a decision whose vote is damaged](bug-salvage-of-a-damaged-vote.md)
 - [The store trusted paths](bug-the-store-trusted-paths.md)
+- [An audit log in the data directory kept a new disk out](bug-the-audit-log-kept-a-new-disk-out.md)
+- [A file system without a size counted as full](bug-no-size-counted-as-full.md)
 - [Reads that failed at random condemned sound stores](bug-flaky-reads-condemned-stores.md)
 - [A disk that was replaced under a running node became a copy](bug-a-replaced-disk-was-a-copy.md)
 - [A `chmod` of the logs made every disk a copy](bug-a-chmod-condemned-the-disks.md)

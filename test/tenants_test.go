@@ -36,6 +36,17 @@ func TestTheAuditLogCanHaveAFileOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestANodeStartsOnAnEmptyDiskWithItsAuditLogInItsDataDirectory(t *testing.T) {
+	c := localtest.New(t, local.Config{Nodes: 3, Groups: 4})
+	n := c.Nodes[0]
+	file := filepath.Join(n.Command[slices.Index(n.Command, "--data")+1], "audit.json")
+	n.Command = append(n.Command, "--audit-log", file)
+	localtest.StartAll(t, c)
+	if _, err := os.Stat(file); err != nil {
+		t.Error(err)
+	}
+}
+
 // startTenants starts five nodes with three identities, and returns what runs a workload as one of them.
 func startTenants(b testing.TB, cores []int) func(b testing.TB, identity, workload string) load.Report {
 	c := localtest.New(b, local.Config{TLS: true, Mutual: true, Cores: cores})

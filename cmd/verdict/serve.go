@@ -17,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server"
 	"github.com/verdict-project/verdict/internal/server/slow"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
@@ -90,6 +91,9 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	}
 	o.cfg.Node.Logger = log.With("node", o.cfg.Node.Name)
 	if o.auditFile != "" {
+		if err := datadir.Admit(o.cfg.Node.Dir, o.auditFile); err != nil {
+			return err
+		}
 		file, err := os.OpenFile(o.auditFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		if err != nil {
 			return err

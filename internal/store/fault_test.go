@@ -479,3 +479,21 @@ func TestReadsThatFailAtRandomCondemnNoStore(t *testing.T) {
 		n.expectDecided(0, 10)
 	}
 }
+
+// sizelessFS reports what ramfs does.
+type sizelessFS struct{ vfs.FS }
+
+func (sizelessFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
+
+func TestAFileSystemWithoutASizeIsNotFull(t *testing.T) {
+	n := newNodeIn(t, t.TempDir())
+	n.wrap = func(fs vfs.FS) vfs.FS { return sizelessFS{fs} }
+	n.open()
+	for i := range 8 {
+		n.decide(i, i+1)
+		must(t, n.FlushTables())
+	}
+	if must(t, n.MergeTables()); n.Runs() != 1 {
+		t.Errorf("%d runs are left unmerged", n.Runs())
+	}
+}

@@ -134,7 +134,7 @@ func (d *Dir) Survey() (Contents, error) {
 			ours, found.Live, found.LastDamaged = true, found.Live || m[1] == "", max(found.LastDamaged, n)
 		case name == LockName:
 			ours = true
-		case name != "lost+found" && !strings.HasPrefix(name, "."):
+		case isForeign(name):
 			foreign = name
 		}
 	}

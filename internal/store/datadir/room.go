@@ -16,7 +16,7 @@ const (
 // CheckRoom returns failstop.ErrFull unless size bytes are free beyond a reserve.
 func (d *Dir) CheckRoom(reserve, size uint64) error {
 	usage, err := d.FS.GetDiskUsage(d.Path)
-	if err != nil {
+	if err != nil || usage.TotalBytes == 0 {
 		return nil // not every file system can tell, and the fuse is still there
 	}
 	if need := min(reserve, usage.TotalBytes/(4*ReserveBytes/reserve)) + size; usage.AvailBytes < need {

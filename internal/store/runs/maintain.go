@@ -125,7 +125,7 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 
 func (s *Set) freeBytes() int64 {
 	usage, err := s.opts.FS.GetDiskUsage(s.opts.Dir)
-	if err != nil {
+	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxInt64 // not every file system can tell
 	}
 	return int64(min(usage.AvailBytes, math.MaxInt64))

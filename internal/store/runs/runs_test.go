@@ -203,6 +203,7 @@ func (d *smallDisk) GetDiskUsage(dir string) (usage vfs.DiskUsage, err error) {
 		info, _ := d.Stat(d.PathJoin(dir, name))
 		usage.UsedBytes += uint64(info.Size())
 	}
+	usage.TotalBytes = d.size
 	usage.AvailBytes, d.peak = d.size-min(d.size, usage.UsedBytes), max(d.peak, usage.UsedBytes)
 	return usage, err
 }
