@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -60,6 +61,7 @@ type Keeper struct {
 	writing    chan struct{} // held while this node proposes a version of the ledger
 	space      space
 	watermarks watermarks
+	overdue    atomic.Int64 // the questions of lastPatience that it is answering
 
 	mu     sync.Mutex
 	ledger Ledger // the newest known
@@ -121,24 +123,12 @@ func handle[Q, A any](k *Keeper, topic string, answer func(Q) (A, error)) {
 	})
 }
 
-// ask gives up after its patience even if it asks this node itself, whose disk may hang.
 func ask[A any](ctx context.Context, k *Keeper, to uint32, topic string, question any, patience time.Duration) (answer A, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	text, responses := encode(question), make(chan mesh.Response, 1)
-	go func() {
-		body, err := k.mesh.RPC.AskWhile(ctx, to, topic, text, func(time.Duration) bool { return true })
-		responses <- mesh.Response{Body: body, Err: err}
-	}()
-	select {
-	case <-ctx.Done():
-		return answer, mesh.ErrSilent
-	case got := <-responses:
-		if got.Err == nil {
-			got.Err = json.Unmarshal(got.Body, &answer)
-		}
-		return answer, got.Err
+	body, err := k.mesh.RPC.AskWhile(ctx, to, topic, encode(question), func(waited time.Duration) bool { return waited < patience })
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
 	}
+	return answer, err
 }
 
 func (k *Keeper) tell(nodes []uint32, topic string, question any) {

@@ -25,6 +25,9 @@ const (
 	topicAdvance = "advance"
 	// A node answers after firstPatience for those of its groups that are done. Each further try waits twice as long.
 	firstPatience, lastPatience = time.Second, 8 * time.Second
+	// maxOverdue bounds the questions of lastPatience that a node answers at once. Orders that wait for a stopped group
+	// would otherwise take all the places of the topic, and leave none for orders that can be carried out.
+	maxOverdue = 128
 	// groupGap spreads out a node's groups. All at once they take a core for so long that every call of that time queues.
 	groupGap = 3 * time.Millisecond
 	// maxAsked is how many nodes are asked at once, since each may cost a handshake.
@@ -56,6 +59,12 @@ type attested struct {
 }
 
 func (k *Keeper) answerAdvance(q advanceQuestion) ([]attested, error) {
+	if q.Patience >= lastPatience {
+		defer k.overdue.Add(-1)
+		if k.overdue.Add(1) > maxOverdue {
+			return nil, mesh.ErrDropped
+		}
+	}
 	ctx, cancel := context.WithTimeout(k.mesh.Ctx, min(q.Patience, lastPatience))
 	defer cancel()
 	answers := make([]attested, len(q.Groups))

@@ -36,7 +36,7 @@ const (
 	pageBytes = 256 << 10
 	pageTime  = 100 * time.Millisecond
 	// maxReading bounds the answers for which the disk is read at once, and maxWaiting those that wait as well. So feeds
-	// take only so much from callers, and a disk that hangs holds few of the node's places for questions.
+	// take only so much from callers, and a disk that hangs holds few threads.
 	maxReading, maxWaiting = 4, 128
 )
 
@@ -253,23 +253,14 @@ func (s *source) answerRecords(r *wire.Reader) (b []byte, err error) {
 	return b, err
 }
 
-// ask is RPC.Ask with a timeout for this node too, whose own disk may hang.
+// ask is RPC.Ask for the topics that also bear retirements.
 func (f *Feed) ask(ctx context.Context, id uint32, topic string, question []byte, read func(*wire.Reader)) error {
-	answered := make(chan mesh.Response, 1)
-	go func() {
-		body, err := f.mesh.RPC.Ask(ctx, id, topic, append(f.source.retired.appendQuestion(nil, id), question...))
-		answered <- mesh.Response{Body: body, Err: err}
-	}()
-	select {
-	case got := <-answered:
-		r := wire.NewReader(got.Body)
-		if topic == topicNames { // whose many strings are soon dropped
-			r = wire.NewSharingReader(got.Body, string(got.Body))
-		}
-		f.source.retired.readAnswer(&r, id)
-		read(&r)
-		return cmp.Or(got.Err, r.Finish())
-	case <-time.After(mesh.RPCTimeout):
-		return mesh.ErrSilent
+	body, err := f.mesh.RPC.Ask(ctx, id, topic, append(f.source.retired.appendQuestion(nil, id), question...))
+	r := wire.NewReader(body)
+	if topic == topicNames { // whose many strings are soon dropped
+		r = wire.NewSharingReader(body, string(body))
 	}
+	f.source.retired.readAnswer(&r, id)
+	read(&r)
+	return cmp.Or(err, r.Finish())
 }

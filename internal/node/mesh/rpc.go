@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -20,7 +20,8 @@ import (
 const (
 	// RPCTimeout is how long a node has to answer before it is taken for down.
 	RPCTimeout = 1500 * time.Millisecond
-	// maxRPCs bounds the questions that a node answers at once.
+	// maxRPCs bounds the questions of one topic that a node answers at once for the other nodes, and likewise for itself.
+	// So a disk that hangs holds only so many threads, and questions that wait keep no other topic from being answered.
 	maxRPCs = 256
 	// maxAsked is how many nodes AskAll asks at once. Each may cost a handshake, and too many of those would make answers late.
 	maxAsked = 128
@@ -28,7 +29,11 @@ const (
 	maxUrgentResponse = 32 << 10
 )
 
-var ErrSilent = errors.New("it does not answer")
+var (
+	ErrSilent = errors.New("it does not answer")
+	// ErrDropped, from a handler, sends another node no answer. That node then waits before it asks again.
+	ErrDropped = errors.New("it has too many such questions in hand")
+)
 
 // An RPCHandler answers the questions of one topic.
 type RPCHandler func(question []byte) ([]byte, error)
@@ -39,7 +44,25 @@ type RPC struct {
 
 	handlers sync.Map // topic -> RPCHandler or BulkHandler
 	waiting  sync.Map // id -> chan response
-	serving  atomic.Int64
+	places   sync.Map // placesKey -> chan struct{}
+}
+
+type placesKey struct {
+	topic string
+	own   bool
+}
+
+// placesOf has an element for each question of a topic that is being answered, for this node or for the others.
+func (rpc *RPC) placesOf(topic string, own bool) chan struct{} {
+	key := placesKey{own: own}
+	if _, known := rpc.handlers.Load(topic); known {
+		key.topic = topic
+	}
+	places, made := rpc.places.Load(key)
+	if !made {
+		places, _ = rpc.places.LoadOrStore(key, make(chan struct{}, maxRPCs))
+	}
+	return places.(chan struct{})
 }
 
 // response is the answer to a question.
@@ -82,37 +105,48 @@ func Recycle(answer []byte) {
 	}
 }
 
-// Ask puts a question to a node, which may be this one.
+// Ask puts a question to a node, which may be this one. The node may still act on a question that was given up.
 func (rpc *RPC) Ask(ctx context.Context, to uint32, topic string, question []byte) ([]byte, error) {
 	return rpc.AskWhile(ctx, to, topic, question, func(waited time.Duration) bool { return waited < RPCTimeout })
 }
 
 // AskWhile is Ask, but waits for as long as patient says. It calls that some forty times a second.
 func (rpc *RPC) AskWhile(ctx context.Context, to uint32, topic string, question []byte, patient func(waited time.Duration) bool) ([]byte, error) {
+	arrived := make(chan response, 1)
+	var vacancy chan struct{} // nil unless a question to this node waits for a place
 	if to == rpc.mesh.ID {
-		body, _, err := rpc.answer(topic, question)
-		return body, err
+		vacancy = rpc.placesOf(topic, true)
+	} else {
+		id := rand.Uint64()
+		rpc.waiting.Store(id, arrived)
+		defer rpc.waiting.Delete(id)
+		out := rpc.mesh.Outbox.Begin()
+		out.Send(to, peer.Urgent, rpcRequest(out, id, topic, question))
+		out.End()
 	}
-	id, arrived := rand.Uint64(), make(chan response, 1)
-	rpc.waiting.Store(id, arrived)
-	defer rpc.waiting.Delete(id)
-
-	out := rpc.mesh.Outbox.Begin()
-	out.Send(to, peer.Urgent, rpcRequest(out, id, topic, question))
-	out.End()
 
 	for asked := time.Now(); ; {
 		select {
+		case vacancy <- struct{}{}:
+			go rpc.serveSelf(vacancy, topic, slices.Clone(question), arrived)
+			vacancy = nil
 		case f := <-arrived:
 			return f.body, f.err
 		case <-ctx.Done():
 			return nil, ErrSilent
 		case <-time.After(peer.Beat / 10):
-			if !rpc.mesh.Up(to) || !patient(time.Since(asked)) {
+			if to != rpc.mesh.ID && !rpc.mesh.Up(to) || !patient(time.Since(asked)) {
 				return nil, ErrSilent
 			}
 		}
 	}
+}
+
+// serveSelf keeps its place until the handler returns, even if the asker has given up.
+func (rpc *RPC) serveSelf(places <-chan struct{}, topic string, question []byte, arrived chan<- response) {
+	body, _, err := rpc.answer(topic, question)
+	<-places
+	arrived <- response{body, err}
 }
 
 func rpcRequest(out *Batch, id uint64, topic string, question []byte) []byte {
@@ -176,23 +210,28 @@ func (rpc *RPC) Receive(from uint32, tag byte, r *wire.Reader) error {
 	}
 	if body = append(bufferFor(len(body)), body...); tag == TagRPCResponse {
 		rpc.deliver(id, text, body)
-	} else if rpc.serving.Add(1) > maxRPCs {
-		rpc.serving.Add(-1) // drop the question, as the network might have
-	} else {
-		go rpc.serve(from, id, text, body)
+		return nil
+	}
+	places := rpc.placesOf(text, false)
+	select {
+	case places <- struct{}{}:
+		go func() {
+			rpc.serve(from, id, text, body)
+			<-places
+		}()
+	default: // drop the question, as the network might have
 	}
 	return nil
 }
 
 func (rpc *RPC) serve(from uint32, id uint64, topic string, question []byte) {
-	defer rpc.serving.Add(-1)
 	var failure string
 	body, spare, err := rpc.answer(topic, question)
 	if spare {
 		defer Recycle(body)
 	}
-	if id == 0 {
-		return // it was only told
+	if id == 0 || errors.Is(err, ErrDropped) { // with the id 0 it was only told
+		return
 	} else if err != nil {
 		failure = err.Error()
 	}
