@@ -20,6 +20,7 @@ package feed
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -58,6 +59,8 @@ type Feed struct {
 	cluster Cluster
 	source  *source
 	listing chan struct{} // has an element for each page that is being listed
+	// setBytes is the memory in which watchers that catch up remember what they were given.
+	setBytes atomic.Int64
 
 	mu  sync.Mutex
 	hub *hub // nil while nobody watches

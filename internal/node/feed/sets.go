@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -78,10 +79,39 @@ func sizeOfAll(entries []replica.Entry) (size int) {
 // recent is the slots that were given lately. To forget one only has it given again. It holds 128 bits of each name's hash,
 // under seeds that no client knows, so the garbage collector has nothing to follow.
 type recent struct {
-	limit int // of each generation
-
 	mu         sync.Mutex
+	limit      int // of each generation
 	young, old hashSet
+	// shared, unless nil, counts the bytes of all the sets that share sharedSetBytes. Of those, charged are this one's.
+	shared  *atomic.Int64
+	charged int64
+}
+
+// The sets of a node's watchers share sharedSetBytes. Beyond that each generation has only leastLimit slots, which a feed's
+// own reservation covers.
+const sharedSetBytes, leastLimit = 32 << 20, 256
+
+// full reports whether the young generation may grow no further. It needs r.mu.
+func (r *recent) full() bool {
+	return r.young.count >= r.limit || r.shared != nil && r.young.count >= leastLimit && r.shared.Load() > sharedSetBytes
+}
+
+// charge brings r.shared up to date. It needs r.mu.
+func (r *recent) charge() {
+	const hashBytes = 16
+	if bytes := hashBytes * int64(len(r.young.places)+len(r.old.places)); r.shared != nil && bytes != r.charged {
+		r.shared.Add(bytes - r.charged)
+		r.charged = bytes
+	}
+}
+
+// release gives back the set's share. A catch-up that is ending may still use the set.
+func (r *recent) release() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.young, r.old = hashSet{}, hashSet{}
+	r.charge()
+	r.shared, r.limit = nil, leastLimit
 }
 
 // hash is never zero.
@@ -144,9 +174,10 @@ func (r *recent) admit(entries []replica.Entry) []replica.Entry {
 	news := entries[:0]
 	for i, h := range r.hashes(len(entries), func(i int) string { return entries[i].Slot }) {
 		if !r.holds(h) {
-			if r.young.add(h); r.young.count >= r.limit {
+			if r.young.add(h); r.full() {
 				r.young, r.old = hashSet{}, r.young
 			}
+			r.charge()
 		} else if !entries[i].Record.Conflicted() {
 			continue
 		}

@@ -88,7 +88,8 @@ type watcher struct {
 func (w *watcher) follow(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	joined, given := w.queue.restart(), &recent{limit: maxCaughtUp}
+	joined, given := w.queue.restart(), &recent{limit: maxCaughtUp, shared: &w.setBytes}
+	defer given.release()
 	var live *point       // the hub's latest
 	var steps <-chan step // nil unless it is catching up
 	moved := false        // the catch-up has moved the cursor, so the part that is ahead keeps up with the hub
@@ -142,6 +143,9 @@ func (w *watcher) follow(ctx context.Context) bool {
 			w.cursor.ahead = marks
 		default:
 			if w.cursor = (cursor{behind: marks}); live.survey > joined {
+				if given != nil {
+					given.release()
+				}
 				w.complete, due, given = w.steady(live.began), due || given != nil, nil
 			}
 		}
