@@ -1,172 +1,187 @@
 package feed
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 const (
-	// retryPause follows a failure to read a group.
+	// retryPause follows a lap in which some group could not be read.
 	retryPause = 250 * time.Millisecond
-	// A survey of a catch-up takes about as many groups as have surveyNames, so that the cursor moves now and then.
+	// A survey of a catch-up takes about as many groups as have surveyNames.
 	firstGroups, surveyNames = 8, 1 << 16
-	// The first pages of up to scansAhead groups are listed at once, if they are likely to take under bytesAhead.
-	scansAhead, bytesAhead = 8, 1 << 20
+	// A connection that has lasted for lookBackAfter is more than one page.
+	lookBackAfter = 5 * time.Second
 )
 
-// step is news from a catch-up, or how far it has come, or why it waits.
+// step is news from a catch-up, and what that does to the cursor.
 type step struct {
 	decisions []replica.Entry
-	reached   *position
-	waiting   string
-	waited    time.Duration // as in a cursor
+	reached   []position
+	last      bool // every group has been caught up on
+
+	// These are filled in as it is sent.
+	newLap  bool
+	tries   map[uint32]uint64 // by group, where they have changed
+	next    uint32            // as in a cursor
+	waited  time.Duration     // likewise
+	waiting string
 }
 
 // catchUp gives one watcher all that was chosen between its cursor and now, no faster than the watcher takes it.
 type catchUp struct {
 	survey
 	prefix string
+	pace   func(int) time.Duration
 	steps  chan<- step
+
+	cursor cursor            // a copy of the watcher's, without what the hub adds
+	joined *stamp            // which a group has once it is done
+	width  int               // how many groups to take at once
+	tries  map[uint32]uint64 // for the next step
+	failed map[uint32]bool   // the nodes that have failed to give records
+	// inTurn says that the steps move cursor.next, and newLap that none has been sent in this lap.
+	inTurn, newLap bool
+	// trouble is that of this lap's first group that could not be read. The watcher is told it, as waiting, after the lap.
+	trouble, waiting string
 }
 
-// catchUp returns the steps. The last has reached the end of the groups.
-func (w *watcher) catchUp(ctx context.Context, given *recent) <-chan step {
-	steps, from := make(chan step), w.cursor
-	c := &catchUp{survey{hub: w.queue.hub, prefixes: prefixes{w.queue.prefix}, given: given}, w.queue.prefix, steps}
-	if from.waited > 0 {
-		c.doubted = time.Now().Add(-from.waited)
+func (w *watcher) catchUp(ctx context.Context, joined *stamp, given *recent) <-chan step {
+	steps := make(chan step)
+	c := &catchUp{prefix: w.queue.prefix, pace: w.pace, steps: steps, cursor: w.cursor.clone(), joined: joined, width: firstGroups, inTurn: true}
+	if c.survey = (survey{hub: w.queue.hub, prefixes: prefixes{c.prefix}, given: given}); c.cursor.waited > 0 {
+		c.doubted = time.Now().Add(-c.cursor.waited)
 	}
-	c.give = func(found []replica.Entry) {
-		if c.send(ctx, step{decisions: given.admit(found)}); w.pace != nil && len(found) > 0 {
-			sleep(ctx, w.pace(len(found)))
-		}
-	}
-	go func() {
-		// First the part that is ahead, which from then on keeps up with the hub however long the rest takes.
-		ahead := from.at.group
-		if from.at.after != "" {
-			ahead++
-		}
-		c.cover(ctx, position{}, ahead, from.ahead, func(position) { c.send(ctx, step{}) })
-		c.cover(ctx, from.at, uint32(len(w.cluster.Map().Groups)), from.behind, func(at position) { c.send(ctx, step{reached: &at}) })
-	}()
+	c.failed = map[uint32]bool{}
+	go c.makeLaps(ctx)
 	return steps
 }
 
+func (c *catchUp) makeLaps(ctx context.Context) {
+	c.finishLap(ctx)
+	for c.newLap = true; ctx.Err() == nil; {
+		c.trouble = ""
+		c.coverAll(ctx, c.cursor.groups())
+		// Each group has had its turn. To try the stopped ones again must not change the cursor, which a backup would store each time.
+		if c.inTurn, c.cursor.next = false, c.cursor.groups(); !slices.ContainsFunc(c.cursor.since, func(s *stamp) bool { return s != c.joined }) {
+			c.waiting, c.doubted = "", time.Time{}
+			c.send(ctx, step{last: true})
+			return
+		} else if c.waiting = c.trouble; c.waiting != "" {
+			c.send(ctx, step{})
+			sleep(ctx, retryPause)
+		}
+	}
+}
+
+// finishLap goes on with the lap of an earlier connection. If that takes long, it also catches up on the groups which that
+// connection has done. They then keep up with the hub, and their change logs cannot run out meanwhile.
+func (c *catchUp) finishLap(ctx context.Context) {
+	began, done := time.Now(), c.cursor.next
+	for group := done; group < c.cursor.groups() && ctx.Err() == nil; {
+		if group = c.coverSome(ctx, group, c.cursor.groups()); time.Since(began) >= lookBackAfter {
+			c.inTurn = false
+			c.coverAll(ctx, done)
+			c.inTurn, done = true, 0
+		}
+	}
+}
+
+func (c *catchUp) coverAll(ctx context.Context, end uint32) {
+	for group := uint32(0); group < end && ctx.Err() == nil; {
+		group = c.coverSome(ctx, group, end)
+	}
+}
+
+// coverSome gives what the watcher lacks of the first groups in a range, and returns the group with which to go on. It passes
+// over those that cannot be read.
+func (c *catchUp) coverSome(ctx context.Context, group, end uint32) uint32 {
+	var tasks []*task
+	for layout, rank := c.hub.cluster.Map(), c.hub.ranks(); group < end && len(tasks) < c.width; group++ {
+		if c.cursor.since[group] == c.joined {
+			continue
+		}
+		t := &task{group: group, since: c.cursor.since[group].bookmarks}
+		if t.needsScan = len(t.since) == 0 || c.cursor.parts[group].tries == maxTries; len(c.hub.answering(group, rank)) >= paxos.Majority(len(layout.Groups[group])) {
+			tasks = append(tasks, t)
+		} else if c.trouble == "" {
+			c.trouble = t.trouble()
+		}
+	}
+	lacks := &backlog{shared: &c.hub.setBytes}
+	defer lacks.release()
+	if read := c.readNames(ctx, tasks, lacks); read < len(tasks) {
+		group, tasks, c.width = tasks[read].group, tasks[:read], read
+	} else if slices.ContainsFunc(tasks, func(t *task) bool { return t.needsScan && len(t.since) > 0 }) {
+		c.width = scansAhead // a replica that comes back may yet spare the later groups their scans
+	} else if c.names < surveyNames/4 {
+		c.width = min(4*c.width, len(c.cursor.since))
+	}
+	for began := time.Now(); len(tasks) > 0 && ctx.Err() == nil; {
+		if time.Since(began) >= lookBackAfter && tasks[0].needsScan {
+			return tasks[0].group
+		}
+		alike := 1
+		for alike < len(tasks) && tasks[alike].needsScan == tasks[0].needsScan && tasks[alike].complete() == tasks[0].complete() {
+			alike++
+		}
+		switch {
+		case tasks[0].needsScan:
+			alike = min(alike, 4*scansAhead)
+			c.scan(ctx, tasks[:alike])
+		case tasks[0].complete():
+			if next, ok := c.fetchInOrder(ctx, tasks[:alike], lacks); !ok {
+				return next
+			}
+		default:
+			c.passOver(ctx, tasks[alike-1].group, tasks[0].trouble())
+		}
+		tasks = tasks[alike:]
+	}
+	return group
+}
+
+// passOver ends the turn of a group that cannot be read now.
+func (c *catchUp) passOver(ctx context.Context, group uint32, why string) {
+	if c.trouble = cmp.Or(c.trouble, why); c.inTurn {
+		c.cursor.next = group + 1
+		c.send(ctx, step{})
+	}
+}
+
+// give sends decisions together with the positions that they lead to, so that no pause comes between them.
+func (c *catchUp) give(ctx context.Context, decisions []replica.Entry, reached ...position) {
+	if len(decisions)+len(reached) == 0 {
+		return
+	}
+	for _, at := range reached {
+		if c.cursor.reach(at, c.joined); c.inTurn && at.after == "" {
+			c.cursor.next = at.group + 1
+		} else if c.inTurn {
+			c.cursor.next = at.group
+		}
+		c.waiting = ""
+	}
+	if c.send(ctx, step{decisions: decisions, reached: reached}); c.pace != nil && len(decisions) > 0 {
+		sleep(ctx, c.pace(len(decisions)))
+	}
+}
+
 func (c *catchUp) send(ctx context.Context, s step) {
+	s.newLap, s.tries, s.next, s.waiting = c.newLap, c.tries, c.cursor.next, c.waiting
+	c.newLap, c.tries = false, nil
+	if !c.doubted.IsZero() {
+		s.waited = min(time.Since(c.doubted), scanPatience)
+	}
 	if ctx.Err() == nil { // or a step could follow one that was dropped
 		select {
 		case c.steps <- s:
 		case <-ctx.Done():
-		}
-	}
-}
-
-// cover gives what the bookmarks do not cover, from a position up to the group end. It returns early only if ctx ends.
-func (c *catchUp) cover(ctx context.Context, at position, end uint32, since bookmarks, reach func(position)) {
-	for width := uint32(firstGroups); at.group < end && ctx.Err() == nil; {
-		var tasks []*task
-		for group := at.group; group < min(at.group+width, end); group++ {
-			tasks = append(tasks, &task{group: group, since: since})
-		}
-		if c.names = 0; len(since) > 0 {
-			c.run(ctx, tasks)
-		}
-		var scans []uint32
-		done := at.group
-		for _, t := range tasks {
-			if len(since) == 0 || t.needsScan {
-				scans = append(scans, t.group)
-			} else if !t.complete() {
-				break
-			}
-			done++
-		}
-		if len(since) > 0 {
-			c.hub.scans.Add(float64(len(scans)))
-		}
-		c.scan(ctx, scans, at, reach)
-		stuck := tasks[done-at.group:]
-		if done > at.group {
-			at = position{group: done}
-			reach(at)
-		}
-		switch {
-		case len(stuck) > 0:
-			c.pause(ctx, stuck[0].trouble())
-			width = 1
-		case len(since) > 0 && len(scans) > 0: // a replica that comes back may yet spare the later groups theirs
-			width = scansAhead
-		case c.names < surveyNames/4:
-			width = min(4*width, end)
-		case c.names > 2*surveyNames:
-			width = max(width/2, 1)
-		}
-	}
-}
-
-func (c *catchUp) pause(ctx context.Context, why string) {
-	s := step{waiting: why}
-	if !c.doubted.IsZero() {
-		s.waited = min(time.Since(c.doubted), scanPatience)
-	}
-	c.send(ctx, s)
-	sleep(ctx, retryPause)
-}
-
-// listed is a page of a scan.
-type listed struct {
-	Listing
-	err error
-}
-
-func (c *catchUp) list(ctx context.Context, at position) <-chan listed {
-	result := make(chan listed, 1)
-	go func() {
-		c.hub.listing <- struct{}{}
-		defer func() { <-c.hub.listing }()
-		l := listed{err: ctx.Err()}
-		if l.err == nil {
-			l.Listing, l.err = c.hub.cluster.List(ctx, at.group, c.prefix, at.after)
-		}
-		result <- l
-	}()
-	return result
-}
-
-// scan gives all the decisions of some groups, but for those before a position. The groups between them are done already.
-func (c *catchUp) scan(ctx context.Context, groups []uint32, from position, reach func(position)) {
-	startOf := func(group uint32) position {
-		if group == from.group {
-			return from
-		}
-		return position{group: group}
-	}
-	firsts, ahead := []<-chan listed(nil), 1
-	for i, group := range groups {
-		for len(firsts) < min(i+ahead, len(groups)) {
-			firsts = append(firsts, c.list(ctx, startOf(groups[len(firsts)])))
-		}
-		for at, pending := startOf(group), firsts[i]; at.group == group; {
-			switch page := <-pending; {
-			case ctx.Err() != nil:
-				return
-			case page.err != nil:
-				c.pause(ctx, page.err.Error())
-				pending = c.list(ctx, at)
-			default:
-				if at.after = page.Next; at.after == "" {
-					at.group++
-				} else {
-					pending = c.list(ctx, at)
-				}
-				ahead = min(2*ahead, scansAhead, 1+bytesAhead/(1+sizeOfAll(page.Decisions)))
-				c.hub.source.retired.add(page.Retired)
-				c.give(page.Decisions)
-				reach(at)
-			}
 		}
 	}
 }

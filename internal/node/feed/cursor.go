@@ -1,14 +1,9 @@
 package feed
 
 import (
-	"encoding/base64"
-	"errors"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -49,61 +44,117 @@ func (marks bookmarks) over(older bookmarks, layout *topology.Map) bookmarks {
 	return both
 }
 
-// cursor says what a watcher has been given. The zero cursor is the beginning.
-//
-// In every group, the watcher has all that was chosen before some moment after the bookmarks behind. It catches up one
-// group after another, and so may have more: the bookmarks ahead hold for the groups before at.group, and for that
-// group's slots up to at.after.
-type cursor struct {
-	behind, ahead bookmarks
-	at            position
-	// waited is how much of scanPatience it has used. A client that leaves each node that waits would otherwise wait for ever.
-	waited time.Duration
+// stamp is bookmarks in a cursor. It holds for some slots if the watcher has all of those that were chosen before a moment
+// after the bookmarks. A stamp of a lower order was taken earlier, and so holds wherever one of a higher order does.
+type stamp struct {
+	bookmarks
+	order int
+	lap   int // in which a group last got it
 }
 
-// position is a place in the order of groups and slots.
+// cursor says what a watcher has been given, for each group by itself. So a group that has stopped holds back no other.
+//
+// A catch-up goes through the groups in laps, and through a group in the order of its slots. A new connection goes on with
+// the lap. So every group gets its turn, however short the connections are, and whatever is decided between them.
+type cursor struct {
+	since []*stamp        // by group; each holds for the whole group
+	parts map[uint32]part // of the groups that are half done
+	lap   int
+	next  uint32 // the group whose turn it is, or between laps the number of groups
+	// waited is how much of scanPatience it has used. A client that leaves each node that waits would otherwise wait for ever.
+	waited time.Duration
+	// stamped is the order of the newest stamp that was made, which may not be in use yet.
+	stamped int
+}
+
+// part says that a later stamp holds for a group's slots up to after.
+type part struct {
+	stamp *stamp // nil if after is empty
+	after string
+	// tries counts the connections in a row that have read the group's change logs for long, and ended before they got on.
+	tries uint64
+}
+
+// newCursor returns a cursor with the same bookmarks for every group. With none it is the beginning.
+func newCursor(layout *topology.Map, marks bookmarks) cursor {
+	return cursor{since: slices.Repeat([]*stamp{{bookmarks: marks}}, len(layout.Groups)), parts: map[uint32]part{}, next: uint32(len(layout.Groups))}
+}
+
+func (c *cursor) clone() cursor {
+	return cursor{slices.Clone(c.since), maps.Clone(c.parts), c.lap, c.next, c.waited, c.stamped}
+}
+
+func (c *cursor) groups() uint32 { return uint32(len(c.since)) }
+
+// stamps returns those that are in use, the oldest first.
+func (c *cursor) stamps() (all []*stamp) {
+	add := func(s *stamp) {
+		if s != nil && !slices.Contains(all, s) {
+			all = append(all, s)
+		}
+	}
+	for _, s := range c.since {
+		add(s)
+	}
+	for _, p := range c.parts {
+		add(p.stamp)
+	}
+	slices.SortFunc(all, func(a, b *stamp) int { return a.order - b.order })
+	return all
+}
+
+// newStamp returns the stamp of bookmarks that a hub has now.
+func (c *cursor) newStamp(layout *topology.Map, marks bookmarks) *stamp {
+	all := c.stamps()
+	newest := all[len(all)-1]
+	c.stamped = max(c.stamped, newest.order) + 1
+	return &stamp{marks.over(newest.bookmarks, layout), c.stamped, c.lap}
+}
+
+// position is a group's slots up to after, or all of them if that is empty.
 type position struct {
 	group uint32
 	after string
 }
 
-// encode names the cluster and the prefix, since a cursor of another would skip decisions. A cursor grants no right, and
-// so needs no signature.
-func (c cursor) encode(layout *topology.Map, prefix string) string {
-	b := wire.AppendWord(wire.AppendWord(nil, xxhash.Sum64(layout.Cluster[:])), xxhash.Sum64String(prefix))
-	b = wire.AppendString(wire.AppendUint(c.ahead.append(c.behind.append(b)), uint64(c.at.group)), c.at.after)
-	b = wire.AppendUint(b, uint64(c.waited))
-	return base64.RawURLEncoding.EncodeToString(append(wire.AppendUint([]byte{cursorFormat}, uint64(crc32.ChecksumIEEE(b))), b...))
+// reach notes that a catch-up, which began after a stamp was taken, has gone on to a position. A group that an earlier
+// catch-up has begun keeps the stamp of that one, since more may have been decided among its first slots.
+func (c *cursor) reach(at position, began *stamp) {
+	s := c.parts[at.group].stamp
+	if s == nil {
+		s = began
+	}
+	if at.after != "" {
+		c.parts[at.group] = part{stamp: s, after: at.after, tries: c.parts[at.group].tries / maxTries * maxTries} // a scan goes on as one
+		return
+	}
+	c.since[at.group] = s
+	delete(c.parts, at.group)
 }
 
-const cursorFormat = 1
+func (c *cursor) setTries(group uint32, tries uint64) {
+	p := c.parts[group]
+	if p.tries = tries; p == (part{}) {
+		delete(c.parts, group)
+	} else {
+		c.parts[group] = p
+	}
+}
 
-var (
-	errDamagedCursor = errors.New("the cursor is damaged, or is not one that a feed has given")
-	errOtherCluster  = errors.New("the cursor is of another cluster, or from before a recovery; watch without it, from the beginning")
-	errOtherPrefix   = errors.New("the cursor is of another prefix; each prefix needs a cursor of its own")
-)
-
-func decodeCursor(layout *topology.Map, prefix, text string) (c cursor, err error) {
-	if text == "" {
-		return c, nil
+// keepUp gives a stamp to all that has been caught up on since another was taken, but for some groups, which are sorted.
+func (c *cursor) keepUp(joined, now *stamp, stopped []uint32) {
+	follows := func(group uint32, s *stamp) bool {
+		_, left := slices.BinarySearch(stopped, group)
+		return !left && s != nil && s.order >= joined.order
 	}
-	b, err := base64.RawURLEncoding.DecodeString(text)
-	r := wire.NewReader(b)
-	if format, sum := r.Uint(), r.Uint32(); err != nil || format != cursorFormat || sum != crc32.ChecksumIEEE(b[len(b)-r.Len():]) {
-		return c, errDamagedCursor
+	for group, s := range c.since {
+		if follows(uint32(group), s) {
+			c.since[group] = now
+		}
 	}
-	cluster, of := r.Word(), r.Word()
-	c = cursor{behind: readBookmarks(&r), ahead: readBookmarks(&r), at: position{r.Uint32(), r.Text()}, waited: time.Duration(min(r.Uint(), uint64(scanPatience)))}
-	switch {
-	case r.Finish() != nil:
-		return c, errDamagedCursor
-	case cluster != xxhash.Sum64(layout.Cluster[:]):
-		return c, errOtherCluster
-	case of != xxhash.Sum64String(prefix):
-		return c, errOtherPrefix
-	case int(c.at.group) >= len(layout.Groups):
-		return c, errDamagedCursor
+	for group, p := range c.parts {
+		if follows(group, p.stamp) {
+			c.parts[group] = part{now, p.after, p.tries}
+		}
 	}
-	return c, nil
 }

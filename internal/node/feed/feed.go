@@ -10,7 +10,9 @@
 //
 // No clock, and no choice of replica, can leave a decision out.
 //
-//	watcher.go, cursor.go   one watcher: it joins the hub, and meanwhile catches up from its cursor (catchup.go)
+//	watcher.go              one watcher: it joins the hub, and meanwhile catches up from its cursor
+//	cursor.go, format.go    what a watcher has been given, and how that is written
+//	catchup.go              takes the groups in turn, by their change logs (backlog.go) or else by listing them (scan.go)
 //	hub.go, queue.go        the one upstream that all of a node's watchers share
 //	survey.go               asks a majority of each group what it has stored since some bookmarks
 //	source.go               answers those questions, and pushes each decision as its caller is told
@@ -59,7 +61,7 @@ type Feed struct {
 	cluster Cluster
 	source  *source
 	listing chan struct{} // has an element for each page that is being listed
-	// setBytes is the memory in which watchers that catch up remember what they were given.
+	// setBytes is the memory in which watchers that catch up keep the names that they were given, or will be.
 	setBytes atomic.Int64
 
 	mu  sync.Mutex

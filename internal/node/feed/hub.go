@@ -145,7 +145,7 @@ func (h *hub) answering(group uint32, rank map[uint32]time.Duration) []uint32 {
 // not have the others read from ever further back.
 func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
 	var points []*point
-	s, aged, advanced := &survey{hub: h, given: &h.given, give: h.give}, time.Now(), time.Now()
+	s, aged, advanced := &survey{hub: h, given: &h.given}, time.Now(), time.Now()
 	for marks := range latest {
 		if points == nil {
 			points = slices.Repeat([]*point{{bookmarks: marks}}, len(h.cluster.Map().Groups))
@@ -164,19 +164,19 @@ func (h *hub) follow(ctx context.Context, latest <-chan bookmarks) {
 			s.doubted = time.Time{}
 		}
 
-		reached, waiting, gap := next, "", false
+		reached, now, waiting, gap := next, h.presentAt(next), "", false
 		for _, t := range tasks {
 			// A hub that began in an outage lacks the bookmarks of the nodes that were down, which its watchers' cursors may have.
 			if complete := t.complete(); complete || t.needsScan || t.logEnded > 0 && len(t.since) < len(marks) {
 				points[t.group], gap, advanced = next, gap || !complete, next.began
-			} else if points[t.group].survey < reached.survey {
+			} else if now.stopped = append(now.stopped, t.group); points[t.group].survey < reached.survey {
 				reached, waiting = points[t.group], t.trouble()
 			}
 		}
 		if gap { // a scan may be long, so each watcher catches up by itself, at its own pace
 			h.lapseAll()
 		}
-		h.publish(&item{reached: reached, now: h.presentAt(next), waiting: waiting, cutOff: next.began.Sub(advanced) >= cutOffAfter})
+		h.publish(&item{reached: reached, now: now, waiting: waiting, cutOff: next.began.Sub(advanced) >= cutOffAfter})
 		if time.Since(aged) >= givenLasts && (reached == next || time.Since(aged) >= distrustLasts) {
 			h.given.age()
 			aged = time.Now()

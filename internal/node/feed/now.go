@@ -18,6 +18,7 @@ const minorityPause = 1400 * time.Millisecond
 // present is what a hub knows of now.
 type present struct {
 	point
+	stopped []uint32 // the groups that have not reached that point, in order
 	// It hears less than a majority of the nodes, and if isolated also of each group.
 	minority, isolated bool
 }
@@ -38,14 +39,6 @@ func (w *watcher) begin(ctx context.Context, now present) bool {
 	} else if now.minority && !sleep(ctx, minorityPause-time.Since(w.began)) {
 		return false
 	}
-	w.fromNow, w.start, w.cursor = false, now.point, cursor{behind: now.bookmarks}
+	w.fromNow, w.cursor = false, newCursor(w.cluster.Map(), now.bookmarks)
 	return w.tell()
-}
-
-// bookmarksAt returns those of a point, unless a stopped group holds that back to before the watcher's "now".
-func (w *watcher) bookmarksAt(live *point) bookmarks {
-	if live.survey < w.start.survey {
-		live = &w.start
-	}
-	return live.bookmarks.over(w.cursor.behind, w.cluster.Map())
 }

@@ -25,7 +25,7 @@ func TestNowIsNotWhereAStuckHubStands(t *testing.T) {
 		time.Sleep(time.Minute)
 		end := time.Now().Add(3 * time.Second)
 		for _, u := range watchUntil(t, f, Query{Prefix: "shard/", FromNow: true}, func(Update) bool { return time.Now().After(end) }) {
-			if at, err := decodeCursor(c.Map(), "shard/", u.Cursor); err != nil || at.behind[1].Lineage != 2 {
+			if at, err := decodeCursor(c.Map(), "shard/", u.Cursor); err != nil || at.since[0].bookmarks[1].Lineage != 2 {
 				t.Fatalf("got the cursor %+v from two minutes ago, and %v", at, err)
 			}
 		}

@@ -200,6 +200,8 @@ type excerpt struct {
 	next           store.Place // zero at the end
 }
 
+func (e *excerpt) ends() bool { return e.next == store.Place{} }
+
 func (e *excerpt) append(b []byte) []byte {
 	if b = wire.AppendString(b, e.refusal); e.refusal != "" {
 		return b

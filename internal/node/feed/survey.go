@@ -35,7 +35,6 @@ type survey struct {
 	hub      *hub
 	prefixes prefixes
 	given    *recent
-	give     func([]replica.Entry) // which adds to given. It is called from several goroutines
 
 	queues  map[uint32][]*reading // by node
 	names   int                   // how many it was sent
@@ -55,6 +54,7 @@ type task struct {
 	refusal   string                // the latest
 	unread    bool                  // a vote could not be resolved
 	needsScan bool
+	dropped   bool // a catch-up has left it for later
 }
 
 // reading is one replica's part of a task.
@@ -109,6 +109,13 @@ type name struct {
 }
 
 func (s *survey) run(ctx context.Context, tasks []*task) {
+	for s.begin(tasks); len(s.queues) > 0 && ctx.Err() == nil; {
+		s.readOn(ctx, func(pages []*page) { s.resolve(ctx, s.fetchAll(ctx, pages), s.hub.give) })
+	}
+	s.planScans(tasks)
+}
+
+func (s *survey) begin(tasks []*task) {
 	layout, rank := s.hub.cluster.Map(), s.hub.ranks()
 	s.queues = map[uint32][]*reading{}
 	for _, t := range tasks {
@@ -118,18 +125,31 @@ func (s *survey) run(ctx context.Context, tasks []*task) {
 			s.enlist(t)
 		}
 	}
-	for len(s.queues) > 0 && ctx.Err() == nil {
-		var pages []*page
-		for _, id := range slices.Sorted(maps.Keys(s.queues)) {
-			pages = append(pages, &page{node: id})
-		}
-		each(pages, nodesAtOnce, func(p *page) { s.askNames(ctx, p) })
-		s.resolve(ctx, s.fetchAll(ctx, pages))
-		for _, p := range pages {
-			s.advance(p)
+}
+
+// readOn asks each node for its next page of names, which take must deal with.
+func (s *survey) readOn(ctx context.Context, take func([]*page)) {
+	var pages []*page
+	for _, id := range slices.Sorted(maps.Keys(s.queues)) {
+		pages = append(pages, &page{node: id})
+	}
+	each(pages, nodesAtOnce, func(p *page) { s.askNames(ctx, p) })
+	take(pages)
+	for _, p := range pages {
+		s.advance(p)
+	}
+}
+
+// drop ends the reading for some tasks.
+func (s *survey) drop(tasks []*task) {
+	for _, t := range tasks {
+		t.dropped = true
+	}
+	for id, queue := range s.queues {
+		if s.queues[id] = slices.DeleteFunc(queue, func(rd *reading) bool { return rd.dropped }); len(s.queues[id]) == 0 {
+			delete(s.queues, id)
 		}
 	}
-	s.planScans(tasks)
 }
 
 func each[T any](all []T, atOnce int, f func(T)) {
@@ -200,17 +220,8 @@ func (s *survey) fetchAll(ctx context.Context, pages []*page) (undecided []name)
 
 func (s *survey) fetch(ctx context.Context, from uint32, names []name) (undecided []name, err error) {
 	for len(names) > 0 {
-		var question []byte
-		for _, n := range names[:min(len(names), perQuestion)] {
-			question = wire.AppendString(wire.AppendUint(question, uint64(n.group)), n.slot)
-		}
-		var found []replica.Entry
-		err := s.hub.ask(ctx, from, topicRecords, question, func(r *wire.Reader) {
-			if found = readEntries(r); len(found) == 0 || len(found) > len(names) {
-				r.Fail()
-			}
-		})
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		found, err := s.askRecords(ctx, from, names)
+		if err != nil {
 			return nil, err
 		}
 		for i := range found {
@@ -220,13 +231,28 @@ func (s *survey) fetch(ctx context.Context, from uint32, names []name) (undecide
 		}
 		names = names[len(found):]
 		found = slices.DeleteFunc(found, func(e replica.Entry) bool { return !e.Record.Decided })
-		s.give(found)
+		s.hub.give(found)
 	}
 	return undecided, nil
 }
 
+// askRecords returns a node's entries for the first of some names.
+func (s *survey) askRecords(ctx context.Context, from uint32, names []name) (found []replica.Entry, _ error) {
+	var question []byte
+	for _, n := range names[:min(len(names), perQuestion)] {
+		question = wire.AppendString(wire.AppendUint(question, uint64(n.group)), n.slot)
+	}
+	err := s.hub.ask(ctx, from, topicRecords, question, func(r *wire.Reader) {
+		if found = readEntries(r); len(found) == 0 || len(found) > len(names) {
+			r.Fail()
+		}
+	})
+	return found, cmp.Or(err, ctx.Err())
+}
+
 // resolve gives the decisions of those slots that have one, although the replica that named them knows only a vote.
-func (s *survey) resolve(ctx context.Context, votes []name) {
+// It calls give from several goroutines.
+func (s *survey) resolve(ctx context.Context, votes []name, give func([]replica.Entry)) {
 	if len(votes) == 0 {
 		return
 	}
@@ -240,7 +266,7 @@ func (s *survey) resolve(ctx context.Context, votes []name) {
 			failures.Store(n.task, true)
 		} else {
 			s.hub.source.retired.add(found.Retired)
-			s.give(found.Decisions)
+			give(found.Decisions)
 		}
 	})
 	for t := range failures.Range {
@@ -248,7 +274,12 @@ func (s *survey) resolve(ctx context.Context, votes []name) {
 	}
 }
 
-// advance moves a node's readings past a page whose decisions have been given.
+func (s *survey) refuse(t *task, by uint32, why string) {
+	other, _ := s.hub.cluster.Map().Node(by)
+	t.refusal = "; node " + other.Name + ": " + why
+}
+
+// advance moves a node's readings past a page that has been dealt with.
 func (s *survey) advance(p *page) {
 	queue := s.queues[p.node]
 	delete(s.queues, p.node)
@@ -266,9 +297,8 @@ func (s *survey) advance(p *page) {
 		case e.refusal == store.ErrLogEnded.Error():
 			rd.logEnded++
 		case e.refusal != "":
-			other, _ := s.hub.cluster.Map().Node(p.node)
-			rd.refusal = "; node " + other.Name + ": " + e.refusal
-		case i < len(p.excerpts) && e.next == (store.Place{}):
+			s.refuse(rd.task, p.node, e.refusal)
+		case i < len(p.excerpts) && e.ends():
 			rd.attested = append(rd.attested, rd.attestation)
 		default:
 			s.queues[p.node] = append(s.queues[p.node], rd)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	// A watcher is given its cursor when that has moved, but only after cursorGap or perCursor decisions. It is given it
-	// after heartbeat in any case.
+	// A watcher is given its cursor when that first moves, and from then on after cursorGap, perCursor decisions or pageBytes.
+	// It is given it after heartbeat in any case.
 	cursorGap, heartbeat = 400 * time.Millisecond, time.Second
 	perCursor            = 256
 	// maxCaughtUp is how many slots a watcher remembers while it catches up, so as not to be given them twice.
@@ -40,7 +41,7 @@ type Update struct {
 	// Complete, unless zero, is a time after the watch began. Every decision that a client was told before it has been given.
 	// If the node's clock jumps ahead during the watch, Complete does not.
 	Complete time.Time
-	// Waiting, unless empty, says why the cursor does not move.
+	// Waiting, unless empty, says why the cursor does not move for some group.
 	Waiting string
 	// CutOff says that this node has lately reached a majority of no group. Another node may do better.
 	CutOff bool
@@ -50,7 +51,7 @@ type Update struct {
 func (f *Feed) Watch(ctx context.Context, q Query) (iter.Seq[Update], error) {
 	from, err := decodeCursor(f.cluster.Map(), q.Prefix, q.Cursor)
 	return func(yield func(Update) bool) {
-		w := &watcher{Feed: f, began: time.Now(), queue: f.join(q.Prefix), yield: yield, pace: q.Pace, cursor: from, fromNow: q.FromNow && q.Cursor == ""}
+		w := &watcher{Feed: f, began: time.Now(), queue: f.join(q.Prefix), yield: yield, pace: q.Pace, cursor: from.clone(), fromNow: q.FromNow && q.Cursor == ""}
 		defer f.leave(w.queue)
 		if w.beat = time.NewTimer(heartbeat); !w.fromNow && !w.tell() {
 			return
@@ -69,8 +70,7 @@ type watcher struct {
 	yield   func(Update) bool
 	pace    func(int) time.Duration
 	cursor  cursor
-	fromNow bool  // and it has no cursor yet
-	start   point // its "now", if it has one
+	fromNow bool // and it has no cursor yet
 
 	// retired is what it has been given of known, the node's retirements at that time.
 	retired, known *seal.Markers
@@ -79,23 +79,26 @@ type watcher struct {
 	hubWaits, catchUpWaits string
 	cutOff                 bool
 
-	beat   *time.Timer
-	told   time.Time // its cursor
-	untold int       // decisions since
+	beat *time.Timer
+	told time.Time // its cursor
+	// untold and untoldBytes count the decisions since.
+	untold, untoldBytes int
 }
 
 // follow serves the watcher until its queue lapses, and returns false if the watch ends first.
 func (w *watcher) follow(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	joined, given := w.queue.restart(), &recent{limit: maxCaughtUp, shared: &w.setBytes}
+	surveys, given := w.queue.restart(), &recent{limit: maxCaughtUp, shared: &w.setBytes}
 	defer given.release()
-	var live *point       // the hub's latest
-	var steps <-chan step // nil unless it is catching up
-	moved := false        // the catch-up has moved the cursor, so the part that is ahead keeps up with the hub
-	behind := !w.fromNow  // it lacks more than its queue will bring
+	var live item             // with the hub's latest point
+	var joined, latest *stamp // of the first point and of that one
+	var steps <-chan step     // nil unless it is catching up
+	behind := !w.fromNow      // it lacks more than its queue will bring
+	moved := false            // the catch-up has taken a step
 
 	for ok := true; ok; {
+		due := false
 		select {
 		case <-ctx.Done():
 			return false
@@ -115,43 +118,58 @@ func (w *watcher) follow(ctx context.Context) bool {
 				behind = behind || len(news.decisions) > 0
 				continue
 			}
-			if news.reached != nil && live == nil {
-				if moved = !behind; behind {
-					steps = w.catchUp(ctx, given)
-				}
-			}
 			if given != nil {
 				news.decisions = given.admit(news.decisions)
 			}
 			if ok = w.give(news.decisions); news.reached == nil {
 				continue
 			}
-			live, w.hubWaits, w.cutOff = news.reached, news.waiting, news.cutOff
-		case s := <-steps:
-			w.cursor.waited = max(w.cursor.waited, s.waited)
-			if ok, w.catchUpWaits = w.give(s.decisions), s.waiting; s.reached == nil {
-				continue
+			news.decisions = nil
+			live, w.hubWaits, w.cutOff = news, news.waiting, news.cutOff
+			if w.cursor.next == w.cursor.groups() {
+				w.cursor.lap++
 			}
-			if w.cursor.at, moved = *s.reached, true; int(s.reached.group) == len(w.cluster.Map().Groups) {
+			if latest = w.cursor.newStamp(w.cluster.Map(), news.now.bookmarks); joined != nil {
+				break
+			}
+			if joined = latest; behind {
+				steps = w.catchUp(ctx, joined, given)
+			} else {
+				w.cursor.since = slices.Repeat([]*stamp{joined}, len(w.cursor.since))
+			}
+		case s := <-steps:
+			ok = w.give(given.admit(s.decisions))
+			if w.take(&s, joined); s.last {
 				steps = nil
 			}
+			joined.lap, latest.lap = w.cursor.lap, w.cursor.lap
+			due, moved = !moved, true
 		}
-		due := w.untold >= perCursor || time.Since(w.told) >= cursorGap
-		switch marks := w.bookmarksAt(live); {
-		case !moved:
-		case steps != nil:
-			w.cursor.ahead = marks
-		default:
-			if w.cursor = (cursor{behind: marks}); live.survey > joined {
-				if given != nil {
-					given.release()
-				}
-				w.complete, due, given = w.steady(live.began), due || given != nil, nil
+		due = due || w.untold >= perCursor || w.untoldBytes >= pageBytes || time.Since(w.told) >= cursorGap
+		if w.cursor.keepUp(joined, latest, live.now.stopped); steps == nil && live.reached.survey > surveys {
+			if given != nil {
+				given.release()
 			}
+			w.complete, due, given = w.steady(live.reached.began), due || given != nil, nil
 		}
 		ok = ok && (!due || w.tell())
 	}
 	return false
+}
+
+// take moves the cursor by a step, whose decisions have been given.
+func (w *watcher) take(s *step, joined *stamp) {
+	c := &w.cursor
+	if s.newLap {
+		c.lap++
+	}
+	for group, tries := range s.tries {
+		c.setTries(group, tries)
+	}
+	for _, at := range s.reached {
+		c.reach(at, joined)
+	}
+	c.next, c.waited, w.catchUpWaits = s.next, s.waited, s.waiting
 }
 
 // steady returns a time without any jump ahead that the wall clock has made since the watch began.
@@ -163,12 +181,12 @@ func (w *watcher) give(decisions []replica.Entry) bool {
 	if len(decisions) == 0 {
 		return true
 	}
-	w.untold += len(decisions)
+	w.untold, w.untoldBytes = w.untold+len(decisions), w.untoldBytes+sizeOfAll(decisions)
 	return w.yield(Update{Decisions: decisions})
 }
 
 func (w *watcher) tell() bool {
-	w.told, w.untold = time.Now(), 0
+	w.told, w.untold, w.untoldBytes = time.Now(), 0, 0
 	w.beat.Reset(heartbeat)
 	cursor := w.cursor.encode(w.cluster.Map(), w.queue.prefix)
 	return w.yield(Update{Retired: w.retiredNews(), Cursor: cursor, Complete: w.complete, Waiting: cmp.Or(w.catchUpWaits, w.hubWaits), CutOff: w.cutOff})

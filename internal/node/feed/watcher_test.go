@@ -11,10 +11,10 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
-// backlog is a cluster whose old decisions never end.
-type backlog struct{ oneVote }
+// endless is a cluster whose old decisions never end.
+type endless struct{ oneVote }
 
-func (backlog) List(_ context.Context, _ uint32, _, after string) (page Listing, _ error) {
+func (endless) List(_ context.Context, _ uint32, _, after string) (page Listing, _ error) {
 	last, _ := strconv.Atoi(after)
 	for i := range 100 {
 		page.Next = strconv.Itoa(last + 1 + i)
@@ -34,7 +34,7 @@ func TestWatchersThatCatchUpShareTheMemoryForNames(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := oneVote{resolve: func(string) (Listing, error) { return Listing{}, nil }}
 		f, before := c.start(t), liveBytes()
-		f.cluster = backlog{c}
+		f.cluster = endless{c}
 		var stops []func()
 		for range 50 {
 			updates, _ := f.Watch(t.Context(), Query{})

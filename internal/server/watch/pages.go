@@ -23,10 +23,11 @@ const (
 	// The feeds between polls may take roomBetweenPolls. Each counts for feedBytes, and pageCopies times its last page and
 	// the events that have come since. One that does not fit is ended, and its next poll goes on from the cursor.
 	roomBetweenPolls, feedBytes, pageCopies = 128 << 20, 32 << 10, 4
-	// The first page of a feed goes on until the feed has caught up, or for firstWait, or until it has pageBytes and a
-	// later cursor. So a client makes progress even if a load balancer never sends it to one node twice.
-	firstWait               = 1500 * time.Millisecond
-	pageBytes, maxPageBytes = 1 << 20, 15 << 20
+	// The first page of a feed goes on until the feed has caught up, or until it has a later cursor and either firstPageBytes
+	// or has taken firstWait. So a client makes progress even if a load balancer never sends it to one node twice. A cursor
+	// that is slow to move is given longestFirstWait, which ends before the client packages take a node for frozen.
+	firstWait, longestFirstWait             = 1500 * time.Millisecond, 4 * time.Second
+	pageBytes, firstPageBytes, maxPageBytes = 1 << 20, 8 << 20, 15 << 20
 )
 
 // Pages holds the feeds that wait for their next poll. Its zero value is ready.
@@ -170,12 +171,12 @@ type page struct {
 	placeless bool
 	body      []byte // its events
 	progress  stream.Event
-	moved     bool // the cursor, since the first event
+	moved     bool // the cursor
 }
 
 // fill returns once the page has a cursor and is worth sending, or the wait is over.
 func (p *page) fill(ctx context.Context, c *Call) error {
-	began, over := time.Now(), time.After(c.Wait)
+	began, over, overdue := time.Now(), time.After(c.Wait), false
 	for !p.full(time.Since(began)) {
 		select {
 		case <-ctx.Done():
@@ -183,15 +184,22 @@ func (p *page) fill(ctx context.Context, c *Call) error {
 		case <-over:
 			if p.progress.Cursor == "" {
 				return errors.New(cmp.Or(p.progress.Waiting, "the other nodes have yet to answer"))
+			} else if left := longestFirstWait - time.Since(began); p.first && !p.moved && p.progress.Complete.IsZero() && left > 0 {
+				over, overdue = time.After(left), true
+				continue
 			}
 			return nil
 		case events, open := <-p.events:
-			if !open {
+			if !open && overdue { // the page says why the feed waits
+				return nil
+			} else if !open {
 				return p.err
 			}
 			p.of.addUnread(p.feed, -sizeOf(events))
 			p.add(events)
-			if err := c.pass(pageCopies * len(p.body)); err != nil {
+			if err := c.pass(pageCopies * len(p.body)); err != nil && p.moved && c.held > 0 {
+				return nil // a refusal would come at the same point of each try
+			} else if err != nil {
 				return err
 			}
 		}
@@ -210,14 +218,14 @@ func (p *page) full(waited time.Duration) bool {
 	case !p.first:
 		return len(p.body) >= pageBytes || len(p.events) == 0
 	}
-	return !p.progress.Complete.IsZero() || waited >= firstWait || len(p.body) >= pageBytes && p.moved || len(p.body) >= maxPageBytes
+	return !p.progress.Complete.IsZero() || p.moved && (waited >= firstWait || len(p.body) >= firstPageBytes) || len(p.body) >= maxPageBytes
 }
 
 func (p *page) add(events []stream.Event) {
 	for i := range events {
 		e := &events[i]
 		if e.Kind == stream.ProgressEvent {
-			p.progress, p.moved = *e, p.moved || len(p.body) > 0 && e.Cursor != p.progress.Cursor
+			p.progress, p.moved = *e, p.moved || e.Cursor != p.progress.Cursor
 			continue
 		}
 		if len(p.body) > 0 {

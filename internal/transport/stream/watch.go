@@ -25,7 +25,7 @@ import (
 const (
 	// WatchPath is where a node serves the feed.
 	WatchPath = "/v1/watch"
-	// MaxCursor is more than the cursor of ten thousand nodes takes.
+	// MaxCursor is more than any cursor of the largest cluster takes.
 	MaxCursor = 512 << 10
 
 	maxPageWait  = time.Minute
