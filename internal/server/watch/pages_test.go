@@ -3,6 +3,7 @@ package watch_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"iter"
 	"net/http/httptest"
 	"strconv"
@@ -104,6 +105,36 @@ func TestTheFirstPageFromNowComesWithTheFirstCursor(t *testing.T) {
 			w, began := httptest.NewRecorder(), time.Now()
 			if err := pages.Serve(t.Context(), w, call); err != nil || time.Since(began) != want || !strings.Contains(w.Body.String(), `"cursor":"now.`) {
 				t.Errorf("with the cursor %q, got %s and %v after %v", cursor, w.Body, err, time.Since(began))
+			}
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestAFirstPageMovesTheCursorIfThatIsSlowOrMemoryIsShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		large := []stream.Event{{Kind: stream.DecisionEvent, Listed: stream.Listed{Value: []byte(strings.Repeat(".", 64<<10))}}}
+		for _, delay := range []time.Duration{0, 2 * time.Second} {
+			source := func(context.Context, stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+				return func(yield func([]stream.Event, error) bool) {
+					more := yield(large, nil)
+					time.Sleep(delay)
+					for more = more && yield([]stream.Event{{Kind: stream.ProgressEvent, Cursor: "later"}}, nil); more; {
+						more = yield(large, nil)
+					}
+				}
+			}
+			held := 0
+			call := &watch.Call{Source: source, Check: t.Context().Err, Reserve: func(bytes int) error {
+				if held += bytes; held > 1<<20 {
+					return errors.New("no room")
+				}
+				return nil
+			}}
+			call.Cursor = "start"
+			w := httptest.NewRecorder()
+			if err := new(watch.Pages).Serve(t.Context(), w, call); err != nil || !strings.Contains(w.Body.String(), `"cursor":"later.`) {
+				t.Errorf("a cursor that moves after %v is not in the page; the error is %v", delay, err)
 			}
 		}
 		time.Sleep(time.Minute)
