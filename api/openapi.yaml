@@ -900,7 +900,7 @@ components:
       properties:
         cursor: {type: string}
         complete: {type: string, format: date-time, description: "Every decision that any client was told before then, by this node's clock, has been given."}
-        waiting: {type: string, description: Why the cursor does not move.}
+        waiting: {type: string, description: Why the cursor does not move for some group.}
     Conflict:
       type: object
       description: A slot that was decided more than once. Each decision has an `id`, and the fields of a Decision but `slot`.

@@ -35,7 +35,7 @@ const (
 	ConflictEvent = stream.ConflictEvent
 	// ProgressEvent comes about twice a second. Store its Cursor once the earlier events have been handled. Unless Complete
 	// is zero, every decision that any client was told before that time has been given. Waiting, unless empty, says why the
-	// cursor does not move.
+	// cursor does not move for some group.
 	ProgressEvent = stream.ProgressEvent
 )
 

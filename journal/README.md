@@ -379,6 +379,9 @@ Found in release 0.2.0:
 - [An export of a cluster that was not upgraded yet disowned every winner](bug-export-disowned-old-winners.md)
 - [An export replaced a link, a pipe or a device](bug-export-replaced-a-link.md)
 - [An export with gaps replaced a whole one](bug-export-with-gaps-replaced-a-whole-one.md)
+- [The feed repeated one page for ever, and a stopped group held back the others](bug-feed-did-not-get-on.md)
+- [A hung disk hung watchers and leaked threads, and waiting seals silenced nodes](bug-questions-without-bounds.md)
+- [Watchers that caught up remembered names without a budget](bug-watchers-remembered-without-a-budget.md)
 - [An open feed went on with a node that was revoked](bug-feed-believed-a-revoked-node.md)
 - [A watch from now skipped decisions, or gave all the old ones](bug-from-now.md)
 - [A batch of the Go client gave up among retired slots](bug-go-batch-gave-up-among-retired-slots.md)

@@ -122,7 +122,7 @@ type Event struct {
 	// Complete, unless zero, says that every decision which any client was told before that time has been given. It is by the
 	// clock of the node that was asked, and later than the request.
 	Complete time.Time
-	// Waiting, unless empty, says why the cursor does not move.
+	// Waiting, unless empty, says why the cursor does not move for some group.
 	Waiting string
 }
 
