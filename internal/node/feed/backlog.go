@@ -18,8 +18,8 @@ import (
 // gives their decisions in the order of the slots. One slot then says how far it has come, at any node and with any majority.
 
 const (
-	// A backlog keeps its first names, in backlogBytes at most, or in leastBacklogBytes while the watchers have used up sharedSetBytes.
-	backlogBytes, leastBacklogBytes, bytesPerName = 16 << 20, 128 << 10, 48
+	// A backlog keeps its first names, in maxLackedBytes at most, or in leastLackedBytes while the watchers have used up sharedSetBytes.
+	maxLackedBytes, leastLackedBytes, bytesPerName = 16 << 20, 128 << 10, 48
 	// After readFor, a catch-up reads the names of no more groups than it needs to move the cursor.
 	readFor = 500 * time.Millisecond
 	// A group is scanned once maxTries connections in a row have been too short to read its names. A scan gets on with every page.
@@ -67,7 +67,7 @@ func (b *backlog) add(l lacked) {
 
 // fit leaves out the later names if there are too many.
 func (b *backlog) fit() {
-	room := min(max(sharedSetBytes-b.shared.Load()+b.charged, leastBacklogBytes), backlogBytes)
+	room := min(max(sharedSetBytes-b.shared.Load()+b.charged, leastLackedBytes), maxLackedBytes)
 	if b.bytes > room {
 		b.sort()
 		kept := 0

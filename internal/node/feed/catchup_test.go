@@ -219,7 +219,7 @@ func TestABacklogWithMoreNamesThanThereIsRoomForIsGivenWhole(t *testing.T) {
 		l.decide(rand.New(rand.NewPCG(1, 1)), 15_000)
 		f.setBytes.Store(sharedSetBytes)
 		for _, u := range watchUntil(t, f, Query{Cursor: p.cursor}, func(u Update) bool {
-			if taken := f.setBytes.Load() - sharedSetBytes; taken > 2*leastBacklogBytes {
+			if taken := f.setBytes.Load() - sharedSetBytes; taken > 2*leastLackedBytes {
 				t.Fatalf("it takes %d bytes beyond the budget", taken)
 			}
 			return !u.Complete.IsZero()
