@@ -437,6 +437,9 @@ Found in release 0.2.0:
 - [A zone held a majority in the middle of a plan](bug-zone-majority-midway.md)
 - [Healing left a zone a majority for good](bug-makeshift-plan-stayed.md)
 - [A free spare was never used](bug-dead-spare-still-covered.md)
+- [Thousands of retries held the event loop, and an owner lost its claim](bug-retries-held-the-event-loop.md)
+- [The packages took one node's `401` as final](bug-one-401-was-final.md)
+- [Clients refused some valid forms of an empty `revoked`](bug-empty-revoked-was-refused.md)
 
 ## Words
 

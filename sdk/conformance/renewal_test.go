@@ -137,6 +137,21 @@ func TestAClientMayGetItsNewTokenBeforeTheNodesDo(t *testing.T) {
 	})
 }
 
+// The nearest node has a copy of the files from before the token was made.
+func TestOneNodeThatIsLateToLearnOfATokenFailsNoCall(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3}, func(c *cluster) {
+		earlier, command := t.TempDir(), c.Nodes[0].Command
+		must(t, os.CopyFS(earlier, os.DirFS(c.certs)))
+		command[slices.Index(command, c.certs)] = earlier
+		_, err := c.authority.IssueToken("new", access.Rights{Propose: []string{""}}, tomorrow())
+		must(t, err)
+	})
+	network := c.startRelays(t, 0, 50*time.Millisecond, 50*time.Millisecond)
+	forEach(t, clientsAndProxy, func(t *testing.T, name string) {
+		running{name: c.driver(t, name, append([]string{c.credential("client-new.token")}, network.environment...)...)}.win(t, "beside that node")
+	})
+}
+
 // Such a client has had no chance to ask a node whose its token is.
 func TestANamelessTokenMayBeReplacedBeforeAClientsFirstCall(t *testing.T) {
 	f := startFirm(t)

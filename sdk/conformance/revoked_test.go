@@ -129,3 +129,13 @@ func TestRevocationsThatCannotBeReadStopANewClientAndWarnARunningOne(t *testing.
 		d.propose(name, "v").is(t, "won")
 	})
 }
+
+func TestEveryFormOfAnEmptyListOfRevocationsIsAccepted(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	authority, err := os.ReadFile(c.file("ca.pem"))
+	must(t, err)
+	for _, file := range []string{"{\n  \"revoked\": null\n}\n", "{revoked: , identities: {}}", "revoked: NULL\n"} {
+		setting, _ := trusting(t, file, authority)
+		forEach(t, clients, func(t *testing.T, name string) { c.driver(t, name, setting).read(name).is(t, "Undecided") })
+	}
+}

@@ -35,7 +35,7 @@ func parseSerials(revoked []string) (serials []*big.Int, _ error) {
 var (
 	comment     = regexp.MustCompile(`#.*|\p{Zs}|\t|\x{FEFF}`)
 	revokedKey  = regexp.MustCompile(`(?im)^(?:---)? *["']?revoked["']?(?: *:| )|[{,]\s*(?:revoked *:\s|["']revoked["'] *:)`)
-	revokedList = regexp.MustCompile(`^(?:\s*\[([^]]*)] *[\n,}]| *(?:~|null)? *((?:\n\s*-.*)*)\n\s*(?:[^\s:-][^\s:]* *:\s|\.\.\.)| *\{\s*(?:}|\w+: ))`)
+	revokedList = regexp.MustCompile(`^(?:\s*\[([^]]*)] *[\n,}]| *(?:~|null|Null|NULL)? *((?:\n\s*-.*)*)\n\s*(?:[^\s:-][^\s:]* *:\s|\.\.\.)| *\{\s*(?:}|\w+: )|\s*(?:~|null|Null|NULL)?\s*[,}])`)
 	serialText  = regexp.MustCompile(`[\w:]+`)
 )
 

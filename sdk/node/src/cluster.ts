@@ -4,6 +4,7 @@ import {Endpoint} from './endpoint.js';
 import {ConflictError, DeniedError, InvalidError, RetiredError, SealedError, UnavailableError, type VerdictError} from './errors.js';
 import {type Node, PROBE_INTERVAL, type Request, type Response, SLOWEST_UPLOAD, UNNAMED} from './node.js';
 import type {Settings} from './settings.js';
+import {Turns} from './turns.js';
 
 // Times are in milliseconds.
 const MIN_HEDGE_DELAY = 25;
@@ -108,6 +109,7 @@ function isRecord({method, body}: Request): boolean {
 
 export class Cluster {
   closed = false;
+  readonly turns = new Turns();
   /**
    * The records of `once` have their own connections and budget. Behind the caller's other calls a renewal could be so late
    * that a live owner is taken for dead.
@@ -158,6 +160,11 @@ export class Cluster {
     return this.#endpoints.every(endpoint => endpoint.nodes.some(node => nodes.has(node))) && this.#usable().every(node => nodes.has(node));
   }
 
+  /** Says whether these are most of the nodes, or three of more than five. */
+  isMostly(nodes: Set<Node>): boolean {
+    return 2 * nodes.size > Math.min(this.#endpoints.flatMap(endpoint => endpoint.nodes).length, 5) || this.hasNoNodeBut(nodes);
+  }
+
   /** Says whether every endpoint has named another cluster. */
   isMisdirected(): boolean {
     return this.#endpoints.every(endpoint => endpoint.isMisdirected());
@@ -177,6 +184,8 @@ class Call {
   readonly #tried = new Map<Node, number>();
   /** Those that have rejected it without naming a cluster. */
   readonly #unnamed = new Set<Node>();
+  /** By token: the nodes that do not know it. */
+  readonly #strangers = new Map<string, Set<Node>>();
   /** By token. */
   readonly #denials = new Map<string, DeniedError>();
   readonly #began = performance.now();
@@ -202,8 +211,10 @@ class Call {
 
   start(): void {
     this.limit.signal?.addEventListener('abort', this.#step);
-    this.#step();
+    this.#stepSoon();
   }
+
+  readonly #stepSoon = (): void => this.cluster.turns.run(this.#step);
 
   readonly #step = (): void => {
     if (this.#done) return;
@@ -217,7 +228,7 @@ class Call {
     if (this.#rejection) this.#due = Infinity;
     else if (now >= this.#due) this.#attempt(now);
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(this.#step, Math.min(Math.ceil(Math.min(this.#due, deadline) - now), 2 ** 31 - 1));
+    this.#timer = setTimeout(this.#stepSoon, Math.min(Math.ceil(Math.min(this.#due, deadline) - now), 2 ** 31 - 1));
   };
 
   #attempt(now: number): void {
@@ -261,7 +272,7 @@ class Call {
     if (!response || (response.cluster && response.cluster !== this.cluster.settings.cluster)) {
       if (response?.status === 421) this.request.inDoubt--;
       this.#due = this.#free = 0;
-      return this.#step();
+      return this.#stepSoon();
     }
     const problem = response.status === 200 || response.status === 201 ? undefined : problemIn(response);
     const isAnswer = !problem || problem.type === 'urn:verdict:problem:undecided' || GONE.has(problem.type);
@@ -278,19 +289,24 @@ class Call {
       this.#refused(error, attempt.node);
     } else if (response.cluster) {
       this.request.inDoubt--;
-      if (error instanceof DeniedError) this.#denied(error, attempt);
+      if (error instanceof DeniedError) this.#denied(error, response.status, attempt);
       else this.#rejection = error;
     } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
       this.#refused(new UnavailableError(`${attempt.node.address}: ${error.message}`), attempt.node);
       if (this.cluster.hasNoNodeBut(this.#unnamed.add(attempt.node))) this.#rejection = error;
     }
-    this.#step();
+    this.#stepSoon();
   }
 
-  /** A denial is final only once the files have no other credential to try. */
-  #denied(error: DeniedError, {node, token}: Attempt): void {
+  /** A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one. */
+  #denied(error: DeniedError, status: number, {node, token}: Attempt): void {
     this.cluster.settings.credentials?.reload();
-    if (!node.isOutdated()) this.#denials.set(token, error);
+    if (!node.isOutdated()) {
+      const strangers = (this.#strangers.get(token) ?? new Set()).add(node);
+      this.#strangers.set(token, strangers);
+      if (status === 401 && !this.cluster.isMostly(strangers)) return this.#refused(error, node);
+      this.#denials.set(token, error);
+    }
     const tokens = this.cluster.settings.tokens();
     if (tokens.every(each => this.#denials.has(each))) this.#rejection = this.#denials.get(tokens[0]);
     this.#due = this.#free = 0;

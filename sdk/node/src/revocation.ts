@@ -6,7 +6,7 @@ import type {Trust} from './credentials.js';
 
 // After the key comes a list in brackets, or lines with dashes up to the next key, or the fields of an identity of that name.
 const KEY = /^(?:---)? *["']?revoked["']?(?: *:| )|[{,]\s*(?:revoked *:\s|["']revoked["'] *:)/im;
-const LIST = /^(?:\s*\[([^\]]*)\] *[\n,}]| *(?:~|null)? *((?:\n\s*-.*)*)\n\s*(?:[^\s:-][^\s:]* *:\s|\.\.\.)| *\{\s*(?:\}|\w+: ))/;
+const LIST = /^(?:\s*\[([^\]]*)\] *[\n,}]| *(?:~|null|Null|NULL)? *((?:\n\s*-.*)*)\n\s*(?:[^\s:-][^\s:]* *:\s|\.\.\.)| *\{\s*(?:\}|\w+: )|\s*(?:~|null|Null|NULL)?\s*[,}])/;
 /** Of P-224, P-256, P-384 and P-521. */
 const CURVE_ORDERS = [
   0xffffffffffffffffffffffffffff16a2e0b8f03e13dd29455c5c2a3dn,

@@ -13,6 +13,7 @@ from typing import Any
 from ._http2 import Response
 from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Request
 from ._settings import Settings
+from ._turns import Turns
 from ._types import Conflict, Denied, Invalid, Retired, Sealed, Unavailable, VerdictError
 
 # Times are in seconds.
@@ -120,6 +121,7 @@ class Cluster:
         self._for_records = None if is_for_records else Cluster(settings, is_for_records=True)
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
+        self.turns = Turns()
         self.closed = False
 
     def nodes(self) -> list[Node]:
@@ -158,6 +160,10 @@ class Cluster:
         """Say whether these are of every endpoint, and no other address is usable."""
         return all(nodes.intersection(endpoint.nodes) for endpoint in self._endpoints) and nodes.issuperset(filter(Node.usable, self.nodes()))
 
+    def is_mostly(self, nodes: set[Node]) -> bool:
+        """Say whether these are most of the nodes, or three of more than five."""
+        return 2 * len(nodes) > min(len(self.nodes()), 5) or self.has_no_node_but(nodes)
+
     def is_misdirected(self) -> bool:
         """Say whether every endpoint has named another cluster."""
         return all(endpoint.is_misdirected() for endpoint in self._endpoints)
@@ -172,6 +178,7 @@ class _Call:
         self._open: dict[asyncio.Future[Response], tuple[Node, float, str]] = {}  # with the time of sending, and the token
         self._tried: Counter[Node] = Counter()
         self._unnamed: set[Node] = set()  # those that have rejected it without naming a cluster
+        self._strangers: dict[str, set[Node]] = defaultdict(set)  # by token: the nodes that do not know it
         self._denials: dict[str, Denied] = {}  # by token
         self._refusal: VerdictError | None = None
         self._rejection: VerdictError | None = None
@@ -181,7 +188,11 @@ class _Call:
         self._timer: asyncio.TimerHandle | None = None
         pace.budget = min(pace.budget + _RETRY_SHARE, _RETRY_BUDGET)
         self.answer.add_done_callback(self._finish)
-        self._step()
+        self._step_soon()
+
+    def _step_soon(self) -> None:
+        if not self.answer.done():
+            self._cluster.turns.run(self._step)
 
     def _step(self) -> None:
         if self.answer.done():
@@ -196,7 +207,7 @@ class _Call:
             self._attempt(now)
         if self._timer:
             self._timer.cancel()
-        self._timer = self.answer.get_loop().call_later(min(self._due, self._deadline) - now, self._step)
+        self._timer = self.answer.get_loop().call_later(min(self._due, self._deadline) - now, self._step_soon)
 
     def _attempt(self, now: float) -> None:
         node = self._cluster.choose(self._tried, self._request.preferred)
@@ -235,7 +246,7 @@ class _Call:
             self._due = self._free = 0
         else:
             self._met(reply.result(), node, sent, token)
-        self._step()
+        self._step_soon()
 
     def _met(self, response: Response, node: Node, sent: float, token: str) -> None:
         problem = None if response.status in (200, 201) else _problem_in(response)
@@ -259,7 +270,7 @@ class _Call:
         elif response.cluster:
             self._request.in_doubt -= 1
             if isinstance(error, Denied):
-                self._denied(error, node, token)
+                self._denied(error, response.status, node, token)
             else:
                 self._rejection = error
         else:  # a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
@@ -268,11 +279,14 @@ class _Call:
             if self._cluster.has_no_node_but(self._unnamed):
                 self._rejection = error
 
-    def _denied(self, error: Denied, node: Node, token: str) -> None:
-        """A denial is final only once the files have no other credential to try."""
+    def _denied(self, error: Denied, status: int, node: Node, token: str) -> None:
+        """A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one."""
         if credentials := self._cluster.settings.credentials:
             credentials.reload()
         if not node.is_outdated():
+            self._strangers[token].add(node)
+            if status == 401 and not self._cluster.is_mostly(self._strangers[token]):
+                return self._refused(error, node)
             self._denials[token] = error
         tokens = self._cluster.settings.tokens()
         if all(each in self._denials for each in tokens):

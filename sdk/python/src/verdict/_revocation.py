@@ -7,7 +7,7 @@ from ._der import BIT_STRING, INTEGER, SEQUENCE, elements, encode, fields_of
 
 # After the key comes a list in brackets, or lines with dashes up to the next key, or the fields of an identity of that name.
 _KEY = re.compile(r"""^(?:---)? *["']?revoked["']?(?: *:| )|[{,]\s*(?:revoked *:\s|["']revoked["'] *:)""", re.I | re.M)
-_LIST = re.compile(r"\s*\[([^\]]*)\] *[\n,}]| *(?:~|null)? *((?:\n\s*-.*)*)\n\s*(?:[^\s:-][^\s:]* *:\s|\.\.\.)| *\{\s*(?:\}|\w+: )")
+_LIST = re.compile(r"\s*\[([^\]]*)\] *[\n,}]| *(?:~|null|Null|NULL)? *((?:\n\s*-.*)*)\n\s*(?:[^\s:-][^\s:]* *:\s|\.\.\.)| *\{\s*(?:\}|\w+: )|\s*(?:~|null|Null|NULL)?\s*[,}]")
 _CURVE_ORDERS = (  # of P-224, P-256, P-384 and P-521
     0xffffffffffffffffffffffffffff16a2e0b8f03e13dd29455c5c2a3d,
     0xffffffff00000000ffffffffffffffffbce6faada7179e84f3b9cac2fc632551,

@@ -115,6 +115,11 @@ final class Cluster {
     return endpoints.stream().allMatch(endpoint -> endpoint.nodes.stream().anyMatch(some::contains)) && nodes().filter(Node::usable).allMatch(some::contains);
   }
 
+  /** Says whether these are most of the nodes, or three of more than five. */
+  private boolean isMostly(Set<Node> some) {
+    return 2L * some.size() > Math.min(nodes().count(), 5) || hasNoNodeBut(some);
+  }
+
   /**
    * A new JVM takes a millisecond or more over each request, in the order of their coming. So waits begin a few at a time, or
    * hundreds of them would stand before a proposal for seconds.
@@ -286,6 +291,7 @@ final class Cluster {
     private final List<Attempt> open = new ArrayList<>();
     private final Map<Node, Integer> tried = new HashMap<>();
     private final Set<Node> unnamed = new HashSet<>(); // those that have rejected it without naming a cluster
+    private final Map<String, Set<Node>> strangers = new HashMap<>(); // by token: the nodes that do not know it
     private final Map<String, Denied> denials = new HashMap<>(); // by token
     private final double began = now();
     private double due; // when the next attempt is made
@@ -434,7 +440,7 @@ final class Cluster {
       } else if (!named.isEmpty()) {
         inDoubt--;
         if (error instanceof Denied denial) {
-          denied(denial, attempt);
+          denied(denial, response.statusCode(), attempt);
         } else {
           rejection = error;
         }
@@ -447,12 +453,18 @@ final class Cluster {
       }
     }
 
-    /** A denial is final only once the files have no other credential to try. */
-    private void denied(Denied error, Attempt attempt) {
+    /** A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one. */
+    private void denied(Denied error, int status, Attempt attempt) {
       if (settings.credentials != null) {
         settings.credentials.reload();
       }
       if (!attempt.node.isOutdated()) {
+        Set<Node> unaware = strangers.computeIfAbsent(attempt.token, token -> new HashSet<>());
+        unaware.add(attempt.node);
+        if (status == 401 && !isMostly(unaware)) {
+          refused(error, attempt.node);
+          return;
+        }
         denials.put(attempt.token, error);
       }
       if (denials.keySet().containsAll(settings.tokens())) {

@@ -19,7 +19,7 @@ final class Revocation {
   // After the key comes a list in brackets, or lines with dashes up to the next key, or the fields of an identity of that name.
   private static final Pattern KEY = Pattern.compile("(?im)^(?:---)? *[\"']?revoked[\"']?(?: *:| )|[{,]\\s*(?:revoked *:\\s|[\"']revoked[\"'] *:)");
   private static final Pattern LIST =
-      Pattern.compile("\\s*\\[([^\\]]*)\\] *[\\n,}]| *(?:~|null)? *((?:\\n\\s*-.*)*+)\\n\\s*(?:[^\\s:-][^\\s:]* *:\\s|\\.\\.\\.)| *\\{\\s*(?:\\}|\\w+: )");
+      Pattern.compile("\\s*\\[([^\\]]*)\\] *[\\n,}]| *(?:~|null|Null|NULL)? *((?:\\n\\s*-.*)*+)\\n\\s*(?:[^\\s:-][^\\s:]* *:\\s|\\.\\.\\.)| *\\{\\s*(?:\\}|\\w+: )|\\s*(?:~|null|Null|NULL)?\\s*[,}]");
   /** Of P-224, P-256, P-384 and P-521. */
   private static final List<BigInteger> CURVE_ORDERS = Stream.of(
       "ffffffffffffffffffffffffffff16a2e0b8f03e13dd29455c5c2a3d",
