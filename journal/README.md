@@ -422,6 +422,8 @@ Found in release 0.2.0:
 - [A recovered cluster exported the wrong seals](bug-recovered-cluster-exported-the-wrong-seals.md)
 - [An import skipped a retirement, and applied its seal](bug-skipped-retirement-left-its-seal.md)
 - [A recovery revived a slot that the books showed as retired](bug-recovery-revived-a-retired-slot.md)
+- [A machine that was put back took its plan again, and counted as current](bug-plan-taken-twice.md)
+- [`bootstrap` founded a cluster again once its record was lost](bug-bootstrap-without-its-record.md)
 - [A salvage loses a decision whose vote is damaged](bug-salvage-of-a-damaged-vote.md)
 - [The store trusted paths](bug-the-store-trusted-paths.md)
 - [An audit log in the data directory kept a new disk out](bug-the-audit-log-kept-a-new-disk-out.md)

@@ -48,6 +48,12 @@ func (c *cluster) foundersRecord() (*topology.Map, admin.RecordFile) {
 	return layout, admin.RecordBeside(c.File, layout.Cluster)
 }
 
+// loseRecord removes the record, and the cluster file's mark, as a fresh checkout of the file would.
+func (c *cluster) loseRecord() {
+	layout, record := c.foundersRecord()
+	c.check(errors.Join(os.Remove(record.String()), os.WriteFile(c.File, layout.Marshal(), 0o600)))
+}
+
 // replaceMachines leaves nothing by which the nodes could tell that they have run.
 func (c *cluster) replaceMachines(nodes ...int) {
 	c.do("kill", nodes...)
@@ -88,6 +94,9 @@ func TestEmptyDisksWaitForBootstrapWhichFoundsTheClusterOnce(t *testing.T) {
 	_, record := c.foundersRecord()
 	c.check(os.Truncate(record.String(), 0))
 	c.bootstrap(1, "cannot read the record")
+	c.check(os.Remove(record.String()))
+	c.bootstrap(1, "the cluster is known to have run")
+	c.expectAllToWait()
 }
 
 // killedAfterCreate is the record of a run that ends as soon as it has recorded the disks.
@@ -149,12 +158,12 @@ func TestWithoutItsRecordBootstrapRecordsARunningClusterAndRefusesAUsedOne(t *te
 	c.expect(0, proposal("payment", "capture"), http.StatusCreated, "capture")
 	_, record := c.foundersRecord()
 	for range 2 { // the second removal shows that the record was written again
-		c.check(os.Remove(record.String()))
+		c.loseRecord()
 		c.bootstrap(0, "is unchanged")
 	}
 	c.expect(1, proposal("payment", "void"), http.StatusOK, "capture")
 
-	c.check(os.Remove(record.String()))
+	c.loseRecord()
 	c.do("kill", everyNode...)
 	c.do("wipe", 4) // its counters are the only sign that is left
 	c.replaceMachines(0, 1, 2, 3)

@@ -4,7 +4,6 @@ package test
 
 import (
 	"net/http"
-	"os"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/known"
@@ -16,8 +15,7 @@ func TestKnownIssueABootstrapWithoutItsRecordFoundsTheClusterAgainOnNewMachines(
 	c.expect(0, proposal("payment", "capture"), http.StatusCreated, "capture")
 	c.replaceMachines(everyNode...)
 	c.bootstrap(1, "has been founded before")
-	_, record := c.foundersRecord()
-	c.check(os.Remove(record.String()))
+	c.loseRecord()
 	c.bootstrap(0, "Founded")
 	known.Issue(t, c.secondWinner(0))
 }

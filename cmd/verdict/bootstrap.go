@@ -24,8 +24,9 @@ those disks form the groups, and exits 0 once every group has formed.
 Keep that record with the cluster file. With it, the command is safe to interrupt
 and to repeat, and never founds the cluster on other disks. On a cluster that
 already runs it changes nothing, and only writes the record if there is none.
-Without the record it refuses if any node shows that the cluster has been used,
-but it cannot tell a cluster whose every machine was replaced from a new one.
+It also adds a comment to the cluster file. Without the record it refuses if that
+comment or any node shows that the cluster has been used. With neither, it cannot
+tell a cluster whose every machine was replaced from a new one.
 
 With TLS it needs an administrator's credential.`,
 		Example:           `  verdict bootstrap --cluster cluster.yaml --ca certs/ca.pem --credential certs/client-admin.pem`,
@@ -36,7 +37,7 @@ With TLS it needs an administrator's credential.`,
 			if err != nil {
 				return err
 			}
-			b.Record = admin.RecordBeside(o.clusterFile, b.Map.Cluster)
+			b.KeepRecordBeside(o.clusterFile)
 			return o.run(cmd, b)
 		},
 	}

@@ -59,13 +59,17 @@ func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (appl
 	if change != "" {
 		return false, fmt.Errorf("%s %s. If it is the right directory for node %s, survey every node again, and make a new plan with another --out", opts.Dir, change, name)
 	}
+	standing, err := p.Disks[i].standing(dir)
+	if err != nil {
+		return false, err
+	}
 	db, err := dir.Reassign(p.From, owner, p.Disks[i].State)
 	if err != nil {
 		return false, err
 	}
 	w := &writer{db: db, survives: p.Disks[i].Groups, found: map[uint32]Records{}}
 	if err = errors.Join(p.Disks[i].noteResumed(db, p.From), p.Disks[i].unseal(db), w.salvage(ctx, dir)); err == nil {
-		err = p.write(w, layout, self.ID)
+		err = p.write(w, layout, self.ID, standing)
 	}
 	if err := errors.Join(err, db.Close()); err != nil {
 		return false, err
@@ -89,6 +93,16 @@ func difference(surveyed, now stopped.State, begun, renamed bool) string {
 		return "has changed since its survey, as it does when its node starts"
 	}
 	return ""
+}
+
+// standing is Unknown if the machine has rebooted since its survey. It may then have been put back whole, after it took
+// the plan and voted. Its replicas wait for the others, as after any reboot.
+func (d Disk) standing(dir *stopped.Dir) (replica.Standing, error) {
+	witnesses, err := dir.Witnesses()
+	if !slices.Contains(witnesses, d.Witness) {
+		return replica.Unknown, err
+	}
+	return replica.Current, err
 }
 
 // shortfall says whether the directory has fewer records to salvage than at its survey, as when somebody has cleared a damaged
@@ -126,7 +140,7 @@ func (d Disk) unseal(db *store.Store) error {
 }
 
 // write commits what is left to do after the salvage.
-func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error {
+func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID, standing replica.Standing) error {
 	records := p.records(layout)
 	for _, slot := range slices.Sorted(maps.Keys(records)) {
 		if err := w.merge(layout.Locate(slot).Group, []replica.Entry{{Slot: slot, Record: records[slot]}}); err != nil {
@@ -141,6 +155,7 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID) error
 	var headers []store.Update
 	for _, id := range slices.Compact(ids) {
 		update := store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}, Reopen: p.Choices.SealLater}
+		update.Batch.Header.Standing = max(update.Batch.Header.Standing, standing)
 		if _, seated := layout.SeatOf(id, self); seated {
 			update.Batch.Markers = update.Group.Markers().Merge(p.markersOf(layout, id, groups[id]))
 		}

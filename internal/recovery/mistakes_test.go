@@ -181,3 +181,26 @@ func TestAPlanKeepsTheChosenOfTwoIdentitiesThatWonWithOneKeyAndValue(t *testing.
 		}
 	}
 }
+
+// The counters of the new id, which would show that the plan has been applied, went back with the machine.
+func TestAMachineThatIsPutBackWholeAndTakesItsPlanAgainIsNotCurrent(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	m := newMachine(t, disk, 1)
+	plan, next := m.plan()
+	snapshot := disk.CrashClone(vfs.CrashCloneCfg{})
+	must(t, m.apply(plan))
+	m.resume(plan, "a", replica.Write{Slot: "later", Now: paxos.Decision(paxos.Proposal{Key: "k", Value: "v"})})
+	expect := func(want replica.Standing) {
+		m.inspect(next, func(s *store.Store) {
+			if header, evidence := s.Group(0).Saved(); max(header.Standing, evidence) != want {
+				t.Errorf("a disk with %d of its %d records is %v, want %v", s.Group(0).Count(), slots+1, max(header.Standing, evidence), want)
+			}
+		})
+	}
+	expect(replica.Current)
+
+	m.disk, m.counters = snapshot, t.TempDir()
+	m.survey("a") // which must not make the old plan good again
+	must(t, m.apply(plan))
+	expect(replica.Unknown)
+}

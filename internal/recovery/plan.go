@@ -40,6 +40,8 @@ type Plan struct {
 type Disk struct {
 	Node  string        `json:"node"`
 	State stopped.State `json:"state"`
+	// Witness is that of its survey.
+	Witness string `json:"witness"`
 	// Groups are those of which it is a survivor, in order.
 	Groups []uint32 `json:"groups"`
 	// Salvaged is how many records the report has promised from its logs and damaged files.
@@ -118,7 +120,7 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 }
 
 func (p *Plan) diskOf(s *Survey) Disk {
-	d := Disk{Node: s.Node, State: s.State, Unsealed: s.unsealed}
+	d := Disk{Node: s.Node, State: s.State, Witness: s.Witness, Unsealed: s.unsealed}
 	_, d.Salvaged = s.total()
 	for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
 		if s.Groups[group].empty() {

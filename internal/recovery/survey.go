@@ -35,6 +35,8 @@ type Survey struct {
 	Node  string        `json:"node"`
 	Owner stopped.Owner `json:"owner,omitzero"`
 	State stopped.State `json:"state"`
+	// Witness is lost if the machine reboots.
+	Witness string `json:"witness"`
 	// RecoveredFrom is the cluster from which a plan moved the directory to its Owner, if one did.
 	RecoveredFrom string `json:"recovered_from,omitempty"`
 	// Map is the newest cluster file that the node had stored, or of which it holds the decision.
@@ -101,6 +103,11 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
 	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, logs: admin.LongLogs{}}
+	witnesses, err := dir.Witnesses()
+	if err != nil {
+		return nil, err
+	}
+	s.Witness = witnesses[0]
 	for _, r := range dir.Recoveries {
 		if r.To == dir.Owner.Cluster {
 			s.RecoveredFrom = r.From

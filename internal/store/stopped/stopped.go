@@ -134,6 +134,11 @@ func (d *Dir) HasUnsalvaged() bool {
 	return slices.ContainsFunc(d.aside, unsalvagedName.MatchString)
 }
 
+// Witnesses is [evidence.Witnesses] for the directory's machine.
+func (d *Dir) Witnesses() ([]string, error) {
+	return evidence.Witnesses(evidence.Options{DataDir: d.opts.Dir, CounterDir: d.opts.CounterDir, Sync: d.opts.SyncCounter, Boot: evidence.BootID()})
+}
+
 // Close releases the directory.
 func (d *Dir) Close() error { return d.lock.Close() }
 
