@@ -442,6 +442,7 @@ Found in release 0.2.0:
 - [Thousands of retries held the event loop, and an owner lost its claim](bug-retries-held-the-event-loop.md)
 - [The packages took one node's `401` as final](bug-one-401-was-final.md)
 - [Clients refused some valid forms of an empty `revoked`](bug-empty-revoked-was-refused.md)
+- [A value in small pieces was still cut behind HAProxy](bug-cut-value-in-small-pieces.md)
 
 ## Words
 

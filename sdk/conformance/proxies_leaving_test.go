@@ -3,6 +3,7 @@ package conformance
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -58,6 +59,39 @@ func TestHAProxyDecidesAStreamedValueWholeOrNotAtAll(t *testing.T) {
 			got.is(t, "value", whole)
 		} else {
 			got.is(t, "Undecided")
+		}
+	}
+}
+
+// HAProxy keeps some bytes beside each piece that arrives by itself, so small pieces fill its buffer before the value ends.
+// Nothing may be passed on then, since the caller's departure would end the value there.
+func TestHAProxyRefusesAStreamedValueThatFillsItsBufferBeforeItEnds(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
+	conn := c.dial(t, address, "h2")
+	frames := c.beginOn(conn, "cut", nil, false)
+	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	for piece, sent := []byte("12345678"), 0; ; {
+		frame, err := frames.ReadFrame()
+		must(t, err)
+		switch frame := frame.(type) {
+		case *http2.SettingsFrame:
+			if frame.IsAck() {
+				must(t, frames.WritePing(false, [8]byte{}))
+			}
+		case *http2.PingFrame: // so the last piece has arrived
+			if sent += len(piece); sent <= 64000 {
+				must(t, errors.Join(frames.WriteData(1, false, piece), frames.WritePing(false, [8]byte{})))
+			}
+		case *http2.RSTStreamFrame:
+			t.Fatalf("the stream was reset with %v", frame.ErrCode)
+		case *http2.DataFrame:
+			if !strings.Contains(string(frame.Data()), "in larger pieces") {
+				t.Errorf("the answer is %s", frame.Data())
+			}
+			conn.Close()
+			c.holds("cut").is(t, "Undecided")
+			return
 		}
 	}
 }
