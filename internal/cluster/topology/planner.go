@@ -256,9 +256,11 @@ func (p *planner) vacate(group, seat int) {
 		p.free(group, seat)
 		if freed, found := p.best(group, seat, allowed); found && (!ok || !p.down[freed.to]) {
 			m, ok = freed, true
-		} else { // in vain
+		} else { // in vain, except that a new holder becomes free once its seat has gone back
 			for i, node := range was {
-				p.make(move{group, i, node})
+				if !p.stalled(group, i) || !p.canCopy(group, seat) {
+					p.make(move{group, i, node})
+				}
 			}
 			p.made = made
 		}
