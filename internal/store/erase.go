@@ -106,15 +106,28 @@ const (
 // Lend lets commits use a part of the reserve for a while. A full disk could otherwise store neither a marker nor the
 // votes that come before it, and so could never be emptied.
 func (s *Store) Lend(loan Loan) {
-	if running := s.loan.Load(); running == nil || *running <= loan {
-		s.loan.Store(&loan)
-		time.AfterFunc(loanLasts, func() { s.loan.CompareAndSwap(&loan, nil) })
+	next := &lending{loan, datadir.ReserveBytes - uint64(min(loan, LoanToOrder))}
+	switch running := s.loan.Load(); {
+	case running != nil && running.loan > loan:
+		return
+	case running != nil && running.loan == loan:
+		next.left = running.left // or clients' writes would get more with each renewal
+	case loan >= LoanToOrder:
+		next.left = s.dir.ShrinkReserve(next.left)
 	}
+	s.loan.Store(next)
+	time.AfterFunc(loanLasts, func() { s.loan.CompareAndSwap(next, nil) })
+}
+
+// lending is a loan that runs, and the reserve that it leaves.
+type lending struct {
+	loan Loan
+	left uint64
 }
 
 func (s *Store) commitReserve() uint64 {
-	if loan := s.loan.Load(); loan != nil {
-		return datadir.ReserveBytes - uint64(min(*loan, LoanToOrder))
+	if running := s.loan.Load(); running != nil {
+		return running.left
 	}
 	return datadir.ReserveBytes
 }

@@ -76,6 +76,7 @@ func (s *Store) openTables() (err error) {
 	s.tables, err = runs.Open(runs.Options{
 		FS: s.fuse, Dir: s.path, Save: s.commitTables, Hold: background.HoldMerges(!s.built, s.dir.opts.Backlogged),
 		Logger: s.dir.Log, FileBytes: tableBytes, Memory: s.dir.opts.FilterMemory, WideRecords: wideRecords,
+		CanSpare: func(bytes int64) bool { return s.dir.CheckRoom(datadir.ReserveBytes, uint64(bytes)) == nil },
 	}, s.listed.Manifest)
 	return err
 }

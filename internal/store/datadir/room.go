@@ -6,10 +6,10 @@ import (
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
-// Free space that is reserved for checkpoints and merges. On a small disk both reserves are scaled down,
+// Free space that is reserved for checkpoints, and for the work that frees room. On a small disk both reserves are scaled down,
 // so that ReserveBytes is at most a quarter of the disk.
 const (
-	ReserveBytes     = 256 << 20 // longer logs, checkpoints and the merge in progress
+	ReserveBytes     = 256 << 20 // longer logs, checkpoints, markers, and a table that is written again
 	OpenReserveBytes = 32 << 20  // the table that the logs become
 )
 
@@ -24,4 +24,12 @@ func (d *Dir) CheckRoom(reserve, size uint64) error {
 			failstop.ErrFull, d.Path, usage.AvailBytes>>20, need>>20+1)
 	}
 	return nil
+}
+
+// ShrinkReserve returns a reserve that leaves at least a quarter of what is free to be used, as far as OpenReserveBytes allows.
+func (d *Dir) ShrinkReserve(reserve uint64) uint64 {
+	for reserve > OpenReserveBytes && d.CheckRoom(reserve*4/3, 0) != nil {
+		reserve = reserve * 3 / 4
+	}
+	return max(reserve, OpenReserveBytes)
 }

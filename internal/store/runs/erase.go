@@ -1,7 +1,9 @@
 package runs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -55,14 +57,19 @@ func (s *Set) Erase(ctx context.Context, e *Erasure) error {
 		}
 		time.Sleep(time.Duration(dropped) * time.Second / dropBytesPerSecond)
 	}
+	var full error // a table that has no room is passed over, since the others may make some
 	for clean := uint64(0); clean < last; {
 		var err error
-		if clean, err = s.rewriteNext(ctx, e, clean, last); err != nil {
+		if clean, err = s.rewriteNext(ctx, e, clean, last); errors.Is(err, errNoRoom) {
+			full = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return full
 }
+
+var errNoRoom = fmt.Errorf("%w: there is no room to rewrite a table", failstop.ErrFull)
 
 func (s *Set) setErasure(e *Erasure) {
 	s.working.take()
@@ -138,12 +145,35 @@ func (s *Set) rewriteNext(ctx context.Context, e *Erasure, clean, last uint64) (
 	} else if !found {
 		return number, ctx.Err()
 	}
-	if f.size >= s.freeBytes() {
-		return clean, fmt.Errorf("%w: there is no room to rewrite %s", failstop.ErrFull, f.path())
+	if free := s.freeBytes(); f.size >= free {
+		if left, err := e.leavesOf(f, in.from); err != nil {
+			return clean, err
+		} else if left >= free {
+			return number, cmp.Or(ctx.Err(), errNoRoom)
+		}
 	}
 	rewrite := rewriteOf(in, at)
 	rewrite.deletes = true
 	return clean, v.take(ctx, rewrite, e.Pause) // which may be thrown away, and then the table comes again
+}
+
+// leavesOf reads a file, and returns at least the size that it has once it is written again from some name on.
+func (e *Erasure) leavesOf(f *file, from string) (int64, error) {
+	var r blockReader
+	bytes := f.size - f.filterAt
+	for group := range f.groups() {
+		names := e.of(group)
+		start, end := f.section(group)
+		for r.open(f.table, group, start, end, longestRead); !f.isDropped(group) && r.next(); {
+			if slot := textOf(r.slot); slot >= from && (names == nil || !names.Covers(slot)) {
+				bytes += int64(len(slot) + len(r.value) + 2*headerBytes)
+			}
+		}
+		if e.Pause(); r.err != nil {
+			return 0, r.err
+		}
+	}
+	return bytes, nil
 }
 
 // findsAnyIn reads a file within the bounds, including the records that no reader sees.

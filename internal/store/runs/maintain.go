@@ -101,7 +101,7 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	free := s.freeBytes()
 	debt, next, merge := v.debt(), v.nextRewrite(free), v.nextMerge()
 	switch {
-	case merge != nil && merge.fits(free) && (next == nil || debt >= pressingDebt):
+	case merge != nil && merge.fits(free, s.opts.CanSpare) && (next == nil || debt >= pressingDebt):
 		if next = merge; polite && debt < pressingDebt && s.opts.Hold != nil && s.opts.Hold() {
 			return madeWay, nil
 		}
@@ -131,13 +131,19 @@ func (s *Set) freeBytes() int64 {
 	return int64(min(usage.AvailBytes, math.MaxInt64))
 }
 
-// fits reports whether a merge's next table fits into the disk's free bytes, and leaves as much again.
-func (s *step) fits(free int64) bool {
-	var left int64
-	for i := range s.inputs {
-		left += s.inputs[i].bytes()
+// fits reports whether a merge's next table fits into the disk's free bytes, leaves as much again, and can be spared.
+//
+// A merge frees a file only once it has passed all of it, and a checkpoint is a single file. So it begins only if a file
+// of each input can be spared too. Otherwise it would stop half-way, and keep both copies.
+func (s *step) fits(free int64, canSpare func(int64) bool) bool {
+	var left, twice int64
+	for _, r := range s.inputs {
+		if left += r.bytes(); s.begins && len(r.files) > 0 {
+			twice += r.files[0].size
+		}
 	}
-	return 2*min(left, s.bytes*3/2) < free
+	table := min(left, s.bytes*3/2)
+	return 2*table < free && (canSpare == nil || canSpare(min(left, twice+table)))
 }
 
 // hasDeleted reports whether any table still holds records that were dropped.

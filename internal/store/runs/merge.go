@@ -18,6 +18,7 @@ type step struct {
 	inputs  []run // the oldest first
 	bytes   int64 // the size to aim for; 0 takes all of the inputs
 	narrow  bool
+	begins  bool // it is the first of a merge
 	deletes bool // it is part of an erasure
 	// apply puts the output, which may be empty, in the place of the inputs' names before upTo; "" stands for all.
 	apply func(l *layout, output []file, upTo string)
@@ -124,7 +125,7 @@ func (v *View) nextMerge() (next *step) {
 // mergeStep returns the next step of the merge whose output is, or will be, at an index of the stack.
 func (v *View) mergeStep(at int, merged run, firstInput int) *step {
 	end, fileBytes := firstInput+merged.inputs, int64(v.set.opts.FileBytes)
-	s := &step{inputs: v.stack[firstInput:end], bytes: fileBytes}
+	s := &step{inputs: v.stack[firstInput:end], bytes: fileBytes, begins: at == firstInput}
 	total := merged.bytes()
 	for i := range s.inputs {
 		total += s.inputs[i].bytes()

@@ -54,8 +54,10 @@ type Options struct {
 	// WideRecords is how many of the newest records keep 16-bit fingerprints, as far as Memory has room to spare.
 	WideRecords int64
 	// Hold, if set, reports whether merges should wait. They do so only until runs pile up.
-	Hold   func() bool
-	Logger *slog.Logger
+	Hold func() bool
+	// CanSpare, if set, reports whether a merge may take so many more bytes. Work that frees room does not ask.
+	CanSpare func(bytes int64) bool
+	Logger   *slog.Logger
 	// FileBytes is the size of a table that a small merge writes. The default is 16 MiB. Large runs have twice that.
 	FileBytes int
 }

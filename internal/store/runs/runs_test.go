@@ -225,6 +225,44 @@ func TestAMergeNeedsRoomForOnlyAFewTables(t *testing.T) {
 	f.check(0, 1)
 }
 
+func TestAMergeOfCheckpointsBeginsOnlyIfItCanEnd(t *testing.T) {
+	f := newFixture(t, 1, 8<<10)
+	for range smallFanIn {
+		f.add(f.fresh(400, 2))
+	}
+	before := f.Stats().Bytes
+	room := before * 3 / 2
+	f.opts.CanSpare = func(bytes int64) bool { return f.Stats().Bytes+bytes <= room }
+	if f.must(f.MergeAllDue(t.Context())); f.Stats().Bytes != before {
+		t.Errorf("%d bytes have become %d", before, f.Stats().Bytes)
+	}
+	room += before
+	if f.must(f.MergeAllDue(t.Context())); f.Stats().Runs != 1 {
+		t.Errorf("with room, %d runs are left", f.Stats().Runs)
+	}
+}
+
+// everyName is a set of slots.
+type everyName struct{}
+
+func (everyName) Covers(string) bool         { return true }
+func (everyName) CoversAll(_, _ string) bool { return true }
+
+func TestAnErasureNeedsRoomOnlyForWhatItKeeps(t *testing.T) {
+	f, large := newFixture(t, 1, 0), strings.Repeat("v", 50<<10)
+	f.add(map[key]string{{0, "doomed"}: "small", {1, "kept"}: large})
+	f.add(map[key]string{{0, "doomed too"}: large + large, {1, "kept too"}: "small"})
+	before := f.Stats().Bytes
+	f.opts.FS = &smallDisk{FS: f.disk, size: uint64(before) + 20<<10}
+	e := &Erasure{Within: []Bounds{{}}, Groups: map[uint32]Names{0: everyName{}}, Pause: func() {}}
+	if err := f.Erase(t.Context(), e); !errors.Is(err, failstop.ErrFull) || f.Stats().Bytes > before/2 {
+		t.Fatalf("the first attempt leaves %d of %d bytes: %v", f.Stats().Bytes, before, err)
+	}
+	if f.must(f.Erase(t.Context(), e)); f.Stats().Records != 2 {
+		t.Errorf("%d records are left", f.Stats().Records)
+	}
+}
+
 func TestASmallDroppedGroupIsFreedOnceTheDiskRunsShort(t *testing.T) {
 	const fileBytes = 16 << 10
 	f := newFixture(t, 1, fileBytes)
