@@ -5,18 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
-	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
 // Directory is a data directory, and the options for a store in it.
@@ -42,20 +39,7 @@ func (s *Store) HasDamagedFiles() bool {
 // live database, only those show that an empty one is not new.
 func DamagedFiles(opts Options) (paths []string, err error) {
 	opts.FS = cmp.Or(opts.FS, vfs.Default)
-	dir := NewDirectory(opts)
-	found, err := dir.Survey()
-	for n := found.LastDamaged; n > 0; n-- {
-		names, failure := dir.FS.List(dir.Damaged(n))
-		if !errors.Is(failure, fs.ErrNotExist) {
-			err = cmp.Or(err, failure)
-		}
-		for _, name := range names {
-			if failstop.IsTable(name) || failstop.IsLog(name) || tables.IsBlockList(name) || strings.HasSuffix(name, changelog.Suffix) {
-				paths = append(paths, dir.FS.PathJoin(dir.Damaged(n), name))
-			}
-		}
-	}
-	return paths, err
+	return NewDirectory(opts).DamagedFiles()
 }
 
 // DamagePredatesRetirement reports whether something has been retired that the files which were set aside had not erased.

@@ -93,44 +93,13 @@ func (g *Group) purgeUnheard() error {
 }
 
 // Loan is a part of the reserve of free space.
-type Loan uint64
+type Loan = datadir.Loan
 
-// A rule borrows less, so that an operator can still retire more after its steps have freed too little.
-const (
-	LoanToRule  Loan = datadir.ReserveBytes / 4
-	LoanToOrder Loan = datadir.ReserveBytes / 2
+// The loans for a rule's step, and for an operator's order.
+const LoanToRule, LoanToOrder = datadir.LoanToRule, datadir.LoanToOrder
 
-	loanLasts = 30 * time.Second
-)
-
-// Lend lets commits use a part of the reserve for a while. A full disk could otherwise store neither a marker nor the
-// votes that come before it, and so could never be emptied.
-func (s *Store) Lend(loan Loan) {
-	next := &lending{loan, datadir.ReserveBytes - uint64(min(loan, LoanToOrder))}
-	switch running := s.loan.Load(); {
-	case running != nil && running.loan > loan:
-		return
-	case running != nil && running.loan == loan:
-		next.left = running.left // or clients' writes would get more with each renewal
-	case loan >= LoanToOrder:
-		next.left = s.dir.ShrinkReserve(next.left)
-	}
-	s.loan.Store(next)
-	time.AfterFunc(loanLasts, func() { s.loan.CompareAndSwap(next, nil) })
-}
-
-// lending is a loan that runs, and the reserve that it leaves.
-type lending struct {
-	loan Loan
-	left uint64
-}
-
-func (s *Store) commitReserve() uint64 {
-	if running := s.loan.Load(); running != nil {
-		return running.left
-	}
-	return datadir.ReserveBytes
-}
+// Lend is [datadir.Reserve.Lend].
+func (s *Store) Lend(loan Loan) { s.reserve.Lend(loan, s.dir.Dir) }
 
 func (s *Store) erasing() markers.Ranges { return markers.DecodeRanges(s.value(erasingKey)) }
 

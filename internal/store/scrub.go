@@ -59,6 +59,9 @@ func (s *Store) Scrub(ctx context.Context, pace int) error {
 		}
 		sc.bytesPerSecond = max(pace, int(2*s.tables.Stats().Bytes/int64(longestPass.Seconds()))) // a pass reads each record twice
 	}
+	if err := sc.checkLogsAndManifest(speedUp * pace); err != nil {
+		return err
+	}
 	if err := sc.checkTables(&sc.table, sc.lastTable, true); err != nil {
 		return err
 	}
@@ -91,6 +94,41 @@ func (sc *scrubber) checkNewestOnce(pace int) error {
 	}
 	sc.lastTable = min(sc.lastTable, after)
 	return nil
+}
+
+// checkLogsAndManifest finds rot that only the next start would meet. Memory has all that those files hold, so a
+// checkpoint mends most of it. A busy store makes one before long anyway.
+func (sc *scrubber) checkLogsAndManifest(pace int) error {
+	s, p := sc.store, sc.store.newPacer(sc.ctx)
+	if s.place.dir == nil {
+		return nil
+	}
+	manifest := s.fuse.PathJoin(s.path, datadir.ManifestName)
+	if info, err := s.dir.FS.Stat(manifest); pace > 0 && err == nil && time.Since(info.ModTime()).Abs() < placeInterval {
+		return nil
+	}
+	check := func(logs func(func(int)) error, pace func(int)) error {
+		return cmp.Or(logs(pace), datadir.CheckManifest(s.fuse, manifest, pace))
+	}
+	s.writing.Lock()
+	logs, sound := s.log.Checker(), false
+	s.writing.Unlock()
+	p.bytesPerSecond = pace
+	if err := s.use(func() error { sound = check(logs, func(bytes int) { p.spend(bytes) }) == nil; return nil }); err != nil || sound {
+		return err
+	}
+	if err := s.use(func() error { s.checkPlace(); return nil }); err != nil {
+		return err
+	}
+	s.dir.Log.Warn("a log or the manifest does not read back as it was written; making a checkpoint in its place", "dir", s.dir.Path)
+	if s.checkRoom(datadir.OpenReserveBytes, 0) != nil || s.Checkpoint() != nil {
+		return sc.stopped() // a full disk is left to the next pass
+	}
+	return s.inTurn(func() error {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		return check(s.log.Checker(), func(int) {})
+	})
 }
 
 // checkTables checks the tables with numbers after *at and up to last, and moves *at along.

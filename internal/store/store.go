@@ -89,9 +89,9 @@ type Store struct {
 	toSum        sumQueue
 	toErase      chan struct{} // wakes keepErasing
 	marked       storedMarkers
-	notedErasing atomic.Uint64           // counts the calls of noteErasing
-	loan         atomic.Pointer[lending] // nil if none runs
-	erasedAside  sync.Map                // Directory.erasedFrom, by the number of the damaged files
+	notedErasing atomic.Uint64 // counts the calls of noteErasing
+	reserve      datadir.Reserve
+	erasedAside  sync.Map // Directory.erasedFrom, by the number of the damaged files
 	inventory    inventory
 	scrubbed     atomic.Bool // a scrub has begun since Open
 

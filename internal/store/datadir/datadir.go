@@ -17,7 +17,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
 // FormatVersion covers the log, the manifest, the tables and the change log. It is part of the
@@ -167,6 +169,23 @@ func (d *Dir) SetAside(cause error) error {
 	d.Log.Error("setting damaged files aside; remove them once this node has caught up", "to", aside, "cause", cause)
 	d.NoteLineages(d.Live())
 	return d.Rename(d.Live(), aside)
+}
+
+// DamagedFiles returns the paths of the files that were set aside, and may hold records or their names.
+func (d *Dir) DamagedFiles() (paths []string, err error) {
+	found, err := d.Survey()
+	for n := found.LastDamaged; n > 0; n-- {
+		names, failure := d.FS.List(d.Damaged(n))
+		if !errors.Is(failure, fs.ErrNotExist) {
+			err = cmp.Or(err, failure)
+		}
+		for _, name := range names {
+			if failstop.IsTable(name) || failstop.IsLog(name) || tables.IsBlockList(name) || strings.HasSuffix(name, changelog.Suffix) {
+				paths = append(paths, d.FS.PathJoin(d.Damaged(n), name))
+			}
+		}
+	}
+	return paths, err
 }
 
 // NoteLineages keeps what the counters name with files that are set aside, since the counters move on to a new lineage.

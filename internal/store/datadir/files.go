@@ -2,11 +2,14 @@ package datadir
 
 import (
 	"encoding/binary"
+	"io"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
 )
 
@@ -37,4 +40,11 @@ func OpenManifest(b []byte) (p frame.Position, rest wire.Reader, whole bool) {
 	rest = wire.NewReader(b[:end])
 	p.Read(&rest)
 	return p, rest, true
+}
+
+// CheckManifest fails unless the manifest at path passes its checksum on the device. It calls pace after each read.
+func CheckManifest(disk vfs.FS, path string, pace func(bytes int)) error {
+	return failstop.CheckUncached(disk, path, pace, func(file *io.SectionReader) bool {
+		return failstop.PassesChecksum(file, file.Size()-codec.WordBytes)
+	})
 }

@@ -2,6 +2,8 @@ package datadir
 
 import (
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
@@ -26,10 +28,54 @@ func (d *Dir) CheckRoom(reserve, size uint64) error {
 	return nil
 }
 
-// ShrinkReserve returns a reserve that leaves at least a quarter of what is free to be used, as far as OpenReserveBytes allows.
-func (d *Dir) ShrinkReserve(reserve uint64) uint64 {
+// shrinkReserve returns a reserve that leaves at least a quarter of what is free to be used, as far as OpenReserveBytes allows.
+func (d *Dir) shrinkReserve(reserve uint64) uint64 {
 	for reserve > OpenReserveBytes && d.CheckRoom(reserve*4/3, 0) != nil {
 		reserve = reserve * 3 / 4
 	}
 	return max(reserve, OpenReserveBytes)
+}
+
+// Loan is a part of the reserve of free space.
+type Loan uint64
+
+// A rule borrows less, so that an operator can still retire more after its steps have freed too little.
+const (
+	LoanToRule  Loan = ReserveBytes / 4
+	LoanToOrder Loan = ReserveBytes / 2
+
+	loanLasts = 30 * time.Second
+)
+
+// Reserve is the free space that commits leave. The zero value is ReserveBytes.
+type Reserve struct{ running atomic.Pointer[lending] }
+
+// Lend lets commits use a part of the reserve for a while. A full disk could otherwise store neither a marker nor the
+// votes that come before it, and so could never be emptied.
+func (r *Reserve) Lend(loan Loan, dir *Dir) {
+	next := &lending{loan, ReserveBytes - uint64(min(loan, LoanToOrder))}
+	switch running := r.running.Load(); {
+	case running != nil && running.loan > loan:
+		return
+	case running != nil && running.loan == loan:
+		next.left = running.left // or clients' writes would get more with each renewal
+	case loan >= LoanToOrder:
+		next.left = dir.shrinkReserve(next.left)
+	}
+	r.running.Store(next)
+	time.AfterFunc(loanLasts, func() { r.running.CompareAndSwap(next, nil) })
+}
+
+// lending is a loan that runs, and the reserve that it leaves.
+type lending struct {
+	loan Loan
+	left uint64
+}
+
+// Left returns the bytes that commits must leave free just now.
+func (r *Reserve) Left() uint64 {
+	if running := r.running.Load(); running != nil {
+		return running.left
+	}
+	return ReserveBytes
 }

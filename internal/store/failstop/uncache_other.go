@@ -5,3 +5,7 @@ package failstop
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 func DropCached(vfs.File) {}
+
+func setDirect(vfs.File, bool) bool { return false }
+
+func readOnce(vfs.File, []byte, int64) int { return -1 }

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+
+	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 // Scrub checks the table with the least number after the given one, and returns its number, or 0 if there is none. It
 // calls pace after each block. If that returns false, Scrub stops and returns after.
 //
-// It checks the file on the disk against its checksums, and the index in memory against the file. If thorough is set it
+// It checks the file on the device, and not in the kernel's cache, against its checksums, and the index in memory against the file. If thorough is set it
 // also asks the filter about every record, which takes most of the time.
 func (s *Set) Scrub(after uint64, thorough bool, pace func(bytes int) bool) (next uint64, err error) {
 	v := s.View()
@@ -28,18 +30,24 @@ func (s *Set) Scrub(after uint64, thorough bool, pace func(bytes int) bool) (nex
 	defer only.Release()
 	v.Release()
 
-	s.handles.forget(t) // an open file would hide that it has been deleted or replaced
-	if whole, err := t.checkRecords(thorough, pace); err != nil || !whole {
+	opened, err := t.open() // anew, since an open file would hide that it has been deleted or replaced
+	if err != nil {
 		return after, err
 	}
-	if _, err := t.readBlock(make([]byte, t.filterBytes()), t.filterAt, filterBlock); err != nil {
+	device := &table{index: t.index, set: s, number: t.number, id: t.id, indexAt: t.indexAt, handle: &handle{file: failstop.Uncached(opened)}}
+	device.handle.users.Store(1)
+	defer device.handle.release()
+	if whole, err := t.checkRecords(device, thorough, pace); err != nil || !whole {
 		return after, err
 	}
-	if _, err := t.readSample(); err != nil {
+	if _, err := device.readBlock(make([]byte, t.filterBytes()), t.filterAt, filterBlock); err != nil {
+		return after, err
+	}
+	if _, err := device.readSample(); err != nil {
 		return after, err
 	}
 	stored := make([]byte, t.indexBytes())
-	if _, err := t.readBlock(stored, t.indexAt, indexBlock); err != nil {
+	if _, err := device.readBlock(stored, t.indexAt, indexBlock); err != nil {
 		return after, err
 	}
 	if !bytes.Equal(stored, t.index.memory.bytes) {
@@ -63,13 +71,14 @@ func (s *Set) BeforeNewest(bytes int64) uint64 {
 	return 0
 }
 
-func (t *table) checkRecords(thorough bool, pace func(bytes int) bool) (whole bool, err error) {
+// checkRecords reads through device, which is the same table with a handle of its own.
+func (t *table) checkRecords(device *table, thorough bool, pace func(bytes int) bool) (whole bool, err error) {
 	var r blockReader
 	var count int64
 	var hashes []uint64
 	for group := range t.groups() {
 		start, end := t.section(group)
-		for r.open(t, group, start, end, longestRead); r.nextBlock(); {
+		for r.open(device, group, start, end, longestRead); r.nextBlock(); {
 			size := headerBytes + len(r.rest)
 			for hashes = hashes[:0]; thorough && r.records.next(); count++ {
 				hashes = append(hashes, t.set.hash(group, r.slot))

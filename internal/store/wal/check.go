@@ -1,0 +1,41 @@
+package wal
+
+import (
+	"bufio"
+	"cmp"
+	"io"
+
+	"github.com/verdict-project/verdict/internal/store/failstop"
+)
+
+// Checker returns a function that checks, on the device, the commits that the current file has now, and both end markers.
+// It may run beside the log's other calls, but can then fail for no fault.
+func (l *Log) Checker() func(pace func(bytes int)) error {
+	disk, dir, lineage, sizes := l.fs, l.dir, l.lineage, l.size
+	var written [len(Names)]int64
+	written[l.current] = l.written
+	return func(pace func(int)) (err error) {
+		for i, name := range Names {
+			err = cmp.Or(err, failstop.CheckUncached(disk, disk.PathJoin(dir, name), pace, func(file *io.SectionReader) bool {
+				return holdsEntries(file, 0, written[i], lineage) && holdsEntries(file, sizes[i]-markerBytes, markerBytes, lineage)
+			}))
+		}
+		return err
+	}
+}
+
+// holdsEntries reports whether a part of a file is a row of whole entries of a lineage.
+func holdsEntries(file io.ReaderAt, at, bytes int64, lineage uint64) bool {
+	for r := bufio.NewReader(io.NewSectionReader(file, at, bytes)); bytes > 0; {
+		header, err := r.Peek(headerBytes)
+		if err != nil || walOrder.Uint64(header) != lineage {
+			return false
+		}
+		length := int64(walOrder.Uint64(header[2*wordBytes:]))
+		if length < 0 || !failstop.PassesChecksum(r, headerBytes+length) {
+			return false
+		}
+		bytes -= markerBytes + length
+	}
+	return true
+}
