@@ -426,6 +426,7 @@ Found in release 0.2.0:
 - [`bootstrap` founded a cluster again once its record was lost](bug-bootstrap-without-its-record.md)
 - [A salvage loses a decision whose vote is damaged](bug-salvage-of-a-damaged-vote.md)
 - [The store trusted paths](bug-the-store-trusted-paths.md)
+- [An emptied manifest or identity file went unnoticed](bug-emptied-files-went-unnoticed.md)
 - [The scrub read the kernel's cache](bug-the-scrub-read-the-cache.md)
 - [A half-done merge ate the reserve](bug-a-merge-ate-the-reserve.md)
 - [An audit log in the data directory kept a new disk out](bug-the-audit-log-kept-a-new-disk-out.md)

@@ -114,7 +114,7 @@ func (c *checkpoint) encodeMarkers() error {
 func (s *Store) loadManifest(b []byte) (err error) {
 	position, r, whole := datadir.OpenManifest(b)
 	if !whole {
-		return fmt.Errorf("%w: its manifest is missing, or fails its checksum", ErrDamaged)
+		return fmt.Errorf("%w: its manifest is missing or empty, or fails its checksum", ErrDamaged)
 	}
 	marked := r.Bytes()
 	s.position, s.listed = position, frame.ReadTableList(&r)

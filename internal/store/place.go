@@ -174,7 +174,7 @@ func (s *Store) acceptChanges(commit func(fill func(*draft)) error) {
 
 func (s *Store) displaceIfAny(missing []string) bool {
 	if len(missing) > 0 {
-		s.displace(s.dir.FS.PathBase(missing[0]) + " has been deleted")
+		s.displace(s.dir.FS.PathBase(missing[0]) + " has been deleted or emptied")
 	}
 	return len(missing) > 0
 }
@@ -184,10 +184,11 @@ func (s *Store) hasForeignFiles() bool {
 	return slices.ContainsFunc(names, s.place.isForeign)
 }
 
+// missing includes the files that have been emptied.
 func (s *Store) missing(paths []string) []string {
 	return slices.DeleteFunc(paths, func(path string) bool {
-		_, err := s.dir.FS.Stat(path)
-		return !errors.Is(err, fs.ErrNotExist)
+		info, err := s.dir.FS.Stat(path)
+		return !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size() > 0)
 	})
 }
 

@@ -2,7 +2,9 @@ package store_test
 
 import (
 	"errors"
+	"log/slog"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,4 +118,34 @@ func TestAStoreLeavesAnothersFilesAloneThatAreMovedIntoItsDirectory(t *testing.T
 	m.sh("mv " + other.opts.Dir + "/store-*/* live/data/store-*; cp -a live/data/store-* before")
 	m.stop()
 	m.sh("diff -r -x 'SEAL-*' before live/data/store-*; grep -q " + decision(19).Slot + " live/data/damaged-1.*/a.log")
+}
+
+func TestARunningStoreNoticesEmptiedFilesAndWritesThemAnew(t *testing.T) {
+	for _, files := range []string{"MANIFEST", "SEAL-*", "SEAL-*.at-*"} {
+		t.Run(files, func(t *testing.T) {
+			t.Parallel()
+			m := busyMachine(t)
+			m.sh("truncate -s 0 live/data/store-*/" + files)
+			m.awaitFailure(store.ErrDisplaced)
+			m.stop()
+			m.expectWholeAfterARestart()
+		})
+	}
+}
+
+func TestAStartNamesAnEmptiedFileAndDeletesNoTable(t *testing.T) {
+	for files, cause := range map[string]string{"MANIFEST": "missing or empty", "SEAL-*": "was emptied", "*.sst": "has 0 bytes"} {
+		t.Run(files, func(t *testing.T) {
+			m := busyMachine(t)
+			m.stop()
+			var log strings.Builder
+			m.opts.Logger = slog.New(slog.NewTextHandler(&log, nil))
+			m.sh("env true; cd live/data/store-*; ls *.sst >../../tables; truncate -s 0 " + files)
+			m.open().expectEvidence(0, replica.Behind)
+			if m.stop(); !strings.Contains(log.String(), cause) {
+				t.Errorf("the log is:\n%s", &log)
+			}
+			m.sh("env true; for table in $(cat live/tables); do ls live/data/*/$table; done")
+		})
+	}
 }

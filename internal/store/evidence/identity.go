@@ -165,15 +165,28 @@ func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes
 		return "", err
 	}
 	if sign := was.differs(now); sign != "" {
-		return sign, nil
+		return sign + id.emptied(), nil
 	}
-	if sign, err := id.signInProgress(was, &now, flushes); sign != "" || err != nil {
-		return sign, err
+	if sign, err := id.signInProgress(was, &now, flushes); err != nil {
+		return "", err
+	} else if sign != "" {
+		return sign + id.emptied(), nil
 	}
 	if was.logsWereRestored(now) {
 		return "its logs have been written over", nil
 	}
 	return "", nil
+}
+
+// emptied adds to a sign that a file is empty, as no restore leaves it. The store still cannot show itself to be the original.
+func (id *Identity) emptied() string {
+	files, _ := id.identityFiles() // the sign stands without
+	for _, file := range files {
+		if info, err := id.fs.Stat(id.fs.PathJoin(id.path, file.name)); err == nil && info.Size() == 0 {
+			return ", or else " + file.name + " was emptied by mistake"
+		}
+	}
+	return ""
 }
 
 // signWithoutIdentity is for a store of release 0.1.0, which has no identity file. But its inventory (adopt.go) has Pebble's format
