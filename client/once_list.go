@@ -9,12 +9,13 @@ import (
 	"time"
 )
 
-// Run is the last run of a name that was given to [Client.Once].
+// Run is a run of a name that was given to [Client.Once]. It is the name's last, unless it was taken over.
 type Run struct {
 	Name  string `json:"name"`
 	Fence int    `json:"fence"`
 	// State is "succeeded", "failed" or "released" if the run's end is recorded. Otherwise it is
-	// "in progress", or "unfinished" if the name has been sealed.
+	// "in progress", or "unfinished" if the name has been sealed. It is "taken over" if later runs followed, of
+	// which the last did nothing: the name has no result, and yet this run may have taken effect.
 	State string `json:"state"`
 	// Owner says who claimed a run that is open, for people to read.
 	Owner string `json:"owner,omitempty"`
@@ -24,12 +25,20 @@ type Run struct {
 	Renewed time.Time `json:"renewed,omitzero"`
 }
 
-const runUnfinished = "unfinished"
+const (
+	runUnfinished = "unfinished"
+	runTakenOver  = "taken over"
+)
 
 var runStates = map[recordKind]string{claimRecord: "in progress", resultRecord: "succeeded", failureRecord: "failed", releaseRecord: "released"}
 
 // Open reports whether the run was claimed, and no end of it is recorded.
-func (r Run) Open() bool { return r.State == runStates[claimRecord] || r.State == runUnfinished }
+func (r Run) Open() bool {
+	return r.State == runStates[claimRecord] || r.State == runUnfinished || r.TakenOver()
+}
+
+// TakenOver reports whether the run is not the last of its name.
+func (r Run) TakenOver() bool { return r.State == runTakenOver }
 
 var onceSlotName = regexp.MustCompile(`^(.+)/once/(0|[1-9][0-9]{0,8})$`)
 
@@ -41,7 +50,8 @@ type listedRun struct {
 }
 
 // ListRuns returns the last run of some of the names under the query's prefix, and the cursor of the next page,
-// which is empty on the last. It pages and fails as [Client.ListPage] does.
+// which is empty on the last. It pages and fails as [Client.ListPage] does. If a name's last run was released,
+// the earlier ones whose end is not recorded are listed too, not always on the same page.
 //
 // The pages have every name whose log did not grow meanwhile. An open run is checked by fresh reads, so it was
 // still open when its page was asked for. A name may be missing if its log grew, and come twice then or after a restore.
@@ -74,9 +84,9 @@ func (c *Client) ListRuns(ctx context.Context, q ListQuery) (runs []Run, next st
 			return nil, "", err
 		}
 		for _, run := range last {
-			if ended, err := c.hasEarlierOutcome(ctx, run); err != nil {
+			if moot, err := c.isMoot(ctx, run); err != nil {
 				return nil, "", err
-			} else if !ended {
+			} else if !moot {
 				runs = append(runs, run.Run)
 			}
 		}
@@ -129,21 +139,25 @@ func (run *listedRun) isClaimedBy(r record) bool {
 	return r.kind == claimRecord && r.fence == run.Fence
 }
 
-// hasEarlierOutcome reports whether Once finds a result or a failure before it comes to the run. A restore copies
+// isMoot reports whether Once finds a result or a failure before it comes to the run. A restore copies
 // one into the first long gap of a name's log, and may leave the last claim with nothing after it.
-func (c *Client) hasEarlierOutcome(ctx context.Context, run listedRun) (bool, error) {
-	if run.slot < onceLookahead {
+// A run that was taken over is moot unless the log ends with a release.
+func (c *Client) isMoot(ctx context.Context, run listedRun) (bool, error) {
+	if run.slot < onceLookahead && !run.TakenOver() {
 		return false, nil
 	}
 	o := &once{client: c, name: run.Name, digest: run.record.digest}
 	if err := o.readToEnd(ctx); errors.Is(err, ErrUnavailable) {
 		return false, err
 	}
+	if run.TakenOver() {
+		return o.last.kind != releaseRecord, nil
+	}
 	return o.last.isFinal(), nil // after any other error Once gives no outcome either
 }
 
-// readAhead reads so many slots after each run's. It drops the runs that have a successor, and returns those that are
-// the last of their names, and those that need more reads.
+// readAhead reads so many slots after each run's. It drops the records that a later one tells more of, and returns the runs that are
+// the last of their names or were taken over, and those that need more reads.
 func (c *Client) readAhead(ctx context.Context, runs []listedRun, ahead int) (last, unsure []listedRun, _ error) {
 	var slots []string
 	for _, run := range runs {
@@ -156,6 +170,8 @@ func (c *Client) readAhead(ctx context.Context, runs []listedRun, ahead int) (la
 		switch superseded, err := run.follow(answers); {
 		case err != nil:
 			return nil, nil, err
+		case run.TakenOver():
+			last = append(last, run)
 		case superseded:
 		case ahead < onceLookahead || run.slot > runs[0].slot:
 			unsure = append(unsure, run)
@@ -177,6 +193,9 @@ func (run *listedRun) follow(answers []Answer) (superseded bool, _ error) {
 			if !ok { // it ends no run, and is not listed itself
 				continue
 			} else if !run.isClaimedBy(r) {
+				if run.Open() && r.fence > run.Fence && !r.isFinal() {
+					run.State = runTakenOver
+				}
 				return true, nil
 			}
 			run.slot, run.Renewed = n, run.At.Add(r.age())

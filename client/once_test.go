@@ -518,6 +518,10 @@ func TestListRunsGivesTheLastRunOfEachName(t *testing.T) {
 
 		"2 in progress/two times, after a release":  {claim, record("release", 1, ""), record("claim", 2, renewal)},
 		"2 in progress/two times, after a takeover": {claim, renewed, record("claim", 2, renewal)},
+		"2 released/after a takeover":               {claim, renewed, record("claim", 2, owner), record("release", 2, "")},
+		"2 released/after a takeover and a gap":     {claim, "", "", record("release", 2, "")},
+		"2 released/twice":                          {claim, record("release", 1, ""), record("claim", 2, owner), record("release", 2, "")},
+		"2 succeeded/after a takeover":              {claim, record("claim", 2, owner), record("result", 2, "")},
 		"1 in progress/two times":                   {renewed},
 		"1 in progress/before another value":        {claim, "no record"},
 		"1 succeeded/after renewals and a gap":      slices.Concat(long[:6], make([]string, 14), []string{record("result", 1, "")}),
@@ -537,7 +541,7 @@ func TestListRunsGivesTheLastRunOfEachName(t *testing.T) {
 			t.Fatal(answer.Err)
 		}
 	}
-	var got []string
+	var got, takenOver []string
 	for q, more := (client.ListQuery{Prefix: prefix, Limit: 30}), true; more; more = q.Cursor != "" {
 		runs, next, err := c.ListRuns(ctx, q)
 		if q.Cursor = next; err != nil {
@@ -545,6 +549,10 @@ func TestListRunsGivesTheLastRunOfEachName(t *testing.T) {
 		}
 		for _, run := range runs {
 			summary := fmt.Sprint(run.Fence, " ", run.State)
+			if summary == "1 taken over" && run.Open() && run.Owner == owner {
+				takenOver = append(takenOver, strings.TrimPrefix(run.Name, prefix))
+				continue
+			}
 			if run.Renewed.Sub(run.At) == time.Hour {
 				summary += ", renewed"
 			}
@@ -555,5 +563,8 @@ func TestListRunsGivesTheLastRunOfEachName(t *testing.T) {
 	}
 	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 		t.Errorf("got the names %q, want %q", got, want)
+	}
+	if slices.Sort(takenOver); !slices.Equal(takenOver, []string{"2 released/after a takeover", "2 released/after a takeover and a gap"}) {
+		t.Errorf("the first runs of %q are open", takenOver)
 	}
 }

@@ -34,6 +34,8 @@ useful order. It needs the right to read that prefix, and reads all of it.
 A run that is open has an "owner", and "at" is when it was claimed. If its owner
 keeps the claim, "renewed" is when it last did. Its state is "in progress", or
 "unfinished" if the name was sealed, and then nobody can take it over.
+--open also lists a run that was "taken over", if the name's last run was
+released: the name has no result, and yet that run may have taken effect.
 
 Exit codes:
   0  complete
@@ -54,7 +56,7 @@ func (o *onceListOptions) run(cmd *cobra.Command, prefix string) error {
 		return usagef("--older-than must not be negative")
 	}
 	unwanted := func(r client.Run) bool {
-		return o.open && !r.Open() || o.olderThan > 0 && time.Since(r.At) < o.olderThan
+		return o.open && !r.Open() || !o.open && r.TakenOver() || o.olderThan > 0 && time.Since(r.At) < o.olderThan
 	}
 	return printPages(cmd, &o.pager, func(ctx context.Context, c *client.Client, cursor string) ([]client.Run, string, error) {
 		runs, next, err := c.ListRuns(ctx, client.ListQuery{Prefix: prefix, Cursor: cursor})
