@@ -56,6 +56,9 @@ func (b backend) checkBinding(r *http.Request) *problem.Problem {
 
 // Do implements [server.Backend].
 func (b backend) Do(ctx context.Context, req node.Request) (node.Result, *problem.Problem) {
+	if !b.memory.mayAsk(req) {
+		return node.Result{}, errBusy
+	}
 	if req.Wait > 0 {
 		if !b.memory.mayWait() {
 			return node.Result{}, errBusy
@@ -112,7 +115,7 @@ func (b backend) resultOf(req node.Request, outcome node.Outcome, value []byte, 
 		return node.Result{Outcome: node.Undecided}, nil
 	case err != nil:
 		return node.Result{}, problemOf(err, req)
-	case !b.memory.grow(len(value)):
+	case !b.memory.growFor(req, len(value)):
 		return node.Result{}, errBusy
 	}
 	return node.Result{Outcome: outcome, Value: string(value)}, nil
@@ -127,7 +130,7 @@ func (b backend) DoAll(ctx context.Context, reqs []node.Request) []server.Answer
 		if reqs[i].Propose && reqs[i].Proposal.Key == "" {
 			reqs[i].Proposal.Key = rand.Text() // so that no try loses to an earlier one
 		}
-		if b.memory.grow(callBytes) {
+		if b.memory.growFor(reqs[i], callBytes) {
 			open = append(open, i)
 		} else {
 			answers[i].Problem = errBusy
@@ -164,10 +167,11 @@ func (b backend) tryAll(ctx context.Context, reqs []node.Request, open []int, an
 	for _, i := range open {
 		calls.Go(func() {
 			result, refusal := b.ask(ctx, reqs[i])
-			if refusal == nil {
+			if !isWorthRetrying(refusal) { // "sealed" and the like are answers too
 				b.answered.Add(1)
 				silence.Reset(mesh.Deadline)
-			} else if refusal.Status == http.StatusForbidden && answers[i].Problem != nil {
+			}
+			if refusal != nil && refusal.Status == http.StatusForbidden && answers[i].Problem != nil {
 				return // a 403 would say that nothing has changed, but the earlier try may still win
 			}
 			answers[i] = server.Answer{Result: result, Problem: refusal}

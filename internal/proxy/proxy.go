@@ -36,15 +36,8 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// These limits bound the proxy's memory.
 const (
 	maxConnections = 10_000 // more are told 429, since they might wait for ever to be accepted
-
-	// budgetBytes is what all requests together may hold. Beyond it they are told 429.
-	budgetBytes = 256 << 20
-	callBytes   = 16 << 10 // for a request, or a call of a batch: its goroutine, headers and timers
-	bodyCopies  = 4        // as read, as decoded, in the client's call and in its stream
-	pageBytes   = 4 << 20  // for a page of a listing
 
 	// halfCloseGrace is how long a request goes on after its caller's input has ended.
 	halfCloseGrace = 10 * time.Second
@@ -116,7 +109,7 @@ type proxy struct {
 	backend backend
 	pages   watch.Pages
 	overTCP bool
-	held    atomic.Int64 // of the budget
+	budget
 }
 
 func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time, upload *server.Upload) {
@@ -132,9 +125,9 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 		refusal.ServeHTTP(w, r)
 		return
 	}
-	b.memory = &reservation{held: &p.held}
+	b.memory = &reservation{budget: &p.budget}
 	defer b.memory.release()
-	if !b.memory.grow(callBytes + bodyCopies*bodyBytes(r)) {
+	if !b.memory.admit(callBytes + bodyCopies*bodyBytes(r)) {
 		errBusy.ServeHTTP(w, r)
 		return
 	}
@@ -225,26 +218,3 @@ func (b backend) serveReady(w http.ResponseWriter, r *http.Request) {
 		io.WriteString(w, "ready\n")
 	}
 }
-
-var errBusy = problem.Overloaded.Because("the proxy holds as many requests as it may; pause and ask again. A proposal may still win, so use the same key")
-
-// reservation is what one request holds of the budget.
-type reservation struct {
-	held  *atomic.Int64 // by all requests
-	bytes atomic.Int64
-}
-
-// grow reserves n more bytes, and reports whether there was room for them.
-func (r *reservation) grow(n int) bool {
-	if r.held.Add(int64(n)) > budgetBytes {
-		r.held.Add(-int64(n))
-		return false
-	}
-	r.bytes.Add(int64(n))
-	return true
-}
-
-// mayWait reports whether a read may stay. Such reads can last for hours, so they leave half of the budget to the rest.
-func (r *reservation) mayWait() bool { return r.held.Load() <= budgetBytes/2 }
-
-func (r *reservation) release() { r.held.Add(-r.bytes.Load()) }
