@@ -210,7 +210,7 @@ func TestALastingOverloadLeavesNoCallsInTheQueueThatWereGivenUp(t *testing.T) {
 		s.Client.mu.Lock()
 		defer s.Client.mu.Unlock()
 		queued := 0
-		for _, l := range s.links {
+		for _, l := range s.plain().links {
 			queued += len(l.queue)
 		}
 		atMost(t, "queued attempts", queued, 2*rate)

@@ -45,7 +45,7 @@ type Answer struct {
 // It goes as fast as the cluster and any rate limit allow, for as long as the context lasts. A call fails by itself
 // after [DefaultTimeout], unless it is only waiting for room while others are being answered.
 func (c *Client) ProposeMany(ctx context.Context, proposals []Proposal) []Answer {
-	return c.runBatch(ctx, len(proposals), func(i int) stream.Call {
+	return c.lanes[plainLane].runBatch(ctx, len(proposals), func(i int) stream.Call {
 		p := proposals[i]
 		if p.Key == "" {
 			p.Key = rand.Text()
@@ -56,12 +56,12 @@ func (c *Client) ProposeMany(ctx context.Context, proposals []Proposal) []Answer
 
 // ReadMany reads any number of slots, at the pace of [Client.ProposeMany]. An undecided slot's Err is [ErrUndecided].
 func (c *Client) ReadMany(ctx context.Context, slots []string) []Answer {
-	return c.runBatch(ctx, len(slots), func(i int) stream.Call { return stream.Call{Kind: stream.Read, Slot: slots[i]} })
+	return c.lanes[plainLane].runBatch(ctx, len(slots), func(i int) stream.Call { return stream.Call{Kind: stream.Read, Slot: slots[i]} })
 }
 
 // batch is the calls of one batch. The goroutine that made it begins them all, and takes their answers.
 type batch struct {
-	client *Client
+	client *lane
 	wake   signal
 
 	// The client's lock guards the rest.
@@ -72,7 +72,7 @@ type batch struct {
 	answeredAt time.Time // when one of its calls, or one ahead of them, was last answered
 }
 
-func (c *Client) runBatch(ctx context.Context, size int, requestAt func(i int) stream.Call) []Answer {
+func (c *lane) runBatch(ctx context.Context, size int, requestAt func(i int) stream.Call) []Answer {
 	b, answers := &batch{client: c, wake: make(signal, 1), calls: make([]*call, size), answeredAt: time.Now()}, make([]Answer, size)
 	deadline, _ := ctx.Deadline()
 	trace := traceOf(ctx)

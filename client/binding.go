@@ -55,7 +55,7 @@ func (l *link) markForeign(cause error) {
 }
 
 // misdirection returns an error if every endpoint led to another cluster when it was last dialled. To wait would not help then.
-func (c *Client) misdirection() error {
+func (c *lane) misdirection() error {
 	for _, l := range c.endpoints {
 		if l.foreign == nil {
 			return nil

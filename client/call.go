@@ -26,14 +26,13 @@ const (
 
 // call is the course of one request over the nodes.
 type call struct {
-	client   *Client
+	client   *lane
 	request  stream.Call
 	rank     uint64 // calls are numbered as they begin, and the lowest goes first in a queue
 	deadline time.Time
 	route    topology.Route
 	routedBy *layout // the map that route is from
 	limited  bool    // it has DefaultTimeout for its deadline
-	urgent   bool    // see urgent.go; set when it begins
 	timeout  timeout
 	next     *call // among the client's arrivals
 
@@ -64,7 +63,6 @@ type attempt struct {
 	direct bool   // see [stream.Call]
 	rank   uint64 // in the link's queue
 	queued int    // its index in the link's queue plus one, or 0
-	urgent bool   // as its call is
 	hedge  bool   // another attempt of the call was in flight when this one began
 
 	since     time.Time // when it was queued, and then when it was sent
@@ -83,7 +81,7 @@ type signal chan struct{}
 
 // ask sends the request to one node after another, until one answers or ctx ends. If limited is set, DefaultTimeout
 // stands in for a deadline that ctx lacks. The reply's outcome is Won, Decided or Undecided.
-func (c *Client) ask(ctx context.Context, request stream.Call, limited bool) (stream.Reply, error) {
+func (c *lane) ask(ctx context.Context, request stream.Call, limited bool) (stream.Reply, error) {
 	if err := ctx.Err(); err != nil {
 		return stream.Reply{}, because(ErrUnavailable, err)
 	}
@@ -153,9 +151,9 @@ func (c *Client) beginArrivals() {
 }
 
 func (call *call) begin() {
+	call.client.prepare()
 	call.client.calls++
 	call.rank, call.attempts = call.client.calls, call.onlyFirst[:0]
-	call.urgent = call.batch == nil && stream.IsUrgent(call.request.Value)
 	call.advance()
 }
 
@@ -188,7 +186,7 @@ func (call *call) try(l *link, direct bool) {
 	if a.link != nil { // a link may still know of it
 		a = new(attempt)
 	}
-	*a = attempt{call: call, link: l, direct: direct, rank: call.rank, urgent: call.urgent, hedge: call.inFlight() > 0, immediate: call.request.Wait == 0}
+	*a = attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0, immediate: call.request.Wait == 0}
 	call.attempts = append(call.attempts, a)
 	l.enqueue(a)
 }
@@ -321,15 +319,11 @@ func (call *call) backOff() {
 		c.backoffs[group] = b
 		c.after(retryInterval, func() { c.makeTrial(b) })
 	}
-	place := len(b.calls)
-	if call.urgent {
-		place = 0
-	}
-	call.backedOff, b.calls = true, slices.Insert(b.calls, place, call)
+	call.backedOff, b.calls = true, append(b.calls, call)
 	call.stranded = call.stranded || call.inFlight() == 0
 }
 
-func (c *Client) makeTrial(b *backoff) {
+func (c *lane) makeTrial(b *backoff) {
 	b.calls = slices.DeleteFunc(b.calls, func(call *call) bool { return call.ended })
 	if len(b.calls) == 0 {
 		delete(c.backoffs, b.group)

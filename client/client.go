@@ -14,10 +14,11 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// For those who change this package: a call (call.go) makes attempts on links (link.go), which the map
+// For those who change this package: a call (call.go) makes attempts on the links (link.go) of its lane (lane.go), which the map
 // puts in order for its slot (route.go). A link keeps a stream open (connection.go) and judges its
 // node (health.go). No stream is used unless it leads to the client's cluster (binding.go).
 // docs/flow-control.md explains the rules.
@@ -41,20 +42,17 @@ type Client struct {
 
 	arrivals atomic.Pointer[call] // the calls that wait to be begun, the newest first
 
-	mu          sync.Mutex
-	links       map[string]*link // by address
-	endpoints   []*link          // shuffled, so that clients with one list spread over it
-	connections int              // links that are open or opening
-	binding     access.Binding   // each part is set once
-	admitted    bool             // a node has confirmed the binding
-	layout      *layout          // nil until fetched
-	mapAskedAt  time.Time
-	latency     latency // of all nodes
-	backoffs    map[int]*backoff
-	calls       uint64    // begun so far
-	answeredAt  time.Time // when a node last answered one
-	timeouts    timeouts
-	toWake      []signal // when the lock is released
+	lanes     [laneCount]lane
+	addresses []string // of the endpoints; shuffled, so that clients with one list spread over it
+
+	mu         sync.Mutex
+	binding    access.Binding // each part is set once
+	admitted   bool           // a node has confirmed the binding
+	latest     *topology.Map  // nil until fetched
+	mapAskedAt time.Time
+	calls      uint64 // begun so far
+	timeouts   timeouts
+	toWake     []signal // when the lock is released
 }
 
 // Option configures a Client.
@@ -108,7 +106,7 @@ func WithDialer(dial func(ctx context.Context, network, address string) (net.Con
 
 // WithMaxConnections sets how many nodes the client stays connected to, besides
 // two endpoints and any endpoints that are frozen or refuse calls; by default 1,000, which is all. A call for which it has no
-// connection takes one hop more.
+// connection takes one hop more. The small and the large records of [Client.Once] have connections of their own, each under the same limit.
 //
 // A lower number saves connections, which was not measured. It is not the default since 256, among 1,000 nodes, left nearly
 // a quarter of the groups with none. Lower it only if the process is short of descriptors (journal/fifty-machines.md).
@@ -131,7 +129,7 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, because(ErrInvalid, fmt.Errorf("bad endpoint %q; write HOST:PORT", endpoint))
 		}
 	}
-	c := &Client{options: options{maxConnections: defaultMaxConnections}, links: map[string]*link{}, backoffs: map[int]*backoff{}}
+	c := &Client{options: options{maxConnections: defaultMaxConnections}}
 	for _, opt := range opts {
 		opt(&c.options)
 	}
@@ -151,7 +149,10 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
 	c.dial, c.lister = c.dialer.Dial, newLister(c.dialer, endpoints)
 	for _, i := range rand.Perm(len(endpoints)) {
-		c.endpoints = append(c.endpoints, c.linkTo(endpoints[i]))
+		c.addresses = append(c.addresses, endpoints[i])
+	}
+	for i := range c.lanes {
+		c.lanes[i].Client = c
 	}
 	c.signals.New = func() any { return make(signal, 1) }
 	c.open, c.close = context.WithCancel(context.Background())
@@ -188,8 +189,10 @@ func (c *Client) Close() error {
 	defer c.lister.Close()
 	c.mu.Lock()
 	c.close() // which fails the streams and dials, and so their calls
-	for _, b := range c.backoffs {
-		b.release()
+	for i := range c.lanes {
+		for _, b := range c.lanes[i].backoffs {
+			b.release()
+		}
 	}
 	c.unlock()
 	c.running.Wait()

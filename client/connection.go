@@ -109,7 +109,7 @@ func (l *link) want(slot string, isEndpoint bool) bool {
 
 // mayConnect reports whether the limit on connections allows one more. An endpoint may also be dialled for each endpoint
 // that is failing, or a few such would keep the client from all the others.
-func (c *Client) mayConnect(isEndpoint bool) bool {
+func (c *lane) mayConnect(isEndpoint bool) bool {
 	over := c.connections - c.maxConnections
 	if over < 0 || !isEndpoint {
 		return over < 0
@@ -126,7 +126,7 @@ func (c *Client) mayConnect(isEndpoint bool) bool {
 func (l *link) failing() bool { return l.silent || !l.refusingSince.IsZero() }
 
 // hasTooManyStreams reports whether failing links have recovered, and so taken the client over its limit.
-func (c *Client) hasTooManyStreams() bool {
+func (c *lane) hasTooManyStreams() bool {
 	if c.connections-spareConnections <= c.maxConnections {
 		return false
 	}
@@ -242,7 +242,7 @@ func (l *link) replace(conn stream.Caller) {
 		go l.conn.Close() // TLS may block as it says goodbye
 	}
 	l.setState(conn, l.dialling)
-	l.pending, l.inFlight, l.urgentInFlight = map[uint64]*attempt{}, 0, 0
+	l.pending, l.inFlight = map[uint64]*attempt{}, 0
 	l.quickest = 0
 	l.silent, l.pinging, l.probing, l.served, l.refusingSince = false, false, false, false, time.Time{}
 }

@@ -6,7 +6,7 @@ import "github.com/verdict-project/verdict/internal/cluster/topology"
 func (c *Client) HasMap() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.layout != nil
+	return c.latest != nil
 }
 
 // Adopt gives the client a map, as if a node had sent it.

@@ -103,10 +103,10 @@ func TestAClientWithFewConnectionsGetsPastTheNodesThatHaveThem(t *testing.T) {
 			s := simulate(t, 5)
 			s.Client.mu.Lock()
 			s.maxConnections = 0
-			for _, l := range s.endpoints[spareConnections:] {
+			for _, l := range s.plain().endpoints[spareConnections:] {
 				l.replace(nil)
 			}
-			kept := []int{int(s.endpoints[0].address[0] - '0'), int(s.endpoints[1].address[0] - '0')}
+			kept := []int{int(s.plain().endpoints[0].address[0] - '0'), int(s.plain().endpoints[1].address[0] - '0')}
 			s.Client.mu.Unlock()
 			thaw := s.freeze(kept...)
 			if fault == "cut off" {
@@ -123,8 +123,8 @@ func TestAClientWithFewConnectionsGetsPastTheNodesThatHaveThem(t *testing.T) {
 			calls.Wait()
 			s.Client.mu.Lock()
 			defer s.Client.mu.Unlock()
-			if calls.answered != 50 || fault == "frozen" && s.connections > spareConnections {
-				t.Errorf("after two nodes were %s, %d of 50 calls were answered, and %d connections are left", fault, calls.answered, s.connections)
+			if calls.answered != 50 || fault == "frozen" && s.plain().connections > spareConnections {
+				t.Errorf("after two nodes were %s, %d of 50 calls were answered, and %d connections are left", fault, calls.answered, s.plain().connections)
 			}
 		})
 	}

@@ -24,7 +24,7 @@ func TestTwoFrozenNodesCostCallersAFewHedgeDelays(t *testing.T) {
 func TestAllCallsLeaveAFrozenNodeThatIsASuspectAlready(t *testing.T) {
 	simulated(t, func(t *testing.T, s *simulation) {
 		s.Client.mu.Lock()
-		for _, l := range s.links {
+		for _, l := range s.plain().links {
 			l.suspect, l.probing = true, true // and so never cleared
 		}
 		s.Client.mu.Unlock()
@@ -61,7 +61,7 @@ func TestWritesAreSpacedOnlyWhileManyCallsQueue(t *testing.T) {
 		{"crowded", 2 * ms, 18 * ms, 500, 3 * ms, 5 * ms},
 		{"swamped", 2 * ms, 500 * ms, 500, minHedgeDelay, minHedgeDelay},
 	} {
-		l := &link{client: new(Client), inFlight: c.inFlight, unloaded: c.unloaded}
+		l := &link{client: &lane{Client: new(Client)}, inFlight: c.inFlight, unloaded: c.unloaded}
 		l.observe(stream.Won, c.usual)
 		if l.updateDelay(); l.writeGap() < c.least || l.writeGap() > c.most {
 			t.Errorf("writes to a node that is %s are %v apart, want %v to %v", c.node, l.writeGap(), c.least, c.most)
@@ -189,7 +189,7 @@ func TestAClientWithNoMapGetsPastDeadEndpointsToOnesThatHaveReturned(t *testing.
 		}
 		s.set(behaviour{down: true})
 		var returning []int
-		for _, l := range s.endpoints[2:] {
+		for _, l := range s.plain().endpoints[2:] {
 			returning = append(returning, int(l.address[0]-'0'))
 		}
 		time.AfterFunc(time.Second, func() { s.set(usual, returning...) })
@@ -208,7 +208,7 @@ func TestAClientWithNoMapGetsPastFarDeadEndpointsToOneThatItHasNeverDialled(t *t
 			time.Sleep(110 * time.Millisecond)
 			return s.accept(ctx, address)
 		}
-		for _, l := range s.endpoints[:3] {
+		for _, l := range s.plain().endpoints[:3] {
 			s.set(behaviour{down: true}, int(l.address[0]-'0'))
 		}
 		calls := s.offer(1, time.Second, time.Minute)

@@ -39,18 +39,17 @@ var errRefused = errors.New("refused")
 
 // link is all that the client has for one address.
 type link struct {
-	client  *Client
+	client  *lane
 	address string
 
 	connection
 	health
 	demand
 
-	pending        map[uint64]*attempt // sent and not answered, withdrawn or not
-	lastID         uint64
-	inFlight       int // how many of those are immediate
-	urgentInFlight int // and how many of these are urgent
-	queue          queue
+	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
+	lastID   uint64
+	inFlight int // how many of those are immediate
+	queue    queue
 
 	pace         float64 // how many calls the node has lately answered in a second
 	counted      int     // answers, since countedSince
@@ -66,9 +65,9 @@ type link struct {
 	toMajority time.Duration
 }
 
-func (l *link) hasRoomFor(a *attempt) bool {
-	if a.urgent {
-		return l.connected() && l.urgentInFlight < int(min(l.window(), maxWindow))
+func (l *link) hasRoom() bool {
+	if l.client.urgent() {
+		return l.connected() && l.inFlight < int(min(l.window(), maxWindow))
 	}
 	return l.connected() && l.inFlight < int(min(l.window(), l.allowed))
 }
@@ -88,17 +87,12 @@ func (l *link) countAnswer(now time.Time) {
 	}
 }
 
-// queue implements heap.Interface, with urgent attempts first, and then the lowest rank. It holds no attempt that is withdrawn.
+// queue implements heap.Interface, with the lowest rank first. It holds no attempt that is withdrawn.
 type queue []*attempt
 
 func (q queue) Len() int { return len(q) }
 
-func (q queue) Less(i, j int) bool {
-	if q[i].urgent != q[j].urgent {
-		return q[i].urgent
-	}
-	return q[i].rank < q[j].rank
-}
+func (q queue) Less(i, j int) bool { return q[i].rank < q[j].rank }
 
 func (q queue) Swap(i, j int) {
 	q[i], q[j] = q[j], q[i]
@@ -145,7 +139,7 @@ func (l *link) noteWin(a *attempt, now time.Time) {
 // enqueue sends the attempt, or queues it until the window has room. A hedge is sent at once. Otherwise, in an
 // overload, no hedge would ever be answered in time to expose a frozen node.
 func (l *link) enqueue(a *attempt) {
-	if l.hasRoomFor(a) && (len(l.queue) == 0 || a.urgent) || l.connected() && (a.hedge && !l.shedsAll() || !a.immediate) {
+	if l.hasRoom() && len(l.queue) == 0 || l.connected() && (a.hedge && !l.shedsAll() || !a.immediate) {
 		l.send(a)
 		return
 	}
@@ -159,7 +153,7 @@ func (l *link) enqueue(a *attempt) {
 
 // drain sends from the queue while there is room.
 func (l *link) drain(now time.Time) {
-	for len(l.queue) > 0 && l.hasRoomFor(l.queue[0]) {
+	for len(l.queue) > 0 && l.hasRoom() {
 		a := heap.Pop(&l.queue).(*attempt)
 		call := a.call
 		if a.rank == call.rank && !call.deadline.IsZero() && call.deadline.Sub(now) < l.lateAfter {
@@ -193,8 +187,7 @@ func (l *link) send(a *attempt) {
 		l.watched = append(l.watched, a)
 		l.watchFor(l.hedgeDelay)
 	}
-	if a.urgent {
-		l.urgentInFlight++
+	if l.client.urgent() {
 		l.hedgeWhenLate(a)
 	}
 	l.write(a, request, now)
@@ -242,9 +235,6 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		l.inFlight--
 		l.adjustWindow(reply.Outcome, now)
 	}
-	if a.urgent {
-		l.urgentInFlight--
-	}
 	if reply.Outcome == stream.Won {
 		l.noteWin(a, now)
 	}
@@ -260,7 +250,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		call.fail(a, because(errRefused, errors.New(reply.Value)))
 	case reply.Outcome != stream.Overloaded:
 		call.answer(a, reply, now)
-	case a.immediate && !a.urgent && call.inFlight() == 1:
+	case a.immediate && !l.client.urgent() && call.inFlight() == 1:
 		// The node shed the call. It goes back to its old place in this link's queue, since any other replica
 		// would need an extra round of Paxos.
 		call.sent, call.cause = true, ErrOverloaded

@@ -111,7 +111,7 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 
 // dialLongestFailed dials the endpoint whose last failure is the oldest, or one that has never failed, so that every
 // endpoint is tried. In the order of the list, two dead ones at its head would take every dial.
-func (c *Client) dialLongestFailed(slot string) {
+func (c *lane) dialLongestFailed(slot string) {
 	var longest *link
 	for _, l := range c.endpoints {
 		if !l.dialling && !l.connected() && (longest == nil || l.failedAt.Before(longest.failedAt)) {
@@ -155,7 +155,7 @@ func (call *call) denial() (reason error) {
 }
 
 // groupOf returns the slot's group. Until there is a map, all slots share one.
-func (c *Client) groupOf(slot string) int {
+func (c *lane) groupOf(slot string) int {
 	if c.layout == nil {
 		return -1
 	}
@@ -197,9 +197,18 @@ func (l *link) refreshMap(version uint32, now time.Time) {
 func (c *Client) adopt(m *topology.Map) {
 	c.mu.Lock()
 	defer c.unlock()
-	if c.layout != nil && m.Version < c.layout.Version {
+	if c.latest != nil && m.Version < c.latest.Version {
 		return
 	}
+	c.latest = m
+	for i := range c.lanes {
+		if lane := &c.lanes[i]; lane.prepared() {
+			lane.routeBy(m)
+		}
+	}
+}
+
+func (c *lane) routeBy(m *topology.Map) {
 	c.layout = &layout{Map: m, holders: make([][]*link, len(m.Groups))}
 	for group, seats := range m.Groups {
 		for _, seat := range seats {
@@ -216,7 +225,7 @@ func (c *Client) adopt(m *topology.Map) {
 	}
 }
 
-func (c *Client) linkTo(address string) *link {
+func (c *lane) linkTo(address string) *link {
 	if c.links[address] == nil {
 		c.links[address] = &link{client: c, address: address, allowed: maxWindow, health: health{lateAfter: retryInterval, hedgeDelay: retryInterval}}
 	}

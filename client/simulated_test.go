@@ -97,6 +97,12 @@ func (s *simulation) balanceTo(t *testing.T, node int) {
 	}
 }
 
+// plain returns the lane of ordinary calls.
+func (s *simulation) plain() *lane {
+	s.lanes[plainLane].prepare()
+	return &s.lanes[plainLane]
+}
+
 // set changes the given nodes, by default all.
 func (s *simulation) set(b behaviour, nodes ...int) {
 	s.mu.Lock()

@@ -25,6 +25,8 @@ const (
 	// Until Ping has an answer, it tries another slot after each pingProbeGap.
 	pingProbeGap  = 50 * time.Millisecond
 	maxPingProbes = 64
+	// After so many, every other probe takes the urgent lane, since the client's own calls may be what holds them up.
+	plainPingProbes = 4
 )
 
 // Decision is a slot's decision, as one of its proposers sees it.
@@ -61,7 +63,7 @@ func (c *Client) Propose(ctx context.Context, slot string, value []byte, opts ..
 	if err := check(r); err != nil {
 		return Decision{}, because(ErrInvalid, err)
 	}
-	reply, err := c.ask(ctx, r, true)
+	reply, err := c.laneFor(r.Value).ask(ctx, r, true)
 	if err != nil {
 		return Decision{}, err
 	}
@@ -110,9 +112,13 @@ func (c *Client) Ping(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ended := make(chan error, maxPingProbes)
-	for range maxPingProbes { // each keeps to the group of its slot, which may have stopped
+	for i := range maxPingProbes { // each keeps to the group of its slot, which may have stopped
+		lane := &c.lanes[plainLane]
+		if i >= plainPingProbes && i%2 == 0 {
+			lane = &c.lanes[urgentLane]
+		}
 		go func() {
-			_, err := c.ask(ctx, stream.Call{Kind: stream.Probe, Slot: stream.ProbePrefix + rand.Text()}, true)
+			_, err := lane.ask(ctx, stream.Call{Kind: stream.Probe, Slot: stream.ProbePrefix + rand.Text()}, true)
 			ended <- err
 		}()
 		select {
@@ -131,7 +137,7 @@ func (c *Client) read(ctx context.Context, slot string, wait time.Duration, limi
 	if err := check(r); err != nil {
 		return nil, because(ErrInvalid, err)
 	}
-	reply, err := c.ask(ctx, r, limited)
+	reply, err := c.lanes[plainLane].ask(ctx, r, limited)
 	switch {
 	case err != nil:
 		return nil, err

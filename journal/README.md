@@ -403,6 +403,10 @@ Found in release 0.2.0:
 - [A catch-up believed old pages, and a slot had two winners](bug-old-pages-gave-two-winners.md)
 - [`once list` left out open runs](bug-once-list-misses-an-open-run.md)
 - [A live owner of `once` lost its claim to its own program's other work](bug-once-renewals-wait-for-other-work.md)
+- [Large values held up a Go client's renewals and pings](bug-renewals-behind-large-values.md)
+- [Batches at the proxy kept out the renewals of `once`](bug-proxy-batches-kept-out-renewals.md)
+- [The proxy gave up a paced batch of sealed slots](bug-proxy-gave-up-a-batch-of-sealed-slots.md)
+- [`once list --open` hid a run that was taken over](bug-once-list-hid-a-run-that-was-taken-over.md)
 - [`once` said "sealed" after a run that had paid](bug-once-says-sealed-after-a-run-that-paid.md)
 - [One node without a new token ended listings and watches](bug-one-node-ended-listings-and-watches.md)
 - [A paced batch entered a closed cluster](bug-paced-batch-entered-a-closed-cluster.md)

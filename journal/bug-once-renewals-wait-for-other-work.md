@@ -19,7 +19,7 @@
 **Fix.** A single proposal whose value begins with `once/2 ` is urgent. The value is the sign so that the proxy and the nodes see it too. Claims count,
 since a claim states when it was sent, and one that has queued looks silent as soon as it wins.
 
-- Go gives such calls a window, a place in the queue and a hedge of their own (`client/urgent.go`).
+- Go gives such calls a window, a place in the queue and a hedge of their own (and [later connections](bug-renewals-behind-large-values.md)).
 - The packages send them through a second set of connections, with its own budget, and in Java its own thread.
 - A node lets them in by a bucket of their own, and charges them to the common one as well. So an identity's rate stays what it was.
 - Java takes each response from its body's subscriber, waits on a queue, and completes the caller's futures on its own threads.

@@ -21,7 +21,7 @@ const MaxWait = 10 * time.Second
 // OncePrefix begins each record that a client's call "once" writes.
 const OncePrefix = "once/2 "
 
-// IsUrgent reports whether a proposal must not wait behind its caller's other calls; client/urgent.go says why. It goes by
+// IsUrgent reports whether a proposal must not wait behind its caller's other calls; client/lane.go says why. It goes by
 // the value, which reaches the proxy and the nodes from every client and through any load balancer.
 func IsUrgent(value string) bool { return strings.HasPrefix(value, OncePrefix) }
 

@@ -79,3 +79,66 @@ func TestTheRecordsOfOnceDoNotWaitForABatchThatUsesUpTheRateLimit(t *testing.T) 
 		}
 	})
 }
+
+// narrowConn carries 1 MB of values a second, in their order.
+type narrowConn struct {
+	memoryConn
+	busyUntil time.Time
+}
+
+func (c *narrowConn) Send(call stream.Call) {
+	wait := max(time.Until(c.busyUntil), 0) + time.Duration(len(call.Value))*time.Microsecond
+	c.busyUntil = time.Now().Add(wait)
+	time.AfterFunc(wait, func() { c.memoryConn.Send(call) })
+}
+
+// behindLargeValues tells a story in which flood takes some 15 s to get its proposals through a narrow stream.
+func behindLargeValues(t *testing.T, story func(t *testing.T, c *Client, flood func())) {
+	for name, prefix := range map[string]string{"plain values": "", "results of Once": stream.OncePrefix} {
+		t.Run(name, func(t *testing.T) {
+			inMemory(t, func(t *testing.T, c *Client, _ *memory) {
+				dial, value := c.dial, []byte(prefix+strings.Repeat("v", 60_000))
+				c.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
+					if address != "balancer:1" {
+						return nil, access.Binding{}, ErrUnavailable
+					}
+					conn, binding, err := dial(ctx, address)
+					return &narrowConn{memoryConn: conn.(memoryConn)}, binding, err
+				}
+				story(t, c, func() {
+					var calls sync.WaitGroup
+					for i := range 250 {
+						calls.Go(func() { _, _ = c.Propose(t.Context(), strconv.Itoa(i), value) })
+					}
+					calls.Wait()
+				})
+			})
+		})
+	}
+}
+
+func TestALiveOwnerKeepsItsClaimBehindItsOwnLargeValues(t *testing.T) {
+	behindLargeValues(t, func(t *testing.T, c *Client, flood func()) {
+		gives(t, 1, true)(c.Once(t.Context(), "job", nil, func(ctx context.Context, fence int) ([]byte, error) {
+			flood()
+			return lasting(0)(ctx, fence)
+		}, TakeOverAfter(3*time.Second)))
+		if value, err := c.Read(t.Context(), "job/once/8"); !strings.Contains(string(value), " claim ") {
+			t.Errorf("the eighth renewal is %q, with the error %v", value, err)
+		}
+	})
+}
+
+func TestPingDoesNotWaitForTheClientsOtherCalls(t *testing.T) {
+	behindLargeValues(t, func(t *testing.T, c *Client, flood func()) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		calls.Go(flood)
+		time.Sleep(100 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := c.Ping(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+}
