@@ -146,7 +146,8 @@ func TestOnceRunsNothingUnderASealAndOwnsUpToARunThatOneOvertook(t *testing.T) {
 		other.once(day+"restored", 0, patience).result().is(t, "Unfinished", "1")
 		other.once(day+"new", 0, patience).result().is(t, "Sealed")
 		open, err := commandWith(c.settings(), localtest.Binary(t), "once", "list", "--open", day).CombinedOutput()
-		if err != nil || strings.Count(string(open), "\n") != 2 || strings.Count(string(open), `"state":"unfinished"`) != 2 {
+		if err != nil || strings.Count(string(open), "\n") != 3 || strings.Count(string(open), `"state":"unfinished"`) != 2 ||
+			!strings.Contains(string(open), `taken over","fence":2,"state":"taken over"`) {
 			t.Errorf("the open runs are %s, and the error is %v", open, err)
 		}
 
