@@ -450,6 +450,8 @@ Found in release 0.2.0:
 - [The packages took one node's `401` as final](bug-one-401-was-final.md)
 - [Clients refused some valid forms of an empty `revoked`](bug-empty-revoked-was-refused.md)
 - [A value in small pieces was still cut behind HAProxy](bug-cut-value-in-small-pieces.md)
+- [A renewal dropped the certificates' shared names](bug-renewal-dropped-names.md)
+- [A deleted identity's certificate came back with its name](bug-deleted-identity-came-back.md)
 
 ## Words
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -53,7 +54,7 @@ the nodes: whoever has it can be anyone.`,
 	flags.StringVar(&c.dir, "dir", "certs", "the `DIR` that holds the credentials")
 	flags.IntVar(&c.days, "days", 365, "how long the new credentials are valid")
 	flags.BoolVar(&c.renew, "renew", false, "replace the certificates that nodes already have")
-	flags.StringArrayVar(&c.hosts, "host", nil, "another `HOST` by which clients reach the nodes, such as a load balancer's")
+	flags.StringArrayVar(&c.hosts, "host", nil, "another `HOST` by which clients reach the nodes, such as a load balancer's; later certificates keep it")
 	flags.StringVar(&c.like, "like", "", "after a recovery, make credentials for all identities of the old cluster's `DIR`, with the same rights")
 	flags.StringVar(&c.client, "client", "", "make a credential for the identity `NAME`")
 	// --token serves callers that cannot show a certificate, as behind a balancer that ends TLS. It is off since a token, unlike
@@ -133,12 +134,20 @@ func (c *certsCommand) lock() (unlock func(), err error) {
 }
 
 func (c *certsCommand) issueNodes(authority *access.Authority, m *topology.Map, expires time.Time) error {
+	var names []string
+	for _, n := range m.Nodes {
+		names = append(names, n.Name)
+	}
+	earlier, err := access.ReadHosts(names, c.dir, cmp.Or(c.like, c.dir))
+	if err != nil {
+		return err
+	}
 	for _, n := range m.Nodes {
 		if authority.HasNode(n.Name) && !c.renew {
 			continue
 		}
 		host, _, _ := net.SplitHostPort(n.Address)
-		if err := c.report(authority.IssueNode(n.Name, append([]string{host}, c.hosts...), expires)); err != nil {
+		if err := c.report(authority.IssueNode(n.Name, slices.Concat([]string{host}, c.hosts, earlier.Of(n.Name)), expires)); err != nil {
 			return err
 		}
 	}

@@ -107,7 +107,7 @@ func (a *Authority) HasNode(name string) bool {
 // IssueNode makes a certificate for a node, which clients reach at the given hosts.
 func (a *Authority) IssueNode(name string, hosts []string, expires time.Time) (Issued, error) {
 	template := &x509.Certificate{NotAfter: expires, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
-	for _, host := range hosts {
+	for _, host := range union(hosts, nil) {
 		if ip, err := netip.ParseAddr(strings.Trim(host, "[]")); err == nil {
 			template.IPAddresses = append(template.IPAddresses, ip.AsSlice())
 		} else {
@@ -122,7 +122,11 @@ func (a *Authority) IssueClient(name string, rights Rights, expires time.Time) (
 	if err := a.grant(name, rights); err != nil {
 		return Issued{}, err
 	}
-	return a.issue(clientRole, name, &x509.Certificate{NotAfter: expires})
+	issued, err := a.issue(clientRole, name, &x509.Certificate{NotAfter: expires})
+	if err == nil {
+		_, err = a.recordSerials(name)
+	}
+	return issued, err
 }
 
 // IssueToken adds rights to an identity, and makes it one more token: verdict_CLUSTER_IDENTITY_SECRET.
@@ -165,8 +169,12 @@ func (a *Authority) grant(name string, rights Rights, tokens ...tokenEntry) erro
 	if err != nil {
 		return fmt.Errorf("%s: %w", a.path(AccessFile), err)
 	}
-	if p.Identities[name] == nil {
-		p.Identities[name] = new(Identity)
+	earlier, err := a.recordSerials(name)
+	if err != nil {
+		return err
+	}
+	if p.Identities[name] == nil { // if it was deleted, that revoked its certificates, which only name it
+		p.Identities[name], p.Revoked = new(Identity), union(p.Revoked, earlier)
 	}
 	id := p.Identities[name]
 	id.Rights = Rights{

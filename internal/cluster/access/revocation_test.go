@@ -7,11 +7,13 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
@@ -87,4 +89,28 @@ func TestAnAccessFileIsObeyedWholeOrRefusedWithItsCause(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestADeletedIdentitysCertificatesStayRevokedWhenItsNameComesBack(t *testing.T) {
+	for _, asToken := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			o, expiry := newOffice(t), time.Now().Add(day)
+			first := o.holding(o.IssueClient("billing", access.Rights{}, expiry))
+			o.must(os.Remove(filepath.Join(o.dir, "issued.txt"))) // release 0.2.0 kept none
+			rotated := o.holding(o.IssueClient("billing", access.Rights{}, expiry))
+			other := o.holding(o.IssueClient("billing2", access.Rights{}, expiry))
+			o.expect(first, "billing")
+
+			o.must(os.Remove(filepath.Join(o.dir, "client-billing.pem")))
+			o.write(access.AccessFile, []byte("identities: {billing2: {}}"))
+			issue := o.IssueClient
+			if asToken {
+				issue = o.IssueToken
+			}
+			o.expect(o.holding(issue("billing", access.Rights{}, expiry)), "billing")
+			o.expect(first, "revoked")
+			o.expect(rotated, "revoked")
+			o.expect(other, "billing2")
+		})
+	}
 }
