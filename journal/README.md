@@ -452,6 +452,7 @@ Found in release 0.2.0:
 - [A value in small pieces was still cut behind HAProxy](bug-cut-value-in-small-pieces.md)
 - [A renewal dropped the certificates' shared names](bug-renewal-dropped-names.md)
 - [A deleted identity's certificate came back with its name](bug-deleted-identity-came-back.md)
+- [A read that offered an upgrade got `502` behind HAProxy](bug-upgrade-header-behind-haproxy.md)
 
 ## Words
 

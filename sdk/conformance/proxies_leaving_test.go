@@ -67,7 +67,7 @@ func TestHAProxyDecidesAStreamedValueWholeOrNotAtAll(t *testing.T) {
 // Nothing may be passed on then, since the caller's departure would end the value there.
 func TestHAProxyRefusesAStreamedValueThatFillsItsBufferBeforeItEnds(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
-	address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
+	address, _ := c.startProxy(t, "haproxy.cfg", append(withoutChecks(), "bufsize 98304", "bufsize 16384", "time 10s if METH_PUT", "time 1m if METH_PUT")...) // so that it fills in time
 	conn := c.dial(t, address, "h2")
 	frames := c.beginOn(conn, "cut", nil, false)
 	must(t, conn.SetDeadline(time.Now().Add(patience)))
@@ -113,6 +113,19 @@ func TestHAProxyEndsTheWaitOfACallerThatHasGone(t *testing.T) {
 	eventually(t, "the wait has begun", func() bool { return open.Load() == 1 })
 	conn.Close()
 	eventually(t, "the wait has ended", func() bool { return open.Load() == 0 })
+}
+
+func TestHAProxyIgnoresAnOfferToUpgrade(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
+	for _, path := range []string{"/v1/slots/s", "/v1/slots/s?wait=1ms", "/v1/cluster"} {
+		conn := c.dial(t, address, "http/1.1")
+		fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: verdict\r\nAuthorization: Bearer %s\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n\r\n", path, c.Client.Token())
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if must(t, err); response.Header.Get("Verdict-Cluster") != c.ID() {
+			t.Errorf("no node answered %s: %s", path, response.Status)
+		}
+	}
 }
 
 func TestHugeHeadersThroughHAProxyEndNobodyElsesCall(t *testing.T) {
