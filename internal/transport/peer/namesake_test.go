@@ -45,3 +45,39 @@ func TestANewProcessGetsTheLinkOfOneThatWentSilent(t *testing.T) {
 	second.Keep([]uint32{2})
 	second.sees(t, 2, true)
 }
+
+func TestAProcessThatOneNeighbourTurnsAwayTakesNoLinkWithAnother(t *testing.T) {
+	t.Parallel()
+	b := new(book)
+	one, _ := neighbours(t, b)
+	three := start(t, b, 3, func(c *peer.Config) { c.Address = new(book).address }) // it cannot reach node 1
+	three.Keep([]uint32{1})
+	second := start(t, b, 1)
+	b.Store(uint32(1), one.address)
+	second.Keep([]uint32{2})
+	second.sees(t, 2, false)
+
+	second.Keep([]uint32{2, 3})
+	eventually(t, "the dial of node 3 has ended", func() bool { return second.Down(3) || second.Connected(3) })
+	if second.Connected(3) || three.Connected(1) {
+		t.Fatal("the second process has a link with node 3, while node 2 is connected to the first")
+	}
+
+	one.Close()
+	second.sees(t, 2, true)
+	second.sees(t, 3, true)
+}
+
+func TestAProcessThatIsTurnedAwayTakesLinksOnceItIsDialled(t *testing.T) {
+	t.Parallel()
+	b := new(book)
+	neighbours(t, b)
+	start(t, b, 3)
+	second := start(t, b, 1)
+	second.Keep([]uint32{2})
+	second.sees(t, 2, false)
+	second.Keep([]uint32{2, 3})
+
+	start(t, b, 4).Keep([]uint32{1})
+	second.sees(t, 3, true)
+}

@@ -84,6 +84,7 @@ type Network struct {
 	farthest atomic.Int64             // the smoothed round trip to the farthest
 	crowded  atomic.Int64             // the instant at which a link last had leastSmall in flight
 	yielding yielding
+	arrival  arrival
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -113,6 +114,7 @@ func New(config Config) *Network {
 // Keep names the neighbours, in place of those named before. Their links are
 // dialled at once, watched and kept. Others open on demand and close when idle.
 func (n *Network) Keep(nodes []uint32) {
+	n.arrival.expect(nodes)
 	for _, node := range nodes {
 		n.open(node)
 	}

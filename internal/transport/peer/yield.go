@@ -54,10 +54,18 @@ func (y *yielding) holds() bool {
 	return time.Since(y.at) < y.lasts
 }
 
-// dialUnlessYielded is dial for a link.
+// dialUnlessYielded is dial for a link, unless that is left to another process of this node.
 func (l *link) dialUnlessYielded() (*conn, error) {
 	if l.steady.Load() && l.network.yielding.holds() {
 		return nil, errYielded
 	}
-	return l.network.dial(l.remote, l.lane)
+	c, err := l.network.dial(l.remote, l.lane)
+	if !l.remote.links[Urgent].steady.Load() {
+		return c, err
+	}
+	if err = l.network.arrival.judge(l.remote.id, err); err != nil && c != nil {
+		c.close() // before the first frame, so the other end has not taken it
+		return nil, err
+	}
+	return c, err
 }
