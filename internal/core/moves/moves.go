@@ -19,6 +19,8 @@
 // without c, and b's learner would wait for f for ever. So the seat of a holder that is away is granted out of turn,
 // if too few holders vote for any move to end. That seat has no vote to lose, and claims that cross are safe. If no node but f is left to
 // take b's seat, then f's seat first moves on to c, by the usual steps.
+//
+// Nor does a seat wait for a new holder that is away, if a majority votes without both. To the group that is a move while one node is down.
 package moves
 
 import (

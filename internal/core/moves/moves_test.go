@@ -65,6 +65,7 @@ func TestTheStepsThatAreDue(t *testing.T) {
 		"one seat at a time":                  {enrolled, stages{4: moves.Learned, 5: moves.Learned}, steps{step(moves.Grant, 0, 4)}},
 		"the next waits for the finish":       {granted, stages{2: moves.Voting, 4: moves.Copying, 5: moves.Learned}, nil},
 		"unless the finish waits for it":      {granted, stages{3: moves.Voting, 4: moves.Copying, 5: moves.Learned}, steps{step(moves.Rescue, 1, 5)}},
+		"a needed vote waits for a dead one":  {granted, stages{2: moves.Voting, 3: moves.Voting, 5: moves.Learned}, nil},
 		"and comes with it":                   {granted, stages{4: moves.Voting, 5: moves.Learned}, steps{step(moves.Finish, 0, 4), step(moves.Grant, 1, 5)}},
 		"a new holder at work is not skipped": {onwards, stages{4: moves.Copying, 6: moves.Learned}, nil},
 		"one that is away is":                 {onwards, stages{6: moves.Learned}, steps{step(moves.Grant, 0, 6)}},
@@ -83,6 +84,18 @@ func TestTheStepsThatAreDue(t *testing.T) {
 		})
 		if !slices.Equal(due, test.due) {
 			t.Errorf("%s: got %v, want %v", name, due, test.due)
+		}
+	}
+}
+
+func TestANewHolderThatIsAwayHoldsUpNoOtherSeat(t *testing.T) {
+	g := moves.Group{{Node: 1}, {Node: 2}, {Node: 3}, {Node: 4, Learner: moves.Tenure{Node: 7, Term: 3}}, {Node: 6, Term: 1, From: 5}}
+	for _, replaced := range []moves.Stage{moves.Away, moves.Voting} {
+		for newHolder, want := range map[moves.Stage][]moves.Step{moves.Away: {step(moves.Rescue, 3, 7)}, moves.Copying: nil, moves.Unclaimed: nil} {
+			stages := map[uint32]moves.Stage{1: moves.Voting, 2: moves.Voting, 3: moves.Voting, 4: replaced, 6: newHolder, 7: moves.Learned}
+			if due := g.Due(func(of moves.Tenure) moves.Stage { return stages[of.Node] }); !slices.Equal(due, want) {
+				t.Errorf("at the stages %v: got %v, want %v", stages, due, want)
+			}
 		}
 	}
 }

@@ -144,11 +144,20 @@ func (g Group) Due(stage func(Tenure) Stage) (steps []Step) {
 		if s.Learner.Node == 0 || !g.ready(i, stage) || s.Moving() && stage(s.Holder()) != Away {
 			continue
 		}
-		if try(Step{Grant, paxos.Seat(i), s.Learner.Node}); unfinished && stage(s.Holder()) == Away && !g.votesWithout(i, stage) {
+		if try(Step{Grant, paxos.Seat(i), s.Learner.Node}); unfinished && g.waitsInVain(i, stage) {
 			try(Step{Rescue, paxos.Seat(i), s.Learner.Node})
 		}
 	}
 	return steps
+}
+
+// waitsInVain reports whether a seat's turn would not come, though the group can spare the seat's vote. Either the move
+// under way needs that seat, whose holder is away, or the new holders that it waits for are away themselves.
+func (g Group) waitsInVain(seat int, stage func(Tenure) Stage) bool {
+	if !g.votesWithout(seat, stage) {
+		return stage(g[seat].Holder()) == Away
+	}
+	return !slices.ContainsFunc(g, func(s Seat) bool { return s.Moving() && stage(s.Holder()) != Away })
 }
 
 // stalled reports whether a seat is to go back to its old holder, which still votes, from a new holder that cannot copy a majority.
