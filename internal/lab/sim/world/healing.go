@@ -56,7 +56,9 @@ func (w *world) healingHasEnded(c *change) bool {
 		c.trouble = "a node is still away"
 		return false
 	}
-	c.request.HealAfter = topology.HealAfter(topology.DefaultHealAfter)
+	if slow := topology.HealAfter(topology.DefaultHealAfter); c.request.HealAfter != slow {
+		c.request.HealAfter, c.ordered = slow, false
+	}
 	return layout.HealAfter == c.request.HealAfter
 }
 

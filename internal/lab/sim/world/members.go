@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,6 +23,7 @@ type change struct {
 	joining, leaving *machine // either may be nil
 	late             bool     // the new machine is left for a later step to start
 	heals            bool     // it lasts for as long as the cluster heals quickly: see action.die
+	ordered          bool     // the request has been taken. From then on it is only followed, so nothing may undo it
 	begun, done      bool
 	trouble          string
 }
@@ -227,13 +227,10 @@ func (w *world) keepAsking(c *change) {
 
 func (w *world) pursue(command *admin.Client, c *change) {
 	ask := command.ChangeMembers
-	if c.begun {
+	if c.ordered {
 		ask = command.FollowChange
 	}
 	progress, err := ask(context.Background(), c.request)
-	if _, unavailable := errors.AsType[admin.UnavailableError](err); c.begun && err != nil && !unavailable {
-		progress, err = command.ChangeMembers(context.Background(), c.request) // a later change has undone it, and this operator insists
-	}
 	if c.trouble = fmt.Sprintf("%+v, %v", progress, err); err != nil || !progress.Begun {
 		return
 	}
@@ -250,7 +247,7 @@ func (w *world) pursue(command *admin.Client, c *change) {
 	if c.request.Nodes != nil {
 		c.request = topology.ChangeRequest{Await: append([]string{}, progress.Plan.Added...)}
 	}
-	if c.begun = true; c.heals {
+	if c.begun, c.ordered = true, true; c.heals {
 		progress.Done = w.healingHasEnded(c)
 	}
 	// A later change may have given the node more seats since.
