@@ -236,6 +236,11 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Empty disks founded a cluster that had run](bug-empty-disks-founded-again.md)
 - [Replaced disks passed for current when they came back](bug-replaced-disks-came-back.md)
 - [A lasting counter that could not be written gave only a warning](bug-unwritable-counter-only-warned.md)
+- [One boot without volumes stopped groups for good](bug-boot-without-volumes.md)
+- [An old machine took a link that had just broken](bug-old-machine-took-a-broken-link.md)
+- [A dead new holder held up the other seats of its group](bug-dead-new-holder-held-up-other-seats.md)
+- [A node of 0.2.0 hid its loss from an upgraded node's catch-up](bug-old-release-hid-a-loss-from-a-catch-up.md)
+- [Former holders can form the old group again](bug-former-holders-form-the-old-group.md)
 - [A start on an empty directory erased the lasting counter](bug-empty-start-erased-the-lasting-counter.md)
 - [What no node can tell](what-no-node-can-tell.md)
 - [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)

@@ -33,6 +33,7 @@ GOMAXPROCS=16 .ci/together $((VERDICT_CI_CORES / 10)) <<-END
 	certify --replicas 5 --proposers 2 --crashes 0 --disk-losses 1 $cheaper
 	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1
 	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1 --rehome --prompt
+	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1 --reticent --prompt --no-joins
 	check --replicas 3 --proposers 2 --crashes 0 --move
 	check --replicas 3 $dying --redirect
 	check --replicas 3 $dying --back

@@ -88,7 +88,7 @@ func (n *node) start(evidence replica.Standing) {
 		}
 		cfg.Term, cfg.Holders, cfg.Learner = mapped.Term, mapped.Holders, mapped.Learner
 	}
-	cfg.Boot = bootID(n.boots)
+	cfg.Boot, cfg.Reticent = bootID(n.boots), n.group.Reticent
 	saved := &n.disk.durable
 	saved.evidence, cfg.Disk = max(saved.evidence, evidence), saved.id()
 	cfg.Markers = saved.markers.read()

@@ -29,6 +29,34 @@ func TestAnOperatorVouchesForARebootedDisk(t *testing.T) {
 	c.challenge(2, "slot/", 50)
 }
 
+func TestAMajorityThatBootedOnceWithoutItsVolumesGoesOnAfterAReboot(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := startCluster(t, size, 4)
+			c.decide(0, "slot/", 50)
+			majority, volumes := c.all()[size/2:], map[int]*vfs.MemFS{}
+			c.stop(majority...)
+			c.reboot(majority...)
+			for _, i := range majority {
+				volumes[i] = c.members[i].disk
+				c.setDisk(i, vfs.NewCrashableMem())
+			}
+			c.start(majority...)
+			for _, i := range c.all() {
+				c.refuses(i, read("fresh"), "Check their --data")
+			}
+			c.stop(majority...)
+			c.reboot(majority...)
+			for i, volume := range volumes {
+				c.setDisk(i, volume)
+			}
+			c.start(majority...)
+			c.ready(c.all()...)
+			c.challenge(size-1, "slot/", 50)
+		})
+	}
+}
+
 func TestWithAllFiveUpNobodyIsToldToStartAnother(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.decide(0, "slot/", 50)

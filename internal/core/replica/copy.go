@@ -62,6 +62,7 @@ func (r *Replica) servePull(m *Message) {
 
 // takePage merges a page, if this boot asked for it and it goes on from the present cursor.
 func (r *Replica) takePage(m *Message) {
+	r.hearProspect(m)
 	cursor := &r.header.Cursors[m.Seat]
 	if m.Pull.Boot != r.boot || m.Pull.After != *cursor || !r.Copies(m.Seat) {
 		return

@@ -123,6 +123,7 @@ func (r *Replica) refuseAll() {
 // epochChanged strikes out the replies of the seats whose incarnation has ended.
 func (r *Replica) epochChanged(seats paxos.Seats) {
 	r.spellOutVotes()
+	r.prospects.forget(seats)
 	for _, q := range r.questions.All {
 		q.round.Acks &^= seats
 		for i := range q.readers {

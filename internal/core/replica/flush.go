@@ -154,5 +154,5 @@ func (r *Replica) release(m *Message) {
 		r.Receive(m)
 		return
 	}
-	r.effects.Messages = append(r.effects.Messages, *m)
+	r.emit(m)
 }

@@ -47,7 +47,7 @@ func (r *Replica) AwaitsPermit() bool {
 			return false
 		}
 	}
-	return r.lacksPermit() && r.header.Standing != Behind && !r.header.Epoch.changedHands()
+	return r.lacksPermit() && r.prospects.used == 0 && r.header.Standing != Behind && !r.header.Epoch.changedHands()
 }
 
 // Permitted reports whether this process has taken a permit, and has yet to join.

@@ -9,6 +9,7 @@
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
+//   - reticence.go: when such a disk shows its claim
 //   - doubts.go: when a catch-up has to ask every seat again
 //   - ingest.go: when a copy may put whole tables on the disk
 //   - succession.go: whose disk counts while a seat changes hands
@@ -59,6 +60,9 @@ type Config struct {
 	Homes paxos.Homes
 	// Trusted is an operator's standing word that this node's disk is never put back: see Vouch and heedTrust.
 	Trusted bool
+	// Reticent has a disk that counts for nothing withhold its claim until it can catch up: see reticence.go. A server always
+	// sets it. Most searches do not, since a claim that is shown at once may still be lost, and takes fewer states.
+	Reticent bool
 	// Disk is the id of the node's disk: see Permit.
 	Disk DiskID
 	// Markers are those on the disk, from the last Batch that had any.
@@ -77,7 +81,8 @@ type Replica struct {
 	ingesting bool
 	markers   *seal.Markers
 	// resting is set from Park to Resume.
-	resting bool
+	resting  bool
+	reticent bool
 	// effects is own, unless the caller has lent others.
 	effects, own *Effects
 	questions    byslot.Table[*question]
@@ -88,6 +93,8 @@ type Replica struct {
 	homes  paxos.Homes
 	// sources holds what a catch-up has heard from each seat in the present epoch.
 	sources [paxos.MaxSeats]source
+	// prospects decides when a claim is shown: see reticence.go.
+	prospects prospects
 	// unfit holds the seats whose copies do not count towards a first claim: see SetUnfit.
 	unfit paxos.Seats
 	// fresh is set while the present incarnation was claimed by this process, and has finished a catch-up since
@@ -145,6 +152,7 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	r.questions, r.waiting.writes, r.flushing.writes = byslot.New[*question](), newWrites(), newWrites()
 	r.own = &Effects{Messages: []Message{}, Answers: []Answer{}, Timers: []string{}, Learned: []Entry{}}
 	r.effects = r.own
+	r.reticent = cfg.Reticent
 	r.markers = cfg.Markers
 	r.listClosing()
 	// The disk's term is the greater if the seat came back to this node and has moved on twice since. The disk is then still

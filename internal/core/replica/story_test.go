@@ -34,12 +34,14 @@ import (
 //	drop              all that is in flight
 //	restart a [empty|restored] [unknown|behind]
 //	restart a low     with a boot id below all earlier ones
+//	restart a reticent   as in a server: a disk that counts for nothing withholds its claim until it can catch up
 //	restart a reseated   under a later map, by which its seat has left it and come back
 //	restart a returning  the same, but that move has not finished
 //	restart f empty   a sixth node starts, to take the seat of c over
 //	restart f finished   under a map by which that move has finished
 //	restart f learner    under a map by which the seat has moved on from f, and f is its learner again
 //	restart g empty   so does a seventh, to which a later map gives that seat
+//	restart h empty for e   a new node takes over another seat than that of c
 //	unfit f [a b]     f's links to these, and no others, are down just now
 //	close a | retire a   the span that holds the slot; a retired record is deleted as soon as that is flushed
 //	sweep a           a sweeps that span, or ends the sweep whose read has been answered
@@ -61,7 +63,7 @@ func TestStories(t *testing.T) {
 
 const (
 	names     = "abcde"
-	newHolder = "fg"
+	newHolder = "fgh"
 	slot      = "batch/3" // its home is a
 
 	firstDisk replica.DiskID = 1
@@ -76,6 +78,8 @@ type group struct {
 	inFlight   []replica.Message
 	requests   replica.RequestID
 	transcript strings.Builder
+	// lastRelease names the nodes whose pages are those of release 0.2.0, which drops the doubts of a pull and gives no boot id.
+	lastRelease string
 }
 
 type member struct {
@@ -138,6 +142,14 @@ func seats(named []string) (set paxos.Seats) {
 		set = set.With(paxos.Seat(index(name)))
 	}
 	return set
+}
+
+// tell runs commands that are separated by semicolons.
+func (g *group) tell(story string) {
+	for line := range strings.SplitSeq(story, ";") {
+		words := strings.Fields(line)
+		g.command(words[0], words[1:])
+	}
 }
 
 func (g *group) command(verb string, args []string) {
@@ -229,6 +241,9 @@ func (g *group) event(verb string, i int, args []string) {
 		if i >= len(names) {
 			cfg.Seat, cfg.Term = paxos.Seat(index("c")), uint32(1+i-len(names))
 		}
+		if at := slices.Index(args, "for"); at >= 0 {
+			cfg.Seat = paxos.Seat(index(args[at+1]))
+		}
 		if slices.Contains(args, "low") {
 			cfg.Boot = m.boots
 		}
@@ -244,7 +259,7 @@ func (g *group) event(verb string, i int, args []string) {
 		if slices.Contains(args, "learner") {
 			cfg.Term, cfg.Learner = 5, true
 		}
-		cfg.Markers = m.disk.markers
+		cfg.Markers, cfg.Reticent = m.disk.markers, slices.Contains(args, "reticent")
 		m.Replica = replica.Start(cfg, m.disk, m.disk.header, evidence)
 	default:
 		g.t.Fatalf("unknown command %q", verb)
@@ -283,6 +298,9 @@ func (g *group) deliver(senders, receivers string) (delivered int) {
 		m, err := replica.DecodeMessage(sent.From, sent.To, sent.Append(nil))
 		if err != nil {
 			g.t.Fatal(err)
+		}
+		if m.Kind == replica.Page && strings.Contains(g.lastRelease, nameOf(m.From)) {
+			m.Pull.Doubts, m.Page.Unclaimed = "", 0
 		}
 		g.members[m.To-1].Receive(&m)
 		g.collect(int(m.To - 1))

@@ -85,6 +85,7 @@ type source struct {
 	joined      bool
 	standing    replica.Standing
 	unwitnessed bool
+	withheld    bool
 	inheriting  bool // it has claimed the seat from an earlier holder, and has yet to vote
 	// succession says what a new holder has inherited.
 	succession replica.Succession
@@ -370,7 +371,7 @@ func (g *Group) TakePage(out *mesh.Batch, m *replica.Message) {
 	merges := m.Pull.After == g.replica.Header().Cursors[m.Seat]
 	g.TellUnfit(now) // the replica may claim at the end of this page
 	g.countEntries(m.Page, g.owner.Merge(out, m))
-	g.noteSource(s, m.Page, now)
+	g.noteSource(s, m, now)
 
 	last := m.Page.End || store.Level(m.Page.Next)
 	synced := last && merges && s.voting() && !s.unanswered.IsZero() && !g.brokeSince(m.Seat, s.unanswered)
@@ -417,9 +418,9 @@ func (g *Group) countEntries(page *replica.PullReply, learned int) {
 }
 
 // noteSource takes in what a page says about its sender.
-func (g *Group) noteSource(s *source, page *replica.PullReply, now time.Time) {
-	voted := s.voting()
-	s.heard, s.joined, s.standing = now, page.Joined, page.Standing
+func (g *Group) noteSource(s *source, m *replica.Message, now time.Time) {
+	voted, page := s.voting(), m.Page
+	s.heard, s.joined, s.standing, s.withheld = now, page.Joined, page.Standing, m.Withheld()
 	s.inheriting, s.succession, s.unwitnessed = page.Inheriting, page.Succession, page.Unwitnessed
 	if !voted && s.voting() {
 		g.owner.SolicitAgain() // it has dropped what it was asked until now

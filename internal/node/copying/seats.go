@@ -18,6 +18,8 @@ type Said struct {
 	Standing replica.Standing
 	// Unwitnessed is set if its disk was parked, and the seat has not voted since.
 	Unwitnessed bool
+	// Withheld is set if it has yet to show its claim: see replica/reticence.go.
+	Withheld bool
 	// Inheriting is set if it has claimed the seat from an earlier holder, and has yet to vote.
 	Inheriting bool
 	Succession *replica.Succession
@@ -26,7 +28,7 @@ type Said struct {
 // Said returns that for another seat. HeardFrom tells whether it still holds.
 func (g *Group) Said(seat paxos.Seat) Said {
 	s := &g.seats[seat]
-	return Said{!s.heard.IsZero(), s.joined, s.standing, s.unwitnessed, s.inheriting, &s.succession}
+	return Said{!s.heard.IsZero(), s.joined, s.standing, s.unwitnessed, s.withheld, s.inheriting, &s.succession}
 }
 
 // Votes reports whether another seat has said that it votes.

@@ -35,6 +35,12 @@ const (
 // current counts the disks that are known to be current.
 func (c census) current() int { return len(c[Voting]) + len(c[entitled]) }
 
+// allowsCatchUp reports whether enough whole disks are in reach for a lost one to show its claim: see replica/reticence.go.
+func (c census) allowsCatchUp(majority int) bool {
+	current := c.current() + len(c[arriving]) + len(c[abstaining])
+	return current >= majority || current+len(c[Unknown]) > majority
+}
+
 func (g *Group) census() census {
 	header, layout, reach := g.replica.Header(), g.node.Map(), census{}
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
@@ -126,7 +132,7 @@ func (g *Group) awaitsFounder() bool {
 	header := g.replica.Header()
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
 		s := g.copying.Said(paxos.Seat(seat))
-		if incarnation == header.Founders[seat] && s.Heard && stateOf(s.Joined, s.Standing) == Blank && g.node.Up(incarnation.Holder) {
+		if incarnation == header.Founders[seat] && s.Heard && !s.Withheld && stateOf(s.Joined, s.Standing) == Blank && g.node.Up(incarnation.Holder) {
 			return true
 		}
 	}
@@ -264,7 +270,7 @@ func (g *Group) explain(c census, m missing) string {
 		return text + "; finish the reboot of " + commas(m.drained) + ", or undo the drain with 'verdict node undrain " + strings.Join(m.drained, " ") + "'"
 	case inDoubt(c, m, size):
 		return text + "; " + cures(c, m, size)
-	case len(m.inReach) > 0:
+	case len(m.inReach) > 0 && (len(c[Behind])+len(c[Blank]) == 0 || c.allowsCatchUp(majority)):
 		return text + "; this replica is catching up, and has yet to copy all that is on " + commas(m.inReach) +
 			". It waits for any node in reach, so mend one whose disk has hung or is full, or else stop it and look here again"
 	case len(lost) >= majority:

@@ -1,0 +1,16 @@
+# Former holders can form the old group again
+
+**Found by** a model-run test of the core. **It is open.**
+
+**How it showed.** c and d died and were replaced, and then e's seat moved too. a and b were put back to snapshots from before all that. c and d returned, e started empty, and the new holders were out of reach.
+a and b voted, and a rival won 20 of 20 decided slots. One move is enough if it finishes while d and e are cut off, and its former holder c is the one that starts empty.
+
+**Cause.** A catch-up goes by the holders that its sources know of. So the minority that may forget is counted in every group to which a snapshot goes back, and not only in the present one.
+
+**Why no protocol mends the first case.** Take a cluster in which no seat ever moved: c and d restart, a and b reboot, and e gets a new disk. The five hold the same bytes, and get the same messages. That cluster must go on.
+To wait for every spare would not help, since the new holders may have joined after the snapshots. Nor would refusing beside an empty disk: with e put back too, it looks like any loss of power.
+
+**The second case can be mended.** A move would finish only once a majority of the other seats has the claim. Then it would not end while two of them are down, which the checker's progress and
+[the manual](../docs/members.md) now require. That has not been tried.
+
+**Tests.** `TestKnownIssueFormerHoldersFormTheOldGroupAgain`, `TestKnownIssueAnEmptiedFormerHolderUndoesAFinishedMove`.
