@@ -13,7 +13,7 @@ echo "a=$2 b=$3 c=$4 d=$5 e=$6 f=$7 recorders=(${*:8})" >hosts
 ./verdict certs
 ./verdict certs --client audit --propose ''
 
-# The spare gets its certificate now, so that no machine needs the authority's key.
-sed "s/\"e\"/\"f\"/; s/\"$6:/\"$7:/" cluster.yaml >spare.yaml
+# The spare gets its certificate now, so that no machine needs the authority's key. Format 3 needs no checksum.
+sed "s/^format: .*/format: 3/; /^checksum: /d; s/\"e\"/\"f\"/; s/\"$6:/\"$7:/" cluster.yaml >spare.yaml
 ./verdict certs --cluster spare.yaml
 rm spare.yaml certs/authority.key

@@ -197,6 +197,7 @@ func TestAClusterFileWithATimeInItsIDAndAFoundingLineIsStillRead(t *testing.T) {
 	file, err := os.ReadFile(c.File)
 	c.check(err)
 	file = regexp.MustCompile(`(cluster: "\w{16})\w{16}`).ReplaceAll(file, []byte("${1}da7ed1d000000001"))
+	file = regexp.MustCompile(`(?s)format: \d+(.*)checksum: "\w+"\n`).ReplaceAll(file, []byte("format: 3${1}")) // such files have no checksum
 	c.check(os.WriteFile(c.File, append(file, "# This cluster has run: empty disks must not found it again.\n"...), 0o600))
 	c.do("start", 0, 1, 2)
 	c.awaitRefusal(0, waitsForBootstrap)

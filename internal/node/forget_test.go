@@ -249,7 +249,7 @@ func TestANodeRefusesAClusterFileWhosePlacementWasEdited(t *testing.T) {
 		"more groups, under the old fingerprint": strings.NewReplacer("format: 4", "format: 1", "version: 0\n", // format 1 needs no checksum
 			fmt.Sprintf("version: 1\nfingerprint: \"%016x\"\n", c.layout.Fingerprint())).Replace(string(regrouped.Marshal())),
 	} {
-		edited, err := topology.Parse([]byte(text))
+		edited, err := topology.ParseForRouting([]byte(text)) // past the checksum
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -15,7 +15,7 @@ import (
 func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) {
 	c := newCluster(t, 3, 2)
 	var err error
-	if c.layout, err = topology.Parse([]byte(strings.Replace(string(c.layout.Marshal()), "format: 4", "format: 3", 1))); err != nil {
+	if c.layout, err = topology.Parse([]byte(strings.NewReplacer("format: 4", "format: 3", c.layout.ChecksumLine(), "").Replace(string(c.layout.Marshal())))); err != nil {
 		t.Fatal(err)
 	}
 	c.start(c.all()...)

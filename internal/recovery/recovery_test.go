@@ -352,7 +352,7 @@ func TestSurveysThatDoNotFitGiveNoPlan(t *testing.T) {
 		_, _, err := recovery.NewPlan(m.layout, surveys, recovery.Choices{})
 		refused(t, err, why)
 	}
-	edited, err := topology.Parse(bytes.Replace(m.layout.Marshal(), []byte(`["a", "b", "c"]`), []byte(`["b", "a", "c"]`), 1))
+	edited, err := topology.ParseForRouting(bytes.Replace(m.layout.Marshal(), []byte(`["a", "b", "c"]`), []byte(`["b", "a", "c"]`), 1)) // past the checksum
 	must(t, err)
 	a.Map = string(m.layout.Marshal())
 	_, _, err = recovery.NewPlan(edited, []*recovery.Survey{a, b}, recovery.Choices{})

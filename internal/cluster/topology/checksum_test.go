@@ -44,6 +44,15 @@ func TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {
 	}
 }
 
+func TestAFoundingFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {
+	m := found(t, 2, 3, 3)
+	for old, edited := range map[string]string{"nodes:": "heal_after: \"off\"\nnodes:", `"z1"`: `"z0"`, `"n2"`: `"m2"`, m.ChecksumLine(): ""} {
+		if _, err := topology.Parse([]byte(strings.ReplaceAll(string(m.Marshal()), old, edited))); err == nil || !strings.Contains(err.Error(), "has been edited") {
+			t.Errorf("with %q for %q: %v", edited, old, err)
+		}
+	}
+}
+
 func TestAFileOfFormat1IsRaisedAndCheckedByItsCommentIfItHasOne(t *testing.T) {
 	m, _ := carryOut(t, found(t, 2, 3, 3), topology.Change{Remove: "n6"})
 	m.Level = 2

@@ -41,7 +41,10 @@ func (m *Map) Marshal() []byte {
 	b = append(b, "# A Verdict cluster. Only addresses may be edited; `verdict node` changes the members, and `verdict home` the home rules.\n"...)
 	b = fmt.Appendf(b, "format: %d\ncluster: \"%s\"\nversion: %d\n", m.Level, m.Cluster, m.Version)
 	if m.Version > 0 {
-		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n%s\n", m.fingerprint, m.ChecksumLine())
+		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n", m.fingerprint)
+	}
+	if m.hasChecksum() {
+		b = fmt.Appendln(b, m.ChecksumLine())
 	}
 	if m.HealAfter != 0 {
 		b = fmt.Appendf(b, "heal_after: %q\n", m.HealAfter)
@@ -188,7 +191,7 @@ func decode(data []byte, addresses *Map) (*Map, error) {
 	case err != nil:
 	case f.Format == 1:
 		err = m.verifyFormat1(data)
-	case f.Version > 0 || f.Checksum != "":
+	case m.hasChecksum() || f.Checksum != "":
 		err = m.verify(f.Checksum)
 	}
 	return m, err

@@ -44,7 +44,7 @@ func edit(m *topology.Map, from, to string) (*topology.Map, error) {
 func TestFingerprintCoversSeatsButNotAddresses(t *testing.T) {
 	m := found(t, 2, 5)
 	moved, _ := edit(m, "127.0.0.1:7400", "elsewhere:7400")
-	swapped, _ := edit(m, `"n1", "n2"`, `"n2", "n1"`)
+	swapped, _ := topology.ParseForRouting([]byte(strings.Replace(string(m.Marshal()), `"n1", "n2"`, `"n2", "n1"`, 1))) // past the checksum
 	if moved.Fingerprint() != m.Fingerprint() {
 		t.Error("a new address changed the fingerprint")
 	}

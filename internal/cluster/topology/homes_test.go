@@ -110,11 +110,7 @@ func TestAFileWithEditedRulesOrZonesNeverSharesTheOriginalsHomesID(t *testing.T)
 	later, _ := carryOut(t, founded, setHome("us/", "b"))
 	for _, m := range []*topology.Map{founded, later} {
 		for _, edit := range [][2]string{{`"eu/"`, `"asia/"`}, {`zone: "c"`, `zone: "a"`}} {
-			file := strings.NewReplacer(m.ChecksumLine(), "", "format: 4", "format: 1").Replace(string(m.Marshal())) // with a checksum, no edit would be read at all
-			if m == founded {
-				file = string(m.Marshal()) // it has none, and its format is part of its fingerprint
-			}
-			edited, err := topology.Parse([]byte(strings.Replace(file, edit[0], edit[1], 1)))
+			edited, err := topology.ParseForRouting([]byte(strings.Replace(string(m.Marshal()), edit[0], edit[1], 1))) // past the checksum
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -18,6 +18,8 @@ const (
 	Level = 4
 	// StrictLevel brought the strict kinds of dated spans, and orders that retire a span only if it has no decision.
 	StrictLevel = 4
+	// checksumLevel brought the checksum of a founding file.
+	checksumLevel = 4
 	// stepsLevel brought learners, and the control group. Below it each version was decided whole, in a slot of any group.
 	stepsLevel = 3
 	// leastLevel came with peer protocol 5. Every node that speaks that protocol has it, so an older map is raised to it as it is read.

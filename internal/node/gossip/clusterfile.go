@@ -16,7 +16,7 @@ import (
 // How far a node believes its cluster file. An edited map sends decided slots to groups or seats that have never
 // heard of them, and one with a raised version would spread to every node.
 //
-// An edit of a founding file changes its fingerprint, so the other nodes refuse this one. Nothing in a later file can
+// An edit of a founding placement changes the fingerprint, so the other nodes refuse this one. Nothing in a later file can
 // show that the cluster decided it, so it only says whom to ask: until the node has a map from its own store or from
 // another node, it starts no replica, takes no request, stores no map, and gives its version as 0. If every disk is
 // lost nobody can be asked, and the node waits for an offline recovery.
@@ -43,6 +43,10 @@ func (k *Keeper) checkFile(decided *topology.Map, source string) error {
 	}
 	if was, is := decided.HomesOf(0), given.HomesOf(0); given.Version == decided.Version && was.ID() != is.ID() {
 		return errors.New("the home rules or zones in the cluster file have been edited: restore the file, and use 'verdict home'")
+	}
+	// A later file gives way to the decided map. A founding file is the map, and that of an earlier release has no checksum.
+	if given.Version == 0 && decided.Version == 0 && given.ChecksumLine() != decided.ChecksumLine() {
+		return fmt.Errorf("the cluster file differs in more than its addresses from %s: restore the file; 'verdict node' changes the members and their healing", source)
 	}
 	return nil
 }
