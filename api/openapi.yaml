@@ -270,7 +270,7 @@ paths:
     get:
       operationId: voting
       security: []
-      summary: Whether every replica of this node votes, and at least one reaches a majority
+      summary: Whether this node votes in each of its groups that has a majority, and at least one has
       responses:
         "200":
           description: It does, though some of its groups may have stopped for lack of other nodes.

@@ -10,13 +10,22 @@ groups:
           summary: Some slots were decided more than once, and callers may have acted on each decision.
           description: Those slots are refused. 'verdict conflicts' lists them, and 'verdict recover' keeps one decision of each.
 
+      # A node reports only its own groups, so a group that no node reports counts as stopped. The groups cannot
+      # be counted during an upgrade from 0.2.0, whose nodes do not name theirs.
+      - record: verdict_spare_voters
+        labels: {job: verdict, instance: unreported groups}
+        expr: |
+          vector(-1)
+            unless count(count by (group) (verdict_group_voters)) >= max(verdict_groups)
+            unless count(verdict_records unless verdict_groups)
+
       - alert: VerdictGroupsStopped
         expr: min(verdict_spare_voters) < 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: A node reaches no majority in some of its groups.
-          description: Either they have stopped or it is cut off. 'verdict status' says which, and what to do.
+          summary: A node reaches no majority in some of its groups, or no node reports on some groups.
+          description: Either they have stopped or nodes are cut off. 'verdict status' says which, and what to do.
 
       - alert: VerdictWaitingAfterReboot
         expr: max(verdict_groups_in_doubt) > 0

@@ -346,6 +346,12 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)
 - [A disk that hung while idle counted as a voter](bug-idle-disk-counted.md)
 - [`wait-to-stop` let a node go that it could not see](bug-wait-to-stop-believed-silence.md)
+- [No pod was ready, though sound groups decided](bug-no-pod-ready-beside-sound-groups.md)
+- [The status named no cure for groups that stopped in a replacement](bug-status-named-no-cure.md)
+- [A learner reported a group that decided as stopped](bug-learner-reported-a-stopped-group.md)
+- [The critical alert ended when a group's last replica died](bug-no-alert-for-a-silent-group.md)
+- [A node started with an edited founding file](bug-edited-founding-file.md)
+- [`--can-stop` said yes by an old map](bug-can-stop-by-an-old-map.md)
 - [A majority of old holders answered nothing](bug-old-holders-were-never-asked.md)
 - [Under steady load a copy began again and again](bug-copy-never-ended.md)
 - [After each stall of its links a copy began again elsewhere](bug-copy-changed-its-source.md)

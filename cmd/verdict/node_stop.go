@@ -42,7 +42,7 @@ It takes no lock: stop one node at a time.`,
 				case err != nil:
 					why = err.Error()
 				// A node that has not answered may be voting, out of the asked node's reach.
-				case member && (n.CanStop || n.Voting == 0 && n.State != admin.NodeDown):
+				case member && (n.CanStop || n.Voting == 0 && n.State != admin.NodeDown && !n.SeatsUnknown):
 					return nil
 				case !member:
 					if layout, err := cluster.Map(ctx); err == nil && slices.Contains(layout.Removed, name) {

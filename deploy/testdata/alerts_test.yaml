@@ -2,6 +2,37 @@
 # a node a that earns it, a node b that only comes near, and a time at which it is too early.
 rule_files: [../alerts.yaml]
 tests:
+  - name: every node of one group dies and returns, and then the whole cluster dies
+    interval: 1m
+    input_series:
+      - {series: 'verdict_groups{instance="a"}', values: 2 2 2 2 2 stale}
+      - {series: 'verdict_group_voters{instance="a", group="0"}', values: 5 5 5 5 5 stale}
+      - {series: 'verdict_spare_voters{instance="a"}', values: 2 2 2 2 2 stale}
+      - {series: 'verdict_group_voters{instance="b", group="1"}', values: 5 5 stale _ 5 stale}
+    promql_expr_test:
+      - {expr: min(verdict_spare_voters), eval_time: 3m, exp_samples: [{value: -1}]}
+      - {expr: min(verdict_spare_voters), eval_time: 4m, exp_samples: [{value: 2}]}
+    alert_rule_test:
+      - {alertname: VerdictGroupsStopped, eval_time: 1m}
+      - alertname: VerdictGroupsStopped
+        eval_time: 3m
+        exp_alerts: &stopped
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: A node reaches no majority in some of its groups, or no node reports on some groups.
+              description: Either they have stopped or nodes are cut off. 'verdict status' says which, and what to do.
+      - {alertname: VerdictGroupsStopped, eval_time: 4m}
+      - {alertname: VerdictGroupsStopped, eval_time: 6m, exp_alerts: *stopped}
+
+  - name: a node of 0.2.0 does not name its groups
+    interval: 1m
+    input_series:
+      - {series: 'verdict_groups{instance="a"}', values: 2 2 2}
+      - {series: 'verdict_group_voters{instance="a", group="0"}', values: 5 5 5}
+      - {series: 'verdict_records{instance="b"}', values: 9 9 9}
+    alert_rule_test:
+      - {alertname: VerdictGroupsStopped, eval_time: 2m}
+
   - name: one node finds a slot decided twice, and the cluster is recovered
     interval: 1m
     input_series:

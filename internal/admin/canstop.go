@@ -17,6 +17,8 @@ type Outage struct {
 	Groups         int  `json:"groups"`
 	WouldStop      int  `json:"groups_stopped_without_them"`
 	WouldBeFragile int  `json:"groups_fragile_without_them"`
+	// SeatsUnknown is set if it is for one of the nodes. CanStop is false then.
+	SeatsUnknown bool `json:"seats_unknown,omitempty"`
 }
 
 // Resolve returns the sorted names of the nodes that some words stand for. Each is a node or else a zone, and @ZONE is always a zone.
@@ -55,7 +57,8 @@ func (o *Overview) Without(names []string) Outage {
 		case Full, Short, Conflicted:
 		}
 	}
-	outage.CanStop = outage.WouldStop == 0
+	outage.SeatsUnknown = slices.ContainsFunc(names, func(name string) bool { n, _ := o.Node(name); return n.SeatsUnknown })
+	outage.CanStop = outage.WouldStop == 0 && !outage.SeatsUnknown
 	return outage
 }
 
@@ -98,7 +101,7 @@ func (g Group) aboutToPause(except paxos.Seats) int {
 
 // Advice says whether the node can be stopped now, and at what cost.
 func (n Node) Advice() string {
-	return Outage{[]string{n.Name}, n.CanStop, max(n.Replicas, n.WouldStop), n.WouldStop, n.WouldBeFragile}.Advice()
+	return Outage{[]string{n.Name}, n.CanStop, max(n.Replicas, n.WouldStop), n.WouldStop, n.WouldBeFragile, n.SeatsUnknown}.Advice()
 }
 
 // Advice says whether the nodes can be stopped now, and at what cost.
@@ -108,6 +111,8 @@ func (o Outage) Advice() string {
 		their = "its"
 	}
 	switch {
+	case o.SeatsUnknown && o.WouldStop == 0:
+		return fmt.Sprintf("No: %s may hold seats that the asked node does not know of, and it cannot check that its map is current. Ask another, or cure the control group.", names)
 	case !o.CanStop:
 		return fmt.Sprintf("No: without %s, %d of %s %d groups would have no majority.", names, o.WouldStop, their, o.Groups)
 	case o.WouldBeFragile > 0:

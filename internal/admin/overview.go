@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/members"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/process"
 )
 
@@ -74,8 +75,38 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 
 // Survey asks every node for its report. Nothing is cached: an operator who has just stopped one node, and asks
 // whether the next can be stopped, needs the present state.
+//
+// This node's map may be old. That matters for a node that is silent, or runs a replica which the map does not give it,
+// so such a node can be stopped only if the control group confirms the map.
 func Survey(ctx context.Context, n *node.Node) Overview {
-	layout := n.Map()
+	layout, self := n.Map(), n.Replicas().Status().Node
+	reports := askForReports(ctx, n, layout)
+	unaccounted := func(member topology.Node) bool {
+		report, answered := reports[member.ID]
+		return !answered || slices.ContainsFunc(report.Replicas, func(s diagnosis.ReplicaStatus) bool {
+			return !slices.Contains(layout.Groups[s.Group][s.Seat].Replicas(), moves.Tenure{Node: member.ID, Term: s.Term})
+		})
+	}
+	view := Assess(layout, self, reports)
+	if !slices.ContainsFunc(layout.Nodes, unaccounted) {
+		return view
+	}
+	brief, cancel := context.WithTimeout(ctx, mesh.RPCTimeout/2)
+	defer cancel()
+	latest, err := n.Maps().LatestMap(brief)
+	if latest.Version != layout.Version {
+		layout, reports = latest, askForReports(ctx, n, latest)
+		view = Assess(layout, self, reports)
+	}
+	for i, member := range layout.Nodes {
+		if described := &view.Nodes[i]; err != nil && unaccounted(member) && described.State != NodeLost {
+			described.CanStop, described.SeatsUnknown = false, true
+		}
+	}
+	return view
+}
+
+func askForReports(ctx context.Context, n *node.Node, layout *topology.Map) map[uint32]NodeReport {
 	var ids []uint32
 	for _, other := range layout.Nodes {
 		ids = append(ids, other.ID)
@@ -87,7 +118,7 @@ func Survey(ctx context.Context, n *node.Node) Overview {
 			reports[id] = report
 		}
 	}
-	return Assess(layout, n.Replicas().Status().Node, reports)
+	return reports
 }
 
 // Overview is a cluster at one moment, as one of its nodes found it.
@@ -226,6 +257,8 @@ type Node struct {
 	CanStop        bool `json:"can_stop"`
 	WouldStop      int  `json:"groups_stopped_without_it"`
 	WouldBeFragile int  `json:"groups_fragile_without_it"`
+	// SeatsUnknown says that it may hold seats by a newer map than this overview's. CanStop is false then.
+	SeatsUnknown bool `json:"seats_unknown,omitempty"`
 }
 
 // Node returns the node of the given name.
@@ -325,17 +358,17 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 	var g Group
 	var holders []uint32
 	var voting paxos.Seats
-	mostInReach := 0
+	mostInReach, bestInsight := 0, 0
 	for i, seat := range layout.Groups[id] {
 		for _, holder := range seat.Replicas() {
 			status, reaches := a.status(id, holder), 0
 			if status.State == diagnosis.Voting {
 				voting, reaches, mostInReach = voting.With(paxos.Seat(i)), status.Voters, max(mostInReach, status.Voters)
 			}
-			if status.InDoubt {
-				g.Trouble = status.Trouble
+			if insight := a.insight(status); insight > bestInsight {
+				g.Trouble, bestInsight = status.Trouble, insight
 			}
-			g.Trouble, g.Conflicts = cmp.Or(g.Trouble, status.Trouble), max(g.Conflicts, status.Conflicts)
+			g.Conflicts = max(g.Conflicts, status.Conflicts)
 			g.Replicas = append(g.Replicas, Replica{a.nodes[holder.Node].Name, i, status.State, status.Records, status.Repairing, reaches})
 			holders = append(holders, holder.Node)
 		}
@@ -351,6 +384,21 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 		a.credit(a.nodes[holder], &g, g.Replicas[i])
 	}
 	return g
+}
+
+// insight ranks a replica's trouble as the reason why its group has stopped. At 0 it is no such reason.
+func (a assessment) insight(s diagnosis.ReplicaStatus) int {
+	switch {
+	case s.Trouble == "" || s.State == diagnosis.Retired: // a retired replica hears from no other
+		return 0
+	case s.Unclaimed: // a learner does not hear from the holder of its seat
+		return 1
+	case s.InDoubt:
+		return 4
+	case s.Voters >= paxos.Majority(a.size): // it speaks only of itself
+		return 2
+	}
+	return 3
 }
 
 // status returns what a seat's holder reports of its replica.

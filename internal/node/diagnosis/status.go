@@ -101,6 +101,8 @@ type ReplicaStatus struct {
 	InDoubt bool `json:"in_doubt,omitempty"`
 
 	Durable bool `json:"-"` // it would vote after a crash too
+	// Stopped is set if it has heard from every seat in reach, and too few of them vote.
+	Stopped bool `json:"-"`
 }
 
 // Troubled reports whether the replica reaches no majority of voters.
@@ -121,6 +123,7 @@ func (g *Group) Status(diskFull bool) ReplicaStatus {
 	}
 	saved, evidence := g.disk.Saved()
 	s.Durable = saved.Term == header.Term && saved.Unmerged == "" && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
+	s.Stopped = s.Voters < paxos.Majority(header.Epoch.Size()) && g.heardAllInReach()
 	if s.State == Recovering {
 		s.Trouble = g.explainRecovering()
 	} else if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
@@ -139,6 +142,19 @@ func (g *Group) Status(diskFull bool) ReplicaStatus {
 		s.Trouble = "this node's disk is full; it votes again once there is room"
 	}
 	return s
+}
+
+// heardAllInReach is false just after a start, when a sound group may still seem to have no voters.
+func (g *Group) heardAllInReach() bool {
+	header := g.replica.Header()
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		holder := header.Epoch[seat].Holder
+		answers := seat != header.Seat && g.node.Reaches(holder) && !g.node.Abstains(holder) && !g.dismissed(seat, holder)
+		if answers && !header.Epoch[seat].Lost() && !g.copying.HeardFrom(seat) {
+			return false
+		}
+	}
+	return true
 }
 
 // Unclaimed is true for a learner, and for a new holder until it claims its seat.

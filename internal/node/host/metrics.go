@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -49,6 +50,8 @@ var (
 	conflictsDesc = prometheus.NewDesc("verdict_conflicting_slots", "Slots for which this node holds several decisions.", nil, nil)
 	shortDesc     = prometheus.NewDesc("verdict_groups_short", "This node's groups in which it reaches fewer voters than there are seats.", nil, nil)
 	spareDesc     = prometheus.NewDesc("verdict_spare_voters", "How many more voters the weakest of this node's groups can lose; negative once it has stopped.", nil, nil)
+	groupsDesc    = prometheus.NewDesc("verdict_groups", "The groups of the cluster.", nil, nil)
+	votersDesc    = prometheus.NewDesc("verdict_group_voters", "The voters that this node reaches in each group in which it holds a seat.", []string{"group"}, nil)
 	fullDesc      = prometheus.NewDesc("verdict_disk_full", "1 while this node does not vote for lack of room.", nil, nil)
 	hungDesc      = prometheus.NewDesc("verdict_disk_hung", "1 while this node does not vote because its disk has not answered for 2 s.", nil, nil)
 	inDoubtDesc   = prometheus.NewDesc("verdict_groups_in_doubt", "This node's groups that have stopped because rebooted disks cannot be compared with one that is missing.", nil, nil)
@@ -56,7 +59,7 @@ var (
 )
 
 func (statusCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{replicasDesc, troubledDesc, repairingDesc, recordsDesc, conflictsDesc, shortDesc, spareDesc, fullDesc, hungDesc, inDoubtDesc, copiedDesc} {
+	for _, desc := range []*prometheus.Desc{replicasDesc, troubledDesc, repairingDesc, recordsDesc, conflictsDesc, shortDesc, spareDesc, groupsDesc, votersDesc, fullDesc, hungDesc, inDoubtDesc, copiedDesc} {
 		out <- desc
 	}
 }
@@ -92,29 +95,33 @@ func (c statusCollector) collectMargins(status diagnosis.Status, out chan<- prom
 	layout := n.Map()
 	size := len(layout.Groups[0])
 	fewest, short, inDoubt := size, 0.0, 0.0
-	count := func(voters int) {
+	count := func(group uint32, voters int) {
+		out <- prometheus.MustNewConstMetric(votersDesc, prometheus.GaugeValue, float64(voters), strconv.Itoa(int(group)))
 		if voters < size {
 			fewest = min(fewest, voters)
 			short++
 		}
 	}
 	for _, s := range status.Replicas {
-		if s.State != diagnosis.Retired {
-			count(s.Voters)
+		// A retired replica hears from no other, and a learner does not hear whether the holder of its seat votes.
+		if s.State == diagnosis.Retired || s.Unclaimed {
+			continue
 		}
+		count(s.Group, s.Voters)
 		if s.InDoubt {
 			inDoubt++
 		}
 	}
 	if len(status.Replicas) == 0 { // the store is closed, so only the links show who may vote
 		for _, id := range layout.GroupsOf(n.ID) {
-			count(len(slices.DeleteFunc(slices.Clone(layout.Groups[id]), func(seat topology.Seat) bool {
+			count(id, len(slices.DeleteFunc(slices.Clone(layout.Groups[id]), func(seat topology.Seat) bool {
 				holder := seat.Incumbent().Node
 				return holder == n.ID || !n.Up(holder) || n.replicas.Abstains(holder)
 			})))
 		}
 	}
 	oneIf := map[bool]float64{true: 1}
+	out <- prometheus.MustNewConstMetric(groupsDesc, prometheus.GaugeValue, float64(len(layout.Groups)))
 	out <- prometheus.MustNewConstMetric(shortDesc, prometheus.GaugeValue, short)
 	out <- prometheus.MustNewConstMetric(spareDesc, prometheus.GaugeValue, float64(fewest-paxos.Majority(size)))
 	out <- prometheus.MustNewConstMetric(inDoubtDesc, prometheus.GaugeValue, inDoubt)

@@ -68,7 +68,7 @@ func (g *group) status() (diagnosis.ReplicaStatus, bool) {
 // and otherwise says what is wrong.
 func (rs *Replicas) Ready() error { return rs.ready(false) }
 
-// Voting is Ready, except that groups may lack a majority while one other has it.
+// Voting is Ready, except that groups may lack a majority while one other has it. The replicas in those need not vote.
 func (rs *Replicas) Voting() error { return rs.ready(true) }
 
 func (rs *Replicas) ready(someMayStop bool) error {
@@ -98,7 +98,7 @@ func (rs *Replicas) ready(someMayStop bool) error {
 	}
 	someMayStop = someMayStop && slices.ContainsFunc(replicas, func(s diagnosis.ReplicaStatus) bool { return s.Trouble == "" })
 	for _, s := range replicas {
-		if someMayStop && s.State == diagnosis.Voting && s.Durable {
+		if someMayStop && (s.Stopped || s.State == diagnosis.Voting && s.Durable) {
 			continue
 		}
 		if s.Trouble != "" && s.State != diagnosis.Retired && !rs.node.standsBy(s) {

@@ -99,3 +99,14 @@ func TestASeatThatBeginsToVoteIsAskedAgainAtOnce(t *testing.T) {
 		t.Error("the read waits for its timer")
 	}
 }
+
+func TestAGroupIsNotTakenForStoppedBeforeEverySeatInReachIsHeard(t *testing.T) {
+	g, _, _ := loneVoter(t)
+	if s, _ := g.status(); !s.Stopped {
+		t.Errorf("both others have said that they do not vote: %+v", s)
+	}
+	g.fakeLinks().brokeWithin = func(uint32, time.Duration) bool { return true }
+	if s, _ := g.status(); s.Stopped {
+		t.Errorf("both others have yet to say whether they vote: %+v", s)
+	}
+}
