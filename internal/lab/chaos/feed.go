@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -14,9 +16,9 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
-// Consumer follows the feed of a prefix through the Go client. Now and then it stops, and later goes on from its cursor.
+// Consumer follows the feed of a prefix through the Go client, or in pages. Now and then it stops, and later goes on from its cursor.
 type Consumer struct {
-	client   *client.Client
+	watch    func(context.Context, client.WatchQuery) iter.Seq2[client.Event, error]
 	query    client.WatchQuery
 	feed     *history.Feed
 	origin   time.Time
@@ -30,8 +32,11 @@ type Consumer struct {
 
 // Watch starts a Consumer, which is connected for up to some time, and then away for up to as long. The nodes must
 // have this process's clock.
-func (c *clients) Watch(ctx context.Context, prefix string, longest time.Duration) *Consumer {
-	w := &Consumer{client: c.goClient, query: client.WatchQuery{Prefix: prefix}, origin: time.Now(), ended: make(chan struct{})}
+func (c *clients) Watch(ctx context.Context, prefix string, longest time.Duration, paged bool) *Consumer {
+	w := &Consumer{watch: c.goClient.Watch, query: client.WatchQuery{Prefix: prefix}, origin: time.Now(), ended: make(chan struct{})}
+	if paged {
+		w.watch = (&pager{clients: c}).watch
+	}
 	w.feed = c.history.NewFeed(func(slot string) bool { return strings.HasPrefix(slot, prefix) })
 	ctx, w.stop = context.WithCancel(ctx)
 	leisure, hurry := context.WithCancel(ctx)
@@ -48,8 +53,35 @@ func (c *clients) Watch(ctx context.Context, prefix string, longest time.Duratio
 	return w
 }
 
+// pageWait is how long a page may wait for events.
+const pageWait = 5 * time.Second
+
+// pager asks the nodes in turn for pages, as a balancer has a client do. So no node holds its place.
+type pager struct {
+	*clients
+	turn int
+}
+
+func (p *pager) watch(ctx context.Context, q client.WatchQuery) iter.Seq2[client.Event, error] {
+	return func(yield func(client.Event, error) bool) {
+		for load.Sleep(ctx, 50*time.Millisecond) {
+			p.turn++
+			asking, cancel := context.WithTimeout(ctx, pageWait+p.patience)
+			events, err := p.nodes[p.turn%len(p.nodes)].Page(asking, q.Prefix, q.Cursor, pageWait)
+			if cancel(); err != nil && !yield(client.Event{}, err) {
+				return
+			}
+			for _, e := range events {
+				if q.Cursor = cmp.Or(e.Cursor, q.Cursor); !yield(e, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (w *Consumer) follow(ctx context.Context) {
-	for e, err := range w.client.Watch(ctx, w.query) {
+	for e, err := range w.watch(ctx, w.query) {
 		if err != nil && ctx.Err() == nil {
 			w.trouble = err.Error()
 		}
