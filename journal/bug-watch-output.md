@@ -19,3 +19,11 @@ Beginning with an empty line was rejected: it breaks every reader that parses ea
 `TestWatchFromTheBeginningSavesItsPlaceBeforeItPrints`, `TestWatchFromNowRefusesACursorFileThatHasLostItsCursor`.
 
 **Cost.** One repeated line for each run into a pipe, and one sync before a first run prints.
+
+## What no writer can see
+
+The far kernel acknowledges bytes in TCP as they arrive, and sends nothing when its program reads a few of them. So take two runs in which `watch` prints a line and is killed an hour later, with its reader.
+In one the reader has read the line, and in the other it has not. `watch` has seen the same in both, and so has saved the same cursor. A pseudo-terminal shows its writer no more.
+
+That cursor is right in both only if it is before the line. This holds for each of the last lines, as many as the far buffer may hold, and its size is unknown. So only a cursor that never moves is safe,
+and every run would print the whole prefix. To refuse such outputs would break `--cursor-file` at a terminal. Only the reader can say what it has, by keeping the cursor itself.
