@@ -21,8 +21,12 @@ so a watcher can go between old and new nodes in an upgrade.
 | Scanning every group with a long backlog | It repeats all the group's old decisions. It is the last resort, after three connections that were too short to read the names. |
 | Keeping feeds between polls for longer | It helps at one node only, and only up to some pause. |
 
+**Found later,** by the simulator's reader of pages: a first page ended after 1.5 s because it held a `retired` line, which each new connection repeats. So a slow lap never came to `complete`.
+The page now uses the caller's wait, up to 4 s (`TestAFirstPageUsesItsWaitToCatchUp`). Where a lap takes longer, a reader that changes nodes with each page gets every decision, but no `complete`.
+That is a time by one node's clock, so a cursor cannot carry it on. The simulator's readers therefore end with a stream.
+
 **Tests.** `TestAFeedGetsPastABacklogOverShortConnectionsToEachNodeInTurn`, `TestAStoppedGroupHoldsBackNoOtherInAFeed`, `TestAFirstPageMovesTheCursorIfThatIsSlowOrMemoryIsShort`.
 `TestPagesSkipNothingAndGetOnWhileGroupsStopAndDecide` draws slow consumers, short connections and stopped groups at random. `TestCursorsOfTheLastReleaseKeepTheirMeaning` has cursors that 0.2.0 wrote.
 
-**Cost.** A cursor is longer while it catches up, and a first page may have 8 MiB. Each new connection reads the names of its group again, and so does one connection for each 8 MiB of them.
+**Cost.** A cursor is longer while it catches up, and a first page may have 8 MiB and take 4 s. Each new connection reads the names of its group again, and so does one connection for each 8 MiB of them.
 A node of 0.2.0 that is given a new cursor in the middle of a catch-up begins that again, and lists group 0.

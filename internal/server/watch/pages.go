@@ -24,8 +24,9 @@ const (
 	// the events that have come since. One that does not fit is ended, and its next poll goes on from the cursor.
 	roomBetweenPolls, feedBytes, pageCopies = 128 << 20, 32 << 10, 4
 	// The first page of a feed goes on until the feed has caught up, or until it has a later cursor and either firstPageBytes
-	// or has taken firstWait. So a client makes progress even if a load balancer never sends it to one node twice. A cursor
-	// that is slow to move is given longestFirstWait, which ends before the client packages take a node for frozen.
+	// or has taken its wait, which counts as firstWait at least and longestFirstWait at most. So a client makes progress even if a
+	// load balancer never sends it to one node twice. A cursor that is slow to move is given longestFirstWait in any case, which
+	// ends before the client packages take a node for frozen. A feed that waits for a group is given only firstWait to catch up.
 	firstWait, longestFirstWait             = 1500 * time.Millisecond, 4 * time.Second
 	pageBytes, firstPageBytes, maxPageBytes = 1 << 20, 8 << 20, 15 << 20
 )
@@ -218,7 +219,8 @@ func (p *page) full(waited time.Duration) bool {
 	case !p.first:
 		return len(p.body) >= pageBytes || len(p.events) == 0
 	}
-	return !p.progress.Complete.IsZero() || p.moved && (waited >= firstWait || len(p.body) >= firstPageBytes) || len(p.body) >= maxPageBytes
+	late := waited >= longestFirstWait || waited >= firstWait && p.progress.Waiting != ""
+	return !p.progress.Complete.IsZero() || p.moved && (late || len(p.body) >= firstPageBytes) || len(p.body) >= maxPageBytes
 }
 
 func (p *page) add(events []stream.Event) {

@@ -140,3 +140,30 @@ func TestAFirstPageMovesTheCursorIfThatIsSlowOrMemoryIsShort(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// Each new feed repeats its retirements, and a client whose pages ended for that alone would never hear "complete".
+func TestAFirstPageUsesItsWaitToCatchUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := func(context.Context, stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+			return func(yield func([]stream.Event, error) bool) {
+				for i := range 4 {
+					progress := stream.Event{Kind: stream.ProgressEvent, Cursor: strconv.Itoa(i)}
+					if i == 3 {
+						progress.Complete = time.Now()
+					}
+					if !yield([]stream.Event{{Kind: stream.RetiredEvent, Retired: new(stream.Span)}, progress}, nil) {
+						return
+					}
+					time.Sleep(time.Second)
+				}
+			}
+		}
+		call := &watch.Call{Source: source, Check: t.Context().Err, Reserve: func(int) error { return nil }}
+		call.Wait = 5 * time.Second
+		w := httptest.NewRecorder()
+		if err := new(watch.Pages).Serve(t.Context(), w, call); err != nil || !strings.Contains(w.Body.String(), `"complete"`) {
+			t.Errorf("got %s and %v", w.Body, err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
