@@ -182,7 +182,10 @@ func (e *Env) Mark(name string) { e.step().Marks = append(e.step().Marks, name) 
 // that does affect a handler makes a search miss runs.
 //
 // Each path leads from T through exported or unexported fields, as in
-// "log.stats". Call Ignore before any search. It panics if a field does not
+// "log.stats". It holds in every T, and nowhere else: another field of log's type keeps its
+// stats. If two paths lead to the very same memory, give both.
+//
+// Call Ignore before any search. It panics if a field does not
 // exist, so that a new version of a library cannot silently undo it.
 func Ignore[T any](paths ...string) {
 	for _, path := range paths {

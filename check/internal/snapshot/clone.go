@@ -127,10 +127,10 @@ func (c *copier) entries(p *part, at unsafe.Pointer) {
 // Text is like fmt's %+v, but tells more values apart and is the same in every run. It
 // follows pointers, writes nil for a nil slice or map, leaves out the fields that are not
 // compared, and names the type of what an interface holds, unless that is a string.
-func Text(v any) string { return text(reflect.ValueOf(&v).Elem(), nil) }
+func Text(v any) string { return text(reflect.ValueOf(&v).Elem(), "", nil) }
 
 // text is given the addresses that lead to v, so as to stop at a cycle.
-func text(v reflect.Value, within []unsafe.Pointer) string {
+func text(v reflect.Value, hidden paths, within []unsafe.Pointer) string {
 	switch v.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Map:
 		if v.IsNil() && !printsItself(v) {
@@ -143,32 +143,32 @@ func text(v reflect.Value, within []unsafe.Pointer) string {
 	if printsItself(v) {
 		return fmt.Sprintf("%+v", v)
 	}
+	compiling.Lock()
+	hidden = hidden.with(ignored[v.Type()])
+	compiling.Unlock()
 	var pieces []string
 	switch v.Kind() {
 	case reflect.Interface:
 		return dynamicText(v.Elem(), within)
 	case reflect.Pointer:
-		return "&" + text(v.Elem(), within)
+		return "&" + text(v.Elem(), hidden, within)
 	case reflect.Func:
 		return "func"
 	case reflect.Struct:
 		for field, value := range v.Fields() {
-			compiling.Lock()
-			shown := compared(v.Type(), field)
-			compiling.Unlock()
-			if shown {
-				pieces = append(pieces, field.Name+":"+text(value, within))
+			if deeper, shown := hidden.enter(field); shown {
+				pieces = append(pieces, field.Name+":"+text(value, deeper, within))
 			}
 		}
 		return "{" + strings.Join(pieces, " ") + "}"
 	case reflect.Slice, reflect.Array:
 		for i := range v.Len() {
-			pieces = append(pieces, text(v.Index(i), within))
+			pieces = append(pieces, text(v.Index(i), hidden, within))
 		}
 		return "[" + strings.Join(pieces, " ") + "]"
 	case reflect.Map:
 		for key, value := range v.Seq2() {
-			pieces = append(pieces, text(key, within)+":"+text(value, within))
+			pieces = append(pieces, text(key, "", within)+":"+text(value, hidden, within))
 		}
 		slices.Sort(pieces)
 		return "map[" + strings.Join(pieces, " ") + "]"
@@ -183,7 +183,7 @@ func dynamicText(v reflect.Value, within []unsafe.Pointer) string {
 	if !v.IsValid() {
 		return "<nil>"
 	}
-	content, typ := text(v, within), v.Type()
+	content, typ := text(v, "", within), v.Type()
 	switch {
 	case printsItself(v) || v.Kind() == reflect.String || typ.PkgPath() == "" && v.Kind() != reflect.Pointer:
 		return content

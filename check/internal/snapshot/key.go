@@ -32,6 +32,8 @@ type Encoder struct {
 	// root and path lead to the part that is being written.
 	root reflect.Type
 	path []*part
+	// hidden is left out of the root.
+	hidden paths
 	// labelled notes in labels where each field begins, and names each region.
 	labelled bool
 	labels   []label
@@ -48,7 +50,11 @@ type region struct {
 	len, cap int
 	size     uintptr
 	shared   bool
-	field    string
+	// open is set while what a pointer leads to is being written.
+	open  bool
+	field string
+	// hidden is what was left out of the elements.
+	hidden paths
 }
 
 // mayCapture reports whether r is a func that may have captured variables. One that has none
@@ -96,9 +102,12 @@ func Key(v any) string {
 }
 
 // Sum returns the hash of the key that [Key] returns.
-func Sum(v any) Hash {
+func Sum(v any) Hash { return sumWithout(v, "") }
+
+func sumWithout(v any, hidden paths) Hash {
 	e := encoders.Get().(*Encoder)
-	defer encoders.Put(e)
+	e.hidden = hidden
+	defer func() { e.hidden = ""; encoders.Put(e) }()
 	return e.Sum(v)
 }
 
@@ -160,7 +169,7 @@ func (e *Encoder) encodeLabelled(v any) []byte {
 
 func (e *Encoder) encode(v any) []byte {
 	e.out, e.regions, e.methods, e.labels, e.root = e.out[:0], e.regions[:0], e.methods[:0], e.labels[:0], reflect.TypeOf(v)
-	e.dynamic(reflect.ValueOf(v))
+	e.dynamic(reflect.ValueOf(v), e.hidden)
 	for _, m := range e.methods {
 		i := slices.IndexFunc(e.regions, func(r region) bool { return uintptr(m.receiver)-uintptr(r.at) < r.size })
 		if i < 0 {
@@ -232,11 +241,11 @@ func (e *Encoder) reference(p *part, at unsafe.Pointer) {
 	case reflect.Slice:
 		e.slice(p.elem, (*sliceHeader)(at))
 	case reflect.Map:
-		if m := p.value(at); e.enter(region{kind: reflect.Map, at: m.UnsafePointer(), typ: p.typ, len: m.Len(), size: 1}) {
+		if m := p.value(at); e.enter(region{kind: reflect.Map, at: m.UnsafePointer(), typ: p.typ, len: m.Len(), size: 1, hidden: p.elem.hidden}) {
 			e.entries(p, m)
 		}
 	case reflect.Interface:
-		e.dynamic(p.value(at).Elem())
+		e.dynamic(p.value(at).Elem(), "")
 	case reflect.Func:
 		e.function(p.typ, *(*unsafe.Pointer)(at))
 	default:
@@ -259,6 +268,10 @@ func (e *Encoder) enter(r region) bool {
 	for i := range e.regions {
 		old := &e.regions[i]
 		if old.at == r.at && old.kind == r.kind && old.typ == r.typ && old.len == r.len && old.cap == r.cap {
+			// A pointer back to an owner is no second way there.
+			if !old.open && r.hidden.with(old.hidden) != r.hidden {
+				e.complain(e.field(), fmt.Sprintf("leads to memory whose %s is ignored on another path, but not on this one", old.hidden))
+			}
 			e.out = append(e.out, tagRepeats)
 			e.number(i)
 			return false
@@ -285,8 +298,10 @@ func (e *Encoder) enter(r region) bool {
 }
 
 func (e *Encoder) pointer(elem *plan, at unsafe.Pointer) {
-	if e.enter(region{kind: reflect.Pointer, at: at, typ: elem.typ, len: 1, cap: 1, size: elem.typ.Size()}) {
+	if e.enter(region{kind: reflect.Pointer, at: at, typ: elem.typ, len: 1, cap: 1, size: elem.typ.Size(), hidden: elem.hidden, open: true}) {
+		own := len(e.regions) - 1
 		e.value(elem, at)
+		e.regions[own].open = false
 	}
 }
 
@@ -297,7 +312,7 @@ func (e *Encoder) slice(elem *plan, s *sliceHeader) {
 	}
 	if count == 0 || step == 0 {
 		e.out = append(e.out, tagPrivate) // it has no memory to share
-	} else if !e.enter(region{kind: reflect.Slice, at: s.data, typ: elem.typ, len: s.len, cap: s.cap, size: uintptr(s.cap) * step}) {
+	} else if !e.enter(region{kind: reflect.Slice, at: s.data, typ: elem.typ, len: s.len, cap: s.cap, size: uintptr(s.cap) * step, hidden: elem.hidden}) {
 		return
 	}
 	e.number(s.len)
@@ -330,12 +345,12 @@ func (e *Encoder) function(typ reflect.Type, closure unsafe.Pointer) {
 }
 
 // dynamic writes the content of an interface.
-func (e *Encoder) dynamic(v reflect.Value) {
+func (e *Encoder) dynamic(v reflect.Value, hidden paths) {
 	if !v.IsValid() {
 		e.number(0)
 		return
 	}
-	p := planOf(v.Type())
+	p := view{v.Type(), hidden}.plan()
 	e.text(p.name)
 	if v.Kind() != reflect.Pointer {
 		e.value(p, address(addressable(v)))

@@ -26,6 +26,8 @@ type plan struct {
 	pointer pointerType
 	// name is different for each type, even for two that are declared alike.
 	name string
+	// hidden is what the way to this value leaves out of it.
+	hidden paths
 	// fields are the pieces that are compared. Parts are the same with adjacent plain
 	// bytes joined, and deep are those that a shallow copy would share.
 	fields, parts, deep []part
@@ -43,37 +45,53 @@ type part struct {
 }
 
 var (
-	plans     sync.Map // reflect.Type to finished *plan
+	plans     sync.Map // view.key to finished *plan
 	compiling sync.Mutex
 	// namesakes and ignored are guarded by compiling.
 	namesakes = map[string][]reflect.Type{}
-	ignored   = map[fieldOf]bool{}
+	ignored   = map[reflect.Type]paths{}
 )
 
-func planOf(typ reflect.Type) *plan {
-	if p, ok := plans.Load(typ); ok {
+// view is a type as it is seen in one place, where [Ignore] may hide some of its fields.
+type view struct {
+	typ    reflect.Type
+	hidden paths
+}
+
+// key spares the usual view an allocation.
+func (v view) key() any {
+	if v.hidden == "" {
+		return v.typ
+	}
+	return v
+}
+
+func planOf(typ reflect.Type) *plan { return view{typ: typ}.plan() }
+
+func (v view) plan() *plan {
+	if p, ok := plans.Load(v.key()); ok {
 		return p.(*plan)
 	}
 	compiling.Lock()
 	defer compiling.Unlock()
 	started := compiler{}
-	p := started.compile(typ)
-	for typ, p := range started {
-		plans.Store(typ, p)
+	p := started.compile(v)
+	for v, p := range started {
+		plans.Store(v.key(), p)
 	}
 	return p
 }
 
 // compiler holds the plans under way, so that a recursive type finds its own.
-type compiler map[reflect.Type]*plan
+type compiler map[view]*plan
 
-func (c compiler) compile(typ reflect.Type) *plan {
-	if p, ok := c[typ]; ok {
+func (c compiler) compile(v view) *plan {
+	if p, ok := c[v]; ok {
 		return p
 	}
-	p := &plan{typ: typ, pointer: pointerTo(typ), name: uniqueName(typ)}
-	c[typ] = p
-	c.flatten(p, typ, 0, "")
+	p := &plan{typ: v.typ, pointer: pointerTo(v.typ), name: uniqueName(v.typ), hidden: v.hidden}
+	c[v] = p
+	c.flatten(p, v.typ, v.hidden, 0, "")
 	return p
 }
 
@@ -85,26 +103,27 @@ func uniqueName(typ reflect.Type) string {
 	return name + strings.Repeat("'", slices.Index(namesakes[name], typ))
 }
 
-func (c compiler) flatten(p *plan, typ reflect.Type, offset uintptr, path string) {
+func (c compiler) flatten(p *plan, typ reflect.Type, hidden paths, offset uintptr, path string) {
+	hidden = hidden.with(ignored[typ])
 	next := part{kind: typ.Kind(), offset: offset, size: typ.Size(), typ: typ, path: path}
 	switch typ.Kind() {
 	case reflect.Struct:
 		for field := range typ.Fields() {
-			if compared(typ, field) {
-				c.flatten(p, field.Type, offset+field.Offset, path+"."+field.Name)
+			if within, compared := hidden.enter(field); compared {
+				c.flatten(p, field.Type, within, offset+field.Offset, path+"."+field.Name)
 			}
 		}
 	case reflect.Array:
 		for i := range uintptr(typ.Len()) {
-			c.flatten(p, typ.Elem(), offset+i*typ.Elem().Size(), path)
+			c.flatten(p, typ.Elem(), hidden, offset+i*typ.Elem().Size(), path)
 		}
 	case reflect.String:
 		p.add(next)
 	case reflect.Map:
-		next.key = c.compile(typ.Key())
+		next.key = c.compile(view{typ: typ.Key()})
 		fallthrough
 	case reflect.Pointer, reflect.Slice:
-		next.elem = c.compile(typ.Elem())
+		next.elem = c.compile(view{typ.Elem(), hidden})
 		fallthrough
 	case reflect.Interface, reflect.Func, reflect.Chan, reflect.UnsafePointer:
 		next.pointer = pointerTo(typ)
@@ -132,20 +151,35 @@ func (p *plan) plain() bool {
 	return len(p.parts) == 1 && p.parts[0].kind == reflect.Uint8 && p.parts[0].size == p.typ.Size()
 }
 
-type fieldOf struct {
-	owner reflect.Type
-	name  string
+// paths is a set of dotted paths to fields, sorted and parted by spaces.
+type paths string
+
+func (p paths) with(more paths) paths {
+	if more == "" {
+		return p
+	}
+	return paths(strings.Join(slices.Compact(slices.Sorted(strings.FieldsSeq(string(p+" "+more)))), " "))
 }
 
-// compared must be called with compiling held.
-func compared(owner reflect.Type, field reflect.StructField) bool {
-	return field.Tag.Get("check") != "-" && !ignored[fieldOf{owner, field.Name}]
+// enter returns the paths that go on within a field, or false if the field itself is left out.
+func (p paths) enter(field reflect.StructField) (within paths, compared bool) {
+	for path := range strings.FieldsSeq(string(p)) {
+		if path == field.Name {
+			return "", false
+		} else if rest, ok := strings.CutPrefix(path, field.Name+"."); ok {
+			within = within.with(paths(rest))
+		}
+	}
+	return within, field.Tag.Get("check") != "-"
 }
 
-// Ignore treats the field at the end of a dotted path from typ as if it were
-// tagged `check:"-"`, wherever its struct occurs.
-func Ignore(typ reflect.Type, path string) error {
-	var last fieldOf
+// Ignore treats the field at the end of a dotted path from root as if it were tagged
+// `check:"-"`. The same field of a struct that is reached another way still counts.
+func Ignore(root reflect.Type, path string) error {
+	for root.Kind() == reflect.Pointer {
+		root = root.Elem()
+	}
+	typ := root
 	for name := range strings.SplitSeq(path, ".") {
 		for kind := typ.Kind(); kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map; kind = typ.Kind() {
 			typ = typ.Elem()
@@ -157,11 +191,11 @@ func Ignore(typ reflect.Type, path string) error {
 		if !ok || len(field.Index) > 1 {
 			return fmt.Errorf("%v has no field %q", typ, name)
 		}
-		last, typ = fieldOf{typ, name}, field.Type
+		typ = field.Type
 	}
 	compiling.Lock()
 	defer compiling.Unlock()
-	ignored[last] = true
+	ignored[root] = ignored[root].with(paths(path))
 	plans.Clear()
 	return nil
 }

@@ -154,3 +154,55 @@ func TestAFieldOfAnotherPackageCanBeIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIgnoredPathHidesNoOtherFieldOfItsType(t *testing.T) {
+	type counter struct{ n int }
+	type counters struct {
+		plain   counter
+		pointer *counter
+		slice   []counter
+		table   map[int]counter
+	}
+	type replica struct{ stats, round counters }
+	with := func(n int) map[string]counters {
+		return map[string]counters{
+			"plain": {plain: counter{n}}, "pointer": {pointer: &counter{n}}, "slice": {slice: []counter{{n}}}, "table": {table: map[int]counter{0: {n}}},
+		}
+	}
+	for field, one := range with(1) {
+		if err := snapshot.Ignore(reflect.TypeFor[replica](), "stats."+field+".n"); err != nil {
+			t.Fatal(err)
+		}
+		two := with(2)[field]
+		for _, name := range []func(any) string{snapshot.Key, snapshot.Text} {
+			if name([]*replica{{stats: one}}) != name([]*replica{{stats: two}}) {
+				t.Errorf("stats.%s.n counts", field)
+			}
+			if name(replica{round: one}) == name(replica{round: two}) || name(one) == name(two) {
+				t.Errorf("%s.n is ignored outside stats", field)
+			}
+		}
+	}
+}
+
+func TestMemoryThatIsIgnoredOnOnlyOneOfItsPathsHasNoKey(t *testing.T) {
+	type counter struct {
+		n    int
+		self *counter
+	}
+	type replica struct{ stats, round *counter }
+	if err := snapshot.Ignore(reflect.TypeFor[replica](), "stats.n"); err != nil {
+		t.Fatal(err)
+	}
+	c, scope := new(counter), new(snapshot.Scope)
+	c.self = c
+	scope.Learn(&replica{stats: c}, &replica{stats: c})
+	c.n++
+	keys := scope.NewEncoder()
+	if keys.Key(&replica{stats: c}); keys.Problem != "" || scope.Changed() != "" {
+		t.Errorf("a shared counter with one path has the problem %q, and the change %q", keys.Problem, scope.Changed())
+	}
+	if keys.Key(&replica{stats: c, round: c}); keys.Problem == "" {
+		t.Error("round.n is left out in silence")
+	}
+}

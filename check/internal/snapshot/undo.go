@@ -43,6 +43,7 @@ type sharedObject struct {
 	rank    int
 	field   string
 	value   any
+	hidden  paths
 	content Hash
 }
 
@@ -73,14 +74,16 @@ func (s *Scope) Learn(a, b any) {
 }
 
 func (s *Scope) add(r region) {
-	object := &sharedObject{field: r.field}
+	object := &sharedObject{field: r.field, hidden: r.hidden}
 	switch r.kind {
-	case reflect.Pointer, reflect.Slice:
+	case reflect.Pointer:
+		object.value = reflect.NewAt(r.typ, r.at).Interface()
+	case reflect.Slice:
 		object.value = reflect.SliceAt(r.typ, r.at, r.cap).Interface()
 	default: // a map or a func is nothing but its pointer
 		object.value = reflect.NewAt(r.typ, unsafe.Pointer(&r.at)).Elem().Interface()
 	}
-	object.content = Sum(object.value)
+	object.content = sumWithout(object.value, object.hidden)
 	next := sharedObjects{byAddress: map[target]*sharedObject{}}
 	if known := s.known.Load(); known != nil {
 		next = sharedObjects{maps.Clone(known.byAddress), slices.Clip(known.inOrder)}
@@ -102,7 +105,7 @@ const mostWatched = 64
 func (s *Scope) Changed() (field string) {
 	if known := s.known.Load(); known != nil {
 		for _, object := range known.inOrder[:min(len(known.inOrder), mostWatched)] {
-			if Sum(object.value) != object.content {
+			if sumWithout(object.value, object.hidden) != object.content {
 				return object.field
 			}
 		}
