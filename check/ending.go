@@ -13,14 +13,14 @@ import (
 // should then happen does not. The exhaustive search plays every ending from every state, and
 // sampling plays one after each run.
 type Ending struct {
-	// Name says what is assumed, such as which nodes stay connected.
+	// Name says what is assumed, such as which nodes stay connected. It is not empty, and no other ending has it.
 	Name string
 	// Nodes, if set, are the only ones that Play looks at. To it, the others are nil.
 	Nodes []int
 	// Play must depend on nothing but the states of the nodes and the monitor, so its run has no
-	// budget and no message that was sent before it began. It takes steps with [Run.Do], in
-	// an order that its network would allow, tells a reader what they need to know, and
-	// returns the promise that was broken, if any.
+	// budget and no message that was sent before it began. It takes steps with [Run.Do], on
+	// the system's network, tells a reader what they need to know, and returns the promise that
+	// was broken, if any. One that a step breaks counts even if Play does not return it.
 	Play func(run *Run, tell func(line string)) *Violation
 
 	// ofLemma is set if it takes no step, and looks at all that was sent.
@@ -45,7 +45,7 @@ func (r *Run) end(name string) (effects Effects, err error) {
 	}
 	violation := ending.Play(rest, func(line string) { effects.Events = append(effects.Events, line) })
 	r.ended = true
-	if violation = cmp.Or(rest.invalid, violation); violation != nil {
+	if violation = cmp.Or(rest.invalid, rest.broken, violation); violation != nil {
 		return effects, violation
 	}
 	return effects, nil
@@ -54,7 +54,7 @@ func (r *Run) end(name string) (effects Effects, err error) {
 // forEnding returns the run as an ending may see it. A search plays an ending once for all
 // the runs that leave its nodes and the monitor in the same states, so nothing else of this run may show.
 func (r *Run) forEnding(nodes []int) *Run {
-	rest := &Run{Nodes: slices.Clone(r.Nodes), Monitor: r.Monitor, sent: map[Step]Message{}, inEnding: true, sys: r.sys, scope: r.scope, twins: r.twins}
+	rest := &Run{Nodes: slices.Clone(r.Nodes), Monitor: r.Monitor, sent: map[Step]Message{}, network: r.network, inEnding: true, sys: r.sys, scope: r.scope, twins: r.twins}
 	for id := range rest.Nodes {
 		if nodes != nil && !slices.Contains(nodes, id) {
 			rest.Nodes[id] = nil
@@ -95,7 +95,7 @@ func (r *Run) requireFaithfulTwin(effects, again Effects) {
 // at the lemmas after every step, and once one is broken, spends its runs on making
 // that worse. If no broken promise comes of it, the outcome is [Doubtful].
 type Argument struct {
-	// Node and Message return what the lemmas need to know of one. Each is called
+	// Node and Message return what the lemmas need to know of one. Lemmas need both. Each is called
 	// once for a state or a message, and must not change it.
 	Node    func(Node) any
 	Message func(Message) any
@@ -105,6 +105,7 @@ type Argument struct {
 
 // Lemma is a claim about every state of the whole system.
 type Lemma struct {
+	// Name is not empty, and no other lemma has it.
 	Name string
 	// Check says what is wrong, if anything, given what the [Argument] made of each
 	// node and of every message sent so far, the oldest step's first. It must be fast.

@@ -26,6 +26,7 @@ type Run struct {
 	ended      bool
 	inEnding   bool
 	invalid    *Violation // the first rule that an ending has broken
+	broken     *Violation // the first promise that a step of an ending has broken
 
 	sys   *System         `check:"-"`
 	scope *snapshot.Scope `check:"-"`
@@ -94,14 +95,14 @@ func (r *Run) Enabled() []Step {
 		}
 	}
 	if r.network == Duplicating {
-		return append(steps, r.deliveries...)
+		steps = append(steps, r.deliveries...)
 	}
 	for i, delivery := range r.queued {
 		if _, ok := r.network.deliver(r.queued, delivery); ok && !slices.Contains(r.queued[:i], delivery) {
 			steps = append(steps, delivery)
 		}
 	}
-	return steps
+	return slices.DeleteFunc(steps, func(step Step) bool { return r.Nodes[step.Node] == nil })
 }
 
 // InFlight returns the delivery of each message that the network holds, oldest first.
@@ -125,7 +126,7 @@ func (r *Run) Do(step Step) (Effects, error) {
 		return effects, fmt.Errorf("%w: %+v", ErrNotEnabled, step)
 	}
 	if effects = effects.Addressed(len(r.Nodes)); effects.Panic != nil {
-		return effects, effects.Panic
+		return effects, r.breaks(effects.Panic)
 	}
 	r.detach(step, &effects)
 	for _, m := range effects.Sent {
@@ -141,9 +142,17 @@ func (r *Run) Do(step Step) (Effects, error) {
 		}
 	}
 	if violation := Judge(r.Monitor, step.Node, r.copyOf(effects.Events).([]any)); violation != nil {
-		return effects, violation
+		return effects, r.breaks(violation)
 	}
 	return effects, nil
+}
+
+// breaks keeps a violation that an ending might pass over.
+func (r *Run) breaks(violation *Violation) *Violation {
+	if r.inEnding && r.broken == nil {
+		r.broken = violation
+	}
+	return violation
 }
 
 func (r *Run) handle(step Step) (Effects, bool) {

@@ -128,6 +128,9 @@ func newGraph(system *check.System, repeats int, queued bool, fail func(error)) 
 	if len(system.Nodes) == 0 || system.NewNode == nil || repeats < 0 || system.Network < check.Duplicating || system.Network > check.FIFO {
 		return nil, fmt.Errorf("%w: it needs Nodes, NewNode, a known Network, and Repeats that are not negative", check.ErrInvalid)
 	}
+	if err := validateEndings(system); err != nil {
+		return nil, fmt.Errorf("%w: %w", check.ErrInvalid, err)
+	}
 	if len(g.Budgets) > MostBudgets {
 		return nil, fmt.Errorf("%w: it can have at most %d budgets", check.ErrInvalid, MostBudgets)
 	}
