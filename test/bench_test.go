@@ -46,6 +46,19 @@ func TestBenchDrivesARunningClusterThroughTheGoClient(t *testing.T) {
 	}
 }
 
+func TestARevisitThatEndsEarlyIsNoPass(t *testing.T) {
+	c := startCluster(t)
+	fill := []string{"fill", "--clients", "8", "--prefix", "old/", "--slots", "200", "--endpoints", c.Nodes[2].Addr, "--callers", "persistent"}
+	bench(t, fill...)
+	if r := bench(t, append(fill, "--revisit")...); r.Reads.Count != 200 {
+		t.Errorf("%v", &r)
+	}
+	cmd := exec.Command(localtest.Binary(t), append([]string{"bench", "--revisit", "--duration", "1us"}, fill...)...)
+	if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 4 || !strings.Contains(string(out), "could not be revisited") {
+		t.Errorf("%v\n%s", cmd.ProcessState, out)
+	}
+}
+
 func TestBenchDrivesACrowdOfGoClients(t *testing.T) {
 	c := startCluster(t)
 	r := bench(t, "flat-mixed", "--clients", "8", "--slots", "200", "--go-client", "--connections", "10", "--read-back", "--endpoints", c.Nodes[2].Addr)

@@ -53,7 +53,7 @@ and has at most 8,000 requests in flight; patient waits 10 s, with 16,000.
 cluster, mutual TLS. Flags given beside it take precedence.
 
 Exit 0: no wrong answer. Exit 3: a wrong answer. Exit 4: --read-back or
---revisit got no answer for some slot.`
+--revisit got no answer for some slot, or was stopped before it had asked.`
 
 func newBenchCommand() *cobra.Command {
 	b := &benchCommand{}
@@ -184,10 +184,19 @@ func (b *benchCommand) conclude(report *load.Report, err error) error {
 		return exit(exitNo, errors.Join(fmt.Errorf("%d wrong answers", report.Wrong.Count), err))
 	case err == nil && back != nil && back.Unchanged < back.Slots:
 		return exit(exitUnknown, fmt.Errorf("%d slots could not be read back", back.Slots-back.Unchanged))
-	case err == nil && b.overrides.Revisit && report.Missed.Count > 0:
-		return exit(exitUnknown, fmt.Errorf("%d slots could not be revisited", report.Missed.Count))
+	case err == nil && b.overrides.Revisit && b.unvisited(report) > 0:
+		return exit(exitUnknown, fmt.Errorf("%d slots could not be revisited", b.unvisited(report)))
 	}
 	return err
+}
+
+// unvisited counts the slots that a revisit owed an answer for, and got none. One that was stopped early has not even asked for some.
+func (b *benchCommand) unvisited(report *load.Report) int {
+	asked := report.Reads.Count + report.Proposals.Count
+	if b.overrides.Rate != 0 && asked > 0 {
+		return report.Missed.Count
+	}
+	return report.Missed.Count + b.config.Workload.Slots - asked
 }
 
 // pinnedGCPercent makes the load's collections rarer, for some 3 GB of memory in a freeze. With thousands of connections

@@ -64,8 +64,16 @@ func (s story) judge(t *testing.T, nodes int, exports ...Export) {
 	}
 }
 
-// report deals the requests out to two record files, as if from two machines, and judges those.
 func (s story) report(t *testing.T, nodes int, exports ...Export) *Report {
+	t.Helper()
+	cfg, paths := s.record(t, nodes)
+	report, err := Judge(cfg, paths, exports)
+	must(t, err)
+	return report
+}
+
+// record deals the requests out to two record files, as if from two machines.
+func (s story) record(t *testing.T, nodes int) (Config, []string) {
 	t.Helper()
 	outcomes := map[string]history.Outcome{
 		"timeout": history.NoAnswer, "broken": history.Disconnected, "unsent": history.Unsent,
@@ -115,9 +123,18 @@ func (s story) report(t *testing.T, nodes int, exports ...Export) *Report {
 	}
 	faults := filepath.Join(dir, "faults")
 	must(t, files[0].finish(sum), files[1].finish(sum), os.WriteFile(faults, s.faultLog(), 0o644))
-	report, err := Judge(Config{FaultLog: faults, Dir: dir}, paths, exports)
+	return Config{FaultLog: faults, Dir: dir}, paths
+}
+
+func TestRecordsThatAreJoinedInOneFileAreNotJudgedByTheFirstAlone(t *testing.T) {
+	cfg, paths := story{requests: "1 2 a k=x 201 x; 3 4 b j=y 201 y"}.record(t, 3)
+	first, err := os.ReadFile(paths[0])
 	must(t, err)
-	return report
+	second, err := os.ReadFile(paths[1])
+	must(t, err, os.WriteFile(paths[0], append(first, second...), 0o644))
+	if report, err := Judge(cfg, paths[:1], nil); err == nil || !strings.Contains(err.Error(), "a file of its own") {
+		t.Errorf("two winners in one file: %v\n%v", err, report)
+	}
 }
 
 func must(t *testing.T, errs ...error) {

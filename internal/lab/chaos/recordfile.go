@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -120,6 +121,9 @@ func Judge(cfg Config, records []string, exports []Export) (*Report, error) {
 					r.requests.Add(1)
 					r.history.Add(*line.Request)
 				}
+			}
+			if _, err := files[i].Token(); !errors.Is(err, io.EOF) {
+				return fmt.Errorf("%s goes on after the end of its run; give each record as a file of its own", path)
 			}
 			return nil
 		})
