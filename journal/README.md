@@ -195,6 +195,11 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [The checker made up stalls during a change of members](bug-calms-during-a-move.md)
 - [A timeout asked only the seats that were silent](bug-timeout-asked-only-the-silent.md)
 - [`verdict check` exited 0 without searching its bounds](bug-check-exited-0-unsearched.md)
+- [The library passed a system whose ending should have failed](bug-endings-were-not-played-in-full.md)
+- [`check.Ignore` hid more than its path](bug-ignore-hid-other-fields.md)
+- [A revisit and the judge of records passed what they had not read](bug-judges-passed-what-they-had-not-read.md)
+- [The checker blamed sound learners](bug-checker-blamed-sound-learners.md)
+- [A plain check lacked many of the pairs that it claimed](bug-ladder-lacked-pairs.md)
 - [An edited cluster file was believed after the first change of members](bug-edited-cluster-file.md)
 - [More than sixteen health checks stalled their connection](bug-health-checks-stalled.md)
 - [A turn for parsing was kept, or awaited, too long](bug-turns-for-parsing-were-kept.md)

@@ -37,8 +37,9 @@ func newCheckCommand() *cobra.Command {
 		Long: `Check drives the replica code that 'serve' runs through every order of messages,
 flushes and faults within the given bounds, with any number of drops and duplicates.
 It tries smaller sizes first. With no bounds given, it climbs a ladder of small
-scenarios that between them hold every kind of fault, and every pair of kinds. It
-ends by saying what was proved, what was only sampled, and what was not covered.
+scenarios that between them hold every kind of fault, and every pair of kinds whose
+flags go together. It ends by saying what was proved, what was only sampled, and what
+was not covered.
 
 Five replicas with three proposers and two crashes imply --restarted and --no-joins,
 unless either is given. The report then says RESTRICTED, and the smaller sizes
@@ -76,7 +77,7 @@ unless the bounds that were given are then proved safe.`,
 	// for plain ones. It is off since it proves nothing. Give it when a search cannot end (journal/finding-deep-bugs.md).
 	flags.Int64Var(&c.plan.Samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.plan.Seed, "seed", ladder.DefaultSeed, "the seed of random schedules")
-	flags.DurationVar(&c.plan.Budget, "budget", 20*time.Minute, "stop after this long, and say what was covered")
+	flags.DurationVar(&c.plan.Budget, "budget", 20*time.Minute, "stop after this long, and say what was covered; with no bounds given, an hour")
 	flags.Float64Var(&c.memoryGiB, "memory", ladder.DefaultSearchGiB(), "stop before using this many `GiB`")
 	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
@@ -103,6 +104,8 @@ func (c *checker) completePlan(given func(flag string) bool) (err error) {
 	bounded := slices.ContainsFunc(c.scenario.Settings(), func(s model.Setting) bool { return given(s.Name) })
 	if bounded || c.stateless || c.cases || p.Samples > 0 || p.Certificate != "" {
 		p.Goal = &c.scenario
+	} else if !given("budget") {
+		p.Budget = time.Hour // the ladder takes over 20 minutes on five cores
 	}
 	if s := &c.scenario; ladder.NeedsRestrictions(*s) && p.Samples == 0 && !given("restarted") && !given("no-joins") {
 		s.Restarted, s.NoJoins = true, true

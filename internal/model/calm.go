@@ -138,7 +138,7 @@ func (c *calm) waiting() *node {
 		if n.idle || n.isSkipped() || n.isLeftBehind(c.nodes) {
 			continue
 		}
-		if len(n.requests) > 0 || !n.replica.Voting() && !n.replica.Retired() {
+		if len(n.requests) > 0 || !n.replica.Voting() && !n.replica.Retired() && !c.cannotLearn(n) {
 			return n
 		}
 	}

@@ -105,6 +105,9 @@ type word struct {
 
 func wordOf(sent check.Message) any {
 	m, _ := replica.DecodeMessage(0, 0, []byte(sent.Body.(packet))) // its receiver will object
+	if m.Dispute != "" {
+		m.Kind = 0 // no ballot has chosen a conflict
+	}
 	return &word{speaker{sent.From, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes}
 }
 

@@ -31,7 +31,7 @@ type group struct {
 }
 
 func newGroup(s Scenario) *group {
-	g := &group{Scenario: s, limits: s.budgets(), formation: make([][]func(*node), s.nodes())}
+	g := &group{Scenario: s, limits: s.Budgets(), formation: make([][]func(*node), s.nodes())}
 	if !s.Forming && !s.Recovery {
 		g.formation = g.form()
 	}
@@ -87,6 +87,10 @@ func (g *group) form() [][]func(*node) {
 		for id := range g.Replicas {
 			catchUp(id)
 		}
+	}
+	for id := g.Replicas / 2; id < g.Replicas && (g.Floor || g.Conflict); id++ {
+		do(id, (*node).takeLeftovers)
+		flush(id)
 	}
 	if g.LaterLosses > 0 && g.Snapshots && g.Spares == 0 {
 		do(0, func(n *node) check.Effects { n.restart(replica.Unknown); return check.Effects{} })

@@ -25,7 +25,11 @@ const (
 func (s *Scenario) proposal(id, slot int, nth uint8) paxos.Proposal {
 	place, number := nodeName(id), strconv.Itoa(int(nth)+1)
 	if s.Twins {
-		return paxos.Proposal{Key: nodeName(id % 2), Value: strings.Repeat(slotNames[slot], slot+int(nth)), At: uint64(id / 2)}
+		p := paxos.Proposal{Key: nodeName(id % 2), Value: strings.Repeat(slotNames[slot], slot+int(nth)), At: uint64(id / 2)}
+		if s.Owners {
+			p.Owner, p.Key = p.Key, "k"
+		}
+		return p
 	}
 	return paxos.Proposal{Key: place + number, Value: slotNames[slot] + "-" + place + number}
 }
@@ -49,7 +53,7 @@ func (s *Scenario) wasProposed(slot int, p paxos.Proposal) bool {
 			}
 		}
 	}
-	return slot == 0 && (p == lateProposal || s.OldVotes && (p == oldDecision || p == oldLoser))
+	return slot == 0 && (p == lateProposal || s.Floor && p == oldLoser || s.OldVotes && (p == oldDecision || p == oldLoser))
 }
 
 // learned is a replica's coming to know a decision. It counts as telling a
@@ -93,6 +97,9 @@ func (e told) String() string {
 	if e.read != 0 {
 		who = fmt.Sprintf("read %d", e.read)
 	}
+	if e.outcome == replica.Conflict {
+		return fmt.Sprintf("tells %s that %s has a conflict", who, e.slot)
+	}
 	if e.outcome == replica.Undecided || e.isGone() {
 		return fmt.Sprintf("tells %s that %s is %v", who, e.slot, e.outcome)
 	}
@@ -131,6 +138,9 @@ func (m *monitor) Observe(id int, event any) error {
 			slices.Sort(m.late)
 		}
 	case told:
+		if m.scenario.Conflict && e.slot == slotNames[0] && e.outcome != replica.Retired {
+			return toldOfConflict(id, e)
+		}
 		if e.isGone() {
 			return m.toldGone(id, e)
 		}
@@ -154,7 +164,7 @@ func (m *monitor) answered(id int, e told) error {
 	if err := m.decided(id, e.slot, e.decision); err != nil {
 		return err
 	}
-	if (e.outcome == replica.Won) != (e.asked.Key == e.decision.Key && e.asked.Value == e.decision.Value) {
+	if (e.outcome == replica.Won) != (e.asked.Owner == e.decision.Owner && e.asked.Key == e.decision.Key && e.asked.Value == e.decision.Value) {
 		return broken(oneWinner, "%s %v, but the proposal that was decided must win, and no other", nodeName(id), e)
 	}
 	return nil

@@ -302,17 +302,32 @@ func (c *calm) moving() bool {
 		return false
 	}
 	row := c.steward.group.row(c.steward.control.decided)
-	connected := func(node uint32) bool { return node != 0 && c.connected.has(int(node)-1) }
 	for i, seat := range row {
-		others := 0
-		for j, other := range row {
-			others += once(j != i && connected(other.Node) && connected(other.Incumbent().Node))
-		}
-		mayCopy := others >= paxos.Majority(len(row))
-		if connected(seat.Learner.Node) && mayCopy && !slices.ContainsFunc(row, func(s moves.Seat) bool { return s != seat && s.Moving() && !connected(s.Node) }) ||
-			seat.Moving() && connected(seat.Node) {
+		stuck := func(s moves.Seat) bool { return s != seat && s.Moving() && !c.reaches(s.Node) }
+		if c.reaches(seat.Learner.Node) && c.mayCopy(row, i) && !slices.ContainsFunc(row, stuck) || seat.Moving() && c.reaches(seat.Node) {
 			return true
 		}
 	}
 	return false
+}
+
+func (c *calm) reaches(node uint32) bool { return node != 0 && c.connected.has(int(node)-1) }
+
+// mayCopy reports whether a learner of the seat reaches a majority among the other seats.
+func (c *calm) mayCopy(row moves.Group, seat int) bool {
+	others := 0
+	for i, other := range row {
+		others += once(i != seat && c.reaches(other.Node) && c.reaches(other.Incumbent().Node))
+	}
+	return others >= paxos.Majority(len(row))
+}
+
+// cannotLearn reports whether n is a learner that rightly waits for a seat that is away. It is no member yet, and owes no vote.
+func (c *calm) cannotLearn(n *node) bool {
+	if c.steward == nil {
+		return false
+	}
+	row := n.group.row(c.steward.control.decided)
+	seat := slices.IndexFunc(row, func(s moves.Seat) bool { return s.Learner.Node == nodeID(n.id) })
+	return seat >= 0 && !c.mayCopy(row, seat)
 }

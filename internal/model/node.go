@@ -140,10 +140,10 @@ func (n *node) Receive(env *check.Env, from int, message any) {
 	if n.group.Recovery && n.receiveMerging(env, from, message.(packet)) {
 		return
 	}
-	if n.group.Tables && n.receiveTable(message.(packet)) {
+	if n.group.Steps && (n.receiveStep(env, from, message.(packet)) || n.idle) {
 		return
 	}
-	if n.group.Steps && (n.receiveStep(env, from, message.(packet)) || n.idle) {
+	if n.group.Tables && n.receiveTable(message.(packet)) {
 		return
 	}
 	if n.group.waits() && !n.calm && n.savingHeader() {
@@ -234,7 +234,9 @@ func (n *node) answer(env *check.Env, r request, answer replica.Answer) {
 		env.Reach(goalToldSealed)
 	case replica.Retired:
 		env.Reach(goalToldRetired)
-	case replica.Lost, replica.Conflict, replica.Unclear:
+	case replica.Conflict:
+		env.Reach(goalToldConflict)
+	case replica.Lost, replica.Unclear:
 	}
 	if answer.Outcome != replica.Undecided && n.disk.failing == noFault { // to look must not use a read error up
 		if record, _ := n.replica.Record(r.slot); !record.Decided {

@@ -133,6 +133,15 @@ type Scenario struct {
 	// Seal lets the first slot be sealed at any time. A sweep that has a vote to finish spends one of the Retries.
 	// See sealing-and-retiring.md.
 	Seal bool
+	// TwoSpans lets a replica close another span too, which holds no slot and must not count for the first.
+	// See bug-ladder-lacked-pairs.md.
+	TwoSpans bool
+	// Floor starts with a floor on a majority of the disks, and on one of them a vote from below it.
+	// See bug-ladder-lacked-pairs.md.
+	Floor bool
+	// Conflict starts with a majority that knows the first slot to have been decided twice.
+	// See bug-ladder-lacked-pairs.md.
+	Conflict bool
 	// Retire lets a majority of the replicas retire the first slot at any time, and each that hears of it delete the record.
 	// See sealing-and-retiring.md.
 	Retire bool
@@ -154,6 +163,9 @@ type Scenario struct {
 	// key. A third proposer retries for the first.
 	// See finding-deep-bugs.md.
 	Twins bool
+	// Owners makes twins differ in their identities, where they would in their keys.
+	// See bug-ladder-lacked-pairs.md.
+	Owners bool
 	// Paged copies a record at a time, with real cursors, summaries and probes, from a
 	// disk that may show a batch before it is durable.
 	// No entry.
@@ -232,12 +244,16 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "reseated", Flag: &s.Reseated, Help: "with spares: the spare machine holds the seat in a later term"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
 		{Name: "seal", Flag: &s.Seal, Help: "the first slot may be sealed at any time; to finish a half-done vote takes a retry"},
+		{Name: "two-spans", Flag: &s.TwoSpans, Help: "with seal: another span may be closed too"},
+		{Name: "floor", Flag: &s.Floor, Help: "start with the floor under ballots that an old release's accept-loss left, and a vote below it"},
+		{Name: "conflict", Flag: &s.Conflict, Help: "start with a slot that was decided twice, of which no caller may be told a value"},
 		{Name: "retire", Flag: &s.Retire, Help: "the first slot may be retired at any time, and its records deleted"},
 		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
 		{Name: "any-boot", Flag: &s.AnyBoot, Help: "after a disk loss, try a boot id on either side of the earlier ones"},
 		{Name: "anywhere", Flag: &s.Anywhere, Help: "let the proposers be any of the nodes"},
 		{Name: "one-reader", Flag: &s.OneReader, Help: "let only the last node read"},
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
+		{Name: "owners", Flag: &s.Owners, Help: "with twins: rivals share their key too, and differ only in their identities"},
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, guided by summaries, from disks that may show unflushed writes"},
 		{Name: "tables", Flag: &s.Tables, Help: "with paged: a replica that does not vote takes records as tables, which overwrite"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
@@ -310,6 +326,10 @@ func (s Scenario) Validate() error {
 		return errors.New("all-emptied cannot go with progress, move or disk losses")
 	case s.Tables && (!s.Paged || s.Progress || s.DiskLosses == 0 && !s.Move):
 		return errors.New("tables needs paged, and a disk loss or move, and cannot go with progress")
+	case s.TwoSpans && !s.Seal || s.Owners && !s.Twins:
+		return errors.New("two-spans needs seal, and owners needs twins")
+	case (s.Floor || s.Conflict) && (s.Forming || s.Recovery || s.Floor == s.Conflict):
+		return errors.New("floor and conflict cannot go with forming, recovery or each other")
 	case s.OldVotes && !s.Recovery:
 		return errors.New("old-votes needs recovery")
 	case s.Recovery && (s.Forming || s.Move || s.Progress):

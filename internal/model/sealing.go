@@ -15,8 +15,8 @@ import (
 // With Seal, any one replica may close the span, and its pulls close it at others. Each may then copy and sweep at any
 // time. With Retire, replicas may retire the span, and delete its records. They need not wait for a seal, as a cluster does.
 
-// span holds the first slot, and not the second.
-var span = seal.Prefix(slotNames[0])
+// span holds the first slot, and not the second. otherSpan holds neither.
+var span, otherSpan = seal.Prefix(slotNames[0]), seal.Prefix("other/")
 
 const (
 	finalSeal = "a seal is final"
@@ -25,8 +25,9 @@ const (
 	beginSweep = "sweep the span"
 	endSweep   = "end the sweep"
 
-	closings    = "closings"
-	retirements = "retirements"
+	closings      = "closings"
+	otherClosings = "closings of another span"
+	retirements   = "retirements"
 
 	goalSealAttested = "a seal attested"
 	goalToldSealed   = "a caller told of a seal"
@@ -62,11 +63,14 @@ func (n *node) offerSealing(offer offer) {
 	if !n.group.Seal {
 		return
 	}
-	closings, retries := closings, retries
+	closings, retries := closings, n.group.retriesAt(n.id)
 	if n.calm {
 		closings, retries = "", ""
 	}
-	if n.replica.Markers() == nil {
+	if n.replica.Markers().StageOf(otherSpan) == seal.Open {
+		offer("close another span", otherClosings, func(*check.Env) { n.replica.Close(otherSpan) })
+	}
+	if n.replica.Markers().StageOf(span) == seal.Open {
 		offer(closeSpan, closings, func(*check.Env) { n.replica.Close(span) })
 	}
 	if n.sweep != nil {
@@ -212,7 +216,11 @@ func markersText(prefix string, markers *seal.Markers) string {
 	if markers == nil {
 		return ""
 	}
-	return prefix + markers.StageOf(span).String()
+	text := prefix + markers.StageOf(span).String()
+	if other := markers.StageOf(otherSpan); other != seal.Open {
+		text += fmt.Sprintf(" (and another %v)", other)
+	}
+	return text
 }
 
 // digestText prints, after the prefix, the stage that a digest stands for.

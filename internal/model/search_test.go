@@ -3,6 +3,7 @@ package model_test
 import (
 	"context"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -96,4 +97,34 @@ func TestAMajorityMakesProgressFromEveryState(t *testing.T) {
 			t.Errorf("%v%v", report, err)
 		}
 	}
+}
+
+func TestALearnerTakesTables(t *testing.T) {
+	s := model.Scenario{Replicas: 3, Proposers: 1, Move: true, Steps: true, Paged: true, Tables: true, Prompt: true, NoJoins: true}
+	report, err := search.Sample(t.Context(), s.System(), search.Options{Seed: 1, Runs: 200})
+	if err != nil || report.Outcome != check.Sampled || !slices.Contains(report.Reached, "a table ingested") {
+		t.Errorf("%v%v", report, err)
+	}
+}
+
+func TestALearnerThatCannotCopyAMajorityOwesNoVote(t *testing.T) {
+	heavy.Skip(t)
+	s := model.Scenario{Replicas: 3, Proposers: 1, Move: true, Steps: true, Back: true, Seal: true, Prompt: true, NoJoins: true, Progress: true}
+	if report, err := search.Sample(t.Context(), s.System(), search.Options{Seed: 1, Runs: 2000}); err != nil || report.Outcome != check.Sampled {
+		t.Errorf("%v%v", report, err)
+	}
+}
+
+func TestAHalfDoneVoteIsSweptThoughEachProposerHasItsOwnRetries(t *testing.T) {
+	s := model.Scenario{Replicas: 3, Proposers: 1, Retries: 1, Each: true, Seal: true, Prompt: true, NoJoins: true}
+	system := s.System()
+	const swept = "a half-done vote swept"
+	report, err := search.Sample(t.Context(), system, search.Options{Seed: 1, Runs: 500})
+	if err != nil || report.Outcome != check.Sampled || !slices.Contains(report.Reached, swept) {
+		t.Errorf("%v%v", report, err)
+	}
+}
+
+func TestTwoSlotsNeedShareNoBatchIfEachWriteIsFlushedAtOnce(t *testing.T) {
+	checktest.Safe(t, model.Scenario{Replicas: 3, Proposers: 1, Slots: 2, Prompt: true, NoJoins: true}.System())
 }

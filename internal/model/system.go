@@ -48,7 +48,7 @@ func (s Scenario) System() *check.System {
 		Name:       s.String(),
 		NewNode:    func(id int) check.Node { return g.newNode(id) },
 		NewMonitor: func() check.Monitor { return &monitor{scenario: &g.Scenario, decisions: s.oldDecisions()} },
-		Budgets:    s.budgets(),
+		Budgets:    s.Budgets(),
 		Goals:      s.goals(),
 		Bounds:     s.bounds(),
 		Argument:   g.argument(),
@@ -84,14 +84,15 @@ func leads(message any) bool {
 
 func nodeName(id int) string { return string(rune('a' + id)) }
 
-func (s *Scenario) budgets() map[string]int {
+// Budgets returns how often each kind of action may be taken, for the kinds that may.
+func (s *Scenario) Budgets() map[string]int {
 	budgets := map[string]int{}
 	for name, limit := range map[string]int{
 		proposals: s.Proposers + len(s.slots()) - 1, retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
 		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
 		spares: s.Spares - once(s.Spared), turns: turnsOfOverlap * once(s.Overlap), copies: s.Copies, parks: s.Parks,
 		unnoticed: min(s.DiskLosses, s.mostUnnoticed()),
-		closings:  once(s.Seal), retirements: once(s.Retire) * (s.Replicas/2 + 1),
+		closings:  once(s.Seal), otherClosings: once(s.TwoSpans), retirements: once(s.Retire) * (s.Replicas/2 + 1),
 		newMachines: once(s.AllEmptied) * s.Replicas,
 		laterLosses: s.LaterLosses, lossesHandedOn: s.LaterLosses, laterSnapshots: s.LaterLosses * once(!s.Snapshots && !s.Wipes),
 	} {
@@ -99,8 +100,10 @@ func (s *Scenario) budgets() map[string]int {
 			budgets[name] = limit
 		}
 	}
-	if s.Each {
+	if s.Each && !s.Seal {
 		delete(budgets, retries)
+	}
+	if s.Each {
 		for id := range s.Proposers {
 			budgets[s.retriesAt(id)] = s.Retries
 		}
@@ -108,9 +111,9 @@ func (s *Scenario) budgets() map[string]int {
 	return budgets
 }
 
-// retriesAt returns the budget from which a node's retries are spent.
+// retriesAt returns the budget from which a node's retries are spent. A node that does not propose needs them for a sweep.
 func (s *Scenario) retriesAt(id int) string {
-	if s.Each {
+	if s.Each && id < s.Proposers {
 		return retries + " at " + nodeName(id)
 	}
 	return retries
@@ -123,6 +126,9 @@ func (s *Scenario) goals() []string {
 	if s.OldVotes {
 		return []string{goalAdopted, goalCaughtUp} // no new proposal can win the first slot
 	}
+	if s.Conflict {
+		return []string{goalToldConflict}
+	}
 	goals := []string{goalDecided}
 	when := func(possible bool, more ...string) {
 		if possible {
@@ -132,9 +138,9 @@ func (s *Scenario) goals() []string {
 	when(s.Proposers > 1, goalPreempted, goalAdopted)
 	when(s.Crashes+s.Reboots > 0 && !s.Prompt, goalWriteLost)
 	when(s.Reads > 0, goalUndecided, goalRead)
-	when(s.Slots > 1, goalShared)
+	when(s.Slots > 1 && !s.Prompt, goalShared)
 	when(s.Seal, goalSealAttested, goalToldSealed)
-	when(s.Seal && s.Retries > 0 && !s.Each, goalSwept)
+	when(s.Seal && s.Retries > 0, goalSwept)
 	when(s.Retire, goalDeleted, goalToldRetired)
 	when(s.Tables, goalIngested)
 	when(s.Reboots+s.DiskLosses+s.Spares+s.Copies > 0 || s.Move || s.Forming, goalCaughtUp)
@@ -175,7 +181,11 @@ func (s *Scenario) bounds() []string {
 	add(s.Slots > 1, "each proposer may propose for either slot or both, with one proposal more than there are proposers")
 	add(s.AnyBoot, "after a disk loss, either of the next two boot ids: one above all earlier ones, and one below")
 	add(s.Each, fmt.Sprintf("each proposer may retry %d time(s), and each retry may begin a further ballot", s.Retries))
+	add(s.Each && s.Seal, "the other replicas share as many retries, for their sweeps")
 	add(s.Seal, "one replica closes the span of the first slot, and the others hear of that by copying")
+	add(s.TwoSpans, "one replica closes a second span, which holds no slot and is never swept")
+	add(s.Floor, "the last nodes, a bare majority, start with a floor, and the very last with a vote below it")
+	add(s.Conflict, "the last nodes, a bare majority, start with two decisions of the first slot, and no operator chooses")
 	add(s.Retire, "up to a majority retire that span, sealed or not, and the others hear of that by copying")
 	add(s.OneReader, "reads at the last node only")
 	add(len(none) > 0, "no "+strings.Join(none, ", "))

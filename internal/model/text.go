@@ -114,6 +114,9 @@ func pageText(p *replica.PullReply) string {
 	if p.Unclaimed != 0 {
 		text += ", no claim by boot " + bootText(p.Unclaimed)
 	}
+	if p.Floor != 0 {
+		text += fmt.Sprint(", no round below ", p.Floor)
+	}
 	if p.Trusted {
 		text += ", trusted"
 	}
@@ -230,7 +233,7 @@ func proposalText(p paxos.Proposal) string {
 	if p.Key != "" && strings.HasSuffix(p.Value, "-"+p.Key) {
 		return p.Value
 	}
-	return fmt.Sprintf("%q(key %s, time %d)", p.Value, p.Key, p.At)
+	return fmt.Sprintf("%q(key %s, time %d)", p.Value, p.JoinedKey(), p.At)
 }
 
 // decisionText lists all the decisions of a slot that has had more than one.

@@ -14,7 +14,7 @@ import (
 //
 // Each feature meets progress too, by short sampling.
 //
-// A feature that is added to one of these lists meets all the others.
+// A feature that is added to one of these lists meets all the others. Those of kinds.go meet them too, in restricted samples.
 
 // feature adds one thing that can happen to a scenario.
 type feature func(*Scenario)

@@ -2,6 +2,7 @@ package ladder
 
 import (
 	"slices"
+	"sync"
 )
 
 // rung is one search of a ladder. A bug spoils the reductions and lengthens its
@@ -27,8 +28,10 @@ const (
 
 // standard returns the searches of a plain "verdict check". Those that find the most
 // for their cost come first: docs/planted-bugs.md shows which rung catches what.
-func standard() []rung {
-	return slices.Concat(
+func standard() []rung { return slices.Clone(standardRungs()) }
+
+var standardRungs = sync.OnceValue(func() []rung {
+	return withEveryPair(slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		rungs(0, small), rungs(pairSamples, foundings), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
 		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(0, steps), rungs(calmSamples, stepCalms[:1]), rungs(2*pairCalms, stepCalms[1:]), rungs(6*calmSamples, rescueCalm), rungs(pairSamples, troubledSteps),
@@ -45,8 +48,8 @@ func standard() []rung {
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
 		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
-	)
-}
+	))
+})
 
 func rungs(samples int64, scenarios []Scenario) (ladder []rung) {
 	for _, s := range scenarios {
@@ -100,6 +103,9 @@ var (
 		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                           // the attestations of an export
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},                                                         // two who believe that they are the home
+		{Replicas: 3, Proposers: 2, Twins: true, Owners: true, Prompt: true},                                            // one key of two identities
+		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1, Floor: true, Prompt: true},                                    // an old vote outranks a winner
+		{Replicas: 3, Proposers: 2, Reads: 1, Conflict: true},                                                           // either decision is given out
 	}
 	// New machines must not form the group a second time.
 	foundings = withoutJoins([]Scenario{
@@ -177,6 +183,8 @@ var seals = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Crashes: 1, Seal: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Move: true, Seal: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Wipes: true, Seal: true, Prompt: true}, // a source that has forgotten
+	{Replicas: 3, Proposers: 1, Retries: 1, ReadErrors: 1, Seal: true, Prompt: true},                             // a sweep's read is refused
+	{Replicas: 3, Proposers: 1, Seal: true, TwoSpans: true, Prompt: true},                                        // a copy that was made for another span
 })
 
 // retirements delete the first slot's records. Nothing may take that for a slot without a vote.

@@ -11,9 +11,10 @@ import (
 
 // A setting that is added to the model, and to no list of features, would go unchecked by default.
 func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
-	// These narrow a scenario, or mean something only beside a certain other setting.
+	// These narrow a scenario, mean something only beside a certain other setting, or meet the others in a restricted rung.
 	apart := []string{"each", "steps", "back", "claimed", "redirect", "crossing", "vouches", "trusted", "snapshots", "hurried", "any-boot", "one-reader",
-		"later-losses", "parks", "parked", "resumed", "lost", "spares", "copies", "overlap", "spared", "reseated", "unfit", "prompt", "wipes", "restarted", "no-joins", "all-emptied", "recovery", "old-votes", "tables", "seal", "retire"}
+		"later-losses", "parks", "parked", "resumed", "lost", "spares", "copies", "overlap", "spared", "reseated", "unfit", "prompt", "wipes", "restarted", "no-joins", "all-emptied", "recovery", "old-votes", "tables", "seal", "retire",
+		"two-spans", "floor", "conflict", "owners"}
 	met := map[[2]string]bool{}
 	for _, r := range standard() {
 		if err := r.Validate(); err != nil {
@@ -37,6 +38,30 @@ func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
 				t.Errorf("no unrestricted rung has both %s and %s", a.Name, b.Name)
 			}
 		}
+	}
+}
+
+// The kinds are those that the summary of a check can name.
+func TestAPlainCheckHoldsEveryPairOfKinds(t *testing.T) {
+	ladder := standard()
+	var apart []string
+	for i, a := range events {
+		for _, b := range events[i+1:] {
+			if !slices.ContainsFunc(ladder, func(r rung) bool { return a.count(r.Scenario) > 0 && b.count(r.Scenario) > 0 }) {
+				apart = append(apart, a.one+" with "+b.one)
+			}
+		}
+	}
+	// The model has no scenario for these, as docs/checker.md says.
+	want := []string{
+		"a machine declared lost with the group's first start",
+		"a machine declared lost with a recovery",
+		"a change of members with a recovery",
+		"the group's first start with a recovery",
+		"a recovery with answers in time once faults stop",
+	}
+	if !slices.Equal(apart, want) {
+		t.Errorf("%d pairs are in no rung:\n%s", len(apart), strings.Join(apart, "\n"))
 	}
 }
 
