@@ -14,4 +14,4 @@ Seven of the 13 are not planted, since no run is known in which they break a pro
 
 **Test.** `TestAPlainCheckHoldsEveryPairOfKinds`, `TestAHalfDoneVoteIsSweptThoughEachProposerHasItsOwnRetries`, `TestEveryBugIsFoundInItsRung`.
 
-**Cost.** The ladder has 353 rungs, where it had 271. On five busy cores it took 22 minutes, of which the new rungs took two. So a plain check now has a budget of an hour, in place of 20 minutes.
+**Cost.** The ladder has some 350 rungs, where it had 271. On five busy cores it took 22 minutes, of which the new rungs took two. So a plain check now has a budget of an hour, in place of 20 minutes.
