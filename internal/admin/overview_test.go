@@ -256,13 +256,12 @@ func TestTheStatusGivesEachStoppedGroupItsOwnCure(t *testing.T) {
 }
 
 func TestAStoppedGroupsCureComesFromAReplicaThatHearsTheOthers(t *testing.T) {
-	c := admintest.New(t, 3, 6)
-	c.Map = replacingN3(t, c.Map)
+	c := admintest.New(t, 3, 1)
 	for id := range c.Reports {
 		c.Edit(id, func(s *diagnosis.ReplicaStatus) { s.State, s.Voters, s.Trouble = diagnosis.Unknown, 0, "the cure" })
 	}
 	for what, deaf := range map[string]diagnosis.ReplicaStatus{"retired": {State: diagnosis.Retired}, "learner": {State: diagnosis.Behind, Unclaimed: true}} {
-		c.Edit(3, func(s *diagnosis.ReplicaStatus) { s.State, s.Unclaimed, s.Trouble = deaf.State, deaf.Unclaimed, what })
+		c.Edit(c.Map.Groups[0][0].Node, func(s *diagnosis.ReplicaStatus) { s.State, s.Unclaimed, s.Trouble = deaf.State, deaf.Unclaimed, what })
 		for id, g := range c.Overview().Groups {
 			if g.Trouble != "the cure" {
 				t.Errorf("group %d says %q", id, g.Trouble)
