@@ -395,9 +395,11 @@ func (w *world) leak() string {
 			}
 		}
 	}
-	for _, link := range reflect.ValueOf(w.record.GoClient()).Elem().FieldByName("links").Seq2() {
-		if link.Elem().FieldByName("inFlight").Int() != 0 {
-			return "the Go client still counts calls that have ended"
+	for _, lane := range reflect.ValueOf(w.record.GoClient()).Elem().FieldByName("lanes").Seq2() {
+		for _, link := range lane.FieldByName("links").Seq2() {
+			if link.Elem().FieldByName("inFlight").Int() != 0 {
+				return "the Go client still counts calls that have ended"
+			}
 		}
 	}
 	return ""
