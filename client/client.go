@@ -33,6 +33,7 @@ const defaultMaxConnections = 1000
 type Client struct {
 	options
 	dial   func(ctx context.Context, address string) (stream.Caller, access.Binding, error)
+	gate   *dialGate
 	lister *lister
 
 	open    context.Context // ends with Close
@@ -129,7 +130,7 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, because(ErrInvalid, fmt.Errorf("bad endpoint %q; write HOST:PORT", endpoint))
 		}
 	}
-	c := &Client{options: options{maxConnections: defaultMaxConnections}}
+	c := &Client{options: options{maxConnections: defaultMaxConnections}, gate: &processDials}
 	for _, opt := range opts {
 		opt(&c.options)
 	}

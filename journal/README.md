@@ -420,6 +420,7 @@ Found in release 0.2.0:
 - [`once list` left out open runs](bug-once-list-misses-an-open-run.md)
 - [A live owner of `once` lost its claim to its own program's other work](bug-once-renewals-wait-for-other-work.md)
 - [Large values held up a Go client's renewals and pings](bug-renewals-behind-large-values.md)
+- [A crowd of Go clients never connected again after a restart](bug-go-crowd-never-reconnected.md)
 - [Batches at the proxy kept out the renewals of `once`](bug-proxy-batches-kept-out-renewals.md)
 - [The proxy gave up a paced batch of sealed slots](bug-proxy-gave-up-a-batch-of-sealed-slots.md)
 - [`once list --open` hid a run that was taken over](bug-once-list-hid-a-run-that-was-taken-over.md)

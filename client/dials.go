@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+// A process may have thousands of clients, which all dial at once when the nodes restart. If their handshakes put it
+// further behind than a dial may take, none succeeds, and the next ones keep it behind for ever. So beyond freeDials
+// at a time, a dial begins only while the process keeps up. A fixed limit would let dials to silent nodes, which
+// cost nothing, hold up all the others.
+const (
+	freeDials = 64
+	// maxDialLag is how long a goroutine may wait for a processor in a process that keeps up.
+	maxDialLag = 5 * time.Millisecond
+)
+
+// dialGate counts the dials that are under way.
+type dialGate struct {
+	dials atomic.Int64
+	lag   func() time.Duration
+}
+
+var processDials = dialGate{lag: func() time.Duration {
+	began := time.Now()
+	runtime.Gosched()
+	return time.Since(began)
+}}
+
+// enter waits until a dial may begin, or ctx has ended. Either way, leave must follow.
+func (g *dialGate) enter(ctx context.Context) {
+	for ctx.Err() == nil && g.dials.Load() >= freeDials && g.lag() > maxDialLag && g.dials.Load() >= freeDials {
+		select {
+		case <-time.After(retryInterval/2 + rand.N(retryInterval)):
+		case <-ctx.Done():
+		}
+	}
+	g.dials.Add(1)
+}
+
+func (g *dialGate) leave() { g.dials.Add(-1) }

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// processor does its work in the order in which that comes, also if nobody waits for it any more.
+type processor struct {
+	mu        sync.Mutex
+	busyUntil time.Time
+}
+
+// spend returns how long the work and its wait took.
+func (p *processor) spend(cost time.Duration) time.Duration {
+	p.mu.Lock()
+	wait := max(time.Until(p.busyUntil), 0) + cost
+	p.busyUntil = time.Now().Add(wait)
+	p.mu.Unlock()
+	time.Sleep(wait)
+	return wait
+}
+
+func TestACrowdWhoseHandshakesFillItsProcessorStillConnects(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		var core processor
+		gate := &dialGate{lag: func() time.Duration { return core.spend(0) }}
+		var calls sync.WaitGroup
+		failures := make(chan error, 1000)
+		for range cap(failures) {
+			c, err := New([]string{"balancer:1"}, WithCluster(s.layout.Cluster.String()), WithMaxConnections(0))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			c.gate, c.dial = gate, func(ctx context.Context, _ string) (stream.Caller, access.Binding, error) {
+				for range 4 { // the steps of a handshake
+					if core.spend(time.Millisecond); ctx.Err() != nil {
+						return nil, access.Binding{}, ctx.Err()
+					}
+				}
+				return s.accept(ctx, "0")
+			}
+			calls.Go(func() {
+				if _, err := c.Propose(t.Context(), "slot", nil); err != nil {
+					failures <- err
+				}
+			})
+			time.Sleep(100 * time.Microsecond)
+		}
+		if calls.Wait(); len(failures) > 0 {
+			t.Errorf("%d calls failed, the first with: %v", len(failures), <-failures)
+		}
+	})
+}
