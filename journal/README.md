@@ -374,6 +374,10 @@ Found in release 0.2.0:
 
 - [A count that was wrong or stale permitted a deletion](bug-a-count-permitted-a-deletion.md)
 - [A retention rule took a month and an id for a date](bug-a-month-and-an-id-passed-for-a-date.md)
+- [A full node that was away during a retirement never erased it](bug-full-node-missed-a-retirement.md)
+- [Two hundred retention rules stalled a healthy cluster](bug-many-rules-stalled-the-cluster.md)
+- [One half-connected node kept a rule from retiring anything in some groups](bug-half-cut-steward-stopped-retention.md)
+- [A retention step that was cut short was never finished](bug-half-done-retention-step.md)
 - [A replay hid a shipment from the feed, and an erasure blanked live names](bug-a-replay-hid-a-shipment.md)
 - [A rule that was resumed changed its notation](bug-a-resumed-rule-changed-its-notation.md)
 - [A slip in an access file granted every slot](bug-access-file-was-half-obeyed.md)

@@ -6,6 +6,8 @@
 //   - groups.go: bringing every group to a stage
 //   - tally.go: the estimate before an order, and a seal's final count and digest
 //   - retention.go: the rules, and their watermarks
+//   - steps.go: retiring what the rules make due, and finishing a step that was cut short
+//   - full.go: how a retirement reaches a node whose disk is full
 //   - report.go: what the status shows
 //
 // The ledger is in slots of the control group, and not in the map, which every node holds and spreads. Markers reach a
@@ -81,18 +83,22 @@ func New(m *mesh.Mesh, maps *gossip.Keeper, replicas *host.Replicas, slots Slots
 	handle(k, topicEstimate, k.answerEstimate)
 	handle(k, topicTally, k.answerTally)
 	handle(k, topicOffers, k.answerOffers)
+	handle(k, topicSurvey, k.answerSurvey)
+	handle(k, topicRetired, k.answerRetired)
 	return k
 }
 
 // stewardPoll is how often a holder of the control group looks for work.
 const stewardPoll = time.Second
 
-// Run does a steward's work whenever this node holds a seat of the control group, until ctx ends. With no order under
-// way and no rule, that is one look-up a second on its own replica.
+// Run does a steward's work whenever this node holds a seat of the control group, until ctx ends. Until the first order
+// or rule, that is one look-up a second on its own replica.
 func (k *Keeper) Run(ctx context.Context) {
-	var purging sync.WaitGroup
-	purging.Go(func() { k.purgeDiscarded(ctx) })
-	defer purging.Wait()
+	var tasks sync.WaitGroup
+	tasks.Go(func() { k.purgeDiscarded(ctx) })
+	tasks.Go(func() { k.finishSteps(ctx) })
+	tasks.Go(func() { k.catchUpWhileFull(ctx) })
+	defer tasks.Wait()
 	for mesh.Sleep(ctx, stewardPoll) {
 		seat, steward := k.maps.Map().SeatOf(topology.ControlGroup, k.mesh.ID)
 		if !steward || k.maps.CannotAsk() != nil {

@@ -14,7 +14,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
-	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -50,6 +49,8 @@ type advanceQuestion struct {
 	Stage    seal.Stage
 	Groups   []uint32
 	Patience time.Duration
+	// More has further spans. It needs topology.StrictLevel, since a node of release 0.2.0 would attest the first alone.
+	More []stream.Span `json:",omitempty"`
 }
 
 // attested is one replica's encoded attestation, or why it gives none.
@@ -68,11 +69,15 @@ func (k *Keeper) answerAdvance(q advanceQuestion) ([]attested, error) {
 	ctx, cancel := context.WithTimeout(k.mesh.Ctx, min(q.Patience, lastPatience))
 	defer cancel()
 	answers := make([]attested, len(q.Groups))
+	goals := []seal.Marker{{Span: q.Span.Span, Stage: q.Stage}}
+	for _, span := range q.More {
+		goals = append(goals, seal.Marker{Span: span.Span, Stage: q.Stage})
+	}
 	var advancing sync.WaitGroup
 	for i, group := range q.Groups {
 		advancing.Go(func() {
 			mesh.Sleep(ctx, time.Duration(i)*min(groupGap, firstPatience*3/4/time.Duration(len(q.Groups))))
-			switch attestation, stage, err := k.replicas.Advance(ctx, group, seal.Marker{Span: q.Span.Span, Stage: q.Stage}); {
+			switch attestation, stage, err := k.replicas.Advance(ctx, group, goals...); {
 			case err != nil:
 				answers[i].Failure = err.Error()
 			case stage < q.Stage:
@@ -100,14 +105,14 @@ func (w witnesses) conclusive() bool {
 	return len(attestations) > 0 && replica.Conclusive(attestations)
 }
 
-// advance brings one span to one stage.
+// advance brings some spans to one stage.
 type advance struct {
 	*Keeper
 	question advanceQuestion
 }
 
-func (k *Keeper) newAdvance(span stream.Span, stage seal.Stage) *advance {
-	return &advance{k, advanceQuestion{Span: span, Stage: stage, Patience: firstPatience}}
+func (k *Keeper) newAdvance(span stream.Span, stage seal.Stage, more ...stream.Span) *advance {
+	return &advance{k, advanceQuestion{Span: span, Stage: stage, Patience: firstPatience, More: more}}
 }
 
 // try returns as soon as every group has a majority, so it waits for no node that is slow or down.
@@ -157,7 +162,7 @@ func (k *Keeper) askEach(ctx context.Context, q advanceQuestion, byNode map[uint
 	var asking errgroup.Group
 	asking.SetLimit(maxAsked)
 	for id, groups := range byNode {
-		q := advanceQuestion{q.Span, q.Stage, groups, q.Patience}
+		q := advanceQuestion{q.Span, q.Stage, groups, q.Patience, q.More}
 		asking.Go(func() error {
 			answers, err := ask[[]attested](ctx, k, id, topicAdvance, q, q.Patience+mesh.RPCTimeout)
 			if err != nil || len(answers) != len(groups) {
@@ -200,16 +205,4 @@ func (k *Keeper) purgeDiscarded(ctx context.Context) {
 			return err
 		})
 	}
-}
-
-const topicLend = "lend"
-
-// lend lets every node whose disk is full write for a while, so that it can take part in a retirement.
-func (k *Keeper) lend(loan store.Loan) {
-	go k.mesh.RPC.AskEach(k.mesh.Ctx, append(k.maps.OtherMembers(), k.mesh.ID), topicLend, encode(loan))
-}
-
-func (k *Keeper) answerLend(loan store.Loan) (nothing, error) {
-	k.replicas.Lend(loan)
-	return nothing{}, nil
 }

@@ -17,7 +17,7 @@ func TestOrdersThatHaveLongWaitedLeavePlacesForANewOne(t *testing.T) {
 		k := &Keeper{mesh: mesh.New(t.Context(), topology.Node{ID: 1}, nil, nil), replicas: new(host.Replicas)}
 		handle(k, topicAdvance, k.answerAdvance)
 		advance := func(groups int, patience time.Duration) error {
-			q := advanceQuestion{stream.Span{Span: seal.Prefix("day/")}, seal.Sealed, make([]uint32, groups), patience}
+			q := advanceQuestion{stream.Span{Span: seal.Prefix("day/")}, seal.Sealed, make([]uint32, groups), patience, nil}
 			_, err := ask[[]attested](t.Context(), k, 1, topicAdvance, q, patience)
 			return err
 		}

@@ -16,13 +16,12 @@ import (
 	"github.com/verdict-project/verdict/internal/core/retention"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
-	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // The stewards agree on each rule's watermark every few seconds, by the rule in package retention, and each stores it.
 // So a restart loses only seconds, and a rule adds nothing to the ledger as it runs. Whenever a watermark has moved by a
-// whole step, the names before it are sealed and retired. If that is cut short, the next step covers the same names.
+// whole step, the names before it are sealed and retired: see steps.go.
 
 // Rule retires the names in which Prefix is followed by a time that is older than KeepSeconds: see seal.Span.TimeOf.
 type Rule struct {
@@ -92,6 +91,7 @@ func (k *Keeper) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 		if found && !rule.Paused && l.Rules[i].Compact && !rule.Compact { // it would delete names that it has always kept
 			return false, fmt.Errorf("the rule for %q was set with --yyyymmdd: give that flag again, or unset it first to change its notation; %w", rule.Prefix, ErrMistaken)
 		} else if found {
+			l.end(l.Rules[i])
 			l.Rules[i] = rule
 		} else if l.Rules = slices.Insert(l.Rules, i, rule); len(encode(l.Rules)) > maxRuleBytes {
 			return false, fmt.Errorf("there is no room for more than these %d rules; %w", len(l.Rules)-1, ErrMistaken)
@@ -115,11 +115,12 @@ func (k *Keeper) ruleIn(ctx context.Context, version uint64, prefix string) (_ R
 	return Rule{}, false, err
 }
 
-// UnsetRule removes the rule for a prefix, and reports whether there was one. Names that were due before it returns may
-// still be retired.
+// UnsetRule removes the rule for a prefix, and reports whether there was one. A step that has begun is still
+// finished in every group.
 func (k *Keeper) UnsetRule(ctx context.Context, prefix string) (found bool, _ error) {
 	takenIn, err := k.order(ctx, ruleSubjects(prefix), func(l *Ledger) (bool, error) {
 		if i, found := l.ruleFor(prefix); found {
+			l.end(l.Rules[i])
 			l.Rules = slices.Delete(l.Rules, i, i+1)
 		}
 		return true, nil // without a rule too, so that one which has only a lone vote is never decided
@@ -128,6 +129,14 @@ func (k *Keeper) UnsetRule(ctx context.Context, prefix string) (found bool, _ er
 		_, found, err = k.ruleIn(ctx, takenIn-1, prefix)
 	}
 	return found, err
+}
+
+// end notes that a rule takes no further step.
+func (l *Ledger) end(rule Rule) {
+	if rule.Watermark = now().Add(-rule.Keep()); !rule.Paused {
+		due := rule.Span()
+		l.Ended = append(slices.DeleteFunc(l.Ended, func(s stream.Span) bool { return isStepTo(due, s.Span) }), due)
+	}
 }
 
 func (l *Ledger) ruleFor(prefix string) (int, bool) {
@@ -145,17 +154,17 @@ type watermarks struct {
 	// Only Run uses these.
 	stored    map[string]int64 // nil until the disk has been read
 	lastRound time.Time
+	begun     uint64 // the version of the ledger whose rules were last given a step
 
-	mu       sync.Mutex
-	pacers   map[string]retention.Pacer
-	ledAt    time.Time        // when a steward in an earlier seat last spread an agreement
-	retired  map[string]int64 // the last watermark that this node has taken to every group
-	stepping map[string]bool
+	stepping sync.Mutex    // held during a step
+	retired  *seal.Markers // under stepping: what this node has taken to every group
+
+	mu     sync.Mutex
+	pacers map[string]retention.Pacer
+	ledAt  time.Time // when a steward in an earlier seat last spread an agreement
 }
 
-func (w *watermarks) init() {
-	w.started, w.pacers, w.retired, w.stepping = time.Now(), map[string]retention.Pacer{}, map[string]int64{}, map[string]bool{}
-}
+func (w *watermarks) init() { w.started, w.pacers = time.Now(), map[string]retention.Pacer{} }
 
 func (w *watermarks) clocks() retention.Clocks {
 	return retention.Clocks{Monotonic: time.Since(w.started).Milliseconds(), Wall: time.Now().UnixMilli()}
@@ -233,9 +242,8 @@ func (k *Keeper) retain(ctx context.Context, own paxos.Seat) {
 	k.storeWatermarks(rules)
 	w.mu.Lock()
 	led := time.Since(w.ledAt) < 2*gap+mesh.RPCTimeout
-	isNew := slices.ContainsFunc(rules, func(r Rule) bool { _, begun := w.stepping[r.ID]; return !begun })
 	w.mu.Unlock()
-	if led || !isNew && time.Since(w.lastRound) < gap {
+	if led || w.begun == ledger.Version && time.Since(w.lastRound) < gap {
 		return
 	}
 	if w.lastRound = time.Now(); !k.agree(ctx, offersQuestion{Version: ledger.Version, Rules: w.latest(rules)}) {
@@ -246,12 +254,15 @@ func (k *Keeper) retain(ctx context.Context, own paxos.Seat) {
 	if k.maps.Map().Level < topology.StrictLevel {
 		return // the watermarks keep time meanwhile
 	}
+	due := slices.Clone(latest)
 	for i, rule := range latest {
 		step := time.Duration(retention.Step(rule.Keep().Milliseconds())) * time.Millisecond
-		if rule.Watermark = rule.Watermark.Truncate(step); rule.Watermark.Before(rules[i].Watermark) {
-			rule.Watermark = rules[i].Watermark
+		if due[i].Watermark = rule.Watermark.Truncate(step); due[i].Watermark.Before(rules[i].Watermark) {
+			due[i].Watermark = rules[i].Watermark
 		}
-		k.beginStep(ctx, rule)
+	}
+	if k.beginStep(ctx, due, gap) {
+		w.begun = ledger.Version
 	}
 }
 
@@ -306,48 +317,4 @@ func (k *Keeper) storeWatermarks(rules []Rule) {
 	if !maps.Equal(latest, w.stored) && k.replicas.SetMeta(storedWatermarks, encode(latest)) == nil {
 		w.stored = latest
 	}
-}
-
-// beginStep retires the names before a rule's watermark, unless that is done or the last step has not ended.
-func (k *Keeper) beginStep(ctx context.Context, rule Rule) {
-	w := &k.watermarks
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.stepping[rule.ID] {
-		return
-	}
-	if w.stepping[rule.ID] = rule.Watermark.UnixMilli() > w.retired[rule.ID]; !w.stepping[rule.ID] {
-		return
-	}
-	go func() {
-		err := k.step(ctx, rule)
-		if err != nil && ctx.Err() == nil {
-			k.mesh.Log.Warn("a retention rule is held up", "prefix", rule.Prefix, "error", err)
-			mesh.Sleep(ctx, min(rule.Keep(), maxRoundGap))
-		}
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if w.stepping[rule.ID] = false; err == nil {
-			w.retired[rule.ID] = rule.Watermark.UnixMilli()
-		}
-	}()
-}
-
-// step first makes sure that the rule was still in force after its watermark was agreed. A group that has stopped keeps
-// its own records, and holds up no other.
-func (k *Keeper) step(ctx context.Context, rule Rule) error {
-	k.lend(store.LoanToRule)
-	ledger, err := k.Latest(ctx)
-	if err != nil || !slices.ContainsFunc(ledger.active(), func(r Rule) bool { return r.ID == rule.ID }) {
-		return err
-	}
-	groups := k.groupsOf(rule.Span())
-	for _, stage := range []seal.Stage{seal.Sealed, seal.Retired} {
-		advance := k.newAdvance(rule.Span(), stage)
-		advance.question.Patience = lastPatience / 2
-		if left, failure := advance.try(ctx, groups); failure != nil {
-			err, groups = failure, slices.DeleteFunc(groups, func(g uint32) bool { _, failed := slices.BinarySearch(left, g); return failed })
-		}
-	}
-	return err
 }

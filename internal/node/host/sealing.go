@@ -28,23 +28,23 @@ const (
 	spaceLasts = 10 * time.Second
 )
 
-// Advance brings a span to the stage Sealed or Retired at this node's replica of a group, and attests the stage that it
-// has then, which may be higher. What it has done when ctx ends is kept. It cannot be undone.
-func (rs *Replicas) Advance(ctx context.Context, group uint32, goal seal.Marker) (replica.Attestation, seal.Stage, error) {
+// Advance brings spans to the stage Sealed or Retired at this node's replica of a group, and attests the least stage that
+// they have then, which may be higher. They share their flushes and pages. What it has done when ctx ends is kept. It cannot be undone.
+func (rs *Replicas) Advance(ctx context.Context, group uint32, goals ...seal.Marker) (replica.Attestation, seal.Stage, error) {
 	g := rs.group(group)
 	for pause := shortestSealPause; ; pause = min(2*pause, longestSealPause) {
-		var sweep *replica.Sweep
-		if !g.event(func() { sweep = g.approach(goal) }) {
+		var sweeps []*replica.Sweep
+		if !g.event(func() { sweeps = g.approach(goals) }) {
 			return replica.Attestation{}, seal.Open, ErrNoReplica
 		}
-		if sweep != nil {
-			if err := g.finishVotes(ctx, sweep); err != nil {
+		if sweeps != nil {
+			if err := g.sweep(ctx, sweeps); err != nil {
 				return replica.Attestation{}, seal.Open, err
 			}
-			attestation, stage, attests := replica.Attestation{}, seal.Open, false
-			if g.event(func() { attestation, stage, attests = g.replica.EndSweep(sweep) }); attests {
+			attestation, stage := replica.Attestation{}, seal.Open
+			if g.event(func() { attestation, stage = g.endSweeps(sweeps) }); stage != seal.Open {
 				return attestation, stage, nil
-			} else if len(sweep.Unfinished()) == 0 {
+			} else if !slices.ContainsFunc(sweeps, func(s *replica.Sweep) bool { return len(s.Unfinished()) > 0 }) {
 				pause = shortestSealPause
 			}
 		}
@@ -52,6 +52,28 @@ func (rs *Replicas) Advance(ctx context.Context, group uint32, goal seal.Marker)
 			return replica.Attestation{}, seal.Open, ctx.Err()
 		}
 	}
+}
+
+// Retire gives the replica of a group, if there is one, markers that another replica of that group has retired.
+func (rs *Replicas) Retire(group uint32, retired []seal.Marker) {
+	g := rs.group(group)
+	g.event(func() { g.approach(retired) })
+}
+
+// Full reports whether the node's disk has no room for votes.
+func (rs *Replicas) Full() bool {
+	h := rs.host.Load()
+	return h != nil && h.full()
+}
+
+// endSweeps returns the least stage that the sweeps attest, which is Open if one attests nothing.
+func (g *group) endSweeps(sweeps []*replica.Sweep) (attestation replica.Attestation, least seal.Stage) {
+	least = seal.Retired
+	for _, sweep := range sweeps {
+		attested, stage, _ := g.replica.EndSweep(sweep)
+		attestation, least = attested, min(least, stage) // they began in one event, and so in one epoch
+	}
+	return attestation, least
 }
 
 // event runs f with the group entered, and reports whether it could.
@@ -66,20 +88,27 @@ func (g *group) event(f func()) bool {
 	return true
 }
 
-// approach sets the marker and begins a sweep. If it is too early for that, it returns nil, and probes the other seats
-// without waiting for the repair loop.
-func (g *group) approach(goal seal.Marker) *replica.Sweep {
-	if goal.Stage == seal.Retired {
-		g.replica.Retire(goal.Span)
-	} else {
-		g.replica.Close(goal.Span)
+// approach sets the markers and begins a sweep for each. If it is too early for one, it returns nil, and probes the other
+// seats without waiting for the repair loop.
+func (g *group) approach(goals []seal.Marker) (sweeps []*replica.Sweep) {
+	for _, goal := range goals {
+		if goal.Stage == seal.Retired {
+			g.replica.Retire(goal.Span)
+		} else {
+			g.replica.Close(goal.Span)
+		}
 	}
-	sweep, begun := g.replica.BeginSweep(goal.Span)
-	if begun || g.replica.Gated() || !g.replica.Voting() {
-		return sweep
+	for _, goal := range goals {
+		sweep, begun := g.replica.BeginSweep(goal.Span)
+		if !begun {
+			if !g.replica.Gated() && g.replica.Voting() {
+				g.copying.CompareNow()
+			}
+			return nil
+		}
+		sweeps = append(sweeps, sweep)
 	}
-	g.copying.CompareNow()
-	return nil
+	return sweeps
 }
 
 // outcomes collects the answers to a sweep's reads. It has room for them all.
@@ -92,11 +121,24 @@ func (o outcomes) Answered(_ *mesh.Batch, answers []mesh.Answer) {
 	}
 }
 
-// finishVotes shows a sweep the disk's undecided records, and reads each that is unfinished once.
-func (g *group) finishVotes(ctx context.Context, sweep *replica.Sweep) error {
-	if err := g.disk.ScanUndecided("", func(e replica.Entry) bool { sweep.Found(e); return true }); err != nil {
-		return err
+// sweep shows the sweeps the disk's undecided records, and tries to finish them.
+func (g *group) sweep(ctx context.Context, sweeps []*replica.Sweep) error {
+	err := g.disk.ScanUndecided("", func(e replica.Entry) bool {
+		for _, sweep := range sweeps {
+			sweep.Found(e)
+		}
+		return true
+	})
+	for _, sweep := range sweeps {
+		if err == nil {
+			err = g.finishVotes(ctx, sweep)
+		}
 	}
+	return err
+}
+
+// finishVotes reads each of a sweep's unfinished slots once.
+func (g *group) finishVotes(ctx context.Context, sweep *replica.Sweep) error {
 	for slots := range slices.Chunk(sweep.Unfinished(), sweptAtOnce) {
 		answers, out := make(outcomes, len(slots)), g.node.Outbox.Begin()
 		for i, slot := range slots {

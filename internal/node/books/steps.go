@@ -1,0 +1,230 @@
+package books
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// A step seals and retires the names before the watermarks of all rules that have moved. It may be cut short: a group is
+// stopped or out of the steward's reach, or the steward dies. No later step need follow, since the rule may be unset or
+// get a longer period. Yet an export, a backup and a recovery take one group's marker for that of the whole cluster.
+//
+// So the markers themselves are the record of a step. Every steward surveys them, and takes a watermark that any replica
+// has retired to all the groups. One that is only sealed may be an order's, so it is retired only if Ledger.Ended has it.
+
+const (
+	// spansAtOnce bounds the work of one event at a replica, and the size of its pulls.
+	spansAtOnce = 32
+	topicSurvey = "dated markers"
+	surveyGap   = 3 * time.Second
+)
+
+// beginStep reports false if the last step has not ended. One that fails is followed by a rest.
+func (k *Keeper) beginStep(ctx context.Context, rules []Rule, rest time.Duration) bool {
+	if !k.watermarks.stepping.TryLock() {
+		return false
+	}
+	go func() {
+		defer k.watermarks.stepping.Unlock()
+		if err := k.step(ctx, rules); err != nil && ctx.Err() == nil {
+			k.mesh.Log.Warn("a retention rule is held up", "error", err)
+			mesh.Sleep(ctx, rest)
+		}
+	}()
+	return true
+}
+
+// step first makes sure that each rule was still in force after its watermark was agreed.
+func (k *Keeper) step(ctx context.Context, rules []Rule) error {
+	w := &k.watermarks
+	rules = slices.DeleteFunc(rules, func(r Rule) bool { return r.Span().Watermark == 0 || w.retired.StageOf(r.Span().Span) == seal.Retired })
+	if len(rules) == 0 {
+		return nil
+	}
+	k.lend(store.LoanToRule)
+	ledger, err := k.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	var due *seal.Markers
+	for _, rule := range rules {
+		if i, found := ledger.ruleFor(rule.Prefix); found && ledger.Rules[i].ID == rule.ID && !ledger.Rules[i].Paused {
+			due = due.With(seal.Marker{Span: rule.Span().Span, Stage: seal.Retired})
+		}
+	}
+	if err = k.retire(ctx, due, k.groupsOf(rules[0].Span())); err == nil {
+		w.retired = w.retired.Merge(due)
+	}
+	return err
+}
+
+// retire seals and then retires the markers' spans. A group that has stopped keeps its own records, and holds up no other.
+func (k *Keeper) retire(ctx context.Context, markers *seal.Markers, groups []uint32) (err error) {
+	for some := range slices.Chunk(stream.SpansOf(markers), spansAtOnce) {
+		for _, stage := range []seal.Stage{seal.Sealed, seal.Retired} {
+			advance := k.newAdvance(some[0], stage, some[1:]...)
+			advance.question.Patience = lastPatience / 2
+			left, failure := advance.try(ctx, groups)
+			err, groups = cmp.Or(err, failure), slices.DeleteFunc(groups, func(g uint32) bool { _, failed := slices.BinarySearch(left, g); return failed })
+		}
+	}
+	return err
+}
+
+// alike is some replicas of one node that have the same dated markers.
+type alike struct {
+	Markers []byte
+	Groups  []uint32
+}
+
+func (k *Keeper) answerSurvey(nothing) (answer []*alike, _ error) {
+	byAll, byDated := map[seal.Digest]*alike{}, map[seal.Digest]*alike{}
+	for group, markers := range k.held {
+		if byAll[markers.Digest()] == nil {
+			var dated *seal.Markers
+			dated = dated.With(slices.DeleteFunc(markers.List(), func(m seal.Marker) bool { return !m.Span.IsDated() })...)
+			if byDated[dated.Digest()] == nil {
+				byDated[dated.Digest()] = &alike{Markers: dated.Append(nil)}
+				answer = append(answer, byDated[dated.Digest()])
+			}
+			byAll[markers.Digest()] = byDated[dated.Digest()]
+		}
+		same := byAll[markers.Digest()]
+		same.Groups = append(same.Groups, group)
+	}
+	return answer, nil
+}
+
+// survey has, for each group, the dated markers of those holders that have answered. Equal sets are one pointer.
+type survey [][]*seal.Markers
+
+func (k *Keeper) survey(ctx context.Context) survey {
+	layout := k.maps.Map()
+	found, sets := make(survey, len(layout.Groups)), map[string]*seal.Markers{}
+	var mu sync.Mutex
+	var asking errgroup.Group
+	asking.SetLimit(maxAsked)
+	for _, id := range append(k.maps.OtherMembers(), k.mesh.ID) {
+		asking.Go(func() error {
+			answer, err := ask[[]alike](ctx, k, id, topicSurvey, nothing{}, mesh.RPCTimeout)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, same := range answer {
+				markers := sets[string(same.Markers)]
+				if markers == nil {
+					markers = decodeMarkers(same.Markers)
+					sets[string(same.Markers)] = markers
+				}
+				for _, group := range same.Groups {
+					found[group] = append(found[group], markers)
+				}
+			}
+			return err
+		})
+	}
+	_ = asking.Wait() // a silent node shows nothing
+	return found
+}
+
+// isStepTo reports whether a rule may have taken a step on its way to what is due.
+func isStepTo(due stream.Span, step seal.Span) bool {
+	return due.Prefix == step.Prefix && due.Includes(step)
+}
+
+// begun returns the retirements that every group must have.
+func (s survey) begun(ended []stream.Span) (begun *seal.Markers) {
+	seen := map[*seal.Markers]bool{}
+	for _, markers := range slices.Concat(s...) {
+		if seen[markers] {
+			continue
+		}
+		seen[markers] = true
+		for m := range markers.All {
+			if m.Stage == seal.Retired || slices.ContainsFunc(ended, func(due stream.Span) bool { return isStepTo(due, m.Span) }) {
+				begun = begun.With(seal.Marker{Span: m.Span, Stage: seal.Retired})
+			}
+		}
+	}
+	return begun
+}
+
+// behind returns the groups with a majority in reach but none that has all the markers, and what they lack.
+// Whole is set if every group has a majority in reach.
+func (s survey) behind(markers *seal.Markers, majority int) (groups []uint32, lacking *seal.Markers, whole bool) {
+	lacks := map[*seal.Markers]*seal.Markers{}
+	whole = true
+	for group, replicas := range s {
+		var missing *seal.Markers
+		done := 0
+		for _, has := range replicas {
+			if _, known := lacks[has]; !known {
+				lacks[has] = markers.Since(has)
+			}
+			if missing = missing.Merge(lacks[has]); lacks[has] == nil {
+				done++
+			}
+		}
+		if len(replicas) < majority {
+			whole = false
+		} else if done < majority {
+			groups, lacking = append(groups, uint32(group)), lacking.Merge(missing)
+		}
+	}
+	return groups, lacking, whole
+}
+
+// finishSteps is a steward's survey. It acts only on what the survey before has found, and so leaves a step time to end by itself.
+func (k *Keeper) finishSteps(ctx context.Context) {
+	var begun *seal.Markers
+	var ended []stream.Span
+	for mesh.Sleep(ctx, surveyGap) {
+		layout, ledger := k.maps.Map(), k.known()
+		if _, steward := layout.SeatOf(topology.ControlGroup, k.mesh.ID); !steward || ledger.Version == 0 || layout.Level < topology.StrictLevel || k.maps.CannotAsk() != nil {
+			continue
+		}
+		found, majority := k.survey(ctx), paxos.Majority(len(layout.Groups[topology.ControlGroup]))
+		groups, lacking, _ := found.behind(begun, majority)
+		if len(groups) > 0 {
+			k.lend(store.LoanToRule)
+			if err := k.retire(ctx, lacking, groups); err != nil && ctx.Err() == nil {
+				k.mesh.Log.Warn("a retention rule is held up", "error", err)
+			}
+		}
+		if len(ledger.Ended) > 0 { // an entry that has been struck out since must not condemn a later seal
+			latest, err := k.Latest(ctx)
+			ledger.Ended = slices.DeleteFunc(slices.Clone(ledger.Ended), func(s stream.Span) bool { return err != nil || !slices.Contains(latest.Ended, s) })
+		}
+		begun = found.begun(ledger.Ended)
+		if _, unfinished, whole := found.behind(begun, majority); whole {
+			k.forget(ctx, ended, unfinished.List())
+		}
+		ended = ledger.Ended
+	}
+}
+
+// forget takes those spans out of Ledger.Ended that have no unfinished step. If that fails, the next survey tries again.
+func (k *Keeper) forget(ctx context.Context, ended []stream.Span, unfinished []seal.Marker) {
+	ended = slices.DeleteFunc(slices.Clone(ended), func(due stream.Span) bool {
+		return slices.ContainsFunc(unfinished, func(m seal.Marker) bool { return isStepTo(due, m.Span) })
+	})
+	if len(ended) == 0 {
+		return
+	}
+	_, _ = k.update(ctx, func(l *Ledger) (bool, error) {
+		before := len(l.Ended)
+		l.Ended = slices.DeleteFunc(l.Ended, func(s stream.Span) bool { return slices.Contains(ended, s) })
+		return len(l.Ended) < before, nil
+	})
+}

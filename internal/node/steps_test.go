@@ -1,0 +1,180 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/books"
+)
+
+// onWiresToday is onWires with a clock that is late enough for the time in a name to count.
+func onWiresToday(t *testing.T, size, groups int, story func(*testing.T, *wired)) {
+	onWires(t, size, groups, func(t *testing.T, w *wired) {
+		w.stop(w.all()...)
+		time.Sleep(time.Until(time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)))
+		w.start(w.all()...)
+		w.ready(w.all()...)
+		story(t, w)
+	})
+}
+
+func (w *wired) setRule(at int, prefix string, keep time.Duration) {
+	w.t.Helper()
+	if _, err := w.members[at].Books().SetRule(w.t.Context(), books.Rule{Prefix: prefix, KeepSeconds: int64(keep.Seconds()), Watermark: time.Now().Add(-keep)}); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *wired) unsetRule(at int, prefix string) {
+	w.t.Helper()
+	if _, err := w.members[at].Books().UnsetRule(w.t.Context(), prefix); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// expectStage looks at every replica.
+func (w *wired) expectStage(slot string, want seal.Stage) {
+	w.t.Helper()
+	for group, seats := range w.layout.Groups {
+		for _, seat := range seats {
+			if markers, err := w.members[seat.Node-1].Replicas().Markers(uint32(group)); markers.Stage(slot) != want {
+				w.t.Fatalf("in group %d at node %d, %s is %v, want %v: %v", group, seat.Node-1, slot, markers.Stage(slot), want, err)
+			}
+		}
+	}
+}
+
+// markGroup is a step that got no further than one group.
+func (w *wired) markGroup(group uint32, m seal.Marker) {
+	var marking sync.WaitGroup
+	for _, seat := range w.layout.Groups[group] {
+		marking.Go(func() {
+			if _, _, err := w.members[seat.Node-1].Replicas().Advance(w.t.Context(), group, m); err != nil {
+				w.t.Error(err)
+			}
+		})
+	}
+	marking.Wait()
+}
+
+// stewards returns the control group's nodes by seat, and the other nodes.
+func (w *wired) stewards() (stewards, others []int) {
+	for _, seat := range w.layout.Groups[0] {
+		stewards = append(stewards, int(seat.Node-1))
+	}
+	return stewards, slices.DeleteFunc(w.all(), func(i int) bool { return slices.Contains(stewards, i) })
+}
+
+func TestAStepReachesTheGroupsThatWereStoppedThoughItsRuleHasEnded(t *testing.T) {
+	for name, end := range map[string]func(*wired, int){
+		"unset":      func(w *wired, at int) { w.unsetRule(at, "r/") },
+		"lengthened": func(w *wired, at int) { w.setRule(at, "r/", 24*time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onWiresToday(t, 4, 8, func(_ *testing.T, w *wired) {
+				stewards, others := w.stewards()
+				w.stop(stewards[2], others[0])
+				due := "r/" + uuidAt(time.Now())
+				w.setRule(stewards[0], "r/", time.Second)
+				time.Sleep(30 * time.Second)
+				end(w, stewards[0])
+				spared := "r/" + uuidAt(time.Now())
+				time.Sleep(30 * time.Second)
+				w.stop(stewards[:2]...)
+				w.start(w.all()...)
+				time.Sleep(30 * time.Second)
+				w.expectStage(due, seal.Retired)
+				w.expectStage(spared, seal.Open)
+			})
+		})
+	}
+}
+
+func TestALooseStepThatAnUpgradeCutShortIsFinished(t *testing.T) {
+	onWiresToday(t, 3, 4, func(_ *testing.T, w *wired) {
+		w.setRule(0, "r/", time.Hour)
+		w.markGroup(2, seal.Marker{Span: seal.Dated("r/", uint64(time.Now().Add(-2*time.Hour).UnixMilli())), Stage: seal.Retired})
+		time.Sleep(30 * time.Second)
+		w.expectStage("r/2024/03/01HR1Z16RYQ4T8N2W7XKJ5C3VD", seal.Retired)
+	})
+}
+
+func TestAStepThatHasOnlySealedIsFinishedButALaterSealIsNotRetired(t *testing.T) {
+	onWiresToday(t, 3, 4, func(t *testing.T, w *wired) {
+		sealBefore := func(prefix string, age time.Duration) (slot string) {
+			at := time.Now().Add(-age)
+			w.markGroup(2, seal.Marker{Span: seal.Dated(prefix, uint64(at.UnixMilli()+1)).Strict(), Stage: seal.Sealed})
+			return prefix + uuidAt(at)
+		}
+		stepped, unruled := sealBefore("r/", 3*time.Hour), sealBefore("other/", 3*time.Hour)
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1300 * time.Millisecond)))
+		w.setRule(0, "r/", time.Hour)
+		w.unsetRule(0, "r/") // before the stewards look
+		time.Sleep(30 * time.Second)
+		w.expectStage(stepped, seal.Retired)
+		later := sealBefore("r/", 2*time.Hour)
+		time.Sleep(30 * time.Second)
+		if markers, _ := w.members[0].Replicas().Markers(2); markers.Stage(later) != seal.Sealed || markers.Stage(unruled) != seal.Sealed {
+			t.Errorf("the seals that are no step have become %v", markers.List())
+		}
+	})
+}
+
+func TestARuleRetiresInTheGroupsThatTheFirstStewardCannotReach(t *testing.T) {
+	onWiresToday(t, 10, 10, func(_ *testing.T, w *wired) {
+		stewards, others := w.stewards()
+		w.stop(stewards[0])
+		for _, other := range others {
+			w.cuts.Store([2]int{min(stewards[0], other), max(stewards[0], other)}, true)
+		}
+		w.start(stewards[0])
+		time.Sleep(5 * time.Second)
+		w.setRule(stewards[2], "r/", 5*time.Second)
+		time.Sleep(10 * time.Second)
+		due := "r/" + uuidAt(time.Now())
+		time.Sleep(50 * time.Second)
+		for group := range uint32(len(w.layout.Groups)) {
+			w.expect(stewards[2], read(w.nameIn(group, due+"/")), node.Retired, "")
+		}
+	})
+}
+
+func TestManyRulesShareTheTrafficOfAStep(t *testing.T) {
+	onWiresToday(t, 3, 20, func(t *testing.T, w *wired) {
+		const rules, keep = 100, 100 * time.Minute // a step each minute
+		for i := range rules {
+			w.setRule(0, fmt.Sprint("tenant-", i, "/"), keep)
+		}
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(55 * time.Second)))
+		due, before := uuidAt(time.Now().Add(-keep)), w.cards[2].out.carried.Load()
+		time.Sleep(30 * time.Second)
+		for i := range rules {
+			w.expectStage(fmt.Sprint("tenant-", i, "/", due), seal.Retired)
+		}
+		each := (w.cards[2].out.carried.Load() - before) / rules / 20
+		if t.Log(each); each > 500 {
+			t.Errorf("a node has sent %d bytes for each rule and group", each)
+		}
+	})
+}
+
+func TestAFullNodeThatWasAwayLearnsOfARetirement(t *testing.T) {
+	onWiresToday(t, 3, 4, func(_ *testing.T, w *wired) {
+		w.decide(0, "day/", 10)
+		w.stop(2)
+		w.carry(0, orderFor("day/", true))
+		time.Sleep(time.Minute)
+		full := new(atomic.Bool)
+		full.Store(true)
+		w.members[2].fs = atItsReserve{w.members[2].fs, full}
+		w.start(2)
+		time.Sleep(30 * time.Second)
+		w.expectStage("day/0", seal.Retired)
+	})
+}
