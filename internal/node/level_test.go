@@ -40,6 +40,9 @@ func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) 
 		if _, err := c.members[0].Books().SetRule(t.Context(), rule); err == nil || c.members[0].Map().Level != 3 {
 			t.Fatalf("beside a member that has never answered, the level is %d, and a new rule gets %v", c.members[0].Map().Level, err)
 		}
+		if _, err := c.members[0].Books().Estimate(t.Context(), rule.Span()); err == nil || !strings.Contains(err.Error(), "upgrade") {
+			t.Errorf("the estimate for a new rule does not ask for the upgrade: %v", err)
+		}
 		c.expect(0, read(dated), node.Decided, "v")
 	}
 	c.join(3, 0)

@@ -187,6 +187,9 @@ func (s Span) MayFollow(text string) bool {
 	if at, length := s.TimeOf(text); length > 0 || s.Watermark == 0 {
 		return at < s.Watermark
 	}
+	if _, length := s.Loose().TimeOf(text); length > 0 && text[length] != 'T' {
+		return false // a strict span, and a date that runs on into a word
+	}
 	first, last := s.spellings(0), s.spellings(s.Watermark-1)
 	for i := range first {
 		n := min(len(text), len(first[i]))

@@ -266,3 +266,12 @@ func BenchmarkWith(b *testing.B) {
 		set.With(seal.Marker{Span: seal.Prefix("batch/2030-01-01/"), Stage: seal.Closed})
 	}
 }
+
+func TestAStrictSpanHasNoNameUnderADateThatRunsOnIntoAnID(t *testing.T) {
+	loose := seal.Dated("b/", millis(2027, 1, 1))
+	for text, want := range map[string]bool{"2020/01/01MB4": false, "2020/01/01": true, "2020/01/01T1": true} {
+		if got := loose.Strict().MayFollow(text); got != want || !loose.MayFollow(text) {
+			t.Errorf("%s may follow: %v if strict, %v if loose", text, got, loose.MayFollow(text))
+		}
+	}
+}
