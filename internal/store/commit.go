@@ -31,7 +31,7 @@ func (s *Store) Commit(updates []Update) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	size := sizeOf(updates)
-	if err := s.checkRoom(s.reserve.Left(), size); err != nil {
+	if err := s.checkRoom(s.reserve.Left(s.dir.Dir), size); err != nil {
 		return err
 	}
 	return s.confirm(func(f *draft) {

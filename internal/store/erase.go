@@ -101,6 +101,9 @@ const LoanToRule, LoanToOrder = datadir.LoanToRule, datadir.LoanToOrder
 // Lend is [datadir.Reserve.Lend].
 func (s *Store) Lend(loan Loan) { s.reserve.Lend(loan, s.dir.Dir) }
 
+// IsBorrowing is [datadir.Reserve.InUse].
+func (s *Store) IsBorrowing() bool { return s.reserve.InUse() }
+
 func (s *Store) erasing() markers.Ranges { return markers.DecodeRanges(s.value(erasingKey)) }
 
 func (s *Store) noteErasing(more markers.Ranges) error {

@@ -96,10 +96,21 @@ func (rs *Replicas) Receive(out *mesh.Batch, from uint32, b []byte) (err error) 
 		}
 	}
 	empty := m.Kind == replica.Page && len(m.Page.Entries) == 0 // and so adds nothing to the backlog
-	if empty && !g.host.flusher.full.Load() || g.admit(m.Kind, len(b)) {
+	if empty && !g.host.flusher.full.Load() || !g.wastesLoan(&m, len(b)) && g.admit(m.Kind, len(b)) {
 		g.receive(out, &m)
 	}
 	return nil
+}
+
+// wastesLoan reports whether a message is a large page that would use up the room which a full disk was lent for a
+// retirement. A node that filled before the others may lack far more than that room holds.
+func (g *group) wastesLoan(m *replica.Message, size int) bool {
+	const smallPage = 16 << 10
+	if m.Kind != replica.Page || size <= smallPage || !g.host.store.IsBorrowing() || g.replica.CatchingUp() {
+		return false
+	}
+	retired := g.replica.Markers().Retired()
+	return retired.Merge(m.Page.Markers.Retired()) == retired
 }
 
 // ReceiveUnknownStamp takes in another node's notice that it could not read the stamp of a message.

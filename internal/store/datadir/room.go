@@ -48,7 +48,10 @@ const (
 )
 
 // Reserve is the free space that commits leave. The zero value is ReserveBytes.
-type Reserve struct{ running atomic.Pointer[lending] }
+type Reserve struct {
+	running atomic.Pointer[lending]
+	used    atomic.Bool // less than ReserveBytes was free at the last check during a loan
+}
 
 // Lend lets commits use a part of the reserve for a while. A full disk could otherwise store neither a marker nor the
 // votes that come before it, and so could never be emptied.
@@ -72,10 +75,15 @@ type lending struct {
 	left uint64
 }
 
-// Left returns the bytes that commits must leave free just now.
-func (r *Reserve) Left() uint64 {
-	if running := r.running.Load(); running != nil {
-		return running.left
+// Left returns the bytes that a commit must leave free just now.
+func (r *Reserve) Left(dir *Dir) uint64 {
+	running := r.running.Load()
+	if running == nil {
+		return ReserveBytes
 	}
-	return ReserveBytes
+	r.used.Store(dir.CheckRoom(ReserveBytes, 0) != nil)
+	return running.left
 }
+
+// InUse reports whether commits go on only by a loan. It never waits for the disk.
+func (r *Reserve) InUse() bool { return r.running.Load() != nil && r.used.Load() }
