@@ -26,13 +26,20 @@ func (c *cluster) newClient() *client.Client {
 
 // recoverWithLoss recovers a stopped cluster that has lost most of its disks, and starts it.
 func (c *cluster) recoverWithLoss(flags ...string) {
+	c.recoverAll(0, "MAY HAVE LOST DECISIONS", flags...)
+}
+
+// recoverAll runs "verdict recover" on a stopped cluster, and starts that unless the command is to fail.
+func (c *cluster) recoverAll(code int, says string, flags ...string) {
 	out := c.t.TempDir()
 	args := append([]string{"recover", "--cluster", c.File, "--yes", "--out", out}, flags...)
 	for _, n := range c.Nodes {
 		c.check(os.MkdirAll(n.Data, 0o700))
 		args = append(args, n.Name+"="+n.Data)
 	}
-	c.exits(0, "MAY HAVE LOST DECISIONS", args...)
+	if c.exits(code, says, args...); code != 0 {
+		return
+	}
 	c.check(os.Rename(filepath.Join(out, "cluster.yaml"), c.File))
 	c.startAll()
 }
@@ -194,22 +201,61 @@ func TestARecoveredClusterExportsNoSealThatWaitsForAnImport(t *testing.T) {
 	}
 }
 
-func TestARecoveryKeepsASlotRetiredOfWhichOnlyTheReceiptIsLeft(t *testing.T) {
+func TestASecondRecoveryLeavesOutTheSealsThatStillWaitForAnImport(t *testing.T) {
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
+	kept, slot := c.stewardAndSlotApart()
+	c.expect(0, proposal(slot, "capture"), http.StatusCreated, "capture")
+	c.output("seal", "--yes", "pay")
+	export := c.exportToFile()
+	c.loseAllDisksBut(kept)
+	c.recoverWithLoss("--seal-later")
+	for range 2 {
+		c.do("kill", 0, 1, 2, 3)
+		if c.recoverAll(0, "SEALED SLOTS CAN BE WON", "--seal-later"); c.carriesSeal() {
+			t.Error("a restore would seal the slots that have yet to be imported")
+		}
+	}
+	c.do("kill", 0, 1, 2, 3)
+	if c.recoverAll(1, "Add --seal-later again"); t.Failed() {
+		return
+	}
+	c.startAll()
+	c.output("import", export)
+	c.do("kill", 0, 1, 2, 3)
+	if c.recoverAll(0, "lost nothing"); !c.carriesSeal() {
+		t.Error("the imported seal is missing")
+	}
+	c.output("open")
+	c.expect(0, read(slot), http.StatusOK, "capture")
+}
+
+// stewardAndSlotApart returns a node of the control group, and a slot that it does not hold.
+func (c *cluster) stewardAndSlotApart() (node int, slot string) {
 	layout, err := topology.Load(c.File)
 	c.check(err)
-	stewards := layout.Groups[topology.ControlGroup]
-	kept, slot := int(stewards[0].Node)-1, "payment"
-	for slices.Contains(layout.GroupsOf(stewards[0].Node), layout.GroupOf(slot)) {
+	steward := layout.Groups[topology.ControlGroup][0].Node
+	for slot = "payment"; slices.Contains(layout.GroupsOf(steward), layout.GroupOf(slot)); {
 		slot += "x"
 	}
-	c.output("retire", "--yes", "--slot", slot)
+	return int(steward) - 1, slot
+}
+
+// loseAllDisksBut stops a cluster of four.
+func (c *cluster) loseAllDisksBut(kept int) {
 	c.do("kill", kept)
-	c.do("wipe", kept) // once it has caught up, it is sure to have the receipt
+	c.do("wipe", kept) // once it has caught up, it is sure to have every receipt
 	c.startAll()
 	c.do("kill", 0, 1, 2, 3)
 	c.do("wipe", slices.Delete([]int{0, 1, 2, 3}, kept, kept+1)...)
+}
+
+func TestARecoveryKeepsASlotRetiredOfWhichOnlyTheReceiptIsLeft(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
+	kept, slot := c.stewardAndSlotApart()
+	c.output("retire", "--yes", "--slot", slot)
+	c.loseAllDisksBut(kept)
 	c.recoverWithLoss()
 	if _, err := c.newClient().Propose(t.Context(), slot, []byte("rival")); !errors.Is(err, client.ErrRetired) {
 		t.Errorf("a rival gets the error %v", err)

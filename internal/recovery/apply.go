@@ -175,8 +175,7 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID, stand
 // on those promises, it is Sealed, and every replica takes that marker before it votes.
 func (p *Plan) markersOf(layout *topology.Map, group uint32, begins replica.Recovery) *seal.Markers {
 	here := func(spans []stream.Span, stage seal.Stage) *seal.Markers {
-		elsewhere := func(s stream.Span) bool { return s.Kind == seal.KindSlot && layout.GroupOf(s.Prefix) != group }
-		return stream.SetOf(slices.DeleteFunc(slices.Clone(spans), elsewhere), stage)
+		return stream.SetOf(spansOf(layout, group, spans), stage)
 	}
 	switch retired := here(p.Retired, seal.Retired); {
 	case p.Choices.SealLater:

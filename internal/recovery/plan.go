@@ -114,7 +114,12 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	if err != nil {
 		return nil, nil, err
 	}
-	p.Map, p.LacksSeals = string(layout.Marshal()), choices.SealLater && len(report.Groups[replica.Sound]) < len(layout.Groups)
+	unfinished := old.Restore.Recovery != "" && p.hasUnfinishedSeals(layout, surveys)
+	if unfinished && !choices.SealLater && slices.ContainsFunc(surveys, func(s *Survey) bool { return s.SealsDeferred && s.Owner.Cluster == p.From }) {
+		return nil, nil, errAwaitsImport
+	}
+	report.sealsInDoubt = unfinished || len(report.Groups[replica.Sound]) < len(layout.Groups)
+	p.Map, p.LacksSeals = string(layout.Marshal()), choices.SealLater && report.sealsInDoubt
 	p.placeRecords(layout)
 	return p, report, nil
 }

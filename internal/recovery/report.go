@@ -22,10 +22,12 @@ type Report struct {
 	conflicts   Records
 	// standings has the worst of each node's replicas.
 	standings map[string]replica.Standing
+	// sealsInDoubt is set if a group may have lost a seal, now or before an earlier recovery.
+	sealsInDoubt bool
 }
 
 func newReport(p *Plan, old, layout *topology.Map, surveys []*Survey, conflicts Records) (*Report, error) {
-	r := &Report{map[replica.Health][]uint32{}, p, old, layout, surveys, conflicts, map[string]replica.Standing{}}
+	r := &Report{map[replica.Health][]uint32{}, p, old, layout, surveys, conflicts, map[string]replica.Standing{}, false}
 	headers := make([][]replica.Header, len(layout.Groups))
 	for _, s := range surveys {
 		for group, held := range s.Groups {
@@ -129,7 +131,7 @@ func (r *Report) groups() (lines []string) {
 
 func (r *Report) seals() []string {
 	switch found := "The disks show " + count(len(r.plan.Sealed), "seal", "seals") + ". "; {
-	case len(r.plan.Sealed) == 0 || len(r.Groups[replica.Sound]) == len(r.layout.Groups):
+	case len(r.plan.Sealed) == 0 || !r.sealsInDoubt:
 		return nil
 	case r.plan.Choices.SealLater:
 		return []string{found + "In a group that has lost them, SEALED SLOTS CAN BE WON.",

@@ -54,6 +54,8 @@ type Survey struct {
 	Retired []stream.Span `json:"retired,omitempty"`
 	// Sealed has the other spans that any of its groups has sealed, or begun to seal.
 	Sealed []stream.Span `json:"sealed,omitempty"`
+	// SealsDeferred is set if the plan that began the Owner's cluster had [Plan.LacksSeals].
+	SealsDeferred bool `json:"seals_deferred,omitempty"`
 
 	markers    *seal.Markers
 	mapVersion uint32
@@ -74,6 +76,10 @@ type Holdings struct {
 	Marked bool `json:"marked,omitempty"`
 	// Resumed is set if the replica may have voted, or copied a vote, since the directory left the cluster RecoveredFrom.
 	Resumed bool `json:"resumed,omitempty"`
+	// Finished is a big-endian number, whose bit i is set if the replica has finished the seal [Survey.Sealed][i].
+	Finished []byte `json:"finished,omitempty"`
+
+	markers *seal.Markers
 }
 
 // resumedKey, followed by a cluster's id, is where a store lists the groups that were Resumed under an abandoned plan.
@@ -153,6 +159,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	s.LogEnds, s.LogSizes = s.logs.Ends()
 	s.Retired, s.Sealed = spansByStage(s.markers)
+	s.noteFinished()
 	return s, err
 }
 
@@ -192,7 +199,7 @@ func (s *Survey) read(db *store.Store, plans []stopped.Recovery, recovered bool)
 				}
 			}
 		}
-		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Marked: group.Markers() != nil, Resumed: resumed[id]}
+		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Marked: group.Markers() != nil, Resumed: resumed[id], markers: group.Markers()}
 		s.markers = s.markers.Merge(group.Markers())
 		if err := group.Scan("", "", s.note); err != nil {
 			return err
@@ -218,6 +225,8 @@ func (s *Survey) note(entry replica.Entry) bool {
 		}
 	} else if marker, shown := books.MarkerShownBy(entry); shown {
 		s.markers = s.markers.With(marker)
+	} else if books.SaysUnsealed(entry.Slot, s.Owner.Cluster) {
+		s.SealsDeferred = true
 	} else if entry.Record.Conflicted() {
 		s.Conflicts.merge(entry.Slot, entry.Record)
 	}

@@ -34,7 +34,7 @@ type LogEnd struct {
 
 const sealedPart, unsealedPart, logsPart = "sealed", "unsealed", "logs"
 
-func handoverPrefix(cluster topology.ClusterID, part string) string {
+func handoverPrefix[ID topology.ClusterID | string](cluster ID, part string) string {
 	return fmt.Sprintf("%srecovery/%s/%s/", topology.LedgerPrefix, cluster, part)
 }
 
@@ -53,14 +53,20 @@ func (h Handover) Slots(cluster topology.ClusterID) map[string][]byte {
 	return slots
 }
 
-// MarkerShownBy returns the marker of a single slot, if a record is its receipt. Only the slot's own group has that
-// marker, so a recovery may find nothing else of it. A vote will do, since a receipt is proposed only once it is true.
+// SaysUnsealed reports whether a slot is the one that holds [Handover.Unsealed] for a cluster.
+func SaysUnsealed(slot, cluster string) bool {
+	return strings.HasPrefix(slot, topology.LedgerPrefix) && slot == handoverPrefix(cluster, unsealedPart)
+}
+
+// MarkerShownBy returns the marker of a seal or of a single slot, if a record is its receipt. A recovery may find nothing
+// else of it: an earlier one may have left the seal out, and only a slot's own group has its marker.
+// A vote will do, since a receipt is proposed only once it is true.
 func MarkerShownBy(entry replica.Entry) (seal.Marker, bool) {
 	var r Receipt
 	if !strings.HasPrefix(entry.Slot, receiptPrefix) || json.Unmarshal([]byte(entry.Record.Proposal.Value), &r) != nil {
 		return seal.Marker{}, false
 	}
-	return r.marker(), r.Span.Kind == seal.KindSlot
+	return r.marker(), r.Span.Kind == seal.KindSlot || !r.Retire
 }
 
 // InheritedSeals returns [Handover.Sealed].
