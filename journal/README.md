@@ -477,6 +477,8 @@ Found in release 0.2.0:
 - [A deleted identity's certificate came back with its name](bug-deleted-identity-came-back.md)
 - [A read that offered an upgrade got `502` behind HAProxy](bug-upgrade-header-behind-haproxy.md)
 
+[What those fixes cost](cost-of-the-fixes.md) was timed for all together.
+
 ## Words
 
 | word | means |
