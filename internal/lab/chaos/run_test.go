@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/chaos"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/history"
@@ -73,6 +74,10 @@ func TestARunningClusterThatLosesItsDisksIsFoundOut(t *testing.T) {
 	}
 	t.Parallel()
 	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
+	layout, err := topology.Load(cluster.File)
+	if err != nil {
+		t.Fatal(err)
+	}
 	// The run's first words come when the load has ended, before it reads back.
 	forgetAll := sync.OnceFunc(func() {
 		localtest.Apply(t, cluster, "kill", 0, 1, 2)
@@ -80,10 +85,10 @@ func TestARunningClusterThatLosesItsDisksIsFoundOut(t *testing.T) {
 		for _, n := range cluster.Nodes {
 			os.RemoveAll(n.CounterDir)
 		}
-		// Only a bootstrap that lacks its record makes a cluster answer after that.
+		// Only a bootstrap that lacks its record and its mark makes a cluster answer after that.
 		localtest.Apply(t, cluster, "start", 0, 1, 2)
 		elsewhere := filepath.Join(t.TempDir(), "cluster.yaml")
-		if err := errors.Join(os.Link(cluster.File, elsewhere), exec.Command(localtest.Binary(t), "bootstrap", "--cluster", elsewhere).Run()); err != nil {
+		if err := errors.Join(os.WriteFile(elsewhere, layout.Marshal(), 0o600), exec.Command(localtest.Binary(t), "bootstrap", "--cluster", elsewhere).Run()); err != nil {
 			t.Error(err)
 		}
 		localtest.StartAll(t, cluster)
