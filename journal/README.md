@@ -461,6 +461,7 @@ Found in release 0.2.0:
 - [Reads that failed at random condemned sound stores](bug-flaky-reads-condemned-stores.md)
 - [A disk that was replaced under a running node became a copy](bug-a-replaced-disk-was-a-copy.md)
 - [A `chmod` of the logs made every disk a copy](bug-a-chmod-condemned-the-disks.md)
+- [Restored logs passed for a `chmod`](bug-restored-logs-passed-for-a-chmod.md)
 - [A watch and a listing stayed with a node that was cut off](bug-watch-and-list-stay-with-a-cut-off-node.md)
 - [`verdict watch` skipped decisions in sockets, after torn lines, and with an emptied cursor file](bug-watch-output.md)
 - [A `recover apply` that was killed twice forgot that it had begun](bug-killed-apply-lost-its-note.md)

@@ -102,7 +102,6 @@ func (s *Store) beginCheckpoint() {
 	s.fail(s.log.SwitchFile())
 	s.background.Go(func() {
 		defer s.checkpoints.endTurn()
-		s.identity.SyncProgress()
 		if err := s.tables.AwaitMerges(s.running); !errors.Is(err, context.Canceled) {
 			s.fail(err)
 		}

@@ -62,3 +62,6 @@ func (s *Store) Flushes() uint64 {
 	defer s.writing.Unlock()
 	return s.position.Flushes
 }
+
+// AcceptChanges does now what the store does once a second.
+func (s *Store) AcceptChanges() { s.acceptChanges(s.write) }

@@ -2,14 +2,9 @@ package store_test
 
 import (
 	"fmt"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
@@ -27,38 +22,54 @@ func (m *machine) shAndAwaitCommit(script string) {
 }
 
 func TestLogsThatAreTouchedUnderARunningStoreAreNoCopy(t *testing.T) {
-	for name, touch := range map[string]func(*machine){
-		"both, before a commit": func(m *machine) {
-			m.sh("chmod u+w live/data/*/*.log; sleep 0.02")
-			m.decide(10, 11)
-		},
-		"both, after the progress file was renamed": func(m *machine) {
-			m.sh("true")
-			m.OutwaitProgressName()
-			m.sh("chmod u+w live/data/*/*.log")
-		},
-		"one, while it is idle": func(m *machine) { m.shAndAwaitCommit("chmod u+w live/data/*/a.log") },
+	m := newMachine(t, t.TempDir())
+	m.shAndAwaitCommit("chmod u+w live/data/*/a.log")
+	must(t, m.CloseAsIfKilled())
+	m.open().expectEvidence(0, replica.Current)
+}
+
+func TestLogsThatAreTouchedBeforeAKillOrAfterACleanStopAreNoCopy(t *testing.T) {
+	for _, script := range []string{
+		"find live -name '*.log' -exec chmod u+w {} +",
+		"find live -name '*.log' -exec chown $(id -u) {} +",
+		"mkdir links; ln live/data/*/*.log links; rm -r links",
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			m := newMachine(t, t.TempDir())
-			touch(m)
+			m.sh(script)
+			m.AcceptChanges()
 			must(t, m.CloseAsIfKilled())
+			m.open().expectEvidence(0, replica.Current)
+			m.stop()
+			m.sh(script)
 			m.open().expectEvidence(0, replica.Current)
 		})
 	}
 }
 
 func TestARestoredLogShowsThoughALossOfPowerHasTakenTheProgressFileBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // so that the progress file keeps its name
-		m := newMachine(t, t.TempDir())
-		m.backUp()
-		m.decide(10, 11)
-		must(t, m.CloseAsIfKilled())
-		m.sh("env true; cd backup; for f in data/*/SEAL-*.at-*; do dd if=$f of=../live/$f conv=notrunc; done")
-		m.sh("env true; cd backup; for f in data/*/*.log counter/*; do cmp -s $f ../live/$f || cp -a $f ../live/$f; done")
-		m.open().expectEvidence(0, replica.Behind)
-	})
+	const changed = "for f in data/*/*.log counter/*; do cmp -s $f ../live/$f || cp -a $f ../live/$f; done"
+	for name, c := range map[string]struct{ before, restore string }{
+		"one log":              {"true", changed},
+		"both logs":            {"true", "for f in data/*/*.log data/*/MANIFEST counter/*; do cp -p $f ../live/$f; done"},
+		"one log, and a chown": {"true", changed + "; chown $(id -u) ../live/data/*/*.log"},
+		"after a new mode":     {"chmod 0604 live/data/*/*.log", changed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { // so that the progress file keeps its name
+				m := newMachine(t, t.TempDir())
+				m.sh(c.before)
+				m.AcceptChanges()
+				m.backUp()
+				m.decide(10, 11)
+				must(t, m.CloseAsIfKilled())
+				m.sh("env true; cd backup; for f in data/*/SEAL-*.at-*; do dd if=$f of=../live/$f conv=notrunc; done")
+				m.sh("sleep 0.02; cd backup; " + c.restore)
+				m.open().expectEvidence(0, replica.Behind)
+			})
+		})
+	}
 }
 
 func TestADiskThatIsReplacedUnderARunningStoreIsNoCopyAndItsCopyIs(t *testing.T) {
@@ -79,24 +90,5 @@ func TestADiskThatIsReplacedUnderARunningStoreIsNoCopyAndItsCopyIs(t *testing.T)
 			m.sh("umount live; cp second.img third.img; mount -o loop third.img live")
 			m.open().expectEvidence(0, replica.Behind)
 		})
-	}
-}
-
-func TestTheProgressFileIsSyncedWhenTheLogsChangePlaces(t *testing.T) {
-	m := newMachine(t, t.TempDir())
-	var syncs atomic.Int32
-	m.stop()
-	m.wrap = func(vfs.FS) vfs.FS {
-		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if isSync(op) && strings.Contains(op.Path, ".at-") {
-				syncs.Add(1)
-			}
-			return nil
-		}))
-	}
-	m.open().decide(10, 11)
-	before := syncs.Load()
-	if must(t, m.FlushTables()); syncs.Load() == before {
-		t.Error("a loss of power could take it back to before the checkpoint")
 	}
 }

@@ -167,7 +167,7 @@ func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes
 	if sign := was.differs(now); sign != "" {
 		return sign + id.emptied(), nil
 	}
-	if sign, err := id.signInProgress(was, &now, flushes); err != nil {
+	if sign, err := id.signInProgress(was, now, flushes); err != nil {
 		return "", err
 	} else if sign != "" {
 		return sign + id.emptied(), nil

@@ -25,7 +25,7 @@ import (
 // and a backup brings back a name that was gone. That changes only now and then, since a file that vanishes
 // fails every program that is walking the directory.
 //
-// No commit waits for a sync of either change. Each follows a commit that is durable, so a crash can only leave the file behind the store.
+// Neither change is synced. Each follows a commit that is durable, so a crash can only leave the file behind the store.
 
 const (
 	progressInfix    = ".at-" // between the name of the identity file and the number
@@ -67,18 +67,11 @@ func (id *Identity) NoteProgress(flushes uint64, now time.Time) {
 		}
 		p.named = now
 	}
-	_, _ = p.file.WriteAt(encodeProgress(flushes), 0) // last, since a rename leaves the file touched
+	_, _ = p.file.WriteAt(encodeProgress(flushes), 0)
 }
 
-// SyncProgress follows each change from one log to the other: see logsWereRestored. It may run beside NoteProgress.
-func (id *Identity) SyncProgress() {
-	if file := id.progress.file; file != nil {
-		_ = file.SyncData() // it may lag
-	}
-}
-
-// signInProgress says what the progress file shows of a restore, and adds its facts to now. A loss of power may leave it under two names.
-func (id *Identity) signInProgress(was description, now *description, flushes uint64) (string, error) {
+// signInProgress says what the progress file shows of a restore. A loss of power may leave it under two names.
+func (id *Identity) signInProgress(was, now description, flushes uint64) (string, error) {
 	if was.Progress.Inode == 0 {
 		return "", nil
 	}
@@ -98,7 +91,6 @@ func (id *Identity) signInProgress(was description, now *description, flushes ui
 		if err != nil {
 			return "", err
 		}
-		now.Progress = facts
 		content, err := failstop.ReadFile(id.fuse, path)
 		if err != nil {
 			id.fuse.Blow(failstop.Classify(err))

@@ -18,18 +18,10 @@ func (was description) touchedLogs(logs [2]fileFacts) (touched []fileFacts) {
 	return touched
 }
 
-// logsWereRestored tells a restore that skips unchanged files from a chmod of the logs. The restore must put the progress
-// file back too, unless a loss of power has already done so. That takes the file back to the last change of logs at most,
-// so then only one log differs from the backup, and no commit follows its restore.
+// logsWereRestored also holds after a chmod of the logs that changed nothing and was not recorded. The progress file cannot
+// tell the two apart: a loss of power may have taken it back to the backup's, so that a restore leaves it alone.
 func (was description) logsWereRestored(now description) bool {
-	logs := was.touchedLogs(now.Logs)
-	if len(logs) == 0 || now.File.Changed != was.File.Changed { // as after chmod -R
-		return false
-	}
-	if now.Progress.Inode == 0 || now.Progress.touched() {
-		return true
-	}
-	return len(logs) == 1 && logs[0].Changed >= now.Progress.Changed
+	return len(was.touchedLogs(now.Logs)) > 0 && now.File.Changed == was.File.Changed // chmod -R changes that too
 }
 
 // Sighting is what can change about the files of a running store.
@@ -51,6 +43,7 @@ func (id *Identity) Look() (seen Sighting) {
 }
 
 // Accept reports whether the next start could take what was seen for a copy. If so, the next commit records it.
+// So it does a log's new owner or mode, which would otherwise excuse a later restore.
 //
 // A disk that joins a mirror is not recorded until the earlier ones have left. So it stays a copy if it is split off again.
 func (id *Identity) Accept(seen Sighting) bool {
@@ -60,7 +53,7 @@ func (id *Identity) Accept(seen Sighting) bool {
 	}
 	if otherDevices(d.Devices, seen.devices) {
 		d.Devices = seen.devices
-	} else if len(d.touchedLogs(seen.logs)) == 0 {
+	} else if len(d.touchedLogs(seen.logs)) == 0 && d.Logs[0].Access == seen.logs[0].Access && d.Logs[1].Access == seen.logs[1].Access {
 		return false
 	}
 	d.Logs = seen.logs
