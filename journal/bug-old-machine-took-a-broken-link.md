@@ -6,7 +6,8 @@
 
 **Cause.** Each node turned a second process away only while it had a link with the first, and one link is enough for a claim.
 
-**Fix.** A process takes its first link with a neighbour only while no other turns it away, or when it is dialled at its node's address (`peer/arrival.go`).
+**Fix.** While any neighbour turns a process away, it opens no link with another, and takes only those that dial it (`peer/arrival.go`).
+At first that ended with the process's first link, which a test showed to be wrong: old machines link with each other.
 To accept only a process that can be dialled would have kept out every restarted node whose name still resolves to its old address.
 
 **Tests.** `TestAProcessThatOneNeighbourTurnsAwayTakesNoLinkWithAnother`, `TestAProcessThatIsTurnedAwayTakesLinksOnceItIsDialled`.

@@ -1,41 +1,50 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
 )
 
 // A node turns a second process of a neighbour away only while it has a link with the first (linkedToNamesake). One
-// whose link has just broken cannot tell an old machine from a restart, but the others still can. So a process takes
-// its first link with a neighbour only while no other neighbour turns it away, or else when it is dialled, which shows
-// that it is at its node's address.
+// whose link has just broken cannot tell an old machine from a restart, but the others still can. So while any neighbour
+// turns a process away, that process opens no link with another. It still takes those that dial it, as all do if it is at its
+// node's address. No link proves more than that, since old machines may dial each other.
 
-// rebuffLasts is how long the word of a neighbour counts that has turned this process away, and has not answered since.
-const rebuffLasts = time.Minute
+// The word of a neighbour that has fallen silent counts for as long as it had been repeated, within these bounds. So it soon
+// lapses for a node that has restarted, and has only met its own last connection.
+const shortestRebuff, longestRebuff = 2 * time.Second, time.Minute
 
-// arrival is what the neighbours have said to a process that has had no link with any of them.
+// arrival is what the neighbours have said to this process's dials.
 type arrival struct {
 	mu      sync.Mutex
-	ended   bool
+	dialled bool            // by anybody, so that a neighbour may have its link already
 	awaited map[uint32]bool // the neighbours whose first dial has yet to end
 	heard   chan struct{}   // closed and nil once there are none
 	rebuffs map[uint32]rebuff
 }
 
 type rebuff struct {
-	cause error
-	at    time.Time
+	cause       error
+	first, last time.Time
+}
+
+func (r rebuff) counts() bool {
+	return time.Since(r.last) < min(max(r.last.Sub(r.first), shortestRebuff), longestRebuff)
 }
 
 // expect names the neighbours that are about to be dialled. Only the first call that names any has an effect.
 func (a *arrival) expect(neighbours []uint32) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.ended || a.awaited != nil || len(neighbours) == 0 {
+	if a.awaited != nil || len(neighbours) == 0 {
 		return
 	}
-	a.awaited, a.heard, a.rebuffs = map[uint32]bool{}, make(chan struct{}), map[uint32]rebuff{}
+	a.awaited, a.rebuffs = map[uint32]bool{}, map[uint32]rebuff{}
+	if !a.dialled {
+		a.heard = make(chan struct{})
+	}
 	for _, node := range neighbours {
 		a.awaited[node] = true
 	}
@@ -45,11 +54,8 @@ func (a *arrival) expect(neighbours []uint32) {
 func (a *arrival) hear(node uint32, err error) <-chan struct{} {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.ended {
-		return nil
-	}
 	if _, taken := errors.AsType[linkTaken](err); taken {
-		a.rebuffs[node] = rebuff{err, time.Now()}
+		a.rebuffs[node] = rebuff{err, cmp.Or(a.rebuffs[node].first, time.Now()), time.Now()}
 	} else if err == nil {
 		delete(a.rebuffs, node)
 	}
@@ -72,31 +78,28 @@ func (a *arrival) judge(node uint32, err error) error {
 		case <-time.After(Beat):
 		}
 	}
-	if err := a.objection(); err != nil {
-		return err
-	}
-	a.end()
-	return nil
+	return a.objection()
 }
 
-// objection returns the latest rebuff, if that still counts.
+// objection ends the wait for first answers, and returns any rebuff that still counts.
 func (a *arrival) objection() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	latest := rebuff{at: time.Now().Add(-rebuffLasts)}
+	a.awaitNobody()
 	for _, r := range a.rebuffs {
-		if r.at.After(latest.at) {
-			latest = r
+		if r.counts() {
+			return r.cause
 		}
 	}
-	return latest.cause
+	return nil
 }
 
-// end lets the process take every link from now on.
-func (a *arrival) end() {
+// dialledBy notes that a node has dialled this process, and so turns it away no more.
+func (a *arrival) dialledBy(node uint32) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.ended, a.rebuffs = true, nil
+	a.dialled = true
+	delete(a.rebuffs, node)
 	a.awaitNobody()
 }
 

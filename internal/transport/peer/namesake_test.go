@@ -54,10 +54,14 @@ func TestAProcessThatOneNeighbourTurnsAwayTakesNoLinkWithAnother(t *testing.T) {
 	three.Keep([]uint32{1})
 	second := start(t, b, 1)
 	b.Store(uint32(1), one.address)
-	second.Keep([]uint32{2})
+	ofOldMachines := new(book)
+	ofOldMachines.Store(uint32(1), second.address)
+	start(t, ofOldMachines, 4).Keep([]uint32{1})
+	second.sees(t, 4, true)
+	second.Keep([]uint32{2, 4})
 	second.sees(t, 2, false)
 
-	second.Keep([]uint32{2, 3})
+	second.Keep([]uint32{2, 3, 4})
 	eventually(t, "the dial of node 3 has ended", func() bool { return second.Down(3) || second.Connected(3) })
 	if second.Connected(3) || three.Connected(1) {
 		t.Fatal("the second process has a link with node 3, while node 2 is connected to the first")
@@ -72,12 +76,27 @@ func TestAProcessThatIsTurnedAwayTakesLinksOnceItIsDialled(t *testing.T) {
 	t.Parallel()
 	b := new(book)
 	neighbours(t, b)
+	three, second := start(t, b, 3), start(t, b, 1)
+	second.Keep([]uint32{2})
+	second.sees(t, 2, false)
+	second.Keep([]uint32{2, 3})
+	second.sees(t, 3, false)
+
+	three.Keep([]uint32{1})
+	second.sees(t, 3, true)
+	second.tell(3, peer.Bulk, "on a lane that it dials itself")
+	three.expect(t, message{1, peer.Bulk, "on a lane that it dials itself"})
+}
+
+func TestANeighbourThatTurnsAProcessAwayAndDiesDoesNotKeepItOut(t *testing.T) {
+	t.Parallel()
+	b := new(book)
+	_, two := neighbours(t, b)
 	start(t, b, 3)
 	second := start(t, b, 1)
 	second.Keep([]uint32{2})
 	second.sees(t, 2, false)
+	two.Close()
 	second.Keep([]uint32{2, 3})
-
-	start(t, b, 4).Keep([]uint32{1})
 	second.sees(t, 3, true)
 }

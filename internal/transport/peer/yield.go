@@ -60,7 +60,7 @@ func (l *link) dialUnlessYielded() (*conn, error) {
 		return nil, errYielded
 	}
 	c, err := l.network.dial(l.remote, l.lane)
-	if !l.remote.links[Urgent].steady.Load() {
+	if !l.remote.links[Urgent].steady.Load() || l.lane == Bulk && l.remote.state() == up {
 		return c, err
 	}
 	if err = l.network.arrival.judge(l.remote.id, err); err != nil && c != nil {
