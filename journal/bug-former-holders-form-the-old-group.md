@@ -10,7 +10,8 @@ a and b voted, and a rival won 20 of 20 decided slots. One move is enough if it 
 **Why no protocol mends the first case.** Take a cluster in which no seat ever moved: c and d restart, a and b reboot, and e gets a new disk. The five hold the same bytes, and get the same messages. That cluster must go on.
 To wait for every spare would not help, since the new holders may have joined after the snapshots. Nor would refusing beside an empty disk: with e put back too, it looks like any loss of power.
 
-**The second case can be mended.** A move would finish only once a majority of the other seats has the claim. Then it would not end while two of them are down, which the checker's progress and
-[the manual](../docs/members.md) now require. That has not been tried.
+**What was tried for the second case.** A new holder reported that it votes only once pages from a majority of the other seats had shown its claim. Then no move ends while one node of three is down, or two of five.
+`verdict check --replicas 3 --proposers 1 --crashes 0 --move --steps --prompt --no-joins --progress` shows that in eight steps, and three tests of package `node` fail, so it was not kept. Nor would it change what a and b see: it only keeps
+the former holder a member, so that its empty disk is a third loss. Left to try: finish as now, but have the command hold back the word that the old node holds nothing.
 
 **Tests.** `TestKnownIssueFormerHoldersFormTheOldGroupAgain`, `TestKnownIssueAnEmptiedFormerHolderUndoesAFinishedMove`.

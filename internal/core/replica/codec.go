@@ -238,6 +238,7 @@ func (c *copyBody) fields(f *wire.Fields) {
 		wire.Uint(f, 17, &p.Floor)
 		wire.Bool(f, 19, &p.Unwitnessed)
 		wire.Uint(f, 21, &p.Unclaimed)
+		wire.Bool(f, 22, &p.WantsClaims)
 		wire.Compact(f, wire.Required+1, &p.Markers, appendMarkers, seal.ReadMarkers)
 	}
 }

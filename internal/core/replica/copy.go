@@ -47,6 +47,7 @@ func (r *Replica) servePull(m *Message) {
 	page.Page.Unpermitted = r.lacksPermit()
 	page.Page.Unclaimed = r.unclaimedBoot()
 	page.Page.Unwitnessed = r.header.Unwitnessed
+	page.Page.WantsClaims = r.wantsClaims()
 	page.Page.Floor = r.header.Floor
 	page.Page.Markers, page.Pull.Markers = r.markers.Beyond(m.Pull.Markers), ""
 	if m.Pull.Blank && m.Pull.Probe && !changes.End {

@@ -114,6 +114,8 @@ type PullReply struct {
 	Unwitnessed bool
 	// Unclaimed is the source's boot id, if its disk may have forgotten and the epoch does not show that.
 	Unclaimed uint64
+	// WantsClaims is set if a claim that is withheld would hold up the source: see reticence.go.
+	WantsClaims bool
 	// Markers has those of the source that the receiver may lack.
 	Markers *seal.Markers
 	// retired stands for what the source had retired when it made the page. It is not sent: see CompletePage.

@@ -9,7 +9,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // So a disk that counts for nothing claims as ever, but withholds the claim until the other seats' pages show enough whole
 // disks for a catch-up. Until then its messages name nobody in its own seat. That fences nothing, and equals no incarnation,
 // so its pages count nowhere. Nor do the answers to its pulls, since they lack the claim. Both still carry records, and
-// say what state a disk is in.
+// say what state a disk is in. Another replica may see more disks than this one does, so its pages can ask for the claim.
 //
 // No answer rests on when a claim is shown: whatever counts has been exchanged in one epoch, which holds the claim.
 
@@ -21,11 +21,11 @@ func (m *Message) Withheld() bool { return m.Epoch[m.Seat] == nobody }
 
 // prospects describes the other seats by their latest pages, whatever epoch those bore.
 type prospects struct {
-	used, whole, current, unwitnessed paxos.Seats
+	used, whole, current, unwitnessed, wanting paxos.Seats
 }
 
 func (p *prospects) forget(seats paxos.Seats) {
-	*p = prospects{p.used &^ seats, p.whole &^ seats, p.current &^ seats, p.unwitnessed &^ seats}
+	*p = prospects{p.used &^ seats, p.whole &^ seats, p.current &^ seats, p.unwitnessed &^ seats, p.wanting &^ seats}
 }
 
 // hearProspect takes note of a page.
@@ -40,11 +40,12 @@ func (r *Replica) hearProspect(m *Message) {
 			*seats = seats.With(m.Seat)
 		}
 	}
-	if r.countsForNothing() || !r.header.Joined {
+	if !r.Voting() {
 		note(&p.used, m.Page.Joined || m.Page.Standing == Behind)
 		note(&p.whole, standing != Behind)
 		note(&p.current, standing == Current)
 		note(&p.unwitnessed, m.Page.Unwitnessed)
+		note(&p.wanting, m.Page.WantsClaims)
 	}
 }
 
@@ -66,7 +67,7 @@ func (r *Replica) countsForNothing() bool {
 
 // withholds reports whether the replica keeps its claim to itself.
 func (r *Replica) withholds() bool {
-	if !r.reticent || !r.countsForNothing() || !r.holdsSeat() || r.Permitted() {
+	if !r.reticent || !r.countsForNothing() || !r.holdsSeat() || r.Permitted() || r.prospects.wanting != 0 {
 		return false
 	}
 	p, majority := &r.prospects, paxos.Majority(r.size())
@@ -74,6 +75,11 @@ func (r *Replica) withholds() bool {
 		return p.whole.Len() < majority // a vouch for a parked disk may wait for this seat: see parking.go
 	}
 	return p.current.Len() < majority && p.whole.Len() <= majority
+}
+
+// wantsClaims reports whether a replica in doubt sees enough whole disks to end its catch-up, which then waits for every claim.
+func (r *Replica) wantsClaims() bool {
+	return !r.Voting() && r.holdsSeat() && !r.countsForNothing() && r.prospects.whole.Len() >= paxos.Majority(r.size())
 }
 
 // emit hands a message for another replica to the caller.
