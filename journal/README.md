@@ -374,6 +374,7 @@ Found in release 0.2.0:
 
 - [A count that was wrong or stale permitted a deletion](bug-a-count-permitted-a-deletion.md)
 - [A retention rule took a month and an id for a date](bug-a-month-and-an-id-passed-for-a-date.md)
+- [With 10,000 groups, each checkpoint made a node close its clients' connections](bug-checkpoint-of-many-groups-cut-clients.md)
 - [A listing named a watermark that hid nothing, and a rule blamed a sound majority](bug-two-misleading-words-on-dates.md)
 - [A full node that was away during a retirement never erased it](bug-full-node-missed-a-retirement.md)
 - [Two hundred retention rules stalled a healthy cluster](bug-many-rules-stalled-the-cluster.md)

@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/recent"
 	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/sums"
 )
 
 // A checkpoint moves all that is only in the log to the tables, so that the log can be overwritten:
@@ -170,7 +171,7 @@ type frozenGroup struct {
 	group *Group
 	groupState
 	writes *recent.Table // which no longer change once sums is set
-	sums   []byte        // guarded by group.mu: see settleOlder
+	sums   *sums.Past    // guarded by group.mu: see settleOlder
 }
 
 func (s *Store) freeze() *checkpoint {
@@ -218,7 +219,6 @@ func (c *checkpoint) write(pause func()) error {
 		f.group.mu.Lock()
 		f.group.frozen = nil
 		f.group.mu.Unlock()
-		spareSums.Put(f.sums)
 	}
 	s.takeInventory()
 	return nil

@@ -132,6 +132,9 @@ func (c *cut) apply(w *watch) error {
 	for _, e := range w.takeEdits(g.head.Seq) {
 		c.takeIn(e)
 	}
+	if g.frozen != nil && (c.anew || c.count > 0) {
+		g.frozen.sums.Detach()
+	}
 	if c.anew {
 		c.sums.Undecided, c.parts = g.sums.Undecided, []watchedCut{{}}
 		g.count, g.sums = c.count, c.sums

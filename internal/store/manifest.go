@@ -7,11 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/datadir"
@@ -49,16 +46,9 @@ func (s *Store) commitTables(manifest []byte) error {
 	return s.write(func(f *draft) { f.Tables(s.nextEdition(manifest)) })
 }
 
-// These keep buffers from one checkpoint to the next. With 200 groups the sums and the manifest take 3 MB each, which
-// would be a quarter of all the node's garbage.
-var spareManifests, spareSums background.Buffers
-
-func (c *checkpoint) encode(tables frame.TableList, changes []*changelog.File) []byte {
-	size := len(tables.Manifest) + len(c.store.marked.encoded)
-	for _, g := range c.groups {
-		size += len(g.sums) + 512
-	}
-	b := codec.AppendBytes(c.position.Append(spareManifests.Get(size)), c.store.marked.encoded)
+// encodeHead returns the manifest up to its first group.
+func (c *checkpoint) encodeHead(tables frame.TableList, changes []*changelog.File) []byte {
+	b := codec.AppendBytes(c.position.Append(nil), c.store.marked.encoded)
 	b = wire.AppendUint(tables.Append(b), uint64(len(changes)))
 	for _, file := range changes {
 		b = file.Append(b)
@@ -67,14 +57,17 @@ func (c *checkpoint) encode(tables frame.TableList, changes []*changelog.File) [
 	for _, key := range slices.Sorted(maps.Keys(c.values)) {
 		b = codec.AppendBytes(wire.AppendString(b, key), c.values[key])
 	}
-	b = wire.AppendUint(b, uint64(len(c.groups)))
-	for _, g := range c.groups {
-		for _, n := range [...]uint64{uint64(g.group.id), g.flush, g.shipped, g.floor, g.count, g.saved.flush} {
-			b = wire.AppendUint(b, n)
-		}
-		b = append(codec.AppendBytes(g.conflicts.Append(g.head.Append(b)), g.saved.Append(nil)), g.sums...)
+	return wire.AppendUint(b, uint64(len(c.groups)))
+}
+
+func (c *checkpoint) appendGroup(b []byte, i int) []byte {
+	g := c.groups[i]
+	for _, n := range [...]uint64{uint64(g.group.id), g.flush, g.shipped, g.floor, g.count, g.saved.flush} {
+		b = wire.AppendUint(b, n)
 	}
-	return wire.AppendWord(b, xxhash.Sum64(b))
+	g.group.mu.Lock()
+	defer g.group.mu.Unlock()
+	return g.sums.Append(codec.AppendBytes(g.conflicts.Append(g.head.Append(b)), g.saved.Append(nil)))
 }
 
 // saveManifest also makes the name of the new file of changes durable.
@@ -82,10 +75,9 @@ func (c *checkpoint) saveManifest(tables frame.TableList, changes []*changelog.F
 	if err := c.encodeMarkers(); err != nil {
 		return err
 	}
-	s, b := c.store, c.encode(tables, changes)
-	defer spareManifests.Put(b)
-	s.planCheckpoint(len(b))
-	return s.fuse.ReplaceFile(s.path, datadir.ManifestName, bytes.NewReader(b))
+	s, manifest := c.store, datadir.NewManifest(c.encodeHead(tables, changes), len(c.groups), c.appendGroup)
+	defer func() { s.planCheckpoint(manifest.Size) }()
+	return s.fuse.ReplaceFile(s.path, datadir.ManifestName, manifest)
 }
 
 // storedMarkers is the markers of the last manifest. It is guarded by the turn of checkpoints.

@@ -4,22 +4,30 @@ import (
 	"context"
 	"sync"
 
+	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/sums"
 )
 
 // settle brings the sums up to the head, and returns them. The caller holds g.mu.
 func (g *Group) settle() *sums.Sums {
 	g.settleOlder()
-	g.young.SumAll(&g.sums, g.tellWatches)
+	g.young.SumAll(&g.sums, g.summed)
 	return &g.sums
 }
 
-// settleOlder brings the sums to the point at which a checkpoint began, and encodes them for it. It must come before
+// settleOlder brings the sums to the point at which a checkpoint began, and remembers them for it. It must come before
 // the sums take in anything later.
 func (g *Group) settleOlder() {
 	if g.frozen != nil && g.frozen.sums == nil {
 		g.older.SumAll(&g.sums, g.tellWatches)
-		g.frozen.sums = g.sums.Append(spareSums.Get(0))
+		g.frozen.sums = g.sums.Remember()
+	}
+}
+
+// summed follows each young record that the sums take in.
+func (g *Group) summed(slot string, was, now iblt.Digest) {
+	if g.tellWatches(slot, was, now); g.frozen != nil {
+		g.frozen.sums.Edited(was, now)
 	}
 }
 
@@ -30,7 +38,7 @@ func (g *Group) sumSome() bool {
 	t := g.young
 	if g.queued = t.HasStepToSum(); g.queued {
 		g.settleOlder()
-		t.SumDecisions(&g.sums, g.tellWatches)
+		t.SumDecisions(&g.sums, g.summed)
 	}
 	return g.queued
 }

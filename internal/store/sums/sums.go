@@ -70,9 +70,7 @@ func (s *Sums) Replace(was, now iblt.Digest) { s.edit(was, now, nil, 0) }
 
 func (s *Sums) edit(was, now iblt.Digest, sec *second, t codec.Traits) {
 	if was != (iblt.Digest{}) {
-		s.Digest = s.Digest.Minus(was)
-		s.sketch.Remove(was)
-		s.takeOut(was).Remove(was)
+		s.remove(was)
 	}
 	s.Digest = s.Digest.Plus(now)
 	s.putIn(now, sec, t)
@@ -83,6 +81,12 @@ func (s *Sums) edit(was, now iblt.Digest, sec *second, t codec.Traits) {
 	} else {
 		s.few = nil
 	}
+}
+
+func (s *Sums) remove(was iblt.Digest) {
+	s.Digest = s.Digest.Minus(was)
+	s.sketch.Remove(was)
+	s.takeOut(was).Remove(was)
 }
 
 // Plus takes in the sums of records of other slots.

@@ -1,0 +1,43 @@
+package datadir
+
+import (
+	"bytes"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// Manifest encodes a manifest as it is read, and ends it with its checksum. That of 10,000 groups takes 140 MB.
+type Manifest struct {
+	Size int // of what has been encoded
+
+	unread       bytes.Buffer
+	checksum     *xxhash.Digest
+	next, groups int
+	appendGroup  func(b []byte, i int) []byte
+}
+
+// NewManifest returns the manifest in which some groups follow a head.
+func NewManifest(head []byte, groups int, appendGroup func(b []byte, i int) []byte) *Manifest {
+	m := &Manifest{checksum: xxhash.New(), groups: groups, appendGroup: appendGroup}
+	m.add(head)
+	return m
+}
+
+func (m *Manifest) add(piece []byte) {
+	_, _ = m.checksum.Write(piece) // which never fails
+	m.unread.Write(piece)
+	m.Size += len(piece)
+}
+
+func (m *Manifest) Read(p []byte) (int, error) {
+	for ; m.unread.Len() < len(p) && m.next <= m.groups; m.next++ {
+		if m.next < m.groups {
+			m.add(m.appendGroup(m.unread.AvailableBuffer(), m.next))
+		} else {
+			m.add(wire.AppendWord(nil, m.checksum.Sum64()))
+		}
+	}
+	return m.unread.Read(p)
+}
