@@ -456,6 +456,7 @@ Found in release 0.2.0:
 - [The store trusted paths](bug-the-store-trusted-paths.md)
 - [An emptied manifest or identity file went unnoticed](bug-emptied-files-went-unnoticed.md)
 - [The scrub read the kernel's cache](bug-the-scrub-read-the-cache.md)
+- [The scrub lost a store that it could have mended](bug-the-scrub-lost-a-mendable-store.md)
 - [A half-done merge ate the reserve](bug-a-merge-ate-the-reserve.md)
 - [An audit log in the data directory kept a new disk out](bug-the-audit-log-kept-a-new-disk-out.md)
 - [A file system without a size counted as full](bug-no-size-counted-as-full.md)

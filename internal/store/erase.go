@@ -181,7 +181,7 @@ func (s *Store) erase() error {
 		g.mu.Unlock()
 	}
 	var wiped [len(wal.Names)]bool
-	if err := s.wipeOneLog(&wiped, e.Pause); err != nil {
+	if err := s.wipeOneLog(&wiped, wal.Idle.Wipe, e.Pause); err != nil {
 		return err
 	}
 	if err := s.tables.Erase(s.running, e); err != nil {
@@ -192,7 +192,7 @@ func (s *Store) erase() error {
 	}
 	err := s.changes.Erase(s.erasureOfChanges(e))
 	for err == nil && slices.Contains(wiped[:], false) {
-		err = s.wipeOneLog(&wiped, e.Pause)
+		err = s.wipeOneLog(&wiped, wal.Idle.Wipe, e.Pause)
 	}
 	if err != nil {
 		return err
@@ -254,7 +254,7 @@ func (s *Store) cutGroups() error {
 }
 
 // wipeOneLog makes a checkpoint at the usual pace, and wipes the log that is free afterwards, unless it has been.
-func (s *Store) wipeOneLog(wiped *[len(wal.Names)]bool, pause func()) error {
+func (s *Store) wipeOneLog(wiped *[len(wal.Names)]bool, wipe func(wal.Idle, func()) error, pause func()) error {
 	if err := s.inTurn(func() error { return nil }); err != nil {
 		return err
 	}
@@ -271,7 +271,7 @@ func (s *Store) wipeOneLog(wiped *[len(wal.Names)]bool, pause func()) error {
 			return nil
 		}
 		wiped[idle.Index] = true
-		if err := idle.Wipe(pause); err != nil || idle.Bytes < max(s.tables.Stats().Bytes/2, 4*wal.QuickStep) {
+		if err := wipe(idle, pause); err != nil || idle.Bytes < max(s.tables.Stats().Bytes/2, 4*wal.QuickStep) {
 			return err
 		}
 		return idle.Shrink(wal.QuickStep, s.fuse.Err) // or the logs would take more room than the records

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/background"
@@ -13,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 const (
@@ -96,8 +100,8 @@ func (sc *scrubber) checkNewestOnce(pace int) error {
 	return nil
 }
 
-// checkLogsAndManifest finds rot that only the next start would meet. Memory has all that those files hold, so a
-// checkpoint mends most of it. A busy store makes one before long anyway.
+// checkLogsAndManifest finds rot that only the next start would meet. Memory has all that those files hold, so it writes
+// them anew, and reads past the fuse, which a bad sector would blow. A busy store writes them before long anyway.
 func (sc *scrubber) checkLogsAndManifest(pace int) error {
 	s, p := sc.store, sc.store.newPacer(sc.ctx)
 	if s.place.dir == nil {
@@ -107,8 +111,8 @@ func (sc *scrubber) checkLogsAndManifest(pace int) error {
 	if info, err := s.dir.FS.Stat(manifest); pace > 0 && err == nil && time.Since(info.ModTime()).Abs() < placeInterval {
 		return nil
 	}
-	check := func(logs func(func(int)) error, pace func(int)) error {
-		return cmp.Or(logs(pace), datadir.CheckManifest(s.fuse, manifest, pace))
+	check := func(logs func(vfs.FS, func(int)) error, pace func(int)) error {
+		return cmp.Or(logs(s.dir.FS, pace), datadir.CheckManifest(s.dir.FS, manifest, pace))
 	}
 	s.writing.Lock()
 	logs, sound := s.log.Checker(), false
@@ -120,14 +124,19 @@ func (sc *scrubber) checkLogsAndManifest(pace int) error {
 	if err := s.use(func() error { s.checkPlace(); return nil }); err != nil {
 		return err
 	}
-	s.dir.Log.Warn("a log or the manifest does not read back as it was written; making a checkpoint in its place", "dir", s.dir.Path)
-	if s.checkRoom(datadir.OpenReserveBytes, 0) != nil || s.Checkpoint() != nil {
-		return sc.stopped() // a full disk is left to the next pass
+	s.dir.Log.Warn("a log or the manifest does not read back as it was written; writing them anew", "dir", s.dir.Path)
+	for wiped := [len(wal.Names)]bool{}; slices.Contains(wiped[:], false); {
+		if s.wipeOneLog(&wiped, wal.Idle.Rewrite, func() {}) != nil {
+			return sc.stopped() // a full disk is left to the next pass
+		}
 	}
 	return s.inTurn(func() error {
 		s.writing.Lock()
 		defer s.writing.Unlock()
-		return check(s.log.Checker(), func(int) {})
+		if err := check(s.log.Checker(), func(int) {}); errors.Is(err, ErrDamaged) {
+			return err
+		}
+		return nil // reads that still fail are left to the next pass
 	})
 }
 

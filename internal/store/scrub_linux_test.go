@@ -3,10 +3,16 @@ package store_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -69,5 +75,91 @@ func TestTheScrubReadsLargeFilesOfARealDisk(t *testing.T) {
 	m.decide(10, 10000)
 	if must(t, m.Scrub(t.Context(), 0)); m.Runs() != 1 {
 		t.Error("sound files were mended")
+	}
+}
+
+// weakDisk is the real file system, on which one byte of one file cannot be read until it is written.
+type weakDisk struct {
+	vfs.FS
+	file atomic.Pointer[os.FileInfo]
+	at   int64
+}
+
+type weakFile struct {
+	vfs.File
+	disk *weakDisk
+	info os.FileInfo
+}
+
+func (d *weakDisk) Unwrap() vfs.FS { return d.FS }
+
+func (d *weakDisk) wrap(name string, file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	info, _ := os.Stat(name)
+	return weakFile{file, d, info}, nil
+}
+
+func (d *weakDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, opts...)
+	return d.wrap(name, file, err)
+}
+
+func (d *weakDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, opts...)
+	return d.wrap(name, file, err)
+}
+
+func (f weakFile) meets(b []byte, offset int64) bool {
+	bad := f.disk.file.Load()
+	return bad != nil && os.SameFile(*bad, f.info) && offset <= f.disk.at && f.disk.at < offset+int64(len(b))
+}
+
+func (f weakFile) Fd() uintptr { return vfs.InvalidFd } // so that no read goes past ReadAt
+
+func (f weakFile) ReadAt(b []byte, offset int64) (int, error) {
+	if f.meets(b, offset) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func (f weakFile) WriteAt(b []byte, offset int64) (int, error) {
+	if f.meets(b, offset) {
+		f.disk.file.Store(nil)
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func TestTheScrubMendsABadSectorInALogOrTheManifest(t *testing.T) {
+	for _, file := range []string{"MANIFEST", "a.log", "b.log"} {
+		for _, atEnd := range []bool{false, true} {
+			if file == "b.log" && !atEnd {
+				continue // of the idle log, only the end marker is checked
+			}
+			t.Run(fmt.Sprint(file, ", at its end: ", atEnd), func(t *testing.T) {
+				t.Parallel()
+				m, disk := newMachine(t, t.TempDir()), &weakDisk{FS: vfs.Default}
+				m.stop()
+				m.wrap = func(vfs.FS) vfs.FS { return disk }
+				m.open().decide(10, 11)
+				was, err := os.Stat(m.file(file))
+				if must(t, err); atEnd {
+					disk.at = was.Size() - 1
+				}
+				disk.file.Store(&was)
+				runs := m.Runs()
+				must(t, m.Scrub(t.Context(), 0))
+				if m.Runs() == runs || file != "MANIFEST" && disk.file.Load() != nil {
+					t.Error("the bad sector is still in use")
+				}
+				disk.file.Store(nil) // a new manifest may have the old one's inode
+				m.decide(11, 12)
+				must(t, m.CloseAsIfKilled())
+				m.open().expectEvidence(0, replica.Current)
+				m.expectDecided(0, 12)
+			})
+		}
 	}
 }

@@ -25,7 +25,6 @@ func setDirect(file vfs.File, direct bool) bool {
 }
 
 // readOnce returns how many bytes one call has read, or less than none.
-func readOnce(file vfs.File, b []byte, offset int64) int {
-	n, _ := unix.Pread(int(file.Fd()), b, offset) // the caller repeats a failed read in the usual way
-	return n
+func readOnce(file vfs.File, b []byte, offset int64) (int, error) {
+	return unix.Pread(int(file.Fd()), b, offset)
 }

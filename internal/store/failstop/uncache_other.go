@@ -8,4 +8,4 @@ func DropCached(vfs.File) {}
 
 func setDirect(vfs.File, bool) bool { return false }
 
-func readOnce(vfs.File, []byte, int64) int { return -1 }
+func readOnce(vfs.File, []byte, int64) (int, error) { return -1, nil }

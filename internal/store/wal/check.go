@@ -3,18 +3,21 @@ package wal
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 // Checker returns a function that checks, on the device, the commits that the current file has now, and both end markers.
 // It may run beside the log's other calls, but can then fail for no fault.
-func (l *Log) Checker() func(pace func(bytes int)) error {
-	disk, dir, lineage, sizes := l.fs, l.dir, l.lineage, l.size
+func (l *Log) Checker() func(disk vfs.FS, pace func(bytes int)) error {
+	dir, lineage, sizes := l.dir, l.lineage, l.size
 	var written [len(Names)]int64
 	written[l.current] = l.written
-	return func(pace func(int)) (err error) {
+	return func(disk vfs.FS, pace func(int)) (err error) {
 		for i, name := range Names {
 			err = cmp.Or(err, failstop.CheckUncached(disk, disk.PathJoin(dir, name), pace, func(file *io.SectionReader) bool {
 				return holdsEntries(file, 0, written[i], lineage) && holdsEntries(file, sizes[i]-markerBytes, markerBytes, lineage)
@@ -22,6 +25,19 @@ func (l *Log) Checker() func(pace func(bytes int)) error {
 		}
 		return err
 	}
+}
+
+// Rewrite is Wipe, and writes the end marker too. That has a disk replace every bad sector of the file.
+func (l Idle) Rewrite(pause func()) error {
+	if err := l.Wipe(pause); err != nil {
+		return err
+	}
+	file, err := l.fs.OpenReadWrite(l.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(EndMarker(l.lineage).Append(nil), l.Bytes)
+	return errors.Join(cmp.Or(err, file.SyncData()), file.Close())
 }
 
 // holdsEntries reports whether a part of a file is a row of whole entries of a lineage.
