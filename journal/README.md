@@ -455,6 +455,7 @@ Found in release 0.2.0:
 - [A salvage loses a decision whose vote is damaged](bug-salvage-of-a-damaged-vote.md)
 - [The store trusted paths](bug-the-store-trusted-paths.md)
 - [An emptied manifest or identity file went unnoticed](bug-emptied-files-went-unnoticed.md)
+- [A commit hid that the progress file had been emptied](bug-a-commit-hid-an-emptied-file.md)
 - [The scrub read the kernel's cache](bug-the-scrub-read-the-cache.md)
 - [The scrub lost a store that it could have mended](bug-the-scrub-lost-a-mendable-store.md)
 - [A half-done merge ate the reserve](bug-a-merge-ate-the-reserve.md)

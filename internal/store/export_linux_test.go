@@ -65,3 +65,11 @@ func (s *Store) Flushes() uint64 {
 
 // AcceptChanges does now what the store does once a second.
 func (s *Store) AcceptChanges() { s.acceptChanges(s.write) }
+
+// BeforeProgressIsNoted calls f as if in the midst of a commit.
+func (s *Store) BeforeProgressIsNoted(f func()) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	f()
+	s.identity.NoteProgress(s.position.Flushes, time.Now())
+}

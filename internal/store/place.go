@@ -152,6 +152,7 @@ func (s *Store) checkPlace() {
 		s.checkLog(index)
 	}
 	missing := s.missing(append(s.identity.Files(), p.dir.PathJoin(s.path, datadir.ManifestName)))
+	missing = append(missing, s.identity.Refilled()...)
 	s.writing.Unlock()
 	s.displaceIfAny(append(missing, s.missingTables()...))
 }

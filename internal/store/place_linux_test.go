@@ -149,3 +149,19 @@ func TestAStartNamesAnEmptiedFileAndDeletesNoTable(t *testing.T) {
 		})
 	}
 }
+
+func TestARunningStoreNoticesAnEmptiedFileThatIsEmptyNoLonger(t *testing.T) {
+	for _, script := range []string{"truncate -s 0 live/data/store-*/SEAL-*.at-*", "env echo | tee live/data/store-*/SEAL-*"} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			if !store.TruncatingFreesReserve(t.TempDir()) {
+				t.Skip("this file system reserves no space")
+			}
+			m := busyMachine(t)
+			m.BeforeProgressIsNoted(func() { m.sh(script) })
+			m.awaitFailure(store.ErrDisplaced)
+			m.stop()
+			m.expectWholeAfterARestart()
+		})
+	}
+}

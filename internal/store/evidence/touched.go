@@ -59,3 +59,21 @@ func (id *Identity) Accept(seen Sighting) bool {
 	d.Logs = seen.logs
 	return id.setRecord(d) == nil
 }
+
+// Refilled returns those of Files that were emptied and are empty no longer, as the progress file is after the next commit.
+// The space that was reserved for them is gone, which the next start would take for a restore.
+func (id *Identity) Refilled() (paths []string) {
+	then := [...]fileFacts{id.recorded.File, id.recorded.Progress}
+	for i, path := range id.Files() {
+		info, err := id.fs.Stat(path)
+		if err != nil {
+			continue // that shows nothing
+		}
+		if now := factsOf(path, info); then[i].Reserved && !now.Reserved && now.Modified != 0 && now.Modified != then[i].Modified {
+			paths = append(paths, path)
+		} else if !now.Reserved {
+			break // a file system that drops reserves drops both
+		}
+	}
+	return paths
+}
