@@ -9,6 +9,9 @@
 **Fix.** A start again doubts every touched log that the running store has not recorded. A running store now records a log's new owner or mode too, since one that was not recorded excused every later restore.
 Only a sync of the progress file in each commit could tell the two apart, at twice the flushes. Its sync at each checkpoint served only the faulty rule, and is gone.
 
+**What remains.** As in release 0.2.0, that restore passes if it does not set the logs' times, or if `chown -R` follows. Space reserved beyond the end of each log would show the truncation.
+That has not been tried: an erasure truncates the logs too, and would have to record so first.
+
 **Test.** `TestARestoredLogShowsThoughALossOfPowerHasTakenTheProgressFileBack`.
 
 **Cost.** A `chmod` of the logs that changes nothing makes a copy again, from a second before a kill until the next start. That is a [known issue](../docs/known-issues.md).
