@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -161,6 +162,44 @@ func TestARecoveryBridgesOnlyTheGapsThatAnImportHasLeft(t *testing.T) {
 	c.output("open")
 	for name, want := range map[string]string{"exported": claim, "sealed": result, "opened": result} {
 		c.expect(0, read(name+"/once/1"), http.StatusOK, want)
+	}
+}
+
+// send makes one request in plain HTTP, which names the cluster if told to.
+func (c *cluster) send(address, method, path, body string, named bool) (status int, answer string) {
+	c.t.Helper()
+	request, err := http.NewRequest(method, "http://"+address+path, strings.NewReader(body))
+	if c.check(err); named {
+		request.Header.Set("Verdict-Cluster", c.ID())
+	}
+	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
+	c.check(err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	c.check(err)
+	return response.StatusCode, string(text)
+}
+
+func TestTheReadsOfABatchDoNotWaitForEachOthersBridges(t *testing.T) {
+	t.Parallel()
+	const logs, claim = 200, "once/2 claim 0 1\n" // in turn they would outlast the request
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
+	var reads []string
+	for i := range logs {
+		c.expect(0, proposal(fmt.Sprint(i, "/once/17"), claim), http.StatusCreated, claim)
+		reads = append(reads, fmt.Sprintf(`{"read": {"slot": "%d/once/1"}}`, i))
+	}
+	c.do("kill", 0, 1, 2)
+	c.recoverAll(0, "lost nothing")
+	for status, end := 0, time.Now().Add(time.Minute); status != http.StatusNotFound; time.Sleep(10 * time.Millisecond) {
+		if status, _ = c.send(c.Nodes[0].Addr, "GET", "/v1/slots/other/once/0", "", true); time.Now().After(end) {
+			t.Fatalf("the node has not learnt which logs have gaps: %d", status)
+		}
+	}
+	c.do("kill", 1, 2)
+	_, answer := c.send(c.Nodes[0].Addr, "POST", "/v2/batch", `{"calls": [`+strings.Join(reads, ",")+"]}", true)
+	if n := strings.Count(answer, "still being bridged"); n != logs {
+		t.Errorf("%d of %d reads were refused for their bridges: %.300s", n, logs, answer)
 	}
 }
 

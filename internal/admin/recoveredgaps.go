@@ -55,15 +55,20 @@ func NewGaps(ctx context.Context, n *node.Node) *Gaps { return &Gaps{node: n, ru
 
 func (g *Gaps) exist() bool { return g.node.Map().Restore.Recovery == topology.RecoveryWithGaps }
 
-// MayRead bridges the log that a slot is part of, if any. It reports false if that takes a while.
-func (g *Gaps) MayRead(slot string) bool {
+// MayRead reports whether a slot is in no log that has yet to be bridged. Otherwise it has that begun. It never blocks.
+func (g *Gaps) MayRead(slot string) bool { return g.bridged(slot, (*job).hasEnded) }
+
+// MayReadSoon is MayRead after a short wait for the bridges.
+func (g *Gaps) MayReadSoon(slot string) bool { return g.bridged(slot, (*job).endsSoon) }
+
+func (g *Gaps) bridged(slot string, ended func(*job) bool) bool {
 	if !g.exist() || !strings.HasSuffix(logOf(slot), "/once/") {
 		return true
-	} else if !g.load().endsSoon() {
+	} else if !ended(g.load()) {
 		return false
 	}
 	log := g.logs[logOf(slot)]
-	return log == nil || g.bridge(log).endsSoon()
+	return log == nil || ended(g.bridge(log))
 }
 
 // BridgeAll bridges the logs in a span.
@@ -179,11 +184,18 @@ func (j *job) wait(ctx context.Context) error {
 	case <-j.done:
 	case <-ctx.Done():
 	}
+	if !j.hasEnded() {
+		return fmt.Errorf("%s: %w", StillBridging, ctx.Err())
+	}
+	return nil
+}
+
+func (j *job) hasEnded() bool {
 	select {
 	case <-j.done:
-		return nil
+		return true
 	default:
-		return fmt.Errorf("%s: %w", StillBridging, ctx.Err())
+		return false
 	}
 }
 

@@ -56,14 +56,12 @@ func (b *gateBurst) Submit(from credentials, req node.Request, to Answerer) {
 	hold, p := g.admit(&b.latest, &req)
 	c := g.newCall(b.latest.tenant, &req, b.burst.Began(), p, to)
 	if hold == 0 {
-		b.pass(c)
+		b.pass(&b.latest.from, c)
 		return
 	}
 	time.AfterFunc(hold, func() {
 		c.checkAgain(from)
-		b := g.beginBurst()
-		b.pass(c)
-		b.End()
+		c.passAlone(from)
 	})
 }
 
@@ -84,12 +82,24 @@ func (b *gateBurst) Wait(from credentials, req node.Request, to Answerer) (cance
 }
 
 // pass takes a call to the node, unless it has a problem.
-func (b *gateBurst) pass(c *gateCall) {
+func (b *gateBurst) pass(from *credentials, c *gateCall) {
 	if c.problem != nil {
 		c.end(node.Result{}, c.problem)
+	} else if c.needsBridges() {
+		go func(from credentials) {
+			c.awaitBridges(from)
+			c.passAlone(from)
+		}(*from)
 	} else {
 		b.burst.Submit(&c.req, c)
 	}
+}
+
+// passAlone is pass for a call that has outlasted its burst.
+func (c *gateCall) passAlone(from credentials) {
+	b := c.gate.beginBurst()
+	b.pass(&from, c)
+	b.End()
 }
 
 // gateCall is a request that the gate has checked. It is the [node.Caller] of one that came in a burst.

@@ -78,7 +78,7 @@ func (g *gate) check(v *visitor, a *action, name string) *problem.Problem {
 	case v.id != nil && !a.allowed(v.id.Rights, name):
 		return g.forbid(v, a, name)
 	case a.onSlots:
-		return g.closed(&v.from, a, name)
+		return g.closed(&v.from)
 	}
 	return nil
 }

@@ -69,7 +69,7 @@ func (g *gate) submitPaced(ctx context.Context, reqs []node.Request, to []batchP
 		for ; next < end; next++ {
 			req := reqs[next]
 			p := g.checkCall(&now, &req)
-			burst.pass(g.newCall(v.tenant, &req, began, p, &to[next]))
+			burst.pass(&x.from, g.newCall(v.tenant, &req, began, p, &to[next]))
 		}
 		burst.End()
 	}

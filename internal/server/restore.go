@@ -19,17 +19,28 @@ var (
 )
 
 // closed returns the problem of a restored or recovered cluster that cannot yet answer a caller, or nil.
-func (g *gate) closed(from *credentials, a *action, slot string) *problem.Problem {
+func (g *gate) closed(from *credentials) *problem.Problem {
 	switch state := &g.node.Map().Restore; {
 	case state.Closed():
 		return errClosed
 	case !state.NeedsName():
 	case from.meant.Cluster == "" && (g.guard == nil || !g.guard.NamesCluster(from.authorization, from.chain)):
 		return errUnnamed
-	case a == reading && !g.gaps.MayRead(slot):
-		return errBridging
 	}
 	return nil
+}
+
+// needsBridges reports whether the call is a read that could find a gap in a log of once.
+func (c *gateCall) needsBridges() bool {
+	return c.problem == nil && !c.req.Propose && !c.gate.gaps.MayRead(c.req.Slot)
+}
+
+// awaitBridges refuses the call if they take long. It needs a goroutine of its own.
+func (c *gateCall) awaitBridges(from credentials) {
+	if !c.gate.gaps.MayReadSoon(c.req.Slot) {
+		c.problem = errBridging
+	}
+	c.checkAgain(from)
 }
 
 const restoreRoute = "POST /v1/restore"
