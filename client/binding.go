@@ -2,9 +2,12 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // A client keeps to one cluster and one identity; access/binding.go says why. A stream is used only once its node has
@@ -23,6 +26,22 @@ func (c *Client) Identity() (name string, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.binding.Identity, c.admitted
+}
+
+// AwaitsOpening asks a node whether the cluster was recovered, and still waits for "verdict open". Until then a program
+// that passes on the calls of others must refuse those who have not named the cluster, since they may mean the old one.
+//
+// It fails as [Client.Ping] does.
+func (c *Client) AwaitsOpening(ctx context.Context) (bool, error) {
+	reply, err := c.lanes[plainLane].ask(ctx, stream.Call{Kind: stream.GetMap}, true)
+	if err != nil {
+		return false, err
+	}
+	m, err := topology.ParseForRouting([]byte(reply.Value))
+	if err != nil {
+		return false, because(ErrUnavailable, err)
+	}
+	return m.Restore.NeedsName(), nil
 }
 
 // admit takes what a node has said of its cluster and of the client's identity, and any error in asking it. It returns

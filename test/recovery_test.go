@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
 func (c *cluster) newClient() *client.Client {
@@ -140,6 +141,37 @@ func TestARecoveredClusterAnswersOnlyCallersThatNameItUntilItIsOpened(t *testing
 	}
 }
 
+func TestAProxyAnswersOnlyCallersThatNameARecoveredClusterUntilItIsOpened(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
+	c.do("kill", 0, 1, 2)
+	c.do("wipe", 0, 1)
+	c.recoverWithLoss()
+	sidecar, err := c.StartProxy(t.Context(), localtest.Binary(t))
+	c.check(err)
+	expect := func(want string, named bool, r [3]string) {
+		t.Helper()
+		for end := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			status, body := c.send(sidecar.Addr, r[0], r[1], r[2], named)
+			if got := fmt.Sprint(status, " ", body); strings.Contains(got, want) {
+				return
+			} else if !strings.Contains(got, "problem:unavailable") || time.Now().After(end) {
+				t.Fatalf("%v got %s, want %q", r, got, want)
+			}
+		}
+	}
+	for _, r := range [][3]string{
+		{"PUT", "/v1/slots/payment", "refund"}, {"GET", "/v1/slots/payment"}, {"GET", "/v1/slots/payment?wait=1s"},
+		{"GET", "/v1/decisions"}, {"GET", "/v1/watch?wait=0s"},
+		{"POST", "/v2/batch", `{"calls": [{"propose": {"slot": "payment", "value": "refund"}}]}`},
+	} {
+		expect("verdict open", false, r)
+	}
+	expect("201 v", true, [3]string{"PUT", "/v1/slots/new", "v"})
+	c.output("open")
+	expect("201 capture", false, [3]string{"PUT", "/v1/slots/payment", "capture"})
+}
+
 func TestARecoveryBridgesOnlyTheGapsThatAnImportHasLeft(t *testing.T) {
 	t.Parallel()
 	const claim, result = "once/2 claim 0 1\n", "once/2 result 0 1\npaid"
@@ -169,7 +201,11 @@ func TestARecoveryBridgesOnlyTheGapsThatAnImportHasLeft(t *testing.T) {
 func (c *cluster) send(address, method, path, body string, named bool) (status int, answer string) {
 	c.t.Helper()
 	request, err := http.NewRequest(method, "http://"+address+path, strings.NewReader(body))
-	if c.check(err); named {
+	c.check(err)
+	if method == http.MethodPut {
+		request.Header.Set("Idempotency-Key", body)
+	}
+	if named {
 		request.Header.Set("Verdict-Cluster", c.ID())
 	}
 	response, err := (&http.Client{Timeout: time.Minute}).Do(request)

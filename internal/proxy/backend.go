@@ -29,6 +29,7 @@ type backend struct {
 	upload   *server.Upload
 	paced    bool           // see [server.MayBePaced]
 	answered *atomic.Uint64 // counts the answered calls of all the proxy's batches
+	unnamed  *unnamedGate   // nil if the request names the cluster
 }
 
 func (b backend) ping(ctx context.Context) error {
@@ -86,7 +87,12 @@ func (b backend) wait(ctx context.Context, req node.Request) ([]byte, error) {
 	waiting, cancel := context.WithTimeout(ctx, req.Wait)
 	defer cancel()
 	defer context.AfterFunc(b.stopping, cancel)()
-	switch value, err := b.client.Wait(waiting, req.Slot); {
+	var value []byte
+	err := b.unnamed.pass(waiting, b.client)
+	if err == nil {
+		value, err = b.client.Wait(waiting, req.Slot)
+	}
+	switch {
 	case err == nil || waiting.Err() == nil:
 		return value, err
 	case b.stopping.Err() != nil:
@@ -97,6 +103,9 @@ func (b backend) wait(ctx context.Context, req node.Request) ([]byte, error) {
 
 // ask makes one call, without its wait.
 func (b backend) ask(ctx context.Context, req node.Request) (node.Result, *problem.Problem) {
+	if err := b.unnamed.pass(ctx, b.client); err != nil {
+		return node.Result{}, problemOf(err, req)
+	}
 	if !req.Propose {
 		value, err := b.client.Read(ctx, req.Slot)
 		return b.resultOf(req, node.Decided, value, err)
@@ -192,7 +201,10 @@ func (b backend) serveListing(w http.ResponseWriter, r *http.Request) {
 	default:
 		ctx, cancel := context.WithDeadline(r.Context(), b.deadline)
 		defer cancel()
-		page, err := b.client.ListPage(ctx, q)
+		var page client.ListPage
+		if err = b.unnamed.pass(ctx, b.client); err == nil {
+			page, err = b.client.ListPage(ctx, q)
+		}
 		if err != nil {
 			problemOf(err, node.Request{}).ServeHTTP(w, r)
 			return

@@ -98,7 +98,7 @@ func listenUnix(path string) (net.Listener, error) {
 
 // Serve answers callers until ctx ends. Calls in progress are then given time to finish.
 func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
-	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx, answered: new(atomic.Uint64)}}
+	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx, answered: new(atomic.Uint64), unnamed: newUnnamedGate()}}
 	go func() { _ = backend{client: c, deadline: time.Now().Add(mesh.Deadline)}.ping(ctx) }() // so that the first caller finds the client connected
 	// A caller of HTTP/1.1 dials just when answers are late, and growing the table of descriptors then stalls them all.
 	socket.MakeRoom()
@@ -124,6 +124,9 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	if refusal := b.checkBinding(r); refusal != nil {
 		refusal.ServeHTTP(w, r)
 		return
+	}
+	if server.MeantBy(r).Cluster != "" {
+		b.unnamed = nil
 	}
 	b.memory = &reservation{budget: &p.budget}
 	defer b.memory.release()

@@ -20,6 +20,11 @@ func (b backend) serveWatch(w http.ResponseWriter, r *http.Request, pages *watch
 		if call.Whole { // whatever the proxy's own credential may do
 			return nil, nil, problem.Forbidden.Because("whole=true shows every winner's key, so the proxy does not pass it on; ask a node as an administrator")
 		}
+		asking, stop := context.WithDeadline(r.Context(), b.deadline)
+		defer stop()
+		if err := b.unnamed.pass(asking, b.client); err != nil {
+			return nil, nil, problemOf(err, node.Request{})
+		}
 		call.Reserve = func(bytes int) error {
 			if !b.memory.grow(bytes) || bytes > 0 && !b.memory.mayWait() {
 				return errBusy
