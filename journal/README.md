@@ -449,6 +449,7 @@ Found in release 0.2.0:
 - [A recovered cluster exported the wrong seals](bug-recovered-cluster-exported-the-wrong-seals.md)
 - [A second recovery forgot the first one's `--seal-later`](bug-second-recovery-forgot-seal-later.md)
 - [A proxy let callers of the old cluster into a recovered one](bug-proxy-let-old-callers-in.md)
+- [The Go client could not list a recovered cluster](bug-listings-named-no-cluster.md)
 - [Reads waited in turn for a recovery's bridges](bug-reads-waited-in-turn-for-bridges.md)
 - [An import skipped a retirement, and applied its seal](bug-skipped-retirement-left-its-seal.md)
 - [A recovery revived a slot that the books showed as retired](bug-recovery-revived-a-retired-slot.md)

@@ -168,6 +168,8 @@ func TestAProxyAnswersOnlyCallersThatNameARecoveredClusterUntilItIsOpened(t *tes
 		expect("verdict open", false, r)
 	}
 	expect("201 v", true, [3]string{"PUT", "/v1/slots/new", "v"})
+	expect(`"slot":"new"`, true, [3]string{"GET", "/v1/decisions"})
+	expect(`"cursor"`, true, [3]string{"GET", "/v1/watch?wait=0s"})
 	c.output("open")
 	expect("201 capture", false, [3]string{"PUT", "/v1/slots/payment", "capture"})
 }

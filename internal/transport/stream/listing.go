@@ -220,6 +220,9 @@ func (l Lister) send(ctx context.Context, method, url, body string) (*http.Respo
 		return nil, err
 	}
 	authorize(request, l.dialer.token())
+	if l.dialer.Cluster != "" {
+		request.Header.Set(clusterHeader, l.dialer.Cluster)
+	}
 	request.Close = request.URL.Path == WatchPath
 	response, err := l.dialer.send(l.web, request)
 	if err == nil && response.StatusCode != http.StatusOK {
