@@ -4,15 +4,20 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -20,6 +25,126 @@ import (
 
 func voteFor(value string, ballot paxos.Ballot) paxos.Record {
 	return paxos.Record{Promised: ballot, Voted: ballot, Proposal: paxos.Proposal{Key: "k", Value: value}}
+}
+
+func decided(value string) paxos.Record {
+	return paxos.Decision(paxos.Proposal{Key: "k", Value: value})
+}
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+// recovered is a running cluster. By default a plan only names the logs, and the nodes bridge them.
+type recovered struct {
+	t      *testing.T
+	plan   *recovery.Plan
+	caller *client.Client
+}
+
+// recoverDisks gives the first nodes of a stopped cluster of three their records, recovers it without choices, and starts it.
+func recoverDisks(t *testing.T, groups int, disks ...recovery.Records) recovered {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: groups})
+	layout, err := topology.Load(cluster.File)
+	must(t, errors.Join(err, cluster.Stop()))
+	options := func(n *local.Node) store.Options {
+		return store.Options{Dir: n.Data, CounterDir: n.CounterDir, Logger: slog.New(slog.DiscardHandler)}
+	}
+	for i, records := range disks {
+		opts := options(cluster.Nodes[i])
+		opts.Cluster, opts.Node, opts.NodeName = layout.Cluster, layout.Nodes[i].ID, layout.Nodes[i].Name
+		s, err := store.Open(opts)
+		must(t, err)
+		for slot, record := range records {
+			batch := replica.Batch{Writes: []replica.Write{{Slot: slot, Now: record}}}
+			must(t, s.Commit([]store.Update{{Group: s.Group(layout.GroupOf(slot)), Batch: batch}}))
+		}
+		must(t, s.Close())
+	}
+	var surveys []*recovery.Survey
+	for _, n := range cluster.Nodes {
+		s, err := recovery.Take(ctx, n.Name, options(n))
+		must(t, err)
+		surveys = append(surveys, s)
+	}
+	plan, _, err := recovery.NewPlan(layout, surveys, recovery.Choices{})
+	must(t, err)
+	for _, n := range cluster.Nodes {
+		_, err := plan.Apply(ctx, n.Name, options(n))
+		must(t, err)
+	}
+	must(t, os.WriteFile(cluster.File, []byte(plan.Map), 0o600))
+	localtest.StartAll(t, cluster)
+	caller, err := client.New(cluster.Endpoints(), client.WithCluster(plan.To))
+	must(t, err)
+	t.Cleanup(func() { caller.Close() })
+	return recovered{t, plan, caller}
+}
+
+// expect takes the empty value for undecided.
+func (r recovered) expect(slot, want string) {
+	r.t.Helper()
+	if got, err := r.caller.Read(ctx, slot); string(got) != want || err != nil && !errors.Is(err, client.ErrUndecided) {
+		r.t.Errorf("%s has %q, want %q: %v", slot, got, want, err)
+	}
+}
+
+func TestABridgeOfTheNodesReplacesNoRealRecord(t *testing.T) {
+	r := recoverDisks(t, 1, recovery.Records{
+		"pay/once/65": voteFor("once/2 result", paxos.Ballot{Round: 1}),
+		"pay/once/49": decided("once/2 release"),
+		"pay/once/33": voteFor("once/2 claim", paxos.Ballot{Era: 1, Boot: 1}),
+		"pay/once/17": {Promised: paxos.Ballot{Round: 3}},
+	})
+	for n, want := range map[int]string{49: "once/2 release", 33: "once/2 claim", 17: "once/2 result", 2: "", 1: "once/2 result"} {
+		r.expect(fmt.Sprint("pay/once/", n), want)
+	}
+}
+
+func TestTheNodesDoNotCopyOneHighSlotThousandsOfTimes(t *testing.T) {
+	r := recoverDisks(t, 1, recovery.Records{"x/once/999999": decided("once/2 result")})
+	r.expect("x/once/15", "once/2 result") // which is answered only once the bridging has ended
+	copies := -1
+	for _, err := range r.caller.List(ctx, client.ListQuery{Prefix: "x/"}) {
+		must(t, err)
+		copies++
+	}
+	if copies < 1 || copies > 1000 {
+		t.Errorf("a recovery stored %d copies of one value", copies)
+	}
+}
+
+func TestTheNodesCopyAResultIntoTheFirstGapHoweverManyRealRecordsPrecedeIt(t *testing.T) {
+	log := recovery.Records{"x/once/999999": decided("once/2 result")}
+	for n := 15; n < 800; n += 16 {
+		log[fmt.Sprint("x/once/", n)] = voteFor("once/2 claim", paxos.Ballot{Round: 1})
+	}
+	recoverDisks(t, 1, log).expect("x/once/815", "once/2 result")
+}
+
+func TestTheNodesCopyTheVoteThatWillWinEvenIntoAGroupOfWhichNothingIsLeft(t *testing.T) {
+	r := recoverDisks(t, 8,
+		recovery.Records{"pay/once/337": voteFor("once/2 release", paxos.Ballot{Round: 2})},
+		recovery.Records{"pay/once/337": voteFor("once/2 claim", paxos.Ballot{Round: 1})},
+		recovery.Records{"pay/once/336": voteFor("once/2 claim", paxos.Ballot{Round: 3})})
+	inEmptyGroup := false
+	for n := 1; n < 337; n += 16 {
+		slot := fmt.Sprint("pay/once/", n)
+		r.expect(slot, "once/2 release")
+		group := mapOf(t, r.plan).GroupOf(slot)
+		inEmptyGroup = inEmptyGroup || !slices.ContainsFunc(r.plan.Disks, func(d recovery.Disk) bool { return slices.Contains(d.Groups, group) })
+	}
+	if r.expect("pay/once/0", ""); !inEmptyGroup {
+		t.Errorf("every bridge is in a group that has a survivor: %+v", r.plan.Disks)
+	}
+}
+
+func TestAPlanThatOnlyNamesALogDoesNotGrowWithIt(t *testing.T) {
+	plan, next := withALoneHighSlot(t, "once/2 claim").plan()
+	var file bytes.Buffer
+	must(t, recovery.Encode(&file, plan))
+	if file.Len() > 10_000 || !plan.LogEnds["x/once/999999"].Decided || next.Restore.Recovery != topology.RecoveryWithGaps {
+		t.Errorf("the plan has %d bytes and the logs %v, and its cluster is %q", file.Len(), plan.LogEnds, next.Restore.Recovery)
+	}
 }
 
 // Only in sealed logs does the plan write the bridges itself.
