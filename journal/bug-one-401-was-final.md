@@ -11,3 +11,5 @@
 **Tests.** `TestOneNodeThatIsLateToLearnOfATokenFailsNoCall`.
 
 **Cost.** A call with a bad token takes up to three requests to fail.
+
+**What remains.** A balancer looks like one node, so behind it the first `401` is still final. Give a new token to the nodes first.
