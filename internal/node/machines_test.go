@@ -149,16 +149,21 @@ func TestTwoRolledBackMachinesCopyTheLastHolderThoughItIsBehind(t *testing.T) {
 	prefix := strings.Repeat("s", 400) // so much that a catch-up could end before the copy does
 	c := startCluster(t, 5, 64)
 	c.stop(3, 4)
-	old := []*vfs.MemFS{c.snapshot(0), c.snapshot(1)}
+	old, clone := []*vfs.MemFS{c.snapshot(0), c.snapshot(1)}, c.snapshot(2)
 	c.decide(2, prefix, slots)
 	c.stop(0, 1, 2)
-	// A spare machine claims the third node's seats, and never votes. The first is then behind, though it lacks nothing.
-	goBack := c.useSpare(2)
+	// A clone of the third machine claims its seats, and never votes. The original is then behind, though it lacks nothing.
+	original, counters := c.snapshot(2), c.members[2].counterDir
+	c.setDisk(2, clone)
+	c.reboot(2)
+	c.start(2)
 	c.start(3)
 	c.stores(3, func(h replica.Header) bool {
 		return slices.ContainsFunc(h.Epoch[:], func(l replica.Incarnation) bool { return l.Count > 1 })
 	})
-	goBack()
+	c.stop(2)
+	c.setDisk(2, original)
+	c.members[2].counterDir = counters
 	c.start(2, 4)
 	c.stores(2, behind)
 	for i, disk := range old {
