@@ -96,33 +96,32 @@ func TestAStepReachesTheGroupsThatWereStoppedThoughItsRuleHasEnded(t *testing.T)
 	}
 }
 
-func TestALooseStepThatAnUpgradeCutShortIsFinished(t *testing.T) {
+func TestALooseStepThatAnUpgradeCutShortIsFinishedOnlyForNamesWithADate(t *testing.T) {
 	onWiresToday(t, 3, 4, func(_ *testing.T, w *wired) {
-		w.setRule(0, "r/", time.Hour)
+		w.unsetRule(0, "r/")
 		w.markGroup(2, seal.Marker{Span: seal.Dated("r/", uint64(time.Now().Add(-2*time.Hour).UnixMilli())), Stage: seal.Retired})
 		time.Sleep(30 * time.Second)
-		w.expectStage("r/2024/03/01HR1Z16RYQ4T8N2W7XKJ5C3VD", seal.Retired)
+		w.expectStage("r/2024/03/01/x", seal.Retired)
+		if markers, err := w.members[0].Replicas().Markers(1); err != nil || markers.Stage("r/2024/03/01HR1Z16RYQ4T8N2W7XKJ5C3VD") != seal.Open {
+			w.t.Errorf("another group has the markers %v: %v", markers.List(), err)
+		}
 	})
 }
 
-func TestAStepThatHasOnlySealedIsFinishedButALaterSealIsNotRetired(t *testing.T) {
+// The rule is late, so the clock has passed the seal, and the watermark has not.
+func TestTheEndOfARuleRetiresNothingThatIsOnlySealed(t *testing.T) {
 	onWiresToday(t, 3, 4, func(t *testing.T, w *wired) {
-		sealBefore := func(prefix string, age time.Duration) (slot string) {
-			at := time.Now().Add(-age)
-			w.markGroup(2, seal.Marker{Span: seal.Dated(prefix, uint64(at.UnixMilli()+1)).Strict(), Stage: seal.Sealed})
-			return prefix + uuidAt(at)
+		rule := books.Rule{Prefix: "r/", KeepSeconds: 3600, Watermark: time.Now().Add(-1000 * time.Hour)}
+		if _, err := w.members[0].Books().SetRule(t.Context(), rule); err != nil {
+			t.Fatal(err)
 		}
-		stepped, unruled := sealBefore("r/", 3*time.Hour), sealBefore("other/", 3*time.Hour)
-		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1300 * time.Millisecond)))
-		w.setRule(0, "r/", time.Hour)
-		w.unsetRule(0, "r/") // before the stewards look
-		time.Sleep(30 * time.Second)
-		w.expectStage(stepped, seal.Retired)
-		later := sealBefore("r/", 2*time.Hour)
-		time.Sleep(30 * time.Second)
-		if markers, _ := w.members[0].Replicas().Markers(2); markers.Stage(later) != seal.Sealed || markers.Stage(unruled) != seal.Sealed {
-			t.Errorf("the seals that are no step have become %v", markers.List())
+		rule.Watermark = time.Now().Add(-2 * time.Hour)
+		for group := range uint32(len(w.layout.Groups)) {
+			w.markGroup(group, seal.Marker{Span: rule.Span().Span, Stage: seal.Sealed})
 		}
+		w.unsetRule(0, "r/")
+		time.Sleep(30 * time.Second)
+		w.expectStage("r/"+uuidAt(rule.Watermark.Add(-time.Hour)), seal.Sealed)
 	})
 }
 

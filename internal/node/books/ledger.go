@@ -23,8 +23,6 @@ type Ledger struct {
 	Cluster  string    `json:"cluster,omitempty"`
 	UnderWay []Pending `json:"under_way,omitempty"`
 	Rules    []Rule    `json:"rules,omitempty"`
-	// Ended has what was due under each rule that was unset or replaced, until no step of it is found half done.
-	Ended []stream.Span `json:"ended,omitempty"`
 	// Cause says why this version was decided.
 	Cause ticket.Entry `json:"cause,omitzero"`
 }
@@ -80,7 +78,6 @@ func (k *Keeper) learn(text []byte) error {
 			l.Rules[i].Paused = true
 		}
 		l.UnderWay = slices.DeleteFunc(l.UnderWay, func(p Pending) bool { return !p.Retire })
-		l.Ended = nil
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -165,7 +162,7 @@ func (k *Keeper) update(ctx context.Context, change func(*Ledger) (bool, error))
 		if err != nil {
 			return 0, err
 		}
-		l = Ledger{l.Version + 1, k.maps.Map().Cluster.String(), slices.Clone(l.UnderWay), slices.Clone(l.Rules), slices.Clone(l.Ended), ticket.Entry{Routine: true}}
+		l = Ledger{l.Version + 1, k.maps.Map().Cluster.String(), slices.Clone(l.UnderWay), slices.Clone(l.Rules), ticket.Entry{Routine: true}}
 		if changed, err := change(&l); !changed || err != nil {
 			return 0, err
 		}

@@ -91,7 +91,6 @@ func (k *Keeper) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 		if found && !rule.Paused && l.Rules[i].Compact && !rule.Compact { // it would delete names that it has always kept
 			return false, fmt.Errorf("the rule for %q was set with --yyyymmdd: give that flag again, or unset it first to change its notation; %w", rule.Prefix, ErrMistaken)
 		} else if found {
-			l.end(l.Rules[i])
 			l.Rules[i] = rule
 		} else if l.Rules = slices.Insert(l.Rules, i, rule); len(encode(l.Rules)) > maxRuleBytes {
 			return false, fmt.Errorf("there is no room for more than these %d rules; %w", len(l.Rules)-1, ErrMistaken)
@@ -115,12 +114,11 @@ func (k *Keeper) ruleIn(ctx context.Context, version uint64, prefix string) (_ R
 	return Rule{}, false, err
 }
 
-// UnsetRule removes the rule for a prefix, and reports whether there was one. A step that has begun is still
+// UnsetRule removes the rule for a prefix, and reports whether there was one. A step that has begun to retire is still
 // finished in every group.
 func (k *Keeper) UnsetRule(ctx context.Context, prefix string) (found bool, _ error) {
 	takenIn, err := k.order(ctx, ruleSubjects(prefix), func(l *Ledger) (bool, error) {
 		if i, found := l.ruleFor(prefix); found {
-			l.end(l.Rules[i])
 			l.Rules = slices.Delete(l.Rules, i, i+1)
 		}
 		return true, nil // without a rule too, so that one which has only a lone vote is never decided
@@ -129,14 +127,6 @@ func (k *Keeper) UnsetRule(ctx context.Context, prefix string) (found bool, _ er
 		_, found, err = k.ruleIn(ctx, takenIn-1, prefix)
 	}
 	return found, err
-}
-
-// end notes that a rule takes no further step.
-func (l *Ledger) end(rule Rule) {
-	if rule.Watermark = now().Add(-rule.Keep()); !rule.Paused {
-		due := rule.Span()
-		l.Ended = append(slices.DeleteFunc(l.Ended, func(s stream.Span) bool { return isStepTo(due, s.Span) }), due)
-	}
 }
 
 func (l *Ledger) ruleFor(prefix string) (int, bool) {

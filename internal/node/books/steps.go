@@ -22,7 +22,7 @@ import (
 // get a longer period. Yet an export, a backup and a recovery take one group's marker for that of the whole cluster.
 //
 // So the markers themselves are the record of a step. Every steward surveys them, and takes a watermark that any replica
-// has retired to all the groups. One that is only sealed may be an order's, so it is retired only if Ledger.Ended has it.
+// has retired to all the groups. One that is only sealed may be an order's, and hides no decision, so it is left as it is.
 
 const (
 	// spansAtOnce bounds the work of one event at a replica, and the size of its pulls.
@@ -138,13 +138,8 @@ func (k *Keeper) survey(ctx context.Context) survey {
 	return found
 }
 
-// isStepTo reports whether a rule may have taken a step on its way to what is due.
-func isStepTo(due stream.Span, step seal.Span) bool {
-	return due.Prefix == step.Prefix && due.Includes(step)
-}
-
-// begun returns the retirements that every group must have.
-func (s survey) begun(ended []stream.Span) (begun *seal.Markers) {
+// begun returns the retirements that every group must have. A loose one of release 0.2.0 must delete no more names without a date.
+func (s survey) begun() (begun *seal.Markers) {
 	seen := map[*seal.Markers]bool{}
 	for _, markers := range slices.Concat(s...) {
 		if seen[markers] {
@@ -152,8 +147,8 @@ func (s survey) begun(ended []stream.Span) (begun *seal.Markers) {
 		}
 		seen[markers] = true
 		for m := range markers.All {
-			if m.Stage == seal.Retired || slices.ContainsFunc(ended, func(due stream.Span) bool { return isStepTo(due, m.Span) }) {
-				begun = begun.With(seal.Marker{Span: m.Span, Stage: seal.Retired})
+			if m.Stage == seal.Retired {
+				begun = begun.With(seal.Marker{Span: m.Span.Strict(), Stage: seal.Retired})
 			}
 		}
 	}
@@ -161,10 +156,8 @@ func (s survey) begun(ended []stream.Span) (begun *seal.Markers) {
 }
 
 // behind returns the groups with a majority in reach but none that has all the markers, and what they lack.
-// Whole is set if every group has a majority in reach.
-func (s survey) behind(markers *seal.Markers, majority int) (groups []uint32, lacking *seal.Markers, whole bool) {
+func (s survey) behind(markers *seal.Markers, majority int) (groups []uint32, lacking *seal.Markers) {
 	lacks := map[*seal.Markers]*seal.Markers{}
-	whole = true
 	for group, replicas := range s {
 		var missing *seal.Markers
 		done := 0
@@ -176,55 +169,29 @@ func (s survey) behind(markers *seal.Markers, majority int) (groups []uint32, la
 				done++
 			}
 		}
-		if len(replicas) < majority {
-			whole = false
-		} else if done < majority {
+		if len(replicas) >= majority && done < majority {
 			groups, lacking = append(groups, uint32(group)), lacking.Merge(missing)
 		}
 	}
-	return groups, lacking, whole
+	return groups, lacking
 }
 
 // finishSteps is a steward's survey. It acts only on what the survey before has found, and so leaves a step time to end by itself.
 func (k *Keeper) finishSteps(ctx context.Context) {
 	var begun *seal.Markers
-	var ended []stream.Span
 	for mesh.Sleep(ctx, surveyGap) {
 		layout, ledger := k.maps.Map(), k.known()
 		if _, steward := layout.SeatOf(topology.ControlGroup, k.mesh.ID); !steward || ledger.Version == 0 || layout.Level < topology.StrictLevel || k.maps.CannotAsk() != nil {
 			continue
 		}
 		found, majority := k.survey(ctx), paxos.Majority(len(layout.Groups[topology.ControlGroup]))
-		groups, lacking, _ := found.behind(begun, majority)
+		groups, lacking := found.behind(begun, majority)
 		if len(groups) > 0 {
 			k.lend(store.LoanToRule)
 			if err := k.retire(ctx, lacking, groups); err != nil && ctx.Err() == nil {
 				k.mesh.Log.Warn("a retention rule is held up", "error", err)
 			}
 		}
-		if len(ledger.Ended) > 0 { // an entry that has been struck out since must not condemn a later seal
-			latest, err := k.Latest(ctx)
-			ledger.Ended = slices.DeleteFunc(slices.Clone(ledger.Ended), func(s stream.Span) bool { return err != nil || !slices.Contains(latest.Ended, s) })
-		}
-		begun = found.begun(ledger.Ended)
-		if _, unfinished, whole := found.behind(begun, majority); whole {
-			k.forget(ctx, ended, unfinished.List())
-		}
-		ended = ledger.Ended
+		begun = found.begun()
 	}
-}
-
-// forget takes those spans out of Ledger.Ended that have no unfinished step. If that fails, the next survey tries again.
-func (k *Keeper) forget(ctx context.Context, ended []stream.Span, unfinished []seal.Marker) {
-	ended = slices.DeleteFunc(slices.Clone(ended), func(due stream.Span) bool {
-		return slices.ContainsFunc(unfinished, func(m seal.Marker) bool { return isStepTo(due, m.Span) })
-	})
-	if len(ended) == 0 {
-		return
-	}
-	_, _ = k.update(ctx, func(l *Ledger) (bool, error) {
-		before := len(l.Ended)
-		l.Ended = slices.DeleteFunc(l.Ended, func(s stream.Span) bool { return slices.Contains(ended, s) })
-		return len(l.Ended) < before, nil
-	})
 }
