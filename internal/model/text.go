@@ -127,6 +127,9 @@ func pageText(p *replica.PullReply) string {
 	if p.Unpermitted {
 		text += ", without a permit"
 	}
+	if p.WantsClaims {
+		text += ", asking for withheld claims"
+	}
 	if p.Founders.Size() > 0 {
 		text += ", founded" + epochText(" by ", p.Founders)
 	}
