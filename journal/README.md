@@ -485,6 +485,7 @@ Found in release 0.2.0:
 - [A read that offered an upgrade got `502` behind HAProxy](bug-upgrade-header-behind-haproxy.md)
 
 [What those fixes cost](cost-of-the-fixes.md) was timed for all together.
+- [The race detector crashed now and then in tests on a fake clock](bug-race-detector-crashes-in-a-bubble.md)
 
 ## Words
 
