@@ -9,11 +9,9 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-// A node slows these floods only by holding their answers for a while, and it holds no probe's.
+// A node slows this flood only by holding its answers for a while.
 func TestKnownIssueAFloodInHTTP2CanEvadeItsPace(t *testing.T) {
-	judge := func(t *testing.T, unpaced error, waited time.Duration) {
+	floodSharedConnections(t, "/v1/cluster", 1000, func(t *testing.T, unpaced error, waited time.Duration) {
 		known.Race(t, unpaced, known.AtMost("another caller's wait", waited, 2*time.Second))
-	}
-	t.Run("by probes", func(t *testing.T) { floodSharedConnections(t, "/readyz", 100, judge) })
-	t.Run("by not waiting", func(t *testing.T) { floodSharedConnections(t, "/v1/cluster", 1000, judge) })
+	})
 }

@@ -119,6 +119,8 @@ func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *visitor, 
 	var hold time.Duration // slows a flood for which the connection cannot be paused
 	if who.invalid != nil && !isProbe(r.RequestURI) {
 		hold = m.conn.AnonymousDelay()
+	} else if who.invalid != nil && r.Header["X-Forwarded-For"] == nil { // a balancer carries the probes of many clients
+		hold = m.conn.ProbeDelay()
 	} else if m.conn.SoleCaller() == nil {
 		hold = who.tenant.IntakeDelay(who.id, 1)
 	}

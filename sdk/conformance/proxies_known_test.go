@@ -3,9 +3,11 @@
 package conformance
 
 import (
+	"bufio"
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -30,4 +32,18 @@ func TestKnownIssueNginxGivesConnectionsToAFrozenNode(t *testing.T) {
 		}
 	}
 	known.Race(t, broken, known.AtMost("the connections of three that hang", hung, 1))
+}
+
+// In TCP a caller that has gone looks like one that has closed its sending half, and HAProxy must end the waits of the first.
+func TestKnownIssueHAProxyEndsTheWaitOfAHalfClosedCaller(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
+	conn := c.dial(t, address, "http/1.1")
+	fmt.Fprintf(conn, "GET /v1/slots/s?wait=1s HTTP/1.1\r\nHost: verdict\r\nAuthorization: Bearer %s\r\n\r\n", c.Client.Token())
+	must(t, conn.(*tls.Conn).CloseWrite())
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err == nil && response.Header.Get("Verdict-Cluster") != c.ID() {
+		err = fmt.Errorf("no node answered: %s", response.Status)
+	}
+	known.Issue(t, err)
 }

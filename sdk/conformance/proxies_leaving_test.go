@@ -118,9 +118,9 @@ func TestHAProxyEndsTheWaitOfACallerThatHasGone(t *testing.T) {
 func TestHAProxyIgnoresAnOfferToUpgrade(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
-	for _, path := range []string{"/v1/slots/s", "/v1/slots/s?wait=1ms", "/v1/cluster"} {
-		conn := c.dial(t, address, "http/1.1")
-		fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: verdict\r\nAuthorization: Bearer %s\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n\r\n", path, c.Client.Token())
+	for _, path := range []string{"GET /v1/slots/s", "GET /v1/slots/s?wait=1ms", "GET /v1/cluster", "PUT /v1/slots/empty"} {
+		conn, length := c.dial(t, address, "http/1.1"), map[bool]string{true: "Content-Length: 0\r\n"}[strings.HasPrefix(path, "PUT")]
+		fmt.Fprintf(conn, "%s HTTP/1.1\r\n"+length+"Host: verdict\r\nAuthorization: Bearer %s\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n\r\n", path, c.Client.Token())
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		if must(t, err); response.Header.Get("Verdict-Cluster") != c.ID() {
 			t.Errorf("no node answered %s: %s", path, response.Status)

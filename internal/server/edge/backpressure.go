@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/verdict-project/verdict/internal/cluster/access"
 )
 
@@ -80,6 +82,20 @@ func (c *Conn) AnonymousDelay() time.Duration {
 		return maxAnonymousHold
 	}
 	return c.set.anonymousPace.Reserve().Delay()
+}
+
+// A connection may ask for probeRate probes a second, which is far more than a health check does.
+const probeRate = 20
+
+// ProbeDelay is AnonymousDelay for a probe, and for the connection's reader. Others' floods must not make a health check late.
+func (c *Conn) ProbeDelay() time.Duration {
+	if c.probes == nil {
+		c.probes = rate.NewLimiter(probeRate, probeRate)
+	}
+	if c.probes.Allow() {
+		return 0
+	}
+	return c.AnonymousDelay()
 }
 
 // active reports whether the connection is paused, or was a moment ago.

@@ -27,8 +27,8 @@ type connSet struct {
 	refusals      Refusals
 	anonymousPace *rate.Limiter // see AnonymousDelay
 
-	pooled, multiplexed *turns
-	handshakes          *handshakes
+	pooled, multiplexed, strangers *turns
+	handshakes                     *handshakes
 
 	batchGap      func() time.Duration
 	busy          func() bool
@@ -49,7 +49,7 @@ type connSet struct {
 func newConnSet(log *slog.Logger) *connSet {
 	pooled := newTurns()
 	s := &connSet{
-		log: log, pooled: pooled, multiplexed: newTurns(),
+		log: log, pooled: pooled, multiplexed: newTurns(), strangers: newTurns(),
 		anonymousPace: rate.NewLimiter(anonymousRate, anonymousRate/4),
 		handshakes:    newHandshakes(process.Cores, pooled),
 		open:          map[*Conn]struct{}{}, parsing: make(chan struct{}, maxParsing),
@@ -105,8 +105,9 @@ type Conn struct {
 	served *servedConn   // nil unless it speaks HTTP/1
 	place  *list.Element // among the set's anonymous connections
 
-	input *h2.Input // nil unless it speaks HTTP/2
-	http2 *h2.Conn  // likewise; only its reader uses either
+	input  *h2.Input     // nil unless it speaks HTTP/2
+	http2  *h2.Conn      // likewise; only its reader uses either
+	probes *rate.Limiter // see ProbeDelay
 
 	endRequests atomic.Pointer[context.CancelCauseFunc] // those in HTTP/1
 

@@ -35,7 +35,7 @@ func (t *turns) take(bytes int) {
 // of such reads, so that a connection's share does not depend on the size of its buffer.
 //
 // Connections that carry one request at a time have a line of their own. There may be thousands of them, and they
-// would leave next to nothing to one that carries thousands of requests.
+// would leave next to nothing to one that carries thousands of requests. Those that have shown no credential share a third.
 func (c *Conn) awaitTurn(n int, more bool) {
 	prepaid := min(n, c.prepaid)
 	c.prepaid -= prepaid
@@ -43,6 +43,8 @@ func (c *Conn) awaitTurn(n int, more bool) {
 		line := c.set.multiplexed
 		if c.served != nil && !c.Switched() {
 			line = c.set.pooled
+		} else if c.set.guarded && !c.identified.Load() {
+			line = c.set.strangers
 		}
 		line.take(c.unpaid)
 		c.unpaid = 0

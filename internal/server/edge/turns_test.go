@@ -71,3 +71,27 @@ func TestALargeValueIsAFractionOfATurnAndBuysLittleForSmallRequests(t *testing.T
 		t.Errorf("after many values, %d bytes were read for nothing", 100*value-got)
 	}
 }
+
+// With one thread the order does not depend on the machine.
+func TestAllStrangersTogetherGetTheTurnsOfOneCaller(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const strangers, requests = 200, 200_000
+	set := newConnSet(slog.New(slog.DiscardHandler))
+	set.guarded = true
+	var all, own atomic.Int64
+	var clients sync.WaitGroup
+	for i := range 1 + strangers {
+		c := set.add(talker{})
+		c.identified.Store(i == 0)
+		clients.Go(func() {
+			for all.Add(1) < requests {
+				if c.awaitTurn(1024, true); i == 0 {
+					own.Add(1)
+				}
+			}
+		})
+	}
+	if clients.Wait(); own.Load() < requests/4 {
+		t.Errorf("beside %d connections without a credential, a caller had %d reads of %d", strangers, own.Load(), requests)
+	}
+}
