@@ -7,6 +7,7 @@
 **Cause.** HAProxy passes such a request on in HTTP/2 as a `CONNECT`.
 
 **Fix.** The shipped file drops the offer, except for the stream of the Go client.
+An empty `PUT` with the offer still got `400`, since HAProxy waited for an end that an upgrade never has. Only HTTP/2 needs that wait.
 
 **Tests.** `TestHAProxyIgnoresAnOfferToUpgrade`.
 
