@@ -64,6 +64,9 @@ func TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows(t *testing.T) {
 		{name: "reads with a certificate", method: "GET", path: "/v1/slots/own/s", certificate: true, conns: 1, weight: 1},
 		{name: "forbidden reads on several connections", method: "GET", path: "/v1/slots/other", conns: 4, weight: 1},
 		{name: "requests that reach no slot", method: "GET", path: "/v1/cluster", certificate: true, conns: 1, weight: 1},
+		{name: "proposals", method: "PUT", path: "/v1/slots/own/s", body: "v", conns: 1, weight: 1},
+		{name: "records of once", method: "PUT", path: "/v1/slots/own/s", body: "once/2 claim", conns: 1, weight: 1},
+		{name: "proposals with a bad query", method: "PUT", path: "/v1/slots/own/s?no", body: "once/2 claim", conns: 1, weight: 1},
 		{name: "batches", method: "POST", path: "/v2/batch", body: batch, conns: 1, weight: 5},
 	}
 	l := layOutLocked(t)
@@ -141,6 +144,32 @@ func isReadUnpaced(t *testing.T, next func(fields []string) []string) {
 		frame, err := frames.ReadFrame()
 		if must(t, err); frame.Header().Type == http2.FrameHeaders {
 			answered++
+		}
+	}
+}
+
+// The packages send the records of once on a connection of their own. If that were paced with the identity's other calls, each
+// of these would wait for 10 s until the connection was closed, and a live owner would lose its claim.
+func TestRecordsOfOnceAreReadThoughBatchesHaveSpentTheIntake(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	owner := l.members[0].as(l.token("owner", access.Rights{Propose: []string{""}, Read: []string{""}, Rate: 100}, tomorrow))
+	l.start()
+	batch := `{"calls": [` + strings.Repeat(`{"read":{"slot":"s"}},`, 639) + `{"read":{"slot":"s"}}]}`
+	const batches, records = 200, 30
+	for range batches { // worth 23 s of the intake, and for each a connection that is not yet paused
+		owner.flood(1, "POST", "/v2/batch", batch, make(chan struct{}, 1))
+	}
+	for _, c := range [][]string{{"GET", "/readyz", ""}, {"PUT", "/v1/slots/job/once/0", "once/2 claim"}} {
+		count := map[string]int{"GET": 10, "PUT": records}[c[0]]
+		ended, late := make(chan struct{}, count), time.After(patience)
+		owner.flood(count, c[0], c[1], c[2], ended)
+		for n := range count {
+			select {
+			case <-ended:
+			case <-late:
+				t.Fatalf("only %d of %d requests for %s were answered", n, count, c[1])
+			}
 		}
 	}
 }

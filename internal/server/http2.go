@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -16,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/server/tenant"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // In HTTP/2, a PUT or GET of a slot has no goroutine. The connection's reader checks it with the functions of slots.go, and
@@ -25,7 +27,8 @@ import (
 // multiplexer is a node's [h2.Handler] for one connection. Only the connection's reader uses it.
 type multiplexer struct {
 	*front
-	conn *edge.Conn
+	conn     *edge.Conn
+	ordinary atomic.Int64 // requests under a rate limit that were neither probes nor records of once
 
 	// These last until the reader pauses.
 	burst   *gateBurst // nil until a request needs it
@@ -51,6 +54,10 @@ func (m *multiplexer) arrival() time.Time {
 	return m.arrived
 }
 
+// The packages keep a connection for the records of once, on which they send at most greeting other requests. It must not be
+// paused for the identity's other calls. So while a connection may be of that kind, a proposal is paced once its value is known.
+const greeting = 8
+
 // Open implements h2.Handler.
 func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	if s.Others() == 0 {
@@ -60,24 +67,31 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 		m.latest = new(m.greet(m.conn, from))
 	}
 	who := m.latest
+	name, query, isSlot := cutSlotTarget(r.RequestURI)
+	// No flood may make a probe late, since clients and balancers judge a node by it. A balancer carries those of many.
+	exempt := isProbe(r.RequestURI) && (r.Header["X-Forwarded-For"] != nil || m.conn.MayProbe())
+	mayBeRecord := false
 	if who.id != nil && who.id.Rate > 0 {
 		if r.Header["X-Forwarded-For"] != nil {
 			m.conn.Share()
 		}
-		if m.gate.tenants.Pace(m.conn, 1); !m.conn.AwaitPause() {
+		mayBeRecord = isSlot && r.Method == http.MethodPut && m.ordinary.Load() <= greeting
+		if !exempt && !mayBeRecord && m.ordinary.Add(1) > greeting {
+			m.gate.tenants.Pace(m.conn, 1)
+		}
+		if !m.conn.AwaitPause() {
 			m.shed(s, r)
 			return
 		}
 	}
 	p := m.screen(r, who)
-	name, query, isSlot := cutSlotTarget(r.RequestURI)
 	deadline, unary := plainUnary(r)
 	if !unary && (!isSlot || !isSlotMethod(r.Method)) {
-		m.openOrdinary(s, r, who, p)
+		m.openOrdinary(s, r, who, p, exempt)
 		return
 	}
 
-	call := &slotCall{on: m, stream: s, who: who, named: slow.TraceOf(r.Header), unary: unary}
+	call := &slotCall{on: m, stream: s, who: who, named: slow.TraceOf(r.Header), unary: unary, unpaced: mayBeRecord}
 	call.Deadline = deadline
 	call.memory.Open(m.conn, who.id)
 	if !call.memory.Grow(slotBytes + max(s.HeaderBytes()-smallBytes, 0)) {
@@ -106,7 +120,7 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 // fewRequests is how many a connection may have open, if a probe is to pass without any memory.
 const fewRequests = 16
 
-func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *visitor, p *problem.Problem) {
+func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *visitor, p *problem.Problem, exempt bool) {
 	if m.refuseBadTarget(s, r) {
 		return
 	}
@@ -117,11 +131,12 @@ func (m *multiplexer) openOrdinary(s *h2.Stream, r *http.Request, who *visitor, 
 	}
 	s.Charge(&x.memory)
 	var hold time.Duration // slows a flood for which the connection cannot be paused
-	if who.invalid != nil && !isProbe(r.RequestURI) {
+	switch {
+	case exempt:
+		_ = who.tenant.IntakeDelay(who.id, 1) // the identity's other requests wait for it
+	case who.invalid != nil:
 		hold = m.conn.AnonymousDelay()
-	} else if who.invalid != nil && r.Header["X-Forwarded-For"] == nil { // a balancer carries the probes of many clients
-		hold = m.conn.ProbeDelay()
-	} else if m.conn.SoleCaller() == nil {
+	case m.conn.SoleCaller() == nil:
 		hold = who.tenant.IntakeDelay(who.id, 1)
 	}
 	serveOnGoroutine(s, m.conn, m.log, func(w http.ResponseWriter, r *http.Request) {
@@ -141,13 +156,14 @@ func serveOnGoroutine(s *h2.Stream, c *edge.Conn, log *slog.Logger, handler http
 // slotCall is a request about a slot that is answered by callback.
 type slotCall struct {
 	slotRequest
-	on     *multiplexer
-	stream *h2.Stream
-	who    *visitor
-	named  slow.Trace
-	memory edge.Reservation
-	wait   *slotWait // nil unless it is a read that waits
-	unary  bool      // it came in gRPC: see unary.go
+	on      *multiplexer
+	stream  *h2.Stream
+	who     *visitor
+	named   slow.Trace
+	memory  edge.Reservation
+	wait    *slotWait // nil unless it is a read that waits
+	unary   bool      // it came in gRPC: see unary.go
+	unpaced bool      // it was begun as a record of once, and has not proved to be one
 }
 
 func (c *slotCall) begin(r *http.Request, name, query string) {
@@ -175,7 +191,7 @@ func (c *slotCall) Body(body string, err error) {
 		p = bodyProblem(err, errMessageTooLarge)
 	case err != nil:
 		p = bodyProblem(err, errValueTooLarge)
-	case !c.memory.Grow(bodyCopies*len(body) - smallBytes):
+	case c.unpaced && !c.pace(body), !c.memory.Grow(bodyCopies*len(body) - smallBytes):
 		p = problem.ErrOverloaded
 	case c.unary:
 		p = c.takeMessage(body)
@@ -187,6 +203,19 @@ func (c *slotCall) Body(body string, err error) {
 	} else {
 		c.submit()
 	}
+}
+
+// pace waits for the turn of a proposal with that value, and reports whether the connection is still open.
+func (c *slotCall) pace(value string) bool {
+	m := c.on
+	if c.unpaced = false; stream.IsUrgent(value) {
+		m.ordinary.Store(max(m.ordinary.Load()-1, 0)) // so that records which were cut short do not add up
+		m.conn.Pause(c.who.tenant.RecordDelay(c.who.id))
+	} else {
+		m.ordinary.Add(1)
+		m.gate.tenants.Pace(m.conn, 1)
+	}
+	return m.conn.AwaitPause()
 }
 
 func (c *slotCall) reject(p *problem.Problem) {
@@ -217,6 +246,9 @@ func (c *slotCall) Gone() bool { return c.stream.Gone() }
 func (c *slotCall) Answer(result node.Result, p *problem.Problem) {
 	if c.wait != nil {
 		c.endWait()
+	}
+	if c.unpaced {
+		c.on.ordinary.Add(1)
 	}
 	head, body := c.word(result, p)
 	if result.Outcome != node.Won && !c.memory.Grow(len(body)-smallBytes) { // a winner's value was reserved with the request

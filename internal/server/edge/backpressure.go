@@ -87,15 +87,12 @@ func (c *Conn) AnonymousDelay() time.Duration {
 // A connection may ask for probeRate probes a second, which is far more than a health check does.
 const probeRate = 20
 
-// ProbeDelay is AnonymousDelay for a probe, and for the connection's reader. Others' floods must not make a health check late.
-func (c *Conn) ProbeDelay() time.Duration {
+// MayProbe counts a probe, and reports whether the connection keeps to that rate. It is for the connection's reader.
+func (c *Conn) MayProbe() bool {
 	if c.probes == nil {
 		c.probes = rate.NewLimiter(probeRate, probeRate)
 	}
-	if c.probes.Allow() {
-		return 0
-	}
-	return c.AnonymousDelay()
+	return c.probes.Allow()
 }
 
 // active reports whether the connection is paused, or was a moment ago.

@@ -107,7 +107,7 @@ type Conn struct {
 
 	input  *h2.Input     // nil unless it speaks HTTP/2
 	http2  *h2.Conn      // likewise; only its reader uses either
-	probes *rate.Limiter // see ProbeDelay
+	probes *rate.Limiter // see MayProbe
 
 	endRequests atomic.Pointer[context.CancelCauseFunc] // those in HTTP/1
 

@@ -58,6 +58,7 @@ type Tenant struct {
 	urgent   *rate.Limiter // see ReserveFor
 	refusals *rate.Limiter
 	intake   *rate.Limiter
+	records  *rate.Limiter // the intake of urgent proposals
 	registry *prometheus.Registry
 
 	batchTurn    chan struct{} // full while a batch has its turn; see pacing.go
@@ -99,6 +100,7 @@ func newTenant(name string) *Tenant {
 	t.batchTurn = make(chan struct{}, 1)
 	t.urgent = rate.NewLimiter(rate.Inf, maxCost)
 	t.intake = rate.NewLimiter(rate.Inf, 2*maxCost+refusalsPerSecond/10)
+	t.records = rate.NewLimiter(rate.Inf, t.intake.Burst())
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "verdict_identity_requests_total",
@@ -200,16 +202,23 @@ func (t *Tenant) IntakeDelay(id *access.Identity, requests int) time.Duration {
 	if t == nil || id.Rate == 0 || requests == 0 {
 		return 0
 	}
+	return intakeDelay(t.intake, id, requests)
+}
+
+// RecordDelay is IntakeDelay for an urgent proposal, which waits only for others of its kind. The identity must have a rate.
+func (t *Tenant) RecordDelay(id *access.Identity) time.Duration { return intakeDelay(t.records, id, 1) }
+
+func intakeDelay(intake *rate.Limiter, id *access.Identity, requests int) time.Duration {
 	now, limit := time.Now(), rate.Limit(id.Rate+refusalsPerSecond)
-	if t.intake.Limit() != limit {
+	if intake.Limit() != limit {
 		// The burst is what Reserve lets in at once: the calls that were saved up, and those that may wait.
-		t.intake.SetBurstAt(now, 2*max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost)+refusalsPerSecond/10)
-		t.intake.SetLimitAt(now, limit)
+		intake.SetBurstAt(now, 2*max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost)+refusalsPerSecond/10)
+		intake.SetLimitAt(now, limit)
 	}
-	if -t.intake.TokensAt(now) >= float64(limit)*edge.RequestTimeout.Seconds() {
+	if -intake.TokensAt(now) >= float64(limit)*edge.RequestTimeout.Seconds() {
 		return edge.RequestTimeout
 	}
-	return t.intake.ReserveN(now, min(requests, t.intake.Burst())).DelayFrom(now)
+	return intake.ReserveN(now, min(requests, intake.Burst())).DelayFrom(now)
 }
 
 func (t *Tenant) Observe(req node.Request, outcome node.Outcome, took time.Duration) {
