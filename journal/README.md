@@ -486,8 +486,8 @@ Found in release 0.2.0:
 
 [What those fixes cost](cost-of-the-fixes.md) was timed for all together.
 - [The race detector crashed now and then in tests on a fake clock](bug-race-detector-crashes-in-a-bubble.md)
-- [A flood without a credential got a turn for each connection, and its probes no pace](bug-strangers-took-the-turns.md)
 - [An identity's batches kept its renewals unread](bug-batches-paused-the-renewals.md)
+- [A flood without a credential got a turn for each connection](bug-strangers-took-the-turns.md)
 
 ## Words
 

@@ -1,16 +1,14 @@
-# A flood without a credential got a turn for each connection, and its probes no pace
+# A flood without a credential got a turn for each connection
 
 **Found by** the review of 0.1.0.
 
-**How it showed.** Beside 200 connections without a credential, a caller had 1,009 reads of 200,000. A loop that asked for `/readyz` was answered as fast as it
-asked.
+**How it showed.** Beside 200 connections without a credential, a caller had 1,009 reads of 200,000.
 
-**Cause.** All connections in HTTP/2 took turns in one line. Probes were exempt from the pace without limit, so that no flood could get a node restarted.
+**Cause.** All connections in HTTP/2 took turns in one line.
 
-**Fix.** Connections that have shown no credential have a line of their own. A connection's probes are exempt only up to 20 a second. A balancer's stay exempt,
-since the packages judge a node by them.
+**Fix.** Connections that have shown no credential have a line of their own.
 
-**Tests.** `TestAllStrangersTogetherGetTheTurnsOfOneCaller`, `TestAFloodOfProbesIsPaced`.
+**Tests.** `TestAllStrangersTogetherGetTheTurnsOfOneCaller`.
 
 **Cost.** None for callers.
 
@@ -18,3 +16,6 @@ since the packages judge a node by them.
 
 A flood that does not wait for its answers can be slowed only by not reading it. But a balancer may put a tenant's request behind it on the same connection, and a node has no proof of which
 connections are a balancer's. `TestStrangersOnAnIdentitysConnectionDoNotSpendItsIntake` demands that such a connection is read at once, and `TestKnownIssueAFloodInHTTP2CanEvadeItsPace` that it is not. We keep the first.
+
+We also tried holding a connection's probes beyond 20 a second, and that paced a flood of them. It was taken back: the manual promises that a probe is never held, a balancer's connection carries the probes of many clients,
+and a flooder need only stop waiting.

@@ -19,18 +19,11 @@ import (
 
 func TestAFloodInHTTP2IsPacedWithTwoIdentitiesOrNone(t *testing.T) {
 	heavy.Skip(t)
-	floodSharedConnections(t, "/v1/cluster", 100, mustBePaced)
-}
-
-func TestAFloodOfProbesIsPaced(t *testing.T) {
-	heavy.Skip(t)
-	floodSharedConnections(t, "/readyz", 100, mustBePaced)
-}
-
-func mustBePaced(t *testing.T, unpaced error, waited time.Duration) {
-	if must(t, unpaced); waited > 2*time.Second {
-		t.Errorf("another caller waited for %v", waited)
-	}
+	floodSharedConnections(t, "/v1/cluster", 100, func(t *testing.T, unpaced error, waited time.Duration) {
+		if must(t, unpaced); waited > 2*time.Second {
+			t.Errorf("another caller waited for %v", waited)
+		}
+	})
 }
 
 // floodSharedConnections sends so many requests at once, and then takes their answers. Each flood follows a request that shows

@@ -64,6 +64,7 @@ func TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows(t *testing.T) {
 		{name: "reads with a certificate", method: "GET", path: "/v1/slots/own/s", certificate: true, conns: 1, weight: 1},
 		{name: "forbidden reads on several connections", method: "GET", path: "/v1/slots/other", conns: 4, weight: 1},
 		{name: "requests that reach no slot", method: "GET", path: "/v1/cluster", certificate: true, conns: 1, weight: 1},
+		{name: "probes", method: "GET", path: "/readyz", conns: 1, weight: 1},
 		{name: "proposals", method: "PUT", path: "/v1/slots/own/s", body: "v", conns: 1, weight: 1},
 		{name: "records of once", method: "PUT", path: "/v1/slots/own/s", body: "once/2 claim", conns: 1, weight: 1},
 		{name: "proposals with a bad query", method: "PUT", path: "/v1/slots/own/s?no", body: "once/2 claim", conns: 1, weight: 1},

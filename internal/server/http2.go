@@ -69,7 +69,7 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	who := m.latest
 	name, query, isSlot := cutSlotTarget(r.RequestURI)
 	// No flood may make a probe late, since clients and balancers judge a node by it. A balancer carries those of many.
-	exempt := isProbe(r.RequestURI) && (r.Header["X-Forwarded-For"] != nil || m.conn.MayProbe())
+	exempt := isProbe(r.RequestURI) && (who.id == nil || r.Header["X-Forwarded-For"] != nil || m.conn.MayProbe())
 	mayBeRecord := false
 	if who.id != nil && who.id.Rate > 0 {
 		if r.Header["X-Forwarded-For"] != nil {
