@@ -832,7 +832,7 @@ components:
       in: header
       description: >-
         Makes the order take effect once, and never after a later one. Begin with `{"id": N}`, for a random number N, and repeat the request with the
-        ticket that each 409 returns. Without the header, a request is carried out whenever it arrives.
+        ticket that each 409 returns. Without the header, a request is carried out whenever it arrives, unless its caller has closed the connection or its sending side.
       schema: {type: string}
     Timeout:
       name: Verdict-Timeout

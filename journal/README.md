@@ -380,6 +380,13 @@ Found in release 0.2.0:
 - [Two hundred retention rules stalled a healthy cluster](bug-many-rules-stalled-the-cluster.md)
 - [One half-connected node kept a rule from retiring anything in some groups](bug-half-cut-steward-stopped-retention.md)
 - [A retention step that was cut short was never finished](bug-half-done-retention-step.md)
+- [A reader that changed nodes for each page was never told `complete`](bug-pages-were-never-complete.md)
+- [Outside Linux, `watch` moved its cursor past lines that waited in a pipe](bug-watch-pipes-outside-linux.md)
+- [An edited founding file of 0.2.0 was believed on an empty disk](bug-old-founding-file-on-an-empty-disk.md)
+- [`--seal-later` could not take back an earlier recovery's seals](bug-seal-later-came-too-late.md)
+- [A paused node carried out the orders of callers that had left](bug-order-of-a-caller-that-had-left.md)
+- [The seal of a retention step that never retired was in no export or backup](bug-step-that-only-sealed.md)
+- [Imports, restores and recoveries dropped what a half-done step of 0.2.0 had kept](bug-tools-took-a-loose-step-for-all-groups.md)
 - [A replay hid a shipment from the feed, and an erasure blanked live names](bug-a-replay-hid-a-shipment.md)
 - [A rule that was resumed changed its notation](bug-a-resumed-rule-changed-its-notation.md)
 - [A slip in an access file granted every slot](bug-access-file-was-half-obeyed.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Such a file had no checksum, and only its placement and homes were compared with the stored map.
 
-**Fix.** A founding file of format 4 needs a checksum. One of any format must equal the stored founding map in all but its addresses. Nothing can check an earlier release's founding file on an empty disk. But an upgraded cluster decides a new version within seconds, which replaces the file.
+**Fix.** A founding file of format 4 needs a checksum. One of any format must equal the stored founding map in all but its addresses. An earlier release's file on an empty disk was [a bug of its own](bug-old-founding-file-on-an-empty-disk.md).
 
 **Test.** `TestAFoundingFileIsRefusedIfMoreThanItsAddressesWasEdited`, `TestAFoundingFileWithoutAChecksumIsComparedWithTheStoredOne`.
 

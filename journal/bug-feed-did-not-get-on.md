@@ -22,8 +22,7 @@ so a watcher can go between old and new nodes in an upgrade.
 | Keeping feeds between polls for longer | It helps at one node only, and only up to some pause. |
 
 **Found later,** by the simulator's reader of pages: a first page ended after 1.5 s because it held a `retired` line, which each new connection repeats. So a slow lap never came to `complete`.
-The page now uses the caller's wait, up to 4 s (`TestAFirstPageUsesItsWaitToCatchUp`). Where a lap takes longer, a reader that changes nodes with each page gets every decision, but no `complete`.
-That is a time by one node's clock, so a cursor cannot carry it on. The simulator's readers therefore end with a stream.
+The page now uses the caller's wait, up to 4 s (`TestAFirstPageUsesItsWaitToCatchUp`). Where a lap takes longer, a reader that changes nodes with each page got every decision, but [no `complete`](bug-pages-were-never-complete.md).
 
 **Tests.** `TestAFeedGetsPastABacklogOverShortConnectionsToEachNodeInTurn`, `TestAStoppedGroupHoldsBackNoOtherInAFeed`, `TestAFirstPageMovesTheCursorIfThatIsSlowOrMemoryIsShort`.
 `TestPagesSkipNothingAndGetOnWhileGroupsStopAndDecide` draws slow consumers, short connections and stopped groups at random. `TestCursorsOfTheLastReleaseKeepTheirMeaning` has cursors that 0.2.0 wrote.

@@ -16,4 +16,4 @@ To record each step in the ledger would add a version every ten seconds for ever
 
 **Cost.** Once a cluster has had an order or a rule, each holder of the control group asks each node one question every three seconds. A group that returns serves the names for some seconds more.
 
-**What remains.** The tools still take one group's loose marker for all, and so leave out the names without a date that other groups have kept.
+Two further bugs were left: [a loose step in the tools](bug-tools-took-a-loose-step-for-all-groups.md), and [a step that only sealed](bug-step-that-only-sealed.md).

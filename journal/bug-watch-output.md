@@ -13,7 +13,7 @@ decision is printed, so a missing file means that no line was torn. `--from-now`
 
 Beginning with an empty line was rejected: it breaks every reader that parses each line, even if nothing was ever killed.
 
-**Not mended.** The writer cannot see what waits at the far end of a TCP connection or of a pseudo-terminal, or in a pipe outside Linux.
+**Not mended.** The writer cannot see what waits at the far end of a TCP connection or of a pseudo-terminal. [Pipes outside Linux](bug-watch-pipes-outside-linux.md) came later.
 
 **Tests.** `TestWatchSavesNoCursorPastLinesThatWereLeftInASocket`, `TestWatchGivesEveryDecisionWholeAfterATornLine`,
 `TestWatchFromTheBeginningSavesItsPlaceBeforeItPrints`, `TestWatchFromNowRefusesACursorFileThatHasLostItsCursor`.

@@ -307,6 +307,46 @@ func TestASecondRecoveryLeavesOutTheSealsThatStillWaitForAnImport(t *testing.T) 
 	c.expect(0, read(slot), http.StatusOK, "capture")
 }
 
+func TestSealLaterTakesBackTheSealsThatAnEarlierRecoveryImposed(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
+	kept, slot := c.stewardAndSlotApart()
+	layout, err := topology.Load(c.File)
+	c.check(err)
+	nameIn := func(group uint32, name string) string {
+		for layout.GroupOf(name) != group {
+			name += "y"
+		}
+		return name
+	}
+	c.expect(0, proposal(slot, "capture"), http.StatusCreated, "capture")
+	c.output("seal", "--yes", "pay")
+	export := c.exportToFile()
+	c.loseAllDisksBut(kept)
+	c.recoverWithLoss()
+	c.output("seal", "--yes", "pay")
+	put := func(slot string, want int) {
+		t.Helper()
+		if status, answer := c.insist(http.MethodPut, "/v1/slots/"+slot, "v"); status != want {
+			t.Fatalf("%s gets %d %s, want %d", slot, status, answer, want)
+		}
+	}
+	put(nameIn(layout.GroupOf(slot), "other"), http.StatusCreated)
+	c.do("kill", 0, 1, 2, 3)
+	c.recoverAll(0, "lost nothing")
+	c.do("kill", 0, 1, 2, 3)
+	if c.recoverAll(0, "SEALED SLOTS CAN BE WON", "--seal-later"); c.carriesSeal() {
+		t.Error("a restore would seal the slots that have yet to be imported")
+	}
+	c.do("kill", 0, 1, 2, 3)
+	c.startAll()
+	put(nameIn(topology.ControlGroup, "pay"), http.StatusGone) // this group's seal is the first cluster's own
+	c.output("import", export)
+	c.output("open")
+	c.expect(0, read(slot), http.StatusOK, "capture")
+	put(nameIn(layout.GroupOf(slot), "payout"), http.StatusGone)
+}
+
 // stewardAndSlotApart returns a node of the control group, and a slot that it does not hold.
 func (c *cluster) stewardAndSlotApart() (node int, slot string) {
 	layout, err := topology.Load(c.File)

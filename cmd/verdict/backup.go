@@ -101,7 +101,7 @@ func (o *backupOptions) run(cmd *cobra.Command, dir string) error {
 	counting, warning := rate.Sometimes{Interval: 10 * time.Second}, rate.Sometimes{Interval: 10 * time.Second}
 	err = backup.Backup{
 		Folder: backup.At(dir), UntilComplete: o.once,
-		Source:  backup.Source{Cluster: cluster.Cluster, Watch: feed.WatchBatches, Books: cluster.Books, Inspect: cluster.Inspect},
+		Source:  backup.Source{Cluster: cluster.Cluster, Watch: feed.WatchBatches, Books: cluster.Books, Inspect: cluster.Inspect, Reach: backup.ReachIn(cluster)},
 		Waiting: func(why string) { warning.Do(func() { cmd.PrintErrln("Waiting, and nothing is skipped:", why) }) },
 		Saved: func(complete time.Time, decisions int) {
 			completeAt.Set(float64(max(complete.UnixMilli(), 0)) / 1000)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/textfile"
+	"github.com/verdict-project/verdict/internal/process"
 )
 
 type watchOptions struct {
@@ -66,6 +67,10 @@ Exit codes:
 func (o *watchOptions) run(cmd *cobra.Command, prefix string) error {
 	resumed := false
 	if o.query.Prefix = prefix; o.cursorFile != "" {
+		if process.HidesBacklog(cmd.OutOrStdout()) {
+			return errors.New("this system does not show which lines of a pipe or a socket have been read, so --cursor-file could skip some; " +
+				"print to a file, or let the reader keep the cursor that --progress prints")
+		}
 		saved, err := textfile.Read(o.cursorFile)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -139,7 +139,7 @@ func withoutSealsOf(skipped []stream.Span, notes []Note) []Note {
 func (im Importer) addRetirement(notes []Note, l Line) ([]Note, error) {
 	switch {
 	case !l.reachesBeyond() || im.Wider == ApplyWider:
-		return append(notes, *l.note), nil
+		return append(notes, strictly(*l.note)), nil
 	case im.Wider == SkipWider:
 		return notes, nil
 	case !l.exported:
@@ -196,7 +196,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		return skip, err
 	}
 	var retirements, closing []Note
-	var skipped []stream.Span
+	var skipped, loose []stream.Span
 	var batch [][]byte
 	var size, last int
 	ctx, cancel := context.WithCancel(ctx)
@@ -212,17 +212,30 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		retirements, batch, size = nil, nil, 0
 		return sent.await(leaving)
 	}
-	logs := LongLogs{}
-	for l, bad := range readLines(from, skip, logs.noteSkipped) {
+	logs, kept := LongLogs{}, undated{}
+	noteSkipped := func(text []byte) {
+		var d Decision
+		// Only a restore skips lines, and its retirements come first.
+		if logs.noteSkipped(text); len(loose) > 0 && d.UnmarshalJSON(text) == nil && (im.Omit == nil || !im.Omit(d.Slot)) {
+			kept.note(d.Slot)
+		}
+	}
+	for l, bad := range readLines(from, skip, noteSkipped) {
 		switch {
 		case bad != nil:
 		case l.note != nil && l.note.Retired == nil:
 			closing = append(closing, *l.note)
 		case l.note != nil && im.Wider == SkipWider && l.reachesBeyond():
 			skipped = append(skipped, *l.note.Retired)
-		case l.note != nil && !retiredFirst:
-			retirements, bad = im.addRetirement(retirements, l)
-		case l.note == nil && (im.Omit == nil || !im.Omit(l.Slot)):
+		case l.note != nil:
+			if l.note.Retired.IsLoose() {
+				loose = append(loose, *l.note.Retired)
+			}
+			if !retiredFirst {
+				retirements, bad = im.addRetirement(retirements, l)
+			}
+		case im.Omit == nil || !im.Omit(l.Slot):
+			kept.note(l.Slot)
 			logs.note(l.Decision)
 			text := l.toSend()
 			batch, size, last = append(batch, text), size+len(text)+1, l.Number
@@ -239,8 +252,12 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 	if err = send(0); err == nil {
 		err = im.bridgeGaps(ctx, logs)
 	}
+	closing = withoutSealsOf(skipped, closing)
+	for _, span := range loose {
+		closing = append(closing, kept.ending(span))
+	}
 	if err == nil {
-		err = im.applyAll(ctx, withoutSealsOf(skipped, closing))
+		err = im.applyAll(ctx, closing)
 	}
 	return sent.done, err
 }

@@ -151,9 +151,9 @@ func (f Folder) survey(ctx context.Context, check func(*segment) error) (r Repor
 		r.add(s, true)
 	}
 	together := join(r.sound)
-	retired := setOf(together.Retired)
+	retired := together.retiredNames()
 	for _, c := range together.Conflicts {
-		if retired.Stage(c.Slot) != inSet {
+		if !retired(c.Slot) {
 			r.conflicts, r.Conflicts = append(r.conflicts, c), append(r.Conflicts, c.Slot)
 		}
 	}

@@ -33,6 +33,8 @@ type Source struct {
 	// Books and Inspect are those of an [admin.Client].
 	Books   func(context.Context) (admin.Books, error)
 	Inspect func(ctx context.Context, slot string) (admin.Inspection, error)
+	// Reach says which groups have retired the names of a loose span.
+	Reach func(context.Context, stream.Span) []Reach
 }
 
 // Backup is one run of "verdict backup".
@@ -211,6 +213,7 @@ func (r *recorder) takeBooks(books *reading) *reading {
 func (r *recorder) take(ctx context.Context, events []stream.Event) error {
 	var lines []byte
 	var conflicts []admin.Conflict
+	var reach []Reach
 	for i := range events {
 		if e := &events[i]; e.Kind == stream.DecisionEvent {
 			line, err := admin.DecisionOf(*e).MarshalJSON()
@@ -221,10 +224,13 @@ func (r *recorder) take(ctx context.Context, events []stream.Event) error {
 		} else if e.Kind == stream.ConflictEvent {
 			found, _ := r.Inspect(ctx, e.Slot) // the choices only help the operator; the name alone holds up a restore
 			conflicts = append(conflicts, *cmp.Or(found.Conflict, &admin.Conflict{Slot: e.Slot}))
+		} else if e.Kind == stream.RetiredEvent && e.Retired.IsLoose() {
+			reach = append(append(reach, Reach{Span: *e.Retired}), r.Reach(ctx, *e.Retired)...)
 		}
 	}
 	r.mu.Lock()
 	h := &r.pending
+	h.addReach(reach...)
 	r.lines, h.Conflicts = append(r.lines, lines...), append(h.Conflicts, conflicts...)
 	for i := range events {
 		switch e := &events[i]; e.Kind {

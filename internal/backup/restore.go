@@ -149,11 +149,11 @@ func (l *loading) load(ctx context.Context) error {
 
 	all := join(l.report.sound)
 	head, tail := l.frame(all)
-	retired, nodes, turn := setOf(all.Retired), l.Cluster.Spread(), new(atomic.Uint32)
+	retired, nodes, turn := all.retiredNames(), l.Cluster.Spread(), new(atomic.Uint32)
 	importer := admin.Importer{
 		AtOnce: min(batchesPerNode*len(nodes), maxBatches),
 		Omit: func(slot string) bool {
-			return retired.Stage(slot) == inSet || slices.Contains(l.report.Conflicts, slot)
+			return retired(slot) || slices.Contains(l.report.Conflicts, slot)
 		},
 		Apply: l.Cluster.ApplyNote,
 		Send: func(ctx context.Context, batch []byte) (admin.Imported, error) {

@@ -54,6 +54,7 @@ type header struct {
 
 	// These are what the segment adds to the earlier ones.
 	Retired   []stream.Span    `json:"retired,omitempty"`
+	Reach     []Reach          `json:"reach,omitempty"`
 	Sealed    []stream.Span    `json:"sealed,omitempty"`
 	Conflicts []admin.Conflict `json:"conflicts,omitempty"`
 
@@ -80,6 +81,7 @@ func join(segments []segment) (h header) {
 	for _, s := range segments {
 		h.Decisions, h.Bytes = h.Decisions+s.Decisions, h.Bytes+s.Bytes
 		h.Retired, h.Sealed = append(h.Retired, s.Retired...), append(h.Sealed, s.Sealed...)
+		h.addReach(s.Reach...)
 		for _, c := range s.Conflicts {
 			h.addConflict(c)
 		}

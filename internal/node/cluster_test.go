@@ -116,7 +116,9 @@ func (c *cluster) start(nodes ...int) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		m.permit()
+	}
+	for _, i := range nodes {
+		c.members[i].permit()
 	}
 }
 

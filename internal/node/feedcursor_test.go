@@ -103,3 +103,24 @@ func TestAStoppedGroupHoldsBackNoOtherInAFeed(t *testing.T) {
 		}
 	}
 }
+
+func TestShortConnectionsTogetherBecomeCompleteThoughNoneReadsEveryGroup(t *testing.T) {
+	c := startCluster(t, 3, 12)
+	w := c.watch(0, feed.Query{}).knowsEveryNode().catchUp()
+	w.stop()
+	c.decide(0, "old", 100)
+	w.Began, w.complete = time.Now(), time.Time{}
+	given := map[string]int{}
+	for turn := 0; w.complete.IsZero(); turn++ {
+		if turn == 40 {
+			t.Fatalf("40 pages have given %d decisions, and none is complete", len(given))
+		}
+		before := w.Cursor
+		w.connect(turn % 3).until(func() bool { return w.Cursor != before }).stop()
+		maps.Copy(given, w.given)
+	}
+	w.given = given
+	if w.has("old", 100); w.complete.Before(w.Began.Truncate(time.Millisecond)) {
+		t.Errorf("it began at %v, and is complete up to %v", w.Began, w.complete)
+	}
+}

@@ -51,3 +51,39 @@ func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) 
 		c.expect(i, propose(undated, "k", "v"), node.Won, "v")
 	}
 }
+
+func TestAnEditedFoundingFileOfTheLastReleaseIsRefusedOnAnEmptyDisk(t *testing.T) {
+	c := newCluster(t, 5, 2)
+	old := strings.NewReplacer("format: 4", "format: 3", c.layout.ChecksumLine(), "").Replace(string(c.layout.Marshal()))
+	parse := func(file string) *topology.Map {
+		layout, err := topology.Parse([]byte(file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return layout
+	}
+	c.layout = parse(old)
+	for _, m := range c.members {
+		m.file = c.layout // so that no group forms, and no later map is decided
+	}
+	c.start(c.all()...)
+	for _, m := range c.members {
+		for end := time.Now().Add(time.Minute); m.Maps().Unconfirmed() != nil; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatal("empty disks with the same file wait for each other")
+			}
+		}
+	}
+	c.stop(3, 4)
+	c.wipe(4)
+	c.members[4].file = parse(strings.Replace(old, "nodes:", "heal_after: \"off\"\nnodes:", 1))
+	c.start(4)
+	select {
+	case err := <-c.members[4].Failed():
+		if !strings.Contains(err.Error(), "differs in more than its addresses") {
+			t.Error(err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the node runs on")
+	}
+}

@@ -125,6 +125,21 @@ func TestTheEndOfARuleRetiresNothingThatIsOnlySealed(t *testing.T) {
 	})
 }
 
+func TestAStepThatHasOnlySealedEntersTheBooks(t *testing.T) {
+	onWiresToday(t, 3, 4, func(t *testing.T, w *wired) {
+		w.expect(0, propose("r/2024/03/01/x", "k", "v"), node.Won, "v")
+		w.unsetRule(0, "r/")
+		step := seal.Dated("r/", uint64(time.Now().Add(-2*time.Hour).UnixMilli())).Strict()
+		w.markGroup(2, seal.Marker{Span: step, Stage: seal.Sealed})
+		time.Sleep(15 * time.Second)
+		w.expectStage("r/2024/03/01/y", seal.Sealed)
+		w.expect(0, read("r/2024/03/01/x"), node.Decided, "v")
+		if receipts, err := w.members[0].Books().Receipts(t.Context()); len(receipts) != 1 || receipts[0].Span.Span != step || receipts[0].Retire {
+			t.Errorf("the receipts are %+v: %v", receipts, err)
+		}
+	})
+}
+
 func TestARuleRetiresInTheGroupsThatTheFirstStewardCannotReach(t *testing.T) {
 	onWiresToday(t, 10, 10, func(_ *testing.T, w *wired) {
 		stewards, others := w.stewards()

@@ -40,11 +40,3 @@ func queued(fd uintptr, request uint) int64 {
 	count, _ := unix.IoctlGetUint32(int(fd), request)
 	return int64(count)
 }
-
-func hungUp(fd uintptr) bool {
-	for state := []unix.PollFd{{Fd: int32(fd)}}; ; {
-		if _, err := unix.Poll(state, 0); err != unix.EINTR {
-			return state[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
-		}
-	}
-}

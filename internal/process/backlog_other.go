@@ -1,8 +1,8 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package process
 
 import "io"
 
-// Backlog finds none, since only Linux is known to tell a pipe's writer how much is unread.
+// Backlog finds none: see [HidesBacklog].
 func Backlog(io.Writer) (unread int64, abandoned bool) { return 0, false }

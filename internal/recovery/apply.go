@@ -154,7 +154,7 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID, stand
 	slices.Sort(ids)
 	var headers []store.Update
 	for _, id := range slices.Compact(ids) {
-		update := store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}, Reopen: p.Choices.SealLater}
+		update := store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}, Reopen: p.Choices.SealLater, Unseal: p.withdrawnFrom(id)}
 		update.Batch.Header.Standing = max(update.Batch.Header.Standing, standing)
 		if _, seated := layout.SeatOf(id, self); seated {
 			update.Batch.Markers = update.Group.Markers().Merge(p.markersOf(layout, id, groups[id]))
@@ -177,13 +177,14 @@ func (p *Plan) markersOf(layout *topology.Map, group uint32, begins replica.Reco
 	here := func(spans []stream.Span, stage seal.Stage) *seal.Markers {
 		return stream.SetOf(spansOf(layout, group, spans), stage)
 	}
-	switch retired := here(p.Retired, seal.Retired); {
+	everywhere, loose := p.retirementsOf(group)
+	switch retired := here(everywhere, seal.Retired); {
 	case p.Choices.SealLater:
 		return retired
 	case len(begins.Survivors) == 0:
 		return retired.Merge(here(p.Sealed, seal.Sealed))
 	default:
-		return retired.Merge(here(p.Sealed, seal.Closed))
+		return retired.Merge(here(slices.Concat(p.Sealed, loose), seal.Closed))
 	}
 }
 

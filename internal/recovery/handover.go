@@ -7,13 +7,17 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // records returns all that the plan itself adds to the survivors.
 func (p *Plan) records(layout *topology.Map) Records {
 	handover := books.Handover{Unsealed: p.LacksSeals, Logs: p.openLogs()}
 	if !p.Choices.SealLater {
-		handover.Sealed = p.Sealed
+		handover.Sealed, handover.Imposed = p.Sealed, p.Unfinished
+	}
+	if p.LacksSeals {
+		handover.Deferred = slices.DeleteFunc(slices.Clone(p.Sealed), func(s stream.Span) bool { return !s.IsDated() })
 	}
 	all := p.Bridges(layout)
 	maps.Copy(all, p.Kept)

@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/store/stopped"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -32,6 +33,10 @@ type Plan struct {
 	Retired []stream.Span `json:"retired,omitempty"`
 	// Sealed has the other spans that any group has sealed, or begun to seal. Every group gets those too.
 	Sealed []stream.Span `json:"sealed,omitempty"`
+	// Unfinished says which groups have finished a seal on no disk, or only because an earlier plan imposed it.
+	Unfinished []books.ImposedSeal `json:"unfinished,omitempty"`
+	// Withdrawn has the seals that an earlier plan imposed, and that SealLater takes back.
+	Withdrawn []books.ImposedSeal `json:"withdrawn,omitempty"`
 	// LacksSeals is set if SealLater may leave some group without a seal that the old cluster had finished.
 	LacksSeals bool `json:"lacks_seals,omitempty"`
 }
@@ -114,11 +119,17 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	if err != nil {
 		return nil, nil, err
 	}
-	unfinished := old.Restore.Recovery != "" && p.hasUnfinishedSeals(layout, surveys)
+	p.Unfinished = p.unfinishedSeals(layout, surveys)
+	unfinished := old.Restore.Recovery != "" && len(p.Unfinished) > 0
 	if unfinished && !choices.SealLater && slices.ContainsFunc(surveys, func(s *Survey) bool { return s.SealsDeferred && s.Owner.Cluster == p.From }) {
 		return nil, nil, errAwaitsImport
 	}
-	report.sealsInDoubt = unfinished || len(report.Groups[replica.Sound]) < len(layout.Groups)
+	if imposed := imposedSeals(surveys); choices.SealLater {
+		p.Withdrawn = imposed
+	} else {
+		p.Unfinished = append(p.Unfinished, imposed...)
+	}
+	report.sealsInDoubt = unfinished || len(p.Withdrawn) > 0 || len(report.Groups[replica.Sound]) < len(layout.Groups)
 	p.Map, p.LacksSeals = string(layout.Marshal()), choices.SealLater && report.sealsInDoubt
 	p.placeRecords(layout)
 	return p, report, nil

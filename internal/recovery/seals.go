@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"math/big"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -43,22 +45,69 @@ func (s *Survey) finished(group uint32) (spans []stream.Span) {
 	return spans
 }
 
-// hasUnfinishedSeals reports whether some group has finished one of the plan's seals on no disk.
-func (p *Plan) hasUnfinishedSeals(layout *topology.Map, surveys []*Survey) bool {
+// unfinishedSeals returns the plan's seals that some group has finished on no disk.
+func (p *Plan) unfinishedSeals(layout *topology.Map, surveys []*Survey) (unfinished []books.ImposedSeal) {
+	lacking := map[stream.Span]*big.Int{}
 	for group := range uint32(len(layout.Groups)) {
 		var spans []stream.Span
 		for _, s := range surveys {
 			spans = append(spans, s.finished(group)...)
 		}
 		finished := stream.SetOf(spans, seal.Sealed)
-		if slices.ContainsFunc(spansOf(layout, group, p.Sealed), func(s stream.Span) bool { return finished.StageOf(s.Span) < seal.Sealed }) {
-			return true
+		for _, span := range spansOf(layout, group, p.Sealed) {
+			if finished.StageOf(span.Span) < seal.Sealed {
+				groups := cmp.Or(lacking[span], new(big.Int))
+				lacking[span] = groups.SetBit(groups, int(group), 1)
+			}
 		}
 	}
-	return false
+	for _, span := range p.Sealed {
+		if groups := lacking[span]; groups != nil {
+			unfinished = append(unfinished, books.ImposedSeal{Span: span, Groups: groups.Bytes()})
+		}
+	}
+	return unfinished
+}
+
+// imposedSeals returns those of all surveys, each once.
+func imposedSeals(surveys []*Survey) (all []books.ImposedSeal) {
+	for _, s := range surveys {
+		for _, imposed := range s.Imposed {
+			if !slices.ContainsFunc(all, func(o books.ImposedSeal) bool {
+				return o.Span == imposed.Span && slices.Equal(o.Groups, imposed.Groups)
+			}) {
+				all = append(all, imposed)
+			}
+		}
+	}
+	return all
+}
+
+// withdrawnFrom returns the seals that the plan takes back in a group.
+func (p *Plan) withdrawnFrom(group uint32) (seals *seal.Markers) {
+	for _, imposed := range p.Withdrawn {
+		if imposed.In(group) {
+			seals = seals.With(seal.Marker{Span: imposed.Span.Span, Stage: seal.Sealed})
+		}
+	}
+	return seals
 }
 
 // spansOf leaves out the single slots of other groups.
 func spansOf(layout *topology.Map, group uint32, spans []stream.Span) []stream.Span {
 	return slices.DeleteFunc(slices.Clone(spans), func(s stream.Span) bool { return s.Kind == seal.KindSlot && layout.GroupOf(s.Prefix) != group })
+}
+
+// retirementsOf returns the spans that the plan retires in a group, and the loose ones of which it retires only the strict part.
+// A retention step of release 0.2.0 may have reached only some groups, and the others keep the names without a date. An undamaged
+// survivor knows which its group is, and passes that on with its markers. With SealLater, so does the import.
+func (p *Plan) retirementsOf(group uint32) (retired, loose []stream.Span) {
+	knows := slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.State.Damage == "" && slices.Contains(d.Groups, group) })
+	for _, span := range p.Retired {
+		if span.IsLoose() && (knows || p.Choices.SealLater) {
+			loose, span = append(loose, span), stream.Span{Span: span.Strict()}
+		}
+		retired = append(retired, span)
+	}
+	return retired, loose
 }

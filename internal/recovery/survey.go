@@ -56,6 +56,8 @@ type Survey struct {
 	Sealed []stream.Span `json:"sealed,omitempty"`
 	// SealsDeferred is set if the plan that began the Owner's cluster had [Plan.LacksSeals].
 	SealsDeferred bool `json:"seals_deferred,omitempty"`
+	// Imposed is that plan's [books.Handover.Imposed].
+	Imposed []books.ImposedSeal `json:"imposed,omitempty"`
 
 	markers    *seal.Markers
 	mapVersion uint32
@@ -227,6 +229,8 @@ func (s *Survey) note(entry replica.Entry) bool {
 		s.markers = s.markers.With(marker)
 	} else if books.SaysUnsealed(entry.Slot, s.Owner.Cluster) {
 		s.SealsDeferred = true
+	} else if imposed, holds := books.ImposedBy(entry, s.Owner.Cluster); holds {
+		s.Imposed = append(s.Imposed, imposed)
 	} else if entry.Record.Conflicted() {
 		s.Conflicts.merge(entry.Slot, entry.Record)
 	}

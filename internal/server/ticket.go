@@ -14,7 +14,7 @@ var outdatedOrder = problem.Kind{Name: "outdated-order", Title: "The order's tic
 func (a *api) withTicket(w http.ResponseWriter, r *http.Request) *http.Request {
 	text := r.Header.Get(ticket.Header)
 	if text == "" {
-		return r
+		return r.WithContext(ticket.Without(r.Context(), exchangeOf(r.Context()).conn.HungUp))
 	}
 	given, err := ticket.Parse(text)
 	if err != nil {
@@ -33,7 +33,7 @@ func refuseTicket(w http.ResponseWriter, r *http.Request, err error) bool {
 	renewal, renewed := errors.AsType[*ticket.Renewal](err)
 	if renewed {
 		w.Header().Set(ticket.Header, renewal.Ticket.String())
-	} else if !errors.Is(err, ticket.ErrOvertaken) {
+	} else if !errors.Is(err, ticket.ErrOvertaken) && !errors.Is(err, ticket.ErrHungUp) {
 		return false
 	}
 	outdatedOrder.Because("%v", err).ServeHTTP(w, r)

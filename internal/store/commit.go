@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/wal"
@@ -21,6 +22,7 @@ type Update struct {
 	Batch replica.Batch
 	// Reopen then drops the group's Closed markers. Those are promises, so only a recovery may do that.
 	Reopen bool
+	Unseal *seal.Markers // with Reopen, also drops the markers that these cover
 }
 
 // Commit makes all the updates durable with one sync, or none of them. After
@@ -50,7 +52,7 @@ func (s *Store) Commit(updates []Update) error {
 				f.setMarkers(u.Group, u.Batch.Markers)
 			}
 			if u.Reopen {
-				f.Reopen()
+				f.Reopen(u.Unseal)
 			}
 		}
 	})
@@ -142,6 +144,8 @@ func (s *Store) apply(commit []byte) (err error) {
 			g.applyMarkers(f.Added)
 		case frame.OpReopen:
 			g.markers = g.markers.Since(g.markers.Closed())
+		case frame.OpUnseal:
+			g.markers = g.markers.Since(f.Added)
 		case frame.OpRestate:
 			g.applyRestatement(&f)
 		case frame.OpNew, frame.OpReplace, frame.OpRewrite, frame.OpMark:

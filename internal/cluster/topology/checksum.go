@@ -13,8 +13,8 @@ import (
 // a checksum, so a node does not believe a later file for it (gossip/clusterfile.go). The placement of a founding file
 // is guarded by its fingerprint too, which is computed from it. A later file only quotes that fingerprint.
 
-// hasChecksum is false only for the founding file of an earlier release.
-func (m *Map) hasChecksum() bool { return m.Version > 0 || m.Level >= checksumLevel }
+// HasChecksum is false only for the founding file of an earlier release.
+func (m *Map) HasChecksum() bool { return m.Version > 0 || m.Level >= checksumLevel }
 
 // ChecksumLine returns the line that shows a file of this map to be unedited.
 func (m *Map) ChecksumLine() string { return fmt.Sprintf("checksum: %q", m.checksum()) }

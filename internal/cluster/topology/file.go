@@ -43,7 +43,7 @@ func (m *Map) Marshal() []byte {
 	if m.Version > 0 {
 		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n", m.fingerprint)
 	}
-	if m.hasChecksum() {
+	if m.HasChecksum() {
 		b = fmt.Appendln(b, m.ChecksumLine())
 	}
 	if m.HealAfter != 0 {
@@ -191,7 +191,7 @@ func decode(data []byte, addresses *Map) (*Map, error) {
 	case err != nil:
 	case f.Format == 1:
 		err = m.verifyFormat1(data)
-	case m.hasChecksum() || f.Checksum != "":
+	case m.HasChecksum() || f.Checksum != "":
 		err = m.verify(f.Checksum)
 	}
 	return m, err

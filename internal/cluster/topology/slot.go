@@ -63,11 +63,14 @@ const LedgerPrefix = "\x00books/"
 
 // GroupOf returns the slot's group, which is the same in every version of the map. The hash must never change: a slot
 // sent to another group would be decided again.
-func (m *Map) GroupOf(slot string) uint32 {
+func (m *Map) GroupOf(slot string) uint32 { return GroupAmong(len(m.Groups), slot) }
+
+// GroupAmong is [Map.GroupOf] for a cluster of so many groups.
+func GroupAmong(groups int, slot string) uint32 {
 	if strings.HasPrefix(slot, DecisionPrefix) || strings.HasPrefix(slot, LedgerPrefix) {
 		return ControlGroup
 	}
-	return uint32(xxhash.Sum64String(slot) % uint64(len(m.Groups)))
+	return uint32(xxhash.Sum64String(slot) % uint64(groups))
 }
 
 // Locate returns the slot's route.

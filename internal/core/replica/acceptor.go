@@ -100,6 +100,6 @@ func (r *Replica) replace(slot string, was, now *paxos.Record) {
 		r.effects.Learned = append(r.effects.Learned, Entry{slot, *now})
 		r.close(slot, Chosen, now.Proposal)
 	} else if now.IsVoid() {
-		r.close(slot, Sealed, paxos.Proposal{})
+		r.close(slot, r.voidOutcome(slot), paxos.Proposal{})
 	}
 }

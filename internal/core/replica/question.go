@@ -126,7 +126,7 @@ func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool
 		r.answer(id, Conflict, paxos.Proposal{})
 		return record, false
 	} else if record.IsVoid() {
-		r.answer(id, Sealed, paxos.Proposal{})
+		r.answer(id, r.voidOutcome(slot), paxos.Proposal{})
 		return record, false
 	}
 	return record, ok

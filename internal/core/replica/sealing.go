@@ -192,9 +192,17 @@ func (r *Replica) prepareClosed(slot string, q *question, record paxos.Record) b
 // proposals cannot fill the disk.
 func (r *Replica) announceVoid(slot string, q *question) {
 	if q.round.Ballot == paxos.SealBallot() {
-		r.close(slot, Sealed, paxos.Proposal{})
+		r.close(slot, r.voidOutcome(slot), paxos.Proposal{})
 		return
 	}
 	void := r.message(Void, slot)
 	r.broadcast(&void)
+}
+
+// voidOutcome is what a caller is told of a slot that will never have a decision.
+func (r *Replica) voidOutcome(slot string) Outcome {
+	if r.markers.HalfRetired(slot) {
+		return Retired
+	}
+	return Sealed
 }

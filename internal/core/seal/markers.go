@@ -65,6 +65,20 @@ func (s *Markers) Stage(name string) Stage {
 	return s.root.stage(name)
 }
 
+// HalfRetired reports whether a name is in a loose span that is closed, and whose strict part is retired. That is what an
+// import or a recovery makes of a retirement which reached only some groups: the other groups' decisions stand, but a name without
+// one may have had one.
+func (s *Markers) HalfRetired(name string) bool {
+	for t := s.tree(); t != nil; t = t.towards(name) {
+		for _, m := range t.here {
+			if m.Span.IsLoose() && m.Span.Contains(name) && s.StageOf(m.Span.Strict()) == Retired {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // StageOf returns the highest stage of the markers that include the whole of a span.
 func (s *Markers) StageOf(span Span) Stage { return s.tree().stageOf(span) }
 

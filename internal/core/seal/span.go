@@ -70,13 +70,16 @@ func (s Span) IsDated() bool { return s.Kind == KindDated || s.Kind == KindCompa
 // IsStrict reports whether the span is a dated one that Strict has made.
 func (s Span) IsStrict() bool { return s.Kind == KindStrictDated || s.Kind == KindStrictCompact }
 
+// IsLoose reports whether the span is a dated one of release 0.2.0, which also holds some names without a date.
+func (s Span) IsLoose() bool { return s.IsDated() && !s.IsStrict() }
+
 func (s Span) isCompact() bool { return s.Kind == KindCompact || s.Kind == KindStrictCompact }
 
 // Strict returns a dated span without the names whose date runs on into a word, such as 2027/01/01MB1Z16, which is a year,
 // a month and an id. Every new retirement by date is strict. The other kinds remain for the markers that are stored.
 // Any other span is returned as it is.
 func (s Span) Strict() Span {
-	if s.IsDated() && !s.IsStrict() {
+	if s.IsLoose() {
 		s.Kind += KindStrictDated - KindDated
 	}
 	return s

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -22,8 +23,31 @@ type Handover struct {
 	Sealed []stream.Span
 	// Unsealed says that the seals of the earlier clusters may be missing in some groups.
 	Unsealed bool
+	// Deferred has the dated ones among them, which no steward may finish before the import.
+	Deferred []stream.Span
+	// Imposed has those of Sealed that some group had not finished on any disk.
+	Imposed []ImposedSeal
 	// Logs are those of the clients' once whose gaps have yet to be bridged.
 	Logs []LogEnd
+}
+
+// ImposedSeal is a seal that a plan gave to groups which may have lost decisions under it. A further plan can take it back there.
+type ImposedSeal struct {
+	Span stream.Span `json:"span"`
+	// Groups is a big-endian number, with a bit for each of them.
+	Groups []byte `json:"groups"`
+}
+
+// In reports whether the seal was imposed on a group.
+func (s ImposedSeal) In(group uint32) bool {
+	return new(big.Int).SetBytes(s.Groups).Bit(int(group)) == 1
+}
+
+// ImposedBy returns the one of [Handover.Imposed] that a record holds for a cluster, if it does.
+func ImposedBy(entry replica.Entry, cluster string) (s ImposedSeal, holds bool) {
+	holds = strings.HasPrefix(entry.Slot, topology.LedgerPrefix) && strings.HasPrefix(entry.Slot, handoverPrefix(cluster, imposedPart)) &&
+		json.Unmarshal([]byte(entry.Record.Proposal.Value), &s) == nil
+	return s, holds
 }
 
 // LogEnd is the last slot of a log of once. Size is how many of the log's records all disks held.
@@ -32,7 +56,7 @@ type LogEnd struct {
 	Size int    `json:"size"`
 }
 
-const sealedPart, unsealedPart, logsPart = "sealed", "unsealed", "logs"
+const sealedPart, unsealedPart, deferredPart, imposedPart, logsPart = "sealed", "unsealed", "deferred", "imposed", "logs"
 
 func handoverPrefix[ID topology.ClusterID | string](cluster ID, part string) string {
 	return fmt.Sprintf("%srecovery/%s/%s/", topology.LedgerPrefix, cluster, part)
@@ -41,16 +65,20 @@ func handoverPrefix[ID topology.ClusterID | string](cluster ID, part string) str
 // Slots returns the values that hold the handover, by their slots.
 func (h Handover) Slots(cluster topology.ClusterID) map[string][]byte {
 	slots := map[string][]byte{}
-	for i, span := range h.Sealed {
-		slots[fmt.Sprint(handoverPrefix(cluster, sealedPart), i)] = encode(span)
-	}
-	for i, end := range h.Logs {
-		slots[fmt.Sprint(handoverPrefix(cluster, logsPart), i)] = encode(end)
-	}
+	addPart(slots, handoverPrefix(cluster, sealedPart), h.Sealed)
+	addPart(slots, handoverPrefix(cluster, deferredPart), h.Deferred)
+	addPart(slots, handoverPrefix(cluster, imposedPart), h.Imposed)
+	addPart(slots, handoverPrefix(cluster, logsPart), h.Logs)
 	if h.Unsealed {
 		slots[handoverPrefix(cluster, unsealedPart)] = encode(true)
 	}
 	return slots
+}
+
+func addPart[T any](slots map[string][]byte, prefix string, items []T) {
+	for i, item := range items {
+		slots[fmt.Sprint(prefix, i)] = encode(item)
+	}
 }
 
 // SaysUnsealed reports whether a slot is the one that holds [Handover.Unsealed] for a cluster.

@@ -22,7 +22,8 @@ import (
 // get a longer period. Yet an export, a backup and a recovery take one group's marker for that of the whole cluster.
 //
 // So the markers themselves are the record of a step. Every steward surveys them, and takes a watermark that any replica
-// has retired to all the groups. One that is only sealed may be an order's, and hides no decision, so it is left as it is.
+// has retired to all the groups. One that is only sealed must delete nothing, but callers have been told of it. So it becomes an
+// order to seal, whose receipt takes it into exports and backups.
 
 const (
 	// spansAtOnce bounds the work of one event at a replica, and the size of its pulls.
@@ -155,6 +156,44 @@ func (s survey) begun() (begun *seal.Markers) {
 	return begun
 }
 
+// onlySealed returns the watermarks that some replica has closed or sealed, and none has retired.
+func (s survey) onlySealed() *seal.Markers {
+	var all *seal.Markers
+	seen := map[*seal.Markers]bool{}
+	for _, markers := range slices.Concat(s...) {
+		if !seen[markers] {
+			all, seen[markers] = all.Merge(markers), true
+		}
+	}
+	return stream.SetOf(stream.SpansOf(all.Since(all.Retired())), seal.Sealed)
+}
+
+// recordSeals orders those of the seals that no rule or order is about to finish. It returns the ones that need no further look.
+func (k *Keeper) recordSeals(ctx context.Context, seals *seal.Markers) (settled *seal.Markers, _ error) {
+	ledger, err := k.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	deferred, err := handedOver[stream.Span](ctx, k, deferredPart)
+	if err != nil {
+		return nil, err
+	}
+	rules := k.watermarks.latest(ledger.active())
+	for m := range seals.All {
+		if slices.ContainsFunc(rules, func(r Rule) bool { return r.Span().Includes(m.Span) }) ||
+			slices.ContainsFunc(ledger.UnderWay, func(p Pending) bool { return p.Span.Includes(m.Span) }) {
+			continue
+		}
+		if span := (stream.Span{Span: m.Span}); !slices.Contains(deferred, span) {
+			if _, err := k.Carry(ctx, Order{Span: span}); err != nil {
+				return settled, err
+			}
+		}
+		settled = settled.With(m)
+	}
+	return settled, nil
+}
+
 // behind returns the groups with a majority in reach but none that has all the markers, and what they lack.
 func (s survey) behind(markers *seal.Markers, majority int) (groups []uint32, lacking *seal.Markers) {
 	lacks := map[*seal.Markers]*seal.Markers{}
@@ -178,7 +217,7 @@ func (s survey) behind(markers *seal.Markers, majority int) (groups []uint32, la
 
 // finishSteps is a steward's survey. It acts only on what the survey before has found, and so leaves a step time to end by itself.
 func (k *Keeper) finishSteps(ctx context.Context) {
-	var begun *seal.Markers
+	var begun, sealed, settled *seal.Markers
 	for mesh.Sleep(ctx, surveyGap) {
 		layout, ledger := k.maps.Map(), k.known()
 		if _, steward := layout.SeatOf(topology.ControlGroup, k.mesh.ID); !steward || ledger.Version == 0 || layout.Level < topology.StrictLevel || k.maps.CannotAsk() != nil {
@@ -192,6 +231,13 @@ func (k *Keeper) finishSteps(ctx context.Context) {
 				k.mesh.Log.Warn("a retention rule is held up", "error", err)
 			}
 		}
-		begun = found.begun()
+		earlier := sealed
+		begun, sealed = found.begun(), found.onlySealed().Since(settled)
+		if lasting := sealed.Since(sealed.Since(earlier)); lasting != nil {
+			more, err := k.recordSeals(ctx, lasting)
+			if settled = settled.Merge(more); err != nil && ctx.Err() == nil {
+				k.mesh.Log.Warn("the seal of a retention step cannot be recorded yet", "error", err)
+			}
+		}
 	}
 }

@@ -239,7 +239,7 @@ func (c *catchUp) resupply(ctx context.Context, supplied supplies, names []lacke
 // takeSupplied returns the decisions of the first names, and how many names those are.
 func (c *catchUp) takeSupplied(ctx context.Context, supplied supplies, names []lacked) (found []replica.Entry, taken int) {
 	var votes []name
-	for size, retired := 0, c.hub.source.retired.get(); taken < len(names) && size < pageBytes && len(votes) < votesAtOnce; taken++ {
+	for size, retired := 0, c.hub.source.retired.everywhere(); taken < len(names) && size < pageBytes && len(votes) < votesAtOnce; taken++ {
 		l := names[taken]
 		entries := supplied[l.from]
 		if len(entries) == 0 {

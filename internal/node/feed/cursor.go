@@ -49,7 +49,8 @@ func (marks bookmarks) over(older bookmarks, layout *topology.Map) bookmarks {
 type stamp struct {
 	bookmarks
 	order int
-	lap   int // in which a group last got it
+	lap   int   // in which a group last got it
+	at    int64 // no later than that moment, in Unix milliseconds by the clock of some node, or 0
 }
 
 // cursor says what a watcher has been given, for each group by itself. So a group that has stopped holds back no other.
@@ -103,12 +104,12 @@ func (c *cursor) stamps() (all []*stamp) {
 	return all
 }
 
-// newStamp returns the stamp of bookmarks that a hub has now.
-func (c *cursor) newStamp(layout *topology.Map, marks bookmarks) *stamp {
+// newStamp returns the stamp of bookmarks that a hub has now, for a watch that began at some time.
+func (c *cursor) newStamp(layout *topology.Map, marks bookmarks, began time.Time) *stamp {
 	all := c.stamps()
 	newest := all[len(all)-1]
 	c.stamped = max(c.stamped, newest.order) + 1
-	return &stamp{marks.over(newest.bookmarks, layout), c.stamped, c.lap}
+	return &stamp{marks.over(newest.bookmarks, layout), c.stamped, c.lap, began.UnixMilli()}
 }
 
 // position is a group's slots up to after, or all of them if that is empty.

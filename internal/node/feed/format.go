@@ -61,9 +61,9 @@ func thin(stamps []*stamp) []*stamp {
 }
 
 func (c *cursor) appendDetails(b []byte, stamps []*stamp) []byte {
-	b = wire.AppendUint(b, uint64(len(stamps)-1))
+	b = wire.AppendUint(wire.AppendUint(b, uint64(stamps[0].at)), uint64(len(stamps)-1))
 	for i, s := range stamps[1:] {
-		b = wire.AppendBool(s.append(b), s.lap != stamps[i].lap)
+		b = wire.AppendUint(wire.AppendBool(s.append(b), s.lap != stamps[i].lap), uint64(s.at))
 	}
 	b = wire.AppendUint(wire.AppendBool(b, c.lap != stamps[len(stamps)-1].lap), uint64(c.next))
 	indexOf := func(s *stamp) (i uint64) {
@@ -92,10 +92,11 @@ func (c *cursor) appendDetails(b []byte, stamps []*stamp) []byte {
 // readDetails adds to a new cursor what appendDetails wrote.
 func (c *cursor) readDetails(details string) error {
 	r, stamps, groups := wire.NewReader([]byte(details)), c.stamps(), uint64(c.groups())
+	stamps[0].at = int64(r.Uint())
 	for range r.UpTo(maxStamps - 1) {
 		marks := readBookmarks(&r)
 		c.lap += int(r.UpTo(1))
-		stamps = append(stamps, &stamp{marks, len(stamps), c.lap})
+		stamps = append(stamps, &stamp{marks, len(stamps), c.lap, int64(r.Uint())})
 	}
 	c.lap += int(r.UpTo(1))
 	c.next, c.since = uint32(r.UpTo(groups)), c.since[:0]
@@ -127,7 +128,7 @@ func decodeCursor(layout *topology.Map, prefix, text string) (c cursor, err erro
 	}
 	cluster, of := r.Word(), r.Word()
 	c = newCursor(layout, readBookmarks(&r))
-	ahead, at := &stamp{readBookmarks(&r), 1, 1}, position{r.Uint32(), r.Text()}
+	ahead, at := &stamp{readBookmarks(&r), 1, 1, 0}, position{r.Uint32(), r.Text()}
 	c.waited = time.Duration(min(r.Uint(), uint64(scanPatience)))
 	switch details, detailed := strings.CutPrefix(at.after, detailsMark); {
 	case r.Finish() != nil:

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -37,7 +38,7 @@ func TestAWrittenCursorStaysSmallAndClaimsNoMoreThanWasGiven(t *testing.T) {
 	c := newCursor(layout, nil)
 	for commit := 1; commit < 2000; commit++ {
 		c.lap, c.next = c.lap+random.IntN(2), random.Uint32N(61)
-		c.reach(position{random.Uint32N(60), []string{"", fmt.Sprint(commit)}[random.IntN(2)]}, c.newStamp(layout, marksOf(commit)))
+		c.reach(position{random.Uint32N(60), []string{"", fmt.Sprint(commit)}[random.IntN(2)]}, c.newStamp(layout, marksOf(commit), time.Now()))
 		c.setTries(random.Uint32N(60), random.Uint64N(maxTries+1))
 		text := c.encode(layout, "")
 		read, err := decodeCursor(layout, "", text)

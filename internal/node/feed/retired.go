@@ -14,6 +14,7 @@ import (
 type retirements struct {
 	mu      sync.Mutex
 	all     *seal.Markers
+	strict  *seal.Markers            // all, without the names that a loose span may have left to some groups
 	version uint64                   // of all; random, and 0 while there are none
 	merged  map[uint32]*seal.Markers // the latest of each of this node's replicas, by group
 	heard   map[uint32]uint64        // the latest version of each other node
@@ -25,6 +26,13 @@ func (rs *retirements) get() *seal.Markers {
 	return rs.all
 }
 
+// everywhere returns the retirements that every group has, or will have.
+func (rs *retirements) everywhere() *seal.Markers {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.strict
+}
+
 func (rs *retirements) add(more *seal.Markers) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
@@ -33,6 +41,9 @@ func (rs *retirements) add(more *seal.Markers) {
 
 func (rs *retirements) merge(more *seal.Markers) {
 	if all := rs.all.Merge(more); all != rs.all {
+		for m := range all.Since(rs.all).All {
+			rs.strict = rs.strict.With(seal.Marker{Span: m.Span.Strict(), Stage: m.Stage})
+		}
 		rs.all, rs.version = all, rand.Uint64()|1
 	}
 }

@@ -26,6 +26,8 @@ type Query struct {
 	Cursor string // empty for the beginning
 	// FromNow, with no Cursor, leaves out what was decided before the first Update that has a Cursor.
 	FromNow bool
+	// Began, unless zero, is when an earlier connection began the watch that this one goes on with.
+	Began time.Time
 	// Pace, unless nil, returns how long to pause after so many decisions were read from the disks for this watcher alone.
 	Pace func(decisions int) time.Duration
 }
@@ -51,7 +53,7 @@ type Update struct {
 func (f *Feed) Watch(ctx context.Context, q Query) (iter.Seq[Update], error) {
 	from, err := decodeCursor(f.cluster.Map(), q.Prefix, q.Cursor)
 	return func(yield func(Update) bool) {
-		w := &watcher{Feed: f, began: time.Now(), queue: f.join(q.Prefix), yield: yield, pace: q.Pace, cursor: from.clone(), fromNow: q.FromNow && q.Cursor == ""}
+		w := &watcher{Feed: f, began: time.Now(), first: q.Began, queue: f.join(q.Prefix), yield: yield, pace: q.Pace, cursor: from.clone(), fromNow: q.FromNow && q.Cursor == ""}
 		defer f.leave(w.queue)
 		if w.beat = time.NewTimer(heartbeat); !w.fromNow && !w.tell() {
 			return
@@ -66,6 +68,7 @@ func (f *Feed) Watch(ctx context.Context, q Query) (iter.Seq[Update], error) {
 type watcher struct {
 	*Feed
 	began   time.Time
+	first   time.Time // [Query.Began]
 	queue   *queue
 	yield   func(Update) bool
 	pace    func(int) time.Duration
@@ -129,7 +132,7 @@ func (w *watcher) follow(ctx context.Context) bool {
 			if w.cursor.next == w.cursor.groups() {
 				w.cursor.lap++
 			}
-			if latest = w.cursor.newStamp(w.cluster.Map(), news.now.bookmarks); joined != nil {
+			if latest = w.cursor.newStamp(w.cluster.Map(), news.now.bookmarks, w.began); joined != nil {
 				break
 			}
 			if joined = latest; behind {
@@ -172,6 +175,17 @@ func (w *watcher) take(s *step, joined *stamp) {
 	c.next, c.waited, w.catchUpWaits = s.next, s.waited, s.waiting
 }
 
+// completeByLaps returns how far several connections together have brought every group, if that is past the start of the first.
+func (w *watcher) completeByLaps() time.Time {
+	if w.first.IsZero() {
+		return time.Time{}
+	}
+	if oldest := slices.MinFunc(w.cursor.since, func(a, b *stamp) int { return cmp.Compare(a.at, b.at) }); oldest.at >= w.first.UnixMilli() && oldest.at != w.began.UnixMilli() {
+		return time.UnixMilli(oldest.at)
+	}
+	return time.Time{}
+}
+
 // steady returns a time without any jump ahead that the wall clock has made since the watch began.
 func (w *watcher) steady(t time.Time) time.Time {
 	return w.began.Add(min(t.Sub(w.began), t.Round(0).Sub(w.began)))
@@ -189,5 +203,5 @@ func (w *watcher) tell() bool {
 	w.told, w.untold, w.untoldBytes = time.Now(), 0, 0
 	w.beat.Reset(heartbeat)
 	cursor := w.cursor.encode(w.cluster.Map(), w.queue.prefix)
-	return w.yield(Update{Retired: w.retiredNews(), Cursor: cursor, Complete: w.complete, Waiting: cmp.Or(w.catchUpWaits, w.hubWaits), CutOff: w.cutOff})
+	return w.yield(Update{Retired: w.retiredNews(), Cursor: cursor, Complete: cmp.Or(w.complete, w.completeByLaps()), Waiting: cmp.Or(w.catchUpWaits, w.hubWaits), CutOff: w.cutOff})
 }

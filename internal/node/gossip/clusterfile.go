@@ -20,6 +20,9 @@ import (
 // show that the cluster decided it, so it only says whom to ask: until the node has a map from its own store or from
 // another node, it starts no replica, takes no request, stores no map, and gives its version as 0. If every disk is
 // lost nobody can be asked, and the node waits for an offline recovery.
+//
+// The founding file of an earlier release has no checksum, and its fingerprint does not cover the zones or the healing. So it too
+// waits for another node's stored map, or else for every neighbour to have the same file, as before a bootstrap.
 
 var errUnconfirmed = errors.New("this node's store has no map, and no other node has yet sent the one that the cluster decided; " +
 	"start or reconnect the others. Only if all of them have lost their disks, stop every node and run 'verdict recover'")
@@ -87,7 +90,10 @@ func (k *Keeper) AwaitConfirmation() error {
 		case <-time.After(askForMapEvery):
 			// The version that names this node may be decided, and known to no node that is up.
 			<-k.mesh.Started
-			if up := slices.DeleteFunc(slices.Clone(k.Neighbours()), func(id uint32) bool { return !k.mesh.Up(id) }); len(up) > 0 {
+			if !k.file.HasChecksum() {
+				k.compareFoundingFiles()
+			}
+			if up := slices.DeleteFunc(slices.Clone(k.Neighbours()), func(id uint32) bool { return !k.mesh.Up(id) }); len(up) > 0 && k.Unconfirmed() != nil {
 				k.askForMap(up[rand.N(len(up))])
 			}
 		case <-k.confirmed:
@@ -120,6 +126,31 @@ func (k *Keeper) askForMap(id uint32) {
 	decided, latest, file := r.Bool(), r.Bool(), []byte(r.Text())
 	if layout, err := topology.Parse(file); r.Finish() == nil && err == nil && (latest || decided && layout.Version > 0) {
 		_ = k.learn(file) // a map that refutes the file stops the node
+	}
+}
+
+// compareFoundingFiles confirms or refutes a founding file without a checksum, if the neighbours' answers allow that.
+func (k *Keeper) compareFoundingFiles() {
+	var refuting *topology.Map
+	neighbours := k.Neighbours()
+	answers, agreeing := k.mesh.RPC.AskAll(k.mesh.Ctx, neighbours, TopicMap, nil), 0
+	for _, id := range neighbours {
+		r := wire.NewReader(answers[id])
+		believed, _, file := r.Bool(), r.Bool(), []byte(r.Text())
+		theirs, err := k.file.ParseVersion(file)
+		switch same := err == nil && theirs.ChecksumLine() == k.file.ChecksumLine(); {
+		case same && believed:
+			agreeing = len(neighbours)
+		case same:
+			agreeing++
+		case err == nil && believed:
+			refuting = theirs // or a later version
+		}
+	}
+	if agreeing >= len(neighbours) && (refuting == nil || refuting.Version == 0) {
+		_ = k.learnMap(k.file) // which cannot contradict itself
+	} else if refuting != nil {
+		_ = k.learnMap(refuting) // a map that refutes the file stops the node
 	}
 }
 

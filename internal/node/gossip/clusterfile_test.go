@@ -1,10 +1,12 @@
 package gossip
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
 func TestAFoundingFileWithoutAChecksumIsComparedWithTheStoredOne(t *testing.T) {
@@ -27,7 +29,7 @@ placement:
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := New(nil, file, nil).Recall([]byte(stored), "/data"); (err == nil) != edit.allowed {
+		if _, err := New(mesh.New(t.Context(), file.Nodes[0], nil, slog.New(slog.DiscardHandler)), file, nil).Recall([]byte(stored), "/data"); (err == nil) != edit.allowed {
 			t.Errorf("with %q: %v", edit.to, err)
 		}
 	}

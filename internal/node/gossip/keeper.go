@@ -53,7 +53,7 @@ func New(m *mesh.Mesh, file *topology.Map, decide Decider) *Keeper {
 		spread: make(chan struct{}, 1), reseat: make(chan struct{}, 1), steer: make(chan struct{}, 1),
 		confirmed: make(chan struct{}), asking: make(chan struct{}), refuted: make(chan error, 1),
 	}
-	if k.layout.Store(file); file.Version == 0 {
+	if k.layout.Store(file); file.Version == 0 && file.HasChecksum() {
 		close(k.confirmed)
 	}
 	return k

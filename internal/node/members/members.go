@@ -148,6 +148,9 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 		if change.DryRun {
 			return preview(layout, decision, made)
 		}
+		if err := ticket.Check(ctx); err != nil && !ticketed { // a plan may take seconds
+			return Progress{}, err
+		}
 		proposing()
 		c.mesh.Log.Info("proposing a change of the map", append(change.LogFields(), "version", layout.Version+1)...)
 		decision.Order, decision.Subjects = id, subjects

@@ -15,7 +15,7 @@
 // Drains and losses have no versions, since they must work while every group has stopped. They rely on the stamp, which lapses
 // within seconds. Its age is measured by the process that made it, so no two clocks are compared.
 //
-// A request without a ticket is carried out on whatever state it finds.
+// A request without a ticket is carried out on whatever state it finds, unless its caller has hung up: see plain.go.
 package ticket
 
 import (
@@ -115,7 +115,9 @@ func Age(ctx context.Context) time.Duration {
 // its caller has left.
 func Check(ctx context.Context) error {
 	switch t := of(ctx); {
-	case t == nil || ctx.Err() != nil:
+	case t == nil:
+		return checkCaller(ctx)
+	case ctx.Err() != nil:
 		return ctx.Err()
 	case Unstamped(ctx) || t.Patience > 0 && Age(ctx) > t.Patience:
 		return t.renewal(t.Version)
@@ -138,7 +140,7 @@ type Entry struct {
 func Review(ctx context.Context, latest uint64, rivals []string, read func(version uint64) (Entry, error)) (takenIn uint64, _ error) {
 	t := of(ctx)
 	if t == nil {
-		return 0, ctx.Err()
+		return 0, checkCaller(ctx)
 	} else if Unstamped(ctx) || t.Version > latest {
 		return 0, t.renewal(latest)
 	}

@@ -137,6 +137,8 @@ type Conn struct {
 	endHandshakeWork func() // set while it is the connection's turn in a handshakeQueue
 	admitted         stormMark
 	measured         stormSample
+
+	inputOver atomic.Bool
 }
 
 func (c *Conn) Read(b []byte) (int, error) {
@@ -250,7 +252,7 @@ func (c *Conn) WhileWanted(ctx context.Context, entitled func() bool) (context.C
 		if !entitled() {
 			cancel()
 		}
-		if c.served != nil && !c.Switched() && socket.Inspect(c.Conn).Closed {
+		if c.served != nil && !c.Switched() && c.HungUp() {
 			c.served.inputEnded()
 		}
 		if ctx.Err() == nil {
@@ -264,3 +266,6 @@ func (c *Conn) WhileWanted(ctx context.Context, entitled func() bool) (context.C
 		timer <- t
 	}
 }
+
+// HungUp reports whether the caller has closed the connection, or its sending side.
+func (c *Conn) HungUp() bool { return c.inputOver.Load() || socket.Inspect(c.Conn).Closed }

@@ -187,6 +187,7 @@ var ErrHalfClosed = errors.New("the client has closed its half of the connection
 // one that has only shut down its sending side and still wants the answer, so it allows for the second. A busy node
 // cannot afford that, and ends them at once, as net/http would.
 func (c *servedConn) inputEnded() {
+	c.base.inputOver.Store(true)
 	if end := *c.base.endRequests.Load(); c.base.set.busy() {
 		end(nil)
 	} else {

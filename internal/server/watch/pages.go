@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -17,9 +18,14 @@ import (
 // A feed's cursor lags behind its events by up to a second. A client that polled with nothing else would be sent the same
 // events again and again. So a feed stays open between two polls, and a page's cursor ends with a ticket for it. A ticket
 // works once, and only where it was given. Without its feed, a poll begins anew from the rest of the cursor.
+//
+// One page may be too short to read every group. So until a page is complete, its ticket also says when the reader began to catch up,
+// and when the page ended. Any node that is asked soon afterwards says "complete" once all groups have been read since that beginning.
 
 const (
 	keptFor = 10 * time.Second
+	// A reader that comes back after more than sameRun has started again, and must be brought up to that start.
+	sameRun = time.Minute
 	// The feeds between polls may take roomBetweenPolls. Each counts for feedBytes, and pageCopies times its last page and
 	// the events that have come since. One that does not fit is ended, and its next poll goes on from the cursor.
 	roomBetweenPolls, feedBytes, pageCopies = 128 << 20, 32 << 10, 4
@@ -49,6 +55,15 @@ func cutTicket(cursor string) (rest, ticket string) {
 		return cursor, "" // a ticket alone is a damaged cursor, and must not pass for none
 	}
 	return rest, ticket
+}
+
+// beganBy returns when the reader who shows a ticket began to catch up.
+func beganBy(ticket string) time.Time {
+	var began, ended int64
+	if _, err := fmt.Sscanf(ticket, "%x-%x-", &began, &ended); err != nil || began <= 0 || time.Since(time.UnixMilli(ended)).Abs() > sameRun {
+		return time.Now()
+	}
+	return time.UnixMilli(began)
 }
 
 func (c *Call) claim(cursor, ticket string) claim {
@@ -144,7 +159,7 @@ func (p *Pages) keep(by claim, f *feed, lastPage int) {
 func (p *Pages) Serve(ctx context.Context, w http.ResponseWriter, c *Call) error {
 	cursor, ticket := cutTicket(c.Cursor)
 	page := page{of: p, feed: p.take(c.claim(cursor, ticket)), progress: stream.Event{Kind: stream.ProgressEvent, Cursor: cursor}}
-	page.placeless = c.FromNow && cursor == ""
+	page.placeless, c.Began = c.FromNow && cursor == "", beganBy(ticket)
 	if page.first = page.feed == nil; page.first {
 		page.feed, c.Wait = p.open(c.Source, c.WatchQuery), max(c.Wait, firstWait)
 	}
@@ -152,7 +167,9 @@ func (p *Pages) Serve(ctx context.Context, w http.ResponseWriter, c *Call) error
 		page.stop()
 		return err
 	}
-	ticket = rand.Text()
+	if ticket = rand.Text(); page.progress.Complete.IsZero() {
+		ticket = fmt.Sprintf("%x-%x-%s", c.Began.UnixMilli(), time.Now().UnixMilli(), ticket)
+	}
 	p.keep(c.claim(page.progress.Cursor, ticket), page.feed, min(len(page.body), pageBytes))
 	page.progress.Cursor += "." + ticket
 

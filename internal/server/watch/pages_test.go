@@ -167,3 +167,35 @@ func TestAFirstPageUsesItsWaitToCatchUp(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestAnotherNodeLearnsWhenAReaderOfPagesBeganToCatchUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var page struct{ Cursor string }
+		ask := func(complete time.Time) (began time.Time) {
+			call := &watch.Call{Check: t.Context().Err, Reserve: func(int) error { return nil }}
+			call.Cursor, call.Source = page.Cursor, func(ctx context.Context, q stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+				return func(yield func([]stream.Event, error) bool) {
+					began = q.Began
+					yield([]stream.Event{{Kind: stream.ProgressEvent, Cursor: q.Cursor + "x", Complete: complete}}, nil)
+					<-ctx.Done()
+				}
+			}
+			w := httptest.NewRecorder()
+			if err := errors.Join(new(watch.Pages).Serve(t.Context(), w, call), json.Unmarshal(w.Body.Bytes(), &page)); err != nil {
+				t.Fatal(err)
+			}
+			return began
+		}
+		if first := ask(time.Time{}); !ask(time.Time{}).Equal(first) || !ask(first).Equal(first) || first.IsZero() {
+			t.Error("the next pages do not go on from the first")
+		}
+		if now := time.Now(); !ask(time.Time{}).Equal(now) {
+			t.Error("after a complete page, an old time would pass for caught up")
+		}
+		time.Sleep(time.Hour)
+		if now := time.Now(); !ask(time.Time{}).Equal(now) {
+			t.Error("after an hour, an old time would pass for caught up")
+		}
+		time.Sleep(time.Minute)
+	})
+}

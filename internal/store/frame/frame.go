@@ -42,6 +42,7 @@ const (
 	OpMark
 
 	OpReopen // nothing: the group's Closed markers are dropped
+	OpUnseal // markers: those that they cover are dropped
 )
 
 // Writer encodes a frame. It can be used again, and then keeps its buffers.
@@ -77,8 +78,12 @@ func (f *Writer) Markers(added *seal.Markers) {
 	f.Bytes = added.Append(append(f.Bytes, byte(OpMarkers)))
 }
 
-// Reopen drops the group's Closed markers.
-func (f *Writer) Reopen() { f.Bytes = append(f.Bytes, byte(OpReopen)) }
+// Reopen drops the group's Closed markers, and any that the given ones cover.
+func (f *Writer) Reopen(unseal *seal.Markers) {
+	if f.Bytes = append(f.Bytes, byte(OpReopen)); unseal != nil {
+		f.Bytes = unseal.Append(append(f.Bytes, byte(OpUnseal)))
+	}
+}
 
 // Restate replaces the group's totals.
 func (f *Writer) Restate(r *Restatement) { f.Bytes = r.Append(append(f.Bytes, byte(OpRestate))) }
@@ -163,7 +168,7 @@ func (f *Reader) Next() bool {
 		return false
 	}
 	r := &f.Reader
-	switch f.Kind = Op(r.UpTo(uint64(OpReopen))); f.Kind {
+	switch f.Kind = Op(r.UpTo(uint64(OpUnseal))); f.Kind {
 	case OpValue:
 		f.Key, f.Value = r.Bytes(), r.Bytes()
 	case OpTables:
@@ -172,7 +177,7 @@ func (f *Reader) Next() bool {
 		f.Group, f.Seq = r.Uint32(), r.Uint()
 	case OpHeader:
 		f.Value = r.Bytes()
-	case OpMarkers:
+	case OpMarkers, OpUnseal:
 		f.Added = seal.ReadMarkers(r)
 	case OpReopen:
 	case OpRestate:

@@ -251,7 +251,7 @@ func (sv *Salvager) readFrame(commit wal.Entry, votes map[changeID][2][]byte) (o
 			}
 		case frame.OpMarkers:
 			sv.addMarkers(f.Group, f.Added)
-		case frame.OpValue, frame.OpTables, frame.OpGroup, frame.OpHeader, frame.OpRestate, frame.OpReopen:
+		case frame.OpValue, frame.OpTables, frame.OpGroup, frame.OpHeader, frame.OpRestate, frame.OpReopen, frame.OpUnseal:
 		}
 	}
 	return orphans

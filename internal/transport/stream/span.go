@@ -150,7 +150,7 @@ func ParseSpan(query url.Values) (Span, error) {
 // OrderQuery is Query for ParseOrdered.
 func (s Span) OrderQuery() url.Values {
 	query := s.Query()
-	if s.IsDated() && !s.IsStrict() {
+	if s.IsLoose() {
 		query.Set("dates", "loose")
 	}
 	return query

@@ -41,6 +41,8 @@ type WatchQuery struct {
 	FromNow bool
 	// Whole asks for every winner's key, as an export has them. It is for administrators.
 	Whole bool
+	// Began is set only within a node: when the first of the pages was asked for that have yet to say "complete".
+	Began time.Time
 }
 
 // WatchRequest is a WatchQuery in HTTP.

@@ -1,0 +1,96 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+func undatedName(i int) string { return fmt.Sprint("r/2024/03/01HR", i) }
+
+// halfDoneStep returns a cluster in which a retention step of release 0.2.0 has reached only group 1, after a first backup.
+func halfDoneStep(t *testing.T, backup string) (*cluster, *topology.Map) {
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 3})
+	layout, err := topology.Load(c.File)
+	c.check(err)
+	for i := range 12 {
+		c.expect(0, proposal(undatedName(i), "v"), http.StatusCreated, "v")
+		c.expect(0, proposal(fmt.Sprint("r/2024/03/01/", i), "v"), http.StatusCreated, "v")
+	}
+	c.output("backup", "--until-complete", backup)
+	c.do("stop", 0, 1, 2)
+	step := seal.Marker{Span: seal.Dated("r/", uint64(time.Now().Add(-time.Hour).UnixMilli())), Stage: seal.Retired}
+	for i, n := range c.Nodes {
+		s, err := store.Open(store.Options{Dir: n.Data, Cluster: layout.Cluster, Node: uint32(i + 1), NodeName: n.Name, CounterDir: n.CounterDir, Logger: slog.New(slog.DiscardHandler)})
+		c.check(err)
+		c.check(errors.Join(s.Commit([]store.Update{{Group: s.Group(1), Batch: replica.Batch{Markers: s.Group(1).Markers().With(step)}}}), s.Close()))
+	}
+	c.startAll()
+	return c, layout
+}
+
+func TestWhatAHalfDoneStepOfTheLastReleaseHasKeptSurvives(t *testing.T) {
+	t.Parallel()
+	for way, carry := range map[string]func(old *cluster, backup string) *cluster{
+		"an export": func(old *cluster, _ string) *cluster {
+			for groups := range 2 { // and an export of its import
+				c := startClusterOf(old.t, local.Config{Nodes: 3, Groups: 1 + groups})
+				c.output("import", old.exportToFile())
+				old = c
+			}
+			return old
+		},
+		"a backup": func(old *cluster, backup string) *cluster {
+			old.output("backup", "--until-complete", backup)
+			c := startClusterOf(old.t, local.Config{Nodes: 3, Groups: 2, ForRestore: true})
+			for range 2 { // the second run skips every decision
+				c.output("restore", backup)
+			}
+			c.output("open")
+			return c
+		},
+		"a recovery": func(c *cluster, _ string) *cluster {
+			c.do("kill", 0, 1, 2)
+			c.recoverAll(0, "lost nothing")
+			return c
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			backup := t.TempDir()
+			old, layout := halfDoneStep(t, backup)
+			c := carry(old, backup)
+			expect := func(slot string, want int, says string) {
+				if status, answer := c.insist(http.MethodPut, "/v1/slots/"+slot, "rival"); status != want || !strings.Contains(answer, says) {
+					t.Errorf("%s gets %d %s, want %d %s", slot, status, answer, want, says)
+				}
+			}
+			for i := range 12 {
+				if expect(fmt.Sprint("r/2024/03/01/", i), http.StatusGone, "retired"); layout.GroupOf(undatedName(i)) == 1 {
+					expect(undatedName(i), http.StatusGone, "retired")
+				} else {
+					expect(undatedName(i), http.StatusOK, "v")
+				}
+			}
+		})
+	}
+}
+
+// insist sends a request that names the cluster to its last node, for as long as that is unavailable.
+func (c *cluster) insist(method, path, body string) (status int, answer string) {
+	for end := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if status, answer = c.send(c.Nodes[len(c.Nodes)-1].Addr, method, path, body, true); status != http.StatusServiceUnavailable || time.Now().After(end) {
+			return status, answer
+		}
+	}
+}
