@@ -70,6 +70,7 @@ type attempt struct {
 	immediate bool      // an answer is due at once, unlike for a read that waits; so it can be late, and counts in the window
 	late      bool
 	refused   bool
+	unheld    bool // it is a wait for which the node had no room, which says nothing against the node
 
 	handle func(reply stream.Reply, took time.Duration) // in place of a call, for the client's own requests
 }

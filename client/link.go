@@ -257,7 +257,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		call.forget(a)
 		call.try(l, a.direct)
 	default:
-		a.refused = true
+		a.refused, a.unheld = true, !a.immediate
 		call.fail(a, ErrOverloaded)
 	}
 }

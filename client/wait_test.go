@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -40,5 +43,60 @@ func TestAWaitThatIsShedAsksAgainOnlyAfterAPause(t *testing.T) {
 			t.Errorf("got %q and the error %v, after %d waits were shed in a minute", value, err, shed)
 		}
 		atMost(t, "the wait", time.Since(began), time.Minute+3*time.Second)
+	})
+}
+
+// crowdedConn leads to a node that holds so many waits, and sheds the rest.
+type crowdedConn struct {
+	*simulatedConn
+	room int
+	held map[string]int // by slot: how often it was asked for again since. The client's lock guards it
+}
+
+func (c *crowdedConn) Send(call stream.Call) {
+	reply := stream.Reply{ID: call.ID, Outcome: stream.Undecided}
+	if _, held := c.held[call.Slot]; held {
+		c.held[call.Slot]++
+	}
+	switch {
+	case call.Kind != stream.Read:
+		c.simulatedConn.Send(call)
+		return
+	case call.Wait > 0 && c.room > 0:
+		c.room, c.held[call.Slot] = c.room-1, 0
+		return
+	case call.Wait > 0:
+		reply.Outcome = stream.Overloaded
+	}
+	time.AfterFunc(time.Millisecond, func() {
+		select {
+		case c.replies <- reply:
+		case <-c.open.Done():
+		}
+	})
+}
+
+func TestANodeThatShedsAWaitKeepsThoseThatItHolds(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down)
+		time.Sleep(time.Second)
+		held := map[string]int{}
+		s.mu.Lock()
+		s.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
+			conn, binding, err := s.accept(ctx, address)
+			return &crowdedConn{conn.(*simulatedConn), 10, held}, binding, err
+		}
+		s.mu.Unlock()
+		s.set(usual)
+		s.offer(100, 2*time.Second, forever).Wait()
+		for i := range 100 {
+			go func() { _, _ = s.Wait(t.Context(), strconv.Itoa(i)) }() // it ends with the test
+		}
+		time.Sleep(longPoll)
+		s.Client.mu.Lock()
+		defer s.Client.mu.Unlock()
+		if len(held) != 50 || slices.Max(slices.Collect(maps.Values(held))) > 0 {
+			t.Errorf("the slots whose waits were held, with their repeats: %v", held)
+		}
 	})
 }
