@@ -2,7 +2,9 @@ package conformance
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,4 +93,41 @@ for (const batch of [() => client.readMany(slots), () => client.proposeMany(slot
   if (!(error instanceof verdict.InvalidError && turns > 10)) throw new Error(turns + ' turns', {cause: error});
 }
 `)
+}
+
+// Each call of once begins with a batch, for which HAProxy needs a connection to a node. A thousand handshakes at once made it fail the renewals.
+func TestABurstOfOnceCallsBeginsItsBatchesAFewAtATime(t *testing.T) {
+	const calls = 900
+	c := startCluster(t, local.Config{Nodes: 3})
+	for _, name := range packages {
+		t.Run(name, func(t *testing.T) {
+			f := c.startFront(t)
+			d := c.driver(t, name, f.environment...)
+			d.read(name).is(t, "Undecided")
+			var batches atomic.Int64
+			answer := make(chan struct{})
+			f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+				if r.Method == http.MethodPost {
+					batches.Add(1)
+					<-answer
+				}
+				return false
+			})
+			began := time.Now()
+			var burst []*call
+			for i := range calls { // takeovers of runs that do not exist, so that each call only reads
+				burst = append(burst, d.begin("once", 2*patience, fmt.Sprint(name, i), "request", "1"))
+			}
+			eventually(t, "unanswered batches have made room for others", func() bool { return batches.Load() >= 100 })
+			time.Sleep(time.Second)
+			// 32 begin in each quarter of a second, and the budget allows some hedges.
+			if got, most := batches.Load(), 32*int64(1+time.Since(began)/(time.Second/4))+50+calls/10; got > most {
+				t.Errorf("%d batches are open after %v; want at most %d", got, time.Since(began), most)
+			}
+			close(answer)
+			for _, each := range burst {
+				each.result().is(t, "Invalid")
+			}
+		})
+	}
 }

@@ -32,7 +32,7 @@ export class Batcher {
   #calls = MOST_CALLS;
   #bytes = LEAST_BYTES;
   #growAt = 0;
-  /** When calls of any batch were last let in, soon after a 429. */
+  /** When calls of any batch were last let in, soon after a 429 or while others waited for their turn. */
   #pacedAt = -Infinity;
 
   constructor(private readonly cluster: Cluster) {}
@@ -112,6 +112,6 @@ export class Batcher {
     } else if (performance.now() >= this.#growAt) {
       this.#calls = Math.min(this.#calls + (this.#calls >> 2) + 1, MOST_CALLS);
     }
-    if (shed < calls && performance.now() < this.#growAt) this.#pacedAt = performance.now();
+    if (shed < calls && (performance.now() < this.#growAt || this.cluster.ramp.isCrowded)) this.#pacedAt = performance.now();
   }
 }

@@ -3,6 +3,7 @@
 import {Endpoint} from './endpoint.js';
 import {ConflictError, DeniedError, InvalidError, RetiredError, SealedError, UnavailableError, type VerdictError} from './errors.js';
 import {type Node, PROBE_INTERVAL, type Request, type Response, SLOWEST_UPLOAD, UNNAMED} from './node.js';
+import {Ramp} from './ramp.js';
 import type {Settings} from './settings.js';
 import {Turns} from './turns.js';
 
@@ -110,6 +111,7 @@ function isRecord({method, body}: Request): boolean {
 export class Cluster {
   closed = false;
   readonly turns = new Turns();
+  readonly ramp = new Ramp();
   /**
    * The records of `once` have their own connections and budget. Behind the caller's other calls a renewal could be so late
    * that a live owner is taken for dead.
@@ -211,8 +213,17 @@ class Call {
 
   start(): void {
     this.limit.signal?.addEventListener('abort', this.#step);
+    if (this.request.method === 'POST' || this.request.path.startsWith(LIST_PATH)) {
+      this.#due = Infinity;
+      this.cluster.ramp.join(this.#begin);
+    }
     this.#stepSoon();
   }
+
+  readonly #begin = (): void => {
+    this.#due = 0;
+    this.#stepSoon();
+  };
 
   readonly #stepSoon = (): void => this.cluster.turns.run(this.#step);
 
@@ -335,6 +346,7 @@ class Call {
 
   #finish(result: Response | VerdictError | undefined): void {
     this.#done = true;
+    this.cluster.ramp.leave(this.#begin);
     clearTimeout(this.#timer);
     this.limit.signal?.removeEventListener('abort', this.#step);
     // Attempts other than waits stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,

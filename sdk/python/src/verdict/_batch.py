@@ -29,16 +29,16 @@ class PartSize:
     def __init__(self) -> None:
         self.calls, self.bytes = _MOST_CALLS, _LEAST_BYTES
         self._grow_at = -math.inf
-        self.paced_at = -math.inf  # when calls of any batch were last let in, soon after a 429
+        self.paced_at = -math.inf  # when calls of any batch were last let in, soon after a 429 or while others waited for their turn
 
-    def observe(self, calls: int, shed: int, size: int, took: float) -> None:
+    def observe(self, calls: int, shed: int, size: int, took: float, crowded: bool) -> None:
         if size >= self.bytes or took > _PART_TIME:
             self.bytes = min(max(int(size * _PART_TIME / max(took, 0.001)), _LEAST_BYTES), _MOST_BYTES)
         if shed:  # of the calls that a rate limit lets in at once, half were saved up
             self.calls, self._grow_at = max((calls - shed or self.calls) // 2, 1), monotonic() + _CAUTION_LASTS
         elif monotonic() >= self._grow_at:
             self.calls = min(self.calls + self.calls // 4 + 1, _MOST_CALLS)
-        if shed < calls and monotonic() < self._grow_at:
+        if shed < calls and (monotonic() < self._grow_at or crowded):
             self.paced_at = monotonic()
 
 
@@ -89,7 +89,7 @@ async def run_batch(
                 (left_out if answer["problem"]["type"] == _LEFT_OUT else shed if answer["problem"]["status"] == 429 else refused).append(i)
             if again or request.in_doubt > 1:
                 in_doubt.add(i)
-        size.observe(len(part), len(shed), max(length, received, size.bytes if left_out else 0), took)
+        size.observe(len(part), len(shed), max(length, received, size.bytes if left_out else 0), took, cluster.ramp.is_crowded())
         fitting = (len(part) - len(left_out) if left_out else min(2 * fitting, _MOST_CALLS)) + 1
         pending.extendleft(reversed(shed + left_out))
         pending.extend(refused)  # last, so that a group that has stopped holds up no other

@@ -12,6 +12,7 @@ from typing import Any
 
 from ._http2 import Response
 from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Request
+from ._ramp import Ramp
 from ._settings import Settings
 from ._turns import Turns
 from ._types import Conflict, Denied, Invalid, Retired, Sealed, Unavailable, VerdictError
@@ -122,6 +123,7 @@ class Cluster:
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
         self.turns = Turns()
+        self.ramp = Ramp()
         self.closed = False
 
     def nodes(self) -> list[Node]:
@@ -188,6 +190,13 @@ class _Call:
         self._timer: asyncio.TimerHandle | None = None
         pace.budget = min(pace.budget + _RETRY_SHARE, _RETRY_BUDGET)
         self.answer.add_done_callback(self._finish)
+        if request.method == "POST" or request.path.startswith(LIST_PATH):
+            self._due = math.inf
+            cluster.ramp.join(self._begin)
+        self._step_soon()
+
+    def _begin(self) -> None:
+        self._due = 0
         self._step_soon()
 
     def _step_soon(self) -> None:
@@ -314,6 +323,7 @@ class _Call:
                 other.suspect |= other_sent < sent  # it was overtaken
 
     def _finish(self, _: object) -> None:
+        self._cluster.ramp.leave(self._begin)
         if self._timer:
             self._timer.cancel()
         # Other attempts stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,

@@ -29,9 +29,9 @@ final class Batch {
     private volatile int calls = MOST_CALLS;
     private volatile double bytes = LEAST_BYTES;
     private double growAt;
-    private volatile double pacedAt = Double.NEGATIVE_INFINITY; // when calls of any batch were last let in, soon after a 429
+    private volatile double pacedAt = Double.NEGATIVE_INFINITY; // when calls of any batch were last let in, soon after a 429 or while others waited for their turn
 
-    private synchronized void observe(int sent, int shed, int size, double took) {
+    private synchronized void observe(int sent, int shed, int size, double took, boolean crowded) {
       if (size >= bytes || took > PART_TIME) {
         bytes = Math.min(Math.max(size * PART_TIME / took, LEAST_BYTES), MOST_BYTES);
       }
@@ -41,7 +41,7 @@ final class Batch {
       } else if (Cluster.now() >= growAt) {
         calls = Math.min(calls + calls / 4 + 1, MOST_CALLS);
       }
-      if (shed < sent && Cluster.now() < growAt) {
+      if (shed < sent && (Cluster.now() < growAt || crowded)) {
         pacedAt = Cluster.now();
       }
     }
@@ -136,7 +136,7 @@ final class Batch {
       new ArrayDeque<>(part).descendingIterator().forEachRemaining(pending::addFirst);
       return Fate.CROWDED_OUT;
     }
-    cluster.partSize.observe(part.size(), shed.size(), Math.max(Math.max(body.length, answer.length), leftOut.isEmpty() ? 0 : room), took);
+    cluster.partSize.observe(part.size(), shed.size(), Math.max(Math.max(body.length, answer.length), leftOut.isEmpty() ? 0 : room), took, cluster.batches.crowded);
     fitting = (leftOut.isEmpty() ? Math.min(2 * fitting, MOST_CALLS) : part.size() - leftOut.size()) + 1;
     leftOut.descendingIterator().forEachRemaining(pending::addFirst);
     shed.descendingIterator().forEachRemaining(pending::addFirst);

@@ -10,7 +10,6 @@ import io.github.verdictproject.client.VerdictException.Invalid;
 import io.github.verdictproject.client.VerdictException.Retired;
 import io.github.verdictproject.client.VerdictException.Sealed;
 import io.github.verdictproject.client.VerdictException.Unavailable;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,7 +17,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -52,6 +50,8 @@ final class Cluster {
   private static final double FIRST_WAITS = 2; // so many may begin at once in a new client
   private static final double WAITS_GROWTH = 1.0 / 16; // and so many more for each that has begun
   private static final long WAITS_TURN = 50; // after which one makes room without an answer, so that distance costs little
+  private static final double BATCHES = 32; // so many batches and listings may begin at once
+  private static final long BATCHES_TURN = 250;
   static final double NEVER = Double.POSITIVE_INFINITY;
   private static final long ORIGIN = System.nanoTime();
 
@@ -62,8 +62,18 @@ final class Cluster {
   private final Cluster forRecords; // null in that one itself
   private final List<Endpoint> endpoints;
   private final Map<String, Pace> paces = new HashMap<>();
-  private final Queue<Call> unbegunWaits = new ArrayDeque<>();
-  private double roomForWaits = FIRST_WAITS;
+
+  /**
+   * A new JVM takes a millisecond or more over each request, in the order of their coming. So waits begin a few at a time, or
+   * hundreds of them would stand before a proposal for seconds.
+   */
+  private final Ramp waits = new Ramp(this, FIRST_WAITS, WAITS_GROWTH, WAITS_TURN);
+
+  /**
+   * A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
+   * that it failed every call, the renewals of {@code once} included.
+   */
+  final Ramp batches = new Ramp(this, BATCHES, 0, BATCHES_TURN);
 
   Cluster(Settings settings) {
     this(settings, new Cluster(settings, null));
@@ -120,27 +130,6 @@ final class Cluster {
     return 2L * some.size() > Math.min(nodes().count(), 5) || hasNoNodeBut(some);
   }
 
-  /**
-   * A new JVM takes a millisecond or more over each request, in the order of their coming. So waits begin a few at a time, or
-   * hundreds of them would stand before a proposal for seconds.
-   */
-  private void beginWaits() {
-    while (roomForWaits >= 1 && !unbegunWaits.isEmpty()) {
-      Call call = unbegunWaits.remove();
-      roomForWaits--;
-      CompletableFuture<Reply> turn = call.reply.copy();
-      after(WAITS_TURN, () -> turn.complete(null));
-      turn.whenCompleteAsync((reply, error) -> {
-        roomForWaits += 1 + WAITS_GROWTH;
-        beginWaits();
-      }, thread);
-      if (call.tried.isEmpty()) {
-        call.due = 0;
-        call.step();
-      }
-    }
-  }
-
   /** The deadline and the cancellation of a caller, who makes one request at a time. */
   final class Limit {
     final double deadline;
@@ -164,8 +153,10 @@ final class Cluster {
           call = new Call(request, this, reply);
           if (beginsWait) {
             call.due = (now() + deadline) / 2;
-            unbegunWaits.add(call);
-            beginWaits();
+            waits.join(reply, call::begin);
+          } else if (request.method().equals("POST") || request.path().startsWith(LIST_PATH)) {
+            call.due = NEVER;
+            batches.join(reply, call::begin);
           }
           call.step();
         } catch (RuntimeException | Error e) {
@@ -324,6 +315,13 @@ final class Cluster {
       } catch (RuntimeException | Error e) {
         inDoubt++; // it may have come after an attempt was sent, and before that was counted
         finish(null, new Unavailable("the client has failed: " + e));
+      }
+    }
+
+    void begin() {
+      if (tried.isEmpty()) {
+        due = 0;
+        step();
       }
     }
 
