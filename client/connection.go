@@ -189,6 +189,8 @@ func (l *link) dialled(conn stream.Caller, err error) bool {
 		cause := l.noteFault(err)
 		if errors.Is(err, ErrWrongCluster) {
 			l.markForeign(err)
+		} else if errors.Is(err, ErrDenied) {
+			l.noteDenial()
 		}
 		l.abandon(cause)
 		if hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET); hungUp && len(c.backoffs) > 0 {
@@ -198,7 +200,7 @@ func (l *link) dialled(conn stream.Caller, err error) bool {
 		return false
 	}
 	l.replace(conn)
-	l.fault, l.probedAt, l.wantedAt = nil, time.Time{}, time.Now()
+	l.fault, l.denials, l.probedAt, l.wantedAt = nil, denials{}, time.Time{}, time.Now()
 	l.keepAlive(conn)
 	l.drain(time.Now())
 	return true

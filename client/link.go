@@ -45,6 +45,7 @@ type link struct {
 	connection
 	health
 	demand
+	denials
 
 	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
 	lastID   uint64

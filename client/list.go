@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -53,16 +52,6 @@ func newLister(dialer stream.Dialer, endpoints []string) *lister {
 	l := &lister{Lister: dialer.Lister(), endpoints: append([]string(nil), endpoints...)}
 	l.current.Store(rand.Uint32())
 	return l
-}
-
-// isFinalDenial reports whether a node has found no right to the prefix, or most of the first few endpoints have refused the
-// credential. One alone may only be late to learn of a new credential, and is added to deniers.
-func (l *lister) isFinalDenial(refusal *stream.ListError, deniers map[string]bool, address string) bool {
-	if refusal.Status != http.StatusUnauthorized {
-		return refusal.Status == http.StatusForbidden
-	}
-	deniers[address] = true
-	return len(deniers) > min(len(l.endpoints), paxos.MaxSeats)/2
 }
 
 // List yields the decisions that the query asks for, each once, in no useful order. If it ends without
@@ -112,7 +101,7 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 		return ListPage{}, because(ErrUnavailable, ErrClosed)
 	}
 	var cause error
-	deniers := map[string]bool{}
+	deniers := map[string]int{}
 	open, foreign := map[string]bool{}, map[string]bool{} // by address: it is being asked; it has answered as no node does
 	misdirected := map[string]bool{}                      // it belongs to another cluster
 	for next, due := l.current.Load(), time.After(0); ; {

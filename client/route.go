@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"crypto/rand"
-	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -131,27 +130,6 @@ func (call *call) history(l *link) (tried, spent bool) {
 		}
 	}
 	return tried, spent
-}
-
-// denial returns a node's reason if most of the first nodes that the call could
-// use refuse the credential. A few may only be late to learn of a new one.
-func (call *call) denial() (reason error) {
-	links := call.replicas(nil)
-	endpoints := call.client.endpoints
-	links = append(links, endpoints[:min(len(endpoints), paxos.MaxSeats-len(links))]...)
-	denials := 0
-	for _, l := range links {
-		if errors.Is(l.fault, ErrDenied) && len(call.attempts) == 0 {
-			l.want(call.request.Slot, true) // a new dial replaces an old refusal, since the credential may have been renewed
-		}
-		if errors.Is(l.fault, ErrDenied) {
-			reason, denials = l.fault, denials+1
-		}
-	}
-	if denials <= len(links)/2 {
-		return nil
-	}
-	return reason
 }
 
 // groupOf returns the slot's group. Until there is a map, all slots share one.

@@ -83,7 +83,7 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 		defer stop(nil)
 		defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
 		l, q, unfit := c.lister, watch{WatchQuery: q}, 0 // so many endpoints in a row have no feed of this cluster
-		deniers := map[string]bool{}                     // since a feed last began
+		deniers := map[string]int{}                      // since a feed last began
 		for turn := l.current.Load(); ; turn++ {
 			feed := c.openFeed(ctx, turn, q.WatchQuery)
 			l.current.CompareAndSwap(turn, feed.turn)
@@ -96,7 +96,7 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 			}
 			refusal, refused := errors.AsType[*stream.ListError](err)
 			refused = refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusTooManyRequests
-			if unfit++; !refused && !errors.Is(err, ErrWrongCluster) && !errors.Is(err, access.ErrUnnamed) {
+			if unfit++; !refused && !errors.Is(err, ErrWrongCluster) && !errors.Is(err, access.ErrUnnamed) || refused && refusal.Status == http.StatusUnauthorized {
 				unfit = 0
 			}
 			switch {

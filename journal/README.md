@@ -485,6 +485,7 @@ Found in release 0.2.0:
 - [A free spare was never used](bug-dead-spare-still-covered.md)
 - [Thousands of retries held the event loop, and an owner lost its claim](bug-retries-held-the-event-loop.md)
 - [The packages took one node's `401` as final](bug-one-401-was-final.md)
+- [Behind a balancer, one node's `401` was final](bug-one-401-behind-a-balancer-was-final.md)
 - [One shed wait made the Go client move all the others](bug-a-shed-wait-moved-all-the-others.md)
 - [An action that holds Python's global lock stops its renewals](bug-pythons-global-lock-stops-renewals.md)
 - [A burst of `once` calls put HAProxy behind, and a live owner lost its claim](bug-a-burst-of-once-calls-downed-haproxy.md)

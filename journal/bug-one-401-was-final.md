@@ -12,4 +12,4 @@
 
 **Cost.** A call with a bad token takes up to three requests to fail.
 
-**What remains.** A balancer looks like one node, so behind it the first `401` is still final. Give a new token to the nodes first.
+**What remains.** A balancer looks like one node, which was [mended later](bug-one-401-behind-a-balancer-was-final.md).

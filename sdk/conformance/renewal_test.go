@@ -138,14 +138,49 @@ func TestAClientMayGetItsNewTokenBeforeTheNodesDo(t *testing.T) {
 }
 
 // The nearest node has a copy of the files from before the token was made.
-func TestOneNodeThatIsLateToLearnOfATokenFailsNoCall(t *testing.T) {
-	c := startCluster(t, local.Config{Nodes: 3}, func(c *cluster) {
+// startWithAnUnawareNode returns a cluster whose first node does not know client-new.token.
+func startWithAnUnawareNode(t *testing.T) *cluster {
+	return startCluster(t, local.Config{Nodes: 3}, func(c *cluster) {
 		earlier, command := t.TempDir(), c.Nodes[0].Command
 		must(t, os.CopyFS(earlier, os.DirFS(c.certs)))
 		command[slices.Index(command, c.certs)] = earlier
 		_, err := c.authority.IssueToken("new", access.Rights{Propose: []string{""}}, tomorrow())
 		must(t, err)
 	})
+}
+
+func TestOneNodeThatIsLateToLearnOfATokenFailsNoCallBehindABalancer(t *testing.T) {
+	c := startWithAnUnawareNode(t)
+	for file, changes := range map[string][]string{
+		"nginx.conf":  {"10.0.0.1:7400", c.Nodes[1].Addr, "10.0.0.2:7400", c.Nodes[0].Addr}, // a client's first connection is nginx's second
+		"haproxy.cfg": append(withoutChecks(), "leastconn", "roundrobin"),
+	} {
+		t.Run(file, func(t *testing.T) {
+			forEach(t, clients, func(t *testing.T, name string) {
+				address, _ := c.startProxy(t, file, slices.Clone(changes)...)
+				d := c.behind(t, name, address, "client-new.token")
+				for i := range 6 {
+					d.propose(fmt.Sprint(file, name, i), "v").is(t, "won", "v")
+					d.list(patience, file+name, 0)[0].is(t, "listed")
+					d.begin("watch", patience, file+name, "", "", "").result().is(t, "cursor")
+				}
+				var waits []*call
+				for range 20 {
+					waits = append(waits, d.begin("wait", patience, file+name))
+				}
+				time.Sleep(3 * time.Second) // in which no call is answered
+				_, err := c.direct.Propose(t.Context(), file+name, []byte("v"))
+				must(t, err)
+				for _, wait := range waits {
+					wait.result().is(t, "value", "v")
+				}
+			})
+		})
+	}
+}
+
+func TestOneNodeThatIsLateToLearnOfATokenFailsNoCall(t *testing.T) {
+	c := startWithAnUnawareNode(t)
 	network := c.startRelays(t, 0, 50*time.Millisecond, 50*time.Millisecond)
 	forEach(t, clientsAndProxy, func(t *testing.T, name string) {
 		running{name: c.driver(t, name, append([]string{c.credential("client-new.token")}, network.environment...)...)}.win(t, "beside that node")

@@ -17,6 +17,7 @@ const OVER_MEDIAN = 1.5; // and so many times the median, since on a full link a
 const RETRY_BUDGET = 50;
 const RETRY_SHARE = 0.1;
 const RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
+const WAIT_DOUBTS = 12; // rounds of 401s that a call passes over while the same connection holds waits, and so may lead to other nodes too
 
 const RECORD_PREFIX = 'once/2 ';
 
@@ -197,6 +198,7 @@ class Call {
   #firstSent = Infinity;
   #paid = 0;
   #shed = false;
+  #doubts = WAIT_DOUBTS;
   #refusal?: VerdictError;
   #rejection?: VerdictError;
   #timer?: NodeJS.Timeout;
@@ -319,8 +321,22 @@ class Call {
       this.#denials.set(token, error);
     }
     const tokens = this.cluster.settings.tokens();
-    if (tokens.every(each => this.#denials.has(each))) this.#rejection = this.#denials.get(tokens[0]);
+    if (tokens.every(each => this.#denials.has(each))) {
+      if (status === 401 && !node.isOutdated() && this.#mayHideOthers([...this.#strangers.get(token)!])) {
+        this.#strangers.clear();
+        this.#denials.clear();
+        return this.#refused(error, node);
+      }
+      this.#rejection = this.#denials.get(tokens[0]);
+    }
     this.#due = this.#free = 0;
+  }
+
+  /** Counts a 401 of each, and says whether a retry may yet reach another node. One or two endpoints may be balancers. */
+  #mayHideOthers(strangers: Node[]): boolean {
+    if (this.cluster.settings.endpoints.length > 2) return false;
+    if (strangers.some(node => node.holdsWaits())) return this.#doubts-- > 0;
+    return strangers.map(node => node.denials.isFinal()).includes(false);
   }
 
   #refused(error: VerdictError, node: Node): void {
@@ -333,6 +349,7 @@ class Call {
 
   #answered({node, sent}: Attempt, answer: Response | VerdictError | undefined): void {
     this.request.answeredBy = node;
+    node.denials.clear();
     if (sent > this.#firstSent && !this.#shed) { // one node was in trouble, and not the cluster
       this.pace.budget = Math.min(this.pace.budget + this.#paid + (this.#refusal ? RETRY_REWARD : 0), RETRY_BUDGET);
     }

@@ -8,6 +8,7 @@ import net from 'node:net';
 import tls from 'node:tls';
 
 import type {Trust} from './credentials.js';
+import {Denials} from './denials.js';
 import {isRevoked} from './revocation.js';
 import type {Place, Settings} from './settings.js';
 
@@ -62,6 +63,7 @@ export class Node {
   /** It has named one, or failed. */
   hasBeenTried = false;
   readonly address: string;
+  readonly denials = new Denials();
   /** The host as a certificate has it: without a name's last dot, or an address's zone. */
   readonly #name: string;
   readonly #authority: string;
@@ -92,7 +94,7 @@ export class Node {
   }
 
   usable(): boolean {
-    return this.up && this.cluster === this.settings.cluster;
+    return this.up && !this.denials.wantsRedial && this.cluster === this.settings.cluster;
   }
 
   /** Says whether the authorities, the revocations or the client's certificate have changed since it was made. */
@@ -103,6 +105,10 @@ export class Node {
   refused(): void {
     this.suspect = true;
     this.#redialAt = Math.min(this.#redialAt, performance.now() + this.#redialAfter);
+  }
+
+  holdsWaits(): boolean {
+    return this.#waiting > 0;
   }
 
   cost(): number {
@@ -116,6 +122,11 @@ export class Node {
 
   probeIfDue(): void {
     const began = performance.now();
+    if (this.denials.wantsRedial) {
+      if (this.#inFlight || this.#nextProbe === Infinity) return; // to break off a proposal would leave its outcome unknown
+      [this.denials.wantsRedial, this.#nextProbe] = [false, 0];
+      this.close();
+    }
     const hasEnded = !this.#session || this.#session.closed || this.#session.destroyed;
     if (hasEnded) this.up = false;
     if ((this.usable() && !this.suspect && this.#probes >= DISTANCE_PROBES) || began < this.#nextProbe) return;

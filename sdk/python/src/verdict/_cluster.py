@@ -27,6 +27,7 @@ _OVER_MEDIAN = 1.5  # and so many times the median, since on a full link all cal
 _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
 _RETRY_REWARD = 2  # earned by a call that was refused and then answered, or a spent budget would stay so
+_WAIT_DOUBTS = 12  # rounds of 401s that a call passes over while the same connection holds waits, and so may lead to other nodes too
 
 LIST_PATH = "/v1/decisions"
 WATCH_PATH = "/v1/watch"
@@ -182,6 +183,7 @@ class _Call:
         self._unnamed: set[Node] = set()  # those that have rejected it without naming a cluster
         self._strangers: dict[str, set[Node]] = defaultdict(set)  # by token: the nodes that do not know it
         self._denials: dict[str, Denied] = {}  # by token
+        self._doubts = _WAIT_DOUBTS
         self._refusal: VerdictError | None = None
         self._rejection: VerdictError | None = None
         # The next attempt is made at _due. Before _free, it must be paid for from the budget.
@@ -299,8 +301,21 @@ class _Call:
             self._denials[token] = error
         tokens = self._cluster.settings.tokens()
         if all(each in self._denials for each in tokens):
+            if status == 401 and not node.is_outdated() and self._may_hide_others(self._strangers[token]):
+                self._strangers.clear()
+                self._denials.clear()
+                return self._refused(error, node)
             self._rejection = self._denials[tokens[0]]
         self._due = self._free = 0
+
+    def _may_hide_others(self, strangers: set[Node]) -> bool:
+        """Count a 401 of each, and say whether a retry may yet reach another node. One or two endpoints may be balancers."""
+        if len(self._cluster.settings.endpoints) > 2:
+            return False
+        if any(node.waits for node in strangers):
+            self._doubts -= 1
+            return self._doubts >= 0
+        return False in [node.denials.is_final() for node in strangers]
 
     def _refused(self, error: VerdictError, node: Node) -> None:
         now = monotonic()
@@ -310,6 +325,7 @@ class _Call:
 
     def _answered(self, answer: Response | VerdictError | None, node: Node, sent: float) -> None:
         self._request.answered_by = node
+        node.denials.clear()
         if isinstance(answer, VerdictError):
             self.answer.set_exception(answer)
         else:

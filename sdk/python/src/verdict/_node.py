@@ -7,6 +7,7 @@ import random
 from dataclasses import dataclass, field
 from time import monotonic
 
+from ._denials import Denials
 from ._http2 import Connection, Response, connect, resolve
 from ._settings import Settings
 
@@ -53,7 +54,8 @@ class Node:
         self.has_been_tried = False  # it has named one, or failed
         self.up = False  # it answered the last probe, and no connection has broken since
         self.suspect = False
-        self.in_flight = 0
+        self.denials = Denials()
+        self.in_flight = self.waits = 0
         self.distance = math.inf
         self.trouble = f"{self.address} has not answered"
         self._tls = settings.credentials.trust if settings.credentials else None
@@ -65,7 +67,7 @@ class Node:
         self._redial_at, self._redial_after = math.inf, _FIRST_REDIAL
 
     def usable(self) -> bool:
-        return self.up and self.cluster == self._settings.cluster
+        return self.up and not self.denials.wants_redial and self.cluster == self._settings.cluster
 
     def is_outdated(self) -> bool:
         """Say whether the authorities, the revocations or the client's certificate have changed since it was made."""
@@ -100,10 +102,12 @@ class Node:
             headers.append(("verdict-timeout", f"{math.ceil(time_left * 1000)}ms"))
         load = 0 if request.wait else 1
         self.in_flight += load
+        self.waits += not load
         connection, sent = self._connection, monotonic()
 
         def ended(reply: "asyncio.Future[Response]") -> None:
             self.in_flight -= load
+            self.waits -= not load
             if reply.cancelled():
                 return
             error = reply.exception()
@@ -126,6 +130,11 @@ class Node:
         return reply
 
     def probe_if_due(self) -> None:
+        if self.denials.wants_redial and self._connection:
+            if self.in_flight or self._next_probe == math.inf:  # to break off a proposal would leave its outcome unknown
+                return
+            self.denials.wants_redial, self._next_probe = False, 0
+            self._connection.close("the node does not know the credential")
         if self._connection and self._connection.closed:
             self.up = False
         if (not self.usable() or self.suspect or self._probes < _DISTANCE_PROBES) and monotonic() >= self._next_probe:

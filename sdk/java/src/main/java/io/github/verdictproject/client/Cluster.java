@@ -47,6 +47,7 @@ final class Cluster {
   private static final double RETRY_BUDGET = 50;
   private static final double RETRY_SHARE = 0.1;
   private static final double RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
+  private static final int WAIT_DOUBTS = 12; // rounds of 401s that a call passes over while the same connection holds waits, and so may lead to other nodes too
   private static final double FIRST_WAITS = 2; // so many may begin at once in a new client
   private static final double WAITS_GROWTH = 1.0 / 16; // and so many more for each that has begun
   private static final long WAITS_TURN = 50; // after which one makes room without an answer, so that distance costs little
@@ -289,6 +290,7 @@ final class Cluster {
     private double free; // until then, it must be paid for from the budget
     private double firstSent = NEVER;
     private int paid;
+    private int doubts = WAIT_DOUBTS;
     private boolean shed;
     private int inDoubt;
     private volatile double heardAt = -NEVER; // when part of a reply last arrived
@@ -466,9 +468,26 @@ final class Cluster {
         denials.put(attempt.token, error);
       }
       if (denials.keySet().containsAll(settings.tokens())) {
+        if (status == 401 && !attempt.node.isOutdated() && mayHideOthers(strangers.get(attempt.token))) {
+          strangers.clear();
+          denials.clear();
+          refused(error, attempt.node);
+          return;
+        }
         rejection = denials.get(settings.tokens().get(0));
       }
       due = free = 0;
+    }
+
+    /** Counts a 401 of each, and says whether a retry may yet reach another node. One or two endpoints may be balancers. */
+    private boolean mayHideOthers(Set<Node> unaware) {
+      if (endpoints.size() > 2) {
+        return false;
+      }
+      if (unaware.stream().anyMatch(Node::holdsWaits)) {
+        return doubts-- > 0;
+      }
+      return unaware.stream().map(node -> node.denials.isFinal()).toList().contains(false);
     }
 
     private void refused(VerdictException error, Node node) {
@@ -480,6 +499,7 @@ final class Cluster {
 
     private void answered(Attempt attempt, Response response, VerdictException gone) {
       answeredBy = attempt.node;
+      answeredBy.denials.clear();
       if (attempt.sent > firstSent && !shed) { // one node was in trouble, and not the cluster
         pace.budget = Math.min(pace.budget + paid + (refusal != null ? RETRY_REWARD : 0), RETRY_BUDGET);
       }

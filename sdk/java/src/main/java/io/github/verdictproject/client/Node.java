@@ -55,6 +55,7 @@ final class Node {
   final String address;
   final InetAddress ip;
   final String origin; // what its URLs begin with
+  final Denials denials = new Denials();
   boolean up; // it answered the last probe, and no connection has broken since
   boolean suspect;
   String trouble;
@@ -93,6 +94,10 @@ final class Node {
     return trust != cluster.settings.trust();
   }
 
+  boolean holdsWaits() {
+    return exchanges.size() > inFlight;
+  }
+
   double cost() {
     return (inFlight + 1 + Math.random()) * (distance + NEARBY);
   }
@@ -103,7 +108,7 @@ final class Node {
   }
 
   boolean usable() {
-    return up && named.equals(cluster.settings.cluster);
+    return up && !denials.wantsRedial && named.equals(cluster.settings.cluster);
   }
 
   void refused() {
@@ -113,6 +118,14 @@ final class Node {
 
   void probeIfDue() {
     double began = now();
+    if (denials.wantsRedial) {
+      if (inFlight > 0 || nextProbe == NEVER) { // to break off a proposal would leave its outcome unknown
+        return;
+      }
+      denials.wantsRedial = false;
+      nextProbe = 0;
+      close();
+    }
     if (usable() && !suspect && probes >= DISTANCE_PROBES || began < nextProbe) {
       return;
     }
