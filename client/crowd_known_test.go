@@ -10,26 +10,6 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-func TestKnownIssueAQuietClientMultipliesItsCallsInAnOutage(t *testing.T) {
-	const rate, seconds = 10, 4
-	asked := 0
-	simulated(t, func(_ *testing.T, s *simulation) {
-		s.set(down, 0, 1, 2)
-		s.set(refusing, 3, 4)
-		calls := s.offer(rate, seconds*time.Second, forever)
-		for _, node := range s.tallies() {
-			asked += node.refused
-		}
-		s.set(usual)
-		calls.Wait()
-	})
-	var broken error
-	if asked > 4*rate*seconds { // twice at each node that is left
-		broken = fmt.Errorf("%d calls made %d requests", rate*seconds, asked)
-	}
-	known.Issue(t, broken)
-}
-
 func TestKnownIssueAQuietClientIsSlowToLeaveAFrozenNodeInAnOverload(t *testing.T) {
 	var broken error
 	simulated(t, func(_ *testing.T, s *simulation) {

@@ -67,3 +67,30 @@ func TestANodeThatRefusesAtOnceDoesNotKeepAQuietClientFromOnesThatLag(t *testing
 		atMost(t, "the longest wait", calls.longest, 2*time.Second)
 	})
 }
+
+func TestAQuietClientDoesNotMultiplyItsCallsInAnOutage(t *testing.T) {
+	const rate, seconds = 10, 4
+	asked := 0
+	simulated(t, func(_ *testing.T, s *simulation) {
+		s.set(down, 0, 1, 2)
+		s.set(refusing, 3, 4)
+		calls := s.offer(rate, seconds*time.Second, forever)
+		for _, node := range s.tallies() {
+			asked += node.refused
+		}
+		s.set(usual)
+		calls.Wait()
+	})
+	atMost(t, "requests for 40 calls", asked, 4*rate*seconds) // twice at each node that is left
+}
+
+func TestAQuietClientSoonNoticesTheEndOfALongOutageInEveryGroup(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down, 0, 1, 2)
+		s.set(refusing, 3, 4)
+		calls := s.offer(10, 4*time.Second, forever)
+		time.Sleep(10 * time.Second)
+		s.set(usual)
+		atMost(t, "the wait after the outage", calls.drain(), 2*retryInterval)
+	})
+}

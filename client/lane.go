@@ -33,6 +33,8 @@ type lane struct {
 	layout      *layout // nil until the client has a map
 	latency     latency // of all nodes
 	backoffs    map[int]*backoff
+	triedAt     time.Time // when the last trial of any backoff was made
+	takingTurns bool      // a timer will run takeTurns
 	answeredAt  time.Time // when a node last answered a call
 }
 
