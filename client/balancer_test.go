@@ -65,3 +65,15 @@ func TestAnIdleClientBehindABalancerNoticesThatItsNodeHasFrozen(t *testing.T) {
 		atMost(t, "the wait", calls.longest, 500*time.Millisecond)
 	})
 }
+
+func TestABalancerThatGoesOnHangingUpIsSoonDialledAtTheUsualPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 5)
+		s.set(behaviour{hangsUp: 1 << 20})
+		dials := s.balanceInTurn(t, 0)
+		s.offer(1, time.Second, time.Minute).Wait()
+		if got := dials.Load(); got > maxHastyDials+int64(time.Minute/retryInterval) {
+			t.Errorf("%d dials in a minute", got)
+		}
+	})
+}

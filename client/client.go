@@ -216,8 +216,12 @@ func (c *Client) unlock() {
 }
 
 // after runs f under the lock after the delay, unless the client is closed by then.
+//
+// It first lets the goroutines run that are waiting for a processor. In a process that is behind, timers would otherwise
+// pass the replies that have arrived, and take the client's own lag for the nodes'.
 func (c *Client) after(delay time.Duration, f func()) {
 	time.AfterFunc(delay, func() {
+		c.gate.lag()
 		c.mu.Lock()
 		defer c.unlock()
 		if c.open.Err() == nil {

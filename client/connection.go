@@ -29,6 +29,8 @@ const (
 	refusalTimeout = time.Second
 	// maxHastyDrops is how many such streams in a row are given up at their first refusal. More suggest an outage.
 	maxHastyDrops = 16
+	// maxHastyDials is how many hang-ups in a row are followed by an early dial. More suggest a balancer that has no node left.
+	maxHastyDials = 100
 	// maxRoundTrip is more than any distance on earth explains.
 	maxRoundTrip = 400 * time.Millisecond
 
@@ -54,11 +56,12 @@ type connection struct {
 	// it works the moment that the node wakes, whereas a new one waits among all who have gathered at its port.
 	silent bool
 
-	dialling bool
-	fault    error // why the last dial or stream failed, until another works
-	failedAt time.Time
-	detours  int   // calls that have passed the link over since then
-	foreign  error // set if the last dial led to another cluster
+	dialling   bool
+	fault      error // why the last dial or stream failed, until another works
+	failedAt   time.Time
+	detours    int   // calls that have passed the link over since then
+	hastyDials int   // since a dial last worked
+	foreign    error // set if the last dial led to another cluster
 
 	refusingSince time.Time // zero if the node has reached a majority for a call since it last refused one
 	served        bool      // the node has reached a majority for a call on this stream
@@ -193,14 +196,16 @@ func (l *link) dialled(conn stream.Caller, err error) bool {
 			l.noteDenial()
 		}
 		l.abandon(cause)
-		if hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET); hungUp && len(c.backoffs) > 0 {
+		if hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET); hungUp && len(c.backoffs) > 0 && l.hastyDials < maxHastyDials {
 			// The node is up but crowded, and HTTP clients dial far more often than once in a retryInterval.
+			l.hastyDials++
 			c.after(retryInterval/4, l.open)
 		}
 		return false
 	}
 	l.replace(conn)
-	l.fault, l.denials, l.probedAt, l.wantedAt = nil, denials{}, time.Time{}, time.Now()
+	l.denials, l.hastyDials = denials{}, 0
+	l.fault, l.probedAt, l.wantedAt = nil, time.Time{}, time.Now()
 	l.keepAlive(conn)
 	l.drain(time.Now())
 	return true

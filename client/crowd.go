@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // One quiet client among thousands.
 //
@@ -33,9 +36,23 @@ func (l *link) lags(sent time.Time) bool {
 	if sent.IsZero() || !l.connected() || max(l.newCalls, l.newCallsBefore) >= busyCalls {
 		return false
 	}
-	lag := l.quickest
-	if l.pinging {
-		lag = max(lag, time.Since(l.heardAt))
+	return time.Since(sent) < lagsPerRepeat*(l.lag()-l.roundTrip-minHedgeDelay)
+}
+
+func (l *link) lag() time.Duration { return max(l.quickest, l.muteFor()) }
+
+// muteFor returns how long the node has sent nothing, though it owes the answer to a ping.
+func (l *link) muteFor() time.Duration {
+	if !l.pinging {
+		return 0
 	}
-	return time.Since(sent) < lagsPerRepeat*(lag-l.roundTrip-minHedgeDelay)
+	return time.Since(l.heardAt)
+}
+
+// wasLost reports whether each node that has had the call has died, or is mute for clearly longer than the other node lags.
+// To send it there is then no repeat: those nodes are not merely as far behind as the rest.
+func (call *call) wasLost(other *link) bool {
+	return len(call.attempts) > 0 && !slices.ContainsFunc(call.attempts, func(a *attempt) bool {
+		return a.refused || a.link.connected() && a.link.muteFor() < other.lag()*5/4
+	})
 }

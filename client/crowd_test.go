@@ -94,3 +94,21 @@ func TestAQuietClientSoonNoticesTheEndOfALongOutageInEveryGroup(t *testing.T) {
 		atMost(t, "the wait after the outage", calls.drain(), 2*retryInterval)
 	})
 }
+
+func TestAQuietClientSoonLeavesAFailedNodeInAnOverload(t *testing.T) {
+	for phase := time.Duration(0); phase < pingInterval; phase += pingInterval / 4 {
+		for _, dies := range []bool{false, true} {
+			simulated(t, func(t *testing.T, s *simulation) {
+				lagging, failed := usual, behaviour{thaw: make(chan struct{}), down: dies}
+				defer close(failed.thaw)
+				lagging.lag = 600 * time.Millisecond
+				s.set(lagging)
+				s.offer(5, 5*time.Second, forever).Wait()
+				time.AfterFunc(phase, func() { s.set(failed, 0, 1) })
+				calls := s.offer(5, 10*time.Second, forever)
+				calls.Wait()
+				atMost(t, "the longest wait", calls.longest, 2*time.Second)
+			})
+		}
+	}
+}

@@ -21,7 +21,7 @@ const (
 // dialGate counts the dials that are under way.
 type dialGate struct {
 	dials atomic.Int64
-	lag   func() time.Duration
+	lag   func() time.Duration // waits behind the goroutines that need a processor, and returns how long
 }
 
 var processDials = dialGate{lag: func() time.Duration {

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -55,6 +57,30 @@ func TestACrowdWhoseHandshakesFillItsProcessorStillConnects(t *testing.T) {
 		}
 		if calls.Wait(); len(failures) > 0 {
 			t.Errorf("%d calls failed, the first with: %v", len(failures), <-failures)
+		}
+	})
+}
+
+func TestAClientWhoseProcessIsBehindDoesNotBlameTheNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 5)
+		dials := s.balanceInTurn(t, 0)
+		var behind atomic.Int64
+		s.gate = &dialGate{lag: func() time.Duration {
+			lag := time.Duration(behind.Load())
+			time.Sleep(lag)
+			return lag
+		}}
+		s.offer(5, time.Second, forever).Wait()
+		late := usual // since the replies wait for a processor too
+		late.lag = 2 * deadTimeout
+		behind.Store(int64(late.lag))
+		s.set(late)
+		defer time.Sleep(late.lag) // for the timers that still wait
+		defer behind.Store(0)
+		calls := s.offer(5, 20*time.Second, DefaultTimeout)
+		if calls.Wait(); calls.answered != 100 || dials.Load() != 1 {
+			t.Errorf("%d of 100 calls were answered, after %d dials", calls.answered, dials.Load())
 		}
 	})
 }

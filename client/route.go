@@ -84,7 +84,7 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 				} else if asked > len(replicas)/2 && !slices.Contains(replicas, l) {
 					relays++
 				}
-			case l.lags(call.sentAt):
+			case l.lags(call.sentAt) && !call.wasLost(l):
 				if !isEndpoint && !l.suspect {
 					relays = maxRelays // they would pass the call on to this replica
 				}

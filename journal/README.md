@@ -485,6 +485,9 @@ Found in release 0.2.0:
 - [A free spare was never used](bug-dead-spare-still-covered.md)
 - [Thousands of retries held the event loop, and an owner lost its claim](bug-retries-held-the-event-loop.md)
 - [The packages took one node's `401` as final](bug-one-401-was-final.md)
+- [The Go client blamed nodes for its own lag](bug-go-blamed-nodes-for-its-own-lag.md)
+- [A quiet Go client was slow to leave a failed node in an overload](bug-quiet-client-stayed-with-a-failed-node.md)
+- [Quiet Go clients multiplied their calls in an outage](bug-quiet-clients-multiplied-their-calls.md)
 - [Behind a balancer, one node's `401` was final](bug-one-401-behind-a-balancer-was-final.md)
 - [One shed wait made the Go client move all the others](bug-a-shed-wait-moved-all-the-others.md)
 - [An action that holds Python's global lock stops its renewals](bug-pythons-global-lock-stops-renewals.md)

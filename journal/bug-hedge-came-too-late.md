@@ -37,5 +37,8 @@ A probe could tell a frozen node from a slow one, but not behind a balancer that
 
 Once one of the last 64 calls took 0.8 s, and others are still slow, two frozen nodes can cost a call over 2 s. No timer can tell those from slow answers any sooner.
 
+Probes were then tried, in Python. A call whose node had sent nothing for 0.5 s probed all nodes, and was hedged 0.2 s later if only others had answered. With answers of 0.8 to 1.15 s and two nodes frozen,
+3 calls of 195 were late, in place of 41 of 162. But on the full link, which here carried the probes too and took as long over each as over a call, 1.5 calls a second got through in place of 14.9. That is worse than a late call, so it was not kept.
+
 A first form of the benchmark filled the link at once, under clients that had seen only quick answers. With the old rule and the first new one alike they got 1.3 to 1.4 calls a second for 30 s. Each client has 50 hedges saved up, and
 that mock link also carries every request that was given up, which a real one would not. It was not looked into further.
