@@ -502,6 +502,7 @@ Found in release 0.2.0:
 - [The race detector crashed now and then in tests on a fake clock](bug-race-detector-crashes-in-a-bubble.md)
 - [An identity's batches kept its renewals unread](bug-batches-paused-the-renewals.md)
 - [A flood without a credential got a turn for each connection](bug-strangers-took-the-turns.md)
+- [In gRPC a cursor that was too long passed for an overload](bug-long-cursor-passed-for-overload.md)
 
 ## Words
 

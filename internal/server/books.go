@@ -66,9 +66,9 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 	}
 	progress, err := a.node.Books().Carry(r.Context(), order)
 	if receipt := progress.Receipt; receipt != nil && retire {
-		a.gate.audit.record(adminEvent("retired", r))
+		a.gate.audit.Record(adminEvent("retired", r))
 	} else if receipt != nil {
-		a.gate.audit.record(adminEvent("sealed", r), "tally", receipt.Tally.String())
+		a.gate.audit.Record(adminEvent("sealed", r), "tally", receipt.Tally.String())
 	}
 	return progress, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/audit"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/tenant"
 )
@@ -152,13 +153,13 @@ func (g *gate) identities() func(name string) bool {
 // unauthenticated refuses a caller who has no valid credential.
 func (g *gate) unauthenticated(v *visitor) *problem.Problem {
 	g.metrics.denied.WithLabelValues(problem.Unauthenticated.Name).Inc()
-	g.audit.recordOrCount(auditEvent{kind: "refused", action: "authenticate"}, "reason", v.invalid, "from", v.from.address)
+	g.audit.RecordOrCount(audit.Event{Kind: "refused", Action: "authenticate"}, "reason", v.invalid, "from", v.from.address)
 	return problem.Unauthenticated.Because("%v", v.invalid)
 }
 
 func (g *gate) forbid(v *visitor, a *action, name string) *problem.Problem {
 	g.metrics.denied.WithLabelValues(problem.Forbidden.Name).Inc()
 	v.tenant.CountForbidden()
-	g.audit.recordOrCount(auditEvent{"refused", v.id.Name, a.verb}, a.object, name, "from", v.from.address)
+	g.audit.RecordOrCount(audit.Event{Kind: "refused", Identity: v.id.Name, Action: a.verb}, a.object, name, "from", v.from.address)
 	return problem.Forbidden.Because("%s may not %s (%s %q); ask for the right in %s", v.id.Name, a.verb, a.object, name, access.AccessFile)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/server/audit"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
 )
@@ -102,20 +103,20 @@ func (a *api) auditCommand(r *http.Request) {
 	case slices.Contains([]string{membersRoute, drainRoute, undrainRoute, lostRoute, restoreRoute}, r.Pattern): // which record what they have read from the body
 	case strings.HasPrefix(r.Pattern, "POST /v1/books/") && ticket.Unstamped(r.Context()): // it only fetches a ticket
 	case r.Method == http.MethodPost && r.Pattern != settleRoute:
-		a.gate.audit.record(adminEvent("command", r), "from", r.RemoteAddr)
+		a.gate.audit.Record(adminEvent("command", r), "from", r.RemoteAddr)
 	default: // all the pages of an export are one event
 		query.Del("group")
 		query.Del("after")
 		e := adminEvent("read", r)
-		e.action = strings.TrimSuffix(r.Method+" "+r.URL.Path+"?"+query.Encode(), "?")
-		a.gate.audit.recordOrCount(e, "from", r.RemoteAddr)
+		e.Action = strings.TrimSuffix(r.Method+" "+r.URL.Path+"?"+query.Encode(), "?")
+		a.gate.audit.RecordOrCount(e, "from", r.RemoteAddr)
 	}
 }
 
-func adminEvent(kind string, r *http.Request) auditEvent {
-	e := auditEvent{kind: kind, action: r.Method + " " + r.URL.RequestURI()}
+func adminEvent(kind string, r *http.Request) audit.Event {
+	e := audit.Event{Kind: kind, Action: r.Method + " " + r.URL.RequestURI()}
 	if id := exchangeOf(r.Context()).id; id != nil {
-		e.identity = id.Name
+		e.Identity = id.Name
 	}
 	return e
 }

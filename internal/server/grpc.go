@@ -50,9 +50,9 @@ func (a *api) grpcHandler() http.Handler {
 	unary(methods, verdictv1.VerdictService_Read_FullMethodName, MaxBatchBytes, a.read)
 	unary(methods, verdictv1.VerdictService_Batch_FullMethodName, MaxBatchBytes, a.batch)
 	unary(methods, verdictv1.VerdictService_GetCluster_FullMethodName, maxQuestionBytes, a.getCluster)
-	methods[verdictv1.VerdictService_Watch_FullMethodName] = connect.NewServerStreamHandlerSimple(verdictv1.VerdictService_Watch_FullMethodName, a.watch, grpcOptions(maxWatchBytes))
+	streaming(methods, verdictv1.VerdictService_Watch_FullMethodName, maxWatchBytes, a.watch)
 	unary(methods, health.Health_Check_FullMethodName, maxQuestionBytes, a.checkHealth)
-	methods[health.Health_Watch_FullMethodName] = connect.NewServerStreamHandlerSimple(health.Health_Watch_FullMethodName, a.watchHealth, grpcOptions(maxQuestionBytes))
+	streaming(methods, health.Health_Watch_FullMethodName, maxQuestionBytes, a.watchHealth)
 	for _, method := range []string{reflectionv1.ServerReflection_ServerReflectionInfo_FullMethodName, alphaReflectionMethod} {
 		methods[method] = connect.NewBidiStreamHandler(method, a.serveReflection, grpcOptions(maxQuestionBytes))
 	}
@@ -74,9 +74,17 @@ func (a *api) grpcHandler() http.Handler {
 }
 
 func unary[In, Out any](methods map[string]http.Handler, name string, maxBytes int, serve func(context.Context, *In) (*Out, error)) {
-	handler := connect.NewUnaryHandlerSimple(name, serve, grpcOptions(maxBytes))
+	methods[name] = bounded(connect.NewUnaryHandlerSimple(name, serve, grpcOptions(maxBytes)), maxBytes)
+}
+
+func streaming[In, Out any](methods map[string]http.Handler, name string, maxBytes int, serve func(context.Context, *In, *connect.ServerStream[Out]) error) {
+	methods[name] = bounded(connect.NewServerStreamHandlerSimple(name, serve, grpcOptions(maxBytes)), maxBytes)
+}
+
+// bounded refuses a request whose one message is too large.
+func bounded(handler http.Handler, maxBytes int) http.Handler {
 	tooLarge := problem.BadRequest.Because("this message may have at most %d bytes; nothing was proposed", maxBytes)
-	methods[name] = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Package connect would refuse such a message as RESOURCE_EXHAUSTED, which tells a caller to send it again.
 		const prefixBytes = 5 // a byte of flags, and the length
 		body := bufio.NewReaderSize(r.Body, prefixBytes)

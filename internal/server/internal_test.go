@@ -65,21 +65,3 @@ func TestAPanicInsideTheNodeStopsTheProcess(t *testing.T) {
 	transport.Protocols.SetUnencryptedHTTP2(version == "2")
 	_, _ = (&http.Client{Transport: transport}).Get("http://" + listener.Addr().String() + path)
 }
-
-// Without TLS anybody is an administrator, and chooses what an event says.
-func TestTheAuditLogRemembersOnlySoMuchAndLosesNoRepeat(t *testing.T) {
-	var lines strings.Builder
-	l := newAuditLog(slog.New(slog.NewTextHandler(&lines, nil)))
-	for i := range 200 {
-		e := auditEvent{kind: "read", action: strings.Repeat("x", 16<<10+i)}
-		l.recordOrCount(e)
-		l.recordOrCount(e)
-	}
-	if len(l.repeats) > 64 {
-		t.Errorf("%d events of 16 KiB are remembered", len(l.repeats))
-	}
-	l.sumUp()
-	if got := strings.Count(lines.String(), "\n"); got != 400 {
-		t.Errorf("200 events and their repeats took %d lines", got)
-	}
-}

@@ -119,8 +119,8 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 // or had to wait, is recorded by the function that it returns.
 func (a *api) auditChange(r *http.Request, change topology.Change) (proposing func()) {
 	e := adminEvent("command", r)
-	record := sync.OnceFunc(func() { a.gate.audit.record(e, append(change.LogFields(), "from", r.RemoteAddr)...) })
-	if asked := fmt.Sprintf("%q", append(change.LogFields(), e.identity)); change.Await == nil && (change.DryRun || !ticket.Unstamped(r.Context())) && a.latestChange.Swap(asked) != asked {
+	record := sync.OnceFunc(func() { a.gate.audit.Record(e, append(change.LogFields(), "from", r.RemoteAddr)...) })
+	if asked := fmt.Sprintf("%q", append(change.LogFields(), e.Identity)); change.Await == nil && (change.DryRun || !ticket.Unstamped(r.Context())) && a.latestChange.Swap(asked) != asked {
 		record()
 	}
 	return record
@@ -284,8 +284,8 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	// A proposal without an answer may still win, so hanging up must not hide it.
-	a.gate.audit.recordSlots(adminEvent("imported", r), slots[node.Won])
-	a.gate.audit.recordSlots(adminEvent("import-unanswered", r), slots[node.Unavailable])
+	a.gate.audit.RecordSlots(adminEvent("imported", r), slots[node.Won])
+	a.gate.audit.RecordSlots(adminEvent("import-unanswered", r), slots[node.Unavailable])
 	if err != nil {
 		problem.Unavailable.Because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
 		return

@@ -48,7 +48,7 @@ const restoreRoute = "POST /v1/restore"
 func (a *api) serveRestore(w http.ResponseWriter, r *http.Request) {
 	state, err := admin.ReadRestore(r)
 	if !ticket.Unstamped(r.Context()) {
-		a.gate.audit.record(adminEvent("command", r), "stage", state.Stage, "from", r.RemoteAddr)
+		a.gate.audit.Record(adminEvent("command", r), "stage", state.Stage, "from", r.RemoteAddr)
 	}
 	if err == nil && state.Stage == topology.RestoreOpened {
 		err = a.gate.gaps.BeforeOpening(r.Context())

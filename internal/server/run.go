@@ -19,6 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/process"
+	"github.com/verdict-project/verdict/internal/server/audit"
 	"github.com/verdict-project/verdict/internal/server/edge"
 )
 
@@ -64,11 +65,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	audit := cmp.Or(cfg.Audit, cfg.Node.Logger)
+	auditTo := cmp.Or(cfg.Audit, cfg.Node.Logger)
 	if guard := cfg.Node.Guard; guard != nil {
 		// The digest shows which rights were in force, also if they were changed while the node was down.
 		noteRights := func() {
-			newAuditLog(audit).record(auditEvent{kind: "rights", action: "load"}, "sha256", guard.AccessDigest())
+			audit.New(auditTo).Record(audit.Event{Kind: "rights", Action: "load"}, "sha256", guard.AccessDigest())
 		}
 		noteRights()
 		watching, stop := context.WithCancel(ctx)
@@ -88,7 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
-	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: audit, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts, Cores: cfg.Cores, SlowCall: cfg.SlowCall}
+	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: auditTo, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts, Cores: cfg.Cores, SlowCall: cfg.SlowCall}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
 	if failure == nil && cfg.DrainAtStop != nil && cfg.DrainAtStop() {

@@ -24,7 +24,7 @@ func (a *api) serveUpkeep(command admin.Upkeep) http.HandlerFunc {
 		if refuseTicket(w, r, ticket.Check(r.Context())) {
 			return
 		}
-		a.gate.audit.record(adminEvent("command", r), "nodes", request.Nodes, "force", request.Force, "from", r.RemoteAddr)
+		a.gate.audit.Record(adminEvent("command", r), "nodes", request.Nodes, "force", request.Force, "from", r.RemoteAddr)
 		result, err := command.Run(r.Context(), a.node, request)
 		if refuseTicket(w, r, err) {
 			return

@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node/feed"
+	"github.com/verdict-project/verdict/internal/server/audit"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/tenant"
@@ -110,7 +111,7 @@ func (a *api) admitWatch(ctx context.Context, call *watch.Call) (_ context.Conte
 		call.Reader = x.id.Name
 	}
 	if x.allowMoreTime(call.Wait); call.Whole {
-		a.gate.audit.recordOrCount(auditEvent{"read", call.Reader, "GET " + stream.WatchPath + "?whole=true&prefix=" + call.Prefix}, "from", x.from.address)
+		a.gate.audit.RecordOrCount(audit.Event{Kind: "read", Identity: call.Reader, Action: "GET " + stream.WatchPath + "?whole=true&prefix=" + call.Prefix}, "from", x.from.address)
 	}
 	call.Source = a.feedFor(x.id)
 	call.Check = func() error {

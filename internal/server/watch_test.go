@@ -10,11 +10,13 @@ import (
 	"testing"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 func TestPagesOfTheFeedGoOnFromAnyEarlierCursor(t *testing.T) {
@@ -147,5 +149,17 @@ func TestANodeThatReachesNoMajoritySendsItsWatchersElsewhere(t *testing.T) {
 	got := a.get("/v1/watch")
 	if got.has(`{"problem":{"type":"urn:verdict:problem:unavailable"`); got.says(`"complete"`) {
 		t.Error(got.body)
+	}
+}
+
+func TestACursorThatIsTooLongForGRPCIsNoOverload(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	feed, err := verdictv1.NewVerdictServiceClient(a.dialGRPC()).Watch(t.Context(), &verdictv1.WatchRequest{Cursor: strings.Repeat("x", 2*stream.MaxCursor)})
+	if err == nil {
+		_, err = feed.Recv()
+	}
+	if status.Code(err) != codes.InvalidArgument {
+		t.Errorf("got %v", err)
 	}
 }
