@@ -211,6 +211,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [The judge excused breaches](bug-judge-excused-breaches.md)
 - [The rig caused some of the misses that it reported](bug-rig-caused-misses.md)
 - [Tests that had been eased, and what became of each](eased-tests.md)
+- [Suspicions about 0.2.0 and its fixes, and what became of each](leads.md)
 - [A stale address made a map that nobody could read](bug-stale-address-spoils-the-map.md)
 - [Removing a new node that never came could hang](bug-removal-never-ends.md)
 - [Go's `once` recorded a deadline as a failure](bug-once-records-deadline-as-failure.md)
@@ -380,6 +381,8 @@ Found in release 0.2.0:
 - [Two hundred retention rules stalled a healthy cluster](bug-many-rules-stalled-the-cluster.md)
 - [One half-connected node kept a rule from retiring anything in some groups](bug-half-cut-steward-stopped-retention.md)
 - [A retention step that was cut short was never finished](bug-half-done-retention-step.md)
+- [`retention set` waited 30 s in a half-upgraded cluster](bug-retention-set-waited-for-an-upgrade.md)
+- [`node lost` refused a machine that had just lost its power](bug-lost-refused-a-machine-that-had-just-died.md)
 - [A reader that changed nodes for each page was never told `complete`](bug-pages-were-never-complete.md)
 - [Outside Linux, `watch` moved its cursor past lines that waited in a pipe](bug-watch-pipes-outside-linux.md)
 - [An edited founding file of 0.2.0 was believed on an empty disk](bug-old-founding-file-on-an-empty-disk.md)

@@ -139,9 +139,18 @@ The test of markers in a recovery now demands the seals, and its old case is tha
 
 | what differs | result |
 |---|---|
-| `TestAnAddEndsBesideABareMajority` allows the add 60 s. The known issue's test called it broken after 14 s. | **Weaker, and left.** It runs on a real clock beside other tests, with their usual minute. It would not notice an add that takes between 14 and 60 s. |
+| `TestAnAddEndsBesideABareMajority` allows the add 60 s. The known issue's test called it broken after 14 s. | It was weaker. It now runs on a simulated clock, with the limit of 14 s, and takes 7 s. |
 | `TestWaitsDoNotTakeEveryStreamThatABalancerAllows` gives Java 64 streams and 10 s. | As strict for Python, the old test's only client: 8 streams and 2 s. Java is not shown to meet those. |
 | `TestAnOverloadOfLargeValuesDoesNotFeedItself` keeps the limit of 1 s, but has a simulated clock and no HTTP. | **Narrower.** The old scene on real processes is still played, as the single calls of the known issue about batches. So its lateness fails nothing below that test's ceiling. |
+
+## With the fixes for 0.3.0
+
+| what was weaker | now |
+|---|---|
+| The simulator's reader of pages ended on a stream. | It uses pages to its end, since [those say `complete`](bug-pages-were-never-complete.md). |
+| `apply.txtar` had required a repeat to leave the map's version alone, and then only that it takes one. | It must take one, to end lone votes. All else in the map must stay the same. |
+| The planted bug `probe-trusts-cache` also took out the wait for a bad sector. | It is one fault again. Seeds draw that wait as a constant. |
+| `TestALearnerIsDroppedForADeadNodesSeatOnlyIfItGetsThatSeat` asked only the planner. | It judges what a steward proposes, also beside a full disk. |
 
 ## Left
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,6 +58,7 @@ func TestScripts(t *testing.T) {
 			"ready":     command((*story).ready),
 			"recovered": command((*story).recovered),
 			"expand":    command((*story).expand),
+			"unversion": command((*story).unversion),
 			"partial":   command((*story).partial),
 		},
 	})
@@ -170,4 +172,12 @@ func (*story) partial(ts *testscript.TestScript, args []string) {
 		ts.Fatalf("want one partial file, got %v, %v", found, err)
 	}
 	ts.Check(os.WriteFile(found[0], []byte(ts.ReadFile(args[1])), 0o600))
+}
+
+// unversion takes the version and the checksum out of cluster files.
+func (*story) unversion(ts *testscript.TestScript, files []string) {
+	for _, file := range files {
+		rest := regexp.MustCompile(`(?m)^(version|checksum): .*$`).ReplaceAllString(ts.ReadFile(file), "")
+		ts.Check(os.WriteFile(ts.MkAbs(file), []byte(rest), 0o600))
+	}
 }

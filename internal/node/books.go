@@ -16,6 +16,7 @@ func (n *Node) newBooks() *books.Keeper {
 			listing, err := n.records.list(ctx, Range{Group: group, Prefix: prefix, After: after}, func(string) bool { return true })
 			return books.Listing(listing), err
 		},
-		Holders: func(group uint32) []uint32 { return n.records.byNearness(n.records.holders(group)) },
+		AwaitsUpgrade: n.members.AwaitsUpgrade,
+		Holders:       func(group uint32) []uint32 { return n.records.byNearness(n.records.holders(group)) },
 	})
 }

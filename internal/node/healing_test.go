@@ -129,18 +129,23 @@ func TestAnAddOutlastsTheHealingOfANodeThatStartsLate(t *testing.T) {
 func TestAnAddEndsBesideABareMajority(t *testing.T) {
 	for _, diesFirst := range []bool{true, false} {
 		t.Run(fmt.Sprint(diesFirst), func(t *testing.T) {
-			c := startCluster(t, 3, 8)
-			c.decide(0, "slot/", 20)
-			add := topology.Change{Add: c.newNode()}
-			if diesFirst {
-				c.stop(2)
-			}
-			c.changeUntil(0, add, begun)
-			c.stop(2)
-			c.join(3, 0)
-			c.changeUntil(0, add, done)
-			c.hasSeats(0, 3, true)
-			c.challenge(3, "slot/", 20)
+			onWires(t, 3, 8, func(t *testing.T, w *wired) {
+				w.decide(0, "slot/", 20)
+				add := topology.Change{Add: w.newNode()}
+				if diesFirst {
+					w.stop(2)
+				}
+				w.changeUntil(0, add, begun)
+				w.stop(2)
+				began := time.Now()
+				w.members[3].file = w.members[0].Map()
+				w.start(3)
+				if w.changeUntil(0, add, done); time.Since(began) > 14*time.Second {
+					t.Errorf("the add took %v", time.Since(began))
+				}
+				w.hasSeats(0, 3, true)
+				w.challenge(3, "slot/", 20)
+			})
 		})
 	}
 }

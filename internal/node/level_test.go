@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -37,10 +38,10 @@ func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) 
 			rules := m.Books().Report().Ledger.Rules
 			return len(rules) == 1 && rules[0].Watermark.Sub(rule.Watermark) > 6*time.Second
 		})
-		if _, err := c.members[0].Books().SetRule(t.Context(), rule); err == nil || c.members[0].Map().Level != 3 {
+		if _, err := c.members[0].Books().SetRule(t.Context(), rule); !errors.Is(err, books.ErrMistaken) || c.members[0].Map().Level != 3 {
 			t.Fatalf("beside a member that has never answered, the level is %d, and a new rule gets %v", c.members[0].Map().Level, err)
 		}
-		if _, err := c.members[0].Books().Estimate(t.Context(), rule.Span()); err == nil || !strings.Contains(err.Error(), "upgrade") {
+		if _, err := c.members[0].Books().Estimate(t.Context(), rule.Span()); !errors.Is(err, books.ErrMistaken) || !strings.Contains(err.Error(), "upgrade") {
 			t.Errorf("the estimate for a new rule does not ask for the upgrade: %v", err)
 		}
 		c.expect(0, read(dated), node.Decided, "v")

@@ -211,6 +211,18 @@ func TestOnlyNodesThatTheOtherMembersMissAreDeclaredLost(t *testing.T) {
 	}
 }
 
+// A link to a node of other groups outlasts that node by longer than a question waits.
+func TestAMachineThatHasJustLostItsPowerIsDeclaredLost(t *testing.T) {
+	onWires(t, 7, 1, func(t *testing.T, w *wired) {
+		w.members[0].Upkeep().Inquire(t.Context(), []uint32{5}) // so that every node has a link to it
+		w.cards[4].delay.Store(int64(time.Minute))
+		result, err := admin.DeclareLost.Run(t.Context(), w.members[0].Node, admin.UpkeepRequest{Nodes: []string{"n4"}})
+		if err != nil || !w.members[0].Replicas().IsLost(5) {
+			t.Errorf("%+v, %v", result, err)
+		}
+	})
+}
+
 func TestANodeThatIsTooBusyForQuestionsIsNotLost(t *testing.T) {
 	onWires(t, 5, 1, func(t *testing.T, w *wired) {
 		for _, topic := range []string{"lost", "who answers"} {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
@@ -136,6 +137,27 @@ func TestAStepThatHasOnlySealedEntersTheBooks(t *testing.T) {
 		w.expect(0, read("r/2024/03/01/x"), node.Decided, "v")
 		if receipts, err := w.members[0].Books().Receipts(t.Context()); len(receipts) != 1 || receipts[0].Span.Span != step || receipts[0].Retire {
 			t.Errorf("the receipts are %+v: %v", receipts, err)
+		}
+	})
+}
+
+func TestNeitherALoneVoteNorAConflictUnderOneRuleHoldsUpAnother(t *testing.T) {
+	onWiresToday(t, 3, 1, func(_ *testing.T, w *wired) {
+		name, ballot := uuidAt(time.Now().Add(-time.Minute)), paxos.Ballot{Round: 1, Boot: 1}
+		first, second := paxos.Proposal{Key: "first", Value: "1"}, paxos.Proposal{Key: "second", Value: "2"}
+		w.stop(w.all()...)
+		w.plant(0, map[string]paxos.Record{
+			"a/" + name + "/vote":     {Promised: ballot, Voted: ballot, Proposal: first},
+			"a/" + name + "/conflict": paxos.Decision(first).Merge(paxos.Decision(second)),
+		})
+		w.start(w.all()...)
+		w.ready(w.all()...)
+		w.stop(2)
+		w.setRule(0, "a/", time.Second)
+		w.setRule(0, "b/", time.Second)
+		time.Sleep(5 * time.Second)
+		for _, prefix := range []string{"a/", "b/"} {
+			w.expect(1, read(prefix+name), node.Retired, "")
 		}
 	})
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,7 +27,7 @@ import (
 // takes no time there, so what these tests measure is the same on a busy machine.
 type wired struct {
 	*cluster
-	cards    []card
+	cards    []card       // with one for a node that may be added
 	distance atomic.Int64 // one way
 	dropouts atomic.Int64 // how often a node has found another down, since all were ready
 	pumps    sync.WaitGroup
@@ -70,13 +71,11 @@ func onLongWires(t *testing.T, size, groups int, distance time.Duration, story f
 		t.Skip("it moves tens of megabytes")
 	}
 	synctest.Test(t, func(t *testing.T) {
-		w := &wired{cluster: &cluster{t: t}, cards: make([]card, size)}
+		w := &wired{cluster: &cluster{t: t}, cards: make([]card, size+1)}
 		w.distance.Store(int64(distance))
 		var nodes []topology.Node
-		for i := range size {
-			nodes = append(nodes, topology.Node{Name: fmt.Sprint("n", i), Address: fmt.Sprintf("10.0.0.%d:7400", i+1)})
-			w.members = append(w.members, &member{counterDir: t.TempDir()})
-			w.setDisk(i, vfs.NewMem())
+		for range size {
+			nodes = append(nodes, w.newNode())
 		}
 		var err error
 		if w.layout, _, err = topology.New(nodes, groups); err != nil {
@@ -95,6 +94,13 @@ func onLongWires(t *testing.T, size, groups int, distance time.Duration, story f
 	})
 }
 
+func (w *wired) newNode() topology.Node {
+	i := len(w.members)
+	w.members = append(w.members, &member{counterDir: w.t.TempDir()})
+	w.setDisk(i, vfs.NewMem())
+	return topology.Node{Name: fmt.Sprint("n", i), Address: fmt.Sprintf("10.0.0.%d:7400", i+1)}
+}
+
 func (w *wired) start(nodes ...int) {
 	for _, i := range nodes {
 		m, listener := w.members[i], &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
@@ -102,7 +108,7 @@ func (w *wired) start(nodes ...int) {
 		m.metrics = prometheus.NewRegistry()
 		var err error
 		m.Node, err = node.Start(node.Config{
-			Map: w.layout, Name: fmt.Sprint("n", i), Dir: "/data", FS: m.fs, CounterDir: m.counterDir, Metrics: m.metrics,
+			Map: cmp.Or(m.file, w.layout), Name: fmt.Sprint("n", i), Dir: "/data", FS: m.fs, CounterDir: m.counterDir, Metrics: m.metrics,
 			Logger:       slog.New(slog.NewTextHandler(w, nil)),
 			PeerListener: listener, Dial: func(address string) (net.Conn, error) { return w.dial(i, address) },
 		})
@@ -114,8 +120,9 @@ func (w *wired) start(nodes ...int) {
 }
 
 func (w *wired) dial(from int, address string) (net.Conn, error) {
-	to := slices.IndexFunc(w.layout.Nodes, func(n topology.Node) bool { return n.PeerAddress() == address })
-	if to < 0 {
+	var to int
+	_, err := fmt.Sscanf(address, "10.0.0.%d:", &to)
+	if to--; err != nil {
 		return nil, net.ErrClosed // a removed node has no address
 	}
 	listener := w.cards[to].listener.Load()

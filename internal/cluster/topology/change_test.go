@@ -299,3 +299,16 @@ func TestOverlappingChangesEndWithoutTheNodesThatWereRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastNodeOfAHomeZoneIsReplacedOnlyWithinThatZone(t *testing.T) {
+	m := foundOn(t, fleet(0, 5, 5), 6)
+	last := m.Nodes[0]
+	m, _ = carryOut(t, m, topology.Change{SetsHome: true, Home: topology.HomeRule{Prefix: "eu/", Zone: last.Zone}})
+	if _, _, err := m.Begin(topology.Change{Remove: last.Name, Add: newNode("new", "elsewhere")}); !errors.Is(err, topology.ErrMistaken) || !strings.Contains(err.Error(), "or change the rule") {
+		t.Errorf("a replacement in another zone gets %v", err)
+	}
+	m, _ = finish(t, begin(t, m, topology.Change{Remove: last.Name, Add: newNode("new", last.Zone)}, last.ID), last.ID)
+	if !m.HasRemoved(last.Name) {
+		t.Errorf("the dead node is still a member:\n%s", m.Marshal())
+	}
+}

@@ -1,6 +1,7 @@
 package topology_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -16,7 +17,10 @@ import (
 // It returns m if there is nothing to decide.
 func steward(t *testing.T, m *topology.Map, down map[uint32]bool) *topology.Map {
 	t.Helper()
-	var d topology.Decision
+	return planned(t, m, dueSteps(m, down), down)
+}
+
+func dueSteps(m *topology.Map, down map[uint32]bool) (d topology.Decision) {
 	for group, seats := range m.Groups {
 		stage := func(of moves.Tenure) moves.Stage {
 			seat, _ := m.SeatOf(uint32(group), of.Node)
@@ -45,7 +49,33 @@ func steward(t *testing.T, m *topology.Map, down map[uint32]bool) *topology.Map 
 	if d.Steps == nil {
 		d.Steps = m.Unblock(down, down)
 	}
-	return planned(t, m, d, down)
+	return d
+}
+
+// expectRestIfHampered is standStill for a steward whose plan is not the one that Unblock expects: it finds the nodes with even ids full
+// rather than silent, and its pace lets each node copy one seat at a time for those that are away.
+func expectRestIfHampered(t *testing.T, m *topology.Map, down map[uint32]bool) {
+	t.Helper()
+	for range 400 {
+		d := dueSteps(m, down)
+		d.Full = maps.Clone(down)
+		maps.DeleteFunc(d.Full, func(id uint32, _ bool) bool { return id%2 == 1 })
+		d, unplanned := m.Plan(d, down)
+		enrolled := map[uint32]bool{}
+		d.Steps = slices.DeleteFunc(d.Steps, func(s topology.Step) (waits bool) {
+			if holder, _ := m.Node(m.Groups[s.Group][s.Seat].Node); s.Kind == moves.Enrol && holder.Away && !holder.Leaving {
+				waits, enrolled[s.Node] = enrolled[s.Node], true
+			}
+			return waits
+		})
+		next, err := m.Apply(d)
+		if err := errors.Join(unplanned, err); err != nil {
+			t.Fatal(err)
+		} else if m = next; len(d.Steps) == 0 {
+			return
+		}
+	}
+	t.Fatalf("with %v down or full, the map changes for ever:\n%s\n%v", down, m.Marshal(), dueSteps(m, down).Steps)
 }
 
 // planned is decide without its costly checks. It returns m if the decision is empty.
@@ -124,11 +154,13 @@ func TestEveryPlanEndsAndEveryMapComesToRest(t *testing.T) {
 					d, _ := m.Heal(topology.Findings{Down: down, Overdue: overdue})
 					m = planned(t, m, d, down)
 				case 5:
+					expectRestIfHampered(t, m, down)
 					m = standStill(t, m, down)
 				default:
 					m = steward(t, m, down)
 				}
 			}
+			expectRestIfHampered(t, m, down)
 			m = standStill(t, m, down)
 			var all []uint32
 			for _, n := range m.Nodes {

@@ -48,7 +48,6 @@ func (c *clients) Watch(ctx context.Context, prefix string, longest time.Duratio
 			w.follow(connected)
 			cancel()
 		}
-		w.watch = c.goClient.Watch // only a connection that lasts is owed an end within a time
 		w.follow(ctx)
 	}()
 	return w

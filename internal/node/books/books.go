@@ -44,6 +44,8 @@ type Slots struct {
 	List func(ctx context.Context, group uint32, prefix, after string) (Listing, error)
 	// Holders returns the nodes that may vote in a group, with those that are down last.
 	Holders func(group uint32) []uint32
+	// AwaitsUpgrade reports whether some member is silent, or runs an older release.
+	AwaitsUpgrade func(context.Context) bool
 }
 
 // Listing is as in package node.
@@ -86,6 +88,19 @@ func New(m *mesh.Mesh, maps *gossip.Keeper, replicas *host.Replicas, slots Slots
 	handle(k, topicSurvey, k.answerSurvey)
 	handle(k, topicRetired, k.answerRetired)
 	return k
+}
+
+// needs is [topology.Map.Needs]. Its error is worth a retry only if the level is about to rise by itself.
+func (k *Keeper) needs(ctx context.Context, level int) error {
+	err := k.maps.Map().Needs(level)
+	if err == nil || !k.slots.AwaitsUpgrade(ctx) {
+		return err
+	}
+	latest, unsure := k.maps.LatestMap(ctx) // this node may have missed the raise, or be the one that is cut off
+	if err = latest.Needs(level); err == nil || unsure != nil {
+		return err
+	}
+	return Mistaken(err)
 }
 
 // stewardPoll is how often a holder of the control group looks for work.

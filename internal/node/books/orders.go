@@ -106,7 +106,7 @@ func (k *Keeper) Carry(ctx context.Context, o Order) (Progress, error) {
 	if int64(o.Span.Watermark) > time.Now().Add(clockSlack).UnixMilli() {
 		return Progress{}, fmt.Errorf("by this node's clock, %v include future ones; %w", o.Span, ErrMistaken)
 	}
-	if err := k.maps.Map().Needs(o.level()); err != nil {
+	if err := k.needs(ctx, o.level()); err != nil {
 		return Progress{}, fmt.Errorf("this order cannot be taken yet: %w", err)
 	}
 	if o.Retire {

@@ -75,7 +75,7 @@ func (k *Keeper) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 	if err := rule.Check(); err != nil {
 		return rule, err
 	}
-	if err := k.maps.Map().Needs(topology.StrictLevel); err != nil && !rule.Paused {
+	if err := k.needs(ctx, topology.StrictLevel); err != nil && !rule.Paused {
 		return rule, fmt.Errorf("no rule can be set yet: %w", err)
 	}
 	if due := now().Add(-rule.Keep()); rule.Watermark.After(due) {

@@ -1,9 +1,11 @@
 package members
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
@@ -89,8 +92,9 @@ func TestNewNodesThatHaveYetToStartHideNoOutage(t *testing.T) {
 type deadNetwork struct {
 	mesh.FailureDetector
 	mesh.OutboxNetwork
-	asked   sync.Map
-	seemsUp bool
+	asked    sync.Map
+	seemsUp  bool
+	proposed []byte // the last version of the map
 }
 
 func (n *deadNetwork) Send(to uint32, _ peer.Lane, _ []byte) { n.asked.Store(to, true) }
@@ -103,7 +107,10 @@ func (n *deadNetwork) firstNodeOf(t *testing.T, layout *topology.Map) *Changer {
 	m.Links = n
 	m.Outbox.Connect(n)
 	close(m.Started)
-	keeper := gossip.New(m, layout, nil)
+	keeper := gossip.New(m, layout, func(_ context.Context, _ string, value []byte) ([]byte, error) {
+		n.proposed = value
+		return nil, nil
+	})
 	confirmation := wire.NewReader(wire.AppendString(wire.AppendUint(nil, uint64(layout.Version)), string(layout.Marshal())))
 	if err := keeper.ReceiveMap(&confirmation); err != nil {
 		t.Fatal(err)
@@ -118,10 +125,28 @@ func TestALearnerIsDroppedForADeadNodesSeatOnlyIfItGetsThatSeat(t *testing.T) {
 	if err := errors.Join(err1, err2, err3); err != nil {
 		t.Fatal(err)
 	}
-	for _, thirdDown := range []bool{false, true} {
-		if drops := layout.Unblock(map[uint32]bool{2: true}, map[uint32]bool{2: true, 3: thirdDown}); len(drops) > 0 == thirdDown {
-			t.Errorf("with the third node down (%v) it drops %v", thirdDown, drops)
-		}
+	for third, want := range map[condition]bool{sound: true, silent: false, full: false} {
+		synctest.Test(t, func(t *testing.T) {
+			heard, network := newSurvey(), new(deadNetwork)
+			heard.nodes = map[uint32]condition{1: sound, 2: silent, 3: third, 4: sound}
+			c := network.firstNodeOf(t, layout)
+			c.healer.down = map[uint32]time.Duration{2: lastingAfter}
+			err := c.step(t.Context(), c.maps.Map(), new(steward), heard)
+			proposed, _ := topology.ParseDecision(network.proposed)
+			drops := 0
+			for _, step := range proposed.Steps {
+				if step.Kind != moves.Drop {
+					continue
+				}
+				seat, _ := layout.SeatOf(step.Group, 2)
+				if drops++; !slices.Contains(proposed.Steps, topology.Step{Group: step.Group, Step: moves.Step{Kind: moves.Enrol, Seat: seat, Node: step.Node}}) {
+					t.Errorf("%v is for nothing", step)
+				}
+			}
+			if err != nil || drops > 0 != want {
+				t.Errorf("with the third node in condition %d the steward proposes %v: %v", third, proposed.Steps, err)
+			}
+		})
 	}
 }
 

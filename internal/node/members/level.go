@@ -33,6 +33,9 @@ func (c *Changer) allUpgraded(ctx context.Context, layout *topology.Map) bool {
 	})
 }
 
+// AwaitsUpgrade reports whether some member keeps the map from getting this release's level in the next seconds.
+func (c *Changer) AwaitsUpgrade(ctx context.Context) bool { return !c.allUpgraded(ctx, c.maps.Map()) }
+
 // raise proposes the next level, if the cluster is ready for it. The proposal can only follow the map whose members were asked.
 func (c *Changer) raise(ctx context.Context, layout *topology.Map) error {
 	upgraded := c.allUpgraded(ctx, layout)

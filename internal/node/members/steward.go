@@ -62,7 +62,7 @@ func (c *Changer) Run(ctx context.Context) {
 		case <-poll:
 			poll = nil
 		}
-		if err := c.step(ctx, layout, &s); err != nil && ctx.Err() == nil {
+		if err := c.step(ctx, layout, &s, newSurvey()); err != nil && ctx.Err() == nil {
 			c.mesh.Log.Warn("cannot decide the next version of the map yet", "error", err)
 			c.rest(ctx)
 		}
@@ -120,8 +120,7 @@ func (c *Changer) isFirstSteward(layout *topology.Map) bool {
 }
 
 // step proposes the steps that are due, if any.
-func (c *Changer) step(ctx context.Context, layout *topology.Map, s *steward) error {
-	heard := newSurvey()
+func (c *Changer) step(ctx context.Context, layout *topology.Map, s *steward, heard *survey) error {
 	if c.ask(ctx, heard, witnessesOf(layout)); layout != s.planned {
 		c.ask(ctx, heard, slices.Sorted(maps.Keys(c.healer.downFor(0))))
 	}
