@@ -381,6 +381,7 @@ Found in release 0.2.0:
 - [Two hundred retention rules stalled a healthy cluster](bug-many-rules-stalled-the-cluster.md)
 - [One half-connected node kept a rule from retiring anything in some groups](bug-half-cut-steward-stopped-retention.md)
 - [A retention step that was cut short was never finished](bug-half-done-retention-step.md)
+- [`watch` replaced a cursor file that was a link](bug-watch-replaced-a-link.md)
 - [`retention set` waited 30 s in a half-upgraded cluster](bug-retention-set-waited-for-an-upgrade.md)
 - [`node lost` refused a machine that had just lost its power](bug-lost-refused-a-machine-that-had-just-died.md)
 - [A reader that changed nodes for each page was never told `complete`](bug-pages-were-never-complete.md)

@@ -13,6 +13,7 @@ Model-run tests left these from reading the code, without having shown them.
 | [The judge stops at the first summary of joined records.](bug-judges-passed-what-they-had-not-read.md) | `TestRecordsThatAreJoinedInOneFileAreNotJudgedByTheFirstAlone` |
 | [The chart gives sidecars no revocations, and keeps keys at a renewal.](bug-chart-gave-sidecars-no-revocations.md) Git now ignores `certs-new/` too. | `TestEveryPodWithACredentialKnowsTheRevocationsAndEachRenewalHasANewKey` |
 | [`retention set` waits 30 s in a half-upgraded cluster.](bug-retention-set-waited-for-an-upgrade.md) | `TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID` |
+| [`watch` replaces a cursor file that is a link.](bug-watch-replaced-a-link.md) | `TestWatchSavesItsCursorWhereALinkLeads` |
 
 ## Real, and open
 
@@ -32,3 +33,4 @@ No fix was tried for these. Neither gives a wrong answer.
 | `node replace` fails over a home rule. | It refuses to leave the rule's zone without a node, and says what to do. Within the zone it ends. | `TestTheLastNodeOfAHomeZoneIsReplacedOnlyWithinThatZone` |
 | A running replica takes no holders from a newer map. So two nodes that were put back could [form the old group](bug-former-holders-form-the-old-group.md), if they heard of a lost holder before the map. | It takes none, and the race is not ruled out. On real processes `node lost` at those nodes was refused, and from a spare the map came first. | The refusal is in `TestOnlyNodesThatTheOtherMembersMissAreDeclaredLost`. |
 | A late page makes a refill fetch a table twice. | Only one that reaches into the table's range can, and the table must then be refused. In 18 refills at 0.3 to 2 Mbit/s, some with pages 6 s late, at most 13% came twice. Three at 0.2 Mbit/s copied nothing in 200 s, as is known of such links. | `TestALatePageDoesNotCostARefillItsTable`, `TestOnlyARecordThatATableMayHoldTooIsInItsWay` |
+| A reader of pages that restarts gets a stale first `complete`. | By the code it can, within 10 s, or a minute in the middle of a catch-up: no node can tell a restart from the next poll. The time is true, and that is all that the packages promise. The manual now says that only a stream's first one means caught up. | `TestAnotherNodeLearnsWhenAReaderOfPagesBeganToCatchUp` |

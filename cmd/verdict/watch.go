@@ -189,7 +189,8 @@ func (o *watchOptions) saveEach(ctx context.Context, out *watchOutput, printed <
 
 // save syncs the output first, so that after a loss of power the cursor is not ahead of it.
 func (o *watchOptions) save(out io.Writer, cursor string) error {
-	draft, err := os.Create(o.cursorFile + ".new")
+	path := endOfLinks(o.cursorFile)
+	draft, err := os.Create(path + ".new")
 	if err != nil {
 		return fmt.Errorf("save the cursor: %w", err)
 	}
@@ -198,7 +199,7 @@ func (o *watchOptions) save(out io.Writer, cursor string) error {
 		err = errors.Join(err, file.Sync())
 	}
 	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
-		err = os.Rename(draft.Name(), o.cursorFile)
+		err = os.Rename(draft.Name(), path)
 	}
 	if err != nil {
 		return fmt.Errorf("save the cursor: %w", err)
@@ -208,4 +209,19 @@ func (o *watchOptions) save(out io.Writer, cursor string) error {
 		folder.Close()
 	}
 	return nil
+}
+
+// endOfLinks returns where a path leads. Unlike filepath.EvalSymlinks, it needs no file there.
+func endOfLinks(path string) string {
+	const maxLinks = 40
+	for range maxLinks {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		} else if dir, _ := filepath.Split(path); !filepath.IsAbs(target) {
+			target = dir + target // not cleaned, since dir may be a link too
+		}
+		path = target
+	}
+	return path
 }

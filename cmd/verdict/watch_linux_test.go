@@ -173,3 +173,20 @@ func TestWatchFromNowRefusesACursorFileThatHasLostItsCursor(t *testing.T) {
 		}
 	}
 }
+
+func TestWatchSavesItsCursorWhereALinkLeads(t *testing.T) {
+	dir := t.TempDir()
+	link := filepath.Join(dir, "link")
+	if err := os.Symlink("target", link); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 { // before the target exists, and after
+		_, err := watchTwo(t, io.Discard, link)
+		if saved, _ := os.ReadFile(filepath.Join(dir, "target")); err != nil || string(saved) != "after\n" {
+			t.Errorf("the target holds %q: %v", saved, err)
+		}
+		if _, err := os.Readlink(link); err != nil {
+			t.Error(err)
+		}
+	}
+}
