@@ -16,8 +16,9 @@ A void slot under such a seal is answered as retired, since it may have had a de
 To retire by group would not fit a cluster with another number of groups.
 
 **Test.** `TestWhatAHalfDoneStepOfTheLastReleaseHasKeptSurvives`, whose marker is written into the stores by the test.
+The first fix asked only once, and a second model-run test got deleted values back from a backup that began in an outage: `TestABackupIsNotCompleteBeforeEveryGroupHasSaidWhatItHasRetired`.
 
-**Cost.** For each loose marker, a backup asks every group once whenever its feed connects, and waits 2 s for stopped ones. It keeps the names of a group that never answered.
+**Cost.** For each loose marker, a backup asks every group whenever its feed connects, and is not complete until all have answered. It keeps the names of a group that never did.
 An import needs map format 4 for a loose marker, and in an open cluster the names without a date can be won until it ends.
 
 **What no restore can know.** A folder that only 0.2.0 has written does not say which groups had the marker. It counts for all, as it did.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -29,16 +30,16 @@ type Reach struct {
 const reachPatience, groupsAtOnce = 2 * time.Second, 32
 
 // ReachIn returns a [Source.Reach] that asks a cluster.
-func ReachIn(cluster *admin.Client) func(context.Context, stream.Span) []Reach {
-	return func(ctx context.Context, loose stream.Span) []Reach {
-		// The feed waits meanwhile. A stopped group is asked again when the feed next connects.
+func ReachIn(cluster *admin.Client) func(context.Context, stream.Span) ([]Reach, error) {
+	return func(ctx context.Context, loose stream.Span) ([]Reach, error) {
+		// The feed waits meanwhile.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		silence := time.AfterFunc(reachPatience, cancel)
 		defer silence.Stop()
 		layout, err := cluster.Map(ctx)
 		if err != nil {
-			return nil
+			return nil, err
 		}
 		retired := make([][]stream.Span, len(layout.Groups))
 		var asking errgroup.Group
@@ -52,9 +53,34 @@ func ReachIn(cluster *admin.Client) func(context.Context, stream.Span) []Reach {
 				return err
 			})
 		}
-		_ = asking.Wait() // a silent group shows nothing
-		return reachOf(loose, retired)
+		err = asking.Wait()
+		return reachOf(loose, retired), err
 	}
+}
+
+// askReach returns what to record with some events. Until every group has answered, it takes "complete" out of them.
+func (r *recorder) askReach(ctx context.Context, events []stream.Event) (reach []Reach) {
+	due := false
+	for _, e := range events {
+		if due = due || !e.Complete.IsZero(); e.Kind == stream.RetiredEvent && e.Retired.IsLoose() {
+			reach, due = append(reach, Reach{Span: *e.Retired}), true
+			r.unsure = stream.SpansOf(setOf(append(r.unsure, *e.Retired)))
+		}
+	}
+	if !due {
+		return nil
+	}
+	r.unsure = slices.DeleteFunc(r.unsure, func(span stream.Span) bool {
+		found, err := r.Reach(ctx, span)
+		if reach = append(reach, found...); err != nil {
+			r.Waiting(fmt.Sprintf("not every group has said whether it has retired %v", span))
+		}
+		return err == nil
+	})
+	for i := 0; i < len(events) && len(r.unsure) > 0; i++ {
+		events[i].Complete = time.Time{}
+	}
+	return reach
 }
 
 // reachOf takes what each group has retired. It keeps all that the loose span hides in a set, and its strict part does not.

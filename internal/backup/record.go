@@ -33,8 +33,8 @@ type Source struct {
 	// Books and Inspect are those of an [admin.Client].
 	Books   func(context.Context) (admin.Books, error)
 	Inspect func(ctx context.Context, slot string) (admin.Inspection, error)
-	// Reach says which groups have retired the names of a loose span.
-	Reach func(context.Context, stream.Span) []Reach
+	// Reach says which groups have retired the names of a loose span. With an error, some have not answered.
+	Reach func(context.Context, stream.Span) ([]Reach, error)
 }
 
 // Backup is one run of "verdict backup".
@@ -137,6 +137,7 @@ type recorder struct {
 
 	// These belong to the goroutine that follows the feed.
 	sealed    *seal.Markers // in the folder, or pending
+	unsure    []stream.Span // the loose spans of which some group has said nothing
 	cursor    string
 	clock     feedClock
 	rewatched time.Time // for the clock's sake
@@ -213,7 +214,7 @@ func (r *recorder) takeBooks(books *reading) *reading {
 func (r *recorder) take(ctx context.Context, events []stream.Event) error {
 	var lines []byte
 	var conflicts []admin.Conflict
-	var reach []Reach
+	reach := r.askReach(ctx, events)
 	for i := range events {
 		if e := &events[i]; e.Kind == stream.DecisionEvent {
 			line, err := admin.DecisionOf(*e).MarshalJSON()
@@ -224,8 +225,6 @@ func (r *recorder) take(ctx context.Context, events []stream.Event) error {
 		} else if e.Kind == stream.ConflictEvent {
 			found, _ := r.Inspect(ctx, e.Slot) // the choices only help the operator; the name alone holds up a restore
 			conflicts = append(conflicts, *cmp.Or(found.Conflict, &admin.Conflict{Slot: e.Slot}))
-		} else if e.Kind == stream.RetiredEvent && e.Retired.IsLoose() {
-			reach = append(append(reach, Reach{Span: *e.Retired}), r.Reach(ctx, *e.Retired)...)
 		}
 	}
 	r.mu.Lock()

@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+func TestABackupIsNotCompleteBeforeEveryGroupHasSaidWhatItHasRetired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, step := ticking{start: time.Now()}, stream.Span{Span: seal.Dated("r/", uint64(time.Now().UnixMilli()))}
+		f, _ := memFolder(t)
+		b := Backup{Folder: f, Source: old.source(), UntilComplete: true, Saved: func(time.Time, int) {}, Waiting: func(string) {}}
+		b.Watch = func(ctx context.Context, q stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
+			return func(yield func([]stream.Event, error) bool) {
+				if yield([]stream.Event{{Kind: stream.RetiredEvent, Retired: &step}}, nil) {
+					old.watch(ctx, q)(yield)
+				}
+			}
+		}
+		b.Reach = func(context.Context, stream.Span) ([]Reach, error) {
+			if time.Since(old.start) < 6*time.Second {
+				return nil, errors.New("the group is frozen")
+			}
+			return reachOf(step, [][]stream.Span{{step}}), nil
+		}
+		must(t, b.Run(t.Context()))
+		if !join(old.expectWhole(t, f).sound).retiredNames()("r/1999/03/01HR7") {
+			t.Error("a restore would bring a deleted decision back")
+		}
+	})
+}
