@@ -609,6 +609,35 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/restore/logs:
+    post:
+      operationId: nameRestoredLogs
+      summary: Name the long logs of `once` that a restore has loaded
+      description: "`verdict restore` sends this. The cluster bridges their gaps when it is opened, or they are sealed. It is safe to repeat."
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 1000
+              items:
+                type: object
+                required: [slot, size]
+                properties:
+                  slot: {type: string, description: The log's last.}
+                  size: {type: integer, description: How many of its records were loaded.}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: The cluster has noted them.
+          content:
+            application/json:
+              schema: {type: object}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/conflicts:
     get:
       operationId: conflicts

@@ -459,6 +459,10 @@ Found in release 0.2.0:
 - [A recovery's bridges displaced records that an export held](bug-bridges-displaced-exported-records.md)
 - [A recovered cluster exported the wrong seals](bug-recovered-cluster-exported-the-wrong-seals.md)
 - [A second recovery forgot the first one's `--seal-later`](bug-second-recovery-forgot-seal-later.md)
+- [A plan misread what an earlier one had left](bug-plan-met-what-an-earlier-one-left.md)
+- [A restore bridged gaps that its next run would have filled](bug-restore-bridged-too-early.md)
+- [Nodes of 0.2.0 answered the new import with a bare `400`](bug-watermarks-failed-at-old-nodes.md)
+- [After a recovery, sealed slots read as undecided](bug-recovery-left-seals-half-done.md)
 - [A proxy let callers of the old cluster into a recovered one](bug-proxy-let-old-callers-in.md)
 - [The Go client could not list a recovered cluster](bug-listings-named-no-cluster.md)
 - [Reads waited in turn for a recovery's bridges](bug-reads-waited-in-turn-for-bridges.md)

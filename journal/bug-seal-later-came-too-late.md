@@ -11,4 +11,4 @@ To drop it everywhere would let a lone vote be finished where the old cluster ha
 
 **Test.** `TestSealLaterTakesBackTheSealsThatAnEarlierRecoveryImposed`.
 
-**Cost.** One more kind of entry in the store's log. If every disk of the control group is lost between the two recoveries, so is the note.
+**Cost.** One more kind of entry in the store's log. If every disk of the control group is lost between the two recoveries, so is the note: see [what a plan then does](bug-plan-met-what-an-earlier-one-left.md).

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,8 +16,11 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 func (c *cluster) newClient() *client.Client {
@@ -345,6 +349,69 @@ func TestSealLaterTakesBackTheSealsThatAnEarlierRecoveryImposed(t *testing.T) {
 	c.output("open")
 	c.expect(0, read(slot), http.StatusOK, "capture")
 	put(nameIn(layout.GroupOf(slot), "payout"), http.StatusGone)
+}
+
+func TestSealLaterTakesBackWhatCallersWereToldUnderAnImposedSeal(t *testing.T) {
+	t.Parallel()
+	const claim, result = "once/2 claim 0 1\n", "once/2 result 0 1\npaid"
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
+	c.do("kill", 0)
+	c.expect(2, proposal("pay/once/17", result), http.StatusCreated, result)
+	c.startAll()
+	c.do("stop", 2)
+	c.expect(0, proposal("pay/once/1", claim), http.StatusCreated, claim)
+	c.expect(0, proposal("pay/1", "capture"), http.StatusCreated, "capture")
+	c.output("seal", "--yes", "pay/")
+	export := c.exportToFile()
+	c.do("kill", 0, 1)
+	c.do("wipe", 0, 1)
+	c.beginSeal(2, "pay/")
+	c.recoverWithLoss()
+	if status, answer := c.insist(http.MethodPut, "/v1/slots/pay/1", "capture"); status != http.StatusGone {
+		t.Fatalf("under the plan's seal the winner gets %d %s", status, answer)
+	}
+	c.do("kill", 0, 1, 2)
+	c.recoverAll(0, "SEALED SLOTS CAN BE WON", "--seal-later")
+	c.output("import", export)
+	c.output("open")
+	c.expect(0, read("pay/1"), http.StatusOK, "capture")
+	c.expect(0, read("pay/once/1"), http.StatusOK, claim)
+}
+
+// beginSeal leaves a stopped node as the first message of a seal does.
+func (c *cluster) beginSeal(node int, prefix string) {
+	layout, err := topology.Load(c.File)
+	c.check(err)
+	n := c.Nodes[node]
+	s, err := store.Open(store.Options{
+		Dir: n.Data, CounterDir: n.CounterDir, Cluster: layout.Cluster, Node: layout.Nodes[node].ID, NodeName: n.Name, Logger: slog.New(slog.DiscardHandler),
+	})
+	c.check(err)
+	closed := s.Group(0).Markers().With(seal.Marker{Span: seal.Prefix(prefix), Stage: seal.Closed})
+	c.check(errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Markers: closed}}}), s.Close()))
+}
+
+func TestARecoveredClusterFinishesAHalfDoneSeal(t *testing.T) {
+	t.Parallel()
+	const result = "once/2 result 0 1\npaid"
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
+	c.expect(0, proposal("logs/j/once/17", result), http.StatusCreated, result)
+	c.do("stop", 0, 1, 2)
+	c.beginSeal(0, "pay/")
+	c.beginSeal(0, "logs/")
+	c.recoverAll(0, "lost nothing")
+	awaitSealed := func(slot string) {
+		t.Helper()
+		for status, end := 0, time.Now().Add(time.Minute); status != http.StatusGone; time.Sleep(10 * time.Millisecond) {
+			if status, _ = c.send(c.Nodes[0].Addr, http.MethodGet, "/v1/slots/"+slot, "", true); time.Now().After(end) {
+				t.Fatalf("%s still reads as %d", slot, status)
+			}
+		}
+	}
+	awaitSealed("pay/1")
+	c.output("open")
+	awaitSealed("logs/1")
+	c.expect(0, read("logs/j/once/1"), http.StatusOK, result)
 }
 
 // stewardAndSlotApart returns a node of the control group, and a slot that it does not hold.

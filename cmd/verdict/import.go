@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 type importOptions struct {
@@ -92,30 +93,37 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		return err
 	}
 	conflicts, retired, meter := 0, 0, newMeter(cmd)
-	findMajority := sync.OnceValue(func() error { // a node that is left over from the exported cluster would confirm every line by itself
+	findMajority := sync.OnceValues(func() (*topology.Map, error) { // a node that is left over from the exported cluster would confirm every line by itself
 		layout, err := cluster.CurrentMap(cmd.Context())
 		if err == nil {
 			cluster.Cluster = layout.Cluster.String()
 		}
-		return err
+		return layout, err
 	})
 	send := func(ctx context.Context, batch []byte) (admin.Imported, error) {
-		if err := findMajority(); err != nil {
+		if _, err := findMajority(); err != nil {
 			return admin.Imported{}, err
 		}
 		return cluster.Import(ctx, batch, o.keys)
 	}
 	var rules atomic.Int32
 	apply := func(ctx context.Context, note admin.Note) error {
-		if err := findMajority(); err != nil {
+		if _, err := findMajority(); err != nil {
 			return err
 		} else if note.Retention != nil {
 			rules.Add(1)
 		}
 		return o.applyNote(ctx, cluster, note)
 	}
+	check := func(note admin.Note) error {
+		layout, err := findMajority()
+		if err != nil {
+			return err
+		}
+		return note.CheckFor(layout, !o.yes)
+	}
 	proposed := 0
-	importer := admin.Importer{Send: send, Apply: apply, Wider: o.wider, Progress: func(line, decisions int, result admin.Imported) {
+	importer := admin.Importer{Send: send, Apply: apply, Check: check, Wider: o.wider, Progress: func(line, decisions int, result admin.Imported) {
 		proposed, retired = proposed+decisions, retired+result.Retired
 		for _, slot := range result.Conflicts {
 			meter.clear()

@@ -98,6 +98,10 @@ type Importer struct {
 	Progress func(line, decisions int, result Imported)
 	// Apply carries out a note. It is called on several goroutines at once.
 	Apply func(context.Context, Note) error
+	// Check, unless nil, says whether Apply can take a note. If the file can be read twice, it is asked of all before any change.
+	Check func(Note) error
+	// NameLogs, unless nil, is given the long logs of once, which the import then does not bridge.
+	NameLogs func(context.Context, LongLogs) error
 	// Omit, unless nil, names slots to leave out.
 	Omit func(slot string) bool
 	// AtOnce, if above 1, is how many batches may be under way. Any of the lines for one slot may then win.
@@ -149,6 +153,15 @@ func (im Importer) addRetirement(notes []Note, l Line) ([]Note, error) {
 		l.Number, l.prefix, l.note.Retired)
 }
 
+func (im Importer) check(l Line) error {
+	if im.Check == nil || l.note == nil || l.note.Retired != nil && im.Wider == SkipWider && l.reachesBeyond() {
+		return nil
+	} else if err := im.Check(*l.note); err != nil {
+		return fmt.Errorf("line %d: %w", l.Number, err)
+	}
+	return nil
+}
+
 // maxApplying is how many notes are carried out at once.
 const maxApplying = 16
 
@@ -174,7 +187,11 @@ func (im Importer) retireFirst(ctx context.Context, from io.Reader) (_ bool, err
 	}
 	var notes []Note
 	for l, bad := range readLines(from, math.MaxInt, func([]byte) {}) { // the second reading reports what is bad
-		if bad == nil && l.note.Retired != nil {
+		if bad != nil {
+			continue
+		} else if err := im.check(l); err != nil {
+			return false, err
+		} else if l.note.Retired != nil {
 			if notes, err = im.addRetirement(notes, l); err != nil {
 				return false, err
 			}
@@ -221,6 +238,9 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		}
 	}
 	for l, bad := range readLines(from, skip, noteSkipped) {
+		if bad == nil {
+			bad = im.check(l)
+		}
 		switch {
 		case bad != nil:
 		case l.note != nil && l.note.Retired == nil:
@@ -249,7 +269,9 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 			return sent.done, err
 		}
 	}
-	if err = send(0); err == nil {
+	if err = send(0); err == nil && im.NameLogs != nil {
+		err = im.NameLogs(ctx, logs)
+	} else if err == nil {
 		err = im.bridgeGaps(ctx, logs)
 	}
 	closing = withoutSealsOf(skipped, closing)

@@ -10,6 +10,7 @@ import (
 
 	strict "github.com/go-json-experiment/json"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -80,6 +81,26 @@ func (b Books) Notes(prefix string) (notes []Note) {
 		}
 	}
 	return notes
+}
+
+// CheckFor fails if a cluster has nodes that are too old for all that an import makes of the note. Sparingly is as in [Client.ApplyNoteSparingly].
+func (n Note) CheckFor(layout *topology.Map, sparingly bool) error {
+	var order books.Order
+	if n.Retired != nil {
+		order = books.Order{Span: *strictly(n).Retired, Retire: true}
+	} else if n.Sealed != nil {
+		order = books.Order{Span: *n.Sealed}
+	} else {
+		return nil
+	}
+	if err := layout.Needs(order.Level()); err != nil {
+		return fmt.Errorf("upgrade the nodes first, since those of an earlier release cannot take the watermark for %v: %w", order.Span, err)
+	}
+	order.RetireIfEmpty = order.Retire && sparingly
+	if err := layout.Needs(order.Level()); err != nil {
+		return fmt.Errorf("upgrade the nodes first, or give --yes to delete for ever any %v, which nodes of an earlier release cannot spare: %w", order.Span, err)
+	}
+	return nil
 }
 
 // ApplyNote carries out a note in the client's cluster. A rule is added as paused, unless its prefix has one.

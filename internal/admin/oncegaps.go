@@ -23,6 +23,9 @@ import (
 
 const onceLookahead = 16
 
+// BridgeKey is the key of every copy. With a colon in its key, a line states that it has no owner, which every cluster accepts.
+const BridgeKey = "import:gap"
+
 var onceSlot = regexp.MustCompile(`^(.+/once/)([1-9][0-9]{1,5})$`)
 
 // LongLogs holds the last record of each log that is longer than onceLookahead, by the prefix of its slots.
@@ -97,8 +100,7 @@ func (last lastRecord) bridges() int {
 func (logs LongLogs) Bridges() iter.Seq2[string, paxos.Proposal] {
 	return func(yield func(string, paxos.Proposal) bool) {
 		for prefix, last := range logs {
-			// With a colon in its key, a line states that it has no owner, which every cluster accepts.
-			bridge := paxos.Proposal{Key: "import:gap", Value: last.Proposal.Value}
+			bridge := paxos.Proposal{Key: BridgeKey, Value: last.Proposal.Value}
 			if !onceOutcome.MatchString(bridge.Value) {
 				bridge.Value = onceHeading.FindString(bridge.Value)
 			}

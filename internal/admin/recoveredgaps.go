@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,6 +23,8 @@ import (
 // A recovery can leave gaps in a log of once (oncegaps.go), whose real records an export may still hold. So a log is
 // bridged as late as can be: before a client reads any of its slots, before it is sealed, and before the cluster is
 // opened. Several nodes may bridge one log. They all copy the slot that the plan has named, and so offer the same.
+//
+// A restore names its logs too, since a further run or an import may bring what it lacks. No client reads before the opening.
 
 const (
 	// readPatience is how long reads wait for one job, from its start. Later ones are refused until it has ended.
@@ -30,12 +34,15 @@ const (
 	bridgePause   = 100 * time.Millisecond
 )
 
-// Gaps bridges the logs of a recovered cluster, at one node.
+// Gaps bridges the logs of a recovered or restored cluster, at one node.
 type Gaps struct {
 	node    *node.Node
 	running context.Context
 	loading job
 	logs    map[string]*gappedLog // by the prefix of their slots, once loading is done
+
+	mu       sync.Mutex
+	restored map[books.LogEnd]*gappedLog
 }
 
 type gappedLog struct {
@@ -51,7 +58,9 @@ type job struct {
 }
 
 // NewGaps returns a Gaps whose work ends with ctx.
-func NewGaps(ctx context.Context, n *node.Node) *Gaps { return &Gaps{node: n, running: ctx} }
+func NewGaps(ctx context.Context, n *node.Node) *Gaps {
+	return &Gaps{node: n, running: ctx, restored: map[books.LogEnd]*gappedLog{}}
+}
 
 func (g *Gaps) exist() bool { return g.node.Map().Restore.Recovery == topology.RecoveryWithGaps }
 
@@ -73,14 +82,40 @@ func (g *Gaps) bridged(slot string, ended func(*job) bool) bool {
 
 // BridgeAll bridges the logs in a span.
 func (g *Gaps) BridgeAll(ctx context.Context, span seal.Span) error {
+	if state := g.node.Map().Restore; state.Closed() {
+		logs, err := g.restoredLogs(ctx, span)
+		if err != nil {
+			return err
+		} else if err := g.bridgeEach(ctx, logs, span); err != nil {
+			return err
+		}
+	}
 	if !g.exist() {
 		return nil
 	} else if err := g.load().wait(ctx); err != nil {
 		return err
 	}
+	return g.bridgeEach(ctx, g.logs, span)
+}
+
+// restoredLogs has the last end that any run of the restore has named.
+func (g *Gaps) restoredLogs(ctx context.Context, span seal.Span) (map[string]*gappedLog, error) {
+	ends, err := g.node.Books().RestoredLogs(ctx, span.Prefix)
+	slices.SortFunc(ends, func(a, b books.LogEnd) int { return cmp.Or(len(a.Slot)-len(b.Slot), strings.Compare(a.Slot, b.Slot)) })
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	logs := map[string]*gappedLog{}
+	for _, end := range ends {
+		g.restored[end] = cmp.Or(g.restored[end], &gappedLog{LogEnd: end})
+		logs[logOf(end.Slot)] = g.restored[end]
+	}
+	return logs, err
+}
+
+func (g *Gaps) bridgeEach(ctx context.Context, logs map[string]*gappedLog, span seal.Span) error {
 	var bridging errgroup.Group
 	bridging.SetLimit(bridgesAtOnce)
-	for _, log := range g.logs {
+	for _, log := range logs {
 		if span.Contains(log.Slot) {
 			bridging.Go(func() error {
 				if ctx.Err() != nil {
@@ -95,7 +130,7 @@ func (g *Gaps) BridgeAll(ctx context.Context, span seal.Span) error {
 
 // BeforeOpening bridges every log, unless a restore has yet to end, and the cluster will therefore stay closed.
 func (g *Gaps) BeforeOpening(ctx context.Context) error {
-	if state := g.node.Map().Restore; state.Closed() && g.exist() {
+	if state := g.node.Map().Restore; state.Closed() {
 		latest, err := g.node.Maps().LatestMap(ctx)
 		if err != nil || latest.Restore.Stage != topology.RestoreWhole {
 			return err
@@ -200,4 +235,4 @@ func (j *job) hasEnded() bool {
 }
 
 // StillBridging says why a call has to wait for Gaps.
-const StillBridging = "the gaps that the recovery may have left in a log of once are still being bridged; ask again, and if this lasts, see 'verdict status'"
+const StillBridging = "the gaps that a recovery or a restore may have left in a log of once are still being bridged; ask again, and if this lasts, see 'verdict status'"

@@ -5,11 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
+	"math"
 	"net/http"
+	"slices"
 
 	strict "github.com/go-json-experiment/json"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/ticket"
@@ -60,6 +64,43 @@ func SetRestore(ctx context.Context, maps *gossip.Keeper, asked topology.Restore
 			return next, err
 		}
 	}
+}
+
+// NameLogs has a closed cluster bridge some logs of once, when it is opened or they are sealed.
+func (c *Client) NameLogs(ctx context.Context, logs LongLogs) error {
+	var ends []books.LogEnd
+	_, sizes := logs.Ends()
+	for _, slot := range slices.Sorted(maps.Keys(sizes)) {
+		ends = append(ends, books.LogEnd{Slot: slot, Size: sizes[slot]})
+	}
+	for some := range slices.Chunk(ends, MaxBatchDecisions) {
+		request, _ := json.Marshal(some) // strings and numbers always encode
+		if _, err := c.callAny(ctx, http.MethodPost, "/v1/restore/logs", request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NameLogs is the node's end of [Client.NameLogs].
+func NameLogs(request *http.Request, n *node.Node) error {
+	var ends []books.LogEnd
+	err := strict.UnmarshalRead(request.Body, &ends, strict.RejectUnknownMembers(true))
+	invalid := func(end books.LogEnd) bool {
+		return !onceSlot.MatchString(end.Slot) || topology.CheckName(end.Slot) != nil || end.Size < 1 || end.Size > math.MaxInt32
+	}
+	if err != nil || len(ends) > MaxBatchDecisions || slices.ContainsFunc(ends, invalid) {
+		return books.Mistaken(errors.New(`send up to 1000 logs, as in [{"slot": "pay/once/39", "size": 24}]`))
+	}
+	layout, err := n.Maps().LatestMap(request.Context())
+	if err != nil {
+		return err
+	} else if !layout.Restore.Closed() {
+		return books.Mistaken(errors.New("this cluster is not being restored"))
+	} else if err := layout.Needs(topology.StrictLevel); err != nil {
+		return err
+	}
+	return n.Books().NoteRestoredLogs(request.Context(), ends)
 }
 
 // Spread returns a client for each address. Each asks its own node first, and any other once that has failed.

@@ -64,13 +64,19 @@ func (r Restore) Run(ctx context.Context) (state topology.Restore, _ error) {
 	state.Source = report.Cluster
 	if err := layout.Restore.CheckNext(state); err != nil {
 		return state, err
-	} else if err := r.checkSettled(ctx, report.conflicts); err != nil {
+	}
+	for _, note := range report.notes() {
+		if err := note.CheckFor(layout, false); err != nil {
+			return state, fmt.Errorf("nothing was loaded: %w", err)
+		}
+	}
+	if err := r.checkSettled(ctx, report.conflicts); err != nil {
 		return state, err
 	} else if _, err := r.Cluster.SetRestore(ctx, state); err != nil {
 		return state, err
 	}
 	l := &loading{Restore: r, report: report, state: state, saved: time.Now()}
-	if err := l.load(ctx); err != nil {
+	if err := l.load(ctx, layout); err != nil {
 		return state, err
 	}
 	l.state.Stage, l.state.Complete = topology.RestoreWhole, Stamp(report.Complete)
@@ -143,7 +149,7 @@ type loading struct {
 	differing            int
 }
 
-func (l *loading) load(ctx context.Context) error {
+func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 	skipped := l.loadedBefore()
 	l.advance(skipped)
 
@@ -162,6 +168,9 @@ func (l *loading) load(ctx context.Context) error {
 		},
 		Progress: func(line, _ int, result admin.Imported) { l.loaded(ctx, line-len(head), result) },
 	}
+	if layout.Level >= topology.StrictLevel { // nodes of release 0.2.0 bridge nothing themselves
+		importer.NameLogs = l.Cluster.NameLogs
+	}
 	export, into := io.Pipe()
 	unread := make(chan error, 1)
 	go func() {
@@ -179,18 +188,24 @@ func (l *loading) load(ctx context.Context) error {
 	return err
 }
 
-// frame returns the lines that come before the decisions, and the one after them. A seal that follows any damage is left
-// out, since decisions under it may be missing.
+// notes leaves out a seal that follows any damage, since decisions under it may be missing.
+func (r Report) notes() (notes []admin.Note) {
+	for _, span := range join(r.sound).Retired {
+		notes = append(notes, admin.Note{Retired: &span})
+	}
+	for _, span := range join(r.sound[:r.unbroken]).Sealed {
+		notes = append(notes, admin.Note{Sealed: &span})
+	}
+	for _, rule := range r.rules {
+		notes = append(notes, admin.Note{Retention: &rule})
+	}
+	return notes
+}
+
+// frame returns the lines that come before the decisions, and the one after them.
 func (l *loading) frame(all header) (head []any, tail any) {
-	unbroken := join(l.report.sound[:l.report.unbroken])
-	for _, span := range all.Retired {
-		head = append(head, admin.Note{Retired: &span})
-	}
-	for _, span := range unbroken.Sealed {
-		head = append(head, admin.Note{Sealed: &span})
-	}
-	for _, rule := range l.report.rules {
-		head = append(head, admin.Note{Retention: &rule})
+	for _, note := range l.report.notes() {
+		head = append(head, note)
 	}
 	first, tail := admin.Frames(all.Cluster, len(head)+all.Decisions)
 	return slices.Insert(head, 0, first), tail

@@ -139,3 +139,28 @@ func TestALaterRunSkipsWhatWasLoadedAndNoMore(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreBridgesNoGapThatALaterRunOrAnImportMayFill(t *testing.T) {
+	const claim, result = "once/2 claim", "once/2 result"
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	add := func(slot, value string, sealed ...stream.Span) {
+		must(t, w.append(header{Decisions: 1, Sealed: sealed, place: w.latest().place}, fmt.Appendf(nil, `{"slot":%q,"value":%q,"key":"k"}`+"\n", slot, value)))
+	}
+	add("sealed/once/17", result, prefixes("sealed/")...)
+	add("mended/once/1", claim)
+	for _, name := range []string{"mended", "imported", "opened"} {
+		add(name+"/once/17", result)
+	}
+	must(t, f.FS.Rename(f.path(w.chain[2].name()), "/aside"))
+	_, err := c.restore(f, true)
+	must(t, errors.Join(err, f.FS.Rename("/aside", f.path(w.chain[2].name()))))
+	_, err = c.restore(f, false)
+	must(t, err)
+	c.decide("imported/once/1", claim)
+	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
+	must(t, err)
+	c.expect(fmt.Sprintf("1=v imported/once/1=%s imported/once/17=%s mended/once/1=%[1]s mended/once/17=%[2]s "+
+		"opened/once/1=%[2]s opened/once/17=%[2]s sealed/once/1=%[2]s sealed/once/17=%[2]s sealed:sealed/", claim, result))
+}

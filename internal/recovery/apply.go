@@ -69,7 +69,7 @@ func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (appl
 	}
 	w := &writer{db: db, survives: p.Disks[i].Groups, found: map[uint32]Records{}}
 	if err = errors.Join(p.Disks[i].noteResumed(db, p.From), p.Disks[i].unseal(db), w.salvage(ctx, dir)); err == nil {
-		err = p.write(w, layout, self.ID, standing)
+		err = p.write(w, p.Disks[i], layout, self.ID, standing)
 	}
 	if err := errors.Join(err, db.Close()); err != nil {
 		return false, err
@@ -140,7 +140,7 @@ func (d Disk) unseal(db *store.Store) error {
 }
 
 // write commits what is left to do after the salvage.
-func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID, standing replica.Standing) error {
+func (p *Plan) write(w *writer, disk Disk, layout *topology.Map, self replica.NodeID, standing replica.Standing) error {
 	records := p.records(layout)
 	for _, slot := range slices.Sorted(maps.Keys(records)) {
 		if err := w.merge(layout.Locate(slot).Group, []replica.Entry{{Slot: slot, Record: records[slot]}}); err != nil {
@@ -148,6 +148,8 @@ func (p *Plan) write(w *writer, layout *topology.Map, self replica.NodeID, stand
 		}
 	}
 	if err := w.commit(); err != nil {
+		return err
+	} else if err := p.clearLeftovers(w.db, disk.Leftovers, layout, records); err != nil {
 		return err
 	}
 	groups, ids := p.groups(layout), slices.Concat(layout.GroupsOf(self), w.survives, w.db.Groups())

@@ -7,19 +7,23 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node/books"
-	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // records returns all that the plan itself adds to the survivors.
 func (p *Plan) records(layout *topology.Map) Records {
 	handover := books.Handover{Unsealed: p.LacksSeals, Logs: p.openLogs()}
 	if !p.Choices.SealLater {
-		handover.Sealed, handover.Imposed = p.Sealed, p.Unfinished
+		handover.Sealed, handover.Imposed = p.Sealed, slices.Clone(p.Unfinished)
+		logs := slices.Collect(maps.Keys(p.LogEnds))
+		for i, imposed := range handover.Imposed {
+			handover.Imposed[i].Bridged = slices.ContainsFunc(logs, imposed.Span.Contains)
+		}
 	}
 	if p.LacksSeals {
-		handover.Deferred = slices.DeleteFunc(slices.Clone(p.Sealed), func(s stream.Span) bool { return !s.IsDated() })
+		handover.Deferred = p.Sealed
 	}
 	all := p.Bridges(layout)
+	maps.Copy(all, p.voids())
 	maps.Copy(all, p.Kept)
 	for slot, value := range handover.Slots(layout.Cluster) {
 		all[slot] = paxos.Decision(paxos.Proposal{Key: "recovery", Value: string(value)})

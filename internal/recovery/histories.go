@@ -35,7 +35,7 @@ func (s Survey) seenFrom(id string, all []*Survey) *Survey {
 		// A plan seals a group of which it finds nothing. Those markers know nothing of the records that a further plan
 		// merges, or that an import brings, and would call them void.
 		if s.RecoveredFrom == id && held.Marked && held.Records+held.Salvaged == 0 {
-			held.Marked, s.unsealed = false, append(s.unsealed, group)
+			held.Marked, held.Finished, held.Begun, s.unsealed = false, nil, nil, append(s.unsealed, group)
 		}
 		held.Resumed = held.Resumed || joinedLater && !held.empty()
 		s.Groups[group] = held

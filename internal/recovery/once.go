@@ -59,10 +59,12 @@ func (p *Plan) Bridges(layout *topology.Map) Records {
 			logs.NoteEnd(slot, record, p.LogSizes[slot])
 		}
 	}
-	// A real ballot has a round or an era. The version orders the bridges of successive recoveries.
-	ballot := paxos.Ballot{Boot: uint64(layout.Version)}
+	ballot := lowestBallot(layout.Version)
 	for slot, proposal := range logs.Bridges() {
 		bridges[slot] = paxos.Record{Promised: ballot, Voted: ballot, Proposal: proposal}
 	}
 	return bridges
 }
+
+// lowestBallot is below every real ballot, which has a round or an era. The map's version orders those of successive recoveries.
+func lowestBallot(version uint32) paxos.Ballot { return paxos.Ballot{Boot: uint64(version)} }

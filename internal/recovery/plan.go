@@ -35,8 +35,10 @@ type Plan struct {
 	Sealed []stream.Span `json:"sealed,omitempty"`
 	// Unfinished says which groups have finished a seal on no disk, or only because an earlier plan imposed it.
 	Unfinished []books.ImposedSeal `json:"unfinished,omitempty"`
-	// Withdrawn has the seals that an earlier plan imposed, and that SealLater takes back.
+	// Withdrawn has the seals that an earlier plan may have imposed, and that SealLater takes back.
 	Withdrawn []books.ImposedSeal `json:"withdrawn,omitempty"`
+	// Voted has the slots under those for which some disk holds a proposal. It is true of the ones that the seal had made void.
+	Voted map[string]bool `json:"voted,omitempty"`
 	// LacksSeals is set if SealLater may leave some group without a seal that the old cluster had finished.
 	LacksSeals bool `json:"lacks_seals,omitempty"`
 }
@@ -55,6 +57,8 @@ type Disk struct {
 	Resumed []uint32 `json:"resumed,omitempty"`
 	// Unsealed are the groups in which it has no record, and drops the seals that an abandoned plan may have given it.
 	Unsealed []uint32 `json:"unsealed,omitempty"`
+	// Leftovers are the groups in which it has [Holdings.Leftovers].
+	Leftovers []uint32 `json:"leftovers,omitempty"`
 }
 
 // Choices are what an operator adds to the surveys.
@@ -119,17 +123,11 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	if err != nil {
 		return nil, nil, err
 	}
-	p.Unfinished = p.unfinishedSeals(layout, surveys)
-	unfinished := old.Restore.Recovery != "" && len(p.Unfinished) > 0
-	if unfinished && !choices.SealLater && slices.ContainsFunc(surveys, func(s *Survey) bool { return s.SealsDeferred && s.Owner.Cluster == p.From }) {
-		return nil, nil, errAwaitsImport
+	inDoubt, err := p.planSeals(file, layout, surveys)
+	if err != nil {
+		return nil, nil, err
 	}
-	if imposed := imposedSeals(surveys); choices.SealLater {
-		p.Withdrawn = imposed
-	} else {
-		p.Unfinished = append(p.Unfinished, imposed...)
-	}
-	report.sealsInDoubt = unfinished || len(p.Withdrawn) > 0 || len(report.Groups[replica.Sound]) < len(layout.Groups)
+	report.sealsInDoubt = inDoubt || len(report.Groups[replica.Sound]) < len(layout.Groups)
 	p.Map, p.LacksSeals = string(layout.Marshal()), choices.SealLater && report.sealsInDoubt
 	p.placeRecords(layout)
 	return p, report, nil
@@ -141,6 +139,9 @@ func (p *Plan) diskOf(s *Survey) Disk {
 	for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
 		if s.Groups[group].empty() {
 			continue
+		}
+		if s.Groups[group].Leftovers {
+			d.Leftovers = append(d.Leftovers, group)
 		}
 		if d.Groups = append(d.Groups, group); s.Groups[group].Resumed && s.RecoveredFrom == p.From {
 			d.Resumed = append(d.Resumed, group)

@@ -3,12 +3,14 @@ package recovery
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/books"
 )
 
 // Report tells an operator what a plan will do, and what may have been lost.
@@ -134,12 +136,38 @@ func (r *Report) seals() []string {
 	case len(r.plan.Sealed) == 0 || !r.sealsInDoubt:
 		return nil
 	case r.plan.Choices.SealLater:
-		return []string{found + "In a group that has lost them, SEALED SLOTS CAN BE WON.",
-			"Before you let clients in, import your export, and run 'verdict seal' for each prefix under \"sealed\" in " + PlanFile + "."}
+		return append([]string{found + "In a group that has lost them, SEALED SLOTS CAN BE WON.",
+			"Before you let clients in, import your export, and run 'verdict seal' for each prefix under \"sealed\" in " + PlanFile + "."}, r.withdrawals()...)
 	default:
 		return []string{found + "Every group gets them, so no sealed slot can be won.",
 			"A LOST DECISION UNDER A SEAL THEN READS AS NEVER DECIDED, and no import can restore it. If you have an export, plan with --seal-later."}
 	}
+}
+
+func (r *Report) withdrawals() (lines []string) {
+	if len(r.plan.Withdrawn) == 0 {
+		return nil
+	}
+	var groups []uint32
+	for group := range uint32(len(r.layout.Groups)) {
+		if r.plan.withdrawnFrom(group) != nil {
+			groups = append(groups, group)
+		}
+	}
+	lines = []string{"It takes back the seals that an earlier recovery may have given to these groups: " + ranges(groups)}
+	logs := map[string]bool{}
+	for _, s := range r.surveys {
+		for _, slot := range s.Bridged {
+			if slices.ContainsFunc(r.plan.Withdrawn, func(w books.ImposedSeal) bool { return w.Span.Contains(slot) }) {
+				logs[path.Dir(slot)] = true
+			}
+		}
+	}
+	if len(logs) > 0 {
+		lines = append(lines, "It CANNOT take back the copies that were decided in the gaps of "+count(len(logs), "log", "logs")+
+			" of once. The import may print those slots; once still finds each log's last record.")
+	}
+	return lines
 }
 
 func (r *Report) conflictLines() (lines []string) {

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"errors"
 	"math/big"
 	"slices"
 
@@ -15,47 +14,46 @@ import (
 // A group can be sound, and yet lack a seal and the decisions under it, because an earlier recovery left it so for an
 // import. So a survey says which seals each group has finished.
 
-var errAwaitsImport = errors.New("the last recovery had --seal-later, and some groups still lack their seals. This plan would give them those, " +
-	"and no import could then restore their lost decisions. Add --seal-later again; afterwards import your export, or run 'verdict seal'")
-
-// noteFinished sets [Holdings.Finished], once s.Sealed is known.
+// noteFinished sets [Holdings.Finished] and [Holdings.Begun], once s.Sealed is known.
 func (s *Survey) noteFinished() {
 	for group, held := range s.Groups {
-		var bits big.Int
+		var finished, begun big.Int
 		for i, span := range s.Sealed {
-			if held.markers.StageOf(span.Span) >= seal.Sealed {
-				bits.SetBit(&bits, i, 1)
+			if stage := held.markers.StageOf(span.Span); stage >= seal.Sealed {
+				finished.SetBit(&finished, i, 1)
+			} else if stage == seal.Closed {
+				begun.SetBit(&begun, i, 1)
 			}
 		}
-		if held.markers = nil; bits.Sign() > 0 {
-			held.Finished = bits.Bytes()
-		}
+		held.markers, held.Finished, held.Begun = nil, append(held.Finished, finished.Bytes()...), append(held.Begun, begun.Bytes()...)
 		s.Groups[group] = held
 	}
 }
 
-// finished returns the seals that the directory has finished in a group.
-func (s *Survey) finished(group uint32) (spans []stream.Span) {
-	bits := new(big.Int).SetBytes(s.Groups[group].Finished)
-	for i, span := range s.Sealed {
-		if bits.Bit(i) == 1 {
-			spans = append(spans, span)
+// reached returns the seals that have come to a stage in a group, on some disk.
+func reached(stage seal.Stage, group uint32, surveys []*Survey) *seal.Markers {
+	var spans []stream.Span
+	for _, s := range surveys {
+		bits := new(big.Int).SetBytes(s.Groups[group].Finished)
+		if stage == seal.Closed {
+			bits.Or(bits, new(big.Int).SetBytes(s.Groups[group].Begun))
+		}
+		for i, span := range s.Sealed {
+			if bits.Bit(i) == 1 {
+				spans = append(spans, span)
+			}
 		}
 	}
-	return spans
+	return stream.SetOf(spans, stage)
 }
 
-// unfinishedSeals returns the plan's seals that some group has finished on no disk.
-func (p *Plan) unfinishedSeals(layout *topology.Map, surveys []*Survey) (unfinished []books.ImposedSeal) {
+// sealsShortOf returns the plan's seals that some group has brought to a stage on no disk.
+func (p *Plan) sealsShortOf(stage seal.Stage, layout *topology.Map, surveys []*Survey) (short []books.ImposedSeal) {
 	lacking := map[stream.Span]*big.Int{}
 	for group := range uint32(len(layout.Groups)) {
-		var spans []stream.Span
-		for _, s := range surveys {
-			spans = append(spans, s.finished(group)...)
-		}
-		finished := stream.SetOf(spans, seal.Sealed)
+		has := reached(stage, group, surveys)
 		for _, span := range spansOf(layout, group, p.Sealed) {
-			if finished.StageOf(span.Span) < seal.Sealed {
+			if has.StageOf(span.Span) < stage {
 				groups := cmp.Or(lacking[span], new(big.Int))
 				lacking[span] = groups.SetBit(groups, int(group), 1)
 			}
@@ -63,34 +61,10 @@ func (p *Plan) unfinishedSeals(layout *topology.Map, surveys []*Survey) (unfinis
 	}
 	for _, span := range p.Sealed {
 		if groups := lacking[span]; groups != nil {
-			unfinished = append(unfinished, books.ImposedSeal{Span: span, Groups: groups.Bytes()})
+			short = append(short, books.ImposedSeal{Span: span, Groups: groups.Bytes()})
 		}
 	}
-	return unfinished
-}
-
-// imposedSeals returns those of all surveys, each once.
-func imposedSeals(surveys []*Survey) (all []books.ImposedSeal) {
-	for _, s := range surveys {
-		for _, imposed := range s.Imposed {
-			if !slices.ContainsFunc(all, func(o books.ImposedSeal) bool {
-				return o.Span == imposed.Span && slices.Equal(o.Groups, imposed.Groups)
-			}) {
-				all = append(all, imposed)
-			}
-		}
-	}
-	return all
-}
-
-// withdrawnFrom returns the seals that the plan takes back in a group.
-func (p *Plan) withdrawnFrom(group uint32) (seals *seal.Markers) {
-	for _, imposed := range p.Withdrawn {
-		if imposed.In(group) {
-			seals = seals.With(seal.Marker{Span: imposed.Span.Span, Stage: seal.Sealed})
-		}
-	}
-	return seals
+	return short
 }
 
 // spansOf leaves out the single slots of other groups.

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,10 +55,12 @@ type Survey struct {
 	Retired []stream.Span `json:"retired,omitempty"`
 	// Sealed has the other spans that any of its groups has sealed, or begun to seal.
 	Sealed []stream.Span `json:"sealed,omitempty"`
-	// SealsDeferred is set if the plan that began the Owner's cluster had [Plan.LacksSeals].
-	SealsDeferred bool `json:"seals_deferred,omitempty"`
-	// Imposed is that plan's [books.Handover.Imposed].
-	Imposed []books.ImposedSeal `json:"imposed,omitempty"`
+	// RecoveredTo has the clusters of which the directory shows that a recovery began them.
+	RecoveredTo []string `json:"recovered_to,omitempty"`
+	// Handovers has what it holds of those to the Owner's cluster and to RecoveredFrom: see [books.Handover.Take].
+	Handovers map[string]books.Handover `json:"handovers,omitempty"`
+	// Bridged has one slot of each log of once in which a copy has been decided.
+	Bridged []string `json:"bridged,omitempty"`
 
 	markers    *seal.Markers
 	mapVersion uint32
@@ -80,6 +83,12 @@ type Holdings struct {
 	Resumed bool `json:"resumed,omitempty"`
 	// Finished is a big-endian number, whose bit i is set if the replica has finished the seal [Survey.Sealed][i].
 	Finished []byte `json:"finished,omitempty"`
+	// Begun is the same for the seals that it has only begun.
+	Begun []byte `json:"begun,omitempty"`
+	// Votes has the undecided slots for which it holds a proposal. It is true of those whose vote outranks a seal's.
+	Votes map[string]bool `json:"votes,omitempty"`
+	// Leftovers is set if it has records that a plan may have to take back: see earlier.go.
+	Leftovers bool `json:"leftovers,omitempty"`
 
 	markers *seal.Markers
 }
@@ -110,14 +119,14 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
-	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, logs: admin.LongLogs{}}
+	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, Handovers: map[string]books.Handover{}, logs: admin.LongLogs{}}
 	witnesses, err := dir.Witnesses()
 	if err != nil {
 		return nil, err
 	}
 	s.Witness = witnesses[0]
 	for _, r := range dir.Recoveries {
-		if r.To == dir.Owner.Cluster {
+		if s.RecoveredTo = append(s.RecoveredTo, r.To); r.To == dir.Owner.Cluster {
 			s.RecoveredFrom = r.From
 		}
 	}
@@ -145,9 +154,11 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	markers, err := dir.Salvage(ctx, s.State, func(group uint32, entries []replica.Entry) error {
 		salvaged(group, len(entries), false)
+		held := s.Groups[group]
 		for _, entry := range entries {
-			s.note(entry)
+			s.note(&held, entry)
 		}
+		s.Groups[group] = held
 		return nil
 	})
 	for group, found := range markers {
@@ -201,17 +212,19 @@ func (s *Survey) read(db *store.Store, plans []stopped.Recovery, recovered bool)
 				}
 			}
 		}
-		s.Groups[id] = Holdings{Header: header.Append(nil), Records: group.Count(), Marked: group.Markers() != nil, Resumed: resumed[id], markers: group.Markers()}
+		held := Holdings{Header: header.Append(nil), Records: group.Count(), Marked: group.Markers() != nil, Resumed: resumed[id], markers: group.Markers()}
 		s.markers = s.markers.Merge(group.Markers())
-		if err := group.Scan("", "", s.note); err != nil {
+		if err := group.Scan("", "", func(entry replica.Entry) bool { return s.note(&held, entry) }); err != nil {
 			return err
 		}
+		s.Groups[id] = held
 	}
 	return nil
 }
 
 // note looks for the kinds of record that a plan must know of. It always returns true, so that a scan goes on.
-func (s *Survey) note(entry replica.Entry) bool {
+func (s *Survey) note(held *Holdings, entry replica.Entry) bool {
+	held.noteUndecided(entry)
 	s.logs.Note(entry.Slot, entry.Record)
 	if digits, isMap := strings.CutPrefix(entry.Slot, topology.FilePrefix); isMap {
 		version, _ := strconv.ParseUint(digits, 10, 32) // only nodes can name such a slot
@@ -225,16 +238,28 @@ func (s *Survey) note(entry replica.Entry) bool {
 		if entry.Record.Decided && uint32(version) > s.mapVersion {
 			s.Decisions.merge(entry.Slot, entry.Record)
 		}
-	} else if marker, shown := books.MarkerShownBy(entry); shown {
-		s.markers = s.markers.With(marker)
-	} else if books.SaysUnsealed(entry.Slot, s.Owner.Cluster) {
-		s.SealsDeferred = true
-	} else if imposed, holds := books.ImposedBy(entry, s.Owner.Cluster); holds {
-		s.Imposed = append(s.Imposed, imposed)
+	} else if strings.HasPrefix(entry.Slot, topology.LedgerPrefix) && !entry.Record.Conflicted() {
+		s.noteBooks(entry)
 	} else if entry.Record.Conflicted() {
 		s.Conflicts.merge(entry.Slot, entry.Record)
+	} else if n := len(s.Bridged); entry.Record.Decided && entry.Record.Proposal.Key == admin.BridgeKey && (n == 0 || path.Dir(s.Bridged[n-1]) != path.Dir(entry.Slot)) {
+		s.Bridged = append(s.Bridged, entry.Slot)
 	}
 	return true
+}
+
+func (s *Survey) noteBooks(entry replica.Entry) {
+	if marker, shown := books.MarkerShownBy(entry); shown {
+		s.markers = s.markers.With(marker)
+	}
+	if !slices.Contains(s.RecoveredTo, s.Owner.Cluster) && books.IsInheritedReceipt(entry, s.Owner.Cluster) {
+		s.RecoveredTo = append(s.RecoveredTo, s.Owner.Cluster)
+	}
+	for _, cluster := range []string{s.Owner.Cluster, s.RecoveredFrom} {
+		if handover := s.Handovers[cluster]; handover.Take(entry, cluster) {
+			s.Handovers[cluster] = handover
+		}
+	}
 }
 
 // noteMap keeps the newest map. File is empty if the store has no map, or a version was decided twice.

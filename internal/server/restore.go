@@ -58,3 +58,7 @@ func (a *api) serveRestore(w http.ResponseWriter, r *http.Request) {
 	}
 	writeOutcome(w, r, state, err)
 }
+
+func (a *api) serveRestoredLogs(w http.ResponseWriter, r *http.Request) {
+	writeOutcome(w, r, struct{}{}, admin.NameLogs(r, a.node))
+}

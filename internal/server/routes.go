@@ -61,6 +61,8 @@ func (a *api) routes() map[string]route {
 		"POST /v1/import": {admins, a.serveImport, arguments{query: []string{"identity"}, switches: []string{"verbatim", "plain", "joined"}, body: true}},
 		restoreRoute:      {admins, a.serveRestore, inBody},
 
+		"POST /v1/restore/logs": {admins, a.serveRestoredLogs, inBody},
+
 		"GET /v1/books":                  {admins, booksHandler(a.readBooks), inQuery()},
 		"GET /v1/books/estimate":         {admins, booksHandler(a.estimate), inOwnQuery},
 		settleRoute:                      {admins, booksHandler(a.settle), inQuery()},

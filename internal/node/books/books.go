@@ -112,6 +112,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { k.purgeDiscarded(ctx) })
 	tasks.Go(func() { k.finishSteps(ctx) })
+	tasks.Go(func() { k.finishImposed(ctx) })
 	tasks.Go(func() { k.catchUpWhileFull(ctx) })
 	defer tasks.Wait()
 	for mesh.Sleep(ctx, stewardPoll) {

@@ -56,8 +56,10 @@ func versionSlot(version uint64) string {
 }
 
 // receiptSlot depends on the cluster's id, so that after a recovery an order can be carried out again.
-func (k *Keeper) receiptSlot(o Order) string {
-	return fmt.Sprintf("%s%.16x", receiptPrefix, sha256.Sum256(o.marker().Append([]byte(k.maps.Map().Cluster.String()))))
+func (k *Keeper) receiptSlot(o Order) string { return receiptSlotIn(k.maps.Map().Cluster.String(), o) }
+
+func receiptSlotIn(cluster string, o Order) string {
+	return fmt.Sprintf("%s%.16x", receiptPrefix, sha256.Sum256(o.marker().Append([]byte(cluster))))
 }
 
 func (k *Keeper) known() Ledger {

@@ -28,8 +28,8 @@ type Order struct {
 	RetireIfEmpty bool `json:"retire_if_empty,omitzero"`
 }
 
-// level returns the level that the map needs for every node to understand the order.
-func (o Order) level() int {
+// Level returns the level that the map needs for every node to understand the order.
+func (o Order) Level() int {
 	if o.Span.IsStrict() || o.RetireIfEmpty || !o.Retire && o.Span.Kind != seal.KindPrefix {
 		return topology.StrictLevel
 	}
@@ -106,7 +106,7 @@ func (k *Keeper) Carry(ctx context.Context, o Order) (Progress, error) {
 	if int64(o.Span.Watermark) > time.Now().Add(clockSlack).UnixMilli() {
 		return Progress{}, fmt.Errorf("by this node's clock, %v include future ones; %w", o.Span, ErrMistaken)
 	}
-	if err := k.needs(ctx, o.level()); err != nil {
+	if err := k.needs(ctx, o.Level()); err != nil {
 		return Progress{}, fmt.Errorf("this order cannot be taken yet: %w", err)
 	}
 	if o.Retire {

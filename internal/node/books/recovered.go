@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/big"
+	"path"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -20,15 +21,15 @@ import (
 // may survive while a group waits, unsealed, for an import.
 type Handover struct {
 	// Sealed has the spans that the plan has sealed in every group.
-	Sealed []stream.Span
+	Sealed []stream.Span `json:"sealed,omitempty"`
 	// Unsealed says that the seals of the earlier clusters may be missing in some groups.
-	Unsealed bool
-	// Deferred has the dated ones among them, which no steward may finish before the import.
-	Deferred []stream.Span
+	Unsealed bool `json:"unsealed,omitempty"`
+	// Deferred has those seals, which no steward may finish before the import.
+	Deferred []stream.Span `json:"deferred,omitempty"`
 	// Imposed has those of Sealed that some group had not finished on any disk.
-	Imposed []ImposedSeal
+	Imposed []ImposedSeal `json:"imposed,omitempty"`
 	// Logs are those of the clients' once whose gaps have yet to be bridged.
-	Logs []LogEnd
+	Logs []LogEnd `json:"logs,omitempty"`
 }
 
 // ImposedSeal is a seal that a plan gave to groups which may have lost decisions under it. A further plan can take it back there.
@@ -36,6 +37,8 @@ type ImposedSeal struct {
 	Span stream.Span `json:"span"`
 	// Groups is a big-endian number, with a bit for each of them.
 	Groups []byte `json:"groups"`
+	// Bridged is set if the plan has put bridges under it. To finish it decides those for good, so that waits until the cluster is opened.
+	Bridged bool `json:"bridged,omitempty"`
 }
 
 // In reports whether the seal was imposed on a group.
@@ -43,11 +46,15 @@ func (s ImposedSeal) In(group uint32) bool {
 	return new(big.Int).SetBytes(s.Groups).Bit(int(group)) == 1
 }
 
-// ImposedBy returns the one of [Handover.Imposed] that a record holds for a cluster, if it does.
-func ImposedBy(entry replica.Entry, cluster string) (s ImposedSeal, holds bool) {
-	holds = strings.HasPrefix(entry.Slot, topology.LedgerPrefix) && strings.HasPrefix(entry.Slot, handoverPrefix(cluster, imposedPart)) &&
-		json.Unmarshal([]byte(entry.Record.Proposal.Value), &s) == nil
-	return s, holds
+// Take reports whether a record is part of the handover to a cluster. It adds what that says of Unsealed and Imposed.
+func (h *Handover) Take(entry replica.Entry, cluster string) bool {
+	in := func(part string) bool { return strings.HasPrefix(entry.Slot, handoverPrefix(cluster, part)) }
+	var imposed ImposedSeal
+	if in(imposedPart) && json.Unmarshal([]byte(entry.Record.Proposal.Value), &imposed) == nil {
+		h.Imposed = append(h.Imposed, imposed)
+	}
+	h.Unsealed = h.Unsealed || in(unsealedPart)
+	return in(sealedPart) || in(unsealedPart) || in(imposedPart)
 }
 
 // LogEnd is the last slot of a log of once. Size is how many of the log's records all disks held.
@@ -81,20 +88,28 @@ func addPart[T any](slots map[string][]byte, prefix string, items []T) {
 	}
 }
 
-// SaysUnsealed reports whether a slot is the one that holds [Handover.Unsealed] for a cluster.
-func SaysUnsealed(slot, cluster string) bool {
-	return strings.HasPrefix(slot, topology.LedgerPrefix) && slot == handoverPrefix(cluster, unsealedPart)
+// IsInheritedReceipt reports whether a record is a receipt that was decided under another id than the cluster's.
+func IsInheritedReceipt(entry replica.Entry, cluster string) bool {
+	r, is := receiptIn(entry)
+	return is && entry.Slot != receiptSlotIn(cluster, r.Order)
 }
 
-// MarkerShownBy returns the marker of a seal or of a single slot, if a record is its receipt. A recovery may find nothing
-// else of it: an earlier one may have left the seal out, and only a slot's own group has its marker.
+func receiptIn(entry replica.Entry) (r Receipt, is bool) {
+	is = strings.HasPrefix(entry.Slot, receiptPrefix) && json.Unmarshal([]byte(entry.Record.Proposal.Value), &r) == nil
+	return r, is
+}
+
+// MarkerShownBy returns the marker of a seal or of a single slot, if a record of the books is its receipt, or one of
+// [Handover.Deferred]. A recovery may find nothing else of it: an earlier one may have left the seal out,
+// and only a slot's own group has its marker.
 // A vote will do, since a receipt is proposed only once it is true.
 func MarkerShownBy(entry replica.Entry) (seal.Marker, bool) {
-	var r Receipt
-	if !strings.HasPrefix(entry.Slot, receiptPrefix) || json.Unmarshal([]byte(entry.Record.Proposal.Value), &r) != nil {
-		return seal.Marker{}, false
+	var span stream.Span
+	if path.Base(path.Dir(entry.Slot)) == deferredPart && json.Unmarshal([]byte(entry.Record.Proposal.Value), &span) == nil {
+		return seal.Marker{Span: span.Span, Stage: seal.Sealed}, true
 	}
-	return r.marker(), r.Span.Kind == seal.KindSlot || !r.Retire
+	r, is := receiptIn(entry)
+	return r.marker(), is && (r.Span.Kind == seal.KindSlot || !r.Retire)
 }
 
 // InheritedSeals returns [Handover.Sealed].

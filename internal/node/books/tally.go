@@ -44,7 +44,7 @@ func (k *Keeper) answerEstimate(q estimateQuestion) (usage.Size, error) {
 // Estimate returns about how many records a span has, for a person to read. It reads few of them, and clients may decide
 // more at any moment, so it must never permit a deletion: see Order.RetireIfEmpty.
 func (k *Keeper) Estimate(ctx context.Context, span stream.Span) (total usage.Size, _ error) {
-	if err := k.needs(ctx, Order{Span: span, Retire: true}.level()); err != nil { // an older node cannot read the question
+	if err := k.needs(ctx, Order{Span: span, Retire: true}.Level()); err != nil { // an older node cannot read the question
 		return total, fmt.Errorf("nothing can be retired by date yet: %w", err)
 	}
 	groups := k.groupsOf(span)

@@ -1,0 +1,40 @@
+package books
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A restore names its long logs of once in the control group, as a recovery's plan does, and leaves the bridges to the nodes.
+
+const (
+	// logNameBytes is how much of a log's name is in the slot that notes it, so that a seal need not list every log.
+	logNameBytes = 48
+	notesAtOnce  = 64
+)
+
+func (k *Keeper) restoredPrefix(name string) string {
+	return fmt.Sprintf("%s%.*x", handoverPrefix(k.maps.Map().Cluster, "restored"), logNameBytes, name)
+}
+
+// NoteRestoredLogs is safe to repeat.
+func (k *Keeper) NoteRestoredLogs(ctx context.Context, ends []LogEnd) error {
+	noting, ctx := errgroup.WithContext(ctx)
+	noting.SetLimit(notesAtOnce)
+	for _, end := range ends {
+		noting.Go(func() error {
+			_, err := k.slots.Decide(ctx, fmt.Sprintf("%s/%.16x", k.restoredPrefix(end.Slot), sha256.Sum256([]byte(end.Slot))), encode(end))
+			return err
+		})
+	}
+	return noting.Wait()
+}
+
+// RestoredLogs returns at least those under a prefix. Each run of the restore may have noted another end of one log.
+func (k *Keeper) RestoredLogs(ctx context.Context, prefix string) (ends []LogEnd, _ error) {
+	err := eachUnder(ctx, k, k.restoredPrefix(prefix), func(_ string, end LogEnd) { ends = append(ends, end) })
+	return ends, err
+}
