@@ -247,6 +247,9 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A dead new holder held up the other seats of its group](bug-dead-new-holder-held-up-other-seats.md)
 - [A node of 0.2.0 hid its loss from an upgraded node's catch-up](bug-old-release-hid-a-loss-from-a-catch-up.md)
 - [Former holders can form the old group again](bug-former-holders-form-the-old-group.md)
+- [An emptied former holder undid a finished move](bug-emptied-former-holder-undid-a-move.md)
+- [An old holder that was emptied spoiled what had been copied from it](bug-emptied-old-holder-spoiled-an-inheritance.md)
+- [A late page of 0.2.0 counted in a catch-up](bug-late-page-of-the-last-release.md)
 - [A start on an empty directory erased the lasting counter](bug-empty-start-erased-the-lasting-counter.md)
 - [What no node can tell](what-no-node-can-tell.md)
 - [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)

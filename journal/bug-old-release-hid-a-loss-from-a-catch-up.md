@@ -6,8 +6,8 @@
 
 **Cause.** A page of 0.2.0 bears no boot id, so e's loss raised no doubt, and nobody was asked again.
 
-**Fix.** Such a source that does not vote is a doubt when it is first heard, and again when it has first been copied to its end (`replica/doubts.go`).
-A node of 0.2.0 still has the bug in its own catch-ups, and a late page of one cannot be told from a fresh one. So restore no snapshot during the upgrade.
+**Fix.** Such a source that does not vote is a doubt when it is first heard, and again when it has first been copied to its end.
+That left two gaps, and [has been replaced](bug-late-page-of-the-last-release.md). A node of 0.2.0 still has the bug in its own catch-ups, so restore no snapshot during the upgrade.
 
 **Test.** `TestAnOldPageDoesNotOutlastALossAtASourceOfTheLastRelease`. The checker has no model of 0.2.0.
 

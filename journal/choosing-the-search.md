@@ -346,5 +346,33 @@ after a minute.
 
 ## The commits behind the published figures
 
-In [checker.md](../docs/checker.md#what-is-proved), the figures of the searches that CI repeats are from `ba83b129`. The second table and the table of progress
-are of `aef7a9f`, and the page's other figures of `6dcec11`.
+In [checker.md](../docs/checker.md#what-is-proved), the figures of the searches that CI repeats are from `ba83b129`. The page's other figures are of `6dcec11`.
+
+These searches were complete at `aef7a9f`. CI does not repeat them, so they say nothing of a later core, and have left the manual.
+
+| R x P | flags | size | processor time | to verify |
+|---|---|---|--:|--:|
+| 5 x 3 | `--crashes 1` | 5,491,216 boxes | 52 min | 22 min |
+| 5 x 2 | `--crashes 2` | 19,443 boxes | 41 s | 26 s |
+| 5 x 2 | `--crashes 1 --retries 1` (three ballots) | 558,876 boxes | 12 min | 278 s |
+| 5 x 2 | `--crashes 0 --disk-losses 1` | 2,728 abstract states | 12 min | 8 min |
+| 5 x 1 | `--crashes 0 --reads 1 --disk-losses 1 --prompt --wipes` | 721 abstract states | 35 s | 15 s |
+| 3 x 2 | `--crashes 0 --slots 2` | 153,528 boxes | 9 min | 187 s |
+| 3 x 2 | `--crashes 1 --move --cases`, held to 7 GiB by `--memory` | 34,079 abstract states | 64 min | 58 min |
+| 3 x 1 | `--crashes 1 --forming` | 501,860 boxes | 194 s | 19 s |
+| 3 x 2 | `--crashes 0 --retries 2 --reads 1 --one-reader` (four ballots) | 296,921 boxes | 8 min | 180 s |
+| 3 x 1 | `--crashes 1 --retries 3 --reads 1 --one-reader` (four ballots) | 124,219 boxes | 140 s | 62 s |
+
+And with `--progress`:
+
+| R x P | flags | states | calms | processor time |
+|---|---|--:|--:|--:|
+| 3 x 2 | `--crashes 0` | 772,338 | 656,768 | 334 s |
+| 3 x 1 | `--crashes 0 --disk-losses 1` | 302,116 | 282,878 | 168 s |
+| 3 x 2 | `--crashes 1 --retries 1 --prompt` | 289,916 | 162,714 | 90 s |
+| 3 x 2 | `--crashes 0 --disk-losses 1 --prompt` | 1,322,545 | 359,534 | 294 s |
+| 3 x 2 | `--crashes 0 --move --prompt` | 561,416 | 361,474 | 311 s |
+| 3 x 1 | `--crashes 0 --reboots 1 --move --prompt` | 520,228 | 179,860 | 157 s |
+| 3 x 2 | `--crashes 0 --forming --prompt` | 78,336 | 12,546 | 14 s |
+| 5 x 2 | `--crashes 0 --prompt` | 1,417,869 | 1,042,526 | 1,015 s |
+| 5 x 1 | `--crashes 0 --disk-losses 1 --wipes --prompt` | 780,362 | 378,382 | 447 s |

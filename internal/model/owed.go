@@ -64,7 +64,23 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 		}
 	}
 	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.
-	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas
+	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas && !missesNewHolder(connected)
+}
+
+// missesNewHolder reports whether a node that has given notice is away. It may have voted, so it is waited for like a seat.
+func missesNewHolder(connected []*node) bool {
+	for _, n := range connected {
+		for seat, granted := range n.replica.Header().Succession.Granted {
+			settles := func(o *node) bool {
+				h := o.replica.Header()
+				return nodeID(o.id) == granted.Holder || h.Epoch[seat].Term >= granted.Term || h.Succession.Granted[seat].Lost() || int(h.Seat) == seat && o.replica.Voting()
+			}
+			if !slices.ContainsFunc(connected, settles) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // lacksOneOldHolder reports whether the nodes are all but one of the two whose seats move.
@@ -140,9 +156,22 @@ func (n *node) inheritance(connected []*node) replica.Standing {
 		if theirs.Succession.Former[own.Seat].Holder == 0 && theirs.Epoch[own.Seat].Term > 0 {
 			return replica.Behind // there is no telling who held the seat
 		}
+		if inherited && other.outdates(own.Seat, own.Succession.Inherited) {
+			return replica.Behind
+		}
 		if other.id == int(own.Seat) && !inherited && theirs.Joined {
 			standing = max(own.Succession.Standing, theirs.Standing)
 		}
 	}
 	return standing
+}
+
+// outdates reports whether n can tell of a claim that the old holder has made on another disk than the one inherited.
+// With the seats that are away, it may have voted in that claim.
+func (n *node) outdates(seat paxos.Seat, inherited replica.Incarnation) bool {
+	h := n.replica.Header()
+	rivals := func(l replica.Incarnation) bool {
+		return l.Term == inherited.Term && l.Count >= inherited.Count && !sameClaim(l, inherited)
+	}
+	return rivals(h.Epoch[seat]) || rivals(h.Succession.Former[seat]) && (nodeID(n.id) != inherited.Holder || h.Joined && h.Standing != replica.Behind)
 }

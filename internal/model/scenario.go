@@ -109,7 +109,7 @@ type Scenario struct {
 	// Trusted starts every node with an operator's standing word for its disk.
 	// See bug-trust-missed-a-hand-over.md.
 	Trusted bool
-	// Reticent has a disk that counts for nothing withhold its claim until it can catch up, as in a server. Without it the claim may show at any time.
+	// Reticent has a disk that counts for nothing withhold its claim until it can catch up, and a new holder give notice, as in a server. Without it a claim may show at any time.
 	// See bug-boot-without-volumes.md.
 	Reticent bool
 	// Snapshots narrows DiskLosses to the last nodes. Each goes back to the start of the search, once and unnoticed.
@@ -236,7 +236,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "trusted", Flag: &s.Trusted, Help: "every node runs with --trust-disk, and no disk is put back"},
-		{Name: "reticent", Flag: &s.Reticent, Help: "an empty or old disk shows its claim only once it can catch up, as in a server"},
+		{Name: "reticent", Flag: &s.Reticent, Help: "an empty or old disk shows its claim only once it can catch up, and a new holder gives notice before it claims, as in a server"},
 		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
 		{Name: "resumed", Flag: &s.Resumed, Help: "with parked: start with those nodes voting again, so that their snapshots are used a second time"},
 		{Name: "overlap", Flag: &s.Overlap, Help: "with spares: both machines run at once"},

@@ -86,6 +86,9 @@ func pullText(p replica.PullRequest) string {
 	if p.Doubts != replica.NoDoubts {
 		text += fmt.Sprintf(" (doubts %08x)", crc32.ChecksumIEEE([]byte(p.Doubts)))
 	}
+	if p.Granted != 0 {
+		text += fmt.Sprintf(" (granted term %d)", p.Granted)
+	}
 	if p.Have != "" {
 		text += " having [" + recordsText(readCursor(replica.Cursor(p.Have))) + "]"
 	}
@@ -149,6 +152,7 @@ func successionText(prefix string, s replica.Succession) string {
 	}
 	for seat := range s.Former {
 		add("formerly ", s.Former[seat])
+		add("granted to ", s.Granted[seat])
 	}
 	if s.Trusted {
 		add("has inherited ", s.Inherited)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"runtime"
 	"time"
 
@@ -100,4 +101,11 @@ func (n *Node) StopPollingUnprompted() {
 	n.watches.mu.Lock()
 	defer n.watches.mu.Unlock()
 	n.watches.awaited += 1 << 30
+}
+
+// Deliver hands a replica a message as if a link had brought it.
+func (n *Node) Deliver(group uint32, m *replica.Message) error {
+	out := n.mesh.Outbox.Begin()
+	defer out.End()
+	return n.replicas.Receive(out, m.From, m.Append(binary.LittleEndian.AppendUint16(nil, uint16(group))))
 }

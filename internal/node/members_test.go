@@ -19,6 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/node"
@@ -79,6 +80,24 @@ func (c *cluster) grant(at int) {
 		}
 	}
 	c.eventually(func() error { return c.members[at].Maps().Propose(context.Background(), layout, d) })
+}
+
+// giveNotice has some nodes flush the notices of the new holders, which can then claim without those nodes' disks.
+func (c *cluster) giveNotice(nodes ...int) {
+	c.t.Helper()
+	layout := c.members[nodes[0]].Map()
+	for _, move := range layout.Moves() {
+		cfg, _ := layout.Group(move.Group).Replica(move.To.Node)
+		notice := replica.Message{Kind: replica.Pull, From: cfg.Self, Seat: cfg.Seat, Epoch: cfg.Holders, Pull: replica.PullRequest{Probe: true, Granted: cfg.Term}}
+		for _, i := range nodes {
+			c.eventually(func() error {
+				if c.members[i].Stored(move.Group).Succession.Granted[cfg.Seat].Term == cfg.Term {
+					return nil
+				}
+				return errors.Join(fmt.Errorf("node %d has not stored the notice", i), c.members[i].Deliver(move.Group, &notice))
+			})
+		}
+	}
 }
 
 // settle waits until every move has ended, and the nodes follow that map.
@@ -530,6 +549,7 @@ func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 	c.follow(2, 0, 1, 2)
 	c.holds(22, 0, 1, 2) // with the map's own slot
 	c.shareAnEpoch(0, 1, 2)
+	c.giveNotice(1, 2)
 	mendOld, mendOther := stallOld(), stallOther()
 	defer mendOld()
 	defer mendOther()

@@ -59,6 +59,7 @@ func (s *Succession) fields(f *wire.Fields) {
 	wire.Compact(f, 4, &s.Inherited, (*Incarnation).append, readIncarnation)
 	wire.UpTo(f, 5, &s.Standing, Behind)
 	wire.Bool(f, 6, &s.Trusted)
+	wire.Nested(f, 7, &s.Granted, incarnationsBySeat)
 }
 
 func incarnationsBySeat(all *[paxos.MaxSeats]Incarnation, f *wire.Fields) {
@@ -223,6 +224,7 @@ func (c *copyBody) fields(f *wire.Fields) {
 	wire.Bool(f, 6, &c.pull.Blank)
 	wire.Text(f, 18, &c.pull.Markers)
 	wire.Text(f, 20, &c.pull.Doubts)
+	wire.Uint(f, 23, &c.pull.Granted)
 	wire.Compact(f, wire.Required, &c.pull.Closed, appendMarkers, seal.ReadMarkers)
 	if p := c.page; p != nil {
 		wire.Repeated(f, 7, &p.Entries, (*Entry).append, readEntry)

@@ -22,11 +22,16 @@ func (r *Replica) Pull(seat paxos.Seat, probe bool) {
 		Blank: !r.header.Joined,
 	}
 	m.Pull.Doubts = r.doubts()
+	r.lastRelease.label(seat, &m.Pull)
+	if r.givesNotice() {
+		m.Pull.Granted = r.header.Term
+	}
 	m.Pull.Markers, m.Pull.Closed = r.markers.Digest(), r.markers.Closed()
 	r.send(&m)
 }
 
 func (r *Replica) servePull(m *Message) {
+	r.hearNotice(m)
 	r.takeMarkers(m.Pull.Closed, false)
 	// A page is read from the disk, and must show all that was promised or voted
 	// before the epoch that it bears. So the pull waits for that epoch's flush.
@@ -63,6 +68,7 @@ func (r *Replica) servePull(m *Message) {
 
 // takePage merges a page, if this boot asked for it and it goes on from the present cursor.
 func (r *Replica) takePage(m *Message) {
+	m = r.lastRelease.restore(m)
 	r.hearProspect(m)
 	cursor := &r.header.Cursors[m.Seat]
 	if m.Pull.Boot != r.boot || m.Pull.After != *cursor || !r.Copies(m.Seat) {

@@ -25,8 +25,7 @@ import (
 // Each pull names the doubts that its sender knows of, and the page repeats them. A page counts only if they are still the
 // same, and when they change, every seat is asked again. The cursors stay, so that brings only what is new.
 //
-// A source of release 0.2.0 gives no boot id and repeats no doubts. Unless it votes, it is therefore a doubt when it is
-// first heard, and a new one when it has first been copied to its end. Its own pages count whenever they arrive.
+// A source of release 0.2.0 gives no boot id and repeats no doubts: lastrelease.go makes up for both.
 
 // Doubts stands for the doubts that a replica knows of. Others only repeat it. It is empty only if a source has dropped it.
 type Doubts string
@@ -61,18 +60,6 @@ func (r *Replica) unclaimedBoot() uint64 {
 		return 0
 	}
 	return r.boot
-}
-
-// doubtOldRelease makes up for the boot id that a page of release 0.2.0 lacks.
-func (s *source) doubtOldRelease(page *PullReply) {
-	const heard, copied = 1, 2
-	switch {
-	case page.Standing == Current && !page.Unpermitted: // it votes, or is about to found the group
-	case page.End:
-		s.unclaimed = copied
-	case s.unclaimed != copied:
-		s.unclaimed = heard
-	}
 }
 
 // askAgain reports whether the doubts are no longer the given ones. If so, no page that has come so far counts.

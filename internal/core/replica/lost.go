@@ -40,6 +40,9 @@ func (r *Replica) Lose(node NodeID) {
 		if ended[seat].Holder == node {
 			ended[seat] = ended[seat].last()
 		}
+		if granted := h.Succession.Granted[seat]; granted.Holder == node {
+			r.keepNotice(seat, granted.last())
+		}
 	}
 	r.adopt(&ended)
 	// A new holder keeps what it has inherited from the node. If it has nothing yet, its pages now say that it never will.

@@ -90,6 +90,8 @@ type PullRequest struct {
 	Blank bool
 	// Doubts are those that the sender knows of: see doubts.go.
 	Doubts Doubts
+	// Granted is the term in which the sender is about to claim its seat, or 0: see notice.go.
+	Granted uint32
 	// Markers stands for those of the sender. Closed has the ones that it is sealing, which the receiver closes too.
 	Markers seal.Digest
 	Closed  *seal.Markers

@@ -10,9 +10,10 @@
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
 //   - reticence.go: when such a disk shows its claim
-//   - doubts.go: when a catch-up has to ask every seat again
+//   - doubts.go, lastrelease.go: when a catch-up has to ask every seat again
 //   - ingest.go: when a copy may put whole tables on the disk
 //   - succession.go: whose disk counts while a seat changes hands
+//   - notice.go: why a finished move outlasts the old holder's disk
 //   - parking.go, lost.go: when a rebooted replica need not wait for a dead machine
 //   - founding.go: why a group forms only once
 //   - floor.go: the floor that stored data may put under ballots
@@ -60,8 +61,8 @@ type Config struct {
 	Homes paxos.Homes
 	// Trusted is an operator's standing word that this node's disk is never put back: see Vouch and heedTrust.
 	Trusted bool
-	// Reticent has a disk that counts for nothing withhold its claim until it can catch up: see reticence.go. A server always
-	// sets it. Most searches do not, since a claim that is shown at once may still be lost, and takes fewer states.
+	// Reticent has a disk that counts for nothing withhold its claim until it can catch up (reticence.go), and a new holder until it
+	// has given notice (notice.go). A server always sets it. Most searches do not: both only make a replica wait, and take more states.
 	Reticent bool
 	// Disk is the id of the node's disk: see Permit.
 	Disk DiskID
@@ -94,7 +95,8 @@ type Replica struct {
 	// sources holds what a catch-up has heard from each seat in the present epoch.
 	sources [paxos.MaxSeats]source
 	// prospects decides when a claim is shown: see reticence.go.
-	prospects prospects
+	prospects   prospects
+	lastRelease lastRelease
 	// unfit holds the seats whose copies do not count towards a first claim: see SetUnfit.
 	unfit paxos.Seats
 	// fresh is set while the present incarnation was claimed by this process, and has finished a catch-up since

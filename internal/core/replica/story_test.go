@@ -300,7 +300,8 @@ func (g *group) deliver(senders, receivers string) (delivered int) {
 			g.t.Fatal(err)
 		}
 		if m.Kind == replica.Page && strings.Contains(g.lastRelease, nameOf(m.From)) {
-			m.Pull.Doubts, m.Page.Unclaimed = "", 0
+			m.Pull.Doubts, m.Page.Unclaimed, m.Page.Succession.Granted = "", 0, replica.Epoch{}
+			m.NameProcess(g.members[m.From-1].boots)
 		}
 		g.members[m.To-1].Receive(&m)
 		g.collect(int(m.To - 1))

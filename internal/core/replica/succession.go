@@ -32,6 +32,8 @@ type Succession struct {
 	// Former has, for each seat, the greatest incarnation known of a term before the present one. It is zero
 	// if there is no telling, as when a source of the last catch-up did not know. Nothing is then inherited.
 	Former [paxos.MaxSeats]Incarnation
+	// Granted has the Term and Holder of each new holder that has given notice, until its claim is known: see notice.go.
+	Granted [paxos.MaxSeats]Incarnation
 	// Inherited is the incarnation whose disk a new holder has copied to its end. Standing is the worse of that
 	// disk's and the new holder's own. Trusted is set if that disk was current, by evidence or by Config.Trusted there.
 	// These are cleared when the new holder joins.
@@ -40,8 +42,8 @@ type Succession struct {
 	Trusted   bool
 }
 
-// holders returns what is known of earlier holders, without any inheritance.
-func (s *Succession) holders() Succession { return Succession{Former: s.Former} }
+// holders returns what is known of other holders, without any inheritance.
+func (s *Succession) holders() Succession { return Succession{Former: s.Former, Granted: s.Granted} }
 
 // Predecessor returns the node whose disk a new holder, whose Succession this is, has to copy after its claim, or 0.
 func (s *Succession) Predecessor(seat paxos.Seat) NodeID { return s.Former[seat].Holder }
@@ -74,6 +76,9 @@ func (r *Replica) learn(other *Epoch) (changed paxos.Seats) {
 	for seat := range was {
 		if was[seat].Term < h.Epoch[seat].Term {
 			h.Succession.Former[seat] = was[seat]
+		}
+		if h.Succession.Granted[seat].Term <= h.Epoch[seat].Term {
+			h.Succession.Granted[seat] = Incarnation{}
 		}
 	}
 	if own := r.incarnation(); changed.Has(h.Seat) && own.Holder == r.self && own.Term >= h.Term && (own.Term > 0 || own.Count > 0) {
@@ -141,6 +146,13 @@ func (r *Replica) inherit(m *Message) {
 	if r.doubtInheritance(m.Page.Standing); !m.Page.Joined {
 		r.doubtInheritance(Behind)
 	}
+}
+
+// outlasts reports whether a page is from a former holder that has lost its disk since this new holder inherited it. The
+// claims of the disk that it has now would only spoil the inheritance. If it has voted in one, a majority has that claim too.
+func (r *Replica) outlasts(m *Message) bool {
+	standing, _ := r.header.Succession.Inheritance(r.header.Seat)
+	return m.Seat == r.header.Seat && standing != Behind && (!m.Page.Joined || m.Page.Standing == Behind)
 }
 
 // inheritOwnDisk is inherit for a node that was itself the seat's last holder, as far as it knows. The seat has moved on

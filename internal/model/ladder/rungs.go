@@ -47,6 +47,7 @@ var standardRungs = sync.OnceValue(func() []rung {
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
+		rungs(pairSamples, notices), rungs(2*pairCalms, noticeCalms),
 		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
 	))
 })
@@ -247,6 +248,18 @@ var stepCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reboots: 1, Move: true, Steps: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Steps: true, Redirect: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Steps: true, Back: true, Prompt: true, Progress: true},
+})
+
+// notices move a seat as a server does: the new holder gives notice before it claims.
+var notices = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 2, DiskLosses: 1, Move: true, Steps: true, Redirect: true, Reticent: true, Prompt: true},
+})
+
+// noticeCalms require a move to end beside disks in doubt. In the last two, the old holder may lose its disk once it has been copied.
+var noticeCalms = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reboots: 3, Move: true, Steps: true, Reticent: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, DiskLosses: 1, Move: true, Claimed: true, Reticent: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, DiskLosses: 1, Move: true, Prompt: true, Progress: true},
 })
 
 // rescueCalm requires a move to end though another seat's holder has died. Few runs crash a new holder just after its grant.

@@ -41,6 +41,19 @@ func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
 	}
 }
 
+// A server always sets Reticent, and most rungs do not.
+func TestTheServersReticenceMeetsEveryFaultAndProgress(t *testing.T) {
+	met := meetings{}
+	for _, r := range standard() {
+		met.note(r.Scenario)
+	}
+	for _, k := range append([]kind{"progress", "steps", "replicas=5"}, faults...) {
+		if !met[[2]string{"reticent", k.name()}] {
+			t.Errorf("no rung has both reticent and %s", k.name())
+		}
+	}
+}
+
 // The kinds are those that the summary of a check can name.
 func TestAPlainCheckHoldsEveryPairOfKinds(t *testing.T) {
 	ladder := standard()

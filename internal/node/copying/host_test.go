@@ -25,6 +25,7 @@ type fakeLinks struct {
 }
 
 func (f *fakeLinks) Up(id uint32) bool                               { return f.up(id) }
+func (f *fakeLinks) Process(uint32) uint64                           { return 1 }
 func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }
 func (f *fakeLinks) RoundTrip(uint32) time.Duration                  { return 0 }
 func (f *fakeLinks) Load(uint32) peer.Load                           { return peer.Load{} }

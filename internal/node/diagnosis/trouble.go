@@ -120,6 +120,15 @@ func (g *Group) lastClaimant(seat paxos.Seat) uint32 {
 	return header.Epoch[seat].Holder
 }
 
+// mayHaveClaimed returns the new holder that has given notice for a seat whose old holder does not vote, or 0.
+func (g *Group) mayHaveClaimed(seat paxos.Seat) uint32 {
+	header, said := g.replica.Header(), g.copying.Said(seat)
+	if seat == header.Seat && g.replica.Voting() || g.copying.HeardFrom(seat) && stateOf(said.Joined, said.Standing) == Voting {
+		return 0
+	}
+	return header.Succession.Granted[seat].Holder
+}
+
 // dismissed reports whether a node has no part in a seat, by a map that is no older than the replica's epoch.
 func (g *Group) dismissed(seat paxos.Seat, node uint32) bool {
 	mapped := g.node.Map().Groups[g.id][seat]
@@ -158,7 +167,7 @@ type missing struct {
 func (g *Group) missing() (m missing) {
 	header := g.replica.Header()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
-		for _, node := range slices.Compact([]uint32{header.Epoch[seat].Holder, g.lastClaimant(seat)}) {
+		for _, node := range slices.Compact([]uint32{header.Epoch[seat].Holder, g.lastClaimant(seat), g.mayHaveClaimed(seat)}) {
 			switch name := g.node.NameOf(node); {
 			case node == 0 || g.node.IsLost(node):
 			case g.dismissed(seat, node):

@@ -25,6 +25,7 @@ type fakeLinks struct {
 
 func (f *fakeLinks) Up(id uint32) bool                               { return f.up(id) }
 func (f *fakeLinks) Suspects(id uint32, _ time.Duration) bool        { return f.suspects(id) }
+func (f *fakeLinks) Process(uint32) uint64                           { return 1 }
 func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }
 func (f *fakeLinks) RoundTrip(id uint32) time.Duration               { return f.roundTrip(id) }
 func (f *fakeLinks) LongestTimeout() time.Duration                   { return f.longestTimeout() }

@@ -37,7 +37,7 @@ func (g *group) obey() {
 		return
 	}
 	header := g.replica.Header()
-	for _, incarnation := range append(header.Epoch[:], header.Succession.Former[header.Seat]) {
+	for _, incarnation := range append(slices.Concat(header.Epoch[:], header.Succession.Granted[:]), header.Succession.Former[header.Seat]) {
 		if !incarnation.Lost() && g.node.replicas.IsLost(incarnation.Holder) {
 			g.replica.Lose(incarnation.Holder)
 		}

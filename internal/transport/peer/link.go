@@ -293,6 +293,7 @@ func (l *link) dial() {
 func (l *link) adopt(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.remote.process.Store(c.process)
 	old := l.conn
 	switch {
 	case l.closed:

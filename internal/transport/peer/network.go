@@ -188,6 +188,14 @@ func (n *Network) BrokeWithin(node uint32, while time.Duration) bool {
 	return r != nil && r.broke.Load() > max(int64(n.now())-int64(while), 0)
 }
 
+// Process returns an id of the node's process that connected last. It is never 0, and changes before a new process is heard.
+func (n *Network) Process(node uint32) uint64 {
+	if r := n.find(node); r != nil {
+		return max(r.process.Load(), 1)
+	}
+	return 1
+}
+
 // Close ends every connection, and returns once the Handler will be called no more.
 func (n *Network) Close() {
 	n.mu.Lock()
@@ -251,7 +259,8 @@ type remote struct {
 	// missed is set if somebody has had a use for the node since it went down. Only then is a link on demand dialled again.
 	missed atomic.Bool
 
-	bulkBroke atomic.Int64 // like broke, for the Bulk lane
+	bulkBroke atomic.Int64  // like broke, for the Bulk lane
+	process   atomic.Uint64 // of its latest connection
 }
 
 func newRemote(n *Network, id uint32) *remote {
