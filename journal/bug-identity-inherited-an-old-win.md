@@ -13,8 +13,8 @@ won, when it proposed the same value with the key `7`.
 
 **Cost.** At a node that has run without TLS, an identity that really won under disk format 4 gets `503` for its retry.
 
-**What is left.** A node without that note, as on a new disk or if TLS was turned on before the upgrade, still takes the record for the identity's.
-Both known-issue tests show that.
+**What is left.** If TLS was turned on before the upgrade, no node has that note, and each takes the record for the identity's.
+A new disk [now learns the note](bug-new-disk-forgot-plain-text.md) from the others.
 
 **What was tried.** Every node was made to answer `503` to whoever sends `billing:7` in full. The recorded TLS clusters of both releases of disk format 4
 then failed `TestTheRecordedDataOfEveryReleaseOpensWhole`: a rival whom they had told `200` got `503` for good. Refusing `billing` everywhere too would do

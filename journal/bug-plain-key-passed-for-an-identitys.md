@@ -16,7 +16,7 @@ upgrade, a node of 0.1.0 would tell the winner's retry that it lost. So was a no
 **What no protocol can mend.** A win that 0.1.0 took without TLS has no mark, and nor has its export. Its record is, byte for byte, that of `billing` winning with `7` over
 TLS, and 0.1.0 noted nowhere how it ran. `billing` must get `201` in one history and `200` in the other. A refusal in both would deny every winner of 0.1.0 its retry.
 `TestKnownIssueAnIdentityInheritsAnOldWinWhoseKeyBeginsWithItsName` shows that. The same goes for one who sends `billing:7` in full, who is the winner in one history and a
-rival in the other (`TestKnownIssueAnOldKeyThatBeginsLikeAnIdentityLosesAtANewNode`). It [gets `503`](bug-retry-across-tls.md) wherever a node has reason to doubt.
+rival in the other. It [gets `503`](bug-retry-across-tls.md) wherever a node has reason to doubt.
 
 **Tests.** `TestAKeyThatBeginsLikeAnIdentityWinsAgainAtANewNode`, `TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName`.
 

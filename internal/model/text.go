@@ -130,6 +130,9 @@ func pageText(p *replica.PullReply) string {
 	if p.Unpermitted {
 		text += ", without a permit"
 	}
+	if p.PlainText {
+		text += ", once without TLS"
+	}
 	if p.WantsClaims {
 		text += ", asking for withheld claims"
 	}

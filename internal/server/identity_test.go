@@ -102,6 +102,28 @@ func TestAnIdentityDoesNotInheritAnOldWinAtNodesThatHaveRunWithoutTLS(t *testing
 	}
 }
 
+func TestANewDiskLearnsThatItsClusterHasRunWithoutTLS(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	alice, billing := l.certificate("alice", almighty, tomorrow), l.certificate("billing", almighty, tomorrow)
+	l.restart(false)
+	a := l.members[0]
+	a.decideAsTheFirstRelease("slot", "billing:7")
+	for _, m := range l.members { // so that each has stored the decision
+		m.read("slot").is(200, "v")
+	}
+	a.cfg.Node.Dir = t.TempDir()
+
+	for range 2 { // the second time it has only its disk to go by
+		l.restart(true)
+		for range 100 { // until a answers by itself
+			a.as(alice).read("slot").is(200, "v")
+			a.as(alice).propose("slot", "v", "Idempotency-Key: billing:7").mayHaveWon()
+			a.as(billing).propose("slot", "v", "Idempotency-Key: 7").mayHaveWon()
+		}
+	}
+}
+
 func TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName(t *testing.T) {
 	t.Parallel()
 	l := layOutLocked(t)

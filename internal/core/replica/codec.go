@@ -38,6 +38,7 @@ func (h *Header) fields(f *wire.Fields) {
 	wire.Text(f, 12, &h.Unmerged)
 	wire.Bool(f, 20, &h.Parked)
 	wire.Bool(f, 21, &h.Unwitnessed)
+	wire.Bool(f, 22, &h.PlainText)
 }
 
 func appendCursors(cursors *[paxos.MaxSeats]Cursor, b []byte) []byte {
@@ -241,6 +242,7 @@ func (c *copyBody) fields(f *wire.Fields) {
 		wire.Bool(f, 19, &p.Unwitnessed)
 		wire.Uint(f, 21, &p.Unclaimed)
 		wire.Bool(f, 22, &p.WantsClaims)
+		wire.Bool(f, 24, &p.PlainText)
 		wire.Compact(f, wire.Required+1, &p.Markers, appendMarkers, seal.ReadMarkers)
 	}
 }

@@ -53,6 +53,7 @@ func (r *Replica) servePull(m *Message) {
 	page.Page.Unclaimed = r.unclaimedBoot()
 	page.Page.Unwitnessed = r.header.Unwitnessed
 	page.Page.WantsClaims = r.wantsClaims()
+	page.Page.PlainText = r.plainText || r.header.PlainText
 	page.Page.Floor = r.header.Floor
 	page.Page.Markers, page.Pull.Markers = r.markers.Beyond(m.Pull.Markers), ""
 	if m.Pull.Blank && m.Pull.Probe && !changes.End {
@@ -74,6 +75,7 @@ func (r *Replica) takePage(m *Message) {
 	if m.Pull.Boot != r.boot || m.Pull.After != *cursor || !r.Copies(m.Seat) {
 		return
 	}
+	r.hearPlainText(m.Page)
 	r.raiseFloor(m.Page.Floor)
 	for _, entry := range m.Page.Entries {
 		if !r.merge(entry.Slot, entry.Record) {

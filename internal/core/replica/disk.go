@@ -116,6 +116,8 @@ type Header struct {
 	Founders Epoch
 	// Succession is about the seats that have changed hands.
 	Succession Succession
+	// PlainText is set if this disk was told, as it joined, that the cluster has run without TLS: see winner.go.
+	PlainText bool
 	// Recovered is set on a disk that a recovery gave to this cluster.
 	Recovered bool
 	// Unmerged holds the survivors of that recovery whose records the replica has yet to merge.

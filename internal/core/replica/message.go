@@ -118,6 +118,8 @@ type PullReply struct {
 	Unclaimed uint64
 	// WantsClaims is set if a claim that is withheld would hold up the source: see reticence.go.
 	WantsClaims bool
+	// PlainText is set if the source knows that the cluster has run without TLS.
+	PlainText bool
 	// Markers has those of the source that the receiver may lack.
 	Markers *seal.Markers
 	// retired stands for what the source had retired when it made the page. It is not sent: see CompletePage.

@@ -21,6 +21,7 @@ func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
 // ProposeUnder asks that the slot decide p. The answer is one that Judge gives, or else Refused, Conflict,
 // Sealed or Retired.
 func (r *Replica) ProposeUnder(security Security, id RequestID, slot string, p paxos.Proposal) {
+	security = r.informed(security)
 	record, ok := r.admit(id, slot)
 	if !ok {
 		return

@@ -64,6 +64,8 @@ type Config struct {
 	// Reticent has a disk that counts for nothing withhold its claim until it can catch up (reticence.go), and a new holder until it
 	// has given notice (notice.go). A server always sets it. Most searches do not: both only make a replica wait, and take more states.
 	Reticent bool
+	// PlainText is set if the node has ever run without TLS.
+	PlainText bool
 	// Disk is the id of the node's disk: see Permit.
 	Disk DiskID
 	// Markers are those on the disk, from the last Batch that had any.
@@ -107,8 +109,9 @@ type Replica struct {
 	// resuming is set if this process has claimed the present incarnation on a parked disk.
 	resuming bool
 	// vouched is set while an operator's vouch for the disk waits to take effect.
-	vouched bool
-	trusted bool
+	vouched   bool
+	trusted   bool
+	plainText bool
 	// inheriting is set if the process began under a map that still names the seat's previous holder.
 	inheriting bool
 	// learner is set while the replica may not make the first claim of its term.
@@ -154,7 +157,7 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	r.questions, r.waiting.writes, r.flushing.writes = byslot.New[*question](), newWrites(), newWrites()
 	r.own = &Effects{Messages: []Message{}, Answers: []Answer{}, Timers: []string{}, Learned: []Entry{}}
 	r.effects = r.own
-	r.reticent = cfg.Reticent
+	r.reticent, r.plainText = cfg.Reticent, cfg.PlainText
 	r.markers = cfg.Markers
 	r.listClosing()
 	// The disk's term is the greater if the seat came back to this node and has moved on twice since. The disk is then still

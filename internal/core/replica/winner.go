@@ -31,6 +31,21 @@ const (
 	OnceWithoutTLS
 )
 
+// hearPlainText has a new disk learn what the one before it knew. That is flushed no later than the page's records.
+func (r *Replica) hearPlainText(page *PullReply) {
+	if h := &r.header; page.PlainText && !h.Joined && !h.PlainText && !r.plainText {
+		h.PlainText, r.waiting.header = true, true
+	}
+}
+
+// informed adds what the replica has heard to what its node knows.
+func (r *Replica) informed(security Security) Security {
+	if security != WithoutTLS && r.header.PlainText {
+		return OnceWithoutTLS
+	}
+	return security
+}
+
 // Judge returns what a proposal is told of its slot's decision: Won, Lost or Unclear.
 func Judge(asked, decided paxos.Proposal, security Security) Outcome {
 	switch {

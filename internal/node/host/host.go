@@ -223,7 +223,7 @@ func (h *host) startReplica(layout *topology.Map, id uint32) {
 	cfg.Markers = disk.Markers()
 	saved, evidence := disk.Saved()
 	memory := newMemory(disk)
-	cfg.Reticent = true
+	cfg.Reticent, cfg.PlainText = true, h.node.ranWithoutTLS.Load()
 	r := replica.Start(cfg, memory, saved, evidence)
 	g := newGroup(h, id, memory, r)
 	g.mu.Lock()
