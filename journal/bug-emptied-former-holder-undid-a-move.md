@@ -20,6 +20,8 @@ c started empty, and f was out of reach. A rival won 20 of 20 decided slots, tho
 no claim and no current majority waits for the new holder, unless the old holder's disk is current. That also covers an old holder that is put back, or declared lost.
 A node of 0.2.0 stores no notice, and a move does not wait for it to.
 
+The first version passed every test, and still gave two winners on real processes: a learner claimed at its grant, on the pages that it already had.
+
 **Tests.** `TestAFinishedMoveOutlastsTheFormerHoldersDisk`, `TestALossOfPowerAfterANoticeWaitsForTheNewHolder`, `TestAMoveEndsBesideSeatsOfTheLastRelease`.
 The checker drives the rule with `--reticent`, for safety and progress. No rung is known to find the bug itself.
 

@@ -16,7 +16,12 @@ func TestAFinishedMoveOutlastsTheFormerHoldersDisk(t *testing.T) {
 				tell := func(story string) {
 					g.tell(strings.NewReplacer("FOUNDERS", size.founders, "FORGETFUL", size.forgetful, "TOLD", size.told, "RIVAL", size.rival).Replace(story))
 				}
-				tell("form FOUNDERS; backup a; backup b; backup c; restart f empty reticent; pull f FORGETFUL TOLD; run FORGETFUL TOLD f; drop")
+				tell("form FOUNDERS; backup a; backup b; backup c; restart f empty reticent enrolled; catch-up f FOUNDERS")
+				tell("grant f; pull f FORGETFUL TOLD; flush f; deliver FORGETFUL TOLD; flush FORGETFUL TOLD")
+				if told := g.members[index(size.told)]; told.Epoch()[index("c")].Term > 0 {
+					t.Fatal("the claim did not wait for the notice")
+				}
+				tell("run FORGETFUL TOLD f; drop")
 				tell("catch-up f FORGETFUL c; propose a x; run FORGETFUL f; timeout a; run FORGETFUL f; drop")
 				g.hasSaid("a answers won x")
 				for node := range strings.FieldsSeq(size.forgetful) {

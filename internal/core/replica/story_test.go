@@ -38,6 +38,7 @@ import (
 //	restart a reseated   under a later map, by which its seat has left it and come back
 //	restart a returning  the same, but that move has not finished
 //	restart f empty   a sixth node starts, to take the seat of c over
+//	restart f empty enrolled   as a learner, until "grant f"
 //	restart f finished   under a map by which that move has finished
 //	restart f learner    under a map by which the seat has moved on from f, and f is its learner again
 //	restart g empty   so does a seventh, to which a later map gives that seat
@@ -193,6 +194,8 @@ func (g *group) event(verb string, i int, args []string) {
 		g.sweep(i)
 	case "permit":
 		m.Permit(firstDisk)
+	case "grant":
+		m.Grant()
 	case "vouch":
 		m.Vouch()
 	case "park":
@@ -256,6 +259,7 @@ func (g *group) event(verb string, i int, args []string) {
 		if slices.Contains(args, "finished") {
 			cfg.Holders[cfg.Seat] = replica.Incarnation{Term: cfg.Term, Holder: cfg.Self}
 		}
+		cfg.Learner = slices.Contains(args, "enrolled")
 		if slices.Contains(args, "learner") {
 			cfg.Term, cfg.Learner = 5, true
 		}

@@ -101,8 +101,11 @@ func (r *Replica) Learned() bool {
 	return r.learner && !r.holdsSeat() && r.tally().current >= paxos.Majority(r.size())
 }
 
-// Grant tells a learner that the seat is its own for good. It claims the seat as soon as it has Learned.
+// Grant tells a learner that the seat is its own for good. It claims the seat as soon as it has Learned, and given any notice.
 func (r *Replica) Grant() {
+	if r.reticent && r.learner && !r.holdsSeat() {
+		r.sources = [paxos.MaxSeats]source{} // none has had the notice
+	}
 	learned := r.Learned()
 	if r.learner = false; learned {
 		r.claim()
