@@ -34,6 +34,8 @@ type Counters struct {
 	opts     Options
 	rollback *rollbackCounter
 	lasting  *lastingCounter
+	// generation is the machine's when they were opened.
+	generation string
 
 	lineage     uint64
 	committed   atomic.Uint64
@@ -46,7 +48,7 @@ func OpenCounters(opts Options) (c *Counters, err error) {
 	if opts.DataDir, err = filepath.Abs(opts.DataDir); err != nil {
 		return nil, err
 	}
-	c = &Counters{opts: opts, moved: make(chan struct{}, 1), stop: make(chan struct{})}
+	c = &Counters{opts: opts, generation: generation(), moved: make(chan struct{}, 1), stop: make(chan struct{})}
 	if c.lasting, err = readLastingCounter(opts); err != nil {
 		return nil, err
 	}
@@ -141,6 +143,9 @@ func (c *Counters) BeforeHeader(h replica.Header) error {
 
 // Advance follows a commit that is durable. It must succeed before anything in that commit is confirmed.
 func (c *Counters) Advance(at Stamp) error {
+	if err := c.checkGeneration(); err != nil {
+		return err
+	}
 	err := c.rollback.advance(at)
 	c.committed.Store(at.Flushes)
 	select {
@@ -166,7 +171,7 @@ func (c *Counters) keep() (err error) {
 		case <-c.stop:
 			return c.lasting.follow(c.committed.Load())
 		case <-look.C:
-			err = errors.Join(c.rollback.restore(), c.lasting.restore())
+			err = errors.Join(c.checkGeneration(), c.rollback.restore(), c.lasting.restore())
 		case <-c.moved:
 			err = c.lasting.follow(c.committed.Load())
 			select {
