@@ -18,6 +18,7 @@ c started empty, and f was out of reach. A rival won 20 of 20 decided slots, tho
 
 **Fix.** `replica/notice.go`. A new holder claims only once a majority of the other seats has flushed that the seat was granted to it. A catch-up that finds such a notice,
 no claim and no current majority waits for the new holder, unless the old holder's disk is current. That also covers an old holder that is put back, or declared lost.
+Groups of three give no notice. An emptied former holder does no harm there, and the notice made a removal wait for a member whose disk hangs. A former holder that is put back with one other node is a majority put back.
 A node of 0.2.0 stores no notice, and a move does not wait for it to.
 
 The first version passed every test, and still gave two winners on real processes: a learner claimed at its grant, on the pages that it already had.
@@ -27,7 +28,4 @@ The checker drives the rule with `--reticent`, for safety and progress. No rung 
 
 **Cost.** One more round trip and flush for each move. A new holder that dies between its notice and its claim is waited for after a loss of power, as one that had claimed always was.
 `node lost` or `vouch` ends that wait. Headers, pulls and pages have an optional field each.
-A member whose disk hangs stores no notice, so a seat no longer moves if it needs that member. The old holder votes meanwhile.
-
-Thirteen tests of package `node` stall disks to stop a new holder just after its claim. They now deliver its notice first. One of them also reboots the group
-without the new holder, and now vouches to get to its scene.
+A member whose disk hangs stores no notice, so with another down no seat moves. The old holder votes meanwhile. One test of package `node` has that scene, and now delivers the notice before the disk hangs.

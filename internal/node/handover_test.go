@@ -20,7 +20,6 @@ func claimInSecret(t *testing.T) *cluster {
 	c.grant(0)
 	c.follow(2, 0, 1, 2)
 	c.holds(2, 0, 1, 2) // the map's own slot
-	c.giveNotice(1, 2)
 	var disks []*vfs.MemFS
 	func() {
 		for _, stall := range stalls {
@@ -42,10 +41,6 @@ func claimInSecret(t *testing.T) *cluster {
 	}
 	c.reboot(0, 1, 2)
 	c.start(0, 1, 2)
-	c.unready(1, "so the group waits for n3") // which has given notice
-	c.members[1].Replicas().Vouch()
-	c.unready(2, "so the group waits for n3")
-	c.members[2].Replicas().Vouch()
 	c.ready(0, 1, 2)
 	return c
 }

@@ -549,7 +549,6 @@ func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 	c.follow(2, 0, 1, 2)
 	c.holds(22, 0, 1, 2) // with the map's own slot
 	c.shareAnEpoch(0, 1, 2)
-	c.giveNotice(1, 2)
 	mendOld, mendOther := stallOld(), stallOther()
 	defer mendOld()
 	defer mendOther()

@@ -114,7 +114,6 @@ func stopNewNodesAfterTheirClaims(t *testing.T, count int) *cluster {
 		c.grant(2)
 		c.follow(uint32(version), 1, 2)
 		c.holds(20+uint64(version), 1, 2)
-		c.giveNotice(1, 2)
 		func() {
 			defer stalls[1]()()
 			c.join(next, 2)
@@ -162,7 +161,6 @@ func TestASeatMovesOnToItsOldHolderThoughANodeReboots(t *testing.T) {
 	group := layout.Moves()[0].Group
 	old := int(layout.Groups[group][slices.IndexFunc(layout.Groups[group], topology.Seat.Moving)].From) - 1
 	rebooted, sound := (old+1)%3, (old+2)%3
-	c.giveNotice(rebooted, sound)
 	func() {
 		defer stalls[old]()()
 		defer stalls[rebooted]()()

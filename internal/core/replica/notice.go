@@ -12,10 +12,12 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // A notice without a claim means either that f has yet to claim, or that all who knew have forgotten. Only f can tell which.
 // So a catch-up that has no current majority, and finds the old holder's disk in doubt, waits for a message from f. If that
 // bears the catch-up's own epoch, then f had not claimed when the epoch began.
+//
+// A group of three needs no notice. There, one disk in doubt never goes on beside an empty one, and two that are put back are a majority.
 
 // givesNotice reports whether the replica has been granted a seat, and has yet to claim it.
 func (r *Replica) givesNotice() bool {
-	return r.reticent && !r.learner && r.incarnation().Term < r.header.Term
+	return r.reticent && !r.learner && r.incarnation().Term < r.header.Term && r.size() == paxos.MaxSeats
 }
 
 // lacksNotice reports whether a page's sender has yet to flush this replica's notice. Release 0.2.0 never will.

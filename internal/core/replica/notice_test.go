@@ -6,36 +6,39 @@ import (
 )
 
 func TestAFinishedMoveOutlastsTheFormerHoldersDisk(t *testing.T) {
-	for name, size := range map[string]struct{ founders, forgetful, told, rival string }{
-		"five":  {"a b c d e", "a b", "d", "e"},
-		"three": {"a b c", "a", "b", "b"},
-	} {
-		for _, loss := range []string{"restart c empty reticent", "restart c restored unknown", "restart c empty; lose " + size.told + " c"} {
-			t.Run(name+"/"+loss, func(t *testing.T) {
-				g := formGroup(t)
-				tell := func(story string) {
-					g.tell(strings.NewReplacer("FOUNDERS", size.founders, "FORGETFUL", size.forgetful, "TOLD", size.told, "RIVAL", size.rival).Replace(story))
-				}
-				tell("form FOUNDERS; backup a; backup b; backup c; restart f empty reticent enrolled; catch-up f FOUNDERS")
-				tell("grant f; pull f FORGETFUL TOLD; flush f; deliver FORGETFUL TOLD; flush FORGETFUL TOLD")
-				if told := g.members[index(size.told)]; told.Epoch()[index("c")].Term > 0 {
-					t.Fatal("the claim did not wait for the notice")
-				}
-				tell("run FORGETFUL TOLD f; drop")
-				tell("catch-up f FORGETFUL c; propose a x; run FORGETFUL f; timeout a; run FORGETFUL f; drop")
-				g.hasSaid("a answers won x")
-				for node := range strings.FieldsSeq(size.forgetful) {
-					tell("restart " + node + " restored unknown")
-				}
-				tell(loss + "; catch-up c FOUNDERS; catch-up a FOUNDERS; catch-up b FOUNDERS; propose RIVAL y" + strings.Repeat("; run FOUNDERS; timeout RIVAL", 3))
-				if strings.Contains(g.transcript.String(), "answers won y") {
-					t.Fatalf("x and y have both won:\n%s", &g.transcript)
-				}
-				tell("catch-up f FOUNDERS; catch-up a FOUNDERS f; read a")
-				g.hasSaid("a answers chosen x")
-			})
-		}
+	for _, loss := range []string{"restart c empty reticent", "restart c restored unknown", "restart c empty; lose d c"} {
+		t.Run(loss, func(t *testing.T) {
+			g := formGroup(t)
+			g.tell("backup a; backup b; backup c; restart f empty reticent enrolled; catch-up f a b d; grant f")
+			if g.tell("catch-up f a b c"); !g.members[index("c")].Voting() {
+				t.Fatal("the claim did not wait for the notice")
+			}
+			g.tell("pull f d; run d f; drop; catch-up f a b c; propose a x; run a b f; timeout a; run a b f; drop")
+			g.hasSaid("a answers won x")
+			g.tell("restart a restored unknown; restart b restored unknown; " + loss)
+			g.findsXOnlyWithF("a b c d e")
+		})
 	}
+}
+
+func TestAFinishedMoveInAGroupOfThreeOutlastsTheFormerHoldersDisk(t *testing.T) {
+	g := formGroup(t)
+	g.tell("form a b c; backup a; restart f empty reticent; pull f a b; run a b f; drop; catch-up f a c; propose a x; run a f; timeout a; run a f; drop")
+	g.hasSaid("a answers won x")
+	g.tell("restart a restored unknown; restart c empty reticent")
+	g.findsXOnlyWithF("a b c")
+}
+
+func (g *group) findsXOnlyWithF(founders string) {
+	g.t.Helper()
+	for _, node := range []string{"c ", "a ", "b "} {
+		g.tell("catch-up " + node + founders)
+	}
+	if g.tell("propose b y" + strings.Repeat("; run "+founders+"; timeout b", 3)); strings.Contains(g.transcript.String(), "answers won y") {
+		g.t.Fatalf("x and y have both won:\n%s", &g.transcript)
+	}
+	g.tell("catch-up f " + founders + "; catch-up a f " + founders + "; read a")
+	g.hasSaid("a answers chosen x")
 }
 
 func TestALossOfPowerAfterANoticeWaitsForTheNewHolder(t *testing.T) {

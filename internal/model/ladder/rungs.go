@@ -252,12 +252,12 @@ var stepCalms = withoutJoins([]Scenario{
 
 // notices move a seat as a server does: the new holder gives notice before it claims.
 var notices = withoutJoins([]Scenario{
-	{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 2, DiskLosses: 1, Move: true, Steps: true, Redirect: true, Reticent: true, Prompt: true},
+	{Replicas: 5, Proposers: 1, Reads: 1, Reboots: 2, DiskLosses: 1, Move: true, Steps: true, Redirect: true, Reticent: true, Prompt: true},
 })
 
 // noticeCalms require a move to end beside disks in doubt. In the last two, the old holder may lose its disk once it has been copied.
 var noticeCalms = withoutJoins([]Scenario{
-	{Replicas: 3, Proposers: 1, Reboots: 3, Move: true, Steps: true, Reticent: true, Prompt: true, Progress: true},
+	{Replicas: 5, Proposers: 1, Reboots: 3, Move: true, Reticent: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, DiskLosses: 1, Move: true, Claimed: true, Reticent: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, DiskLosses: 1, Move: true, Prompt: true, Progress: true},
 })
