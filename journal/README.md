@@ -475,7 +475,7 @@ Found in release 0.2.0:
 - [A recovery revived a slot that the books showed as retired](bug-recovery-revived-a-retired-slot.md)
 - [A machine that was put back took its plan again, and counted as current](bug-plan-taken-twice.md)
 - [`bootstrap` founded a cluster again once its record was lost](bug-bootstrap-without-its-record.md)
-- [A salvage loses a decision whose vote is damaged](bug-salvage-of-a-damaged-vote.md)
+- [A salvage lost a decision whose vote was damaged](bug-salvage-of-a-damaged-vote.md)
 - [The store trusted paths](bug-the-store-trusted-paths.md)
 - [An emptied manifest or identity file went unnoticed](bug-emptied-files-went-unnoticed.md)
 - [A commit hid that the progress file had been emptied](bug-a-commit-hid-an-emptied-file.md)
@@ -488,6 +488,7 @@ Found in release 0.2.0:
 - [A disk that was replaced under a running node became a copy](bug-a-replaced-disk-was-a-copy.md)
 - [A `chmod` of the logs made every disk a copy](bug-a-chmod-condemned-the-disks.md)
 - [Restored logs passed for a `chmod`](bug-restored-logs-passed-for-a-chmod.md)
+- [Logs that were restored without their times passed for the originals](bug-logs-restored-without-their-times.md)
 - [A watch and a listing stayed with a node that was cut off](bug-watch-and-list-stay-with-a-cut-off-node.md)
 - [`verdict watch` skipped decisions in sockets, after torn lines, and with an emptied cursor file](bug-watch-output.md)
 - [A `recover apply` that was killed twice forgot that it had begun](bug-killed-apply-lost-its-note.md)

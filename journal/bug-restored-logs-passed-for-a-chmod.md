@@ -10,7 +10,7 @@
 Only a sync of the progress file in each commit could tell the two apart, at twice the flushes. Its sync at each checkpoint served only the faulty rule, and is gone.
 
 **What remains.** As in release 0.2.0, that restore passes if it does not set the logs' times, or if `chown -R` follows. Space reserved beyond the end of each log would show the truncation.
-That has not been tried: an erasure truncates the logs too, and would have to record so first.
+[A later fix](bug-logs-restored-without-their-times.md) does that.
 
 **Test.** `TestARestoredLogShowsThoughALossOfPowerHasTakenTheProgressFileBack`.
 

@@ -124,12 +124,11 @@ func (c *cluster) restoreBesideTwoThatNeverKnew(how restore, claims ...string) {
 		check(os.RemoveAll(c.claim(claim, 2)))
 		for _, inode := range must(filepath.Glob(c.claim(claim, 2) + ".backup/*/*/*.inode")) {
 			path := strings.TrimSuffix(inode, ".inode")
-			if filepath.Ext(path) == ".log" {
-				check(os.WriteFile(inode, must(os.ReadFile(path)), 0o600))
-			} else if strings.Contains(filepath.Base(path), ".at-") {
-				progress := must(os.OpenFile(inode, os.O_WRONLY, 0)) // not truncated, which the store would notice
-				must(progress.Write(must(os.ReadFile(path))))
-				check(progress.Close())
+			if filepath.Ext(path) == ".log" || strings.Contains(filepath.Base(path), ".at-") {
+				file := must(os.OpenFile(inode, os.O_WRONLY, 0)) // not truncated, which the store would notice
+				must(file.WriteAt(make([]byte, must(file.Stat()).Size()), 0))
+				must(file.Write(must(os.ReadFile(path))))
+				check(file.Close())
 			}
 			check(os.Rename(inode, path))
 		}

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"bytes"
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -21,10 +22,15 @@ func TestAPlanReportsADecisionWhoseVoteIsDamaged(t *testing.T) {
 	m := newMachine(t, disk, 1)
 	s, err := m.open(m.layout)
 	must(t, err)
-	ballot, proposal := paxos.Ballot{Round: 1}, paxos.Proposal{Key: "k", Value: "the vote"}
+	large := strings.Repeat(".", 60<<10)
+	ballot, proposal := paxos.Ballot{Round: 1}, paxos.Proposal{Key: "k", Value: "the vote" + large}
 	vote := paxos.Record{Promised: ballot, Voted: ballot, Proposal: proposal}
-	for _, w := range []replica.Write{{Slot: "paid", Now: vote}, {Slot: "paid", Was: vote, Now: paxos.Decision(proposal)}} {
-		must(t, s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Writes: []replica.Write{w}}}}))
+	decisions := []replica.Write{{Slot: "paid", Was: vote, Now: paxos.Decision(proposal)}}
+	for i := range 20 { // only in a large commit does a decision refer to its vote
+		decisions = append(decisions, replica.Write{Slot: strconv.Itoa(i), Now: paxos.Decision(paxos.Proposal{Key: "k", Value: large})})
+	}
+	for _, writes := range [][]replica.Write{{{Slot: "paid", Now: vote}}, decisions} {
+		must(t, s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Writes: writes}}}))
 	}
 	m.disk, m.counters = disk.CrashClone(vfs.CrashCloneCfg{}), t.TempDir()
 	must(t, s.Close())

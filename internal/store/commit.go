@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -37,7 +36,7 @@ func (s *Store) Commit(updates []Update) error {
 		return err
 	}
 	return s.confirm(func(f *draft) {
-		f.Bytes = slices.Grow(f.Bytes, size)
+		f.Expect(size)
 		for i, warmed := 0, 0; i < len(updates); i++ {
 			if i == warmed {
 				warmed += f.warm(updates[i:])

@@ -2,14 +2,12 @@ package store
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/codec"
-	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/format4"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/sums"
@@ -77,19 +75,4 @@ func (s *Store) checkConverted(old *format4.Database) error {
 		}
 	}
 	return nil
-}
-
-// removeFormat4 follows the first manifest, and must be durable before the next commit. If that manifest were lost
-// while Pebble's files are there, later tables would pass for those of a conversion that has not ended.
-func (s *Store) removeFormat4() error {
-	names, err := s.fuse.List(s.path)
-	names = slices.DeleteFunc(names, func(name string) bool { return !format4.FileName.MatchString(name) })
-	for _, name := range names {
-		err = cmp.Or(err, s.fuse.Remove(s.fuse.PathJoin(s.path, name)))
-	}
-	if len(names) == 0 || err != nil {
-		return cmp.Or(s.fuse.Err(), err)
-	}
-	err = failstop.SyncDir(s.fuse, s.path)
-	return cmp.Or(s.fuse.Err(), err)
 }

@@ -274,7 +274,7 @@ func (s *Store) wipeOneLog(wiped *[len(wal.Names)]bool, wipe func(wal.Idle, func
 		if err := wipe(idle, pause); err != nil || idle.Bytes < max(s.tables.Stats().Bytes/2, 4*wal.QuickStep) {
 			return err
 		}
-		return idle.Shrink(wal.QuickStep, s.fuse.Err) // or the logs would take more room than the records
+		return s.shrinkLog(idle) // or the logs would take more room than the records
 	})
 }
 

@@ -51,7 +51,7 @@ func (s *Store) CloseAsFormat4(identity bool) error {
 		err = errors.Join(err, failure)
 	}
 	s.identity.Close()
-	s.identity = evidence.NewIdentity(disk, s.fuse, s.path, wal.Names, s.dir.Log) // which knows of no file to rename
+	s.identity = evidence.NewIdentity(disk, s.fuse, s.path, wal.Names, currentBoot(), s.dir.Log) // which knows of no file to rename
 	err = errors.Join(err, s.Close())
 
 	names, failure := disk.List(s.path)

@@ -26,7 +26,7 @@ func (s *Store) identityFiles() []string {
 // CloseAsIfKilled leaves the identity file as it is while the store runs.
 func (s *Store) CloseAsIfKilled() error {
 	s.identity.Close()
-	s.identity = evidence.NewIdentity(s.dir.FS, s.fuse, s.path, wal.Names, s.dir.Log) // which knows of no file to rename
+	s.identity = evidence.NewIdentity(s.dir.FS, s.fuse, s.path, wal.Names, currentBoot(), s.dir.Log) // which knows of no file to rename
 	return s.Close()
 }
 
@@ -72,4 +72,19 @@ func (s *Store) BeforeProgressIsNoted(f func()) {
 	defer s.writing.Unlock()
 	f()
 	s.identity.NoteProgress(s.position.Flushes, time.Now())
+}
+
+// Crash drops every later write.
+func (s *Store) Crash() { s.fuse.Blow(errors.New("a crash")) }
+
+// CloseWithoutAWrite leaves all the files as they are.
+func (s *Store) CloseWithoutAWrite() error {
+	s.Crash()
+	return s.Close()
+}
+
+// KeepsTripwires reports whether a directory is on ext4 or XFS.
+func KeepsTripwires(dir string) bool {
+	var system unix.Statfs_t
+	return unix.Statfs(dir, &system) == nil && (system.Type == unix.EXT4_SUPER_MAGIC || system.Type == unix.XFS_SUPER_MAGIC)
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-func TestKnownIssueASalvageLosesADecisionWhoseVoteIsDamaged(t *testing.T) {
+func TestKnownIssueASalvageLosesALargeDecisionWhoseVoteIsDamaged(t *testing.T) {
 	var broken error
-	if record, _ := salvageAMark(t, "the vote"); !record.Decided {
+	if record, _ := salvageADecision(t, "the vote"+padding, "the vote", inALargeCommit()...); !record.Decided {
 		broken = errors.New("the commit of a decision is whole, and the salvage did not find the decision")
 	}
 	known.Issue(t, broken)

@@ -23,7 +23,7 @@ func newStore(dir *Directory, path string) *Store {
 	s := &Store{dir: dir, path: path, limits: defaultLimits, groups: map[uint32]*Group{}, values: map[string][]byte{}}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.fuse = failstop.NewFuse(dir.FS, path, s.notes().NoteFailure)
-	s.identity = evidence.NewIdentity(dir.FS, s.fuse, path, wal.Names, dir.Log)
+	s.identity = evidence.NewIdentity(dir.FS, s.fuse, path, wal.Names, currentBoot(), dir.Log)
 	s.close = sync.OnceValue(s.shutDown)
 	s.checkpoints.turn, s.toSum.grew = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.changes = changelog.New(dir.FS, s.fuse, path, dir.Log)

@@ -158,28 +158,37 @@ func TestWarmingNeverHasAStoredSlotCalledNew(t *testing.T) {
 	}
 }
 
-func TestADecisionThatFollowsItsVoteDoesNotWriteTheValueAgain(t *testing.T) {
+func TestALargeCommitDoesNotWriteTheLargeValueOfAVoteAgain(t *testing.T) {
 	n := newNode(t)
-	n.merge(0, voteFor(1, 1), voteFor(2, 1))
-	n.merge(0, decision(2), decision(1))
+	n.merge(0, padded(voteFor(1, 1)), padded(voteFor(2, 1)))
+	decisions := inALargeCommit(padded(decision(2)), padded(decision(1)))
+	n.merge(0, decisions...)
+	expectAll := func(n *node) {
+		t.Helper()
+		for _, e := range decisions {
+			if n.record(0, e.Slot) != e.Record {
+				t.Errorf("%s lacks its decision", e.Slot)
+			}
+		}
+	}
 	n.crash()
 	log := string(n.readFile(n.largest("a.log")))
 	if values, slots := strings.Count(log, decision(1).Record.Proposal.Value), strings.Count(log, decision(1).Slot); values != 1 || slots != 1 {
 		t.Errorf("the log has the value %d times, and the name %d times", values, slots)
 	}
-	n.rebooted(t).open().expectDecided(1, 3)
+	expectAll(n.rebooted(t).open())
 
 	n.writeFile(n.largest("MANIFEST"), nil)
-	n.open().salvage().expectDecided(1, 3)
+	expectAll(n.open().salvage())
 }
 
 // Otherwise the salvage would call a value decided that had only one vote.
 func TestASalvageDoesNotTakeAnEarlierVoteForTheOneThatWasDecided(t *testing.T) {
 	n, rival := newNode(t), voteFor(1, 1)
-	rival.Record.Proposal.Value = "rival!"
+	rival.Record.Proposal.Value = "rival!" + padding
 	n.merge(0, rival)
-	n.merge(0, voteFor(1, 2))
-	n.merge(0, decision(1))
+	n.merge(0, padded(voteFor(1, 2)))
+	n.merge(0, inALargeCommit(padded(decision(1)))...)
 	log := n.crash().largest("a.log")
 	n.flip(log, strings.Index(string(n.readFile(log)), decision(1).Record.Proposal.Value), 0)
 	if got := n.open().salvage().record(0, rival.Slot); got != rival.Record {

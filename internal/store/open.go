@@ -210,7 +210,7 @@ func (s *Store) checkOriginal(f evidence.Finding) (evidence.Finding, error) {
 	if err := s.use(func() (err error) { inventory, err = s.loadInventory(); return err }); err != nil {
 		return f, err
 	}
-	sign, err := s.identity.SignOfCopy(stored, inventory, s.position.Flushes)
+	sign, err := s.identity.SignOfCopy(stored, inventory, s.position.Flushes, f.Standing == replica.Current)
 	if sign != "" {
 		f = evidence.Finding{Standing: replica.Behind, Reason: "it is a copy: " + sign}
 	}
@@ -234,7 +234,7 @@ func (s *Store) beginLineage(counters *evidence.Counters, f evidence.Finding) er
 		return err
 	}
 	s.removeOtherLineageNotes()
-	if err := s.removeFormat4(); err != nil {
+	if err := format4.Remove(s.fuse, s.path); err != nil {
 		return err
 	}
 	if err := s.identity.Recorded(first); err != nil {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type place struct {
 	logInfos [len(wal.Names)]fs.FileInfo
 	lineages []string // the notes that were there then
 	lost     atomic.Pointer[error]
+	// looking keeps acceptChanges and shrinkLog apart. It is taken before Store.writing.
+	looking sync.Mutex
 }
 
 // newPinnedStore is newStore for the live database of a store that is to run.
@@ -162,6 +165,8 @@ func (s *Store) acceptChanges(commit func(fill func(*draft)) error) {
 	if s.place.dir == nil {
 		return
 	}
+	s.place.looking.Lock()
+	defer s.place.looking.Unlock()
 	seen := s.identity.Look()
 	if s.place.dir.HasMoved() || s.fuse.Err() != nil || s.dir.CheckRoom(datadir.OpenReserveBytes, 0) != nil {
 		return
@@ -171,6 +176,22 @@ func (s *Store) acceptChanges(commit func(fill func(*draft)) error) {
 	if s.identity.Accept(seen) {
 		s.fail(commit(func(*draft) {}))
 	}
+}
+
+// shrinkLog first records that it will truncate the log, which a start would otherwise take for a restore.
+func (s *Store) shrinkLog(idle wal.Idle) error {
+	defer s.acceptChanges(s.write)
+	s.place.looking.Lock()
+	defer s.place.looking.Unlock()
+	s.writing.Lock()
+	var err error
+	if s.identity.Disarm(idle.Index) {
+		err = s.write(func(*draft) {})
+	}
+	if s.writing.Unlock(); err != nil {
+		return err
+	}
+	return idle.Shrink(wal.QuickStep, s.fuse.Err)
 }
 
 func (s *Store) displaceIfAny(missing []string) bool {

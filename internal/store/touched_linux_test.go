@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 // shAndAwaitCommit runs a script beside an idle store, and waits until the store has made a commit of its own.
@@ -25,25 +26,46 @@ func TestLogsThatAreTouchedUnderARunningStoreAreNoCopy(t *testing.T) {
 	m := newMachine(t, t.TempDir())
 	m.shAndAwaitCommit("chmod u+w live/data/*/a.log")
 	must(t, m.CloseAsIfKilled())
-	m.open().expectEvidence(0, replica.Current)
+	m.rebooted().open().expectEvidence(0, replica.Unknown)
 }
 
-func TestLogsThatAreTouchedBeforeAKillOrAfterACleanStopAreNoCopy(t *testing.T) {
-	for _, script := range []string{
-		"find live -name '*.log' -exec chmod u+w {} +",
-		"find live -name '*.log' -exec chown $(id -u) {} +",
-		"mkdir links; ln live/data/*/*.log links; rm -r links",
+func TestLogsThatAreTouchedAreNoCopyUnlessPowerWasLost(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	for _, touch := range []string{"chmod u+w $logs", "chown $(id -u) $logs", "mkdir links; ln $logs links; rm -r links"} {
+		t.Log(touch)
+		script := "env true; logs='live/data/*/*.log'; " + touch
+		m.sh(script)
+		m.AcceptChanges()
+		must(t, m.CloseAsIfKilled())
+		m.rebooted().open().expectEvidence(0, replica.Unknown)
+		m.stop()
+		m.sh(script)
+		m.rebooted().open().expectEvidence(0, replica.Unknown)
+		if m.join(0); store.KeepsTripwires(m.base) {
+			must(t, m.CloseWithoutAWrite())
+			m.sh(script)
+			m.open().expectEvidence(0, replica.Current)
+		}
+	}
+}
+
+func TestTheTimesOfTheLogsShowARestoreThatTruncatesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		also  string
+		after func(*machine)
+	}{
+		"without the counter":              {"", func(m *machine) { m.rebooted() }},
+		"with the counter, after a reboot": {"counter/*", func(m *machine) { store.Reboot(m.t) }},
+		"with the progress file too":       {"counter/* data/*/SEAL-*.at-*", func(*machine) {}},
 	} {
-		t.Run(script, func(t *testing.T) {
-			t.Parallel()
-			m := newMachine(t, t.TempDir())
-			m.sh(script)
-			m.AcceptChanges()
-			must(t, m.CloseAsIfKilled())
-			m.open().expectEvidence(0, replica.Current)
-			m.stop()
-			m.sh(script)
-			m.open().expectEvidence(0, replica.Current)
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newMachine(t, t.TempDir())
+				m.losePowerAfterABackup()
+				m.sh("env true; cd backup; for f in data/*/*.log " + c.also + "; do dd if=$f of=../live/$f conv=notrunc; touch -r $f ../live/$f; done")
+				c.after(m)
+				m.open().expectEvidence(0, replica.Behind)
+			})
 		})
 	}
 }

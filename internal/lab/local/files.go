@@ -114,22 +114,23 @@ func PutImageBack(image, dir string) error {
 	return eachKnownFile(image, func(name, inode string) error {
 		path := filepath.Join(dir, name)
 		content, err := os.ReadFile(path)
-		if err == nil && filepath.Ext(name) == ".log" {
-			err = os.WriteFile(inode, content, 0o600)
-		} else if err == nil && strings.Contains(filepath.Base(name), ".at-") {
+		if err == nil && (filepath.Ext(name) == ".log" || strings.Contains(filepath.Base(name), ".at-")) {
 			err = writeOver(inode, content)
 		}
 		return errors.Join(err, os.Remove(path), os.Link(inode, path))
 	})
 }
 
-// writeOver puts back the bytes of a store's progress file without truncating it, which the store would notice.
+// writeOver puts back the bytes of a store's log or progress file. Zeros replace the rest, since the store would notice a truncation.
 func writeOver(path string, content []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	info, err := file.Stat()
+	if err == nil {
+		_, err = file.Write(append(content, make([]byte, max(0, info.Size()-int64(len(content))))...))
+	}
 	return errors.Join(err, file.Close())
 }
 

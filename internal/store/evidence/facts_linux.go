@@ -3,6 +3,7 @@ package evidence
 import (
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,6 +81,40 @@ func originOf(path string) (born int64, subvolume uint64) {
 		subvolume = stat.Subvol
 	}
 	return born, subvolume
+}
+
+// mapExtents is FS_IOC_FIEMAP of linux/fs.h, which needs no privilege.
+const mapExtents = 0xc020660b
+
+// tripwireSystems keep a block beyond the end of a file, and show it to mapExtents.
+var tripwireSystems = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}
+
+// tripwireOf returns unknownTripwire with any error.
+func tripwireOf(path string) (tripwire, error) {
+	var system unix.Statfs_t
+	if unix.Statfs(path, &system) != nil || !slices.Contains(tripwireSystems, uint32(system.Type)) {
+		return unknownTripwire, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return unknownTripwire, err
+	}
+	defer file.Close()
+	request := struct {
+		start, length     uint64
+		_, found, room, _ uint32
+		offset            uint64 // of the first extent
+		_                 [48]byte
+	}{start: firstTripwire, length: math.MaxInt64, room: 1}
+	switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), mapExtents, uintptr(unsafe.Pointer(&request))); {
+	case errno == unix.EIO, errno == unix.ENOMEM, errno == unix.EINTR:
+		return unknownTripwire, &fs.PathError{Op: "map the extents of", Path: path, Err: errno}
+	case errno != 0: // a sandbox may refuse the request in many ways
+		return unknownTripwire, nil
+	case request.found == 0:
+		return noTripwire, nil
+	}
+	return tripwire(request.offset), nil
 }
 
 // devicesOf returns the serial numbers of the disks that hold path, as far as the kernel shows them.

@@ -8,6 +8,8 @@ func identityOf(fs.FileInfo) FileID { return Unidentified }
 
 func factsOf(string, fs.FileInfo) fileFacts { return fileFacts{} }
 
+func tripwireOf(string) (tripwire, error) { return unknownTripwire, nil }
+
 func devicesOf(string) []string { return nil }
 
 func copyUp(string) {}

@@ -22,6 +22,7 @@ import (
 //   - A file that is made anew has another inode or, if the number is reused, another time of birth.
 //   - An identity file that is written over has another time of modification. If that is set back too, as by cp -a, it
 //     has lost the space that was reserved beyond its end.
+//   - A log that is written over has lost the block that was reserved beyond its end (tripwire.go).
 //   - A tool that skips unchanged files, as rsync does, sets the times of a log and leaves the identity file alone (touched.go).
 //   - Files that are laid over those of a later Open bring back an identity file that was removed.
 //   - A clean stop renames the identity file, so a backup of the running store brings back a name that was gone.
@@ -58,10 +59,12 @@ func (f fileFacts) sameFile(g fileFacts) bool {
 
 // description is the record, which is stored as JSON.
 type description struct {
-	Number   uint64
-	File     fileFacts
-	Progress fileFacts // as it was made
-	Logs     [2]fileFacts
+	Number    uint64
+	File      fileFacts
+	Progress  fileFacts // as it was made
+	Logs      [2]fileFacts
+	Tripwires [2]tripwire // of the logs
+	Boot      string      // of the machine; empty if unknown
 	// Devices has the serial numbers of the disks beneath the file system, each as KIND=VALUE.
 	Devices []string
 	// Earlier has the identity files with lower numbers that were still there. A crash may keep them from being removed.
@@ -76,6 +79,7 @@ type Identity struct {
 	fuse *failstop.Fuse // over fs, for the reads whose failure is the store's
 	path string
 	logs [2]string
+	boot string
 	log  *slog.Logger
 
 	number     uint64      // of the identity file; 0 if there is none
@@ -85,13 +89,15 @@ type Identity struct {
 }
 
 // NewIdentity returns that of the database at path, whose write-ahead logs have the given names.
-func NewIdentity(disk vfs.FS, fuse *failstop.Fuse, path string, logs [2]string, log *slog.Logger) *Identity {
-	return &Identity{fs: disk, fuse: fuse, path: path, logs: logs, log: log}
+func NewIdentity(disk vfs.FS, fuse *failstop.Fuse, path string, logs [2]string, boot string, log *slog.Logger) *Identity {
+	return &Identity{fs: disk, fuse: fuse, path: path, logs: logs, boot: boot, log: log}
 }
 
 func (id *Identity) pathOf(number uint64) string {
 	return id.fs.PathJoin(id.path, fmt.Sprint(identityPrefix, number))
 }
+
+func (id *Identity) logPath(i int) string { return id.fs.PathJoin(id.path, id.logs[i]) }
 
 // factsAbout returns no facts of a missing file.
 func (id *Identity) factsAbout(path string) (fileFacts, error) {
@@ -116,7 +122,7 @@ func (id *Identity) factsAboutIdentity(number uint64) (facts fileFacts, stopped 
 
 // describe describes the files as they are now.
 func (id *Identity) describe(number uint64) (now description, err error) {
-	now = description{Number: number, Devices: devicesOf(id.path), Earlier: map[uint64]fileFacts{}}
+	now = description{Number: number, Boot: id.boot, Devices: devicesOf(id.path), Earlier: map[uint64]fileFacts{}}
 	others, err := id.identityFiles()
 	for _, other := range others {
 		if other.number < number && !strings.Contains(other.name, progressInfix) && err == nil {
@@ -127,7 +133,10 @@ func (id *Identity) describe(number uint64) (now description, err error) {
 		now.File, now.stopped, err = id.factsAboutIdentity(number)
 	}
 	for i := 0; i < len(id.logs) && err == nil; i++ {
-		now.Logs[i], err = id.factsAbout(id.fs.PathJoin(id.path, id.logs[i]))
+		if now.Logs[i], err = id.factsAbout(id.logPath(i)); err == nil {
+			now.Tripwires[i], err = tripwireOf(id.logPath(i))
+			err = failstop.ExplainUnreadable(err)
+		}
 	}
 	return now, err
 }
@@ -152,7 +161,8 @@ func (id *Identity) identityFiles() (found []identityFile, err error) {
 
 // SignOfCopy says what shows the files to be a copy, if anything does.
 // Stored is the last record that the store has committed, and inventory the files that it knows to be synced.
-func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes uint64) (string, error) {
+// Counted says that the rollback counter shows the store to be current.
+func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes uint64, counted bool) (string, error) {
 	if stored == nil {
 		return id.signWithoutIdentity(inventory)
 	}
@@ -167,12 +177,12 @@ func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes
 	if sign := was.differs(now); sign != "" {
 		return sign + id.emptied(), nil
 	}
-	if sign, err := id.signInProgress(was, now, flushes); err != nil {
+	if sign, err := id.signInProgress(was, &now, flushes); err != nil {
 		return "", err
 	} else if sign != "" {
 		return sign + id.emptied(), nil
 	}
-	if was.logsWereRestored(now) {
+	if was.logsWereTruncated(now) || was.logsLookRestored(now) && !(counted && was.progressSpeaksForLogs(now)) {
 		return "its logs have been written over", nil
 	}
 	return "", nil
@@ -336,7 +346,9 @@ func (id *Identity) removeOthers(number uint64) error {
 
 // record has the next commit record the files as they are now.
 func (id *Identity) record(number uint64) error {
+	laid := id.layTripwires()
 	now, err := id.describe(number)
+	now.Tripwires = laid
 	if err == nil && id.progress.file != nil {
 		now.Progress, err = id.factsAbout(id.progress.path)
 	}

@@ -26,13 +26,15 @@ func TestOnOverlayfsOnlyALowerLayerIsACopy(t *testing.T) {
 		if err := unix.Mount("overlay", merged, "overlay", 0, fmt.Sprintf("lowerdir=%s/%s,upperdir=%[1]s/%[3]s,workdir=%[1]s/%[3]s.work", base, lower, upper)); err != nil {
 			t.Skip("cannot mount an overlay:", err)
 		}
-		id := NewIdentity(vfs.Default, failstop.NewFuse(vfs.Default, path, func(err error) error { return err }), path, logs, slog.New(slog.DiscardHandler))
-		sign, err := id.SignOfCopy(record, nil, 0)
+		id := NewIdentity(vfs.Default, failstop.NewFuse(vfs.Default, path, func(err error) error { return err }), path, logs, "", slog.New(slog.DiscardHandler))
+		sign, err := id.SignOfCopy(record, nil, 0, true)
 		number++
 		err = errors.Join(err, id.Renew(number), id.Recorded(number))
 		record = id.TakeRecord()
 		for _, log := range logs {
-			err = errors.Join(err, os.WriteFile(filepath.Join(path, log), []byte("a commit"), 0o600))
+			file, unopened := os.OpenFile(filepath.Join(path, log), os.O_WRONLY, 0) // a commit truncates nothing
+			_, unwritten := file.WriteString("a commit")
+			err = errors.Join(err, unopened, unwritten, file.Close())
 		}
 		id.Close()
 		if err = errors.Join(err, unix.Unmount(merged, unix.MNT_DETACH)); err != nil {

@@ -70,8 +70,8 @@ func (id *Identity) NoteProgress(flushes uint64, now time.Time) {
 	_, _ = p.file.WriteAt(encodeProgress(flushes), 0)
 }
 
-// signInProgress says what the progress file shows of a restore. A loss of power may leave it under two names.
-func (id *Identity) signInProgress(was, now description, flushes uint64) (string, error) {
+// signInProgress says what the progress file shows of a restore, and adds that file to now. A loss of power may leave it under two names.
+func (id *Identity) signInProgress(was description, now *description, flushes uint64) (string, error) {
 	if was.Progress.Inode == 0 {
 		return "", nil
 	}
@@ -99,6 +99,7 @@ func (id *Identity) signInProgress(was, now description, flushes uint64) (string
 		if len(content) >= 8 && string(content) == string(encodeProgress(binary.LittleEndian.Uint64(content))) {
 			flush = max(flush, binary.LittleEndian.Uint64(content))
 		}
+		now.Progress = facts
 		switch sign = ""; {
 		case !was.Progress.sameFile(facts):
 			return "older files have been laid over its own", nil

@@ -1,5 +1,7 @@
 package evidence
 
+import "slices"
+
 // Two signs of a copy can also befall the original: its logs are touched, or the disks beneath it are replaced. One job
 // does that to every node, so a mistake would stop the cluster. A running store knows its files to be the original, and
 // records what has happened to them (Look, Accept). That record is a commit, which a start reads only if it has all before it.
@@ -18,25 +20,35 @@ func (was description) touchedLogs(logs [2]fileFacts) (touched []fileFacts) {
 	return touched
 }
 
-// logsWereRestored also holds after a chmod of the logs that changed nothing and was not recorded. The progress file cannot
-// tell the two apart: a loss of power may have taken it back to the backup's, so that a restore leaves it alone.
-func (was description) logsWereRestored(now description) bool {
-	return len(was.touchedLogs(now.Logs)) > 0 && now.File.Changed == was.File.Changed // chmod -R changes that too
+// logsLookRestored is for a restore that truncates nothing and sets the logs' times. It also holds for
+// a chmod of the logs that changed nothing and was not recorded, which leaves the same traces.
+func (was description) logsLookRestored(now description) bool {
+	allTouched := now.File.Changed != was.File.Changed // as by chmod -R
+	return len(was.touchedLogs(now.Logs)) > 0 && !allTouched
+}
+
+// progressSpeaksForLogs reports whether the progress file would have shown older logs. It would not if it was restored too,
+// or if a loss of power has taken it back to the backup's. A volume that is torn from a running machine takes it back as well.
+// That is left to the rollback counter, and to the tripwires in case that is restored too.
+func (was description) progressSpeaksForLogs(now description) bool {
+	return was.Boot != "" && was.Boot == now.Boot && !now.Progress.touched() && slices.ContainsFunc(was.Tripwires[:], tripwire.isLaid)
 }
 
 // Sighting is what can change about the files of a running store.
 type Sighting struct {
-	logs    [2]fileFacts
-	devices []string
+	logs      [2]fileFacts
+	tripwires [2]tripwire
+	devices   []string
 }
 
 // Look goes by path, and may wait for a device. It may run beside any other method.
 func (id *Identity) Look() (seen Sighting) {
-	for i, name := range id.logs {
-		path := id.fs.PathJoin(id.path, name)
+	for i := range id.logs {
+		path := id.logPath(i)
 		if info, err := id.fs.Stat(path); err == nil { // or else it is not accepted
 			seen.logs[i] = factsOf(path, info)
 		}
+		seen.tripwires[i], _ = tripwireOf(path) // Accept asks again
 	}
 	seen.devices = devicesOf(id.path)
 	return seen
@@ -51,9 +63,12 @@ func (id *Identity) Accept(seen Sighting) bool {
 	if id.number == 0 || !d.Logs[0].sameFile(seen.logs[0]) || !d.Logs[1].sameFile(seen.logs[1]) {
 		return false
 	}
+	if seen.tripwires != d.Tripwires {
+		d.Tripwires = id.layTripwires()
+	}
 	if otherDevices(d.Devices, seen.devices) {
 		d.Devices = seen.devices
-	} else if len(d.touchedLogs(seen.logs)) == 0 && d.Logs[0].Access == seen.logs[0].Access && d.Logs[1].Access == seen.logs[1].Access {
+	} else if d.Tripwires == id.recorded.Tripwires && len(d.touchedLogs(seen.logs)) == 0 && d.Logs[0].Access == seen.logs[0].Access && d.Logs[1].Access == seen.logs[1].Access {
 		return false
 	}
 	d.Logs = seen.logs

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// TryTruncate shortens a file, where the file system can. The file must be sound at either length.
+// TryTruncate sets the length of a file, where the file system can. The file must be sound at either length.
 func TryTruncate(file vfs.File, size int64) {
 	if fd := file.Fd(); fd != vfs.InvalidFd {
 		_ = unix.Ftruncate(int(fd), size)

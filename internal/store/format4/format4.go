@@ -136,6 +136,21 @@ func AbandonConversion(d *datadir.Dir, path string) error {
 	return err
 }
 
+// Remove deletes Pebble's files. It follows the first manifest, and must be durable before the next commit. If that manifest were lost
+// while Pebble's files are there, later tables would pass for those of a conversion that has not ended.
+func Remove(fuse *failstop.Fuse, path string) error {
+	names, err := fuse.List(path)
+	names = slices.DeleteFunc(names, func(name string) bool { return !FileName.MatchString(name) })
+	for _, name := range names {
+		err = cmp.Or(err, fuse.Remove(fuse.PathJoin(path, name)))
+	}
+	if len(names) == 0 || err != nil {
+		return cmp.Or(fuse.Err(), err)
+	}
+	err = failstop.SyncDir(fuse, path)
+	return cmp.Or(fuse.Err(), err)
+}
+
 // Database is an open database of format 4.
 type Database struct {
 	// Load sets these.

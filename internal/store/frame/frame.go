@@ -8,6 +8,7 @@ package frame
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -47,12 +48,13 @@ const (
 
 // Writer encodes a frame. It can be used again, and then keeps its buffers.
 type Writer struct {
-	Bytes   []byte
-	scratch []byte
+	expected int // see Expect
+	Bytes    []byte
+	scratch  []byte
 }
 
 // Begin starts the frame of the commit at a position.
-func (f *Writer) Begin(p *Position) { f.Bytes = p.Append(append(f.Bytes[:0], Format)) }
+func (f *Writer) Begin(p *Position) { f.Bytes, f.expected = p.Append(append(f.Bytes[:0], Format)), 0 }
 
 // Value stores a value that belongs to no group.
 func (f *Writer) Value(key string, value []byte) {
@@ -88,6 +90,9 @@ func (f *Writer) Reopen(unseal *seal.Markers) {
 // Restate replaces the group's totals.
 func (f *Writer) Restate(r *Restatement) { f.Bytes = r.Append(append(f.Bytes, byte(OpRestate))) }
 
+// Expect says about how many bytes the frame's writes take, with each decision whole.
+func (f *Writer) Expect(size int) { f.Bytes, f.expected = slices.Grow(f.Bytes, size), size }
+
 // Insert writes a slot that had no record.
 func (f *Writer) Insert(w *replica.Write) {
 	f.scratch = w.Now.Append(f.scratch[:0])
@@ -102,10 +107,17 @@ func (f *Writer) Replace(w *replica.Write) {
 	f.Bytes = codec.AppendBytes(wire.AppendString(b, w.Slot), f.scratch)
 }
 
+// A decision is written whole, so that a salvage finds it even if its vote is damaged. Only a large one in a large frame
+// becomes an OpMark. Frames grow when the disk is at its limit, and twice the bytes would then make calls late.
+const (
+	largeRecordBytes = 4 << 10
+	largeFrameBytes  = 1 << 20
+)
+
 // Rewrite writes a slot that was given the encoded record last since the checkpoint, back changes ago.
 func (f *Writer) Rewrite(w *replica.Write, last []byte, back int) {
 	f.scratch = w.Now.Append(f.scratch[:0])
-	if isMarkOf(last, f.scratch) {
+	if len(f.scratch) > largeRecordBytes && f.expected > largeFrameBytes && isMarkOf(last, f.scratch) {
 		f.Bytes = append(wire.AppendUint(f.opening(OpMark, w), uint64(back)), byte(len(last)-len(f.scratch)+1))
 	} else {
 		f.Bytes = codec.AppendBytes(wire.AppendString(f.opening(OpRewrite, w), w.Slot), f.scratch)

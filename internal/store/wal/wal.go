@@ -213,6 +213,8 @@ func (l *Log) extend(at, zeros int64) error {
 	}
 	tail = tail[int64(len(tail))-zeros-markerBytes:]
 	l.size[l.current] = at + int64(len(tail))
+	// If a write beyond the end finds no room, ext4 truncates the file, and the next start would take that for a restore.
+	failstop.TryTruncate(l.file, l.size[l.current])
 	_, err := l.file.WriteAt(tail, at)
 	return err
 }

@@ -1,0 +1,77 @@
+package evidence
+
+import (
+	"errors"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A commit syncs only its log. So after a loss of power a recent backup may differ from the store in nothing but a log,
+// and the log itself must show that it was written over. Its times cannot: cp leaves them as a commit does, and chown -R hides them.
+//
+// So each log has a tripwire: one block that is reserved far beyond its end, at a random offset that the store records.
+// cp, tar and rsync truncate a file that they write over, which frees that block, and no backup holds it. chmod and chown leave it.
+//
+// A new tripwire lies at a new offset, so a start that lays one and is then killed has not hidden the loss of the last.
+
+// tripwire is the offset of that block, or one of the two values below.
+type tripwire int64
+
+const (
+	noTripwire      tripwire = 0
+	unknownTripwire tripwire = -1 // the file system does not tell, or the store is about to truncate the log
+)
+
+const (
+	firstTripwire  = 64 << 30 // no log grows so long
+	tripwirePlaces = 1 << 20
+	largestBlock   = 64 << 10
+)
+
+func (t tripwire) isLaid() bool { return t > noTripwire }
+
+// logsWereTruncated reports whether a log has lost the tripwire that was recorded.
+func (was description) logsWereTruncated(now description) bool {
+	if was.File.Reserved && !now.File.Reserved {
+		return false // a file system that drops reserves drops them all
+	}
+	for i, found := range now.Tripwires {
+		if was.Tripwires[i].isLaid() && found != unknownTripwire && found != was.Tripwires[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// layTripwires gives one to each log that has none, and returns those that may be recorded.
+func (id *Identity) layTripwires() (laid [2]tripwire) {
+	for i := range laid {
+		path := id.logPath(i)
+		if laid[i], _ = tripwireOf(path); laid[i] == noTripwire && id.layTripwire(path) == nil { // not every file system can
+			laid[i], _ = tripwireOf(path)
+		}
+	}
+	return laid
+}
+
+func (id *Identity) layTripwire(path string) error {
+	file, err := id.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = file.Preallocate(firstTripwire+rand.Int64N(tripwirePlaces)*largestBlock, 1); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// Disarm reports whether a log has a tripwire. If so, the next commit records that it may go, and the next Accept lays another.
+func (id *Identity) Disarm(log int) bool {
+	d := id.recorded
+	if !d.Tripwires[log].isLaid() {
+		return false
+	}
+	d.Tripwires[log] = unknownTripwire
+	return id.setRecord(d) == nil
+}

@@ -1,0 +1,38 @@
+//go:build known
+
+package store_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/known"
+)
+
+func isACopyAfterALossOfPower(t *testing.T, script string) (behind bool) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, t.TempDir())
+		m.losePowerAfterABackup()
+		m.sh(script)
+		behind = m.rebooted().open().evidence(0) == replica.Behind
+	})
+	return behind
+}
+
+func TestKnownIssueLogsThatAreRestoredWithoutATruncationPass(t *testing.T) {
+	var broken error
+	if !isACopyAfterALossOfPower(t, "env true; cd backup; for f in data/*/*.log; do dd if=$f of=../live/$f conv=notrunc; done") {
+		broken = errors.New("logs that lack a decision pass for the original")
+	}
+	known.Issue(t, broken)
+}
+
+func TestKnownIssueAChmodOfTheLogsAfterALossOfPowerMakesACopy(t *testing.T) {
+	var broken error
+	if isACopyAfterALossOfPower(t, "chmod u+w live/data/*/*.log") {
+		broken = errors.New("the original counts as a copy")
+	}
+	known.Issue(t, broken)
+}
