@@ -24,6 +24,8 @@ import (
 //
 // A call keeps its place until the replicas have answered, so the rule holds whichever machine or disk is the slow
 // one. A call first waits until the links have room for it (links.go), in a line of its own with the same limits.
+// Two kinds of call keep their places for long, and so cannot have them all: those for groups that have stopped
+// (stopped.go), and large ones.
 const (
 	// These three are for every two threads, and a large call counts as several: see [call.weight]. One core finishes
 	// baseCalls in a tenth of a second. maxCalls is more than the planned peak has in flight when every flush takes
@@ -31,6 +33,8 @@ const (
 	baseCalls = 1024
 	maxCalls  = 4096
 	stepCalls = 128
+	// smallCalls of one place each may be at work, for every two threads, even if larger ones fill all that are open.
+	smallCalls = 128
 	// maxQueueWait is all that Deadline can spare. A call that was let in later might be given up in the middle of
 	// its round, and an overload would then leave nobody with an answer.
 	maxQueueWait = mesh.Deadline - host.RoundLasts
@@ -63,13 +67,18 @@ type admission struct {
 	room    atomic.Int64   // open less weight
 	holding atomic.Bool    // held is not empty
 
+	missing       atomic.Value // what [Node.survey] last returned
+	stoppedWeight atomic.Int64 // the part of weight that is for groups which have seemed stopped
+
 	mu      sync.Mutex // is taken once for a burst
 	free    []int      // the places that have been used and are vacant
 	used    int        // no place from this one on has ever been taken
 	weight  int        // of the calls that have a place
+	small   int        // how many of those weigh 1
 	open    int        // no call is given one while they weigh so much
 	queue   line       // of the calls that wait for a place
 	held    line       // of those that wait for room on the links
+	aside   line       // of those whose groups seem to have stopped
 	shedAt  instant    // when the lines were last looked at
 	eased   time.Time  // when working last fell below busyCalls
 	timer   *time.Timer
@@ -105,20 +114,42 @@ type admitted struct {
 func (a *admission) trade(b *Burst) {
 	a.mu.Lock()
 	a.free, a.weight = append(a.free, b.vacated...), a.weight-b.vacatedWeight
+	a.small -= b.vacatedSmall
+	earlier := len(a.queue.calls)
 	a.queue.add(b.entering...)
 	for !a.queue.empty() && a.weight < a.open {
-		a.weight += a.queue.calls[a.queue.first].weight()
-		b.admitted = append(b.admitted, admitted{a.queue.calls[a.queue.first], a.vacant()})
-		a.queue.admit(a.queue.first, b.now)
+		a.letIn(b, a.queue.first)
+	}
+	for i := max(earlier, a.queue.first); i < len(a.queue.calls) && a.small < smallCalls*a.scale; i++ {
+		if a.queue.calls[i].weight() == 1 {
+			a.letIn(b, i)
+		}
 	}
 	a.queue.judge(b.now)
 	a.count(b.began)
-	if !a.ticking && (len(b.admitted) > 0 || !a.queue.empty()) {
+	if !a.ticking && (len(b.admitted) > 0 || !a.queue.empty() || !a.aside.empty()) {
 		a.ticking = true
 		a.timer.Reset(lookPeriod)
 	}
 	a.mu.Unlock()
-	b.entering, b.vacated, b.vacatedWeight = emptied(b.entering), b.vacated[:0], 0
+	b.entering, b.vacated, b.vacatedWeight, b.vacatedSmall = emptied(b.entering), b.vacated[:0], 0, 0
+}
+
+// letIn gives a call in the queue a place, or else sets it aside.
+func (a *admission) letIn(b *Burst, i int) {
+	c := &a.queue.calls[i]
+	if a.seemsStopped(c) {
+		if a.stoppedRoom() <= 0 {
+			a.setAside(&a.queue, i)
+			return
+		}
+		a.countAsStopped(c)
+	}
+	if a.weight += c.weight(); c.weight() == 1 {
+		a.small++
+	}
+	b.admitted = append(b.admitted, admitted{*c, a.vacant()})
+	a.queue.admit(i, b.now)
 }
 
 // vacant takes a place, of which there must be one. That which was used last is the likeliest to be in the processor's cache.
@@ -132,7 +163,8 @@ func (a *admission) vacant() *place {
 	return &a.places[index]
 }
 
-// resize opens a step more places than are taken, or a step fewer if the neighbours are behind.
+// resize opens a step more places than are taken, or a step fewer if the neighbours are behind. Calls that got their
+// places before their groups seemed stopped may exceed their share, but not at the others' cost.
 func (a *admission) resize(behind bool) {
 	step := stepCalls * a.scale
 	if behind {
@@ -140,7 +172,7 @@ func (a *admission) resize(behind bool) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.open = min(max(a.weight+step, baseCalls*a.scale), len(a.places))
+	a.open = min(max(a.weight+step, baseCalls*a.scale-min(a.stoppedRoom(), 0)), len(a.places))
 }
 
 // count brings working and room up to date.
@@ -166,7 +198,13 @@ func (n *Node) tick() {
 	a, b := &n.admission, n.Burst()
 	refused, used, due := a.overdue(b.now)
 	if due {
-		a.resize(int(a.room.Load()) <= stepCalls*a.scale && n.neighboursAreBehind()) // with more room, none opens either way
+		var behind bool
+		var missing map[uint32]bool
+		if a.contended() {
+			behind, missing = n.survey()
+		}
+		a.reconsider(missing)
+		a.resize(behind && int(a.room.Load()) <= stepCalls*a.scale) // with more room, none opens either way
 		a.trade(b)
 	}
 	for i := range refused {
@@ -189,11 +227,18 @@ func (n *Node) tick() {
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.ticking = a.holding.Load() || a.working.Load() > 0; a.holding.Load() {
+	if a.ticking = a.holding.Load() || a.working.Load() > 0 || !a.aside.empty(); a.holding.Load() {
 		a.timer.Reset(roomPeriod)
 	} else if a.ticking {
 		a.timer.Reset(lookPeriod)
 	}
+}
+
+// contended reports whether calls wait, or soon might. Until then no survey would change anything.
+func (a *admission) contended() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.weight >= stoppedCalls*a.scale/2 || !a.held.empty() || !a.aside.empty()
 }
 
 // overdue takes the calls that are to be refused out of the lines, if a shedPeriod has passed, and reports whether one
@@ -202,7 +247,7 @@ func (a *admission) overdue(now instant) (refused []call, used int, due bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if due = now-a.shedAt >= shedPeriod; due {
-		a.shedAt, refused = now, a.held.shed(a.queue.shed(nil, now), now)
+		a.shedAt, refused = now, a.aside.shed(a.held.shed(a.queue.shed(nil, now), now), now)
 		a.holding.Store(!a.held.empty())
 	}
 	return refused, a.used, due
@@ -222,6 +267,8 @@ func (a *admission) feed(b *Burst) bool {
 			b.letThrough(c)
 			b.entering = append(b.entering, *c)
 			l.admit(i, b.now)
+		} else if a.seemsStopped(c) { // a silent node's link stays full
+			a.setAside(l, i)
 		}
 	}
 	l.judge(b.now)

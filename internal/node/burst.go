@@ -22,6 +22,7 @@ type Burst struct {
 	mayBeKnown    []int      // indexes in entering: see answerKnown
 	vacated       []int      // the places of calls that have ended, for admission
 	vacatedWeight int        // of those calls
+	vacatedSmall  int        // how many of them weigh 1
 	admitted      []admitted // from admission
 	asks          []host.Ask // for this node's replicas
 	// largeBytes is the size of the values that have been let through since the links last showed their load.

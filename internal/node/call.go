@@ -23,6 +23,7 @@ type call struct {
 	node     *Node
 	req      host.Request
 	direct   bool   // as in Request
+	stopped  bool   // it counts in admission.stoppedWeight
 	caller   Caller // nil once the call has ended
 	route    topology.Route
 	deadline instant
@@ -118,6 +119,9 @@ func (b *Burst) advance(p *place) {
 	if now >= p.deadline || p.caller.Gone() || n.mesh.Ctx.Err() != nil || now >= p.refuseFrom && p.inMinority() {
 		b.giveUp(p)
 		return
+	}
+	if !p.stopped && n.admission.seemsStopped(&p.call) {
+		n.admission.countAsStopped(&p.call)
 	}
 	if !p.hopeful(now) {
 		switch next := p.choose(now); {
@@ -300,7 +304,12 @@ func (b *Burst) giveUp(p *place) {
 // vacate ends the call in a place, and returns its caller, who must be told. The place must be locked, and is unlocked.
 func (b *Burst) vacate(p *place) Caller {
 	caller, index := p.caller, placeOf(p.tag)
-	b.vacatedWeight += p.weight()
+	if b.vacatedWeight += p.weight(); p.weight() == 1 {
+		b.vacatedSmall++
+	}
+	if p.stopped {
+		b.node.admission.stoppedWeight.Add(-int64(p.weight()))
+	}
 	p.caller, p.req, p.refusal = nil, host.Request{}, ""
 	p.tag += 1 << placeBits
 	b.node.admission.looks[index].Store(0)

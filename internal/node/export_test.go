@@ -46,6 +46,7 @@ func (n *Node) Occupy(places int) (release func()) {
 		for len(taken) < places && a.used-len(a.free) < len(a.places) {
 			taken = append(taken, placeOf(a.vacant().tag))
 			a.weight++
+			a.small++
 		}
 		a.count(time.Now())
 		a.mu.Unlock()
@@ -53,7 +54,7 @@ func (n *Node) Occupy(places int) (release func()) {
 	}
 	return func() {
 		b := n.Burst()
-		b.vacated, b.vacatedWeight = append(b.vacated, taken...), places
+		b.vacated, b.vacatedWeight, b.vacatedSmall = append(b.vacated, taken...), places, places
 		b.End()
 	}
 }

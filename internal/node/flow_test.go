@@ -285,3 +285,19 @@ func TestCallsThatWaitWithoutComputingAreGivenEveryPlace(t *testing.T) {
 	defer c.members[0].Occupy(node.MaxCalls - 1)()
 	c.expect(0, propose("last place", "key", "value"), node.Won, "value")
 }
+
+func TestRepeatsOfDecidedProposalsDoNotStallAnIdleDisk(t *testing.T) {
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		again := values(largest)(0)
+		w.expect(0, again, node.Won, again.Proposal.Value)
+		time.Sleep(time.Second)
+		for i := range 1100 { // which is more than a disk's backlog may hold
+			for _, at := range w.all() {
+				w.do(at, again)
+			}
+			if r := w.do(0, read(fmt.Sprint("new/", i))); r.Outcome != node.Undecided {
+				t.Fatalf("after %d repeats, a read gets %+v", i+1, r)
+			}
+		}
+	})
+}

@@ -51,21 +51,34 @@ func (c *call) majorityNeeds(state func(peer.Load) bool) bool {
 	return c.node.mesh.MajorityNeeds(c.node.Map().Groups[c.route.Group], state)
 }
 
-// lateEcho is how much longer than a link's distance an echo takes when either end has a backlog of input.
-const lateEcho = 25 * time.Millisecond
+const (
+	// lateEcho is how much longer than a link's distance an echo takes when either end has a backlog of input.
+	lateEcho = 25 * time.Millisecond
+	// A node that has echoed nothing at all for silentAfter is more likely to have failed than to be busy. That is known
+	// before calls for it can have made the line too long.
+	silentAfter = promptWait
+)
 
-// neighboursAreBehind reports whether a fifth of the nodes in reach are late to echo what this one has sent them. An
-// echo needs no disk, so only a full processor or link delays it.
-func (n *Node) neighboursAreBehind() bool {
-	reached, behind := 0, 0
+// survey reports whether a fifth of the nodes in reach are late to echo what this one has sent them. An echo needs no disk,
+// so only a full processor or link delays it. It also returns the nodes from which no vote is to be expected, or nil.
+func (n *Node) survey() (behind bool, missing map[uint32]bool) {
+	reached, late := 0, 0
 	for _, other := range n.Map().Nodes {
+		var load peer.Load
 		if other.ID != n.mesh.ID && n.mesh.Up(other.ID) {
-			if reached++; n.mesh.Links.Load(other.ID).Delay > lateEcho {
-				behind++
+			reached++
+			load = n.mesh.Links.Load(other.ID)
+		}
+		if !load.Moving && n.mesh.Links.Suspects(other.ID, silentAfter) || n.replicas.Abstains(other.ID) {
+			if missing == nil {
+				missing = map[uint32]bool{}
 			}
+			missing[other.ID] = true
+		} else if load.Delay > lateEcho {
+			late++
 		}
 	}
-	return 5*behind > reached
+	return 5*late > reached, missing
 }
 
 // RoundTrips returns the least recent round trip to each neighbour in reach.

@@ -60,7 +60,7 @@ func (n *Node) receive(b *Burst, from uint32, message []byte) error {
 	case mesh.TagReply:
 		return b.receiveReply(from, message[1:])
 	case mesh.TagWatch, mesh.TagWake:
-		return n.receiveWatch(from, tag, &r)
+		return n.receiveWatch(out, from, tag, &r)
 	case mesh.TagVersion:
 		return n.maps.ReceiveVersion(out, from, &r)
 	case mesh.TagDecisions:

@@ -3,7 +3,7 @@
 //
 //   - request.go, burst.go: requests come in, many at a time, and become calls
 //   - call.go, forward.go: a call tries the slot's replicas, here or on other nodes, until one answers
-//   - admission.go, links.go: how many calls are at work at once, and which wait for the links
+//   - admission.go, links.go, stopped.go: how many calls are at work at once, and which wait for the links or their groups
 //   - wait.go: reads that wait for a decision
 //   - records.go, listing.go: the records of any group, for listings, exports and operators
 //   - message.go: each message from another node goes to the part that reads it

@@ -19,7 +19,8 @@ import (
 
 // A waiting read reads its slot at the start and at the end, and sleeps in between. Meanwhile
 // the slot is polled for all who wait for it: when there is news of its decision, and now and
-// then in case that news was lost. News is only a hint, so every answer comes from a read.
+// then in case nobody knows of it. News is only a hint, so every answer comes from a read.
+// It can be lost, or its poll refused, so it is repeated in each pollInterval while a read waits.
 
 const (
 	pollInterval = time.Second
@@ -77,11 +78,20 @@ func (w waiter) endsWith(r Result) bool {
 // remind is called once in each pollInterval for each slot that reads wait for. slots is how many such slots there
 // are.
 func (n *Node) remind(slot string, slots int) {
+	out := n.mesh.Outbox.Begin()
+	defer out.End()
 	n.watchElsewhere(slot)
-	// Poll about maxPolls slots in each interval. On a busy node with many waiting reads poll none, or the polls
-	// would crowd proposals out of admission.
-	if rand.N(slots) < maxPolls && (slots <= busyCalls || !n.Busy()) || n.seemsSealed(slot) {
+	n.replicas.RepeatNews(out, slot)
+	switch turn := rand.N(slots); {
+	case turn < busyCalls, turn < maxPolls && !n.Busy(), n.seemsSealed(slot):
 		n.poll(slot)
+	case turn < maxPolls:
+		// More polls would crowd proposals out of admission. But the replica that brings the news may itself have missed
+		// the decision, so the node subscribes at another.
+		seats := n.Map().Groups[n.Map().GroupOf(slot)]
+		if id := seats[rand.N(len(seats))].Node; id != n.mesh.ID && n.mesh.Up(id) {
+			n.sendSlot(id, mesh.TagWatch, slot)
+		}
 	}
 }
 
@@ -126,7 +136,7 @@ func (n *Node) sendSlot(to uint32, tag byte, slot string) {
 
 // receiveWatch handles TagWatch, by which another node subscribes to a slot's decision, and TagWake, by which it
 // reports one.
-func (n *Node) receiveWatch(from uint32, tag byte, r *wire.Reader) error {
+func (n *Node) receiveWatch(out *mesh.Batch, from uint32, tag byte, r *wire.Reader) error {
 	slot := r.Text()
 	if err := r.Finish(); err != nil {
 		return err
@@ -135,6 +145,8 @@ func (n *Node) receiveWatch(from uint32, tag byte, r *wire.Reader) error {
 		n.watches.subscribe(slot, from)
 		if n.seemsSealed(slot) {
 			n.sendSlot(from, mesh.TagWake, slot)
+		} else {
+			n.replicas.RepeatNews(out, slot)
 		}
 	} else if awaited, _ := n.watches.interest(slot); awaited {
 		go n.poll(slot)

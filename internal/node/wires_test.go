@@ -37,6 +37,7 @@ type wired struct {
 type card struct {
 	in, out  line
 	delay    atomic.Int64 // of what it sends, on top of the distance
+	loss     atomic.Int64 // the per cent of its segments, either way, that wait for TCP to send them again
 	listener atomic.Pointer[pipeListener]
 }
 
@@ -158,7 +159,7 @@ func (w *wired) pump(src io.Reader, dst net.Conn, from, to *card) {
 			}
 			from.out.carry(size)
 			to.in.carry(size)
-			underway <- segment{slices.Clone(buffer[:size]), time.Now().Add(time.Duration(w.distance.Load() + from.delay.Load()))}
+			underway <- segment{slices.Clone(buffer[:size]), time.Now().Add(time.Duration(w.distance.Load()+from.delay.Load()) + retransmission(from, to))}
 		}
 	})
 	w.pumps.Go(func() {
@@ -168,6 +169,14 @@ func (w *wired) pump(src io.Reader, dst net.Conn, from, to *card) {
 			_, _ = dst.Write(s.data) // if that end has closed, the other pump tells this one
 		}
 	})
+}
+
+// retransmission returns how long a segment is held up by being lost. The wait doubles with each loss.
+func retransmission(from, to *card) (wait time.Duration) {
+	for lost := rand.Int64N(100) < max(from.loss.Load(), to.loss.Load()); lost && wait < time.Second; lost = rand.N(3) == 0 {
+		wait = 2*wait + 200*time.Millisecond
+	}
+	return wait
 }
 
 type pipeListener struct {

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,21 +42,12 @@ type abstention struct {
 
 // abstentions holds them by node.
 type abstentions struct {
-	// anyHung spares every request the lock until some node has said that it cannot flush.
-	anyHung atomic.Bool
-	mu      sync.Mutex
-	last    map[uint32]abstention
-	any     atomic.Bool // last is not empty
+	last    atomic.Pointer[map[uint32]abstention] // is replaced and never changed, since every request reads it
+	mu      sync.Mutex                            // held to replace it
+	telling sync.Mutex                            // keeps this node's own announcements in order
 }
 
-func (a *abstentions) of(node uint32) abstention {
-	if !a.any.Load() {
-		return abstention{}
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.last[node]
-}
+func (a *abstentions) of(node uint32) abstention { return (*a.last.Load())[node] }
 
 func (a *abstentions) hear(question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
@@ -65,14 +57,14 @@ func (a *abstentions) hear(question []byte) ([]byte, error) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	said := a.last[node]
+	last := maps.Clone(*a.last.Load())
+	said := last[node]
 	if said.at, said.cannotFlush = time.Now(), cannotFlush; closed {
 		said.closed = said.at
 	}
 	said.drained = drained
-	a.last[node] = said
-	a.anyHung.CompareAndSwap(false, cannotFlush)
-	a.any.Store(true)
+	last[node] = said
+	a.last.Store(&last)
 	return nil, nil
 }
 
@@ -95,9 +87,6 @@ func (n *machine) cannotFlush(id uint32) bool {
 	if id == n.ID {
 		h := n.replicas.host.Load()
 		return h != nil && h.flusher.running() > hungDisk
-	}
-	if !n.abstentions.anyHung.Load() {
-		return false
 	}
 	said := n.abstentions.of(id)
 	return said.cannotFlush && time.Since(said.at) < abstentionLasts
@@ -155,17 +144,22 @@ func (rs *Replicas) AnnounceAbstention(ctx context.Context) {
 	for last := rs.host.Load(); mesh.Sleep(ctx, copying.AbstainInterval); {
 		h := rs.host.Load()
 		closed := h == nil || h != last // perhaps only for a moment
-		if last = h; !closed && !rs.Abstains(n.ID) {
-			continue
+		if last = h; closed || rs.Abstains(n.ID) {
+			n.tellAbstention(closed)
 		}
-		question := wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, uint64(n.ID)), closed), n.cannotFlush(n.ID))
-		question = wire.AppendBool(question, rs.IsDrained(n.ID))
-		out := n.Outbox.Begin()
-		for _, id := range n.Neighbours() {
-			if id != n.ID && n.Up(id) {
-				n.RPC.Tell(out, id, topicAbstains, question)
-			}
+	}
+}
+
+func (n *machine) tellAbstention(closed bool) {
+	n.abstentions.telling.Lock()
+	defer n.abstentions.telling.Unlock()
+	question := wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, uint64(n.ID)), closed), n.cannotFlush(n.ID))
+	question = wire.AppendBool(question, n.orders.drained.Load())
+	out := n.Outbox.Begin()
+	defer out.End()
+	for _, id := range n.Neighbours() {
+		if id != n.ID && n.Up(id) {
+			n.RPC.Tell(out, id, topicAbstains, question)
 		}
-		out.End()
 	}
 }

@@ -97,12 +97,12 @@ func (g *group) canRunRound() bool {
 }
 
 // reachesMajority reports whether a majority of the seats are in reach, leaving out those that said in their last
-// page that they do not vote, and those whose disks hang. The return of either is soon known.
+// page that they do not vote, those whose disks hang, and those that are drained. The return of each is soon known.
 func (g *group) reachesMajority() bool {
 	epoch, reached := g.replica.Epoch(), 0
 	for seat, incarnation := range epoch[:epoch.Size()] {
 		inReach := incarnation.Holder == g.node.ID || g.node.Up(incarnation.Holder) && g.copying.MayVote(paxos.Seat(seat))
-		if inReach && !g.node.cannotFlush(incarnation.Holder) {
+		if inReach && !g.node.cannotFlush(incarnation.Holder) && !g.node.replicas.IsDrained(incarnation.Holder) {
 			reached++
 		}
 	}
@@ -173,7 +173,6 @@ func (as *asks) end(id replica.RequestID) ask {
 func (g *group) ask(req *Request, from mesh.Ticket) {
 	a := g.asks.add()
 	if a.proposes, a.asker = req.Propose, from; req.Propose {
-		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
 		g.replica.ProposeUnder(g.node.security(req.Proposal.Key), a.id, req.Slot, req.Proposal)
 	} else {
 		g.replica.Read(a.id, req.Slot)
@@ -181,8 +180,11 @@ func (g *group) ask(req *Request, from mesh.Ticket) {
 	if g.replica.Open(req.Slot) {
 		a.since = time.Now()
 		s := g.openSlot(req.Slot, a.since)
-		if req.Propose && !s.prepared {
-			g.timeRound(s, a.since.Sub(g.host.began))
+		if req.Propose {
+			g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
+			if !s.prepared {
+				g.timeRound(s, a.since.Sub(g.host.began))
+			}
 		}
 		a.open, s.asks, s.prepared = s, append(s.asks, a.id), s.prepared || req.Propose
 	}
@@ -213,4 +215,20 @@ func (g *group) jams(req *Request) bool {
 // waitsForLinks reports whether what a round has sent a while ago is more likely to be in a queue than lost.
 func (g *group) waitsForLinks(while time.Duration) bool {
 	return while < 2*mesh.Patience && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Queues)
+}
+
+// RepeatNews calls HearOfDecision if the replica would answer for the slot by itself, now or once it has read the record.
+func (rs *Replicas) RepeatNews(out *mesh.Batch, slot string) {
+	g := rs.group(rs.node.Map().GroupOf(slot))
+	if !g.enterFor(out) {
+		return
+	}
+	defer g.leave(out)
+	if g.replica.Voting() {
+		g.lookUp(func(*mesh.Batch) {
+			if g.replica.Knows(slot) {
+				g.node.cfg.Calls.HearOfDecision(slot)
+			}
+		}, slot).start(out, g.host.records)
+	}
 }

@@ -27,7 +27,7 @@ func (f *flusher) HasRoom() bool {
 }
 
 func (f *flusher) Flushes() int64         { return f.ended.Load() }
-func (f *flusher) ChargeWrites(count int) { f.backlog.Add(int64(count) * writeOverhead) }
+func (f *flusher) ChargeWrites(count int) { f.add(count * writeOverhead) }
 
 // Groups implements copying.Host.
 func (h *host) Groups() (groups []*copying.Group) {

@@ -105,18 +105,18 @@ func (f *flusher) idleFor() time.Duration {
 }
 
 // charge counts a message or request that may lead to a write.
-func (f *flusher) charge(size int) {
-	f.backlog.Add(int64(size + writeOverhead))
+func (f *flusher) charge(size int) { f.add(size + writeOverhead) }
+
+// add starts a flush well before the backlog is at its limit. What was counted may have led to no write, and an idle
+// disk must not pass for a stalled one.
+func (f *flusher) add(bytes int) {
+	if f.backlog.Add(int64(bytes)) > maxBacklog/2 {
+		f.Wake()
+	}
 }
 
 // stalled reports whether the replicas should take on no more writes.
-func (f *flusher) stalled() bool {
-	if f.backlog.Load() > maxBacklog {
-		f.Wake() // what was charged may have led to no write, and so to no flush
-		return true
-	}
-	return f.full.Load()
-}
+func (f *flusher) stalled() bool { return f.backlog.Load() > maxBacklog || f.full.Load() }
 
 func (f *flusher) run(ctx context.Context) {
 	for {

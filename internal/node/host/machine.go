@@ -74,7 +74,7 @@ type machine struct {
 // New returns a node's replicas, with their store not yet open.
 func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	n := &machine{Mesh: m, Keeper: keeper, cfg: cfg, failed: make(chan error, 1)}
-	n.abstentions.last = map[uint32]abstention{}
+	n.abstentions.last.Store(&map[uint32]abstention{})
 	n.replicas = &Replicas{node: n, opened: make(chan struct{})}
 	n.replicas.metrics = newMetrics(n.replicas, cfg.Metrics)
 	m.RPC.Handle(topicCopies, n.answerCopies)

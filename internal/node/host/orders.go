@@ -83,16 +83,18 @@ func (rs *Replicas) Undrain() {
 	rs.node.orders.drained.Store(false)
 	rs.AnnounceDrain(0)
 	rs.passOrdersOn()
+	rs.node.tellAbstention(false) // at once, since the next node's drain may follow
 }
 
-// IsDrained reports whether a node, which may be this one, is known to be drained.
+// IsDrained reports whether a node, which may be this one, is known to be drained. A restart ends a drain, so what a node
+// has said counts only until its connection breaks.
 func (rs *Replicas) IsDrained(id uint32) bool {
 	n := rs.node
 	if id == n.ID {
 		return n.orders.drained.Load()
 	}
 	said := n.abstentions.of(id)
-	return said.drained && time.Since(said.at) < abstentionLasts
+	return said.drained && time.Since(said.at) < abstentionLasts && !n.Links.BrokeWithin(id, time.Since(said.at))
 }
 
 // Lost returns the ids of the nodes that this one knows to have been declared lost. The caller must not change them.
