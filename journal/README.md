@@ -231,6 +231,10 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A replica dropped requests that only it could answer](bug-dropped-prepare.md)
 - [Calls were given up early, or ended late](bug-one-deadline.md)
 - [Groups without a majority held up the others](bug-hung-groups-took-every-place.md)
+- [Silent and drained groups took the places of sound ones](bug-stopped-groups-took-the-places.md)
+- [Repeats made an idle disk pass for a stalled one](bug-repeats-stalled-an-idle-disk.md)
+- [A busy node sat on waits that were decided](bug-busy-node-sat-on-decided-waits.md)
+- [A lossy minority held up a quick majority](bug-lossy-minority-held-up-the-majority.md)
 - [A failing link on slow disks costs an answer](bug-failing-links-on-slow-disks.md)
 - [A restart beside slow disks costs an answer](bug-restart-beside-slow-disks.md)
 - [A cut during a partial partition costs an answer](bug-cut-during-a-partial-partition.md)

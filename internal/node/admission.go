@@ -33,8 +33,9 @@ const (
 	baseCalls = 1024
 	maxCalls  = 4096
 	stepCalls = 128
-	// smallCalls of one place each may be at work, for every two threads, even if larger ones fill all that are open.
-	smallCalls = 128
+	// smallCalls of one place each may be at work, for every two threads, even if larger ones fill all that are open. Those
+	// count as two or more, so half of the places are then vacant.
+	smallCalls = maxCalls / 32
 	// maxQueueWait is all that Deadline can spare. A call that was let in later might be given up in the middle of
 	// its round, and an overload would then leave nobody with an answer.
 	maxQueueWait = mesh.Deadline - host.RoundLasts

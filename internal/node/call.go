@@ -159,7 +159,7 @@ func (p *place) hopeful(now instant) (hopeful bool) {
 // avoids reports whether a node is suspected, and the group can do without those that are. If it
 // cannot, as when this node's own links have slowed, no other replica would be quicker.
 func (c *call) avoids(id uint32) bool {
-	return c.node.replicas.Suspects(id) && c.majorityIsWell() || c.behindSlowLink(id)
+	return c.node.replicas.Suspects(id) && c.majorityIsWell() || c.node.replicas.Shuns(c.route.Group, id) || c.behindSlowLink(id)
 }
 
 func (c *call) majorityIsWell() bool {

@@ -7,7 +7,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // places, and the rest of them wait in a line of their own, where they hold up no call for a sound group.
 
 // stoppedCalls is for every two threads.
-const stoppedCalls = baseCalls / 2
+const stoppedCalls = max(maxCalls/8, 1)
 
 // seemsStopped reports whether the last survey left the call's group without a majority.
 func (a *admission) seemsStopped(c *call) bool {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
 // wired is a cluster of real nodes on a simulated clock, each behind a network card of limited speed. The processor
@@ -216,6 +217,7 @@ type tally struct {
 	mu                            sync.Mutex
 	answered, shed, failed        int
 	longestAnswer, longestRefusal time.Duration
+	slow                          int // answers that took Patience or more
 }
 
 func (t *tally) String() string {
@@ -232,6 +234,9 @@ func (t *tally) note(r node.Result, took time.Duration) {
 		t.failed, t.longestRefusal = t.failed+1, max(t.longestRefusal, took)
 	default:
 		t.answered, t.longestAnswer = t.answered+1, max(t.longestAnswer, took)
+		if took >= mesh.Patience {
+			t.slow++
+		}
 	}
 }
 

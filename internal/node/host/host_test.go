@@ -18,6 +18,7 @@ import (
 // fakeLinks is a failure detector that says what a test has set.
 type fakeLinks struct {
 	up, suspects   func(uint32) bool
+	faltering      uint32
 	brokeWithin    func(uint32, time.Duration) bool
 	roundTrip      func(uint32) time.Duration
 	longestTimeout func() time.Duration
@@ -30,6 +31,7 @@ func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.
 func (f *fakeLinks) RoundTrip(id uint32) time.Duration               { return f.roundTrip(id) }
 func (f *fakeLinks) LongestTimeout() time.Duration                   { return f.longestTimeout() }
 func (f *fakeLinks) Load(uint32) peer.Load                           { return peer.Load{} }
+func (f *fakeLinks) Falters(id uint32) bool                          { return id != 0 && id == f.faltering }
 func (f *fakeLinks) Crowded() bool                                   { return false }
 func (f *fakeLinks) BulkReceived(uint32) int64                       { return 0 }
 func (f *fakeLinks) Underway(uint32, time.Time, time.Duration) bool  { return false }

@@ -9,6 +9,7 @@
 // The others are:
 //
 //   - retry.go: when a round is tried again, and when it gives way to a rival, another replica's round for the same slot
+//   - shunning.go: rivals whose links keep stalling
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
 //   - copying.go, ingest.go: what package copying needs, to bring the replicas what they have missed
 //   - damage.go: removing the files of a store that was damaged

@@ -156,6 +156,10 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 // receive hands a message to the replica, now or once its records are in memory.
 func (g *group) receive(out *mesh.Batch, m *replica.Message) {
 	g.noteRival(out, m)
+	if m.Slot != "" && g.node.replicas.Shuns(g.id, m.From) {
+		was, _ := g.replica.Record(m.Slot)
+		defer g.tellOvertaken(m.Slot, was.Promised, m.From)
+	}
 	switch {
 	case m.Kind == replica.Page:
 		later := *m

@@ -13,6 +13,9 @@ import (
 // Neither distance nor a slow disk raises suspicion, but a node that is frozen, cut off in one direction or far
 // behind with its input is suspected within a few round trips. Suspicion only changes which replica is asked
 // first. Down is a different statement: it means that the connection has failed, and takes a second to establish.
+//
+// A link that loses packets is prompt between its stalls, so suspicion comes and goes. Such a link falters: it has
+// stalled twice of late. One stall, as in a freeze or a restart, says nothing of what comes next.
 
 const (
 	// schedulingSlack is the part of a timeout that allows for either process's waiting for a core.
@@ -25,6 +28,12 @@ const (
 	// leastLasts is how long the minimum round trip is remembered. It must expire, or a route that has become
 	// longer would never be noticed, and no later than the suspicion of that route ends.
 	leastLasts = time.Second
+	// leastStall is how late a probe's answer must be to count as a stall. TCP takes 200 ms or more to repeat a packet.
+	leastStall = 100 * time.Millisecond
+	// A link falters if two stalls end within stallsApart, since a lossy one can take seconds to connect again. It does so
+	// for falterLasts, which is less than promise 4 gives a link that has been mended.
+	stallsApart = 10 * time.Second
+	falterLasts = 4 * time.Second
 )
 
 // detector watches one node's urgent link. It is written under that link's lock, and read without.
@@ -37,6 +46,9 @@ type detector struct {
 	sampled, lowered instant      // when each last changed
 	// recent is the longest round trip of late: every echo halves it, down to that echo's own.
 	recent atomic.Int64
+
+	stalled  instant      // when the latest stall ended
+	faltered atomic.Int64 // the same, for the latest that followed another
 }
 
 func timeoutFor(roundTrip time.Duration) time.Duration {
@@ -66,6 +78,13 @@ func (d *detector) echoed(s stamps, now instant, more bool) {
 	if probe := instant(d.probed.Load()); probe != 0 && probe <= s.Echo {
 		d.late.Store(int64(max(roundTrip-timeout, 0)))
 		d.probed.Store(0)
+		// The round trip would not show it, since the echo may be of a frame that left as the stall ended.
+		if time.Duration(now-probe) > timeoutFor(time.Duration(d.least.Load()))+leastStall {
+			if d.stalled != 0 && time.Duration(now-d.stalled) < stallsApart {
+				d.faltered.Store(int64(now))
+			}
+			d.stalled = now
+		}
 	} else if roundTrip <= timeout {
 		d.late.Store(0)
 	}
@@ -110,6 +129,16 @@ func (n *Network) Suspects(node uint32, cost time.Duration) bool {
 		r.links[Urgent].probe()
 	}
 	return late > cost
+}
+
+// Falters reports whether the link to the node keeps stalling.
+func (n *Network) Falters(node uint32) bool {
+	r := n.find(node)
+	if r == nil {
+		return false
+	}
+	last := instant(r.detector.faltered.Load())
+	return last != 0 && time.Duration(n.now()-last) < falterLasts
 }
 
 // Timeout returns how long the node may take to answer a probe.

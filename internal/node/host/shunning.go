@@ -1,0 +1,43 @@
+package host
+
+import (
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// Shuns reports whether the link to a node falters, while those to a majority of a group are steady. A round of that
+// node's is then likely to stall, and one of the others' is not. But on slow disks a round with a phase one, which waits
+// for up to four flushes, costs more than a stall, so nobody is shunned there.
+func (rs *Replicas) Shuns(group, id uint32) bool {
+	n, steady := rs.node, 0
+	if !n.Links.Falters(id) {
+		return false
+	}
+	seats := n.Map().Groups[group]
+	for _, seat := range seats {
+		if !rs.Suspects(seat.Node) && !n.Links.Falters(seat.Node) && !rs.Abstains(seat.Node) {
+			steady++
+		}
+	}
+	return steady >= paxos.Majority(len(seats)) && 4*rs.ballotCost() < mesh.Patience/2
+}
+
+// tellOvertaken follows a shunned node's message. A higher ballot or a decision makes the replica drop the reply that waited
+// for its flush, and the round that is owed the reply may not hear that node for long. So its request is repeated for it.
+// The replica can answer that only with a rejection or the decision, and writes nothing.
+func (g *group) tellOvertaken(slot string, ballot paxos.Ballot, by uint32) {
+	now, _ := g.replica.Record(slot)
+	owner := g.replica.Holder(ballot.Seat)
+	if ballot == (paxos.Ballot{}) || ballot.Round >= paxos.SealRound || owner == by || !now.Decided && !ballot.Less(now.Promised) {
+		return
+	}
+	g.replica.Receive(&replica.Message{
+		Kind: replica.Prepare, From: owner, To: g.node.ID, Seat: ballot.Seat, Epoch: *g.replica.Epoch(), Slot: slot, Ballot: ballot,
+	})
+	if s := g.open.Get(slot); s != nil && owner == g.node.ID {
+		g.planLook(s, time.Now())
+	}
+}

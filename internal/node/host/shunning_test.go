@@ -1,0 +1,59 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+func (r distantReplica) letRivalFalter() {
+	r.fakeLinks().faltering = r.replica.Holder((r.replica.Header().Seat + 1) % 3)
+}
+
+func TestTheRoundOfAFalteringRivalIsTakenOverUnlessDisksAreSlow(t *testing.T) {
+	for flush, want := range map[time.Duration]uint64{time.Millisecond: 6, 150 * time.Millisecond: 5} {
+		for _, proposesFirst := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				r := newDistantReplica(t)
+				r.letRivalFalter()
+				r.host.flusher.took.Store(int64(flush))
+				propose := func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) }
+				if proposesFirst {
+					r.event(propose)
+				}
+				r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 5}})
+				r.event(propose)
+				if got := r.roundAfter(aLook); got != want {
+					t.Errorf("with flushes of %v, and a round of its own: %t, it is in round %d, want %d", flush, proposesFirst, got, want)
+				}
+			})
+		}
+	}
+}
+
+func TestARoundIsToldThatAFalteringRivalHasOvertakenIt(t *testing.T) {
+	for heard, want := range map[replica.Kind]replica.Kind{replica.Prepare: replica.Reject, replica.Decided: replica.Decided} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDistantReplica(t)
+			r.letRivalFalter()
+			r.event(func(out *mesh.Batch) {
+				r.beginFlush()
+				r.endFlush()
+				hear := func(kind replica.Kind, b paxos.Ballot) {
+					r.receive(out, &replica.Message{Kind: kind, Slot: "slot", From: r.replica.Holder(b.Seat), Seat: b.Seat, Epoch: *r.replica.Epoch(), Ballot: b})
+				}
+				rival, third := (r.replica.Header().Seat+1)%3, (r.replica.Header().Seat+2)%3
+				hear(replica.Prepare, paxos.Ballot{Round: 1, Seat: third})
+				hear(heard, paxos.Ballot{Round: 5, Seat: rival})
+				if !slices.ContainsFunc(r.replica.Pending().Messages, func(m replica.Message) bool { return m.Kind == want && m.To == r.replica.Holder(third) }) {
+					t.Errorf("after the rival's %v, the other round gets no %v", heard, want)
+				}
+			})
+		})
+	}
+}
