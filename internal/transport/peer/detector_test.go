@@ -134,7 +134,7 @@ func TestALinkFaltersOnlyAfterTwoStallsInAShortTime(t *testing.T) {
 		w.exchange(time.Millisecond, 0)
 		return w.faltered.Load() != 0
 	}
-	if faltersAfter(leastStall/2) || faltersAfter(leastStall/2) || faltersAfter(time.Minute) {
+	if faltersAfter(leastStall/3) || faltersAfter(leastStall/2) || faltersAfter(time.Minute) {
 		t.Fatal("hiccups or one freeze make it falter")
 	}
 	if w.now += instant(stallsApart); faltersAfter(2 * leastStall) {
