@@ -21,6 +21,8 @@ Traces showed a second cause. A replica drops a reply that waits for its flush w
 
 On slow disks a new round costs more than a stall. So the fix applies only while flushes take under 60 ms.
 
-**Test.** `TestALossyMinorityCostsTheMajorityNoAnswer`, `TestTheRoundOfAFalteringRivalIsTakenOverUnlessDisksAreSlow`, `TestARoundIsToldThatAFalteringRivalHasOvertakenIt`.
+The simulator also found a fault in the first draft. The two ends of one lossy link shunned each other, and preempted each other for 4 s. So a ballot beyond round 2 is left its time, whoever has it.
+
+**Test.** `TestALossyMinorityCostsTheMajorityNoAnswer`, `TestAFalteringRivalIsPreemptedUnlessDisksAreSlowOrItIsADuel`, `TestARoundIsToldThatAFalteringRivalHasOvertakenIt`.
 
 **Cost.** After two pauses of 100 ms, a node's slots take two flushes in place of one, for 4 s.

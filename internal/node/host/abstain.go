@@ -94,7 +94,7 @@ func (n *machine) cannotFlush(id uint32) bool {
 
 // hung reports whether the disk has long left a flush, the reads of records or a probe unanswered.
 func (h *host) hung() bool {
-	return max(h.flusher.running(), h.records.stuckFor(), h.probing()) > hungDisk && !h.full()
+	return max(h.flusher.running(), h.records.StuckFor(), h.probing()) > hungDisk && !h.full()
 }
 
 // diskProbe is what probeDisk has found.

@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/node/reading"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -151,7 +152,7 @@ type host struct {
 	probe   diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
 	// the other.
-	records, pages *reader
+	records, pages *reading.Pool
 	tasks          sync.WaitGroup
 	// storedVersion is that of the last map which this host has stored.
 	storedVersion atomic.Uint32
@@ -185,7 +186,8 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	h.damaged = s.HasDamagedFiles()
 	h.flusher = newFlusher(h)
 	h.repair = copying.New(n.Mesh, h, h.flusher)
-	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, copying.PullTimeout)
+	h.records = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, recordReaders, recordPatience)
+	h.pages = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, pageReaders, copying.PullTimeout)
 	for _, id := range layout.GroupsOf(n.ID) {
 		h.startReplica(layout, id)
 	}

@@ -48,7 +48,7 @@ func TestALookUpFromBeforeATableDoesNotSayThatItsSlotIsNew(t *testing.T) {
 		ingested := make(chan error, 1)
 		go func() { ingested <- g.Ingest(table, 0) }()
 		synctest.Wait()
-		late.finish(g.node.Outbox.Begin())
+		late.Finish(g.node.Outbox.Begin())
 		if err := <-ingested; err != nil {
 			t.Fatal(err)
 		}

@@ -1,15 +1,13 @@
 package host
 
 import (
-	"sync"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/node/reading"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -155,13 +153,13 @@ func (g *group) lookUp(event func(*mesh.Batch), slots ...string) *lookup {
 
 // start runs the event now if it lacks nothing, and otherwise leaves it to r.
 // The group must be entered.
-func (l *lookup) start(out *mesh.Batch, r *reader) {
-	if len(l.cold) == 0 || !r.add(l, l.needed) {
+func (l *lookup) start(out *mesh.Batch, r *reading.Pool) {
+	if len(l.cold) == 0 || !r.Add(l, l.needed) {
 		l.conclude(out, len(l.cold) == 0)
 	}
 }
 
-func (l *lookup) read() {
+func (l *lookup) Read() {
 	for i := 0; i < len(l.cold) && l.err == nil; i++ {
 		l.cold[i].record, l.err = l.group.disk.Record(l.cold[i].pin.slot)
 	}
@@ -170,7 +168,7 @@ func (l *lookup) read() {
 	}
 }
 
-func (l *lookup) finish(out *mesh.Batch) {
+func (l *lookup) Finish(out *mesh.Batch) {
 	if !l.group.enter() {
 		l.refuse(out)
 		return
@@ -211,8 +209,8 @@ func (g *group) withRecords(event func(), slots ...string) (ran bool) {
 	}
 	l := g.lookUp(func(*mesh.Batch) { event(); ran = true }, slots...)
 	g.mu.Unlock()
-	l.read()
-	l.finish(out)
+	l.Read()
+	l.Finish(out)
 	return ran
 }
 
@@ -254,7 +252,7 @@ func (g *group) catchesUp(node uint32) bool {
 	return false
 }
 
-func (p *blankPage) read() {
+func (p *blankPage) Read() {
 	disk, have, page, began := p.group.disk, replica.Summary(p.Page.Next), &p.Page.Changes, time.Now()
 	*page, p.err = disk.Changes(p.Pull.After, have, false)
 	for count, size := 1, sizeOf(page.Entries); p.joined && p.err == nil && count < joinedPages; count++ {
@@ -284,7 +282,7 @@ func sizeOf(entries []replica.Entry) (size int) {
 	return size
 }
 
-func (p *blankPage) finish(out *mesh.Batch) {
+func (p *blankPage) Finish(out *mesh.Batch) {
 	if p.err == nil && p.group.enter() {
 		p.group.replica.CompletePage(p.Page)
 		p.group.mu.Unlock()
@@ -297,170 +295,6 @@ const (
 	// recordPatience, further ones are refused, since the other replicas will be quicker.
 	recordReaders  = 32
 	recordPatience = 250 * time.Millisecond
-	// quickRead is the longest that a read takes on a healthy disk. If reads are that quick, a queue is waiting
-	// for the processor.
-	quickRead = 10 * time.Millisecond
 	// pageReaders are fewer, since a page takes more of the processor and no caller waits.
 	pageReaders = 4
-	// maxFinished bounds how many tasks that have been read are collected into one output batch.
-	maxFinished = 32
-	// linger is how long an idle worker waits for more work before it exits.
-	linger = time.Second
 )
-
-// A readTask is work that needs the disk.
-type readTask interface {
-	// read is called with no lock held, and may take for ever.
-	read()
-	// finish acts on what was read, and does not block.
-	finish(out *mesh.Batch)
-}
-
-// reader runs tasks on a pool of goroutines. One worker does as many as it can, and finishes them in one output
-// batch. But before each read it makes sure that another worker has been started for the rest of the queue, so
-// that a slow read delays only its own task.
-type reader struct {
-	outbox   *mesh.Outbox
-	refused  prometheus.Counter
-	limit    int // of workers
-	patience time.Duration
-	recall   chan struct{}
-
-	mu       sync.Mutex
-	queue    []queued
-	finished []readTask
-	workers  int
-	summoned bool // one of the workers has yet to look at the queue
-	// slowLately counts up with each read that is not quick and down with each that is, from 0 to limit.
-	slowLately int
-	lastRead   time.Time // when one last ended
-	reading    int       // how many are at the disk
-	busySince  time.Time // when that last rose from 0
-}
-
-type queued struct {
-	readTask
-	since time.Time
-}
-
-func newReader(h *host, limit int, patience time.Duration) *reader {
-	return &reader{outbox: h.node.Outbox, refused: h.metrics.readsRefused, limit: limit, patience: patience, recall: make(chan struct{})}
-}
-
-// add queues a task, unless the disk is too far behind. That also bounds the memory that piles up behind a hung
-// disk. A task that is needed may queue for as long as a call lasts.
-func (r *reader) add(e readTask, needed bool) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.behindLocked() && (!needed || time.Since(r.queue[0].since) > mesh.Deadline) {
-		r.refused.Inc()
-		return false
-	}
-	r.queue = append(r.queue, queued{e, time.Now()})
-	r.summon()
-	return true
-}
-
-// behind reports whether add would refuse a task.
-func (r *reader) behind() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.behindLocked()
-}
-
-// behindLocked lets the queue wait up to Deadline while most reads are quick. The cause is then a busy processor,
-// as it probably is on the other replicas, and a refusal would only send the caller round them all.
-func (r *reader) behindLocked() bool {
-	if r.workers < r.limit || len(r.queue) == 0 {
-		return false
-	}
-	now := time.Now()
-	diskIsSlow := r.slowLately > r.limit/2 || now.Sub(r.lastRead) > r.patience
-	waited := now.Sub(r.queue[0].since)
-	return waited > r.patience && (diskIsSlow || waited > mesh.Deadline)
-}
-
-// stuckFor returns how long reads have been at the disk without any of them ending.
-func (r *reader) stuckFor() time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.reading == 0 {
-		return 0
-	}
-	return min(time.Since(r.busySince), time.Since(r.lastRead))
-}
-
-func (r *reader) summon() {
-	if !r.summoned && r.workers < r.limit {
-		r.summoned = true
-		r.workers++
-		select {
-		case r.recall <- struct{}{}:
-		default:
-			go r.serve()
-		}
-	}
-}
-
-// serve is a worker. It waits a while for more work before it exits, because a read needs a deep stack, and
-// growing that on a new goroutine costs as much as the read.
-func (r *reader) serve() {
-	for {
-		r.work()
-		select {
-		case <-r.recall:
-		case <-time.After(linger):
-			return
-		}
-	}
-}
-
-func (r *reader) work() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for r.summoned = false; len(r.queue)+len(r.finished) > 0; {
-		last := r.workers == r.limit // the pool is full, so no other worker would finish what this one leaves
-		if len(r.queue) == 0 || len(r.finished) >= maxFinished || last && len(r.finished) > 0 {
-			r.finishAll()
-		} else {
-			r.readNext()
-		}
-	}
-	r.workers--
-}
-
-// readNext lets go of the lock meanwhile, as does finishAll.
-func (r *reader) readNext() {
-	e := r.queue[0].readTask
-	r.queue[0], r.queue = queued{}, r.queue[1:]
-	if len(r.queue)+len(r.finished) > 0 {
-		r.summon()
-	}
-	began := time.Now()
-	if r.reading++; r.reading == 1 {
-		r.busySince = began
-	}
-	r.mu.Unlock()
-	e.read()
-	ended := time.Now()
-	r.mu.Lock()
-	r.reading--
-	if r.lastRead = ended; ended.Sub(began) > quickRead {
-		r.slowLately = min(r.slowLately+1, r.limit)
-	} else {
-		r.slowLately = max(r.slowLately-1, 0)
-	}
-	r.finished = append(r.finished, e)
-}
-
-func (r *reader) finishAll() {
-	finished := r.finished
-	r.finished = nil
-	r.mu.Unlock()
-	defer r.mu.Lock()
-	out := r.outbox.Begin()
-	defer out.End()
-	for _, e := range finished {
-		e.finish(out)
-	}
-}

@@ -48,12 +48,12 @@ func TestAReadThatAFlushOvertakesDoesNotBringBackTheOlderRecord(t *testing.T) {
 
 	var seen paxos.Record
 	slow := g.lookUp(func(*mesh.Batch) { seen, _ = g.replica.Record("slot") }, "slot")
-	slow.read()
+	slow.Read()
 	if len(slow.cold) != 1 || slow.cold[0].record != vote {
 		t.Fatal("the vote was not read from the disk")
 	}
 	keep(t, g, "slot", paxos.Decision(proposal))
-	slow.finish(g.node.Outbox.Begin())
+	slow.Finish(g.node.Outbox.Begin())
 
 	if !seen.Decided {
 		t.Error("the event did not see the decision")
@@ -69,8 +69,8 @@ func TestAPageIsNotSentOnceItsReplicaHasStopped(t *testing.T) {
 	sent := func() (did bool) {
 		defer func() { did = recover() != nil }() // the outbox has no network
 		page := blankPage{group: g, Message: replica.Message{Kind: replica.Page, Page: &replica.PullReply{}}}
-		page.read()
-		page.finish(mesh.NewOutbox().Begin())
+		page.Read()
+		page.Finish(mesh.NewOutbox().Begin())
 		return false
 	}
 	if !sent() {

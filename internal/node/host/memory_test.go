@@ -68,11 +68,11 @@ func (s *shuffle) beginEvent(slot string) {
 		return
 	}
 	l := s.g.lookUp(func(*mesh.Batch) { s.event(slot) }, slot)
-	s.pending = append(s.pending, []func(){l.read, func() {
+	s.pending = append(s.pending, []func(){l.Read, func() {
 		if len(l.cold) > 0 && l.cold[0].record != s.written[slot] {
 			s.overtaken++
 		}
-		s.inTurn(l.finish)
+		s.inTurn(l.Finish)
 	}})
 }
 

@@ -25,7 +25,7 @@ func (g *group) send(out *mesh.Batch, m *replica.Message) {
 		g.rivals.rounds.Delete(m.Slot) // such as that of a former home, which every seat rejects
 	}
 	if m.Kind == replica.Page && !m.Pull.Probe {
-		g.host.pages.add(&blankPage{group: g, Message: *m, joined: g.catchesUp(m.To)}, false)
+		g.host.pages.Add(&blankPage{group: g, Message: *m, joined: g.catchesUp(m.To)}, false)
 	} else {
 		g.transmitStamped(out, m)
 	}
@@ -147,7 +147,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 		// While a new epoch waits for its flush each reply is held, so on a hung disk they would pile up without end.
 		return !g.replica.Gated() || g.host.flusher.flushTime() < mesh.Deadline
 	case replica.Pull:
-		return !g.host.pages.behind() // drop probes too, or the sender would choose this seat to fetch from
+		return !g.host.pages.Behind() // drop probes too, or the sender would choose this seat to fetch from
 	case replica.Promise, replica.Accepted, replica.Reject, replica.NoVote, replica.HasVote, replica.Gone:
 	}
 	return true

@@ -22,7 +22,7 @@ func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, stat
 		record, _ = g.replica.Record(slot)
 		state = g.view().State()
 	}
-	if g.host.records.behind() || !g.withRecords(look, slot) {
+	if g.host.records.Behind() || !g.withRecords(look, slot) {
 		err = errors.New("it cannot read its disk")
 	}
 	return record, state, err

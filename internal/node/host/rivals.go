@@ -146,7 +146,7 @@ func (g *group) rivalAtWork(slot string) bool {
 	}
 	// A round trip this long is a faulty link and not distance. The rival's round would outlast the calls that
 	// wait for it, as it would over a link that keeps stalling.
-	inTime := g.node.Links.RoundTrip(r.node) < mesh.Patience*3/4 && !g.node.replicas.Shuns(g.id, r.node)
+	inTime := g.node.Links.RoundTrip(r.node) < mesh.Patience*3/4 && !g.overrules(r)
 	return inTime && silence < RoundLasts && g.linkIsSound(r.node, silence) || g.node.Up(r.node) && g.standsBack(silence)
 }
 

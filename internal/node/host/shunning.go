@@ -25,6 +25,13 @@ func (rs *Replicas) Shuns(group, id uint32) bool {
 	return steady >= paxos.Majority(len(seats)) && 4*rs.ballotCost() < mesh.Patience/2
 }
 
+// overrules reports whether a shunned rival's round is to be preempted. That is only for a slot's first few ballots, since the
+// two ends of one lossy link shun each other, and would duel for as long.
+func (g *group) overrules(r rival) bool {
+	const lastRound = 2
+	return r.ballot.Round <= lastRound && g.node.replicas.Shuns(g.id, r.node)
+}
+
 // tellOvertaken follows a shunned node's message. A higher ballot or a decision makes the replica drop the reply that waited
 // for its flush, and the round that is owed the reply may not hear that node for long. So its request is repeated for it.
 // The replica can answer that only with a rejection or the decision, and writes nothing.

@@ -15,21 +15,24 @@ func (r distantReplica) letRivalFalter() {
 	r.fakeLinks().faltering = r.replica.Holder((r.replica.Header().Seat + 1) % 3)
 }
 
-func TestTheRoundOfAFalteringRivalIsTakenOverUnlessDisksAreSlow(t *testing.T) {
-	for flush, want := range map[time.Duration]uint64{time.Millisecond: 6, 150 * time.Millisecond: 5} {
+func TestAFalteringRivalIsPreemptedUnlessDisksAreSlowOrItIsADuel(t *testing.T) {
+	for _, c := range []struct {
+		flush        time.Duration
+		theirs, want uint64
+	}{{time.Millisecond, 2, 3}, {150 * time.Millisecond, 2, 2}, {time.Millisecond, 3, 3}} {
 		for _, proposesFirst := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				r := newDistantReplica(t)
 				r.letRivalFalter()
-				r.host.flusher.took.Store(int64(flush))
+				r.host.flusher.took.Store(int64(c.flush))
 				propose := func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) }
 				if proposesFirst {
 					r.event(propose)
 				}
-				r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 5}})
+				r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: c.theirs}})
 				r.event(propose)
-				if got := r.roundAfter(aLook); got != want {
-					t.Errorf("with flushes of %v, and a round of its own: %t, it is in round %d, want %d", flush, proposesFirst, got, want)
+				if got := r.roundAfter(aLook); got != c.want {
+					t.Errorf("with flushes of %v, and a round of its own: %t, it is in round %d, want %d", c.flush, proposesFirst, got, c.want)
 				}
 			})
 		}
