@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
@@ -256,9 +258,27 @@ func TestANodeThatWasAwayRemovesDamagedFilesThatHoldRetiredRecords(t *testing.T)
 	c.stop(0) // so that it cannot tell the node later
 	c.start(0, 2)
 	c.ready(c.all()...)
+	c.awaitNoDamagedFiles(2)
+}
+
+func TestASpareThatWasAwayRemovesDamagedFilesThatMayHoldRetiredRecords(t *testing.T) {
+	c := startCluster(t, 6, 1)
+	spare := slices.IndexFunc(c.layout.Nodes, func(n topology.Node) bool { return len(c.layout.GroupsOf(n.ID)) == 0 })
+	other := (spare + 1) % 6
+	c.decide(other, "day/", 10)
+	c.stop(spare)
+	c.loseManifests(spare)
+	c.carry(other, orderFor("day/", true))
+	c.stop(other) // so that it cannot tell the spare later
+	c.start(other, spare)
+	c.ready(c.all()...)
+	c.awaitNoDamagedFiles(spare)
+}
+
+func (c *cluster) awaitNoDamagedFiles(node int) {
 	c.eventually(func() error {
-		self := c.layout.Nodes[2]
-		files, err := store.DamagedFiles(store.Options{Dir: "/data", Cluster: c.layout.Cluster, Node: self.ID, NodeName: self.Name, FS: c.members[2].disk})
+		self := c.layout.Nodes[node]
+		files, err := store.DamagedFiles(store.Options{Dir: "/data", Cluster: c.layout.Cluster, Node: self.ID, NodeName: self.Name, FS: c.members[node].disk})
 		if len(files) > 0 {
 			return fmt.Errorf("it keeps %v", files)
 		}

@@ -24,6 +24,7 @@ func newStore(dir *Directory, path string) *Store {
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.fuse = failstop.NewFuse(dir.FS, path, s.notes().NoteFailure)
 	s.identity = evidence.NewIdentity(dir.FS, s.fuse, path, wal.Names, currentBoot(), dir.Log)
+	s.identity.Awaited = dir.opts.Awaited
 	s.close = sync.OnceValue(s.shutDown)
 	s.checkpoints.turn, s.toSum.grew = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.changes = changelog.New(dir.FS, s.fuse, path, dir.Log)

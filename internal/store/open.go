@@ -44,6 +44,8 @@ type Options struct {
 	Backlogged func() bool
 	// WasFull says that the last Open returned ErrFull. That one has deleted the stray files, which takes a look at every table.
 	WasFull bool
+	// Awaited, if set, is kept from one Open to the next, so that a full disk may be replaced between them.
+	Awaited *evidence.Volume
 	// Reopening says that this process has had the store open. Open then returns ErrAbsent if it finds no trace of it.
 	Reopening bool
 	// AwaitBadSector, if set, is asked before the store is set aside for a bad sector. If it says so, Open returns ErrUnreadable.
@@ -110,6 +112,7 @@ func start(dir *Directory, counters *evidence.Counters) (*Store, error) {
 	if err := format4.Rename(dir.Dir); err != nil {
 		return nil, err
 	}
+	dir.opts.Awaited.Note(dir.Live())
 	// An attempt that runs out of room leaves files behind, and attempts are repeated.
 	if err := makeRoomToStart(dir, counters); err != nil {
 		return nil, err
@@ -151,6 +154,7 @@ func start(dir *Directory, counters *evidence.Counters) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	dir.opts.Awaited.Forget()
 	s.run()
 	return s, nil
 }

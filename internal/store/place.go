@@ -168,7 +168,7 @@ func (s *Store) acceptChanges(commit func(fill func(*draft)) error) {
 	s.place.looking.Lock()
 	defer s.place.looking.Unlock()
 	seen := s.identity.Look()
-	if s.place.dir.HasMoved() || s.fuse.Err() != nil || s.dir.CheckRoom(datadir.OpenReserveBytes, 0) != nil {
+	if s.place.dir.HasMoved() || s.fuse.Err() != nil || s.dir.CheckRoom(datadir.LogReserveBytes, 0) != nil {
 		return
 	}
 	s.writing.Lock()

@@ -1,13 +1,19 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
 // shAndAwaitCommit runs a script beside an idle store, and waits until the store has made a commit of its own.
@@ -94,17 +100,64 @@ func TestARestoredLogShowsThoughALossOfPowerHasTakenTheProgressFileBack(t *testi
 	}
 }
 
+const replaceDisk = `btrfs version; truncate -s 400M second.img; new=$(losetup -f --show second.img); trap "losetup -d $new" EXIT
+	btrfs replace start -B 1 $new live`
+
+// nearlyFull has too little room for a store to open.
+type nearlyFull struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+func (d nearlyFull) Unwrap() vfs.FS { return d.FS }
+
+func (d nearlyFull) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{AvailBytes: 2 << 20, TotalBytes: 10 << 30}, nil
+	}
+	return d.FS.GetDiskUsage(path)
+}
+
+func TestADiskThatIsReplacedWhileItIsFullIsNoCopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		running, waiting string
+		want             replica.Standing
+	}{
+		"under a running store": {replaceDisk, "true", replica.Current},
+		"while a start waits":   {"true", replaceDisk, replica.Current},
+		"by a copy":             {"true", "umount live; cp first.img copy.img; mount -o loop copy.img live", replica.Behind},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, full := onVolume(t, "mkfs.btrfs"), new(atomic.Bool)
+			var stat unix.Statx_t
+			if unix.Statx(unix.AT_FDCWD, m.base, 0, unix.STATX_MNT_ID_UNIQUE, &stat) != nil || stat.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+				t.Skip("this kernel does not tell mounts apart")
+			}
+			m.stop()
+			m.opts.Awaited, m.wrap = new(evidence.Volume), func(vfs.FS) vfs.FS { return nearlyFull{vfs.Default, full} }
+			m.open()
+			full.Store(true)
+			m.sh(c.running)
+			m.stop()
+			if err := m.tryOpen(); !errors.Is(err, store.ErrFull) {
+				t.Fatalf("a start on a full disk: %v", err)
+			}
+			m.sh(c.waiting)
+			full.Store(false)
+			m.open().expectEvidence(0, c.want)
+		})
+	}
+}
+
 func TestADiskThatIsReplacedUnderARunningStoreIsNoCopyAndItsCopyIs(t *testing.T) {
-	const replace = `btrfs version; truncate -s 400M second.img; new=$(losetup -f --show second.img); trap "losetup -d $new" EXIT
-		btrfs replace start -B 1 $new live`
 	for _, killed := range []bool{false, true} {
 		t.Run(fmt.Sprint("killed: ", killed), func(t *testing.T) {
 			m := onVolume(t, "mkfs.btrfs")
 			if killed {
-				m.shAndAwaitCommit(replace)
+				m.shAndAwaitCommit(replaceDisk)
 				must(t, m.CloseAsIfKilled())
 			} else {
-				m.sh(replace)
+				m.sh(replaceDisk)
 				m.stop()
 			}
 			m.open().expectEvidence(0, replica.Current)

@@ -27,11 +27,18 @@ const fullDiskCheck = time.Second
 func (h *host) makeRoomIfFull(ctx context.Context) {
 	for h.damaged && mesh.Sleep(ctx, fullDiskCheck) {
 		retired := h.purged.Load() || h.store.DamagePredatesRetirement()
-		if retired || h.flusher.full.Load() {
+		if retired || h.flusher.full.Load() || h.node.isSpare() {
 			h.node.removeDamagedFiles(ctx)
 		}
 		h.retiredAside.Store(retired && len(h.node.damage.paths) > 0)
 	}
+}
+
+// isSpare reports whether the node is a member without a seat. It then gets no marker, and cannot know what is retired.
+func (n *machine) isSpare() bool {
+	layout := n.Map()
+	_, member := layout.Node(n.ID)
+	return member && len(layout.GroupsOf(n.ID)) == 0
 }
 
 // damage is the damaged files that removeDamagedFiles last found, and a random name for that set.

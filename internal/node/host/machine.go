@@ -34,6 +34,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
 // Config is what the replicas need of the rest of their node.
@@ -64,8 +65,9 @@ type machine struct {
 	orders        orders
 	inquiries     sync.Map // the latest inquiry, by node
 	damage        damage
-	ranWithoutTLS atomic.Bool // as the store has noted
-	wasFull       atomic.Bool // at the last attempt to open the store
+	ranWithoutTLS atomic.Bool     // as the store has noted
+	wasFull       atomic.Bool     // at the last attempt to open the store
+	awaited       evidence.Volume // see store.Options
 	// wasOpen is set once the store has opened.
 	wasOpen atomic.Bool
 	failed  chan error

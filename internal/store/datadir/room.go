@@ -8,11 +8,12 @@ import (
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
-// Free space that is reserved for checkpoints, and for the work that frees room. On a small disk both reserves are scaled down,
+// Free space that is reserved for checkpoints, and for the work that frees room. On a small disk the reserves are scaled down,
 // so that ReserveBytes is at most a quarter of the disk.
 const (
 	ReserveBytes     = 256 << 20 // longer logs, checkpoints, markers, and a table that is written again
 	OpenReserveBytes = 32 << 20  // the table that the logs become
+	LogReserveBytes  = 1 << 20   // one small commit, with which the log may grow
 )
 
 // CheckRoom returns failstop.ErrFull unless size bytes are free beyond a reserve.

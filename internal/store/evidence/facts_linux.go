@@ -117,6 +117,15 @@ func tripwireOf(path string) (tripwire, error) {
 	return tripwire(request.offset), nil
 }
 
+// mountOf returns a number that no other mount has in this boot, or 0 before Linux 6.8.
+func mountOf(path string) uint64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID_UNIQUE, &stat) != nil || stat.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+		return 0
+	}
+	return stat.Mnt_id
+}
+
 // devicesOf returns the serial numbers of the disks that hold path, as far as the kernel shows them.
 func devicesOf(path string) []string {
 	if devices := btrfsDevices(path); len(devices) > 0 {

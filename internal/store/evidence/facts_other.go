@@ -10,6 +10,8 @@ func factsOf(string, fs.FileInfo) fileFacts { return fileFacts{} }
 
 func tripwireOf(string) (tripwire, error) { return unknownTripwire, nil }
 
+func mountOf(string) uint64 { return 0 }
+
 func devicesOf(string) []string { return nil }
 
 func copyUp(string) {}

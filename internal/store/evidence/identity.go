@@ -75,6 +75,8 @@ type description struct {
 
 // Identity tells the files of one open database from copies. It is not safe for concurrent use.
 type Identity struct {
+	Awaited *Volume // may be nil
+
 	fs   vfs.FS
 	fuse *failstop.Fuse // over fs, for the reads whose failure is the store's
 	path string
@@ -173,6 +175,9 @@ func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes
 	now, err := id.describe(was.Number)
 	if err != nil {
 		return "", err
+	}
+	if id.Awaited.wasOn(was.Devices, id.path) {
+		now.Devices = was.Devices
 	}
 	if sign := was.differs(now); sign != "" {
 		return sign + id.emptied(), nil
