@@ -165,12 +165,13 @@ func (l *link) setState(conn stream.Caller, dialling bool) {
 // run dials a stream, and then reads its replies until it ends.
 func (l *link) run() {
 	c := l.client
-	c.gate.enter(c.open)
+	c.gate.enter(c.open, &c.opened)
 	ctx, cancel := context.WithTimeout(c.open, deadTimeout)
 	conn, named, err := c.dial(ctx, l.address)
 	cancel()
 	c.gate.leave()
 	if err == nil {
+		c.opened.Add(1)
 		defer conn.Close()
 		defer context.AfterFunc(c.open, conn.Close)()
 	}

@@ -14,6 +14,8 @@ import (
 // cost nothing, hold up all the others.
 const (
 	freeDials = 64
+	// freeSpareDials takes its place for a client that has got a stream meanwhile, so that those which have none go first.
+	freeSpareDials = 16
 	// maxDialLag is how long a goroutine may wait for a processor in a process that keeps up.
 	maxDialLag = 5 * time.Millisecond
 )
@@ -30,9 +32,14 @@ var processDials = dialGate{lag: func() time.Duration {
 	return time.Since(began)
 }}
 
-// enter waits until a dial may begin, or ctx has ended. Either way, leave must follow.
-func (g *dialGate) enter(ctx context.Context) {
-	for ctx.Err() == nil && g.dials.Load() >= freeDials && g.lag() > maxDialLag && g.dials.Load() >= freeDials {
+// enter waits until a dial may begin, or ctx has ended. Either way, leave must follow. opened counts the caller's streams.
+func (g *dialGate) enter(ctx context.Context, opened *atomic.Int64) {
+	before := opened.Load()
+	isFull := func() bool {
+		dials := g.dials.Load()
+		return dials >= freeDials || dials >= freeSpareDials && opened.Load() > before
+	}
+	for ctx.Err() == nil && isFull() && g.lag() > maxDialLag && isFull() {
 		select {
 		case <-time.After(retryInterval/2 + rand.N(retryInterval)):
 		case <-ctx.Done():

@@ -29,17 +29,29 @@ func (p *processor) spend(cost time.Duration) time.Duration {
 }
 
 func TestACrowdWhoseHandshakesFillItsProcessorStillConnects(t *testing.T) {
+	connectACrowd(t, 0, "balancer:1")
+}
+
+// The first stream of every client takes 4 s in all, and all five would take longer than the calls may.
+func TestInACrowdEachClientsFirstStreamGoesBeforeTheOthers(t *testing.T) {
+	connectACrowd(t, 5, "0:1", "1:1", "2:1", "3:1", "4:1")
+}
+
+func connectACrowd(t *testing.T, connections int, endpoints ...string) {
 	simulated(t, func(t *testing.T, s *simulation) {
 		var core processor
 		gate := &dialGate{lag: func() time.Duration { return core.spend(0) }}
 		var calls sync.WaitGroup
 		failures := make(chan error, 1000)
 		for range cap(failures) {
-			c, err := New([]string{"balancer:1"}, WithCluster(s.layout.Cluster.String()), WithMaxConnections(0))
+			c, err := New(endpoints, WithCluster(s.layout.Cluster.String()), WithMaxConnections(connections))
 			if err != nil {
 				t.Fatal(err)
 			}
 			defer c.Close()
+			if connections > 0 {
+				c.adopt(s.layout) // as after a restart of the nodes, so it dials every replica
+			}
 			c.gate, c.dial = gate, func(ctx context.Context, _ string) (stream.Caller, access.Binding, error) {
 				for range 4 { // the steps of a handshake
 					if core.spend(time.Millisecond); ctx.Err() != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -29,9 +30,10 @@ type lane struct {
 
 	links       map[string]*link // by address
 	endpoints   []*link
-	connections int     // links that are open or opening
-	layout      *layout // nil until the client has a map
-	latency     latency // of all nodes
+	connections int          // links that are open or opening
+	opened      atomic.Int64 // streams, so far
+	layout      *layout      // nil until the client has a map
+	latency     latency      // of all nodes
 	backoffs    map[int]*backoff
 	triedAt     time.Time // when the last trial of any backoff was made
 	takingTurns bool      // a timer will run takeTurns

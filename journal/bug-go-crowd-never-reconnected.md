@@ -14,3 +14,8 @@ A back-off was not chosen, since it would make every lone client notice the end 
 
 **Cost.** The handshakes still take their time: that core was full for 9 s, and the last late answer came about 7 s after the restart, which is at the limit of promise 4.
 In a process that is behind for another reason, 64 dials to silent nodes delay further ones.
+
+## The first stream goes first
+
+With 667 clients on one core, calls were still late 9 s after the restart: some clients had five streams before others had one. Now a dial whose client has got a stream meanwhile waits until fewer than 16 are under way.
+In two runs, the last late call was answered some 4 s after the restart. `TestInACrowdEachClientsFirstStreamGoesBeforeTheOthers`.
