@@ -506,6 +506,7 @@ Found in release 0.2.0:
 - [A free spare was never used](bug-dead-spare-still-covered.md)
 - [Thousands of retries held the event loop, and an owner lost its claim](bug-retries-held-the-event-loop.md)
 - [The packages took one node's `401` as final](bug-one-401-was-final.md)
+- [Waits that began together held up a proposal in Node and Python](bug-waits-held-up-proposals-in-node.md)
 - [The Go client blamed nodes for its own lag](bug-go-blamed-nodes-for-its-own-lag.md)
 - [A quiet Go client was slow to leave a failed node in an overload](bug-quiet-client-stayed-with-a-failed-node.md)
 - [Quiet Go clients multiplied their calls in an outage](bug-quiet-clients-multiplied-their-calls.md)

@@ -230,3 +230,32 @@ func TestACallerWhoTakesNoAnswersHoldsUpNobodyElseBehindHAProxy(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitsThatBeginTogetherAreSentAFewAtATime(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		d := c.driver(t, name, f.environment...)
+		d.read(name).is(t, "Undecided")
+		var slots sync.Map
+		var begun atomic.Int64
+		f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+			if !strings.Contains(r.URL.Path, "never") {
+				return false
+			}
+			if _, again := slots.LoadOrStore(r.URL.Path, nil); !again {
+				begun.Add(1)
+			}
+			<-r.Context().Done()
+			return true
+		})
+		began := time.Now()
+		for i := range 450 {
+			d.begin("wait", 2*patience, fmt.Sprint("never", i))
+		}
+		eventually(t, "a hundred waits have begun", func() bool { return begun.Load() >= 100 })
+		if took := time.Since(began); took < time.Second { // they need over twenty turns of 50 ms
+			t.Errorf("without any answer, a hundred waits began in %v", took)
+		}
+	})
+}

@@ -20,6 +20,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,7 +32,10 @@ public class Driver {
   static final Map<String, Thread> callers = new ConcurrentHashMap<>();
 
   public static void main(String[] unused) throws IOException {
-    var threads = Executors.newCachedThreadPool();
+    // To start a thread waits until that has had a processor. On a busy machine, the last of a hundred calls would begin seconds late.
+    var threads = (ThreadPoolExecutor) Executors.newCachedThreadPool();
+    threads.setCorePoolSize(128);
+    threads.execute(threads::prestartAllCoreThreads);
     var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String line; (line = lines.readLine()) != null; ) {
       String[] words = line.split("\t", -1);

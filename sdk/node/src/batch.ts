@@ -112,6 +112,6 @@ export class Batcher {
     } else if (performance.now() >= this.#growAt) {
       this.#calls = Math.min(this.#calls + (this.#calls >> 2) + 1, MOST_CALLS);
     }
-    if (shed < calls && (performance.now() < this.#growAt || this.cluster.ramp.isCrowded)) this.#pacedAt = performance.now();
+    if (shed < calls && (performance.now() < this.#growAt || this.cluster.batches.isCrowded)) this.#pacedAt = performance.now();
   }
 }

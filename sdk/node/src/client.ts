@@ -128,7 +128,7 @@ export class Client {
    */
   async wait(slot: string, options: CallOptions = {}): Promise<Buffer> {
     const limit = limitOf(options, Infinity);
-    let value = await this.#read(slot, 0, limit);
+    let value = await this.#read(slot, 0, limit, true);
     try {
       while (!value) value = await this.#read(slot, LONG_POLL, limit);
     } catch (cause) {
@@ -138,8 +138,8 @@ export class Client {
     return value;
   }
 
-  async #read(slot: string, hold: number, limit: Limit): Promise<Buffer | undefined> {
-    const response = await this.#cluster.ask(slotRequest('GET', slot, hold), limit);
+  async #read(slot: string, hold: number, limit: Limit, beginsWait = false): Promise<Buffer | undefined> {
+    const response = await this.#cluster.ask({...slotRequest('GET', slot, hold), beginsWait}, limit);
     return response && holding(response, 'application/octet-stream').body;
   }
 

@@ -17,6 +17,11 @@ const OVER_MEDIAN = 1.5; // and so many times the median, since on a full link a
 const RETRY_BUDGET = 50;
 const RETRY_SHARE = 0.1;
 const RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
+const FIRST_WAITS = 2; // so many may begin at once in a new client
+const WAITS_GROWTH = 1 / 16; // and so many more for each that has begun
+const WAITS_TURN = 50;
+const BATCHES = 32; // so many batches and listings may begin at once
+const BATCHES_TURN = 250;
 const WAIT_DOUBTS = 12; // rounds of 401s that a call passes over while the same connection holds waits, and so may lead to other nodes too
 
 const RECORD_PREFIX = 'once/2 ';
@@ -112,7 +117,13 @@ function isRecord({method, body}: Request): boolean {
 export class Cluster {
   closed = false;
   readonly turns = new Turns();
-  readonly ramp = new Ramp();
+  /**
+   * A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
+   * that it failed every call, the renewals of `once` included.
+   */
+  readonly batches = new Ramp(BATCHES, 0, BATCHES_TURN);
+  /** Hundreds of waits that began together would stand before a proposal. */
+  readonly waits = new Ramp(FIRST_WAITS, WAITS_GROWTH, WAITS_TURN);
   /**
    * The records of `once` have their own connections and budget. Behind the caller's other calls a renewal could be so late
    * that a live owner is taken for dead.
@@ -217,12 +228,16 @@ class Call {
     this.limit.signal?.addEventListener('abort', this.#step);
     if (this.request.method === 'POST' || this.request.path.startsWith(LIST_PATH)) {
       this.#due = Infinity;
-      this.cluster.ramp.join(this.#begin);
+      this.cluster.batches.join(this.#begin);
+    } else if (this.request.beginsWait) { // for half of its time at most
+      this.#due = (this.#began + this.limit.deadline) / 2;
+      this.cluster.waits.join(this.#begin);
     }
     this.#stepSoon();
   }
 
   readonly #begin = (): void => {
+    if (this.#tried.size) return;
     this.#due = 0;
     this.#stepSoon();
   };
@@ -363,7 +378,8 @@ class Call {
 
   #finish(result: Response | VerdictError | undefined): void {
     this.#done = true;
-    this.cluster.ramp.leave(this.#begin);
+    this.cluster.batches.leave(this.#begin);
+    this.cluster.waits.leave(this.#begin);
     clearTimeout(this.#timer);
     this.limit.signal?.removeEventListener('abort', this.#step);
     // Attempts other than waits stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,

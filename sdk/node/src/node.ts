@@ -34,6 +34,8 @@ export interface Request {
   body?: Buffer;
   /** How long the node may hold it. */
   wait?: number;
+  /** It is the plain read with which a wait begins. */
+  beginsWait?: boolean;
   /** Counts the attempts that were sent and not rejected, and so may take effect. */
   inDoubt: number;
   /** When part of a reply last arrived. */

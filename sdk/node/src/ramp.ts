@@ -1,14 +1,13 @@
-// Keeps a burst of batches or listings from beginning all at once.
-const AT_A_TIME = 32;
-const LONGEST_TURN = 250; // milliseconds, after which one makes room without an answer, so that slow ones hold up no others for long
-
-/**
- * A balancer may need a new connection to a node for each such request. A thousand handshakes would put it so far behind
- * that it failed every call, the renewals of `once` included.
- */
+/** Keeps a burst of requests from beginning all at once. */
 export class Ramp {
   readonly #waiting = new Set<() => void>();
   readonly #turns = new Map<() => void, NodeJS.Timeout>();
+
+  /**
+   * At first `room` may begin at a time, and `growth` more for each that has begun. After `longestTurn` milliseconds
+   * one makes room without an answer, so that slow ones hold up no others for long.
+   */
+  constructor(private room: number, private readonly growth: number, private readonly longestTurn: number) {}
 
   get isCrowded(): boolean {
     return this.#waiting.size > 0;
@@ -28,9 +27,10 @@ export class Ramp {
 
   #admit(): void {
     for (const begin of this.#waiting) {
-      if (this.#turns.size === AT_A_TIME) return;
+      if (this.#turns.size + 1 > this.room) return;
+      this.room += this.growth;
       this.#waiting.delete(begin);
-      this.#turns.set(begin, setTimeout(() => this.leave(begin), LONGEST_TURN));
+      this.#turns.set(begin, setTimeout(() => this.leave(begin), this.longestTurn));
       begin();
     }
   }

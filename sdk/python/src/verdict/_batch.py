@@ -89,7 +89,7 @@ async def run_batch(
                 (left_out if answer["problem"]["type"] == _LEFT_OUT else shed if answer["problem"]["status"] == 429 else refused).append(i)
             if again or request.in_doubt > 1:
                 in_doubt.add(i)
-        size.observe(len(part), len(shed), max(length, received, size.bytes if left_out else 0), took, cluster.ramp.is_crowded())
+        size.observe(len(part), len(shed), max(length, received, size.bytes if left_out else 0), took, cluster.batches.is_crowded())
         fitting = (len(part) - len(left_out) if left_out else min(2 * fitting, _MOST_CALLS)) + 1
         pending.extendleft(reversed(shed + left_out))
         pending.extend(refused)  # last, so that a group that has stopped holds up no other

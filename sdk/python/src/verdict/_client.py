@@ -126,7 +126,7 @@ class AsyncClient:
         hold = 0.0
         while not hold or monotonic() < deadline:
             try:
-                return await self._read(slot, hold, deadline)
+                return await self._read(slot, hold, deadline, begins_wait=not hold)
             except Undecided:
                 hold = _LONG_POLL
             except Unavailable:
@@ -134,8 +134,10 @@ class AsyncClient:
                     raise
         raise Undecided(f"{slot!r} is undecided")
 
-    async def _read(self, slot: str, hold: float, deadline: float) -> bytes:
-        response = await self._cluster.ask(_request("GET", slot, hold), deadline)
+    async def _read(self, slot: str, hold: float, deadline: float, *, begins_wait: bool = False) -> bytes:
+        request = _request("GET", slot, hold)
+        request.begins_wait = begins_wait
+        response = await self._cluster.ask(request, deadline)
         if response is None:
             raise Undecided(f"{slot!r} is undecided")
         return bytes(holding(response, b"application/octet-stream").body)

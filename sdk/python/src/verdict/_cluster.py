@@ -124,7 +124,10 @@ class Cluster:
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
         self.turns = Turns()
-        self.ramp = Ramp()
+        # A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
+        # that it failed every call, the renewals of `once` included.
+        self.batches = Ramp(room=32, growth=0, longest_turn=0.25)
+        self.waits = Ramp(room=2, growth=1 / 16, longest_turn=0.05)  # hundreds that began together would stand before a proposal
         self.closed = False
 
     def nodes(self) -> list[Node]:
@@ -194,12 +197,16 @@ class _Call:
         self.answer.add_done_callback(self._finish)
         if request.method == "POST" or request.path.startswith(LIST_PATH):
             self._due = math.inf
-            cluster.ramp.join(self._begin)
+            cluster.batches.join(self._begin)
+        elif request.begins_wait:  # for half of its time at most
+            self._due = (self._began + deadline) / 2
+            cluster.waits.join(self._begin)
         self._step_soon()
 
     def _begin(self) -> None:
-        self._due = 0
-        self._step_soon()
+        if not self._tried:
+            self._due = 0
+            self._step_soon()
 
     def _step_soon(self) -> None:
         if not self.answer.done():
@@ -339,7 +346,8 @@ class _Call:
                 other.suspect |= other_sent < sent  # it was overtaken
 
     def _finish(self, _: object) -> None:
-        self._cluster.ramp.leave(self._begin)
+        self._cluster.batches.leave(self._begin)
+        self._cluster.waits.leave(self._begin)
         if self._timer:
             self._timer.cancel()
         # Other attempts stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,

@@ -38,6 +38,7 @@ class Request:
     heard_at: float = -math.inf  # when part of a reply last arrived
     preferred: "Node | None" = None  # to be asked first, while it is well
     answered_by: "Node | None" = None
+    begins_wait: bool = False  # it is the plain read with which a wait begins
 
     def heard(self) -> None:
         self.heard_at = monotonic()

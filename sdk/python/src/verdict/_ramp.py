@@ -1,19 +1,17 @@
-"""Keeps a burst of batches or listings from beginning all at once."""
+"""Keeps a burst of requests from beginning all at once."""
 import asyncio
 from collections import OrderedDict
 from collections.abc import Callable
 
-_AT_A_TIME = 32
-_LONGEST_TURN = 0.25  # seconds, after which one makes room without an answer, so that slow ones hold up no others for long
-
 
 class Ramp:
-    """A balancer may need a new connection to a node for each such request.
+    """At first `room` may begin at a time, and `growth` more for each that has begun.
 
-    A thousand handshakes would put it so far behind that it failed every call, the renewals of `once` included.
+    After `longest_turn` seconds one makes room without an answer, so that slow ones hold up no others for long.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, room: float, growth: float, longest_turn: float) -> None:
+        self._room, self._growth, self._longest_turn = room, growth, longest_turn
         self._waiting: OrderedDict[Callable[[], None], None] = OrderedDict()
         self._turns: dict[Callable[[], None], asyncio.TimerHandle] = {}
 
@@ -32,7 +30,8 @@ class Ramp:
             self._admit()
 
     def _admit(self) -> None:
-        while self._waiting and len(self._turns) < _AT_A_TIME:
+        while self._waiting and len(self._turns) + 1 <= self._room:
+            self._room += self._growth
             begin, _ = self._waiting.popitem(last=False)
-            self._turns[begin] = asyncio.get_running_loop().call_later(_LONGEST_TURN, self.leave, begin)
+            self._turns[begin] = asyncio.get_running_loop().call_later(self._longest_turn, self.leave, begin)
             begin()
