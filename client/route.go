@@ -104,6 +104,8 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 	}
 	if opening == nil {
 		call.client.dialLongestFailed(slot)
+	} else if call.inFlight() == maxAttempts-1 && call.client.gate.dials.Load() >= freeSpareDials {
+		opening = nil // the gate may hold these dials back, so the last attempt is kept for whichever link opens first
 	}
 	return cmp.Or(suspect, opening), suspect != nil
 }

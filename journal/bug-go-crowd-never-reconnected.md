@@ -18,4 +18,5 @@ In a process that is behind for another reason, 64 dials to silent nodes delay f
 ## The first stream goes first
 
 With 667 clients on one core, calls were still late 9 s after the restart: some clients had five streams before others had one. Now a dial whose client has got a stream meanwhile waits until fewer than 16 are under way.
+A new client's call could also wait on three dials while a fourth had worked. In a crowd it now keeps its last attempt for a stream that is open.
 In two runs, the last late call was answered some 4 s after the restart. `TestInACrowdEachClientsFirstStreamGoesBeforeTheOthers`.
