@@ -10,3 +10,8 @@
 That was worse, and was undone. The packages [hedge such a request](bug-one-lost-request-stopped-all-calls.md).
 
 **Test.** `TestKnownIssueNginxKeepsAConnectionToAFrozenNodeForTenSeconds`. **Cost.** None, since the try was not kept.
+
+## With TLS passed through
+
+nginx now gives each connection to the next node, frozen or not: `TestKnownIssueNginxGivesConnectionsToAFrozenNode`. We tried `max_fails=1` with a `proxy_timeout` of 1 s, and three connections of nine still went to the frozen node.
+Its kernel accepts them, and nginx's stream module counts only a failure to connect.

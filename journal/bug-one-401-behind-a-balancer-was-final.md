@@ -15,3 +15,5 @@ That alone failed a client with many waits behind HAProxy, since each new connec
 **Cost.** With one or two endpoints, a bad credential takes about a second to fail, and six handshakes in every 10 s.
 
 **What remains.** A client cannot choose its node. If a balancer gives it an unaware one seven times in a row, the call is denied.
+A model-run test of this fix showed that the shipped HAProxy does just that once the other nodes hold waits or connections, by `balance leastconn`. The test above has it take turns.
+`TestKnownIssueHAProxyPrefersANodeThatIsLateToLearnOfAToken`.
