@@ -9,6 +9,7 @@
 **Fix.** With one or two endpoints, all four clients connect to an address six times more before its `401` counts. It then counts at once for 10 s, or until a call is answered there.
 A package first lets the connection's open calls end, since a proposal that was broken off would have an unknown outcome.
 That alone failed a client with many waits behind HAProxy, since each new connection sent them all again, and some met the unaware node. So a connection that holds waits is kept, and a call is tried on it twelve times more.
+The shipped HAProxy file then still gave every retry to that node, since it had the fewest connections. The first test had hidden that by changing the file. It now takes the nodes in turn.
 
 **Tests.** `TestOneNodeThatIsLateToLearnOfATokenFailsNoCallBehindABalancer`.
 

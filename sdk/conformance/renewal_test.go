@@ -153,7 +153,7 @@ func TestOneNodeThatIsLateToLearnOfATokenFailsNoCallBehindABalancer(t *testing.T
 	c := startWithAnUnawareNode(t)
 	for file, changes := range map[string][]string{
 		"nginx.conf":  {"10.0.0.1:7400", c.Nodes[1].Addr, "10.0.0.2:7400", c.Nodes[0].Addr}, // a client's first connection is nginx's second
-		"haproxy.cfg": append(withoutChecks(), "leastconn", "roundrobin"),
+		"haproxy.cfg": withoutChecks(),
 	} {
 		t.Run(file, func(t *testing.T) {
 			forEach(t, clients, func(t *testing.T, name string) {
