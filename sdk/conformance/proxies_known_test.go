@@ -47,23 +47,3 @@ func TestKnownIssueHAProxyEndsTheWaitOfAHalfClosedCaller(t *testing.T) {
 	}
 	known.Issue(t, err)
 }
-
-// The node that refuses at once holds no waits, so HAProxy gives it every retry.
-func TestKnownIssueHAProxyPrefersANodeThatIsLateToLearnOfAToken(t *testing.T) {
-	c := startWithAnUnawareNode(t)
-	address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
-	d := c.behind(t, "node", address, "client-new.token")
-	d.propose("before", "v").is(t, "won", "v")
-	var waits []*call
-	for range 20 {
-		waits = append(waits, d.begin("wait", 20*time.Second, "never"))
-		time.Sleep(100 * time.Millisecond)
-	}
-	var broken error
-	for _, wait := range waits {
-		if got := wait.result(); got.kind() == "Denied" {
-			broken = fmt.Errorf("two of three nodes know the token, and a wait got %q", got)
-		}
-	}
-	known.Issue(t, broken)
-}

@@ -137,7 +137,6 @@ func TestAClientMayGetItsNewTokenBeforeTheNodesDo(t *testing.T) {
 	})
 }
 
-// The nearest node has a copy of the files from before the token was made.
 // startWithAnUnawareNode returns a cluster whose first node does not know client-new.token.
 func startWithAnUnawareNode(t *testing.T) *cluster {
 	return startCluster(t, local.Config{Nodes: 3}, func(c *cluster) {
@@ -177,6 +176,23 @@ func TestOneNodeThatIsLateToLearnOfATokenFailsNoCallBehindABalancer(t *testing.T
 			})
 		})
 	}
+}
+
+func TestAWaitThatMetALateNodeIsUndecidedAtItsTimeout(t *testing.T) {
+	c := startWithAnUnawareNode(t)
+	forEach(t, clients, func(t *testing.T, name string) {
+		address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
+		d := c.behind(t, name, address, "client-new.token")
+		d.propose(name, "v").is(t, "won", "v")
+		var waits []*call
+		for range 10 {
+			waits = append(waits, d.begin("wait", 15*time.Second, "never"))
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, wait := range waits {
+			wait.result().is(t, "Undecided")
+		}
+	})
 }
 
 func TestOneNodeThatIsLateToLearnOfATokenFailsNoCall(t *testing.T) {

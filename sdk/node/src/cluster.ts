@@ -328,11 +328,12 @@ class Call {
 
   /** A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one. */
   #denied(error: DeniedError, status: number, {node, token}: Attempt): void {
+    const unaware = new UnavailableError(`${node.address}: ${error.message}`);
     this.cluster.settings.credentials?.reload();
     if (!node.isOutdated()) {
       const strangers = (this.#strangers.get(token) ?? new Set()).add(node);
       this.#strangers.set(token, strangers);
-      if (status === 401 && !this.cluster.isMostly(strangers)) return this.#refused(error, node);
+      if (status === 401 && !this.cluster.isMostly(strangers)) return this.#refused(unaware, node);
       this.#denials.set(token, error);
     }
     const tokens = this.cluster.settings.tokens();
@@ -340,7 +341,7 @@ class Call {
       if (status === 401 && !node.isOutdated() && this.#mayHideOthers([...this.#strangers.get(token)!])) {
         this.#strangers.clear();
         this.#denials.clear();
-        return this.#refused(error, node);
+        return this.#refused(unaware, node);
       }
       this.#rejection = this.#denials.get(tokens[0]);
     }

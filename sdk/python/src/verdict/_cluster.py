@@ -299,19 +299,20 @@ class _Call:
 
     def _denied(self, error: Denied, status: int, node: Node, token: str) -> None:
         """A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one."""
+        unaware = Unavailable(f"{node.address}: {error}")
         if credentials := self._cluster.settings.credentials:
             credentials.reload()
         if not node.is_outdated():
             self._strangers[token].add(node)
             if status == 401 and not self._cluster.is_mostly(self._strangers[token]):
-                return self._refused(error, node)
+                return self._refused(unaware, node)
             self._denials[token] = error
         tokens = self._cluster.settings.tokens()
         if all(each in self._denials for each in tokens):
             if status == 401 and not node.is_outdated() and self._may_hide_others(self._strangers[token]):
                 self._strangers.clear()
                 self._denials.clear()
-                return self._refused(error, node)
+                return self._refused(unaware, node)
             self._rejection = self._denials[tokens[0]]
         self._due = self._free = 0
 

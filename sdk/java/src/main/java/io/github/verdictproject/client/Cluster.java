@@ -455,6 +455,7 @@ final class Cluster {
 
     /** A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one. */
     private void denied(Denied error, int status, Attempt attempt) {
+      var doubt = new Unavailable(attempt.node.address + ": " + error.getMessage());
       if (settings.credentials != null) {
         settings.credentials.reload();
       }
@@ -462,7 +463,7 @@ final class Cluster {
         Set<Node> unaware = strangers.computeIfAbsent(attempt.token, token -> new HashSet<>());
         unaware.add(attempt.node);
         if (status == 401 && !isMostly(unaware)) {
-          refused(error, attempt.node);
+          refused(doubt, attempt.node);
           return;
         }
         denials.put(attempt.token, error);
@@ -471,7 +472,7 @@ final class Cluster {
         if (status == 401 && !attempt.node.isOutdated() && mayHideOthers(strangers.get(attempt.token))) {
           strangers.clear();
           denials.clear();
-          refused(error, attempt.node);
+          refused(doubt, attempt.node);
           return;
         }
         rejection = denials.get(settings.tokens().get(0));
