@@ -860,8 +860,8 @@ components:
       name: Verdict-Ticket
       in: header
       description: >-
-        Makes the order take effect once, and never after a later one. Begin with `{"id": N}`, for a random number N, and repeat the request with the
-        ticket that each 409 returns. Without the header, a request is carried out whenever it arrives, unless its caller has closed the connection or its sending side.
+        Makes the order take effect once, and never after a later one. An order without the header is not taken, and gets 409 with a ticket.
+        Repeat the request with the ticket that each 409 returns, unchanged.
       schema: {type: string}
     Timeout:
       name: Verdict-Timeout

@@ -144,16 +144,20 @@ func (c *cluster) replace(old *member) error {
 }
 
 // call makes an HTTP request that no gate sees.
-func (m *member) call(method, path, body string) ([]byte, error) {
+func (m *member) call(method, path, body string, ticket ...string) ([]byte, error) {
 	request, err := http.NewRequest(method, "http://"+m.backdoor+path, strings.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
+	request.Header["Verdict-Ticket"] = ticket
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
+	if given := response.Header.Get("Verdict-Ticket"); given != "" && ticket == nil {
+		return m.call(method, path, body, given)
+	}
 	answer, err := io.ReadAll(response.Body)
 	if response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s at %s: %s", path, m.config.Node.Name, answer)

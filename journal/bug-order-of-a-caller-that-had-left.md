@@ -6,10 +6,12 @@
 
 **Cause.** In HTTP/1.1 a node lets a request run on for a while after its input has ended, for callers that close only their sending side.
 
-**Fix.** Just before an order without a ticket takes effect, the node waits 100 ms, and refuses if the caller has hung up. To demand a ticket would break the scripts that follow the manual of 0.2.0.
+**What failed.** The first fix waited 100 ms, and refused if the caller had hung up. A model-run test of the operator's tools beat it with a round trip of 160 ms:
+after a loss, TCP sends the request first and the hang-up a round trip later. A relay may never pass it on. The node sees the same bytes as of a new order.
+
+**Fix.** An order without a ticket is never taken. It gets `409` with a fresh ticket, which only a caller that still waits can use.
 
 **Test.** `TestAnOrderWithoutATicketIsNotTakenOnceItsCallerHasGivenUp`.
 
-**Cost.** Such an order takes 100 to 300 ms longer, and gets `409` if its caller closes the sending side.
-
-**What no node can see.** A relay may deliver the request late, and the hang-up later or never. The node then sees the same bytes as of a new order. `TestKnownIssueARelayDeliversAnOrderWithoutATicketLate`.
+**Cost.** Scripts that give orders in plain HTTP as the manual of 0.2.0 says must repeat them with the ticket, and the command line of 0.2.0 can give none to a new node.
+Stewards do not use these routes.

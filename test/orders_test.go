@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,9 +12,10 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/node/ticket"
 )
 
-// To a node, a caller that has closed only its sending side looks like one that has left. The test can then await the answer.
+// The connections stay open, as they do behind a relay, or while the caller's hang-up is on its way.
 func TestAnOrderWithoutATicketIsNotTakenOnceItsCallerHasGivenUp(t *testing.T) {
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
@@ -25,13 +27,22 @@ func TestAnOrderWithoutATicketIsNotTakenOnceItsCallerHasGivenUp(t *testing.T) {
 		conn, err := net.Dial("tcp", c.Endpoints()[0])
 		c.check(err)
 		defer conn.Close()
-		_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", path, c.Endpoints()[0], len(body), body)
-		c.check(errors.Join(err, conn.(*net.TCPConn).CloseWrite(), conn.SetDeadline(time.Now().Add(3*time.Minute))))
+		_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", path, c.Endpoints()[0], len(body), body)
+		c.check(errors.Join(err, conn.SetDeadline(time.Now().Add(3*time.Minute))))
 		late = append(late, conn)
 	}
 	for _, path := range []string{set, "/v1/books/retention/unset?prefix=pay/"} {
-		if status, answer := c.insist(http.MethodPost, path, ""); status != http.StatusOK {
-			t.Fatalf("a caller that waits gets %d %s", status, answer)
+		given, status := "", 0
+		for end := time.Now().Add(time.Minute); status != http.StatusOK; time.Sleep(10 * time.Millisecond) {
+			request, err := http.NewRequest(http.MethodPost, "http://"+c.Endpoints()[2]+path, nil)
+			c.check(err)
+			request.Header.Set(ticket.Header, given)
+			answer, err := http.DefaultClient.Do(request)
+			c.check(err)
+			c.check(answer.Body.Close())
+			if given, status = cmp.Or(answer.Header.Get(ticket.Header), given), answer.StatusCode; time.Now().After(end) {
+				t.Fatalf("a caller that shows the ticket of its refusal gets %d", status)
+			}
 		}
 	}
 	c.do("resume", 0)

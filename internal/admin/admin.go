@@ -208,7 +208,7 @@ func (c *Client) order(ctx context.Context, t *ticket.Ticket, path string, body 
 		if !renewed {
 			return answer, err
 		} else if spent += min(time.Since(began), c.Timeout/leastTries); spent > c.Timeout {
-			return nil, UnavailableError{fmt.Errorf("%w; the cluster is too slow or too busy with other orders", err)}
+			return nil, UnavailableError{errors.New("the order needs a newer ticket, and was not taken; the cluster is too slow or too busy with other orders")}
 		}
 	}
 }

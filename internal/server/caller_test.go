@@ -263,7 +263,9 @@ func TestEachChangeOfMembersIsLoggedOnceHoweverOftenItIsAskedFor(t *testing.T) {
 	l.start()
 	for _, name := range []string{"x", "x", "x", "y"} {
 		body := fmt.Sprintf(`{"remove": %q}`, name)
-		l.members[0].as(admin).ask(head("POST", "/v1/members", fmt.Sprint("Content-Length: ", len(body))) + body)
+		m := l.members[0].as(admin)
+		given := m.askInHTTP1("POST", "/v1/drain", "").Header.Get("Verdict-Ticket")
+		m.askInHTTP1("POST", "/v1/members", body, "Verdict-Ticket: "+given)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -283,7 +285,7 @@ func TestAChangeThatWasUndoneAtAnotherNodeIsLoggedWhenItIsMadeAgain(t *testing.T
 	for i, zone := range []string{"z0", "", "z0"} {
 		body := fmt.Sprintf(`{"home": {"prefix": "eu/", "zone": %q}}`, zone)
 		eventually(t, "the rule is changed", func() bool {
-			return l.members[i%2].as(admin).ask(head("POST", "/v1/members", fmt.Sprint("Content-Length: ", len(body))) + body).says(`"done":true`)
+			return l.members[i%2].as(admin).order("/v1/members", body).says(`"done":true`)
 		})
 		if lines := l.timesLogged("event=command"); lines <= i {
 			t.Fatalf("%d changes have left %d lines", i+1, lines)

@@ -192,6 +192,16 @@ func (m *member) askInHTTP1(method, target, body string, headers ...string) answ
 	return m.ask(request + body)
 }
 
+// order posts an operator's order, and again with the ticket of its refusal.
+func (m *member) order(target, body string) answer {
+	m.t.Helper()
+	got := m.askInHTTP1("POST", target, body)
+	if given := got.Header.Get("Verdict-Ticket"); given != "" {
+		return m.askInHTTP1("POST", target, body, "Verdict-Ticket: "+given)
+	}
+	return got
+}
+
 type asker func(method, target, body string, headers ...string) answer
 
 // inBothProtocols runs a test on a cluster of its own for each version of HTTP.

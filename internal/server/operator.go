@@ -114,7 +114,7 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// auditChange records a change of members in the audit log, unless it repeats the last one: a caller without a ticket polls by
+// auditChange records a change of members in the audit log, unless it repeats the last one: a caller may poll by
 // sending the same request until the change is done. A repeat that does change the map, because the change was undone
 // or had to wait, is recorded by the function that it returns.
 func (a *api) auditChange(r *http.Request, change topology.Change) (proposing func()) {

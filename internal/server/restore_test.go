@@ -25,7 +25,7 @@ func TestAClosedClusterAnswersNoClientInAnyProtocol(t *testing.T) {
 	}
 	a.bootstrap(access.Client{})
 	advance := func(state string) {
-		eventually(t, "the restore is at "+state, func() bool { return a.askInHTTP1("POST", "/v1/restore", state).StatusCode == http.StatusOK })
+		eventually(t, "the restore is at "+state, func() bool { return a.order("/v1/restore", state).StatusCode == http.StatusOK })
 	}
 	advance(`{"stage": "loading", "source": "old"}`)
 	a.get("/v1/export?group=0").has("verdict open")

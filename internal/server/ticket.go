@@ -8,13 +8,13 @@ import (
 	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
-var outdatedOrder = problem.Kind{Name: "outdated-order", Title: "The order's ticket is out of date", Status: http.StatusConflict}
+var outdatedOrder = problem.Kind{Name: "outdated-order", Title: "The order's ticket is missing or out of date", Status: http.StatusConflict}
 
-// withTicket returns a request with its ticket in its context, if it has one. It returns nil if it has refused the request.
+// withTicket returns a request with its ticket in its context. It returns nil if it has refused the request.
 func (a *api) withTicket(w http.ResponseWriter, r *http.Request) *http.Request {
 	text := r.Header.Get(ticket.Header)
 	if text == "" {
-		return r.WithContext(ticket.Without(r.Context(), exchangeOf(r.Context()).conn.HungUp))
+		text = ticket.New(0).String() // with which an order only fetches a real one
 	}
 	given, err := ticket.Parse(text)
 	if err != nil {
@@ -33,7 +33,7 @@ func refuseTicket(w http.ResponseWriter, r *http.Request, err error) bool {
 	renewal, renewed := errors.AsType[*ticket.Renewal](err)
 	if renewed {
 		w.Header().Set(ticket.Header, renewal.Ticket.String())
-	} else if !errors.Is(err, ticket.ErrOvertaken) && !errors.Is(err, ticket.ErrHungUp) {
+	} else if !errors.Is(err, ticket.ErrOvertaken) {
 		return false
 	}
 	outdatedOrder.Because("%v", err).ServeHTTP(w, r)

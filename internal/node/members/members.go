@@ -103,7 +103,7 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 		}
 		if ticket.Follows(ctx) && layout.Undoes(change) {
 			return Progress{}, ticket.ErrOvertaken
-		} else if ticket.Follows(ctx) {
+		} else if ticket.Follows(ctx) || ticketed && change.Await != nil && !change.DryRun {
 			return c.progress(ctx, layout, change), nil
 		}
 		// An order that changes nothing takes a version too, unless one has been decided since its ticket.

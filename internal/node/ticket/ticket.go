@@ -15,7 +15,7 @@
 // Drains and losses have no versions, since they must work while every group has stopped. They rely on the stamp, which lapses
 // within seconds. Its age is measured by the process that made it, so no two clocks are compared.
 //
-// A request without a ticket is carried out on whatever state it finds, unless its caller has hung up: see plain.go.
+// A request without a ticket counts as step 1, since no node can tell how old it is. Only a node's own orders need none.
 package ticket
 
 import (
@@ -63,7 +63,9 @@ func Parse(text string) (t Ticket, _ error) {
 // Renewal says that nothing was done, and that the command may send its order again with this ticket.
 type Renewal struct{ Ticket Ticket }
 
-func (*Renewal) Error() string { return "the order needs a newer ticket, and was not taken" }
+func (*Renewal) Error() string {
+	return "the order needs a newer ticket, and was not taken; send it again with the header " + Header + " of this answer, as the command line does from 0.3.0 on"
+}
 
 // ErrOvertaken refuses an order for good.
 var ErrOvertaken = errors.New("another command has changed the same thing since this one began, and its change stands; " +
@@ -116,7 +118,7 @@ func Age(ctx context.Context) time.Duration {
 func Check(ctx context.Context) error {
 	switch t := of(ctx); {
 	case t == nil:
-		return checkCaller(ctx)
+		return ctx.Err()
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case Unstamped(ctx) || t.Patience > 0 && Age(ctx) > t.Patience:
@@ -140,7 +142,7 @@ type Entry struct {
 func Review(ctx context.Context, latest uint64, rivals []string, read func(version uint64) (Entry, error)) (takenIn uint64, _ error) {
 	t := of(ctx)
 	if t == nil {
-		return 0, checkCaller(ctx)
+		return 0, ctx.Err()
 	} else if Unstamped(ctx) || t.Version > latest {
 		return 0, t.renewal(latest)
 	}

@@ -252,7 +252,7 @@ func (c *Conn) WhileWanted(ctx context.Context, entitled func() bool) (context.C
 		if !entitled() {
 			cancel()
 		}
-		if c.served != nil && !c.Switched() && c.HungUp() {
+		if c.served != nil && !c.Switched() && c.hungUp() {
 			c.served.inputEnded()
 		}
 		if ctx.Err() == nil {
@@ -267,5 +267,5 @@ func (c *Conn) WhileWanted(ctx context.Context, entitled func() bool) (context.C
 	}
 }
 
-// HungUp reports whether the caller has closed the connection, or its sending side.
-func (c *Conn) HungUp() bool { return c.inputOver.Load() || socket.Inspect(c.Conn).Closed }
+// hungUp reports whether the caller has closed the connection, or its sending side.
+func (c *Conn) hungUp() bool { return c.inputOver.Load() || socket.Inspect(c.Conn).Closed }
