@@ -25,6 +25,8 @@ type Reach struct {
 	Span stream.Span `json:"span"`
 	// Groups has a byte for each of the cluster's groups, which is 1 for those.
 	Groups []byte `json:"groups"`
+	// Heard is set if Groups are instead those that have said what they have retired of the span.
+	Heard bool `json:"heard,omitempty"`
 }
 
 const reachPatience, groupsAtOnce = 2 * time.Second, 32
@@ -42,19 +44,21 @@ func ReachIn(cluster *admin.Client) func(context.Context, stream.Span) ([]Reach,
 			return nil, err
 		}
 		retired := make([][]stream.Span, len(layout.Groups))
+		heard := Reach{loose, make([]byte, len(retired)), true}
 		var asking errgroup.Group
 		asking.SetLimit(groupsAtOnce)
 		for _, group := range rand.Perm(len(retired)) {
 			asking.Go(func() error {
 				page, err := cluster.Export(ctx, uint32(group), loose.Prefix, loose.Prefix+string(utf8.MaxRune)) // after the decisions
 				if retired[group] = page.Retired; err == nil {
+					heard.Groups[group] = 1
 					silence.Reset(reachPatience)
 				}
 				return err
 			})
 		}
 		err = asking.Wait()
-		return reachOf(loose, retired), err
+		return append(reachOf(loose, retired), heard), err
 	}
 }
 
@@ -92,7 +96,7 @@ func reachOf(loose stream.Span, retired [][]stream.Span) (found []Reach) {
 			}
 			i := slices.IndexFunc(found, func(r Reach) bool { return r.Span == span })
 			if i < 0 {
-				i, found = len(found), append(found, Reach{span, make([]byte, len(retired))})
+				i, found = len(found), append(found, Reach{Span: span, Groups: make([]byte, len(retired))})
 			}
 			found[i].Groups[group] = 1
 		}
@@ -108,7 +112,7 @@ func (r Reach) covers(other Reach) bool {
 			return false
 		}
 	}
-	return r.Span.Includes(other.Span.Span)
+	return r.Heard == other.Heard && r.Span.Includes(other.Span.Span)
 }
 
 func (h *header) addReach(more ...Reach) {
@@ -119,19 +123,27 @@ func (h *header) addReach(more ...Reach) {
 	}
 }
 
-// retiredNames returns the test for a name whose decision the cluster has deleted. A span that only release 0.2.0 has recorded has no
-// Reach, and counts for all groups.
+// unasked returns the loose spans that release 0.2.0 has recorded, which asked no group.
+func (h header) unasked() []stream.Span {
+	return append(slices.DeleteFunc(slices.Clone(h.Retired), func(span stream.Span) bool {
+		return !span.IsLoose() || slices.ContainsFunc(h.Reach, func(r Reach) bool { return r.Span.Includes(span.Span) })
+	}), h.Unasked...)
+}
+
+// retiredNames returns the test for a name whose decision the cluster has deleted. A span that release 0.2.0 has recorded counts for
+// every group that has not been heard since.
 func (h header) retiredNames() func(slot string) bool {
 	var everywhere *seal.Markers
 	for _, span := range h.Retired {
-		if slices.ContainsFunc(h.Reach, func(r Reach) bool { return r.Span == span }) {
-			span.Span = span.Strict()
-		}
-		everywhere = everywhere.With(seal.Marker{Span: span.Span, Stage: inSet})
+		everywhere = everywhere.With(seal.Marker{Span: span.Strict(), Stage: inSet})
+	}
+	assumed := setOf(h.unasked())
+	says := func(slot string, heard bool) bool {
+		return slices.ContainsFunc(h.Reach, func(r Reach) bool {
+			return r.Heard == heard && len(r.Groups) > 0 && r.Span.Contains(slot) && r.has(int(topology.GroupAmong(len(r.Groups), slot)))
+		})
 	}
 	return func(slot string) bool {
-		return everywhere.Stage(slot) == inSet || slices.ContainsFunc(h.Reach, func(r Reach) bool {
-			return len(r.Groups) > 0 && r.Span.Contains(slot) && r.has(int(topology.GroupAmong(len(r.Groups), slot)))
-		})
+		return everywhere.Stage(slot) == inSet || says(slot, false) || assumed.Stage(slot) == inSet && !says(slot, true)
 	}
 }

@@ -36,3 +36,18 @@ func TestABackupIsNotCompleteBeforeEveryGroupHasSaidWhatItHasRetired(t *testing.
 		}
 	})
 }
+
+func TestAStepThatTheLastReleaseRecordedHoldsUntilItsGroupIsHeard(t *testing.T) {
+	step := stream.Span{Span: seal.Dated("r/", 1_800_000_000_000)}
+	old := segment{header: header{Retired: []stream.Span{step}}}
+	silence := segment{header: header{Retired: old.Retired, Reach: []Reach{{Span: step}}}}
+	answer := segment{header: header{Reach: []Reach{{step, []byte{1}, true}}}}
+	merged := segment{header: join([]segment{old, silence})}
+	retired := func(folder ...segment) bool { return join(folder).retiredNames()("r/1999/03/01HR7") }
+	if !retired(old) || !retired(old, silence) || !retired(merged) {
+		t.Error("a restore would bring a deleted decision back")
+	}
+	if retired(merged, answer) || retired(silence) {
+		t.Error("a restore would drop a decision that was kept")
+	}
+}

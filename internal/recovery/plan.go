@@ -31,6 +31,8 @@ type Plan struct {
 	// Retired has the spans that any group on any disk has retired. Every group gets them, since one that has lost all its
 	// markers would let late rivals win those slots again.
 	Retired []stream.Span `json:"retired,omitempty"`
+	// Spared says which groups get only the strict part of one of those: see [Plan.findSpared].
+	Spared []books.ImposedSeal `json:"spared,omitempty"`
 	// Sealed has the other spans that any group has sealed, or begun to seal. Every group gets those too.
 	Sealed []stream.Span `json:"sealed,omitempty"`
 	// Unfinished says which groups have finished a seal on no disk, or only because an earlier plan imposed it.
@@ -110,6 +112,7 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	}
 	p.To = layout.Cluster.String()
 	p.Retired, p.Sealed = spansByStage(markers)
+	p.Spared = p.findSpared(old, surveys)
 	if err := p.checkViable(layout); err != nil {
 		return nil, nil, err
 	}

@@ -72,13 +72,55 @@ func spansOf(layout *topology.Map, group uint32, spans []stream.Span) []stream.S
 	return slices.DeleteFunc(slices.Clone(spans), func(s stream.Span) bool { return s.Kind == seal.KindSlot && layout.GroupOf(s.Prefix) != group })
 }
 
-// retirementsOf returns the spans that the plan retires in a group, and the loose ones of which it retires only the strict part.
-// A retention step of release 0.2.0 may have reached only some groups, and the others keep the names without a date. An undamaged
-// survivor knows which its group is, and passes that on with its markers. With SealLater, so does the import.
-func (p *Plan) retirementsOf(group uint32) (retired, loose []stream.Span) {
-	knows := slices.ContainsFunc(p.Disks, func(d Disk) bool { return d.State.Damage == "" && slices.Contains(d.Groups, group) })
+// A retention step of release 0.2.0 may have reached only some groups, and the others keep the names without a date. But a replica
+// may also lack the step's loose marker because it is behind. So a plan spares a group only if its disks can tell.
+
+// findSpared returns, for each loose span, the groups that get it only if a survivor or an import passes it on.
+func (p *Plan) findSpared(old *topology.Map, surveys []*Survey) (spared []books.ImposedSeal) {
 	for _, span := range p.Retired {
-		if span.IsLoose() && (knows || p.Choices.SealLater) {
+		if !span.IsLoose() {
+			continue
+		}
+		reached, lacking := map[uint32]bool{}, map[uint32][]*Survey{}
+		current := map[*Survey]bool{} // it has heard of the step, and lacks it in no group that the step has reached
+		for _, s := range surveys {
+			current[s] = stream.SetOf(s.Retired, seal.Retired).StageOf(span.Strict()) == seal.Retired
+			for group, held := range s.Groups {
+				if slices.Contains(held.Loose, span) {
+					reached[group] = reached[group] || !held.empty()
+				} else if s.State.Damage == "" && !held.empty() {
+					lacking[group] = append(lacking[group], s)
+				}
+			}
+		}
+		for group, disks := range lacking {
+			for _, s := range disks {
+				current[s] = current[s] && !reached[group]
+			}
+		}
+		missed := map[uint32]bool{}
+		for group, disks := range lacking {
+			if !reached[group] && (len(disks) > len(old.Groups[group])/2 || slices.ContainsFunc(disks, func(s *Survey) bool { return current[s] })) {
+				missed[group] = true
+			}
+		}
+		var groups big.Int
+		for group := range uint32(len(old.Groups)) {
+			if missed[group] || p.Choices.SealLater && (len(missed) > 0 || lacking[group] == nil) {
+				groups.SetBit(&groups, int(group), 1)
+			}
+		}
+		spared = append(spared, books.ImposedSeal{Span: span, Groups: groups.Bytes()})
+	}
+	return spared
+}
+
+// retirementsOf returns the spans that the plan retires in a group, and the loose ones of which it retires only the strict part.
+func (p *Plan) retirementsOf(group uint32) (retired, loose []stream.Span) {
+	for _, span := range p.Retired {
+		if slices.ContainsFunc(p.Spared, func(s books.ImposedSeal) bool {
+			return s.Span == span && new(big.Int).SetBytes(s.Groups).Bit(int(group)) == 1
+		}) {
 			loose, span = append(loose, span), stream.Span{Span: span.Strict()}
 		}
 		retired = append(retired, span)

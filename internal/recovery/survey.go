@@ -85,6 +85,8 @@ type Holdings struct {
 	Finished []byte `json:"finished,omitempty"`
 	// Begun is the same for the seals that it has only begun.
 	Begun []byte `json:"begun,omitempty"`
+	// Loose has the loose spans that the replica has retired.
+	Loose []stream.Span `json:"loose,omitempty"`
 	// Votes has the undecided slots for which it holds a proposal. It is true of those whose vote outranks a seal's.
 	Votes map[string]bool `json:"votes,omitempty"`
 	// Leftovers is set if it has records that a plan may have to take back: see earlier.go.
@@ -213,6 +215,7 @@ func (s *Survey) read(db *store.Store, plans []stopped.Recovery, recovered bool)
 			}
 		}
 		held := Holdings{Header: header.Append(nil), Records: group.Count(), Marked: group.Markers() != nil, Resumed: resumed[id], markers: group.Markers()}
+		held.Loose = slices.DeleteFunc(stream.SpansOf(group.Markers().Retired()), func(s stream.Span) bool { return !s.IsLoose() })
 		s.markers = s.markers.Merge(group.Markers())
 		if err := group.Scan("", "", func(entry replica.Entry) bool { return s.note(&held, entry) }); err != nil {
 			return err
