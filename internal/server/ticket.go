@@ -13,7 +13,9 @@ var outdatedOrder = problem.Kind{Name: "outdated-order", Title: "The order's tic
 // withTicket returns a request with its ticket in its context. It returns nil if it has refused the request.
 func (a *api) withTicket(w http.ResponseWriter, r *http.Request) *http.Request {
 	text := r.Header.Get(ticket.Header)
-	if text == "" {
+	if text == "" && r.Pattern == settleRoute { // which does no harm at any later time
+		return r
+	} else if text == "" {
 		text = ticket.New(0).String() // with which an order only fetches a real one
 	}
 	given, err := ticket.Parse(text)
