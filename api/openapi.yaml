@@ -389,6 +389,7 @@ paths:
                 properties:
                   decisions: {type: array, items: {$ref: "#/components/schemas/Decision"}}
                   retired: {type: array, description: Spans whose decisions are left out., items: {$ref: "#/components/schemas/Span"}}
+                  half_retired: {type: array, description: Spans above the prefix whose decisions only some groups may have kept., items: {$ref: "#/components/schemas/Span"}}
                   notes: {type: array, description: "On the first page of group 0: the seals and the rules. Fetch it before any other.", items: {type: object}}
                   cluster: {type: string, description: "The cluster's id. Pages of two clusters make no export."}
                   conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}

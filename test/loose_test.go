@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -83,6 +85,40 @@ func TestWhatAHalfDoneStepOfTheLastReleaseHasKeptSurvives(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAHalfDoneStepShowsUnderALongerPrefix(t *testing.T) {
+	t.Parallel()
+	const some, none = "r/2024/03/01HR", "r/2024/03/01HX"
+	original, layout := halfDoneStep(t, t.TempDir())
+	imported := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
+	imported.output("import", original.exportToFile())
+	for _, old := range []*cluster{original, imported} {
+		var end error
+		for _, err := range old.newClient().List(t.Context(), client.ListQuery{Prefix: none}) {
+			end = err
+		}
+		if !errors.Is(end, client.ErrRetired) {
+			t.Errorf("a listing ends with %v", end)
+		}
+		c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
+		move := func(prefix string, flags ...string) {
+			file := filepath.Join(t.TempDir(), "export")
+			old.output("export", "--prefix", prefix, "--output", file)
+			c.output(append(append([]string{"import"}, flags...), file)...)
+		}
+		expect := func(slot string, kept bool) {
+			if _, answer := c.insist(http.MethodPut, "/v1/slots/"+slot, "rival"); kept && answer != "v" || !kept && !strings.Contains(answer, "retired") {
+				t.Errorf("%s gets %s", slot, answer)
+			}
+		}
+		move(none)
+		expect(none+"1", false)
+		move(some, "--wider-retirements=apply")
+		for i := range 12 {
+			expect(undatedName(i), layout.GroupOf(undatedName(i)) != 1)
+		}
 	}
 }
 

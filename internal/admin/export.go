@@ -35,6 +35,8 @@ type Page struct {
 	Conflicts []Conflict `json:"conflicts,omitempty"`
 	// Retired covers the decisions that are left out.
 	Retired []stream.Span `json:"retired,omitempty"`
+	// HalfRetired has the spans of [stream.HalfRetiredAbove].
+	HalfRetired []stream.Span `json:"half_retired,omitempty"`
 	// Notes, on the first page of the first group, are the seals that were finished before it was read, and the rules.
 	Notes []Note `json:"notes,omitempty"`
 	Next  string `json:"next,omitempty"` // empty on the last page
@@ -76,6 +78,7 @@ type Position struct {
 	begun   bool          // the header is written
 	notes   int           // lines
 	retired *seal.Markers // of which a note is written
+	half    []stream.Span // that wait for a note
 }
 
 // Exporter writes out the decisions of a cluster. Each page that it fetches is read from a majority of its group.
@@ -126,7 +129,7 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 		if page.Cluster != e.Map.Cluster.String() {
 			return at, fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one", e.Map.Cluster, page.Cluster)
 		}
-		if err := at.writeNotes(lines, page); err != nil {
+		if err := at.writeNotes(lines, at.withHalfRetired(page, e.Prefix)); err != nil {
 			return at, err
 		}
 		// Conflicts are written before decisions. Recover stops reading at one, so a resumed export repeats this page, and
@@ -150,6 +153,9 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 			at.Group++
 		}
 		e.Progress(at)
+	}
+	if err := at.writeNotes(lines, at.lastRetirements(e.Prefix)); err != nil {
+		return at, err
 	}
 	return at, cmp.Or(lines.Encode(frame{Kind: trailer, Lines: at.Written + at.Conflicts + at.notes}), out.Flush())
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -43,4 +44,28 @@ func (u undated) ending(retired stream.Span) Note {
 		return Note{Sealed: &retired}
 	}
 	return Note{Retired: &retired}
+}
+
+// withHalfRetired returns a page with the retirements to write. Where a loose span holds the whole prefix of an export, to retire that prefix
+// would delete what other groups have kept. So the span itself is written before the first decision, and until then nothing.
+func (at *Position) withHalfRetired(page Page, prefix string) Page {
+	if slices.ContainsFunc(page.HalfRetired, func(s stream.Span) bool { return s.Includes(seal.Prefix(prefix)) }) {
+		page.Retired = slices.DeleteFunc(page.Retired, func(s stream.Span) bool { return s.Span == seal.Prefix(prefix) })
+	}
+	at.half = stream.SpansOf(stream.SetOf(append(at.half, page.HalfRetired...), seal.Retired))
+	if at.Written+len(page.Decisions)+len(page.Conflicts) > 0 {
+		page.Retired, at.half = append(page.Retired, at.half...), nil
+	}
+	return page
+}
+
+// lastRetirements ends an export that has found no decision in its half-retired spans.
+func (at *Position) lastRetirements(prefix string) (page Page) {
+	for _, span := range at.half {
+		if at.Skipped == 0 {
+			span, _ = span.Under(prefix)
+		}
+		page.Retired = append(page.Retired, span)
+	}
+	return page
 }

@@ -33,6 +33,8 @@ type Listing struct {
 	Next string
 	// Retired covers every decision up to Next that is left out. It may also cover names outside the Range.
 	Retired *seal.Markers
+	// HalfRetired has the spans of [stream.HalfRetiredAbove], which may hold decisions both listed and left out.
+	HalfRetired []stream.Span
 }
 
 // List returns the first decisions in a range. It leaves out none that a client
@@ -71,7 +73,8 @@ func (rd *RecordReader) list(ctx context.Context, r Range, wanted func(slot stri
 	if err := resolving.Wait(); err != nil {
 		return Listing{}, err
 	}
-	return Listing{slices.DeleteFunc(entries, func(e replica.Entry) bool { return !e.Record.Decided }), next, retired.With(overtaken...)}, nil
+	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return !e.Record.Decided })
+	return Listing{entries, next, retired.Retired().With(overtaken...), stream.SpansOf(retired.Since(retired.Retired()))}, nil
 }
 
 // gather returns excerpts of the range from a majority of its group. It asks no
@@ -202,7 +205,7 @@ type excerpt struct {
 	attestation replica.Attestation
 	entries     []replica.Entry
 	more        bool
-	retired     *seal.Markers // that cover the records which are left out
+	retired     *seal.Markers // that cover the records which are left out; half-retired spans are only Sealed
 }
 
 func (rd *RecordReader) answerExcerpt(question []byte) ([]byte, error) {
@@ -222,7 +225,7 @@ func (rd *RecordReader) retiredIn(r Range, upTo string) (found *seal.Markers, _ 
 			meeting = append(meeting, seal.Marker{Span: part.Span, Stage: seal.Retired})
 		}
 	}
-	return found.With(meeting...), err
+	return found.With(meeting...).Merge(stream.SetOf(stream.HalfRetiredAbove(r.Prefix, markers), seal.Sealed)), err
 }
 
 // excerptOf encodes the first entries that scan finds in an encoded Range.

@@ -85,6 +85,10 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 			return page, problem.Unavailable.Because("%v; ask again with the same cursor", err)
 		}
 		retired = retired.Merge(found.Retired)
+		for _, span := range found.HalfRetired {
+			part, _ := span.Under(q.Prefix)
+			retired = retired.With(seal.Marker{Span: part.Span, Stage: seal.Retired})
+		}
 		for i, entry := range found.Decisions {
 			if len(page.Decisions) == q.Limit {
 				found.Next = found.Decisions[i-1].Slot

@@ -204,7 +204,7 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(found.Decisions)), Next: found.Next}
-	page.Retired, page.Notes = stream.SpansOf(found.Retired), before.Notes(query.Get("prefix"))
+	page.Retired, page.HalfRetired, page.Notes = stream.SpansOf(found.Retired), found.HalfRetired, before.Notes(query.Get("prefix"))
 	for _, entry := range found.Decisions {
 		if entry.Record.Conflicted() {
 			page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))

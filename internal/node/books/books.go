@@ -29,6 +29,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // ErrMistaken marks a request that can never be carried out.
@@ -50,9 +51,10 @@ type Slots struct {
 
 // Listing is as in package node.
 type Listing struct {
-	Decisions []replica.Entry
-	Next      string
-	Retired   *seal.Markers
+	Decisions   []replica.Entry
+	Next        string
+	Retired     *seal.Markers
+	HalfRetired []stream.Span
 }
 
 // Keeper is one node's part in sealing and retiring.

@@ -164,6 +164,7 @@ func (k *Keeper) answerTally(q tallyQuestion) (a tallyAnswer, _ error) {
 		a.Attestation = attestation.Append(nil)
 	}
 	markers, gone := k.replicas.Markers(q.Group) // after the scan, which a retirement may overtake
+	a.Page.PartlyRetired = stream.HalfRetiredAbove(q.Prefix, markers) != nil
 	for m := range markers.Retired().All {
 		_, some := stream.Span{Span: m.Span}.Under(q.Prefix)
 		a.Page.PartlyRetired = a.Page.PartlyRetired || some
@@ -290,7 +291,7 @@ func (k *Keeper) listedPage(ctx context.Context, q tallyQuestion) (tallyPage, er
 			}
 			page.Tally.Add(e.Slot, e.Record.Proposal.Value)
 		}
-		page.Next, page.PartlyRetired = listing.Next, page.PartlyRetired || listing.Retired != nil
+		page.Next, page.PartlyRetired = listing.Next, page.PartlyRetired || listing.Retired != nil || listing.HalfRetired != nil
 	}
 	return page, nil
 }
