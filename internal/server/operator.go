@@ -100,6 +100,7 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 	change, err := readMemberChange(w, r)
 	proposing := a.auditChange(r, change)
 	if err != nil {
+		proposing() // no request with a ticket will follow, so the attempt is recorded now
 		problem.BadChange.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
