@@ -225,7 +225,8 @@ func (rd *RecordReader) retiredIn(r Range, upTo string) (found *seal.Markers, _ 
 			meeting = append(meeting, seal.Marker{Span: part.Span, Stage: seal.Retired})
 		}
 	}
-	return found.With(meeting...).Merge(stream.SetOf(stream.HalfRetiredAbove(r.Prefix, markers), seal.Sealed)), err
+	found = stream.SetOf(stream.HalfRetiredAbove(r.Prefix, markers), seal.Sealed)
+	return found.With(meeting...), err
 }
 
 // excerptOf encodes the first entries that scan finds in an encoded Range.
