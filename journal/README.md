@@ -236,6 +236,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A busy node sat on waits that were decided](bug-busy-node-sat-on-decided-waits.md)
 - [A lossy minority held up a quick majority](bug-lossy-minority-held-up-the-majority.md)
 - [A failing link on slow disks costs an answer](bug-failing-links-on-slow-disks.md)
+- [Calls are slow where they overload slow links](bug-overloaded-slow-links.md)
 - [A restart beside slow disks costs an answer](bug-restart-beside-slow-disks.md)
 - [A cut during a partial partition costs an answer](bug-cut-during-a-partial-partition.md)
 - [A catch-up slept after its disk had hung](bug-catch-up-slept.md)

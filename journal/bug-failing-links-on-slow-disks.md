@@ -20,6 +20,8 @@ costs about as much as a flush. And a lossy replica that cannot hear a sound one
 A third was kept, since it [mends another bug](bug-cut-during-a-partial-partition.md): a replica whose own links keep breaking no longer takes that for a sign that its rival is dead.
 With it 10 of 2,000 seeds miss an answer. In their traces a lossy home's repeats keep sound replicas waiting, or two impaired replicas take turns.
 
+[Shunning a node whose link keeps stalling](bug-lossy-minority-held-up-the-majority.md) mends this on quick disks. On slow ones it gained nothing in four variants, and the worst doubled the misses.
+
 **What is left to try.** Only the proposer counts votes, so a decision that three sound replicas have flushed waits for the lossy one to learn of it.
 Acceptors could tell each other their votes when a second replica asks. That is a change of the core.
 

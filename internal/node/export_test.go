@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // MaxCalls is how many calls a node works on at once.
@@ -109,4 +111,9 @@ func (n *Node) Deliver(group uint32, m *replica.Message) error {
 	out := n.mesh.Outbox.Begin()
 	defer out.End()
 	return n.replicas.Receive(out, m.From, m.Append(binary.LittleEndian.AppendUint16(nil, uint16(group))))
+}
+
+// Hear takes a message for the replica of group 0, as if another node had sent it.
+func (n *Node) Hear(m *replica.Message) {
+	inbox{n}.Receive(m.From, peer.Urgent, [][]byte{m.Append([]byte{mesh.TagReplica, 0, 0})})
 }

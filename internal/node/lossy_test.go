@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -36,4 +38,26 @@ func TestALossyMinorityCostsTheMajorityNoAnswer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// After many ballots for a large value, a rival is left 4 s. But the connection to one that freezes ends long before.
+func TestARivalThatFreezesLateInADuelCostsNoAnswer(t *testing.T) {
+	onWires(t, 5, 1, func(t *testing.T, w *wired) {
+		const slots, rival = 50, 4
+		proposal, others := values(4<<10), w.all()[:rival]
+		epoch, _ := w.members[0].SettledEpoch(0)
+		seat, _ := w.layout.SeatOf(0, rival+1)
+		w.cards[rival].delay.Store(int64(10 * time.Second))
+		for i := range slots {
+			for _, at := range others {
+				w.members[at].Hear(&replica.Message{
+					Kind: replica.Accept, From: rival + 1, Seat: seat, Epoch: epoch, Slot: proposal(i).Slot,
+					Ballot: paxos.Ballot{Round: 30, Seat: seat}, Proposal: proposal(i).Proposal,
+				})
+			}
+		}
+		if got := w.offer(1000*slots, time.Millisecond, others, proposal)(); got.answered != slots || got.slow != slots {
+			t.Errorf("%v; %d waited for the rival", got, got.slow)
+		}
+	})
 }
