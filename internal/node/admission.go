@@ -67,6 +67,7 @@ type admission struct {
 	working atomic.Int64   // how many places are taken
 	room    atomic.Int64   // open less weight
 	holding atomic.Bool    // held is not empty
+	crowded atomic.Bool    // small calls have taken all the places that are kept for them
 
 	missing       atomic.Value // what [Node.survey] last returned
 	stoppedWeight atomic.Int64 // the part of weight that is for groups which have seemed stopped
@@ -176,9 +177,10 @@ func (a *admission) resize(behind bool) {
 	a.open = min(max(a.weight+step, baseCalls*a.scale-min(a.stoppedRoom(), 0)), len(a.places))
 }
 
-// count brings working and room up to date.
+// count brings working, room and crowded up to date.
 func (a *admission) count(now time.Time) {
 	a.room.Store(int64(a.open - a.weight))
+	a.crowded.Store(a.small >= smallCalls*a.scale)
 	if working := a.used - len(a.free); int(a.working.Swap(int64(working))) >= busyCalls && working < busyCalls {
 		a.eased = now
 	}

@@ -60,7 +60,7 @@ func (b *Burst) Submit(req *Request, from Caller) {
 		go func(req Request) { from.Done(n.wait(n.mesh.Ctx, req)) }(*req)
 		return
 	}
-	if n.admission.queue.refuses() {
+	if a := &n.admission; (len(req.Proposal.Value) >= bytesPerPlace || a.crowded.Load()) && a.queue.refuses() {
 		b.refuse(req, from)
 		return
 	}

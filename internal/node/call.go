@@ -36,10 +36,9 @@ type call struct {
 // weight returns how many places the call takes, which is how many small decisions its own costs: about 6 with 4 KiB, and
 // 80 with 64 KiB. If it took fewer, a full node would need more than Patience for the calls at work, and each would
 // send its value to a second replica.
-func (c *call) weight() int {
-	const bytesPerPlace = 768
-	return 1 + len(c.req.Proposal.Value)/bytesPerPlace
-}
+func (c *call) weight() int { return 1 + len(c.req.Proposal.Value)/bytesPerPlace }
+
+const bytesPerPlace = 768
 
 // lineWeight returns how many small calls this one counts as while it waits. That is less than its weight, so that a burst
 // of sixty of the largest values is not yet an overload.

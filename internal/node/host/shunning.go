@@ -10,7 +10,8 @@ import (
 
 // Shuns reports whether the link to a node falters, while those to a majority of a group are steady. A round of that
 // node's is then likely to stall, and one of the others' is not. But on slow disks a round with a phase one, which waits
-// for up to four flushes, costs more than a stall, so nobody is shunned there.
+// for up to four flushes, costs more than a stall, so nobody is shunned there. Nor is anybody while large values fill
+// the other links: behind a full network card, the links stall by turns.
 func (rs *Replicas) Shuns(group, id uint32) bool {
 	n, steady := rs.node, 0
 	if !n.Links.Falters(id) {
@@ -18,7 +19,7 @@ func (rs *Replicas) Shuns(group, id uint32) bool {
 	}
 	seats := n.Map().Groups[group]
 	for _, seat := range seats {
-		if !rs.Suspects(seat.Node) && !n.Links.Falters(seat.Node) && !rs.Abstains(seat.Node) {
+		if !rs.Suspects(seat.Node) && !n.Links.Falters(seat.Node) && !rs.Abstains(seat.Node) && !n.Links.Load(seat.Node).Filled {
 			steady++
 		}
 	}

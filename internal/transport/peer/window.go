@@ -43,6 +43,8 @@ type window struct {
 	large, small account
 	unprobed     int // bytes of large messages since an echo was last asked for
 
+	filled instant // when leastWindow of large messages was last in flight, or 0
+
 	underway map[digest]int // the large messages that are held or in flight
 	shortest time.Duration  // of the connection's round trips
 	distance time.Duration  // the same, since its route last changed
@@ -138,6 +140,9 @@ func (w *window) depart(size int, now instant) (probe bool) {
 		w.large.flights[i].sent = now
 		size -= int(w.large.flights[i].size)
 	}
+	if w.large.flying >= leastWindow {
+		w.filled = now
+	}
 	if size > 0 {
 		w.small.flights, w.small.flying = append(w.small.flights, flight{digest{size: uint32(size)}, now}), w.small.flying+size
 	}
@@ -220,6 +225,8 @@ type Load struct {
 	Delay time.Duration
 	// Moving is set if messages have arrived lately.
 	Moving bool
+	// Filled is set if it has lately had as many large messages in flight as a slow link can take.
+	Filled bool
 }
 
 // Crowded is false if Load.Small is below 1 for every link, and costs less to ask.
@@ -239,6 +246,7 @@ func (n *Network) Load(node uint32) (load Load) {
 	defer l.mu.Unlock()
 	w, now := &l.window, n.now()
 	load.Large = float64(w.large.flying+w.heldBytes) / float64(w.size(now))
+	load.Filled = w.filled != 0 && time.Duration(now-w.filled) < falterLasts
 	load.Small = float64(w.small.flying) / float64(max(w.lately(&w.small, now), leastSmall))
 	if load.Moving = w.large.carried+w.small.carried > 0; len(w.small.flights) > 0 { // every frame has a header, and so counts there
 		load.Delay = max(time.Duration(now-w.small.flights[0].sent)-w.distance, 0)
