@@ -84,7 +84,7 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 		defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
 		l, q, unfit := c.lister, watch{WatchQuery: q}, 0 // so many endpoints in a row have no feed of this cluster
 		deniers := map[string]int{}                      // since a feed last began
-		for turn := l.current.Load(); ; turn++ {
+		for turn, tried := l.current.Load(), 1; ; turn, tried = turn+1, tried+1 {
 			feed := c.openFeed(ctx, turn, q.WatchQuery)
 			l.current.CompareAndSwap(turn, feed.turn)
 			address, err := feed.address, feed.follow(&q, yield)
@@ -109,7 +109,8 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 				yield(nil, because(ErrInvalid, err))
 			case unfit == len(l.endpoints):
 				yield(nil, because(ErrInvalid, fmt.Errorf("%s: %w", address, err)))
-			case yield([]Event{{Kind: ProgressEvent, Cursor: q.Cursor, Waiting: fmt.Sprintf("%s: %v", address, err)}}, nil):
+			case q.FromNow && q.Cursor == "" && tried < len(l.endpoints), // or the wait could pass for the feed's beginning
+				yield([]Event{{Kind: ProgressEvent, Cursor: q.Cursor, Waiting: fmt.Sprintf("%s: %v", address, err)}}, nil):
 				l.current.CompareAndSwap(turn, turn+1)
 				time.Sleep(retryInterval)
 				continue

@@ -528,6 +528,8 @@ Found in release 0.2.0:
 - [An identity's batches kept its renewals unread](bug-batches-paused-the-renewals.md)
 - [A flood without a credential got a turn for each connection](bug-strangers-took-the-turns.md)
 - [In gRPC a cursor that was too long passed for an overload](bug-long-cursor-passed-for-overload.md)
+- [Ctrl-C on a pipeline could decide half a value](bug-ctrl-c-decided-half-a-value.md)
+- [An empty cursor passed for the beginning of a feed from now](bug-empty-cursor-passed-for-now.md)
 
 ## Words
 

@@ -45,7 +45,7 @@ Exit codes:
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			value, err := readValue(cmd.InOrStdin(), args[1])
+			value, err := readValue(cmd.Context(), cmd.InOrStdin(), args[1])
 			if err != nil {
 				return err
 			}
@@ -58,7 +58,10 @@ Exit codes:
 	return cmd
 }
 
-func readValue(stdin io.Reader, arg string) ([]byte, error) {
+// A signal to a pipeline also ends the program that writes the value. signalLag is how long after that end it may arrive here.
+const signalLag = 50 * time.Millisecond
+
+func readValue(ctx context.Context, stdin io.Reader, arg string) ([]byte, error) {
 	if arg != "-" {
 		return []byte(arg), nil
 	}
@@ -66,7 +69,12 @@ func readValue(stdin io.Reader, arg string) ([]byte, error) {
 	if len(value) > topology.MaxValue {
 		return nil, fmt.Errorf("standard input has more than %d bytes; store it elsewhere, and propose its hash or address", topology.MaxValue)
 	}
-	return value, err
+	select {
+	case <-ctx.Done():
+		return nil, errors.New("interrupted while reading the value; nothing was proposed")
+	case <-time.After(signalLag):
+		return value, err
+	}
 }
 
 func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) error {

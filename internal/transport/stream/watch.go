@@ -119,7 +119,7 @@ type Event struct {
 	Joined  bool
 	Retired *Span
 
-	// Cursor goes on after the earlier events. Store it once they have been handled.
+	// Cursor goes on after the earlier events. Store it once they have been handled. It is empty until a node has answered.
 	Cursor string
 	// Complete, unless zero, says that every decision which any client was told before that time has been given. It is by the
 	// clock of the node that was asked, and later than the request.
