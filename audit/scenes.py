@@ -13,7 +13,7 @@ def chaos(*args):
 
 def freeze(seconds, *nodes):
     c = Cluster()
-    c.record(seconds=seconds + 35)
+    c.record(seconds=seconds + 35, recorders=4 if seconds <= 8 else 10)
     time.sleep(8)
     c.pause(*nodes)
     time.sleep(seconds)
@@ -575,12 +575,14 @@ SCENES = {
     "fill": ("probe", probes.fill),
     "spare-records": ("probe", spare_records),
     "zones": ("probe", zones),
-    # The peak, which tries the deadlines.
-    **{name: ("time", partial(chaos, name)) for name in ("frozen-majority", "far-outage", "peak-replace", "regions-power-loss", "three-return", "slow-disks")},
+    # The peak, which tries the deadlines. Senders share the load where one process has too few files for the callers that wait.
+    "frozen-majority": ("time", partial(chaos, "frozen-majority", "--senders", 8)),
+    "surge.all": ("time", partial(chaos, "surge", *ALL, "--senders", 8)),
+    **{name: ("time", partial(chaos, name)) for name in ("far-outage", "peak-replace", "regions-power-loss", "three-return", "slow-disks")},
     **{f"seed-{seed}": ("time", partial(chaos, "--seed", seed, "--rate", 3000)) for seed in (1, 3)},
-    **{f"frozen-majority.{kind}": ("time", partial(chaos, "frozen-majority", "--clients", kind, "--patience", "10s")) for kind in ("http2", "go")},
+    **{f"frozen-majority.{kind}": ("time", partial(chaos, "frozen-majority", "--clients", kind, "--patience", "10s", "--senders", 4)) for kind in ("http2", "go")},
     **{f"{name}.all": ("time", partial(chaos, name, *ALL)) for name in ("peak-kill", "peak-two-down", "peak-cut-off", "peak-wipe", "peak-shrink", "regions-cut-off")},
-    **{f"{name}.all": ("time", partial(chaos, name, *ALL)) for name in ("surge", "hung-reads", "far-slow-disks", "some-groups-down", "regions-move")},
+    **{f"{name}.all": ("time", partial(chaos, name, *ALL)) for name in ("hung-reads", "far-slow-disks", "some-groups-down", "regions-move")},
     "freeze-one-8s.all": ("time", partial(freeze, 8, 0)),
     "freeze-three-8s.all": ("time", partial(freeze, 8, 0, 1, 2)),
     "freeze-three-20s.all": ("time", partial(freeze, 20, 0, 1, 2)),

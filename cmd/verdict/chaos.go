@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/chaos"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -23,6 +24,7 @@ import (
 type chaosOptions struct {
 	seed            uint64
 	runs, parallel  int
+	senders         int
 	duration        time.Duration
 	rate            float64
 	cluster         endpoints
@@ -100,11 +102,34 @@ since the recorder stalled, left requests unsent or ran out of files.`,
 	flags.BoolVar(&o.noReadBack, "no-read-back", false, "with --record, end with the load, since the cluster will need a recovery; judge the record against an export")
 	flags.StringSliceVar(&o.clients, "clients", nil, "send the load through a mix of these `KINDS`: "+strings.Join(chaos.Kinds, ", ")+"; or all")
 	flags.DurationVar(&o.patience, "patience", 0, "how long a request waits for one node (default 3s, and 10s with a mix of --clients)")
+	// --senders lets a freeze or a surge at the peak be judged, where one process would run out of files. It is off since each sender
+	// has connections and a Go client of its own. Give it if requests were not sent (journal/late-after-a-freeze.md).
+	flags.IntVar(&o.senders, "senders", 0, "share the load on a local cluster among `N` other processes, if one has too few connections")
+	cmd.MarkFlagsMutuallyExclusive("senders", "endpoints")
 	cmd.MarkFlagsMutuallyExclusive("clients", "go-client")
 	cmd.MarkFlagsMutuallyExclusive("clients", "http")
 	cmd.MarkFlagsMutuallyExclusive("record", "runs")
 	cmd.MarkFlagsMutuallyExclusive("watch", "endpoints")
-	cmd.AddCommand(newJudgeCommand())
+	cmd.AddCommand(newJudgeCommand(), newSendCommand())
+	return cmd
+}
+
+func newSendCommand() *cobra.Command {
+	var ca, credential string
+	cmd := &cobra.Command{
+		Use: "send", Short: "One of the processes of 'chaos --senders'", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			var as access.Client
+			if ca != "" {
+				if as, err = access.LoadClient(ca, credential); err != nil {
+					return err
+				}
+			}
+			return chaos.Send(cmd.Context(), as, cmd.InOrStdin(), os.Stdout)
+		},
+	}
+	cmd.Flags().StringVar(&ca, "ca", "", "the `FILE` of the cluster's authority")
+	cmd.Flags().StringVar(&credential, "credential", "", "the `FILE` of the run's credential")
 	return cmd
 }
 
@@ -234,7 +259,10 @@ func (o *chaosOptions) target() (cfg chaos.Config, err error) {
 		if o.faultLog != "" || o.record != "" {
 			return cfg, usagef("--fault-log and --record need --endpoints; a run judges its own cluster by itself")
 		}
-		cfg.TLS = o.tls
+		if o.senders < 0 {
+			return cfg, usagef("--senders cannot be negative")
+		}
+		cfg.TLS, cfg.Senders = o.tls, o.senders
 		cfg.Binary, err = os.Executable()
 		return cfg, err
 	}

@@ -54,8 +54,8 @@ var (
 
 // clients are the ways of asking the cluster, and the record of what it said.
 type clients struct {
-	history  *history.History
-	file     *recordFile // nil unless the record is to be judged elsewhere
+	history  *history.History // nil in a sender
+	file     *recordFile      // nil unless the record is to be judged elsewhere
 	requests atomic.Int64
 	unsent   atomic.Int64
 
@@ -134,6 +134,9 @@ func checkRights(ctx context.Context, endpoints []string, as access.Client) erro
 	return nil // any other failure is for the run to record
 }
 
+// idleInterval is how often dropIdle is due.
+const idleInterval = 20 * time.Second
+
 // dropIdle closes idle connections before the node does. A request on one that the node had just closed would
 // fail, and the node would be blamed.
 func (c *clients) dropIdle() {
@@ -154,11 +157,12 @@ func (c *clients) close() {
 }
 
 // drive sends a workload's traffic through a mix of clients. Its last phase goes on until ctx ends.
-func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string, mix []string) error {
+func (c *clients) drive(ctx context.Context, cfg load.Config, mix []string) error {
+	w := *cfg.Workload
 	last := w.Phases[len(w.Phases)-1]
 	last.Seconds = (24 * time.Hour).Seconds()
 	w.Phases, w.Faults = append(w.Phases[:len(w.Phases)-1:len(w.Phases)-1], last), nil
-	cfg := load.Config{Workload: &w, Prefix: prefix, Policy: load.Policy{Patience: c.patience, Timeout: max(loadPatience, c.patience), Attempts: 2}}
+	cfg.Workload, cfg.Policy = &w, load.Policy{Patience: c.patience, Timeout: max(loadPatience, c.patience), Attempts: 2}
 	budget := &connections{nodes: c.nodes, most: c.loadFiles}
 	for line := range c.asked() {
 		cfg.Targets = append(cfg.Targets, loadTarget{c, line, mix, budget})
@@ -198,12 +202,19 @@ func (l loadTarget) Ask(ctx context.Context, r *workload.Request) load.Answer {
 		ask = l.askWithSpareFiles
 	}
 	a := ask(ctx, kind, node, *r)
-	if a.Outcome == load.Won && r.Key != "" {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.winners = append(l.winners, winner{r.Slot, r.Key, string(r.Value)})
+	if a.Outcome == load.Won {
+		l.addWinner(r.Slot, r.Key, r.Value)
 	}
 	return a
+}
+
+// addWinner keeps a proposal that has won, if it has a key to ask again with.
+func (c *clients) addWinner(slot, key string, value []byte) {
+	if key != "" {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.winners = append(c.winners, winner{slot, key, string(value)})
+	}
 }
 
 // notSent records a request for which there is no connection.
@@ -285,7 +296,10 @@ func (c *clients) record(kind string, a load.Attempt) {
 }
 
 func (c *clients) add(r history.Request) {
-	if c.history.Add(r); c.file != nil {
+	if c.history != nil {
+		c.history.Add(r)
+	}
+	if c.file != nil {
 		c.file.addRequest(r)
 	}
 }
@@ -322,9 +336,13 @@ func outcome(a load.Answer) history.Outcome {
 }
 
 // shareFiles divides the files that the process may open, and keeps a twentieth back.
-func (c *clients) shareFiles() {
+// mix has the kinds of client whose load it sends itself.
+func (c *clients) shareFiles(mix []string) {
 	room := socket.MakeRoom()
-	c.loadFiles = min(loadConnections, room*3/4)
+	// HTTP/2 by itself does not share its connections.
+	if slices.Contains(mix, HTTP1) || slices.Contains(mix, Batch) || len(mix) == 1 {
+		c.loadFiles = min(loadConnections, room*3/4)
+	}
 	c.spareFiles.Store(int64(room - c.loadFiles - room/20))
 }
 

@@ -178,11 +178,11 @@ func (r *run) watchDeadlines(ctx context.Context) {
 }
 
 // watchRecorder notes when this process fails to run for a quarter of a second, or cannot open a file. If the
-// nodes share its machine, a flush that takes as long counts too. It asks no node, so a node that is merely slow
+// nodes share its machine, a flush of any scratch file that takes as long counts too. It asks no node, so a node that is merely slow
 // cannot put a run in doubt.
 func (r *run) watchRecorder(ctx context.Context, scratch *os.File) {
 	const limit = 250 * time.Millisecond
-	last, flush := r.now(), r.sharesMachine()
+	last, flush := r.now(), scratch != nil && r.sharesMachine()
 	every(ctx, watchInterval, func() {
 		if flush {
 			_, _ = scratch.WriteAt([]byte{1}, 0) // only the time that it takes matters

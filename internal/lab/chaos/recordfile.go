@@ -45,7 +45,7 @@ type summary struct {
 
 type recordFile struct {
 	origin time.Time
-	file   *os.File
+	file   io.Closer
 
 	mu  sync.Mutex
 	out *bufio.Writer // keeps its first error for finish
@@ -56,9 +56,13 @@ func createRecord(path string, origin time.Time) (*recordFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newRecord(file, origin), nil
+}
+
+func newRecord(file io.WriteCloser, origin time.Time) *recordFile {
 	f := &recordFile{origin: origin, file: file, out: bufio.NewWriterSize(file, 1<<20)}
 	f.write(recordLine{Began: origin})
-	return f, nil
+	return f
 }
 
 func (f *recordFile) addRequest(r history.Request) {
@@ -74,9 +78,31 @@ func (f *recordFile) write(line recordLine) {
 	_, _ = f.out.Write(append(text, '\n')) // the buffer keeps its error for finish
 }
 
+func (f *recordFile) flush() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_ = f.out.Flush() // the buffer keeps its error for finish
+}
+
 func (f *recordFile) finish(s *summary) error {
 	f.write(recordLine{Summary: s})
 	return errors.Join(f.out.Flush(), f.file.Close())
+}
+
+// readRequests passes on each request of a record, and returns its summary.
+func readRequests(record *json.Decoder, add func(history.Request)) (*summary, error) {
+	for {
+		var line recordLine
+		if err := record.Decode(&line); err != nil {
+			return nil, err
+		}
+		if line.Request != nil {
+			add(*line.Request)
+		}
+		if line.Summary != nil {
+			return line.Summary, nil
+		}
+	}
 }
 
 // Export is a file that "verdict export" wrote.
@@ -111,16 +137,13 @@ func Judge(cfg Config, records []string, exports []Export) (*Report, error) {
 	summaries := make([]*summary, len(records))
 	var reading errgroup.Group
 	for i, path := range records {
-		reading.Go(func() error {
-			for summaries[i] == nil {
-				var line recordLine
-				if err := files[i].Decode(&line); err != nil {
-					return fmt.Errorf("%s is damaged, or its run did not finish: %w", path, err)
-				}
-				if summaries[i] = line.Summary; line.Request != nil {
-					r.requests.Add(1)
-					r.history.Add(*line.Request)
-				}
+		reading.Go(func() (err error) {
+			summaries[i], err = readRequests(files[i], func(request history.Request) {
+				r.requests.Add(1)
+				r.history.Add(request)
+			})
+			if err != nil {
+				return fmt.Errorf("%s is damaged, or its run did not finish: %w", path, err)
 			}
 			if _, err := files[i].Token(); !errors.Is(err, io.EOF) {
 				return fmt.Errorf("%s goes on after the end of its run; give each record as a file of its own", path)

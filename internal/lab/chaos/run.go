@@ -4,6 +4,7 @@
 //
 //   - schedule.go: the faults that a seed stands for
 //   - clients.go, probes.go: what is asked, and the reading back
+//   - senders.go: sharing the load among processes
 //   - feed.go: a consumer of the feed
 //   - faults.go: doing the faults, and watching the nodes meanwhile
 //   - situation.go, statelog.go: which answers the cluster owed, and when
@@ -63,6 +64,8 @@ type Config struct {
 	// Clients is the mix of Kinds that sends the workload; by default, HTTP1 alone. Several
 	// kinds make a harsher load: it never avoids a failing node, and its slots are probed too.
 	Clients []string
+	// Senders, unless zero, is how many other processes share the load. It is for a cluster that the run starts itself.
+	Senders int
 	// Patience is how long a request waits for one node; by default three seconds, and ten in a mix.
 	Patience time.Duration
 	// Cutoff, unless zero, leaves out the faults that have not struck by then.
@@ -243,9 +246,13 @@ func (r *run) connect(ctx context.Context) (err error) {
 	if r.clients, err = newClients(r.Endpoints, r.Client, r.origin); err != nil {
 		return err
 	}
-	r.shareFiles()
 	if len(r.Clients) == 0 {
 		r.Clients = []string{HTTP1}
+	}
+	if r.Senders > 0 {
+		r.shareFiles(nil)
+	} else {
+		r.shareFiles(r.Clients)
 	}
 	if len(r.Clients) > 1 {
 		r.patience = loadPatience
@@ -301,12 +308,17 @@ func (r *run) underLoad(ctx, probing context.Context) (end time.Duration, err er
 		r.prober.loadSlots = int(r.Workload.Phases[0].Rate * probeInterval.Seconds() / 4)
 	}
 	beside.Go(func() {
-		if loadErr = r.drive(ctx, *r.Workload, prefix, r.Clients); loadErr != nil {
+		if r.Senders > 0 {
+			loadErr = r.driveSenders(ctx, prefix)
+		} else {
+			loadErr = r.drive(ctx, load.Config{Workload: r.Workload, Prefix: prefix}, r.Clients)
+		}
+		if loadErr != nil {
 			stop()
 		}
 	})
 	beside.Go(func() { r.prober.run(probing, ctx) })
-	beside.Go(func() { every(ctx, 20*time.Second, r.dropIdle) })
+	beside.Go(func() { every(ctx, idleInterval, r.dropIdle) })
 	if r.external != nil {
 		beside.Go(func() { r.external.watch(ctx) })
 	}

@@ -33,6 +33,8 @@ type Config struct {
 	Prefix string
 	// Start, if it is still to come, is when the traffic starts.
 	Start time.Time
+	// Share is the part of an open loop that this run sends; by default, all of it.
+	Share Share
 	// ReadBack ends the run by reading every slot whose decision was told.
 	ReadBack bool
 
@@ -51,6 +53,12 @@ type Config struct {
 	// Progress is called a few times a second.
 	Progress func(Progress)
 }
+
+// Share is one of several runs that take a plan's requests in turn. They must have the same Prefix and Start. Each sees only some
+// of a slot's proposals, so what its report calls wrong means nothing: their answers must be judged together.
+type Share struct{ Number, Of int }
+
+func (s Share) has(request int) bool { return request%max(s.Of, 1) == s.Number }
 
 // Progress is how far a run has come.
 type Progress struct {
@@ -130,7 +138,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 
 // warmUp opens connections, and fails if no target answers at all.
 func (r *run) warmUp(c *caller) error {
-	each := max(warmConnections, r.Workload.Clients)/len(c.targets) + 1
+	each := max(warmConnections/max(r.Share.Of, 1), r.Workload.Clients)/len(c.targets) + 1
 	var answered atomic.Bool
 	var failure atomic.Pointer[error]
 	var wg sync.WaitGroup
@@ -190,10 +198,13 @@ func (r *run) openLoop(ctx context.Context) error {
 	var inFlight atomic.Int64
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for plan := r.Workload.Plan(r.Prefix); ; {
+	for i, plan := 0, r.Workload.Plan(r.Prefix); ; i++ {
 		request, more := plan.Next()
 		if !more {
 			break
+		}
+		if !r.Share.has(i) {
+			continue
 		}
 		if err := r.sleepUntil(ctx, alarm, request.At); err != nil || ctx.Err() != nil {
 			return err
