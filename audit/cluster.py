@@ -33,7 +33,7 @@ def within(seconds, holds, pause=0.1):
 
 
 class Cluster:
-    def __init__(self, zones=("",) * 5, binary=None, groups: int = 200, bad_disks: bool = False, flags: tuple[str, ...] = ()):
+    def __init__(self, zones=("",) * 5, binary=None, groups: int = 200, bad_disks: bool = False, flags: tuple[str, ...] = (), cores_each: int = 1):
         """The binary founds the cluster, and runs each node until self.binaries names another. Only bad disks can lose power."""
         self.serve = "serve-on-bad-disk" if bad_disks else "serve", *flags
         self.binaries = collections.defaultdict(lambda: binary or os.environ["VERDICT_BIN"])
@@ -45,7 +45,10 @@ class Cluster:
         verdict("certs", "--client", "web", "--token", "--propose", "", binary=binary, check=True)
         os.environ.update(VERDICT_CA="certs/ca.pem", VERDICT_CREDENTIAL="certs/client-admin.pem", VERDICT_ENDPOINTS=self.endpoints)
         Path("faults.json").touch()
-        if can_pin():
+        if cores_each > 1:
+            os.sched_setaffinity(0, self.cores[cores_each * len(zones):])
+            self.cores = [",".join(map(str, self.cores[cores_each * i:][:cores_each])) for i in self.members]
+        elif can_pin():
             os.sched_setaffinity(0, self.cores[5:])
         else:
             self.cores = [",".join(map(str, self.cores))] * 5

@@ -11,8 +11,8 @@ def chaos(*args):
     report(*args, "--tls", *["--pin"] * can_pin(), "--out", ".")
 
 
-def freeze(seconds, *nodes):
-    c = Cluster()
+def freeze(seconds: int, *nodes: int, size: int = 5, cores_each: int = 1) -> None:
+    c = Cluster(zones=("",) * size, cores_each=cores_each)
     c.record(seconds=seconds + 35, recorders=4 if seconds <= 8 else 10)
     time.sleep(8)
     c.pause(*nodes)
@@ -586,6 +586,8 @@ SCENES = {
     "freeze-one-8s.all": ("time", partial(freeze, 8, 0)),
     "freeze-three-8s.all": ("time", partial(freeze, 8, 0, 1, 2)),
     "freeze-three-20s.all": ("time", partial(freeze, 20, 0, 1, 2)),
+    # The size of node that the pages advise. Three of them take twelve cores, so these need CORES=16 or more.
+    **{f"four-cores-{seconds}s.all": ("cores", partial(freeze, seconds, 0, 1, size=3, cores_each=4)) for seconds in (8, 20) if int(os.environ.get("CORES", 0)) >= 16},
     # The checker and the simulator, and the tests that rows.py names.
     "replays": ("programs", programs.replays),
     "same-bytes": ("programs", programs.same_bytes),
