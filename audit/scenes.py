@@ -13,7 +13,9 @@ def chaos(*args):
 
 def freeze(seconds: int, *nodes: int, size: int = 5, cores_each: int = 1) -> None:
     c = Cluster(zones=("",) * size, cores_each=cores_each)
-    c.record(seconds=seconds + 35, recorders=4 if seconds <= 8 else 10)
+    recorders = 4 if seconds <= 8 else 10
+    os.environ.update(GOMAXPROCS=str(len(os.sched_getaffinity(0)) // recorders + 1), GOGC="400")  # as senders have; the nodes run already
+    c.record(seconds=seconds + 35, recorders=recorders)
     time.sleep(8)
     c.pause(*nodes)
     time.sleep(seconds)

@@ -99,7 +99,7 @@ func scene(t *testing.T, percent int, args ...string) {
 }
 
 func TestKnownIssueCallersInHTTP2AreLateAfterALongFreeze(t *testing.T) {
-	scene(t, 50, "testdata/freeze-20.json", "--clients", "http2,grpc,proxy")
+	scene(t, 50, "testdata/freeze-20.json", "--clients", "http2,grpc,proxy", "--senders", "6")
 }
 
 func TestKnownIssueACrowdWaitsAfterAFreeze(t *testing.T) {

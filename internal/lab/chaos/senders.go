@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -50,6 +51,8 @@ func (r *run) driveSenders(ctx context.Context, prefix string) error {
 
 func (r *run) driveSender(ctx context.Context, o order) error {
 	cmd := exec.Command(r.Binary, append([]string{"chaos", "send"}, r.cluster.Flags...)...)
+	// With a thread for every core in each, the senders would spend those cores on looking for work.
+	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", runtime.GOMAXPROCS(0)/r.Senders+1), "GOGC=400")
 	var log strings.Builder
 	cmd.Stderr = &log
 	in, inErr := cmd.StdinPipe()
