@@ -581,7 +581,7 @@ SCENES = {
     "frozen-majority": ("time", partial(chaos, "frozen-majority", "--senders", 8)),
     "surge.all": ("time", partial(chaos, "surge", *ALL, "--senders", 8)),
     **{name: ("time", partial(chaos, name)) for name in ("far-outage", "peak-replace", "regions-power-loss", "three-return", "slow-disks")},
-    **{f"seed-{seed}": ("time", partial(chaos, "--seed", seed, "--rate", 3000)) for seed in (1, 3)},
+    **{f"seed-{seed}": ("time", partial(chaos, "--seed", seed, "--rate", 3000, "--senders", senders)) for seed, senders in ((1, 0), (3, 3))},
     **{f"frozen-majority.{kind}": ("time", partial(chaos, "frozen-majority", "--clients", kind, "--patience", "10s", "--senders", 4)) for kind in ("http2", "go")},
     **{f"{name}.all": ("time", partial(chaos, name, *ALL)) for name in ("peak-kill", "peak-two-down", "peak-cut-off", "peak-wipe", "peak-shrink", "regions-cut-off")},
     **{f"{name}.all": ("time", partial(chaos, name, *ALL)) for name in ("hung-reads", "far-slow-disks", "some-groups-down", "regions-move")},
