@@ -46,7 +46,6 @@ class Cluster:
         os.environ.update(VERDICT_CA="certs/ca.pem", VERDICT_CREDENTIAL="certs/client-admin.pem", VERDICT_ENDPOINTS=self.endpoints)
         Path("faults.json").touch()
         if cores_each > 1:
-            os.sched_setaffinity(0, self.cores[cores_each * len(zones):])
             self.cores = [",".join(map(str, self.cores[cores_each * i:][:cores_each])) for i in self.members]
         elif can_pin():
             os.sched_setaffinity(0, self.cores[5:])

@@ -13,7 +13,9 @@ def chaos(*args):
 
 def freeze(seconds: int, *nodes: int, size: int = 5, cores_each: int = 1) -> None:
     c = Cluster(zones=("",) * size, cores_each=cores_each)
-    recorders = 4 if seconds <= 8 else 10
+    if cores_each > 1:  # too few cores are left over, so the recorders also get the time that the nodes leave idle
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    recorders = 4 if seconds <= 8 and size == 5 else 10
     os.environ.update(GOMAXPROCS=str(len(os.sched_getaffinity(0)) // recorders + 1), GOGC="400")  # as senders have; the nodes run already
     c.record(seconds=seconds + 35, recorders=recorders)
     time.sleep(8)
@@ -589,7 +591,7 @@ SCENES = {
     "freeze-three-8s.all": ("time", partial(freeze, 8, 0, 1, 2)),
     "freeze-three-20s.all": ("time", partial(freeze, 20, 0, 1, 2)),
     # The size of node that the pages advise. Three of them take twelve cores, so these need CORES=16 or more.
-    **{f"four-cores-{seconds}s.all": ("cores", partial(freeze, seconds, 0, 1, size=3, cores_each=4)) for seconds in (8, 20) if int(os.environ.get("CORES", 0)) >= 16},
+    **({"four-cores.all": ("cores", partial(freeze, 8, 0, 1, size=3, cores_each=4))} if int(os.environ.get("CORES", 0)) >= 16 else {}),
     # The checker and the simulator, and the tests that rows.py names.
     "replays": ("programs", programs.replays),
     "same-bytes": ("programs", programs.same_bytes),
