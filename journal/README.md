@@ -306,6 +306,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [The backlog of a freeze is cleared with little to spare](bug-backlog-has-little-margin.md)
 - [A new node is late as it starts under the peak](bug-new-node-is-late.md)
 - [The last late calls on small nodes](late-on-small-nodes.md)
+- [Late after a freeze: the recorder or the nodes?](late-after-a-freeze.md)
 - [A node that was stopped lost the map that it had just learned](bug-stop-lost-the-newest-map.md)
 - [Text was taken for base64 in the older batch](bug-text-taken-for-base64.md)
 - [Java returned part of a value](bug-part-of-a-value.md)
