@@ -40,6 +40,16 @@ We sampled each core and the kernel's counters every second, and profiled the fi
 
 We found no needless wait in the nodes. Each scene that fails has a script in [test/open/deadlines](../test/open/deadlines).
 
+## The other scenes
+
+These were played once on twelve cores, without senders. Two that had passed with 0.2.0 were late, as both kinds of fault have been in earlier audits.
+
+- **`regions-power-loss`** missed 542 of 327,344 owed answers, all at one node, whose core was full for 5 s while the other two had a quarter to spare.
+- **`three-return`** had 74 calls over 2 s, none of them owed. They too were all at the one node whose core was full.
+
+`TestKnownIssueCallersInHTTP2AreLateAfterALongFreeze` left 105,729 requests unsent, and so judged nothing. With six senders it shows its issue: no owed answer was missed,
+but 1,238 of 345,503 calls to nodes took over 2 s, and 4,825 (4,092) of 297,800 to the proxy. We did not trace those.
+
 ## Four cores a node: not shown to be enough
 
 Three nodes had four cores each, and two were frozen for 8 s at the peak.
