@@ -42,10 +42,10 @@ We found no needless wait in the nodes. Each scene that fails has a script in [t
 
 ## The other scenes
 
-These were played once on twelve cores, without senders. Two that had passed with 0.2.0 were late, as both kinds of fault have been in earlier audits.
+Fourteen were played on twelve cores, without senders, and twelve passed; `far-outage` and `seed-1` were not played. Two that had passed with 0.2.0 were late, as both kinds of fault have been in earlier audits.
 
-- **`regions-power-loss`** missed 542 of 327,344 owed answers, all at one node, whose core was full for 5 s while the other two had a quarter to spare.
-- **`three-return`** had 74 calls over 2 s, none of them owed. They too were all at the one node whose core was full.
+- **`regions-power-loss`** missed 542 of 327,344 owed answers, all at one node, whose core was full for 5 s while the other two had a quarter to spare. Played again on the same cores, 0.2.0 missed 1,082.
+- **`three-return`** had 74 calls over 2 s, none of them owed. They too were all at the one node whose core was full. A second run, by its script, had none.
 
 `TestKnownIssueCallersInHTTP2AreLateAfterALongFreeze` left 105,729 requests unsent, and so judged nothing. With six senders it shows its issue: no owed answer was missed,
 but 1,238 of 345,503 calls to nodes took over 2 s, and 4,825 (4,092) of 297,800 to the proxy. We did not trace those.
