@@ -518,6 +518,7 @@ Found in release 0.2.0:
 - [One shed wait made the Go client move all the others](bug-a-shed-wait-moved-all-the-others.md)
 - [An action that holds Python's global lock stops its renewals](bug-pythons-global-lock-stops-renewals.md)
 - [A burst of `once` calls put HAProxy behind, and a live owner lost its claim](bug-a-burst-of-once-calls-downed-haproxy.md)
+- [That fix capped a distant client's batches](bug-ramp-capped-a-distant-client.md)
 - [Clients refused some valid forms of an empty `revoked`](bug-empty-revoked-was-refused.md)
 - [A value in small pieces was still cut behind HAProxy](bug-cut-value-in-small-pieces.md)
 - [A renewal dropped the certificates' shared names](bug-renewal-dropped-names.md)

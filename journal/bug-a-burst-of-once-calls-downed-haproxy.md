@@ -11,4 +11,4 @@ A `maxconn` in HAProxy was not chosen, since one tenant's paced batches would th
 
 **Tests.** `TestABurstOfOnceCallsBeginsItsBatchesAFewAtATime`. The first case now opens 300 connections in place of 6,000, and its renewals are 2.0 s apart.
 
-**Cost.** If each takes 250 ms or more, a client begins only 128 batches a second, and so that many calls of `once`.
+**Cost.** If each takes 250 ms or more, a client begins only 128 batches a second, and so that many calls of `once`. That was [a bug, and is mended](bug-ramp-capped-a-distant-client.md).

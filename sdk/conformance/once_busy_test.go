@@ -1,9 +1,12 @@
 package conformance
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,6 +130,41 @@ func TestABurstOfOnceCallsBeginsItsBatchesAFewAtATime(t *testing.T) {
 			close(answer)
 			for _, each := range burst {
 				each.result().is(t, "Invalid")
+			}
+		})
+	}
+}
+
+// A fixed 32 batches in each round trip would cap the calls of once, however idle the cluster is.
+func TestADistantClientOpensAsManyBatchesAsItNeeds(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	for _, name := range packages {
+		t.Run(name, func(t *testing.T) {
+			f := c.startFront(t)
+			d := c.driver(t, name, f.environment...)
+			d.read(name).is(t, "Undecided")
+			var seen sync.Map
+			var open atomic.Int64
+			var grew atomic.Bool
+			f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+				body, _ := io.ReadAll(r.Body)
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				if _, hedge := seen.LoadOrStore(string(body), nil); !hedge {
+					grew.CompareAndSwap(false, open.Add(1) > 64)
+					defer open.Add(-1)
+				}
+				time.Sleep(200 * time.Millisecond)
+				return false
+			})
+			var burst []*call
+			for i := range 900 {
+				burst = append(burst, d.begin("once", 2*patience, fmt.Sprint(name, i), "request", "1"))
+			}
+			for _, each := range burst {
+				each.result().is(t, "Invalid")
+			}
+			if !grew.Load() {
+				t.Error("hundreds of batches waited, and no more than 64 were ever open")
 			}
 		})
 	}
