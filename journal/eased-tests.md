@@ -188,3 +188,16 @@ The test now plants it together with `equal-claims-do-not-tie`. Its flags, and i
 
 Its first version had not stopped that group, and [was corrected](audit-of-the-new-store-and-moves.md) before it was committed. A second reader found the present one sound, with one gap:
 it does not assert that a move is still pending when the group stops.
+
+## The notice before a claim
+
+A second reader judged three changes that came with [the notice](bug-emptied-former-holder-undid-a-move.md). Each asks less than before.
+
+- **`TestANewHolderThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim` was eased.** Its disk had hung before the move began. It was made to hang only after the test itself had delivered the notice.
+  On the new core the old scene passes with three nodes, and is back for those. With five, its move did not end in a minute. That case stays eased, and its old scene is now `TestKnownIssueNoSeatMovesBesideAHungDiskAndADeadNode`.
+- **`missesNewHolder`, in `internal/model/owed.go`, is an easing.** With every seat up after reboots, the model had demanded progress. It no longer does while a node that has given notice is away.
+  That wait is new, and is the price of the fix. The known issues have it.
+- **`outdates`, in the same file, drops a demand that seems to have been wrong.** The old holder may have voted under a later claim, so [its heir must wait](bug-emptied-old-holder-spoiled-an-inheritance.md).
+  It excuses the wait whether or not such a vote was cast. It was judged by reading alone.
+
+Neither change to the model touches a check of safety.

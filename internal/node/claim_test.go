@@ -16,43 +16,56 @@ import (
 func TestANewHolderThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			const old, hung, sound = 0, 1, 2
-			c := newCluster(t, size, 1)
-			change, newHolder := topology.Change{Remove: "n0", Add: c.newNode()}, size
-			var mended atomic.Bool
-			for i, other := range map[int]topology.Node{old: change.Add, newHolder: c.layout.Nodes[old]} {
-				c.members[i].dial = func(address string) (net.Conn, error) {
-					if address == other.PeerAddress() && !mended.Load() {
-						return nil, net.ErrClosed
-					}
-					return net.Dial("tcp", address)
-				}
-			}
-			stall := c.stallable(hung)
-			c.start(c.all()[:size]...)
-			c.ready(c.all()[:size]...)
-			c.shareAnEpoch(c.all()[:size]...)
-			c.stop(c.all()[2+size/2 : size]...)
-			c.changeUntil(sound, change, begun)
-			c.grant(sound)
-			c.giveNotice(sound, hung)
-			defer stall()()
-			c.decide(sound, "before", 20)
-			c.unready(hung, "disk has not answered")
-
-			c.join(newHolder, sound)
-			c.awaitUp(newHolder, hung, sound)
-			time.Sleep(3 * time.Second)
-			if slices.Contains(c.members[sound].Holders(0), uint32(newHolder+1)) {
-				t.Fatal("the new holder has ended a vote that the group needs")
-			}
-			c.decide(sound, "meanwhile", 20)
-
-			mended.Store(true)
-			c.changeUntil(sound, change, done)
-			c.challenge(newHolder, "meanwhile", 20)
+			moveBesideAHungDisk(t, size, size == 5, func(*cluster) {})
 		})
 	}
+}
+
+// moveBesideAHungDisk replaces a node while a disk hangs and, of five, the last node is down. A group of five then stores no notice
+// unless that comes first, which is a known issue.
+func moveBesideAHungDisk(t *testing.T, size int, noticeFirst bool, onceMended func(*cluster)) {
+	const old, hung, sound = 0, 1, 2
+	c := newCluster(t, size, 1)
+	change, newHolder := topology.Change{Remove: "n0", Add: c.newNode()}, size
+	var mended atomic.Bool
+	for i, other := range map[int]topology.Node{old: change.Add, newHolder: c.layout.Nodes[old]} {
+		c.members[i].dial = func(address string) (net.Conn, error) {
+			if address == other.PeerAddress() && !mended.Load() {
+				return nil, net.ErrClosed
+			}
+			return net.Dial("tcp", address)
+		}
+	}
+	stall := c.stallable(hung)
+	c.start(c.all()[:size]...)
+	c.ready(c.all()[:size]...)
+	c.shareAnEpoch(c.all()[:size]...)
+	c.stop(c.all()[2+size/2 : size]...)
+	if noticeFirst {
+		c.changeUntil(sound, change, begun)
+		c.grant(sound)
+		c.giveNotice(sound, hung)
+	}
+	defer stall()()
+	c.decide(sound, "before", 20)
+	c.unready(hung, "disk has not answered")
+
+	if !noticeFirst {
+		c.changeUntil(sound, change, begun)
+		c.grant(sound)
+	}
+	c.join(newHolder, sound)
+	c.awaitUp(newHolder, hung, sound)
+	time.Sleep(3 * time.Second)
+	if slices.Contains(c.members[sound].Holders(0), uint32(newHolder+1)) {
+		t.Fatal("the new holder has ended a vote that the group needs")
+	}
+	c.decide(sound, "meanwhile", 20)
+
+	mended.Store(true)
+	onceMended(c)
+	c.changeUntil(sound, change, done)
+	c.challenge(newHolder, "meanwhile", 20)
 }
 
 // Where the new node is taking a live node's seat, it waits to copy a dead one.
