@@ -18,9 +18,6 @@ const (
 	urgentLane
 	largeUrgentLane // so that the results of some runs do not hold up the renewals of others
 	laneCount
-
-	// maxSmallRecord is more than any claim takes.
-	maxSmallRecord = 1 << 10
 )
 
 // A lane is the client as its calls and links see it. Lanes share no stream, window, queue or opinion of a node.
@@ -45,7 +42,7 @@ func (c *Client) laneFor(value string) *lane {
 	switch {
 	case !stream.IsUrgent(value):
 		return &c.lanes[plainLane]
-	case len(value) > maxSmallRecord:
+	case len(value) > stream.MaxSmallRecord:
 		return &c.lanes[largeUrgentLane]
 	}
 	return &c.lanes[urgentLane]

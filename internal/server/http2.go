@@ -210,7 +210,7 @@ func (c *slotCall) pace(value string) bool {
 	m := c.on
 	if c.unpaced = false; stream.IsUrgent(value) {
 		m.ordinary.Store(max(m.ordinary.Load()-1, 0)) // so that records which were cut short do not add up
-		m.conn.Pause(c.who.tenant.RecordDelay(c.who.id))
+		m.conn.Pause(c.who.tenant.RecordDelay(c.who.id, value))
 	} else {
 		m.ordinary.Add(1)
 		m.gate.tenants.Pace(m.conn, 1)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -168,4 +169,27 @@ func TestADistantClientOpensAsManyBatchesAsItNeeds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// On a slow link, whatever shares a connection with large results waits for them all.
+func TestLargeResultsShareNoConnectionWithClaimsOrOtherCalls(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		var carried sync.Map // by connection
+		f.meddle(func(node int, _ http.ResponseWriter, r *http.Request) bool {
+			kind := "a read"
+			if r.Method == http.MethodPut {
+				kind = map[bool]string{false: "a claim", true: "a large result"}[r.ContentLength > 2000]
+			}
+			if earlier, _ := carried.LoadOrStore(fmt.Sprint(node, r.RemoteAddr), kind); earlier != kind {
+				t.Errorf("%s came on the connection of %s", kind, earlier)
+			}
+			return false
+		})
+		d := c.driver(t, name, f.environment...)
+		for i := range 10 {
+			d.leasing(fmt.Sprint(name, i), time.Minute, patience).running(t, 1).end("return", strings.Repeat("x", 2000)).result().is(t, "ran")
+		}
+	})
 }

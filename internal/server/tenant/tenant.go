@@ -55,11 +55,11 @@ var DurationBuckets = prometheus.ExponentialBuckets(0.000125, 2, 16)
 // a reload of the access file. The nil Tenant is everybody on a node without TLS.
 type Tenant struct {
 	limiter  *rate.Limiter
-	urgent   *rate.Limiter // see ReserveFor
 	refusals *rate.Limiter
 	intake   *rate.Limiter
-	records  *rate.Limiter // the intake of urgent proposals
 	registry *prometheus.Registry
+
+	small, large urgentLane // see ReserveFor
 
 	batchTurn    chan struct{} // full while a batch has its turn; see pacing.go
 	pacedBatches atomic.Int32
@@ -69,6 +69,9 @@ type Tenant struct {
 	decidedBytes       prometheus.Counter
 	duration           prometheus.Observer
 }
+
+// An urgentLane has the rate and the intake for urgent proposals of one size.
+type urgentLane struct{ limiter, intake *rate.Limiter }
 
 // Set holds the *Tenant of each identity that has called, by its name.
 type Set struct{ byName sync.Map }
@@ -98,9 +101,10 @@ func (ts *Set) MetricsFor(caller *access.Identity) (visible prometheus.Gatherers
 func newTenant(name string) *Tenant {
 	t := &Tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond/10), registry: prometheus.NewRegistry()}
 	t.batchTurn = make(chan struct{}, 1)
-	t.urgent = rate.NewLimiter(rate.Inf, maxCost)
 	t.intake = rate.NewLimiter(rate.Inf, 2*maxCost+refusalsPerSecond/10)
-	t.records = rate.NewLimiter(rate.Inf, t.intake.Burst())
+	for _, lane := range []*urgentLane{&t.small, &t.large} {
+		lane.limiter, lane.intake = rate.NewLimiter(rate.Inf, maxCost), rate.NewLimiter(rate.Inf, t.intake.Burst())
+	}
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "verdict_identity_requests_total",
@@ -132,14 +136,21 @@ func (t *Tenant) Reserve(id *access.Identity, cost int) (time.Duration, *problem
 
 // ReserveFor is Reserve for a proposal or a read. An urgent proposal waits only for others of its kind, or a batch could
 // cost the owner of a run its claim. It still counts against the rate, so the identity's other calls pay for it.
+// In the same way a small one, such as a renewal, goes ahead of large results, which pay for it.
 func (t *Tenant) ReserveFor(id *access.Identity, req *node.Request) (time.Duration, *problem.Problem) {
 	if t == nil || id.Rate == 0 || !stream.IsUrgent(req.Proposal.Value) {
 		return t.Reserve(id, CostOf(req))
 	}
-	hold, refusal := t.reserveIn(t.urgent, id, CostOf(req))
+	own, payers := t.small.limiter, []*rate.Limiter{t.large.limiter, t.limiter}
+	if len(req.Proposal.Value) > stream.MaxSmallRecord {
+		own, payers = payers[0], payers[1:]
+	}
+	hold, refusal := t.reserveIn(own, id, CostOf(req))
 	if now := time.Now(); refusal == nil {
-		setRate(t.limiter, id, now)
-		t.limiter.ReserveN(now, min(CostOf(req), maxCost))
+		for _, payer := range payers {
+			setRate(payer, id, now)
+			payer.ReserveN(now, min(CostOf(req), maxCost))
+		}
 	}
 	return hold, refusal
 }
@@ -206,7 +217,12 @@ func (t *Tenant) IntakeDelay(id *access.Identity, requests int) time.Duration {
 }
 
 // RecordDelay is IntakeDelay for an urgent proposal, which waits only for others of its kind. The identity must have a rate.
-func (t *Tenant) RecordDelay(id *access.Identity) time.Duration { return intakeDelay(t.records, id, 1) }
+func (t *Tenant) RecordDelay(id *access.Identity, value string) time.Duration {
+	if len(value) > stream.MaxSmallRecord {
+		return intakeDelay(t.large.intake, id, 1)
+	}
+	return intakeDelay(t.small.intake, id, 1)
+}
 
 func intakeDelay(intake *rate.Limiter, id *access.Identity, requests int) time.Duration {
 	now, limit := time.Now(), rate.Limit(id.Rate+refusalsPerSecond)

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +72,30 @@ func TestTheRecordsOfOncePassAFloodAndStillCountAgainstTheRate(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRenewalsPassLargeResultsAndBothKeepToOneRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, id := newTenant("a"), new(access.Identity)
+		var renewal, result node.Request
+		id.Rate, renewal.Proposal.Value, result.Proposal.Value = 100, "once/2 claim", "once/2 result"+strings.Repeat("x", 64_000)
+		admitted := 0
+		for i := range 10_000 { // for ten seconds
+			tenant.RecordDelay(id, result.Proposal.Value)
+			if _, p := tenant.ReserveFor(id, &result); p == nil {
+				admitted += CostOf(&result)
+			}
+			if i%20 == 0 {
+				unread := tenant.RecordDelay(id, renewal.Proposal.Value)
+				if hold, p := tenant.ReserveFor(id, &renewal); unread > 0 || hold > 0 || p != nil {
+					t.Fatalf("a renewal is left unread for %v and held for %v, with the problem %v", unread, hold, p)
+				}
+				admitted++
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if admitted < 1000 || admitted > 1100 {
+			t.Errorf("calls worth %d were admitted", admitted)
+		}
+	})
 }

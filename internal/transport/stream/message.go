@@ -25,6 +25,9 @@ const OncePrefix = "once/2 "
 // the value, which reaches the proxy and the nodes from every client and through any load balancer.
 func IsUrgent(value string) bool { return strings.HasPrefix(value, OncePrefix) }
 
+// MaxSmallRecord is more than any claim takes. Urgent proposals up to this size do not wait for larger ones.
+const MaxSmallRecord = 1 << 10
+
 // Kind says what a call asks for.
 type Kind uint8
 

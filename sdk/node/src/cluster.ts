@@ -25,6 +25,7 @@ const BATCHES_TURN = 250;
 const WAIT_DOUBTS = 12; // rounds of 401s that a call passes over while the same connection holds waits, and so may lead to other nodes too
 
 const RECORD_PREFIX = 'once/2 ';
+const MAX_SMALL_RECORD = 1 << 10; // bytes, and more than any claim takes
 
 export const LIST_PATH = '/v1/decisions';
 export const WATCH_PATH = '/v1/watch';
@@ -126,20 +127,21 @@ export class Cluster {
   readonly waits = new Ramp(FIRST_WAITS, WAITS_GROWTH, WAITS_TURN);
   /**
    * The records of `once` have their own connections and budget. Behind the caller's other calls a renewal could be so late
-   * that a live owner is taken for dead.
+   * that a live owner is taken for dead. For the same reason, large results have yet others.
    */
-  readonly #forRecords: Cluster | undefined;
+  readonly #forRecords: {small: Cluster; large: Cluster} | undefined;
   readonly #endpoints: Endpoint[];
   readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), wait: new Pace(), list: new Pace()};
 
   constructor(readonly settings: Settings, isForRecords = false) {
-    this.#forRecords = isForRecords ? undefined : new Cluster(settings, true);
+    this.#forRecords = isForRecords ? undefined : {small: new Cluster(settings, true), large: new Cluster(settings, true)};
     this.#endpoints = settings.endpoints.map(place => new Endpoint(place, settings));
   }
 
   close(): void {
     this.closed = true;
-    this.#forRecords?.close();
+    this.#forRecords?.small.close();
+    this.#forRecords?.large.close();
     for (const endpoint of this.#endpoints) endpoint.close();
   }
 
@@ -151,7 +153,7 @@ export class Cluster {
 
   /** Returns the first answer of any node, or nothing if that is "undecided". */
   ask(request: Request, limit: Limit): Promise<Response | undefined> {
-    if (this.#forRecords && isRecord(request)) return this.#forRecords.ask(request, limit);
+    if (this.#forRecords && isRecord(request)) return this.#forRecords[request.body!.length > MAX_SMALL_RECORD ? 'large' : 'small'].ask(request, limit);
     const pace = this.#paces[request.wait ? 'wait' : request.path.startsWith(LIST_PATH) ? 'list' : request.method];
     pace.budget = Math.min(pace.budget + RETRY_SHARE, RETRY_BUDGET);
     return new Promise((resolve, reject) => new Call(this, pace, request, limit, resolve, reject).start());

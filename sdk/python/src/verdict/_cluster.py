@@ -28,6 +28,7 @@ _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
 _RETRY_REWARD = 2  # earned by a call that was refused and then answered, or a spent budget would stay so
 _WAIT_DOUBTS = 12  # rounds of 401s that a call passes over while the same connection holds waits, and so may lead to other nodes too
+_MAX_SMALL_RECORD = 1 << 10  # bytes, and more than any claim takes
 
 LIST_PATH = "/v1/decisions"
 WATCH_PATH = "/v1/watch"
@@ -115,12 +116,12 @@ class Cluster:
     """A client's connections on one event loop.
 
     The records of `once` go through a second Cluster, with its own connections and budget. Behind the caller's other
-    calls a renewal could be so late that a live owner is taken for dead.
+    calls a renewal could be so late that a live owner is taken for dead. For the same reason, large results go through a third.
     """
 
     def __init__(self, settings: Settings, *, is_for_records: bool = False) -> None:
         self.settings = settings
-        self._for_records = None if is_for_records else Cluster(settings, is_for_records=True)
+        self._for_records = [] if is_for_records else [Cluster(settings, is_for_records=True) for _ in range(2)]
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
         self.turns = Turns()
@@ -137,14 +138,15 @@ class Cluster:
         self.closed = True
         tasks = [task for endpoint in self._endpoints for task in endpoint.close()]
         if self._for_records:
-            await self._for_records.close()
+            await asyncio.gather(*(each.close() for each in self._for_records))
         if tasks:
             await asyncio.wait(tasks)
 
     def ask(self, request: Request, deadline: float) -> "asyncio.Future[Response | None]":
         """Return the first answer of any node, or None if that is "undecided"."""
         if self._for_records and _is_record(request) and not self.closed:
-            return self._for_records.ask(request, deadline)
+            small, large = self._for_records
+            return (large if len(request.body) > _MAX_SMALL_RECORD else small).ask(request, deadline)
         kind = "wait" if request.wait else "list" if request.path.startswith(LIST_PATH) else request.method
         return _Call(self, self._paces[kind], request, deadline).answer
 

@@ -30,12 +30,13 @@ import java.util.stream.Stream;
  * Python and Node packages share. All its state belongs to one thread, which waits for nothing but the files of the credentials.
  *
  * <p>The records of {@code once} go through a second Cluster, with its own thread, connections and budget. Behind the caller's
- * other calls a renewal could be so late that a live owner is taken for dead.
+ * other calls a renewal could be so late that a live owner is taken for dead. For the same reason, large results go through a third.
  */
 final class Cluster {
   static final String LIST_PATH = "/v1/decisions";
   static final String WATCH_PATH = "/v1/watch";
   private static final byte[] RECORD_PREFIX = "once/2 ".getBytes(UTF_8);
+  private static final int MAX_SMALL_RECORD = 1 << 10; // bytes, and more than any claim takes
 
   // Times are in milliseconds.
   private static final double MIN_HEDGE_DELAY = 25;
@@ -60,7 +61,7 @@ final class Cluster {
   volatile boolean closed;
   final Settings settings;
   final Batch.PartSize partSize = new Batch.PartSize();
-  private final Cluster forRecords; // null in that one itself
+  private final List<Cluster> forRecords; // for the small and the large; empty in those two
   private final List<Endpoint> endpoints;
   private final Map<String, Pace> paces = new HashMap<>();
 
@@ -77,10 +78,10 @@ final class Cluster {
   final Ramp batches = new Ramp(this, BATCHES, 0, BATCHES_TURN);
 
   Cluster(Settings settings) {
-    this(settings, new Cluster(settings, null));
+    this(settings, List.of(new Cluster(settings, List.of()), new Cluster(settings, List.of())));
   }
 
-  private Cluster(Settings settings, Cluster forRecords) {
+  private Cluster(Settings settings, List<Cluster> forRecords) {
     this.forRecords = forRecords;
     this.settings = settings;
     endpoints = settings.endpoints.stream().map(place -> new Endpoint(this, place)).toList();
@@ -104,14 +105,12 @@ final class Cluster {
 
   /** Returns the Cluster through which a value is to be proposed. */
   Cluster carrying(byte[] value) {
-    return Arrays.equals(Arrays.copyOf(value, RECORD_PREFIX.length), RECORD_PREFIX) ? forRecords : this;
+    return Arrays.equals(Arrays.copyOf(value, RECORD_PREFIX.length), RECORD_PREFIX) ? forRecords.get(value.length > MAX_SMALL_RECORD ? 1 : 0) : this;
   }
 
   void close() {
     closed = true;
-    if (forRecords != null) {
-      forRecords.close();
-    }
+    forRecords.forEach(Cluster::close);
     thread.execute(() -> nodes().forEach(Node::retire));
   }
 
