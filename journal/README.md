@@ -516,7 +516,7 @@ Found in release 0.2.0:
 - [Quiet Go clients multiplied their calls in an outage](bug-quiet-clients-multiplied-their-calls.md)
 - [Behind a balancer, one node's `401` was final](bug-one-401-behind-a-balancer-was-final.md)
 - [One shed wait made the Go client move all the others](bug-a-shed-wait-moved-all-the-others.md)
-- [An action that holds Python's global lock stops its renewals](bug-pythons-global-lock-stops-renewals.md)
+- [An action that held Python's global lock stopped its renewals](bug-pythons-global-lock-stops-renewals.md)
 - [Large results of `once` kept out the renewals of other runs](bug-large-results-kept-out-renewals.md)
 - [A burst of `once` calls put HAProxy behind, and a live owner lost its claim](bug-a-burst-of-once-calls-downed-haproxy.md)
 - [That fix capped a distant client's batches](bug-ramp-capped-a-distant-client.md)

@@ -21,7 +21,8 @@ func TestKnownIssueAnActionThatHoldsPythonsGlobalLockLosesItsClaim(t *testing.T)
 		defer owner.Wait()
 		owner.Go(func() {
 			c.runProgram(t, "python", `
-import ctypes
+import ctypes, sys
+sys.frozen = True  # as in a bundled program, which can start no deputy
 verdict.Client().once("`+loader+`", "pay 10", lambda fence: str(ctypes.`+loader+`(None).sleep(9)), take_over_after=3, timeout=60)
 `)
 		})

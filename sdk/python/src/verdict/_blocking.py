@@ -1,4 +1,6 @@
 """The blocking client: an AsyncClient on a thread of its own."""
+import asyncio
+import contextlib
 import inspect
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -100,17 +102,23 @@ class Client:
         if inspect.iscoroutinefunction(action):
             raise Invalid("this client cannot await an action; use AsyncClient")
         worker = self._worker
-        once = Once(worker.client, name, to_bytes(request), action, take_over, take_over_after, timeout)
+        once = Once(worker.client, name, to_bytes(request), action, take_over, take_over_after, timeout, worker.deputy)
         try:
             if fence := worker.run(lambda _: once.claim()):
-                _act(once, action, fence)
+                try:
+                    _act(once, action, fence)
+                except BaseException:  # the deputy must know of this before the caller goes on, and perhaps holds the lock
+                    once.leave()
+                    with contextlib.suppress(Unavailable):
+                        worker.run(lambda _: asyncio.sleep(0))
+                    raise
+                once.stop_renewing()
+                try:
+                    worker.run(lambda _: once.record())
+                except Unavailable as closed:  # which would say that nothing has run
+                    raise once.not_recorded() from closed
         finally:
-            once.stop_renewing()
-        if fence:
-            try:
-                worker.run(lambda _: once.record())
-            except Unavailable as closed:  # which would say that nothing has run
-                raise once.not_recorded() from closed
+            once.leave()
         try:
             return once.outcome() or worker.run(lambda _: once.follow())
         except Unavailable as closed:

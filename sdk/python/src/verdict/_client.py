@@ -69,7 +69,10 @@ class AsyncClient:
         credential: str | Path | None = None,
         cluster: str | None = None,
     ) -> None:
-        self._settings = Settings(endpoints, ca, credential, cluster)
+        self._begin(Settings(endpoints, ca, credential, cluster))
+
+    def _begin(self, settings: Settings) -> None:
+        self._settings = settings
         self._part_size = PartSize()
         self._clusters: dict[tuple[Process, asyncio.AbstractEventLoop], Cluster] = {}
         self._closed = False

@@ -7,9 +7,10 @@ import re
 import ssl
 import tempfile
 from collections.abc import Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import astuple, dataclass, field, replace
 from pathlib import Path
 from time import monotonic
+from typing import Any
 
 from ._der import fields_of
 from ._revocation import revoked_in
@@ -48,10 +49,13 @@ class Credentials:
         # Links stay unresolved, since Kubernetes renews a Secret by swapping one.
         self._ca_file, self._credential_file = (Path(path).absolute() if path else None for path in (ca, credential))
         try:
-            self._authorities, self._credential = _read_authorities(self._ca_file), _read_credential(self._credential_file)
-            self.trust = _trust(self._authorities, self._credential.pair, _read_revoked(self._ca_file))
+            self._begin(_read_authorities(self._ca_file), _read_credential(self._credential_file), _read_revoked(self._ca_file))
         except (OSError, ValueError) as error:
             raise Invalid(f"cannot load the authority {ca}, the access.yaml beside it or the credential {credential}: {error}") from error
+
+    def _begin(self, authorities: str, credential: _Credential, revoked: frozenset[int]) -> None:
+        self._authorities, self._credential = authorities, credential
+        self.trust = _trust(authorities, credential.pair, revoked)
         # If the credential names neither, a setting gives the cluster, and a node tells the identity.
         self.cluster, self.identity = self._credential.cluster, self._credential.identity
         self.tokens = [self._credential.token]  # the newest, and then the one before it, for nodes that have yet to hear of the newest
@@ -59,6 +63,21 @@ class Credentials:
         self._passed_over: _Credential | None = None
         self._has_warned = False  # since the revocations were last read
         self._read_at = monotonic()
+
+    def export(self) -> list[Any]:
+        """The files may be gone by now, or be another identity's, so their contents go too."""
+        files = [path and str(path) for path in (self._ca_file, self._credential_file)]
+        return [files, self._authorities, astuple(self._credential), list(self.trust.revoked), self.cluster, self.identity, self.tokens]
+
+    @classmethod
+    def imported(cls, exported: list[Any]) -> "Credentials":
+        self = cls.__new__(cls)
+        files, authorities, credential, revoked, *learned = exported
+        self._ca_file, self._credential_file = (Path(path) if path else None for path in files)
+        self._begin(authorities, _Credential(*credential), frozenset(revoked))
+        self.cluster, self.identity, self.tokens = learned
+        self.maybe_admitted = 1  # by the other process
+        return self
 
     def lacks_identity(self) -> bool:
         return bool(self._credential_file) and not self.identity

@@ -6,11 +6,14 @@ import itertools
 import math
 import os
 import re
+import secrets
 import socket
 import time
+from base64 import b64encode
 from datetime import datetime, timezone
 from typing import TYPE_CHECKING, NamedTuple
 
+from ._deputy import Deputy, Orders
 from ._types import (
     Abandon,
     Failed,
@@ -39,8 +42,10 @@ _LAYOUT_1_LINE = re.compile(rb"once/1 (?:claim ([0-9a-f]{64})|(result|failure))\
 _CLAIM_ENDING = re.compile(r" at (\S+)(?: for ([0-9]{1,9}) ms from (\S+))?\Z")
 _MAX_NAME, _MAX_HOST, _MAX_BODY = 480, 128, 65_000
 _MIN_LEASE, _MAX_LEASE = 0.1, 7 * 24 * 3600  # seconds
-_RENEWALS_PER_LEASE = 3
+RENEWALS_PER_LEASE = 3
 _LOOKAHEAD = 16  # so many undecided slots in a row end a name's log, in which a restore can leave gaps
+
+_serials = itertools.count()
 
 
 class _Record(NamedTuple):
@@ -85,9 +90,29 @@ def _decode(value: bytes, number: int, previous: _Record) -> _Record | None:
     return None
 
 
+def slot_of(name: str, number: int) -> str:
+    return f"{name}/once/{number}"
+
+
+def encode(kind: str, digest: str, fence: int, body: bytes) -> bytes:
+    return f"once/2 {kind} {digest} {fence}\n".encode() + body
+
+
+def claim_of(digest: str, fence: int, owner: str, lease: float, now: str) -> bytes:
+    return encode("claim", digest, fence, (f"{owner} for {round(lease * 1000)} ms from {now}" if lease else owner).encode())
+
+
 class Once:
     def __init__(
-        self, client: "AsyncClient", name: str, request: bytes, action: object, take_over: int | None, lease: float | None, timeout: float
+        self,
+        client: "AsyncClient",
+        name: str,
+        request: bytes,
+        action: object,
+        take_over: int | None,
+        lease: float | None,
+        timeout: float,
+        deputy: Deputy | None = None,
     ) -> None:
         if not isinstance(name, str) or not 1 <= len(name.encode(errors="replace")) <= _MAX_NAME:
             raise Invalid(f"the name must be text of 1 to {_MAX_NAME} bytes")
@@ -113,9 +138,12 @@ class Once:
         self._owner = ""  # who sent this call's latest claim, and when
         self._renewing: asyncio.Task[None] | None = None
         self._may_renew = True
+        self._deputy, self._serial = deputy if lease else None, next(_serials)
+        self._sent = 0.0  # when this call sent its latest claim, of those that may have won
+        self._loop: asyncio.AbstractEventLoop | None = None  # the deputy's
 
     def _slot(self, number: int) -> str:
-        return f"{self._name}/once/{number}"
+        return slot_of(self._name, number)
 
     def _left(self) -> float:
         return self._deadline - time.monotonic()
@@ -148,11 +176,16 @@ class Once:
             numbers = range(numbers.stop, self._next + _LOOKAHEAD)
 
     def _encode(self, kind: str, fence: int, body: bytes) -> bytes:
-        return f"once/2 {kind} {self._digest} {fence}\n".encode() + body
+        return encode(kind, self._digest, fence, body)
 
     def _claim_of(self, fence: int, now: str) -> bytes:
-        lease = f" for {round(self._lease * 1000)} ms from {now}" if self._lease else ""
-        return self._encode("claim", fence, (self._owner + lease).encode())
+        return claim_of(self._digest, fence, self._owner, self._lease, now)
+
+    def _tell_deputy(self, number: int, fence: int, *, offer: bytes = b"", end: bytes = b"", key: str = "") -> None:
+        self._loop = asyncio.get_running_loop()
+        if deputy := self._deputy:
+            records = b64encode(offer).decode(), b64encode(end).decode()
+            deputy.tell(self._serial, Orders(self._name, number, self._sent, self._lease, self._digest, fence, self._owner, *records, key))
 
     def _is_renewal(self, value: bytes) -> bool:
         return value.startswith(self._encode("claim", self._own_fence, b""))
@@ -206,24 +239,28 @@ class Once:
     async def _offer_claim(self) -> None:
         if not self._can_run:  # it can replay a result, but must not claim
             raise Invalid("the action must be a function, which is given the fence")
-        now = _now()
-        self._owner, sent = f"{_cut(socket.gethostname(), _MAX_HOST).decode()} pid {os.getpid()} at {now}", time.monotonic()
-        value, won = await self._client.propose(self._slot(self._next), self._claim_of(self._last.fence + 1, now), timeout=self._left())
+        now = timestamp()
+        self._owner, self._sent = f"{_cut(socket.gethostname(), _MAX_HOST).decode()} pid {os.getpid()} at {now}", time.monotonic()
+        offer = self._claim_of(self._last.fence + 1, now)
+        self._tell_deputy(self._next + 1, self._last.fence + 1, offer=offer)  # this thread may be late to learn that it has won
+        value, won = await self._client.propose(self._slot(self._next), offer, timeout=self._left())
         self._advance(self._next, value)
         if won:
             self._own_fence = self._last.fence
             if self._lease:
-                self._renewing = asyncio.create_task(self._renew(sent))
+                self._renewing = asyncio.create_task(self._renew(self._sent))
+        elif deputy := self._deputy:
+            deputy.forget(self._serial)
 
     async def _renew(self, sent: float) -> None:
         """Keep the claim. This moves past the run's own renewals and no further, so its end is never offered to a slot of its successor."""
         while self._may_renew and not self._client._closed:
-            if (early := sent + self._lease / _RENEWALS_PER_LEASE - time.monotonic()) > 0:
+            if (early := sent + self._lease / RENEWALS_PER_LEASE - time.monotonic()) > 0:
                 await asyncio.sleep(early)
                 continue
             sent = time.monotonic()
             try:
-                value, _ = await self._client.propose(self._slot(self._next), self._claim_of(self._own_fence, _now()))
+                value, won = await self._client.propose(self._slot(self._next), self._claim_of(self._own_fence, timestamp()))
             except (Sealed, Retired):
                 return
             except VerdictError:
@@ -231,6 +268,11 @@ class Once:
             if not self._is_renewal(value):
                 return
             self._next += 1
+            if won:
+                self._sent = sent
+                self._tell_deputy(self._next, self._own_fence)
+            else:  # the renewal in that slot may be old
+                sent = -math.inf
 
     def stop_renewing(self) -> None:
         """Any thread may call this. It must come before `record`."""
@@ -238,6 +280,14 @@ class Once:
         if task := self._renewing:
             with contextlib.suppress(RuntimeError):  # the loop has ended
                 task.get_loop().call_soon_threadsafe(task.cancel)
+
+    def leave(self) -> None:
+        """Stop the deputy's renewals too, at the event loop's next turn. Any thread may call this."""
+        deputy, self._deputy = self._deputy, None
+        if deputy and self._loop:
+            with contextlib.suppress(RuntimeError):  # the loop has ended
+                self._loop.call_soon_threadsafe(deputy.forget, self._serial)
+        self.stop_renewing()
 
     def returned(self, result: object) -> None:
         """Take note of the action's result. One that cannot be recorded is still no failure, so the run is abandoned."""
@@ -262,9 +312,11 @@ class Once:
             body = _cut(str(self._declared) or type(self._declared).__name__, _MAX_BODY)
         else:
             kind, body = "result", self._own_result
+        end, key = self._encode(kind, self._own_fence, body), secrets.token_hex(16)
+        self._tell_deputy(self._next, self._own_fence, end=end, key=key)  # if it went on renewing, this thread might never catch up
         try:
             for number in itertools.count(self._next):
-                value, self._recorded = await self._client.propose(self._slot(number), self._encode(kind, self._own_fence, body))
+                value, self._recorded = await self._client.propose(self._slot(number), end, key=key)
                 if not self._is_renewal(value):  # one may have won unanswered
                     return self._advance(number, value)
         except VerdictError as error:
@@ -297,7 +349,7 @@ class Once:
         return outcome
 
 
-def _now() -> str:
+def timestamp() -> str:
     return datetime.now(timezone.utc).isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 

@@ -3,6 +3,7 @@ import os
 import re
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 from ._credentials import Credentials
 from ._types import Invalid
@@ -36,6 +37,17 @@ class Settings:
             raise Invalid(f"the credential is for cluster {named}, but VERDICT_CLUSTER or the argument cluster says {self.cluster}; correct one of them")
         if self.credentials:
             self.credentials.cluster = self.cluster
+
+    def export(self) -> list[Any]:
+        """Return what `imported` takes in another process. It fits JSON, and holds the secrets."""
+        return [self.endpoints, self.cluster, self.credentials and self.credentials.export()]
+
+    @classmethod
+    def imported(cls, exported: list[Any]) -> "Settings":
+        self = cls.__new__(cls)
+        self.endpoints, self.cluster, credentials = exported
+        self.credentials = credentials and Credentials.imported(credentials)
+        return self
 
     def tokens(self) -> list[str]:
         """Return those to try, in order. The empty one is not sent."""

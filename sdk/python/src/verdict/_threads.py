@@ -38,6 +38,11 @@ def _gevent() -> Any:
     return sys.modules["gevent"] if monkey and monkey.is_anything_patched() else None
 
 
+def unpatched(module: str, name: str) -> Any:
+    """Return a function of the standard library as it is without gevent."""
+    return gevent.monkey.get_original(module, name) if (gevent := _gevent()) else getattr(sys.modules[module], name)
+
+
 def start_thread(name: str, work: Callable[[], None], stop: Callable[[], None] = lambda: None) -> None:
     """Start a thread that keeps no process alive."""
     if not (gevent := _gevent()):
@@ -51,7 +56,7 @@ def start_thread(name: str, work: Callable[[], None], stop: Callable[[], None] =
             del _running[run]
 
     _running[run] = this_process(), stop
-    gevent.monkey.get_original("_thread", "start_new_thread")(run, ())
+    unpatched("_thread", "start_new_thread")(run, ())
 
 
 @atexit.register
@@ -62,7 +67,7 @@ def _end_threads() -> None:
         if process == this_process():
             stop()
             while thread in _running and monotonic() < deadline:
-                _gevent().monkey.get_original("time", "sleep")(0.005)
+                unpatched("time", "sleep")(0.005)
 
 
 class Latch:

@@ -1,0 +1,105 @@
+package conformance
+
+import (
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+// hold keeps the interpreter's lock, as a long sort does, until another program has run the given code with success.
+const holdingTheLock = `
+import ctypes, glob, os, shlex, signal, sys, threading, time
+name, client = os.urandom(8).hex(), verdict.Client()
+def command(code):
+    start = f"import os, signal, verdict; client, name, owner = verdict.Client(), {name!r}, {os.getpid()}\n"
+    return [sys.executable, "-c", start + code]
+def hold(code):
+    assert ctypes.PyDLL(None).system(shlex.join(command(code)).encode()) == 0, code
+def run(action):
+    return client.once(name, "", action, take_over_after=1, timeout=30)
+def children():
+    def parent(path):
+        try:
+            return int(open(path).read().rpartition(") ")[2].split()[1])
+        except OSError:
+            return 0
+    return [int(path.split("/")[2]) for path in glob.glob("/proc/[0-9]*/stat") if parent(path) == os.getpid()]
+renewed = "assert client.wait(name + '/once/6', timeout=25).startswith(b'once/2 claim')\n"
+take_over = "assert client.once(name, '', lambda _: 'second', take_over_after=1, timeout=25) == verdict.Outcome(b'second', 2, True)\n"
+`
+
+func TestAPythonOwnerIsRenewedWhileItHoldsTheInterpretersLockAndOnlyWhileItRuns(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	for name, program := range map[string]string{
+		"it returns": `
+assert run(lambda _: hold(renewed)) == verdict.Outcome(b"", 1, True)
+client.close()
+while children(): time.sleep(0.05)`,
+		"it goes on without the lock": `
+assert run(lambda _: hold(renewed) or client.wait(name + "/once/12", timeout=25)).ran`,
+		"its files are gone": `
+import shutil, tempfile
+with tempfile.TemporaryDirectory() as folder:
+    client = verdict.Client(**{each: shutil.copy(os.environ["VERDICT_" + each.upper()], folder) for each in ("ca", "credential")})
+assert run(lambda _: hold(renewed)).ran`,
+		"under gevent": `
+from gevent import monkey; monkey.patch_all(ssl=False)
+assert run(lambda _: hold(renewed)).ran
+name, sys.unraisablehook = name + " forked", lambda _: os._exit(1)
+if not (fork := os.fork()): os._exit(not run(lambda _: hold(renewed)).ran)
+assert os.waitpid(fork, 0)[1] == 0`,
+		"the lock is held as it claims and as it records": `
+propose = verdict.AsyncClient.propose
+async def late(self, slot, value, **options):
+    if value.startswith(b"once/2 result") and not late.has_waited:
+        late.has_waited = True
+        hold("assert client.once(name, '', None, timeout=25).value == b'first'")
+    decision = await propose(self, slot, value, **options)
+    if slot.endswith("/0"): hold(renewed)
+    return decision
+late.has_waited, verdict.AsyncClient.propose = False, late
+assert run(lambda _: "first") == verdict.Outcome(b"first", 1, True)`,
+		"its child is killed": `
+def action(_):
+    os.kill(killed := children()[0], signal.SIGKILL)
+    while children() in ([], [killed]): time.sleep(0.05)
+    ahead = sum(isinstance(each, bytes) for each in client.read_many([f"{name}/once/{i}" for i in range(200)])) + 6
+    hold(renewed.replace("once/6", f"once/{ahead}"))
+assert run(action).ran`,
+		"it can start no child": `
+sys.executable = "/nowhere/python"
+assert run(lambda _: client.wait(name + "/once/3", timeout=25)).ran and not children()`,
+		"it is stopped": `
+stop = "os.kill(owner, signal.SIGSTOP)\ntry: " + take_over + "finally: os.kill(owner, signal.SIGCONT)"
+assert run(lambda _: hold(renewed + stop)) == verdict.Outcome(b"second", 2, False)`,
+		"it abandons the run": `
+try:
+    run(lambda _: hold(renewed) or sys.exit())
+except SystemExit:
+    hold(take_over)`,
+		"it dies and leaves a fork": `
+reader, writer = os.pipe()
+def action(_):
+    hold(renewed)
+    os.close(writer)
+    if not ctypes.PyDLL(None).fork(): ctypes.PyDLL(None).read(reader, ctypes.create_string_buffer(1), 1)
+    os._exit(0)
+if not os.fork(): run(action)
+assert os.wait()[1] == 0
+hold(take_over)`,
+		"it becomes another program and leaves a fork": `
+def action(_):
+    hold(renewed)
+    owner = os.getpid()
+    if not os.fork():
+        while os.getppid() == owner: time.sleep(0.05)
+        os._exit(0)
+    os.execv(sys.executable, command(take_over))
+run(action)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.runProgram(t, "python", holdingTheLock+program)
+		})
+	}
+}
