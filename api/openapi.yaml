@@ -971,6 +971,7 @@ components:
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
         under_way: {type: array, items: {type: object}}
         inherited: {type: array, items: {type: object}, description: "The spans that a recovery has sealed, and of which no receipt is left."}
+        steps: {type: array, items: {type: object}, description: "The watermarks that a retention step has sealed in some groups, and not yet retired."}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
     BatchCall:
       type: object

@@ -10,4 +10,4 @@
 
 **Test.** `TestAStepThatHasOnlySealedEntersTheBooks`.
 
-**Cost.** The names are sealed in the groups that the step had missed too. Like any seal under way, it is in no export that begins before its receipt, some seconds later.
+**Cost.** The names are sealed in the groups that the step had missed too. The seconds before its receipt needed [a further fix](bug-export-missed-a-fresh-step.md).

@@ -13,7 +13,7 @@ import (
 
 // A seal that is under way has answered clients in some groups, while others may still decide. So a backup can neither
 // record it, nor claim to have all seals. It says that its seals are as of the last reading before that order appeared.
-// The same goes for a retirement, which seals first.
+// The same goes for a retirement and a retention step, which seal first.
 
 const booksEvery = 2 * time.Second
 
@@ -69,6 +69,10 @@ func (r *recorder) readBooks(ctx context.Context) error {
 		if pending.Retire || pending.Span.Prefix != "" { // the seal of the whole cluster is never restored
 			read.underWay[pending.Order] = earlier.lastWithout(pending.Order)
 		}
+	}
+	for _, step := range ordered.Steps {
+		order := books.Order{Span: step} // which it becomes if it is cut short
+		read.underWay[order] = earlier.lastWithout(order)
 	}
 	if r.books.Store(read); read.complete().IsZero() {
 		r.Waiting("a seal or a retirement is under way: see 'verdict books'")

@@ -32,6 +32,24 @@ func TestABackupIsNotCompleteWithoutASealThatWasUnderWayAtItsStart(t *testing.T)
 	})
 }
 
+func TestABackupIsNotCompleteWithoutTheSealOfAStepThatWasCutShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ordered := time.Now().Add(7 * time.Second)
+		later := sealing(ordered, ordered.Add(3*time.Second))
+		c := ticking{start: time.Now(), books: func() admin.Books {
+			if time.Now().Before(ordered) {
+				return admin.Books{Steps: prefixes("2")}
+			}
+			return later()
+		}}
+		f, _ := memFolder(t)
+		must(t, Backup{Folder: f, Source: c.source(), UntilComplete: true, Saved: func(time.Time, int) {}, Waiting: func(string) {}}.Run(t.Context()))
+		if r := c.expectWhole(t, f); len(join(r.sound).Sealed) != 1 {
+			t.Error("it lacks the seal: ", r)
+		}
+	})
+}
+
 func TestTheTimeOfTheSealsStandsStillWhileOneIsUnderWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from, until := time.Now().Add(5*time.Second), time.Now().Add(13*time.Second)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
@@ -137,6 +138,23 @@ func TestAStepThatHasOnlySealedEntersTheBooks(t *testing.T) {
 		w.expect(0, read("r/2024/03/01/x"), node.Decided, "v")
 		if receipts, err := w.members[0].Books().Receipts(t.Context()); len(receipts) != 1 || receipts[0].Span.Span != step || receipts[0].Retire {
 			t.Errorf("the receipts are %+v: %v", receipts, err)
+		}
+	})
+}
+
+func TestAnExportHasAStepThatHasJustSealed(t *testing.T) {
+	onWiresToday(t, 3, 4, func(t *testing.T, w *wired) {
+		w.unsetRule(0, "r/")
+		step := seal.Dated("r/", uint64(time.Now().Add(-2*time.Hour).UnixMilli())).Strict()
+		w.markGroup(2, seal.Marker{Span: step, Stage: seal.Sealed})
+		notes, err := admin.BeginExport(t.Context(), w.members[0].Books(), "")
+		if err != nil || len(notes) != 1 || notes[0].Sealed.Span != step {
+			t.Fatalf("the notes are %+v: %v", notes, err)
+		}
+		w.expectStage("r/2024/03/01/y", seal.Sealed)
+		time.Sleep(15 * time.Second)
+		if read, err := admin.ReadBooks(t.Context(), w.members[0].Books()); err != nil || len(read.Steps) > 0 || len(read.Receipts) != 1 {
+			t.Errorf("in the end the books are %+v: %v", read, err)
 		}
 	})
 }

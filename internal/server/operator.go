@@ -191,10 +191,10 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	query := r.URL.Query()
-	var before admin.Books
+	var notes []admin.Note
 	if group == 0 && query.Get("after") == "" {
 		var err error
-		if before, err = admin.ReadBooks(r.Context(), a.node.Books()); err != nil {
+		if notes, err = admin.BeginExport(r.Context(), a.node.Books(), query.Get("prefix")); err != nil {
 			problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 			return
 		}
@@ -205,7 +205,7 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(found.Decisions)), Next: found.Next}
-	page.Retired, page.HalfRetired, page.Notes = stream.SpansOf(found.Retired), found.HalfRetired, before.Notes(query.Get("prefix"))
+	page.Retired, page.HalfRetired, page.Notes = stream.SpansOf(found.Retired), found.HalfRetired, notes
 	for _, entry := range found.Decisions {
 		if entry.Record.Conflicted() {
 			page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))

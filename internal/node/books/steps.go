@@ -3,6 +3,7 @@ package books
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -111,7 +112,10 @@ func (k *Keeper) answerSurvey(nothing) (answer []*alike, _ error) {
 // survey has, for each group, the dated markers of those holders that have answered. Equal sets are one pointer.
 type survey [][]*seal.Markers
 
-func (k *Keeper) survey(ctx context.Context) survey {
+// survey waits for no further node once enough holders of each group have answered.
+func (k *Keeper) survey(ctx context.Context, enough int) survey {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	layout := k.maps.Map()
 	found, sets := make(survey, len(layout.Groups)), map[string]*seal.Markers{}
 	var mu sync.Mutex
@@ -131,6 +135,9 @@ func (k *Keeper) survey(ctx context.Context) survey {
 				for _, group := range same.Groups {
 					found[group] = append(found[group], markers)
 				}
+			}
+			if !slices.ContainsFunc(found, func(holders []*seal.Markers) bool { return len(holders) < enough }) {
+				cancel()
 			}
 			return err
 		})
@@ -223,7 +230,7 @@ func (k *Keeper) finishSteps(ctx context.Context) {
 		if _, steward := layout.SeatOf(topology.ControlGroup, k.mesh.ID); !steward || ledger.Version == 0 || layout.Level < topology.StrictLevel || k.maps.CannotAsk() != nil {
 			continue
 		}
-		found, majority := k.survey(ctx), paxos.Majority(len(layout.Groups[topology.ControlGroup]))
+		found, majority := k.survey(ctx, math.MaxInt), paxos.Majority(len(layout.Groups[topology.ControlGroup]))
 		groups, lacking := found.behind(begun, majority)
 		if len(groups) > 0 {
 			k.lend(store.LoanToRule)
