@@ -96,7 +96,7 @@ func (last lastRecord) bridges() int {
 	return last.number / onceLookahead
 }
 
-// Bridges yields the slots that are offered a copy. The copy of a conflict is empty, and makes the name invalid.
+// Bridges yields the slots that are offered a copy. The copy of a conflict or a retired slot is empty, and makes the name invalid.
 func (logs LongLogs) Bridges() iter.Seq2[string, paxos.Proposal] {
 	return func(yield func(string, paxos.Proposal) bool) {
 		for prefix, last := range logs {

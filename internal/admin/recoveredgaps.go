@@ -153,7 +153,7 @@ func (g *Gaps) load() *job {
 func (g *Gaps) bridge(log *gappedLog) *job {
 	return log.bridging.begin(g.running, func(ctx context.Context) error {
 		last, err := g.do(ctx, node.Request{Slot: log.Slot})
-		if err != nil || last.Value == "" && last.Outcome != node.Conflict { // it is retired, or its vote has lost
+		if err != nil || last.Value == "" && last.Outcome != node.Conflict && last.Outcome != node.Retired { // its vote has lost
 			return err
 		}
 		logs := LongLogs{}

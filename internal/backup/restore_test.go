@@ -140,6 +140,23 @@ func TestALaterRunSkipsWhatWasLoadedAndNoMore(t *testing.T) {
 	}
 }
 
+func TestALogWhoseLastSlotIsRetiredBeforeTheOpeningIsBridgedWithoutItsValue(t *testing.T) {
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	for _, slot := range []string{"last/once/17", "whole/once/17"} {
+		must(t, w.append(header{Decisions: 1, place: w.latest().place}, fmt.Appendf(nil, `{"slot":%q,"value":"once/2 result","key":"k"}`+"\n", slot)))
+	}
+	_, err := c.restore(f, false)
+	must(t, err)
+	for _, span := range append(prefixes("last/once/17"), prefixes("whole/")...) {
+		must(t, c.ApplyNote(t.Context(), admin.Note{Retired: &span}))
+	}
+	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
+	must(t, err)
+	c.expect("1=v last/once/1=")
+}
+
 func TestARestoreBridgesNoGapThatALaterRunOrAnImportMayFill(t *testing.T) {
 	const claim, result = "once/2 claim", "once/2 result"
 	c := startTarget(t)

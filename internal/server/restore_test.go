@@ -29,7 +29,10 @@ func TestAClosedClusterAnswersNoClientInAnyProtocol(t *testing.T) {
 	}
 	advance(`{"stage": "loading", "source": "old"}`)
 	a.get("/v1/export?group=0").has("verdict open")
+	early := a.askInHTTP1("POST", "/v1/restore", `{"stage": "opened"}`).Header.Get("Verdict-Ticket")
 	advance(`{"stage": "whole", "source": "old"}`)
+	// An opening that began while the restore was loading may have bridged no log.
+	a.askInHTTP1("POST", "/v1/restore", `{"stage": "opened"}`, "Verdict-Ticket: "+early).isProblem(http.StatusConflict, "outdated-order")
 
 	for _, ask := range []asker{a.askInHTTP1, a.askInHTTP2} {
 		ask("PUT", "/v1/slots/a", "early").isProblem(http.StatusServiceUnavailable, "unavailable")
