@@ -21,37 +21,7 @@ import (
 // This file has both ends of the requests that seal, retire and set retention rules.
 
 // Books is all that has been ordered in a cluster.
-type Books struct {
-	Rules    []books.Rule    `json:"rules,omitempty"`
-	UnderWay []books.Pending `json:"under_way,omitempty"`
-	Receipts []books.Receipt `json:"receipts"`
-	// Inherited has the spans that a recovery has sealed, and of which no receipt is left.
-	Inherited []stream.Span `json:"inherited,omitempty"`
-	// Steps has the watermarks that a retention step has sealed in some groups, and not yet retired.
-	Steps []stream.Span `json:"steps,omitempty"`
-}
-
-// ReadBooks reads them from a majority of the control group, and the steps from the other groups.
-func ReadBooks(ctx context.Context, k *books.Keeper) (Books, error) {
-	ledger, err := k.Latest(ctx) // first, or an order that ends meanwhile would be in neither list
-	if err != nil {
-		return Books{}, err
-	}
-	receipts, err := k.Receipts(ctx)
-	if err != nil {
-		return Books{}, err
-	}
-	inherited, err := k.InheritedSeals(ctx)
-	if err != nil {
-		return Books{}, err
-	}
-	inherited = slices.DeleteFunc(inherited, func(span stream.Span) bool {
-		return slices.ContainsFunc(receipts, func(r books.Receipt) bool { return r.Span == span })
-	})
-	b := Books{Rules: ledger.Rules, UnderWay: ledger.UnderWay, Receipts: receipts, Inherited: inherited}
-	b.Steps, err = k.UnrecordedSteps(ctx, ledger, b.seals())
-	return b, err
-}
+type Books books.Contents
 
 // Books returns the retention rules, and every seal and retirement that was ordered.
 func (c *Client) Books(ctx context.Context) (Books, error) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	strict "github.com/go-json-experiment/json"
@@ -56,24 +55,13 @@ func parseNote(text []byte) (*Note, error) {
 	return nil, errors.New(`not one note as an export writes it, such as {"sealed": {"prefix": "batch/"}}`)
 }
 
-// seals returns those that are finished.
-func (b Books) seals() []stream.Span {
-	spans := slices.Clone(b.Inherited)
-	for _, r := range b.Receipts {
-		if !r.Retire {
-			spans = append(spans, r.Span)
-		}
-	}
-	return spans
-}
-
 // BeginExport returns an export's notes. It first takes the seals of the steps to every group, since callers may have been told of them.
 func BeginExport(ctx context.Context, k *books.Keeper, prefix string) ([]Note, error) {
-	b, err := ReadBooks(ctx, k)
+	b, err := k.Read(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return b.Notes(prefix, k.SealSteps(ctx, b.Steps)...), nil
+	return Books(b).Notes(prefix, k.SealSteps(ctx, b.Steps)...), nil
 }
 
 // Notes returns the seals and the rules that an export of a prefix carries. A restored seal says that whatever the
@@ -81,7 +69,7 @@ func BeginExport(ctx context.Context, k *books.Keeper, prefix string) ([]Note, e
 // whole cluster is left out: it closes the cluster that is being left, and would close the new one.
 func (b Books) Notes(prefix string, alsoSealed ...stream.Span) (notes []Note) {
 	var sealed []seal.Marker
-	for _, span := range append(b.seals(), alsoSealed...) {
+	for _, span := range append(books.Contents(b).Seals(), alsoSealed...) {
 		if part, some := span.Under(prefix); some && span.Span != seal.Prefix("") && strings.HasPrefix(part.Prefix, prefix) {
 			sealed = append(sealed, seal.Marker{Span: part.Span, Stage: seal.Sealed})
 		}

@@ -153,7 +153,7 @@ func TestAnExportHasAStepThatHasJustSealed(t *testing.T) {
 		}
 		w.expectStage("r/2024/03/01/y", seal.Sealed)
 		time.Sleep(15 * time.Second)
-		if read, err := admin.ReadBooks(t.Context(), w.members[0].Books()); err != nil || len(read.Steps) > 0 || len(read.Receipts) != 1 {
+		if read, err := w.members[0].Books().Read(t.Context()); err != nil || len(read.Steps) > 0 || len(read.Receipts) != 1 {
 			t.Errorf("in the end the books are %+v: %v", read, err)
 		}
 	})

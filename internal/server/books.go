@@ -35,7 +35,7 @@ func writeOutcome(w http.ResponseWriter, r *http.Request, body any, err error) {
 }
 
 func (a *api) readBooks(r *http.Request, _ url.Values) (any, error) {
-	return admin.ReadBooks(r.Context(), a.node.Books())
+	return a.node.Books().Read(r.Context())
 }
 
 const settleRoute = "POST /v1/books/settle"

@@ -16,8 +16,8 @@ import (
 // sealStepsWithin bounds the wait of an export for a group that it may have to skip.
 const sealStepsWithin = 2 * time.Second
 
-// UnrecordedSteps returns the watermarks that some group has sealed, but that are neither retired, nor under way, nor within the recorded spans.
-func (k *Keeper) UnrecordedSteps(ctx context.Context, ledger Ledger, recorded []stream.Span) ([]stream.Span, error) {
+// unrecordedSteps returns the watermarks that some group has sealed, but that are neither retired, nor under way, nor within the recorded spans.
+func (k *Keeper) unrecordedSteps(ctx context.Context, ledger Ledger, recorded []stream.Span) ([]stream.Span, error) {
 	layout := k.maps.Map()
 	if ledger.Version == 0 || layout.Level < topology.StrictLevel {
 		return nil, nil
@@ -33,7 +33,7 @@ func (k *Keeper) UnrecordedSteps(ctx context.Context, ledger Ledger, recorded []
 	return stream.SpansOf(sealed.Since(stream.SetOf(append(others, recorded...), seal.Sealed))), ctx.Err()
 }
 
-// SealSteps returns those of the [Keeper.UnrecordedSteps] that it could seal in every group. The others are still under way.
+// SealSteps returns those of the [Contents.Steps] that it could seal in every group. The others are still under way.
 func (k *Keeper) SealSteps(ctx context.Context, steps []stream.Span) (sealed []stream.Span) {
 	ctx, cancel := context.WithTimeout(ctx, sealStepsWithin)
 	defer cancel()
