@@ -124,7 +124,7 @@ func TestACrashAsAnErasureShortensALogLeavesNoCopy(t *testing.T) {
 		})
 		m.retireNearlyAll(func() { long.Store(m.longestLog().Name()) })
 		before := m.longestLog()
-		<-m.Failed()
+		m.t.Log("the store stopped:", <-m.Failed())
 		m.stop()
 		if now := m.longestLog(); now.Name() == before.Name() && now.Size() >= before.Size() {
 			m.t.Fatal("the log was not shortened")
