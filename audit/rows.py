@@ -162,7 +162,7 @@ ROWS = {
     129: books("count and digest", "a sealed listing") + ", lone-votes:listing, lone-votes:late rival",
     130: books("without its order") + ", books-crashes.all:an order goes on, TestARetirementOutlives",
     131: books("a rule retires") + ", TestNoWatermarkIsEarly, TestAShortRetentionBounds",
-    132: "Known:AnExportMissesAStep, Known:ALaterLooseSealHides, " + books("a restored cluster") + ", TestAnImportRetiresFirst",
+    132: "TestAnExportHasAStepThatHasJustSealed, Known:ALaterLooseSealHides, " + books("a restored cluster") + ", TestAnImportRetiresFirst",
     133: books("a closed slot") + ", TestEveryWayInTellsSealed, TestEveryClientTellsSealed, TestOnceRunsNothing, TestASealEndsTheWaits",
     134: "TestALiveOwnerKeepsItsClaim, TestASilentOwnerIsTakenOver, TestListRunsGivesTheLastRun",
     135: "TestAWatchMissesNothingWhileNodesFail",

@@ -12,10 +12,13 @@ A silent node no longer counts as busy. That alone would mend the first case, bu
 
 A replica leaves drained nodes out of its majority. It counts them again at once after an `undrain` or a restart, or the next step of a rolling reboot would get calls refused for a second.
 
+A model-run test of that fix had a node reach its group's majority only through another replica, and 903 of 2,250 proposals there got `503`. So the share now grows by the calls that were lately answered after all:
+`TestANodeThatReachesAMajorityOnlyThroughAnotherServesAllItsCalls`.
+
 **The same elsewhere.** Large calls on full links keep their places long too, and got small ones refused. 128 small calls may now be at work whatever the large ones hold.
 
 **What remains.** A node hears that another's store is closed only if the two share a group. To any other node, a group that has stopped for that reason seems sound.
 
 **Test.** `TestGroupsThatFallSilentCostSoundOnesNoAnswer`, `TestADrainedNodeCountsTowardsNoMajorityUntilItsDrainEnds`, `TestLargeCallsThatHaveEveryPlaceLeaveRoomForSmallOnes`.
 
-**Cost.** With 256 places taken, a node looks at each of its links every 20 ms. One that reaches a group's majority only through another replica has 512 places for it.
+**Cost.** With 256 places taken, a node looks at each of its links every 20 ms.

@@ -69,8 +69,9 @@ type admission struct {
 	holding atomic.Bool    // held is not empty
 	crowded atomic.Bool    // small calls have taken all the places that are kept for them
 
-	missing       atomic.Value // what [Node.survey] last returned
-	stoppedWeight atomic.Int64 // the part of weight that is for groups which have seemed stopped
+	missing         atomic.Value // what [Node.survey] last returned
+	stoppedWeight   atomic.Int64 // the part of weight that is for groups which have seemed stopped
+	stoppedAnswered atomic.Int64 // the weight of such calls that were lately answered
 
 	mu      sync.Mutex // is taken once for a burst
 	free    []int      // the places that have been used and are vacant

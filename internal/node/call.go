@@ -277,6 +277,9 @@ func (b *Burst) answered(from uint32, tag uint64, outcome replica.Outcome, value
 		if outcome == replica.Won {
 			value = p.req.Proposal.Value // which another node does not send back
 		}
+		if p.stopped {
+			b.node.admission.stoppedAnswered.Add(int64(p.weight()))
+		}
 		b.vacate(p).Done(b.node.resultOf(outcome, value))
 	}
 }

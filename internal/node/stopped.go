@@ -24,8 +24,13 @@ func (a *admission) seemsStopped(c *call) bool {
 	return left < paxos.Majority(c.route.Size)
 }
 
-// stoppedRoom returns what is left of those calls' share.
-func (a *admission) stoppedRoom() int { return stoppedCalls*a.scale - int(a.stoppedWeight.Load()) }
+// stoppedRoom returns what is left of those calls' share. It grows by those that were answered after all, in about the
+// last answersLast surveys.
+func (a *admission) stoppedRoom() int {
+	return stoppedCalls*a.scale + int(a.stoppedAnswered.Load()-a.stoppedWeight.Load())
+}
+
+const answersLast = 32
 
 // countAsStopped charges a call that has a place to that share, until it ends.
 func (a *admission) countAsStopped(c *call) {
@@ -44,6 +49,7 @@ func (a *admission) reconsider(missing map[uint32]bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.missing.Store(missing)
+	a.stoppedAnswered.Add(-(a.stoppedAnswered.Load() + answersLast - 1) / answersLast)
 	l, room := &a.aside, a.stoppedRoom()
 	for i := l.first; i < len(l.calls); i++ {
 		c := &l.calls[i]

@@ -109,3 +109,18 @@ func TestLargeCallsThatHaveEveryPlaceLeaveRoomForSmallOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatReachesAMajorityOnlyThroughAnotherServesAllItsCalls(t *testing.T) {
+	onSmallNodes(t, 5, 1, func(t *testing.T, w *wired) {
+		w.stop(0)
+		for _, other := range []int{1, 2, 3} {
+			w.cuts.Store([2]int{0, other}, true)
+		}
+		w.distance.Store(int64(40 * time.Millisecond))
+		w.start(0)
+		time.Sleep(5 * time.Second)
+		if got := w.offer(150, 6*time.Second, []int{0}, values(16000))(); got.shed+got.failed > 0 {
+			t.Error(got)
+		}
+	})
+}
