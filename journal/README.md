@@ -519,6 +519,10 @@ Found in release 0.2.0:
 - [Behind a balancer, one node's `401` was final](bug-one-401-behind-a-balancer-was-final.md)
 - [One shed wait made the Go client move all the others](bug-a-shed-wait-moved-all-the-others.md)
 - [An action that held Python's global lock stopped its renewals](bug-pythons-global-lock-stops-renewals.md)
+- [A fork in a Python action hung](bug-a-fork-in-a-python-action-hung.md)
+- [A Python owner lost its claim as it chased its deputy](bug-python-owner-chased-its-deputy.md)
+- [A graceful stop killed a Python owner's deputy](bug-graceful-stop-killed-the-deputy.md)
+- [A Python client replaced its dead deputy too late](bug-dead-deputy-was-replaced-too-late.md)
 - [Large results of `once` kept out the renewals of other runs](bug-large-results-kept-out-renewals.md)
 - [A burst of `once` calls put HAProxy behind, and a live owner lost its claim](bug-a-burst-of-once-calls-downed-haproxy.md)
 - [That fix capped a distant client's batches](bug-ramp-capped-a-distant-client.md)

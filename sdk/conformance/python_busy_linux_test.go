@@ -8,7 +8,7 @@ import (
 
 // hold keeps the interpreter's lock, as a long sort does, until another program has run the given code with success.
 const holdingTheLock = `
-import ctypes, glob, os, shlex, signal, sys, threading, time
+import contextlib, ctypes, glob, os, shlex, signal, sys, threading, time
 name, client = os.urandom(8).hex(), verdict.Client()
 def command(code):
     start = f"import os, signal, verdict; client, name, owner = verdict.Client(), {name!r}, {os.getpid()}\n"
@@ -66,6 +66,33 @@ def action(_):
     ahead = sum(isinstance(each, bytes) for each in client.read_many([f"{name}/once/{i}" for i in range(200)])) + 6
     hold(renewed.replace("once/6", f"once/{ahead}"))
 assert run(action).ran`,
+		"its child is killed between runs": `
+client.once(name + " before", "", lambda _: "", take_over_after=1, timeout=30)
+time.sleep(0.5)  # until it has nothing more to tell the child
+[child] = children()
+os.kill(child, signal.SIGKILL)
+with contextlib.suppress(ChildProcessError): os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
+assert run(lambda _: hold(renewed)).ran`,
+		"it is slow to pass its child's renewals": `
+propose = verdict.AsyncClient.propose
+async def slow(self, slot, value, **options):
+    if not slot.endswith("/0"): await self.once(name, "", None, timeout=55)
+    return await propose(self, slot, value, **options)
+verdict.AsyncClient.propose = slow
+def action(_):
+    hold(renewed)
+    client.wait(name + "/once/18", timeout=25)
+    return "first"
+assert run(action) == verdict.Outcome(b"first", 1, True)`,
+		"each of its processes is asked to stop": `
+def action(_):
+    [child] = children()
+    for each in signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2:
+        signal.signal(each, lambda *_: None)
+        for pid in os.getpid(), child: os.kill(pid, each)
+    hold(renewed)
+    assert children() == [child]
+assert run(action).ran`,
 		"it can start no child": `
 sys.executable = "/nowhere/python"
 assert run(lambda _: client.wait(name + "/once/3", timeout=25)).ran and not children()`,
@@ -102,4 +129,23 @@ run(action)`,
 			c.runProgram(t, "python", holdingTheLock+program)
 		})
 	}
+}
+
+func TestAForkThatLeavesAPythonActionEndsAndRecordsNothing(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
+import os, sys
+client, owner = verdict.Client(), os.getpid()
+def fail(): raise verdict.FinalFailure("in the fork")
+def action(_):
+    if not (fork := os.fork()): return end()
+    assert os.waitpid(fork, 0)[1] == 0, expected
+    return "parent"
+for lease in None, 1:
+    for end, expected in (sys.exit, SystemExit), (lambda: 1 / 0, verdict.Abandon), (fail, verdict.NotRecorded), (lambda: "fork", verdict.NotRecorded):
+        try:
+            outcome = client.once(os.urandom(8).hex(), "", action, take_over_after=lease, timeout=30)
+        finally:
+            if os.getpid() != owner: os._exit(sys.exc_info()[0] is not expected)
+        assert outcome == verdict.Outcome(b"parent", 1, True)
+`)
 }

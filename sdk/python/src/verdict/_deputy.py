@@ -20,7 +20,7 @@ from ._threads import unpatched
 
 # Times are in seconds.
 BEAT = 0.1  # so often a loop that is on time says so. A deputy would only add to the load of a slow link or cluster
-_RESTART_PAUSE = 5.0
+_RESTART_PAUSE = 5.0  # at most two children start in this time
 _PROGRAM = """# keeps the claims of its parent's Verdict client
 import sys; sys.path[:] = sys.argv[2:]
 import os; os.closerange(3, 1 + max(map(int, os.listdir("/proc/self/fd"))))
@@ -64,7 +64,7 @@ class Deputy:
         self._unsent = bytearray()
         self._socket: socket.socket | None = None
         self._pid = 0
-        self._started = self._on_time = -math.inf
+        self._started_before = self._started = self._on_time = -math.inf
         self._timer: asyncio.TimerHandle | None = None
 
     def tell(self, run: int, orders: Orders) -> None:
@@ -89,7 +89,7 @@ class Deputy:
         self._send()
 
     def _send(self) -> None:
-        if not self._socket and self._runs and monotonic() >= self._started + _RESTART_PAUSE:
+        if not self._socket and self._runs and monotonic() >= self._started_before + _RESTART_PAUSE:
             self._start()
         if not self._socket:
             return self._changed.clear()
@@ -100,14 +100,15 @@ class Deputy:
             with contextlib.suppress(BlockingIOError):
                 del self._unsent[: self._socket.send(self._unsent, socket.MSG_NOSIGNAL)]
         except OSError:
-            return self._end_child()
+            self._end_child()
+            return self._send()  # by the next beat an action may hold the lock
         if self._unsent or self._changed:
             asyncio.get_running_loop().add_writer(self._socket.fileno(), self._send)
         else:
             asyncio.get_running_loop().remove_writer(self._socket.fileno())
 
     def _start(self) -> None:
-        is_first, self._started = self._started == -math.inf, monotonic()
+        self._started_before, self._started = self._started, monotonic()
         # Where Python is embedded or bundled, sys.executable is some other program.
         if sys.platform != "linux" or hasattr(sys, "frozen") or not os.path.basename(sys.executable or "").startswith(("python", "pypy")):
             return
@@ -119,11 +120,12 @@ class Deputy:
                 ours.setblocking(False)
                 files = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0), *((os.POSIX_SPAWN_OPEN, each, os.devnull, os.O_WRONLY, 0) for each in (1, 2))]
                 command = [sys.executable, "-S", "-B", "-c", _PROGRAM, f"/proc/{os.readlink('/proc/self')}/stat", *path]
-                # In a session of its own it outlasts a Ctrl-C, after which its parent may go on.
-                self._pid = unpatched("os", "posix_spawn")(sys.executable, command, os.environ, file_actions=files, setsid=True)
+                # It takes no signals, since its parent may go on after a Ctrl-C, or after a SIGTERM to each process of a service.
+                spawn = unpatched("os", "posix_spawn")
+                self._pid = spawn(sys.executable, command, os.environ, file_actions=files, setsid=True, setsigmask=signal.valid_signals())
                 on_failure.pop_all()
         except Exception as error:  # an audit hook may raise anything
-            if is_first:
+            if self._started_before == -math.inf:
                 logging.getLogger("verdict").warning("Verdict's client renews claims only from its own thread, since it cannot start a process: %s", error)
             return
         self._socket, self._unsent, self._changed = ours, bytearray(_line(self._settings.export())), set(self._runs)
@@ -139,7 +141,7 @@ class Deputy:
                     wait(self._pid, 0)
 
     def close(self) -> None:
-        self._started = math.inf
+        self._started_before = math.inf
         self._end_child()
 
 

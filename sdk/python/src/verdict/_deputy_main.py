@@ -1,4 +1,4 @@
-"""The process that _deputy.py starts. It proposes for a run only while its parent is running, and yet too busy to do so itself."""
+"""The process that _deputy.py starts. It proposes for a run only while its parent is running, and yet too busy or too far behind to do so itself."""
 import asyncio
 import json
 import math
@@ -33,9 +33,10 @@ class _Parent:
         except OSError:
             return b"X"
 
-    def needs_help(self, lease: float) -> bool:
+    def needs_help(self, lease: float, is_behind: bool) -> bool:
         """One that a signal or a debugger has stopped gets none, since it is to be taken over."""
-        return monotonic() > self.on_time + min(2 * BEAT, lease / RENEWALS_PER_LEASE) and self._state() in (b"R", b"S", b"D")
+        is_late = monotonic() > self.on_time + min(2 * BEAT, lease / RENEWALS_PER_LEASE)
+        return (is_late or is_behind) and self._state() in (b"R", b"S", b"D")
 
     async def exit_with_it(self) -> None:
         """A fork from C may keep the socket open."""
@@ -56,7 +57,8 @@ class _Run:
         lease = self.orders.lease
         while True:
             early = max(self._due, self.orders.sent + lease / RENEWALS_PER_LEASE + lease * _GRACE) - monotonic()
-            if early > 0 or not self._parent.needs_help(lease):
+            is_behind = self.orders.number < self._number  # the parent needs a round trip to pass each renewal from here
+            if early > 0 or not self._parent.needs_help(lease, is_behind):
                 await asyncio.sleep(early if early > 0 else min(BEAT, lease * _GRACE))
                 continue
             try:

@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 
 from ._client import AsyncClient
 from ._deputy import Deputy
-from ._threads import Latch, start_thread
+from ._threads import Latch, start_thread, this_process
 from ._types import Unavailable
 
 T = TypeVar("T")
@@ -33,11 +33,13 @@ class Worker:
         self._jobs: deque[_Job[Any]] = deque()  # those that the loop has yet to take
         self._vacancy = deque([True])  # whoever takes this starts the thread
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._closed = False
+        self._closed, self._process = False, this_process()
 
     def run(self, call: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:
         if self._closed:
             raise Unavailable("the client is closed")
+        if self._process != this_process():  # an action has forked, and the thread stayed with the parent
+            raise Unavailable("the call belongs to the process that began it, not to this fork")
         job = _Job(call)
         try:
             self._jobs.append(job)
