@@ -12,7 +12,7 @@ In a model-run test of the deadlines, eight of the 24 scenes of `audit/run time`
 
 ## The eight scenes
 
-The load, the nodes and the limits are as before. Each figure is one run, with the breaches in doubt in brackets. *Before* is 0.2.0 on twelve cores; *now* also has this release's other fixes.
+The rates, the nodes and the limits are as before, but `freeze-three-20s` has ten recorders and seeds in place of four. Each figure is one run, with the breaches in doubt in brackets. *Before* is 0.2.0 on twelve cores; *now* also has this release's other fixes.
 
 | scene | owed and missed, before | unsent, before | cores now | owed and missed, now | over 2 s at a node, now | overflows of the nodes' backlogs |
 |---|--:|--:|--:|--:|--:|--:|
