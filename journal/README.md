@@ -539,6 +539,7 @@ Found in release 0.2.0:
 - [In gRPC a cursor that was too long passed for an overload](bug-long-cursor-passed-for-overload.md)
 - [Ctrl-C on a pipeline could decide half a value](bug-ctrl-c-decided-half-a-value.md)
 - [An empty cursor passed for the beginning of a feed from now](bug-empty-cursor-passed-for-now.md)
+- [A backup lost sight of a step that a later one replaced](bug-backup-lost-sight-of-a-step.md)
 
 ## Words
 

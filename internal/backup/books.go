@@ -37,14 +37,18 @@ func (read *reading) complete() time.Time {
 	return earliest
 }
 
-// lastWithout returns when the last reading up to this one began that lacked an order.
+// lastWithout returns when the last reading up to this one began that lacked an order, and all that it may have replaced.
 func (read *reading) lastWithout(order books.Order) time.Time {
 	if read == nil {
 		return time.Time{}
-	} else if absent, known := read.underWay[order]; known {
-		return absent
 	}
-	return read.began
+	earliest := read.began
+	for pending, absent := range read.underWay {
+		if order.Span.Includes(pending.Span.Span) && absent.Before(earliest) {
+			earliest = absent
+		}
+	}
+	return earliest
 }
 
 func (r *recorder) readBooks(ctx context.Context) error {
