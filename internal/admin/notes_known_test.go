@@ -14,7 +14,7 @@ import (
 )
 
 func TestKnownIssueAnExportThatEndsInsideADateLacksItsSeal(t *testing.T) {
-	step := stream.Span{Span: seal.Span{Prefix: "pay/", Kind: seal.KindStrictDated, Watermark: time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC).UnixMilli()}}
+	step := stream.Span{Span: seal.Span{Prefix: "pay/", Kind: seal.KindStrictDated, Watermark: uint64(time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC).UnixMilli())}}
 	if notes := (admin.Books{}).Notes("pay/", step); len(notes) != 1 {
 		t.Fatalf("the export of the rule's prefix has %d notes", len(notes))
 	}
