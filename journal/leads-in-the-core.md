@@ -29,6 +29,14 @@ The first loses a race: the returning replica often copies the second decision b
 The second does not know of the vouch, so it would report every proposal that lost. It needs a note that is stored, passed to every seat before any decision, and cleared again. That was not built, and neither probe was kept.
 Neither would change an answer.
 
+## A notice that outlives its move
+
+A model-run test suspected that rebooted replicas wait for ever for [a new holder that gave notice](bug-emptied-former-holder-undid-a-move.md) and then lost its seat. They do not.
+A grant is never called off, so the seat has a later holder, whose notice or claim replaces the old notice. And the skipped holder stays a member and keeps its replica, so its own pull or `node lost` ends the wait too.
+`TestANoticeIsNotWaitedForOnceItsSeatHasMovedOn` plays these. The checker cannot judge it, since its model excuses a wait for any node that has given notice.
+
+One case is left, which we found by reading and did not run. If two more new holders die in turn, each between its grant and its notice, the first can leave the map, and `node lost` then refuses its name. The wait ends when the last one starts, on any disk, or with a vouch.
+
 ## Not tried
 
 A dead new holder still counts as a lost disk. The next holder would have to copy the one before it, and a catch-up would need evidence for two terms, where `Succession.Former` has one.

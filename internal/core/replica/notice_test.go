@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -55,6 +56,36 @@ func TestALossOfPowerAfterANoticeWaitsForTheNewHolder(t *testing.T) {
 			g.tell(cure + "; catch-up a b c d e")
 			g.hasSaid("a votes: true")
 		})
+	}
+}
+
+func TestANoticeIsNotWaitedForOnceItsSeatHasMovedOn(t *testing.T) {
+	for name, next := range map[string]struct{ start, up string }{
+		"to another":         {"restart g empty reticent", "g"},
+		"back":               {"restart c unknown returning reticent", "c"},
+		"back to a new disk": {"restart c empty returning reticent", "c"},
+		"to one that died":   {"restart f unknown enrolled reticent", "f"},
+	} {
+		for _, beforeTheLoss := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", before the loss of power: ", beforeTheLoss), func(t *testing.T) {
+				g, pulls := formGroup(t), "catch-up "+next.up+" a b c d e"
+				if g.tell("restart f empty reticent; flush f; pull f a b d e; deliver a b d e; flush a b d e; drop"); beforeTheLoss {
+					g.tell(next.start + "; flush " + next.up + "; pull " + next.up + " d; deliver d; flush d; drop")
+				}
+				for _, node := range "abcde" {
+					g.tell("restart " + string(node) + " unknown reticent")
+				}
+				if !beforeTheLoss {
+					if g.tell("catch-up a b c d e"); g.members[0].Voting() {
+						t.Fatal("a votes, though f may have")
+					}
+				}
+				g.tell(next.start + strings.Repeat("; "+pulls+"; catch-up a b c d e "+next.up, 2))
+				if !g.members[0].Voting() {
+					t.Fatalf("a still waits:\n%s", &g.transcript)
+				}
+			})
+		}
 	}
 }
 
