@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -95,11 +96,7 @@ func TestAHalfDoneStepShowsUnderALongerPrefix(t *testing.T) {
 	imported := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
 	imported.output("import", original.exportToFile())
 	for _, old := range []*cluster{original, imported} {
-		var end error
-		for _, err := range old.newClient().List(t.Context(), client.ListQuery{Prefix: none}) {
-			end = err
-		}
-		if !errors.Is(end, client.ErrRetired) {
+		if end := old.endOfListing(none); !errors.Is(end, client.ErrRetired) {
 			t.Errorf("a listing ends with %v", end)
 		}
 		c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
@@ -120,6 +117,56 @@ func TestAHalfDoneStepShowsUnderALongerPrefix(t *testing.T) {
 			expect(undatedName(i), layout.GroupOf(undatedName(i)) != 1)
 		}
 	}
+}
+
+// importOfHalfDoneStep returns a cluster, and a name that reads as retired there.
+func importOfHalfDoneStep(t *testing.T) (c *cluster, gone string) {
+	old, _ := halfDoneStep(t, t.TempDir())
+	c, gone = startClusterOf(t, local.Config{Nodes: 3, Groups: 1}), undatedName(99)
+	c.output("import", old.exportToFile())
+	if _, answer := c.insist(http.MethodGet, "/v1/slots/"+gone, ""); !strings.Contains(answer, "retired") {
+		t.Fatal(answer)
+	}
+	return c, gone
+}
+
+func TestALaterSealDoesNotHideHalfRetiredNames(t *testing.T) {
+	t.Parallel()
+	between := time.Now().Add(-30 * time.Minute).UTC().Format(time.RFC3339)
+	for name, span := range map[string]string{"loose": `{"prefix":"r/","dated_before":"` + between + `"}`, "whole": `{"prefix":"r/"}`, "wider": `{"prefix":"r"}`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first, gone := importOfHalfDoneStep(t)
+			file := filepath.Join(t.TempDir(), "export")
+			first.check(os.WriteFile(file, []byte(`{"verdict_export":"header","cluster":"8187fb8f489b01ab1a5b6e5407ff526c"}
+{"sealed":`+span+`}
+{"verdict_export":"trailer","lines":1}
+`), 0o600))
+			first.output("import", file)
+			clusters := []*cluster{first}
+			for _, prefix := range []string{"r", gone} {
+				c, file := startClusterOf(t, local.Config{Nodes: 3, Groups: 1}), filepath.Join(t.TempDir(), "export")
+				first.output("export", "--prefix", prefix, "--output", file)
+				c.output("import", file)
+				clusters = append(clusters, c)
+			}
+			for i, c := range clusters {
+				if _, answer := c.insist(http.MethodGet, "/v1/slots/"+gone+"x", ""); !strings.Contains(answer, "problem:retired") {
+					t.Errorf("cluster %d says of a name that may have been deleted: %s", i, answer)
+				}
+				if err := c.endOfListing(gone); !errors.Is(err, client.ErrRetired) {
+					t.Errorf("a listing of cluster %d ends with %v", i, err)
+				}
+			}
+		})
+	}
+}
+
+func (c *cluster) endOfListing(prefix string) (end error) {
+	for _, err := range c.newClient().List(c.t.Context(), client.ListQuery{Prefix: prefix}) {
+		end = err
+	}
+	return end
 }
 
 // insist sends a request that names the cluster to its last node, for as long as that is unavailable.

@@ -2,6 +2,7 @@ package seal
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -65,18 +66,33 @@ func (s *Markers) Stage(name string) Stage {
 	return s.root.stage(name)
 }
 
-// HalfRetired reports whether a name is in a loose span that is closed, and whose strict part is retired. That is what an
-// import or a recovery makes of a retirement which reached only some groups: the other groups' decisions stand, but a name without
-// one may have had one.
+// HalfRetired reports whether a name may have been deleted, though no retirement holds it: see HalfRetiredSpans.
 func (s *Markers) HalfRetired(name string) bool {
-	for t := s.tree(); t != nil; t = t.towards(name) {
-		for _, m := range t.here {
-			if m.Span.IsLoose() && m.Span.Contains(name) && s.StageOf(m.Span.Strict()) == Retired {
-				return true
+	return slices.ContainsFunc(s.HalfRetiredSpans(name), func(span Span) bool { return span.Contains(name) })
+}
+
+// HalfRetiredSpans returns the loose spans that are closed and whose strict parts are retired, if their prefixes begin a text.
+// That is what an import or a recovery makes of a retirement which reached only some groups: the other groups' decisions stand, but
+// a name without one may have had one. Such a span need not have a marker of its own, since a later seal replaces those that it covers.
+func (s *Markers) HalfRetiredSpans(text string) (spans []Span) {
+	for t := s.Retired().tree(); t != nil; t = t.towards(text) {
+		for _, retired := range t.here {
+			loose := retired.Span.Loose()
+			if !loose.IsLoose() || !strings.HasPrefix(text, loose.Prefix) {
+				continue
+			}
+			if s.StageOf(loose) > Open {
+				spans = append(spans, loose)
+				continue
+			}
+			for _, m := range s.root.under(loose.Prefix).here {
+				if m.Span.IsLoose() && loose.Includes(m.Span) {
+					spans = append(spans, m.Span)
+				}
 			}
 		}
 	}
-	return false
+	return spans
 }
 
 // StageOf returns the highest stage of the markers that include the whole of a span.

@@ -275,3 +275,30 @@ func TestAStrictSpanHasNoNameUnderADateThatRunsOnIntoAnID(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLaterMarkerHidesAHalfRetiredName(t *testing.T) {
+	const gone, later = "r/2024/03/01HR7", "r/2026/03/01HR7"
+	step := seal.Dated("r/", millis(2025, 1, 1))
+	strict := none.With(seal.Marker{Span: step.Strict(), Stage: seal.Retired})
+	if strict.HalfRetired(gone) || strict.With(seal.Marker{Span: seal.Prefix("r/2024/"), Stage: seal.Sealed}).HalfRetired(gone) {
+		t.Error("a name is half retired, though no loose step can have held it")
+	}
+	half := strict.With(seal.Marker{Span: step, Stage: seal.Closed})
+	spans := []seal.Span{seal.Prefix("r"), seal.Prefix("r/"), seal.Prefix("r/2024/"), seal.Before("", "s"), seal.Before("r/", "r/3")}
+	for _, year := range []int{2020, 2025, 2027} {
+		for _, span := range []seal.Span{seal.Dated("r/", millis(year, 1, 1)), seal.Compact("r/", millis(year, 1, 1))} {
+			spans = append(spans, span, span.Strict())
+		}
+	}
+	for _, span := range spans {
+		for stage := seal.Closed; stage <= seal.Retired; stage++ {
+			set := half.With(seal.Marker{Span: span, Stage: stage})
+			if set.Stage(gone) != seal.Retired && !set.HalfRetired(gone) {
+				t.Errorf("%v hides that %s may have been deleted", set.List(), gone)
+			}
+			if stage != seal.Retired && set.HalfRetired(later) {
+				t.Errorf("%v calls %s half retired", set.List(), later)
+			}
+		}
+	}
+}

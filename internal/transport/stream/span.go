@@ -185,21 +185,9 @@ func (s Span) Under(prefix string) (Span, bool) {
 // HalfRetiredAbove returns the loose spans that begin above a prefix, and of whose names under it some may have been deleted, while other
 // groups keep theirs: see [seal.Markers.HalfRetired].
 func HalfRetiredAbove(prefix string, set *seal.Markers) (spans []Span) {
-	loose := false // most clusters have none, and may have too many seals to walk
-	for m := range set.Retired().All {
-		loose = loose || m.Span.IsDated() && strings.HasPrefix(prefix, m.Span.Prefix) && set.StageOf(seal.Span{Kind: m.Span.Loose().Kind, Prefix: m.Span.Prefix}) > seal.Open
-	}
-	if !loose {
-		return nil
-	}
-	for m := range set.All {
-		if m.Span.Prefix >= prefix {
-			break
-		} else if strict := m.Span.Strict(); !m.Span.IsLoose() || set.StageOf(strict) != seal.Retired || strict.Includes(seal.Prefix(prefix)) {
-			continue
-		}
-		if _, some := (Span{m.Span}).Under(prefix); some {
-			spans = append(spans, Span{m.Span})
+	for _, span := range set.HalfRetiredSpans(prefix) {
+		if _, some := (Span{span}).Under(prefix); some && span.Prefix != prefix && !span.Strict().Includes(seal.Prefix(prefix)) {
+			spans = append(spans, Span{span})
 		}
 	}
 	return spans
