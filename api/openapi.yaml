@@ -376,6 +376,7 @@ paths:
         - {name: group, in: query, required: true, description: From 0., schema: {type: integer}}
         - {name: prefix, in: query, schema: {type: string}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: gaps, in: query, description: "Answer with `unheard`, and not 503, if some groups have not confirmed their seals.", schema: {type: boolean}}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -390,6 +391,7 @@ paths:
                   decisions: {type: array, items: {$ref: "#/components/schemas/Decision"}}
                   retired: {type: array, description: Spans whose decisions are left out., items: {$ref: "#/components/schemas/Span"}}
                   half_retired: {type: array, description: Spans above the prefix whose decisions only some groups may have kept., items: {$ref: "#/components/schemas/Span"}}
+                  unheard: {type: array, description: "The groups that have not confirmed the notes. The export is then not whole.", items: {type: integer}}
                   notes: {type: array, description: "On the first page of group 0: the seals and the rules. Fetch it before any other.", items: {type: object}}
                   cluster: {type: string, description: "The cluster's id. Pages of two clusters make no export."}
                   conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
@@ -971,6 +973,7 @@ components:
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
         under_way: {type: array, items: {type: object}}
         inherited: {type: array, items: {type: object}, description: "The spans that a recovery has sealed, and of which no receipt is left."}
+        unheard: {type: array, items: {type: integer}, description: "The groups of which no majority has answered. They may have further steps."}
         steps: {type: array, items: {type: object}, description: "The watermarks that a retention step has sealed in some groups, and not yet retired."}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
     BatchCall:

@@ -12,4 +12,4 @@ to write one group's seal at once would deny what the others decide later.
 **Tests.** `TestAnExportHasAStepThatHasJustSealed`, `TestABackupIsNotCompleteWithoutTheSealOfAStepThatWasCutShort`.
 
 **Cost.** Once a cluster has had an order or a rule, each reading asks every node one question, and takes up to 1.5 s more while a group is stopped.
-If some group cannot seal within 2 s, the export leaves the step out, like any seal under way. To refuse would block exports in an outage.
+If some group cannot seal within 2 s, the export left the step out, which was [a further bug](bug-export-went-on-without-a-step.md).

@@ -39,7 +39,9 @@ type Page struct {
 	HalfRetired []stream.Span `json:"half_retired,omitempty"`
 	// Notes, on the first page of the first group, are the seals that were finished before it was read, and the rules.
 	Notes []Note `json:"notes,omitempty"`
-	Next  string `json:"next,omitempty"` // empty on the last page
+	// Unheard, beside the notes, has the groups that have not confirmed them. Only a caller that accepts gaps gets such a page.
+	Unheard []uint32 `json:"unheard,omitempty"`
+	Next    string   `json:"next,omitempty"` // empty on the last page
 }
 
 // ForJSON returns a value that has the same JSON as the page, and takes less work to encode: what a
@@ -110,6 +112,15 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 	pages := Lookahead[Page]{Groups: len(e.Map.Groups), Fetch: func(ctx context.Context, group uint32, after string) (Page, error) {
 		return e.Fetch(ctx, group, e.Prefix, after)
 	}}
+	skipped := map[uint32]bool{}
+	skip := func(group uint32, why error) error {
+		if skipped[group] {
+			return nil
+		}
+		e.Skip(group, why)
+		skipped[group], at.Skipped = true, at.Skipped+1
+		return lines.Encode(frame{Kind: gap, Group: fmt.Sprint(group)})
+	}
 	for int(at.Group) < len(e.Map.Groups) {
 		ahead := e.Ahead
 		if at.Group == 0 && at.After == "" {
@@ -117,17 +128,21 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 		}
 		page, err := pages.Page(ctx, at.Group, at.After, ahead)
 		if _, unavailable := errors.AsType[UnavailableError](err); unavailable && e.Skip != nil && ctx.Err() == nil {
-			if err := lines.Encode(frame{Kind: gap, Group: fmt.Sprint(at.Group)}); err != nil {
+			if err := skip(at.Group, err); err != nil {
 				return at, err
 			}
-			e.Skip(at.Group, err)
-			at.Group, at.After, at.Skipped = at.Group+1, "", at.Skipped+1
+			at.Group, at.After = at.Group+1, ""
 			continue
 		} else if err != nil {
 			return at, err
 		}
 		if page.Cluster != e.Map.Cluster.String() {
 			return at, fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one", e.Map.Cluster, page.Cluster)
+		}
+		for _, group := range page.Unheard {
+			if err := skip(group, errors.New("it has no majority that has confirmed its seals")); err != nil {
+				return at, err
+			}
 		}
 		if err := at.writeNotes(lines, at.withHalfRetired(page, e.Prefix)); err != nil {
 			return at, err
@@ -177,18 +192,19 @@ func (at *Position) writeNotes(lines *json.Encoder, page Page) error {
 	return nil
 }
 
-// SparingStopped returns Export, but gives each group that is stopped now one try, and not the client's whole Timeout.
+// SparingStopped returns the Fetch of an exporter with Skip. It gives each group that is stopped now one try, and not the client's whole Timeout.
 func (c *Client) SparingStopped(ctx context.Context) (func(context.Context, uint32, string, string) (Page, error), error) {
 	view, err := c.Overview(ctx)
 	return func(ctx context.Context, group uint32, prefix, after string) (Page, error) {
+		path := exportPath(group, prefix, after) + "&gaps=true"
 		if address := c.chosen.Load(); address != nil && view.Groups[group].Health == Stopped {
-			page, err := decodePage(c.call(ctx, http.MethodGet, *address, exportPath(group, prefix, after), nil))
+			page, err := decodePage(c.call(ctx, http.MethodGet, *address, path, nil))
 			if err != nil {
 				err = UnavailableError{err}
 			}
 			return page, err
 		}
-		return c.Export(ctx, group, prefix, after)
+		return decodePage(c.callAny(ctx, http.MethodGet, path, nil))
 	}, err
 }
 

@@ -55,18 +55,10 @@ func parseNote(text []byte) (*Note, error) {
 	return nil, errors.New(`not one note as an export writes it, such as {"sealed": {"prefix": "batch/"}}`)
 }
 
-// BeginExport returns an export's notes. It first takes the seals of the steps to every group, since callers may have been told of them.
-func BeginExport(ctx context.Context, k *books.Keeper, prefix string) ([]Note, error) {
-	b, err := k.Read(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return Books(b).Notes(prefix, k.SealSteps(ctx, b.Steps)...), nil
-}
-
 // Notes returns the seals and the rules that an export of a prefix carries. A restored seal says that whatever the
 // export lacks was never decided, so the books must have been read before the export's first decision. The seal of the
-// whole cluster is left out: it closes the cluster that is being left, and would close the new one.
+// whole cluster is left out: it closes the cluster that is being left, and would close the new one. So is a watermark that reaches
+// beyond the prefix: see [books.CheckCut].
 func (b Books) Notes(prefix string, alsoSealed ...stream.Span) (notes []Note) {
 	var sealed []seal.Marker
 	for _, span := range append(books.Contents(b).Seals(), alsoSealed...) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -78,7 +79,12 @@ func (r *recorder) readBooks(ctx context.Context) error {
 		order := books.Order{Span: step} // which it becomes if it is cut short
 		read.underWay[order] = earlier.lastWithout(order)
 	}
-	if r.books.Store(read); read.complete().IsZero() {
+	if ordered.Unheard != nil { // such a group may have begun any step since the last whole reading
+		read.began = earlier.lastWithout(books.Order{Span: stream.Span{Span: seal.Prefix("")}})
+	}
+	if r.books.Store(read); ordered.Unheard != nil {
+		r.Waiting(fmt.Sprintf("group %d has no majority that has confirmed its seals", ordered.Unheard[0]))
+	} else if read.complete().IsZero() {
 		r.Waiting("a seal or a retirement is under way: see 'verdict books'")
 	}
 	return nil

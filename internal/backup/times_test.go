@@ -33,12 +33,21 @@ func TestABackupIsNotCompleteWithoutASealThatWasUnderWayAtItsStart(t *testing.T)
 }
 
 func TestABackupIsNotCompleteWithoutTheSealOfAStepThatWasCutShort(t *testing.T) {
+	expectWaitForSeal(t, admin.Books{Steps: prefixes("2")})
+}
+
+func TestABackupIsNotCompleteBeforeEveryGroupHasNamedItsSteps(t *testing.T) {
+	expectWaitForSeal(t, admin.Books{Unheard: []uint32{1}})
+}
+
+// expectWaitForSeal backs up a cluster whose books have a seal only after some seconds.
+func expectWaitForSeal(t *testing.T, first admin.Books) {
 	synctest.Test(t, func(t *testing.T) {
 		ordered := time.Now().Add(7 * time.Second)
 		later := sealing(ordered, ordered.Add(3*time.Second))
 		c := ticking{start: time.Now(), books: func() admin.Books {
 			if time.Now().Before(ordered) {
-				return admin.Books{Steps: prefixes("2")}
+				return first
 			}
 			return later()
 		}}

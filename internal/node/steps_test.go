@@ -147,7 +147,8 @@ func TestAnExportHasAStepThatHasJustSealed(t *testing.T) {
 		w.unsetRule(0, "r/")
 		step := seal.Dated("r/", uint64(time.Now().Add(-2*time.Hour).UnixMilli())).Strict()
 		w.markGroup(2, seal.Marker{Span: step, Stage: seal.Sealed})
-		notes, err := admin.BeginExport(t.Context(), w.members[0].Books(), "")
+		read, err := w.members[0].Books().ReadForExport(t.Context(), "")
+		notes := admin.Books(read).Notes("", read.Steps...)
 		if err != nil || len(notes) != 1 || notes[0].Sealed.Span != step {
 			t.Fatalf("the notes are %+v: %v", notes, err)
 		}
@@ -155,6 +156,63 @@ func TestAnExportHasAStepThatHasJustSealed(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		if read, err := w.members[0].Books().Read(t.Context()); err != nil || len(read.Steps) > 0 || len(read.Receipts) != 1 {
 			t.Errorf("in the end the books are %+v: %v", read, err)
+		}
+	})
+}
+
+func TestAnExportNamesTheGroupsThatCannotConfirmAStep(t *testing.T) {
+	for name, sealed := range map[string]func(stopped uint32) uint32{
+		"in a group that runs": func(uint32) uint32 { return 0 },
+		"in a stopped group":   func(stopped uint32) uint32 { return stopped },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onWiresToday(t, 4, 8, func(t *testing.T, w *wired) {
+				stewards, others := w.stewards()
+				var stopped []uint32
+				for _, group := range w.layout.GroupsOf(uint32(others[0] + 1)) {
+					if _, both := w.layout.SeatOf(group, uint32(stewards[2]+1)); both {
+						stopped = append(stopped, group)
+					}
+				}
+				w.unsetRule(stewards[0], "r/")
+				step := seal.Dated("r/", uint64(time.Now().Add(-2*time.Hour).UnixMilli())).Strict()
+				w.markGroup(sealed(stopped[0]), seal.Marker{Span: step, Stage: seal.Sealed})
+				w.stop(stewards[2], others[0])
+				for range 2 { // before and after the stewards have looked
+					if read, err := w.members[stewards[0]].Books().ReadForExport(t.Context(), "r/"); err != nil || !slices.Equal(read.Unheard, stopped) || read.Steps != nil {
+						t.Fatalf("without the groups %v the books are %+v: %v", stopped, read, err)
+					}
+					time.Sleep(30 * time.Second)
+				}
+				w.start(stewards[2], others[0])
+				w.ready(w.all()...)
+				read, err := w.members[stewards[0]].Books().ReadForExport(t.Context(), "r/")
+				if notes := admin.Books(read).Notes("r/", read.Steps...); err != nil || read.Unheard != nil || len(notes) != 1 || notes[0].Sealed.Span != step {
+					t.Errorf("with every group the books are %+v: %v", read, err)
+				}
+			})
+		})
+	}
+}
+
+func TestAnExportHasAStepThatOnlyOneReplicaHasRetired(t *testing.T) {
+	onWiresToday(t, 3, 1, func(t *testing.T, w *wired) {
+		w.unsetRule(0, "r/")
+		step := seal.Dated("r/", uint64(time.Now().Add(-2*time.Hour).UnixMilli())).Strict()
+		w.markGroup(0, seal.Marker{Span: step, Stage: seal.Sealed})
+		if _, _, err := w.members[0].Replicas().Advance(t.Context(), 0, seal.Marker{Span: step, Stage: seal.Retired}); err != nil {
+			t.Fatal(err)
+		}
+		read, err := w.members[0].Books().Read(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.stop(0)
+		listing, err := w.members[1].Records().List(t.Context(), node.Range{})
+		if err != nil || listing.Retired != nil {
+			t.Fatalf("the others have retired %v: %v", listing.Retired.List(), err)
+		} else if len(read.Steps) != 1 || read.Steps[0].Span != step {
+			t.Errorf("the steps are %v", read.Steps)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/server/problem"
@@ -191,21 +193,34 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	query := r.URL.Query()
-	var notes []admin.Note
+	prefix := query.Get("prefix")
+	var read books.Contents
 	if group == 0 && query.Get("after") == "" {
 		var err error
-		if notes, err = admin.BeginExport(r.Context(), a.node.Books(), query.Get("prefix")); err != nil {
+		if read, err = a.node.Books().ReadForExport(r.Context(), prefix); err == nil && read.Unheard != nil && query.Get("gaps") != "true" {
+			err = fmt.Errorf("group %d has no majority that has confirmed its seals: export again once it runs, or give --skip-stopped", read.Unheard[0])
+		}
+		if err != nil {
 			problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 			return
 		}
 	}
-	found, err := a.node.Records().List(r.Context(), node.Range{Group: group, Prefix: query.Get("prefix"), After: query.Get("after")})
+	found, err := a.node.Records().List(r.Context(), node.Range{Group: group, Prefix: prefix, After: query.Get("after")})
 	if err != nil {
 		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(found.Decisions)), Next: found.Next}
-	page.Retired, page.HalfRetired, page.Notes = stream.SpansOf(found.Retired), found.HalfRetired, notes
+	page.Retired, page.HalfRetired = stream.SpansOf(found.Retired), found.HalfRetired
+	page.Notes, page.Unheard = admin.Books(read).Notes(prefix, read.Steps...), read.Unheard
+	retired := slices.Concat(page.Retired, page.HalfRetired)
+	if err := books.CheckCut(prefix, read.Seals(), retired); err != nil {
+		problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
+		return
+	} else if err := books.CheckCut(prefix, append(read.Seals(), read.Steps...), retired); err != nil {
+		problem.Unavailable.Because("%v", err).ServeHTTP(w, r) // the step may be about to retire them
+		return
+	}
 	for _, entry := range found.Decisions {
 		if entry.Record.Conflicted() {
 			page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))

@@ -57,7 +57,7 @@ func (a *api) routes() map[string]route {
 		"POST " + stream.Path:      {audience: identified, handler: a.servePosted},
 
 		"GET /v1/inspect": {admins, a.serveInspect, inQuery("slot")},
-		"GET /v1/export":  {admins, a.serveExport, inQuery("group", "prefix", "after")},
+		"GET /v1/export":  {admins, a.serveExport, arguments{query: []string{"group", "prefix", "after"}, switches: []string{"gaps"}}},
 		"POST /v1/import": {admins, a.serveImport, arguments{query: []string{"identity"}, switches: []string{"verbatim", "plain", "joined"}, body: true}},
 		restoreRoute:      {admins, a.serveRestore, inBody},
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -16,6 +17,8 @@ type Contents struct {
 	Inherited []stream.Span `json:"inherited,omitempty"`
 	// Steps has the watermarks that a retention step has sealed in some groups, and not yet retired.
 	Steps []stream.Span `json:"steps,omitempty"`
+	// Unheard has the groups of which no majority has answered. They may have further steps.
+	Unheard []uint32 `json:"unheard,omitempty"`
 }
 
 // Read reads them from a majority of the control group, and the steps from the other groups.
@@ -36,7 +39,9 @@ func (k *Keeper) Read(ctx context.Context) (Contents, error) {
 		return slices.ContainsFunc(receipts, func(r Receipt) bool { return r.Span == span })
 	})
 	b := Contents{Rules: ledger.Rules, UnderWay: ledger.UnderWay, Receipts: receipts, Inherited: inherited}
-	b.Steps, err = k.unrecordedSteps(ctx, ledger, b.Seals())
+	if ledger.Version > 0 && k.maps.Map().Level >= topology.StrictLevel {
+		err = k.readSteps(ctx, &b)
+	}
 	return b, err
 }
 

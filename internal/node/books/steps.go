@@ -91,9 +91,20 @@ type alike struct {
 	Groups  []uint32
 }
 
-func (k *Keeper) answerSurvey(nothing) (answer []*alike, _ error) {
+type surveyQuestion struct {
+	// Voters leaves out the replicas that have not caught up, and so may lack their group's markers.
+	Voters bool
+}
+
+func (k *Keeper) answerSurvey(q surveyQuestion) (answer []*alike, _ error) {
 	byAll, byDated := map[seal.Digest]*alike{}, map[seal.Digest]*alike{}
 	for group, markers := range k.held {
+		if q.Voters {
+			var err error
+			if markers, err = k.replicas.AttestedMarkers(group); err != nil {
+				continue
+			}
+		}
 		if byAll[markers.Digest()] == nil {
 			var dated *seal.Markers
 			dated = dated.With(slices.DeleteFunc(markers.List(), func(m seal.Marker) bool { return !m.Span.IsDated() })...)
@@ -113,7 +124,7 @@ func (k *Keeper) answerSurvey(nothing) (answer []*alike, _ error) {
 type survey [][]*seal.Markers
 
 // survey waits for no further node once enough holders of each group have answered.
-func (k *Keeper) survey(ctx context.Context, enough int) survey {
+func (k *Keeper) survey(ctx context.Context, q surveyQuestion, enough int) survey {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	layout := k.maps.Map()
@@ -123,7 +134,7 @@ func (k *Keeper) survey(ctx context.Context, enough int) survey {
 	asking.SetLimit(maxAsked)
 	for _, id := range append(k.maps.OtherMembers(), k.mesh.ID) {
 		asking.Go(func() error {
-			answer, err := ask[[]alike](ctx, k, id, topicSurvey, nothing{}, mesh.RPCTimeout)
+			answer, err := ask[[]alike](ctx, k, id, topicSurvey, q, mesh.RPCTimeout)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, same := range answer {
@@ -165,14 +176,18 @@ func (s survey) begun() (begun *seal.Markers) {
 
 // onlySealed returns the watermarks that some replica has closed or sealed, and none has retired.
 func (s survey) onlySealed() *seal.Markers {
-	var all *seal.Markers
+	all := s.merged()
+	return stream.SetOf(stream.SpansOf(all.Since(all.Retired())), seal.Sealed)
+}
+
+func (s survey) merged() (all *seal.Markers) {
 	seen := map[*seal.Markers]bool{}
 	for _, markers := range slices.Concat(s...) {
 		if !seen[markers] {
 			all, seen[markers] = all.Merge(markers), true
 		}
 	}
-	return stream.SetOf(stream.SpansOf(all.Since(all.Retired())), seal.Sealed)
+	return all
 }
 
 // recordSeals orders those of the seals that no rule or order is about to finish. It returns the ones that need no further look.
@@ -230,7 +245,7 @@ func (k *Keeper) finishSteps(ctx context.Context) {
 		if _, steward := layout.SeatOf(topology.ControlGroup, k.mesh.ID); !steward || ledger.Version == 0 || layout.Level < topology.StrictLevel || k.maps.CannotAsk() != nil {
 			continue
 		}
-		found, majority := k.survey(ctx, math.MaxInt), paxos.Majority(len(layout.Groups[topology.ControlGroup]))
+		found, majority := k.survey(ctx, surveyQuestion{}, math.MaxInt), paxos.Majority(len(layout.Groups[topology.ControlGroup]))
 		groups, lacking := found.behind(begun, majority)
 		if len(groups) > 0 {
 			k.lend(store.LoanToRule)

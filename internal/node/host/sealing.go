@@ -172,6 +172,12 @@ func (rs *Replicas) Markers(group uint32) (*seal.Markers, error) {
 	return g.disk.Markers(), nil
 }
 
+// AttestedMarkers is Markers, but fails unless the replica has caught up.
+func (rs *Replicas) AttestedMarkers(id uint32) (markers *seal.Markers, err error) {
+	_, err = rs.attested(id, func(g *group) error { markers = g.disk.Markers(); return nil })
+	return markers, err
+}
+
 // Estimate is [usage.Estimate] for the replica of a group.
 func (rs *Replicas) Estimate(group uint32, span seal.Span) (usage.Size, error) {
 	g := rs.group(group)
