@@ -37,7 +37,27 @@ A grant is never called off, so the seat has a later holder, whose notice or cla
 
 One case is left, which we found by reading and did not run. If two more new holders die in turn, each between its grant and its notice, the first can leave the map, and `node lost` then refuses its name. The wait ends when the last one starts, on any disk, or with a vouch.
 
-## Not tried
+## Passing over a dead new holder
 
-A dead new holder still counts as a lost disk. The next holder would have to copy the one before it, and a catch-up would need evidence for two terms, where `Succession.Former` has one.
-And rebooted replicas still wait for a fifth whose disk hangs, since a page counts only once its source has flushed the claims.
+A new holder that died after its claim counts as a lost disk, even once it runs again. We tried the small cure, in some 15 lines: if its page says that it never voted, the next holder
+copies the holder that the map names before it, and counts as rebooted. `TestKnownIssueARebootNeedsAVouchAsASeatMovesOnFromADeadNewHolder` then showed no wait. But this story gave two winners in a group of three, with one disk put back:
+
+1. The seat of c is granted to f, then g, then h. f votes. The claims of g and h reach b, and c hears of g's.
+2. a and f decide x. Then a is put back, unnoticed.
+3. h passes over g and copies c. So a, b and h count as three whole disks, and decide y.
+
+Without the change they refuse. Nothing tells h that f came between, since `Succession.Former` has one term. [An earlier design](bug-removed-newcomer-counted-as-dead.md) kept two, in every header and page.
+Nodes of 0.2.0 do not keep the second, and we did not bring it back for a wait that a vouch ends. The trial was dropped.
+
+## Copying a fifth whose disk hangs
+
+The [sketch](bug-waiting-after-reboots.md#why-no-protocol-can-do-better) was that such a node spoils its rollback counter, and then serves pages without flushing the claims. We tried it in the core, where a reboot stood for a restart with a spoilt counter.
+
+| a voter serves pages past the flush gate | sampled at three replicas, with a lost disk |
+|---|---|
+| and nothing else changes | Breaks "what a quorum said outlives its disks", even with no restart. The page lacks an unflushed vote, which leaves under the old epoch once the flush ends. |
+| and then sends nothing but pages; it may crash | Breaks "what was said is remembered or fenced". So the counter must be spoilt. |
+| the same, but it only reboots | Nothing in 200,000 runs, nor in 89,741 at five replicas. |
+
+The last two let only one seat do so, and only for disks that had joined. The last may be safe, but it was not kept. It silences the node until a restart, so a flush that was only slow would cost a vote and then put a third disk in doubt.
+And its safety would rest on the store, outside the checker: the hung flush must never renew the counter when it ends. Nor does it help once that node has stopped.
