@@ -144,7 +144,9 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 				return at, err
 			}
 		}
-		if err := at.writeNotes(lines, at.withHalfRetired(page, e.Prefix)); err != nil {
+		if page, err = at.withHalfRetired(page, e.Prefix); err != nil {
+			return at, err
+		} else if err := at.writeNotes(lines, page); err != nil {
 			return at, err
 		}
 		// Conflicts are written before decisions. Recover stops reading at one, so a resumed export repeats this page, and

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -48,15 +49,20 @@ func (u undated) ending(retired stream.Span) Note {
 
 // withHalfRetired returns a page with the retirements to write. Where a loose span holds the whole prefix of an export, to retire that prefix
 // would delete what other groups have kept. So the span itself is written before the first decision, and until then nothing.
-func (at *Position) withHalfRetired(page Page, prefix string) Page {
-	if slices.ContainsFunc(page.HalfRetired, func(s stream.Span) bool { return s.Includes(seal.Prefix(prefix)) }) {
-		page.Retired = slices.DeleteFunc(page.Retired, func(s stream.Span) bool { return s.Span == seal.Prefix(prefix) })
+// During an upgrade the replicas do not name the span, and an export that needs it fails.
+func (at *Position) withHalfRetired(page Page, prefix string) (Page, error) {
+	whole := stream.Span{Span: seal.Prefix(prefix)}
+	if i := slices.Index(page.Retired, whole); i >= 0 && stream.MayBeHalfRetired(prefix) {
+		page.Retired, at.half = slices.Delete(page.Retired, i, i+1), append(at.half, whole)
 	}
 	at.half = stream.SpansOf(stream.SetOf(append(at.half, page.HalfRetired...), seal.Retired))
-	if at.Written+len(page.Decisions)+len(page.Conflicts) > 0 {
-		page.Retired, at.half = append(page.Retired, at.half...), nil
+	if at.Written+len(page.Decisions)+len(page.Conflicts) == 0 {
+		return page, nil
+	} else if slices.Contains(at.half, whole) {
+		return page, fmt.Errorf("only some groups have retired the %v: export a prefix that ends before the date, or wait until any upgrade or retirement has ended", whole)
 	}
-	return page
+	page.Retired, at.half = append(page.Retired, at.half...), nil
+	return page, nil
 }
 
 // lastRetirements ends an export that has found no decision in its half-retired spans.

@@ -179,3 +179,27 @@ func TestAnExportWithGapsReplacesNoFile(t *testing.T) {
 		}
 	}
 }
+
+// During an upgrade, a page gives a loose step only as cut to the prefix.
+func TestAnExportDoesNotRetireAPrefixThatOnlySomeGroupsHaveRetired(t *testing.T) {
+	const none = 3
+	for _, keeping := range []uint32{0, 2, none} {
+		e := exporter(t)
+		e.Prefix = "r/2024/03/01HR"
+		e.Fetch = func(_ context.Context, group uint32, prefix, _ string) (admin.Page, error) {
+			page := admin.Page{Cluster: e.Map.Cluster.String()}
+			switch group {
+			case 1:
+				page.Retired = []stream.Span{{Span: seal.Prefix(prefix)}}
+			case keeping:
+				page.Decisions = []admin.Decision{{Slot: prefix + "7"}}
+			}
+			return page, nil
+		}
+		var file strings.Builder
+		_, err := e.Export(t.Context(), admin.Position{}, &file)
+		if retires := strings.Contains(file.String(), `{"retired"`); retires != (keeping == none) || retires != (err == nil) {
+			t.Errorf("with a decision in group %d: %v\n%s", keeping, err, &file)
+		}
+	}
+}

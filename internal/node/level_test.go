@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
 )
 
-// A member that is down may have the old release, which cannot read a strict marker.
-func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) {
+// halfUpgraded returns a cluster of format 3, with a member that has never answered.
+func halfUpgraded(t *testing.T) *cluster {
 	c := newCluster(t, 3, 2)
 	var err error
 	if c.layout, err = topology.Parse([]byte(strings.NewReplacer("format: 4", "format: 3", c.layout.ChecksumLine(), "").Replace(string(c.layout.Marshal())))); err != nil {
@@ -24,6 +25,12 @@ func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) 
 	absent := c.newNode()
 	absent.Spare = true
 	c.changeUntil(0, topology.Change{Add: absent}, begun)
+	return c
+}
+
+// A member that is down may have the old release, which cannot read a strict marker.
+func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) {
+	c := halfUpgraded(t)
 	waits := c.members[0].Map().Level == 3 // unless the machine is so slow that the raise came first
 
 	const dated, undated = "pay/2024/03/05/42", "pay/2024/03/01HR1Z16RYQ4T8N2W7XKJ5C3VD"
@@ -86,5 +93,20 @@ func TestAnEditedFoundingFileOfTheLastReleaseIsRefusedOnAnEmptyDisk(t *testing.T
 		}
 	case <-time.After(time.Minute):
 		t.Error("the node runs on")
+	}
+}
+
+// A node of release 0.2.0 takes every marker of an excerpt for a retirement that is cut to the prefix.
+func TestNoExcerptReachesBeyondItsPrefixDuringAnUpgrade(t *testing.T) {
+	c := halfUpgraded(t)
+	for _, i := range []int{0, 1, 2} {
+		if _, _, err := c.members[i].Replicas().Advance(t.Context(), 1, seal.Marker{Span: seal.Dated("r/", 1<<41), Stage: seal.Retired}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const prefix = "r/2024/03/01HR"
+	listing, err := c.members[0].Records().List(t.Context(), node.Range{Group: 1, Prefix: prefix})
+	if err != nil || listing.Retired.Stage(prefix) != seal.Retired || listing.HalfRetired != nil && c.members[0].Map().Level == 3 {
+		t.Errorf("it has retired %v, and half of %v: %v", listing.Retired.List(), listing.HalfRetired, err)
 	}
 }

@@ -226,6 +226,9 @@ func (rd *RecordReader) retiredIn(r Range, upTo string) (found *seal.Markers, _ 
 		}
 	}
 	found = stream.SetOf(stream.HalfRetiredAbove(r.Prefix, markers), seal.Sealed)
+	if rd.node.Map().Level < topology.StrictLevel { // an asker of release 0.2.0 would pass them on uncut
+		found = found.Since(markers.Retired())
+	}
 	return found.With(meeting...), err
 }
 

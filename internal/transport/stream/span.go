@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"strings"
 	"time"
@@ -191,6 +192,18 @@ func HalfRetiredAbove(prefix string, set *seal.Markers) (spans []Span) {
 		}
 	}
 	return spans
+}
+
+// MayBeHalfRetired reports whether some loose span holds a whole prefix that its strict part does not, as with 2027/01/01HR.
+func MayBeHalfRetired(prefix string) bool {
+	for i := range len(prefix) {
+		for _, loose := range [...]seal.Span{seal.Dated(prefix[:i], math.MaxUint64), seal.Compact(prefix[:i], math.MaxUint64)} {
+			if loose.Includes(seal.Prefix(prefix)) && !loose.Strict().Includes(seal.Prefix(prefix)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // SetOf returns the set in which the spans have a stage.
