@@ -175,7 +175,7 @@ ROWS = {
     142: books("a backup") + ", TestABackupGoesOnAfter, TestDamageIsReported, TestAMergeLosesNothing, lone-votes:a backup, (the 5 s)",
     143: books("a restore") + ", TestAClosedClusterAnswersNoClient",
     144: "TestASlowCallIsLogged, TestAnOverloadIsCountedAndNot, TestATraceReachesTheNodesLog",
-    145: "Known:AWatchIsNotToldOfHalfRetired, " + books("the feed") + ", TestAFeedWaitsForAMajority, lone-votes:the feed",
+    145: books("the feed") + ", TestAFeedWaitsForAMajority, lone-votes:the feed",
     146: books("the feed catches up") + ", TestACursorIsRefused, TestAFeedShowsKeysOnly, TestAFeedScansOnceEveryNode",
     147: "TestAConsumerThatStandsStill, (the figures)",
     148: "TestVotesThatNobodyAsksFor",

@@ -406,6 +406,7 @@ Found in release 0.2.0:
 - [An export went on without a step that some group had not confirmed](bug-export-went-on-without-a-step.md)
 - [One replica's retirement hid a step from exports and backups](bug-one-replica-hid-a-step.md)
 - [During an upgrade, an export through an old node gained a wider retirement](bug-old-node-exported-a-wider-retirement.md)
+- [A watch of a longer prefix was not told of half-retired names](bug-watch-missed-half-retired-names.md)
 - [Imports, restores and recoveries dropped what a half-done step of 0.2.0 had kept](bug-tools-took-a-loose-step-for-all-groups.md)
 - [A stale disk or a silent group brought retired decisions back](bug-silence-passed-for-a-missed-step.md)
 - [Under a longer prefix, half-retired names passed for never decided](bug-half-retired-under-a-longer-prefix.md)

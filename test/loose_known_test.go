@@ -5,7 +5,6 @@ package test
 import (
 	"errors"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -20,12 +19,6 @@ func issueIf(t *testing.T, shows bool, what string) {
 		broken = errors.New(what)
 	}
 	known.Issue(t, broken)
-}
-
-func TestKnownIssueAWatchIsNotToldOfHalfRetiredNames(t *testing.T) {
-	t.Parallel()
-	c, gone := importOfHalfDoneStep(t)
-	issueIf(t, !strings.Contains(c.output("watch", "--until-complete", gone), "retired"), "the feed has no retirement")
 }
 
 func TestKnownIssueAHalfDoneSealOverALongLogReadsAsUndecidedUntilOpen(t *testing.T) {

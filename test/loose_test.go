@@ -85,6 +85,15 @@ func TestWhatAHalfDoneStepOfTheLastReleaseHasKeptSurvives(t *testing.T) {
 					expect(undatedName(i), http.StatusOK, "v")
 				}
 			}
+			feed := c.output("watch", "--until-complete", "r/2024/03/01HR")
+			if !strings.Contains(feed, `"retired":{"prefix":"r/2024/03/01HR"}`) {
+				t.Errorf("a watch of a longer prefix is told of no retirement:\n%s", feed)
+			}
+			for i := range 12 {
+				if given := strings.Contains(feed, `"`+undatedName(i)+`"`); given != (layout.GroupOf(undatedName(i)) != 1) {
+					t.Errorf("%s is in the feed: %v", undatedName(i), given)
+				}
+			}
 		})
 	}
 }

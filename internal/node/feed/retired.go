@@ -13,7 +13,7 @@ import (
 // answer about records bears the markers as they were afterwards. A watcher is given them before its next cursor.
 type retirements struct {
 	mu      sync.Mutex
-	all     *seal.Markers
+	all     *seal.Markers            // half-retired spans are only Sealed
 	strict  *seal.Markers            // all, without the names that a loose span may have left to some groups
 	version uint64                   // of all; random, and 0 while there are none
 	merged  map[uint32]*seal.Markers // the latest of each of this node's replicas, by group
@@ -54,8 +54,21 @@ func (rs *retirements) addOwn(group uint32, markers *seal.Markers) {
 	defer rs.mu.Unlock()
 	if rs.merged[group] != markers {
 		rs.merged[group] = markers
-		rs.merge(markers)
+		rs.merge(markers.Retired())
+		rs.merge(halfRetired(markers))
 	}
+}
+
+// halfRetired returns all of [seal.Markers.HalfRetiredSpans], as seals.
+func halfRetired(markers *seal.Markers) (half *seal.Markers) {
+	for m := range markers.Retired().All {
+		if m.Span.IsStrict() {
+			for _, span := range markers.HalfRetiredSpans(m.Span.Prefix) {
+				half = half.With(seal.Marker{Span: span, Stage: seal.Sealed})
+			}
+		}
+	}
+	return half
 }
 
 // appendQuestion begins a question to a node.
@@ -85,15 +98,15 @@ func (rs *retirements) readAnswer(r *wire.Reader, from uint32) {
 	}
 }
 
-// retiredNews returns the spans that the watcher has yet to be given.
+// retiredNews returns the spans that the watcher has yet to be given. They are those that a listing of its prefix names.
 func (w *watcher) retiredNews() (spans []seal.Span) {
 	known := w.source.retired.get()
 	if known == w.known {
 		return nil
 	}
 	var news []seal.Marker
-	for marker := range known.All {
-		if part, concerns := (stream.Span{Span: marker.Span}).Under(w.queue.prefix); concerns && w.retired.StageOf(part.Span) != seal.Retired {
+	for _, span := range append(stream.SpansOf(known.Retired()), stream.HalfRetiredAbove(w.queue.prefix, known)...) {
+		if part, concerns := span.Under(w.queue.prefix); concerns && w.retired.StageOf(part.Span) != seal.Retired {
 			spans, news = append(spans, part.Span), append(news, seal.Marker{Span: part.Span, Stage: seal.Retired})
 		}
 	}

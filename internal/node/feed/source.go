@@ -236,7 +236,7 @@ func (s *source) answerNames(r *wire.Reader) (b []byte, _ error) {
 		if err == nil {
 			e.conflicts, err = s.replicas.ConflictsAmong(group, e.decided)
 		}
-		s.retired.addOwn(group, s.replicas.RetiredIn(group))
+		s.retired.addOwn(group, s.replicas.LatestMarkers(group))
 		if slices.Reverse(e.decided); err != nil {
 			e.refusal = err.Error()
 		}
@@ -248,7 +248,7 @@ func (s *source) answerRecords(r *wire.Reader) (b []byte, err error) {
 	for began := time.Now(); r.Len() > 0 && err == nil && (b == nil || len(b) < pageBytes && time.Since(began) < pageTime); {
 		group, e := r.Uint32(), replica.Entry{Slot: r.Text()}
 		if e.Record, err = s.replicas.Decision(group, e.Slot); !e.Record.Decided {
-			s.retired.addOwn(group, s.replicas.RetiredIn(group))
+			s.retired.addOwn(group, s.replicas.LatestMarkers(group))
 		}
 		b = appendEntry(b, &e)
 	}

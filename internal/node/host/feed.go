@@ -110,8 +110,8 @@ func (rs *Replicas) Unfinished(v Vote) (paxos.Record, bool) {
 	return record, err == nil && replica.Unfinished(record, g.latestMarkers().Stage(v.Slot))
 }
 
-// RetiredIn returns the retired spans that a group's replica knows of, flushed or not.
-func (rs *Replicas) RetiredIn(id uint32) *seal.Markers { return rs.group(id).latestMarkers().Retired() }
+// LatestMarkers returns those that a group's replica knows of, flushed or not.
+func (rs *Replicas) LatestMarkers(id uint32) *seal.Markers { return rs.group(id).latestMarkers() }
 
 func (g *group) latestMarkers() *seal.Markers {
 	if !g.enter() {
