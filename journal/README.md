@@ -410,6 +410,7 @@ Found in release 0.2.0:
 - [Imports, restores and recoveries dropped what a half-done step of 0.2.0 had kept](bug-tools-took-a-loose-step-for-all-groups.md)
 - [A stale disk or a silent group brought retired decisions back](bug-silence-passed-for-a-missed-step.md)
 - [Under a longer prefix, half-retired names passed for never decided](bug-half-retired-under-a-longer-prefix.md)
+- [A recovery forgot that its cluster had run without TLS](bug-recovery-forgot-plain-text.md)
 - [A later seal hid half-retired names](bug-later-seal-hid-half-retired-names.md)
 - [A replay hid a shipment from the feed, and an erasure blanked live names](bug-a-replay-hid-a-shipment.md)
 - [A rule that was resumed changed its notation](bug-a-resumed-rule-changed-its-notation.md)

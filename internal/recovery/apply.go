@@ -158,6 +158,7 @@ func (p *Plan) write(w *writer, disk Disk, layout *topology.Map, self replica.No
 	for _, id := range slices.Compact(ids) {
 		update := store.Update{Group: w.db.Group(id), Batch: replica.Batch{Header: new(groups[id].Header(self))}, Reopen: p.Choices.SealLater, Unseal: p.withdrawnFrom(id)}
 		update.Batch.Header.Standing = max(update.Batch.Header.Standing, standing)
+		update.Batch.Header.PlainText = p.PlainText
 		if _, seated := layout.SeatOf(id, self); seated {
 			update.Batch.Markers = update.Group.Markers().Merge(p.markersOf(layout, id, groups[id]))
 		}

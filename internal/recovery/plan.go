@@ -43,6 +43,8 @@ type Plan struct {
 	Voted map[string]bool `json:"voted,omitempty"`
 	// LacksSeals is set if SealLater may leave some group without a seal that the old cluster had finished.
 	LacksSeals bool `json:"lacks_seals,omitempty"`
+	// PlainText is set if any disk knows that the cluster has run without TLS. Every replica is told, since it may merge that disk's records.
+	PlainText bool `json:"plain_text,omitempty"`
 }
 
 // Disk is a data directory that a plan recovers.
@@ -99,7 +101,7 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 		if i := slices.IndexFunc(p.Disks, func(d Disk) bool { return d.State.Identity == s.State.Identity }); i >= 0 {
 			return nil, nil, fmt.Errorf("one directory was surveyed as both %s and %s; each node needs its own", p.Disks[i].Node, s.Node)
 		}
-		p.Disks = append(p.Disks, p.diskOf(s))
+		p.Disks, p.PlainText = append(p.Disks, p.diskOf(s)), p.PlainText || s.PlainText
 		names = append(names, s.Node)
 		for slot, record := range s.Conflicts {
 			conflicts.merge(slot, record)

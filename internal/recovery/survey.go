@@ -61,6 +61,8 @@ type Survey struct {
 	Handovers map[string]books.Handover `json:"handovers,omitempty"`
 	// Bridged has one slot of each log of once in which a copy has been decided.
 	Bridged []string `json:"bridged,omitempty"`
+	// PlainText is set if the directory knows that the cluster has run without TLS.
+	PlainText bool `json:"plain_text,omitempty"`
 
 	markers    *seal.Markers
 	mapVersion uint32
@@ -198,6 +200,11 @@ func (s *Survey) read(db *store.Store, plans []stopped.Recovery, recovered bool)
 	if err != nil {
 		return err
 	}
+	note, err := db.Meta(host.StoredPlainText)
+	if err != nil {
+		return err
+	}
+	s.PlainText = note != nil
 	resumed := map[uint32]bool{}
 	for r := wire.NewReader(earlier); r.Len() > 0; {
 		resumed[r.Uint32()] = true
@@ -205,6 +212,7 @@ func (s *Survey) read(db *store.Store, plans []stopped.Recovery, recovered bool)
 	for _, id := range db.Groups() {
 		group := db.Group(id)
 		header, evidence := group.Saved()
+		s.PlainText = s.PlainText || header.PlainText
 		header.Standing, header.Cursors = max(header.Standing, evidence), [paxos.MaxSeats]replica.Cursor{}
 		// A plan that was killed may have renamed the database, and not yet have listed what the one before it had resumed.
 		for _, plan := range plans {

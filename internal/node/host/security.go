@@ -22,14 +22,14 @@ func (n *machine) security(key string) replica.Security {
 	return replica.WithTLS
 }
 
-// storedPlainText is the key under which the store notes that it has run without TLS.
-const storedPlainText = "plain text"
+// StoredPlainText is the key under which the store notes that it has run without TLS.
+const StoredPlainText = "plain text"
 
 // recallPlainText reads that note, or writes it. A full disk leaves it for the next start.
 func (n *machine) recallPlainText(s *store.Store) error {
-	note, err := s.Meta(storedPlainText)
+	note, err := s.Meta(StoredPlainText)
 	if n.ranWithoutTLS.Store(note != nil); err == nil && note == nil && n.Guard == nil {
-		if err = s.SetMeta(storedPlainText, []byte{1}); errors.Is(err, store.ErrFull) {
+		if err = s.SetMeta(StoredPlainText, []byte{1}); errors.Is(err, store.ErrFull) {
 			return nil
 		}
 	}
