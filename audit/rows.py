@@ -196,7 +196,7 @@ ROWS = {
     163: "TestTheChartsServiceLeadsToTheSound, (Kubernetes itself)",
     164: "TestHellosFromEveryIPv4Network, TestAnonymousRequestsAreHeldOnly",
     165: "TestTheServerTheChartAndThePackagesHaveOneVersion",
-    166: "Known:EachOrderHoldsMemory, TestManySealsCostNoQuadraticTime",
+    166: "TestAnOrderHoldsMemoryOnceInANode, TestManySealsCostNoQuadraticTime",
     167: "(it needs stores of 100 million records)",
     168: "(it needs the fifty machines)",
     169: "rolled-back-machine.all:same value, two-rollbacks-long-pause.all:same value, old-disk.all:same value, Known:FormerHoldersFormTheOldGroup, TestAFinishedMoveOutlastsTheFormerHoldersDisk, (every timing)",

@@ -369,6 +369,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [The critical alert ended when a group's last replica died](bug-no-alert-for-a-silent-group.md)
 - [A node started with an edited founding file](bug-edited-founding-file.md)
 - [`--can-stop` said yes by an old map](bug-can-stop-by-an-old-map.md)
+- [Each seal or retirement held memory in every replica](bug-orders-held-memory-in-every-replica.md)
 - [A majority of old holders answered nothing](bug-old-holders-were-never-asked.md)
 - [Under steady load a copy began again and again](bug-copy-never-ended.md)
 - [After each stall of its links a copy began again elsewhere](bug-copy-changed-its-source.md)

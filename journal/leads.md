@@ -22,7 +22,6 @@ No fix was tried for these. Neither gives a wrong answer.
 | the suspicion | what a fix would take | test |
 |---|---|---|
 | A node's own drain stops a group that a restart would not. | To skip the drain beside two silent nodes would also skip it when a whole cluster shuts down. So the core must let a parked replica with a current disk vote at once. | `TestKnownIssueANodeThatDrainsItselfStopsAGroupThatARestartWouldNot` |
-| Each order holds memory for good: 19 kB in a node of 100 replicas. | A node's replicas would have to share one tree of markers. | `TestKnownIssueEachOrderHoldsMemoryInEveryReplica` |
 
 ## Not shown
 

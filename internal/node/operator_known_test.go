@@ -4,8 +4,6 @@ package node_test
 
 import (
 	"errors"
-	"fmt"
-	"runtime"
 	"testing"
 	"time"
 
@@ -33,31 +31,6 @@ func TestKnownIssueANodeThatDrainsItselfStopsAGroupThatARestartWouldNot(t *testi
 		broken := restart("drained")
 		w.start(3, 4)
 		w.challenge(2, "slot/", 10)
-		known.Issue(t, broken)
-	})
-}
-
-func TestKnownIssueEachOrderHoldsMemoryInEveryReplica(t *testing.T) {
-	const nodes, groups, orders = 3, 100, 100
-	live := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // which empties the pools
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
-	onWires(t, nodes, groups, func(t *testing.T, w *wired) {
-		var before int64
-		for i := range 2 * orders {
-			if i == orders {
-				before = live()
-			}
-			w.carry(0, orderFor(fmt.Sprint("day/", i, "/"), true))
-		}
-		var broken error
-		if each := (live() - before) / orders / nodes; each > 10<<10 {
-			broken = fmt.Errorf("with %d groups, each order holds %d bytes in each node", groups, each)
-		}
 		known.Issue(t, broken)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/frame"
+	"github.com/verdict-project/verdict/internal/store/markers"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
@@ -48,7 +49,7 @@ func (s *Store) Commit(updates []Update) error {
 			}
 			f.writes(u.Group, u.Batch.Writes)
 			if u.Batch.Markers != nil {
-				f.setMarkers(u.Group, u.Batch.Markers)
+				f.Markers(u.Batch.Markers.Since(u.Group.markers))
 			}
 			if u.Reopen {
 				f.Reopen(u.Unseal)
@@ -142,9 +143,9 @@ func (s *Store) apply(commit []byte) (err error) {
 		case frame.OpMarkers:
 			g.applyMarkers(f.Added)
 		case frame.OpReopen:
-			g.markers = g.markers.Since(g.markers.Closed())
+			g.markers = markers.Shared(g.markers.Since(g.markers.Closed()), nil)
 		case frame.OpUnseal:
-			g.markers = g.markers.Since(f.Added)
+			g.markers = markers.Shared(g.markers.Since(f.Added), nil)
 		case frame.OpRestate:
 			g.applyRestatement(&f)
 		case frame.OpNew, frame.OpReplace, frame.OpRewrite, frame.OpMark:

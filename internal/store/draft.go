@@ -3,7 +3,6 @@ package store
 import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/recent"
 )
@@ -29,11 +28,6 @@ func (f *draft) enter(g *Group) {
 		g.encoded, g.encodedFor = 0, f.number
 	}
 	f.Group(g.id, g.head.Seq+uint64(g.encoded))
-}
-
-func (f *draft) setMarkers(g *Group, now *seal.Markers) {
-	f.Markers(now.Since(g.markers))
-	g.committing = now
 }
 
 // writes encodes a group's writes. It reads only what a writer alone changes, so it needs no lock but store.writing.

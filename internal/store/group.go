@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/frame"
+	"github.com/verdict-project/verdict/internal/store/markers"
 	"github.com/verdict-project/verdict/internal/store/recent"
 	"github.com/verdict-project/verdict/internal/store/sums"
 )
@@ -37,8 +38,6 @@ type Group struct {
 	sums    sums.Sums
 	watches []*watch
 	cuts    int // since Open
-
-	committing *seal.Markers // the replica's own set, if the frame of encodedFor has markers. Guarded by store.writing.
 
 	// editing is held while the tables may lag behind a restatement. It is locked before mu.
 	editing sync.Mutex
@@ -203,9 +202,7 @@ func (g *Group) applyRestatement(f *frame.Reader) {
 }
 
 func (g *Group) applyMarkers(added *seal.Markers) {
-	if g.markers = g.markers.Merge(added); g.markers.Digest() == g.committing.Digest() {
-		g.markers = g.committing // so that thousands of markers are in memory once
-	}
+	g.markers = markers.Shared(g.markers.Merge(added), g.markers)
 	if added.Retired() != nil {
 		g.store.wakeEraser()
 	}

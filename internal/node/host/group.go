@@ -33,6 +33,7 @@ type group struct {
 	// flushing is the batch of the flush in progress.
 	flushing []replica.Write
 	newEpoch bool // it changes epoch
+	marked   bool // it changes the markers
 	voters   replica.VotersMet
 
 	rivals rivals
@@ -135,7 +136,7 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 // beginFlush and endFlush are those of the replica. The group must be entered.
 func (g *group) beginFlush() replica.Batch {
 	batch := g.replica.BeginFlush()
-	g.queued, g.flushing = replica.Clean, batch.Writes
+	g.queued, g.flushing, g.marked = replica.Clean, batch.Writes, batch.Markers != nil
 	if batch.Header != nil && batch.Header.Epoch != g.epoch {
 		g.epoch, g.newEpoch = batch.Header.Epoch, true
 	}
@@ -146,6 +147,9 @@ func (g *group) endFlush() {
 	g.memory.flushed(g.flushing)
 	g.flushing = nil
 	g.replica.EndFlush()
+	if g.marked {
+		g.replica.ShareMarkers(g.disk.Markers())
+	}
 	if g.newEpoch {
 		g.newEpoch = false
 		g.solicitAgain()

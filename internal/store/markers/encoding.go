@@ -62,7 +62,7 @@ func Decode(b []byte) (groups []Group, err error) {
 		for j := range members {
 			members[j] = markers[r.UpTo(uint64(len(markers)-1))]
 		}
-		sets[i] = sets[i].With(members...)
+		sets[i] = Shared(sets[i].With(members...), nil)
 	}
 	for last := uint64(len(sets) - 1); r.Len() > 0; {
 		groups = append(groups, Group{r.Uint32(), sets[r.UpTo(last)], sets[r.UpTo(last)]})
