@@ -531,6 +531,7 @@ Found in release 0.2.0:
 - [A Python owner lost its claim as it chased its deputy](bug-python-owner-chased-its-deputy.md)
 - [A graceful stop killed a Python owner's deputy](bug-graceful-stop-killed-the-deputy.md)
 - [A Python client replaced its dead deputy too late](bug-dead-deputy-was-replaced-too-late.md)
+- [Some Python owners had no deputy](bug-python-owners-without-a-deputy.md)
 - [Large results of `once` kept out the renewals of other runs](bug-large-results-kept-out-renewals.md)
 - [A burst of `once` calls put HAProxy behind, and a live owner lost its claim](bug-a-burst-of-once-calls-downed-haproxy.md)
 - [That fix capped a distant client's batches](bug-ramp-capped-a-distant-client.md)

@@ -8,6 +8,6 @@
 
 **Fix.** Whatever finds the socket broken starts a new child at once. The limit is now two starts in 5 s, not one, so that a deputy which dies young is replaced too.
 
-**Test.** The case "its child is killed between runs" of `TestAPythonOwnerIsRenewedWhileItHoldsTheInterpretersLockAndOnlyWhileItRuns`.
+**Test.** The case "its children are killed between runs" of `TestAPythonOwnerIsRenewedWhileItHoldsTheInterpretersLockAndOnlyWhileItRuns`.
 
 **Cost.** A child that always fails is started twice as often.

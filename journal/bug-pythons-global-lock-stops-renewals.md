@@ -25,7 +25,7 @@ Each of the two moves only past the run's own claims. So they compete for one sl
 
 **A mistake on the way.** An abandoned run told the deputy through the event loop, and did not wait. A caller that then held the lock kept that run claimed. Now the call waits for one turn of the loop.
 
-**What is not covered.** There is no deputy outside Linux, in an embedded or bundled Python, or for `AsyncClient`. An owner that is deadlocked under the lock now counts as a run that hangs and goes on renewing,
+**What is not covered.** At first there was no deputy outside Linux, in an embedded or bundled Python, or for `AsyncClient`. [Most of those now have one](bug-python-owners-without-a-deputy.md). An owner that is deadlocked under the lock now counts as a run that hangs and goes on renewing,
 as a deadlocked action does in the other languages. A takeover from its fencing number ends it.
 
 **Test.** `TestAPythonOwnerIsRenewedWhileItHoldsTheInterpretersLockAndOnlyWhileItRuns`, which also stops the owner, kills it or its deputy, and forks.

@@ -26,6 +26,11 @@ def children():
     return [int(path.split("/")[2]) for path in glob.glob("/proc/[0-9]*/stat") if parent(path) == os.getpid()]
 renewed = "assert client.wait(name + '/once/6', timeout=25).startswith(b'once/2 claim')\n"
 take_over = "assert client.once(name, '', lambda _: 'second', take_over_after=1, timeout=25) == verdict.Outcome(b'second', 2, True)\n"
+stop = "os.kill(owner, signal.SIGSTOP)\ntry: " + take_over + "finally: os.kill(owner, signal.SIGCONT)"
+renewed_further = """
+ahead = sum(isinstance(each, bytes) for each in client.read_many([f"{name}/once/{i}" for i in range(400)])) + 6
+assert client.wait(f"{name}/once/{ahead}", timeout=25).startswith(b"once/2 claim")
+"""
 `
 
 func TestAPythonOwnerIsRenewedWhileItHoldsTheInterpretersLockAndOnlyWhileItRuns(t *testing.T) {
@@ -59,20 +64,35 @@ async def late(self, slot, value, **options):
     return decision
 late.has_waited, verdict.AsyncClient.propose = False, late
 assert run(lambda _: "first") == verdict.Outcome(b"first", 1, True)`,
-		"its child is killed": `
+		"its children are killed": `
 def action(_):
-    os.kill(killed := children()[0], signal.SIGKILL)
-    while children() in ([], [killed]): time.sleep(0.05)
-    ahead = sum(isinstance(each, bytes) for each in client.read_many([f"{name}/once/{i}" for i in range(200)])) + 6
-    hold(renewed.replace("once/6", f"once/{ahead}"))
+    for killed in (both := children()): os.kill(killed, signal.SIGKILL)
+    while not set(children()) - set(both): time.sleep(0.05)
+    hold(renewed_further)
 assert run(action).ran`,
-		"its child is killed between runs": `
+		"either child is killed while the lock is held": `
+def action(_):
+    for victim in 0, 1, 0:
+        while len(both := children()) < 2: time.sleep(0.05)
+        hold(renewed_further + f"os.kill({both[victim]}, signal.SIGKILL)\n" + renewed_further)
+        while both[victim] in children(): time.sleep(0.05)
+assert run(action).ran`,
+		"its children are killed between runs": `
 client.once(name + " before", "", lambda _: "", take_over_after=1, timeout=30)
-time.sleep(0.5)  # until it has nothing more to tell the child
-[child] = children()
-os.kill(child, signal.SIGKILL)
-with contextlib.suppress(ChildProcessError): os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
+time.sleep(0.5)  # until it has nothing more to tell them
+for child in children():
+    os.kill(child, signal.SIGKILL)
+    with contextlib.suppress(ChildProcessError): os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
 assert run(lambda _: hold(renewed)).ran`,
+		"it is embedded in another program": `
+python, sys.executable = sys.executable, "/usr/bin/uwsgi"
+def action(_):
+    sys.executable = python
+    hold(renewed)
+assert run(action).ran`,
+		"it is stopped on a system without /proc": `
+sys.platform = "freebsd14"
+assert run(lambda _: hold(renewed + stop)) == verdict.Outcome(b"second", 2, False)`,
 		"it is slow to pass its child's renewals": `
 propose = verdict.AsyncClient.propose
 async def slow(self, slot, value, **options):
@@ -86,18 +106,17 @@ def action(_):
 assert run(action) == verdict.Outcome(b"first", 1, True)`,
 		"each of its processes is asked to stop": `
 def action(_):
-    [child] = children()
+    both = children()
     for each in signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2:
         signal.signal(each, lambda *_: None)
-        for pid in os.getpid(), child: os.kill(pid, each)
+        for pid in os.getpid(), *both: os.kill(pid, each)
     hold(renewed)
-    assert children() == [child]
+    assert children() == both and len(both) == 2
 assert run(action).ran`,
 		"it can start no child": `
 sys.executable = "/nowhere/python"
 assert run(lambda _: client.wait(name + "/once/3", timeout=25)).ran and not children()`,
 		"it is stopped": `
-stop = "os.kill(owner, signal.SIGSTOP)\ntry: " + take_over + "finally: os.kill(owner, signal.SIGCONT)"
 assert run(lambda _: hold(renewed + stop)) == verdict.Outcome(b"second", 2, False)`,
 		"it abandons the run": `
 try:
@@ -127,6 +146,66 @@ run(action)`,
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c.runProgram(t, "python", holdingTheLock+program)
+		})
+	}
+}
+
+const onAnEventLoop = `
+import asyncio, gc
+client = verdict.AsyncClient()
+async def expect(action, outcome=verdict.Outcome(b"", 1, True)):
+    assert await run(action) == outcome
+async def begin():
+    begun = asyncio.Event()
+    task = asyncio.create_task(run(lambda _: hold(renewed) or begun.set() or asyncio.Event().wait()))
+    await begun.wait()
+    return task
+`
+
+func TestAnOwnerInAsyncioIsRenewedWhileItsLoopIsHeldAndOnlyWhileItRuns(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	for name, program := range map[string]string{
+		"the action blocks the loop": `
+async def main():
+    async with client: await expect(lambda _: hold(renewed))
+    assert not children()
+asyncio.run(main())`,
+		"another thread holds the lock": `
+asyncio.run(expect(lambda _: asyncio.to_thread(hold, renewed)))`,
+		"it is stopped": `
+asyncio.run(expect(lambda _: hold(renewed + stop), verdict.Outcome(b"second", 2, False)))`,
+		"it abandons the run": `
+async def main():
+    try:
+        await run(lambda _: hold(renewed) or 1 / 0)
+    except verdict.Abandon as error:
+        assert isinstance(error.__cause__, ZeroDivisionError), error
+        hold(take_over)
+asyncio.run(main())`,
+		"its task is cancelled": `
+async def main():
+    (task := await begin()).cancel()
+    await asyncio.wait([task])
+    hold(take_over)
+asyncio.run(main())`,
+		"its loop is closed under it": `
+loop = asyncio.new_event_loop()
+task = loop.run_until_complete(begin())
+loop.close()
+hold(take_over)`,
+		"its loops come and go, and then it is dropped": `
+async def main(i):
+    await client.once(f"{name} {i}", "", lambda _: "", take_over_after=1, timeout=30)
+    assert len(children()) == 2
+    await asyncio.sleep(i % 2 / 2)
+for i in range(4): asyncio.run(main(i))
+del client
+gc.collect()
+assert not children()`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.runProgram(t, "python", holdingTheLock+onAnEventLoop+program)
 		})
 	}
 }

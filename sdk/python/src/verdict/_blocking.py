@@ -102,7 +102,7 @@ class Client:
         if inspect.iscoroutinefunction(action):
             raise Invalid("this client cannot await an action; use AsyncClient")
         worker = self._worker
-        once = Once(worker.client, name, to_bytes(request), action, take_over, take_over_after, timeout, worker.deputy)
+        once = Once(worker.client, name, to_bytes(request), action, take_over, take_over_after, timeout)
         try:
             if fence := worker.run(lambda _: once.claim()):
                 try:

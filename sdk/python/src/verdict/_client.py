@@ -83,7 +83,8 @@ class AsyncClient:
         here = this_process(), asyncio.get_running_loop()
         if here not in self._clusters:
             for ended in [place for place in list(self._clusters) if place[1].is_closed()]:
-                self._clusters.pop(ended, None)
+                if left := self._clusters.pop(ended, None):
+                    left.deputy.close()
             self._clusters[here] = Cluster(self._settings)
         cluster = self._clusters[here]
         cluster.closed |= self._closed
@@ -98,6 +99,7 @@ class AsyncClient:
     async def close(self) -> None:
         """End the calls in progress and close the connections."""
         self._closed = True
+        self._cluster.deputy.close()
         await self._cluster.close()
 
     async def propose(self, slot: str, value: bytes | str, *, key: str | None = None, timeout: float = DEFAULT_TIMEOUT) -> Decision:
@@ -229,21 +231,24 @@ class AsyncClient:
 
         Also raises Mismatch, InProgress, NotRecorded and Unfinished. `take_over` is the fence of an InProgress whose owner you take for dead.
         With `take_over_after`, the call takes over from an owner that has been silent for so many seconds, and renews its own claim
-        while its action runs. An action that blocks the event loop stops those renewals.
+        while its action runs. A child process does that while the event loop is blocked.
         The timeout does not limit the action. Read docs/once.md for what this cannot promise.
         """
         once = Once(self, name, to_bytes(request), action, take_over, take_over_after, timeout)
-        if fence := await once.claim():
-            try:
-                result: object = action(fence)
-                while inspect.isawaitable(result):
-                    result = await result
-            except Exception as error:
-                once.raised(error)
-            else:
-                once.returned(result)
-            finally:
-                once.stop_renewing()
+        try:
+            if fence := await once.claim():
+                try:
+                    result: object = action(fence)
+                    while inspect.isawaitable(result):
+                        result = await result
+                except Exception as error:
+                    once.raised(error)
+                else:
+                    once.returned(result)
+        except BaseException:
+            once.leave()
+            raise
+        if fence:
             await asyncio.shield(once.record())
         return await once.follow()
 

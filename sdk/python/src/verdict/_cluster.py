@@ -7,9 +7,11 @@ import json
 import math
 import random
 from collections import Counter, defaultdict, deque
+from functools import cached_property
 from time import monotonic
 from typing import Any
 
+from ._deputy import Deputy
 from ._http2 import Response
 from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Request
 from ._ramp import Ramp
@@ -130,6 +132,10 @@ class Cluster:
         self.batches = Ramp(room=32, growth=0, turn=0.25)
         self.waits = Ramp(room=2, growth=1 / 16, turn=0.05)  # hundreds that began together would stand before a proposal
         self.closed = False
+
+    @cached_property
+    def deputy(self) -> Deputy:
+        return Deputy(self.settings)
 
     def nodes(self) -> list[Node]:
         return [node for endpoint in self._endpoints for node in endpoint.nodes]

@@ -3,8 +3,11 @@ import asyncio
 import json
 import math
 import os
+import select
 import socket
+import subprocess
 from base64 import b64decode
+from collections.abc import Awaitable
 from pathlib import Path
 from time import monotonic
 
@@ -23,24 +26,33 @@ class _Client(AsyncClient):
 
 
 class _Parent:
-    def __init__(self, stat: str) -> None:
-        self._stat, self._pid = Path(stat), os.getppid()
+    def __init__(self, pid: int, stat: str) -> None:
+        self._stat, self._pid = stat, pid
         self.on_time = -math.inf  # when its event loop last was
+        self._listed, self._listed_at = b"", -math.inf
 
     def _state(self) -> bytes:
+        """Return the letter for it that `ps` shows, or nothing if that cannot be learnt. Without a file in /proc, ask `ps` itself."""
         try:
-            return self._stat.read_bytes().rpartition(b") ")[2][:1] if os.getppid() == self._pid else b"X"
-        except OSError:
-            return b"X"
+            if os.getppid() != self._pid:
+                return b"X"
+            if self._stat:
+                return Path(self._stat).read_bytes().rpartition(b") ")[2][:1]
+            if monotonic() >= self._listed_at + BEAT:
+                listing = subprocess.run(["ps", "-o", "state=", "-p", str(self._pid)], input=b"", capture_output=True, env={"PATH": os.defpath}, timeout=5)
+                self._listed, self._listed_at = listing.stdout.strip()[:1], monotonic()
+            return self._listed
+        except (OSError, subprocess.TimeoutExpired):
+            return b""
 
     def needs_help(self, lease: float, is_behind: bool) -> bool:
         """One that a signal or a debugger has stopped gets none, since it is to be taken over."""
         is_late = monotonic() > self.on_time + min(2 * BEAT, lease / RENEWALS_PER_LEASE)
-        return (is_late or is_behind) and self._state() in (b"R", b"S", b"D")
+        return (is_late or is_behind) and self._state() not in (b"", b"T", b"t", b"X", b"Z")
 
     async def exit_with_it(self) -> None:
         """A fork from C may keep the socket open."""
-        while self._state() not in (b"X", b"Z"):
+        while os.getppid() == self._pid and (not self._stat or self._state() not in (b"", b"X", b"Z")):
             await asyncio.sleep(1)
         os._exit(0)
 
@@ -48,12 +60,13 @@ class _Parent:
 class _Run:
     """Like the parent, it moves past the run's own claims and no further. So the two only ever compete for a slot."""
 
-    def __init__(self, client: AsyncClient, parent: _Parent, orders: Orders) -> None:
+    def __init__(self, client: AsyncClient, parent: _Parent, orders: Orders, in_office: Awaitable[object]) -> None:
         self._client, self._parent, self.orders = client, parent, orders
         self._number, self._due = 0, -math.inf
-        self.task = asyncio.create_task(self._keep())
+        self.task = asyncio.create_task(self._keep(in_office))
 
-    async def _keep(self) -> None:
+    async def _keep(self, in_office: Awaitable[object]) -> None:
+        await asyncio.shield(in_office)
         lease = self.orders.lease
         while True:
             early = max(self._due, self.orders.sent + lease / RENEWALS_PER_LEASE + lease * _GRACE) - monotonic()
@@ -85,9 +98,10 @@ class _Run:
         return value.startswith(encode("claim", run.digest, run.fence, b""))
 
 
-async def _serve(parent: _Parent) -> None:
+async def _serve(parent: _Parent, elder: int) -> None:
     lines, _writer = await asyncio.open_connection(sock=socket.socket(fileno=0), limit=1 << 40)
     client = _Client(Settings.imported(json.loads(await lines.readline())))
+    in_office = asyncio.create_task(asyncio.to_thread(select.select, [elder], [], []))
     runs: dict[int, _Run] = {}
     async for line in lines:
         parent.on_time, changes = json.loads(line)
@@ -98,12 +112,17 @@ async def _serve(parent: _Parent) -> None:
             if orders and run in runs:
                 runs[run].orders = orders
             elif orders:
-                runs[run] = _Run(client, parent, orders)
+                runs[run] = _Run(client, parent, orders, in_office)
     os._exit(0)
 
 
-def main(stat: str) -> None:
-    async def both(parent: _Parent) -> None:
-        await asyncio.gather(_serve(parent), parent.exit_with_it())
+def main(elder: int, pid: str, stat: str) -> None:
+    """The descriptor `elder` can be read once the parent has no older child."""
 
-    asyncio.run(both(_Parent(stat)))
+    async def both(parent: _Parent) -> None:
+        try:
+            await asyncio.gather(_serve(parent, elder), parent.exit_with_it())
+        finally:  # an orderly exit would wait for the thread that waits for the elder
+            os._exit(1)
+
+    asyncio.run(both(_Parent(int(pid), stat)))

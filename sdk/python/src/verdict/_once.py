@@ -14,6 +14,7 @@ from datetime import datetime, timezone
 from typing import TYPE_CHECKING, NamedTuple
 
 from ._deputy import Deputy, Orders
+from ._threads import this_process
 from ._types import (
     Abandon,
     Failed,
@@ -112,7 +113,6 @@ class Once:
         take_over: int | None,
         lease: float | None,
         timeout: float,
-        deputy: Deputy | None = None,
     ) -> None:
         if not isinstance(name, str) or not 1 <= len(name.encode(errors="replace")) <= _MAX_NAME:
             raise Invalid(f"the name must be text of 1 to {_MAX_NAME} bytes")
@@ -138,7 +138,8 @@ class Once:
         self._owner = ""  # who sent this call's latest claim, and when
         self._renewing: asyncio.Task[None] | None = None
         self._may_renew = True
-        self._deputy, self._serial = deputy if lease else None, next(_serials)
+        self._deputy: Deputy | None = None
+        self._serial, self._process, self._has_left = next(_serials), this_process(), False
         self._sent = 0.0  # when this call sent its latest claim, of those that may have won
         self._loop: asyncio.AbstractEventLoop | None = None  # the deputy's
 
@@ -182,10 +183,12 @@ class Once:
         return claim_of(self._digest, fence, self._owner, self._lease, now)
 
     def _tell_deputy(self, number: int, fence: int, *, offer: bytes = b"", end: bytes = b"", key: str = "") -> None:
-        self._loop = asyncio.get_running_loop()
-        if deputy := self._deputy:
+        if not self._lease:
+            return
+        self._loop, self._deputy = asyncio.get_running_loop(), self._client._cluster.deputy
+        if not self._has_left and not self._client._closed:
             records = b64encode(offer).decode(), b64encode(end).decode()
-            deputy.tell(self._serial, Orders(self._name, number, self._sent, self._lease, self._digest, fence, self._owner, *records, key))
+            self._deputy.tell(self._serial, Orders(self._name, number, self._sent, self._lease, self._digest, fence, self._owner, *records, key))
 
     def _is_renewal(self, value: bytes) -> bool:
         return value.startswith(self._encode("claim", self._own_fence, b""))
@@ -282,11 +285,14 @@ class Once:
                 task.get_loop().call_soon_threadsafe(task.cancel)
 
     def leave(self) -> None:
-        """Stop the deputy's renewals too, at the event loop's next turn. Any thread may call this."""
-        deputy, self._deputy = self._deputy, None
-        if deputy and self._loop:
-            with contextlib.suppress(RuntimeError):  # the loop has ended
-                self._loop.call_soon_threadsafe(deputy.forget, self._serial)
+        """Stop the deputy's renewals too. From another thread than the event loop's, that waits for its next turn."""
+        self._has_left = True
+        if self._deputy and self._loop and self._process == this_process():
+            if asyncio._get_running_loop() is self._loop:  # the caller may go on to block it
+                self._deputy.forget(self._serial)
+            else:
+                with contextlib.suppress(RuntimeError):  # the loop has ended
+                    self._loop.call_soon_threadsafe(self._deputy.forget, self._serial)
         self.stop_renewing()
 
     def returned(self, result: object) -> None:
@@ -321,6 +327,8 @@ class Once:
                     return self._advance(number, value)
         except VerdictError as error:
             raise self.not_recorded() from error
+        finally:
+            self.leave()
 
     def not_recorded(self) -> NotRecorded:
         return NotRecorded(self._own_fence, self._own_result)

@@ -6,7 +6,6 @@ from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, Generic, TypeVar
 
 from ._client import AsyncClient
-from ._deputy import Deputy
 from ._threads import Latch, start_thread, this_process
 from ._types import Unavailable
 
@@ -29,7 +28,7 @@ class Worker:
     """Runs an event loop from the first call on. It takes no lock, since a signal handler may call while its own thread is in here."""
 
     def __init__(self, client: AsyncClient) -> None:
-        self.client, self.deputy = client, Deputy(client._settings)
+        self.client = client
         self._jobs: deque[_Job[Any]] = deque()  # those that the loop has yet to take
         self._vacancy = deque([True])  # whoever takes this starts the thread
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -86,7 +85,6 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self._take_jobs()
         await self._closing.wait()
-        self.deputy.close()
         await self.client.close()
         while calls := asyncio.all_tasks() - {asyncio.current_task()}:
             await asyncio.wait(calls)
