@@ -35,6 +35,8 @@ type lane struct {
 	triedAt     time.Time // when the last trial of any backoff was made
 	takingTurns bool      // a timer will run takeTurns
 	answeredAt  time.Time // when a node last answered a call
+
+	ends endQueue // has a lock of its own
 }
 
 // laneFor returns the lane of a proposal that is no part of a batch.

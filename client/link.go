@@ -259,6 +259,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		call.try(l, a.direct)
 	default:
 		a.refused, a.unheld = true, !a.immediate
+		l.client.ends.slowDown()
 		call.fail(a, ErrOverloaded)
 	}
 }

@@ -313,9 +313,11 @@ func (o *once) claim(ctx context.Context) (won bool, _ error) {
 }
 
 // recordEnd offers the end of this call's run for the slot after its last renewal, and takes in that slot's decision.
-func (o *once) recordEnd(ctx context.Context, kind recordKind, body []byte) (won bool, _ error) {
+func (o *once) recordEnd(ctx context.Context, kind recordKind, body []byte, stopRenewing func()) (won bool, err error) {
 	end := record{kind: kind, digest: o.digest, fence: o.last.fence, body: body}.encode()
-	for ; ; o.next++ {
+	done := o.client.laneFor(string(end)).ends.awaitTurn(len(end), o.lease)
+	defer func() { done(err == nil) }()
+	for stopRenewing(); ; o.next++ {
 		decision, err := o.client.Propose(ctx, o.slot(o.next), end)
 		if err != nil {
 			return false, err
@@ -330,7 +332,9 @@ func (o *once) recordEnd(ctx context.Context, kind recordKind, body []byte) (won
 // Verdict are kept as text, because ErrUnavailable, ErrMismatch and the like would say that nothing has run.
 func (o *once) run(ctx context.Context, action Action) (Result, error) {
 	fence := o.last.fence
-	value, err := o.act(ctx, action)
+	stopRenewing := o.keepClaim(ctx)
+	defer stopRenewing()
+	value, err := action(ctx, fence)
 	kind, body := resultRecord, value
 	declared, isDeclared := err.(declaration)
 	switch {
@@ -345,7 +349,7 @@ func (o *once) run(ctx context.Context, action Action) (Result, error) {
 		return &NotRecordedError{Fence: fence, Value: value, Err: errors.Join(errors.New(why.Error()), ofAction(declared.cause))}
 	}
 	// The work is done, so it is recorded even for a caller who has left.
-	recorded, err := o.recordEnd(context.WithoutCancel(ctx), kind, body)
+	recorded, err := o.recordEnd(context.WithoutCancel(ctx), kind, body, stopRenewing)
 	if err != nil {
 		return Result{}, notRecorded(err)
 	}

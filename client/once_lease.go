@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 )
 
@@ -44,21 +45,18 @@ func (o *once) untilOverdue(ctx context.Context) (context.Context, context.Cance
 	return context.WithDeadline(ctx, o.silentSince.Add(max(o.lease, o.last.times().lease)))
 }
 
-// act runs the action, and renews its claim meanwhile if the call has a lease.
-func (o *once) act(ctx context.Context, action Action) ([]byte, error) {
-	if o.lease > 0 {
-		running, stop := context.WithCancel(context.WithoutCancel(ctx)) // an action may outlast its context
-		stopped := make(chan struct{})
-		go func() {
-			defer close(stopped)
-			o.renew(running)
-		}()
-		defer func() {
-			stop()
-			<-stopped
-		}()
+// keepClaim renews the call's claim, if it has a lease, until stop is first called.
+func (o *once) keepClaim(ctx context.Context) (stop func()) {
+	if o.lease == 0 {
+		return func() {}
 	}
-	return action(ctx, o.last.fence)
+	running, cancel := context.WithCancel(context.WithoutCancel(ctx)) // an action may outlast its context
+	var renewing sync.WaitGroup
+	renewing.Go(func() { o.renew(running) })
+	return func() {
+		cancel()
+		renewing.Wait()
+	}
 }
 
 // renew keeps the call's claim until ctx ends, or the claim cannot be kept. It moves o.next past the run's own

@@ -4,8 +4,6 @@ package conformance
 
 import (
 	"errors"
-	"fmt"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -43,31 +41,6 @@ verdict.Client().once("`+loader+`", "pay 10", lambda fence: str(ctypes.`+loader+
 	var broken error
 	if isTakenOver("PyDLL") {
 		broken = errors.New("the owner is alive, and its action ran a second time")
-	}
-	known.Issue(t, broken)
-}
-
-// Each large result counts as 16 calls, so these take over half a minute at the rate of one node.
-func TestKnownIssueABurstOfLargeResultsIsNotRecorded(t *testing.T) {
-	const runs, rate = 200, 100
-	c := startLimited(t, rate)
-	owner := c.driver(t, "node", c.credential("client-node.pem"), endpoints(c.Endpoints()[0]))
-	var ends []func() *call
-	for i := range runs {
-		run := owner.leasing(fmt.Sprint("job", i), time.Hour, time.Hour).running(t, 1)
-		ends = append(ends, func() *call { return run.end("return", strings.Repeat("x", 64_000)) })
-	}
-	var ended []*call
-	for _, end := range ends {
-		ended = append(ended, end())
-	}
-	var broken error
-	for i, each := range ended {
-		if got := each.result(); got.kind() == "NotRecorded" {
-			broken = fmt.Errorf("the action of job%d ran, and with no fault its result was not recorded", i)
-		} else {
-			got.is(t, "ran")
-		}
 	}
 	known.Issue(t, broken)
 }

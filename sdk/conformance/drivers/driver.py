@@ -170,6 +170,8 @@ def serve_sync() -> None:
 
 
 async def serve_asyncio() -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1000))  # for the actions
+
     async def call(number: str, op: str, timeout: float, args: list[bytes]) -> None:
         try:
             report(number, await invoke(client, op, timeout, args, lambda fence: asyncio.to_thread(act, number, fence)))

@@ -226,7 +226,7 @@ export class Client {
    */
   async once(name: string, request: Data, action: Action, options: OnceOptions = {}): Promise<Outcome> {
     const limit = limitOf(options);
-    return once(this, name, bytesOf(request), action, options, limit, slots => this.#readMany(slots, limit, false));
+    return once(this, this.#cluster, name, bytesOf(request), action, options, limit, slots => this.#readMany(slots, limit, false));
   }
 }
 

@@ -1,6 +1,7 @@
 // Gets a request answered by some node: balancing, hedging and retries.
 // sdk/README.md describes the policy, which the Python and Java packages share.
 import {Endpoint} from './endpoint.js';
+import {Ends} from './ends.js';
 import {ConflictError, DeniedError, InvalidError, RetiredError, SealedError, UnavailableError, type VerdictError} from './errors.js';
 import {type Node, PROBE_INTERVAL, type Request, type Response, SLOWEST_UPLOAD, UNNAMED} from './node.js';
 import {Ramp} from './ramp.js';
@@ -118,6 +119,7 @@ function isRecord({method, body}: Request): boolean {
 export class Cluster {
   closed = false;
   readonly turns = new Turns();
+  readonly ends = new Ends();
   /**
    * A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
    * that it failed every call, the renewals of `once` included.
@@ -151,9 +153,13 @@ export class Cluster {
     return usable;
   }
 
+  carrying(record: Buffer): Cluster {
+    return this.#forRecords![record.length > MAX_SMALL_RECORD ? 'large' : 'small'];
+  }
+
   /** Returns the first answer of any node, or nothing if that is "undecided". */
   ask(request: Request, limit: Limit): Promise<Response | undefined> {
-    if (this.#forRecords && isRecord(request)) return this.#forRecords[request.body!.length > MAX_SMALL_RECORD ? 'large' : 'small'].ask(request, limit);
+    if (this.#forRecords && isRecord(request)) return this.carrying(request.body!).ask(request, limit);
     const pace = this.#paces[request.wait ? 'wait' : request.path.startsWith(LIST_PATH) ? 'list' : request.method];
     pace.budget = Math.min(pace.budget + RETRY_SHARE, RETRY_BUDGET);
     return new Promise((resolve, reject) => new Call(this, pace, request, limit, resolve, reject).start());
@@ -316,6 +322,7 @@ class Call {
     if (error instanceof ConflictError) return this.#finish(error);
     if (error instanceof UnavailableError) {
       this.#shed ||= response.status === 429;
+      if (response.status === 429 && error.message.includes('rate limit')) this.cluster.ends.slowDown();
       this.#refused(error, attempt.node);
     } else if (response.cluster) {
       this.request.inDoubt--;

@@ -5,7 +5,7 @@ import {setTimeout as sleep} from 'node:timers/promises';
 import {isUint8Array} from 'node:util/types';
 
 import type {CallOptions, Client, Data, Decision} from './client.js';
-import type {Limit} from './cluster.js';
+import type {Cluster, Limit} from './cluster.js';
 import {
   AbandonError, FailedError, FinalFailureError, InProgressError, InvalidError, MismatchError, NothingHappenedError, NotRecordedError,
   ReleasedError, RetiredError, SealedError, UnavailableError, UndecidedError, UnfinishedError, VerdictError,
@@ -50,7 +50,7 @@ export interface Outcome {
 type ReadMany = (slots: string[]) => Promise<(Buffer | VerdictError)[]>;
 
 export async function once(
-  client: Client, name: string, request: Buffer, action: Action, {takeOver, takeOverAfter}: OnceOptions, limit: Limit, readMany: ReadMany,
+  client: Client, cluster: Cluster, name: string, request: Buffer, action: Action, {takeOver, takeOverAfter}: OnceOptions, limit: Limit, readMany: ReadMany,
 ): Promise<Outcome> {
   if (typeof name !== 'string' || !name || Buffer.byteLength(name) > MAX_NAME) {
     throw new InvalidError(`the name must be a string of 1 to ${MAX_NAME} bytes`);
@@ -67,7 +67,7 @@ export async function once(
   const won = await claim(log, action, takeOver).catch(error => {
     throw error instanceof SealedError ? log.explainSeal(error) : error;
   });
-  return won ? run(log, action) : outcomeOf(log.last, false);
+  return won ? run(log, action, cluster) : outcomeOf(log.last, false);
 }
 
 /** Goes on until this call has won a claim, which it says, or another has recorded a result or a failure. */
@@ -87,29 +87,35 @@ function isGone(error: unknown): boolean {
 }
 
 /** Runs the action, whose claim has just won, and records its end. No error from here on may say that nothing has run. */
-async function run(log: Log, action: Action): Promise<Outcome> {
+async function run(log: Log, action: Action, cluster: Cluster): Promise<Outcome> {
   const {fence} = log.last;
   let result: Buffer | undefined;
   let declared: Error | undefined;
+  const stopRenewing = log.keepClaim();
   try {
-    result = resultOf(await log.keepingClaim(action));
+    result = resultOf(await action(fence));
   } catch (error) {
-    if (error instanceof AbandonError) throw error;
     if (!(error instanceof FinalFailureError || error instanceof NothingHappenedError)) {
-      throw new AbandonError('the action declared no failure, and may have taken effect', {cause: error});
+      await stopRenewing();
+      throw error instanceof AbandonError ? error : new AbandonError('the action declared no failure, and may have taken effect', {cause: error});
     }
     declared = error;
   }
   const kind = !declared ? 'result' : declared instanceof FinalFailureError ? 'failure' : 'release';
   let recorded: boolean;
   try {
-    recorded = await log.recordEnd(kind, declared ? cut(declared.message || declared.name, MAX_BODY) : result!);
+    const end = log.endOf(kind, declared ? cut(declared.message || declared.name, MAX_BODY) : result!);
+    recorded = await cluster.carrying(end).ends.inTurn(end.length, log.lease / RENEWALS_PER_LEASE, async () => {
+      await stopRenewing();
+      return log.recordEnd(end);
+    });
     while (log.last.kind === 'claim') { // this run was superseded
       log.advance(await log.wait().catch(error => {
         throw isGone(error) ? error : log.inProgress(error);
       }));
     }
   } catch (error) {
+    await stopRenewing();
     throw error instanceof InProgressError ? error : new NotRecordedError(fence, result, error);
   }
   // That a later run did nothing says nothing of this run.
@@ -225,17 +231,15 @@ class Log {
     return this.client.propose(this.#slot(this.#next), this.#line('claim', fence) + this.#owner + lease, options);
   }
 
-  /** Runs the action, and renews its claim meanwhile if the call has a lease. */
-  async keepingClaim(action: Action): Promise<unknown> {
-    if (!this.lease) return action(this.last.fence);
+  /** Renews the call's claim, if it has a lease. Returns what stops that. */
+  keepClaim(): () => Promise<void> {
+    if (!this.lease) return async () => {};
     const running = new AbortController();
     const renewing = this.#renew(running.signal);
-    try {
-      return await action(this.last.fence);
-    } finally {
+    return () => {
       running.abort();
-      await renewing;
-    }
+      return renewing;
+    };
   }
 
   /** Moves past the run's own renewals and no further, so its end is never offered to a slot of its successor. */
@@ -256,9 +260,12 @@ class Log {
     return value.toString('latin1', 0, line.length) === line;
   }
 
+  endOf(kind: string, body: Buffer): Buffer {
+    return Buffer.concat([Buffer.from(this.#line(kind, this.last.fence)), body]);
+  }
+
   /** Offers the end of this call's run for the slot after its last renewal, takes in that slot's decision, and says whether the offer won. */
-  async recordEnd(kind: string, body: Buffer): Promise<boolean> {
-    const end = Buffer.concat([Buffer.from(this.#line(kind, this.last.fence)), body]);
+  async recordEnd(end: Buffer): Promise<boolean> {
     for (;; this.#next++) {
       const {value, won} = await this.client.propose(this.#slot(this.#next), end);
       if (this.#isRenewal(value)) continue; // one may have won unanswered

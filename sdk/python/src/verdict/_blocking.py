@@ -112,7 +112,6 @@ class Client:
                     with contextlib.suppress(Unavailable):
                         worker.run(lambda _: asyncio.sleep(0))
                     raise
-                once.stop_renewing()
                 try:
                     worker.run(lambda _: once.record())
                 except Unavailable as closed:  # which would say that nothing has run

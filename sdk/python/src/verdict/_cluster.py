@@ -12,6 +12,7 @@ from time import monotonic
 from typing import Any
 
 from ._deputy import Deputy
+from ._ends import Ends
 from ._http2 import Response
 from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Request
 from ._ramp import Ramp
@@ -126,7 +127,7 @@ class Cluster:
         self._for_records = [] if is_for_records else [Cluster(settings, is_for_records=True) for _ in range(2)]
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
-        self.turns = Turns()
+        self.turns, self.ends = Turns(), Ends()
         # A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
         # that it failed every call, the renewals of `once` included.
         self.batches = Ramp(room=32, growth=0, turn=0.25)
@@ -148,11 +149,14 @@ class Cluster:
         if tasks:
             await asyncio.wait(tasks)
 
+    def carrying(self, record: bytes) -> "Cluster":
+        small, large = self._for_records
+        return large if len(record) > _MAX_SMALL_RECORD else small
+
     def ask(self, request: Request, deadline: float) -> "asyncio.Future[Response | None]":
         """Return the first answer of any node, or None if that is "undecided"."""
         if self._for_records and _is_record(request) and not self.closed:
-            small, large = self._for_records
-            return (large if len(request.body) > _MAX_SMALL_RECORD else small).ask(request, deadline)
+            return self.carrying(request.body).ask(request, deadline)
         kind = "wait" if request.wait else "list" if request.path.startswith(LIST_PATH) else request.method
         return _Call(self, self._paces[kind], request, deadline).answer
 
@@ -292,6 +296,8 @@ class _Call:
             self.answer.set_exception(error)
         elif isinstance(error, Unavailable):
             self._shed |= response.status == 429
+            if response.status == 429 and "rate limit" in str(error):
+                self._cluster.ends.slow_down()
             self._refused(error, node)
         elif response.cluster:
             self._request.in_doubt -= 1

@@ -137,7 +137,6 @@ class Once:
         self._silent_since = 0.0  # when the last record was sent, as far as this call can tell
         self._owner = ""  # who sent this call's latest claim, and when
         self._renewing: asyncio.Task[None] | None = None
-        self._may_renew = True
         self._deputy: Deputy | None = None
         self._serial, self._process, self._has_left = next(_serials), this_process(), False
         self._sent = 0.0  # when this call sent its latest claim, of those that may have won
@@ -257,7 +256,7 @@ class Once:
 
     async def _renew(self, sent: float) -> None:
         """Keep the claim. This moves past the run's own renewals and no further, so its end is never offered to a slot of its successor."""
-        while self._may_renew and not self._client._closed:
+        while not self._has_left and not self._client._closed:
             if (early := sent + self._lease / RENEWALS_PER_LEASE - time.monotonic()) > 0:
                 await asyncio.sleep(early)
                 continue
@@ -277,15 +276,8 @@ class Once:
             else:  # the renewal in that slot may be old
                 sent = -math.inf
 
-    def stop_renewing(self) -> None:
-        """Any thread may call this. It must come before `record`."""
-        self._may_renew = False
-        if task := self._renewing:
-            with contextlib.suppress(RuntimeError):  # the loop has ended
-                task.get_loop().call_soon_threadsafe(task.cancel)
-
     def leave(self) -> None:
-        """Stop the deputy's renewals too. From another thread than the event loop's, that waits for its next turn."""
+        """Stop the renewals, the deputy's too. From another thread than the event loop's, that waits for its next turn."""
         self._has_left = True
         if self._deputy and self._loop and self._process == this_process():
             if asyncio._get_running_loop() is self._loop:  # the caller may go on to block it
@@ -293,7 +285,9 @@ class Once:
             else:
                 with contextlib.suppress(RuntimeError):  # the loop has ended
                     self._loop.call_soon_threadsafe(self._deputy.forget, self._serial)
-        self.stop_renewing()
+            if self._renewing:
+                with contextlib.suppress(RuntimeError):
+                    self._loop.call_soon_threadsafe(self._renewing.cancel)
 
     def returned(self, result: object) -> None:
         """Take note of the action's result. One that cannot be recorded is still no failure, so the run is abandoned."""
@@ -319,12 +313,15 @@ class Once:
         else:
             kind, body = "result", self._own_result
         end, key = self._encode(kind, self._own_fence, body), secrets.token_hex(16)
-        self._tell_deputy(self._next, self._own_fence, end=end, key=key)  # if it went on renewing, this thread might never catch up
         try:
-            for number in itertools.count(self._next):
-                value, self._recorded = await self._client.propose(self._slot(number), end, key=key)
-                if not self._is_renewal(value):  # one may have won unanswered
-                    return self._advance(number, value)
+            async with self._client._cluster.carrying(end).ends.turn(len(end), self._lease / RENEWALS_PER_LEASE):
+                if self._renewing:
+                    self._renewing.cancel()
+                self._tell_deputy(self._next, self._own_fence, end=end, key=key)  # if it went on renewing, this thread might never catch up
+                for number in itertools.count(self._next):
+                    value, self._recorded = await self._client.propose(self._slot(number), end, key=key)
+                    if not self._is_renewal(value):  # one may have won unanswered
+                        return self._advance(number, value)
         except VerdictError as error:
             raise self.not_recorded() from error
         finally:

@@ -61,6 +61,7 @@ final class Cluster {
   volatile boolean closed;
   final Settings settings;
   final Batch.PartSize partSize = new Batch.PartSize();
+  final Ends ends = new Ends(this);
   private final List<Cluster> forRecords; // for the small and the large; empty in those two
   private final List<Endpoint> endpoints;
   private final Map<String, Pace> paces = new HashMap<>();
@@ -435,6 +436,9 @@ final class Cluster {
         finish(null, error);
       } else if (error instanceof Unavailable) {
         shed |= response.statusCode() == 429;
+        if (response.statusCode() == 429 && error.toString().contains("rate limit")) {
+          ends.slowDown();
+        }
         refused(error, attempt.node);
       } else if (!named.isEmpty()) {
         inDoubt--;

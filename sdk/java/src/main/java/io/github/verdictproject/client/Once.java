@@ -112,6 +112,8 @@ final class Once {
   private String doubted = ""; // who claimed the run after that, if its claim has been seen
   private String owner; // who sent this call's latest claim, and when
   private double claimedAt;
+  private Thread renewer; // null unless the claim is being renewed
+  private final AtomicLong free = new AtomicLong(); // the slot after its last renewal
 
   Once(VerdictClient client, String name, byte[] request, double deadline, Duration takeOverAfter) {
     lease = takeOverAfter == null ? 0 : (long) VerdictClient.millis(takeOverAfter);
@@ -153,7 +155,7 @@ final class Once {
     } catch (Sealed e) {
       throw explainSeal(e);
     }
-    return won ? run(action) : outcome(false, null);
+    return won ? runKeepingClaim(action) : outcome(false, null);
   }
 
   /** Sealed says that nothing has happened, so every run must have recorded that. */
@@ -260,25 +262,31 @@ final class Once {
     }
   }
 
-  /** Runs the action, and renews its claim meanwhile if the call has a lease. */
-  private byte[] keepingClaim(Action action) throws Exception {
+  /** If the call has a lease, renews its claim until the run's end is proposed. */
+  private Outcome runKeepingClaim(Action action) {
     long fence = last.fence;
-    if (lease == 0) {
-      return action.run(fence);
+    if (lease > 0) {
+      free.set(next);
+      renewer = Threads.daemon("verdict-once", () -> renew(fence));
+      renewer.start();
     }
-    var free = new AtomicLong(next);
-    var renewer = Threads.daemon("verdict-once", () -> renew(fence, free));
-    renewer.start();
     try {
-      return action.run(fence);
+      return run(action);
     } finally {
+      stopRenewing();
+    }
+  }
+
+  private void stopRenewing() {
+    if (renewer != null) {
       renewer.interrupt();
+      renewer = null;
       next = free.get();
     }
   }
 
   /** Moves {@code free} past the run's own renewals and no further, so its end is never offered to a slot of its successor. */
-  private void renew(long fence, AtomicLong free) {
+  private void renew(long fence) {
     for (double sent = claimedAt; ; ) {
       try {
         Thread.sleep((long) Math.max(sent + lease / RENEWALS_PER_LEASE - Cluster.now(), 0));
@@ -299,7 +307,7 @@ final class Once {
   private Outcome run(Action action) {
     byte[] result;
     try {
-      result = Objects.requireNonNullElse(keepingClaim(action), new byte[0]);
+      result = Objects.requireNonNullElse(action.run(last.fence), new byte[0]);
     } catch (FinalFailure | NothingHappened e) {
       return recordEnd(e instanceof FinalFailure ? "failure" : "release", cut(Objects.requireNonNullElse(e.getMessage(), e.toString()), MAX_BODY), e);
     } catch (Abandoned e) {
@@ -323,13 +331,8 @@ final class Once {
     byte[] line = line(kind, fence).getBytes(UTF_8);
     byte[] end = ByteBuffer.allocate(line.length + body.length).put(line).put(body).array();
     Decision decision;
-    try { // an interrupt must not keep work that is done from being recorded
-      for (; ; next++) {
-        decision = client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).proposeThroughInterrupts(new Proposal(slot(next), end));
-        if (!isRenewal(decision, fence)) { // one may have won unanswered
-          break;
-        }
-      }
+    try {
+      decision = client.queueFor(end).inTurn(end.length, (double) lease / RENEWALS_PER_LEASE, () -> offerEnd(end));
     } catch (RuntimeException e) {
       throw new NotRecorded(fence, result, e);
     }
@@ -345,6 +348,16 @@ final class Once {
       throw new NotRecorded(fence, result, null);
     }
     return outcome(decision.won(), decision.won() ? declared : null);
+  }
+
+  /** Offers the run's end for the slot after its last renewal. An interrupt must not keep work that is done from being recorded. */
+  private Decision offerEnd(byte[] end) {
+    for (stopRenewing(); ; next++) {
+      Decision decision = client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).proposeThroughInterrupts(new Proposal(slot(next), end));
+      if (!isRenewal(decision, last.fence)) { // one may have won unanswered
+        return decision;
+      }
+    }
   }
 
   private Outcome outcome(boolean ran, Exception cause) {

@@ -117,6 +117,10 @@ public final class VerdictClient implements AutoCloseable {
     return detach(limit, propose(proposal, limit));
   }
 
+  Ends queueFor(byte[] end) {
+    return cluster.carrying(end).ends;
+  }
+
   Decision proposeThroughInterrupts(Proposal proposal) {
     CompletableFuture<Decision> call = propose(proposal, limit(proposal));
     Threads.awaitThroughInterrupts(call);

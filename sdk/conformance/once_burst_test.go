@@ -1,0 +1,66 @@
+package conformance
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+// openRuns begins runs of "job 0", "job 1" and so on.
+func (d *driver) openRuns(t *testing.T, job string, count int, lease time.Duration) (runs []*call) {
+	for i := range count {
+		runs = append(runs, d.leasing(fmt.Sprint(job, " ", i), lease, time.Hour).running(t, 1))
+	}
+	return runs
+}
+
+func returnLargeResults(runs []*call) {
+	for _, run := range runs {
+		run.end("return", strings.Repeat("x", 64_000))
+	}
+}
+
+// Each large result counts as 16 calls, so these take 24 s at the rate of one node. The last waits for over twice its lease.
+func TestABurstOfLargeResultsIsRecordedAndKeepsItsClaimsMeanwhile(t *testing.T) {
+	const lease = 9 * time.Second
+	c := startLimited(t, 100)
+	rival := c.driver(t, "go")
+	forEach(t, clients, func(t *testing.T, job string) {
+		settings, count := []string{c.credential("client-" + job + ".pem"), endpoints(c.Endpoints()[0])}, 150
+		if job == "go" { // which finds the other nodes
+			count *= len(c.Nodes)
+		}
+		owner := c.driver(t, job, settings...)
+		runs := append(owner.openRuns(t, job, count, time.Hour), owner.leasing(job, lease, time.Hour).running(t, 1))
+		follower := rival.leasing(job, lease, time.Hour)
+		returnLargeResults(runs)
+		for _, run := range runs {
+			if got := run.result().kind(); got != "ran" {
+				t.Fatalf("with no fault, a run ended as %s", got)
+			}
+		}
+		if got := follower.result().kind(); got != "replayed" {
+			t.Errorf("the rival got %s", got)
+		}
+	})
+}
+
+// One after another, their timeouts would take minutes.
+func TestABurstOfResultsEndsInAnOutage(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, job string) {
+		f := c.startFront(t)
+		runs := c.driver(t, job, f.environment...).openRuns(t, job, 60, time.Hour)
+		f.meddle(refuse(503, "unavailable"))
+		returnLargeResults(runs)
+		for _, run := range slices.Backward(runs) {
+			if got := run.result().kind(); got != "NotRecorded" {
+				t.Fatalf("a run ended as %s", got)
+			}
+		}
+	})
+}

@@ -1,0 +1,77 @@
+// Lets a client record only as many ends of runs at once as are answered promptly.
+
+/** A record's cost is counted as a rate limit counts it: 1, and 1 more for each of these. */
+const BYTES_PER_COST = 4 << 10;
+/** Twice the cost of the largest. */
+const LEAST_ROOM = 32;
+// Times are in milliseconds.
+/** So soon a record must be answered to make room for more. */
+const QUICK = 1000;
+/** So long one keeps its place without an answer, so that a stopped group does not hold up the others. */
+const TURN = 6000;
+/** After so long without an answer all begin, or they would reach their timeouts one after another. */
+const OUTAGE = 10_000;
+
+/**
+ * An end competes with its run's renewals for one slot, so those must stop while it is proposed.
+ * While it waits here, they go on, and its timeout has not begun.
+ */
+export class Ends {
+  readonly #waiting = new Set<{cost: number; begin: () => void}>();
+  #open = 0; // in cost
+  #room = 0;
+  #answeredAt = 0; // or when the queue was last idle
+  #isDraining = false;
+  #growsAt = 0; // set once a rate limit has been met
+
+  /**
+   * Takes note that a record was refused for the rate limit.
+   * A node holds that refusal for a second or two, in which later ends would use up the rate again. So none begins until the open ones have left.
+   */
+  slowDown(): void {
+    [this.#isDraining, this.#room, this.#growsAt] = [true, LEAST_ROOM / 2, performance.now() + TURN];
+  }
+
+  /** Calls `propose` once an end of this size may be proposed. It counts as answered unless that throws. */
+  async inTurn<T>(size: number, renewalGap: number, propose: () => Promise<T>): Promise<T> {
+    if (!this.#open) [this.#room, this.#answeredAt, this.#growsAt] = [LEAST_ROOM, performance.now(), 0];
+    const cost = 1 + Math.floor(size / BYTES_PER_COST);
+    await new Promise<void>(begin => {
+      this.#waiting.add({cost, begin});
+      this.#admit();
+    });
+    let held = cost;
+    const leave = () => {
+      this.#open -= held;
+      held = 0;
+      this.#admit();
+    };
+    const [began, lapse] = [performance.now(), setTimeout(leave, TURN)];
+    try {
+      const answer = await propose();
+      this.#noteAnswer(cost, performance.now() - began < Math.min(QUICK, renewalGap || QUICK));
+      return answer;
+    } finally {
+      clearTimeout(lapse);
+      leave();
+    }
+  }
+
+  #noteAnswer(cost: number, isQuick: boolean): void {
+    this.#answeredAt = performance.now();
+    if (!isQuick) this.#room = Math.max(this.#room - Math.ceil(cost / 2), Math.min(this.#room, LEAST_ROOM));
+    else if (this.#waiting.size && !this.#growsAt) this.#room += Math.ceil(cost / 2);
+    else if (this.#waiting.size && this.#answeredAt >= this.#growsAt) [this.#room, this.#growsAt] = [2 * this.#room, this.#answeredAt + TURN];
+  }
+
+  #admit(): void {
+    this.#isDraining &&= this.#open > 0;
+    for (const next of this.#waiting) {
+      const fits = !this.#isDraining && this.#open + next.cost <= this.#room;
+      if (!fits && performance.now() < this.#answeredAt + OUTAGE) return;
+      this.#waiting.delete(next);
+      this.#open += next.cost;
+      next.begin();
+    }
+  }
+}
