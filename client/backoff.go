@@ -87,6 +87,16 @@ func (c *lane) rested() []*backoff {
 	return due
 }
 
+// hastenTrials makes a trial due in each group of a node that is back. The last one may only have begun its dial.
+func (l *link) hastenTrials() {
+	m := l.client.layout
+	for group, b := range l.client.backoffs {
+		if group >= 0 && group < len(m.holders) && slices.Contains(m.holders[group], l) {
+			b.triedAt = time.Time{}
+		}
+	}
+}
+
 func (b *backoff) isEmpty() bool {
 	b.calls = slices.DeleteFunc(b.calls, func(call *call) bool { return call.ended })
 	return len(b.calls) == 0

@@ -204,7 +204,9 @@ func (l *link) dialled(conn stream.Caller, err error) bool {
 		}
 		return false
 	}
-	l.replace(conn)
+	if l.replace(conn); l.fault != nil {
+		l.hastenTrials()
+	}
 	l.denials, l.hastyDials = denials{}, 0
 	l.fault, l.probedAt, l.wantedAt = nil, time.Time{}, time.Now()
 	l.keepAlive(conn)

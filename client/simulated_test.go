@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -70,7 +71,7 @@ func simulate(t *testing.T, size int) *simulation {
 		s.nodes = append(s.nodes, &simulatedNode{behaviour: usual})
 	}
 	var err1, err2 error
-	s.layout, _, err1 = topology.New(nodes, 20)
+	s.layout, _, err1 = topology.New(nodes, max(20, 2*size))
 	s.Client, err2 = New(addresses, WithCluster(s.layout.Cluster.String()))
 	if err := cmp.Or(err1, err2); err != nil {
 		t.Fatal(err)
@@ -209,7 +210,8 @@ func (s *simulation) awake(ctx context.Context, n *simulatedNode) bool {
 }
 
 func (s *simulation) accept(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
-	n := s.nodes[address[0]-'0']
+	number, _ := strconv.Atoi(strings.TrimSuffix(address, ":1"))
+	n := s.nodes[number]
 	if !s.awake(ctx, n) {
 		return nil, access.Binding{}, ctx.Err()
 	}

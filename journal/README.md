@@ -524,6 +524,7 @@ Found in release 0.2.0:
 - [The Go client blamed nodes for its own lag](bug-go-blamed-nodes-for-its-own-lag.md)
 - [A quiet Go client was slow to leave a failed node in an overload](bug-quiet-client-stayed-with-a-failed-node.md)
 - [Quiet Go clients multiplied their calls in an outage](bug-quiet-clients-multiplied-their-calls.md)
+- [That fix took two gaps to find a group that had returned](bug-a-trial-only-dialled.md)
 - [Behind a balancer, one node's `401` was final](bug-one-401-behind-a-balancer-was-final.md)
 - [One shed wait made the Go client move all the others](bug-a-shed-wait-moved-all-the-others.md)
 - [An action that held Python's global lock stopped its renewals](bug-pythons-global-lock-stops-renewals.md)
