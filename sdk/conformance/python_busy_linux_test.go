@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -148,6 +150,27 @@ run(action)`,
 			c.runProgram(t, "python", holdingTheLock+program)
 		})
 	}
+}
+
+// A read is an ordinary call, which a rate limit may hold up. And from afar, to connect takes much of a short lease.
+func TestAPythonDeputyConnectsBeforehandAndRenewsWithoutARead(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	f := c.startFront(t)
+	f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+		return r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/once/0") && refuse(429, "overloaded")(node, w, r)
+	})
+	c.runProgram(t, "python", holdingTheLock+`
+os.environ.update(each.split("=") for each in """`+strings.Join(f.environment, "\n")+`""".splitlines())
+client = verdict.Client()
+def connections():
+    held = os.popen("ls -l " + " ".join(f"/proc/{child}/fd" for child in both)).read()
+    return sum(f"socket:[{line.split()[9]}]" in held for line in open("/proc/net/tcp"))
+def await_connections(_):
+    both.extend(children())
+    while connections() < 3: time.sleep(0.05)
+both = []
+assert client.once(name + " idle", "", await_connections, take_over_after=9, timeout=30).ran
+assert run(lambda _: hold(renewed)).ran`)
 }
 
 const onAnEventLoop = `

@@ -10,6 +10,7 @@ import {
   AbandonError, FailedError, FinalFailureError, InProgressError, InvalidError, MismatchError, NothingHappenedError, NotRecordedError,
   ReleasedError, RetiredError, SealedError, UnavailableError, UndecidedError, UnfinishedError, VerdictError,
 } from './errors.js';
+import {drawKeys} from './keys.js';
 
 const LINE = /^once\/2 (claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n/;
 const LAYOUT_1_LINE = /^once\/1 (?:claim ([0-9a-f]{64})|(result|failure))\n/;
@@ -168,6 +169,8 @@ class Log {
   #doubted = ''; // who claimed the run after that, if its claim has been seen
   #owner = ''; // who sent this call's latest claim, and when
   #claimSent = 0; // when that claim, or its latest renewal, was sent
+  #claimKey = '';
+  #derivedKeys = 0;
 
   constructor(readonly client: Client, readonly name: string, readonly digest: string, readonly limit: Limit, readonly lease: number) {}
 
@@ -220,12 +223,22 @@ class Log {
   async claim(): Promise<boolean> {
     const now = new Date().toISOString();
     this.#owner = `${cut(hostname(), MAX_HOST)} pid ${process.pid} at ${now}`;
-    const {value, won} = await this.#offerClaim(this.last.fence + 1, now, this.timeLeft());
+    this.#claimKey = drawKeys(1)[0]!;
+    const {value, won} = await this.#offerClaim(this.last.fence + 1, now, {...this.timeLeft(), key: this.#claimKey});
     this.advance(value);
     return won;
   }
 
-  #offerClaim(fence: number, now: string, options: CallOptions): Promise<Decision> {
+  /** To draw a key takes a descriptor, and the action may have left none. */
+  #ownersKey(): string {
+    try {
+      return drawKeys(1)[0]!;
+    } catch {
+      return `${this.#claimKey}-${++this.#derivedKeys}`;
+    }
+  }
+
+  #offerClaim(fence: number, now: string, options: CallOptions & {key: string}): Promise<Decision> {
     const lease = this.lease ? ` for ${this.lease} ms from ${now}` : '';
     this.#claimSent = performance.now();
     return this.client.propose(this.#slot(this.#next), this.#line('claim', fence) + this.#owner + lease, options);
@@ -247,7 +260,7 @@ class Log {
     while (!signal.aborted) {
       try {
         await sleep(Math.max(this.#claimSent + this.lease / RENEWALS_PER_LEASE - performance.now(), 0), undefined, {signal, ref: false});
-        if (!this.#isRenewal((await this.#offerClaim(this.last.fence, new Date().toISOString(), {signal})).value)) return;
+        if (!this.#isRenewal((await this.#offerClaim(this.last.fence, new Date().toISOString(), {signal, key: this.#ownersKey()})).value)) return;
         this.#next++;
       } catch (error) {
         if (isGone(error)) return;
@@ -267,7 +280,7 @@ class Log {
   /** Offers the end of this call's run for the slot after its last renewal, takes in that slot's decision, and says whether the offer won. */
   async recordEnd(end: Buffer): Promise<boolean> {
     for (;; this.#next++) {
-      const {value, won} = await this.client.propose(this.#slot(this.#next), end);
+      const {value, won} = await this.client.propose(this.#slot(this.#next), end, {key: this.#ownersKey()});
       if (this.#isRenewal(value)) continue; // one may have won unanswered
       this.advance(value);
       return won;

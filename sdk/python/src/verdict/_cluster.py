@@ -160,11 +160,15 @@ class Cluster:
         kind = "wait" if request.wait else "list" if request.path.startswith(LIST_PATH) else request.method
         return _Call(self, self._paces[kind], request, deadline).answer
 
-    def choose(self, tried: Counter[Node], preferred: Node | None) -> Node | None:
+    def tend(self) -> None:
+        """Begin to open the connections that are missing."""
         if self.settings.credentials:
             self.settings.credentials.reload_if_due()
         for endpoint in self._endpoints:
             endpoint.tend()
+
+    def choose(self, tried: Counter[Node], preferred: Node | None) -> Node | None:
+        self.tend()
         up = [node for node in self.nodes() if node.usable()]
         return min(up, key=lambda node: (tried[node], node.suspect, node is not preferred, node.cost())) if up else None
 

@@ -18,6 +18,7 @@ from ._settings import Settings
 from ._types import Retired, Sealed, VerdictError
 
 _GRACE = 1 / 6  # of the lease, by which the parent's own renewal may be late
+_LEAD = 5.0  # so many seconds before it may have to renew, it connects
 
 
 class _Client(AsyncClient):
@@ -70,6 +71,12 @@ class _Run:
         lease = self.orders.lease
         while True:
             early = max(self._due, self.orders.sent + lease / RENEWALS_PER_LEASE + lease * _GRACE) - monotonic()
+            if early > _LEAD:
+                await asyncio.sleep(early - _LEAD)
+                continue
+            self._client._cluster.carrying(b"").tend()
+            if self.orders.offer:
+                self._client._cluster.tend()
             is_behind = self.orders.number < self._number  # the parent needs a round trip to pass each renewal from here
             if early > 0 or not self._parent.needs_help(lease, is_behind):
                 await asyncio.sleep(early if early > 0 else min(BEAT, lease * _GRACE))

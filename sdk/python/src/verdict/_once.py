@@ -249,6 +249,7 @@ class Once:
         self._advance(self._next, value)
         if won:
             self._own_fence = self._last.fence
+            self._tell_deputy(self._next, self._own_fence)
             if self._lease:
                 self._renewing = asyncio.create_task(self._renew(self._sent))
         elif deputy := self._deputy:
