@@ -553,6 +553,9 @@ Found in release 0.2.0:
 - [Ctrl-C on a pipeline could decide half a value](bug-ctrl-c-decided-half-a-value.md)
 - [An empty cursor passed for the beginning of a feed from now](bug-empty-cursor-passed-for-now.md)
 - [A backup lost sight of a step that a later one replaced](bug-backup-lost-sight-of-a-step.md)
+- [An import bridged logs of `once` before the restore had ended](bug-import-bridged-a-closed-cluster.md)
+- [The decisions of a conflict were printed cut short](bug-conflict-was-printed-cut.md)
+- [A backup did not wait for the seal of a rule without a prefix](bug-backup-ignored-a-rule-without-prefix.md)
 
 ## Words
 

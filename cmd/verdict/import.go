@@ -133,6 +133,9 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		read, size := extent(file)
 		meter.set(read, size, fmt.Sprintf("%d lines, %d conflicts", line, conflicts))
 	}}
+	if layout, err := findMajority(); err == nil && layout.BridgesAtOpening() { // the first batch reports that error
+		importer.NameLogs = cluster.NameLogs
+	}
 	_, err = importer.Import(cmd.Context(), file, 0)
 	meter.clear()
 	if err != nil {

@@ -224,13 +224,12 @@ func ChoiceID(slot string, p paxos.Proposal) string {
 	return fmt.Sprintf("%x", sum[:8])
 }
 
-// String returns the conflict for a terminal.
+// String returns the conflict for a terminal. Each decision is a whole line for an import, since an operator may copy it.
 func (c Conflict) String() string {
 	text := fmt.Sprintf("slot %q\n", c.Slot)
 	for _, choice := range c.Choices {
-		key := paxos.Proposal{Owner: either(choice.Owner, nil), Key: either(choice.Key, choice.KeyBase64)}.JoinedKey()
-		text += fmt.Sprintf("  %s  value %.80q, key %q, proposed %s\n", choice.ID,
-			either(choice.Value, choice.ValueBase64), key, choice.At.Format("2006-01-02 15:04:05.000 MST"))
+		whole, _ := json.Marshal(line{c.Slot, choice.proposal}) // its time is at most lastTime
+		text += fmt.Sprintf("  %s  %s\n", choice.ID, whole)
 	}
 	return text
 }

@@ -71,7 +71,7 @@ func (r *recorder) readBooks(ctx context.Context) error {
 		}
 	}
 	for _, pending := range ordered.UnderWay {
-		if pending.Retire || pending.Span.Prefix != "" { // the seal of the whole cluster is never restored
+		if pending.Retire || pending.Span.Span != seal.Prefix("") { // the seal of the whole cluster is never restored
 			read.underWay[pending.Order] = earlier.lastWithout(pending.Order)
 		}
 	}

@@ -168,7 +168,7 @@ func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 		},
 		Progress: func(line, _ int, result admin.Imported) { l.loaded(ctx, line-len(head), result) },
 	}
-	if layout.Level >= topology.StrictLevel { // nodes of release 0.2.0 bridge nothing themselves
+	if layout.BridgesAtOpening() {
 		importer.NameLogs = l.Cluster.NameLogs
 	}
 	export, into := io.Pipe()

@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
@@ -180,4 +183,26 @@ func TestARestoreBridgesNoGapThatALaterRunOrAnImportMayFill(t *testing.T) {
 	must(t, err)
 	c.expect(fmt.Sprintf("1=v imported/once/1=%s imported/once/17=%s mended/once/1=%[1]s mended/once/17=%[2]s "+
 		"opened/once/1=%[2]s opened/once/17=%[2]s sealed/once/1=%[2]s sealed/once/17=%[2]s sealed:sealed/", claim, result))
+}
+
+func TestTheDecisionToKeepCanBeImportedAsARestorePrintsIt(t *testing.T) {
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	kept := fmt.Sprintf(`"value":"%s amount=12500000","owner":"app","key":"k1"`, strings.Repeat("x", 100))
+	var conflict admin.Conflict
+	must(t, json.Unmarshal([]byte(`{"slot":"1","conflicting_decisions":[{"id":"a",`+kept+`},{"id":"b","value_base64":"/w==","key":"k2"}]}`), &conflict))
+	must(t, w.append(header{Conflicts: []admin.Conflict{conflict}, place: w.latest().place}, nil))
+	_, err := c.restore(f, false)
+	c.expectNotWhole(err, ErrConflict)
+	var printed []paxos.Proposal
+	for _, line := range regexp.MustCompile(`\{.*\}`).FindAllString(err.Error(), -1) {
+		var d admin.Decision
+		must(t, json.Unmarshal([]byte(line), &d))
+		printed = append(printed, d.Proposal)
+	}
+	want := []paxos.Proposal{{Value: strings.Repeat("x", 100) + " amount=12500000", Owner: "app", Key: "k1"}, {Value: "\xff", Key: "k2"}}
+	if !slices.Equal(printed, want) {
+		t.Errorf("an import reads %v from: %v", printed, err)
+	}
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // sealing returns the books of a cluster with one seal, which is under way between two times.
@@ -34,6 +36,11 @@ func TestABackupIsNotCompleteWithoutASealThatWasUnderWayAtItsStart(t *testing.T)
 
 func TestABackupIsNotCompleteWithoutTheSealOfAStepThatWasCutShort(t *testing.T) {
 	expectWaitForSeal(t, admin.Books{Steps: prefixes("2")})
+}
+
+func TestABackupIsNotCompleteWithoutTheSealOfARuleThatHasNoPrefix(t *testing.T) {
+	order := books.Order{Span: stream.Span{Span: seal.Span{Kind: seal.KindStrictDated, Watermark: 1000}}}
+	expectWaitForSeal(t, admin.Books{UnderWay: []books.Pending{{Order: order}}})
 }
 
 func TestABackupIsNotCompleteBeforeEveryGroupHasNamedItsSteps(t *testing.T) {

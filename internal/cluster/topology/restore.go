@@ -155,3 +155,6 @@ func (r Restore) appendLine(b []byte) []byte {
 	}
 	return fmt.Appendf(b, "restore: {%s}\n", strings.Join(fields, ", "))
 }
+
+// BridgesAtOpening reports whether the cluster is closed, and bridges the gaps in logs of once by itself. Nodes of release 0.2.0 do not.
+func (m *Map) BridgesAtOpening() bool { return m.Restore.Closed() && m.Level >= StrictLevel }
