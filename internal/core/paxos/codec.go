@@ -44,14 +44,17 @@ func ReadSeat(r *wire.Reader) Seat { return Seat(r.UpTo(MaxSeats - 1)) }
 // A proposal is encoded as a zero byte, a tag that says which fields follow, and those fields. In format 4 it began
 // with the length of its key, which was zero only for the zero Proposal. That is three zero bytes in both formats.
 const (
-	noProposal    = iota // another zero byte
-	plainProposal        // Key, Value, At
-	ownedProposal        // Owner, Key, Value, At
+	noProposal      = iota // another zero byte
+	plainProposal          // Key, Value, At
+	ownedProposal          // Owner, Key, Value, At
+	doubtedProposal        // the same, of one that is Doubted
 )
 
 // Append appends the proposal's encoding to b.
 func (p Proposal) Append(b []byte) []byte {
 	switch {
+	case p.Format4 == Doubted:
+		b = wire.AppendString(append(b, 0, doubtedProposal), p.Owner)
 	case p.Format4 != 0:
 		return p.appendFormat4(b)
 	case p.Owner != "":
@@ -69,12 +72,14 @@ func ReadProposal(r *wire.Reader) (p Proposal) {
 	if key := r.Text(); key != "" {
 		return readFormat4(r, key)
 	}
-	switch r.UpTo(ownedProposal) {
+	switch r.UpTo(doubtedProposal) {
 	case noProposal:
 		r.UpTo(0)
 		return p
 	case ownedProposal:
 		p.Owner = r.Text()
+	case doubtedProposal:
+		p.Owner, p.Format4 = r.Text(), Doubted
 	}
 	p.Key, p.Value, p.At = r.Text(), r.Text(), r.Uint()
 	return p

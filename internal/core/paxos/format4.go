@@ -23,7 +23,13 @@ const (
 	// Joined: the key was stored as Owner:Key. Either Owner proposed Key, or a caller without TLS proposed
 	// the whole of Owner:Key to release 0.1.0. The record cannot tell which.
 	Joined
+	// Doubted: Joined, and imported from a cluster that knew that it had run without TLS. The record says so itself,
+	// since its new cluster may always have had TLS. It has an encoding of its own, which release 0.2.0 cannot read.
+	Doubted
 )
+
+// IsJoined reports whether the proposal is Joined or Doubted.
+func (p Proposal) IsJoined() bool { return p.Format4 == Joined || p.Format4 == Doubted }
 
 const (
 	plainMark     = 1 << 47

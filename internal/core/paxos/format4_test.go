@@ -84,3 +84,10 @@ func TestAnOwnerIsNeverConfusedWithTheStartOfAKey(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordKeepsItsDoubt(t *testing.T) {
+	record := paxos.Decision(paxos.Proposal{Owner: "job", Key: "7", Value: "v", At: 5, Format4: paxos.Doubted})
+	if got := readExactly(t, record.Append(nil)); got != record {
+		t.Errorf("%+v came back as %+v", record, got)
+	}
+}

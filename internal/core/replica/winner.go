@@ -15,7 +15,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //	7 of job, Joined     job:7 of any identity  Unclear unless AlwaysTLS: release 0.1.0 may have taken job:7 without TLS
 //	7 of job, Joined     7 of job               Unclear if OnceWithoutTLS, for the same reason; else Won
 //
-// Anything else has lost.
+// Anything else has lost. A Doubted decision is a Joined one that brings OnceWithoutTLS with it.
 
 // Security is what a node knows of the cluster's use of TLS, when it is asked a proposal.
 type Security uint8
@@ -48,8 +48,11 @@ func (r *Replica) informed(security Security) Security {
 
 // Judge returns what a proposal is told of its slot's decision: Won, Lost or Unclear.
 func Judge(asked, decided paxos.Proposal, security Security) Outcome {
+	if decided.Format4 == paxos.Doubted && security != WithoutTLS {
+		security = OnceWithoutTLS
+	}
 	switch {
-	case security == OnceWithoutTLS && decided.Format4 == paxos.Joined && asked.Format4 != paxos.Joined && asked.Same(decided):
+	case security == OnceWithoutTLS && decided.IsJoined() && !asked.IsJoined() && asked.Same(decided):
 		return Unclear // only an import of that very record is Joined itself
 	case asked.Same(decided):
 		return Won
@@ -63,7 +66,7 @@ func Judge(asked, decided paxos.Proposal, security Security) Outcome {
 		return Lost
 	case decided.Owner == "" && asked.Key == decided.Key:
 		return Won
-	case decided.Format4 == paxos.Joined && asked.Key == decided.JoinedKey() && security != AlwaysTLS:
+	case decided.IsJoined() && asked.Key == decided.JoinedKey() && security != AlwaysTLS:
 		return Unclear
 	}
 	return Lost
