@@ -18,7 +18,7 @@ for ten seconds were taken for damage, and forced a recovery.
   rollback counter, and the volume would come back as an old disk. A reopening never creates a store.
 - A store that is behind sets stray tables aside with the damaged files, which a salvage reads and a retirement removes.
 
-A deleted directory is not made again, since someone may be putting another store there.
+A deleted directory was not made again, since someone may be putting another store there. [Now it is](bug-a-deleted-directory-was-not-saved.md).
 
 **Tests.** `store/place_linux_test.go`, and `TestAStoreThatIsBehindKeepsTheTablesThatItsManifestLacks`.
 

@@ -97,7 +97,7 @@ func (s *Store) encode(fill func(*draft)) []byte {
 		*f = draft{}
 	}
 	f.start(&s.position)
-	if record := s.inventory.unrecorded.Swap(nil); record != nil {
+	if record := s.inventory.TakeRecord(); record != nil {
 		f.Value(inventoryKey, *record)
 	}
 	if record := s.identity.TakeRecord(); record != nil {

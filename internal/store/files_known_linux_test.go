@@ -41,18 +41,6 @@ func TestKnownIssueAChmodOfTheLogsAfterALossOfPowerMakesACopy(t *testing.T) {
 	known.Issue(t, broken)
 }
 
-func TestKnownIssueADataDirectoryThatIsDeletedWholeIsNotSaved(t *testing.T) {
-	m := busyMachine(t)
-	m.BeforeProgressIsNoted(func() { m.sh("rm -r live/data") }) // so that the store does not look half-way
-	m.stop()
-	m.open().expectEvidence(0, replica.Behind)
-	var broken error
-	if !m.record(0, decision(19).Slot).Decided {
-		broken = errors.New("the store had a decision in memory, and did not write it again")
-	}
-	known.Issue(t, broken)
-}
-
 func TestKnownIssueAFullDiskThatIsReplacedIsACopyIfItsNodeStopsFirst(t *testing.T) {
 	m, full := onVolume(t, "mkfs.btrfs"), new(atomic.Bool)
 	m.stop()

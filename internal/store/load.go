@@ -22,7 +22,7 @@ import (
 func newStore(dir *Directory, path string) *Store {
 	s := &Store{dir: dir, path: path, limits: defaultLimits, groups: map[uint32]*Group{}, values: map[string][]byte{}}
 	s.running, s.stop = context.WithCancel(context.Background())
-	s.fuse = failstop.NewFuse(dir.FS, path, s.notes().NoteFailure)
+	s.fuse = failstop.NewFuse(dir.FS, path, s.explainFailure)
 	s.identity = evidence.NewIdentity(dir.FS, s.fuse, path, wal.Names, currentBoot(), dir.Log)
 	s.identity.Awaited = dir.opts.Awaited
 	s.close = sync.OnceValue(s.shutDown)

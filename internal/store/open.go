@@ -15,6 +15,8 @@ import (
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/format4"
+	"github.com/verdict-project/verdict/internal/store/inventory"
+	"github.com/verdict-project/verdict/internal/store/refuge"
 	"github.com/verdict-project/verdict/internal/store/runs"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
@@ -65,6 +67,9 @@ func Open(opts Options) (*Store, error) {
 		opts.Logger = slog.Default()
 	}
 	dir := NewDirectory(opts)
+	if err := refuge.CheckNoneWaits(dir.Dir, opts.StateDirs); err != nil {
+		return nil, err
+	}
 	if opts.Reopening {
 		if found, err := dir.Survey(); errors.Is(err, fs.ErrNotExist) || err == nil && found == (datadir.Contents{}) {
 			return nil, dir.absent()
@@ -210,11 +215,11 @@ func (s *Store) checkOriginal(f evidence.Finding) (evidence.Finding, error) {
 	if err != nil {
 		return f, err
 	}
-	var inventory map[evidence.FileID]bool
-	if err := s.use(func() (err error) { inventory, err = s.loadInventory(); return err }); err != nil {
+	var synced map[evidence.FileID]bool
+	if err := s.use(func() (err error) { synced, err = inventory.Decode(s.value(inventoryKey)); return err }); err != nil {
 		return f, err
 	}
-	sign, err := s.identity.SignOfCopy(stored, inventory, s.position.Flushes, f.Standing == replica.Current)
+	sign, err := s.identity.SignOfCopy(stored, synced, s.position.Flushes, f.Standing == replica.Current)
 	if sign != "" {
 		f = evidence.Finding{Standing: replica.Behind, Reason: "it is a copy: " + sign}
 	}

@@ -65,6 +65,7 @@ func (s *Store) notePlace() error {
 		return nil
 	}
 	s.tables.KeepOpen()
+	p.dir.KeepOpen(p.dir.PathJoin(s.path, datadir.ManifestName))
 	names, err := p.dir.List(s.path)
 	p.lineages = slices.DeleteFunc(names, func(name string) bool { return !p.isForeign(name) })
 	for i := 0; i < len(p.logs) && err == nil; i++ {
@@ -107,10 +108,9 @@ func (s *Store) displace(sign string) {
 	p := &s.place
 	err := fmt.Errorf("%w: in %s, %s. The node saves what it holds; end whatever did that, and start it again", ErrDisplaced, s.path, sign)
 	if p.dir.HasMoved() {
-		_, unlisted := p.dir.List(s.path)
 		switch _, unfound := os.Stat(s.path); {
-		case errors.Is(unlisted, fs.ErrNotExist):
-			err = fmt.Errorf("%w: %s has been deleted. Start the node again, and it catches up from the others", ErrDisplaced, s.path)
+		case p.dir.IsDeleted():
+			err = fmt.Errorf("%w: %s has been deleted. The node saves what it holds; end whatever did that, and start it again", ErrDisplaced, s.path)
 		case errors.Is(unfound, fs.ErrNotExist):
 			err = s.dir.absent()
 		default:
@@ -121,6 +121,26 @@ func (s *Store) displace(sign string) {
 		s.stop()
 		s.fuse.Tell(err)
 	}
+}
+
+// hasLostALog reports whether a log has been deleted from the directory that the store opened, wherever that is now.
+func (s *Store) hasLostALog() bool {
+	return slices.ContainsFunc(s.place.logs[:], func(log *os.File) bool {
+		if log == nil {
+			return false
+		}
+		_, err := s.place.dir.Stat(log.Name())
+		return errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+// explainFailure is called as the fuse blows. A checkpoint or a merge may be the first to meet a deletion.
+func (s *Store) explainFailure(err error) error {
+	if errors.Is(err, fs.ErrNotExist) && s.hasLostALog() {
+		s.displace("files have been deleted")
+		return s.Displaced()
+	}
+	return s.notes().NoteFailure(err)
 }
 
 func (d *Directory) absent() error {

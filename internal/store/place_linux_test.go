@@ -3,7 +3,6 @@ package store_test
 import (
 	"errors"
 	"log/slog"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -100,16 +99,6 @@ func TestAnIdleStoreNoticesDeletedFilesAndSavesWhatItHolds(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestAStoreDoesNotMakeItsDeletedDirectoryAgain(t *testing.T) {
-	m := busyMachine(t)
-	must(t, os.RemoveAll(m.opts.Dir))
-	if err := m.tryDecide(20, 21); !errors.Is(err, store.ErrDisplaced) {
-		t.Fatalf("a commit gives %v", err)
-	}
-	m.stop()
-	m.sh("test ! -e live/data")
 }
 
 func TestAStoreLeavesAnothersFilesAloneThatAreMovedIntoItsDirectory(t *testing.T) {

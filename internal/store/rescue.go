@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,20 @@ import (
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
+
+// save is for the Close of a displaced store.
+func (s *Store) save() {
+	var err error
+	if s.place.dir.AwaitRest(); s.fuse.Err() == nil && !s.place.dir.IsDeleted() {
+		err = s.rescue()
+	}
+	if s.place.dir.IsDeleted() || s.fuse.Err() != nil && s.hasLostALog() {
+		err = s.rebuild()
+	}
+	if err != nil {
+		s.dir.Log.Error("cannot save what the store holds", "dir", s.dir.Path, "cause", err)
+	}
+}
 
 // rescue makes the database of a displaced store whole again, in the directory that it opened: see place.go. All that
 // the logs and the manifest held is in memory, and a deleted table can be read for as long as it is open.
@@ -28,8 +41,16 @@ func (s *Store) rescue() error {
 		return err // an identity is made of what the kernel says of the paths, so a store that has moved keeps its own
 	}
 	s.identity.Close()
+	if err := s.log.Close(); err != nil {
+		return err
+	}
+	return s.renewIdentity()
+}
+
+// renewIdentity has the next start take the files, as they are now, for the original.
+func (s *Store) renewIdentity() error {
 	next := s.position.Flushes + 1
-	if err := cmp.Or(s.log.Close(), s.identity.Renew(next)); err != nil {
+	if err := s.identity.Renew(next); err != nil {
 		return err
 	}
 	s.noteOwnLineage()

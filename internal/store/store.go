@@ -29,6 +29,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/format4"
 	"github.com/verdict-project/verdict/internal/store/frame"
+	"github.com/verdict-project/verdict/internal/store/inventory"
 	"github.com/verdict-project/verdict/internal/store/runs"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
@@ -92,7 +93,7 @@ type Store struct {
 	notedErasing atomic.Uint64 // counts the calls of noteErasing
 	reserve      datadir.Reserve
 	erasedAside  sync.Map // Directory.erasedFrom, by the number of the damaged files
-	inventory    inventory
+	inventory    inventory.Inventory
 	scrubbed     atomic.Bool // a scrub has begun since Open
 
 	mu     sync.Mutex // guards the two maps. No other lock is taken under it
@@ -138,10 +139,8 @@ func (s *Store) shutDown() (err error) {
 	defer s.place.release()
 	if s.lock != nil {
 		s.acceptChanges(func(fill func(*draft)) error { return s.apply(s.encode(fill)) }) // the checkpoint stores it
-		if s.checkPlace(); s.fuse.Err() == nil && s.Displaced() != nil {
-			if failure := s.rescue(); failure != nil {
-				s.dir.Log.Error("cannot save what the store holds", "dir", s.dir.Path, "cause", failure)
-			}
+		if s.checkPlace(); s.Displaced() != nil || s.hasLostALog() {
+			s.save()
 		} else if s.fuse.Err() == nil && s.checkpoints.weight.Load() > 0 {
 			_ = s.checkpointNow() // like any failure, one here is left in the fuse
 		}

@@ -155,6 +155,9 @@ func (c *Counters) Advance(at Stamp) error {
 	return err
 }
 
+// Last returns the commit that Begin or Advance was last given.
+func (c *Counters) Last() Stamp { return Stamp{c.lineage, c.committed.Load()} }
+
 const (
 	// lastingPause is the least time between two writes of the lasting counter.
 	lastingPause = 50 * time.Millisecond

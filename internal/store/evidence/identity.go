@@ -204,7 +204,7 @@ func (id *Identity) emptied() string {
 	return ""
 }
 
-// signWithoutIdentity is for a store of release 0.1.0, which has no identity file. But its inventory (adopt.go) has Pebble's format
+// signWithoutIdentity is for a store of release 0.1.0, which has no identity file. But its inventory has Pebble's format
 // marker, which is written once. If that no longer matches, it was either copied or met chown or its kin. It was copied if
 // nothing has changed it since it was written, or if the options, which each Open writes, are dated before their birth.
 func (id *Identity) signWithoutIdentity(known map[FileID]bool) (sign string, err error) {

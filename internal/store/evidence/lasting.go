@@ -52,6 +52,12 @@ func StateDirs() (dirs []string) {
 	return append(dirs, fmt.Sprint(sharedState, os.Getuid()))
 }
 
+// CanKeepState reports whether one of those places is apart from the data, and safe from other users.
+func CanKeepState(dataDir, dir string) bool {
+	return checkApart(dataDir, dir) == nil &&
+		(!strings.HasPrefix(dir, sharedState) || failstop.MakeDir(vfs.Default, dir) == nil && checkPrivate(dir) == nil)
+}
+
 // lastingFile is the lasting counter in one of its places. One place that works is enough.
 type lastingFile struct {
 	path  string
@@ -76,10 +82,7 @@ type openFile struct {
 func readLastingCounter(opts Options) (*lastingCounter, error) {
 	c := &lastingCounter{own: counterValue{format: counterFormat, dataDir: hashOf(opts.DataDir)}}
 	for _, dir := range opts.StateDirs {
-		if checkApart(opts.DataDir, dir) != nil {
-			continue
-		}
-		if strings.HasPrefix(dir, sharedState) && (failstop.MakeDir(vfs.Default, dir) != nil || checkPrivate(dir) != nil) {
+		if !CanKeepState(opts.DataDir, dir) {
 			continue
 		}
 		// The file's name must never change, or an upgraded node would miss it.

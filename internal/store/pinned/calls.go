@@ -54,7 +54,19 @@ func (d *Dir) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ..
 
 func (d *Dir) Rename(old, name string) error {
 	return d.do(old, func(from string) error {
-		return d.do(name, func(to string) error { return d.FS.Rename(from, to) })
+		rename := func() error { return d.do(name, func(to string) error { return d.FS.Rename(from, to) }) }
+		if !d.isKept(name) {
+			return rename()
+		}
+		next, err := d.FS.Open(from) // first, since it may be deleted at any moment
+		if err != nil {
+			return err
+		}
+		if err := rename(); err != nil {
+			return errors.Join(err, next.Close())
+		}
+		d.keep(d.hold(next, name))
+		return nil
 	})
 }
 

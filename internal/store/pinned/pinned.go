@@ -8,8 +8,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -31,6 +33,7 @@ type Dir struct {
 
 	mu   sync.Mutex
 	held map[*heldFile]struct{}
+	kept *heldFile // see KeepOpen
 }
 
 // Pin opens the directory at path. The caller must close it.
@@ -52,6 +55,7 @@ func Pin(disk vfs.FS, path string) (*Dir, error) {
 
 // Close releases the directory. No call may be in progress, and later ones go by path.
 func (d *Dir) Close() error {
+	d.keep(nil)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.alias = ""
@@ -62,6 +66,35 @@ func (d *Dir) Close() error {
 func (d *Dir) HasMoved() bool {
 	_, moved := Follow(d.path, d.info)
 	return moved
+}
+
+// IsDeleted reports whether the directory is known to have no name any more.
+func (d *Dir) IsDeleted() bool {
+	_, err := d.List(d.path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// AwaitRest waits a few seconds at most for the directory's entries to stop changing, as they do once rm -r has ended.
+func (d *Dir) AwaitRest() {
+	const rest, most = 100 * time.Millisecond, 30
+	var changed time.Time
+	for range most {
+		info, err := d.handle.Stat()
+		if err != nil || info.ModTime().Equal(changed) {
+			return
+		}
+		changed = info.ModTime()
+		time.Sleep(rest)
+	}
+}
+
+// SharesDevice reports whether path is on the directory's file system, or would be if it were made.
+func (d *Dir) SharesDevice(path string) bool {
+	info, err := os.Stat(path)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		return d.SharesDevice(parent)
+	}
+	return err == nil && sameDevice(info, d.info)
 }
 
 // Follow returns what is at path now, and whether that is known not to be the file that was there. A disk that fails to
@@ -81,7 +114,7 @@ type heldFile struct {
 	path string
 }
 
-func (d *Dir) hold(file vfs.File, path string) vfs.File {
+func (d *Dir) hold(file vfs.File, path string) *heldFile {
 	f := &heldFile{file, d, path}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -106,4 +139,36 @@ func (d *Dir) Held(path string) io.ReaderAt {
 		}
 	}
 	return nil
+}
+
+// AllHeld returns all those files, by path.
+func (d *Dir) AllHeld() map[string]vfs.File {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	files := map[string]vfs.File{}
+	for f := range d.held {
+		files[f.path] = f
+	}
+	return files
+}
+
+// KeepOpen holds the file at path, and later each one that Rename puts in its place. It serves one path.
+func (d *Dir) KeepOpen(path string) {
+	if file, err := at(d, path, func(path string) (vfs.File, error) { return d.FS.Open(path) }); err == nil { // or it is not held
+		d.keep(d.hold(file, path))
+	}
+}
+
+func (d *Dir) isKept(path string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.kept != nil && d.kept.path == path
+}
+
+func (d *Dir) keep(file *heldFile) {
+	d.mu.Lock()
+	file, d.kept = d.kept, file
+	if d.mu.Unlock(); file != nil {
+		_ = file.Close() // it was only read
+	}
 }

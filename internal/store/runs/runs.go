@@ -76,6 +76,7 @@ type Set struct {
 	editing turn // held from reading current until its successor is installed
 	working turn // held during a step of maintenance
 	handles handles
+	allOpen atomic.Bool // see KeepOpen
 
 	namesMu sync.Mutex
 	names   map[string]bool // of the tables that are in a view or are being written
@@ -158,15 +159,23 @@ func (s *Set) Files() (paths []string) {
 }
 
 // KeepOpen opens the tables, if there are handles for all, so that one which is deleted can still be read.
+// Later tables are then opened as they are made.
 func (s *Set) KeepOpen() {
 	v := s.View()
 	defer v.Release()
-	if files := slices.Collect(v.files()); len(files) <= maxHandles {
-		for _, f := range files {
-			if h, err := s.handles.get(f.table); err == nil { // a read will meet any failure
-				h.release()
-			}
-		}
+	files := slices.Collect(v.files())
+	s.allOpen.Store(len(files) <= maxHandles)
+	for _, f := range files {
+		s.keepOpen(f.table)
+	}
+}
+
+func (s *Set) keepOpen(t *table) {
+	if !s.allOpen.Load() {
+		return
+	}
+	if h, err := s.handles.get(t); err == nil { // a read will meet any failure
+		h.release()
 	}
 }
 

@@ -160,6 +160,7 @@ func (w *Writer) beginTable() error {
 	if err != nil {
 		return err
 	}
+	w.set.keepOpen(t)
 	w.table, w.file = t, vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
 	w.flushed, w.out, w.sample = 0, w.out[:0], w.sample[:0]
 	return nil

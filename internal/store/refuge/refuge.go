@@ -1,0 +1,64 @@
+// Package refuge finds a place for a database that was deleted under its running store.
+//
+// That is the data directory, which is made again if need be. If the node may not make it, or it is now someone else's, it is
+// a directory beside the lasting counter. The node then refuses to start on an empty data directory, since that start would
+// move the rollback counter on, and the saved database would count as old.
+package refuge
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/pinned"
+)
+
+// within returns the refuge in one place of the lasting counter.
+func within(stateDir string, data *datadir.Dir) *datadir.Dir {
+	refuge := *data
+	refuge.Path = filepath.Join(stateDir, "saved."+data.Name)
+	return &refuge
+}
+
+// Claim locks the first of those directories that it can. It writes only to the file system that held the deleted
+// database, and so never beneath the mount point of a volume that has gone.
+func Claim(data *datadir.Dir, stateDirs []string, deleted *pinned.Dir) (*datadir.Dir, io.Closer, error) {
+	places := []*datadir.Dir{data}
+	for _, dir := range stateDirs {
+		if evidence.CanKeepState(data.Path, dir) {
+			places = append(places, within(dir, data))
+		}
+	}
+	var failures error
+	for _, place := range places {
+		if !deleted.SharesDevice(place.Path) {
+			failures = errors.Join(failures, fmt.Errorf("%s is on another file system", place.Path))
+		} else if lock, err := place.Lock(); err != nil {
+			failures = errors.Join(failures, err)
+		} else {
+			return place, lock, nil
+		}
+	}
+	return nil, nil, failures
+}
+
+// CheckNoneWaits fails if the data directory has no database, and its last one was saved elsewhere.
+func CheckNoneWaits(data *datadir.Dir, stateDirs []string) error {
+	for _, dir := range stateDirs {
+		refuge := within(dir, data)
+		if _, err := os.Stat(refuge.Live()); err != nil || !evidence.CanKeepState(data.Path, dir) {
+			continue
+		}
+		if _, err := data.FS.Stat(data.Live()); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s was deleted under the running node, which saved its store. Make that directory again if it is missing, "+
+				"owned by the node's user, run 'mv %s %[1]s/', and start the node. Do not copy it, since a copy counts as a lost disk. "+
+				"If the data was meant to go, delete %[3]s", data.Path, refuge.Live(), refuge.Path)
+		}
+	}
+	return nil
+}
