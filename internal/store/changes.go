@@ -8,6 +8,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/cursor"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/sums"
@@ -57,12 +58,12 @@ func (p *page) compare(have []sums.Summary) {
 // reach notes that the caller holds all of the part that was compared.
 func (p *page) reach() {
 	if p.reached = true; p.gainsByReaching() {
-		p.at.moveTo(p.upTo)
+		p.at.MoveTo(p.upTo)
 	}
 }
 
 func (p *page) gainsByReaching() bool {
-	return p.upTo == p.head || p.upTo.Seq > p.at.Seq || p.at.scanning && p.upTo.Seq > 0
+	return p.upTo == p.head || p.upTo.Seq > p.at.Seq || p.at.Scanning && p.upTo.Seq > 0
 }
 
 func (p *page) finish(probe bool) (replica.Changes, error) {
@@ -75,22 +76,22 @@ func (p *page) finish(probe bool) (replica.Changes, error) {
 	if err != nil {
 		return replica.Changes{}, err
 	}
-	p.at.lagging = p.have.Deleted == p.deleted && p.have.Count > p.count+uint64(iblt.Full.Capacity())
-	p.at.large, p.at.level = p.count >= p.have.Count+p.group.store.limits.shipRecords, p.level() && !p.done()
-	if !p.at.scanning && p.at.Seq > 0 && p.at.Seq <= p.head.Seq {
-		p.at.backlog = uint64(bits.Len64((p.head.Seq - p.at.Seq) / uint64(p.group.store.limits.pageEntries)))
+	p.at.Lagging = p.have.Deleted == p.deleted && p.have.Count > p.count+uint64(iblt.Full.Capacity())
+	p.at.Large, p.at.Level = p.count >= p.have.Count+p.group.store.limits.shipRecords, p.level() && !p.done()
+	if !p.at.Scanning && p.at.Seq > 0 && p.at.Seq <= p.head.Seq {
+		p.at.Backlog = uint64(bits.Len64((p.head.Seq - p.at.Seq) / uint64(p.group.store.limits.pageEntries)))
 	}
-	p.at.origin = p.nextOrigin()
-	return replica.Changes{Entries: p.entries, Next: p.at.encode(), End: p.done()}, nil
+	p.at.Origin = p.nextOrigin()
+	return replica.Changes{Entries: p.entries, Next: p.at.Encode(), End: p.done()}, nil
 }
 
 // nextOrigin returns the origin of the cursor that the page ends with.
 func (p *page) nextOrigin() evidence.Stamp {
 	switch {
-	case p.at == noCursor:
+	case p.at == cursor.None:
 		return evidence.Stamp{}
-	case p.at.Point == p.began.Point && p.at.scanning == p.began.scanning && p.at.from == p.began.from && p.began.hasOrigin():
-		return p.began.origin // the caller stores each cursor that differs
+	case p.at.Point == p.began.Point && p.at.Scanning == p.began.Scanning && p.at.From == p.began.From && p.began.HasOrigin():
+		return p.began.Origin // the caller stores each cursor that differs
 	}
 	return p.origin
 }
@@ -110,16 +111,16 @@ type page struct {
 	// wanted is set if that was the part that the caller asks about, and reached once it has those in lacks too.
 	wanted, reached bool
 
-	began, at cursor
+	began, at cursor.Cursor
 	entries   []replica.Entry
 	bytes     int
 }
 
-func (p *page) done() bool { return p.at.Point == p.head && !p.at.scanning }
+func (p *page) done() bool { return p.at.Point == p.head && !p.at.Scanning }
 
 // level reports whether the caller has all that it asks for, or all of that which the log names before the rest.
 func (p *page) level() bool {
-	return p.done() || p.wanted && (p.reached || !p.at.scanning && p.at.Seq >= p.upTo.Seq && p.at.Seq > 0)
+	return p.done() || p.wanted && (p.reached || !p.at.Scanning && p.at.Seq >= p.upTo.Seq && p.at.Seq > 0)
 }
 
 func (p *page) full() bool {
@@ -142,13 +143,13 @@ func (p *page) askForWider() bool {
 	gap := max(have.Count, p.count) - min(have.Count, p.count)
 	switch {
 	case p.wanted:
-		p.at.width = iblt.WidthFor(len(p.lacks.Ours) + len(p.lacks.Theirs))
+		p.at.Width = iblt.WidthFor(len(p.lacks.Ours) + len(p.lacks.Theirs))
 	case gap > uint64(iblt.Full.Capacity()+p.group.store.limits.pageEntries):
-		p.at.width = iblt.Narrow // no sketch can decode so large a difference, so ask for the cheapest
+		p.at.Width = iblt.Narrow // no sketch can decode so large a difference, so ask for the cheapest
 	case gap > uint64(iblt.Full.Capacity()):
-		p.at.width = iblt.Full // a page ahead: under load, an empty page would let the gap grow too large again
+		p.at.Width = iblt.Full // a page ahead: under load, an empty page would let the gap grow too large again
 	default:
-		p.at.width = iblt.Full
+		p.at.Width = iblt.Full
 		return have.Sketch != nil && have.Sketch.Width() < iblt.Full
 	}
 	return false
@@ -161,16 +162,16 @@ func (p *page) fill() error {
 		}
 	}
 	limit := 2 * p.group.store.limits.pageEntries
-	if p.at.scanning {
+	if p.at.Scanning {
 		limit = 1
 	}
 	changes, valid := p.group.since(p.at.Point, limit)
 	if !valid || p.at.Seq > p.head.Seq {
-		p.at.moveTo(p.head)
-		p.at.scanning = true
+		p.at.MoveTo(p.head)
+		p.at.Scanning = true
 	}
-	if p.at.scanning {
-		return p.group.iterate(p.at.from, p.scan)
+	if p.at.Scanning {
+		return p.group.iterate(p.at.From, p.scan)
 	}
 	return p.follow(changes)
 }
@@ -212,7 +213,7 @@ func (p *page) scan(records *records) error {
 	for records.Next() {
 		slot := string(records.Slot())
 		if read++; p.full() || read > p.group.store.limits.siftRecords {
-			p.at.from = slot
+			p.at.From = slot
 			return nil
 		}
 		if sift && !p.lacks.Ours[iblt.Hash(slot, records.Value())] {
@@ -224,7 +225,7 @@ func (p *page) scan(records *records) error {
 		}
 		p.add(slot, record)
 	}
-	p.at.moveTo(p.at.Point)
+	p.at.MoveTo(p.at.Point)
 	return nil
 }
 

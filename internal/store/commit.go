@@ -185,7 +185,7 @@ func (g *Group) leaveCommit() {
 	due := !g.queued && g.young.HasStepToSum()
 	g.queued = g.queued || due
 	if g.mu.Unlock(); due {
-		g.store.toSum.add(g)
+		g.store.toSum.Add(g)
 	}
 }
 

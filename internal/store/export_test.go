@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store/background"
+	"github.com/verdict-project/verdict/internal/store/cursor"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -120,8 +121,8 @@ func EndMarkerOf(lineage uint64) []byte { return wal.EndMarker(lineage).Append(n
 
 // WithoutOrigin returns a cursor as release 0.1.0 would have stored it.
 func WithoutOrigin(encoded replica.Cursor) replica.Cursor {
-	c := decodeCursor(encoded)
-	return cursor{Point: c.Point, width: c.width}.encode()
+	c := cursor.Decode(encoded)
+	return cursor.Cursor{Point: c.Point, Width: c.Width}.Encode()
 }
 
 // salvagers has the salvage of each store that has begun one, and not ended it.

@@ -26,7 +26,7 @@ func newStore(dir *Directory, path string) *Store {
 	s.identity = evidence.NewIdentity(dir.FS, s.fuse, path, wal.Names, currentBoot(), dir.Log)
 	s.identity.Awaited = dir.opts.Awaited
 	s.close = sync.OnceValue(s.shutDown)
-	s.checkpoints.turn, s.toSum.grew = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.checkpoints.turn, s.toSum = make(chan struct{}, 1), background.NewQueue[*Group]()
 	s.changes = changelog.New(dir.FS, s.fuse, path, dir.Log)
 	s.toErase = make(chan struct{}, 1)
 	return s
@@ -85,7 +85,7 @@ func (s *Store) openTables() (err error) {
 // run deletes what no manifest names, and starts the background work. It follows the first commit of a lineage.
 func (s *Store) run() {
 	s.removeStrays()
-	s.background.Go(func() { s.toSum.run(s.running) })
+	s.background.Go(func() { s.toSum.Run(s.running, (*Group).sumSome) })
 	s.background.Go(func() { s.fail(s.tables.Maintain(s.running)) })
 	s.background.Go(s.keepErasing)
 	s.background.Go(s.keepCheckingPlace)

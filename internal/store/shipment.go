@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/cursor"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -36,33 +37,33 @@ func (g *Group) Ship(buffer []byte, after replica.Cursor) (piece []byte, err err
 	err = g.store.use(func() error {
 		if _, valid := g.since(at.Point, 1); !valid {
 			g.mu.Lock()
-			at = cursor{Point: g.head, origin: g.store.history.At(g.flush), scanning: true, width: at.width, large: true}
+			at = cursor.Cursor{Point: g.head, Origin: g.store.history.At(g.flush), Scanning: true, Width: at.Width, Large: true}
 			g.mu.Unlock()
 		}
-		from, limit := at.from, g.store.limits.pageBytes
+		from, limit := at.From, g.store.limits.pageBytes
 		piece = slices.Grow(buffer[:0], limit+limit/32)[:codec.WordBytes]
 		share := background.NewShare(yieldPercent)
 		err := g.iterate(from, func(r *records) error {
-			for n := 0; at.scanning && r.Next(); n++ {
+			for n := 0; at.Scanning && r.Next(); n++ {
 				if n%yieldRecords == 0 {
 					share.Yield()
 				}
 				if len(piece)-codec.WordBytes >= limit {
-					at.from = string(r.Slot())
+					at.From = string(r.Slot())
 					return nil
 				}
 				piece = codec.AppendBytes(codec.AppendBytes(piece, r.Slot()), r.Value())
 			}
-			at.scanning, at.from, at.large = false, "", false
+			at.Scanning, at.From, at.Large = false, "", false
 			return nil
 		})
 		g.mu.Lock()
 		if g.floor > at.Seq { // as after a Discard: the piece may lack records, and a rollback must not revive its cursor
-			at.origin = g.store.history.At(g.flush)
+			at.Origin = g.store.history.At(g.flush)
 		}
 		g.mu.Unlock()
 		binary.LittleEndian.PutUint64(piece, uint64(len(piece)))
-		piece = wire.AppendString(wire.AppendString(wire.AppendUint(piece, uint64(g.id)), from), string(at.encode()))
+		piece = wire.AppendString(wire.AppendString(wire.AppendUint(piece, uint64(g.id)), from), string(at.Encode()))
 		piece = g.Markers().Retired().Append(piece)
 		return err
 	})
@@ -103,14 +104,14 @@ func (p *Piece) check(group uint32, from string, pause func()) error {
 	if p.group != group || p.from != from {
 		return fmt.Errorf("%w: it does not follow the last, as when its source has begun again", ErrBadPiece)
 	}
-	r, last, next := wire.NewReader(p.body), "", decodeCursor(p.Next)
+	r, last, next := wire.NewReader(p.body), "", cursor.Decode(p.Next)
 	for n := 1; r.Len() > 0; n++ {
 		if n%yieldRecords == 0 {
 			pause()
 		}
 		slot, value := codec.TextOf(r.Bytes()), r.Bytes()
 		record := wire.NewSharingReader(value, codec.TextOf(value))
-		if paxos.ReadRecord(&record); record.Finish() != nil || slot <= last || slot < from || next.scanning && slot >= next.from {
+		if paxos.ReadRecord(&record); record.Finish() != nil || slot <= last || slot < from || next.Scanning && slot >= next.From {
 			return fmt.Errorf("%w: a record is malformed, or out of order", ErrBadPiece)
 		}
 		last = slot
@@ -144,7 +145,7 @@ func (g *Group) NewTable(seat paxos.Seat, after replica.Cursor, pause func()) *T
 // table to the set hashes of the other seats.
 func (t *Table) Add(p Piece) error {
 	g := t.group
-	if err := p.check(g.id, decodeCursor(t.Next).from, t.writer.Pause); err != nil {
+	if err := p.check(g.id, cursor.Decode(t.Next).From, t.writer.Pause); err != nil {
 		return err
 	}
 	if err := g.store.checkRoom(datadir.ReserveBytes, len(p.body)); err != nil {

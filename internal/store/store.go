@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
@@ -87,8 +88,8 @@ type Store struct {
 	changes      *changelog.Log
 	checkpoints  checkpoints
 	bookmarks    bookmarks
-	toSum        sumQueue
-	toErase      chan struct{} // wakes keepErasing
+	toSum        *background.Queue[*Group] // those that have a step to sum
+	toErase      chan struct{}             // wakes keepErasing
 	marked       storedMarkers
 	notedErasing atomic.Uint64 // counts the calls of noteErasing
 	reserve      datadir.Reserve

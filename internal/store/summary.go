@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/cursor"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/sums"
 )
@@ -33,7 +34,7 @@ func (g *Group) RipeSummary(after replica.Cursor, probe bool) replica.Summary {
 func (g *Group) summarize(after replica.Cursor, probe bool, seconds ...int64) replica.Summary {
 	var width iblt.Width
 	if !probe {
-		width = decodeCursor(after).width
+		width = cursor.Decode(after).Width
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"context"
-	"sync"
-
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/sums"
 )
@@ -41,39 +38,4 @@ func (g *Group) sumSome() bool {
 		t.SumDecisions(&g.sums, g.summed)
 	}
 	return g.queued
-}
-
-// sumQueue holds the groups that have a step to sum.
-type sumQueue struct {
-	mu     sync.Mutex
-	groups []*Group
-	grew   chan struct{}
-}
-
-func (q *sumQueue) add(g *Group) {
-	q.mu.Lock()
-	q.groups = append(q.groups, g)
-	q.mu.Unlock()
-	select {
-	case q.grew <- struct{}{}:
-	default:
-	}
-}
-
-func (q *sumQueue) run(ctx context.Context) {
-	var groups []*Group
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-q.grew:
-		}
-		q.mu.Lock()
-		groups, q.groups = q.groups, groups[:0]
-		q.mu.Unlock()
-		for _, g := range groups {
-			for g.sumSome() {
-			}
-		}
-	}
 }
