@@ -43,3 +43,19 @@ func TestTheUnitKeepsTheLastingCounterOnDiskAndApartFromTheData(t *testing.T) {
 		t.Errorf("XDG_STATE_HOME is %q, and the node may write %v", state, writable)
 	}
 }
+
+func TestTheUnitLetsTheNodeReadTheCountOfResumes(t *testing.T) {
+	device := regexp.MustCompile(`\nvar vmClock = "(.*)"`).FindStringSubmatch(read(t, "../internal/store/evidence/generation.go"))[1]
+	unit := read(t, "verdict.service")
+	for _, line := range []string{"BindReadOnlyPaths=-" + device, "DeviceAllow=" + device + " r"} {
+		if !strings.Contains(unit, "\n"+line+"\n") {
+			t.Fatalf("the unit lacks %s", line)
+		}
+	}
+	standIn := path.Join(t.TempDir(), "device")
+	script := strings.ReplaceAll(regexp.MustCompile(`\nExecStartPre=-\+/bin/sh -c '(.*)'`).FindStringSubmatch(unit)[1], device, standIn)
+	check := script + `; test ! -e "$0"; (umask 77; : >"$0"); ` + script + `; ls -l "$0"`
+	if out, err := exec.Command("sh", "-ec", check, standIn).CombinedOutput(); err != nil || !strings.HasPrefix(string(out), "-rw-r--r--") {
+		t.Errorf("the device is left as %s (%v)", out, err)
+	}
+}

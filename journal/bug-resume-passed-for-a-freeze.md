@@ -9,7 +9,7 @@ So only the hypervisor can tell. Linux keeps its generation id (`vmgenid`) for t
 
 **Fix, in part.** `evidence/generation.go` adds that counter to the boot id. A store looks at it before it confirms each commit, and every second. If it has changed, the store stops, and is judged as after a reboot.
 
-**What is left.** It takes a recent hypervisor and kernel, and an operator who lets the node read the device, which the unit's `PrivateDevices` hides. A read, or a reply that was already on its way, does not wait for a commit.
+**What is left.** It takes a recent hypervisor and kernel, and [access to the device](bug-the-unit-hid-the-count-of-resumes.md). A read, or a reply that was already on its way, does not wait for a commit.
 The guard has met only a file in the device's layout, and no real resume.
 
 **Tests.** `TestAResumeThatTheHypervisorCountsIsAReboot`. `TestKnownIssueANodeResumedWithItsMemoryDecidesAgain` shows the rest.
