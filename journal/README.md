@@ -510,6 +510,9 @@ Found in release 0.2.0:
 - [Logs that were restored without their times passed for the originals](bug-logs-restored-without-their-times.md)
 - [A disk that was replaced while it was full became a copy](bug-a-full-disk-that-was-replaced.md)
 - [A data directory that was deleted whole was not saved](bug-a-deleted-directory-was-not-saved.md)
+- [A full node needed room to make room](bug-room-to-make-room.md)
+- [The systemd unit hid the count of resumes](bug-the-unit-hid-the-count-of-resumes.md)
+- [Defragmenters and fast commits do not fool the evidence](defragmenters-and-fast-commits.md)
 - [A spare kept retired values in its damaged files](bug-a-spare-kept-its-damaged-files.md)
 - [A watch and a listing stayed with a node that was cut off](bug-watch-and-list-stay-with-a-cut-off-node.md)
 - [`verdict watch` skipped decisions in sockets, after torn lines, and with an emptied cursor file](bug-watch-output.md)

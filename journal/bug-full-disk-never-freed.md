@@ -15,7 +15,7 @@ full copy are a majority; the files then hold the last copy of nothing (`node/re
 **What is left.** A compaction frees its input only once it has written all of its output. Discarding a quarter of 78 to
 322 MiB took 56 to 137 MiB more for a moment, and a node with 95 MiB free once filled its disk that way. So compactions now run
 side by side only with 256 MiB free for each, which brought the 137 down to 89. The first of them cannot be made smaller, since
-the newest tables span all groups: `TestKnownIssueADiscardNeedsRoomToMakeRoom`.
+the newest tables span all groups. [That was fixed later](bug-room-to-make-room.md).
 
 Pebble's `Excise` was tried before the compaction. It frees only tables that hold nothing else, which those never are: in that test the files had 4.37 MB
 before and after, though Pebble's count of live bytes fell. These ways were considered, and not tried. Holes punched in a live table would

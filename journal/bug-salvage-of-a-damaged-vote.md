@@ -19,8 +19,12 @@
 | in commits of up to 2 MiB | 583 to 593 | 0.64 s |
 | in commits of up to 1 MiB | 598 to 613 | 0.62 s |
 
-**What remains.** A large decision in a large commit still rests on its vote until the next checkpoint, and the plan counts those that it cannot read.
-Logging them whole too is one condition less in `Writer.Rewrite`, but brings back an overload that feeds itself. Admission would first have to count the decisions that are yet to be written.
+**A second attempt.** Such a decision rested on its vote until the next checkpoint, which after a burst could be hours away. A checkpoint now begins within 2 s of it (`checkpointOldMarks`).
+Under a lasting overload checkpoints come that often anyway. `TestALargeDecisionRestsOnItsVoteForOnlyTwoSeconds` shows it.
+
+**What remains.** A node that crashes in those seconds still leaves such decisions, and the plan counts those that it cannot read.
+To outlast the loss of a whole vote, the log needs the value's bytes twice. The table shows that a disk at its limit then answers too few, whatever is admitted.
+Parity in the mark would mend only damage of its own size, and was not tried.
 
 **Test.** `TestASalvageFindsADecisionWhoseVoteIsDamaged`. The tests of marks now use large values in large commits.
 

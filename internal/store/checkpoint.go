@@ -45,6 +45,8 @@ type checkpoints struct {
 	waiting atomic.Int32 // for the turn
 	weight  atomic.Int64 // of the young writes
 	due     atomic.Int64 // the weight at which a checkpoint begins
+	// firstMark is the first young commit with a frame.OpMark, or 0. It is guarded by store.writing.
+	firstMark uint64
 }
 
 func (c *checkpoints) endTurn() { <-c.turn }
@@ -88,13 +90,33 @@ func (s *Store) planCheckpoint(manifestBytes int) {
 
 // checkpointIfDue follows a commit. The caller holds s.writing.
 func (s *Store) checkpointIfDue() {
-	if c := &s.checkpoints; c.weight.Load() >= c.due.Load() {
-		select {
-		case c.turn <- struct{}{}:
-			s.beginCheckpoint()
-		default:
-		}
+	c := &s.checkpoints
+	if s.draft.HasMarks && c.firstMark == 0 {
+		c.firstMark = s.position.Flushes
 	}
+	if c.weight.Load() >= c.due.Load() {
+		s.tryCheckpoint()
+	}
+}
+
+// tryCheckpoint begins one, unless one is in progress. The caller holds s.writing.
+func (s *Store) tryCheckpoint() {
+	select {
+	case s.checkpoints.turn <- struct{}{}:
+		s.beginCheckpoint()
+	default:
+	}
+}
+
+// checkpointOldMarks begins one if a decision has been only a mark since the last call, whose result it takes.
+// Such a decision rests on the bytes of its vote, and after a burst the next checkpoint may be far off.
+func (s *Store) checkpointOldMarks(last uint64) uint64 {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if last != 0 && last == s.checkpoints.firstMark && s.checkRoom(datadir.ReserveBytes, 0) == nil {
+		_ = s.use(func() error { s.tryCheckpoint(); return nil }) // a failure is left in the fuse
+	}
+	return s.checkpoints.firstMark
 }
 
 // beginCheckpoint takes over the turn from its caller, who holds s.writing too.

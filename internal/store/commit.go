@@ -190,7 +190,7 @@ func (g *Group) leaveCommit() {
 }
 
 // checkRoom refuses a write of about size bytes before the disk would. The few writes by which a node comes to free
-// space, those of its map and of Discard, leave only the smaller reserve.
+// space, those of its map and of Discard, leave only the smallest reserve.
 func (s *Store) checkRoom(reserve uint64, size int) error {
 	if err := s.usable(); err != nil {
 		return err

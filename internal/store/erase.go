@@ -120,7 +120,7 @@ func (s *Store) changeErasing(change func(markers.Ranges) markers.Ranges) error 
 	if slices.Equal(now, s.erasing()) {
 		return nil
 	}
-	if err := s.checkRoom(datadir.OpenReserveBytes, 0); err != nil {
+	if err := s.checkRoom(datadir.LogReserveBytes, 0); err != nil {
 		return err
 	}
 	return s.write(func(f *draft) { f.Value(erasingKey, now.Append(nil)) })

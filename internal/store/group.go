@@ -122,7 +122,7 @@ func (g *Group) Count() uint64 {
 // speaks of the records beside it. The space comes back in the background.
 func (g *Group) Discard() error {
 	drop := func(save func([]byte) error) error { return g.store.tables.DropGroup(g.id, save) }
-	err := g.editTables(drop, func() error { return nil }, func(r *frame.Restatement) {
+	err := g.editTables(datadir.LogReserveBytes, drop, func() error { return nil }, func(r *frame.Restatement) {
 		was := g.header()
 		header := replica.Header{Seat: was.Seat, Term: was.Term, Epoch: was.Epoch, Standing: replica.Behind}
 		*r = frame.Restatement{Forget: true, Sums: sums.New(), Deleted: r.Deleted, Header: &header}
@@ -136,9 +136,9 @@ func (g *Group) Discard() error {
 // editTables makes one commit of an edit of the tables, and of what restate does to a copy of the group's totals.
 // No other commit comes between that copy and this commit.
 // Just before the commit, check may refuse it with an error that is no failure.
-func (g *Group) editTables(edit func(save func([]byte) error) error, check func() error, restate func(*frame.Restatement)) error {
+func (g *Group) editTables(reserve uint64, edit func(save func([]byte) error) error, check func() error, restate func(*frame.Restatement)) error {
 	s := g.store
-	if err := s.checkRoom(datadir.OpenReserveBytes, 0); err != nil {
+	if err := s.checkRoom(reserve, 0); err != nil {
 		return err
 	}
 	if err := s.takeTurn(); err != nil { // a checkpoint in progress would add records from before the edit

@@ -24,7 +24,6 @@ func newStore(dir *Directory, path string) *Store {
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.fuse = failstop.NewFuse(dir.FS, path, s.explainFailure)
 	s.identity = evidence.NewIdentity(dir.FS, s.fuse, path, wal.Names, currentBoot(), dir.Log)
-	s.identity.Awaited = dir.opts.Awaited
 	s.close = sync.OnceValue(s.shutDown)
 	s.checkpoints.turn, s.toSum = make(chan struct{}, 1), background.NewQueue[*Group]()
 	s.changes = changelog.New(dir.FS, s.fuse, path, dir.Log)
@@ -74,11 +73,15 @@ const (
 )
 
 func (s *Store) openTables() (err error) {
-	s.tables, err = runs.Open(runs.Options{
+	opts := runs.Options{
 		FS: s.fuse, Dir: s.path, Save: s.commitTables, Hold: background.HoldMerges(!s.built, s.dir.opts.Backlogged),
 		Logger: s.dir.Log, FileBytes: tableBytes, Memory: s.dir.opts.FilterMemory, WideRecords: wideRecords,
 		CanSpare: func(bytes int64) bool { return s.dir.CheckRoom(datadir.ReserveBytes, uint64(bytes)) == nil },
-	}, s.listed.Manifest)
+	}
+	if s.place.dir != nil {
+		opts.Hollow = s.fuse.Hollow
+	}
+	s.tables, err = runs.Open(opts, s.listed.Manifest)
 	return err
 }
 

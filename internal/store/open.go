@@ -46,8 +46,6 @@ type Options struct {
 	Backlogged func() bool
 	// WasFull says that the last Open returned ErrFull. That one has deleted the stray files, which takes a look at every table.
 	WasFull bool
-	// Awaited, if set, is kept from one Open to the next, so that a full disk may be replaced between them.
-	Awaited *evidence.Volume
 	// Reopening says that this process has had the store open. Open then returns ErrAbsent if it finds no trace of it.
 	Reopening bool
 	// AwaitBadSector, if set, is asked before the store is set aside for a bad sector. If it says so, Open returns ErrUnreadable.
@@ -92,6 +90,7 @@ func Open(opts Options) (*Store, error) {
 		}
 	}
 	if err != nil {
+		dir.keepVolume(counters)
 		err = fmt.Errorf("open the store in %s: %w", opts.Dir, failstop.ExplainFull(err))
 		return nil, errors.Join(err, counters.Close(), lock.Close())
 	}
@@ -112,12 +111,19 @@ func (d *Directory) openCounters() (*evidence.Counters, error) {
 	return counters, err
 }
 
+// keepVolume is for a store that cannot record on which disks it is: see evidence.Volume.
+func (d *Directory) keepVolume(counters *evidence.Counters) {
+	if err := counters.KeepVolume(d.Live()); err != nil {
+		d.Log.Warn("cannot note which disks hold the store; make room before you replace one", "dir", d.Path, "cause", err)
+	}
+}
+
 // start opens the database, judges it, makes it durable, and begins a new lineage in it.
 func start(dir *Directory, counters *evidence.Counters) (*Store, error) {
 	if err := format4.Rename(dir.Dir); err != nil {
 		return nil, err
 	}
-	dir.opts.Awaited.Note(dir.Live())
+	counters.SeeVolume(dir.Live())
 	// An attempt that runs out of room leaves files behind, and attempts are repeated.
 	if err := makeRoomToStart(dir, counters); err != nil {
 		return nil, err
@@ -159,7 +165,7 @@ func start(dir *Directory, counters *evidence.Counters) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	dir.opts.Awaited.Forget()
+	counters.ForgetVolume()
 	s.run()
 	return s, nil
 }
@@ -182,6 +188,7 @@ func makeRoomToStart(dir *Directory, counters *evidence.Counters) error {
 
 // inspect loads the database, checks that it is whole, and judges it.
 func (s *Store) inspect(counters *evidence.Counters) (evidence.Finding, error) {
+	s.identity.Volume = counters.SeeVolume(s.path)
 	err := cmp.Or(s.use(s.load), s.use(s.loadHistory))
 	return counters.Judge(s.position.Position, &s.history, len(s.groups) == 0), err
 }

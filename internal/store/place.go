@@ -248,12 +248,14 @@ func (s *Store) missingTables() []string {
 
 // keepCheckingPlace runs until the store is closed.
 func (s *Store) keepCheckingPlace() {
+	var firstMark uint64
 	for s.place.dir != nil {
 		select {
 		case <-time.After(placeCheck):
 			s.checkPlace()
 			s.acceptChanges(s.write)
 			s.tables.KeepOpen()
+			firstMark = s.checkpointOldMarks(firstMark)
 		case <-s.running.Done():
 			return
 		}

@@ -206,7 +206,7 @@ func (t *Table) RangeIsEmpty() (count uint64, empty bool, err error) {
 // none meanwhile: see replica.Replica.BeginIngest. After ErrFull or ErrBadPiece the group is as it was, or the store has failed.
 func (t *Table) Ingest() error {
 	ingest := func(save func([]byte) error) error { return t.group.store.tables.Ingest(t.writer, save) }
-	return t.group.editTables(ingest, t.checkNoneDeleted, func(r *frame.Restatement) {
+	return t.group.editTables(datadir.OpenReserveBytes, ingest, t.checkNoneDeleted, func(r *frame.Restatement) {
 		r.Count += uint64(t.Records)
 		r.Sums.Plus(&t.sums)
 		for slot := range t.conflicts {

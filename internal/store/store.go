@@ -146,6 +146,9 @@ func (s *Store) shutDown() (err error) {
 			_ = s.checkpointNow() // like any failure, one here is left in the fuse
 		}
 		s.identity.MarkStopped()
+		if s.place.dir != nil && s.Displaced() == nil && s.dir.CheckRoom(datadir.OpenReserveBytes, 0) != nil {
+			s.dir.keepVolume(s.counters)
+		}
 	}
 	if s.tables != nil {
 		s.tables.Close()
@@ -239,7 +242,7 @@ func (s *Store) Meta(key string) (value []byte, err error) {
 func (s *Store) SetMeta(key string, value []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if err := s.checkRoom(datadir.OpenReserveBytes, len(value)); err != nil {
+	if err := s.checkRoom(datadir.LogReserveBytes, len(value)); err != nil {
 		return err
 	}
 	return s.confirm(func(f *draft) { f.Value(metaKey(key), value) })

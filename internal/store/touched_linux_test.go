@@ -13,7 +13,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
-	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
 // shAndAwaitCommit runs a script beside an idle store, and waits until the store has made a commit of its own.
@@ -118,6 +117,18 @@ func (d nearlyFull) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	return d.FS.GetDiskUsage(path)
 }
 
+// onAVolumeThatMayFill returns a stopped machine.
+func onAVolumeThatMayFill(t *testing.T) (*machine, *atomic.Bool) {
+	m, full := onVolume(t, "mkfs.btrfs"), new(atomic.Bool)
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, m.base, 0, unix.STATX_MNT_ID_UNIQUE, &stat) != nil || stat.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+		t.Skip("this kernel does not tell mounts apart")
+	}
+	m.stop()
+	m.wrap = func(vfs.FS) vfs.FS { return nearlyFull{vfs.Default, full} }
+	return m, full
+}
+
 func TestADiskThatIsReplacedWhileItIsFullIsNoCopy(t *testing.T) {
 	for name, c := range map[string]struct {
 		running, waiting string
@@ -128,13 +139,7 @@ func TestADiskThatIsReplacedWhileItIsFullIsNoCopy(t *testing.T) {
 		"by a copy":             {"true", "umount live; cp first.img copy.img; mount -o loop copy.img live", replica.Behind},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m, full := onVolume(t, "mkfs.btrfs"), new(atomic.Bool)
-			var stat unix.Statx_t
-			if unix.Statx(unix.AT_FDCWD, m.base, 0, unix.STATX_MNT_ID_UNIQUE, &stat) != nil || stat.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
-				t.Skip("this kernel does not tell mounts apart")
-			}
-			m.stop()
-			m.opts.Awaited, m.wrap = new(evidence.Volume), func(vfs.FS) vfs.FS { return nearlyFull{vfs.Default, full} }
+			m, full := onAVolumeThatMayFill(t)
 			m.open()
 			full.Store(true)
 			m.sh(c.running)
@@ -145,6 +150,26 @@ func TestADiskThatIsReplacedWhileItIsFullIsNoCopy(t *testing.T) {
 			m.sh(c.waiting)
 			full.Store(false)
 			m.open().expectEvidence(0, c.want)
+		})
+	}
+}
+
+func TestAFullDiskThatWasReplacedIsNoCopyAfterARebootAndItsCopyIs(t *testing.T) {
+	for image, want := range map[string]replica.Standing{"second.img": replica.Unknown, "copy.img": replica.Behind} {
+		t.Run(image, func(t *testing.T) {
+			m, full := onAVolumeThatMayFill(t)
+			m.opts.StateDirs, m.opts.SyncCounter = []string{t.TempDir()}, false
+			m.open().stop()
+			full.Store(true)
+			for _, script := range []string{replaceDisk, "rm -r live/counter; umount live; cp second.img copy.img; mount -o loop " + image + " live", "true"} {
+				if err := m.tryOpen(); !errors.Is(err, store.ErrFull) {
+					t.Fatalf("a start on a full disk: %v", err)
+				}
+				m.sh(script)
+			}
+			full.Store(false)
+			store.Reboot(t)
+			m.open().expectEvidence(0, want)
 		})
 	}
 }

@@ -198,7 +198,6 @@ func openHost(n *machine, m *metrics) (*host, error) {
 func (n *machine) openStore() (*store.Store, *topology.Map, error) {
 	opts := n.cfg.Store
 	opts.WasFull, opts.Reopening, opts.AwaitBadSector = n.wasFull.Load(), n.wasOpen.Load(), n.awaitBadSector
-	opts.Awaited = &n.awaited
 	s, err := store.Open(opts)
 	if n.wasFull.Store(errors.Is(err, store.ErrFull)); err != nil {
 		return nil, nil, err

@@ -34,7 +34,6 @@ import (
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
-	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
 // Config is what the replicas need of the rest of their node.
@@ -65,9 +64,8 @@ type machine struct {
 	orders        orders
 	inquiries     sync.Map // the latest inquiry, by node
 	damage        damage
-	ranWithoutTLS atomic.Bool     // as the store has noted
-	wasFull       atomic.Bool     // at the last attempt to open the store
-	awaited       evidence.Volume // see store.Options
+	ranWithoutTLS atomic.Bool // as the store has noted
+	wasFull       atomic.Bool // at the last attempt to open the store
 	// wasOpen is set once the store has opened.
 	wasOpen atomic.Bool
 	failed  chan error

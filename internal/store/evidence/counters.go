@@ -36,6 +36,7 @@ type Counters struct {
 	lasting  *lastingCounter
 	// generation is the machine's when they were opened.
 	generation string
+	volume     Volume
 
 	lineage     uint64
 	committed   atomic.Uint64

@@ -75,7 +75,7 @@ type description struct {
 
 // Identity tells the files of one open database from copies. It is not safe for concurrent use.
 type Identity struct {
-	Awaited *Volume // may be nil
+	Volume *Volume // may be nil
 
 	fs   vfs.FS
 	fuse *failstop.Fuse // over fs, for the reads whose failure is the store's
@@ -176,7 +176,7 @@ func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes
 	if err != nil {
 		return "", err
 	}
-	if id.Awaited.wasOn(was.Devices, id.path) {
+	if id.Volume.wentFrom(was.Devices, now.Devices) {
 		now.Devices = was.Devices
 	}
 	if sign := was.differs(now); sign != "" {

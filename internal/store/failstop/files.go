@@ -157,3 +157,18 @@ func (f *Fuse) ReplaceFile(dir, name string, content io.Reader) error {
 
 // NextSuffix ends the name under which ReplaceFile writes.
 const NextSuffix = ".next"
+
+// Hollow frees parts of a file, each given by its start and end. A failure is harmless, and does not blow the fuse.
+func (f *Fuse) Hollow(path string, parts [][2]int64) error {
+	if _, err := f.FS.Stat(path); err != nil || f.Err() != nil { // or opening would create it
+		return err
+	}
+	file, err := f.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		err = cmp.Or(err, punchHole(file, part[0], part[1]))
+	}
+	return errors.Join(err, file.Sync(), file.Close()) // some file systems free the blocks only then
+}

@@ -48,13 +48,16 @@ const (
 
 // Writer encodes a frame. It can be used again, and then keeps its buffers.
 type Writer struct {
-	expected int // see Expect
+	expected int  // see Expect
+	HasMarks bool // the frame holds an OpMark
 	Bytes    []byte
 	scratch  []byte
 }
 
 // Begin starts the frame of the commit at a position.
-func (f *Writer) Begin(p *Position) { f.Bytes, f.expected = p.Append(append(f.Bytes[:0], Format)), 0 }
+func (f *Writer) Begin(p *Position) {
+	f.Bytes, f.expected, f.HasMarks = p.Append(append(f.Bytes[:0], Format)), 0, false
+}
 
 // Value stores a value that belongs to no group.
 func (f *Writer) Value(key string, value []byte) {
@@ -118,6 +121,7 @@ const (
 func (f *Writer) Rewrite(w *replica.Write, last []byte, back int) {
 	f.scratch = w.Now.Append(f.scratch[:0])
 	if len(f.scratch) > largeRecordBytes && f.expected > largeFrameBytes && isMarkOf(last, f.scratch) {
+		f.HasMarks = true
 		f.Bytes = append(wire.AppendUint(f.opening(OpMark, w), uint64(back)), byte(len(last)-len(f.scratch)+1))
 	} else {
 		f.Bytes = codec.AppendBytes(wire.AppendString(f.opening(OpRewrite, w), w.Slot), f.scratch)

@@ -16,17 +16,17 @@ import (
 // also asks the filter about every record, which takes most of the time.
 func (s *Set) Scrub(after uint64, thorough bool, pace func(bytes int) bool) (next uint64, err error) {
 	v := s.View()
-	var t *table
+	var t file
 	for f := range v.files() {
-		if f.number > after && (t == nil || f.number < t.number) {
-			t = f.table
+		if f.number > after && (t.table == nil || f.number < t.number) {
+			t = *f
 		}
 	}
-	if t == nil {
+	if t.table == nil {
 		v.Release()
 		return 0, v.err
 	}
-	only := s.newView(layout{stack: []run{{files: []file{{table: t}}}}})
+	only := s.newView(layout{stack: []run{{files: []file{t}}}})
 	defer only.Release()
 	v.Release()
 
@@ -71,23 +71,26 @@ func (s *Set) BeforeNewest(bytes int64) uint64 {
 	return 0
 }
 
-// checkRecords reads through device, which is the same table with a handle of its own.
-func (t *table) checkRecords(device *table, thorough bool, pace func(bytes int) bool) (whole bool, err error) {
+// checkRecords reads through device, which is the same table with a handle of its own. It leaves out dropped groups.
+func (f *file) checkRecords(device *table, thorough bool, pace func(bytes int) bool) (whole bool, err error) {
 	var r blockReader
 	var count int64
 	var hashes []uint64
-	for group := range t.groups() {
-		start, end := t.section(group)
+	for group := range f.groups() {
+		if f.isDropped(group) {
+			continue
+		}
+		start, end := f.section(group)
 		for r.open(device, group, start, end, longestRead); r.nextBlock(); {
 			size := headerBytes + len(r.rest)
 			for hashes = hashes[:0]; thorough && r.records.next(); count++ {
-				hashes = append(hashes, t.set.hash(group, r.slot))
+				hashes = append(hashes, f.set.hash(group, r.slot))
 			}
-			t.set.mu.RLock()
-			passed := t.filter.passesAll(hashes)
-			t.set.mu.RUnlock()
+			f.set.mu.RLock()
+			passed := f.filter.passesAll(hashes)
+			f.set.mu.RUnlock()
 			if !passed {
-				return false, damaged("%s holds a slot that its filter lacks", t.path())
+				return false, damaged("%s holds a slot that its filter lacks", f.path())
 			}
 			if !pace(size) {
 				return false, nil
@@ -97,8 +100,8 @@ func (t *table) checkRecords(device *table, thorough bool, pace func(bytes int) 
 			return false, r.err
 		}
 	}
-	if thorough && count != t.records {
-		return false, damaged("%s holds %d records, and should hold %d", t.path(), count, t.records)
+	if thorough && len(f.dropped) == 0 && count != f.records {
+		return false, damaged("%s holds %d records, and should hold %d", f.path(), count, f.records)
 	}
 	return true, nil
 }

@@ -198,7 +198,9 @@ func (e *Erasure) findsAnyIn(f *file) (bool, error) {
 					e.Pause()
 				}
 			}
-			if r.err != nil {
+			if dropped && errors.Is(r.err, failstop.ErrDamaged) {
+				return true, nil // see hollow.go
+			} else if r.err != nil {
 				return false, r.err
 			}
 		}

@@ -99,6 +99,10 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	v := s.View()
 	defer v.Release()
 	free := s.freeBytes()
+	if f := v.nextToHollow(free); f != nil {
+		f.hollow()
+		return worked, nil
+	}
 	debt, next, merge := v.debt(), v.nextRewrite(free), v.nextMerge()
 	switch {
 	case merge != nil && merge.fits(free, s.opts.CanSpare) && (next == nil || debt >= pressingDebt):

@@ -57,7 +57,9 @@ type Options struct {
 	Hold func() bool
 	// CanSpare, if set, reports whether a merge may take so many more bytes. Work that frees room does not ask.
 	CanSpare func(bytes int64) bool
-	Logger   *slog.Logger
+	// Hollow, if set, frees parts of a file, as failstop.Fuse.Hollow does.
+	Hollow func(path string, parts [][2]int64) error
+	Logger *slog.Logger
 	// FileBytes is the size of a table that a small merge writes. The default is 16 MiB. Large runs have twice that.
 	FileBytes int
 }

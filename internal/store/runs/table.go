@@ -127,6 +127,8 @@ type table struct {
 	dead   atomic.Bool  // no manifest that may be on the disk lists it
 	halve  atomic.Bool  // its fingerprints have 16 bits, and its run has since sunk among the narrowRuns
 	handle *handle      // guarded by set.handles.mu
+
+	hollowed int // how many dropped groups it had at the last call of hollow. Guarded by set.working
 }
 
 func (s *Set) newTable(number, id uint64) *table {
