@@ -158,7 +158,7 @@ ROWS = {
     125: "upgrade.all:read back, TestAConversionSurvives, TestAConversionWithoutRoom, TestAMapOfAnEarlierReleaseIsRaised",
     126: "(it needs the fifty machines)",
     127: books("was never decided", "never called undecided or sealed", "only the winner") + ", TestReadersOfASealedSlot, lone-votes:was never decided, lone-votes:never called undecided or sealed",
-    128: "Known:AnOldBackupDropsWhatAHalfDone, Known:AHalfDoneSealOverALongLog, Known:AMinorityCannotTellWhetherALoose, " + books("late rival", "a closed slot", "has one value") + ", TestARecoveryKeepsMarkers, TestAGroupThatHasLostAllItsDisksGets",
+    128: "Known:AnOldBackupDropsWhatAHalfDone, TestARecoveredClusterFinishesAHalfDoneSeal, Known:AMinorityCannotTellWhetherALoose, " + books("late rival", "a closed slot", "has one value") + ", TestARecoveryKeepsMarkers, TestAGroupThatHasLostAllItsDisksGets",
     129: books("count and digest", "a sealed listing") + ", lone-votes:listing, lone-votes:late rival",
     130: books("without its order") + ", books-crashes.all:an order goes on, TestARetirementOutlives",
     131: books("a rule retires") + ", TestNoWatermarkIsEarly, TestAShortRetentionBounds",

@@ -487,6 +487,7 @@ Found in release 0.2.0:
 - [A log whose last slot was retired before the opening was not bridged](bug-retired-end-left-a-log-unbridged.md)
 - [Nodes of 0.2.0 answered the new import with a bare `400`](bug-watermarks-failed-at-old-nodes.md)
 - [After a recovery, sealed slots read as undecided](bug-recovery-left-seals-half-done.md)
+- [Slots under a half-done seal read as undecided until the cluster was opened](bug-half-done-seal-read-as-undecided.md)
 - [A proxy let callers of the old cluster into a recovered one](bug-proxy-let-old-callers-in.md)
 - [The Go client could not list a recovered cluster](bug-listings-named-no-cluster.md)
 - [Reads waited in turn for a recovery's bridges](bug-reads-waited-in-turn-for-bridges.md)

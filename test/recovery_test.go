@@ -402,15 +402,22 @@ func TestARecoveredClusterFinishesAHalfDoneSeal(t *testing.T) {
 	c.recoverAll(0, "lost nothing")
 	awaitSealed := func(slot string) {
 		t.Helper()
-		for status, end := 0, time.Now().Add(time.Minute); status != http.StatusGone; time.Sleep(10 * time.Millisecond) {
-			if status, _ = c.send(c.Nodes[0].Addr, http.MethodGet, "/v1/slots/"+slot, "", true); time.Now().After(end) {
-				t.Fatalf("%s still reads as %d", slot, status)
+		for end := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			if held, _ := c.verdict("inspect", slot); strings.Count(string(held), "a marker: sealed") >= 2 { // it exits 3 without a decision
+				return
+			} else if time.Now().After(end) {
+				t.Fatalf("the seal of %s is still half done", slot)
 			}
 		}
 	}
-	awaitSealed("pay/1")
+	for _, slot := range []string{"pay/1", "logs/1"} {
+		if status, answer := c.insist(http.MethodGet, "/v1/slots/"+slot, ""); status != http.StatusGone {
+			t.Errorf("%s reads as %d %s", slot, status, answer)
+		}
+	}
+	awaitSealed("pay/unread")
 	c.output("open")
-	awaitSealed("logs/1")
+	awaitSealed("logs/unread")
 	c.expect(0, read("logs/j/once/1"), http.StatusOK, result)
 }
 

@@ -13,6 +13,8 @@ import (
 //
 // If the read meets a vote, the slot may or may not be decided. Usually the round that cast it is about to end,
 // and the read is answered by its Decided message. Failing that, Timeout runs a round to finish it.
+//
+// Under a seal, even a half-done one, a read runs the round that a proposal would. So it does not call a slot undecided that nobody can win.
 
 // reader is a read that waits, with the seats that have told it "no vote".
 type reader struct {
@@ -32,9 +34,9 @@ func (r *Replica) Read(id RequestID, slot string) {
 	}
 	q := r.open(slot, &record)
 	q.readers = append(q.readers, reader{id: id})
-	if r.markers.Stage(slot) == seal.Sealed {
+	if stage := r.markers.Stage(slot); stage == seal.Sealed || stage == seal.Closed && !record.HasVote() {
 		if q.voteSeen = true; q.round.Phase == paxos.Idle {
-			r.prepare(slot, q, record) // the marker is a vote, and no proposer is about to finish it
+			r.prepare(slot, q, record) // no proposer is about to finish what the marker has begun
 		}
 		return
 	}

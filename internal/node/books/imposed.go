@@ -12,8 +12,8 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// A recovery's plan can only close a span in a group that has records. Proposals are then refused, but reads still say
-// undecided. So the stewards finish the seals of [Handover.Imposed].
+// A recovery's plan can only close a span in a group that has records. Each call for an undecided slot then takes a round, and
+// leaves a record. So the stewards finish the seals of [Handover.Imposed].
 
 // finishImposed returns once that is done.
 func (k *Keeper) finishImposed(ctx context.Context) {
