@@ -15,5 +15,6 @@ It waits until no reader has a view from before the discard. The scrub passes ov
 
 **Tests.** `TestADiscardNeedsNoRoomToMakeRoom`, `TestATableWhoseDiscardedPartWasFreedIsSound` and `TestAHollowedTableIsReadScrubbedAndErased`.
 The first replaces the known issue's test, which counted the lengths of files in memory. It counts real blocks, and leaves less to spare beside a group.
+A real node with 3 MiB free of 400 discarded none of its seats before. Now it discarded 57, and had 34 MiB free 11 s later.
 
 **Cost.** None while there is room. The scrub no longer reports rot in records that were discarded.
