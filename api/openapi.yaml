@@ -410,6 +410,7 @@ paths:
         - {name: identity, in: query, description: The owner of the decisions that have none., schema: {type: string}}
         - {name: plain, in: query, description: Decisions that name no owner have none., schema: {type: boolean}}
         - {name: joined, in: query, description: "Decisions that name no owner have IDENTITY:KEY as their key.", schema: {type: boolean}}
+        - {name: doubt, in: query, description: Every joined decision is doubted., schema: {type: boolean}}
         - {name: verbatim, in: query, description: Accept owners that are no identity of this cluster., schema: {type: boolean}}
       requestBody:
         required: true
@@ -900,6 +901,7 @@ components:
         key: {type: string, description: "The winner's idempotency key."}
         key_base64: {type: string, format: byte}
         joined: {type: boolean, description: "Disk format 4 stored OWNER:KEY as one, and the whole may be a key that won under 0.1.0 without TLS."}
+        doubted: {type: boolean, description: "It is joined, and comes from a cluster that has run without TLS, so neither claimant is told whether it won."}
         plain_key: {type: boolean, description: "How an export without a header says that the owner is empty. It is only read."}
         at: {type: string, format: date-time, description: "When a node first saw the winning proposal, by its own clock."}
     Listed:
@@ -974,6 +976,7 @@ components:
         under_way: {type: array, items: {type: object}}
         inherited: {type: array, items: {type: object}, description: "The spans that a recovery has sealed, and of which no receipt is left."}
         unheard: {type: array, items: {type: integer}, description: "The groups of which no majority has answered. They may have further steps."}
+        plain_text: {type: boolean, description: "The cluster runs without TLS, or once did."}
         steps: {type: array, items: {type: object}, description: "The watermarks that a retention step has sealed in some groups, and not yet retired."}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
     BatchCall:

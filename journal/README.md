@@ -445,6 +445,7 @@ Found in release 0.2.0:
 - [A watch of the Go client took every descriptor in an outage](bug-go-watch-takes-every-descriptor.md)
 - [An identity inherited the win of an old key that begins with its name](bug-identity-inherited-an-old-win.md)
 - [A new disk did not know that its cluster had run without TLS](bug-new-disk-forgot-plain-text.md)
+- [An import or a restore forgot that the old cluster had run without TLS](bug-moved-cluster-forgot-plain-text.md)
 - [An import advised a `--skip` that lost decisions](bug-import-advised-a-skip.md)
 - [An import replaced half a UTF-16 character](bug-import-replaced-half-a-character.md)
 - [An import without a header sealed and retired too much](bug-import-without-a-header-sealed-and-retired.md)

@@ -42,8 +42,9 @@ type proposal struct {
 	Owner     *string `json:"owner,omitzero"`
 	Key       *string `json:"key,omitempty"`
 	KeyBase64 []byte  `json:"key_base64,omitempty"`
-	// Joined is set if the two were stored as one: see paxos.Joined.
-	Joined bool `json:"joined,omitempty"`
+	// Joined is set if the two were stored as one: see paxos.Joined and paxos.Doubted.
+	Joined  bool `json:"joined,omitempty"`
+	Doubted bool `json:"doubted,omitempty"`
 	// PlainKey is how exports without a header gave an empty Owner. It is only read.
 	PlainKey bool      `json:"plain_key,omitempty"`
 	At       time.Time `json:"at,omitzero"`
@@ -77,7 +78,7 @@ func proposalOf(from paxos.Proposal) (p proposal) {
 	p.Value, p.ValueBase64 = split(from.Value)
 	p.Key, p.KeyBase64 = split(from.Key)
 	if _, _, looksOwned := paxos.SplitJoinedKey(from.Key); looksOwned || from.Owner != "" || len(from.Key) > topology.MaxKey {
-		p.Owner, p.Joined = &from.Owner, from.Format4 == paxos.Joined
+		p.Owner, p.Joined, p.Doubted = &from.Owner, from.IsJoined(), from.Format4 == paxos.Doubted
 	}
 	if from.At != 0 {
 		p.At = Decision{Proposal: from}.Time()
@@ -116,13 +117,15 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 		return cmp.Or(badValue, badKey)
 	case l.At.UnixMilli() > lastTime.UnixMilli():
 		return errors.New(`"at" is after the year 9999 in UTC, so it could not be exported again`)
-	case d.Owner == "" && !l.Joined:
+	case d.Owner == "" && !l.Joined && !l.Doubted:
 		return nil
 	case l.PlainKey:
 		return errors.New(`give either "owner" or "plain_key"`)
 	}
 	if owner, _, ok := paxos.SplitJoinedKey(d.JoinedKey()); !ok || owner != d.Owner {
 		return fmt.Errorf(`"owner" is %.80q, which is not the name of an identity`, d.Owner)
+	} else if l.Doubted {
+		d.Format4 = paxos.Doubted
 	} else if l.Joined {
 		return d.splitKey()
 	}
@@ -148,6 +151,7 @@ var fieldForms = map[string]string{
 	"value_base64": "a string in base64, with its padding",
 	"key_base64":   "a string in base64, with its padding",
 	"joined":       "true or false",
+	"doubted":      "true or false",
 	"plain_key":    "true or false",
 }
 

@@ -40,6 +40,7 @@ type Keys struct {
 	Identity string // owns them
 	Plain    bool   // nobody owns them, so the retry of any identity wins
 	Joined   bool   // those that look like IDENTITY:KEY are
+	Doubt    bool   // the node stores each joined one as paxos.Doubted
 	// Verbatim accepts owners that the cluster does not have, such as identities that are gone for good.
 	Verbatim bool
 }

@@ -23,6 +23,7 @@ type reading struct {
 	began  time.Time
 	sealed []stream.Span
 	rules  []admin.Retention
+	plain  bool // see place.PlainText
 	// underWay has, for each unfinished order, when the last reading without it began. That is zero if this run has had none.
 	underWay map[books.Order]time.Time
 }
@@ -63,6 +64,7 @@ func (r *recorder) readBooks(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	read.plain = ordered.PlainText
 	for _, note := range ordered.Notes("") {
 		if note.Sealed != nil {
 			read.sealed = append(read.sealed, *note.Sealed)

@@ -205,6 +205,7 @@ func (r *recorder) takeBooks(books *reading) *reading {
 	defer r.mu.Unlock()
 	r.sealed, r.news = r.sealed.Merge(setOf(seals)), true
 	r.pending.Sealed, r.pending.Rules = append(r.pending.Sealed, seals...), books.rules
+	r.pending.PlainText = r.pending.PlainText || books.plain
 	if complete := books.complete(); !complete.IsZero() {
 		r.pending.Books, r.caughtUp = complete, true
 	}

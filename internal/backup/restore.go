@@ -164,7 +164,7 @@ func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 		Apply: l.Cluster.ApplyNote,
 		Send: func(ctx context.Context, batch []byte) (admin.Imported, error) {
 			// A line of a backup that names no owner has none.
-			return nodes[turn.Add(1)%uint32(len(nodes))].Import(ctx, batch, admin.Keys{Plain: true, Verbatim: l.Verbatim})
+			return nodes[turn.Add(1)%uint32(len(nodes))].Import(ctx, batch, admin.Keys{Plain: true, Verbatim: l.Verbatim, Doubt: all.PlainText})
 		},
 		Progress: func(line, _ int, result admin.Imported) { l.loaded(ctx, line-len(head), result) },
 	}

@@ -160,6 +160,25 @@ func TestALogWhoseLastSlotIsRetiredBeforeTheOpeningIsBridgedWithoutItsValue(t *t
 	c.expect("1=v last/once/1=")
 }
 
+func TestTheOldLinesOfAFolderAreDoubtedOnceItsClusterSaysThatItRanWithoutTLS(t *testing.T) {
+	for _, plain := range []bool{false, true} {
+		c, source := startTarget(t), ticking{start: time.Now().Add(time.Hour)}
+		f, _ := memFolder(t)
+		w := source.fill(t, f, 1)
+		must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"old","value":"v","owner":"billing","key":"7","joined":true}`+"\n")))
+		for _, says := range []bool{plain, false} { // a node of release 0.2.0 says nothing
+			source.books = func() admin.Books { return admin.Books{PlainText: says} }
+			must(t, Backup{Folder: f, Source: source.source(), UntilComplete: true, Saved: func(time.Time, int) {}, Waiting: func(string) {}}.Run(t.Context()))
+		}
+		_, err := c.restore(f, false)
+		must(t, err)
+		found, err := c.Inspect(t.Context(), "old")
+		if must(t, err); (found.Decision.Format4 == paxos.Doubted) != plain {
+			t.Errorf("without TLS: %v; restored: %+v", plain, found.Decision)
+		}
+	}
+}
+
 func TestARestoreBridgesNoGapThatALaterRunOrAnImportMayFill(t *testing.T) {
 	const claim, result = "once/2 claim", "once/2 result"
 	c := startTarget(t)

@@ -70,6 +70,8 @@ type place struct {
 	Books  time.Time         `json:"books,omitzero"`
 	Rules  []admin.Retention `json:"rules,omitempty"`
 	Cursor string            `json:"cursor"`
+	// PlainText is set once the cluster has said that it has run without TLS. It stands for the "doubted" that lines of release 0.2.0 lack.
+	PlainText bool `json:"plain_text,omitempty"`
 }
 
 // join returns the header of some segments together.

@@ -45,7 +45,7 @@ func (rd *RecordReader) List(ctx context.Context, r Range) (Listing, error) {
 
 // list is List for the slots that are wanted, which may be the cluster's own.
 func (rd *RecordReader) list(ctx context.Context, r Range, wanted func(slot string) bool) (Listing, error) {
-	excerpts, err := rd.gather(ctx, r)
+	excerpts, err := rd.gather(r.Group, func(holder uint32) excerptReply { return rd.excerptAt(ctx, holder, r) })
 	if err != nil {
 		return Listing{}, err
 	}
@@ -77,21 +77,21 @@ func (rd *RecordReader) list(ctx context.Context, r Range, wanted func(slot stri
 	return Listing{entries, next, retired.Retired().With(overtaken...), stream.SpansOf(retired.Since(retired.Retired()))}, nil
 }
 
-// gather returns excerpts of the range from a majority of its group. It asks no
+// gather returns excerpts from a majority of a group. It asks no
 // more replicas than that unless some fail or are slow.
-func (rd *RecordReader) gather(ctx context.Context, r Range) ([]excerpt, error) {
-	unasked := rd.byNearness(rd.holders(r.Group))
+func (rd *RecordReader) gather(group uint32, excerptAt func(holder uint32) excerptReply) ([]excerpt, error) {
+	unasked := rd.byNearness(rd.holders(group))
 	replies, pending := make(chan excerptReply, len(unasked)), 0
 	ask := func(count int) {
 		for ; count > 0 && len(unasked) > 0; count-- {
-			go func(to uint32) { replies <- rd.excerptAt(ctx, to, r) }(unasked[0])
+			go func(to uint32) { replies <- excerptAt(to) }(unasked[0])
 			unasked, pending = unasked[1:], pending+1
 		}
 	}
 	var excerpts []excerpt
 	var attestations []replica.Attestation
 	var failures strings.Builder
-	ask(paxos.Majority(len(rd.node.Map().Groups[r.Group])))
+	ask(paxos.Majority(len(rd.node.Map().Groups[group])))
 	for slow := time.After(spareAfter); pending > 0; {
 		select {
 		case <-slow:
@@ -110,7 +110,7 @@ func (rd *RecordReader) gather(ctx context.Context, r Range) ([]excerpt, error) 
 			}
 		}
 	}
-	return nil, fmt.Errorf("group %d has no majority of voting replicas in reach%s", r.Group, &failures)
+	return nil, fmt.Errorf("group %d has no majority of voting replicas in reach%s", group, &failures)
 }
 
 // excerptReply is one replica's excerpt, or why there is none.
@@ -206,6 +206,7 @@ type excerpt struct {
 	entries     []replica.Entry
 	more        bool
 	retired     *seal.Markers // that cover the records which are left out; half-retired spans are only Sealed
+	plainText   bool          // only in an answer to topicPlainText
 }
 
 func (rd *RecordReader) answerExcerpt(question []byte) ([]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -17,14 +18,18 @@ import (
 // twice, or every decision in a range of slots (listing.go).
 
 // RecordReader asks the replicas of any group for their records.
-type RecordReader struct{ node *Node }
+type RecordReader struct {
+	node      *Node
+	plainText sync.Map // by group: see RanWithoutTLS
+}
 
 // newRecordReader returns a node's RecordReader, and registers the handlers that answer those of other nodes.
 func newRecordReader(node *Node) *RecordReader {
-	rd := &RecordReader{node}
+	rd := &RecordReader{node: node}
 	node.mesh.RPC.Handle(topicRecord, rd.answerRecord)
 	node.mesh.RPC.Handle(topicExcerpt, rd.answerExcerpt)
 	node.mesh.RPC.Handle(topicConflicts, rd.answerConflicts)
+	node.mesh.RPC.Handle(topicPlainText, rd.answerPlainText)
 	return rd
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/url"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -35,7 +36,11 @@ func writeOutcome(w http.ResponseWriter, r *http.Request, body any, err error) {
 }
 
 func (a *api) readBooks(r *http.Request, _ url.Values) (any, error) {
-	return a.node.Books().Read(r.Context())
+	read, err := a.node.Books().Read(r.Context())
+	if err == nil {
+		read.PlainText, err = a.node.Records().RanWithoutTLS(r.Context(), topology.ControlGroup)
+	}
+	return read, err
 }
 
 const settleRoute = "POST /v1/books/settle"

@@ -2,14 +2,19 @@ package server_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 // restart starts every node afresh, with TLS or without.
@@ -99,6 +104,90 @@ func TestAnIdentityDoesNotInheritAnOldWinAtNodesThatHaveRunWithoutTLS(t *testing
 	for _, m := range l.members {
 		m.as(billing).read("slot").is(200, "v")
 		m.as(billing).propose("slot", "v", "Idempotency-Key: 7").mayHaveWon()
+	}
+}
+
+func TestAnOldWinIsJudgedInAnotherClusterAsInItsOwn(t *testing.T) {
+	for _, alwaysTLS := range []bool{false, true} {
+		t.Run(fmt.Sprint("always TLS: ", alwaysTLS), func(t *testing.T) {
+			t.Parallel()
+			from := layOutLocked(t)
+			from.certificate("billing", almighty, tomorrow)
+			from.restart(alwaysTLS)
+			if alwaysTLS {
+				from.members[0].as(from.founder).decideAsTheFirstRelease("slot", "billing:7")
+			} else {
+				from.members[0].decideAsTheFirstRelease("slot", "billing:7")
+				from.restart(true)
+			}
+			for range 2 { // the second move is from a cluster that always had TLS
+				source := from.members[0].as(from.founder)
+				var page admin.Page
+				must(t, json.Unmarshal([]byte(source.get(fmt.Sprint("/v1/export?prefix=slot&group=", source.cfg.Node.Map.GroupOf("slot"))).body), &page))
+				event, err := nextDecision(t, source.goClient(), client.WatchQuery{Prefix: "slot", Whole: true})()
+				must(t, err)
+				event.Slot = "backed-up"
+				batch, err := json.Marshal(append(page.Decisions, admin.DecisionOf(event)))
+				must(t, err)
+
+				to := layOutLocked(t)
+				alice, billing := to.certificate("alice", almighty, tomorrow), to.certificate("billing", almighty, tomorrow)
+				to.start()
+				for range 2 {
+					to.members[0].as(alice).askInHTTP1("POST", "/v1/import", string(batch)).has(`"conflicts":[]`)
+				}
+				for _, m := range to.members {
+					for _, slot := range []string{"slot", "backed-up"} {
+						whole, part := m.as(alice).propose(slot, "v", "Idempotency-Key: billing:7"), m.as(billing).propose(slot, "v", "Idempotency-Key: 7")
+						if alwaysTLS {
+							whole.is(200, "v")
+							part.is(201, "v")
+						} else {
+							whole.mayHaveWon()
+							part.mayHaveWon()
+						}
+						m.as(billing).propose(slot, "v", "Idempotency-Key: 8").is(200, "v")
+					}
+				}
+				from = to
+			}
+		})
+	}
+}
+
+func TestANodeThatKnowsOfNoRunWithoutTLSAsksTheOthersBeforeItExports(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	l.certificate("billing", almighty, tomorrow)
+	l.start()
+	a := l.members[0]
+	a.as(l.founder).decideAsTheFirstRelease("slot", "billing:7")
+	for _, m := range l.members[1:] {
+		m.stop()
+		m.cfg.TLSDir, m.client = "", access.Client{}
+		m.start()
+		eventually(t, "its store is open", func() bool { return m.get("/v1/founding").says(`"joined"`) })
+	}
+	l.restart(true)
+	a.as(l.founder).get(fmt.Sprint("/v1/export?group=", a.cfg.Node.Map.GroupOf("slot"))).has(`"doubted":true`)
+	a.as(l.founder).get("/v1/books").has(`"plain_text":true`)
+}
+
+func TestNoDoubtedDecisionIsProposedWhileANodeMayBeUnableToReadIt(t *testing.T) {
+	t.Parallel()
+	a := layOut(t)[0]
+	layout := a.cfg.Node.Map
+	old, err := topology.Parse([]byte(strings.NewReplacer("format: 4", "format: 3", layout.ChecksumLine(), "").Replace(string(layout.Marshal()))))
+	must(t, err)
+	a.cfg.Node.Map = old
+	s, err := store.Open(store.Options{Dir: a.cfg.Node.Dir, CounterDir: a.cfg.Node.CounterDir, Logger: a.cfg.Node.Logger, Cluster: old.Cluster, Node: 1, NodeName: "a"})
+	must(t, err)
+	must(t, errors.Join(s.SetMeta(host.StoredMap, old.Marshal()), s.Close()))
+	a.start() // alone, so the level cannot rise
+	eventually(t, "it has its map", func() bool { return a.askInHTTP1("POST", "/v1/import", "[]").StatusCode == http.StatusOK })
+	for query, field := range map[string]string{"": "doubted", "?doubt=true": "joined"} {
+		line := fmt.Sprintf(`[{"slot": "s", "value": "v", "owner": "billing", "key": "7", %q: true}]`, field)
+		a.askInHTTP1("POST", "/v1/import"+query, line).has("is doubted, so nothing in this batch was proposed")
 	}
 }
 

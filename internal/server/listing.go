@@ -12,7 +12,6 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -126,7 +125,7 @@ func bytesOf(found node.Listing) (size int) {
 func listed(entry replica.Entry, reader *access.Identity) stream.Listed {
 	won := admin.Decision{Proposal: entry.Record.Proposal}
 	d := stream.Listed{Slot: entry.Slot, Value: []byte(won.Value), At: won.Time()}
-	if reader == nil && won.Format4 == paxos.Joined { // a cluster without TLS most likely took the key as it stands
+	if reader == nil && won.IsJoined() { // a cluster without TLS most likely took the key as it stands
 		d.Key = won.JoinedKey()
 	} else if d.Winner = won.Owner; reader == nil || reader.Name == won.Owner {
 		d.Key = won.Key

@@ -19,6 +19,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/host"
@@ -206,6 +207,9 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	found, err := a.node.Records().List(r.Context(), node.Range{Group: group, Prefix: prefix, After: query.Get("after")})
+	if err == nil {
+		found.Decisions, err = a.node.Records().WithDoubts(r.Context(), found.Decisions)
+	}
 	if err != nil {
 		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
@@ -273,7 +277,15 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 	importing, ctx := errgroup.WithContext(r.Context())
 	importing.SetLimit(maxImporting)
 	bySlot := map[string][]int{}
+	doubt, tooOld := r.URL.Query().Get("doubt") == "true", a.node.Map().Needs(topology.StrictLevel)
 	for i, d := range decisions {
+		if doubt {
+			decisions[i].Proposal = node.Doubt(d.Proposal)
+		}
+		if decisions[i].Format4 == paxos.Doubted && tooOld != nil {
+			problem.Unavailable.Because("slot %q is doubted, so nothing in this batch was proposed: %v", d.Slot, tooOld).ServeHTTP(w, r)
+			return
+		}
 		bySlot[d.Slot] = append(bySlot[d.Slot], i)
 	}
 	for first, d := range decisions {

@@ -58,7 +58,7 @@ func (a *api) routes() map[string]route {
 
 		"GET /v1/inspect": {admins, a.serveInspect, inQuery("slot")},
 		"GET /v1/export":  {admins, a.serveExport, arguments{query: []string{"group", "prefix", "after"}, switches: []string{"gaps"}}},
-		"POST /v1/import": {admins, a.serveImport, arguments{query: []string{"identity"}, switches: []string{"verbatim", "plain", "joined"}, body: true}},
+		"POST /v1/import": {admins, a.serveImport, arguments{query: []string{"identity"}, switches: []string{"verbatim", "plain", "joined", "doubt"}, body: true}},
 		restoreRoute:      {admins, a.serveRestore, inBody},
 
 		"POST /v1/restore/logs": {admins, a.serveRestoredLogs, inBody},

@@ -159,6 +159,12 @@ func (a *api) feedFor(reader *access.Identity) watch.Source {
 				return
 			}
 			for u := range updates {
+				if q.Whole {
+					if u.Decisions, err = a.node.Records().WithDoubts(ctx, u.Decisions); err != nil {
+						yield(nil, err)
+						return
+					}
+				}
 				if !yield(eventsOf(&u, reader, q.Whole), nil) {
 					return
 				} else if u.CutOff {

@@ -19,6 +19,8 @@ type Contents struct {
 	Steps []stream.Span `json:"steps,omitempty"`
 	// Unheard has the groups of which no majority has answered. They may have further steps.
 	Unheard []uint32 `json:"unheard,omitempty"`
+	// PlainText is set, in the answer of a server, if the cluster has ever run without TLS.
+	PlainText bool `json:"plain_text,omitempty"`
 }
 
 // Read reads them from a majority of the control group, and the steps from the other groups.

@@ -33,6 +33,11 @@ func (rs *Replicas) Scan(id uint32, prefix, after string, visit func(replica.Ent
 	return rs.attested(id, func(g *group) error { return g.disk.Scan(prefix, after, visit) })
 }
 
+// Attest returns the attestation of a replica that has caught up.
+func (rs *Replicas) Attest(id uint32) (replica.Attestation, error) {
+	return rs.attested(id, func(*group) error { return nil })
+}
+
 // attested reads the disk of a replica that has caught up. The attestation is taken first, so the records include all
 // that it speaks for.
 func (rs *Replicas) attested(group uint32, read func(*group) error) (replica.Attestation, error) {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -20,6 +21,14 @@ func (n *machine) security(key string) replica.Security {
 		return replica.AlwaysTLS
 	}
 	return replica.WithTLS
+}
+
+// RanWithoutTLS reports whether the node does or did, or any of its replicas has heard that the cluster did.
+func (rs *Replicas) RanWithoutTLS() bool {
+	return rs.node.Guard == nil || rs.node.ranWithoutTLS.Load() || slices.ContainsFunc(rs.host.Load().all(), func(g *group) bool {
+		header, _, _ := rs.Headers(g.id)
+		return header.PlainText
+	})
 }
 
 // StoredPlainText is the key under which the store notes that it has run without TLS.

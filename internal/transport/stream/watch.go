@@ -17,6 +17,8 @@ import (
 	strict "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
+
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
@@ -101,7 +103,7 @@ func ReadWatchRequest(r *http.Request) (q WatchRequest, err error) {
 type EventKind uint8
 
 const (
-	// DecisionEvent has Listed and Joined.
+	// DecisionEvent has Listed, Joined and Doubted.
 	DecisionEvent EventKind = iota + 1
 	// RetiredEvent has Retired. The decisions of those names are no longer known, and may be missing from the feed.
 	RetiredEvent
@@ -116,7 +118,9 @@ type Event struct {
 	Kind EventKind
 	Listed
 	// Joined is set, in a Whole feed, if an earlier release stored Winner and Key as one.
-	Joined  bool
+	Joined bool
+	// Doubted is set beside Joined if the cluster, or one that the decision comes from, has run without TLS.
+	Doubted bool
 	Retired *Span
 
 	// Cursor goes on after the earlier events. Store it once they have been handled. It is empty until a node has answered.
@@ -126,6 +130,17 @@ type Event struct {
 	Complete time.Time
 	// Waiting, unless empty, says why the cursor does not move for some group.
 	Waiting string
+}
+
+// ProposalOf returns the winning proposal of a decision in a Whole feed.
+func ProposalOf(e Event) paxos.Proposal {
+	p := paxos.Proposal{Owner: e.Winner, Key: e.Key, Value: string(e.Value), At: uint64(e.At.UnixMilli())}
+	if e.Doubted {
+		p.Format4 = paxos.Doubted
+	} else if e.Joined {
+		p.Format4 = paxos.Joined
+	}
+	return p
 }
 
 // appendText appends a member that follows another, or an opening brace. JSON's strings cannot hold what is not UTF-8.
@@ -159,6 +174,9 @@ func (e *Event) AppendJSON(b []byte) []byte {
 		if b = appendUnlessEmpty(appendUnlessEmpty(b, "winner", e.Winner), "key", e.Key); e.Joined {
 			b = append(b, `,"joined":true`...)
 		}
+		if e.Doubted {
+			b = append(b, `,"doubted":true`...)
+		}
 		b = appendTime(b, "at", e.At)
 	case RetiredEvent:
 		span, _ := json.Marshal(e.Retired) // whose time is one that JSON can hold
@@ -183,6 +201,7 @@ func (e *Event) UnmarshalJSON(b []byte) error {
 	var j struct {
 		Decision listedJSON `json:",inline"`
 		Joined   bool       `json:"joined"`
+		Doubted  bool       `json:"doubted"`
 		Retired  *Span      `json:"retired"`
 		Conflict string     `json:"conflict"`
 		Cursor   *string    `json:"cursor"`
@@ -196,7 +215,7 @@ func (e *Event) UnmarshalJSON(b []byte) error {
 	case j.Problem != nil:
 		return j.Problem
 	case j.Decision.Slot != "":
-		*e = Event{Kind: DecisionEvent, Listed: j.Decision.listed(), Joined: j.Joined}
+		*e = Event{Kind: DecisionEvent, Listed: j.Decision.listed(), Joined: j.Joined, Doubted: j.Doubted}
 	case j.Retired != nil:
 		*e = Event{Kind: RetiredEvent, Retired: j.Retired}
 	case j.Conflict != "":
