@@ -18,9 +18,18 @@ func (d *driver) openRuns(t *testing.T, job string, count int, lease time.Durati
 	return runs
 }
 
-func returnLargeResults(runs []*call) {
+func returnLargeResults(t *testing.T, runs []*call, want string) {
 	for _, run := range runs {
 		run.end("return", strings.Repeat("x", 64_000))
+	}
+	got := map[string]int{}
+	for _, run := range slices.Backward(runs) { // so that the driver's patience bounds them all
+		if got[run.result().kind()]++; got["the driver is silent"] > 0 {
+			break
+		}
+	}
+	if got[want] != len(runs) {
+		t.Fatalf("the runs ended as %v, want all %s", got, want)
 	}
 }
 
@@ -37,12 +46,7 @@ func TestABurstOfLargeResultsIsRecordedAndKeepsItsClaimsMeanwhile(t *testing.T) 
 		owner := c.driver(t, job, settings...)
 		runs := append(owner.openRuns(t, job, count, time.Hour), owner.leasing(job, lease, time.Hour).running(t, 1))
 		follower := rival.leasing(job, lease, time.Hour)
-		returnLargeResults(runs)
-		for _, run := range runs {
-			if got := run.result().kind(); got != "ran" {
-				t.Fatalf("with no fault, a run ended as %s", got)
-			}
-		}
+		returnLargeResults(t, runs, "ran")
 		if got := follower.result().kind(); got != "replayed" {
 			t.Errorf("the rival got %s", got)
 		}
@@ -56,11 +60,6 @@ func TestABurstOfResultsEndsInAnOutage(t *testing.T) {
 		f := c.startFront(t)
 		runs := c.driver(t, job, f.environment...).openRuns(t, job, 60, time.Hour)
 		f.meddle(refuse(503, "unavailable"))
-		returnLargeResults(runs)
-		for _, run := range slices.Backward(runs) {
-			if got := run.result().kind(); got != "NotRecorded" {
-				t.Fatalf("a run ended as %s", got)
-			}
-		}
+		returnLargeResults(t, runs, "NotRecorded")
 	})
 }
