@@ -4,6 +4,7 @@ package tenant
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ const (
 	// maxRateWait is the longest that the rate limit delays a call. It also sets the burst: an idle identity saves
 	// up this much of its rate.
 	maxRateWait = 250 * time.Millisecond
+	// The small ends of runs are refused sooner, so they cannot get the renewals refused that share their limiter.
+	maxEndWait = maxRateWait / 2
 	// A refusal is held for a random time up to maxRefusalHold, so that refused callers do not return in waves.
 	maxRefusalHold = 1800 * time.Millisecond
 
@@ -131,7 +134,7 @@ func (t *Tenant) Reserve(id *access.Identity, cost int) (time.Duration, *problem
 	if t == nil || id.Rate == 0 {
 		return 0, nil
 	}
-	return t.reserveIn(t.limiter, id, cost)
+	return t.reserveIn(t.limiter, id, cost, maxRateWait)
 }
 
 // ReserveFor is Reserve for a proposal or a read. An urgent proposal waits only for others of its kind, or a batch could
@@ -141,11 +144,13 @@ func (t *Tenant) ReserveFor(id *access.Identity, req *node.Request) (time.Durati
 	if t == nil || id.Rate == 0 || !stream.IsUrgent(req.Proposal.Value) {
 		return t.Reserve(id, CostOf(req))
 	}
-	own, payers := t.small.limiter, []*rate.Limiter{t.large.limiter, t.limiter}
+	own, payers, longest := t.small.limiter, []*rate.Limiter{t.large.limiter, t.limiter}, maxRateWait
 	if len(req.Proposal.Value) > stream.MaxSmallRecord {
 		own, payers = payers[0], payers[1:]
+	} else if !strings.HasPrefix(req.Proposal.Value, stream.OncePrefix+"claim") {
+		longest = maxEndWait
 	}
-	hold, refusal := t.reserveIn(own, id, CostOf(req))
+	hold, refusal := t.reserveIn(own, id, CostOf(req), longest)
 	if now := time.Now(); refusal == nil {
 		for _, payer := range payers {
 			setRate(payer, id, now)
@@ -155,11 +160,11 @@ func (t *Tenant) ReserveFor(id *access.Identity, req *node.Request) (time.Durati
 	return hold, refusal
 }
 
-func (t *Tenant) reserveIn(limiter *rate.Limiter, id *access.Identity, cost int) (time.Duration, *problem.Problem) {
+func (t *Tenant) reserveIn(limiter *rate.Limiter, id *access.Identity, cost int, longest time.Duration) (time.Duration, *problem.Problem) {
 	now := time.Now()
 	setRate(limiter, id, now)
 	owed := -limiter.TokensAt(now)
-	if timeToRepay(id, owed) > maxRateWait {
+	if timeToRepay(id, owed) > longest {
 		t.limited.Inc()
 		return maxRefusalHold/2 + rand.N(maxRefusalHold/2), ErrRateLimited
 	}

@@ -74,6 +74,30 @@ func TestTheRecordsOfOncePassAFloodAndStillCountAgainstTheRate(t *testing.T) {
 	}
 }
 
+func TestSmallResultsGetNoRenewalRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, id := newTenant("a"), new(access.Identity)
+		var renewal, result node.Request
+		id.Rate, renewal.Proposal.Value, result.Proposal.Value = 100, "once/2 claim", "once/2 result"
+		admitted := 0
+		for i := range 10_000 { // for ten seconds
+			if _, p := tenant.ReserveFor(id, &result); p == nil {
+				admitted++
+			}
+			if i%20 == 0 {
+				if hold, p := tenant.ReserveFor(id, &renewal); hold > maxRateWait || p != nil {
+					t.Fatalf("a renewal is held for %v, with the problem %v", hold, p)
+				}
+				admitted++
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if admitted < 1000 || admitted > 1100 {
+			t.Errorf("%d calls were admitted", admitted)
+		}
+	})
+}
+
 func TestRenewalsPassLargeResultsAndBothKeepToOneRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, id := newTenant("a"), new(access.Identity)
