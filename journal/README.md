@@ -486,6 +486,7 @@ Found in release 0.2.0:
 - [A plan misread what an earlier one had left](bug-plan-met-what-an-earlier-one-left.md)
 - [A restore bridged gaps that its next run would have filled](bug-restore-bridged-too-early.md)
 - [A log whose last slot was retired before the opening was not bridged](bug-retired-end-left-a-log-unbridged.md)
+- [A log whose last slot was retired before the backup or the survey was not bridged](bug-retired-end-was-unknown-to-the-tools.md)
 - [Nodes of 0.2.0 answered the new import with a bare `400`](bug-watermarks-failed-at-old-nodes.md)
 - [After a recovery, sealed slots read as undecided](bug-recovery-left-seals-half-done.md)
 - [Slots under a half-done seal read as undecided until the cluster was opened](bug-half-done-seal-read-as-undecided.md)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -102,7 +103,7 @@ type Importer struct {
 	// Check, unless nil, says whether Apply can take a note. If the file can be read twice, it is asked of all before any change.
 	Check func(Note) error
 	// NameLogs, unless nil, is given the long logs of once, which the import then does not bridge.
-	NameLogs func(context.Context, LongLogs) error
+	NameLogs func(context.Context, oncelog.LongLogs) error
 	// Omit, unless nil, names slots to leave out.
 	Omit func(slot string) bool
 	// AtOnce, if above 1, is how many batches may be under way. Any of the lines for one slot may then win.
@@ -214,7 +215,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		return skip, err
 	}
 	var retirements, closing []Note
-	var skipped, loose []stream.Span
+	var retired, skipped, loose []stream.Span
 	var batch [][]byte
 	var size, last int
 	ctx, cancel := context.WithCancel(ctx)
@@ -230,11 +231,11 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		retirements, batch, size = nil, nil, 0
 		return sent.await(leaving)
 	}
-	logs, kept := LongLogs{}, undated{}
+	logs, kept := oncelog.LongLogs{}, undated{}
 	noteSkipped := func(text []byte) {
 		var d Decision
 		// Only a restore skips lines, and its retirements come first.
-		if logs.noteSkipped(text); len(loose) > 0 && d.UnmarshalJSON(text) == nil && (im.Omit == nil || !im.Omit(d.Slot)) {
+		if noteSkippedLog(logs, text); len(loose) > 0 && d.UnmarshalJSON(text) == nil && (im.Omit == nil || !im.Omit(d.Slot)) {
 			kept.note(d.Slot)
 		}
 	}
@@ -249,7 +250,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		case l.note != nil && im.Wider == SkipWider && l.reachesBeyond():
 			skipped = append(skipped, *l.note.Retired)
 		case l.note != nil:
-			if l.note.Retired.IsLoose() {
+			if retired = append(retired, *l.note.Retired); l.note.Retired.IsLoose() {
 				loose = append(loose, *l.note.Retired)
 			}
 			if !retiredFirst {
@@ -257,7 +258,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 			}
 		case im.Omit == nil || !im.Omit(l.Slot):
 			kept.note(l.Slot)
-			logs.note(l.Decision)
+			logs.Note(l.Slot, paxos.Decision(l.Proposal))
 			text := l.toSend()
 			batch, size, last = append(batch, text), size+len(text)+1, l.Number
 		}
@@ -270,6 +271,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 			return sent.done, err
 		}
 	}
+	logs.NoteRetired(retired)
 	if err = send(0); err == nil && im.NameLogs != nil {
 		err = im.NameLogs(ctx, logs)
 	} else if err == nil {

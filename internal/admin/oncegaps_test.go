@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
@@ -60,5 +61,33 @@ func TestALoneHighSlotIsBridgedWithLittleWhateverTheClusterHoldsOfItsLog(t *test
 		if err != nil || slots["job/once/1008"] != test.copy || len(slots)-held > test.most {
 			t.Errorf("%.14s: %d slots were added, and the first gap has %.30q: %v", test.value, len(slots)-held, slots["job/once/1008"], err)
 		}
+	}
+}
+
+func TestAnImportBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) {
+	const file = `{"verdict_export":"header","cluster":"c","prefix":""}
+{"retired":{"name":"gone/once/40"}}
+{"retired":{"name":"short/once/15"}}
+{"retired":{"name":"middle/once/17"}}
+{"slot":"middle/once/18","key":"k","value":"once/2 result"}
+{"slot":"overtaken/once/17","key":"k","value":"once/2 result"}
+{"retired":{"prefix":"overtaken/once/17"}}
+{"verdict_export":"trailer","lines":6}
+`
+	bridges := map[string]string{}
+	importer := admin.Importer{Progress: func(int, int, admin.Imported) {}, Apply: func(context.Context, admin.Note) error { return nil }}
+	importer.Send = func(_ context.Context, batch []byte) (admin.Imported, error) {
+		var decisions []admin.Decision
+		err := json.Unmarshal(batch, &decisions)
+		for _, d := range decisions {
+			if d.Key != "k" {
+				bridges[d.Slot] = d.Value
+			}
+		}
+		return admin.Imported{}, err
+	}
+	want := map[string]string{"gone/once/8": "", "gone/once/24": "", "middle/once/2": "once/2 result", "overtaken/once/1": ""}
+	if _, err := importer.Import(t.Context(), strings.NewReader(file), 0); err != nil || !maps.Equal(bridges, want) {
+		t.Errorf("the bridges are %q: %v", bridges, err)
 	}
 }

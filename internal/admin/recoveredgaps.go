@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -20,7 +21,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
-// A recovery can leave gaps in a log of once (oncegaps.go), whose real records an export may still hold. So a log is
+// A recovery can leave gaps in a log of once (package oncelog), whose real records an export may still hold. So a log is
 // bridged as late as can be: before a client reads any of its slots, before it is sealed, and before the cluster is
 // opened. Several nodes may bridge one log. They all copy the slot that the plan has named, and so offer the same.
 //
@@ -71,12 +72,12 @@ func (g *Gaps) MayRead(slot string) bool { return g.bridged(slot, (*job).hasEnde
 func (g *Gaps) MayReadSoon(slot string) bool { return g.bridged(slot, (*job).endsSoon) }
 
 func (g *Gaps) bridged(slot string, ended func(*job) bool) bool {
-	if !g.exist() || !strings.HasSuffix(logOf(slot), "/once/") {
+	if !g.exist() || !strings.HasSuffix(oncelog.Of(slot), "/once/") {
 		return true
 	} else if !ended(g.load()) {
 		return false
 	}
-	log := g.logs[logOf(slot)]
+	log := g.logs[oncelog.Of(slot)]
 	return log == nil || ended(g.bridge(log))
 }
 
@@ -107,7 +108,7 @@ func (g *Gaps) restoredLogs(ctx context.Context, span seal.Span) (map[string]*ga
 	logs := map[string]*gappedLog{}
 	for _, end := range ends {
 		g.restored[end] = cmp.Or(g.restored[end], &gappedLog{LogEnd: end})
-		logs[logOf(end.Slot)] = g.restored[end]
+		logs[oncelog.Of(end.Slot)] = g.restored[end]
 	}
 	return logs, err
 }
@@ -144,7 +145,7 @@ func (g *Gaps) load() *job {
 		ends, err := g.node.Books().InheritedLogs(ctx)
 		g.logs = map[string]*gappedLog{}
 		for _, end := range ends {
-			g.logs[logOf(end.Slot)] = &gappedLog{LogEnd: end}
+			g.logs[oncelog.Of(end.Slot)] = &gappedLog{LogEnd: end}
 		}
 		return err
 	})
@@ -156,8 +157,8 @@ func (g *Gaps) bridge(log *gappedLog) *job {
 		if err != nil || last.Value == "" && last.Outcome != node.Conflict && last.Outcome != node.Retired { // its vote has lost
 			return err
 		}
-		logs := LongLogs{}
-		logs.add(log.Slot, paxos.Decision(paxos.Proposal{Value: last.Value}), log.Size)
+		logs := oncelog.LongLogs{}
+		logs.Add(log.Slot, paxos.Decision(paxos.Proposal{Value: last.Value}), log.Size)
 		return Importer{Send: g.offer}.bridgeGaps(ctx, logs)
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	strict "github.com/go-json-experiment/json"
 
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
@@ -67,7 +68,7 @@ func SetRestore(ctx context.Context, maps *gossip.Keeper, asked topology.Restore
 }
 
 // NameLogs has a closed cluster bridge some logs of once, when it is opened or they are sealed.
-func (c *Client) NameLogs(ctx context.Context, logs LongLogs) error {
+func (c *Client) NameLogs(ctx context.Context, logs oncelog.LongLogs) error {
 	var ends []books.LogEnd
 	_, sizes := logs.Ends()
 	for _, slot := range slices.Sorted(maps.Keys(sizes)) {
@@ -87,7 +88,7 @@ func NameLogs(request *http.Request, n *node.Node) error {
 	var ends []books.LogEnd
 	err := strict.UnmarshalRead(request.Body, &ends, strict.RejectUnknownMembers(true))
 	invalid := func(end books.LogEnd) bool {
-		return !onceSlot.MatchString(end.Slot) || topology.CheckName(end.Slot) != nil || end.Size < 1 || end.Size > math.MaxInt32
+		return !oncelog.Slot.MatchString(end.Slot) || topology.CheckName(end.Slot) != nil || end.Size < 1 || end.Size > math.MaxInt32
 	}
 	if err != nil || len(ends) > MaxBatchDecisions || slices.ContainsFunc(ends, invalid) {
 		return books.Mistaken(errors.New(`send up to 1000 logs, as in [{"slot": "pay/once/39", "size": 24}]`))

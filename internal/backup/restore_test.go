@@ -160,6 +160,18 @@ func TestALogWhoseLastSlotIsRetiredBeforeTheOpeningIsBridgedWithoutItsValue(t *t
 	c.expect("1=v last/once/1=")
 }
 
+func TestALogWhoseLastSlotWasRetiredBeforeTheBackupIsBridged(t *testing.T) {
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	must(t, w.append(header{Retired: append(prefixes("last/once/17"), prefixes("whole/")...), place: w.latest().place}, nil))
+	_, err := c.restore(f, false)
+	must(t, err)
+	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
+	must(t, err)
+	c.expect("1=v last/once/1=")
+}
+
 func TestTheOldLinesOfAFolderAreDoubtedOnceItsClusterSaysThatItRanWithoutTLS(t *testing.T) {
 	for _, plain := range []bool{false, true} {
 		c, source := startTarget(t), ticking{start: time.Now().Add(time.Hour)}

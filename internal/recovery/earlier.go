@@ -5,7 +5,7 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -169,7 +169,7 @@ func (h *Holdings) noteUndecided(entry replica.Entry) {
 
 // isBridge reports whether a record is a vote that [Plan.Bridges] made, and that no replica has since been asked to accept.
 func isBridge(r paxos.Record) bool {
-	return !r.Decided && r.Proposal.Key == admin.BridgeKey && r.Voted == lowestBallot(uint32(r.Voted.Boot))
+	return !r.Decided && r.Proposal.Key == oncelog.BridgeKey && r.Voted == lowestBallot(uint32(r.Voted.Boot))
 }
 
 // leadsToVoid reports whether a record is void, or was made by a round under a seal that found no proposal.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -107,7 +107,7 @@ func TestAPlanTakesBackTheBridgesOfAnEarlierOne(t *testing.T) {
 }
 
 func TestAPlanKeepsADecidedBridgeAndSaysSo(t *testing.T) {
-	m, bridge := recoveredWithoutANote(t), paxos.Decision(paxos.Proposal{Key: admin.BridgeKey, Value: "once/2 result"})
+	m, bridge := recoveredWithoutANote(t), paxos.Decision(paxos.Proposal{Key: oncelog.BridgeKey, Value: "once/2 result"})
 	m.hold(seal.Sealed, recovery.Records{"pay/once/1": bridge})
 	report := m.sealLater()
 	if record, _ := m.record("pay/once/1"); record != bridge || !strings.Contains(report, "CANNOT take back") {

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -13,7 +13,7 @@ import (
 )
 
 // Lost disks can leave gaps in a log of the clients' once, as an export can, and a recovery bridges them in the same
-// slots as an import does (admin/oncegaps.go). An import may yet bring the real records, so the plan only names the
+// slots as an import does (package oncelog). An import may yet bring the real records, so the plan only names the
 // logs, and leaves the bridges to the nodes (admin/recoveredgaps.go).
 //
 // No proposal can win in a log that the plan seals, so there the plan writes the bridges itself. It cannot know which of
@@ -22,12 +22,13 @@ import (
 
 // findLogs adds the end of each long log to the plan.
 func (p *Plan) findLogs(surveys []*Survey) {
-	logs := admin.LongLogs{}
+	logs := oncelog.LongLogs{}
 	for _, s := range surveys {
 		for slot, record := range s.LogEnds {
 			logs.NoteEnd(slot, record.Merge(p.Kept[slot]), s.LogSizes[slot])
 		}
 	}
+	logs.NoteRetired(p.Retired)
 	p.LogEnds, p.LogSizes = logs.Ends()
 }
 
@@ -53,10 +54,10 @@ func (p *Plan) openLogs() (logs []books.LogEnd) {
 // Bridges returns the votes that keep the gaps in the sealed logs short. Layout is the plan's map. The plan's file leaves
 // them out, since one log may have 62,499.
 func (p *Plan) Bridges(layout *topology.Map) Records {
-	logs, bridges, closed := admin.LongLogs{}, Records{}, p.closed()
+	logs, bridges, closed := oncelog.LongLogs{}, Records{}, p.closed()
 	for slot, record := range p.LogEnds {
 		if closed.Stage(slot) != seal.Open {
-			logs.NoteEnd(slot, record, p.LogSizes[slot])
+			logs.Add(slot, record, p.LogSizes[slot])
 		}
 	}
 	ballot := lowestBallot(layout.Version)

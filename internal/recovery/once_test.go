@@ -245,3 +245,23 @@ func TestABridgeCopiesTheVoteThatWillWinEvenIntoAGroupOfWhichNothingIsLeft(t *te
 		t.Errorf("no disk holds the bridge: %+v", plan.Disks)
 	}
 }
+
+func TestAPlanBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) {
+	m := newMachine(t, vfs.NewMem(), 1)
+	b := m.emptySurvey("b")
+	b.Sealed, b.LogEnds = sealedLogs, recovery.Records{"x/once/17": decided("once/2 result")} // as from a disk that missed the retirement
+	for _, name := range []string{"pay", "x", "open"} {
+		b.Retired = append(b.Retired, stream.Span{Span: seal.Slot(name + "/once/17")})
+	}
+	made, _, err := recovery.NewPlan(m.layout, []*recovery.Survey{m.survey("a"), b}, recovery.Choices{})
+	must(t, err)
+	bridges := made.Bridges(mapOf(t, made))
+	for _, slot := range []string{"pay/once/1", "x/once/1"} {
+		if got := bridges[slot]; !got.HasVote() || got.Proposal.Value != "" {
+			t.Errorf("%s gets %+v", slot, got)
+		}
+	}
+	if made.LogSizes["open/once/17"] == 0 || mapOf(t, made).Restore.Recovery != topology.RecoveryWithGaps {
+		t.Errorf("the nodes are not told of the open log: %v", made.LogSizes)
+	}
+}

@@ -17,7 +17,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -66,7 +66,7 @@ type Survey struct {
 
 	markers    *seal.Markers
 	mapVersion uint32
-	logs       admin.LongLogs
+	logs       oncelog.LongLogs
 	unsealed   []uint32 // see seenFrom
 }
 
@@ -123,7 +123,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
-	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, Handovers: map[string]books.Handover{}, logs: admin.LongLogs{}}
+	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, Handovers: map[string]books.Handover{}, logs: oncelog.LongLogs{}}
 	witnesses, err := dir.Witnesses()
 	if err != nil {
 		return nil, err
@@ -253,7 +253,7 @@ func (s *Survey) note(held *Holdings, entry replica.Entry) bool {
 		s.noteBooks(entry)
 	} else if entry.Record.Conflicted() {
 		s.Conflicts.merge(entry.Slot, entry.Record)
-	} else if n := len(s.Bridged); entry.Record.Decided && entry.Record.Proposal.Key == admin.BridgeKey && (n == 0 || path.Dir(s.Bridged[n-1]) != path.Dir(entry.Slot)) {
+	} else if n := len(s.Bridged); entry.Record.Decided && entry.Record.Proposal.Key == oncelog.BridgeKey && (n == 0 || path.Dir(s.Bridged[n-1]) != path.Dir(entry.Slot)) {
 		s.Bridged = append(s.Bridged, entry.Slot)
 	}
 	return true

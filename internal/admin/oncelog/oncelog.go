@@ -1,0 +1,141 @@
+// Package oncelog says where the gaps in a log of once need bridges.
+//
+// The clients' once keeps a log in the slots NAME/once/0, NAME/once/1 and so on, and takes onceLookahead undecided slots in
+// a row for its end (docs/once.md). An export is no snapshot, so it may lack more than that, and hold a later record.
+// An import therefore ends by offering a copy of a long log's last record to every sixteenth slot before it. If the
+// file has only slot 40, then 24 and 8 get a copy. Where nothing is missing, each offer loses and changes nothing.
+//
+// A client reads no further than a result or a failure. So of the copies of such a record only the lowest that wins
+// matters, and a log needs one more of them than it has real records. Any other record is read past, and its copies need no body.
+package oncelog
+
+import (
+	"iter"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+const onceLookahead = 16
+
+// BridgeKey is the key of every copy. With a colon in its key, a line states that it has no owner, which every cluster accepts.
+const BridgeKey = "import:gap"
+
+// Slot matches the slots of a log after the first, and gives their prefix and number.
+var Slot = regexp.MustCompile(`^(.+/once/)([1-9][0-9]{1,5})$`)
+
+// LongLogs holds the last record of each log that is longer than onceLookahead, by the prefix of its slots.
+type LongLogs map[string]lastRecord
+
+type lastRecord struct {
+	number int
+	count  int // of the log's records from onceLookahead on, or more
+	paxos.Record
+}
+
+func isOnceRecord(p paxos.Proposal) bool {
+	return strings.HasPrefix(p.Value, "once/1 ") || strings.HasPrefix(p.Value, "once/2 ")
+}
+
+// Note takes any slot's record. A slot may come more than once.
+func (logs LongLogs) Note(slot string, record paxos.Record) { logs.NoteEnd(slot, record, 1) }
+
+// NoteEnd is Note for the last of so many records of a log.
+func (logs LongLogs) NoteEnd(slot string, record paxos.Record, count int) {
+	if isOnceRecord(record.Proposal) || record.Conflicted() && slices.ContainsFunc(record.Decisions(), isOnceRecord) {
+		logs.Add(slot, record, count)
+	}
+}
+
+// Of returns what the slots of a log have in common.
+func Of(slot string) string { return strings.TrimRight(slot, "0123456789") }
+
+// Add is NoteEnd for a slot that is known to be in a log, whatever it holds.
+func (logs LongLogs) Add(slot string, record paxos.Record, count int) {
+	m := Slot.FindStringSubmatch(slot)
+	if m == nil {
+		return
+	}
+	n, _ := strconv.Atoi(m[2]) // it has six digits at most
+	last := logs[m[1]]
+	switch {
+	case n < onceLookahead:
+		return
+	case n == last.number:
+		last.Record = last.Merge(record)
+	case n > last.number:
+		last.number, last.Record = n, record
+	}
+	last.count += count
+	logs[m[1]] = last
+}
+
+// Ends returns the last record of each log, and how many were noted of that log, both by the last record's slot.
+func (logs LongLogs) Ends() (map[string]paxos.Record, map[string]int) {
+	ends, counts := map[string]paxos.Record{}, map[string]int{}
+	for prefix, last := range logs {
+		slot := prefix + strconv.Itoa(last.number)
+		ends[slot], counts[slot] = last.Record, last.count
+	}
+	return ends, counts
+}
+
+var (
+	onceOutcome = regexp.MustCompile(`^once/[12] (result|failure)\b`)
+	onceHeading = regexp.MustCompile(`^.{0,128}\n?`) // the first line of any valid record
+)
+
+// bridges returns how many slots are offered a copy. The lowest may hold a real record that was not counted.
+func (last lastRecord) bridges() int {
+	if onceOutcome.MatchString(last.Proposal.Value) {
+		return min(last.number/onceLookahead, last.count+2)
+	}
+	return last.number / onceLookahead
+}
+
+// Bridges yields the slots that are offered a copy. The copy of a conflict or a retired slot is empty, and makes the name invalid.
+func (logs LongLogs) Bridges() iter.Seq2[string, paxos.Proposal] {
+	return func(yield func(string, paxos.Proposal) bool) {
+		for prefix, last := range logs {
+			bridge := paxos.Proposal{Key: BridgeKey, Value: last.Proposal.Value}
+			if !onceOutcome.MatchString(bridge.Value) {
+				bridge.Value = onceHeading.FindString(bridge.Value)
+			}
+			for i := range last.bridges() {
+				if !yield(prefix+strconv.Itoa(last.number%onceLookahead+i*onceLookahead), bridge) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// NoteRetired must follow the last record. A log may end in a slot that was retired without the earlier ones, and of which only
+// the marker is left. That slot, or one before it, is the marker's prefix: a span with a shorter one holds a slot that every client reads.
+func (logs LongLogs) NoteRetired(spans []stream.Span) {
+	for _, span := range spans {
+		if slot := span.Prefix; span.Contains(slot) {
+			logs.Add(slot, paxos.Record{}, 1)
+			if last, long := logs[Of(slot)]; long && slot == Of(slot)+strconv.Itoa(last.number) {
+				last.Record = paxos.Record{} // a value that is to be erased is not copied
+				logs[Of(slot)] = last
+			}
+		}
+	}
+}
+
+// KeepUnbridged takes how many offers to each log have lost. It keeps the logs that need more, and doubles their offers.
+func (logs LongLogs) KeepUnbridged(lost map[string]int) {
+	for prefix, last := range logs {
+		if offered := last.bridges(); lost[prefix] < offered || offered == last.number/onceLookahead {
+			delete(logs, prefix)
+		} else {
+			last.count = 2 * offered
+			logs[prefix] = last
+		}
+	}
+}
