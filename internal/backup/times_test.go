@@ -13,8 +13,12 @@ import (
 
 // sealing returns the books of a cluster with one seal, which is under way between two times.
 func sealing(from, until time.Time) func() admin.Books {
+	return ordering(books.Order{Span: prefixes("2")[0]}, from, until)
+}
+
+func ordering(order books.Order, from, until time.Time) func() admin.Books {
 	return func() (b admin.Books) {
-		if order := (books.Order{Span: prefixes("2")[0]}); !time.Now().Before(until) {
+		if !time.Now().Before(until) {
 			b.Receipts = []books.Receipt{{Order: order}}
 		} else if !time.Now().Before(from) {
 			b.UnderWay = []books.Pending{{Order: order}}
@@ -24,8 +28,13 @@ func sealing(from, until time.Time) func() admin.Books {
 }
 
 func TestABackupIsNotCompleteWithoutASealThatWasUnderWayAtItsStart(t *testing.T) {
+	expectWaitForOrder(t, books.Order{Span: prefixes("2")[0]})
+}
+
+// expectWaitForOrder backs up a cluster in which a seal is under way for the first seconds.
+func expectWaitForOrder(t *testing.T, order books.Order) {
 	synctest.Test(t, func(t *testing.T) {
-		c := ticking{start: time.Now(), books: sealing(time.Now(), time.Now().Add(9*time.Second))}
+		c := ticking{start: time.Now(), books: ordering(order, time.Now(), time.Now().Add(9*time.Second))}
 		f, _ := memFolder(t)
 		must(t, Backup{Folder: f, Source: c.source(), UntilComplete: true, Saved: func(time.Time, int) {}, Waiting: func(string) {}}.Run(t.Context()))
 		if r := c.expectWhole(t, f); len(join(r.sound).Sealed) != 1 {
@@ -40,7 +49,7 @@ func TestABackupIsNotCompleteWithoutTheSealOfAStepThatWasCutShort(t *testing.T) 
 
 func TestABackupIsNotCompleteWithoutTheSealOfARuleThatHasNoPrefix(t *testing.T) {
 	order := books.Order{Span: stream.Span{Span: seal.Span{Kind: seal.KindStrictDated, Watermark: 1000}}}
-	expectWaitForSeal(t, admin.Books{UnderWay: []books.Pending{{Order: order}}})
+	expectWaitForOrder(t, order)
 }
 
 func TestABackupIsNotCompleteBeforeEveryGroupHasNamedItsSteps(t *testing.T) {
