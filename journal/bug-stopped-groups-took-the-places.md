@@ -17,7 +17,7 @@ A model-run test of that fix had a node reach its group's majority only through 
 
 **The same elsewhere.** Large calls on full links keep their places long too, and got small ones refused. 128 small calls may now be at work whatever the large ones hold.
 
-**What remains.** A node hears that another's store is closed only if the two share a group. To any other node, a group that has stopped for that reason seems sound.
+**Mended later.** A node [heard that another's store was closed only if the two shared a group](bug-closed-stores-were-known-only-to-neighbours.md).
 
 **Test.** `TestGroupsThatFallSilentCostSoundOnesNoAnswer`, `TestADrainedNodeCountsTowardsNoMajorityUntilItsDrainEnds`, `TestLargeCallsThatHaveEveryPlaceLeaveRoomForSmallOnes`.
 

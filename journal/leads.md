@@ -14,14 +14,8 @@ Model-run tests left these from reading the code, without having shown them.
 | [The chart gives sidecars no revocations, and keeps keys at a renewal.](bug-chart-gave-sidecars-no-revocations.md) Git now ignores `certs-new/` too. | `TestEveryPodWithACredentialKnowsTheRevocationsAndEachRenewalHasANewKey` |
 | [`retention set` waits 30 s in a half-upgraded cluster.](bug-retention-set-waited-for-an-upgrade.md) | `TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID` |
 | [`watch` replaces a cursor file that is a link.](bug-watch-replaced-a-link.md) | `TestWatchSavesItsCursorWhereALinkLeads` |
-
-## Real, and open
-
-No fix was tried for these. Neither gives a wrong answer.
-
-| the suspicion | what a fix would take | test |
-|---|---|---|
-| A node's own drain stops a group that a restart would not. | To skip the drain beside two silent nodes would also skip it when a whole cluster shuts down. So the core must let a parked replica with a current disk vote at once. | `TestKnownIssueANodeThatDrainsItselfStopsAGroupThatARestartWouldNot` |
+| [A node's own drain stops a group that a restart would not.](bug-self-drain-stopped-a-group.md) One case remains. | `TestANodeThatDrainsItselfBesideTwoFailedOnesVotesAfterARestart` |
+| [Each order holds memory in every replica.](bug-orders-held-memory-in-every-replica.md) | `TestAnOrderHoldsMemoryOnceInANode` |
 
 ## Not shown
 

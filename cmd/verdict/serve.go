@@ -73,7 +73,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	machine, release := process.UntilShutdown()
 	defer release()
 	context.AfterFunc(machine, stop)
-	o.cfg.DrainAtStop = func() bool { return o.drainAtStop || machine.Err() != nil }
+	o.cfg.DrainAtStop = func() (drain, rebooting bool) { return o.drainAtStop || machine.Err() != nil, machine.Err() != nil }
 	defer exitIfStuck(ctx)()
 	log, err := process.OpenLog(os.Stderr, o.logFormat, o.logLevel)
 	if err != nil {

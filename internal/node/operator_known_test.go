@@ -12,7 +12,8 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 )
 
-func TestKnownIssueANodeThatDrainsItselfStopsAGroupThatARestartWouldNot(t *testing.T) {
+// To node 2 this looks like the shutdown of a whole cluster that has one dead machine.
+func TestKnownIssueANodeThatDrainsItselfBesideADrainedOneStopsAGroup(t *testing.T) {
 	onWires(t, 5, 1, func(t *testing.T, w *wired) {
 		restart := func(slot string) error {
 			w.stop(2)
@@ -24,8 +25,9 @@ func TestKnownIssueANodeThatDrainsItselfStopsAGroupThatARestartWouldNot(t *testi
 			return nil
 		}
 		w.decide(0, "slot/", 10)
-		w.stop(3, 4)
-		if err := errors.Join(restart("plain"), w.members[2].Upkeep().DrainSelf()); err != nil {
+		w.stop(4)
+		w.stopDrained(false, 3)
+		if err := errors.Join(restart("plain"), w.members[2].Upkeep().DrainSelf(false)); err != nil {
 			t.Fatal(err)
 		}
 		broken := restart("drained")

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/node"
 )
@@ -54,6 +57,37 @@ func TestGroupsThatFallSilentCostSoundOnesNoAnswer(t *testing.T) {
 				}
 				if got := doomed(); got.answered > 0 || got.longestRefusal > 2*time.Second {
 					t.Errorf("of the calls for stopped groups, %v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAGroupWhoseDisksCannotVoteCostsOthersNoAnswerAtANodeThatSharesNoGroupWithIt(t *testing.T) {
+	for _, fault := range []string{"closed", "full"} {
+		t.Run(fault, func(t *testing.T) {
+			onSmallNodes(t, 10, 2, func(t *testing.T, w *wired) {
+				at, struck := []int{int(w.layout.Groups[0][0].Node) - 1}, []int(nil)
+				mended, full := make(chan struct{}), new(atomic.Bool)
+				defer close(mended)
+				defer full.Store(false)
+				for _, seat := range w.layout.Groups[1][:3] {
+					i := int(seat.Node) - 1
+					if w.stop(i); fault == "closed" {
+						w.beforeEachCall(i, func(errorfs.Op) error { <-mended; return nil })
+					}
+					w.members[i].fs, struck = cramped{w.members[i].fs, full.Load}, append(struck, i)
+				}
+				w.start(struck...)
+				time.Sleep(2 * time.Second)
+				full.Store(fault == "full")
+				time.Sleep(5 * time.Second)
+				doomed := w.offer(8000, 2*time.Second, at, w.valuesWhere(false, struck, 8))
+				if got := w.offer(200, 2*time.Second, at, w.valuesWhere(true, struck, 8))(); got.shed+got.failed > 0 || got.longestAnswer > 600*time.Millisecond {
+					t.Errorf("of the calls for the sound group, %v", got)
+				}
+				if got := doomed(); got.answered > 0 || got.longestRefusal > 2*time.Second {
+					t.Errorf("of the calls for the stopped group, %v", got)
 				}
 			})
 		})

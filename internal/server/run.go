@@ -38,8 +38,8 @@ type Config struct {
 	Cores              uint          // likewise
 	SlowCall           time.Duration // likewise
 	Audit              *slog.Logger  // takes the audit log; by default the node's own log does
-	// DrainAtStop, unless nil, is asked when the node stops whether it should drain itself first.
-	DrainAtStop func() bool
+	// DrainAtStop, unless nil, is asked when the node stops whether it should drain itself first, and whether its machine is going down.
+	DrainAtStop func() (drain, rebooting bool)
 }
 
 // Run starts a node and serves its clients, until ctx ends or the node fails.
@@ -92,9 +92,11 @@ func Run(ctx context.Context, cfg Config) error {
 	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: auditTo, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts, Cores: cfg.Cores, SlowCall: cfg.SlowCall}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
-	if failure == nil && cfg.DrainAtStop != nil && cfg.DrainAtStop() {
-		if err := n.Upkeep().DrainSelf(); err != nil {
-			log.Warn("stopping without a drain, so the reboot will count as unplanned", "error", err)
+	if failure == nil && cfg.DrainAtStop != nil {
+		if drain, rebooting := cfg.DrainAtStop(); drain {
+			if err := n.Upkeep().DrainSelf(rebooting); err != nil {
+				log.Warn("stopping without a drain, so the reboot will count as unplanned", "error", err)
+			}
 		}
 	}
 	return errors.Join(failure, n.Close())

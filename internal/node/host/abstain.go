@@ -16,7 +16,7 @@ import (
 
 // A node whose disk is full or has hung still answers probes as a voter, and one whose store is closed answers
 // none, so its last answer stands. Either would be counted towards a majority that does not exist. Such a node
-// therefore tells its neighbours that it abstains, for as long as it does. A healthy cluster sends nothing.
+// therefore tells its neighbours, and the nodes that pass it calls, that it abstains. A healthy cluster sends nothing.
 // This may change when a call is refused or a seat is claimed, and never an answer.
 //
 // An idle node would not notice that its disk had hung or filled, so it probes the disk once a second.
@@ -37,6 +37,7 @@ type abstention struct {
 	at          time.Time
 	cannotFlush bool
 	drained     bool
+	process     uint64    // that said so
 	closed      time.Time // when it last said that its store was closed. What its replicas said before is out of date.
 }
 
@@ -49,8 +50,8 @@ type abstentions struct {
 
 func (a *abstentions) of(node uint32) abstention { return (*a.last.Load())[node] }
 
-func (a *abstentions) hear(question []byte) ([]byte, error) {
-	r := wire.NewReader(question)
+func (n *machine) hearAbstention(question []byte) ([]byte, error) {
+	a, r := &n.abstentions, wire.NewReader(question)
 	node, closed, cannotFlush, drained := r.Uint32(), r.Bool(), r.Bool(), r.Bool()
 	if err := r.Finish(); err != nil {
 		return nil, err
@@ -62,7 +63,7 @@ func (a *abstentions) hear(question []byte) ([]byte, error) {
 	if said.at, said.cannotFlush = time.Now(), cannotFlush; closed {
 		said.closed = said.at
 	}
-	said.drained = drained
+	said.drained, said.process = drained, n.Links.Process(node)
 	last[node] = said
 	a.last.Store(&last)
 	return nil, nil
@@ -138,7 +139,7 @@ func (h *host) probeDisk(ctx context.Context) {
 	}
 }
 
-// AnnounceAbstention tells the neighbours whenever this node abstains, until ctx ends.
+// AnnounceAbstention tells the connected nodes whenever this node abstains, until ctx ends.
 func (rs *Replicas) AnnounceAbstention(ctx context.Context) {
 	n := rs.node
 	for last := rs.host.Load(); mesh.Sleep(ctx, copying.AbstainInterval); {
@@ -153,13 +154,15 @@ func (rs *Replicas) AnnounceAbstention(ctx context.Context) {
 func (n *machine) tellAbstention(closed bool) {
 	n.abstentions.telling.Lock()
 	defer n.abstentions.telling.Unlock()
-	question := wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, uint64(n.ID)), closed), n.cannotFlush(n.ID))
-	question = wire.AppendBool(question, n.orders.drained.Load())
-	out := n.Outbox.Begin()
+	question, out := n.abstention(closed), n.Outbox.Begin()
 	defer out.End()
-	for _, id := range n.Neighbours() {
-		if id != n.ID && n.Up(id) {
-			n.RPC.Tell(out, id, topicAbstains, question)
-		}
+	for _, id := range n.Peers.AllConnected() {
+		n.RPC.Tell(out, id, topicAbstains, question)
 	}
+}
+
+// abstention encodes what this node says of itself.
+func (n *machine) abstention(closed bool) []byte {
+	b := wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, uint64(n.ID)), closed), n.cannotFlush(n.ID))
+	return wire.AppendBool(b, n.orders.drained.Load())
 }

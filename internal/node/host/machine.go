@@ -82,7 +82,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	m.RPC.Handle(copying.TopicNews, n.hearNews)
 	m.RPC.HandleBulk(copying.TopicPiece, n.answerPiece)
 	m.RPC.Handle(topicSurvivor, n.answerSurvivor)
-	m.RPC.Handle(topicAbstains, n.abstentions.hear)
+	m.RPC.Handle(topicAbstains, n.hearAbstention)
 	return n.replicas
 }
 

@@ -17,6 +17,8 @@ import (
 // upkeep brings them, and replica/parking.go and replica/lost.go have their rules.
 type orders struct {
 	drained atomic.Bool
+	// mayRestart is set if the node is stopping, and its rollback counter may outlast that: see stopping.go.
+	mayRestart atomic.Bool
 	// drainsBy is set while a drain has been announced, and lapses by itself if its command has died.
 	drainsBy atomic.Pointer[time.Time]
 	lost     atomic.Pointer[[]uint32] // sorted
@@ -28,7 +30,7 @@ func (g *group) obey() {
 	switch n := g.node; {
 	case !n.orders.drained.Load():
 		g.replica.Resume()
-	case n.cfg.Store.SyncCounter || n.cfg.TrustDisk:
+	case n.cfg.Store.SyncCounter || n.cfg.TrustDisk || n.orders.mayRestart.Load() && g.wouldLackAWitness():
 		g.replica.Pause()
 	default:
 		g.replica.Park()

@@ -154,8 +154,13 @@ func (a *Agent) hearStep(step Step, question []byte) error {
 	return a.take(step)
 }
 
-// DrainSelf drains this node whatever that costs its groups, since its machine is going down.
-func (a *Agent) DrainSelf() error {
+// DrainSelf drains this node, which is about to stop whatever that costs its groups. Rebooting says that its machine
+// is known to be going down. If not, no replica is parked whose group only a plain restart would bring back.
+func (a *Agent) DrainSelf(rebooting bool) error {
+	if !rebooting {
+		a.replicas.AllowForRestart()
+	}
+	defer a.replicas.ConfirmDrain()
 	return errors.Join(a.hearStep(Announce, nil), a.hearStep(Park, nil))
 }
 

@@ -1,0 +1,115 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// stopDrained has each node in turn drain itself and stop.
+func (w *wired) stopDrained(rebooting bool, nodes ...int) {
+	w.t.Helper()
+	for _, i := range nodes {
+		if err := w.members[i].Upkeep().DrainSelf(rebooting); err != nil {
+			w.t.Fatal(err)
+		}
+		w.stop(i)
+	}
+}
+
+// decidesOnceSettled holds a node to promise 4, for enough slots to meet every group.
+func (w *wired) decidesOnceSettled(at int) {
+	w.t.Helper()
+	time.Sleep(history.Settling + history.Patience)
+	for i, proposal := 0, values(1); i < 100; i++ {
+		if got := w.do(at, proposal(i)); got.Outcome != node.Won {
+			w.t.Fatal("a majority is up, and refuses:", got.Reason)
+		}
+	}
+}
+
+func TestANodeThatDrainsItselfBesideTwoFailedOnesVotesAfterARestart(t *testing.T) {
+	for name, fail := range map[string]func(*wired){
+		"dead": func(w *wired) { w.stop(3, 4) },
+		"frozen": func(w *wired) {
+			w.cards[3].delay.Store(int64(time.Minute))
+			w.cards[4].delay.Store(int64(time.Minute))
+		},
+		"dead after an update": func(w *wired) {
+			for _, i := range []int{3, 4} {
+				w.stopDrained(false, i)
+				w.start(i)
+				w.decidesOnceSettled(0)
+			}
+			w.stop(3, 4)
+		},
+		"drained and then lost": func(w *wired) {
+			w.stopDrained(true, 3, 4)
+			w.declareLost(3, 4)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onWires(t, 5, 2, func(t *testing.T, w *wired) {
+				w.decide(0, "slot/", 10)
+				fail(w)
+				w.decidesOnceSettled(0)
+				for range 2 {
+					w.stopDrained(false, 2)
+					w.start(2)
+					w.decidesOnceSettled(0)
+				}
+				w.challenge(2, "slot/", 10)
+			})
+		})
+	}
+}
+
+func TestANodeThatDrainsItselfForARebootParksBesideTwoDeadOnes(t *testing.T) {
+	onWires(t, 5, 2, func(t *testing.T, w *wired) {
+		w.stop(3, 4)
+		w.decidesOnceSettled(0)
+		w.stopDrained(true, 2)
+		w.reboot(2, 3)
+		w.start(2, 3)
+		w.decidesOnceSettled(0)
+	})
+}
+
+func TestANodeThatDrainsItselfWithoutParkingNeedsOnlyAVouchIfItsCounterIsGone(t *testing.T) {
+	onWires(t, 5, 2, func(t *testing.T, w *wired) {
+		w.stop(3, 4)
+		w.decidesOnceSettled(0)
+		w.stopDrained(false, 2)
+		w.reboot(2)
+		w.start(2)
+		w.refuses(0, read("fresh"), "vouch")
+		w.members[2].Replicas().Vouch()
+		w.decidesOnceSettled(0)
+	})
+}
+
+// The two groups share no node. The control group stops first, so the map shows no maintenance of the other's nodes.
+// Of those the first dies, and the second never returns, so the group goes on only if the last three were all parked.
+func TestANodeThatDrainsItselfParksWhileItsWholeClusterShutsDown(t *testing.T) {
+	onWires(t, 10, 2, func(t *testing.T, w *wired) {
+		var control, others []int
+		for _, i := range w.all() {
+			if _, seated := w.layout.SeatOf(0, uint32(i+1)); seated {
+				control = append(control, i)
+			} else {
+				others = append(others, i)
+			}
+		}
+		w.decide(0, "slot/", 40)
+		w.stop(others[0])
+		time.Sleep(100 * time.Millisecond) // so that no drain meets a periodic announcement
+		w.stopDrained(false, slices.Concat(control, others[1:])...)
+		w.reboot(w.all()...)
+		w.start(slices.Concat(control, others[:1], others[2:])...)
+		w.decidesOnceSettled(control[0])
+		w.challenge(control[0], "slot/", 40)
+	})
+}
