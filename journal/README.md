@@ -370,6 +370,10 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A node started with an edited founding file](bug-edited-founding-file.md)
 - [`--can-stop` said yes by an old map](bug-can-stop-by-an-old-map.md)
 - [Each seal or retirement held memory in every replica](bug-orders-held-memory-in-every-replica.md)
+- [A node's own drain stopped a group that a restart would not](bug-self-drain-stopped-a-group.md)
+- [Closed stores were known only to neighbours](bug-closed-stores-were-known-only-to-neighbours.md)
+- [Large values kept lossy nodes from being passed over](bug-large-values-hid-lossy-nodes.md)
+- [A burst of batches puts HAProxy behind](bug-batches-put-haproxy-behind.md)
 - [A majority of old holders answered nothing](bug-old-holders-were-never-asked.md)
 - [Under steady load a copy began again and again](bug-copy-never-ended.md)
 - [After each stall of its links a copy began again elsewhere](bug-copy-changed-its-source.md)

@@ -64,6 +64,9 @@ func (n *Node) Occupy(places int) (release func()) {
 // Connected reports whether messages are known to pass both ways to another node.
 func (n *Node) Connected(id uint32) bool { return n.mesh.Peers.Connected(id) }
 
+// LinkLoad returns the load of the link to another node.
+func (n *Node) LinkLoad(id uint32) peer.Load { return n.mesh.Links.Load(id) }
+
 // MayHaveBacklog reports what the store is told when a compaction is due.
 func (n *Node) MayHaveBacklog() bool { return n.mayHaveBacklog() }
 

@@ -110,3 +110,10 @@ func TestKnownIssueARestartBesideSlowDisksCostsAnAnswer(t *testing.T) {
 	}
 	known.Race(t, refused, known.AtMost("calls without a decision", rate*seconds-got.answered, rate*seconds/20))
 }
+
+func TestKnownIssueLossyNodesAreNotPassedOverWhileLargeValuesFillSlowLinks(t *testing.T) {
+	onWires(t, 5, 7, func(t *testing.T, w *wired) {
+		w.limit(30 * mbit)
+		known.Issue(t, w.raceALossyMinority(8, 10))
+	})
+}

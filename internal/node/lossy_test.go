@@ -10,33 +10,58 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 )
 
-// Callers at the lossy nodes race for the same slots. A link may pass for sound for a moment, but not for most of the time.
+// raceALossyMinority has callers at the lossy nodes race for the same slots as the others, who also propose so many of the
+// largest values a second. A link may pass for sound for a moment. It is an error if that was so for most of the time, or cost an answer.
+func (w *wired) raceALossyMinority(size, largePerSecond int) error {
+	majority := paxos.Majority(len(w.members))
+	sound, lossy := w.all()[:majority], w.all()[majority:]
+	for _, i := range lossy {
+		w.cards[i].loss.Store(2)
+	}
+	w.offer(200, 5*time.Second, sound, values(size))()
+	const periods = 7
+	defer w.offer(largePerSecond, periods*2*time.Second, sound, values(largest))()
+	heldUp := 0
+	for range periods {
+		proposal := values(size)
+		defer w.offer(200, 2*time.Second, lossy, func(i int) node.Request { req := proposal(i); req.Direct = true; return req })()
+		if got := w.offer(200, 2*time.Second, sound, proposal)(); got.shed+got.failed > 0 {
+			return fmt.Errorf("of the majority's calls, %v", got)
+		} else if got.slow > 0 {
+			heldUp++
+		}
+	}
+	if heldUp > periods/2 {
+		return fmt.Errorf("in %d of %d periods, calls waited for a stalled link", heldUp, periods)
+	}
+	return nil
+}
+
 func TestALossyMinorityCostsTheMajorityNoAnswer(t *testing.T) {
 	for _, c := range []struct{ nodes, size int }{{5, 8}, {5, 1 << 10}, {3, 8}} {
 		t.Run(fmt.Sprintf("%d nodes, %d bytes", c.nodes, c.size), func(t *testing.T) {
 			t.Parallel()
 			onWires(t, c.nodes, 7, func(t *testing.T, w *wired) {
-				sound, lossy := w.all()[:c.nodes/2+1], w.all()[c.nodes/2+1:]
-				for _, i := range lossy {
-					w.cards[i].loss.Store(2)
-				}
-				w.offer(200, 5*time.Second, sound, values(c.size))()
-				const periods = 7
-				heldUp := 0
-				for range periods {
-					proposal := values(c.size)
-					defer w.offer(200, 2*time.Second, lossy, func(i int) node.Request { req := proposal(i); req.Direct = true; return req })()
-					if got := w.offer(200, 2*time.Second, sound, proposal)(); got.shed+got.failed > 0 {
-						t.Error(got)
-					} else if got.slow > 0 {
-						heldUp++
-					}
-				}
-				if heldUp > periods/2 {
-					t.Errorf("in %d of %d periods, calls waited for a stalled link", heldUp, periods)
+				if err := w.raceALossyMinority(c.size, 0); err != nil {
+					t.Error(err)
 				}
 			})
 		})
+	}
+}
+
+// No lossy node is passed over while the others' links count as filled.
+func TestLargeValuesFillOnlyALinkOnWhichTheyQueue(t *testing.T) {
+	for speed, want := range map[int64]bool{1000 * mbit: false, 20 * mbit: true} {
+		for _, distance := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+			onLongWires(t, 3, 7, distance, func(t *testing.T, w *wired) {
+				w.limit(speed)
+				w.offer(10, 2*time.Second, w.all(), w.inTurn(largest))()
+				if got := w.members[0].LinkLoad(2).Filled; got != want {
+					t.Errorf("a link of %d Mbit/s and %v counts as filled: %t", speed/mbit, distance, got)
+				}
+			})
+		}
 	}
 }
 

@@ -163,6 +163,11 @@ func (n *Network) Connected(node uint32) bool {
 	return r != nil && r.state() == up
 }
 
+// AllConnected returns the nodes that are Connected, neighbours or not, in order.
+func (n *Network) AllConnected() []uint32 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(*n.remotes.Load())), func(node uint32) bool { return !n.Connected(node) })
+}
+
 // Down reports whether the last attempt to reach the node failed. Before the first has ended, a neighbour is neither up nor down.
 func (n *Network) Down(node uint32) bool {
 	r := n.find(node)

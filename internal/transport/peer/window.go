@@ -25,6 +25,8 @@ const (
 	leastWindow = 64 << 10
 	// leastSmall is the same for small messages. It is more than the planned peak puts on a link in half a second.
 	leastSmall = 128 << 10
+	// leastQueue is the delay from which large messages count as filling a link. A fast link carries them with less.
+	leastQueue = queueTarget / 5
 	// maxDistance is the longest round trip between continents.
 	maxDistance = 350 * time.Millisecond
 	// maxHeld is how long a large message waits before it is dropped. Its call is as good as over by then.
@@ -43,7 +45,7 @@ type window struct {
 	large, small account
 	unprobed     int // bytes of large messages since an echo was last asked for
 
-	filled instant // when leastWindow of large messages was last in flight, or 0
+	filled instant // when leastWindow of large messages last made a queue, or 0
 
 	underway map[digest]int // the large messages that are held or in flight
 	shortest time.Duration  // of the connection's round trips
@@ -140,9 +142,6 @@ func (w *window) depart(size int, now instant) (probe bool) {
 		w.large.flights[i].sent = now
 		size -= int(w.large.flights[i].size)
 	}
-	if w.large.flying >= leastWindow {
-		w.filled = now
-	}
 	if size > 0 {
 		w.small.flights, w.small.flying = append(w.small.flights, flight{digest{size: uint32(size)}, now}), w.small.flying+size
 	}
@@ -174,7 +173,10 @@ func (w *window) land(a *account, stamp, now instant) {
 
 // echoed takes in an echo on the link's connection.
 func (w *window) echoed(s stamps, now instant) {
-	w.measure(max(time.Duration(now-s.Echo)-s.Held, 1), now)
+	roundTrip := max(time.Duration(now-s.Echo)-s.Held, 1)
+	if w.measure(roundTrip, now); w.large.flying >= leastWindow && roundTrip > w.shortest+leastQueue {
+		w.filled = now
+	}
 	w.land(&w.large, s.Echo, now)
 	w.land(&w.small, s.Echo, now)
 }
@@ -225,7 +227,7 @@ type Load struct {
 	Delay time.Duration
 	// Moving is set if messages have arrived lately.
 	Moving bool
-	// Filled is set if it has lately had as many large messages in flight as a slow link can take.
+	// Filled is set if it has lately had as many large messages in flight as a slow link can take, and they made a queue.
 	Filled bool
 }
 
