@@ -505,6 +505,7 @@ Found in release 0.2.0:
 - [The store trusted paths](bug-the-store-trusted-paths.md)
 - [An emptied manifest or identity file went unnoticed](bug-emptied-files-went-unnoticed.md)
 - [A commit hid that the progress file had been emptied](bug-a-commit-hid-an-emptied-file.md)
+- [A loss of power made sound disks count as copies](bug-a-loss-of-power-made-sound-disks-copies.md)
 - [The scrub read the kernel's cache](bug-the-scrub-read-the-cache.md)
 - [The scrub lost a store that it could have mended](bug-the-scrub-lost-a-mendable-store.md)
 - [A half-done merge ate the reserve](bug-a-merge-ate-the-reserve.md)

@@ -89,8 +89,8 @@ const mapExtents = 0xc020660b
 // tripwireSystems keep a block beyond the end of a file, and show it to mapExtents.
 var tripwireSystems = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}
 
-// tripwireOf returns unknownTripwire with any error.
-func tripwireOf(path string) (tripwire, error) {
+// tripwireOf returns the first tripwire at or after an offset, and unknownTripwire with any error.
+func tripwireOf(path string, from tripwire) (tripwire, error) {
 	var system unix.Statfs_t
 	if unix.Statfs(path, &system) != nil || !slices.Contains(tripwireSystems, uint32(system.Type)) {
 		return unknownTripwire, nil
@@ -105,7 +105,7 @@ func tripwireOf(path string) (tripwire, error) {
 		_, found, room, _ uint32
 		offset            uint64 // of the first extent
 		_                 [48]byte
-	}{start: firstTripwire, length: math.MaxInt64, room: 1}
+	}{start: uint64(from), length: math.MaxInt64, room: 1}
 	switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), mapExtents, uintptr(unsafe.Pointer(&request))); {
 	case errno == unix.EIO, errno == unix.ENOMEM, errno == unix.EINTR:
 		return unknownTripwire, &fs.PathError{Op: "map the extents of", Path: path, Err: errno}

@@ -122,8 +122,9 @@ func (id *Identity) factsAboutIdentity(number uint64) (facts fileFacts, stopped 
 	return facts, true, err
 }
 
-// describe describes the files as they are now.
-func (id *Identity) describe(number uint64) (now description, err error) {
+// describe describes the files as they are now. It looks for each tripwire where it was laid, since a log may have several:
+// when ext4 replays its fast commits, it may bring back one that the store had truncated away.
+func (id *Identity) describe(number uint64, laid [2]tripwire) (now description, err error) {
 	now = description{Number: number, Boot: id.boot, Devices: devicesOf(id.path), Earlier: map[uint64]fileFacts{}}
 	others, err := id.identityFiles()
 	for _, other := range others {
@@ -136,7 +137,7 @@ func (id *Identity) describe(number uint64) (now description, err error) {
 	}
 	for i := 0; i < len(id.logs) && err == nil; i++ {
 		if now.Logs[i], err = id.factsAbout(id.logPath(i)); err == nil {
-			now.Tripwires[i], err = tripwireOf(id.logPath(i))
+			now.Tripwires[i], err = tripwireOf(id.logPath(i), max(laid[i], firstTripwire))
 			err = failstop.ExplainUnreadable(err)
 		}
 	}
@@ -172,7 +173,7 @@ func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes
 	if err := json.Unmarshal(stored, &was); err != nil {
 		return "", fmt.Errorf("%w: the record of its identity file: %w", failstop.ErrDamaged, err)
 	}
-	now, err := id.describe(was.Number)
+	now, err := id.describe(was.Number, was.Tripwires)
 	if err != nil {
 		return "", err
 	}
@@ -352,7 +353,7 @@ func (id *Identity) removeOthers(number uint64) error {
 // record has the next commit record the files as they are now.
 func (id *Identity) record(number uint64) error {
 	laid := id.layTripwires()
-	now, err := id.describe(number)
+	now, err := id.describe(number, laid)
 	now.Tripwires = laid
 	if err == nil && id.progress.file != nil {
 		now.Progress, err = id.factsAbout(id.progress.path)

@@ -3,6 +3,7 @@ package evidence
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,7 +26,8 @@ import (
 // and a backup brings back a name that was gone. That changes only now and then, since a file that vanishes
 // fails every program that is walking the directory.
 //
-// Neither change is synced. Each follows a commit that is durable, so a crash can only leave the file behind the store.
+// Neither change is synced. Each follows a commit that is durable, so a crash can only leave the file behind the store,
+// and on Btrfs without its reserve (renameExplainsLostReserve).
 
 const (
 	progressInfix    = ".at-" // between the name of the identity file and the number
@@ -86,7 +88,7 @@ func (id *Identity) signInProgress(was description, now *description, flushes ui
 		if !ours || malformed != nil {
 			continue
 		}
-		path := id.fs.PathJoin(id.path, name)
+		path, renamed := id.fs.PathJoin(id.path, name), flush != 0
 		facts, err := id.factsAbout(path)
 		if err != nil {
 			return "", err
@@ -105,9 +107,18 @@ func (id *Identity) signInProgress(was description, now *description, flushes ui
 			return "older files have been laid over its own", nil
 		case flush > flushes:
 			return fmt.Sprintf("it ends at flush %d, and its progress file says %d", flushes, flush), nil
+		case renamed && was.renameExplainsLostReserve(*now):
 		case was.Progress.Reserved && !facts.Reserved && now.File.Reserved: // a file system that drops reserves drops both
 			return "its files have been written over", nil
 		}
 	}
 	return sign, nil
+}
+
+// renameExplainsLostReserve reports whether the reserve of a renamed progress file is to be ignored. Btrfs may log a rename
+// without the file's extents, and then frees the reserve when it replays that log after a loss of power. A sync would come too late
+// for a loss just after the rename. The logs are never renamed, and their tripwires show any tool that truncates what it restores.
+func (was description) renameExplainsLostReserve(now description) bool {
+	onBtrfs := was.Progress.Subvolume != 0
+	return onBtrfs && slices.ContainsFunc(was.Tripwires[:], tripwire.isLaid) && !slices.Contains(now.Tripwires[:], unknownTripwire)
 }

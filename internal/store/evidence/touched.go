@@ -23,6 +23,11 @@ func (was description) touchedLogs(logs [2]fileFacts) (touched []fileFacts) {
 // logsLookRestored is for a restore that truncates nothing and sets the logs' times. It also holds for
 // a chmod of the logs that changed nothing and was not recorded, which leaves the same traces.
 func (was description) logsLookRestored(now description) bool {
+	for i, found := range now.Tripwires {
+		if was.Tripwires[i] == unknownTripwire && was.Tripwires[1-i].isLaid() && found.isLaid() {
+			now.Logs[i] = was.Logs[i] // the store touched it by laying a tripwire, and crashed before it could record that
+		}
+	}
 	allTouched := now.File.Changed != was.File.Changed // as by chmod -R
 	return len(was.touchedLogs(now.Logs)) > 0 && !allTouched
 }
@@ -48,7 +53,7 @@ func (id *Identity) Look() (seen Sighting) {
 		if info, err := id.fs.Stat(path); err == nil { // or else it is not accepted
 			seen.logs[i] = factsOf(path, info)
 		}
-		seen.tripwires[i], _ = tripwireOf(path) // Accept asks again
+		seen.tripwires[i], _ = tripwireOf(path, firstTripwire) // Accept asks again
 	}
 	seen.devices = devicesOf(id.path)
 	return seen
@@ -65,6 +70,11 @@ func (id *Identity) Accept(seen Sighting) bool {
 	}
 	if seen.tripwires != d.Tripwires {
 		d.Tripwires = id.layTripwires()
+		for i := range seen.logs { // on Btrfs, that touches them
+			if log, err := id.factsAbout(id.logPath(i)); err == nil && log.sameFile(seen.logs[i]) {
+				seen.logs[i] = log
+			}
+		}
 	}
 	if otherDevices(d.Devices, seen.devices) {
 		d.Devices = seen.devices

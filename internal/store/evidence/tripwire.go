@@ -48,8 +48,8 @@ func (was description) logsWereTruncated(now description) bool {
 func (id *Identity) layTripwires() (laid [2]tripwire) {
 	for i := range laid {
 		path := id.logPath(i)
-		if laid[i], _ = tripwireOf(path); laid[i] == noTripwire && id.layTripwire(path) == nil { // not every file system can
-			laid[i], _ = tripwireOf(path)
+		if laid[i], _ = tripwireOf(path, firstTripwire); laid[i] == noTripwire && id.layTripwire(path) == nil { // not every file system can
+			laid[i], _ = tripwireOf(path, firstTripwire)
 		}
 	}
 	return laid
