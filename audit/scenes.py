@@ -231,10 +231,12 @@ def interrupted_changes():
         second = c.begin_change(6, "", "replace", "n1")
     with c.fault("settle"):
         ended = first(), second()
-    c.members, text = [2, 3, 4, 5, 6], verdict("node", "map").stdout
+    # A repeat takes a version of the map, by which it fences off older orders. All else must stay, each seat's version included.
+    layout = lambda: re.sub(r"^(version|checksum): .*", "", verdict("node", "map").stdout, flags=re.M)
+    c.members, text = [2, 3, 4, 5, 6], layout()
     again = verdict("node", "replace", "n0", f"n5={address(5)}", stdout=sys.stderr).returncode
     probe("a change that is interrupted, repeated or run beside another is made once",
-          ended == (True, True) and again == 0 and verdict("node", "map").stdout == text and
+          ended == (True, True) and again == 0 and layout() == text and
           set(re.findall(r'"(n\d)', "".join(re.findall(r"^ +\d+: \[(.*)\]", text, re.M)))) == {f"n{i}" for i in c.members}, ended, again)
     c.wind_down()
     c.judge()

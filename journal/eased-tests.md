@@ -201,3 +201,10 @@ A second reader judged three changes that came with [the notice](bug-emptied-for
   It excuses the wait whether or not such a vote was cast. It was judged by reading alone.
 
 Neither change to the model touches a check of safety.
+
+## Two tests that a fix contradicted
+
+- **The audit's `interrupted-changes`** wanted a repeated `node replace` to leave the map's text as it was. A repeat now [takes a version](bug-late-orders-undid-later-ones.md), so the scene leaves the version and the checksum out.
+  That asks less, but still compares every member and seat, with the version in which each was chosen.
+- **`TestAStoreDoesNotMakeItsDeletedDirectoryAgain`** forbade what [the save of a deleted directory](bug-a-deleted-directory-was-not-saved.md) does. Its concern, to write nothing beneath an empty mount point or over
+  another store, is now that of `TestADeletedStoreIsNotSavedBeneathTheMountPointOfItsVolume` and `TestADeletedStoreIsSavedBesideAnotherThatHasItsPlace`. A second reader found those as strict.
