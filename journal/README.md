@@ -417,6 +417,7 @@ Found in release 0.2.0:
 - [Under a longer prefix, half-retired names passed for never decided](bug-half-retired-under-a-longer-prefix.md)
 - [A recovery forgot that its cluster had run without TLS](bug-recovery-forgot-plain-text.md)
 - [A later seal hid half-retired names](bug-later-seal-hid-half-retired-names.md)
+- [A seal passed for a loose step, and exports retired names that were kept](bug-a-seal-passed-for-a-loose-step.md)
 - [A replay hid a shipment from the feed, and an erasure blanked live names](bug-a-replay-hid-a-shipment.md)
 - [A rule that was resumed changed its notation](bug-a-resumed-rule-changed-its-notation.md)
 - [A slip in an access file granted every slot](bug-access-file-was-half-obeyed.md)

@@ -12,11 +12,11 @@ ended as if it were whole. A plain `verdict seal` of the prefix, or of a shorter
 | | |
 |---|---|
 | Keep a loose seal although another covers it. | Not built. Nodes of 0.2.0 would drop it, and it would never be stored if the wider seal came first. |
-| **Start from the retirement.** | Chosen. It needs no new marker, and mends clusters that have lost the evidence already. |
+| **Start from the retirement.** | Chosen. It needs no new marker. |
 
-**Fix.** `Markers.HalfRetiredSpans` takes the loose form of each retirement by date, as far as one seal covers it. Reads, listings, counts and exports all use it.
+**Fix.** `Markers.HalfRetiredSpans` takes the loose form of each retirement by date, as far as a loose marker covers it. Reads, listings, counts and exports all use it.
 
-**Tests.** `TestALaterSealDoesNotHideHalfRetiredNames`, `TestNoLaterMarkerHidesAHalfRetiredName`.
+**Tests.** `TestALaterLooseSealDoesNotHideHalfRetiredNames`, `TestOnlyALooseMarkerMakesANameHalfRetiredAndNoLaterStepHidesIt`.
 
-**Cost.** A cluster that never had a loose step looks the same once a prefix with a watermark is sealed whole. There an undecided name such as `r/2024/03/01HR7` now reads as retired, where it read as sealed.
-Decisions are served as before, but an export of only such names needs `--wider-retirements` to be imported.
+**Left open.** A seal of the whole prefix still hides these names: `TestKnownIssueASealOfTheWholePrefixHidesHalfRetiredNames`. The first fix counted that seal too, and
+[lost decisions](bug-a-seal-passed-for-a-loose-step.md) in clusters that never had a loose step, whose markers are then the very same.

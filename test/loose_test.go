@@ -139,35 +139,53 @@ func importOfHalfDoneStep(t *testing.T) (c *cluster, gone string) {
 	return c, gone
 }
 
-func TestALaterSealDoesNotHideHalfRetiredNames(t *testing.T) {
+func TestALaterLooseSealDoesNotHideHalfRetiredNames(t *testing.T) {
 	t.Parallel()
-	between := time.Now().Add(-30 * time.Minute).UTC().Format(time.RFC3339)
-	for name, span := range map[string]string{"loose": `{"prefix":"r/","dated_before":"` + between + `"}`, "whole": `{"prefix":"r/"}`, "wider": `{"prefix":"r"}`} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			first, gone := importOfHalfDoneStep(t)
-			file := filepath.Join(t.TempDir(), "export")
-			first.check(os.WriteFile(file, []byte(`{"verdict_export":"header","cluster":"8187fb8f489b01ab1a5b6e5407ff526c"}
-{"sealed":`+span+`}
+	first, gone := importOfHalfDoneStep(t)
+	file := filepath.Join(t.TempDir(), "export")
+	first.check(os.WriteFile(file, []byte(`{"verdict_export":"header","cluster":"8187fb8f489b01ab1a5b6e5407ff526c"}
+{"sealed":{"prefix":"r/","dated_before":"`+time.Now().Add(-30*time.Minute).UTC().Format(time.RFC3339)+`"}}
 {"verdict_export":"trailer","lines":1}
 `), 0o600))
-			first.output("import", file)
-			clusters := []*cluster{first}
-			for _, prefix := range []string{"r", gone} {
-				c, file := startClusterOf(t, local.Config{Nodes: 3, Groups: 1}), filepath.Join(t.TempDir(), "export")
-				first.output("export", "--prefix", prefix, "--output", file)
-				c.output("import", file)
-				clusters = append(clusters, c)
-			}
-			for i, c := range clusters {
-				if _, answer := c.insist(http.MethodGet, "/v1/slots/"+gone+"x", ""); !strings.Contains(answer, "problem:retired") {
-					t.Errorf("cluster %d says of a name that may have been deleted: %s", i, answer)
-				}
-				if err := c.endOfListing(gone); !errors.Is(err, client.ErrRetired) {
-					t.Errorf("a listing of cluster %d ends with %v", i, err)
-				}
-			}
-		})
+	first.output("import", file)
+	clusters := []*cluster{first}
+	for _, prefix := range []string{"r", gone} {
+		c, file := startClusterOf(t, local.Config{Nodes: 3, Groups: 1}), filepath.Join(t.TempDir(), "export")
+		first.output("export", "--prefix", prefix, "--output", file)
+		c.output("import", file)
+		clusters = append(clusters, c)
+	}
+	for i, c := range clusters {
+		if _, answer := c.insist(http.MethodGet, "/v1/slots/"+gone+"x", ""); !strings.Contains(answer, "problem:retired") {
+			t.Errorf("cluster %d says of a name that may have been deleted: %s", i, answer)
+		}
+		if err := c.endOfListing(gone); !errors.Is(err, client.ErrRetired) {
+			t.Errorf("a listing of cluster %d ends with %v", i, err)
+		}
+	}
+}
+
+func TestExportsOfASealedClusterRetireNoNameThatItsWatermarkKeeps(t *testing.T) {
+	t.Parallel()
+	old, c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2}), startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
+	years := []string{"r/2023/", "r/2024/"}
+	for _, year := range years {
+		old.expect(0, proposal(year+"03/01HR", "v"), http.StatusCreated, "v")
+	}
+	file := filepath.Join(t.TempDir(), "export")
+	old.check(os.WriteFile(file, []byte(`{"verdict_export":"header","cluster":"8187fb8f489b01ab1a5b6e5407ff526c"}
+{"retired":{"prefix":"r/","dated_before":"2025-01-01T00:00:00Z","dates":"strict"}}
+{"verdict_export":"trailer","lines":1}
+`), 0o600))
+	old.output("import", file)
+	old.output("seal", "--all", "--yes")
+	for _, year := range years {
+		file := filepath.Join(t.TempDir(), "export")
+		old.output("export", "--prefix", year, "--output", file)
+		c.output("import", "--wider-retirements=apply", file)
+		if _, answer := c.insist(http.MethodGet, "/v1/slots/"+year+"03/01HR", ""); answer != "v" {
+			t.Errorf("the decision under %s reads as %s", year, answer)
+		}
 	}
 }
 

@@ -73,7 +73,8 @@ func (s *Markers) HalfRetired(name string) bool {
 
 // HalfRetiredSpans returns the loose spans that are closed and whose strict parts are retired, if their prefixes begin a text.
 // That is what an import or a recovery makes of a retirement which reached only some groups: the other groups' decisions stand, but
-// a name without one may have had one. Such a span need not have a marker of its own, since a later seal replaces those that it covers.
+// a name without one may have had one. Such a span need not have a marker of its own, since a later loose seal replaces those that it covers.
+// A seal of another kind does so too, but is no sign of a loose step: counting it would retire names that every step has kept.
 func (s *Markers) HalfRetiredSpans(text string) (spans []Span) {
 	for t := s.Retired().tree(); t != nil; t = t.towards(text) {
 		for _, retired := range t.here {
@@ -81,7 +82,7 @@ func (s *Markers) HalfRetiredSpans(text string) (spans []Span) {
 			if !loose.IsLoose() || !strings.HasPrefix(text, loose.Prefix) {
 				continue
 			}
-			if s.StageOf(loose) > Open {
+			if s.hasLooseOver(loose) {
 				spans = append(spans, loose)
 				continue
 			}
@@ -93,6 +94,16 @@ func (s *Markers) HalfRetiredSpans(text string) (spans []Span) {
 		}
 	}
 	return spans
+}
+
+// hasLooseOver reports whether a loose marker includes the whole of a span.
+func (s *Markers) hasLooseOver(span Span) bool {
+	for t := s.tree(); t != nil; t = t.towards(span.Prefix) {
+		if slices.ContainsFunc(t.here, func(m Marker) bool { return m.Span.IsLoose() && m.Span.Includes(span) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // StageOf returns the highest stage of the markers that include the whole of a span.

@@ -276,15 +276,19 @@ func TestAStrictSpanHasNoNameUnderADateThatRunsOnIntoAnID(t *testing.T) {
 	}
 }
 
-func TestNoLaterMarkerHidesAHalfRetiredName(t *testing.T) {
+func TestOnlyALooseMarkerMakesANameHalfRetiredAndNoLaterStepHidesIt(t *testing.T) {
 	const gone, later = "r/2024/03/01HR7", "r/2026/03/01HR7"
 	step := seal.Dated("r/", millis(2025, 1, 1))
 	strict := none.With(seal.Marker{Span: step.Strict(), Stage: seal.Retired})
-	if strict.HalfRetired(gone) || strict.With(seal.Marker{Span: seal.Prefix("r/2024/"), Stage: seal.Sealed}).HalfRetired(gone) {
-		t.Error("a name is half retired, though no loose step can have held it")
+	for _, span := range []seal.Span{seal.Prefix(""), seal.Prefix("r/"), seal.Prefix("r/2024/"), seal.Before("", "s"), seal.Before("r/", "r/3")} {
+		for stage := range seal.Retired {
+			if set := strict.With(seal.Marker{Span: span, Stage: stage}); set.HalfRetiredSpans(gone) != nil {
+				t.Errorf("%v has a half-retired span, though no step was loose", set.List())
+			}
+		}
 	}
 	half := strict.With(seal.Marker{Span: step, Stage: seal.Closed})
-	spans := []seal.Span{seal.Prefix("r"), seal.Prefix("r/"), seal.Prefix("r/2024/"), seal.Before("", "s"), seal.Before("r/", "r/3")}
+	spans := []seal.Span{seal.Prefix("r/2024/")}
 	for _, year := range []int{2020, 2025, 2027} {
 		for _, span := range []seal.Span{seal.Dated("r/", millis(year, 1, 1)), seal.Compact("r/", millis(year, 1, 1))} {
 			spans = append(spans, span, span.Strict())
