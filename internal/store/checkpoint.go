@@ -211,6 +211,7 @@ func (s *Store) freeze() *checkpoint {
 		g.mu.Unlock()
 	}
 	s.checkpoints.weight.Store(0)
+	s.checkpoints.firstMark = 0
 	return c
 }
 
