@@ -4,8 +4,12 @@ package store_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/known"
@@ -32,6 +36,29 @@ func TestKnownIssueLogsThatAreRestoredWithoutATruncationPass(t *testing.T) {
 func TestKnownIssueAChmodOfTheLogsAfterALossOfPowerMakesACopy(t *testing.T) {
 	var broken error
 	if isACopyAfterALossOfPower(t, "chmod u+w live/data/*/*.log") {
+		broken = errors.New("the original counts as a copy")
+	}
+	known.Issue(t, broken)
+}
+
+func TestKnownIssueALossOfPowerOnBtrfsCondemnsAStoreWithoutTripwires(t *testing.T) {
+	m := onVolume(t, "mkfs.btrfs")
+	m.stop()
+	m.sh("rm -r live/*")
+	m.wrap = func(vfs.FS) vfs.FS { // release 0.2.0 laid none
+		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFilePreallocate && strings.HasSuffix(op.Path, ".log") {
+				return errors.ErrUnsupported
+			}
+			return nil
+		}))
+	}
+	m.open().decide(0, 10)
+	m.stop()
+	m.open().expectEvidence(0, replica.Current)
+	m.losePowerAfterARename(false)
+	var broken error
+	if m.open().evidence(0) == replica.Behind {
 		broken = errors.New("the original counts as a copy")
 	}
 	known.Issue(t, broken)
