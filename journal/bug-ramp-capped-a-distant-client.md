@@ -13,4 +13,4 @@ Room that grows with each answer was not chosen: a busy client whose batches sta
 
 **Test.** `TestADistantClientOpensAsManyBatchesAsItNeeds`. In the first case all 7,500 calls now succeed, within 0.9 s. In three runs of the burst behind HAProxy, renewals stayed at most 2.3 s apart.
 
-**Cost.** A long burst keeps more batches open than it did, and so more of a balancer's connections.
+**Cost.** A long burst keeps more batches open than it did, and so more of a balancer's connections. That was [a bug, and is mended](bug-a-long-burst-downed-haproxy-again.md).

@@ -44,6 +44,10 @@ func (f *front) take() (total int64) {
 
 // startFront makes node i seem farther away by roundTrips[i], if there is one.
 func (c *cluster) startFront(t testing.TB, roundTrips ...time.Duration) *front {
+	return c.startFrontWith(t, nil, roundTrips...)
+}
+
+func (c *cluster) startFrontWith(t testing.TB, h2 *http.HTTP2Config, roundTrips ...time.Duration) *front {
 	f := &front{attempts: make([]atomic.Int64, len(c.Nodes))}
 	f.meddle(nil)
 	quiet := log.New(io.Discard, "", 0)
@@ -70,6 +74,7 @@ func (c *cluster) startFront(t testing.TB, roundTrips ...time.Duration) *front {
 		pair, err := tls.LoadX509KeyPair(c.file("node-n0.pem"), c.file("node-n0.pem"))
 		must(t, err)
 		server.EnableHTTP2, server.TLS, server.Config.ErrorLog = true, &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"h2", "http/1.1"}}, quiet
+		server.Config.HTTP2 = h2
 		server.StartTLS()
 		t.Cleanup(server.Close)
 		f.servers, addresses = append(f.servers, server), append(addresses, server.Listener.Addr().String())

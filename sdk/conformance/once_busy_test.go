@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -136,6 +137,16 @@ func TestABurstOfOnceCallsBeginsItsBatchesAFewAtATime(t *testing.T) {
 	}
 }
 
+// bodies tells a batch's first attempt from its hedges and retries.
+type bodies struct{ seen sync.Map }
+
+func (b *bodies) isNew(r *http.Request) bool {
+	body, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	_, again := b.seen.LoadOrStore(string(body), nil)
+	return !again
+}
+
 // A fixed 32 batches in each round trip would cap the calls of once, however idle the cluster is.
 func TestADistantClientOpensAsManyBatchesAsItNeeds(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
@@ -144,13 +155,11 @@ func TestADistantClientOpensAsManyBatchesAsItNeeds(t *testing.T) {
 			f := c.startFront(t)
 			d := c.driver(t, name, f.environment...)
 			d.read(name).is(t, "Undecided")
-			var seen sync.Map
+			var seen bodies
 			var open atomic.Int64
 			var grew atomic.Bool
 			f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
-				body, _ := io.ReadAll(r.Body)
-				r.Body = io.NopCloser(bytes.NewReader(body))
-				if _, hedge := seen.LoadOrStore(string(body), nil); !hedge {
+				if seen.isNew(r) {
 					grew.CompareAndSwap(false, open.Add(1) > 64)
 					defer open.Add(-1)
 				}
@@ -169,6 +178,86 @@ func TestADistantClientOpensAsManyBatchesAsItNeeds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// batchWins answers in place of the nodes, which a front would dial once for each of hundreds of batches that it let go together.
+var batchWins = answerWith(200, "application/json", `{"results":[{"propose":{"won":true,"value":"v"}}]}`)
+
+// Refused batches join the queue again, so it never empties. Places that grew for it put HAProxy behind, as a burst does.
+func TestOpenBatchesDoNotGrowUnderARateLimit(t *testing.T) {
+	const turn = time.Second / 4
+	c := startCluster(t, local.Config{Nodes: 3})
+	shed := answerWith(200, "application/json", `{"results":[{"problem":`+problemOf(429, "overloaded")+`}]}`)
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		d := c.driver(t, name, f.environment...)
+		d.read(name).is(t, "Undecided")
+		var seen bodies
+		var begun atomic.Int64
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			if seen.isNew(r) {
+				begun.Add(1)
+			}
+			time.Sleep(turn + turn/5)
+			return shed(node, w, r)
+		})
+		began := time.Now()
+		var burst []*call
+		for i := range 900 {
+			burst = append(burst, d.begin("proposeMany", 2*patience, fmt.Sprint(name, i), "v"))
+		}
+		eventually(t, "refused batches have made room for others", func() bool { return begun.Load() >= 100 })
+		time.Sleep(8 * turn)
+		// 32 begin in each turn, and as many may take the first places that are left. A slow machine only begins fewer.
+		if got, most := begun.Load(), 32*int64(2+time.Since(began)/turn); got > most {
+			t.Errorf("%d batches have begun after %v; want at most %d", got, time.Since(began), most)
+		}
+		f.meddle(batchWins)
+		for _, each := range burst {
+			each.result().is(t, "won", "v")
+		}
+	})
+}
+
+// The first half of the batches is answered all at once, and the second is held.
+func TestOnlySoManyBatchesPassTheirPlacesOn(t *testing.T) {
+	const calls, plenty = 900, 256
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFrontWith(t, &http.HTTP2Config{MaxConcurrentStreams: 4 * calls})
+		d := c.driver(t, name, f.environment...)
+		d.read(name).is(t, "Undecided")
+		var seen bodies
+		var begun atomic.Int64
+		firstHalf, answerFirst := context.WithCancel(t.Context())
+		secondHalf, answerSecond := context.WithCancel(t.Context())
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			if seen.isNew(r) && begun.Add(1) <= calls/2 {
+				<-firstHalf.Done()
+			} else {
+				<-secondHalf.Done()
+			}
+			return batchWins(node, w, r)
+		})
+		began := time.Now()
+		var burst []*call
+		for i := range calls {
+			burst = append(burst, d.begin("proposeMany", 3*patience, fmt.Sprint(name, i), "v"))
+		}
+		eventually(t, "unanswered batches have made room for others", func() bool { return begun.Load() >= calls/2 })
+		answerFirst()
+		for range 200 { // a slow machine only begins fewer
+			time.Sleep(10 * time.Millisecond)
+			if got, most := begun.Load(), plenty+32*int64(1+time.Since(began)/(time.Second/4)); got > most {
+				t.Errorf("%d batches have begun after %v; want at most %d", got, time.Since(began), most)
+				break
+			}
+		}
+		answerSecond()
+		for _, each := range burst {
+			each.result().is(t, "won", "v")
+		}
+	})
 }
 
 // On a slow link, whatever shares a connection with large results waits for them all.

@@ -109,6 +109,7 @@ export class Batcher {
     if (shed) { // of the calls that a rate limit lets in at once, half were saved up
       this.#calls = Math.max((calls - shed || this.#calls) >> 1, 1);
       this.#growAt = performance.now() + CAUTION_LASTS;
+      this.cluster.batches.slowDown(this.#growAt);
     } else if (performance.now() >= this.#growAt) {
       this.#calls = Math.min(this.#calls + (this.#calls >> 2) + 1, MOST_CALLS);
     }

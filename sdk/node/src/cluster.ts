@@ -23,6 +23,7 @@ const WAITS_GROWTH = 1 / 16; // and so many more for each that has begun
 const WAITS_TURN = 50;
 const BATCHES = 32; // so many batches and listings may begin at once
 const BATCHES_TURN = 250;
+const PLENTY_OF_BATCHES = 256;
 const WAIT_DOUBTS = 12; // rounds of 401s that a call passes over while the same connection holds waits, and so may lead to other nodes too
 
 const RECORD_PREFIX = 'once/2 ';
@@ -124,7 +125,7 @@ export class Cluster {
    * A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
    * that it failed every call, the renewals of `once` included.
    */
-  readonly batches = new Ramp(BATCHES, 0, BATCHES_TURN);
+  readonly batches = new Ramp(BATCHES, 0, BATCHES_TURN, PLENTY_OF_BATCHES);
   /** Hundreds of waits that began together would stand before a proposal. */
   readonly waits = new Ramp(FIRST_WAITS, WAITS_GROWTH, WAITS_TURN);
   /**

@@ -2,15 +2,18 @@
 export class Ramp {
   readonly #waiting = new Set<() => void>();
   readonly #open = new Set<() => void>();
+  readonly #recent = new Set<() => void>(); // those of them that began in this turn
   #openBefore = 0; // when this turn began
+  #slowUntil = -Infinity;
   #turnEnds = -Infinity;
   #timer: NodeJS.Timeout | undefined;
 
   /**
    * In each `turn`, in milliseconds, the open requests may grow by `room`, and that by `growth` for each that has begun.
    * One that ends gives its place to the next. Only the rise is limited, so a distant client gets as many as it needs.
+   * While `plenty` are open it is as after `slowDown`, which still lets some pass those that are stuck.
    */
-  constructor(private room: number, private readonly growth: number, private readonly turn: number) {}
+  constructor(private room: number, private readonly growth: number, private readonly turn: number, private readonly plenty = Infinity) {}
 
   get isCrowded(): boolean {
     return this.#waiting.size > 0;
@@ -22,17 +25,32 @@ export class Ramp {
     this.#admit();
   }
 
+  /**
+   * Until then only a request that ends within its own turn gives its place to the next. Under a rate limit more places
+   * would only bring more refusals, whose retries would keep the queue full and the places growing.
+   */
+  slowDown(until: number): void {
+    this.#slowUntil = until;
+  }
+
   leave(begin: () => void): void {
+    this.#recent.delete(begin);
     if (this.#waiting.delete(begin) || this.#open.delete(begin)) queueMicrotask(() => this.#admit());
+  }
+
+  #roomTaken(): number {
+    const isSlow = performance.now() < this.#slowUntil || this.#open.size >= this.plenty;
+    return isSlow ? this.#recent.size : this.#open.size - this.#openBefore;
   }
 
   #admit(): void {
     if (this.isCrowded && performance.now() >= this.#turnEnds) {
       this.#openBefore = this.#open.size;
+      this.#recent.clear();
       this.#turnEnds = performance.now() + this.turn;
     }
     for (const begin of this.#waiting) {
-      if (this.#open.size + 1 > this.#openBefore + this.room) {
+      if (this.#roomTaken() + 1 > this.room) {
         this.#timer ??= setTimeout(() => {
           this.#timer = undefined;
           this.#admit();
@@ -42,6 +60,7 @@ export class Ramp {
       this.room += this.growth;
       this.#waiting.delete(begin);
       this.#open.add(begin);
+      this.#recent.add(begin);
       begin();
     }
     clearTimeout(this.#timer);

@@ -90,6 +90,8 @@ async def run_batch(
             if again or request.in_doubt > 1:
                 in_doubt.add(i)
         size.observe(len(part), len(shed), max(length, received, size.bytes if left_out else 0), took, cluster.batches.is_crowded())
+        if shed:
+            cluster.batches.slow_down(monotonic() + _CAUTION_LASTS)
         fitting = (len(part) - len(left_out) if left_out else min(2 * fitting, _MOST_CALLS)) + 1
         pending.extendleft(reversed(shed + left_out))
         pending.extend(refused)  # last, so that a group that has stopped holds up no other

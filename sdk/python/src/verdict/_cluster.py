@@ -130,7 +130,7 @@ class Cluster:
         self.turns, self.ends = Turns(), Ends()
         # A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
         # that it failed every call, the renewals of `once` included.
-        self.batches = Ramp(room=32, growth=0, turn=0.25)
+        self.batches = Ramp(room=32, growth=0, turn=0.25, plenty=256)
         self.waits = Ramp(room=2, growth=1 / 16, turn=0.05)  # hundreds that began together would stand before a proposal
         self.closed = False
 

@@ -137,6 +137,9 @@ final class Batch {
       return Fate.CROWDED_OUT;
     }
     cluster.partSize.observe(part.size(), shed.size(), Math.max(Math.max(body.length, answer.length), leftOut.isEmpty() ? 0 : room), took, cluster.batches.crowded);
+    if (!shed.isEmpty()) {
+      cluster.thread.execute(() -> cluster.batches.slowDown(Cluster.now() + CAUTION_LASTS));
+    }
     fitting = (leftOut.isEmpty() ? Math.min(2 * fitting, MOST_CALLS) : part.size() - leftOut.size()) + 1;
     leftOut.descendingIterator().forEachRemaining(pending::addFirst);
     shed.descendingIterator().forEachRemaining(pending::addFirst);

@@ -54,6 +54,7 @@ final class Cluster {
   private static final long WAITS_TURN = 50; // after which one makes room without an answer, so that distance costs little
   private static final double BATCHES = 32; // so many batches and listings may begin at once
   private static final long BATCHES_TURN = 250;
+  private static final int PLENTY_OF_BATCHES = 256;
   static final double NEVER = Double.POSITIVE_INFINITY;
   private static final long ORIGIN = System.nanoTime();
 
@@ -70,13 +71,13 @@ final class Cluster {
    * A new JVM takes a millisecond or more over each request, in the order of their coming. So waits begin a few at a time, or
    * hundreds of them would stand before a proposal for seconds.
    */
-  private final Ramp waits = new Ramp(this, FIRST_WAITS, WAITS_GROWTH, WAITS_TURN);
+  private final Ramp waits = new Ramp(this, FIRST_WAITS, WAITS_GROWTH, WAITS_TURN, Integer.MAX_VALUE);
 
   /**
    * A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
    * that it failed every call, the renewals of {@code once} included.
    */
-  final Ramp batches = new Ramp(this, BATCHES, 0, BATCHES_TURN);
+  final Ramp batches = new Ramp(this, BATCHES, 0, BATCHES_TURN, PLENTY_OF_BATCHES);
 
   Cluster(Settings settings) {
     this(settings, List.of(new Cluster(settings, List.of()), new Cluster(settings, List.of())));
