@@ -11,4 +11,4 @@ So if a date in the prefix runs on into a word, that retirement is written last,
 
 **Tests.** `TestNoExcerptReachesBeyondItsPrefixDuringAnUpgrade`, `TestAnExportDoesNotRetireAPrefixThatOnlySomeGroupsHaveRetired`.
 
-**Cost.** After a half-done step, such an export needs a shorter prefix until the upgrade has ended. It also fails if a retirement of its whole prefix overtakes it.
+**Cost.** After a half-done step, such an export needs a shorter prefix until the upgrade has ended. At first it also failed if a retirement of its whole prefix overtook it, which is [mended](bug-resume-failed-after-a-retirement.md).

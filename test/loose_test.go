@@ -98,6 +98,29 @@ func TestWhatAHalfDoneStepOfTheLastReleaseHasKeptSurvives(t *testing.T) {
 	}
 }
 
+func TestARestoreLeavesOutWhatWasRetiredUnderAHalfDoneStep(t *testing.T) {
+	t.Parallel()
+	backup := t.TempDir()
+	old, layout := halfDoneStep(t, backup)
+	old.output("backup", "--until-complete", backup)
+	var kept []string
+	for i := range 12 {
+		if layout.GroupOf(undatedName(i)) != 1 {
+			kept = append(kept, undatedName(i))
+		}
+	}
+	old.output("retire", "--yes", "--slot", kept[0])
+	old.output("backup", "--until-complete", backup)
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1, ForRestore: true})
+	c.output("restore", backup)
+	c.output("open")
+	for i, slot := range kept {
+		if _, answer := c.insist(http.MethodPut, "/v1/slots/"+slot, "rival"); i > 0 && answer != "v" || i == 0 && !strings.Contains(answer, "problem:retired") {
+			t.Errorf("%s gets %s", slot, answer)
+		}
+	}
+}
+
 func TestAHalfDoneStepShowsUnderALongerPrefix(t *testing.T) {
 	t.Parallel()
 	const some, none = "r/2024/03/01HR", "r/2024/03/01HX"

@@ -117,7 +117,7 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 	}
 	defer runtime.KeepAlive(process.Ballast())
 	groups, meter := len(layout.Groups), newMeter(cmd)
-	exporter := admin.Exporter{Map: layout, Prefix: o.prefix, Fetch: cluster.Export, Ahead: 4, Progress: func(at admin.Position) {
+	exporter := admin.Exporter{Map: layout, Prefix: o.prefix, Fetch: cluster.Export, Books: cluster.Books, Ahead: 4, Progress: func(at admin.Position) {
 		meter.set(int64(at.Group), int64(groups), fmt.Sprintf("%d of %d groups, %d decisions", at.Group, groups, at.Written))
 	}}
 	var skipped []string

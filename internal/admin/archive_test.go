@@ -83,7 +83,8 @@ func exporter(t *testing.T) admin.Exporter {
 		}
 		return page, nil
 	}
-	return admin.Exporter{Map: layout, Fetch: fetch, Progress: func(admin.Position) {}}
+	noOrders := func(context.Context) (admin.Books, error) { return admin.Books{}, nil }
+	return admin.Exporter{Map: layout, Fetch: fetch, Books: noOrders, Progress: func(admin.Position) {}}
 }
 
 func TestAnExportCutAtAnyByteResumesToTheSameFile(t *testing.T) {

@@ -90,6 +90,8 @@ type Exporter struct {
 	// Fetch returns the page of a group that follows a slot.
 	Fetch    func(ctx context.Context, group uint32, prefix, after string) (Page, error)
 	Progress func(Position)
+	// Books is that of a [Client].
+	Books func(context.Context) (Books, error)
 	// Ahead is how many further groups are fetched beside the one that is being written.
 	Ahead int
 	// Skip, if set, is told of each group that is unavailable, and the export goes on without that group.
@@ -144,7 +146,7 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 				return at, err
 			}
 		}
-		if page, err = at.withHalfRetired(page, e.Prefix); err != nil {
+		if page, err = e.withHalfRetired(ctx, &at, page); err != nil {
 			return at, err
 		} else if err := at.writeNotes(lines, page); err != nil {
 			return at, err

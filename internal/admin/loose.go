@@ -2,10 +2,12 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -50,19 +52,39 @@ func (u undated) ending(retired stream.Span) Note {
 // withHalfRetired returns a page with the retirements to write. Where a loose span holds the whole prefix of an export, to retire that prefix
 // would delete what other groups have kept. So the span itself is written before the first decision, and until then nothing.
 // During an upgrade the replicas do not name the span, and an export that needs it fails.
-func (at *Position) withHalfRetired(page Page, prefix string) (Page, error) {
-	whole := stream.Span{Span: seal.Prefix(prefix)}
-	if i := slices.Index(page.Retired, whole); i >= 0 && stream.MayBeHalfRetired(prefix) {
+func (e Exporter) withHalfRetired(ctx context.Context, at *Position, page Page) (Page, error) {
+	whole := stream.Span{Span: seal.Prefix(e.Prefix)}
+	if i := slices.Index(page.Retired, whole); i >= 0 && at.retired.StageOf(whole.Span) != seal.Retired && stream.MayBeHalfRetired(e.Prefix) {
 		page.Retired, at.half = slices.Delete(page.Retired, i, i+1), append(at.half, whole)
 	}
 	at.half = stream.SpansOf(stream.SetOf(append(at.half, page.HalfRetired...), seal.Retired))
 	if at.Written+len(page.Decisions)+len(page.Conflicts) == 0 {
 		return page, nil
 	} else if slices.Contains(at.half, whole) {
-		return page, fmt.Errorf("only some groups have retired the %v: export a prefix that ends before the date, or wait until any upgrade or retirement has ended", whole)
+		if err := e.checkOrdered(ctx, whole); err != nil {
+			return page, err
+		}
 	}
 	page.Retired, at.half = append(page.Retired, at.half...), nil
 	return page, nil
+}
+
+// checkOrdered fails unless an order retires the whole of a span. Unlike a step, that reaches every group.
+func (e Exporter) checkOrdered(ctx context.Context, whole stream.Span) error {
+	read, err := e.Books(ctx)
+	if err != nil {
+		return err
+	}
+	ordered := books.Contents(read).Retirements()
+	for _, pending := range read.UnderWay {
+		if pending.Retire {
+			ordered = append(ordered, pending.Span)
+		}
+	}
+	if slices.ContainsFunc(ordered, func(span stream.Span) bool { return span.Includes(whole.Span) }) {
+		return nil
+	}
+	return fmt.Errorf("only some groups have retired the %v: export a prefix that ends before the date, or wait until the upgrade has ended", whole)
 }
 
 // lastRetirements ends an export that has found no decision in its half-retired spans.

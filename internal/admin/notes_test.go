@@ -12,6 +12,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -200,6 +201,29 @@ func TestAnExportDoesNotRetireAPrefixThatOnlySomeGroupsHaveRetired(t *testing.T)
 		_, err := e.Export(t.Context(), admin.Position{}, &file)
 		if retires := strings.Contains(file.String(), `{"retired"`); retires != (keeping == none) || retires != (err == nil) {
 			t.Errorf("with a decision in group %d: %v\n%s", keeping, err, &file)
+		}
+	}
+}
+
+func TestAnExportOfOneHourGoesOnAfterAnOrderHasRetiredIt(t *testing.T) {
+	year := books.Order{Span: stream.Span{Span: seal.Prefix("log/2026-")}, Retire: true}
+	for name, c := range map[string]struct {
+		books admin.Books
+		ends  bool
+	}{
+		"finished":    {admin.Books{Receipts: []books.Receipt{{Order: year}}}, true},
+		"under way":   {admin.Books{UnderWay: []books.Pending{{Order: year}}}, true},
+		"only a seal": {admin.Books{Receipts: []books.Receipt{{Order: books.Order{Span: year.Span}}}}, false},
+	} {
+		e := exporter(t)
+		e.Prefix, e.Books = "log/2026-01-08T12", func(context.Context) (admin.Books, error) { return c.books, nil }
+		e.Fetch = func(_ context.Context, _ uint32, prefix, _ string) (admin.Page, error) {
+			return admin.Page{Cluster: e.Map.Cluster.String(), Retired: []stream.Span{{Span: seal.Prefix(prefix)}}}, nil
+		}
+		var file strings.Builder
+		_, err := e.Export(t.Context(), admin.Position{Group: 1, Written: 1}, &file)
+		if retires := strings.Count(file.String(), `{"retired":{"prefix":"log/2026-01-08T12"}}`) == 1; retires != c.ends || c.ends != (err == nil) {
+			t.Errorf("%s: %v\n%s", name, err, &file)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type reading struct {
 	sealed []stream.Span
 	rules  []admin.Retention
 	plain  bool // see place.PlainText
+	// retired has the spans that every group has retired on an order.
+	retired *seal.Markers
 	// underWay has, for each unfinished order, when the last reading without it began. That is zero if this run has had none.
 	underWay map[books.Order]time.Time
 }
@@ -64,7 +66,7 @@ func (r *recorder) readBooks(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	read.plain = ordered.PlainText
+	read.plain, read.retired = ordered.PlainText, setOf(books.Contents(ordered).Retirements())
 	for _, note := range ordered.Notes("") {
 		if note.Sealed != nil {
 			read.sealed = append(read.sealed, *note.Sealed)

@@ -137,13 +137,16 @@ func (h header) retiredNames() func(slot string) bool {
 	for _, span := range h.Retired {
 		everywhere = everywhere.With(seal.Marker{Span: span.Strict(), Stage: inSet})
 	}
-	assumed := setOf(h.unasked())
+	assumed, ordered, noted := setOf(h.unasked()), setOf(h.Ordered), setOf(h.Retired)
 	says := func(slot string, heard bool) bool {
 		return slices.ContainsFunc(h.Reach, func(r Reach) bool {
 			return r.Heard == heard && len(r.Groups) > 0 && r.Span.Contains(slot) && r.has(int(topology.GroupAmong(len(r.Groups), slot)))
 		})
 	}
 	return func(slot string) bool {
+		if ordered.Stage(slot) == inSet && noted.Stage(slot) == inSet { // without the feed's marker, the slot could be won again
+			return true
+		}
 		return everywhere.Stage(slot) == inSet || says(slot, false) || assumed.Stage(slot) == inSet && !says(slot, true)
 	}
 }

@@ -51,3 +51,9 @@ func TestAStepThatTheLastReleaseRecordedHoldsUntilItsGroupIsHeard(t *testing.T) 
 		t.Error("a restore would drop a decision that was kept")
 	}
 }
+
+func TestAReceiptThatIsAheadOfTheFeedDropsNoDecision(t *testing.T) {
+	if (header{Ordered: []stream.Span{{Span: seal.Prefix("r/")}}}).retiredNames()("r/1") {
+		t.Error("a restore would leave a decided slot open")
+	}
+}

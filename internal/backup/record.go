@@ -74,7 +74,7 @@ func (b Backup) Run(ctx context.Context) error {
 		return err
 	}
 	held := join(w.chain)
-	r := &recorder{Backup: b, writer: w, sealed: setOf(held.Sealed), cursor: held.Cursor, pending: header{place: held.place}}
+	r := &recorder{Backup: b, writer: w, sealed: setOf(held.Sealed), ordered: setOf(held.Ordered), cursor: held.Cursor, pending: header{place: held.place}}
 	b.Saved(held.Complete, 0)
 
 	running, stop := context.WithCancel(ctx)
@@ -137,6 +137,7 @@ type recorder struct {
 
 	// These belong to the goroutine that follows the feed.
 	sealed    *seal.Markers // in the folder, or pending
+	ordered   *seal.Markers // likewise
 	unsure    []stream.Span // the loose spans of which some group has said nothing
 	cursor    string
 	clock     feedClock
@@ -205,6 +206,8 @@ func (r *recorder) takeBooks(books *reading) *reading {
 	defer r.mu.Unlock()
 	r.sealed, r.news = r.sealed.Merge(setOf(seals)), true
 	r.pending.Sealed, r.pending.Rules = append(r.pending.Sealed, seals...), books.rules
+	r.pending.Ordered = append(r.pending.Ordered, stream.SpansOf(books.retired.Since(r.ordered))...)
+	r.ordered = r.ordered.Merge(books.retired)
 	r.pending.PlainText = r.pending.PlainText || books.plain
 	if complete := books.complete(); !complete.IsZero() {
 		r.pending.Books, r.caughtUp = complete, true

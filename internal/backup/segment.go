@@ -55,6 +55,7 @@ type header struct {
 	// These are what the segment adds to the earlier ones.
 	Retired   []stream.Span    `json:"retired,omitempty"`
 	Reach     []Reach          `json:"reach,omitempty"`
+	Ordered   []stream.Span    `json:"ordered,omitempty"` // retirements with a receipt, which a loose span may hide in Retired
 	Unasked   []stream.Span    `json:"unasked,omitempty"` // of the segments that were merged into this one
 	Sealed    []stream.Span    `json:"sealed,omitempty"`
 	Conflicts []admin.Conflict `json:"conflicts,omitempty"`
@@ -85,13 +86,13 @@ func join(segments []segment) (h header) {
 		h.Decisions, h.Bytes = h.Decisions+s.Decisions, h.Bytes+s.Bytes
 		h.Retired, h.Sealed = append(h.Retired, s.Retired...), append(h.Sealed, s.Sealed...)
 		h.addReach(s.Reach...)
-		h.Unasked = append(h.Unasked, s.unasked()...)
+		h.Unasked, h.Ordered = append(h.Unasked, s.unasked()...), append(h.Ordered, s.Ordered...)
 		for _, c := range s.Conflicts {
 			h.addConflict(c)
 		}
 	}
 	h.Retired, h.Sealed = stream.SpansOf(setOf(h.Retired)), stream.SpansOf(setOf(h.Sealed)) // a watermark covers all its earlier steps
-	h.Unasked = stream.SpansOf(setOf(h.Unasked))
+	h.Unasked, h.Ordered = stream.SpansOf(setOf(h.Unasked)), stream.SpansOf(setOf(h.Ordered))
 	return h
 }
 

@@ -47,6 +47,16 @@ func (k *Keeper) Read(ctx context.Context) (Contents, error) {
 	return b, err
 }
 
+// Retirements returns those that were ordered, and that every group has carried out.
+func (b Contents) Retirements() (spans []stream.Span) {
+	for _, r := range b.Receipts {
+		if r.Retire {
+			spans = append(spans, r.Span)
+		}
+	}
+	return spans
+}
+
 // Seals returns those that are finished.
 func (b Contents) Seals() []stream.Span {
 	spans := slices.Clone(b.Inherited)

@@ -282,7 +282,8 @@ func (w *world) readMany() {
 
 func (w *world) export(prefix string, found func(slot, value string), retired func(stream.Span)) error {
 	var out bytes.Buffer
-	e := admin.Exporter{Map: w.layout, Prefix: prefix, Fetch: w.admin().Export, Progress: func(admin.Position) {}}
+	cluster := w.admin()
+	e := admin.Exporter{Map: w.layout, Prefix: prefix, Fetch: cluster.Export, Books: cluster.Books, Progress: func(admin.Position) {}}
 	_, err := e.Export(context.Background(), admin.Position{}, &out)
 	for line := range bytes.Lines(out.Bytes()) {
 		if note := (admin.Note{}); bytes.HasPrefix(line, []byte(`{"retired"`)) && json.Unmarshal(line, &note) == nil {
