@@ -420,6 +420,8 @@ Found in release 0.2.0:
 - [A seal passed for a loose step, and exports retired names that were kept](bug-a-seal-passed-for-a-loose-step.md)
 - [A restore revived slots that were retired under a half-done step](bug-backup-missed-a-retirement-under-a-step.md)
 - [The export of one hour could not be resumed after a retirement](bug-resume-failed-after-a-retirement.md)
+- [An export was refused for a seal whose names under it were all retired](bug-export-refused-for-retired-names.md)
+- [An import that raced the opening left a log without its bridges](bug-import-raced-the-opening.md)
 - [A replay hid a shipment from the feed, and an erasure blanked live names](bug-a-replay-hid-a-shipment.md)
 - [A rule that was resumed changed its notation](bug-a-resumed-rule-changed-its-notation.md)
 - [A slip in an access file granted every slot](bug-access-file-was-half-obeyed.md)

@@ -41,6 +41,13 @@ func TestAnExportThatEndsInsideADateHasItsSealOrIsRefused(t *testing.T) {
 			t.Errorf("the export of %s is\n%s", prefix, export)
 		}
 	}
+	c.importNote(`{"retired":` + strings.Replace(step, "01-08", "01-05", 1) + `}`)
+	if export := c.output("export", "--prefix", "pay/2024-"); !strings.Contains(export, `{"retired":`) {
+		t.Errorf("the export of a year whose sealed names are all retired is\n%s", export)
+	}
+	for _, prefix := range []string{"pay/202", "pay/2025-", "pay/2025-01-05", "pay/2025-01-07", "pay/2025-01-07T12", "pay/2025/01/07"} {
+		c.exits(1, `export the prefix "pay/"`, "export", "--endpoints", c.Nodes[0].Addr, "--cluster-id", layout.Cluster.String(), "--prefix", prefix)
+	}
 	c.importNote(`{"retired":` + step + `}`)
 	if export := c.output("export", "--prefix", "pay/2025-"); !strings.Contains(export, `{"retired":`+step) {
 		t.Errorf("once the names are retired, their export is\n%s", export)

@@ -129,13 +129,10 @@ func (g *Gaps) bridgeEach(ctx context.Context, logs map[string]*gappedLog, span 
 	return bridging.Wait()
 }
 
-// BeforeOpening bridges every log, unless a restore has yet to end, and the cluster will therefore stay closed.
-func (g *Gaps) BeforeOpening(ctx context.Context) error {
-	if state := g.node.Map().Restore; state.Closed() {
-		latest, err := g.node.Maps().LatestMap(ctx)
-		if err != nil || latest.Restore.Stage != topology.RestoreWhole {
-			return err
-		}
+// beforeOpening bridges every log, unless a restore has yet to end, and the cluster will therefore stay closed.
+func (g *Gaps) beforeOpening(ctx context.Context, latest topology.Restore) error {
+	if latest.Closed() && latest.Stage != topology.RestoreWhole {
+		return nil
 	}
 	return g.BridgeAll(ctx, seal.Prefix(""))
 }

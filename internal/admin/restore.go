@@ -40,10 +40,13 @@ func ReadRestore(request *http.Request) (r topology.Restore, _ error) {
 }
 
 // SetRestore is the node's end of [Client.SetRestore].
-func SetRestore(ctx context.Context, maps *gossip.Keeper, asked topology.Restore) (topology.Restore, error) {
+func SetRestore(ctx context.Context, maps *gossip.Keeper, gaps *Gaps, asked topology.Restore) (topology.Restore, error) {
 	for {
 		layout, err := maps.LatestMap(ctx)
 		next := layout.Restore.Then(asked)
+		if err == nil && asked.Stage == topology.RestoreOpened {
+			err = gaps.beforeOpening(ctx, layout.Restore) // for each version of the map: see NameLogs
+		}
 		if err != nil {
 			return next, err
 		}
@@ -93,15 +96,33 @@ func NameLogs(request *http.Request, n *node.Node) error {
 	if err != nil || len(ends) > MaxBatchDecisions || slices.ContainsFunc(ends, invalid) {
 		return books.Mistaken(errors.New(`send up to 1000 logs, as in [{"slot": "pay/once/39", "size": 24}]`))
 	}
-	layout, err := n.Maps().LatestMap(request.Context())
-	if err != nil {
+	ctx := request.Context()
+	if _, err := closedMap(ctx, n); err != nil {
 		return err
-	} else if !layout.Restore.Closed() {
-		return books.Mistaken(errors.New("this cluster is not being restored"))
-	} else if err := layout.Needs(topology.StrictLevel); err != nil {
+	} else if err := n.Books().NoteRestoredLogs(ctx, ends); err != nil {
 		return err
 	}
-	return n.Books().NoteRestoredLogs(request.Context(), ends)
+	layout, err := closedMap(ctx, n)
+	if err != nil || layout.Restore.Stage != topology.RestoreWhole {
+		return err
+	}
+	// An opening may have listed the logs already. Either it loses this version of the map and lists them again, or this call fails.
+	if err := n.Maps().Propose(ctx, layout, topology.Decision{}); err != nil {
+		return err
+	}
+	_, err = closedMap(ctx, n)
+	return err
+}
+
+// closedMap returns the latest map, if the cluster still takes the names of logs.
+func closedMap(ctx context.Context, n *node.Node) (*topology.Map, error) {
+	layout, err := n.Maps().LatestMap(ctx)
+	if err != nil {
+		return nil, err
+	} else if !layout.Restore.Closed() {
+		return nil, books.Mistaken(errors.New("this cluster is not being restored"))
+	}
+	return layout, layout.Needs(topology.StrictLevel)
 }
 
 // Spread returns a client for each address. Each asks its own node first, and any other once that has failed.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -235,5 +236,41 @@ func TestTheDecisionToKeepCanBeImportedAsARestorePrintsIt(t *testing.T) {
 	want := []paxos.Proposal{{Value: strings.Repeat("x", 100) + " amount=12500000", Owner: "app", Key: "k1"}, {Value: "\xff", Key: "k2"}}
 	if !slices.Equal(printed, want) {
 		t.Errorf("an import reads %v from: %v", printed, err)
+	}
+}
+
+func TestALogThatIsNamedAsTheClusterOpensIsBridgedOrRefused(t *testing.T) {
+	const logs = 300
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	ticking{start: time.Now()}.fill(t, f, 1)
+	_, err := c.restore(f, false)
+	must(t, err)
+	var lines []string
+	for i := range logs {
+		lines = append(lines, fmt.Sprintf(`{"slot":"job/%d/once/17","value":"once/2 result","key":"k"}`, i))
+	}
+	_, err = c.Import(t.Context(), []byte("["+strings.Join(lines, ",")+"]"), admin.Keys{})
+	must(t, err)
+	opened, named := make(chan error, 1), 0
+	for ; named < logs; named++ {
+		log := oncelog.LongLogs{}
+		log.Add(fmt.Sprintf("job/%d/once/17", named), paxos.Decision(paxos.Proposal{Value: "once/2 result"}), 1)
+		if err := c.NameLogs(t.Context(), log); err != nil && named > 20 && strings.Contains(err.Error(), "not being restored") {
+			break
+		} else if must(t, err); named == 20 {
+			go func() {
+				_, err := c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
+				opened <- err
+			}()
+		}
+	}
+	must(t, <-opened)
+	page, err := c.Export(t.Context(), 0, "job/", "")
+	must(t, err)
+	for i := range named {
+		if bridge := fmt.Sprintf("job/%d/once/1", i); !slices.ContainsFunc(page.Decisions, func(d admin.Decision) bool { return d.Slot == bridge }) {
+			t.Errorf("%s is still a gap", bridge)
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/server/problem"
 )
@@ -50,11 +49,8 @@ func (a *api) serveRestore(w http.ResponseWriter, r *http.Request) {
 	if !ticket.Unstamped(r.Context()) {
 		a.gate.audit.Record(adminEvent("command", r), "stage", state.Stage, "from", r.RemoteAddr)
 	}
-	if err == nil && state.Stage == topology.RestoreOpened {
-		err = a.gate.gaps.BeforeOpening(r.Context())
-	}
 	if err == nil {
-		state, err = admin.SetRestore(r.Context(), a.node.Maps(), state)
+		state, err = admin.SetRestore(r.Context(), a.node.Maps(), a.gate.gaps, state)
 	}
 	writeOutcome(w, r, state, err)
 }

@@ -95,9 +95,20 @@ func CheckCut(prefix string, seals, retired []stream.Span) error {
 		}
 	}
 	for _, span := range seals {
-		if part, some := span.Under(prefix); some && len(part.Prefix) < len(prefix) && max(stated.StageOf(span.Span), stated.StageOf(seal.Prefix(prefix))) == seal.Open {
+		if part, some := span.Under(prefix); some && len(part.Prefix) < len(prefix) && max(stated.StageOf(span.Span), stated.StageOf(seal.Prefix(prefix))) == seal.Open && !retiredUnder(prefix, span.Span, retired) {
 			return fmt.Errorf("the %v are sealed, and an export of %q cannot say so, since a watermark cannot be cut inside a time: export the prefix %q", span, prefix, span.Prefix)
 		}
 	}
 	return nil
+}
+
+// retiredUnder reports whether an earlier watermark has retired all of a dated span's names that begin with a prefix.
+func retiredUnder(prefix string, span seal.Span, retired []stream.Span) bool {
+	names, _ := seal.Prefix(prefix).Range()
+	meets := func(r seal.Range) bool { return names.From < r.To && (names.To == "" || r.From < names.To) }
+	return slices.ContainsFunc(retired, func(step stream.Span) bool {
+		earlier := span
+		earlier.Watermark = step.Watermark
+		return step.IsDated() && step.Includes(earlier) && !slices.ContainsFunc(span.Ranges(step.Watermark), meets)
+	})
 }
