@@ -11,11 +11,17 @@ They do so even if an export or a stale disk still has the value, which they use
 
 **Tests.** `TestALogWhoseLastSlotWasRetiredBeforeTheBackupIsBridged`, `TestAnImportBridgesALogWhoseLastSlotIsRetiredWithoutItsValue`, `TestAPlanBridgesALogWhoseLastSlotIsRetiredWithoutItsValue`.
 
-**Cost.** A marker does not say whether its slot was ever decided. So a name that never ran is refused too, if its slot 16 or a later one was retired by itself.
+**Cost.** None.
+
+**A first version decided values that nobody proposed,** as another model-run test found. It went by the marker alone, so the retirement of `fee/once/2025`, which `once` had never used, gave 126 empty decisions.
+A log now needs a record of `once` at slot 16 or later.
 
 **A wrong guess.** A gap that is made by hand and then sealed reads as *sealed* after a recovery. But it did so before, and without any retirement too: the groups had finished the seal, and keep their word.
 
 ## What remains
+
+If every record from slot 16 on is lost or retired, the log is not bridged. With no record at all, it cannot be told from `fee/once/2025`. Earlier records could tell, but a survey keeps none of them.
+`TestKnownIssueALogThatIsLostButForARetiredEndIsNotBridged` shows that.
 
 A result that was copied before its slot is retired lives on in the copy, and `once` replays it. The answer is the true one, but the value is not erased. No way out was built:
 

@@ -67,12 +67,15 @@ func TestALoneHighSlotIsBridgedWithLittleWhateverTheClusterHoldsOfItsLog(t *test
 func TestAnImportBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) {
 	const file = `{"verdict_export":"header","cluster":"c","prefix":""}
 {"retired":{"name":"gone/once/40"}}
+{"slot":"gone/once/17","key":"k","value":"once/2 claim"}
 {"retired":{"name":"short/once/15"}}
+{"retired":{"prefix":"fee/once/2025"}}
+{"slot":"fee/once/20","key":"k","value":"no record of once"}
 {"retired":{"name":"middle/once/17"}}
 {"slot":"middle/once/18","key":"k","value":"once/2 result"}
 {"slot":"overtaken/once/17","key":"k","value":"once/2 result"}
 {"retired":{"prefix":"overtaken/once/17"}}
-{"verdict_export":"trailer","lines":6}
+{"verdict_export":"trailer","lines":9}
 `
 	bridges := map[string]string{}
 	importer := admin.Importer{Progress: func(int, int, admin.Imported) {}, Apply: func(context.Context, admin.Note) error { return nil }}

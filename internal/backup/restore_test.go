@@ -165,12 +165,13 @@ func TestALogWhoseLastSlotWasRetiredBeforeTheBackupIsBridged(t *testing.T) {
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
-	must(t, w.append(header{Retired: append(prefixes("last/once/17"), prefixes("whole/")...), place: w.latest().place}, nil))
+	must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"last/once/16","value":"once/2 claim","key":"k"}`+"\n")))
+	must(t, w.append(header{Retired: slices.Concat(prefixes("fee/once/2025"), prefixes("last/once/17"), prefixes("whole/")), place: w.latest().place}, nil))
 	_, err := c.restore(f, false)
 	must(t, err)
 	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
 	must(t, err)
-	c.expect("1=v last/once/1=")
+	c.expect("1=v last/once/1= last/once/16=once/2 claim")
 }
 
 func TestTheOldLinesOfAFolderAreDoubtedOnceItsClusterSaysThatItRanWithoutTLS(t *testing.T) {

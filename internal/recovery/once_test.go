@@ -250,7 +250,8 @@ func TestAPlanBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) {
 	m := newMachine(t, vfs.NewMem(), 1)
 	b := m.emptySurvey("b")
 	b.Sealed, b.LogEnds = sealedLogs, recovery.Records{"x/once/17": decided("once/2 result")} // as from a disk that missed the retirement
-	for _, name := range []string{"pay", "x", "open"} {
+	b.LogEnds["pay/once/16"], b.LogEnds["open/once/16"] = decided("once/2 claim"), decided("once/2 claim")
+	for _, name := range []string{"pay", "x", "open", "fee"} {
 		b.Retired = append(b.Retired, stream.Span{Span: seal.Slot(name + "/once/17")})
 	}
 	made, _, err := recovery.NewPlan(m.layout, []*recovery.Survey{m.survey("a"), b}, recovery.Choices{})
@@ -260,6 +261,9 @@ func TestAPlanBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) {
 		if got := bridges[slot]; !got.HasVote() || got.Proposal.Value != "" {
 			t.Errorf("%s gets %+v", slot, got)
 		}
+	}
+	if _, found := made.LogEnds["fee/once/17"]; found {
+		t.Error("a name without any record of once is taken for a log")
 	}
 	if made.LogSizes["open/once/17"] == 0 || mapOf(t, made).Restore.Recovery != topology.RecoveryWithGaps {
 		t.Errorf("the nodes are not told of the open log: %v", made.LogSizes)

@@ -116,11 +116,12 @@ func (logs LongLogs) Bridges() iter.Seq2[string, paxos.Proposal] {
 
 // NoteRetired must follow the last record. A log may end in a slot that was retired without the earlier ones, and of which only
 // the marker is left. That slot, or one before it, is the marker's prefix: a span with a shorter one holds a slot that every client reads.
+// A marker alone shows no log, since a name such as fee/once/2025 may have nothing to do with once.
 func (logs LongLogs) NoteRetired(spans []stream.Span) {
 	for _, span := range spans {
-		if slot := span.Prefix; span.Contains(slot) {
+		if slot := span.Prefix; span.Contains(slot) && logs[Of(slot)].number > 0 {
 			logs.Add(slot, paxos.Record{}, 1)
-			if last, long := logs[Of(slot)]; long && slot == Of(slot)+strconv.Itoa(last.number) {
+			if last := logs[Of(slot)]; slot == Of(slot)+strconv.Itoa(last.number) {
 				last.Record = paxos.Record{} // a value that is to be erased is not copied
 				logs[Of(slot)] = last
 			}
