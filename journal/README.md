@@ -525,6 +525,7 @@ Found in release 0.2.0:
 - [A data directory that was deleted whole was not saved](bug-a-deleted-directory-was-not-saved.md)
 - [A full node needed room to make room](bug-room-to-make-room.md)
 - [One burst caused a checkpoint every second](bug-checkpoints-every-second.md)
+- [A stop, a link or a full disk defeated the save of a deleted store](bug-saves-that-gave-up.md)
 - [The systemd unit hid the count of resumes](bug-the-unit-hid-the-count-of-resumes.md)
 - [Defragmenters and fast commits do not fool the evidence](defragmenters-and-fast-commits.md)
 - [A spare kept retired values in its damaged files](bug-a-spare-kept-its-damaged-files.md)

@@ -19,6 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/refuge"
 )
 
 type serveOptions struct {
@@ -35,7 +36,8 @@ func newServeCommand(fs vfs.FS) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve --cluster FILE --node NAME --data DIR",
 		Short: "Run one node of a cluster",
-		Long: `Run one node of a cluster, until SIGTERM or Ctrl-C. Killing it is always safe.
+		Long: `Run one node of a cluster, until SIGTERM or Ctrl-C. Killing it is safe,
+unless it is saving files that were deleted under it.
 Before a reboot, stop it with SIGUSR1: it then does 'verdict node drain --force' for itself.
 
 The command is the same for the first start, a restart, and a start on an empty
@@ -111,16 +113,14 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	return nil
 }
 
-// stopLimit is how long a node outlasts SIGTERM at most.
+// stopLimit is how long a node outlasts SIGTERM at most, unless its store has deleted files to save.
 const stopLimit = 14 * time.Second
 
 // exitIfStuck ends the process stopLimit after ctx has ended, whatever file it is waiting for, unless cancel is called.
 func exitIfStuck(ctx context.Context) (cancel func()) {
 	done := make(chan struct{})
 	context.AfterFunc(ctx, func() {
-		select {
-		case <-done:
-		case <-time.After(stopLimit):
+		if !refuge.AwaitStop(done, stopLimit) {
 			os.Exit(exitError)
 		}
 	})

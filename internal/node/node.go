@@ -41,6 +41,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/refuge"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -180,6 +181,7 @@ const closePatience = 10 * time.Second
 
 // Close stops the node. Requests in flight end as Unavailable. It fails if the store has not closed within
 // closePatience, as on a disk that hangs. The process should then exit, which to the protocol is a crash.
+// A store that has deleted files to save gets as long as it needs.
 func (n *Node) Close() error {
 	n.stop()
 	n.mesh.Peers.Close() // first, so that no other node waits for this one while it waits for its disk
@@ -188,12 +190,10 @@ func (n *Node) Close() error {
 		defer close(stopped)
 		n.tasks.Wait()
 	}()
-	select {
-	case <-stopped:
-		return nil
-	case <-time.After(closePatience):
+	if !refuge.AwaitStop(stopped, closePatience) {
 		return fmt.Errorf("the store has not closed within %v: check the disk. Nothing that was confirmed is lost", closePatience)
 	}
+	return nil
 }
 
 // Failed delivers the error that stopped the node's replicas, such as a failed

@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/verdict-project/verdict/internal/store/datadir"
-	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/refuge"
-	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // Nothing can be written into a deleted directory, nor through a blown fuse. But the manifest, the logs and the tables are
@@ -26,6 +23,7 @@ func (s *Store) rebuild() error {
 	data.FS = s.place.dir.Unwrap()
 	_ = s.lock.Close() // its file may have been deleted
 	s.lock = io.NopCloser(nil)
+	refuge.AwaitRoom(s.place.dir, datadir.LogReserveBytes, s.dir.Log)
 	to, lock, err := refuge.Claim(&data, s.dir.opts.StateDirs, s.place.dir)
 	if err != nil {
 		return err
@@ -36,11 +34,12 @@ func (s *Store) rebuild() error {
 		return err
 	}
 	saved := newStore(&Directory{to, s.dir.opts}, to.Damaged(found.LastDamaged+1))
-	err = s.copyOpenFiles(saved)
+	err = refuge.Copy(s.place.dir, s.place.logs[:], fmt.Sprintf(datadir.LineageNote, s.position.Lineage), saved.fuse, saved.path, s.dir.Log)
 	if err == nil && to == &data && s.pathHasAnotherStore() {
 		err = errors.New("another store has been put in its place")
 	}
 	if err == nil {
+		refuge.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, s.dir.Log)
 		err = saved.succeed(s)
 	}
 	if err = cmp.Or(err, saved.Close()); err == nil && found.Live {
@@ -62,24 +61,6 @@ func (s *Store) rebuild() error {
 func (s *Store) pathHasAnotherStore() bool {
 	names, _ := s.place.dir.Unwrap().List(s.path) // there may be no such directory
 	return s.hasForeignFiles() || len(names) > 0 && s.place.dir.HasMoved()
-}
-
-// copyOpenFiles closes each table once it is copied, so that the disk needs room for only one more.
-func (s *Store) copyOpenFiles(to *Store) (err error) {
-	if err := failstop.MakeDir(to.dir.FS, to.path); err != nil {
-		return err
-	}
-	write := func(name string, from io.ReaderAt) error {
-		return to.fuse.ReplaceFile(to.path, name, io.NewSectionReader(from, 0, math.MaxInt64))
-	}
-	err = failstop.Note(to.dir.FS, to.path, fmt.Sprintf(datadir.LineageNote, s.position.Lineage))
-	for i, log := range s.place.logs {
-		err = cmp.Or(err, write(wal.Names[i], log))
-	}
-	for path, file := range s.place.dir.AllHeld() {
-		err = cmp.Or(err, write(s.dir.FS.PathBase(path), file), file.Close())
-	}
-	return err
 }
 
 // succeed replays a copy of a store's files, and makes it the original unless it lacks a commit.

@@ -8,11 +8,13 @@ import (
 
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/refuge"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // save is for the Close of a displaced store.
 func (s *Store) save() {
+	s.dir.Log.Warn("saving what the store holds, which needs room on its disk; do not kill the node", "dir", s.dir.Path)
 	var err error
 	if s.place.dir.AwaitRest(); s.fuse.Err() == nil && !s.place.dir.IsDeleted() {
 		err = s.rescue()
@@ -29,6 +31,10 @@ func (s *Store) save() {
 // the logs and the manifest held is in memory, and a deleted table can be read for as long as it is open.
 // It is for Close, when there are no commits. If it fails, the next start finds the files damaged or behind.
 func (s *Store) rescue() error {
+	if !s.place.dir.HasMoved() {
+		refuge.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, s.dir.Log)
+		s.fuse.WaitForRoom(nil)
+	}
 	if s.hasForeignFiles() {
 		return s.rescueAside()
 	}

@@ -140,10 +140,12 @@ func (s *Store) shutDown() (err error) {
 	defer s.place.release()
 	if s.lock != nil {
 		s.acceptChanges(func(fill func(*draft)) error { return s.apply(s.encode(fill)) }) // the checkpoint stores it
-		if s.checkPlace(); s.Displaced() != nil || s.hasLostALog() {
-			s.save()
-		} else if s.fuse.Err() == nil && s.checkpoints.weight.Load() > 0 {
+		if s.checkPlace(); s.Displaced() == nil && !s.hasLostALog() && s.fuse.Err() == nil && s.checkpoints.weight.Load() > 0 {
 			_ = s.checkpointNow() // like any failure, one here is left in the fuse
+			s.checkPlace()
+		}
+		if s.Displaced() != nil || s.hasLostALog() {
+			s.save()
 		}
 		s.identity.MarkStopped()
 		if s.place.dir != nil && s.Displaced() == nil && s.dir.CheckRoom(datadir.OpenReserveBytes, 0) != nil {

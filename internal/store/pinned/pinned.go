@@ -30,6 +30,8 @@ type Dir struct {
 	info   fs.FileInfo
 	// alias leads to the handle. Without Linux's /proc it is empty, and each call first checks the path instead.
 	alias string
+	// Parent is where the directory lay when it was pinned, with all links followed. It is empty if that is not known.
+	Parent string
 
 	mu   sync.Mutex
 	held map[*heldFile]struct{}
@@ -46,6 +48,7 @@ func Pin(disk vfs.FS, path string) (*Dir, error) {
 	if d.info, err = handle.Stat(); err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
+	d.Parent, _ = filepath.EvalSymlinks(filepath.Dir(path))
 	alias := fmt.Sprint("/proc/self/fd/", handle.Fd())
 	if info, err := os.Stat(alias); err == nil && os.SameFile(info, d.info) {
 		d.alias = alias
@@ -95,6 +98,19 @@ func (d *Dir) SharesDevice(path string) bool {
 		return d.SharesDevice(parent)
 	}
 	return err == nil && sameDevice(info, d.info)
+}
+
+// Usage returns that of the directory's file system, also after its deletion.
+func (d *Dir) Usage() (vfs.DiskUsage, error) { return at(d, d.path, d.FS.GetDiskUsage) }
+
+// HoldsDeleted reports whether a file that is held has lost its name.
+func (d *Dir) HoldsDeleted() bool {
+	for path := range d.AllHeld() {
+		if _, err := d.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+	}
+	return false
 }
 
 // Follow returns what is at path now, and whether that is known not to be the file that was there. A disk that fails to

@@ -1,4 +1,4 @@
-// Package refuge finds a place for a database that was deleted under its running store.
+// Package refuge finds a place, room and time for a database that was deleted under its running store.
 //
 // That is the data directory, which is made again if need be. If the node may not make it, or it is now someone else's, it is
 // a directory beside the lasting counter. The node then refuses to start on an empty data directory, since that start would
@@ -15,6 +15,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/pinned"
 )
 
@@ -34,7 +35,15 @@ func Claim(data *datadir.Dir, stateDirs []string, deleted *pinned.Dir) (*datadir
 			places = append(places, within(dir, data))
 		}
 	}
+	// A link to the data directory leads there again once it is made. If the link has gone too, it is the last resort.
 	var failures error
+	if _, err := os.Stat(deleted.Parent); deleted.Parent != "" && errors.Is(err, fs.ErrNotExist) && deleted.SharesDevice(deleted.Parent) {
+		if failures = failstop.MakeDir(data.FS, deleted.Parent); failures == nil {
+			target := *data
+			target.Path = deleted.Parent
+			places = append(places, &target)
+		}
+	}
 	for _, place := range places {
 		if !deleted.SharesDevice(place.Path) {
 			failures = errors.Join(failures, fmt.Errorf("%s is on another file system", place.Path))

@@ -1,0 +1,56 @@
+package refuge
+
+import (
+	"cmp"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/pinned"
+)
+
+// AwaitRoom waits until so many bytes are free beside a directory. To give up would lose the files that are only held open.
+func AwaitRoom(dir *pinned.Dir, bytes uint64, log *slog.Logger) {
+	const poll, pollsPerLine = 100 * time.Millisecond, 100
+	for polls := 0; ; polls++ {
+		usage, err := dir.Usage()
+		if err != nil || usage.TotalBytes == 0 || usage.AvailBytes >= bytes {
+			return
+		}
+		if polls%pollsPerLine == 0 {
+			log.Error("the disk is too full to save the store's deleted files; make room, and do not kill the node", "needs_bytes", bytes, "free_bytes", usage.AvailBytes)
+		}
+		time.Sleep(poll)
+	}
+}
+
+// Copy writes a note, the logs and the files that a directory holds open into a new one.
+// It closes each table once it is copied, so that the disk needs room for only one more.
+func Copy(from *pinned.Dir, logs []*os.File, note string, fuse *failstop.Fuse, to string, log *slog.Logger) error {
+	if err := failstop.MakeDir(fuse.FS, to); err != nil {
+		return err
+	}
+	fuse.WaitForRoom(nil) // others may take the room that was awaited
+	write := func(path string, file io.ReaderAt, info fs.FileInfo, unknown error) error {
+		if unknown == nil && fuse.Err() == nil {
+			AwaitRoom(from, uint64(info.Size())+datadir.LogReserveBytes, log)
+		}
+		return fuse.ReplaceFile(to, filepath.Base(path), io.NewSectionReader(file, 0, math.MaxInt64))
+	}
+	err := failstop.Note(fuse.FS, to, note)
+	for _, file := range logs {
+		info, unknown := file.Stat()
+		err = cmp.Or(err, write(file.Name(), file, info, unknown))
+	}
+	for path, file := range from.AllHeld() {
+		info, unknown := file.Stat()
+		err = cmp.Or(err, write(path, file, info, unknown), file.Close())
+	}
+	return err
+}

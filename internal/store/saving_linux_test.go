@@ -1,0 +1,98 @@
+package store_test
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/verdict-project/verdict/internal/store/refuge"
+)
+
+func TestAStopWaitsForADeletedStore(t *testing.T) {
+	for _, script := range []string{"rm -r live/data", "rm live/data/store-*/a.log", "rm live/data/store-*/MANIFEST", "rm live/data/store-*/*.sst"} {
+		synctest.Test(t, func(t *testing.T) {
+			m, stopped := busyMachine(t), make(chan struct{})
+			m.sh(script)
+			time.AfterFunc(5*time.Second, func() { close(stopped) })
+			if !refuge.AwaitStop(stopped, 100*time.Millisecond) { // which is before the store looks
+				t.Errorf("a stop gives up after %s", script)
+			}
+			m.stop()
+		})
+	}
+}
+
+func TestADeletedStoreBehindALinkIsSaved(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	m.sh("mkdir volume; mv live/data volume; ln -s ../volume/data live/data")
+	m.open().decide(10, 20)
+	m.atOnce("rm -r volume")
+	m.stop()
+	m.expectWholeAfterARestart()
+}
+
+// fullForAWhile has no room until it has been asked so many times.
+type fullForAWhile struct {
+	vfs.FS
+	looks *atomic.Int32
+}
+
+func (d fullForAWhile) Unwrap() vfs.FS { return d.FS }
+
+func (d fullForAWhile) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if d.looks.Add(-1) >= 0 {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, UsedBytes: 1 << 40}, nil
+	}
+	return d.FS.GetDiskUsage(path)
+}
+
+func TestASaveWaitsForRoom(t *testing.T) {
+	for _, script := range []string{"rm -r live/data", "rm live/data/store-*/*.sst"} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			var looks atomic.Int32
+			m := newMachine(t, t.TempDir())
+			m.stop()
+			m.wrap = func(vfs.FS) vfs.FS {
+				return fullForAWhile{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileWrite && looks.Load() > 0 {
+						return syscall.ENOSPC
+					}
+					return nil
+				})), &looks}
+			}
+			m.open().decide(10, 20)
+			m.atOnce(script)
+			looks.Store(10)
+			m.stop()
+			looks.Store(0)
+			m.expectWholeAfterARestart()
+		})
+	}
+}
+
+func TestAStoreThatIsDeletedDuringItsLastCheckpointIsSaved(t *testing.T) {
+	var armed atomic.Bool
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	m.wrap = func(vfs.FS) vfs.FS {
+		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, "MANIFEST.next") && armed.Swap(false) {
+				return os.RemoveAll(m.opts.Dir)
+			}
+			return nil
+		}))
+	}
+	m.open().decide(10, 20)
+	armed.Store(true)
+	m.stop()
+	m.expectWholeAfterARestart()
+}
