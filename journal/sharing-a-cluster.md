@@ -100,3 +100,20 @@ the threads of a small node. [A cause that fits](bug-flood-began-unpaced.md) has
 The table of floods was first published in `fee3e98`. **Later this became worse.** At `c95de61` the tenant's p99 was 22, 3.1 and 6.2 ms beside the 1,000 callers over HTTP/2,
 and 34, 42 and 3.4 ms beside the 8,000, against 2.6 to 3.5 alone. None of its calls was missed in the one run that counted them.
 [One cause](bug-flood-began-unpaced.md) has been mended since, and these figures have not been taken again.
+
+## The table that the manual had
+
+Beside a flooder with a `rate` of 100, a tenant that makes 1,000 decisions a second sees this p99, on five nodes with a core
+each and TLS. The ranges are of three runs of `go test ./test -run xxx -bench FloodingTenant -benchtime 1x`, on an earlier build.
+
+| the flood | the other tenant's p99 | times its p99 alone | the flooder's decisions a second |
+|---|---|---|---|
+| none | 3.3-4.6 ms | | |
+| 1,000 callers over HTTP/2 | 3.8-4.7 ms | 1.0-1.2 | 465 |
+| 8,000 callers of the Go client | 3.9-5.7 ms | 0.9-1.7 | 400-455 |
+| 8,000 callers over HTTP/2 | 5.6-6.1 ms | 1.2-1.9 | 0-21 |
+| 30,000 calls a second over HTTP/2 | 6.7-8.2 ms | 1.5-2.5 | 160 |
+| 1,000 new connections of HTTP/1.1 | 5.0-9.4 ms | 1.1-2.8 | 460-480 |
+
+Runs of a later build reached 22 ms beside the 1,000 callers over HTTP/2, and 42 ms beside the 8,000.
+Without a limit, the 1,000 callers took it to about 70 ms.
