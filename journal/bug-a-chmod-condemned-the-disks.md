@@ -8,7 +8,7 @@
 
 **Fix** (`store/evidence/touched.go`). A running store records touched logs within a second. The first fix also let a start pass some touched logs, which [gave two winners](bug-restored-logs-passed-for-a-chmod.md) and was undone.
 
-**What remains.** From a second before a kill until the next start, such a `chmod` leaves the very traces of a restore, and is refused.
+**What remains.** From a second before a kill until the next start, such a `chmod` leaves the very traces of a restore, and is refused. [A later fix](bug-logs-restored-without-their-times.md) tells them apart on ext4, XFS and Btrfs, unless the machine has rebooted too.
 
 **Tests.** `TestLogsThatAreTouchedUnderARunningStoreAreNoCopy` and `TestLogsThatAreTouchedBeforeAKillOrAfterACleanStopAreNoCopy`.
 

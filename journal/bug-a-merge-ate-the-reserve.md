@@ -14,7 +14,7 @@
   On borrowed room, a voter now takes a large page only if that brings a retirement.
 - An erasure asked for room for the whole of a table, and stopped at the first that had none. It now counts what would remain, and goes on to the other tables.
 
-A discard that [needs room to make room](../docs/known-issues.md) has another cause: a table is written again before it is deleted. The reserve now stays free for that.
+A discard that needs room to make room, which was [fixed later](bug-room-to-make-room.md), has another cause: a table is written again before it is deleted. The reserve now stays free for that.
 
 **Tests.** `TestAMergeLeavesTheReserveAlone`, `TestAMergeOfCheckpointsBeginsOnlyIfItCanEnd`, `TestAnOrderGetsALoanThoughHalfOfTheReserveIsGone`, `TestAFullNodeDoesNotSpendItsLoanOnWhatItMissed`, `TestAnErasureNeedsRoomOnlyForWhatItKeeps`.
 

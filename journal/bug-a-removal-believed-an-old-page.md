@@ -15,3 +15,5 @@ A removal ends when each member has copied the heir, or when for five seconds no
 **Cost.** With a member down, each step of a removal ends five seconds later.
 
 **What remains.** A member that an heir cannot reach for five seconds [counts as down](bug-a-removal-took-the-last-copy.md), even if others reach it.
+
+**Since then.** A removal [no longer waits for the other members](moving-a-seat.md#what-replaced-it), since the new holder has every decision.

@@ -14,3 +14,5 @@ And a removal ended at once beside an emptied member that had learned the map, a
 **Cost.** A removal waits for as long as every answer of a member is late and its link stays up, even if it has the decisions. The command names it.
 
 **What remains.** A link that is too slow to stay up is a link that is down, and after five seconds the removal [goes on](bug-a-removal-took-the-last-copy.md).
+
+**Since then.** A removal [no longer waits for the other members](moving-a-seat.md#what-replaced-it), since the new holder has every decision.

@@ -14,3 +14,5 @@
 
 **What remains.** If a member is down, or cannot copy, the removal ends without it. Should every other disk of the group be lost before it has caught up, only the removed node has the decision.
 The loss therefore [looks for that node](bug-accepted-loss-overlooked-a-removed-node.md).
+
+**Since then.** A removal [no longer waits for the other members](moving-a-seat.md#what-replaced-it), since the new holder has every decision.

@@ -20,3 +20,5 @@ Whatever the word names, each leaving node in reach is salvaged too. One that ru
 There is a new question between nodes, which 0.1.0 cannot answer: a leaving node of that release that has no seat in the group must be stopped, as the `503` says.
 
 **What remains.** A removed newcomer that is out of reach is named by the command only if a surviving disk has heard of its claim. Start it first.
+
+**Since then.** `accept-loss` [was deleted](deleting-online-recovery.md), and what was open here went with it.

@@ -23,3 +23,5 @@ Two older tests accepted a loss while an heir had never been started, which nobo
 **Cost.** Such a group stays stopped until the named node runs. If that is gone for good, or never came, the operator starts a machine under its name on an empty disk.
 
 **What remains.** This fix [miscounted removed newcomers](bug-accepted-loss-left-a-removed-newcomer-its-vote.md), which is mended. A loss cannot wait for an heir that [no map in reach has](bug-accepted-loss-on-an-old-map.md).
+
+**Since then.** `accept-loss` [was deleted](deleting-online-recovery.md), and what was open here went with it.

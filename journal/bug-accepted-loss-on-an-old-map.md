@@ -24,3 +24,5 @@ A node that is no member holds a loss up only while it runs: stop it, and give t
 
 If every later member is down, new machines with an old file hold the same bytes, and hear the same messages, as in a cluster that never changed. The command cannot name those members then, and its warning says so.
 `TestKnownIssueALossCannotNameAMemberThatIsDownAndThatNoMapHas`.
+
+**Since then.** `accept-loss` [was deleted](deleting-online-recovery.md), and what was open here went with it.

@@ -25,3 +25,5 @@
 - One that runs 0.1.0 dials only now and then, and otherwise counts as stopped: `TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease`. A tester of the fix found that the command promised otherwise.
   The members would have to dial it, but the disks that knew its address may be the lost ones, and the map keeps only its name. A map that kept addresses would be a new format, and was not built.
   Nor would a link be enough: if an old cluster file has led to one, that release does not answer for a seat that it has left, and the loss waits until it is stopped.
+
+**Since then.** `accept-loss` [was deleted](deleting-online-recovery.md), and what was open here went with it.

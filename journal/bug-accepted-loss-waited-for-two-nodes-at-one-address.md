@@ -15,3 +15,5 @@ A first fix took the replacement's answer to show that the old node had stopped.
 **Cost.** The operator swaps old and new nodes, mostly twice, and in one layout five times. As after a start on an empty disk, the old disk must not be run again elsewhere.
 
 **What remains.** [Two heirs at each other's addresses](bug-heirs-at-each-others-addresses.md) still wait.
+
+**Since then.** `accept-loss` [was deleted](deleting-online-recovery.md), and what was open here went with it.

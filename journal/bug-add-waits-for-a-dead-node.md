@@ -1,6 +1,6 @@
 # An add waits for a dead node
 
-**Found by** a tester of the operator's commands. **It is open.**
+**Found by** a tester of the operator's commands. **It was left open,** and ended later: see the last paragraph.
 
 **How it shows.** Of three nodes c is dead. `node add d` does not end until c is back or replaced. Decisions go on.
 
@@ -10,3 +10,5 @@ An earlier claim would end the old holder's vote, and leave the group with one v
 **Not fixed.** The removal that waited for this add [is now refused, and names the cure](bug-a-removal-and-an-add-waited-for-each-other.md). No change to the add itself was tried.
 
 **Test.** `TestKnownIssueAnAddWaitsForADeadNodeThatItHasToCopy`. **Cost.** None, since nothing was changed.
+
+**Since then.** The planner that came with [healing](healing.md) gives a new node a dead node's seats: `TestAnAddEndsBesideABareMajority`.

@@ -1,6 +1,6 @@
 # An heir of 0.1.0 ends a removal early
 
-**Found by** a tester of removals. **Part of it is open.**
+**Found by** a tester of removals. **Part of it was left open,** and ended later: see the last paragraph.
 
 **How it showed.** A node was replaced by one that ran 0.1.0, while a member was away. The removal ended after half a second, without [the wait for that member](bug-a-removal-took-the-last-copy.md).
 No answer is wrong for that, but the leaving node's last decisions have one copy fewer until the member has caught up.
@@ -15,3 +15,5 @@ The others cannot refuse the heir's proposal without refusing a vote, for a map 
 **Tests.** `TestANodeThatIsUpIsNotRemovedWhileAnHeirRunsTheFirstRelease`, and with the real release `TestKnownIssueANewNodeOfTheFirstReleaseEndsARemovalWithoutTheWait`.
 
 **Cost.** Such a removal has to wait for the heirs' upgrade. A dead node is removed as before.
+
+**Since then.** Nodes [no longer talk to those of 0.1.0](breaking-the-formats-once.md), which ends the part that was open.

@@ -14,3 +14,5 @@ Where the simulator's client lists more machines than hold a group, it now makes
 **Test.** `TestAPinnedClientIsServedThoughHalfOfItsListIsGone`, `TestKnownIssueANewUnpinnedClientIsNotServedWhileHalfOfItsListIsSilentOrGone`.
 
 **Cost.** None, since the try was not kept. The wait is itself a cost of [not believing silence](bug-silence-chose-the-stranger.md).
+
+**Since then.** A client [takes its cluster from its credential or a setting](a-client-knows-its-cluster.md), which ends what was open here.

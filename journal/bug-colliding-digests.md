@@ -40,3 +40,5 @@ hashes so near that their streams in the set hash overlap. The user of those wou
 Where either replica runs 0.1.0, the sums are still believed alone: for equal digests, for the records that a sketch picks, and for those that a copy passes by as it follows the log.
 A source of 0.1.0 cannot be changed. For a caller of 0.1.0 a source could ignore the summary, and scan the whole group at each catch-up of an upgrade, but would still have only a digest
 to know that caller's cursor by. `TestKnownIssueCraftedRecordsAreLeftOutOfACopyToTheFirstRelease`
+
+**Since then.** Nodes [no longer talk to those of 0.1.0](breaking-the-formats-once.md), which ends the part that was open.

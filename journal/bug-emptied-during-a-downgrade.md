@@ -16,3 +16,5 @@ A tester of the counters found a sibling: a directory that was moved with `cp -a
 **Tests.** `TestKnownIssueADiskThatWasEmptiedDuringADowngradeIsBehindAgain` and `TestKnownIssueADirectoryThatWasMovedDuringADowngradeIsBehindAgain`, which imitate 0.1.0.
 
 **Cost.** Nothing was changed. The lasting counter costs such a node one catch-up at its upgrade, and its groups a vote meanwhile. That was not timed.
+
+**Since then.** Release 0.1.0 [refuses converted data](breaking-the-formats-once.md), so there is no downgrade to it.

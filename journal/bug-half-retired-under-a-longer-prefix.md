@@ -13,4 +13,4 @@ On the original cluster such an export had the opposite fault: it retired the wh
 
 **Cost.** An export of the second kind needs `--wider-retirements`. Under a loose span, a page of a listing walks the markers that sort before its prefix.
 
-**Left open.** The feed is not told, since a reader that got the prefix as retired might drop the decisions that were kept. A later seal hid these names, which is [mended in part](bug-later-seal-hid-half-retired-names.md).
+**Left open.** The feed was not told, since a reader that got the prefix as retired might drop the decisions that were kept. [It now is](bug-watch-missed-half-retired-names.md). A later seal hid these names, which is [mended in part](bug-later-seal-hid-half-retired-names.md).

@@ -1,6 +1,6 @@
 # A loss waits for heirs that have each other's addresses
 
-**Found by** a tester of accepted losses. **It is open.**
+**Found by** a tester of accepted losses. **It was left open,** and ended later: see the last paragraph.
 
 **How it shows.** Overlapping replacements gave two heirs each the address of the other's old holder, and both old disks were lost before either heir came. The swaps that the `503` advises then went round in a circle.
 
@@ -10,3 +10,5 @@
 [the last such change](bug-accepted-loss-waited-for-two-nodes-at-one-address.md) first gave two winners.
 
 **Test.** `TestKnownIssueALossWaitsForHeirsThatHaveEachOthersAddresses`. **Cost.** None, since nothing was changed.
+
+**Since then.** `accept-loss` [was deleted](deleting-online-recovery.md), and what was open here went with it.

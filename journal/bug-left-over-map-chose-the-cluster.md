@@ -23,3 +23,5 @@ more than this rule does, or remember its cluster on disk. None of these was tri
 **Cost.** A new client or command without a pin is unavailable while an endpoint is silent and only half or fewer answer: with one of two frozen, or two of three.
 Before, it was served after 2 to 3 s. With a pin it is served at once, and a list of all nodes of a cluster of three or five needs none.
 `TestKnownIssueANewUnpinnedClientIsNotServedWhileHalfOfItsListIsSilentOrGone` shows it.
+
+**Since then.** A client [takes its cluster from its credential or a setting](a-client-knows-its-cluster.md), which ends what was open here.

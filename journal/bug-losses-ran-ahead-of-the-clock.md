@@ -17,3 +17,5 @@ which is longer than a generation, since a node that has forgotten one has opene
 The node repeats four constants of `replica/generation.go`, and the second test holds the two together.
 
 **What remains.** [A clock that is behind](bug-two-losses-shared-a-generation.md) one that dated an earlier loss.
+
+**Since then.** `accept-loss` [was deleted](deleting-online-recovery.md), and what was open here went with it.

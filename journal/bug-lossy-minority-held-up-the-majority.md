@@ -22,7 +22,7 @@ Traces showed a second cause. A replica drops a reply that waits for its flush w
 On slow disks a new round costs more than a stall. So the fix applies only while flushes take under 60 ms.
 
 The simulator also found a fault in the first draft. The two ends of one lossy link shunned each other, and preempted each other for 4 s. So a ballot beyond round 2 is left its time, whoever has it.
-And links that large values had filled passed for lossy, which cost a third of their decisions in `TestFullLinksShedCallsAndDoNotCollapse`. So a link that has had 64 KiB of those in flight in the last 4 s is not steady. Under such a load a lossy minority can still cost answers.
+And links that large values had filled passed for lossy, which cost a third of their decisions in `TestFullLinksShedCallsAndDoNotCollapse`. So a link that has had 64 KiB of those in flight in the last 4 s is not steady. Under such a load a lossy minority can still cost answers, which was [mended in part](bug-large-values-hid-lossy-nodes.md).
 
 **Test.** `TestALossyMinorityCostsTheMajorityNoAnswer`, `TestAFalteringRivalIsPreemptedUnlessDisksAreSlowOrItIsADuel`, `TestARoundIsToldThatAFalteringRivalHasOvertakenIt`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The Go client took one `401` as final, and kept to that node for its next request.
 
-**Fix.** As for its other calls, a `401` is final only from most endpoints. After any denial the next request goes elsewhere. The three packages still take one node's `401` as final.
+**Fix.** As for its other calls, a `401` is final only from most endpoints. After any denial the next request goes elsewhere. The three packages were [mended later](bug-one-401-was-final.md).
 
 **Tests.** `TestAListingOrAWatchIsDeniedOnlyIfMostNodesRefuseTheCredential`.
 

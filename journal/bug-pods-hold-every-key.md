@@ -22,3 +22,5 @@ which plays Helm's part). An uninstall leaves that behind.
 **What remains.** The pod, and so its machine, is still given all the keys (`TestKnownIssueAPodHoldsKeysThatAreNotItsOwn`). To end that takes a StatefulSet for each node,
 which an upgrade cannot make of the installed one and which has no rolling update; or a CSI driver that issues a key for each pod, which
 every cluster would have to install. The administrator's key stays in `admin`, since it adds nothing to every node's.
+
+**Since then.** [Each pod holds only its own key](a-pod-holds-one-key.md).

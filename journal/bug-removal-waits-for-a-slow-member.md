@@ -1,6 +1,6 @@
 # A removal waits for a member that cannot keep up
 
-**Found by** two testers of the fixes. **It is open.**
+**Found by** two testers of the fixes. **It was left open,** and ended later: see the last paragraph.
 
 **How it shows.** At 3,000 decisions a second, with flushes of 3 s at one member of five, two replacements of five had not ended after 90 s. They did once the load stopped.
 So it goes if that member's link is too slow for the load. Decisions go on.
@@ -11,3 +11,5 @@ So it goes if that member's link is too slow for the load. Decisions go on.
 To wait only for what the leaving node had was not tried.
 
 **Test.** `TestKnownIssueARemovalWaitsForAMemberThatCannotKeepUp`. **Cost.** The wait is itself a cost of that fix.
+
+**Since then.** A removal [no longer waits for the other members](moving-a-seat.md#what-replaced-it), since the new holder has every decision.

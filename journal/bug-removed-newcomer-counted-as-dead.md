@@ -21,3 +21,5 @@ in this case too, and finds `heir-never-passes-over-another`. With a lost disk b
 **Cost.** Some 15 bytes in a header or a page for each seat that has changed hands twice. With TLS, the removed node's certificate is good until the hand-over ends.
 
 **What remains.** An heir passes over one holder only: `TestKnownIssueARebootNeedsAVouchAfterThreeNewcomersStoppedInOneSeat`. Each more would take one more term in every header.
+
+**Since then.** [Moves were designed anew](moving-a-seat.md#what-it-costs). The wait for a `vouch` is still open, and now takes only one such holder: `TestKnownIssueARebootNeedsAVouchAsASeatMovesOnFromADeadNewHolder`.

@@ -15,3 +15,5 @@ It also refuses if a holder has a later map than its own. A starting replica no 
 **Cost.** After a change of members, any member that is down holds `settle` up until it is back, removed or replaced, even one that never held the slot. No format or message changed.
 
 **What remains.** A node that was removed or replaced while cut off, and has run ever since, is beyond anybody's reach, like [a machine that was stood in for](bug-stood-in-machine-gives-a-withdrawn-decision.md). Stop it before you settle.
+
+**Since then.** `settle` [was deleted](deleting-online-recovery.md). [A recovery](offline-recovery.md) takes its place, and gives the cluster a new id.

@@ -28,3 +28,5 @@ the same. The manual promises an answer in the second (P31). So no fix can keep 
   Nor is it sound: a frozen node takes its links for up until it has missed four beats. Only a majority's word for each read would be, at a round trip for each read and retry. It was left out.
 - **To have `settle` wait for the old disk** keeps the slot refused for ever after a lost disk, and changes no answer of the old machine, which gives its decision whether or not the slot is settled.
   Nor does a fence, by a revoked certificate or a `replace`: only the peers heed it, and the machine hears none. The operator's word that it has stopped is what `--yes` gives already.
+
+**Since then.** `settle` [was deleted](deleting-online-recovery.md). [A recovery](offline-recovery.md) takes its place, and gives the cluster a new id.

@@ -15,3 +15,5 @@ is an honest request for the other name, unless it has the `Verdict-Slot` header
 
 **Cost.** More true base64 is refused: about one random value of three bytes in eight, and one of six bytes in 300. Send it as
 `value_base64`, which both paths take.
+
+**Since then.** Release 0.2.0 [dropped `/v1/batch`, and wants `Verdict-Slot` for a name that a proxy might clean](../CHANGELOG.md#change-your-callers). A proxy that merges slashes for a caller without that header [still misleads it](../docs/deploy.md#behind-a-load-balancer).

@@ -28,3 +28,5 @@ Only a pin tells the cases apart. Without one, a client stops if it later hears 
 **Cost.** A new client connects to every endpoint. Unless it is pinned, its first call waits for the slowest: at most
 250 ms after most have answered, and 2 to 3 s if half or more are silent. A stale endpoint stops a client that it used
 to mislead.
+
+**Since then.** A client [takes its cluster from its credential or a setting](a-client-knows-its-cluster.md), which ends what was open here.

@@ -13,3 +13,5 @@ A proposal won, and the power failed before its decision was stored. The other n
 
 **What remains.** Each node that takes the word may add a step. [A wait](bug-losses-ran-ahead-of-the-clock.md) now covers those seconds, but not a clock that is behind. Nothing in reach of the second loss shows that there was a first, so whatever rounds it picks, the first may have used greater ones.
 `TestKnownIssueALossWithAnEarlierClockThanAForgottenOneHasLesserBallots`.
+
+**Since then.** `accept-loss` [was deleted](deleting-online-recovery.md), and what was open here went with it.

@@ -6,7 +6,7 @@
 
 **Cause.** `Span.MayFollow` looked only at the date. The command's estimate asked the old nodes about a strict span, which they cannot read.
 
-**Fix.** `MayFollow` says no where the date runs on into a word. The estimate first checks the map's format, and asks for the upgrade. The command still waits for that until its timeout, since the format rises some seconds after the last node's upgrade.
+**Fix.** `MayFollow` says no where the date runs on into a word. The estimate first checks the map's format, and asks for the upgrade. The command still waits for that until its timeout, since the format rises some seconds after the last node's upgrade. [A later fix](bug-retention-set-waited-for-an-upgrade.md) ends it at once unless the format is about to rise.
 
 **Test.** `TestAStrictSpanHasNoNameUnderADateThatRunsOnIntoAnID`, `TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID`.
 

@@ -30,3 +30,5 @@ With no balancer, 450 waits that began together held up a new JVM's proposals: t
 On two busy cores that also ran five nodes, the slowest proposal went from 1.6 to 2.2 s to 0.8 to 1.4 s. On twelve quiet ones it takes 0.2 s. If no wait is ever sent, the first proposal takes 0.3 to 0.4 s there on the two.
 
 Eight at a time left the first proposal 0.9 to 1.4 s, against 0.7 to 0.9 with two. A pool of two threads for the JDK's client gained nothing. To hold a turn for 250 ms in place of 50 gained nothing either, and would cost distant clients more.
+
+**Since then.** nginx [passes TLS through](balancers.md), and so neither balances single requests nor shakes hands with the nodes.

@@ -11,3 +11,5 @@
 **Test.** `TestTheShippedProxiesLeaveStreamsForProposalsBesideHundredsOfWaits`, `TestKnownIssueWaitsCanTakeEveryStreamThatABalancerAllows`.
 
 **Cost.** One connection can keep ten times as many requests open at the nodes.
+
+**Since then.** The packages [keep streams free for other calls](balancers.md#waits-that-fill-a-connection).
