@@ -208,3 +208,27 @@ Neither change to the model touches a check of safety.
   That asks less, but still compares every member and seat, with the version in which each was chosen.
 - **`TestAStoreDoesNotMakeItsDeletedDirectoryAgain`** forbade what [the save of a deleted directory](bug-a-deleted-directory-was-not-saved.md) does. Its concern, to write nothing beneath an empty mount point or over
   another store, is now that of `TestADeletedStoreIsNotSavedBeneathTheMountPointOfItsVolume` and `TestADeletedStoreIsSavedBesideAnotherThatHasItsPlace`. A second reader found those as strict.
+
+## Wide seals over half-retired names
+
+`8d333f5c` took cases out of two tests, and renamed both. A second reader, a model that had not written the change, judged it.
+
+| the test is now | it no longer has |
+|---|---|
+| `TestALaterLooseSealDoesNotHideHalfRetiredNames` | the seals of `r/` and `r`, each with a read, a listing and two exports |
+| `TestOnlyALooseMarkerMakesANameHalfRetiredAndNoLaterStepHidesIt` | four spans that cover the loose step: those two prefixes, and two ranges of names |
+
+**Both were eased.** The cases were right: a name that may have been deleted must not read as never decided. They went because the rule that passed them was undone, and that was the right choice.
+The rule [lost decisions](bug-a-seal-passed-for-a-loose-step.md) in clusters that had never run 0.2.0. What is back needs a half-done step of that release, loses no decision, and lets nobody win.
+After a wide seal the two kinds of cluster have the same markers, so no rule that reads only those can pass both the old cases and the new ones. One that kept the loose marker could, and was not built.
+The cases that stay are as strict as before, and the new ones hold the opposite error off.
+
+`TestKnownIssueASealOfTheWholePrefixHidesHalfRetiredNames` keeps only a part of what was dropped: a read after the seal of `r/`. The reader tried more on three real nodes, once each:
+
+| after `verdict seal` of | a deleted name reads as | a listing says that names are retired | an export of `r/` has the loose seal |
+|---|---|---|---|
+| `r/2024/`, as a control | retired | yes | yes |
+| `r/`, or `r` | **sealed** | **no** | **no** |
+| `--all` | **sealed** | **no** | yes |
+
+The decision that the step had kept was in every export. Whoever mends this should bring all the old cases back, since the known issue's test alone would pass a partial fix.
