@@ -8,7 +8,7 @@ An export, a backup and a recovery each dropped 184 of them, with exit 0.
 **Cause.** A step recorded nothing, and relied on the next one. None follows an `unset`, a longer period, or a loose step of 0.2.0. The tools take one group's marker for the whole cluster's.
 
 **Fix.** The markers are the record. Every holder of the control group surveys the dated markers of all nodes, and takes a watermark that any replica has retired to every group.
-A watermark that is only sealed may be an order's, and is left. A loose one of 0.2.0 is spread in its strict form.
+A watermark that is only sealed may be an order's, and was left until [a later fix](bug-step-that-only-sealed.md). A loose one of 0.2.0 is spread in its strict form.
 The first fix finished both as they were, and a second model-run test showed two deletions: of sealed decisions that a late rule had not reached, and of names without a date after an upgrade.
 To record each step in the ledger would add a version every ten seconds for ever, and would miss the steps of 0.2.0.
 

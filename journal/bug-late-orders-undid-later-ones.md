@@ -24,4 +24,4 @@ The first fix let a quick run of orders that change nothing stop every move, sin
 **Tests.** `TestALateRequestBringsNoRuleBack`, `TestARetirementThatIsLateForTheSettlingOfTheBooksIsNotTaken`, `TestAnOrderThatChangesNothingStillEndsALoneVote`,
 `TestALateOrWaitingChangeOfTheMapUndoesNoLaterOne`, `TestALateDrainOrUndrainUndoesNoLaterOne`, and the script `waiting.txtar`.
 
-**Cost.** One more request for each order. A change that changes nothing takes a version of the map, and `verdict books` one of the ledger. A request without a ticket is carried out whenever it arrives.
+**Cost.** One more request for each order. A change that changes nothing takes a version of the map, and `verdict books` one of the ledger. A request without a ticket was still carried out whenever it arrived, which was [mended later](bug-order-of-a-caller-that-had-left.md).
