@@ -341,6 +341,8 @@ def take_image(folder):
         os.rename(folder + ".inodes", folder)
         for path in filter(Path.is_file, Path(folder).rglob("*")):
             if (old := Path(folder + ".bytes", path.relative_to(folder)).read_bytes()) != path.read_bytes():
+                if path.suffix == ".log":  # a truncation would show as a restore of files, and zeros end a log
+                    old = old.ljust(path.stat().st_size, b"\0")
                 with open(path, "r+b" if len(old) == path.stat().st_size else "wb") as file:
                     file.write(old)
     return roll_back
@@ -371,7 +373,7 @@ def conflict():
     metrics = c.ask(0, "GET", "/metrics")[1].decode()
     shown = verdict("status").returncode, verdict("export", "--output", "export").returncode, bool(re.search(r"^verdict_conflicting_slots [1-9]", metrics, re.M))
     probe("a conflict shows in the status, an export and the metrics", shown == (3, 3, True), shown)
-    recover(c, "--keep", ",".join(re.findall(r'(\w+) +value "first"', verdict("conflicts").stdout)))
+    recover(c, "--keep", ",".join(re.findall(r'(\w+) +\{.*"value":"first"', verdict("conflicts").stdout)))
     c.kill(*c.members)
     c.wipe(3)
     c.start(*c.members)

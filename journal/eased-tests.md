@@ -205,7 +205,7 @@ Neither change to the model touches a check of safety.
 ## Two tests that a fix contradicted
 
 - **The audit's `interrupted-changes`** wanted a repeated `node replace` to leave the map's text as it was. A repeat now [takes a version](bug-late-orders-undid-later-ones.md), so the scene leaves the version and the checksum out.
-  That asks less, but still compares every member and seat, with the version in which each was chosen.
+  That asks less, but still compares every member and seat, with the version in which each was chosen. A second reader agreed.
 - **`TestAStoreDoesNotMakeItsDeletedDirectoryAgain`** forbade what [the save of a deleted directory](bug-a-deleted-directory-was-not-saved.md) does. Its concern, to write nothing beneath an empty mount point or over
   another store, is now that of `TestADeletedStoreIsNotSavedBeneathTheMountPointOfItsVolume` and `TestADeletedStoreIsSavedBesideAnotherThatHasItsPlace`. A second reader found those as strict.
 
@@ -232,3 +232,10 @@ The cases that stay are as strict as before, and the new ones hold the opposite 
 | `--all` | **sealed** | **no** | yes |
 
 The decision that the step had kept was in every export. Whoever mends this should bring all the old cases back, since the known issue's test alone would pass a partial fix.
+
+## Scenes of the audit whose faults no longer took effect
+
+- **`twins`** demands that the second machine wins something. It won nothing, since nodes now keep their link to a process that answers. The first machine is now frozen while the second starts.
+- **`conflict` and `parked-snapshots`** imitate a snapshot, and truncated the logs to do so. That now shows as a restore, so the first could not be set up, and the second passed for the wrong reason. They now write zeros.
+
+Their assertions are the same.
