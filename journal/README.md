@@ -371,6 +371,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`--can-stop` said yes by an old map](bug-can-stop-by-an-old-map.md)
 - [Each seal or retirement held memory in every replica](bug-orders-held-memory-in-every-replica.md)
 - [A node's own drain stopped a group that a restart would not](bug-self-drain-stopped-a-group.md)
+- [A drain that had ended made other nodes park](bug-a-finished-drain-made-others-park.md)
 - [Closed stores were known only to neighbours](bug-closed-stores-were-known-only-to-neighbours.md)
 - [Large values kept lossy nodes from being passed over](bug-large-values-hid-lossy-nodes.md)
 - [A burst of batches puts HAProxy behind](bug-batches-put-haproxy-behind.md)

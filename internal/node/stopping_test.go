@@ -7,6 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/upkeep"
 )
 
 // stopDrained has each node in turn drain itself and stop.
@@ -46,6 +47,16 @@ func TestANodeThatDrainsItselfBesideTwoFailedOnesVotesAfterARestart(t *testing.T
 			}
 			w.stop(3, 4)
 		},
+		"dead before the map shows the end of an update": func(w *wired) {
+			w.stopDrained(false, 3)
+			w.start(3)
+			w.ready(3)
+			w.stop(3, 4)
+			w.decidesOnceSettled(0)
+			if member, _ := w.members[2].Map().Node(4); !member.Maintenance {
+				w.t.Fatal("the map is up to date, so the test shows nothing")
+			}
+		},
 		"drained and then lost": func(w *wired) {
 			w.stopDrained(true, 3, 4)
 			w.declareLost(3, 4)
@@ -65,6 +76,38 @@ func TestANodeThatDrainsItselfBesideTwoFailedOnesVotesAfterARestart(t *testing.T
 			})
 		})
 	}
+}
+
+// Each node stops while the map still shows the maintenance of the one before.
+func TestNodesThatDrainThemselvesInTurnBesideTwoDeadOnesVoteAfterTheirRestarts(t *testing.T) {
+	onWires(t, 5, 2, func(t *testing.T, w *wired) {
+		w.stop(3, 4)
+		w.decidesOnceSettled(0)
+		for _, i := range []int{0, 1, 2, 1, 0, 2} {
+			w.stopDrained(false, i)
+			w.start(i)
+			w.ready(i)
+		}
+		w.decidesOnceSettled(0)
+	})
+}
+
+// stopTogether is stopDrained for nodes that have all announced their drains before the first one stops.
+func (w *wired) stopTogether(nodes ...int) {
+	w.t.Helper()
+	w.order(upkeep.Announce, nodes...)
+	w.stopDrained(false, nodes...)
+}
+
+func TestNodesThatDrainThemselvesTogetherParkBesideTwoDeadOnes(t *testing.T) {
+	onWires(t, 5, 2, func(t *testing.T, w *wired) {
+		w.stop(3, 4)
+		w.decidesOnceSettled(0)
+		w.stopTogether(1, 2)
+		w.reboot(1, 2, 3)
+		w.start(1, 2, 3)
+		w.decidesOnceSettled(0)
+	})
 }
 
 func TestANodeThatDrainsItselfForARebootParksBesideTwoDeadOnes(t *testing.T) {

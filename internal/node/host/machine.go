@@ -83,6 +83,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	m.RPC.HandleBulk(copying.TopicPiece, n.answerPiece)
 	m.RPC.Handle(topicSurvivor, n.answerSurvivor)
 	m.RPC.Handle(topicAbstains, n.hearAbstention)
+	m.RPC.Handle(topicDrains, n.answerDrains)
 	return n.replicas
 }
 

@@ -17,8 +17,8 @@ import (
 // upkeep brings them, and replica/parking.go and replica/lost.go have their rules.
 type orders struct {
 	drained atomic.Bool
-	// mayRestart is set if the node is stopping, and its rollback counter may outlast that: see stopping.go.
-	mayRestart atomic.Bool
+	// stopsWith is set if the node is stopping, and its rollback counter may outlast that. It has the neighbours that drain too: see stopping.go.
+	stopsWith atomic.Pointer[[]uint32]
 	// drainsBy is set while a drain has been announced, and lapses by itself if its command has died.
 	drainsBy atomic.Pointer[time.Time]
 	lost     atomic.Pointer[[]uint32] // sorted
@@ -30,7 +30,7 @@ func (g *group) obey() {
 	switch n := g.node; {
 	case !n.orders.drained.Load():
 		g.replica.Resume()
-	case n.cfg.Store.SyncCounter || n.cfg.TrustDisk || n.orders.mayRestart.Load() && g.wouldLackAWitness():
+	case n.cfg.Store.SyncCounter || n.cfg.TrustDisk || n.orders.stopsWith.Load() != nil && g.wouldLackAWitness():
 		g.replica.Pause()
 	default:
 		g.replica.Park()

@@ -2,10 +2,12 @@ package host
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
@@ -15,8 +17,35 @@ import (
 //
 // A seat that left with a drain has not failed. The whole cluster may be shutting down, and then every replica must park.
 
-// AllowForRestart puts that rule in force for a drain that follows.
-func (rs *Replicas) AllowForRestart() { rs.node.orders.mayRestart.Store(true) }
+const topicDrains = "drains"
+
+// AllowForRestart puts that rule in force for a drain that has been announced. It finds out which neighbours are stopping
+// too. The map says only whom to ask: it shows a maintenance for a while after its end, and for good if the node dies then.
+func (rs *Replicas) AllowForRestart() {
+	n := rs.node
+	ctx, cancel := context.WithTimeout(n.Ctx, mesh.Patience)
+	defer cancel()
+	asked := slices.DeleteFunc(n.neighboursInReach(), func(id uint32) bool {
+		member, _ := n.Map().Node(id)
+		return !member.Maintenance
+	})
+	var draining []uint32
+	for _, got := range n.RPC.AskEach(ctx, asked, topicDrains, nil) {
+		// Release 0.2.0 refuses the question, so the map's word stands.
+		if r := wire.NewReader(got.Body); !errors.Is(got.Err, mesh.ErrSilent) && (got.Err != nil || r.Bool()) {
+			draining = append(draining, got.From)
+		}
+	}
+	n.orders.stopsWith.Store(&draining)
+}
+
+func (n *machine) answerDrains([]byte) ([]byte, error) {
+	return wire.AppendBool(nil, n.replicas.Parked()), nil
+}
+
+func (n *machine) neighboursInReach() []uint32 {
+	return slices.DeleteFunc(slices.Clone(n.Neighbours()), func(id uint32) bool { return id == n.ID || !n.Up(id) })
+}
 
 // wouldLackAWitness reports whether the group decides only with this replica's vote, and its other seats have failed.
 // The group must be entered.
@@ -27,7 +56,7 @@ func (g *group) wouldLackAWitness() bool {
 		case id == n.ID || n.replicas.IsLost(id):
 		case n.wasDrained(id):
 			witnesses++
-		case n.replicas.Suspects(id) || n.replicas.Abstains(id):
+		case n.replicas.Suspects(id) || n.replicas.Abstains(id) && !n.restartedSinceItAbstained(id):
 		case g.copying.MayVote(seat):
 			voters, witnesses = voters+1, witnesses+1
 		case said.Joined && said.Standing != replica.Behind:
@@ -38,11 +67,13 @@ func (g *group) wouldLackAWitness() bool {
 	return voters >= majority && witnesses < majority
 }
 
-// wasDrained reports whether another node is drained, or was when it stopped.
+// wasDrained reports whether another node is drained or about to be, or told this one so when it stopped.
 func (n *machine) wasDrained(id uint32) bool {
-	said := n.abstentions.of(id)
-	member, _ := n.Map().Node(id)
-	return said.drained && said.process == n.Links.Process(id) || member.Maintenance
+	return n.abstentions.of(id).drained && !n.restartedSinceItAbstained(id) || slices.Contains(*n.orders.stopsWith.Load(), id)
+}
+
+func (n *machine) restartedSinceItAbstained(id uint32) bool {
+	return n.abstentions.of(id).process != n.Links.Process(id)
 }
 
 // ConfirmDrain gives the neighbours a moment to hear that this node is drained, before it stops. The map cannot tell
@@ -51,6 +82,5 @@ func (rs *Replicas) ConfirmDrain() {
 	n := rs.node
 	ctx, cancel := context.WithTimeout(n.Ctx, mesh.Patience)
 	defer cancel()
-	inReach := slices.DeleteFunc(slices.Clone(n.Neighbours()), func(id uint32) bool { return id == n.ID || !n.Up(id) })
-	n.RPC.AskEach(ctx, inReach, topicAbstains, n.abstention(false))
+	n.RPC.AskEach(ctx, n.neighboursInReach(), topicAbstains, n.abstention(false))
 }

@@ -157,11 +157,12 @@ func (a *Agent) hearStep(step Step, question []byte) error {
 // DrainSelf drains this node, which is about to stop whatever that costs its groups. Rebooting says that its machine
 // is known to be going down. If not, no replica is parked whose group only a plain restart would bring back.
 func (a *Agent) DrainSelf(rebooting bool) error {
+	announced := a.hearStep(Announce, nil)
 	if !rebooting {
 		a.replicas.AllowForRestart()
 	}
 	defer a.replicas.ConfirmDrain()
-	return errors.Join(a.hearStep(Announce, nil), a.hearStep(Park, nil))
+	return errors.Join(announced, a.hearStep(Park, nil))
 }
 
 func (a *Agent) take(step Step) error {
