@@ -3,12 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -175,7 +177,8 @@ type once struct {
 	silentSince time.Time // when last was sent, as far as this call can tell
 	sealing     bool      // some slot of the name is sealed, so no run may begin
 
-	claimedAt time.Time // when this call's latest claim was sent
+	claimedAt time.Time                 // when this call's latest claim was sent
+	renewedAt atomic.Pointer[time.Time] // when its latest answered renewal was
 
 	released int    // each run up to this one is known to have done nothing
 	doubted  string // who claimed the run after that, if its claim has been seen
@@ -315,16 +318,22 @@ func (o *once) claim(ctx context.Context) (won bool, _ error) {
 // recordEnd offers the end of this call's run for the slot after its last renewal, and takes in that slot's decision.
 func (o *once) recordEnd(ctx context.Context, kind recordKind, body []byte, stopRenewing func()) (won bool, err error) {
 	end := record{kind: kind, digest: o.digest, fence: o.last.fence, body: body}.encode()
-	done := o.client.laneFor(string(end)).ends.awaitTurn(len(end), o.lease)
+	queue, key, tries := &o.client.laneFor(string(end)).ends, WithKey(rand.Text()), 1
+	done := queue.awaitTurn(len(end), o.lease, *cmp.Or(o.renewedAt.Load(), &o.claimedAt))
 	defer func() { done(err == nil) }()
-	for stopRenewing(); ; o.next++ {
-		decision, err := o.client.Propose(ctx, o.slot(o.next), end)
+	for stopRenewing(); ; {
+		decision, err := o.client.Propose(ctx, o.slot(o.next), end, key)
+		if errors.Is(err, context.DeadlineExceeded) && tries < maxEndTries && queue.isLimited() {
+			tries++
+			continue
+		}
 		if err != nil {
 			return false, err
 		}
 		if !o.isRenewal(decision.Value) { // one may have won unanswered
 			return decision.Won, o.advance(o.next, decision.Value)
 		}
+		o.next++
 	}
 }
 

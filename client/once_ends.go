@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,6 +14,8 @@ const (
 	quickEnd = time.Second
 	// endTurn is how long one keeps its place without an answer, so that a stopped group does not hold up the others.
 	endTurn = 6 * time.Second
+	// maxEndTries bounds how often an end gets its DefaultTimeout while records are being shed.
+	maxEndTries = 6
 )
 
 // endQueue lets a client record only as many ends of runs at once as are answered promptly. An end competes with
@@ -24,6 +27,7 @@ type endQueue struct {
 	answeredAt time.Time // or when the queue was last idle
 	draining   bool
 	growsAt    time.Time // set once a node has shed a record
+	shedAt     time.Time
 }
 
 type waitingEnd struct {
@@ -32,15 +36,23 @@ type waitingEnd struct {
 }
 
 // awaitTurn waits until an end of the given size may be proposed. The caller must then say whether that was answered.
-func (q *endQueue) awaitTurn(size int, lease time.Duration) (done func(answered bool)) {
-	quick := quickEnd
-	if lease > 0 {
-		quick = min(quick, lease/renewalsPerLease)
+// One that costs no more than its run's next renewal goes just before that, in its place.
+func (q *endQueue) awaitTurn(size int, lease time.Duration, renewedAt time.Time) (done func(answered bool)) {
+	quick, cost := quickEnd, 1+size/bytesPerCost
+	begin := q.join(cost)
+	if gap := lease / renewalsPerLease; gap > 0 {
+		quick = min(quick, gap)
+		if cost == 1 {
+			jump := time.AfterFunc(gap*9/10-time.Since(renewedAt), func() { q.jump(begin) })
+			defer jump.Stop()
+		}
 	}
-	cost := 1 + size/bytesPerCost
-	<-q.join(cost)
+	<-begin
 	began, leave := time.Now(), sync.OnceFunc(func() { q.leave(cost) })
-	lapse := time.AfterFunc(endTurn, leave)
+	lapse := time.AfterFunc(endTurn, func() {
+		q.noteLapse(cost)
+		leave()
+	})
 	return func(answered bool) {
 		lapse.Stop()
 		if answered {
@@ -62,6 +74,24 @@ func (q *endQueue) join(cost int) <-chan struct{} {
 	return begin
 }
 
+// jump lets an end begin out of turn, unless it has begun.
+func (q *endQueue) jump(begin <-chan struct{}) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := slices.IndexFunc(q.waiting, func(end waitingEnd) bool { return end.begin == begin }); i >= 0 {
+		q.open += q.waiting[i].cost
+		close(q.waiting[i].begin)
+		q.waiting = slices.Delete(q.waiting, i, i+1)
+	}
+}
+
+// isLimited reports whether records have just been shed, so that an end's timeout is no sign of an outage.
+func (q *endQueue) isLimited() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return time.Since(q.shedAt) < endTurn
+}
+
 func (q *endQueue) noteAnswer(cost int, quick bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -76,12 +106,21 @@ func (q *endQueue) noteAnswer(cost int, quick bool) {
 	}
 }
 
+// noteLapse makes more room after a small end that has had no answer. It has not filled the link, so its group may be stopped.
+func (q *endQueue) noteLapse(cost int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if cost == 1 && len(q.waiting) > 0 && q.growsAt.IsZero() {
+		q.room++
+	}
+}
+
 // slowDown takes note that a node has shed a record. It holds a refusal for the rate limit for a second or two, in
 // which later ends would use up the rate again. So none begins until the open ones have left.
 func (q *endQueue) slowDown() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) > 0 {
+	if q.shedAt = time.Now(); len(q.waiting) > 0 {
 		q.draining, q.room, q.growsAt = true, leastEndRoom/2, time.Now().Add(endTurn)
 	}
 }

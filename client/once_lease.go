@@ -74,6 +74,8 @@ func (o *once) renew(ctx context.Context) {
 		switch decision, err := o.client.Propose(ctx, o.slot(o.next), renewal.encode()); {
 		case err == nil && o.isRenewal(decision.Value):
 			o.next++
+			renewedAt := sent
+			o.renewedAt.Store(&renewedAt)
 		case err == nil, isGone(err):
 			return
 		}

@@ -22,6 +22,8 @@ type memory struct {
 	sealed  string // a prefix, unless it is empty
 	retired string // likewise
 	mute    string // proposals for this slot are decided, but its winner gets no answer
+
+	shedUntil time.Time
 }
 
 func (m *memory) change(f func()) {
@@ -35,6 +37,8 @@ func (m *memory) serve(call stream.Call) (_ stream.Outcome, value string) {
 	defer m.mu.Unlock()
 	winner, decided := m.winners[call.Slot]
 	switch {
+	case time.Now().Before(m.shedUntil):
+		return stream.Overloaded, ""
 	case m.retired != "" && strings.HasPrefix(call.Slot, m.retired):
 		return stream.Retired, ""
 	case decided:

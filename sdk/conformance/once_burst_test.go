@@ -1,9 +1,13 @@
 package conformance
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,5 +65,39 @@ func TestABurstOfResultsEndsInAnOutage(t *testing.T) {
 		runs := c.driver(t, job, f.environment...).openRuns(t, job, 60, time.Hour)
 		f.meddle(refuse(503, "unavailable"))
 		returnLargeResults(t, runs, "NotRecorded")
+	})
+}
+
+// The rate limit refuses every result for longer than its timeout. The last finds no room in the queue.
+func TestSmallResultsReplaceTheirRenewalsAndOutlastARateLimit(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	limit := answerWith(429, "application/problem+json", strings.Replace(problemOf(429, "overloaded"), "as planned", "over its rate limit", 1))
+	forEach(t, packages, func(t *testing.T, job string) {
+		f := c.startFront(t)
+		owner := c.driver(t, job, f.environment...)
+		runs := owner.openRuns(t, job, 40, time.Hour)
+		var results, renewals atomic.Int64
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			if bytes.HasPrefix(body, []byte("once/2 claim")) {
+				renewals.Add(1)
+			}
+			return bytes.HasPrefix(body, []byte("once/2 result")) && results.Add(1) > 0 && limit(node, w, r)
+		})
+		for _, run := range runs {
+			run.end("return", "small")
+		}
+		eventually(t, "the queue is full", func() bool { return results.Load() >= 32 })
+		last := owner.leasing(job, 900*time.Millisecond, time.Hour).running(t, 1).end("return", "small")
+		renewals.Store(0)
+		time.Sleep(13 * time.Second)
+		f.meddle(nil)
+		if got := renewals.Load(); got > 10 {
+			t.Errorf("a run sent %d renewals after it had ended", got)
+		}
+		for _, run := range append(runs, last) {
+			run.result().is(t, "ran", "small", "1")
+		}
 	})
 }

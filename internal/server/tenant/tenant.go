@@ -31,6 +31,8 @@ const (
 	maxRateWait = 250 * time.Millisecond
 	// The small ends of runs are refused sooner, so they cannot get the renewals refused that share their limiter.
 	maxEndWait = maxRateWait / 2
+	// endShare is the part of the rate up to which ends rank as renewals. Or renewals that used all of it would let no run end.
+	endShare = 0.25
 	// A refusal is held for a random time up to maxRefusalHold, so that refused callers do not return in waves.
 	maxRefusalHold = 1800 * time.Millisecond
 
@@ -63,6 +65,8 @@ type Tenant struct {
 	registry *prometheus.Registry
 
 	small, large urgentLane // see ReserveFor
+	endsMu       sync.Mutex
+	endDueAt     time.Time // until then, the ends of runs have had their share
 
 	batchTurn    chan struct{} // full while a batch has its turn; see pacing.go
 	pacedBatches atomic.Int32
@@ -144,17 +148,33 @@ func (t *Tenant) ReserveFor(id *access.Identity, req *node.Request) (time.Durati
 	if t == nil || id.Rate == 0 || !stream.IsUrgent(req.Proposal.Value) {
 		return t.Reserve(id, CostOf(req))
 	}
-	own, payers, longest := t.small.limiter, []*rate.Limiter{t.large.limiter, t.limiter}, maxRateWait
+	cost, ranks := CostOf(req), []*rate.Limiter{t.small.limiter, t.large.limiter, t.limiter}
+	own, longest := ranks, maxEndWait
 	if len(req.Proposal.Value) > stream.MaxSmallRecord {
-		own, payers = payers[0], payers[1:]
-	} else if !strings.HasPrefix(req.Proposal.Value, stream.OncePrefix+"claim") {
-		longest = maxEndWait
+		own, longest = ranks[1:], maxRateWait
+	} else if strings.HasPrefix(req.Proposal.Value, stream.OncePrefix+"claim") {
+		return t.reserveAhead(ranks, id, cost, maxRateWait)
 	}
-	hold, refusal := t.reserveIn(own, id, CostOf(req), longest)
+	t.endsMu.Lock()
+	defer t.endsMu.Unlock()
+	now := time.Now()
+	if now.After(t.endDueAt) && timeToRepay(id, -own[0].TokensAt(now)) > longest {
+		own, longest = ranks, maxRateWait
+	}
+	hold, refusal := t.reserveAhead(own, id, cost, longest)
+	if due := now.Add(timeToRepay(id, float64(cost)/endShare)); refusal == nil && due.After(t.endDueAt) {
+		t.endDueAt = due
+	}
+	return hold, refusal
+}
+
+// reserveAhead reserves in the first limiter, and lets the others pay too.
+func (t *Tenant) reserveAhead(limiters []*rate.Limiter, id *access.Identity, cost int, longest time.Duration) (time.Duration, *problem.Problem) {
+	hold, refusal := t.reserveIn(limiters[0], id, cost, longest)
 	if now := time.Now(); refusal == nil {
-		for _, payer := range payers {
+		for _, payer := range limiters[1:] {
 			setRate(payer, id, now)
-			payer.ReserveN(now, min(CostOf(req), maxCost))
+			payer.ReserveN(now, min(cost, maxCost))
 		}
 	}
 	return hold, refusal

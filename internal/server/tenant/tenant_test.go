@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -122,4 +123,25 @@ func TestRenewalsPassLargeResultsAndBothKeepToOneRate(t *testing.T) {
 			t.Errorf("calls worth %d were admitted", admitted)
 		}
 	})
+}
+
+func TestRenewalsLeaveResultsAShareOfTheRate(t *testing.T) {
+	for _, size := range []int{60, 2000, 64_000} {
+		synctest.Test(t, func(t *testing.T) {
+			tenant, id := newTenant("a"), new(access.Identity)
+			var renewal, result node.Request
+			id.Rate, renewal.Proposal.Value, result.Proposal.Value = 100, "once/2 claim", "once/2 result"+strings.Repeat("x", size)
+			admitted, random := map[*node.Request]int{}, rand.New(rand.NewPCG(1, 2))
+			for range 60_000 { // for a minute
+				req := []*node.Request{&renewal, &result}[random.IntN(2)]
+				if _, p := tenant.ReserveFor(id, req); p == nil {
+					admitted[req] += CostOf(req)
+				}
+				time.Sleep(time.Millisecond)
+			}
+			if results, renewals := admitted[&result], admitted[&renewal]; results < 1000 || renewals < 4000 || results+renewals > 6100 {
+				t.Errorf("results of %d bytes got %d of the rate, and renewals %d", size, results, renewals)
+			}
+		})
+	}
 }

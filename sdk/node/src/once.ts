@@ -106,7 +106,7 @@ async function run(log: Log, action: Action, cluster: Cluster): Promise<Outcome>
   let recorded: boolean;
   try {
     const end = log.endOf(kind, declared ? cut(declared.message || declared.name, MAX_BODY) : result!);
-    recorded = await cluster.carrying(end).ends.inTurn(end.length, log.lease / RENEWALS_PER_LEASE, async () => {
+    recorded = await cluster.carrying(end).ends.inTurn(end.length, log.lease / RENEWALS_PER_LEASE, log.renewedAt, async () => {
       await stopRenewing();
       return log.recordEnd(end);
     });
@@ -168,6 +168,8 @@ class Log {
   #released = 0; // each run up to this one is known to have done nothing
   #doubted = ''; // who claimed the run after that, if its claim has been seen
   #owner = ''; // who sent this call's latest claim, and when
+  #endKey = '';
+  renewedAt = 0; // when the latest claim that was answered was sent
   #claimSent = 0; // when that claim, or its latest renewal, was sent
   #claimKey = '';
   #derivedKeys = 0;
@@ -247,6 +249,7 @@ class Log {
   /** Renews the call's claim, if it has a lease. Returns what stops that. */
   keepClaim(): () => Promise<void> {
     if (!this.lease) return async () => {};
+    this.renewedAt = this.#claimSent;
     const running = new AbortController();
     const renewing = this.#renew(running.signal);
     return () => {
@@ -262,6 +265,7 @@ class Log {
         await sleep(Math.max(this.#claimSent + this.lease / RENEWALS_PER_LEASE - performance.now(), 0), undefined, {signal, ref: false});
         if (!this.#isRenewal((await this.#offerClaim(this.last.fence, new Date().toISOString(), {signal, key: this.#ownersKey()})).value)) return;
         this.#next++;
+        this.renewedAt = this.#claimSent;
       } catch (error) {
         if (isGone(error)) return;
       }
@@ -280,7 +284,7 @@ class Log {
   /** Offers the end of this call's run for the slot after its last renewal, takes in that slot's decision, and says whether the offer won. */
   async recordEnd(end: Buffer): Promise<boolean> {
     for (;; this.#next++) {
-      const {value, won} = await this.client.propose(this.#slot(this.#next), end, {key: this.#ownersKey()});
+      const {value, won} = await this.client.propose(this.#slot(this.#next), end, {key: this.#endKey ||= this.#ownersKey()});
       if (this.#isRenewal(value)) continue; // one may have won unanswered
       this.advance(value);
       return won;

@@ -314,15 +314,19 @@ class Once:
         else:
             kind, body = "result", self._own_result
         end, key = self._encode(kind, self._own_fence, body), secrets.token_hex(16)
+
+        async def offer() -> None:
+            if self._renewing:
+                self._renewing.cancel()
+            self._tell_deputy(self._next, self._own_fence, end=end, key=key)  # if it went on renewing, this thread might never catch up
+            while True:
+                value, self._recorded = await self._client.propose(self._slot(self._next), end, key=key)
+                if not self._is_renewal(value):  # one may have won unanswered
+                    return self._advance(self._next, value)
+                self._next += 1
+
         try:
-            async with self._client._cluster.carrying(end).ends.turn(len(end), self._lease / RENEWALS_PER_LEASE):
-                if self._renewing:
-                    self._renewing.cancel()
-                self._tell_deputy(self._next, self._own_fence, end=end, key=key)  # if it went on renewing, this thread might never catch up
-                for number in itertools.count(self._next):
-                    value, self._recorded = await self._client.propose(self._slot(number), end, key=key)
-                    if not self._is_renewal(value):  # one may have won unanswered
-                        return self._advance(number, value)
+            await self._client._cluster.carrying(end).ends.in_turn(len(end), self._lease / RENEWALS_PER_LEASE, self._sent, offer)
         except VerdictError as error:
             raise self.not_recorded() from error
         finally:

@@ -1,5 +1,7 @@
 package io.github.verdictproject.client;
 
+import io.github.verdictproject.client.VerdictException.OutcomeUnknown;
+import io.github.verdictproject.client.VerdictException.Unavailable;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +15,7 @@ import java.util.function.Supplier;
 final class Ends {
   private static final int BYTES_PER_COST = 4 << 10; // a record's cost is counted as a rate limit counts it: 1, and 1 more for each of these
   private static final int LEAST_ROOM = 32; // twice the cost of the largest
+  private static final int MAX_TRIES = 6; // so often an end gets its timeout while records are being refused for the rate limit
   // Times are in milliseconds.
   private static final double QUICK = 1000; // so soon a record must be answered to make room for more
   private static final double TURN = 6000; // so long one keeps its place without an answer, so that a stopped group does not hold up the others
@@ -30,20 +33,28 @@ final class Ends {
   private double answeredAt; // or when the queue was last idle
   private boolean draining;
   private double growsAt; // set once a rate limit has been met
+  private volatile double limitedAt = Double.NEGATIVE_INFINITY;
 
   Ends(Cluster cluster) {
     this.cluster = cluster;
   }
 
-  /** Calls {@code propose} on this thread, once an end of this size may be proposed. It counts as answered unless that throws. */
-  <T> T inTurn(int size, double renewalGap, Supplier<T> propose) {
+  /**
+   * Calls {@code propose} on this thread, once an end of this size may be proposed. It counts as answered unless that throws.
+   * One that costs no more than its run's next renewal goes just before that, in its place.
+   */
+  <T> T inTurn(int size, double renewalGap, double renewedAt, Supplier<T> propose) {
     int cost = 1 + size / BYTES_PER_COST;
     Place place = join(cost);
+    if (renewalGap > 0 && cost == 1 && !place.begin.isDone()) {
+      Future<?> jump = cluster.after(Math.max(renewedAt + 0.9 * renewalGap - Cluster.now(), 0), () -> begin(place));
+      place.begin.thenRun(() -> jump.cancel(false));
+    }
     Threads.awaitThroughInterrupts(place.begin);
     double began = Cluster.now();
-    Future<?> lapse = cluster.after(TURN, () -> leave(place));
+    Future<?> lapse = cluster.after(TURN, () -> lapse(place));
     try {
-      T answer = propose.get();
+      T answer = persist(propose);
       noteAnswer(cost, Cluster.now() - began < (renewalGap > 0 ? Math.min(QUICK, renewalGap) : QUICK));
       return answer;
     } finally {
@@ -60,6 +71,20 @@ final class Ends {
     draining = true;
     room = LEAST_ROOM / 2;
     growsAt = Cluster.now() + TURN;
+    limitedAt = Cluster.now();
+  }
+
+  /** Under a rate limit, a timeout is no sign of an outage. */
+  private <T> T persist(Supplier<T> propose) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return propose.get();
+      } catch (Unavailable | OutcomeUnknown e) {
+        if (tries == MAX_TRIES || Cluster.now() >= limitedAt + TURN) {
+          throw e;
+        }
+      }
+    }
   }
 
   private synchronized Place join(int cost) {
@@ -87,6 +112,13 @@ final class Ends {
     }
   }
 
+  private synchronized void lapse(Place place) {
+    if (place.cost == 1 && !waiting.isEmpty() && growsAt == 0) { // it has not filled the link, so its group may be stopped
+      room++;
+    }
+    leave(place);
+  }
+
   private synchronized void leave(Place place) {
     open -= place.cost;
     place.cost = 0;
@@ -96,8 +128,14 @@ final class Ends {
   private void admit() {
     draining &= open > 0;
     while (!waiting.isEmpty() && (!draining && open + waiting.peek().cost <= room || Cluster.now() >= answeredAt + OUTAGE)) {
-      open += waiting.peek().cost;
-      waiting.remove().begin.complete(null);
+      begin(waiting.peek());
+    }
+  }
+
+  private synchronized void begin(Place place) {
+    if (waiting.remove(place)) {
+      open += place.cost;
+      place.begin.complete(null);
     }
   }
 }

@@ -111,7 +111,7 @@ final class Once {
   private long released; // each run up to this one is known to have done nothing
   private String doubted = ""; // who claimed the run after that, if its claim has been seen
   private String owner; // who sent this call's latest claim, and when
-  private double claimedAt;
+  private volatile double claimedAt; // or when the latest renewal that was answered was sent
   private Thread renewer; // null unless the claim is being renewed
   private final AtomicLong free = new AtomicLong(); // the slot after its last renewal
 
@@ -295,6 +295,7 @@ final class Once {
           return;
         }
         free.incrementAndGet();
+        claimedAt = sent;
       } catch (InterruptedException | Sealed | Retired e) {
         return;
       } catch (VerdictException e) {
@@ -332,7 +333,8 @@ final class Once {
     byte[] end = ByteBuffer.allocate(line.length + body.length).put(line).put(body).array();
     Decision decision;
     try {
-      decision = client.queueFor(end).inTurn(end.length, (double) lease / RENEWALS_PER_LEASE, () -> offerEnd(end));
+      String key = new Proposal(slot(next), end).key();
+      decision = client.queueFor(end).inTurn(end.length, (double) lease / RENEWALS_PER_LEASE, claimedAt, () -> offerEnd(end, key));
     } catch (RuntimeException e) {
       throw new NotRecorded(fence, result, e);
     }
@@ -351,9 +353,9 @@ final class Once {
   }
 
   /** Offers the run's end for the slot after its last renewal. An interrupt must not keep work that is done from being recorded. */
-  private Decision offerEnd(byte[] end) {
+  private Decision offerEnd(byte[] end, String key) {
     for (stopRenewing(); ; next++) {
-      Decision decision = client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).proposeThroughInterrupts(new Proposal(slot(next), end));
+      Decision decision = client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).proposeThroughInterrupts(new Proposal(slot(next), end, key));
       if (!isRenewal(decision, last.fence)) { // one may have won unanswered
         return decision;
       }
