@@ -23,7 +23,7 @@ func (s *Store) rebuild() error {
 	data.FS = s.place.dir.Unwrap()
 	_ = s.lock.Close() // its file may have been deleted
 	s.lock = io.NopCloser(nil)
-	refuge.AwaitRoom(s.place.dir, datadir.LogReserveBytes, s.dir.Log)
+	refuge.AwaitRoom(s.place.dir, datadir.LogReserveBytes, 0, s.dir.Log)
 	to, lock, err := refuge.Claim(&data, s.dir.opts.StateDirs, s.place.dir)
 	if err != nil {
 		return err
@@ -39,7 +39,7 @@ func (s *Store) rebuild() error {
 		err = errors.New("another store has been put in its place")
 	}
 	if err == nil {
-		refuge.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, s.dir.Log)
+		refuge.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, 0, s.dir.Log)
 		err = saved.succeed(s)
 	}
 	if err = cmp.Or(err, saved.Close()); err == nil && found.Live {

@@ -32,7 +32,7 @@ func (s *Store) save() {
 // It is for Close, when there are no commits. If it fails, the next start finds the files damaged or behind.
 func (s *Store) rescue() error {
 	if !s.place.dir.HasMoved() {
-		refuge.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, s.dir.Log)
+		refuge.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, 0, s.dir.Log)
 		s.fuse.WaitForRoom(nil)
 	}
 	if s.hasForeignFiles() {

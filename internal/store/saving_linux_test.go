@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/refuge"
 )
 
@@ -37,6 +38,49 @@ func TestADeletedStoreBehindALinkIsSaved(t *testing.T) {
 	m.atOnce("rm -r volume")
 	m.stop()
 	m.expectWholeAfterARestart()
+}
+
+func TestNoStartPassesOverAStoreThatWasSavedWhereADeletedLinkLed(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	m.opts.StateDirs = []string{t.TempDir()}
+	m.sh("mkdir volume; mv live/data volume; ln -s ../volume/data live/data")
+	m.open().decide(10, 20)
+	// Files bar the first two places, as being on another file system would.
+	m.atOnce("rm -r volume live/data; touch live/data " + m.opts.StateDirs[0] + "/saved." + store.NewDirectory(m.opts).Name)
+	m.stop()
+	m.sh("rm live/data")
+	if s, err := store.Open(m.opts); err == nil {
+		t.Fatal("the node starts empty", s.Close())
+	} else if !strings.Contains(err.Error(), "volume/data") {
+		t.Fatal(err)
+	}
+	m.sh("ln -sT ../volume/data live/data")
+	m.expectWholeAfterARestart()
+	m.stop()
+	m.sh("rm live/data") // on purpose, this time
+	m.open()
+}
+
+// smallDisk is as full as a store leaves it.
+type smallDisk struct{ vfs.FS }
+
+func (d smallDisk) Unwrap() vfs.FS { return d.FS }
+
+func (smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 20, UsedBytes: 72 << 20, AvailBytes: 28 << 20}, nil
+}
+
+func TestASaveOnASmallDiskWaitsForNoMoreThanItsReserve(t *testing.T) {
+	for _, script := range []string{"rm -r live/data", "rm live/data/store-*/MANIFEST"} {
+		m := newMachine(t, t.TempDir())
+		m.stop()
+		m.wrap = func(vfs.FS) vfs.FS { return smallDisk{vfs.Default} }
+		m.open().decide(10, 20)
+		m.atOnce(script)
+		m.stop()
+		m.expectWholeAfterARestart()
+	}
 }
 
 // fullForAWhile has no room until it has been asked so many times.

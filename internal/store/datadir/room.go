@@ -16,13 +16,18 @@ const (
 	LogReserveBytes  = 1 << 20   // one small commit, with which the log may grow
 )
 
+// ScaleReserve returns what a reserve comes to on a disk of some size.
+func ScaleReserve(reserve, diskBytes uint64) uint64 {
+	return min(reserve, diskBytes/(4*ReserveBytes/reserve))
+}
+
 // CheckRoom returns failstop.ErrFull unless size bytes are free beyond a reserve.
 func (d *Dir) CheckRoom(reserve, size uint64) error {
 	usage, err := d.FS.GetDiskUsage(d.Path)
 	if err != nil || usage.TotalBytes == 0 {
 		return nil // not every file system can tell, and the fuse is still there
 	}
-	if need := min(reserve, usage.TotalBytes/(4*ReserveBytes/reserve)) + size; usage.AvailBytes < need {
+	if need := ScaleReserve(reserve, usage.TotalBytes) + size; usage.AvailBytes < need {
 		return fmt.Errorf("%w: %s has %d MiB free and needs %d MiB; make room, and writing resumes",
 			failstop.ErrFull, d.Path, usage.AvailBytes>>20, need>>20+1)
 	}

@@ -15,11 +15,12 @@ import (
 	"github.com/verdict-project/verdict/internal/store/pinned"
 )
 
-// AwaitRoom waits until so many bytes are free beside a directory. To give up would lose the files that are only held open.
-func AwaitRoom(dir *pinned.Dir, bytes uint64, log *slog.Logger) {
+// AwaitRoom waits until size bytes are free beside a directory, beyond a reserve. To give up would lose the files that are only held open.
+func AwaitRoom(dir *pinned.Dir, reserve, size uint64, log *slog.Logger) {
 	const poll, pollsPerLine = 100 * time.Millisecond, 100
 	for polls := 0; ; polls++ {
 		usage, err := dir.Usage()
+		bytes := datadir.ScaleReserve(reserve, usage.TotalBytes) + size
 		if err != nil || usage.TotalBytes == 0 || usage.AvailBytes >= bytes {
 			return
 		}
@@ -39,7 +40,7 @@ func Copy(from *pinned.Dir, logs []*os.File, note string, fuse *failstop.Fuse, t
 	fuse.WaitForRoom(nil) // others may take the room that was awaited
 	write := func(path string, file io.ReaderAt, info fs.FileInfo, unknown error) error {
 		if unknown == nil && fuse.Err() == nil {
-			AwaitRoom(from, uint64(info.Size())+datadir.LogReserveBytes, log)
+			AwaitRoom(from, datadir.LogReserveBytes, uint64(info.Size()), log)
 		}
 		return fuse.ReplaceFile(to, filepath.Base(path), io.NewSectionReader(file, 0, math.MaxInt64))
 	}

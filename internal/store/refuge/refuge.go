@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
@@ -24,6 +26,24 @@ func within(stateDir string, data *datadir.Dir) *datadir.Dir {
 	refuge := *data
 	refuge.Path = filepath.Join(stateDir, "saved."+data.Name)
 	return &refuge
+}
+
+// signpost returns the path of a link to the last resort, of which the next start has no other way to know.
+func signpost(stateDir string, data *datadir.Dir) string {
+	return filepath.Join(stateDir, "saved-at."+data.Name)
+}
+
+// pointTo leaves a signpost in each place of the lasting counter. The store is worth saving even if that fails.
+func pointTo(target string, data *datadir.Dir, stateDirs []string) {
+	for _, dir := range stateDirs {
+		if _, err := os.Stat(dir); err != nil || !evidence.CanKeepState(data.Path, dir) {
+			continue
+		}
+		_ = os.Remove(signpost(dir, data)) // there is seldom one
+		if err := errors.Join(os.Symlink(target, signpost(dir, data)), failstop.SyncDir(vfs.Default, dir)); err != nil {
+			data.Log.Error("cannot note where the store is saved; link the data directory to it before the next start", "saved_in", target, "cause", err)
+		}
+	}
 }
 
 // Claim locks the first of those directories that it can. It writes only to the file system that held the deleted
@@ -50,6 +70,9 @@ func Claim(data *datadir.Dir, stateDirs []string, deleted *pinned.Dir) (*datadir
 		} else if lock, err := place.Lock(); err != nil {
 			failures = errors.Join(failures, err)
 		} else {
+			if place != data && place.Path == deleted.Parent {
+				pointTo(place.Path, data, stateDirs)
+			}
 			return place, lock, nil
 		}
 	}
@@ -59,6 +82,9 @@ func Claim(data *datadir.Dir, stateDirs []string, deleted *pinned.Dir) (*datadir
 // CheckNoneWaits fails if the data directory has no database, and its last one was saved elsewhere.
 func CheckNoneWaits(data *datadir.Dir, stateDirs []string) error {
 	for _, dir := range stateDirs {
+		if err := checkSignpost(dir, data); err != nil {
+			return err
+		}
 		refuge := within(dir, data)
 		if _, err := os.Stat(refuge.Live()); err != nil || !evidence.CanKeepState(data.Path, dir) {
 			continue
@@ -68,6 +94,21 @@ func CheckNoneWaits(data *datadir.Dir, stateDirs []string) error {
 				"owned by the node's user, run 'mv %s %[1]s/', and start the node. Do not copy it, since a copy counts as a lost disk. "+
 				"If the data was meant to go, delete %[3]s", data.Path, refuge.Live(), refuge.Path)
 		}
+	}
+	return nil
+}
+
+// checkSignpost is CheckNoneWaits for the last resort. It removes a signpost that has done its job.
+func checkSignpost(stateDir string, data *datadir.Dir) error {
+	post, target := signpost(stateDir, data), *data
+	if target.Path, _ = os.Readlink(post); target.Path == "" || !evidence.CanKeepState(data.Path, stateDir) {
+		return nil
+	}
+	if _, err := data.FS.Stat(data.Live()); err == nil {
+		_ = os.Remove(post) // or the next start does
+	} else if _, gone := os.Stat(target.Live()); gone == nil && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s was deleted under the running node, which saved its store in %s, where that path led. Make the link again, "+
+			"as with 'ln -sT %[2]s %[1]s', and start the node. If the data was meant to go, delete %[3]s", data.Path, target.Path, target.Live())
 	}
 	return nil
 }
