@@ -418,6 +418,7 @@ Found in release 0.2.0:
 - [Under a longer prefix, half-retired names passed for never decided](bug-half-retired-under-a-longer-prefix.md)
 - [A recovery forgot that its cluster had run without TLS](bug-recovery-forgot-plain-text.md)
 - [A later seal hid half-retired names](bug-later-seal-hid-half-retired-names.md)
+- [The import of one part of a half-done step shut out the others](bug-one-part-shut-out-the-others.md)
 - [A seal passed for a loose step, and exports retired names that were kept](bug-a-seal-passed-for-a-loose-step.md)
 - [A restore revived slots that were retired under a half-done step](bug-backup-missed-a-retirement-under-a-step.md)
 - [The export of one hour could not be resumed after a retirement](bug-resume-failed-after-a-retirement.md)
@@ -527,6 +528,8 @@ Found in release 0.2.0:
 - [A full node needed room to make room](bug-room-to-make-room.md)
 - [One burst caused a checkpoint every second](bug-checkpoints-every-second.md)
 - [A stop, a link or a full disk defeated the save of a deleted store](bug-saves-that-gave-up.md)
+- [A start passed over a store that was saved where a deleted link led](bug-start-passed-over-the-last-resort.md)
+- [A save on a small disk waited for ever](bug-save-waited-on-a-small-disk.md)
 - [The systemd unit hid the count of resumes](bug-the-unit-hid-the-count-of-resumes.md)
 - [Defragmenters and fast commits do not fool the evidence](defragmenters-and-fast-commits.md)
 - [A spare kept retired values in its damaged files](bug-a-spare-kept-its-damaged-files.md)

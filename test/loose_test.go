@@ -144,7 +144,7 @@ func TestAHalfDoneStepShowsUnderALongerPrefix(t *testing.T) {
 		}
 		move(none)
 		expect(none+"1", false)
-		move(some, "--wider-retirements=apply")
+		move(some, "--wider-retirements=close")
 		for i := range 12 {
 			expect(undatedName(i), layout.GroupOf(undatedName(i)) != 1)
 		}
@@ -208,6 +208,54 @@ func TestExportsOfASealedClusterRetireNoNameThatItsWatermarkKeeps(t *testing.T) 
 		c.output("import", "--wider-retirements=apply", file)
 		if _, answer := c.insist(http.MethodGet, "/v1/slots/"+year+"03/01HR", ""); answer != "v" {
 			t.Errorf("the decision under %s reads as %s", year, answer)
+		}
+	}
+}
+
+// partsOfAStep returns a file with an export for each year, as after a half-done step. That has kept nothing of 2022.
+func (c *cluster) partsOfAStep(years ...int) string {
+	var text []byte
+	for _, year := range years {
+		lines := []string{`{"retired":{"prefix":"r/","dated_before":"2025-01-01T00:00:00Z"}}`}
+		if year != 2022 {
+			lines = append(lines, fmt.Sprintf(`{"slot":"r/%d/03/01HR","value":"v","key":"k"}`, year))
+		}
+		text = fmt.Appendf(text, `{"verdict_export":"header","cluster":"8187fb8f489b01ab1a5b6e5407ff526c","prefix":"r/%d/"}
+%s
+{"verdict_export":"trailer","lines":%d}
+`, year, strings.Join(lines, "\n"), len(lines))
+	}
+	file := filepath.Join(c.t.TempDir(), "export")
+	c.check(os.WriteFile(file, text, 0o600))
+	return file
+}
+
+func TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
+	for _, year := range []int{2023, 2024} {
+		if _, err := c.verdict("import", "--wider-retirements=apply", c.partsOfAStep(year)); !strings.Contains(fmt.Sprint(err), "--wider-retirements=close") {
+			t.Errorf("the import of %d alone ends with %v", year, err)
+		}
+	}
+	c.output("import", "--wider-retirements=close", c.partsOfAStep(2022, 2023, 2024))
+	for slot, want := range map[string]int{"r/2023/03/01HR": http.StatusOK, "r/2024/03/01HR": http.StatusOK, "r/2022/03/01HR": http.StatusGone, "r/2024/03/01/1": http.StatusGone} {
+		if status, answer := c.insist(http.MethodPut, "/v1/slots/"+slot, "rival"); status != want || answer != "v" && !strings.Contains(answer, "problem:retired") {
+			t.Errorf("%s gets %d %s", slot, status, answer)
+		}
+	}
+}
+
+func TestAnImportFailsIfAnEarlierOneHasShutOutWhatAStepKept(t *testing.T) {
+	t.Parallel()
+	for _, first := range []int{2022, 2023} { // which retires the names, and which seals them
+		c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
+		for range 2 {
+			c.output("import", "--wider-retirements=close", c.partsOfAStep(first))
+			c.output("retire", "--yes", "--slot", "r/2023/03/01HR") // an ordered retirement is no loss
+		}
+		if _, err := c.verdict("import", "--wider-retirements=close", c.partsOfAStep(2024)); !strings.Contains(fmt.Sprint(err), "1 decisions were NOT imported") {
+			t.Errorf("after the import of %d, the next ends with %v", first, err)
 		}
 	}
 }

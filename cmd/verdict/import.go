@@ -50,7 +50,7 @@ will decide those slots a second time: see docs/backup.md before letting clients
 
 Exit codes:
   0  every slot is decided as in FILE, or retired
-  3  but for the conflicts that were printed
+  3  but for the conflicts that were printed, or decisions that an earlier import shut out
   4  incomplete, for a group or the cluster is unavailable`,
 		Example: `  verdict import decisions.jsonl > conflicts.txt`,
 		Args:    cobra.ExactArgs(1),
@@ -70,7 +70,7 @@ Exit codes:
 	cmd.Flags().BoolVar(&o.yes, "yes", false, "retire what FILE gives as retired, even if that deletes slots of this cluster")
 	// --wider-retirements lets an import pass a watermark that covers more than the export. It has no default since "apply"
 	// deletes other slots, and "skip" lets retired ones be won again. Give it when asked (journal/a-second-reading-of-sealing.md).
-	cmd.Flags().StringVar((*string)(&o.wider), "wider-retirements", "", "`apply|skip` a retirement that reaches beyond the exported prefix")
+	cmd.Flags().StringVar((*string)(&o.wider), "wider-retirements", "", "`apply|skip` a retirement that reaches beyond the exported prefix, or close one that was half done")
 	cmd.MarkFlagsMutuallyExclusive("identity", "plain-keys", "joined-keys")
 	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)
@@ -78,8 +78,8 @@ Exit codes:
 }
 
 func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
-	if o.wider != "" && o.wider != admin.ApplyWider && o.wider != admin.SkipWider {
-		return usagef("--wider-retirements is apply or skip, and not %q", o.wider)
+	if o.wider != "" && o.wider != admin.ApplyWider && o.wider != admin.SkipWider && o.wider != admin.CloseWider {
+		return usagef("--wider-retirements is apply, skip or close, and not %q", o.wider)
 	}
 	file := os.Stdin
 	if path != "-" {
@@ -100,11 +100,12 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		}
 		return layout, err
 	})
+	shut := shutOut{cluster: cluster, keys: o.keys}
 	send := func(ctx context.Context, batch []byte) (admin.Imported, error) {
 		if _, err := findMajority(); err != nil {
 			return admin.Imported{}, err
 		}
-		return cluster.Import(ctx, batch, o.keys)
+		return shut.send(ctx, batch)
 	}
 	var rules atomic.Int32
 	apply := func(ctx context.Context, note admin.Note) error {
@@ -120,6 +121,7 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		if err != nil {
 			return err
 		}
+		shut.note(note)
 		return note.CheckFor(layout, !o.yes)
 	}
 	proposed := 0
@@ -143,11 +145,16 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		return err
 	}
 	cmd.PrintErrf("Imported %d decisions.\n", proposed-conflicts-retired)
-	if retired > 0 {
+	lost := shut.count()
+	if retired -= lost; retired > 0 {
 		cmd.PrintErrf("%d more are of retired slots, which stay retired.\n", retired)
 	}
 	if rules.Load() > 0 {
 		cmd.PrintErrln("Retention rules that this cluster lacked are PAUSED: 'verdict books' lists them, and 'verdict retention set' starts one.")
+	}
+	if lost > 0 {
+		return exit(exitNo, fmt.Errorf("%d decisions were NOT imported, apart from %d conflicts: their names have no date, and an earlier import of a retention step "+
+			"of release 0.2.0 has closed them here. To keep them, import one export of the rule's whole prefix into a new cluster", lost, conflicts))
 	}
 	if conflicts > 0 {
 		return exit(exitNo, fmt.Errorf("%d slots had decided something else or were sealed, and stay so; 'verdict inspect SLOT' shows what", conflicts))

@@ -121,6 +121,8 @@ type Wider string
 const (
 	ApplyWider Wider = "apply"
 	SkipWider  Wider = "skip"
+	// CloseWider is ApplyWider, and also says that no export with other decisions that a half-done step has kept is still to come.
+	CloseWider Wider = "close"
 )
 
 const widerAdvice = "Give --wider-retirements=apply to retire them all here, or --wider-retirements=skip to retire and seal none of them, so that they can be won again"
@@ -143,16 +145,20 @@ func withoutSealsOf(skipped []stream.Span, notes []Note) []Note {
 
 // addRetirement adds that of a line to some others, unless it is to be skipped.
 func (im Importer) addRetirement(notes []Note, l Line) ([]Note, error) {
+	advice := widerAdvice
 	switch {
-	case !l.reachesBeyond() || im.Wider == ApplyWider:
+	case !l.reachesBeyond() || im.Wider == ApplyWider || im.Wider == CloseWider:
 		return append(notes, strictly(*l.note)), nil
 	case im.Wider == SkipWider:
 		return notes, nil
 	case !l.exported:
 		return notes, fmt.Errorf("line %d would retire all %v, and without a header that may be more than was exported. "+widerAdvice, l.Number, l.note.Retired)
+	case l.note.Retired.IsLoose():
+		advice += ". If you have other exports under that watermark, join them all, as with cat, and import them at once: " +
+			"a step of release 0.2.0 may have kept decisions there, which this import would shut out"
 	}
-	return notes, fmt.Errorf("line %d: the export is of %q, and would retire all %v, since a watermark cannot be cut inside a time. "+widerAdvice,
-		l.Number, l.prefix, l.note.Retired)
+	return notes, fmt.Errorf("line %d: the export is of %q, and would retire all %v, since a watermark cannot be cut inside a time. %s",
+		l.Number, l.prefix, l.note.Retired, advice)
 }
 
 func (im Importer) check(l Line) error {
@@ -215,7 +221,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 		return skip, err
 	}
 	var retirements, closing []Note
-	var retired, skipped, loose []stream.Span
+	var retired, skipped, loose, cut []stream.Span
 	var batch [][]byte
 	var size, last int
 	ctx, cancel := context.WithCancel(ctx)
@@ -251,7 +257,9 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 			skipped = append(skipped, *l.note.Retired)
 		case l.note != nil:
 			if retired = append(retired, *l.note.Retired); l.note.Retired.IsLoose() {
-				loose = append(loose, *l.note.Retired)
+				if loose = append(loose, *l.note.Retired); l.exported && l.reachesBeyond() && im.Wider != CloseWider {
+					cut = append(cut, *l.note.Retired)
+				}
 			}
 			if !retiredFirst {
 				retirements, bad = im.addRetirement(retirements, l)
@@ -281,7 +289,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 	for _, span := range loose {
 		closing = append(closing, kept.ending(span))
 	}
-	if err == nil {
+	if err = cmp.Or(err, kept.checkNoneIn(cut)); err == nil {
 		err = im.applyAll(ctx, closing)
 	}
 	return sent.done, err

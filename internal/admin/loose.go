@@ -49,6 +49,19 @@ func (u undated) ending(retired stream.Span) Note {
 	return Note{Retired: &retired}
 }
 
+// checkNoneIn fails if a step that reaches beyond its export was half done. To end it would shut out what it has kept under other prefixes.
+func (u undated) checkNoneIn(cut []stream.Span) error {
+	for _, span := range cut {
+		if u.ending(span).Sealed != nil {
+			return fmt.Errorf("a half-done retention step of release 0.2.0 has kept some %v, and the export covers only a part of those. "+
+				"To close the names now would shut out the rest. Import an export of all of %q; "+
+				"or join the exports of all the parts that you want, as with cat, and import that file with --wider-retirements=close. "+
+				"Until then let no client in, since names that the step deleted can be won", span, span.Prefix)
+		}
+	}
+	return nil
+}
+
 // withHalfRetired returns a page with the retirements to write. Where a loose span holds the whole prefix of an export, to retire that prefix
 // would delete what other groups have kept. So the span itself is written before the first decision, and until then nothing.
 // During an upgrade the replicas do not name the span, and an export that needs it fails.
