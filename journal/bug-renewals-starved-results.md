@@ -24,3 +24,10 @@ Both cases now record all 1,000, in 8 s.
 
 **Cost.** Under a rate limit, *not recorded* can take 60 s from an end's turn, and its claim is not renewed meanwhile. The Go client takes as long under any overload.
 Renewals that need over three quarters of the rate can be refused beside a burst of ends.
+
+## What remains
+
+With results of 5,000 bytes in the same case, 138 were recorded in 100 s, none had failed, and the rest still waited. Before this fix 733 were not recorded, and 172 with the package of 0.2.0.
+Their renewals go on, and the queue pauses after each refusal, so it uses little of its share.
+
+**Tried.** Letting those ends go after four renewals ended all in 87 s, but 17 were not recorded. Late is better than lost.
