@@ -582,6 +582,7 @@ Found in release 0.2.0:
 - [An import bridged logs of `once` before the restore had ended](bug-import-bridged-a-closed-cluster.md)
 - [The decisions of a conflict were printed cut short](bug-conflict-was-printed-cut.md)
 - [A backup did not wait for the seal of a rule without a prefix](bug-backup-ignored-a-rule-without-prefix.md)
+- [A lossy link passed for sound while it was stalled](bug-a-lossy-link-passed-for-sound.md)
 
 ## Words
 

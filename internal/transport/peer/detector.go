@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -103,6 +104,25 @@ func (d *detector) echoed(s stamps, now instant, more bool) {
 	}
 }
 
+// reconnected records a new connection to the same process. A link shows no stalls while it has no connection,
+// so one that has faltered of late would otherwise come back as sound.
+func (d *detector) reconnected(now instant) {
+	if d.falteredWithin(stallsApart, now) {
+		d.faltered.Store(int64(now))
+		d.stalled = now
+	}
+}
+
+// falters does not count the time since an unanswered probe, which may be that of the next stall.
+func (d *detector) falters(now instant) bool {
+	return d.falteredWithin(falterLasts, cmp.Or(instant(d.probed.Load()), now))
+}
+
+func (d *detector) falteredWithin(span time.Duration, now instant) bool {
+	last := instant(d.faltered.Load())
+	return last != 0 && time.Duration(now-last) < span
+}
+
 // judge returns by how much the node is late, if at all, and whether it should be sent a probe.
 func (d *detector) judge(now instant) (late time.Duration, probe bool) {
 	late = time.Duration(d.late.Load())
@@ -134,11 +154,7 @@ func (n *Network) Suspects(node uint32, cost time.Duration) bool {
 // Falters reports whether the link to the node keeps stalling.
 func (n *Network) Falters(node uint32) bool {
 	r := n.find(node)
-	if r == nil {
-		return false
-	}
-	last := instant(r.detector.faltered.Load())
-	return last != 0 && time.Duration(n.now()-last) < falterLasts
+	return r != nil && r.detector.faltered.Load() != 0 && r.detector.falters(n.now()) // a sound link costs no reading of the clock
 }
 
 // Timeout returns how long the node may take to answer a probe.

@@ -293,7 +293,7 @@ func (l *link) dial() {
 func (l *link) adopt(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.remote.process.Store(c.process)
+	restarted := l.remote.process.Swap(c.process) != c.process
 	old := l.conn
 	switch {
 	case l.closed:
@@ -312,6 +312,9 @@ func (l *link) adopt(c *conn) {
 	}
 	l.refill(l.network.now())
 	if l.lane == Urgent {
+		if !restarted {
+			l.remote.detector.reconnected(l.network.now())
+		}
 		l.remote.found(nil)
 		l.probing = true // which measures the round trip, and replaces any probe that was lost
 	}
