@@ -557,6 +557,7 @@ Found in release 0.2.0:
 - [A Python client replaced its dead deputy too late](bug-dead-deputy-was-replaced-too-late.md)
 - [Some Python owners had no deputy](bug-python-owners-without-a-deputy.md)
 - [A Python deputy's first renewal came too late](bug-deputys-first-renewal-was-late.md)
+- [Each Python client started two children](bug-each-python-client-started-two-children.md)
 - [A Node owner without a free descriptor lost its claim](bug-owner-without-descriptors.md)
 - [Large results of `once` kept out the renewals of other runs](bug-large-results-kept-out-renewals.md)
 - [A burst of large results was not recorded](bug-a-burst-of-results-was-not-recorded.md)

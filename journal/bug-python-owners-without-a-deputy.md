@@ -19,7 +19,7 @@ an embedded Python, or a [deputy](bug-pythons-global-lock-stops-renewals.md) tha
 
 **Tests.** `TestAnOwnerInAsyncioIsRenewedWhileItsLoopIsHeldAndOnlyWhileItRuns`, and three new cases of `TestAPythonOwnerIsRenewedWhileItHoldsTheInterpretersLockAndOnlyWhileItRuns`.
 
-**Cost.** Two Python processes for each client that uses `take_over_after`, where the blocking one had one and `AsyncClient` none.
+**Cost.** Two Python processes for each client that uses `take_over_after`, where the blocking one had one and `AsyncClient` none. That was too much, and [all clients now share two](bug-each-python-client-started-two-children.md).
 A run on a loop that is stopped and never closed now counts as one that hangs, and goes on being renewed.
 
 ## What remains

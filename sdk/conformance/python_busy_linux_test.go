@@ -233,6 +233,101 @@ assert not children()`,
 	}
 }
 
+func TestThePythonClientsOfAProcessShareTwoChildren(t *testing.T) {
+	const oneLeaves = `
+first, client = verdict.Client(), verdict.Client()
+first.once(name + " first", "", lambda _: "", take_over_after=1, timeout=30)
+both = children()
+def action(_):
+    first.close()
+    client.wait(name + "/once/2", timeout=25)
+    hold(renewed_further)
+    assert children() == both
+assert run(action).ran
+client.close()
+while children(): time.sleep(0.05)`
+	c := startCluster(t, local.Config{Nodes: 3})
+	for name, program := range map[string]string{
+		"a client for each task": `
+async def main():
+    begun, all_begun = [], asyncio.Event()
+    async def action(_):
+        begun.append(len(children()))
+        if len(begun) == 8: all_begun.set()
+        await all_begun.wait()
+    async def one(i):
+        async with verdict.AsyncClient() as own: await own.once(f"{name} {i}", "", action, take_over_after=30, timeout=30)
+    await asyncio.gather(*map(one, range(8)))
+    assert begun == [2] * 8 and not children(), begun
+asyncio.run(main())`,
+		"a client for each thread": `
+from concurrent.futures import ThreadPoolExecutor
+def check():
+    assert len(children()) == 2
+    hold("for name in [f'{name} {i}' for i in range(8)]: " + renewed)
+all_begun = threading.Barrier(8, check)
+def one(i):
+    with verdict.Client() as own: return own.once(f"{name} {i}", "", lambda _: str(all_begun.wait()), take_over_after=1, timeout=30).ran
+assert all(ThreadPoolExecutor(8).map(one, range(8)))
+while children(): time.sleep(0.05)`,
+		"clients that owe no renewal share their beats": `
+async def main():
+    begun, posts, post = asyncio.Queue(), [], verdict._deputy._Office.post
+    action = lambda _: begun.put_nowait(0) or asyncio.Event().wait()
+    tasks = [asyncio.create_task(verdict.AsyncClient().once(f"{name} {i}", "", action, take_over_after=600, timeout=30)) for i in range(8)]
+    for _ in tasks: await begun.get()
+    began, verdict._deputy._Office.post = time.monotonic(), lambda *arguments: posts.append(post(*arguments))
+    await asyncio.sleep(1)
+    assert len(posts) <= 1 + 20 * (time.monotonic() - began), len(posts)
+asyncio.run(main())`,
+		"loops that are never closed": `
+loops = [asyncio.new_event_loop() for _ in range(4)]
+for i, loop in enumerate(loops): loop.run_until_complete(client.once(f"{name} {i}", "", lambda _: "", take_over_after=30, timeout=30))
+assert len(children()) == 2
+asyncio.run(client.close())
+assert not children()
+os._exit(0)`,
+		"the client that started them is closed": oneLeaves,
+		"so it is under gevent":                  "from gevent import monkey; monkey.patch_all(ssl=False)" + oneLeaves,
+		"a closed client is taken over beside an open one": `
+other = verdict.Client()
+async def main():
+    task = await begin()
+    await client.close()
+    hold(take_over + "name += ' other'" + renewed_further)
+assert other.once(name + " other", "", lambda _: asyncio.run(main()), take_over_after=1, timeout=30).ran`,
+		"one loop is blocked and another is on time": `
+other = verdict.Client()
+blocked = expect(lambda _: other.wait(name + "/once/6", timeout=25) and "")
+assert other.once(name + " other", "", lambda _: asyncio.run(blocked), take_over_after=1, timeout=30).ran`,
+		"each has its own settings": `
+other = verdict.Client()
+export = other._client._settings.export
+other._client._settings.export = lambda: [export()[0], "0" * 32, export()[2]]
+assert other.once(name + " other", "", lambda _: asyncio.run(expect(lambda _: hold(renewed))), take_over_after=30, timeout=30).ran`,
+		"their sockets are full for a while": `
+verdict._deputy._BUFFER = 1
+async def main():
+    for i in range(4):
+        await client.once(f"{name} {i}", "", lambda _: bytes(60_000), take_over_after=30, timeout=30)
+        for child in children(): os.kill(child, signal.SIGSTOP)
+    office = client._cluster.deputy._office
+    async def action(_):
+        was_full = office.has_backlog()
+        for child in children(): os.kill(child, signal.SIGCONT)
+        assert was_full
+        while office.has_backlog(): await asyncio.sleep(0.05)
+        hold(renewed_further)
+    await expect(action)
+asyncio.run(main())`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.runProgram(t, "python", holdingTheLock+onAnEventLoop+program)
+		})
+	}
+}
+
 func TestAForkThatLeavesAPythonActionEndsAndRecordsNothing(t *testing.T) {
 	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
 import os, sys

@@ -99,7 +99,8 @@ class AsyncClient:
     async def close(self) -> None:
         """End the calls in progress and close the connections."""
         self._closed = True
-        self._cluster.deputy.close()
+        for cluster in list(self._clusters.values()):
+            cluster.deputy.close()
         await self._cluster.close()
 
     async def propose(self, slot: str, value: bytes | str, *, key: str | None = None, timeout: float = DEFAULT_TIMEOUT) -> Decision:

@@ -4,6 +4,7 @@ The client does all that it would do alone, so a deputy that cannot start, or di
 """
 import asyncio
 import contextlib
+import itertools
 import json
 import logging
 import math
@@ -13,15 +14,22 @@ import socket
 import sys
 import sysconfig
 import weakref
+from collections import deque
+from collections.abc import Iterator
 from time import monotonic
 from typing import NamedTuple
 
 from ._settings import Settings
-from ._threads import this_process, unpatched
+from ._threads import Process, this_process, unpatched
+
+RENEWALS_PER_LEASE = 3
 
 # Times are in seconds.
 BEAT = 0.1  # so often a loop that is on time says so. A deputy would only add to the load of a slow link or cluster
 _RESTART_PAUSE = 5.0  # each child is started at most twice in this time
+_RESEND = 0.005  # so soon a full socket is tried again
+_PATIENCE = 2.0  # with a thread that is sending, since a signal handler on it may be waiting for this one
+_BUFFER = 1 << 20  # bytes, for the orders that come while a child starts
 _PROGRAM = """# keeps the claims of its parent's Verdict client
 import sys; sys.path[:] = sys.argv[3:]
 import os; os.setsid(); os.closerange(3, 1 + max(map(int, os.listdir("/proc/self/fd" if sys.argv[2] else "/dev/fd"))))
@@ -29,6 +37,8 @@ life, elder, null = os.dup(1), os.dup(2), os.open(os.devnull, os.O_WRONLY); os.d
 from verdict._deputy_main import main; main(elder, *sys.argv[1:3])"""
 
 _sockets: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
+_offices: dict[Process, "_Office"] = {}
+_numbers = itertools.count()
 
 
 def _close_inherited() -> None:
@@ -57,75 +67,155 @@ class Orders(NamedTuple):
 
 
 class Deputy:
-    """Only the thread of the client's event loop may use it, until that loop is closed.
-
-    It has two children, since a parent that needs one is too busy to replace it. The younger does nothing until the elder has died.
-    """
+    """What one client, on one event loop, has of its process's children. Only that loop's thread may use it, but any may close it."""
 
     def __init__(self, settings: Settings) -> None:
-        self._settings = settings
-        self._runs: dict[int, Orders] = {}
-        self._children = _Child(), _Child()
-        self._on_time = -math.inf
-        self._is_beating = False
-        self.close = weakref.finalize(self, _end, self._children)  # which is also called if the client is dropped
+        self._office = _offices.get(this_process()) or _offices.setdefault(this_process(), _Office())
+        self._account = _Account(settings)
+        self._is_beating = self._will_resend = False
+        self.close = weakref.finalize(self, self._office.close, self._account)  # which is also called if the client is dropped
         self.close.atexit = False  # a handler at exit may still make calls
 
     def tell(self, run: int, orders: Orders) -> None:
-        self._runs[run] = orders
-        self._note(run)
-        if not self._is_beating:
-            self._beat_later()
+        self._account.is_used, self._account.runs[run] = True, orders
+        self._post(run)
 
     def forget(self, run: int) -> None:
-        if self._runs.pop(run, None):
-            self._note(run)
+        if self._account.runs.pop(run, None):
+            self._post(run)
 
-    def _note(self, run: int) -> None:
-        for child in self._children:
-            child.changed.add(run)
-            self._send(child)
+    def _post(self, *runs: int) -> None:
+        if self._account.is_closed:
+            return
+        self._office.post(self._account, runs)
+        if not self._will_resend and self._office.owes(self._account):
+            self._will_resend = True
+            asyncio.get_running_loop().call_later(_RESEND, self._resend)  # no loop may watch a socket that another thread can close
+        if not self._is_beating and (self._account.runs or self._office.has_backlog()):
+            self._beat_later()
+
+    def _resend(self) -> None:
+        self._will_resend = False
+        self._post()
+
+    def _is_beat_news(self) -> bool:
+        """A child heeds a beat only once a renewal is overdue. Else a few for the whole process suffice, to find a child that has died."""
+        now = monotonic()
+        is_due = any(now + BEAT >= run.sent + run.lease / RENEWALS_PER_LEASE for run in self._account.runs.values())
+        return is_due or now >= self._office.posted_at + BEAT / 2 or self._office.has_backlog()
 
     def _beat_later(self) -> None:
-        self._is_beating = bool(self._runs)
-        if not self._is_beating:
-            return
-        due = monotonic() + BEAT
+        self._is_beating, due = True, monotonic() + BEAT
 
         def beat() -> None:
             if_dropped.detach()
             if monotonic() < due + BEAT / 2:
-                self._on_time = due
-            self._beat_later()
-            for child in self._children:
-                self._send(child)
+                self._account.on_time = due
+            self._is_beating = False
+            if self._is_beat_news():
+                self._post()
+            elif self._account.runs and not self._account.is_closed:
+                self._beat_later()
 
         # A loop that is closed drops its timers. Its runs can never end, but to a child it would only look busy.
         if_dropped = weakref.finalize(beat, self.close)
         if_dropped.atexit = False
         asyncio.get_running_loop().call_later(BEAT, beat)
 
+
+class _Account:
+    """What the children are to know of one Deputy."""
+
+    def __init__(self, settings: Settings) -> None:
+        self.number, self.settings = next(_numbers), settings
+        self.runs: dict[int, Orders] = {}
+        self.on_time = -math.inf  # when its event loop last was
+        self.is_used = self.is_closed = False
+
+
+class _Office:
+    """The children that all clients of a process share, from the first claim until the last of those clients is closed.
+
+    There are two, since a parent that needs one is too busy to replace it. The younger does nothing until the elder has died.
+    """
+
+    def __init__(self) -> None:
+        self._process, self._children = this_process(), (_Child(), _Child())
+        self._accounts: set[_Account] = set()
+        self._posted: deque[tuple[_Account, tuple[int, ...]]] = deque()
+        self._lock, self._is_sending = unpatched("_thread", "RLock")(), False
+        self.posted_at = -math.inf
+
+    def owes(self, account: _Account) -> bool:
+        """Say whether some news of the account's runs waits for room in a socket."""
+        return any(child.unsent and (child.changed.get(account) or child.sending.get(account)) for child in self._children)
+
+    def has_backlog(self) -> bool:
+        return any(child.unsent for child in self._children)
+
+    def close(self, account: _Account) -> None:
+        account.is_closed = True
+        if account.is_used:
+            self.post(account, ())
+
+    def post(self, account: _Account, runs: tuple[int, ...]) -> None:
+        """Tell the children before the caller goes on. A finalizer or signal handler that has interrupted the sender leaves it to that one."""
+        if self._process != this_process():
+            return
+        self._posted.append((account, runs))
+        self.posted_at, patience = monotonic(), _PATIENCE
+        while self._take_turn(patience) and self._posted:
+            patience = 0
+
+    def _take_turn(self, patience: float) -> bool:
+        try:
+            if not self._lock.acquire(timeout=patience) or self._is_sending:
+                return False
+            try:
+                self._is_sending = True
+                if self._posted:
+                    self._send_posted()
+            finally:
+                self._is_sending = False
+            return True
+        finally:
+            try:
+                self._lock.release()
+            except RuntimeError:  # it is another thread's
+                pass
+
+    def _send_posted(self) -> None:
+        has_closed = False
+        while self._posted:
+            account, runs = self._posted.popleft()
+            if account.is_closed:
+                has_closed = True
+                self._accounts.discard(account)
+            else:
+                self._accounts.add(account)
+            for child in self._children:
+                child.changed.setdefault(account, set()).update(runs)
+        for child in self._children:
+            self._send(child)
+        # Without a run there may be no further beat, and a child that has not heard of the close would renew for ever.
+        if has_closed and (not self._accounts or (self.has_backlog() and not self._has_runs())):
+            for child in self._children:
+                child.end()
+            self._children = _Child(), _Child()
+
+    def _has_runs(self) -> bool:
+        return any(account.runs for account in self._accounts)
+
     def _send(self, child: "_Child") -> None:
-        if not child.socket and self._runs and self.close.alive:
+        if not child.socket and self._has_runs():
             child.start(next((each.life for each in self._children if each.life), None), warns=child is self._children[0])
             if child.socket:
-                child.unsent, child.changed = bytearray(_line(self._settings.export())), set(self._runs)
-        if not child.socket:
-            return child.changed.clear()
-        if not child.unsent:
-            child.unsent += _line([self._on_time, [(run, self._runs.get(run)) for run in child.changed]])
-            child.changed.clear()
+                child.changed = {account: set(account.runs) for account in self._accounts}
         try:
-            with contextlib.suppress(BlockingIOError):
-                del child.unsent[: child.socket.send(child.unsent, getattr(socket, "MSG_NOSIGNAL", 0))]
+            child.send()
         except OSError:
             child.end()
-            return self._send(child)  # by the next beat an action may hold the lock
-        if child.unsent or child.changed:
-            child.writing_on = asyncio.get_running_loop()
-            child.writing_on.add_writer(child.socket.fileno(), self._send, child)
-        else:
-            child.stop_writing()
+            self._send(child)  # by the next beat an action may hold the lock
 
 
 class _Child:
@@ -134,10 +224,12 @@ class _Child:
     def __init__(self) -> None:
         self.life: socket.socket | None = None  # reads as ended once the process has
         self.socket: socket.socket | None = None
-        self.changed: set[int] = set()  # the runs of which it has yet to be told
+        self.changed: dict[_Account, set[int]] = {}  # the accounts of which it has yet to be told, and which of their runs
+        self.sending: dict[_Account, set[int]] = {}  # the same for those in `unsent`
         self.unsent = bytearray()
-        self.writing_on: asyncio.AbstractEventLoop | None = None  # set while that waits for room in the socket
-        self._pid, self._parent = 0, this_process()
+        self._known: set[_Account] = set()
+        self._settings: object = None  # the last that it was sent
+        self._pid = 0
         self._started_before = self._started = -math.inf
 
     def start(self, elder: "socket.socket | None", *, warns: bool) -> None:
@@ -150,9 +242,12 @@ class _Child:
                 python, ends = _interpreter(), []
                 files: list[tuple[object, ...]] = []
                 for number in 0, 1:
-                    ours, theirs = socket.socketpair()
+                    # A socket of gevent's would belong to this thread, which may end first.
+                    ours, theirs = (unpatched("socket", "socket")(fileno=each.detach()) for each in unpatched("_socket", "socketpair")())
                     _sockets.update([on_failure.enter_context(ours), always.enter_context(theirs)])
                     ours.setblocking(False)
+                    with contextlib.suppress(OSError):
+                        ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER)
                     ends.append(ours)
                     files.append((os.POSIX_SPAWN_DUP2, theirs.fileno(), number))
                 files.append((os.POSIX_SPAWN_DUP2, elder.fileno(), 2) if elder else (os.POSIX_SPAWN_OPEN, 2, os.devnull, os.O_RDWR, 0))
@@ -167,14 +262,33 @@ class _Child:
             return
         self.socket, self.life = ends
 
-    def stop_writing(self) -> None:
-        if self.socket and self.writing_on:
-            self.writing_on.remove_writer(self.socket.fileno())
-        self.writing_on = None
+    def send(self) -> None:
+        """Send as much as the socket has room for."""
+        if not self.socket:
+            return self.changed.clear()
+        with contextlib.suppress(BlockingIOError):
+            while self.unsent or self.changed:
+                if not self.unsent:
+                    self.unsent += _line([each for account, runs in self.changed.items() for each in self._news(account, runs)])
+                    self.sending, self.changed = self.changed, {}
+                del self.unsent[: self.socket.send(self.unsent, getattr(socket, "MSG_NOSIGNAL", 0))]
+
+    def _news(self, account: _Account, runs: set[int]) -> Iterator[tuple[object, ...]]:
+        if account.is_closed:
+            if account in self._known:
+                self._known.remove(account)
+                yield "close", account.number, None
+            return
+        if account not in self._known:
+            settings = account.settings.export()
+            yield "open", account.number, None if settings == self._settings else settings
+            self._known.add(account)
+            self._settings = settings
+        yield "runs", account.number, [account.on_time, [(run, account.runs.get(run)) for run in runs]]
 
     def end(self) -> None:
-        if self.socket and self.life and self._parent == this_process():
-            self.stop_writing()
+        if self.socket and self.life:
+            self.unsent, self._known, self._settings = bytearray(), set(), None
             self.socket.close()
             self.life.close()
             self.socket, self.life, wait = None, None, unpatched("os", "waitpid")
@@ -182,11 +296,6 @@ class _Child:
                 if not wait(self._pid, os.WNOHANG)[0]:
                     os.kill(self._pid, signal.SIGKILL)
                     wait(self._pid, 0)
-
-
-def _end(children: tuple[_Child, ...]) -> None:
-    for child in children:
-        child.end()
 
 
 def _interpreter() -> str:

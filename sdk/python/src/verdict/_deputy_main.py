@@ -12,8 +12,8 @@ from pathlib import Path
 from time import monotonic
 
 from ._client import DEFAULT_TIMEOUT, AsyncClient
-from ._deputy import BEAT, Orders
-from ._once import RENEWALS_PER_LEASE, claim_of, encode, slot_of, timestamp
+from ._deputy import BEAT, RENEWALS_PER_LEASE, Orders
+from ._once import claim_of, encode, slot_of, timestamp
 from ._settings import Settings
 from ._types import Retired, Sealed, VerdictError
 
@@ -29,7 +29,6 @@ class _Client(AsyncClient):
 class _Parent:
     def __init__(self, pid: int, stat: str) -> None:
         self._stat, self._pid = stat, pid
-        self.on_time = -math.inf  # when its event loop last was
         self._listed, self._listed_at = b"", -math.inf
 
     def _state(self) -> bytes:
@@ -46,9 +45,9 @@ class _Parent:
         except (OSError, subprocess.TimeoutExpired):
             return b""
 
-    def needs_help(self, lease: float, is_behind: bool) -> bool:
+    def needs_help(self, on_time: float, lease: float, is_behind: bool) -> bool:
         """One that a signal or a debugger has stopped gets none, since it is to be taken over."""
-        is_late = monotonic() > self.on_time + min(2 * BEAT, lease / RENEWALS_PER_LEASE)
+        is_late = monotonic() > on_time + min(2 * BEAT, lease / RENEWALS_PER_LEASE)
         return (is_late or is_behind) and self._state() not in (b"", b"T", b"t", b"X", b"Z")
 
     async def exit_with_it(self) -> None:
@@ -61,8 +60,8 @@ class _Parent:
 class _Run:
     """Like the parent, it moves past the run's own claims and no further. So the two only ever compete for a slot."""
 
-    def __init__(self, client: AsyncClient, parent: _Parent, orders: Orders, in_office: Awaitable[object]) -> None:
-        self._client, self._parent, self.orders = client, parent, orders
+    def __init__(self, account: "_Account", parent: _Parent, orders: Orders, in_office: Awaitable[object]) -> None:
+        self._account, self._client, self._parent, self.orders = account, account.client, parent, orders
         self._number, self._due = 0, -math.inf
         self.task = asyncio.create_task(self._keep(in_office))
 
@@ -78,7 +77,7 @@ class _Run:
             if self.orders.offer:
                 self._client._cluster.tend()
             is_behind = self.orders.number < self._number  # the parent needs a round trip to pass each renewal from here
-            if early > 0 or not self._parent.needs_help(lease, is_behind):
+            if early > 0 or not self._parent.needs_help(self._account.on_time, lease, is_behind):
                 await asyncio.sleep(early if early > 0 else min(BEAT, lease * _GRACE))
                 continue
             try:
@@ -105,21 +104,51 @@ class _Run:
         return value.startswith(encode("claim", run.digest, run.fence, b""))
 
 
+class _Account:
+    """The runs of one of the parent's clients, on one event loop."""
+
+    def __init__(self, settings: str, client: AsyncClient) -> None:
+        self.settings, self.client = settings, client
+        self.on_time = -math.inf  # when that loop last was
+        self._runs: dict[int, _Run] = {}
+
+    def take(self, run: int, orders: Orders | None, parent: _Parent, in_office: Awaitable[object]) -> None:
+        runs = self._runs
+        if run in runs and (not orders or orders.fence != runs[run].orders.fence):
+            runs.pop(run).task.cancel()
+        if orders and run in runs:
+            runs[run].orders = orders
+        elif orders:
+            runs[run] = _Run(self, parent, orders, in_office)
+
+    def close(self) -> None:
+        while self._runs:
+            self._runs.popitem()[1].task.cancel()
+
+
 async def _serve(parent: _Parent, elder: int) -> None:
     lines, _writer = await asyncio.open_connection(sock=socket.socket(fileno=0), limit=1 << 40)
-    client = _Client(Settings.imported(json.loads(await lines.readline())))
     in_office = asyncio.create_task(asyncio.to_thread(select.select, [elder], [], []))
-    runs: dict[int, _Run] = {}
+    accounts: dict[int, _Account] = {}
+    clients: dict[str, AsyncClient] = {}  # accounts with the same settings share their connections
+    closing: set[asyncio.Task[None]] = set()
+    settings = ""  # those of the latest account, which the parent does not repeat
     async for line in lines:
-        parent.on_time, changes = json.loads(line)
-        for run, fields in changes:
-            orders = Orders(*fields) if fields else None
-            if run in runs and (not orders or orders.fence != runs[run].orders.fence):
-                runs.pop(run).task.cancel()
-            if orders and run in runs:
-                runs[run].orders = orders
-            elif orders:
-                runs[run] = _Run(client, parent, orders, in_office)
+        for kind, number, body in json.loads(line):
+            if kind == "open":
+                settings = json.dumps(body) if body else settings
+                if settings not in clients:
+                    clients[settings] = _Client(Settings.imported(body))
+                accounts[number] = _Account(settings, clients[settings])
+            elif kind == "runs":
+                accounts[number].on_time, changes = body
+                for run, fields in changes:
+                    accounts[number].take(run, Orders(*fields) if fields else None, parent, in_office)
+            else:
+                accounts.pop(number).close()
+                for unused in clients.keys() - {settings, *(each.settings for each in accounts.values())}:
+                    closing.add(task := asyncio.create_task(clients.pop(unused).close()))
+                    task.add_done_callback(closing.discard)
     os._exit(0)
 
 

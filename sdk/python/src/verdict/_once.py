@@ -13,7 +13,7 @@ from base64 import b64encode
 from datetime import datetime, timezone
 from typing import TYPE_CHECKING, NamedTuple
 
-from ._deputy import Deputy, Orders
+from ._deputy import RENEWALS_PER_LEASE, Deputy, Orders
 from ._threads import this_process
 from ._types import (
     Abandon,
@@ -43,7 +43,6 @@ _LAYOUT_1_LINE = re.compile(rb"once/1 (?:claim ([0-9a-f]{64})|(result|failure))\
 _CLAIM_ENDING = re.compile(r" at (\S+)(?: for ([0-9]{1,9}) ms from (\S+))?\Z")
 _MAX_NAME, _MAX_HOST, _MAX_BODY = 480, 128, 65_000
 _MIN_LEASE, _MAX_LEASE = 0.1, 7 * 24 * 3600  # seconds
-RENEWALS_PER_LEASE = 3
 _LOOKAHEAD = 16  # so many undecided slots in a row end a name's log, in which a restore can leave gaps
 
 _serials = itertools.count()
