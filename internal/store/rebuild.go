@@ -23,6 +23,9 @@ func (s *Store) rebuild() error {
 	data.FS = s.place.dir.Unwrap()
 	_ = s.lock.Close() // its file may have been deleted
 	s.lock = io.NopCloser(nil)
+	if s.log != nil {
+		_ = s.log.Close() // which writes nothing, and lets the copy free that room
+	}
 	refuge.AwaitRoom(s.place.dir, datadir.LogReserveBytes, 0, s.dir.Log)
 	to, lock, err := refuge.Claim(&data, s.dir.opts.StateDirs, s.place.dir)
 	if err != nil {

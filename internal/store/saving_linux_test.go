@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -81,6 +82,33 @@ func TestASaveOnASmallDiskWaitsForNoMoreThanItsReserve(t *testing.T) {
 		m.stop()
 		m.expectWholeAfterARestart()
 	}
+}
+
+func TestASaveFreesTheDeletedLogsBeforeItCopiesATable(t *testing.T) {
+	var armed, looked atomic.Bool
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	m.wrap = func(vfs.FS) vfs.FS {
+		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileWrite || !strings.Contains(op.Path, ".sst") || !armed.Load() || looked.Swap(true) {
+				return nil
+			}
+			open, _ := filepath.Glob("/proc/self/fd/*")
+			for _, fd := range open {
+				if path, _ := os.Readlink(fd); strings.Contains(path, t.Name()) && strings.HasSuffix(path, ".log (deleted)") {
+					t.Errorf("%s still takes room", path)
+				}
+			}
+			return nil
+		}))
+	}
+	m.open().decide(10, 20)
+	m.atOnce("rm -r live/data")
+	armed.Store(true)
+	if m.stop(); !looked.Load() {
+		t.Error("no table was copied")
+	}
+	m.expectWholeAfterARestart()
 }
 
 // fullForAWhile has no room until it has been asked so many times.

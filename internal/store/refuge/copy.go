@@ -32,7 +32,7 @@ func AwaitRoom(dir *pinned.Dir, reserve, size uint64, log *slog.Logger) {
 }
 
 // Copy writes a note, the logs and the files that a directory holds open into a new one.
-// It closes each table once it is copied, so that the disk needs room for only one more.
+// It closes each file once it is copied, so that the disk needs room for only one more.
 func Copy(from *pinned.Dir, logs []*os.File, note string, fuse *failstop.Fuse, to string, log *slog.Logger) error {
 	if err := failstop.MakeDir(fuse.FS, to); err != nil {
 		return err
@@ -47,7 +47,7 @@ func Copy(from *pinned.Dir, logs []*os.File, note string, fuse *failstop.Fuse, t
 	err := failstop.Note(fuse.FS, to, note)
 	for _, file := range logs {
 		info, unknown := file.Stat()
-		err = cmp.Or(err, write(file.Name(), file, info, unknown))
+		err = cmp.Or(err, write(file.Name(), file, info, unknown), file.Close())
 	}
 	for path, file := range from.AllHeld() {
 		info, unknown := file.Stat()
