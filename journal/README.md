@@ -584,6 +584,7 @@ Found in release 0.2.0:
 - [The decisions of a conflict were printed cut short](bug-conflict-was-printed-cut.md)
 - [A backup did not wait for the seal of a rule without a prefix](bug-backup-ignored-a-rule-without-prefix.md)
 - [A lossy link passed for sound while it was stalled](bug-a-lossy-link-passed-for-sound.md)
+- [A listing changed its context under its own questions](bug-a-listing-raced-for-its-context.md)
 
 ## Words
 

@@ -57,12 +57,12 @@ func (rd *RecordReader) list(ctx context.Context, r Range, wanted func(slot stri
 	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return !wanted(e.Slot) || retired.Stage(e.Slot) == seal.Retired })
 
 	overtaken := make([]seal.Marker, len(entries))
-	resolving, ctx := errgroup.WithContext(ctx)
+	resolving, unfailed := errgroup.WithContext(ctx) // questions to the slower replicas may still read ctx
 	resolving.SetLimit(maxResolving)
 	for i := range entries {
 		if e := &entries[i]; !e.Record.Decided && e.Record.HasVote() {
 			resolving.Go(func() error {
-				gone, err := rd.resolve(ctx, e)
+				gone, err := rd.resolve(unfailed, e)
 				if gone {
 					overtaken[i] = seal.Marker{Span: seal.Slot(e.Slot), Stage: seal.Retired}
 				}
