@@ -566,6 +566,7 @@ Found in release 0.2.0:
 - [A burst of `once` calls put HAProxy behind, and a live owner lost its claim](bug-a-burst-of-once-calls-downed-haproxy.md)
 - [That fix capped a distant client's batches](bug-ramp-capped-a-distant-client.md)
 - [Without that cap, a long burst put HAProxy behind again](bug-a-long-burst-downed-haproxy-again.md)
+- [Batches for stopped groups delayed those for sound ones](bug-refused-batches-delayed-sound-ones.md)
 - [Clients refused some valid forms of an empty `revoked`](bug-empty-revoked-was-refused.md)
 - [A value in small pieces was still cut behind HAProxy](bug-cut-value-in-small-pieces.md)
 - [A renewal dropped the certificates' shared names](bug-renewal-dropped-names.md)

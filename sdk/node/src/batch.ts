@@ -46,8 +46,14 @@ export class Batcher {
     let later: BatchCall[] = []; // so that a group that has stopped holds up no other
     const fitting = {calls: MOST_CALLS}; // how many of this batch's results are likely to fit one answer
     let progressAt = performance.now();
+    let refusedSince = Infinity; // the first refusal of a whole part since the last answer
     while (pending.length && performance.now() < progressAt + timeout && !signal?.aborted && !this.cluster.closed) {
-      const fate = await this.#sendPart(pending, later, fitting, {deadline: progressAt + timeout, signal});
+      const fate = await this.#sendPart(pending, later, fitting, {deadline: progressAt + timeout, signal}, refusedSince < Infinity);
+      if (fate === 'answered') refusedSince = Infinity;
+      if (fate === 'refused') {
+        refusedSince = Math.min(refusedSince, performance.now());
+        if (performance.now() >= refusedSince + timeout) break; // its waits for a turn would renew the timeout for ever
+      }
       if (renews && fate !== 'refused') progressAt = fate === 'answered' ? performance.now() : Math.max(progressAt, this.#pacedAt);
       if (fate !== 'answered' && !signal?.aborted) await sleep(Math.max(0, Math.min(pauseAfter(performance.now() - progressAt), progressAt + timeout - performance.now())));
       if (!pending.length) [pending, later] = [later.reverse(), []];
@@ -56,7 +62,7 @@ export class Batcher {
   }
 
   /** Takes some calls from `pending`, and puts back those to be sent again. */
-  async #sendPart(pending: BatchCall[], later: BatchCall[], fitting: {calls: number}, limit: Limit): Promise<Fate> {
+  async #sendPart(pending: BatchCall[], later: BatchCall[], fitting: {calls: number}, limit: Limit, wasRefused: boolean): Promise<Fate> {
     const part: BatchCall[] = [];
     let text = '';
     while (pending.length && part.length < Math.min(this.#calls, fitting.calls) && text.length < this.#bytes) {
@@ -66,7 +72,7 @@ export class Batcher {
     }
     const body = Buffer.from(`{"calls":[${text}]}`);
     const headers = {...HEADERS, 'verdict-max-answer-bytes': this.#bytes.toFixed()};
-    const request: Request = {method: 'POST', path: '/v2/batch', headers, body, inDoubt: 0};
+    const request: Request = {method: 'POST', path: '/v2/batch', headers, body, inDoubt: 0, wasRefused};
     const sent = performance.now();
     let results: BatchResult[];
     let answer: Buffer;

@@ -237,7 +237,7 @@ class Call {
     this.limit.signal?.addEventListener('abort', this.#step);
     if (this.request.method === 'POST' || this.request.path.startsWith(LIST_PATH)) {
       this.#due = Infinity;
-      this.cluster.batches.join(this.#begin);
+      this.cluster.batches.join(this.#begin, this.request.wasRefused);
     } else if (this.request.beginsWait) { // for half of its time at most
       this.#due = (this.#began + this.limit.deadline) / 2;
       this.cluster.waits.join(this.#begin);

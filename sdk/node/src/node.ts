@@ -36,6 +36,8 @@ export interface Request {
   wait?: number;
   /** It is the plain read with which a wait begins. */
   beginsWait?: boolean;
+  /** It is a part of a batch whose groups seem to have stopped. */
+  wasRefused?: boolean;
   /** Counts the attempts that were sent and not rejected, and so may take effect. */
   inDoubt: number;
   /** When part of a reply last arrived. */

@@ -1,6 +1,8 @@
 /** Keeps a burst of requests from beginning all at once. */
 export class Ramp {
   readonly #waiting = new Set<() => void>();
+  readonly #refused = new Set<() => void>(); // these wait too
+  #refusedWentLast = false;
   readonly #open = new Set<() => void>();
   readonly #recent = new Set<() => void>(); // those of them that began in this turn
   #openBefore = 0; // when this turn began
@@ -16,12 +18,12 @@ export class Ramp {
   constructor(private room: number, private readonly growth: number, private readonly turn: number, private readonly plenty = Infinity) {}
 
   get isCrowded(): boolean {
-    return this.#waiting.size > 0;
+    return this.#waiting.size + this.#refused.size > 0;
   }
 
-  /** Calls `begin` when its turn comes. */
-  join(begin: () => void): void {
-    this.#waiting.add(begin);
+  /** Calls `begin` when its turn comes. Requests that were refused before alternate with the others, so that neither kind can keep the other out. */
+  join(begin: () => void, wasRefused = false): void {
+    (wasRefused ? this.#refused : this.#waiting).add(begin);
     this.#admit();
   }
 
@@ -35,7 +37,7 @@ export class Ramp {
 
   leave(begin: () => void): void {
     this.#recent.delete(begin);
-    if (this.#waiting.delete(begin) || this.#open.delete(begin)) queueMicrotask(() => this.#admit());
+    if (this.#waiting.delete(begin) || this.#refused.delete(begin) || this.#open.delete(begin)) queueMicrotask(() => this.#admit());
   }
 
   #roomTaken(): number {
@@ -49,7 +51,7 @@ export class Ramp {
       this.#recent.clear();
       this.#turnEnds = performance.now() + this.turn;
     }
-    for (const begin of this.#waiting) {
+    while (this.isCrowded) {
       if (this.#roomTaken() + 1 > this.room) {
         this.#timer ??= setTimeout(() => {
           this.#timer = undefined;
@@ -58,7 +60,10 @@ export class Ramp {
         return;
       }
       this.room += this.growth;
-      this.#waiting.delete(begin);
+      this.#refusedWentLast = !this.#waiting.size || (this.#refused.size > 0 && !this.#refusedWentLast);
+      const queue = this.#refusedWentLast ? this.#refused : this.#waiting;
+      const begin = queue.values().next().value!;
+      queue.delete(begin);
       this.#open.add(begin);
       this.#recent.add(begin);
       begin();

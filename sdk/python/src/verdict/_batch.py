@@ -54,6 +54,7 @@ async def run_batch(
     in_doubt: set[int] = set()
     pending, progress_at = deque(range(len(items))), monotonic()
     fitting = _MOST_CALLS  # how many of this batch's results are likely to fit one answer
+    refused_since = math.inf  # the first refusal of a whole part since the last answer
     while pending and monotonic() < progress_at + timeout and not cluster.closed:
         part: list[int] = []
         texts, length = [], 0
@@ -62,7 +63,7 @@ async def run_batch(
             texts.append(encode(items[part[-1]]))
             length += len(texts[-1])
         headers = [*_HEADERS, ("verdict-max-answer-bytes", str(size.bytes))]
-        request = Request("POST", "/v2/batch", headers, ('{"calls":[' + ",".join(texts) + "]}").encode())
+        request = Request("POST", "/v2/batch", headers, ('{"calls":[' + ",".join(texts) + "]}").encode(), was_refused=refused_since < math.inf)
         sent = monotonic()
         try:
             answers, received = await _ask(cluster, request, len(part), progress_at + timeout)
@@ -99,7 +100,12 @@ async def run_batch(
             request.answered_by.refused()
         if len(shed) + len(refused) + len(left_out) < len(part):
             progress_at = monotonic() if renews else progress_at
+            refused_since = math.inf
         else:
+            if not shed:
+                refused_since = min(refused_since, monotonic())
+                if monotonic() >= refused_since + timeout:  # its waits for a turn would renew the timeout for ever
+                    break
             if shed and renews:  # the client's other batches are using its rate
                 progress_at = max(progress_at, size.paced_at)
             await asyncio.sleep(min(pause_after(monotonic() - progress_at), progress_at + timeout - monotonic()))

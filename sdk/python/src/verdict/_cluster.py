@@ -213,7 +213,7 @@ class _Call:
         self.answer.add_done_callback(self._finish)
         if request.method == "POST" or request.path.startswith(LIST_PATH):
             self._due = math.inf
-            cluster.batches.join(self._begin)
+            cluster.batches.join(self._begin, request.was_refused)
         elif request.begins_wait:  # for half of its time at most
             self._due = (self._began + deadline) / 2
             cluster.waits.join(self._begin)

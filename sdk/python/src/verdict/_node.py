@@ -39,6 +39,7 @@ class Request:
     preferred: "Node | None" = None  # to be asked first, while it is well
     answered_by: "Node | None" = None
     begins_wait: bool = False  # it is the plain read with which a wait begins
+    was_refused: bool = False  # it is a part of a batch whose groups seem to have stopped
 
     def heard(self) -> None:
         self.heard_at = monotonic()

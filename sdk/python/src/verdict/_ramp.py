@@ -16,6 +16,8 @@ class Ramp:
     def __init__(self, room: float, growth: float, turn: float, plenty: float = math.inf) -> None:
         self._room, self._growth, self._turn, self._plenty = room, growth, turn, plenty
         self._waiting: OrderedDict[Callable[[], None], None] = OrderedDict()
+        self._refused: OrderedDict[Callable[[], None], None] = OrderedDict()  # these wait too
+        self._refused_went_last = False
         self._open: set[Callable[[], None]] = set()
         self._recent: set[Callable[[], None]] = set()  # those of them that began in this turn
         self._open_before = 0  # when this turn began
@@ -24,11 +26,14 @@ class Ramp:
         self._timer: asyncio.TimerHandle | None = None
 
     def is_crowded(self) -> bool:
-        return bool(self._waiting)
+        return bool(self._waiting or self._refused)
 
-    def join(self, begin: Callable[[], None]) -> None:
-        """Call `begin` when its turn comes."""
-        self._waiting[begin] = None
+    def join(self, begin: Callable[[], None], was_refused: bool = False) -> None:
+        """Call `begin` when its turn comes.
+
+        Requests that were refused before alternate with the others, so that neither kind can keep the other out.
+        """
+        (self._refused if was_refused else self._waiting)[begin] = None
         self._admit()
 
     def slow_down(self, until: float) -> None:
@@ -40,6 +45,7 @@ class Ramp:
 
     def leave(self, begin: Callable[[], None]) -> None:
         self._waiting.pop(begin, None)
+        self._refused.pop(begin, None)
         self._open.discard(begin)
         self._recent.discard(begin)
         self._admit()
@@ -49,18 +55,19 @@ class Ramp:
         return len(self._recent) if is_slow else len(self._open) - self._open_before
 
     def _admit(self) -> None:
-        if self._waiting and monotonic() >= self._turn_ends:
+        if self.is_crowded() and monotonic() >= self._turn_ends:
             self._open_before, self._turn_ends = len(self._open), monotonic() + self._turn
             self._recent.clear()
-        while self._waiting and self._room_taken() + 1 <= self._room:
+        while self.is_crowded() and self._room_taken() + 1 <= self._room:
             self._room += self._growth
-            begin, _ = self._waiting.popitem(last=False)
+            self._refused_went_last = not self._waiting or (bool(self._refused) and not self._refused_went_last)
+            begin, _ = (self._refused if self._refused_went_last else self._waiting).popitem(last=False)
             self._open.add(begin)
             self._recent.add(begin)
             begin()
-        if self._waiting and not self._timer:
+        if self.is_crowded() and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(self._turn_ends - monotonic(), self._wake)
-        elif self._timer and not self._waiting:
+        elif self._timer and not self.is_crowded():
             self._timer.cancel()
             self._timer = None
 

@@ -82,8 +82,19 @@ final class Batch {
   /** Unless the timeout renews with each answer, it bounds the whole batch. */
   void run(double timeout, boolean renews) {
     double progressAt = Cluster.now();
+    double refusedSince = Cluster.NEVER; // the first refusal of a whole part since the last answer
     while (!pending.isEmpty() && Cluster.now() < progressAt + timeout && !Thread.currentThread().isInterrupted() && !cluster.closed) {
-      Fate fate = sendPart(cluster.new Limit(progressAt + timeout));
+      var limit = cluster.new Limit(progressAt + timeout);
+      limit.wasRefused = refusedSince < Cluster.NEVER;
+      Fate fate = sendPart(limit);
+      if (fate == Fate.ANSWERED) {
+        refusedSince = Cluster.NEVER;
+      } else if (fate == Fate.REFUSED) {
+        refusedSince = Math.min(refusedSince, Cluster.now());
+        if (Cluster.now() >= refusedSince + timeout) { // its waits for a turn would renew the timeout for ever
+          break;
+        }
+      }
       if (renews && fate != Fate.REFUSED) {
         progressAt = fate == Fate.ANSWERED ? Cluster.now() : Math.max(progressAt, cluster.partSize.pacedAt);
       }

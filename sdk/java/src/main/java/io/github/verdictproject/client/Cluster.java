@@ -137,6 +137,7 @@ final class Cluster {
     final double deadline;
     volatile boolean aborted;
     Node preferred; // to be asked first, while it is well
+    boolean wasRefused; // the caller is a batch whose groups seem to have stopped
     private Call call;
 
     Limit(double deadline) {
@@ -155,10 +156,10 @@ final class Cluster {
           call = new Call(request, this, reply);
           if (beginsWait) {
             call.due = (now() + deadline) / 2;
-            waits.join(reply, call::begin);
+            waits.join(reply, call::begin, false);
           } else if (request.method().equals("POST") || request.path().startsWith(LIST_PATH)) {
             call.due = NEVER;
-            batches.join(reply, call::begin);
+            batches.join(reply, call::begin, wasRefused);
           }
           call.step();
         } catch (RuntimeException | Error e) {

@@ -14,12 +14,14 @@ final class Ramp {
   private final long turn;
   private final int plenty;
   private final Map<CompletableFuture<?>, Runnable> waiting = new LinkedHashMap<>(); // by their replies
+  private final Map<CompletableFuture<?>, Runnable> refused = new LinkedHashMap<>(); // these wait too
   private final Set<CompletableFuture<?>> recent = new HashSet<>(); // those that are open, and began in this turn
   private double room;
   private double slowUntil = Double.NEGATIVE_INFINITY;
   private int open;
   private int openBefore; // when this turn began
   private boolean inTurn;
+  private boolean refusedWentLast;
 
   /**
    * In each {@code turn}, in milliseconds, the open requests may grow by {@code room}, and that by {@code growth} for each that has begun.
@@ -34,11 +36,15 @@ final class Ramp {
     this.plenty = plenty;
   }
 
-  /** Runs {@code begin} when its turn comes, unless the request has ended by then. */
-  void join(CompletableFuture<?> reply, Runnable begin) {
-    waiting.put(reply, begin);
+  /**
+   * Runs {@code begin} when its turn comes, unless the request has ended by then.
+   * Requests that were refused before alternate with the others, so that neither kind can keep the other out.
+   */
+  void join(CompletableFuture<?> reply, Runnable begin, boolean wasRefused) {
+    var queue = wasRefused ? refused : waiting;
+    queue.put(reply, begin);
     reply.whenCompleteAsync((result, error) -> {
-      if (waiting.remove(reply) == null) {
+      if (queue.remove(reply) == null) {
         open--;
         recent.remove(reply);
       }
@@ -59,8 +65,12 @@ final class Ramp {
     return Cluster.now() < slowUntil || open >= plenty ? recent.size() : open - openBefore;
   }
 
+  private boolean someWait() {
+    return !waiting.isEmpty() || !refused.isEmpty();
+  }
+
   private void admit() {
-    if (!inTurn && !waiting.isEmpty()) {
+    if (!inTurn && someWait()) {
       inTurn = true;
       openBefore = open;
       recent.clear();
@@ -69,13 +79,15 @@ final class Ramp {
         admit();
       });
     }
-    while (roomTaken() + 1 <= room && !waiting.isEmpty()) {
+    while (roomTaken() + 1 <= room && someWait()) {
       room += growth;
       open++;
-      var next = waiting.keySet().iterator().next();
+      refusedWentLast = waiting.isEmpty() || (!refused.isEmpty() && !refusedWentLast);
+      var queue = refusedWentLast ? refused : waiting;
+      var next = queue.keySet().iterator().next();
       recent.add(next);
-      waiting.remove(next).run();
+      queue.remove(next).run();
     }
-    crowded = !waiting.isEmpty();
+    crowded = someWait();
   }
 }
