@@ -75,12 +75,14 @@ def twins() -> None:
     racers = [pool.submit(race) for _ in range(12)]
     for turn, frozen in enumerate(((1, 2), (3, 4), (1, 3))):
         data = f"data.twin-{turn}"
-        c.pause(0)  # or the others would keep their links to it, and never hear the second machine
+        if turn:
+            c.pause(0)  # or the others keep their links to it, and never hear the second machine
         twin = subprocess.Popen([os.environ["VERDICT_BIN"], "serve", "--cluster", "cluster.yaml", "--node", "n0", "--listen", address(5), "--peer-listen", address(6),
                                  "--data", data, "--rollback-counter-dir", data + ".counter", "--tls", "certs"],
                                 env={**os.environ, "XDG_STATE_HOME": os.path.abspath(data + ".state")}, stdout=subprocess.DEVNULL, stderr=open("twin.log", "a"))
         within(10, lambda: any(replica["state"] == "voting" for replica in c.status(5).get("replicas") or []))
-        c.resume(0)
+        if turn:
+            c.resume(0)
         c.pause(*frozen)
         time.sleep(3)
         c.resume(*frozen)

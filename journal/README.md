@@ -586,6 +586,7 @@ Found in release 0.2.0:
 - [A backup did not wait for the seal of a rule without a prefix](bug-backup-ignored-a-rule-without-prefix.md)
 - [A lossy link passed for sound while it was stalled](bug-a-lossy-link-passed-for-sound.md)
 - [A listing changed its context under its own questions](bug-a-listing-raced-for-its-context.md)
+- [A simulated run depended on the garbage collector](bug-weak-pointers-in-the-simulator.md)
 
 ## Words
 

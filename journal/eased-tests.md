@@ -235,7 +235,7 @@ The decision that the step had kept was in every export. Whoever mends this shou
 
 ## Scenes of the audit whose faults no longer took effect
 
-- **`twins`** demands that the second machine wins something. It won nothing, since nodes now keep their link to a process that answers. The first machine is now frozen while the second starts.
+- **`twins`** demands that the second machine wins something. It won nothing, since nodes now keep their link to a process that answers. In two turns of three, the first machine is now frozen while the second starts.
 - **`conflict` and `parked-snapshots`** imitate a snapshot, and truncated the logs to do so. That now shows as a restore, so the first could not be set up, and the second passed for the wrong reason. They now write zeros.
 
-Their assertions are the same.
+Their assertions are the same. A second reader found them as strict, and asked for the one turn without a freeze.

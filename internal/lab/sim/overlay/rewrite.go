@@ -106,7 +106,7 @@ func (s sources) rewriteProduct(root, table string) (map[string][]Branch, error)
 		for _, f := range r.files {
 			r.markBranches(f)
 			r.watch(f)
-			s[f.path] = f.edited()
+			s[f.path] = strongly.Replace(f.edited())
 		}
 		s[filepath.Join(dir, "simulated.go")] = fmt.Sprintf(glue, r.name, module, len(r.branches), r.folder)
 		branches[r.folder] = r.branches
@@ -340,3 +340,6 @@ func (f *file) edited() string {
 	}
 	return out.String() + f.text[copied:] + f.appended
 }
+
+// strongly replaces the product's weak pointers, by which a run would depend on when garbage is collected.
+var strongly = strings.NewReplacer("weak.Pointer[", "weak.Strong[", "weak.Make(", "weak.MakeStrong(")
