@@ -10,6 +10,8 @@ const (
 	// The cost of a record is counted as a rate limit counts it: 1, and 1 more for each bytesPerCost.
 	bytesPerCost = 4 << 10
 	leastEndRoom = 32 // twice the cost of the largest
+	// maxJumpingEnd is about the size of a renewal, in bytes. Larger ends would flood a slow link if they all went out of turn.
+	maxJumpingEnd = 256
 	// quickEnd is how soon a record must be answered to make room for more.
 	quickEnd = time.Second
 	// endTurn is how long one keeps its place without an answer, so that a stopped group does not hold up the others.
@@ -36,13 +38,13 @@ type waitingEnd struct {
 }
 
 // awaitTurn waits until an end of the given size may be proposed. The caller must then say whether that was answered.
-// One that costs no more than its run's next renewal goes just before that, in its place.
+// One that is about as small as its run's next renewal goes just before that, in its place.
 func (q *endQueue) awaitTurn(size int, lease time.Duration, renewedAt time.Time) (done func(answered bool)) {
 	quick, cost := quickEnd, 1+size/bytesPerCost
 	begin := q.join(cost)
 	if gap := lease / renewalsPerLease; gap > 0 {
 		quick = min(quick, gap)
-		if cost == 1 {
+		if size <= maxJumpingEnd {
 			jump := time.AfterFunc(gap*9/10-time.Since(renewedAt), func() { q.jump(begin) })
 			defer jump.Stop()
 		}

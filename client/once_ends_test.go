@@ -84,3 +84,19 @@ func TestAnEndThatIsShedOutlastsItsTimeoutButNotForEver(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEndThatIsMuchLargerThanARenewalWaitsItsTurn(t *testing.T) {
+	for size, want := range map[int]time.Duration{256: 900 * time.Millisecond, 257: endTurn, 3900: endTurn} {
+		synctest.Test(t, func(t *testing.T) {
+			var q endQueue
+			began := time.Now()
+			for range leastEndRoom {
+				defer q.awaitTurn(size, 0, began)(false)
+			}
+			q.awaitTurn(size, 3*time.Second, began)(true)
+			if got := time.Since(began); got != want {
+				t.Errorf("an end of %d bytes waited %v, want %v", size, got, want)
+			}
+		})
+	}
+}
