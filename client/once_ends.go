@@ -52,7 +52,7 @@ func (q *endQueue) awaitTurn(size int, lease time.Duration, renewedAt time.Time)
 	<-begin
 	began, leave := time.Now(), sync.OnceFunc(func() { q.leave(cost) })
 	lapse := time.AfterFunc(endTurn, func() {
-		q.noteLapse(cost)
+		q.noteLapse(size)
 		leave()
 	})
 	return func(answered bool) {
@@ -109,10 +109,10 @@ func (q *endQueue) noteAnswer(cost int, quick bool) {
 }
 
 // noteLapse makes more room after a small end that has had no answer. It has not filled the link, so its group may be stopped.
-func (q *endQueue) noteLapse(cost int) {
+func (q *endQueue) noteLapse(size int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if cost == 1 && len(q.waiting) > 0 && q.growsAt.IsZero() {
+	if size <= maxJumpingEnd && len(q.waiting) > 0 && q.growsAt.IsZero() {
 		q.room++
 	}
 }

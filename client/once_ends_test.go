@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,4 +100,24 @@ func TestAnEndThatIsMuchLargerThanARenewalWaitsItsTurn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUnansweredEndsThatMayHaveFilledTheLinkMakeNoMoreRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q endQueue
+		var ends sync.WaitGroup
+		var begun atomic.Int32
+		for range 3 * leastEndRoom {
+			ends.Go(func() {
+				defer q.awaitTurn(3900, 0, time.Now())(false)
+				begun.Add(1)
+				time.Sleep(DefaultTimeout)
+			})
+		}
+		time.Sleep(endTurn + time.Second)
+		if got := begun.Load(); got != 2*leastEndRoom {
+			t.Errorf("%d ends began in two turns, want %d", got, 2*leastEndRoom)
+		}
+		ends.Wait()
+	})
 }
