@@ -587,6 +587,7 @@ Found in release 0.2.0:
 - [A lossy link passed for sound while it was stalled](bug-a-lossy-link-passed-for-sound.md)
 - [A listing changed its context under its own questions](bug-a-listing-raced-for-its-context.md)
 - [A simulated run depended on the garbage collector](bug-weak-pointers-in-the-simulator.md)
+- [Saving deleted tables needed room for all of them twice](bug-saving-tables-needed-twice-their-room.md)
 
 ## Words
 

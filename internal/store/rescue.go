@@ -3,8 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
-	"math"
 
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
@@ -84,12 +82,5 @@ func (s *Store) rescueAside() error {
 }
 
 func (s *Store) copyDeletedTables(to string) error {
-	for _, path := range s.missingTables() {
-		if held := s.place.dir.Held(path); held != nil {
-			if err := s.fuse.ReplaceFile(to, s.dir.FS.PathBase(path), io.NewSectionReader(held, 0, math.MaxInt64)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return refuge.CopyHeld(s.place.dir, s.missingTables(), s.fuse, to, s.dir.Log)
 }

@@ -85,17 +85,26 @@ func TestASaveOnASmallDiskWaitsForNoMoreThanItsReserve(t *testing.T) {
 }
 
 func TestASaveFreesTheDeletedLogsBeforeItCopiesATable(t *testing.T) {
+	expectFreed(t, "rm -r live/data", ".log", ".sst")
+}
+
+func TestASaveFreesTheDeletedTablesOnceItHasCopiedThem(t *testing.T) {
+	expectFreed(t, "rm live/data/*/*.sst", ".sst", "MANIFEST")
+}
+
+// expectFreed has a store save one kind of deleted file, of which none may be open when it first writes another kind.
+func expectFreed(t *testing.T, script, deleted, written string) {
 	var armed, looked atomic.Bool
 	m := newMachine(t, t.TempDir())
 	m.stop()
 	m.wrap = func(vfs.FS) vfs.FS {
 		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind != errorfs.OpFileWrite || !strings.Contains(op.Path, ".sst") || !armed.Load() || looked.Swap(true) {
+			if op.Kind != errorfs.OpFileWrite || !strings.Contains(op.Path, written) || !armed.Load() || looked.Swap(true) {
 				return nil
 			}
 			open, _ := filepath.Glob("/proc/self/fd/*")
 			for _, fd := range open {
-				if path, _ := os.Readlink(fd); strings.Contains(path, t.Name()) && strings.HasSuffix(path, ".log (deleted)") {
+				if path, _ := os.Readlink(fd); strings.Contains(path, t.Name()) && strings.HasSuffix(path, deleted+" (deleted)") {
 					t.Errorf("%s still takes room", path)
 				}
 			}
@@ -103,10 +112,10 @@ func TestASaveFreesTheDeletedLogsBeforeItCopiesATable(t *testing.T) {
 		}))
 	}
 	m.open().decide(10, 20)
-	m.atOnce("rm -r live/data")
+	m.atOnce(script)
 	armed.Store(true)
 	if m.stop(); !looked.Load() {
-		t.Error("no table was copied")
+		t.Errorf("no %s was written", written)
 	}
 	m.expectWholeAfterARestart()
 }

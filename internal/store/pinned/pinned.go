@@ -5,10 +5,11 @@ package pinned
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -145,19 +146,23 @@ func (f *heldFile) Close() error {
 	return f.File.Close()
 }
 
-// Held returns the file that Open has opened at path, though it may have been deleted since, or nil if none is open.
-func (d *Dir) Held(path string) io.ReaderAt {
+// Redirect has those who hold the file at path read a copy of it instead. None of them may be reading.
+func (d *Dir) Redirect(path, copied string) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	for f := range d.held {
-		if f.path == path {
-			return f
+	held := slices.Collect(maps.Keys(d.held))
+	d.mu.Unlock()
+	for _, f := range held {
+		if f.path != path {
+			continue
+		}
+		if file, err := at(d, copied, func(path string) (vfs.File, error) { return d.FS.Open(path) }); err == nil { // or the original stays open
+			file, f.File = f.File, file
+			_ = file.Close() // it was only read
 		}
 	}
-	return nil
 }
 
-// AllHeld returns all those files, by path.
+// AllHeld returns the files that are open for reading, by path, whether or not they have been deleted.
 func (d *Dir) AllHeld() map[string]vfs.File {
 	d.mu.Lock()
 	defer d.mu.Unlock()

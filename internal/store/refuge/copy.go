@@ -55,3 +55,23 @@ func Copy(from *pinned.Dir, logs []*os.File, note string, fuse *failstop.Fuse, t
 	}
 	return err
 }
+
+// CopyHeld writes some deleted files again, as far as they are still open. Their readers go on in the copies,
+// so that the disk needs room for only one more file.
+func CopyHeld(from *pinned.Dir, paths []string, fuse *failstop.Fuse, to string, log *slog.Logger) error {
+	held := from.AllHeld()
+	for _, path := range paths {
+		file := held[path]
+		if file == nil {
+			continue
+		}
+		if info, err := file.Stat(); err == nil && !from.HasMoved() {
+			AwaitRoom(from, datadir.LogReserveBytes, uint64(info.Size()), log)
+		}
+		if err := fuse.ReplaceFile(to, filepath.Base(path), io.NewSectionReader(file, 0, math.MaxInt64)); err != nil {
+			return err
+		}
+		from.Redirect(path, filepath.Join(to, filepath.Base(path)))
+	}
+	return nil
+}
