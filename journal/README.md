@@ -563,6 +563,7 @@ Found in release 0.2.0:
 - [A burst of large results was not recorded](bug-a-burst-of-results-was-not-recorded.md)
 - [Small results got the renewals of other runs refused](bug-small-results-got-renewals-refused.md)
 - [Renewals starved the results that would have ended them](bug-renewals-starved-results.md)
+- [Ends that went out of turn flooded a slow link](bug-small-ends-flooded-a-slow-link.md)
 - [A burst of `once` calls put HAProxy behind, and a live owner lost its claim](bug-a-burst-of-once-calls-downed-haproxy.md)
 - [That fix capped a distant client's batches](bug-ramp-capped-a-distant-client.md)
 - [Without that cap, a long burst put HAProxy behind again](bug-a-long-burst-downed-haproxy-again.md)

@@ -9,7 +9,7 @@
 
 **Fix.** In all four clients:
 
-- An end of under 4 KiB costs what a renewal does. So it leaves the queue just before its next renewal is due, and goes in its place.
+- An end of under 4 KiB costs what a renewal does. So it leaves the queue just before its next renewal is due, and goes in its place. That bound [later became 256 bytes](bug-small-ends-flooded-a-slow-link.md).
 - An end that times out is offered again with the same key, if a record was refused for the rate in the last 6 s. It gets six tries at most. An outage brings no such refusals, so calls end there as before.
 - A small end that gets no answer for 6 s makes room for one more, unless a rate limit has been met. With most groups stopped, the few answers had kept the queue from seeing an outage, and it moved slowly.
 

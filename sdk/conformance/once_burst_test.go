@@ -2,11 +2,13 @@ package conformance
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,6 +100,43 @@ func TestSmallResultsReplaceTheirRenewalsAndOutlastARateLimit(t *testing.T) {
 		}
 		for _, run := range append(runs, last) {
 			run.result().is(t, "ran", "small", "1")
+		}
+	})
+}
+
+// Out of turn, a burst of such results would flood a slow link. A place is kept for 6 s, and a renewal is due each 0.3 s.
+func TestAResultThatIsMuchLargerThanARenewalWaitsItsTurn(t *testing.T) {
+	const room = 32
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, job string) {
+		f := c.startFront(t)
+		owner, result := c.driver(t, job, f.environment...), strings.Repeat("x", 500)
+		runs, last := owner.openRuns(t, job, room, time.Hour), owner.leasing(job, 900*time.Millisecond, time.Hour).running(t, 1)
+		var held atomic.Int64
+		var slots sync.Map // a hedge repeats its call
+		holding, release := context.WithTimeout(t.Context(), 3*time.Second)
+		defer release()
+		f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			if bytes.HasPrefix(body, []byte("once/2 result")) && holding.Err() == nil {
+				if _, seen := slots.LoadOrStore(r.URL.Path, true); !seen {
+					held.Add(1)
+				}
+				if bytes.HasSuffix(body, []byte("last")) {
+					t.Error("the last result went out of turn")
+				}
+				<-holding.Done()
+			}
+			return false
+		})
+		for _, run := range runs {
+			run.end("return", result)
+		}
+		eventually(t, "the queue is full", func() bool { return held.Load() >= room || holding.Err() != nil })
+		last.end("return", result+"last").result().is(t, "ran", result+"last", "1")
+		for _, run := range runs {
+			run.result().is(t, "ran", result, "1")
 		}
 	})
 }

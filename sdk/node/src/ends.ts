@@ -5,6 +5,8 @@ import {OutcomeUnknownError, UnavailableError} from './errors.js';
 const BYTES_PER_COST = 4 << 10;
 /** Twice the cost of the largest. */
 const LEAST_ROOM = 32;
+/** About the bytes of a renewal. Larger ends would flood a slow link if they all went out of turn. */
+const MAX_JUMPING = 256;
 /** So often an end gets its timeout while records are being refused for the rate limit. */
 const MAX_TRIES = 6;
 // Times are in milliseconds.
@@ -41,7 +43,7 @@ export class Ends {
 
   /**
    * Calls `propose` once an end of this size may be proposed. It counts as answered unless that throws.
-   * One that costs no more than its run's next renewal goes just before that, in its place.
+   * One that is about as small as its run's next renewal goes just before that, in its place.
    */
   async inTurn<T>(size: number, renewalGap: number, renewedAt: number, propose: () => Promise<T>): Promise<T> {
     if (!this.#open) [this.#room, this.#answeredAt, this.#growsAt] = [LEAST_ROOM, performance.now(), 0];
@@ -51,7 +53,7 @@ export class Ends {
       const place = {cost, begin};
       this.#waiting.add(place);
       this.#admit();
-      if (renewalGap && cost === 1) jump = setTimeout(() => this.#begin(place), Math.max(renewedAt + 0.9 * renewalGap - performance.now(), 0));
+      if (renewalGap && size <= MAX_JUMPING) jump = setTimeout(() => this.#begin(place), Math.max(renewedAt + 0.9 * renewalGap - performance.now(), 0));
     });
     clearTimeout(jump);
     let held = cost;
@@ -62,7 +64,7 @@ export class Ends {
     };
     const began = performance.now();
     const lapse = setTimeout(() => {
-      if (cost === 1 && this.#waiting.size && !this.#growsAt) this.#room++; // it has not filled the link, so its group may be stopped
+      if (size <= MAX_JUMPING && this.#waiting.size && !this.#growsAt) this.#room++; // it has not filled the link, so its group may be stopped
       leave();
     }, TURN);
     try {

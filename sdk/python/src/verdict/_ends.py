@@ -9,6 +9,7 @@ from ._types import OutcomeUnknown, Unavailable
 
 _BYTES_PER_COST = 4 << 10  # a record's cost is counted as a rate limit counts it: 1, and 1 more for each of these
 _LEAST_ROOM = 32  # twice the cost of the largest
+_MAX_JUMPING = 256  # about the bytes of a renewal; larger ends would flood a slow link if they all went out of turn
 _MAX_TRIES = 6  # so often an end gets its timeout while records are being refused for the rate limit
 # Times are in seconds.
 _QUICK = 1.0  # so soon a record must be answered to make room for more
@@ -27,6 +28,7 @@ class Ends:
         self._lapses: dict[asyncio.Event, asyncio.TimerHandle] = {}  # of those that have a place
         self._open = self._room = 0  # in cost
         self._answered_at = 0.0  # or when the queue was last idle
+        self._small: set[asyncio.Event] = set()  # the ends of up to _MAX_JUMPING
         self._is_draining = False
         self._grows_at: float | None = None  # set once a rate limit has been met
         self._limited_at = -math.inf
@@ -42,15 +44,17 @@ class Ends:
     async def in_turn(self, size: int, renewal_gap: float, renewed_at: float, propose: Callable[[], Awaitable[None]]) -> None:
         """Call `propose` once an end of this size may be proposed. It counts as answered unless that raises.
 
-        One that costs no more than its run's next renewal goes just before that, in its place.
+        One that is about as small as its run's next renewal goes just before that, in its place.
         """
         if not self._open:
             self._room, self._answered_at, self._grows_at = _LEAST_ROOM, monotonic(), None
         cost, begin = 1 + size // _BYTES_PER_COST, asyncio.Event()
+        if size <= _MAX_JUMPING:
+            self._small.add(begin)
         self._waiting.append((cost, begin))
         self._admit()
         jump = None
-        if renewal_gap and cost == 1:
+        if renewal_gap and begin in self._small:
             jump = asyncio.get_running_loop().call_later(renewed_at + 0.9 * renewal_gap - monotonic(), self._begin, cost, begin)
         try:
             await begin.wait()
@@ -60,6 +64,7 @@ class Ends:
         finally:
             if jump:
                 jump.cancel()
+            self._small.discard(begin)
             self._leave(cost, begin)
 
     async def _persist(self, propose: Callable[[], Awaitable[None]]) -> None:
@@ -82,7 +87,7 @@ class Ends:
             self._room, self._grows_at = 2 * self._room, self._answered_at + _TURN
 
     def _lapse(self, cost: int, begin: asyncio.Event) -> None:
-        if cost == 1 and self._waiting and self._grows_at is None:  # it has not filled the link, so its group may be stopped
+        if begin in self._small and self._waiting and self._grows_at is None:  # it has not filled the link, so its group may be stopped
             self._room += 1
         self._leave(cost, begin)
 

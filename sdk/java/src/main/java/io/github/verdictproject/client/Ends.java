@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 final class Ends {
   private static final int BYTES_PER_COST = 4 << 10; // a record's cost is counted as a rate limit counts it: 1, and 1 more for each of these
   private static final int LEAST_ROOM = 32; // twice the cost of the largest
+  private static final int MAX_JUMPING = 256; // about the bytes of a renewal; larger ends would flood a slow link if they all went out of turn
   private static final int MAX_TRIES = 6; // so often an end gets its timeout while records are being refused for the rate limit
   // Times are in milliseconds.
   private static final double QUICK = 1000; // so soon a record must be answered to make room for more
@@ -41,18 +42,18 @@ final class Ends {
 
   /**
    * Calls {@code propose} on this thread, once an end of this size may be proposed. It counts as answered unless that throws.
-   * One that costs no more than its run's next renewal goes just before that, in its place.
+   * One that is about as small as its run's next renewal goes just before that, in its place.
    */
   <T> T inTurn(int size, double renewalGap, double renewedAt, Supplier<T> propose) {
     int cost = 1 + size / BYTES_PER_COST;
     Place place = join(cost);
-    if (renewalGap > 0 && cost == 1 && !place.begin.isDone()) {
+    if (renewalGap > 0 && size <= MAX_JUMPING && !place.begin.isDone()) {
       Future<?> jump = cluster.after(Math.max(renewedAt + 0.9 * renewalGap - Cluster.now(), 0), () -> begin(place));
       place.begin.thenRun(() -> jump.cancel(false));
     }
     Threads.awaitThroughInterrupts(place.begin);
     double began = Cluster.now();
-    Future<?> lapse = cluster.after(TURN, () -> lapse(place));
+    Future<?> lapse = cluster.after(TURN, () -> lapse(place, size));
     try {
       T answer = persist(propose);
       noteAnswer(cost, Cluster.now() - began < (renewalGap > 0 ? Math.min(QUICK, renewalGap) : QUICK));
@@ -112,8 +113,8 @@ final class Ends {
     }
   }
 
-  private synchronized void lapse(Place place) {
-    if (place.cost == 1 && !waiting.isEmpty() && growsAt == 0) { // it has not filled the link, so its group may be stopped
+  private synchronized void lapse(Place place, int size) {
+    if (size <= MAX_JUMPING && place.cost > 0 && !waiting.isEmpty() && growsAt == 0) { // it has not filled the link, so its group may be stopped
       room++;
     }
     leave(place);
