@@ -18,8 +18,12 @@ Twenty of the 24 scenes of `time` passed. `frozen-majority`, `seed-3`, `freeze-t
 Four others that had been late passed. No change aimed at them, so their scripts stay among the known issues.
 Behind nginx, the Go client missed 696 owed answers beside a failing node, and 653 in the first pass.
 
+On eight cores, `fresh-seed.all` (seed 359810) collapsed from the moment its links were delayed: 1,166,817 owed answers were missed, and an emptied node did not catch up. The recorder carries those links, and stood still for 49 s.
+The same seed passed on 24 cores. The manual counts the first run.
+On eight or nine cores `overload.all` missed 1,881 owed answers, and `all-five-restored`, `all-five-unmounted`, `two-rollbacks-long-pause` and `mistyped-data` each had up to 300 late calls. We did not trace those.
+
 ## What was not played
 
-The group `cores`, all of `programs` but `replays`, and most of the group `tests`, whose tests CI runs. So many rows of the list stay unchecked.
+The group `cores`, all of `programs` but `replays`, and half of the group `tests`, whose tests CI runs. So many rows of the list stay unchecked.
 
 `.ci/run all` has still not run to its end. Of its hunts from the foot of the ladder, one was made: `refused-read-finishes-a-sweep` was found in nine minutes.

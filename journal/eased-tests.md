@@ -239,3 +239,7 @@ The decision that the step had kept was in every export. Whoever mends this shou
 - **`conflict` and `parked-snapshots`** imitate a snapshot, and truncated the logs to do so. That now shows as a restore, so the first could not be set up, and the second passed for the wrong reason. They now write zeros.
 
 Their assertions are the same. A second reader found them as strict, and asked for the one turn without a freeze.
+
+## An import that now refuses
+
+`TestAHalfDoneStepShowsUnderALongerPrefix` gives `--wider-retirements=close` in place of `apply`, which now refuses one part of a half-done step. A second reader found its assertions the same.
