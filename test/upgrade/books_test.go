@@ -15,6 +15,20 @@ import (
 // release020 is the first with markers, rules, cursors, backups and the records of once.
 const release020 = "08945625"
 
+const release030 = "b3510931"
+
+// forEachBooks runs a test on the scene of keepBooks, as each release that has it recorded it.
+func forEachBooks(t *testing.T, test func(*testing.T, *cluster)) {
+	heavy.Skip(t)
+	t.Parallel()
+	for _, release := range []string{release020, release030} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			test(t, unpack(t, "testdata/"+release+"/books.zip"))
+		})
+	}
+}
+
 // keepBooks is a scene that leaves each of those. Some markers are in a manifest, and some only in a log.
 func keepBooks(c *cluster, _ string) {
 	c.decide("", "sealed/", 12)
@@ -70,20 +84,19 @@ func (c *cluster) expectBooks() {
 }
 
 func TestTheMarkersRulesCursorAndBackupOfARecordedClusterGoOn(t *testing.T) {
-	heavy.Skip(t)
-	t.Parallel()
-	c := unpack(t, "testdata/"+release020+"/books.zip")
-	c.expectWhole()
-	c.expectBooks()
-	printed := c.run("watch", "--until-complete", "--cursor-file", "cursor", "feed/")
-	for _, a := range c.Answers {
-		if strings.HasPrefix(a.Slot, "feed/unseen/") && !strings.Contains(printed, `"`+a.Slot+`"`) {
-			t.Errorf("the watch skips %s", a.Slot)
+	forEachBooks(t, func(t *testing.T, c *cluster) {
+		c.expectWhole()
+		c.expectBooks()
+		printed := c.run("watch", "--until-complete", "--cursor-file", "cursor", "feed/")
+		for _, a := range c.Answers {
+			if strings.HasPrefix(a.Slot, "feed/unseen/") && !strings.Contains(printed, `"`+a.Slot+`"`) {
+				t.Errorf("the watch skips %s", a.Slot)
+			}
 		}
-	}
-	c.decide("", "later/", 12)
-	c.run("backup", "--until-complete", "backup")
-	c.expectRestore()
+		c.decide("", "later/", 12)
+		c.run("backup", "--until-complete", "backup")
+		c.expectRestore()
+	})
 }
 
 // expectRestore restores the cluster's backup into a new cluster.
@@ -104,17 +117,14 @@ func (c *cluster) expectCopyOf(old *cluster) {
 }
 
 func TestARecordedBackupIsRestored(t *testing.T) {
-	heavy.Skip(t)
-	t.Parallel()
-	unpack(t, "testdata/"+release020+"/books.zip").expectRestore()
+	forEachBooks(t, func(_ *testing.T, c *cluster) { c.expectRestore() })
 }
 
 func TestARecordedExportIsImported(t *testing.T) {
-	heavy.Skip(t)
-	t.Parallel()
-	old := unpack(t, "testdata/"+release020+"/books.zip")
-	c := newCluster(t, old.binary)
-	c.found(false)
-	c.run("import", old.path("export.jsonl"))
-	c.expectCopyOf(old)
+	forEachBooks(t, func(t *testing.T, old *cluster) {
+		c := newCluster(t, old.binary)
+		c.found(false)
+		c.run("import", old.path("export.jsonl"))
+		c.expectCopyOf(old)
+	})
 }

@@ -3,13 +3,16 @@
 package upgrade
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -56,6 +59,7 @@ func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
 			t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary) })
 		} else {
 			t.Run("one node at a time", func(t *testing.T) { upgradeInTurn(t, binary, release) })
+			t.Run("one node at a time under load", func(t *testing.T) { upgradeInTurnUnderLoad(t, binary) })
 		}
 		t.Run("old callers", func(t *testing.T) { keepOldCallers(t, binary) })
 	})
@@ -130,9 +134,13 @@ func upgradeInTurn(t *testing.T, binary, release string) {
 		c.awaitReady("abc")
 
 		c.end(syscall.SIGTERM, string(name))
+		format := c.diskFormat()
 		c.binary = binary
-		c.start(string(name))
-		c.until("the old release refuses the data", func() bool { return strings.Contains(c.log(name), "holds data in format") })
+		if c.start(string(name)); c.diskFormat() == format {
+			c.awaitReady("abc")
+		} else {
+			c.until("the old release refuses the data", func() bool { return strings.Contains(c.log(name), "holds data in format") })
+		}
 		c.end(syscall.SIGKILL, string(name))
 		c.binary = localtest.Binary(t)
 		c.start(string(name))
@@ -142,6 +150,64 @@ func upgradeInTurn(t *testing.T, binary, release string) {
 	c.end(syscall.SIGTERM, "abc")
 	c.expectUpgrade()
 	c.expectBooks()
+}
+
+func (c *cluster) diskFormat() string {
+	return regexp.MustCompile(`disk format \d+`).FindString(c.run("--version"))
+}
+
+// upgradeInTurnUnderLoad has callers that never pause. Each repeats its proposal at the next node until that is decided.
+func upgradeInTurnUnderLoad(t *testing.T, binary string) {
+	c := newCluster(t, binary)
+	c.found(true)
+	asker := *c // a start replaces the cluster's client
+	ctx, cancel := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	stop := func() { cancel(); callers.Wait() }
+	defer stop()
+	var won [12]atomic.Int64
+	proposal := func(caller int, i int64) answer {
+		return answer{"billing", fmt.Sprint(caller, "/", i), "k", "v", http.StatusCreated, "v"}
+	}
+	for caller := range won {
+		callers.Go(func() {
+			for at := caller; ctx.Err() == nil; at++ {
+				a := proposal(caller, won[caller].Load())
+				switch status, body := asker.ask(rune('a'+at%3), "PUT", "/v1/slots/"+a.Slot, a); status {
+				case http.StatusCreated:
+					won[caller].Add(1)
+				case 0, http.StatusServiceUnavailable, http.StatusTooManyRequests:
+				default:
+					t.Errorf("the only proposal for %s gets %d %q", a.Slot, status, body)
+					return
+				}
+			}
+		})
+	}
+	awaitWins := func() {
+		for caller := range won {
+			from := won[caller].Load()
+			c.until("each caller has won more", func() bool { return won[caller].Load() > from+1 })
+		}
+	}
+	c.binary = localtest.Binary(t)
+	for i, name := range "abc" {
+		awaitWins()
+		c.end([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[i%2], string(name))
+		awaitWins()
+		c.start(string(name))
+		c.awaitReady("abc")
+	}
+	awaitWins()
+	stop()
+	for caller := range won {
+		for i := range won[caller].Load() {
+			a := proposal(caller, i)
+			c.Answers = append(c.Answers, a, answer{"job", a.Slot, "k", "v", http.StatusOK, "v"})
+		}
+	}
+	c.end(syscall.SIGTERM, "abc")
+	c.expectUpgrade()
 }
 
 // keepOldCallers upgrades only the nodes. The old release's commands call them through its Go client.
