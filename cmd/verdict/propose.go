@@ -45,6 +45,9 @@ Exit codes:
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if o.key == "" && cmd.Flags().Changed("key") {
+				return usagef("--key is empty, so a second run could not learn that the first had won")
+			}
 			value, err := readValue(cmd.Context(), cmd.InOrStdin(), args[1])
 			if err != nil {
 				return err

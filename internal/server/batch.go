@@ -36,8 +36,7 @@ var (
 	// The decoder's own error would quote the body, and so perhaps a value.
 	errNoBatch = problem.BadRequest.Because(`send JSON in UTF-8 to %s, such as `+
 		`{"calls": [{"propose": {"slot": "a", "value": "text", "key": "k"}}, {"read": {"slot": "b"}}]}; nothing was proposed`, batchPath)
-	errKeyLentTwice = problem.BadKey.Because(`another call proposes this value for this slot with the batch's Idempotency-Key; give each its own "key"`)
-	errNoValue      = problem.BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
+	errNoValue = problem.BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
 )
 
 // answerBytesHeader is the header, or gRPC's metadata, in which a caller says how large an answer it takes.
@@ -147,31 +146,9 @@ func readBatch(w http.ResponseWriter, r *http.Request) ([]batchCall, *problem.Pr
 	for i, call := range batch.Calls {
 		calls[i] = call.decode()
 	}
-	key, p := keyOf(r)
-	if key != "" {
-		lendKey(calls, key)
-	}
+	key, p := keyOfCall(r)
+	lendKey(calls, key)
 	return calls, p
-}
-
-// lendKey gives the batch's key to each proposal that has none. If another call then has the same slot, value and key,
-// both are refused, since each would be told that it won. A key made from its place would not do: a retry may leave out other calls.
-func lendKey(calls []batchCall, key string) {
-	withKey, lent := map[[2]string][]int{}, map[[2]string]bool{}
-	for i := range calls {
-		if req := &calls[i].Request; calls[i].Problem == nil && req.Propose && (req.Proposal.Key == "" || req.Proposal.Key == key) {
-			same := [2]string{req.Slot, req.Proposal.Value}
-			withKey[same], lent[same] = append(withKey[same], i), lent[same] || req.Proposal.Key == ""
-			req.Proposal.Key = key
-		}
-	}
-	for same, twins := range withKey {
-		if lent[same] && len(twins) > 1 {
-			for _, i := range twins {
-				calls[i].Problem = errKeyLentTwice
-			}
-		}
-	}
 }
 
 type jsonCall struct {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -68,7 +69,7 @@ func (a *api) grpcHandler() http.Handler {
 		} else if method := methods[r.URL.Path]; method == nil {
 			refuse(w, r, problem.NoSuchRoute.Because("there is no such method; see verdict.v1.VerdictService"))
 		} else {
-			method.ServeHTTP(w, r)
+			untilStatedDeadline(w, r, method.ServeHTTP)
 		}
 	})
 }
@@ -164,7 +165,11 @@ func refuse(w http.ResponseWriter, r *http.Request, p *problem.Problem) {
 }
 
 func (a *api) propose(ctx context.Context, in *verdictv1.ProposeRequest) (*verdictv1.ProposeResponse, error) {
-	return answerCall(ctx, a.gate, a.proposeCall(in), proposeResponse)
+	call := a.proposeCall(in)
+	if key, p := keyOfCall(&exchangeOf(ctx).request); call.Problem == nil {
+		call.Problem = cmp.Or(p, takeKey(&call.Request, key))
+	}
+	return answerCall(ctx, a.gate, call, proposeResponse)
 }
 
 func (a *api) read(ctx context.Context, in *verdictv1.ReadRequest) (*verdictv1.ReadResponse, error) {
@@ -193,7 +198,8 @@ func (a *api) getCluster(ctx context.Context, _ *verdictv1.GetClusterRequest) (*
 func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, error) {
 	x := exchangeOf(ctx)
 	room, p := statedRoom(&x.request, maxAnswerBytes, maxAnswerBytes)
-	if p != nil {
+	key, badKey := keyOfCall(&x.request)
+	if p = cmp.Or(p, badKey, unknownField(in)); p != nil {
 		return nil, grpcError(p)
 	}
 	x.answerRoom = new(atomic.Int64)
@@ -201,6 +207,8 @@ func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1
 	calls := make([]batchCall, len(in.GetCalls()))
 	for i, call := range in.GetCalls() {
 		switch read := call.GetRead(); {
+		case unknownField(call) != nil:
+			calls[i].Problem = unknownField(call)
 		case call.GetPropose() != nil:
 			calls[i] = a.proposeCall(call.GetPropose())
 		case read == nil:
@@ -211,6 +219,7 @@ func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1
 			calls[i] = a.readCall(read)
 		}
 	}
+	lendKey(calls, key)
 	out := &verdictv1.BatchResponse{Results: make([]*verdictv1.BatchResult, len(calls))}
 	for i, answer := range (SlotHandler{Backend: a.gate, Rejected: a.gate.reject}).doBatch(ctx, calls) {
 		out.Results[i] = batchResult(calls[i].Request, answer)
@@ -257,19 +266,37 @@ func batchResult(req node.Request, answer Answer) *verdictv1.BatchResult {
 
 func (a *api) proposeCall(in *verdictv1.ProposeRequest) batchCall {
 	proposal := paxos.Proposal{Key: string(in.GetKey()), Value: string(in.GetValue())}
-	return a.routed(in.GetRoute(), node.Request{Slot: in.GetSlot(), Propose: true, Proposal: proposal})
+	return a.routed(in, node.Request{Slot: in.GetSlot(), Propose: true, Proposal: proposal})
 }
 
 func (a *api) readCall(in *verdictv1.ReadRequest) batchCall {
-	return a.routed(in.GetRoute(), node.Request{Slot: in.GetSlot(), Wait: in.GetWait().AsDuration()})
+	return a.routed(in, node.Request{Slot: in.GetSlot(), Wait: in.GetWait().AsDuration()})
 }
 
-func (a *api) routed(route *verdictv1.Route, req node.Request) batchCall {
+// slotMessage is a ProposeRequest or a ReadRequest.
+type slotMessage interface {
+	proto.Message
+	GetRoute() *verdictv1.Route
+}
+
+func (a *api) routed(in slotMessage, req node.Request) batchCall {
+	route := in.GetRoute()
 	if meant, own := route.GetClusterId(), a.node.Map().Cluster; meant != "" && meant != own.String() {
 		return batchCall{Request: req, Problem: problem.Misdirected.Because("this node belongs to cluster %s, not %.64s; check the endpoints", own, meant)}
 	}
 	req.Direct = route.GetDirect()
-	return batchCall{Request: req}
+	return batchCall{Request: req, Problem: cmp.Or(unknownField(in), unknownField(route))}
+}
+
+// unknownField refuses what a protobuf decoder passes over: a field of another number or type than verdict.proto gives. It may
+// be a key, or a condition of a later release, without which the call would mean something else.
+func unknownField(in proto.Message) *problem.Problem {
+	m := in.ProtoReflect()
+	if !m.IsValid() || len(m.GetUnknown()) == 0 {
+		return nil
+	}
+	number, _, _ := protowire.ConsumeTag(m.GetUnknown())
+	return problem.BadRequest.Because("field %d of %s is not as this node's verdict.proto has it; nothing was proposed", number, m.Descriptor().Name())
 }
 
 func proposeResponse(result node.Result) *verdictv1.ProposeResponse {

@@ -78,22 +78,28 @@ func (h SlotHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		cmp.Or[http.Handler](h.Next, ErrNoSuchRoute).ServeHTTP(w, r)
 		return
 	}
-	ctx := r.Context()
+	untilStatedDeadline(w, r, func(w http.ResponseWriter, r *http.Request) {
+		if name, query, slot := cutSlotTarget(r.RequestURI); slot {
+			h.serveSlot(r.Context(), w, r, name, query)
+		} else {
+			h.serveBatch(r.Context(), w, r)
+		}
+	})
+}
+
+// untilStatedDeadline serves a request with a context that ends when its caller stops waiting.
+func untilStatedDeadline(w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
 	deadline, p := statedDeadline(r)
 	if p != nil {
-		p.ServeHTTP(w, r)
+		refuse(w, r, p)
 		return
 	}
 	if !deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline)
+		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()
+		r = r.WithContext(ctx)
 	}
-	if name, query, slot := cutSlotTarget(r.RequestURI); slot {
-		h.serveSlot(ctx, w, r, name, query)
-	} else {
-		h.serveBatch(ctx, w, r)
-	}
+	serve(w, r)
 }
 
 // statedDeadline returns when the caller stops waiting, or zero if it has not said.
@@ -306,14 +312,6 @@ func decodeTarget(req *node.Request, name, query string) *problem.Problem {
 	return nil
 }
 
-func keyOf(r *http.Request) (string, *problem.Problem) {
-	keys := r.Header["Idempotency-Key"]
-	if len(keys) > 1 {
-		return "", problem.BadKey.Because("the request has several Idempotency-Key headers; send one")
-	}
-	return strings.Trim(strings.Join(keys, ""), " \t"), nil // as HTTP/1.1 does, or a winner's retry in HTTP/2 would lose
-}
-
 var errQuoted = problem.BadRequest.Because("the body is a JSON string, whose quotes would become part of the value; send the value's own bytes "+
 	"as application/octet-stream (with openapi-fetch, set bodySerializer), or use %s. Nothing was proposed", batchPath)
 
@@ -404,9 +402,18 @@ func checkLimits(req node.Request) *problem.Problem {
 // points its own name at loopback. It lets pass the hosts that no attacker can own (addresses, localhost
 // and names without a dot), and those that known, which may be nil, accepts in lower case.
 func checkHost(r *http.Request, known func(name string) bool) *problem.Problem {
-	host, _, err := net.SplitHostPort(r.Host)
+	for hostPort := range strings.SplitSeq(r.Host, ",") { // gRPC's libraries send the whole target "ipv4:A,B,C"
+		if p := checkOneHost(hostPort, known); p != nil {
+			return p
+		}
+	}
+	return nil
+}
+
+func checkOneHost(hostPort string, known func(name string) bool) *problem.Problem {
+	host, _, err := net.SplitHostPort(hostPort)
 	if err != nil {
-		host = strings.Trim(r.Host, "[]")
+		host = strings.Trim(hostPort, "[]")
 	}
 	if _, err := netip.ParseAddr(host); err == nil || !strings.Contains(host, ".") {
 		return nil

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"net/http"
@@ -27,10 +28,10 @@ var grpcTimeUnits = map[byte]time.Duration{
 	'H': time.Hour, 'M': time.Minute, 'S': time.Second, 'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond,
 }
 
-// plainUnary reports whether r is a Propose or Read in gRPC with no compression and a valid timeout, or none.
+// plainUnary reports whether r is a Propose or Read in gRPC with no compression, and a valid grpc-timeout or no timeout at all.
 func plainUnary(r *http.Request) (deadline time.Time, ok bool) {
 	if r.RequestURI != verdictv1.VerdictService_Propose_FullMethodName && r.RequestURI != verdictv1.VerdictService_Read_FullMethodName ||
-		!isGRPC(r) || r.Header["Grpc-Encoding"] != nil && r.Header.Get("Grpc-Encoding") != "identity" {
+		!isGRPC(r) || r.Header["Verdict-Timeout"] != nil || r.Header["Grpc-Encoding"] != nil && r.Header.Get("Grpc-Encoding") != "identity" {
 		return deadline, false
 	}
 	timeout := r.Header.Get("Grpc-Timeout")
@@ -51,7 +52,13 @@ var (
 )
 
 func (c *slotCall) beginUnary(r *http.Request) {
-	c.Propose = r.RequestURI == verdictv1.VerdictService_Propose_FullMethodName
+	if c.Propose = r.RequestURI == verdictv1.VerdictService_Propose_FullMethodName; c.Propose {
+		var p *problem.Problem
+		if c.Proposal.Key, p = keyOfCall(r); p != nil {
+			c.reject(p)
+			return
+		}
+	}
 	c.stream.Collect(grpcPrefixBytes+MaxBatchBytes, c)
 }
 
@@ -66,6 +73,7 @@ func (c *slotCall) takeMessage(body string) *problem.Problem {
 		var in verdictv1.ProposeRequest
 		err = proto.Unmarshal(message, &in)
 		call = c.on.proposeCall(&in)
+		call.Problem = cmp.Or(call.Problem, takeKey(&call.Request, c.Proposal.Key))
 	} else {
 		var in verdictv1.ReadRequest
 		err = proto.Unmarshal(message, &in)

@@ -79,6 +79,9 @@ func (a *api) serveWatch(w http.ResponseWriter, r *http.Request) {
 }
 
 func (a *api) watch(ctx context.Context, in *verdictv1.WatchRequest, out *connect.ServerStream[verdictv1.WatchResponse]) error {
+	if p := unknownField(in); p != nil {
+		return grpcError(p)
+	}
 	call := new(watch.Call)
 	call.WatchQuery = stream.WatchQuery{Prefix: in.GetPrefix(), Cursor: in.GetCursor(), FromNow: in.GetFromNow()}
 	if err := stream.CheckPrefix(call.Prefix); err != nil {
