@@ -30,9 +30,10 @@ a slot and be told its one decision, which never changes.`,
 		Example: `  verdict dev                              # a cluster on this machine, until Ctrl-C
   verdict propose batch/42/owner worker-a  # in another terminal
   verdict read batch/42/owner`,
-		Version:       fmt.Sprintf("%s (disk format %d, peer protocol %d)", process.Version(), store.FormatVersion, peer.Protocol),
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		Version:           fmt.Sprintf("%s (disk format %d, peer protocol %d)", process.Version(), store.FormatVersion, peer.Protocol),
+		PersistentPreRunE: refuseNonPaths,
+		SilenceErrors:     true,
+		SilenceUsage:      true,
 	}
 	addGroup(cmd, "Use a cluster:", newProposeCommand(), newReadCommand(), newListCommand(), newWatchCommand(), newOnceCommand(), newProxyCommand())
 	addGroup(cmd, "Run a cluster:", newDevCommand(), newInitCommand(), newCertsCommand(), newServeCommand(vfs.Default), newBootstrapCommand(),
