@@ -524,6 +524,7 @@ paths:
         - {$ref: "#/components/parameters/Ticket"}
         - {name: prefix, in: query, description: "The names that begin with this.", schema: {type: string}}
         - {name: before, in: query, description: "With prefix: only those that sort before this whole name.", schema: {type: string}}
+        - {name: fixed_width, in: query, description: "With before: its numbers never get more digits. Needed if one is no date and has no leading zero, since 100000 sorts before 99000.", schema: {type: boolean}}
         - {name: dated_before, in: query, description: "With prefix: only those in which it is followed by an earlier time.", schema: {type: string}}
         - {name: yyyymmdd_before, in: query, description: "Like dated_before, for dates such as 20270108.", schema: {type: string}}
         - {name: dates, in: query, description: "With either of those two. `loose` also takes the names in which a letter follows the date, to restore a marker of release 0.2.0.", schema: {type: string, enum: [strict, loose], default: strict}}

@@ -17,6 +17,7 @@ type orderOptions struct {
 	endpoints
 	retire               bool
 	before               string
+	fixedWidth           bool
 	slot, all, yes, json bool
 }
 
@@ -61,6 +62,9 @@ two minutes. To keep the decisions, run 'verdict seal' and 'verdict export' firs
   verdict retire --slot payment/42`,
 	})
 	cmd.Flags().StringVar(&o.before, "before", "", "only the names under PREFIX whose bytes sort before this whole `NAME`; a/10 sorts before a/9")
+	// --fixed-width lets a bound such as invoice/500000 pass. It is off since invoice/1000000 would be retired too. Give it
+	// only if the numbers never get more digits (journal/bug-byte-order-retired-later-numbers.md).
+	cmd.Flags().BoolVar(&o.fixedWidth, "fixed-width", false, "with --before, the numbers in the names never get more digits than in NAME, though it has no leading zero")
 	cmd.Flags().BoolVar(&o.slot, "slot", false, "the argument is the name of one slot, and no prefix")
 	cmd.MarkFlagsMutuallyExclusive("before", "slot", "all")
 	return cmd
@@ -81,6 +85,8 @@ func (o *orderOptions) command(cmd *cobra.Command) *cobra.Command {
 func (o *orderOptions) order(cmd *cobra.Command, args []string) (books.Order, error) {
 	query := url.Values{"prefix": args}
 	switch {
+	case o.fixedWidth && !cmd.Flags().Changed("before"):
+		return books.Order{}, usagef("--fixed-width goes with --before")
 	case o.all && len(args) == 0:
 		query = url.Values{"all": {"true"}}
 	case o.slot && len(args) == 1:
@@ -88,7 +94,9 @@ func (o *orderOptions) order(cmd *cobra.Command, args []string) (books.Order, er
 	case o.all || len(args) == 0 || args[0] == "":
 		return books.Order{}, usagef("give either a PREFIX that is not empty, or --all for the whole cluster")
 	case cmd.Flags().Changed("before"):
-		query.Set("before", o.before)
+		if query.Set("before", o.before); o.fixedWidth {
+			query.Set("fixed_width", "true")
+		}
 	}
 	order, err := admin.ParseOrder(query, o.retire)
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 
 const (
 	shards     = 1000
-	slotFormat = "shard/%d/leader/%d"
+	slotFormat = "shard/%d/leader/%012d" // padded, so that "verdict retire --before" can trim old terms: 100000 sorts before 99000
 )
 
 type term struct {
@@ -36,7 +36,7 @@ func (r *router) follow(verdict *client.Client) {
 	for e, err := range verdict.Watch(context.Background(), client.WatchQuery{Prefix: "shard/"}) {
 		check(err)
 		var shard, number int
-		_, other := fmt.Sscanf(e.Slot, slotFormat, &shard, &number)
+		_, other := fmt.Sscanf(e.Slot, "shard/%d/leader/%d", &shard, &number)
 		isTerm := e.Kind == client.DecisionEvent && other == nil && shard >= 0 && shard < shards
 		r.changed.L.Lock()
 		if isTerm && number > r.terms[shard].number { // decisions come in no order, and some twice

@@ -53,10 +53,14 @@ func (c *Client) Estimate(ctx context.Context, span stream.Span) (usage.Size, er
 // often a variable that was not set.
 func ParseOrder(query url.Values, retire bool) (o books.Order, err error) {
 	option, query := orderOptions[retire], maps.Clone(query)
-	chosen := slices.Equal(query[option], []string{"true"})
-	if chosen {
-		query.Del(option)
+	take := func(name string) bool {
+		set := slices.Equal(query[name], []string{"true"})
+		if set {
+			query.Del(name)
+		}
+		return set
 	}
+	chosen, fixed := take(option), query.Has("before") && take(fixedWidth)
 	o = books.Order{Span: stream.Span{Span: seal.Prefix("")}, Retire: retire && !chosen, RetireIfEmpty: retire && chosen}
 	if query.Encode() == "all=true" {
 		return o, nil
@@ -66,6 +70,8 @@ func ParseOrder(query url.Values, retire bool) (o books.Order, err error) {
 		err = errors.New("the prefix is empty; for the whole cluster, give all=true alone")
 	case err == nil && !retire && !chosen && o.Span.Kind != seal.KindPrefix:
 		err = errors.New("only a whole prefix can be sealed")
+	case err == nil && !fixed:
+		err = checkBound(o.Span.Span)
 	}
 	return o, err
 }
@@ -83,6 +89,9 @@ func orderPath(o books.Order) string {
 	}
 	if o.RetireIfEmpty || !retires && o.Span.Kind != seal.KindPrefix {
 		query.Set(orderOptions[retires], "true")
+	}
+	if unpaddedNumber(o.Span.Span) != "" { // the order has been through ParseOrder, or restores a marker
+		query.Set(fixedWidth, "true")
 	}
 	return path + query.Encode()
 }
