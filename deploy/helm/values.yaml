@@ -50,7 +50,7 @@ rollbackCounter:
   ownVolume: false
   storageClass: ""
 
-# Pods are spread evenly over at least this many zones. 0 turns that off, for a trial.
+# No zone gets more pods than an even share of this many zones. 0 turns that off, for a trial.
 zones: 3
 onePodPerMachine: true
 

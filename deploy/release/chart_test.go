@@ -7,6 +7,7 @@ import (
 	"io"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -203,11 +204,36 @@ func TestTheBudgetTheSpreadAndTheServicesSelectTheNodes(t *testing.T) {
 	if spec := set.Template.Spec; spec.Hostname+"."+spec.Subdomain+"."+namespace+".svc" != host(0) {
 		t.Errorf("node 0 is %s in %s, and so not at its address", spec.Hostname, spec.Subdomain)
 	}
-	if budget.MinAvailable.IntValue() != 4 || spread.MaxSkew != 1 || *spread.MinDomains != 3 || spread.WhenUnsatisfiable != corev1.DoNotSchedule {
+	if budget.MinAvailable.IntValue() != 4 || spread.MaxSkew != 2 || spread.WhenUnsatisfiable != corev1.DoNotSchedule {
 		t.Errorf("a drain or a zone could take a majority: %v, %v", budget, spread)
 	}
 	if names.ClusterIP != corev1.ClusterIPNone || !names.PublishNotReadyAddresses {
 		t.Error("nodes that are not ready yet could not find each other")
+	}
+}
+
+// This applies the scheduler's rule for a required spread: a zone may take a pod if it then has at most maxSkew more than the
+// emptiest zone, which counts as holding none while there are fewer zones than minDomains.
+func TestAPodIsReplacedWhileAZoneIsDownAndNoZoneGetsAMajority(t *testing.T) {
+	t.Parallel()
+	o, _, err := render(valuesOf(found(t, 0, 1, 2, 3, 4), ""), nil)
+	fits := func(pods ...int32) bool { // into the first zone
+		for _, rule := range find[*appsv1.ReplicaSet](must(o, err), podName(0)).Spec.Template.Spec.TopologySpreadConstraints {
+			least := slices.Min(pods)
+			if rule.MinDomains != nil && len(pods) < int(*rule.MinDomains) {
+				least = 0
+			}
+			if rule.WhenUnsatisfiable == corev1.DoNotSchedule && pods[0]+1-least > rule.MaxSkew {
+				return false
+			}
+		}
+		return true
+	}
+	if !fits(1, 1, 0) || !fits(1, 2, 0) {
+		t.Error("a pod that is replaced in a sound zone stays pending, since the dead zone holds none")
+	}
+	if fits(2, 2) || fits(2, 1, 1) || fits(2, 2, 2) {
+		t.Error("a zone can get three pods of five")
 	}
 }
 

@@ -1,4 +1,4 @@
-{{/* The pod of a node. It takes the chart's context, with the node's name added as .node. */}}
+{{/* The pod of a node. It takes the chart's context, with the node's name added as .node, and the number of nodes as .size. */}}
 {{- define "verdict.nodePod" -}}
 # These two give it its address in the cluster file, whatever the pod is called.
 hostname: {{ .node }}
@@ -7,10 +7,17 @@ automountServiceAccountToken: false
 {{ include "verdict.podSettings" . }}
 {{- if int .Values.zones }}
 topologySpreadConstraints:
+  # While there are fewer zones than minDomains, maxSkew is simply the most pods that a zone may hold. A true skew would count a
+  # dead zone as empty, and then keep a replaced pod out of every sound zone.
+  - topologyKey: topology.kubernetes.io/zone
+    maxSkew: {{ divf .size (int .Values.zones) | ceil | int }}
+    minDomains: 1000
+    whenUnsatisfiable: DoNotSchedule
+    labelSelector:
+      matchLabels: {{ include "verdict.selector" . }}
   - topologyKey: topology.kubernetes.io/zone
     maxSkew: 1
-    minDomains: {{ int .Values.zones }}
-    whenUnsatisfiable: DoNotSchedule
+    whenUnsatisfiable: ScheduleAnyway
     labelSelector:
       matchLabels: {{ include "verdict.selector" . }}
 {{- end }}

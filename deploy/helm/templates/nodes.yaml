@@ -5,7 +5,9 @@ The job at the end of this file replaces the pods, one at a time.
 */}}
 {{- $cluster := include "verdict.cluster" . | fromYaml }}
 {{- $context := pick . "Release" "Values" "Chart" }}
-{{- $revision := print (include "verdict.nodePod" (set $context "node" "any")) (toJson .Values.podAnnotations) | sha256sum | trunc 10 }}
+{{- /* The revision is that of no particular node or size, so that no pod is replaced when the cluster grows. */}}
+{{- $revision := print (include "verdict.nodePod" (set (set $context "size" 1) "node" "any")) (toJson .Values.podAnnotations) | sha256sum | trunc 10 }}
+{{- $_ := set $context "size" (len $cluster.names) }}
 {{- range $node := $cluster.names }}
 {{- $own := dict "app.kubernetes.io/component" $node }}
 ---
