@@ -27,3 +27,6 @@ In one the reader has read the line, and in the other it has not. `watch` has se
 
 That cursor is right in both only if it is before the line. This holds for each of the last lines, as many as the far buffer may hold, and its size is unknown. So only a cursor that never moves is safe,
 and every run would print the whole prefix. To refuse such outputs would break `--cursor-file` at a terminal. Only the reader can say what it has, by keeping the cursor itself.
+
+**So those outputs are now refused after all.** The command promises to skip nothing, and whoever watches at a terminal loses little without a cursor file, while a job behind `ssh -t` or inetd lost decisions.
+`TestWatchKeepsNoCursorForAnOutputThatHidesUnreadLines` replaces the expected failure.

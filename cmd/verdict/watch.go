@@ -36,7 +36,7 @@ old and new, at least once and in no order. It needs only the right to read that
 prefix. It goes on at another node when one fails, and waits out any outage.
 
 It may be killed at any moment. With the same --cursor-file it goes on, and may
-repeat a decision but skips none.
+repeat a decision but skips none. For that it must print to a file or a pipe.
 
 A line with "retired" names slots whose decisions are no longer known, and one
 with "conflict" a slot that was decided twice.
@@ -68,7 +68,7 @@ func (o *watchOptions) run(cmd *cobra.Command, prefix string) error {
 	resumed := false
 	if o.query.Prefix = prefix; o.cursorFile != "" {
 		if process.HidesBacklog(cmd.OutOrStdout()) {
-			return errors.New("this system does not show which lines of a pipe or a socket have been read, so --cursor-file could skip some; " +
+			return errors.New("nothing shows which lines have been read from this output, such as a terminal or a network connection, so --cursor-file could skip some; " +
 				"print to a file, or let the reader keep the cursor that --progress prints")
 		}
 		saved, err := textfile.Read(o.cursorFile)

@@ -17,3 +17,5 @@ func Backlog(out io.Writer) (unread int64, abandoned bool) {
 	info, _ := file.Stat()
 	return info.Size(), abandoned
 }
+
+func showsBacklog(*os.File) bool { return false }

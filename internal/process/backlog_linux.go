@@ -10,7 +10,7 @@ import (
 )
 
 // Backlog returns no less than the bytes that wait for the reader of a pipe or a Unix socket, and whether the last reader
-// has gone. Of a network connection or a terminal it sees only what has not reached the other end. A file has no backlog.
+// has gone. A file has no backlog.
 func Backlog(out io.Writer) (unread int64, abandoned bool) {
 	file, ok := out.(*os.File)
 	if !ok {
@@ -33,6 +33,16 @@ func Backlog(out io.Writer) (unread int64, abandoned bool) {
 		}
 	})
 	return unread, abandoned
+}
+
+// showsBacklog reports whether a socket's send queue holds all that its reader has not taken, as that of a Unix socket does.
+func showsBacklog(socket *os.File) (shows bool) {
+	raw, _ := socket.SyscallConn() // neither call fails on an open file
+	_ = raw.Control(func(fd uintptr) {
+		domain, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DOMAIN)
+		shows = err == nil && domain == unix.AF_UNIX
+	})
+	return shows
 }
 
 // queued is zero for a device that has no queue.

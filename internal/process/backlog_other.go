@@ -2,7 +2,12 @@
 
 package process
 
-import "io"
+import (
+	"io"
+	"os"
+)
 
 // Backlog finds none: see [HidesBacklog].
 func Backlog(io.Writer) (unread int64, abandoned bool) { return 0, false }
+
+func showsBacklog(*os.File) bool { return false }
