@@ -591,6 +591,10 @@ Found in release 0.2.0:
 - [A listing changed its context under its own questions](bug-a-listing-raced-for-its-context.md)
 - [A simulated run depended on the garbage collector](bug-weak-pointers-in-the-simulator.md)
 - [Saving deleted tables needed room for all of them twice](bug-saving-tables-needed-twice-their-room.md)
+- [gRPC dropped a key in its metadata](bug-keys-dropped-in-silence.md)
+- [`backup s3://...` wrote a local folder](bug-url-taken-for-a-folder.md)
+- [`retire --before` term 99000 retired term 100000](bug-byte-order-retired-later-numbers.md)
+- [The chart lost its majority if a pod was replaced while a zone was down](bug-pod-stayed-pending-beside-a-dead-zone.md)
 
 ## Words
 
