@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -28,6 +29,7 @@ type benchCommand struct {
 	local     local.Config
 	startAt   int64
 	callers   string
+	cores     float64
 	deployed  bool
 	proxy     bool
 	pin, json bool
@@ -88,7 +90,10 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&b.callers, "callers", "balancer", "how requests are retried: balancer, persistent or patient")
 	flags.BoolVar(&b.deployed, "deployed", false, "measure as users run it: mutual TLS, small machines and a stock client")
 	flags.BoolVar(&b.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
-	flags.IntVar(&b.local.CoresEach, "cores", 1, "how many cores each node is given; implies --pin")
+	flags.Float64Var(&b.cores, "cores", 1, "how many cores each node is given; with under 1 the nodes share theirs; implies --pin")
+	// --by-second shows whether an overload ends, and why not. It is off since each reading of the metrics costs a node some
+	// milliseconds, which shows in a p99. Give it to study faults and overloads (journal/an-overload-ends-with-its-cause.md).
+	flags.BoolVar(&b.config.BySecond, "by-second", false, "also report each second's waits, with the nodes' calls, retries and messages")
 	flags.IntVar(&b.config.Connections, "connections", 0, "with --http frames or --go-client, first open this many to each node, and spread the requests over them")
 	// --read-back shows a lost decision; there is no gain to measure. It is off since it lengthens the run. Give it if the
 	// workload has faults (journal/fault-testing.md).
@@ -153,8 +158,8 @@ func (b *benchCommand) chooseConditions() error {
 			b.callers = "persistent"
 		}
 	}
-	if b.pin = b.pin || given("cores"); b.local.CoresEach < 1 {
-		return usagef("--cores is 1 or more, not %d", b.local.CoresEach)
+	if b.pin = b.pin || given("cores"); !(b.cores > 0) || b.cores > 1 && b.cores != math.Trunc(b.cores) {
+		return usagef("--cores is a whole number, or a fraction between 0 and 1, not %v", b.cores)
 	}
 	if given("connections") && (b.config.Connections < 1 || b.config.HTTP != "frames" && !b.config.GoClient) {
 		return usagef("--connections is 1 or more, and needs --http frames or --go-client")
@@ -213,8 +218,11 @@ func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err e
 		b.config.Proxy = self
 	}
 	if b.pin {
-		if b.local.Cores, err = local.SetAsideCores(b.config.Workload.Nodes * b.local.CoresEach); err != nil {
+		if b.local.Cores, err = local.SetAsideCores(max(int(math.Round(float64(b.config.Workload.Nodes)*b.cores)), 1)); err != nil {
 			return nil, err
+		}
+		if b.local.CoresEach = int(b.cores); b.cores < 1 {
+			b.local.CoresEach = len(b.local.Cores) // each node runs on all of them
 		}
 		if os.Getenv("GOGC") == "" {
 			defer debug.SetGCPercent(debug.SetGCPercent(pinnedGCPercent))

@@ -41,6 +41,8 @@ type Report struct {
 	ReadBack  *ReadBack      `json:"read_back,omitempty"`
 	Generator Generator      `json:"generator"`
 	Timeline  []Second       `json:"timeline"`
+	// Nodes has what all the nodes did in each second, if BenchConfig.BySecond was set.
+	Nodes []Counts `json:"nodes_by_second,omitempty"`
 }
 
 // Figures sums up some of a run's requests.
@@ -149,6 +151,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&out, ", %.2f processor seconds for 1,000", r.CPUPerThousand)
 	}
 	out.WriteString("\n\n")
+	r.writeSeconds(&out)
 	r.writeTable(&out)
 	if len(r.Faults) > 0 {
 		fmt.Fprintf(&out, "A fault's rows cover the next %v, on the groups of its nodes.\n", Aftermath)
@@ -175,6 +178,25 @@ func (r *Report) String() string {
 	r.Missed.write(&out, "Refused or timed out")
 	r.Wrong.write(&out, "Wrong answers")
 	return out.String()
+}
+
+// writeSeconds sets the callers' waits beside the nodes' work.
+func (r *Report) writeSeconds(out io.Writer) {
+	if len(r.Nodes) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "second\tp50\tp99\tmissed\tcalls\twon\trefused\tballots\tretries\thedges\tmessages\tdropped\tcores\t")
+	for i, n := range r.Nodes[:min(len(r.Nodes), len(r.Timeline))] {
+		w := r.Timeline[i].Proposals
+		fmt.Fprintf(table, "%d\t%v\t%v\t%d\t", i, w.P50, w.P99, w.Missed)
+		for _, count := range []float64{n.Calls, n.Won, n.Refused, n.Ballots, n.Retries, n.Hedges, n.Messages, n.Dropped} {
+			fmt.Fprintf(table, "%.0f\t", count)
+		}
+		fmt.Fprintf(table, "%.1f\t\n", n.Processor)
+	}
+	_ = table.Flush()
+	fmt.Fprintln(out)
 }
 
 func (r *Report) writeTable(out io.Writer) {
