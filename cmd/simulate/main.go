@@ -42,9 +42,12 @@ var (
 	budget    = pflag.Duration("budget", 0, "with --seeds, stop after so long")
 	bugFile   = pflag.String("plant", "", "plant the bug in a .diff `FILE` first; see docs/planted-bugs.md")
 	without   = pflag.StringSlice("without", nil, "skip these steps, and leave these constants as shipped")
-	trace     = pflag.String("trace", "", "add the replicas' messages about `SLOT` to the log")
-	noShrink  = pflag.Bool("no-shrink", false, "do not shrink a run that fails")
-	outDir    = pflag.String("dir", "", "write the log and the timeline to `DIR`, even of a run that passes (default: a temporary one)")
+	// --overload gains nothing. It is off since such a seed takes thirty times as long as another. Give it after a change
+	// to flow control (journal/an-overload-ends-with-its-cause.md).
+	overload = pflag.Bool("overload", false, "overload slow nodes in every seed, and require that they recover")
+	trace    = pflag.String("trace", "", "add the replicas' messages about `SLOT` to the log")
+	noShrink = pflag.Bool("no-shrink", false, "do not shrink a run that fails")
+	outDir   = pflag.String("dir", "", "write the log and the timeline to `DIR`, even of a run that passes (default: a temporary one)")
 )
 
 func main() {
@@ -83,11 +86,11 @@ func run(ctx context.Context) (kept bool, err error) {
 	if slow.Stop(); err != nil {
 		return false, err
 	}
-	s := sim.Simulator{Program: program}
+	s := sim.Simulator{Program: program, Overload: *overload}
 	if *seeds > 0 {
 		return search(ctx, s)
 	}
-	return show(ctx, s, hook.Order{Seed: *seed, Without: *without})
+	return show(ctx, s, hook.Order{Seed: *seed, Without: *without, Overload: *overload})
 }
 
 // show runs one seed, and explains it.
@@ -106,7 +109,7 @@ func show(ctx context.Context, s sim.Simulator, order hook.Order) (kept bool, er
 		if shown, err = s.Shrink(ctx, whole); err != nil {
 			return false, err
 		}
-		if shown, err = s.Run(ctx, hook.Order{Seed: order.Seed, Without: shown.Without, Verbose: true, Trace: *trace}); err != nil {
+		if shown, err = s.Run(ctx, hook.Order{Seed: order.Seed, Overload: order.Overload, Without: shown.Without, Verbose: true, Trace: *trace}); err != nil {
 			return false, err
 		}
 	}
@@ -114,7 +117,7 @@ func show(ctx context.Context, s sim.Simulator, order hook.Order) (kept bool, er
 	for _, ingredient := range shown.Ingredients {
 		fmt.Printf("  %-26s %s\n", ingredient.Name, cmp.Or(ingredient.What, "only lets time pass"))
 	}
-	fmt.Printf("\n%s\n", shown.Report)
+	fmt.Printf("\n%s%s\n", shown.Course, shown.Report)
 	if !kept || *outDir != "" {
 		if err := save(fmt.Sprintf("seed-%d.log", order.Seed), shown.Log, "The log of all nodes"); err != nil {
 			return false, err
@@ -134,6 +137,9 @@ func command(order hook.Order) string {
 	text := fmt.Sprint("go run ./cmd/simulate --seed ", order.Seed)
 	if *bugFile != "" {
 		text += " --plant " + *bugFile
+	}
+	if order.Overload {
+		text += " --overload"
 	}
 	if len(order.Without) > 0 {
 		text += " --without " + strings.Join(order.Without, ",")

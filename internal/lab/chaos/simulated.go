@@ -36,6 +36,15 @@ func (r *Record) Ask(ctx context.Context, node int, request workload.Request) lo
 	return r.ask(ctx, node, request)
 }
 
+// AskThrough is Ask for a Go client of the caller's own.
+func (r *Record) AskThrough(ctx context.Context, c *client.Client, request workload.Request) load.Answer {
+	a := load.Attempt{Request: &request, Target: history.AnyNode, Sent: time.Now()}
+	a.Answer = load.Client(c).Ask(ctx, &request)
+	a.Ended = time.Now()
+	r.record(GoClient, a)
+	return a.Answer
+}
+
 // History returns the requests so far.
 func (r *Record) History() *history.History { return r.history }
 

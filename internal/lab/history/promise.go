@@ -63,6 +63,7 @@ const (
 	Chosen       Promise = "a ballot has one value, and a decision the votes of a majority"
 	CopiesAll    Promise = "a replica that has caught up holds every earlier decision"
 	Converges    Promise = "in the end all the copies of a group agree"
+	Subsides     Promise = "an overload ends with its cause"
 )
 
 // Promises lists those that every run judges, in the order of a report.
@@ -120,7 +121,7 @@ func (f Findings) of(p Promise) *Finding {
 
 // Judged returns the promises that f has, in the order of a report.
 func (f Findings) Judged() []Promise {
-	all := append(slices.Clone(Promises), Final, Ordered, Fed, ImpairedProgress, ProxyPrompt, Readiness, Exported, FlushedFirst, Remembers, Chosen, CopiesAll, Converges)
+	all := append(slices.Clone(Promises), Final, Ordered, Fed, ImpairedProgress, ProxyPrompt, Readiness, Exported, FlushedFirst, Remembers, Chosen, CopiesAll, Converges, Subsides)
 	return slices.DeleteFunc(all, func(p Promise) bool { return f[p] == nil })
 }
 

@@ -231,4 +231,3 @@ func (cs *callers) close() {
 		close()
 	}
 }
-

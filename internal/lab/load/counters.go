@@ -3,6 +3,7 @@ package load
 import (
 	"bufio"
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -45,22 +46,28 @@ func (c *Counts) metrics() []metric {
 	}
 }
 
-// add adds what has been counted between two readings.
-func (c *Counts) add(from, to Counts) {
+// Add adds what has been counted between two readings.
+func (c *Counts) Add(from, to Counts) {
 	before, after := from.metrics(), to.metrics()
 	for i, m := range c.metrics() {
 		*m.count += *after[i].count - *before[i].count
 	}
 }
 
-// ReadCounts returns what the process of the node at an address has counted since it started, and whether it told.
-func ReadCounts(ctx context.Context, client access.Client, addr string) (c Counts, ok bool) {
+// readCounts returns what the process of the node at an address has counted since it started, and whether it told.
+func readCounts(ctx context.Context, client access.Client, addr string) (c Counts, ok bool) {
 	resp, err := client.Do(ctx, http.MethodGet, addr, "/metrics", nil)
 	if err != nil {
 		return c, false
 	}
 	defer resp.Body.Close()
-	lines, metrics := bufio.NewScanner(resp.Body), c.metrics()
+	c, err = ParseCounts(resp.Body)
+	return c, err == nil && resp.StatusCode == http.StatusOK
+}
+
+// ParseCounts reads a node's page of metrics.
+func ParseCounts(page io.Reader) (c Counts, _ error) {
+	lines, metrics := bufio.NewScanner(page), c.metrics()
 	for lines.Scan() {
 		series, text, _ := strings.Cut(lines.Text(), " ")
 		name, labels, _ := strings.Cut(series, "{")
@@ -71,7 +78,7 @@ func ReadCounts(ctx context.Context, client access.Client, addr string) (c Count
 			}
 		}
 	}
-	return c, lines.Err() == nil && resp.StatusCode == http.StatusOK
+	return c, lines.Err()
 }
 
 // lethal are the faults that end a process, and with it its counters.
@@ -118,9 +125,9 @@ func (all counters) before(f workload.Fault) {
 func (all counters) follow(ctx context.Context) {
 	began := time.Now()
 	all.each(func(c *counter) {
-		last, _ := ReadCounts(ctx, c.client, c.addr)
+		last, _ := readCounts(ctx, c.client, c.addr)
 		for Sleep(ctx, time.Second-time.Since(began)%time.Second) {
-			now, ok := ReadCounts(ctx, c.client, c.addr)
+			now, ok := readCounts(ctx, c.client, c.addr)
 			seconds := int(time.Since(began)/time.Second) - len(c.seconds)
 			if !ok || seconds == 0 {
 				continue
@@ -129,7 +136,7 @@ func (all counters) follow(ctx context.Context) {
 				last = Counts{} // another process
 			}
 			var each Counts
-			each.add(last, now)
+			each.Add(last, now)
 			for _, m := range each.metrics() {
 				*m.count /= float64(seconds)
 			}
@@ -146,7 +153,7 @@ func (all counters) finish(r *Report) {
 			if i == len(r.Nodes) {
 				r.Nodes = append(r.Nodes, Counts{})
 			}
-			r.Nodes[i].add(Counts{}, second)
+			r.Nodes[i].Add(Counts{}, second)
 		}
 	}
 	if r.Decisions == 0 || slices.ContainsFunc(all, func(c counter) bool { return c.lost }) {
@@ -172,14 +179,14 @@ func (c *counter) close() {
 		return
 	}
 	now := c.read()
-	c.total.add(c.base, now)
+	c.total.Add(c.base, now)
 	c.base, c.dead, c.lost = Counts{}, true, c.lost || now.Ballots < c.base.Ballots
 }
 
 func (c *counter) read() Counts {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	counts, ok := ReadCounts(ctx, c.client, c.addr)
+	counts, ok := readCounts(ctx, c.client, c.addr)
 	c.lost = c.lost || !ok
 	return counts
 }

@@ -33,6 +33,8 @@ import (
 type Simulator struct {
 	*overlay.Program
 	GOGC string // changes nothing in a run. By default, only large runs collect garbage.
+	// Overload makes every seed of a search one of an overload.
+	Overload bool
 }
 
 // Run is the outcome of one seed.
@@ -93,7 +95,7 @@ func (s Simulator) Search(ctx context.Context, first uint64, count int, visit fu
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed < first+uint64(count) && searching.Err() == nil; seed++ {
 		runs.Go(func() error {
-			run, err := s.Run(searching, hook.Order{Seed: seed})
+			run, err := s.Run(searching, hook.Order{Seed: seed, Overload: s.Overload})
 			if err == nil && seed%repeatEvery == 0 {
 				err = s.repeat(searching, run)
 			}
@@ -149,7 +151,7 @@ func (s Simulator) firstThatFails(ctx context.Context, failed *Run, chunks [][]h
 		runs := make([]*Run, len(batch))
 		var tries errgroup.Group
 		for i, chunk := range batch {
-			order := hook.Order{Seed: failed.Seed, Without: slices.Clone(failed.Without)}
+			order := hook.Order{Seed: failed.Seed, Overload: failed.Overload, Without: slices.Clone(failed.Without)}
 			for _, ingredient := range chunk {
 				order.Without = append(order.Without, ingredient.Name)
 			}

@@ -45,6 +45,8 @@ type Order struct {
 	Verbose bool
 	// Trace adds the messages about one slot to that log.
 	Trace string
+	// Overload makes the run one of an overload.
+	Overload bool
 }
 
 // OrderVariable names the environment variable that holds the Order.
@@ -55,6 +57,9 @@ var Ordered = func() (o Order) {
 	_ = json.Unmarshal([]byte(os.Getenv(OrderVariable)), &o) // there is none outside a simulation
 	return o
 }()
+
+// Overloads says that this run is one of an overload. It keeps the shipped constants.
+var Overloads = Ordered.Overload
 
 // Random returns the seed's generator for one purpose. Each purpose has its own, so that
 // to add or skip one draw leaves the others as they were.
@@ -78,6 +83,7 @@ type Result struct {
 	Seconds     float64        // simulated
 	Faults      map[string]int // how many of each kind struck
 	Requests    int64
+	Course      string            // of an overload, second by second
 	Reached     map[string][]byte // as the variable
 	Timeline    []byte            // as SVG, if Verbose
 }
@@ -96,7 +102,7 @@ type Integer interface {
 // Constant draws a constant. One seed in 16 keeps all as shipped, and the others keep one in five.
 func Constant[T Integer](name string, shipped T, others ...int64) T {
 	r := Random(name)
-	if Random("constants").IntN(16) == 0 || r.IntN(5) == 0 || slices.Contains(Ordered.Without, strings.TrimSuffix(name, "!")) {
+	if Overloads || Random("constants").IntN(16) == 0 || r.IntN(5) == 0 || slices.Contains(Ordered.Without, strings.TrimSuffix(name, "!")) {
 		return shipped
 	}
 	if strings.HasSuffix(name, "!") {

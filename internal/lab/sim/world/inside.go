@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -18,6 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/transport/socket"
@@ -78,6 +81,8 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		after = func() { *argument[bool](args) = false }
 	case "socket.Inspect": // the kernel's least round trip to a client
 		after = func() { argument[socket.State](args).RoundTrip = 2 * w.setup.Latency }
+	case "node.newNode":
+		p.metrics = argument[node.Config](args).Metrics.(prometheus.Gatherer)
 	case "admission.trade":
 		p.admission = reflect.ValueOf(args[0]).Elem().Elem()
 	case "Store.SetMeta":

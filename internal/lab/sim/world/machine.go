@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/history"
@@ -76,19 +78,22 @@ type process struct {
 	conns     map[*conn]bool
 	listeners map[int]*listener
 	inspector bool // see world.inspect
-	checking  int  // how many of its goroutines are in the world's own code
+	core      core
+	checking  int // how many of its goroutines are in the world's own code
 
 	stop      context.CancelFunc // as SIGTERM
 	stopping  bool               // it has been told to
 	leaving   bool               // it is on its way out, for that or for a failed call
 	exited    chan struct{}
 	admission reflect.Value
+	metrics   prometheus.Gatherer
 	delayed   time.Duration // see delayCatchUp
 	starting  *shadow       // of the last replica that it began to start
 }
 
 func (w *world) newProcess(m *machine) *process {
 	p := &process{id: uint32(len(w.processes)), machine: m, conns: map[*conn]bool{}, listeners: map[int]*listener{}, exited: make(chan struct{})}
+	p.core.queue = make(chan struct{}, 1)
 	w.processes = append(w.processes, p)
 	return p
 }

@@ -12,6 +12,7 @@
 //   - spares.go: two machines under one node's name
 //   - recovery.go: how the cluster goes on after those, under a new id
 //   - books.go: seals, retirements and retention rules
+//   - overload.go, cores.go: runs in which work takes time, and the nodes get too much of it
 //   - clients.go, feed.go: what is asked, and watched
 //   - inside.go: the checks from inside the nodes
 //   - machine.go, network.go, mounts.go, package disk: what the nodes run on
@@ -110,6 +111,7 @@ func pick[T any](r *rand.Rand, among ...T) T { return among[r.IntN(len(among))] 
 
 type world struct {
 	setup  setup
+	prices prices     // zero while work takes no time
 	random *rand.Rand // for what happens, as opposed to what is drawn beforehand
 	origin time.Time
 	log    *slog.Logger
@@ -140,6 +142,7 @@ type world struct {
 	changes        []*change     // of members, until all of them have ended
 	claimed        chan *machine // gets a new holder that has just flushed its claim, if a step waits for that
 	finale         func()        // the step that ends the run, or nil: see last
+	overload       overload      // if hook.Overloads
 	roundOver      bool          // its last step allows no other
 	lastHit        []*machine
 	everyHit       []*machine // in this round
@@ -170,6 +173,9 @@ func newWorld() *world {
 		claimed:  make(chan *machine),
 		copyEnds: map[copyEnd]map[string]paxos.Record{},
 		result:   hook.Result{Ingredients: hook.Constants, Faults: map[string]int{}},
+	}
+	if hook.Overloads {
+		w.overload = drawOverload(&w.setup)
 	}
 	w.log, w.result.Setup = w.newLog(), fmt.Sprintf("%+v", w.setup)
 	w.calls, w.endCalls = context.WithCancel(context.Background())
@@ -227,6 +233,10 @@ func (w *world) run() {
 	if !formed {
 		return
 	}
+	if hook.Overloads {
+		w.playOverload(w.overload, endpoints[:w.setup.Nodes])
+		return
+	}
 	// Where every node is in every group, the Go client makes its first call under the faults, with no map.
 	rounds := drawSchedule(w.setup)
 	if len(w.founding.Groups[0]) == w.setup.Nodes && !changesMembers(rounds) {
@@ -266,7 +276,7 @@ func (w *world) finish() {
 	hash := *hook.Runtime.History
 	w.record.Findings().Add(w.findings)
 	report, timeline := w.record.Judge(fmt.Sprint("seed ", hook.Ordered.Seed), layout)
-	if hook.Starved {
+	if hook.Starved || w.overload.Surge > 0 {
 		delete(report.Findings, history.Progress)
 	}
 	r := &w.result
@@ -315,13 +325,14 @@ const spinLimit = 1 << 28
 // lets a little time pass as well, as if the kernel had taken the core away.
 func (w *world) interrupt() {
 	hook.Countdown = w.random.IntN(2 * w.setup.Interrupts)
+	w.caller().charge(time.Duration(w.setup.Interrupts) * w.prices.Branch)
 	if now := time.Now(); now != w.interrupted {
 		w.interrupted, w.branchesSince = now, 0
 	} else if w.branchesSince += hook.Countdown; w.branchesSince > spinLimit {
 		panic("the nodes compute for ever, and never wait")
 	}
 	switch p := w.caller(); {
-	case p.inspector || p.id == 1 || p.checking > 0:
+	case p.inspector || p.id == 1 || p.checking > 0 || hook.Overloads:
 	case w.random.IntN(8) > 0:
 		runtime.Gosched()
 	default:

@@ -123,7 +123,7 @@ type conn struct {
 const longestSegment = 8 << 10
 
 func (c *conn) Write(b []byte) (int, error) {
-	for {
+	for c.process.charge(c.world.prices.Packet); ; {
 		stuck := len(c.unsent) > 0 || len(c.peer.inbox) > 0 && !c.peer.inbox[0].arrives.After(time.Now())
 		switch {
 		case c.closed:
@@ -190,7 +190,7 @@ func (c *conn) deliver(s segment) {
 }
 
 func (c *conn) Read(b []byte) (int, error) {
-	for {
+	for woken, running := false, false; ; woken = true {
 		switch {
 		case c.closed:
 			return 0, c.fail("read", net.ErrClosed)
@@ -206,6 +206,9 @@ func (c *conn) Read(b []byte) (int, error) {
 			return 0, io.EOF
 		case c.inbox[0].end != nil:
 			c.reset(c.inbox[0].end)
+		case !running:
+			c.world.awaitCore(c.process, woken)
+			running = true
 		default:
 			return c.take(b), nil
 		}
