@@ -243,3 +243,10 @@ Their assertions are the same. A second reader found them as strict, and asked f
 ## An import that now refuses
 
 `TestAHalfDoneStepShowsUnderALongerPrefix` gives `--wider-retirements=close` in place of `apply`, which now refuses one part of a half-done step. A second reader found its assertions the same.
+
+## The benchmark's caller beside a dead node
+
+With `--callers persistent` or `patient`, and so with `--deployed`, a caller slept 20 ms after every failed attempt. With one node of five dead, a fifth of all requests met a refused connection first. So the p99 of
+`peak-kill` was that sleep, 23 to 26 ms, where it is about 8 without. The caller now asks the next node at once after a failed or silent connection. It still pauses after a refusal, and after as many failures as there are nodes.
+
+**This makes figures look better, and is no gain of the service.** Compare builds only under the same caller, by `--binary`. The load on the nodes is no lighter, since retries come sooner. No limit was changed. A second reader has yet to check it.
