@@ -13,7 +13,7 @@ import (
 type Run struct {
 	Name  string `json:"name"`
 	Fence int    `json:"fence"`
-	// State is "succeeded", "failed" or "released" if the run's end is recorded. Otherwise it is
+	// State is "succeeded", "result lost", "failed" or "released" if the run's end is recorded. Otherwise it is
 	// "in progress", or "unfinished" if the name has been sealed. It is "taken over" if later runs followed, of
 	// which the last did nothing: the name has no result, and yet this run may have taken effect.
 	State string `json:"state"`
@@ -30,7 +30,7 @@ const (
 	runTakenOver  = "taken over"
 )
 
-var runStates = map[recordKind]string{claimRecord: "in progress", resultRecord: "succeeded", failureRecord: "failed", releaseRecord: "released"}
+var runStates = map[recordKind]string{claimRecord: "in progress", resultRecord: "succeeded", doneRecord: "result lost", failureRecord: "failed", releaseRecord: "released"}
 
 // Open reports whether the run was claimed, and no end of it is recorded.
 func (r Run) Open() bool {

@@ -24,6 +24,8 @@ const (
 	resultRecord  recordKind = "result"
 	failureRecord recordKind = "failure"
 	releaseRecord recordKind = "release"
+	// doneRecord stands for a result that cannot be recorded. It is no failure, since a caller who hears of one may pay another way.
+	doneRecord recordKind = "done"
 )
 
 // record is the value of one slot. It names its request and its run, since a restore may keep it without the slots before it.
@@ -36,7 +38,7 @@ type record struct {
 }
 
 var (
-	recordLine  = regexp.MustCompile(`^` + stream.OncePrefix + `(claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n`)
+	recordLine  = regexp.MustCompile(`^` + stream.OncePrefix + `(claim|result|failure|release|done) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n`)
 	layout1Line = regexp.MustCompile(`^once/1 (?:claim ([0-9a-f]{64})|(result|failure))\n`)
 )
 
@@ -46,7 +48,9 @@ func (r record) line() []byte {
 
 func (r record) encode() []byte { return append(r.line(), r.body...) }
 
-func (r record) isFinal() bool { return r.kind == resultRecord || r.kind == failureRecord }
+func (r record) isFinal() bool {
+	return r.kind == resultRecord || r.kind == failureRecord || r.kind == doneRecord
+}
 
 // decodeRecord reads the value of slot n. In layout 1 only a claim names its request, so a result
 // or a failure of that layout cannot be read unless the previous record is such a claim.

@@ -220,7 +220,6 @@ func TestAnActionThatDeclaresNothingOrWhoseResultIsTooLargeRecordsNothing(t *tes
 		"a failure among other errors":                    func(*late) error { return errors.Join(declared, io.EOF) },
 		"the failure of a nested call":                    nested(declared),
 		"the release of a nested call":                    nested(client.NothingHappened(io.EOF)),
-		"too large a result":                              func(*late) error { return nil },
 	} {
 		ctx, name := &late{Context: within(t, patience)}, freshSlot()
 		_, err := c.Once(ctx, name, request, func(context.Context, int) ([]byte, error) { return make([]byte, 65001), end(ctx) })
@@ -230,12 +229,26 @@ func TestAnActionThatDeclaresNothingOrWhoseResultIsTooLargeRecordsNothing(t *tes
 		if recorded, err := c.Read(within(t, patience), name+"/once/1"); !errors.Is(err, client.ErrUndecided) {
 			t.Errorf("%s: recorded %q, with the error %v", way, recorded, err)
 		}
-		if way == "too large a result" && !strings.Contains(fmt.Sprint(err), "too large") {
-			t.Errorf("the error %v does not say that the result is too large", err)
-		}
 		if running := inProgress(t, c, name); running.Fence != 1 { // and does not run the action again
 			t.Errorf("%s: a second call waits for run %d", way, running.Fence)
 		}
+	}
+}
+
+func TestAResultThatIsTooLargeEndsItsRun(t *testing.T) {
+	t.Parallel()
+	c, name, runs := connect(t, endpoints), freshSlot(), 0
+	for range 2 {
+		_, err := c.Once(within(t, patience), name, request, func(context.Context, int) ([]byte, error) {
+			runs++
+			return make([]byte, 65001), nil
+		}, client.TakeOverAfter(time.Second))
+		if lost, ok := errors.AsType[*client.ResultLostError](err); !ok || !strings.Contains(lost.Message, "too large") || !errors.Is(err, client.ErrAbandoned) || runs != 1 {
+			t.Fatalf("got the error %v after %d runs, want a result that is too large after one", err, runs)
+		}
+	}
+	if listed, _, err := c.ListRuns(within(t, patience), client.ListQuery{Prefix: name + "/"}); err != nil || len(listed) != 1 || listed[0].State != "result lost" {
+		t.Errorf("listed %v, with the error %v", listed, err)
 	}
 }
 

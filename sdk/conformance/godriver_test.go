@@ -178,6 +178,10 @@ func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver
 			return g.client.Wait(limited, "never")
 		case how == "run":
 			return exec.Command("sh", "-c", value).Output()
+		case how == "fail unprintably":
+			return nil, client.FinalFailure((*net.DNSConfigError)(nil))
+		case how == "lose a step's result":
+			_, err = g.client.Once(ctx, name+"/step", nil, func(context.Context, int) ([]byte, error) { return make([]byte, 65_001), nil })
 		case how == "nothing":
 			return nil, nil
 		case value == "nested":
@@ -205,6 +209,8 @@ func describe(err error, success ...string) []result {
 		return []result{success}
 	} else if e, ok := errors.AsType[*client.FailedError](err); ok {
 		return []result{{"Failed", e.Message, strconv.Itoa(e.Fence)}}
+	} else if e, ok := errors.AsType[*client.ResultLostError](err); ok {
+		return []result{{"ResultLost", strconv.Itoa(e.Fence)}}
 	} else if e, ok := errors.AsType[*client.ReleasedError](err); ok {
 		return []result{{"Released", strconv.Itoa(e.Fence)}}
 	} else if e, ok := errors.AsType[*client.InProgressError](err); ok {

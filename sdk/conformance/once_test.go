@@ -94,10 +94,7 @@ func TestOnceRecordsAFailureOnlyIfTheActionDeclaresOne(t *testing.T) {
 	c := startCluster(t, local.Config{})
 	forEach(t, clients, func(t *testing.T, name string) {
 		d := c.driver(t, name)
-		endings := [][2]string{{"return", strings.Repeat("x", 65_001)}, {"wait in vain"}}
-		if name != "go" && name != "java" { // whose types allow neither
-			endings = append(endings, [2]string{"object"}, [2]string{"surrogate"})
-		}
+		endings := [][2]string{{"lose a step's result"}, {"wait in vain"}}
 		for _, wrapping := range []string{"", "wrapped", "among others"} {
 			for _, how := range []string{"abandon", "time out", "cancel", "interrupt", "no answer", "any error"} {
 				endings = append(endings, [2]string{how, wrapping})
@@ -129,6 +126,29 @@ func TestOnceRecordsAFailureOnlyIfTheActionDeclaresOne(t *testing.T) {
 		owner := d.once(name+" closes", 0, patience).running(t, 1)
 		d.begin("close", 0).result().is(t, "closed")
 		owner.end("return", "paid").result().is(t, "NotRecorded", "1")
+	})
+}
+
+func TestAnActionWhoseEndCannotBeRecordedAsItIsNeverRunsAgain(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, name string) {
+		d, other := c.driver(t, name), c.driver(t, after(name))
+		endings := map[string]string{"return": "ResultLost", "fail unprintably": "Failed"}
+		if name != "go" && name != "java" { // whose types allow neither
+			endings["object"], endings["surrogate"] = "ResultLost", "ResultLost"
+		}
+		for how, want := range endings {
+			job := name + " " + how
+			owner, waiting := d.once(job, 0, patience).running(t, 1), other.once(job, 0, patience)
+			told := owner.end(how, strings.Repeat("x", 65_001)).result().is(t, want)
+			for _, later := range []*call{waiting, d.leasing(job, 100*time.Millisecond, patience), other.once(job, 1, patience)} {
+				later.result().is(t, told...)
+			}
+			// Release 0.3.0 refuses a kind of record that it does not know. After a failure, its caller might pay another way.
+			if record := c.holds(job + "/once/1").is(t, "value")[1]; want == "ResultLost" && !strings.HasPrefix(record, "once/2 done ") {
+				t.Errorf("%s: the record is %q", job, record)
+			}
+		}
 	})
 }
 

@@ -85,7 +85,7 @@ func (logs LongLogs) Ends() (map[string]paxos.Record, map[string]int) {
 }
 
 var (
-	onceOutcome = regexp.MustCompile(`^once/[12] (result|failure)\b`)
+	onceOutcome = regexp.MustCompile(`^once/[12] (result|failure|done)\b`)
 	onceHeading = regexp.MustCompile(`^.{0,128}\n?`) // the first line of any valid record
 )
 

@@ -109,7 +109,11 @@ public class Driver {
     if (how.equals("wait in vain")) {
       return VerdictClient.fromEnvironment().await("never", Duration.ofSeconds(1));
     }
+    if (how.equals("lose a step's result")) {
+      shared.once(name + "/step", value, inner -> new byte[65_001]);
+    }
     Exception error = switch (how) {
+      case "fail unprintably" -> new VerdictException.FinalFailure(null);
       case "abandon" -> new VerdictException.Abandoned("", null);
       case "fail" -> new VerdictException.FinalFailure(text(value));
       case "release" -> new VerdictException.NothingHappened(text(value));
@@ -156,6 +160,8 @@ public class Driver {
       return word("OutcomeUnknown", e.proposal().key());
     } catch (VerdictException.NotRecorded e) {
       return word("NotRecorded", e.fence(), e.value() == null ? "" : e.value());
+    } catch (VerdictException.ResultLost e) {
+      return word("ResultLost", e.fence());
     } catch (VerdictException.Failed e) {
       return word("Failed", e.reason(), e.fence());
     } catch (RuntimeException e) {

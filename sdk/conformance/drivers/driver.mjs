@@ -19,6 +19,7 @@ function describe(result) {
   if ('winner' in result) return ['listed', result.slot, result.value, result.winner, result.key, result.at.getTime()];
   if ('won' in result) return [result.won ? 'won' : 'lost', result.value];
   if ('ran' in result) return [result.ran ? 'ran' : 'replayed', result.value, result.fence];
+  if (result instanceof verdict.ResultLostError) return ['ResultLost', result.fence];
   if (result instanceof verdict.AbandonError) return ['Abandoned'];
   if (result instanceof verdict.NotRecordedError) return ['NotRecorded', result.fence, result.value ?? ''];
   if (result instanceof verdict.FailedError) return ['Failed', result.reason, result.fence];
@@ -32,6 +33,8 @@ async function act(number, name, fence) {
   const results = {return: value, nothing: undefined, object: {receipt: 7}, surrogate: '\ud800'};
   if (`${how}` in results) return results[how];
   if (`${how}` === 'wait in vain') return client.wait('never', {timeout: 1000});
+  if (`${how}` === 'fail unprintably') throw Object.assign(new verdict.FinalFailureError(), {message: Object.create(null)});
+  if (`${how}` === "lose a step's result") await client.once(`${name}/step`, '', () => Buffer.alloc(65_001));
   if (`${how}` === 'run') return (await promisify(execFile)('sh', ['-c', `${value}`])).stdout;
   if (`${how}` === 'run and block') return execFileSync('sh', ['-c', `${value}`]);
   const error = {

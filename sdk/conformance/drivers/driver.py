@@ -37,7 +37,7 @@ def describe(result: object) -> tuple[Any, ...]:
         return "Failed", result.message, result.fence
     if isinstance(result, verdict.NotRecorded):
         return "NotRecorded", result.fence, result.value or b""
-    if isinstance(result, (verdict.InProgress, verdict.Unfinished, verdict.Released)):
+    if isinstance(result, (verdict.InProgress, verdict.Unfinished, verdict.Released, verdict.ResultLost)):
         return type(result).__name__, result.fence
     if isinstance(result, verdict.Abandon):
         return ("Abandoned",)
@@ -117,6 +117,11 @@ def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: obje
     return getattr(client, op)(args[0].decode(), timeout=timeout)
 
 
+class Unprintable:
+    def __str__(self) -> str:
+        raise ValueError
+
+
 def end_action(how: bytes, value: bytes) -> Any:
     results = {b"return": value, b"nothing": None, b"object": {"receipt": 7}, b"surrogate": "\ud800"}
     if how in results:
@@ -124,6 +129,11 @@ def end_action(how: bytes, value: bytes) -> Any:
     if how == b"wait in vain":
         with verdict.Client() as client:
             return client.wait("never", timeout=1)
+    if how == b"fail unprintably":
+        raise verdict.FinalFailure(Unprintable())
+    if how == b"lose a step's result":
+        with verdict.Client() as client:
+            client.once(f"step/{uuid.uuid4()}", "", lambda _: bytes(65_001))
     if how == b"run":
         return subprocess.check_output(["sh", "-c", value])
     errors = {

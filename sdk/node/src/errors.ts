@@ -80,9 +80,18 @@ export class NothingHappenedError extends Error {
 }
 
 /**
- * The action ran and may have taken effect, but gave neither a result that can be recorded nor a declaration.
- * Nothing is recorded, and the name stays in progress until a takeover. An action may throw this itself.
+ * The action ran and may have taken effect, but gave neither a result nor a declaration.
+ * Unless it is a ResultLostError, nothing is recorded, and the name stays in progress until a takeover. An action may throw this itself.
  */
 export class AbandonError extends Error {
   override name = 'AbandonError';
+}
+
+/** The run numbered `fence` succeeded, but gave a result that cannot be recorded. Every caller gets this, and the action never runs again. */
+export class ResultLostError extends AbandonError {
+  override name = 'ResultLostError';
+
+  constructor(readonly fence: number, readonly reason: string) {
+    super(`run ${fence} has ended and will not be repeated, but its result is lost: ${reason}`);
+  }
 }

@@ -8,11 +8,11 @@ import type {CallOptions, Client, Data, Decision} from './client.js';
 import type {Cluster, Limit} from './cluster.js';
 import {
   AbandonError, FailedError, FinalFailureError, InProgressError, InvalidError, MismatchError, NothingHappenedError, NotRecordedError,
-  ReleasedError, RetiredError, SealedError, UnavailableError, UndecidedError, UnfinishedError, VerdictError,
+  ReleasedError, ResultLostError, RetiredError, SealedError, UnavailableError, UndecidedError, UnfinishedError, VerdictError,
 } from './errors.js';
 import {drawKeys} from './keys.js';
 
-const LINE = /^once\/2 (claim|result|failure|release) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n/;
+const LINE = /^once\/2 (claim|result|failure|release|done) ([0-9a-f]{64}) ([1-9][0-9]{0,8})\n/;
 const LAYOUT_1_LINE = /^once\/1 (?:claim ([0-9a-f]{64})|(result|failure))\n/;
 const CLAIM_ENDING = / at (\S+)(?: for ([0-9]{1,9}) ms from (\S+))?$/;
 /** So many undecided slots in a row end a name's log, in which a restore can leave gaps. */
@@ -90,22 +90,24 @@ function isGone(error: unknown): boolean {
 /** Runs the action, whose claim has just won, and records its end. No error from here on may say that nothing has run. */
 async function run(log: Log, action: Action, cluster: Cluster): Promise<Outcome> {
   const {fence} = log.last;
-  let result: Buffer | undefined;
+  let ending: Ending;
   let declared: Error | undefined;
   const stopRenewing = log.keepClaim();
   try {
-    result = resultOf(await action(fence));
+    ending = endingWith(await action(fence));
   } catch (error) {
     if (!(error instanceof FinalFailureError || error instanceof NothingHappenedError)) {
       await stopRenewing();
-      throw error instanceof AbandonError ? error : new AbandonError('the action declared no failure, and may have taken effect', {cause: error});
+      const isOwn = error instanceof AbandonError && !(error instanceof ResultLostError); // which tells of another name
+      throw isOwn ? error : new AbandonError('the action declared no failure, and may have taken effect', {cause: error});
     }
     declared = error;
+    ending = {kind: error instanceof FinalFailureError ? 'failure' : 'release', body: reasonOf(error)};
   }
-  const kind = !declared ? 'result' : declared instanceof FinalFailureError ? 'failure' : 'release';
+  const {kind, body, result} = ending;
   let recorded: boolean;
   try {
-    const end = log.endOf(kind, declared ? cut(declared.message || declared.name, MAX_BODY) : result!);
+    const end = log.endOf(kind, body);
     recorded = await cluster.carrying(end).ends.inTurn(end.length, log.lease / RENEWALS_PER_LEASE, log.renewedAt, async () => {
       await stopRenewing();
       return log.recordEnd(end);
@@ -126,6 +128,7 @@ async function run(log: Log, action: Action, cluster: Cluster): Promise<Outcome>
 
 function outcomeOf({kind, fence, body}: Entry, ran: boolean, cause?: Error): Outcome {
   if (kind === 'failure') throw new FailedError(fence, body.toString(), cause);
+  if (kind === 'done') throw new ResultLostError(fence, body.toString());
   if (kind === 'release') throw new ReleasedError(fence, body.toString(), cause);
   return {value: body, fence, ran};
 }
@@ -177,7 +180,7 @@ class Log {
   constructor(readonly client: Client, readonly name: string, readonly digest: string, readonly limit: Limit, readonly lease: number) {}
 
   get ended(): boolean {
-    return this.last.kind === 'result' || this.last.kind === 'failure';
+    return ['result', 'failure', 'done'].includes(this.last.kind);
   }
 
   timeLeft(until = Infinity): CallOptions {
@@ -321,15 +324,31 @@ class Log {
   }
 }
 
-/** A result that cannot be recorded is still no failure, so its run is abandoned. */
-function resultOf(returned: unknown): Buffer {
+/** The record of how a run has ended, and the action's result if that is bytes or text. */
+interface Ending {
+  kind: string;
+  body: Buffer;
+  result?: Buffer;
+}
+
+/** A result that cannot be recorded is no failure, and yet the action must not run again. */
+function endingWith(returned: unknown): Ending {
   const data = returned ?? '';
   if (typeof data === 'string' ? /\p{Cs}/u.test(data) : !isUint8Array(data)) {
-    throw new AbandonError('the action succeeded, but its result cannot be recorded; return a Uint8Array or valid text');
+    return {kind: 'done', body: Buffer.from(`its ${typeof data} cannot be recorded; return a Uint8Array or valid text`)};
   }
   const result = Buffer.from(data as Data);
-  if (result.length > MAX_BODY) throw new AbandonError('the action succeeded, but its result is too large to record');
-  return result;
+  if (result.length > MAX_BODY) return {kind: 'done', body: Buffer.from(`it is too large to record, with ${result.length} bytes`), result};
+  return {kind: 'result', body: result, result};
+}
+
+/** A declaration counts even if it cannot be printed. */
+function reasonOf(declared: Error): Buffer {
+  try {
+    return cut(String(declared.message || declared.name), MAX_BODY);
+  } catch {
+    return Buffer.from('no reason was given');
+  }
 }
 
 /** Returns as much of a text as fits in some bytes of UTF-8. */

@@ -183,7 +183,18 @@ class NothingHappened(Exception):
 
 
 class Abandon(Exception):
-    """The action ran and may have taken effect, but gave neither a result that can be recorded nor a declaration.
+    """The action ran and may have taken effect, but gave neither a result nor a declaration.
 
-    Nothing is recorded, and the name stays in progress until a takeover. An action may raise this itself.
+    Unless it is a ResultLost, nothing is recorded, and the name stays in progress until a takeover. An action may raise this itself.
     """
+
+
+class ResultLost(Abandon, VerdictError):
+    """The run numbered `fence` succeeded, but gave a result that cannot be recorded. Every caller gets this, and the action never runs again."""
+
+    def __init__(self, fence: int, message: str) -> None:
+        super().__init__(fence, message)
+        self.fence, self.message = fence, message
+
+    def __str__(self) -> str:
+        return f"run {self.fence} has ended and will not be repeated, but its result is lost: {self.message}"

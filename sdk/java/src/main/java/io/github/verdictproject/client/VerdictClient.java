@@ -280,7 +280,7 @@ public final class VerdictClient implements AutoCloseable {
    *
    * <p>The action may throw FinalFailure, which is recorded for good and thrown as Failed, or NothingHappened, which
    * throws Released and lets the next caller run. Any other exception, even one caused by those two, records nothing and
-   * throws Abandoned. So does a result of over 65,000 bytes. Null is the empty result.
+   * throws Abandoned. A result of over 65,000 bytes throws ResultLost, for good. Null is the empty result.
    *
    * <p>Also throws Mismatch, InProgress, NotRecorded and Unfinished. The timeout does not limit the action.
    * Read docs/once.md for what this cannot promise.

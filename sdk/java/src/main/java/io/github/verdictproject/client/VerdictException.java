@@ -195,12 +195,27 @@ public abstract sealed class VerdictException extends RuntimeException {
   }
 
   /**
-   * The action ran and may have taken effect, but gave neither a result that can be recorded nor a declaration.
-   * Nothing is recorded, and the name stays in progress until a takeover. An action may throw this itself.
+   * The action ran and may have taken effect, but gave neither a result nor a declaration.
+   * Unless it is a ResultLost, nothing is recorded, and the name stays in progress until a takeover. An action may throw this itself.
    */
-  public static final class Abandoned extends VerdictException {
+  public static sealed class Abandoned extends VerdictException {
     public Abandoned(String message, Throwable cause) {
       super(message, cause);
+    }
+  }
+
+  /** A run succeeded, but gave a result that cannot be recorded. Every caller gets this, and the action never runs again. */
+  public static final class ResultLost extends Abandoned {
+    private final long fence;
+
+    ResultLost(long fence, String reason) {
+      super("run " + fence + " has ended and will not be repeated, but its result is lost: " + reason, null);
+      this.fence = fence;
+    }
+
+    /** Returns the run's fencing number. */
+    public long fence() {
+      return fence;
     }
   }
 }
