@@ -145,7 +145,7 @@ func TestAnActionWhoseEndCannotBeRecordedAsItIsNeverRunsAgain(t *testing.T) {
 				later.result().is(t, told...)
 			}
 			// Release 0.3.0 refuses a kind of record that it does not know. After a failure, its caller might pay another way.
-			if record := c.holds(job + "/once/1").is(t, "value")[1]; want == "ResultLost" && !strings.HasPrefix(record, "once/2 done ") {
+			if record := c.holds(job+"/once/1").is(t, "value")[1]; want == "ResultLost" && !strings.HasPrefix(record, "once/2 done ") {
 				t.Errorf("%s: the record is %q", job, record)
 			}
 		}
@@ -259,8 +259,13 @@ func TestTakeoversUnderFaultsKeepThePromisesOfOnce(t *testing.T) {
 			t.Errorf("job %d ran with the fences %v", i, r.runs)
 		}
 		for _, fence := range r.runs {
-			if claim := c.holds(fmt.Sprintf("job %d/once/%d", i, fence-1)); !strings.HasPrefix(claim[1], "once/2 claim ") {
-				t.Errorf("job %d ran with the fence %d, which follows %q", i, fence, []string(claim))
+			// Each earlier run has taken one slot, and one more if its claim won unanswered and was released.
+			var last string
+			for slot := 0; !strings.HasSuffix(last, fmt.Sprint(" ", fence)); slot++ {
+				last, _, _ = strings.Cut(c.holds(fmt.Sprintf("job %d/once/%d", i, slot)).is(t, "value")[1], "\n")
+			}
+			if !strings.HasPrefix(last, "once/2 claim ") {
+				t.Errorf("job %d ran with the fence %d, which follows %q", i, fence, last)
 			}
 		}
 		for _, answer := range r.answers {

@@ -95,7 +95,7 @@ createInterface({input: process.stdin}).on('line', async line => {
   const args = words.map(word => Buffer.from(word, 'hex'));
   if (op === 'end') return calls.get(number).end(args);
   if (op === 'close') {
-    client.close();
+    await client.close();
     return say(number, [['closed']]);
   }
   if (op === 'cancel') return calls.get(number).abort.abort();

@@ -4,7 +4,8 @@ import {hostname} from 'node:os';
 import {setTimeout as sleep} from 'node:timers/promises';
 import {isUint8Array} from 'node:util/types';
 
-import type {CallOptions, Client, Data, Decision} from './client.js';
+import type {Claims} from './claims.js';
+import type {CallOptions, Client, Data} from './client.js';
 import type {Cluster, Limit} from './cluster.js';
 import {
   AbandonError, FailedError, FinalFailureError, InProgressError, InvalidError, MismatchError, NothingHappenedError, NotRecordedError,
@@ -51,7 +52,8 @@ export interface Outcome {
 type ReadMany = (slots: string[]) => Promise<(Buffer | VerdictError)[]>;
 
 export async function once(
-  client: Client, cluster: Cluster, name: string, request: Buffer, action: Action, {takeOver, takeOverAfter}: OnceOptions, limit: Limit, readMany: ReadMany,
+  client: Client, cluster: Cluster, claims: Claims, name: string, request: Buffer, action: Action,
+  {takeOver, takeOverAfter}: OnceOptions, limit: Limit, readMany: ReadMany,
 ): Promise<Outcome> {
   if (typeof name !== 'string' || !name || Buffer.byteLength(name) > MAX_NAME) {
     throw new InvalidError(`the name must be a string of 1 to ${MAX_NAME} bytes`);
@@ -65,20 +67,20 @@ export async function once(
   const log = new Log(client, name, createHash('sha256').update(request).digest('hex'), limit, Math.round(takeOverAfter ?? 0));
   await log.readToEnd(readMany);
   if (takeOver && takeOver > log.last.fence) throw new InvalidError(`"${name}" has no run ${takeOver} to take over`);
-  const won = await claim(log, action, takeOver).catch(error => {
+  const won = await claim(log, claims, action, takeOver).catch(error => {
     throw error instanceof SealedError ? log.explainSeal(error) : error;
   });
   return won ? run(log, action, cluster) : outcomeOf(log.last, false);
 }
 
 /** Goes on until this call has won a claim, which it says, or another has recorded a result or a failure. */
-async function claim(log: Log, action: Action, takeOver: number | undefined): Promise<boolean> {
+async function claim(log: Log, claims: Claims, action: Action, takeOver: number | undefined): Promise<boolean> {
   while (!log.ended) {
     const mustWait = log.sealing || (log.last.kind === 'claim' && log.last.fence !== takeOver);
     if (mustWait && await log.awaitUnlessOverdue()) continue;
     // Without an action it can replay a result, but must not claim.
     if (typeof action !== 'function') throw new InvalidError('the action must be a function, which is given the fence');
-    if (await log.claim()) return true;
+    if (await log.claim(claims)) return true;
   }
   return false;
 }
@@ -225,11 +227,15 @@ class Log {
   }
 
   /** Offers the next run's claim for the next slot, takes in that slot's decision, and says whether the offer won. */
-  async claim(): Promise<boolean> {
+  async claim(claims: Claims): Promise<boolean> {
     const now = new Date().toISOString();
     this.#owner = `${cut(hostname(), MAX_HOST)} pid ${process.pid} at ${now}`;
-    this.#claimKey = drawKeys(1)[0]!;
-    const {value, won} = await this.#offerClaim(this.last.fence + 1, now, {...this.timeLeft(), key: this.#claimKey});
+    const [key, fence, slot] = [this.#claimKey = drawKeys(1)[0]!, this.last.fence + 1, this.#slot(this.#next)];
+    const claim = this.#claimToSend(fence, now);
+    const release = `${this.#line('release', fence)}its caller left before the action began`;
+    const {value, won} = await (this.last.kind === 'claim'
+      ? this.client.propose(slot, claim, {...this.timeLeft(), key})
+      : claims.propose(this.client, {slot, next: this.#slot(this.#next + 1), claim, key, release}, this.timeLeft()));
     this.advance(value);
     return won;
   }
@@ -243,10 +249,10 @@ class Log {
     }
   }
 
-  #offerClaim(fence: number, now: string, options: CallOptions & {key: string}): Promise<Decision> {
+  #claimToSend(fence: number, now: string): string {
     const lease = this.lease ? ` for ${this.lease} ms from ${now}` : '';
     this.#claimSent = performance.now();
-    return this.client.propose(this.#slot(this.#next), this.#line('claim', fence) + this.#owner + lease, options);
+    return this.#line('claim', fence) + this.#owner + lease;
   }
 
   /** Renews the call's claim, if it has a lease. Returns what stops that. */
@@ -266,7 +272,8 @@ class Log {
     while (!signal.aborted) {
       try {
         await sleep(Math.max(this.#claimSent + this.lease / RENEWALS_PER_LEASE - performance.now(), 0), undefined, {signal, ref: false});
-        if (!this.#isRenewal((await this.#offerClaim(this.last.fence, new Date().toISOString(), {signal, key: this.#ownersKey()})).value)) return;
+        const renewal = this.#claimToSend(this.last.fence, new Date().toISOString());
+        if (!this.#isRenewal((await this.client.propose(this.#slot(this.#next), renewal, {signal, key: this.#ownersKey()})).value)) return;
         this.#next++;
         this.renewedAt = this.#claimSent;
       } catch (error) {

@@ -11,6 +11,7 @@ from functools import cached_property
 from time import monotonic
 from typing import Any
 
+from ._claims import Claims
 from ._deputy import Deputy
 from ._ends import Ends
 from ._http2 import Response
@@ -127,7 +128,7 @@ class Cluster:
         self._for_records = [] if is_for_records else [Cluster(settings, is_for_records=True) for _ in range(2)]
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
-        self.turns, self.ends = Turns(), Ends()
+        self.turns, self.ends, self.claims = Turns(), Ends(), Claims()
         # A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
         # that it failed every call, the renewals of `once` included.
         self.batches = Ramp(room=32, growth=0, turn=0.25, plenty=256)

@@ -63,6 +63,7 @@ final class Cluster {
   final Settings settings;
   final Batch.PartSize partSize = new Batch.PartSize();
   final Ends ends = new Ends(this);
+  final Claims claims = new Claims();
   private final List<Cluster> forRecords; // for the small and the large; empty in those two
   private final List<Endpoint> endpoints;
   private final Map<String, Pace> paces = new HashMap<>();
@@ -111,6 +112,7 @@ final class Cluster {
   }
 
   void close() {
+    claims.close();
     closed = true;
     forRecords.forEach(Cluster::close);
     thread.execute(() -> nodes().forEach(Node::retire));

@@ -89,7 +89,10 @@ public final class VerdictClient implements AutoCloseable {
     return new VerdictClient(cluster, timeout);
   }
 
-  /** Ends the calls in progress. The JDK closes the connections once it has collected them. */
+  /**
+   * Ends the calls in progress. The JDK closes the connections once it has collected them.
+   * If claims of {@link #once} are unanswered, it first takes up to 5 s to release them.
+   */
   @Override
   public void close() {
     cluster.close();
@@ -115,6 +118,10 @@ public final class VerdictClient implements AutoCloseable {
   public CompletableFuture<Decision> proposeAsync(Proposal proposal) {
     Limit limit = limit(proposal);
     return detach(limit, propose(proposal, limit));
+  }
+
+  Claims claims() {
+    return cluster.claims;
   }
 
   Ends queueFor(byte[] end) {

@@ -1,0 +1,137 @@
+package conformance
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+// holdRepliesOnceDecided keeps back all that the nodes send once a slot is decided, until letGo is called.
+func (r *relays) holdRepliesOnceDecided(t *testing.T, c *cluster, slot string) (letGo func()) {
+	gone := make(chan struct{})
+	letGo = sync.OnceFunc(func() {
+		r.heal()
+		close(gone)
+	})
+	t.Cleanup(letGo)
+	r.dropping[replies].Store(new(func() bool {
+		if c.holds(slot).kind() != "Undecided" {
+			<-gone
+		}
+		return false
+	}))
+	return letGo
+}
+
+// untilClaimed gives a story new names, until its call has got as far as its claim. On a busy machine a short one may not.
+func untilClaimed(t *testing.T, name string, story func(job string, timeout time.Duration) bool) (job string) {
+	t.Helper()
+	tries := 0
+	eventually(t, "a call times out in its claim", func() bool {
+		tries++
+		job = name + " " + strconv.Itoa(tries)
+		return story(job, time.Duration(tries)*time.Second)
+	})
+	return job
+}
+
+func TestACallerThatLeavesDuringItsClaimReleasesIt(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, name string) {
+		network := c.startRelays(t)
+		d, other := c.driver(t, name, network.environment...), c.driver(t, after(name))
+		d.once(name, 0, patience).running(t, 1).end("return", "").result().is(t, "ran")
+		// timedOut returns a name for which the call's claim has won, while the answer is kept back.
+		timedOut := func(story string, takeOver int) (job string, letGo func()) {
+			job = untilClaimed(t, name+story, func(job string, timeout time.Duration) bool {
+				if takeOver > 0 {
+					other.once(job, 0, patience).running(t, 1)
+				}
+				slot := job + "/once/" + strconv.Itoa(takeOver)
+				letGo = network.holdRepliesOnceDecided(t, c, slot)
+				if d.once(job, takeOver, timeout).result().kind() == "OutcomeUnknown" && c.holds(slot).kind() == "value" {
+					return true
+				}
+				letGo()
+				return false
+			})
+			return job, letGo
+		}
+
+		job, letGo := timedOut(" times out", 0)
+		letGo()
+		other.once(job, 0, patience).running(t, 2)
+
+		if name != "python" { // whose threads cannot be cancelled
+			letGo = network.holdRepliesOnceDecided(t, c, name+" cancels/once/0")
+			call := d.leasing(name+" cancels", time.Hour, patience)
+			c.awaitDecision(t, name+" cancels/once/0")
+			call.send("cancel", 0)
+			call.result()
+			letGo()
+			other.once(name+" cancels", 0, patience).running(t, 2)
+		}
+
+		takenOver, letGo := timedOut(" takes over", 1)
+		letGo()
+
+		job, letGo = timedOut(" closes", 0)
+		closing := d.begin("close", 0)
+		time.AfterFunc(brief/2, letGo) // a client that does not wait is gone by then
+		closing.result().is(t, "closed")
+		d.kill()
+		other.once(job, 0, patience).running(t, 2)
+
+		c.holds(takenOver+"/once/2").is(t, "Undecided") // run 1 may have paid, so no plain caller may run the action
+	})
+}
+
+func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		d, other := c.driver(t, name, f.environment...), c.driver(t, "go")
+		// keptBack returns a name whose claim has reached no node, after meanwhile has seen it.
+		keptBack := func(story string, meanwhile func(job, claim string)) string {
+			return untilClaimed(t, name+story, func(job string, timeout time.Duration) bool {
+				claims, left := make(chan string, 1), make(chan struct{})
+				defer close(left)
+				f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+					body, _ := io.ReadAll(r.Body)
+					if r.Body = io.NopCloser(bytes.NewReader(body)); r.Method != http.MethodPut {
+						return false
+					}
+					select {
+					case <-left:
+						return false
+					case claims <- string(body):
+					default:
+					}
+					return refuse(503, "unavailable")(node, w, r)
+				})
+				if d.once(job, 0, timeout).result().kind() != "OutcomeUnknown" || len(claims) == 0 {
+					return false
+				}
+				meanwhile(job, <-claims)
+				return true
+			})
+		}
+
+		var late string
+		job := keptBack(" is late", func(_, claim string) { late = claim })
+		c.awaitDecision(t, job+"/once/0")
+		other.propose(job+"/once/0", late).is(t, "lost")
+		other.once(job, 0, patience).running(t, 2)
+
+		// Two calls of one process can send the same claim in one millisecond.
+		job = keptBack(" has a twin", func(job, claim string) { other.propose(job+"/once/0", claim).is(t, "won") })
+		d.begin("close", 0).result().is(t, "closed")
+		c.holds(job+"/once/1").is(t, "Undecided")
+	})
+}
