@@ -35,6 +35,14 @@ assert client.wait(f"{name}/once/{ahead}", timeout=25).startswith(b"once/2 claim
 """
 `
 
+// isRefused expects that only a claim with a lease is.
+const isRefused = `
+for _ in range(3):
+    try: raise SystemExit(run(lambda _: "unrenewed"))
+    except verdict.Invalid as error: assert "take_over_after needs a child process" in str(error), error
+assert client.once(name, "", lambda _: "first", timeout=30) == verdict.Outcome(b"first", 1, True)
+assert run(None).value == b"first" and not children()`
+
 func TestAPythonOwnerIsRenewedWhileItHoldsTheInterpretersLockAndOnlyWhileItRuns(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	for name, program := range map[string]string{
@@ -116,8 +124,9 @@ def action(_):
     assert children() == both and len(both) == 2
 assert run(action).ran`,
 		"it can start no child": `
-sys.executable = "/nowhere/python"
-assert run(lambda _: client.wait(name + "/once/3", timeout=25)).ran and not children()`,
+sys.executable = "/nowhere/python"` + isRefused,
+		"it is bundled": `
+sys.frozen = True` + isRefused,
 		"it is stopped": `
 assert run(lambda _: hold(renewed + stop)) == verdict.Outcome(b"second", 2, False)`,
 		"it abandons the run": `
@@ -170,7 +179,14 @@ def await_connections(_):
     while connections() < 3: time.sleep(0.05)
 both = []
 assert client.once(name + " idle", "", await_connections, take_over_after=9, timeout=30).ran
-assert run(lambda _: hold(renewed)).ran`)
+assert run(lambda _: hold(renewed)).ran
+name, propose = name + " unanswered", verdict.AsyncClient.propose
+async def late(self, slot, value, **options):
+    decision = await propose(self, slot, value, **options)
+    if slot.endswith("/0"): hold(renewed)
+    return decision
+verdict.AsyncClient.propose = late
+assert run(lambda _: "first") == verdict.Outcome(b"first", 1, True)`)
 }
 
 const onAnEventLoop = `

@@ -1,12 +1,12 @@
 """A client's side of its deputy: a child process that keeps its claims while other work holds the interpreter's lock, or the event loop.
 
-The client does all that it would do alone, so a deputy that cannot start, or dies, costs only that cover. _deputy_main.py is the other side.
+The client does all that it would do alone, so a deputy that dies costs only that cover. Without one it makes no claim that needs renewing.
+_deputy_main.py is the other side.
 """
 import asyncio
 import contextlib
 import itertools
 import json
-import logging
 import math
 import os
 import signal
@@ -63,7 +63,7 @@ class Orders(NamedTuple):
     owner: str
     offer: str = ""  # that claim in base64, if it is not known to have won
     end: str = ""  # the run's last record in base64, once the action has ended
-    key: str = ""  # of that record
+    key: str = ""  # of the offer or the end
 
 
 class Deputy:
@@ -79,6 +79,10 @@ class Deputy:
     def tell(self, run: int, orders: Orders) -> None:
         self._account.is_used, self._account.runs[run] = True, orders
         self._post(run)
+
+    def absence(self) -> str:
+        """Say why no child has been told of the runs, or nothing if one has."""
+        return self._office.absence()
 
     def forget(self, run: int) -> None:
         if self._account.runs.pop(run, None):
@@ -150,6 +154,9 @@ class _Office:
         """Say whether some news of the account's runs waits for room in a socket."""
         return any(child.unsent and (child.changed.get(account) or child.sending.get(account)) for child in self._children)
 
+    def absence(self) -> str:
+        return "" if any(child.socket for child in self._children) else self._children[0].trouble
+
     def has_backlog(self) -> bool:
         return any(child.unsent for child in self._children)
 
@@ -208,7 +215,7 @@ class _Office:
 
     def _send(self, child: "_Child") -> None:
         if not child.socket and self._has_runs():
-            child.start(next((each.life for each in self._children if each.life), None), warns=child is self._children[0])
+            child.start(next((each.life for each in self._children if each.life), None))
             if child.socket:
                 child.changed = {account: set(account.runs) for account in self._accounts}
         try:
@@ -230,9 +237,10 @@ class _Child:
         self._known: set[_Account] = set()
         self._settings: object = None  # the last that it was sent
         self._pid = 0
+        self.trouble = ""  # why it has no process, once it has tried to start one
         self._started_before = self._started = -math.inf
 
-    def start(self, elder: "socket.socket | None", *, warns: bool) -> None:
+    def start(self, elder: "socket.socket | None") -> None:
         if monotonic() < self._started_before + _RESTART_PAUSE:
             return
         self._started_before, self._started = self._started, monotonic()
@@ -257,10 +265,9 @@ class _Child:
                 self._pid = spawn(python, command, os.environ, file_actions=files, setsigmask=signal.valid_signals())
                 on_failure.pop_all()
         except Exception as error:  # an audit hook may raise anything
-            if warns and self._started_before == -math.inf:
-                logging.getLogger("verdict").warning("Verdict's client renews claims only from its own thread, since it cannot start a process: %s", error)
+            self.trouble = str(error) or type(error).__name__
             return
-        self.socket, self.life = ends
+        self.socket, self.life, self.trouble = ends[0], ends[1], "it has died again and again"
 
     def send(self) -> None:
         """Send as much as the socket has room for."""

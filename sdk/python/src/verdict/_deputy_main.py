@@ -11,7 +11,7 @@ from collections.abc import Awaitable
 from pathlib import Path
 from time import monotonic
 
-from ._client import DEFAULT_TIMEOUT, AsyncClient
+from ._client import AsyncClient
 from ._deputy import BEAT, RENEWALS_PER_LEASE, Orders
 from ._once import claim_of, encode, slot_of, timestamp
 from ._settings import Settings
@@ -74,8 +74,6 @@ class _Run:
                 await asyncio.sleep(early - _LEAD)
                 continue
             self._client._cluster.carrying(b"").tend()
-            if self.orders.offer:
-                self._client._cluster.tend()
             is_behind = self.orders.number < self._number  # the parent needs a round trip to pass each renewal from here
             if early > 0 or not self._parent.needs_help(self._account.on_time, lease, is_behind):
                 await asyncio.sleep(early if early > 0 else min(BEAT, lease * _GRACE))
@@ -90,8 +88,8 @@ class _Run:
 
     async def _step(self, run: Orders) -> bool:
         """Try one slot, and say whether the run is still open."""
-        if run.offer and not self._number:  # only the parent proposes it, so that it knows whether it may have won
-            if await self._client.wait(slot_of(run.name, run.number - 1), timeout=DEFAULT_TIMEOUT) != b64decode(run.offer):
+        if run.offer and not self._number:  # a read could be held up by a rate limit, and could not tell a twin's claim from this one
+            if not (await self._client.propose(slot_of(run.name, run.number - 1), b64decode(run.offer), key=run.key)).won:
                 return False
             self._number = run.number
             return True
