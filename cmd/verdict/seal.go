@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -99,6 +100,9 @@ func (o *orderOptions) order(cmd *cobra.Command, args []string) (books.Order, er
 		}
 	}
 	order, err := admin.ParseOrder(query, o.retire)
+	if err == nil && o.retire { // nodes refuse it too, but only after the question
+		err = oncelog.CheckWhole(order.Span.Span)
+	}
 	if err != nil {
 		return order, exit(exitUsage, err)
 	}

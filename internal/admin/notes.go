@@ -9,6 +9,7 @@ import (
 
 	strict "github.com/go-json-experiment/json"
 
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/books"
@@ -100,6 +101,8 @@ func (n Note) CheckFor(layout *topology.Map, sparingly bool) error {
 // ApplyNote carries out a note in the client's cluster. A rule is added as paused, unless its prefix has one.
 func (c *Client) ApplyNote(ctx context.Context, n Note) (err error) {
 	switch quiet := func(books.Progress) {}; {
+	case n.Retired != nil && oncelog.CheckWhole(n.Retired.Span) != nil: // releases up to 0.3.0 took such orders
+		err = c.ApplyNoteSparingly(ctx, n)
 	case n.Retired != nil:
 		_, err = c.Carry(ctx, books.Order{Span: *n.Retired, Retire: true}, quiet)
 	case n.Sealed != nil:
@@ -115,15 +118,19 @@ func (c *Client) ApplyNoteSparingly(ctx context.Context, n Note) error {
 	if n.Retired == nil {
 		return c.ApplyNote(ctx, n)
 	}
+	advice := "give --yes to delete those for ever"
+	if cut := oncelog.CheckWhole(n.Retired.Span); cut != nil {
+		advice = cut.Error()
+	}
 	if size, err := c.Estimate(ctx, *n.Retired); err != nil {
 		return err
 	} else if size.Records > 0 {
-		return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: give --yes to delete those for ever", n.Retired, size.Records)
+		return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: %s", n.Retired, size.Records, advice)
 	}
 	receipt, err := c.Carry(ctx, books.Order{Span: *n.Retired, RetireIfEmpty: true}, func(books.Progress) {})
 	if err == nil && !receipt.Retire {
-		return fmt.Errorf("the export has retired %v, where this cluster has decided %d slots. The names are now sealed, and those decisions are kept: "+
-			"give --yes to delete them for ever", n.Retired, receipt.Tally.Count)
+		return fmt.Errorf("the export has retired %v, where this cluster has decided %d slots. The names are now sealed, and those decisions are kept: %s",
+			n.Retired, receipt.Tally.Count, advice)
 	}
 	return err
 }

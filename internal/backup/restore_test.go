@@ -144,7 +144,7 @@ func TestALaterRunSkipsWhatWasLoadedAndNoMore(t *testing.T) {
 	}
 }
 
-func TestALogWhoseLastSlotIsRetiredBeforeTheOpeningIsBridgedWithoutItsValue(t *testing.T) {
+func TestALogIsRetiredOnlyAsAWholeBeforeTheOpeningAndThenNotBridged(t *testing.T) {
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
@@ -153,12 +153,13 @@ func TestALogWhoseLastSlotIsRetiredBeforeTheOpeningIsBridgedWithoutItsValue(t *t
 	}
 	_, err := c.restore(f, false)
 	must(t, err)
-	for _, span := range append(prefixes("last/once/17"), prefixes("whole/")...) {
-		must(t, c.ApplyNote(t.Context(), admin.Note{Retired: &span}))
+	if c.ApplyNote(t.Context(), admin.Note{Retired: &prefixes("last/once/17")[0]}) == nil {
+		t.Error("the end of a log was retired alone")
 	}
+	must(t, c.ApplyNote(t.Context(), admin.Note{Retired: &prefixes("whole/")[0]}))
 	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
 	must(t, err)
-	c.expect("1=v last/once/1=")
+	c.expect("1=v last/once/1=once/2 result last/once/17=once/2 result")
 }
 
 func TestALogWhoseLastSlotWasRetiredBeforeTheBackupIsBridged(t *testing.T) {

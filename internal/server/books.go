@@ -6,6 +6,7 @@ import (
 	"net/url"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/server/problem"
@@ -62,6 +63,9 @@ func (a *api) retire(r *http.Request, query url.Values) (any, error) { return a.
 
 func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error) {
 	order, err := admin.ParseOrder(query, retire)
+	if err == nil && order.Retire { // an order that deletes nothing may restore the marker of an earlier release
+		err = oncelog.CheckWhole(order.Span.Span)
+	}
 	if err != nil {
 		return nil, books.Mistaken(err)
 	} else if !retire {
@@ -80,6 +84,9 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 
 func (a *api) setRule(r *http.Request, query url.Values) (any, error) {
 	rule, err := admin.ParseRule(query)
+	if err == nil && !rule.Paused {
+		err = oncelog.CheckWhole(rule.Span().Span)
+	}
 	if err != nil {
 		return nil, books.Mistaken(err)
 	}

@@ -1,0 +1,52 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// The result would live on in its copy at pay/once/1.
+func TestABridgedLogIsRetiredOnlyAsAWhole(t *testing.T) {
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"pay/once/17","value":"once/2 result secret","key":"k"}`+"\n")))
+	_, err := c.restore(f, false)
+	must(t, err)
+	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
+	must(t, err)
+	expectKept := func(want int) {
+		t.Helper()
+		page, err := c.Export(t.Context(), 0, "pay/", "")
+		if must(t, err); len(page.Decisions) != want {
+			t.Fatalf("the log has %v; want %d slots", page.Decisions, want)
+		}
+	}
+	expectRefusal := func(what string, err error) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), `under "pay/once/"`) {
+			t.Errorf("%s: got the error %v, want one that names the log", what, err)
+		}
+	}
+	retire := func(span seal.Span) error {
+		_, err := c.Carry(t.Context(), books.Order{Span: stream.Span{Span: span}, Retire: true}, func(books.Progress) {})
+		return err
+	}
+
+	for _, span := range []seal.Span{seal.Slot("pay/once/17"), seal.Prefix("pay/once/17"), seal.Before("pay/", "pay/once/10")} {
+		expectRefusal(span.String(), retire(span))
+		expectRefusal("an import of "+span.String(), c.ApplyNote(t.Context(), admin.Note{Retired: &stream.Span{Span: span}}))
+	}
+	_, err = c.SetRule(t.Context(), books.Rule{Prefix: "pay/once/", KeepSeconds: 60, Compact: true, Watermark: time.Now().Add(-time.Hour)})
+	expectRefusal("a rule", err)
+	expectKept(2)
+	must(t, retire(seal.Prefix("pay/once/")))
+	expectKept(0)
+}
