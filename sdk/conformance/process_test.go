@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 // expectSuccess runs a program that has the cluster's first node as its endpoint, under the given host name.
@@ -108,5 +110,42 @@ func TestAJavaClientDoesNotGrowWhileANodeIsFrozen(t *testing.T) {
 				t.Errorf("%v: %s", err, output)
 			}
 		})
+	}
+}
+
+const aClientForEachCall = `
+import io.github.verdictproject.client.*;
+import java.io.File;
+
+public class Main {
+  static long threads() {
+    return Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().matches("HttpClient-.*|verdict")).count();
+  }
+
+  static int descriptorsAfter(int calls) throws Exception {
+    for (int i = 0; i < calls; i++) {
+      try (var client = VerdictClient.fromEnvironment()) {
+        client.withTimeout(java.time.Duration.ofSeconds(30)).propose("a", "v");
+      }
+    }
+    for (int tries = 0; threads() > 0; Thread.sleep(100)) {
+      if (++tries == 300) throw new AssertionError(threads() + " threads are left");
+    }
+    return new File("/dev/fd").list().length;
+  }
+
+  public static void main(String[] unused) throws Exception {
+    int before = descriptorsAfter(1), after = descriptorsAfter(10);
+    if (after > before) throw new AssertionError((after - before) + " descriptors are left");
+  }
+}`
+
+func TestAClosedJavaClientFreesItsThreadsAndConnectionsWithoutACollection(t *testing.T) {
+	c, source := startCluster(t, local.Config{Nodes: 3}), filepath.Join(t.TempDir(), "Main.java")
+	must(t, os.WriteFile(source, []byte(aClientForEachCall), 0o600))
+	program := commandWith(c.settings(), "timeout", "180", "java", "-XX:+UnlockExperimentalVMOptions", "-XX:+UseEpsilonGC", "-Xmx1g",
+		"-cp", filepath.Join(installed(t), "java/verdict-client.jar"), source)
+	if output, err := program.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
 	}
 }

@@ -115,6 +115,7 @@ final class Cluster {
     claims.close();
     closed = true;
     forRecords.forEach(Cluster::close);
+    thread.setKeepAliveTime(100, TimeUnit.MILLISECONDS);
     thread.execute(() -> nodes().forEach(Node::retire));
   }
 

@@ -90,7 +90,7 @@ public final class VerdictClient implements AutoCloseable {
   }
 
   /**
-   * Ends the calls in progress. The JDK closes the connections once it has collected them.
+   * Ends the calls in progress. Its connections and threads end a moment later.
    * If claims of {@link #once} are unanswered, it first takes up to 5 s to release them.
    */
   @Override
