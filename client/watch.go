@@ -54,6 +54,7 @@ const (
 type watch struct {
 	WatchQuery           // with the latest cursor
 	stuck      time.Time // since when it has been waiting, or zero
+	served     bool      // a node has begun it
 }
 
 var errSilentFeed = fmt.Errorf("it has sent nothing for %v", feedSilence)
@@ -93,10 +94,14 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 			}
 			if feed.err == nil {
 				clear(deniers)
+				q.served = true
 			}
 			refusal, refused := errors.AsType[*stream.ListError](err)
 			refused = refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusTooManyRequests
 			if unfit++; !refused && !errors.Is(err, ErrWrongCluster) && !errors.Is(err, access.ErrUnnamed) || refused && refusal.Status == http.StatusUnauthorized {
+				unfit = 0
+			}
+			if q.served && refused && refusal.Status == http.StatusNotFound { // as a balancer says while it has no route
 				unfit = 0
 			}
 			switch {

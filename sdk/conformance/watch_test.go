@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,5 +124,56 @@ func TestAWatchMissesNothingWhileNodesFail(t *testing.T) {
 		endless := d.watch(prefix, cursor, "", "never")
 		d.begin("close", 0).result().is(t, "closed")
 		endless.result().is(t, "Unavailable")
+	})
+}
+
+func TestWatchesAndWaitsOutlastABalancerWithoutARoute(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, name string) {
+		f, slot := c.startFront(t), name+"/last"
+		d := c.driver(t, name, f.environment...)
+		var watches, waits atomic.Int64
+		var hasNoRoute atomic.Bool
+		f.meddle(func(_ int, w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path != "/v1/watch" {
+				waits.Add(1)
+			} else if cursor, _ := io.ReadAll(r.Body); len(cursor) > 0 { // so the watch has been served
+				r.Body = io.NopCloser(bytes.NewReader(cursor))
+				watches.Add(1)
+			}
+			if !hasNoRoute.Load() {
+				return false
+			}
+			http.NotFound(w, r)
+			return true
+		})
+		watch := d.watch(name+"/", "", "", slot)
+		eventually(t, "the watch is served", func() bool {
+			if name == "go" { // which keeps one feed open
+				time.Sleep(brief)
+				for _, server := range f.servers {
+					server.CloseClientConnections()
+				}
+			}
+			return watches.Load() > 0
+		})
+		hasNoRoute.Store(true)
+		enough := watches.Load() + 2*int64(len(c.Nodes))
+		if name == "go" { // whose waits use no route of a balancer's
+			for _, server := range f.servers {
+				server.CloseClientConnections()
+			}
+			d = c.driver(t, name)
+			waits.Store(enough)
+		}
+		wait := d.begin("wait", patience, slot)
+		eventually(t, "each endpoint has said 404 twice", func() bool {
+			return min(watches.Load(), waits.Load()) >= enough || len(watch.results)+len(wait.results) > 0
+		})
+		hasNoRoute.Store(false)
+		_, err := c.direct.Propose(t.Context(), slot, []byte("v"))
+		must(t, err)
+		wait.result().is(t, "value", "v")
+		watch.result().is(t, "cursor")
 	})
 }

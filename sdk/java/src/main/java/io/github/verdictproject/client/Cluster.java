@@ -141,6 +141,7 @@ final class Cluster {
     volatile boolean aborted;
     Node preferred; // to be asked first, while it is well
     boolean wasRefused; // the caller is a batch whose groups seem to have stopped
+    private boolean isWait;
     private Call call;
 
     Limit(double deadline) {
@@ -158,6 +159,7 @@ final class Cluster {
         try {
           call = new Call(request, this, reply);
           if (beginsWait) {
+            isWait = true;
             call.due = (now() + deadline) / 2;
             waits.join(reply, call::begin, false);
           } else if (request.method().equals("POST") || request.path().startsWith(LIST_PATH)) {
@@ -455,10 +457,15 @@ final class Cluster {
       } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
         unnamed.add(attempt.node);
         refused(new Unavailable(attempt.node.address + ": " + error.getMessage()), attempt.node);
-        if (hasNoNodeBut(unnamed)) {
+        if (hasNoNodeBut(unnamed) && !(response.statusCode() == 404 && outlastsRoutes())) {
           rejection = error;
         }
       }
+    }
+
+    /** A balancer says 404 while it has no route, as at its start. A wait goes on, and so does a watch that has been served. */
+    private boolean outlastsRoutes() {
+      return request.path().startsWith(WATCH_PATH) ? limit.preferred != null : limit.isWait;
     }
 
     /** A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one. */
