@@ -29,6 +29,6 @@ Each of the two moves only past the run's own claims. So they compete for one sl
 as a deadlocked action does in the other languages. A takeover from its fencing number ends it.
 
 **Test.** `TestAPythonOwnerIsRenewedWhileItHoldsTheInterpretersLockAndOnlyWhileItRuns`, which also stops the owner, kills it or its deputy, and forks.
-`TestKnownIssueAnActionThatHoldsPythonsGlobalLockLosesItsClaim` now shows a bundled Python.
+A bundled Python [now refuses](once-ends-and-releases.md#pythons-deputy) a claim with a lease.
 
 **Cost.** One more Python process for each client that uses `take_over_after`, until the client is closed. It gets three messages for each run, one for each renewal, and ten a second while a run is open.

@@ -8,7 +8,7 @@
 
 **Fix.** It offers empty bridges, as for a conflict. To bridge before the retirement instead would copy a value that is to be erased, and take slots that an import may still fill.
 
-**Test.** `TestALogWhoseLastSlotIsRetiredBeforeTheOpeningIsBridgedWithoutItsValue`.
+**Test.** `TestALogIsRetiredOnlyAsAWholeBeforeTheOpeningAndThenNotBridged`, since such an order is [now refused](once-ends-and-releases.md#retiring-part-of-a-log).
 
 **Cost.** A log that is retired whole is offered bridges too, which all lose.
 

@@ -30,4 +30,4 @@ A result that was copied before its slot is retired lives on in the copy, and `o
 - To copy only a pointer needs a new kind of record, which the clients of 0.2.0 would refuse, and leaves the copies that exist.
 - To refuse the order while a copy exists would stop the restore of a backup that has both.
 
-Retiring `NAME/once/` erases all. `TestKnownIssueARetiredResultSurvivesInItsBridge` shows the rest.
+Retiring `NAME/once/` erases all. Any smaller order is [now refused](once-ends-and-releases.md#retiring-part-of-a-log).

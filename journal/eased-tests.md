@@ -250,3 +250,11 @@ With `--callers persistent` or `patient`, and so with `--deployed`, a caller sle
 `peak-kill` was that sleep, 23 to 26 ms, where it is about 8 without. The caller now asks the next node at once after a failed or silent connection. It still pauses after a refusal, and after as many failures as there are nodes.
 
 **This makes figures look better, and is no gain of the service.** Compare builds only under the same caller, by `--binary`. The load on the nodes is no lighter, since retries come sooner. No limit was changed. A second reader has yet to check it.
+
+## Tests of `once` that expected what is now mended or refused
+
+- `TestOnceRecordsAFailureOnlyIfTheActionDeclaresOne` and its twin in the Go client expected no record after a result that cannot be recorded. Those cases have moved to
+  `TestAnActionWhoseEndCannotBeRecordedAsItIsNeverRunsAgain` and `TestAResultThatIsTooLargeEndsItsRun`, which still demand that it is no failure.
+- `TestTakeoversUnderFaultsKeepThePromisesOfOnce` looked for run N's claim in slot N-1. A released claim takes two slots, so it now demands that run N's first record is a claim.
+- The Python case "it can start no child" expected a run, and now expects a refusal that claims nothing.
+- `TestALogWhoseLastSlotIsRetiredBeforeTheOpeningIsBridgedWithoutItsValue` retired part of a log. It is now `TestALogIsRetiredOnlyAsAWholeBeforeTheOpeningAndThenNotBridged`, and expects a refusal.
