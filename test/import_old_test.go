@@ -38,7 +38,11 @@ func TestNothingIsLoadedIntoNodesThatAreTooOldForAWatermark(t *testing.T) {
 	c.check(err)
 	layout.Level = topology.StrictLevel - 1
 	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if w.Header().Set("Verdict-Cluster", c.ID()); r.URL.Path != "/v1/cluster" {
+		w.Header().Set("Verdict-Cluster", c.ID())
+		if r.URL.Path == "/v1/import" && r.ContentLength == int64(len("[]")) {
+			_, _ = w.Write([]byte("{}"))
+			return
+		} else if r.URL.Path != "/v1/cluster" {
 			t.Errorf("the old node got %s %s", r.Method, r.URL)
 			w.WriteHeader(http.StatusBadRequest)
 		}

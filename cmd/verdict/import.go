@@ -3,36 +3,36 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 type importOptions struct {
 	endpoints
-	yes   bool
-	keys  admin.Keys
-	wider admin.Wider
+	yes, dryRun, verbatimText bool
+	keys                      admin.Keys
+	wider                     admin.Wider
 }
 
 func newImportCommand() *cobra.Command {
 	var o importOptions
 	cmd := &cobra.Command{
-		Use:   "import [--identity NAME] FILE",
+		Use:   "import [--dry-run] [--identity NAME] FILE...",
 		Short: "Load an export into a cluster, overwriting nothing",
-		Long: `Load an export into a cluster, from FILE or, for -, from standard input.
+		Long: `Load an export into a cluster, from each FILE or, for -, from standard input.
+
+All the input is checked before anything is changed. It is refused if a line is
+bad, two lines give one slot different decisions, or an export was cut short.
+Input of over 8 MiB is copied to TMPDIR meanwhile, and needs room there.
 
 Each line is proposed with its key and time, so a winner's retry wins here too.
 A slot that has decided something else keeps that, and its name is printed.
-Among lines for one slot, the first wins. It is safe to run again. It fails if
-the export was cut short.
+It is safe to run again.
 
 With TLS a win belongs to an identity, which an export gives as "owner". That is
 never guessed. For lines without one, as from another system or a cluster without
@@ -53,12 +53,16 @@ Exit codes:
   3  but for the conflicts that were printed, or decisions that an earlier import shut out
   4  incomplete, for a group or the cluster is unavailable`,
 		Example: `  verdict import decisions.jsonl > conflicts.txt`,
-		Args:    cobra.ExactArgs(1),
-		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    o.run,
 	}
 	// A count of lines cannot show that they are the lines of the earlier run, or that the cluster still holds them.
 	cmd.Flags().Int("skip", 0, "")
 	_ = cmd.Flags().MarkDeprecated("skip", "and has no effect: every line is checked against the cluster") // the flag exists
+	cmd.Flags().BoolVar(&o.dryRun, "dry-run", false, "check the input, and change nothing; this does not look for conflicts with the cluster's decisions")
+	// --verbatim-text accepts text that may have been changed by the database which printed it. It is off since such text would be
+	// decided for ever. Give it if the import asks, and the text is right (journal/an-import-checks-first.md).
+	cmd.Flags().BoolVar(&o.verbatimText, "verbatim-text", false, "accept text that looks doubled by COPY, padded by char(n), or like bytea in hex")
 	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that owns the keys of lines that name no owner")
 	cmd.Flags().BoolVar(&o.keys.Plain, "plain-keys", false, "the keys of lines that name no owner have none, so any identity may retry them")
 	cmd.Flags().BoolVar(&o.keys.Joined, "joined-keys", false, "the keys of lines that name no owner are IDENTITY:KEY, as in an export of disk format 4")
@@ -77,70 +81,61 @@ Exit codes:
 	return cmd
 }
 
-func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
+func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 	if o.wider != "" && o.wider != admin.ApplyWider && o.wider != admin.SkipWider && o.wider != admin.CloseWider {
 		return usagef("--wider-retirements is apply, skip or close, and not %q", o.wider)
 	}
-	file := os.Stdin
-	if path != "-" {
-		if file, err = os.Open(path); err != nil {
-			return err
+	meter := newMeter(cmd)
+	var inputs []admin.Input
+	for _, path := range paths {
+		file, name := os.Stdin, "standard input"
+		if path != "-" {
+			var err error
+			if file, err = os.Open(path); err != nil {
+				return err
+			}
+			defer file.Close()
+			name = path
 		}
-		defer file.Close()
+		inputs = append(inputs, admin.Input{Name: name, Reader: &meteredFile{file: file, meter: meter}})
 	}
 	cluster, err := o.admin()
 	if err != nil {
 		return err
 	}
-	conflicts, retired, meter := 0, 0, newMeter(cmd)
-	findMajority := sync.OnceValues(func() (*topology.Map, error) { // a node that is left over from the exported cluster would confirm every line by itself
-		layout, err := cluster.CurrentMap(cmd.Context())
-		if err == nil {
-			cluster.Cluster = layout.Cluster.String()
-		}
-		return layout, err
-	})
-	shut := shutOut{cluster: cluster, keys: o.keys}
-	send := func(ctx context.Context, batch []byte) (admin.Imported, error) {
-		if _, err := findMajority(); err != nil {
-			return admin.Imported{}, err
-		}
-		return shut.send(ctx, batch)
-	}
+	var checked *admin.Checked
 	var rules atomic.Int32
-	apply := func(ctx context.Context, note admin.Note) error {
-		if _, err := findMajority(); err != nil {
-			return err
-		} else if note.Retention != nil {
-			rules.Add(1)
-		}
-		return o.applyNote(ctx, cluster, note)
+	proposed, conflicts, retired := 0, 0, 0
+	shut := shutOut{cluster: cluster, keys: o.keys}
+	checked, err = o.check(cmd.Context(), cluster, inputs, admin.Importer{
+		Send: shut.send,
+		Apply: func(ctx context.Context, note admin.Note) error {
+			if shut.note(note); note.Retention != nil {
+				rules.Add(1)
+			}
+			return o.applyNote(ctx, cluster, note)
+		},
+		Progress: func(line, decisions int, result admin.Imported) {
+			proposed, retired = proposed+decisions, retired+result.Retired
+			for _, slot := range result.Conflicts {
+				meter.clear()
+				fmt.Fprintln(cmd.OutOrStdout(), slot)
+				conflicts++
+			}
+			meter.set(int64(line), int64(checked.Lines), fmt.Sprintf("%d lines, %d conflicts", line, conflicts))
+		},
+	})
+	if meter.clear(); err != nil {
+		cmd.PrintErrln("The import is INCOMPLETE: nothing was changed. Put right what follows, and run it again with the whole file.")
+		return err
 	}
-	check := func(note admin.Note) error {
-		layout, err := findMajority()
-		if err != nil {
-			return err
-		}
-		shut.note(note)
-		return note.CheckFor(layout, !o.yes)
+	defer checked.Close()
+	if o.dryRun {
+		cmd.PrintErrf("The input has %d decisions, and passes the checks. Nothing was changed.\n", checked.Decisions)
+		return nil
 	}
-	proposed := 0
-	importer := admin.Importer{Send: send, Apply: apply, Check: check, Wider: o.wider, Progress: func(line, decisions int, result admin.Imported) {
-		proposed, retired = proposed+decisions, retired+result.Retired
-		for _, slot := range result.Conflicts {
-			meter.clear()
-			fmt.Fprintln(cmd.OutOrStdout(), slot)
-			conflicts++
-		}
-		read, size := extent(file)
-		meter.set(read, size, fmt.Sprintf("%d lines, %d conflicts", line, conflicts))
-	}}
-	if layout, err := findMajority(); err == nil && layout.BridgesAtOpening() { // the first batch reports that error
-		importer.NameLogs = cluster.NameLogs
-	}
-	_, err = importer.Import(cmd.Context(), file, 0)
-	meter.clear()
-	if err != nil {
+	_, err = checked.Load(cmd.Context())
+	if meter.clear(); err != nil {
 		cmd.PrintErrf("The import is INCOMPLETE, with %d conflicts so far. Put right what follows, and run it again with the whole file.\n", conflicts)
 		return err
 	}
@@ -162,6 +157,36 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 	return nil
 }
 
+// check adds to an importer what depends on the cluster and the flags, and has it check the inputs.
+func (o *importOptions) check(ctx context.Context, cluster *admin.Client, inputs []admin.Input, importer admin.Importer) (*admin.Checked, error) {
+	layout, err := cluster.CurrentMap(ctx) // a node that is left over from the exported cluster would confirm every line by itself
+	if err != nil {
+		return nil, err
+	}
+	cluster.Cluster = layout.Cluster.String()
+	checkKey, err := cluster.KeyCheck(ctx, o.keys)
+	if err != nil {
+		return nil, err
+	}
+	importer.Wider, importer.VerbatimText = o.wider, o.verbatimText
+	importer.CheckDecision = func(ctx context.Context, d admin.Decision) error {
+		if err := d.CheckFor(layout); err != nil {
+			return err
+		}
+		return checkKey(ctx, d)
+	}
+	importer.CheckNote = func(ctx context.Context, note admin.Note) error {
+		if err := note.CheckFor(layout, !o.yes); err != nil || o.yes {
+			return err
+		}
+		return cluster.CheckSpares(ctx, note)
+	}
+	if layout.BridgesAtOpening() {
+		importer.NameLogs = cluster.NameLogs
+	}
+	return importer.Check(ctx, inputs...)
+}
+
 // applyNote deletes nothing unless the user has confirmed that.
 func (o *importOptions) applyNote(ctx context.Context, cluster *admin.Client, note admin.Note) error {
 	if !o.yes {
@@ -170,11 +195,21 @@ func (o *importOptions) applyNote(ctx context.Context, cluster *admin.Client, no
 	return cluster.ApplyNote(ctx, note)
 }
 
-// extent returns how much of a file has been read, and its size. A pipe has neither.
-func extent(file *os.File) (read, size int64) {
-	read, _ = file.Seek(0, io.SeekCurrent)
-	if info, err := file.Stat(); err == nil {
-		size = info.Size()
+// meteredFile shows how much of a file has been read.
+type meteredFile struct {
+	file       *os.File
+	meter      *meter
+	read, size int64
+}
+
+func (f *meteredFile) Read(p []byte) (int, error) {
+	if f.read == 0 {
+		if info, err := f.file.Stat(); err == nil {
+			f.size = info.Size() // a pipe has none
+		}
 	}
-	return read, max(size, read, 1)
+	n, err := f.file.Read(p)
+	f.read += int64(n)
+	f.meter.set(f.read, max(f.size, f.read+1), fmt.Sprintf("%d MiB checked", f.read>>20))
+	return n, err
 }

@@ -222,6 +222,11 @@ func (o *recoverOptions) runAll(cmd *cobra.Command, args []string) error {
 }
 
 func applyPlan(cmd *cobra.Command, plan *recovery.Plan, dirs []dataDir, planDir string) error {
+	for _, dir := range dirs[1:] { // the first cannot be undone if a later one is refused
+		if err := plan.Check(cmd.Context(), dir.node, dir.Options); err != nil {
+			return err
+		}
+	}
 	for _, dir := range dirs {
 		applied, err := plan.Apply(cmd.Context(), dir.node, dir.Options)
 		if err != nil {

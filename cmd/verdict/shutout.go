@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node/books"
@@ -19,15 +21,17 @@ type shutOut struct {
 	keys    admin.Keys
 	// sealed and retired count them by how the step was ended here.
 	sealed, retired int
-	hasStep         bool // the file has such a step too, so its decisions have outlived that
+	hasStep         atomic.Bool // the file has such a step too, so its decisions have outlived that
 }
 
 func (s *shutOut) note(n admin.Note) {
-	s.hasStep = s.hasStep || n.Retired != nil && n.Retired.IsLoose()
+	if span := cmp.Or(n.Retired, n.Sealed); span != nil && span.IsLoose() {
+		s.hasStep.Store(true)
+	}
 }
 
 func (s *shutOut) count() int {
-	if s.hasStep {
+	if s.hasStep.Load() {
 		return s.sealed + s.retired
 	}
 	return s.sealed

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"strings"
+	"time"
 
 	strict "github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/unicode"
@@ -58,26 +59,45 @@ type Line struct {
 	Number int    // from 1
 	Text   []byte // valid until the next
 	Decision
-	note *Note // in place of the Decision
+	fields line  // as they were given
+	note   *Note // in place of the Decision
 	// prefix is that of the export which holds the note.
 	prefix string
 	// exported is set between a header and its trailer.
 	exported bool
 }
 
-// toSend returns a copy of a decision's text. A key that is too long for a client needs a stated owner, to tell it from
+// hasLongKey reports whether an export gives a key that is too long for a client. That needs a stated owner, to tell it from
 // a mistake, and release 0.2.0 exported it without one.
+func (l Line) hasLongKey() bool { return l.exported && len(l.Key) > topology.MaxKey }
+
+// toSend returns the decision in a form that the nodes of every release read.
 func (l Line) toSend() []byte {
-	if l.exported && len(l.Key) > topology.MaxKey {
-		text, _ := l.MarshalJSON() // it was read from JSON
-		return text
+	fields := l.fields
+	if l.hasLongKey() {
+		fields = l.line()
 	}
-	return bytes.Clone(l.Text)
+	if fields.At = fields.At.UTC(); fields.At.UnixMilli() <= 0 { // RFC 3339 lacks some zones, and the years before 0
+		fields.At = time.Time{}
+	}
+	text, _ := strict.Marshal(fields) // it was read from JSON
+	return text
+}
+
+// toLoad returns the decision that a node makes of toSend.
+func (l Line) toLoad() Decision {
+	if l.hasLongKey() {
+		l.OwnerUnstated = l.line().Owner == nil
+	}
+	return l.Decision
 }
 
 var errHalfCharacter = errors.New(`it is not valid UTF-16, or has the character U+FFFD, which stands for one that was lost. If that is meant, write it as \ufffd`)
 
-var errCutShort = errors.New("the export has a header and no trailer, so it was cut short and lacks decisions: export again")
+const salvageAdvice = `export again. To import what it has, take out its header, its trailer, any gaps and its lines with "sealed", ` +
+	`since a seal calls each missing slot undecided for ever: grep -v -e '^{"verdict_export"' -e '^{"sealed"' FILE`
+
+var errCutShort = errors.New("the export has a header and no trailer, so it was cut short and lacks decisions: " + salvageAdvice)
 
 // ReadLines yields the decisions that follow the first skip lines of a file. If that is not whole, it ends with an error.
 func ReadLines(from io.Reader, skip int) iter.Seq2[Line, error] {
@@ -93,7 +113,7 @@ func ReadLines(from io.Reader, skip int) iter.Seq2[Line, error] {
 // readLines also yields every note, skipped or not, and gives the text of each decision that it skips to skipped.
 func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
-		raw := bufio.NewReader(from)
+		raw := bufio.NewReaderSize(from, 64<<10)
 		mark, err := raw.Peek(2)
 		if err != nil && err != io.EOF {
 			yield(Line{}, err)
@@ -118,8 +138,10 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 					looseSeal = l.Number
 				}
 			} else if isDecision && l.Number > skip {
-				if err = l.UnmarshalJSON(l.Text); err == nil && !yield(l, nil) {
+				if l.fields, err = l.parse(l.Text); err == nil && !yield(l, nil) {
 					return
+				} else if err != nil && bytes.Contains(l.Text, []byte(`\\`)) && mayBeDoubled(l.Text) {
+					err = fmt.Errorf("%w. %s", err, copyAdvice)
 				}
 			} else if isDecision {
 				skipped(l.Text)
@@ -139,9 +161,9 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 		case frames.open:
 			yield(l, errCutShort)
 		case frames.gaps != nil:
-			yield(l, fmt.Errorf("the export skipped the groups %s, so it lacks their decisions: export again", strings.Join(frames.gaps, ", ")))
+			yield(l, fmt.Errorf("the export skipped the groups %s, so it lacks their decisions: %s", strings.Join(frames.gaps, ", "), salvageAdvice))
 		case looseSeal > 0:
-			yield(l, fmt.Errorf(`line %d has a seal, but no header and trailer show that all its decisions are here, so nothing was sealed. `+
+			yield(l, fmt.Errorf(`line %d has a seal, but no header and trailer show that all its decisions are here. `+
 				`Take out the lines with "sealed", and run 'verdict seal' once every decision is imported`, looseSeal))
 		case !frames.anyLine:
 			yield(l, errors.New("the input is empty, as when an export fails before it begins"))
@@ -178,8 +200,7 @@ func (f *framing) next(text []byte) (isDecision bool, err error) {
 	case !f.open:
 		return false, errors.New("the export has a trailer and no header, so it has lost its beginning")
 	case found.Lines != f.lines:
-		return false, fmt.Errorf(`the export had %d decisions, and now has %d: export again. If that is meant, take out its header, its trailer `+
-			`and its lines with "sealed", since a seal calls each missing slot undecided for ever`, found.Lines, f.lines)
+		return false, fmt.Errorf("the export had %d decisions, and now has %d: %s", found.Lines, f.lines, salvageAdvice)
 	default:
 		f.open, f.prefix = false, ""
 	}

@@ -78,7 +78,7 @@ func (b Books) Notes(prefix string, alsoSealed ...stream.Span) (notes []Note) {
 	return notes
 }
 
-// CheckFor fails if a cluster has nodes that are too old for all that an import makes of the note. Sparingly is as in [Client.ApplyNoteSparingly].
+// CheckFor fails if the note covers future names, or a cluster has nodes that are too old for all that an import makes of it. Sparingly is as in [Client.ApplyNoteSparingly].
 func (n Note) CheckFor(layout *topology.Map, sparingly bool) error {
 	var order books.Order
 	if n.Retired != nil {
@@ -88,7 +88,9 @@ func (n Note) CheckFor(layout *topology.Map, sparingly bool) error {
 	} else {
 		return nil
 	}
-	if err := layout.Needs(order.Level()); err != nil {
+	if err := order.CheckTime(); err != nil {
+		return err
+	} else if err := layout.Needs(order.Level()); err != nil {
 		return fmt.Errorf("upgrade the nodes first, since those of an earlier release cannot take the watermark for %v: %w", order.Span, err)
 	}
 	order.RetireIfEmpty = order.Retire && sparingly
@@ -113,24 +115,37 @@ func (c *Client) ApplyNote(ctx context.Context, n Note) (err error) {
 	return err
 }
 
+// CheckSpares fails if the note would delete decisions of the client's cluster, as far as an estimate shows, unless that is
+// confirmed and cuts no log of once.
+func (c *Client) CheckSpares(ctx context.Context, n Note, confirmed bool) error {
+	if n.Retired == nil || confirmed && oncelog.CheckWhole(n.Retired.Span) == nil {
+		return nil
+	}
+	size, err := c.Estimate(ctx, *n.Retired)
+	if err == nil && size.Records > 0 {
+		return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: %s", n.Retired, size.Records, n.deletionAdvice())
+	}
+	return err
+}
+
+func (n Note) deletionAdvice() string {
+	if cut := oncelog.CheckWhole(n.Retired.Span); cut != nil {
+		return cut.Error()
+	}
+	return "give --yes to delete those for ever"
+}
+
 // ApplyNoteSparingly is ApplyNote, but fails rather than delete a decision. The estimate only spares the names a needless seal.
 func (c *Client) ApplyNoteSparingly(ctx context.Context, n Note) error {
 	if n.Retired == nil {
 		return c.ApplyNote(ctx, n)
-	}
-	advice := "give --yes to delete those for ever"
-	if cut := oncelog.CheckWhole(n.Retired.Span); cut != nil {
-		advice = cut.Error()
-	}
-	if size, err := c.Estimate(ctx, *n.Retired); err != nil {
+	} else if err := c.CheckSpares(ctx, n, false); err != nil {
 		return err
-	} else if size.Records > 0 {
-		return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: %s", n.Retired, size.Records, advice)
 	}
 	receipt, err := c.Carry(ctx, books.Order{Span: *n.Retired, RetireIfEmpty: true}, func(books.Progress) {})
 	if err == nil && !receipt.Retire {
 		return fmt.Errorf("the export has retired %v, where this cluster has decided %d slots. The names are now sealed, and those decisions are kept: %s",
-			n.Retired, receipt.Tally.Count, advice)
+			n.Retired, receipt.Tally.Count, n.deletionAdvice())
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package admin_test
 import (
 	"bytes"
 	"context"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,9 +31,24 @@ func overtaken(t *testing.T) admin.Exporter {
 	return e
 }
 
+// checkAndLoad does what the command does.
+func checkAndLoad(t *testing.T, importer admin.Importer, files ...string) error {
+	var inputs []admin.Input
+	for i, file := range files {
+		inputs = append(inputs, admin.Input{Name: string(rune('a' + i)), Reader: bytes.NewBufferString(file)}) // which is like a pipe
+	}
+	checked, err := importer.Check(t.Context(), inputs...)
+	if err != nil {
+		return err
+	}
+	defer checked.Close()
+	_, err = checked.Load(t.Context())
+	return err
+}
+
 // stepsOfImport returns what an import does, in order.
-func stepsOfImport(t *testing.T, from io.Reader, skip int) (steps []string, _ error) {
-	_, err := admin.Importer{
+func stepsOfImport(t *testing.T, files ...string) (steps []string, _ error) {
+	err := checkAndLoad(t, admin.Importer{
 		Progress: func(int, int, admin.Imported) {},
 		Send: func(context.Context, []byte) (admin.Imported, error) {
 			steps = append(steps, "decide")
@@ -44,7 +58,7 @@ func stepsOfImport(t *testing.T, from io.Reader, skip int) (steps []string, _ er
 			steps = append(steps, map[bool]string{true: "retire", false: "seal"}[n.Retired != nil])
 			return nil
 		},
-	}.Import(t.Context(), from, skip)
+	}, files...)
 	return steps, err
 }
 
@@ -54,13 +68,11 @@ func TestAnImportRetiresFirstAndSealsLastAndOnlyIfItIsWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	whole := file.String()
-	for skip, from := range []io.Reader{strings.NewReader(whole), &file, strings.NewReader(whole)} { // the second is like a pipe
-		if steps, err := stepsOfImport(t, from, skip); err != nil || !slices.Equal(steps, []string{"retire", "decide", "seal"}) {
-			t.Errorf("with %d lines skipped: %v, %v", skip, steps, err)
-		}
+	if steps, err := stepsOfImport(t, whole); err != nil || !slices.Equal(steps, []string{"retire", "decide", "seal"}) {
+		t.Errorf("%v, %v", steps, err)
 	}
 	cut := whole[:strings.LastIndex(whole, `{"verdict_export"`)]
-	if steps, err := stepsOfImport(t, strings.NewReader(cut), 0); err == nil || slices.Contains(steps, "seal") {
+	if steps, err := stepsOfImport(t, cut); err == nil || steps != nil {
 		t.Errorf("without a trailer: %v, %v", steps, err)
 	}
 }
@@ -109,7 +121,7 @@ func TestAnExportThatSkipsAGroupHasTheRestAndSealsNothing(t *testing.T) {
 			t.Errorf("%s is in the export: %v, %v", l.Slot, has, err)
 		}
 	}
-	if steps, err := stepsOfImport(t, &file, 0); err == nil || !slices.Equal(steps, []string{"retire", "decide"}) {
+	if steps, err := stepsOfImport(t, file.String()); err == nil || steps != nil {
 		t.Errorf("its import: %v, %v", steps, err)
 	}
 }
@@ -119,13 +131,11 @@ func TestAnImportRetiresNothingBeyondTheExportedPrefixUnlessItIsToldTo(t *testin
 {"retired":{"prefix":"batch/","dated_before":"2025-03-01T00:00:00Z"}}
 {"verdict_export":"trailer","lines":1}`
 	for _, wider := range []admin.Wider{"", admin.SkipWider, admin.ApplyWider} {
-		for _, from := range []io.Reader{strings.NewReader(file), bytes.NewBufferString(file)} { // the second is like a pipe
-			retired := false
-			apply := func(context.Context, admin.Note) error { retired = true; return nil }
-			_, err := admin.Importer{Apply: apply, Wider: wider}.Import(t.Context(), from, 0)
-			if retired != (wider == admin.ApplyWider) || (err != nil) != (wider == "") {
-				t.Errorf("with %q from a %T: retired %v, and %v", wider, from, retired, err)
-			}
+		retired := false
+		apply := func(context.Context, admin.Note) error { retired = true; return nil }
+		err := checkAndLoad(t, admin.Importer{Apply: apply, Wider: wider}, file)
+		if retired != (wider == admin.ApplyWider) || (err != nil) != (wider == "") {
+			t.Errorf("with %q: retired %v, and %v", wider, retired, err)
 		}
 	}
 }
@@ -137,25 +147,23 @@ func TestAnImportSealsNothingOfWhichItSkipsTheRetirement(t *testing.T) {
 {"sealed":{"prefix":"batch/2025-03-07/"}}
 {"retired":{"prefix":"batch/","dated_before":"2025-02-15T00:00:00Z"}}
 {"verdict_export":"trailer","lines":4}`
-	for _, from := range []io.Reader{strings.NewReader(file), bytes.NewBufferString(file)} {
-		applied := make(chan string, 4)
-		apply := func(_ context.Context, n admin.Note) error { applied <- n.Sealed.Prefix; return nil }
-		_, err := admin.Importer{Apply: apply, Wider: admin.SkipWider}.Import(t.Context(), from, 0)
-		if count := len(applied); err != nil || count != 1 || <-applied != "batch/2025-03-07/" {
-			t.Errorf("from a %T: %d seals, and %v; want only that of March", from, count, err)
-		}
+	applied := make(chan string, 4)
+	apply := func(_ context.Context, n admin.Note) error { applied <- n.Sealed.Prefix; return nil }
+	err := checkAndLoad(t, admin.Importer{Apply: apply, Wider: admin.SkipWider}, file)
+	if count := len(applied); err != nil || count != 1 || <-applied != "batch/2025-03-07/" {
+		t.Errorf("%d seals, and %v; want only that of March", count, err)
 	}
 }
 
 func TestLinesWithoutAHeaderSealNothingAndApplyNoWatermarkUnasked(t *testing.T) {
 	const decision = `{"slot":"day/1","value":"v","key":"k"}`
-	if steps, err := stepsOfImport(t, strings.NewReader(`{"sealed":{"prefix":"day/"}}`+"\n"+decision), 0); err == nil || !slices.Equal(steps, []string{"decide"}) {
+	if steps, err := stepsOfImport(t, `{"sealed":{"prefix":"day/"}}`+"\n"+decision); err == nil || steps != nil {
 		t.Errorf("with a seal: %v, %v", steps, err)
 	}
 	for _, wider := range []admin.Wider{"", admin.SkipWider, admin.ApplyWider} {
 		retired := false
 		apply := func(context.Context, admin.Note) error { retired = true; return nil }
-		_, err := admin.Importer{Apply: apply, Wider: wider}.Import(t.Context(), strings.NewReader(`{"retired":{"prefix":"batch/","dated_before":"2025-03-01T00:00:00Z"}}`), 0)
+		err := checkAndLoad(t, admin.Importer{Apply: apply, Wider: wider}, `{"retired":{"prefix":"batch/","dated_before":"2025-03-01T00:00:00Z"}}`)
 		if retired != (wider == admin.ApplyWider) || (err != nil) != (wider == "") {
 			t.Errorf("a watermark with %q: retired %v, and %v", wider, retired, err)
 		}

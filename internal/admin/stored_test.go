@@ -15,12 +15,13 @@ import (
 
 // proposedBy returns what a node would propose for the lines of a file.
 func proposedBy(t *testing.T, file string, keys admin.Keys, exists func(string) bool) (proposed []admin.Decision, _ error) {
-	_, err := admin.Importer{Progress: func(int, int, admin.Imported) {}, Send: func(_ context.Context, batch []byte) (admin.Imported, error) {
+	check := func(_ context.Context, d admin.Decision) error { return keys.Apply([]admin.Decision{d}, exists) }
+	err := checkAndLoad(t, admin.Importer{CheckDecision: check, Progress: func(int, int, admin.Imported) {}, Send: func(_ context.Context, batch []byte) (admin.Imported, error) {
 		if err := json.Unmarshal(batch, &proposed); err != nil {
 			return admin.Imported{}, err
 		}
 		return admin.Imported{}, keys.Apply(proposed, exists)
-	}}.Import(t.Context(), strings.NewReader(file), 0)
+	}}, file)
 	return proposed, err
 }
 

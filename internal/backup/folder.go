@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
 // Folder is where a backup is kept. Files whose names are not those of segments are left alone.
@@ -59,6 +60,7 @@ type Report struct {
 	mixed     bool // some segments are of another backup
 	rules     []admin.Retention
 	conflicts []admin.Conflict
+	winners   map[string]admin.Decision // one decision of each owner, and a doubted one if there is any
 }
 
 // Status reads only the names and the headers, so it finds no damage further into a file.
@@ -67,7 +69,19 @@ func (f Folder) Status(ctx context.Context) (Report, error) {
 }
 
 // Verify reads every byte that a restore would, and parses every decision.
-func (f Folder) Verify(ctx context.Context) (Report, error) { return f.survey(ctx, f.parse) }
+func (f Folder) Verify(ctx context.Context) (Report, error) {
+	winners := map[string]admin.Decision{}
+	report, err := f.survey(ctx, func(s *segment) error {
+		return f.parse(s, func(d admin.Decision) error {
+			if winners[d.Owner].Format4 != paxos.Doubted {
+				winners[d.Owner] = d
+			}
+			return nil
+		})
+	})
+	report.winners = winners
+	return report, err
+}
 
 // sorting divides a folder's segments. Each list has the latest first.
 type sorting struct {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -70,7 +71,9 @@ func (r Restore) Run(ctx context.Context) (state topology.Restore, _ error) {
 			return state, fmt.Errorf("nothing was loaded: %w", err)
 		}
 	}
-	if err := r.checkSettled(ctx, report.conflicts); err != nil {
+	if err := r.checkDecisions(ctx, report, layout); err != nil {
+		return state, fmt.Errorf("nothing was loaded: %w", err)
+	} else if err := r.checkSettled(ctx, report.conflicts); err != nil {
 		return state, err
 	} else if _, err := r.Cluster.SetRestore(ctx, state); err != nil {
 		return state, err
@@ -110,6 +113,36 @@ func (r Restore) verify(ctx context.Context) (Report, error) {
 		return report, errors.New("the backup was never complete, so decisions of any time may be missing, and nothing was loaded")
 	}
 	return report, nil
+}
+
+// keys says that a line of a backup that names no owner has none.
+func (r Restore) keys(all header) admin.Keys {
+	return admin.Keys{Plain: true, Verbatim: r.Verbatim, Doubt: all.PlainText}
+}
+
+// checkDecisions fails if the cluster would refuse a decision that is to be loaded. It reads the folder again only if there is
+// a sign of that, since the decision in question may be retired.
+func (r Restore) checkDecisions(ctx context.Context, report Report, layout *topology.Map) error {
+	all := join(report.sound)
+	checkKey, err := r.Cluster.KeyCheck(ctx, r.keys(all))
+	if err != nil {
+		return err
+	}
+	retired := all.retiredNames()
+	check := func(d admin.Decision) error { return cmp.Or(ctx.Err(), d.CheckFor(layout), checkKey(ctx, d)) }
+	suspect := false
+	for _, d := range report.winners {
+		suspect = suspect || check(d) != nil
+	}
+	for i := 0; suspect && err == nil && i < len(report.sound); i++ {
+		err = r.parse(&report.sound[i], func(d admin.Decision) error {
+			if retired(d.Slot) || slices.Contains(report.Conflicts, d.Slot) {
+				return nil
+			}
+			return check(d)
+		})
+	}
+	return err
 }
 
 // checkSettled fails unless an operator has dealt with each slot that the old cluster had decided twice.
@@ -163,8 +196,7 @@ func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 		},
 		Apply: l.Cluster.ApplyNote,
 		Send: func(ctx context.Context, batch []byte) (admin.Imported, error) {
-			// A line of a backup that names no owner has none.
-			return nodes[turn.Add(1)%uint32(len(nodes))].Import(ctx, batch, admin.Keys{Plain: true, Verbatim: l.Verbatim, Doubt: all.PlainText})
+			return nodes[turn.Add(1)%uint32(len(nodes))].Import(ctx, batch, l.keys(all))
 		},
 		Progress: func(line, _ int, result admin.Imported) { l.loaded(ctx, line-len(head), result) },
 	}

@@ -237,11 +237,13 @@ func (f Folder) unpack(s segment, to io.Writer) error {
 }
 
 // parse is check, and also reads each decision as a restore does.
-func (f Folder) parse(s *segment) error {
+func (f Folder) parse(s *segment, visit func(admin.Decision) error) error {
 	return f.readLines(s, func(lines io.Reader) error {
 		count := 0
-		for _, err := range admin.ReadLines(lines, 0) {
+		for l, err := range admin.ReadLines(lines, 0) {
 			if count++; err != nil {
+				return err
+			} else if err := visit(l.Decision); err != nil {
 				return err
 			}
 		}

@@ -24,6 +24,16 @@ import (
 // Apply writes the map, and a header and the markers for each group. The only records that it writes are the plan's own, and those from
 // damaged files that the database lacks.
 func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (applied bool, err error) {
+	return p.apply(ctx, name, opts, false)
+}
+
+// Check fails if Apply would refuse the directory as it is now.
+func (p *Plan) Check(ctx context.Context, name string, opts store.Options) error {
+	_, err := p.apply(ctx, name, opts, true)
+	return err
+}
+
+func (p *Plan) apply(ctx context.Context, name string, opts store.Options, onlyCheck bool) (applied bool, err error) {
 	layout, err := topology.Parse([]byte(p.Map))
 	if err != nil {
 		return false, err
@@ -60,7 +70,7 @@ func (p *Plan) Apply(ctx context.Context, name string, opts store.Options) (appl
 		return false, fmt.Errorf("%s %s. If it is the right directory for node %s, survey every node again, and make a new plan with another --out", opts.Dir, change, name)
 	}
 	standing, err := p.Disks[i].standing(dir)
-	if err != nil {
+	if err != nil || onlyCheck {
 		return false, err
 	}
 	db, err := dir.Reassign(p.From, owner, p.Disks[i].State)

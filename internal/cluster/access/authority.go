@@ -133,7 +133,7 @@ func (a *Authority) IssueClient(name string, rights Rights, expires time.Time) (
 func (a *Authority) IssueToken(name string, rights Rights, expires time.Time) (Issued, error) {
 	token, file := tokenPrefix+a.cluster.String()+"_"+name+"_"+rand.Text(), "client-"+name+".token"
 	hash := hashToken(token)
-	if err := a.grant(name, rights, tokenEntry{hex.EncodeToString(hash[:]), expires.UTC().Truncate(time.Second)}); err != nil {
+	if err := a.grant(name, rights, tokenEntry{hex.EncodeToString(hash[:]), textfile.Time{Time: expires.UTC().Truncate(time.Second)}}); err != nil {
 		return Issued{}, err
 	}
 	return Issued{Path: a.path(file)}, a.write(file, []byte(token+"\n"), 0o600)

@@ -29,6 +29,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
@@ -242,7 +243,7 @@ func TestATokenCountsOnlyInTheClusterThatItNames(t *testing.T) {
 		return ok(LoadClient("", ok(a.IssueToken("pay_roll", Rights{}, expires)).Path)).Token()
 	}
 	foreign, own, unnamed := issue(earlier), issue(present), tokenPrefix+rand.Text()
-	ok(0, present.grant("pay_roll", Rights{}, tokenEntry{fmt.Sprintf("%x", hashToken(unnamed)), expires}))
+	ok(0, present.grant("pay_roll", Rights{}, tokenEntry{fmt.Sprintf("%x", hashToken(unnamed)), textfile.Time{Time: expires}}))
 	ok(present.IssueNode("a", nil, expires))
 	guard := ok(NewGuard(dir, present.cluster, "a"))
 	for token, valid := range map[string]bool{foreign: false, own: true, unnamed: true} {
@@ -331,7 +332,7 @@ func TestAMistakeInTheAccessFileIsToldWithoutGoTypesOrSecrets(t *testing.T) {
 		"identities:\n  a: {rate: -1}":                  "line 2: expected a whole number, from 0",
 		"identities:\n  a: {admin: sure}":               "line 2: expected true or false",
 		"identities:\n  a: {tokens: [verdict_secret]}":  "line 2: expected fields, each written as NAME: VALUE",
-		"identities:\n  a: {tokens: [{expires: soon}]}": "a time cannot be read; write it as in 2027-01-31T12:00:00Z",
+		"identities:\n  a: {tokens: [{expires: soon}]}": "line 2: expected a time with its zone, such as 2027-01-31T12:00:00Z",
 		"identities: [a]":                               "line 1: expected fields, each written as NAME: VALUE",
 		"revoked: [[1]]":                                "line 1: expected one value, and not a list or fields",
 		"just text":                                     "line 1: expected fields, each written as NAME: VALUE",

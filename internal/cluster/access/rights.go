@@ -73,8 +73,8 @@ type Identity struct {
 // tokenEntry is all that a node knows of a token. A fast hash will do, since a
 // token is 128 random bits and no password.
 type tokenEntry struct {
-	SHA256  string    `yaml:"sha256"`
-	Expires time.Time `yaml:"expires"`
+	SHA256  string        `yaml:"sha256"`
+	Expires textfile.Time `yaml:"expires"`
 }
 
 type tokenHash = [sha256.Size]byte
@@ -155,7 +155,7 @@ func (p *policy) index(id *Identity) error {
 		if other, taken := p.bearers[tokenHash(hash)]; taken {
 			return fmt.Errorf("%s and %s have the same token; give each its own", id.Name, other.identity.Name)
 		}
-		p.bearers[tokenHash(hash)] = bearer{id, entry.Expires}
+		p.bearers[tokenHash(hash)] = bearer{id, entry.Expires.Time}
 	}
 	return p.indexSubjects(member{clientRole, id.Name}, id.Subjects)
 }

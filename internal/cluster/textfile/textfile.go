@@ -11,7 +11,6 @@ import (
 	"reflect"
 	"regexp"
 	"strings"
-	"time"
 
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
@@ -50,9 +49,6 @@ func DecodeYAML(text []byte, target any) error {
 			mistakes.Errors[i] = reword(mistake)
 		}
 		return errors.New(strings.Join(mistakes.Errors, "; "))
-	}
-	if _, ok := errors.AsType[*time.ParseError](err); ok {
-		return errors.New("a time cannot be read; write it as in " + exampleTime)
 	}
 	return err
 }

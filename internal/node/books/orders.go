@@ -100,11 +100,19 @@ const (
 	clockSlack = time.Minute
 )
 
+// CheckTime fails if the order's watermark is in the future.
+func (o Order) CheckTime() error {
+	if int64(o.Span.Watermark) > time.Now().Add(clockSlack).UnixMilli() {
+		return fmt.Errorf("by this machine's clock, %v include future ones", o.Span)
+	}
+	return nil
+}
+
 // Carry gives an order if that has not been done, and says how far it has come. The caller repeats the call, at any
 // node, until there is a Receipt. After a call without an error, the order is carried out even if nobody asks again.
 func (k *Keeper) Carry(ctx context.Context, o Order) (Progress, error) {
-	if int64(o.Span.Watermark) > time.Now().Add(clockSlack).UnixMilli() {
-		return Progress{}, fmt.Errorf("by this node's clock, %v include future ones; %w", o.Span, ErrMistaken)
+	if err := o.CheckTime(); err != nil {
+		return Progress{}, Mistaken(err)
 	}
 	if err := k.needs(ctx, o.Level()); err != nil {
 		return Progress{}, fmt.Errorf("this order cannot be taken yet: %w", err)

@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// dump looks at the lines of a file that are in no export, for the signs that a database has changed their text as it printed them.
+// Such lines are valid, and would be decided for ever with the wrong names, keys or values.
+type dump struct {
+	lines int
+	// escaped is the first line with a backslash. singly is set by any line that cannot be the result of doubling each backslash.
+	escaped int
+	singly  bool
+	columns [len(dumpFields)]column
+}
+
+var dumpFields = [...]string{"slot", "key", "value"}
+
+// column has the first lines in which a field looks like bytea, and like char(n).
+type column struct {
+	hex, padded int
+	width       int
+	uneven      bool
+}
+
+var byteaText = regexp.MustCompile(`^\\x([0-9a-f]{2})*$`)
+
+const copyAdvice = "PostgreSQL's COPY doubles each backslash, so run the SELECT with 'psql -At' instead"
+
+// mayBeDoubled reports whether a line is what doubling each backslash makes of other JSON.
+func mayBeDoubled(text []byte) bool {
+	halved := bytes.ReplaceAll(text, []byte(`\\`), []byte(`\`))
+	return 2*bytes.Count(halved, []byte(`\`)) == bytes.Count(text, []byte(`\`)) && jsontext.Value(halved).IsValid()
+}
+
+func (d *dump) add(l Line) {
+	if d.lines++; !d.singly && bytes.ContainsRune(l.Text, '\\') {
+		setOnce(&d.escaped, l.Number)
+		d.singly = !mayBeDoubled(l.Text)
+	}
+	for i, text := range [...]string{l.Slot, l.Key, l.Value} {
+		c, width := &d.columns[i], utf8.RuneCountInString(text)
+		c.uneven, c.width = c.uneven || d.lines > 1 && width != c.width, width
+		if strings.HasSuffix(text, " ") {
+			setOnce(&c.padded, l.Number)
+		} else if strings.HasPrefix(text, `\x`) && byteaText.MatchString(text) {
+			setOnce(&c.hex, l.Number)
+		}
+	}
+}
+
+func setOnce(first *int, line int) {
+	if *first == 0 {
+		*first = line
+	}
+}
+
+// check follows the file's last line.
+func (d *dump) check() error {
+	const otherwise = ". If the text is meant as it stands, give --verbatim-text"
+	if d.escaped > 0 && !d.singly {
+		return fmt.Errorf("line %d: every backslash in the input is doubled. %s%s", d.escaped, copyAdvice, otherwise)
+	}
+	for i, c := range d.columns {
+		if c.hex > 0 {
+			return fmt.Errorf(`line %d: %q looks like the hex form of PostgreSQL's bytea. Select convert_from(COLUMN, 'UTF8') for text, `+
+				`or encode(COLUMN, 'base64') as "value_base64" or "key_base64"%s`, c.hex, dumpFields[i], otherwise)
+		} else if c.padded > 0 && !c.uneven && d.lines > 1 {
+			return fmt.Errorf("line %d: %q is padded with spaces to one length in all lines, as a column of type char(n) is. Select COLUMN::text%s",
+				c.padded, dumpFields[i], otherwise)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package admin_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/admin"
+)
+
+func goodLines(count, valueBytes int) string {
+	var file strings.Builder
+	for i := range count {
+		fmt.Fprintf(&file, `{"slot":"s/%d","value":"%s","key":"k"}`+"\n", i, strings.Repeat("v", valueBytes))
+	}
+	return file.String()
+}
+
+func TestAnImportChangesNothingIfItsLastLineIsRefused(t *testing.T) {
+	good := `{"retired":{"prefix":"old/"}}` + "\n" + goodLines(admin.MaxBatchDecisions+1, 1)
+	for last, want := range map[string]string{
+		`{"slot":"","value":"v","key":"k"}`:                                 `line 1003: "slot"`,
+		`{"slot":"x","value":"v","key":"k","at":"2027-01-09T18:30:26.12"}`:  "with its zone",
+		`{"slot":"x","value":"v","key":"k","at":7}`:                         "with its zone",
+		`{"slot":"x","value":"v`:                                            "not valid JSON",
+		`{"slot":"x","value":null,"key":"k"}`:                               `give either "value"`,
+		`{"slot":"s/7","value":"w","key":"k"}`:                              "give one slot different",
+		`{"slot":"s/7","value":"v","key":"l"}`:                              "line 9 of a and line 1003 of a",
+		`{"verdict_export":"header"}`:                                       "cut short",
+		`{"slot":"x","value":"{\\"status\\":1}","key":"k"}`:                 "psql -At",
+		`{"slot":"x","value":"CORP\\\\worker","key":"k"}`:                   "psql -At",
+		`{"slot":"x","value":"void\\n","key":"k"}`:                          "psql -At",
+		`{"slot":"x","value":"\\x766f6964","key":"k"}`:                      "bytea",
+		`{"slot":"x","value_base64":"dm9p\\nZA==","key":"k"}`:               "psql -At",
+		`{"retired":{"prefix":"r/","dated_before":"2025-01-01T00:00:00Z"}}`: "--wider-retirements",
+	} {
+		if steps, err := stepsOfImport(t, good+last); steps != nil || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: it did %v, and says %v", last, steps, err)
+		}
+		if steps, err := stepsOfImport(t, good, last); steps != nil || !strings.Contains(fmt.Sprint(err), "b") {
+			t.Errorf("%s in a second file: it did %v, and says %v", last, steps, err)
+		}
+	}
+}
+
+func TestTextThatADatabaseMayHaveChangedNeedsAFlag(t *testing.T) {
+	lines := func(values ...string) (file string) {
+		for i, value := range values {
+			file += fmt.Sprintf(`{"slot":"s/%d","value":"%s","key":"k"}`+"\n", i, value)
+		}
+		return file
+	}
+	exported := `{"verdict_export":"header"}` + "\n" + lines(`\\\\`, `\\x00`) + `{"verdict_export":"trailer","lines":2}`
+	for file, doubtful := range map[string]bool{
+		lines(`C:\\temp`): true, lines(`C:\\temp`, `\"`): false, lines(`CORP\\worker`, `C:\\temp`): false,
+		lines(`\\x`): true, lines(`\\xyz`): false,
+		lines("void ", "retry"): true, lines("void ", "capture"): false, lines("void "): false,
+		exported: false, lines("v") + lines("v"): false,
+	} {
+		importer := admin.Importer{Progress: func(int, int, admin.Imported) {}}
+		importer.Send = func(context.Context, []byte) (admin.Imported, error) { return admin.Imported{}, nil }
+		for _, importer.VerbatimText = range []bool{false, true} {
+			if err := checkAndLoad(t, importer, file); (err != nil) != (doubtful && !importer.VerbatimText) {
+				t.Errorf("%s with the flag %t: %v", file, importer.VerbatimText, err)
+			}
+		}
+	}
+}
+
+// The nodes of earlier releases read only RFC 3339, and base64 in one piece.
+func TestTimesAndBase64OfPostgreSQLAreSentInTheirPlainForms(t *testing.T) {
+	for _, at := range []string{"2027-01-09 18:30:26.12+00", "2027-01-10 00:00:26.12+05:30", "2027-01-09T10:30:26.12-08", "2027-01-10 00:23:54.12+05:53:28", "2027-01-09 19:30:26.12+0100"} {
+		var sent string
+		importer := admin.Importer{Progress: func(int, int, admin.Imported) {}, Send: func(_ context.Context, batch []byte) (admin.Imported, error) {
+			sent = strings.Join(strings.Fields(string(batch)), "")
+			return admin.Imported{}, nil
+		}}
+		err := checkAndLoad(t, importer, `{"slot":"s","value_base64":"dm9p\nZA==","owner":"","key":"k","at":"`+at+`"}`+"\n"+`{"slot":"t","value_base64":"","key":"k","at":null}`)
+		if want := `[{"slot":"s","value_base64":"dm9pZA==","owner":"","key":"k","at":"2027-01-09T18:30:26.12Z"},{"slot":"t","value_base64":"","key":"k"}]`; err != nil || sent != want {
+			t.Errorf("%s: it sent %s: %v", at, sent, err)
+		}
+	}
+}
+
+func TestALargeImportLoadsAPrivateCopyOfWhatItChecked(t *testing.T) {
+	temporary, path, text := t.TempDir(), filepath.Join(t.TempDir(), "rows"), goodLines(200, 60_000)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	arrived := 0
+	importer := admin.Importer{Progress: func(int, int, admin.Imported) {}, Send: func(_ context.Context, batch []byte) (admin.Imported, error) {
+		var decisions []admin.Decision
+		err := json.Unmarshal(batch, &decisions)
+		arrived += len(decisions)
+		return admin.Imported{}, err
+	}}
+	t.Setenv("TMPDIR", filepath.Join(temporary, "missing"))
+	if err := checkAndLoad(t, importer, text); arrived > 0 || !strings.Contains(fmt.Sprint(err), "set TMPDIR") {
+		t.Errorf("without room for the copy, %d arrived: %v", arrived, err)
+	}
+	t.Setenv("TMPDIR", temporary)
+	checked, err := importer.Check(t.Context(), admin.Input{Reader: file})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer checked.Close()
+	if left, _ := os.ReadDir(temporary); len(left) > 0 {
+		t.Errorf("others can find %v", left)
+	} else if err := os.WriteFile(path, []byte("changed"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if done, err := checked.Load(t.Context()); err != nil || done != 200 || arrived != 200 {
+		t.Errorf("%d arrived, and it says %d: %v", arrived, done, err)
+	}
+}

@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// importPlan gathers what an import must do besides proposing the decisions of its input.
+type importPlan struct {
+	wider Wider
+	omit  func(slot string) bool
+
+	retirements             []Note // that are still to be applied, before any further decision
+	seals                   []Note // and rules
+	retired, skipped, loose []stream.Span
+	cut                     []stream.Span
+	kept                    undated
+	logs                    oncelog.LongLogs
+}
+
+func (im Importer) newPlan() *importPlan {
+	return &importPlan{wider: im.Wider, omit: im.Omit, kept: undated{}, logs: oncelog.LongLogs{}}
+}
+
+// decisions yields those to propose that follow the first skip lines, and takes all else into the plan.
+func (p *importPlan) decisions(from io.Reader, skip int) iter.Seq2[Line, error] {
+	wanted := func(slot string) bool { return p.omit == nil || !p.omit(slot) }
+	noteSkipped := func(text []byte) {
+		var d Decision
+		// Only a restore skips lines, and its retirements come first.
+		if noteSkippedLog(p.logs, text); len(p.loose) > 0 && d.UnmarshalJSON(text) == nil && wanted(d.Slot) {
+			p.kept.note(d.Slot)
+		}
+	}
+	return func(yield func(Line, error) bool) {
+		for l, err := range readLines(from, skip, noteSkipped) {
+			if err == nil && l.note != nil {
+				err = p.addNote(l)
+			}
+			if err != nil {
+				yield(l, err)
+				return
+			} else if l.note != nil || !wanted(l.Slot) {
+				continue
+			}
+			p.kept.note(l.Slot)
+			if p.logs.Note(l.Slot, paxos.Decision(l.Proposal)); !yield(l, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (p *importPlan) addNote(l Line) error {
+	span := l.note.Retired
+	switch {
+	case span == nil:
+		p.seals = append(p.seals, *l.note)
+	case l.reachesBeyond() && p.wider == SkipWider:
+		p.skipped = append(p.skipped, *span)
+	case l.reachesBeyond() && p.wider == "":
+		return l.widerError()
+	default:
+		p.retirements, p.retired = append(p.retirements, strictly(*l.note)), append(p.retired, *span)
+		if span.IsLoose() {
+			p.loose = append(p.loose, *span)
+			if l.exported && l.reachesBeyond() && p.wider != CloseWider {
+				p.cut = append(p.cut, *span)
+			}
+		}
+	}
+	return nil
+}
+
+func (l Line) widerError() error {
+	if !l.exported {
+		return fmt.Errorf("line %d would retire all %v, and without a header that may be more than was exported. %s", l.Number, l.note.Retired, widerAdvice)
+	}
+	return fmt.Errorf("line %d: the export is of %q, and would retire all %v, since a watermark cannot be cut inside a time. %s",
+		l.Number, l.prefix, l.note.Retired, widerAdvice)
+}
+
+// closing returns the notes that follow the last decision.
+func (p *importPlan) closing() ([]Note, error) {
+	notes := withoutSealsOf(p.skipped, slices.Clone(p.seals))
+	for _, span := range p.loose {
+		notes = append(notes, p.kept.ending(span))
+	}
+	return notes, p.kept.checkNoneIn(p.cut)
+}
+
+// Wider says what to do with a retirement that reaches beyond its export's prefix. No span holds just the names under
+// batch/2025-0 that a watermark of batch/ has retired, so their export has the whole watermark. To apply that retires
+// names which were not exported, and to skip it lets retired slots be won again. So only an operator can choose.
+type Wider string
+
+// The choices. Without one, such an import fails.
+const (
+	ApplyWider Wider = "apply"
+	SkipWider  Wider = "skip"
+	// CloseWider is ApplyWider, and also says that no export with other decisions that a half-done step has kept is still to come.
+	CloseWider Wider = "close"
+)
+
+const widerAdvice = "Give --wider-retirements=apply to retire them all here, or --wider-retirements=skip to retire and seal none of them, so that they can be won again"
+
+// reachesBeyond reports whether a line's retirement may cover more than was exported, which only the header says.
+func (l Line) reachesBeyond() bool {
+	return !l.exported && l.note.Retired.Kind != seal.KindPrefix || !strings.HasPrefix(l.note.Retired.Prefix, l.prefix)
+}
+
+// withoutSealsOf drops the seals that may hold names whose retirement was skipped. The export lacks those decisions,
+// and a seal would call them never decided.
+func withoutSealsOf(skipped []stream.Span, notes []Note) []Note {
+	return slices.DeleteFunc(notes, func(n Note) bool {
+		return n.Sealed != nil && slices.ContainsFunc(skipped, func(retired stream.Span) bool {
+			_, some := retired.Under(n.Sealed.Prefix)
+			return some
+		})
+	})
+}
