@@ -22,7 +22,7 @@ func TestNothingIsLoadedIntoNodesThatAreTooOldForAWatermark(t *testing.T) {
 	fileWith := func(note string) string {
 		file := filepath.Join(t.TempDir(), "export")
 		c.check(os.WriteFile(file, []byte(`{"verdict_export":"header","cluster":"`+c.ID()+`","prefix":""}
-{"slot":"a","value":"v","key":"k"}
+{"slot":"a","value":"v","owner":"","key":"k"}
 `+note+`
 {"verdict_export":"trailer","lines":2}
 `), 0o600))

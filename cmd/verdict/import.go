@@ -1,15 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 type importOptions struct {
@@ -159,32 +162,40 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 
 // check adds to an importer what depends on the cluster and the flags, and has it check the inputs.
 func (o *importOptions) check(ctx context.Context, cluster *admin.Client, inputs []admin.Input, importer admin.Importer) (*admin.Checked, error) {
-	layout, err := cluster.CurrentMap(ctx) // a node that is left over from the exported cluster would confirm every line by itself
-	if err != nil {
-		return nil, err
-	}
-	cluster.Cluster = layout.Cluster.String()
-	checkKey, err := cluster.KeyCheck(ctx, o.keys)
-	if err != nil {
-		return nil, err
-	}
+	var layout *topology.Map
+	var checkKey func(context.Context, admin.Decision) error
+	connect := sync.OnceValue(func() (err error) {
+		if layout, err = cluster.CurrentMap(ctx); err == nil { // a node that is left over from the exported cluster would confirm every line by itself
+			cluster.Cluster = layout.Cluster.String()
+			checkKey, err = cluster.KeyCheck(ctx, o.keys)
+		}
+		return err
+	})
 	importer.Wider, importer.VerbatimText = o.wider, o.verbatimText
 	importer.CheckDecision = func(ctx context.Context, d admin.Decision) error {
-		if err := d.CheckFor(layout); err != nil {
+		if err := connect(); err != nil {
 			return err
 		}
-		return checkKey(ctx, d)
+		return cmp.Or(d.CheckFor(layout), checkKey(ctx, d))
 	}
 	importer.CheckNote = func(ctx context.Context, note admin.Note) error {
-		if err := note.CheckFor(layout, !o.yes); err != nil || o.yes {
+		if err := connect(); err != nil {
+			return err
+		} else if err := note.CheckFor(layout, !o.yes); err != nil || o.yes {
 			return err
 		}
 		return cluster.CheckSpares(ctx, note)
 	}
-	if layout.BridgesAtOpening() {
-		importer.NameLogs = cluster.NameLogs
+	checked, err := importer.Check(ctx, inputs...)
+	if err != nil {
+		return nil, err
+	} else if err := connect(); err != nil {
+		checked.Close()
+		return nil, err
+	} else if layout.BridgesAtOpening() {
+		checked.NameLogs = cluster.NameLogs
 	}
-	return importer.Check(ctx, inputs...)
+	return checked, nil
 }
 
 // applyNote deletes nothing unless the user has confirmed that.

@@ -24,6 +24,8 @@ type Imported struct {
 	Cluster   string   `json:"cluster"`           // the id of the node's
 	Conflicts []string `json:"conflicts"`         // slots that had decided something else, or were sealed undecided
 	Retired   int      `json:"retired,omitempty"` // how many of its slots are retired, and stay so
+	// Identities, in the answer to an empty batch, names all those of a cluster with TLS. Release 0.3.0 does not give them.
+	Identities []string `json:"identities,omitempty"`
 }
 
 // Importer proposes the decisions of an export.

@@ -21,19 +21,19 @@ type Input struct {
 
 // Checked is an import that has passed its checks, and has changed nothing yet.
 type Checked struct {
+	Importer
 	// Lines and Decisions count those of all the inputs.
 	Lines, Decisions int
 
-	importer Importer
-	plan     *importPlan
-	copy     spool // each decision after its position, which is the number that its line would have if the inputs were joined
-	copied   io.ReaderAt
+	plan   *importPlan
+	copy   spool // each decision after its position, which is the number that its line would have if the inputs were joined
+	copied io.ReaderAt
 }
 
 // Check reads the inputs to their ends, and fails if there is any reason, known beforehand, to refuse a part of them.
 // The caller must close the result.
 func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err error) {
-	c := &Checked{importer: im, plan: im.newPlan()}
+	c := &Checked{Importer: im, plan: im.newPlan()}
 	slots := rivals{perRun: digestsPerRun}
 	defer func() {
 		if slots.runs.close(); err != nil {
@@ -75,12 +75,12 @@ func (c *Checked) read(ctx context.Context, from io.Reader, slots *rivals) error
 	for l, err := range c.plan.decisions(from, 0) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
-		} else if check := c.importer.CheckDecision; check != nil {
+		} else if check := c.CheckDecision; check != nil {
 			if err := check(ctx, l.toLoad()); err != nil {
 				return fmt.Errorf("line %d: %w", l.Number, err)
 			}
 		}
-		if !l.exported && !c.importer.VerbatimText {
+		if !l.exported && !c.VerbatimText {
 			signs.add(l)
 		}
 		c.Lines, c.Decisions = start+l.Number, c.Decisions+1
@@ -94,7 +94,7 @@ func (c *Checked) read(ctx context.Context, from io.Reader, slots *rivals) error
 
 // Load makes the changes. It returns how many lines are done with.
 func (c *Checked) Load(ctx context.Context) (done int, _ error) {
-	return c.importer.load(ctx, c.plan, 0, func(yield func(numbered, error) bool) {
+	return c.load(ctx, c.plan, 0, func(yield func(numbered, error) bool) {
 		lines := bufio.NewReaderSize(io.NewSectionReader(c.copied, 0, c.copy.size), maxLine)
 		for range c.Decisions {
 			text, err := lines.ReadBytes('\n')

@@ -80,8 +80,13 @@ func (c *Client) KeyCheck(ctx context.Context, keys Keys) (func(context.Context,
 		return err
 	}
 	says := func(err error, text string) bool { return err != nil && strings.Contains(err.Error(), text) }
-	if err := ask(ctx, keys); err != nil {
+	first, err := c.Import(ctx, []byte("[]"), keys)
+	if err != nil {
 		return nil, err
+	}
+	known := map[string]bool{}
+	for _, identity := range first.Identities {
+		known[identity] = true
 	}
 	switch err := ask(ctx, Keys{Identity: "?"}); {
 	case says(err, noIdentities):
@@ -89,10 +94,9 @@ func (c *Client) KeyCheck(ctx context.Context, keys Keys) (func(context.Context,
 	case err != nil && !says(err, noSuchIdentity):
 		return nil, err
 	}
-	known := map[string]bool{}
 	return func(ctx context.Context, d Decision) (failed error) {
 		refusal := keys.Apply([]Decision{d}, func(identity string) bool {
-			if _, asked := known[identity]; !asked {
+			if _, asked := known[identity]; !asked && first.Identities == nil {
 				err := ask(ctx, Keys{Identity: identity})
 				if known[identity] = err == nil; !says(err, noSuchIdentity) {
 					failed = cmp.Or(failed, err)

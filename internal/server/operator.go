@@ -304,6 +304,9 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 	err := importing.Wait()
 	slots := map[node.Outcome][]string{}
 	result := admin.Imported{Cluster: a.node.Map().Cluster.String(), Conflicts: []string{}}
+	if len(decisions) == 0 && a.gate.guard != nil {
+		result.Identities = a.gate.guard.Identities()
+	}
 	for i, d := range decisions {
 		if slots[outcomes[i]] = append(slots[outcomes[i]], d.Slot); outcomes[i] == node.Retired {
 			result.Retired++

@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -219,6 +221,11 @@ func (g *Guard) AccessDigest() string {
 
 // HasIdentity reports whether the access file names the identity.
 func (g *Guard) HasIdentity(name string) bool { return g.trust.Load().policy.Identities[name] != nil }
+
+// Identities returns the names that the access file has, in order.
+func (g *Guard) Identities() []string {
+	return slices.Sorted(maps.Keys(g.trust.Load().policy.Identities))
+}
 
 // Peer returns the name of the node of this cluster that has shown the chain.
 func (g *Guard) Peer(chain *Chain) (string, error) {

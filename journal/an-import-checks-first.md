@@ -1,0 +1,42 @@
+# An import checks all its input first
+
+**Problem.** PostgreSQL's `COPY` doubles backslashes. A file of 3,000 rows was refused at line 2,500, after 499 wrong values had been decided for ever.
+The import did read a file twice, but the first reading passed over the decisions, and a pipe had none.
+
+## Reading twice
+
+| option | |
+|---|---|
+| Read a file again, and copy only a pipe. | Not built. A file can change in between. Checksums would notice that only after some decisions. |
+| **Always load a private copy.** | Chosen. It is one path, and the copy holds lines that are ready to send, so nothing is parsed twice. It costs room in `TMPDIR` beyond 8 MiB. |
+
+Two lines that give one slot different decisions are found by an external sort of 32-byte digests, in runs of 32 MiB. A map would grow with the input.
+Before, the first line won, which is a guess at who the winner was.
+
+Only a node knows the identities. The first version asked for each name by an empty batch with `identity`. That is one request and one line of the audit log for each
+distinct beginning of a key such as `order-7:1`, so a node now lists its identities in the answer to an empty batch. Nodes of 0.3.0 are still asked name by name.
+
+## Text that is valid and wrong
+
+Checking first is not enough: `void\n` doubled is valid JSON for another value. These were tried with PostgreSQL 15.
+
+| output | what the import does |
+|---|---|
+| `psql -At` or `-t`, of `row_to_json` or `json_build_object`; wrapped base64; a time as text | It imports them. |
+| `COPY` | It refuses a file in which halving the backslashes gives valid JSON in every line. One `\"` or `\\w` anywhere proves that they are not doubled. |
+| `bytea`, as `\x766f6964` | It refuses. |
+| `char(n)` | It refuses a field that has one length in all lines, and ends with a space in some. |
+| CSV, an aligned table, `json_agg`, a `timestamp` without a zone | It refuses. |
+
+The three guesses can refuse honest text, such as a lone `C:\\temp`, so `--verbatim-text` turns them off. They never apply to an export.
+A file that joins the output of `COPY` with sound lines can still pass, and so can a pipe whose writer died at the end of a line.
+
+## The other commands
+
+`restore` verified the folder first, but met a missing identity only while loading. `recover apply` moved the first directory before it had looked at the second.
+Both now check first. `node apply` already read its whole list, and makes one plan.
+
+## What can still stop an import halfway
+
+The cluster can become unavailable, or change: an identity is removed, or a client decides a slot under a retirement. There may be no room for another retention rule.
+The decisions made until then are those of an input that passed, and running it again goes on.
