@@ -435,6 +435,7 @@ paths:
                     description: Slots that had decided another key or value, or were sealed undecided.
                     items: {type: string}
                   retired: {type: integer, description: "How many of the slots are retired, and stay so."}
+                  identities: {type: array, items: {type: string}, description: "For an empty batch with TLS, the identities that may own a decision."}
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
