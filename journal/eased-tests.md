@@ -258,3 +258,8 @@ With `--callers persistent` or `patient`, and so with `--deployed`, a caller sle
 - `TestTakeoversUnderFaultsKeepThePromisesOfOnce` looked for run N's claim in slot N-1. A released claim takes two slots, so it now demands that run N's first record is a claim.
 - The Python case "it can start no child" expected a run, and now expects a refusal that claims nothing.
 - `TestALogWhoseLastSlotIsRetiredBeforeTheOpeningIsBridgedWithoutItsValue` retired part of a log. It is now `TestALogIsRetiredOnlyAsAWholeBeforeTheOpeningAndThenNotBridged`, and expects a refusal.
+
+## An import that checks first
+
+`import_resumed.txtar` and three tests in `admin/notes_test.go` demanded that a refused input has its earlier lines decided. They now demand that nothing changes.
+The old node of `TestNothingIsLoadedIntoNodesThatAreTooOldForAWatermark` now answers an empty batch, and still fails the test for any other request.

@@ -181,10 +181,10 @@ func (o *importOptions) check(ctx context.Context, cluster *admin.Client, inputs
 	importer.CheckNote = func(ctx context.Context, note admin.Note) error {
 		if err := connect(); err != nil {
 			return err
-		} else if err := note.CheckFor(layout, !o.yes); err != nil || o.yes {
+		} else if err := note.CheckFor(layout, !o.yes); err != nil {
 			return err
 		}
-		return cluster.CheckSpares(ctx, note)
+		return cluster.CheckSpares(ctx, note, o.yes)
 	}
 	checked, err := importer.Check(ctx, inputs...)
 	if err != nil {
