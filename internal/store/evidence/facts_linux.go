@@ -117,6 +117,20 @@ func tripwireOf(path string, from tripwire) (tripwire, error) {
 	return tripwire(request.offset), nil
 }
 
+// KeepsHoles reports whether only a write to a hole fills it. Before Linux 6.6, XFS writes back all of a large page, and
+// fills the holes in it if a copy shares the file's blocks. It may lie beneath overlayfs too.
+func KeepsHoles(path string) bool {
+	var system unix.Statfs_t
+	var kernel unix.Utsname
+	var major, minor int
+	if unix.Statfs(path, &system) != nil || unix.Uname(&kernel) != nil {
+		return false
+	}
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(kernel.Release[:]), "%d.%d", &major, &minor) // or else it counts as old
+	kind := uint32(system.Type)
+	return kind == unix.EXT4_SUPER_MAGIC || kind == unix.BTRFS_SUPER_MAGIC || major > 6 || major == 6 && minor >= 6
+}
+
 // mountOf returns a number that no other mount has in this boot, or 0 before Linux 6.8.
 func mountOf(path string) uint64 {
 	var stat unix.Statx_t

@@ -15,3 +15,6 @@ func mountOf(string) uint64 { return 0 }
 func devicesOf(string) []string { return nil }
 
 func copyUp(string) {}
+
+// KeepsHoles holds only on Linux.
+func KeepsHoles(string) bool { return false }

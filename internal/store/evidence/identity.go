@@ -22,7 +22,7 @@ import (
 //   - A file that is made anew has another inode or, if the number is reused, another time of birth.
 //   - An identity file that is written over has another time of modification. If that is set back too, as by cp -a, it
 //     has lost the space that was reserved beyond its end.
-//   - A log that is written over has lost the block that was reserved beyond its end (tripwire.go).
+//   - A log that is written over has lost the block that was reserved beyond its end (tripwire.go). If it was not truncated, it has lost its hole.
 //   - A tool that skips unchanged files, as rsync does, sets the times of a log and leaves the identity file alone (touched.go).
 //   - Files that are laid over those of a later Open bring back an identity file that was removed.
 //   - A clean stop renames the identity file, so a backup of the running store brings back a name that was gone.
@@ -64,6 +64,7 @@ type description struct {
 	Progress  fileFacts // as it was made
 	Logs      [2]fileFacts
 	Tripwires [2]tripwire // of the logs
+	Holes     [2]bool     // likewise
 	Boot      string      // of the machine; empty if unknown
 	// Devices has the serial numbers of the disks beneath the file system, each as KIND=VALUE.
 	Devices []string
@@ -138,6 +139,9 @@ func (id *Identity) describe(number uint64, laid [2]tripwire) (now description, 
 	for i := 0; i < len(id.logs) && err == nil; i++ {
 		if now.Logs[i], err = id.factsAbout(id.logPath(i)); err == nil {
 			now.Tripwires[i], err = tripwireOf(id.logPath(i), max(laid[i], firstTripwire))
+			if err == nil {
+				now.Holes[i], err = hasHole(id.logPath(i))
+			}
 			err = failstop.ExplainUnreadable(err)
 		}
 	}
@@ -188,7 +192,7 @@ func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes
 	} else if sign != "" {
 		return sign + id.emptied(), nil
 	}
-	if was.logsWereTruncated(now) || was.logsLookRestored(now) && !(counted && was.progressSpeaksForLogs(now)) {
+	if was.logsWereTruncated(now) || !counted && was.holesWereFilled(now) && KeepsHoles(id.path) || was.logsLookRestored(now) && !(counted && was.progressSpeaksForLogs(now)) {
 		return "its logs have been written over", nil
 	}
 	return "", nil

@@ -43,6 +43,7 @@ func (was description) progressSpeaksForLogs(now description) bool {
 type Sighting struct {
 	logs      [2]fileFacts
 	tripwires [2]tripwire
+	holes     [2]bool
 	devices   []string
 }
 
@@ -54,6 +55,7 @@ func (id *Identity) Look() (seen Sighting) {
 			seen.logs[i] = factsOf(path, info)
 		}
 		seen.tripwires[i], _ = tripwireOf(path, firstTripwire) // Accept asks again
+		seen.holes[i], _ = hasHole(path)                       // an error only has the hole ignored until the next look
 	}
 	seen.devices = devicesOf(id.path)
 	return seen
@@ -76,9 +78,9 @@ func (id *Identity) Accept(seen Sighting) bool {
 			}
 		}
 	}
-	if otherDevices(d.Devices, seen.devices) {
+	if d.Holes = seen.holes; otherDevices(d.Devices, seen.devices) {
 		d.Devices = seen.devices
-	} else if d.Tripwires == id.recorded.Tripwires && len(d.touchedLogs(seen.logs)) == 0 && d.Logs[0].Access == seen.logs[0].Access && d.Logs[1].Access == seen.logs[1].Access {
+	} else if d.Tripwires == id.recorded.Tripwires && d.Holes == id.recorded.Holes && len(d.touchedLogs(seen.logs)) == 0 && d.Logs[0].Access == seen.logs[0].Access && d.Logs[1].Access == seen.logs[1].Access {
 		return false
 	}
 	d.Logs = seen.logs

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
 // A commit syncs only its log. So after a loss of power a recent backup may differ from the store in nothing but a log,
@@ -14,6 +16,9 @@ import (
 // cp, tar and rsync truncate a file that they write over, which frees that block, and no backup holds it. chmod and chown leave it.
 //
 // A new tripwire lies at a new offset, so a start that lays one and is then killed has not hidden the loss of the last.
+//
+// A tool that truncates nothing, such as dd conv=notrunc, leaves that block. But it writes the zeros that it read from the
+// log's hole, which the store never writes (wal/hole.go). A start makes the hole again only after it has stored its finding.
 
 // tripwire is the offset of that block, or one of the two values below.
 type tripwire int64
@@ -42,6 +47,22 @@ func (was description) logsWereTruncated(now description) bool {
 		}
 	}
 	return false
+}
+
+// holesWereFilled reports whether a log has lost the hole that was recorded.
+func (was description) holesWereFilled(now description) bool {
+	for i, found := range now.Holes {
+		if was.Holes[i] && !found && now.Tripwires[i] != unknownTripwire {
+			return true
+		}
+	}
+	return false
+}
+
+// hasHole reports whether a log has its hole, on a file system that shows that.
+func hasHole(path string) (bool, error) {
+	next, err := tripwireOf(path, wal.HoleStart)
+	return next >= wal.HoleEnd && next < firstTripwire, err
 }
 
 // layTripwires gives one to each log that has none, and returns those that may be recorded.

@@ -45,6 +45,7 @@ type Log struct {
 	written  int64    // where its next commit goes
 	size     [2]int64 // of each file, up to the end of its last marker
 	cut      bool     // a file was shorter than that when it was extended, which hides the cut
+	hasHole  [2]bool
 	syncTook time.Duration
 	buffer   []byte
 	filling  []byte // zeros, and then an end marker
@@ -96,13 +97,14 @@ type Idle struct {
 	path    string
 	Index   int
 	lineage uint64
+	hasHole bool
 	Bytes   int64 // before its last end marker
 }
 
 // Idle returns the file that SwitchFile would go on in.
 func (l *Log) Idle() Idle {
 	i := 1 - l.current
-	return Idle{l.fs, l.fs.PathJoin(l.dir, Names[i]), i, l.lineage, l.size[i] - markerBytes}
+	return Idle{l.fs, l.fs.PathJoin(l.dir, Names[i]), i, l.lineage, l.hasHole[i], l.size[i] - markerBytes}
 }
 
 // Wipe overwrites the file with zeros. Its commits must all be in the tables, and the log must not switch meanwhile.
@@ -112,7 +114,8 @@ func (l Idle) Wipe(pause func()) error {
 	if err != nil {
 		return err
 	}
-	for at := int64(0); at < l.Bytes && err == nil; at += QuickStep {
+	at, err := l.wipeStart(file)
+	for ; at < l.Bytes && err == nil; at += QuickStep {
 		_, err = file.WriteAt(make([]byte, min(QuickStep, l.Bytes-at)), at)
 		err = cmp.Or(err, file.SyncData())
 		pause()
@@ -140,7 +143,8 @@ func (l *Log) Append(number uint64, batch []byte) error {
 	if cap(frame) <= KeptBytes {
 		l.buffer = frame
 	}
-	l.written += int64(len(frame))
+	filler := l.filler(len(frame))
+	l.written += int64(len(filler) + len(frame))
 	var err error
 	size, step := l.size[l.current], l.growth(int64(len(frame)))
 	if step > 0 && l.file.Fd() != vfs.InvalidFd {
@@ -154,6 +158,9 @@ func (l *Log) Append(number uint64, batch []byte) error {
 		err = l.extend(size, step)
 	}
 	if err != nil {
+		return err
+	}
+	if err := l.writeFiller(filler); err != nil {
 		return err
 	}
 	if _, err := l.file.Write(frame); err != nil {

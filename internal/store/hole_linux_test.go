@@ -1,0 +1,93 @@
+package store_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/wal"
+)
+
+// ddLogs writes the backup's logs over the store's, and truncates nothing.
+func ddLogs(pattern string) string {
+	return "env true; cd backup; for f in data/*/" + pattern + "; do dd if=$f of=../live/$f bs=64k conv=notrunc; done; cd .."
+}
+
+func onHoles(t *testing.T, test func(*machine)) {
+	if !evidence.KeepsHoles(t.TempDir()) {
+		t.Skip("the file system of the temporary directory may fill a hole by itself")
+	}
+	onTripwires(t, test)
+}
+
+func TestLogsThatAreRestoredWithoutATruncationAreACopy(t *testing.T) {
+	for _, script := range []string{ddLogs("a.log"), ddLogs("b.log"), ddLogs("*.log") + "; chown -R $(id -u) live; sync -f live"} {
+		onHoles(t, func(m *machine) {
+			m.losePowerAfterABackup()
+			m.sh(script)
+			m.rebooted().open().expectEvidence(0, replica.Behind)
+		})
+	}
+}
+
+func TestAStartThatFailsDoesNotHideThatAHoleWasFilled(t *testing.T) {
+	onHoles(t, func(m *machine) {
+		var failing atomic.Bool
+		m.reopenWith(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "MANIFEST") {
+				return errors.New("no manifest")
+			}
+			return nil
+		})
+		m.decide(20, 21)
+		m.losePowerAfterABackup()
+		m.sh(ddLogs("*.log"))
+		if failing.Store(true); m.rebooted().tryOpen() == nil {
+			m.t.Fatal("the start did not fail")
+		}
+		failing.Store(false)
+		m.open().expectEvidence(0, replica.Behind)
+	})
+}
+
+func TestALogKeepsItsHoleThroughAnErasure(t *testing.T) {
+	for _, log := range wal.Names {
+		onHoles(t, func(m *machine) {
+			m.retireNearlyAll(func() {})
+			m.awaitErasure()
+			m.backUp()
+			must(m.t, m.CloseWithoutAWrite())
+			m.sh(ddLogs(log))
+			m.rebooted().open().expectEvidence(0, replica.Behind)
+		})
+	}
+}
+
+func TestOnlyARestoreFillsTheHoleOfALog(t *testing.T) {
+	for mkfs, defragment := range map[string]string{"mkfs.ext4": "e4defrag", "mkfs.xfs": "xfs_fsr", "mkfs.btrfs": "btrfs filesystem defragment -c"} {
+		t.Run(mkfs, func(t *testing.T) {
+			m := onVolume(t, mkfs)
+			if !evidence.KeepsHoles(m.opts.Dir) {
+				t.Skip("this kernel may fill a hole by itself")
+			}
+			m.sh("cp -a --reflink=auto live/data live/twin; cat live/data/*/*.log >/dev/null")
+			for group := range uint32(3) { // each makes a checkpoint, so commits pass the hole of each log
+				m.voteBulky(group, 200)
+			}
+			must(t, m.CloseWithoutAWrite())
+			m.sh(defragment + " live/data/*/*.log; umount live; mount -o loop first.img live")
+			m.rebooted().open().expectEvidence(0, replica.Unknown)
+
+			m.decide(20, 21)
+			m.backUp()
+			must(t, m.CloseWithoutAWrite())
+			m.sh(ddLogs("*.log"))
+			m.rebooted().open().expectEvidence(0, replica.Behind)
+		})
+	}
+}
