@@ -177,13 +177,7 @@ func (c *Counters) keep() (err error) {
 		case <-look.C:
 			err = errors.Join(c.checkGeneration(), c.rollback.restore(), c.lasting.restore())
 		case <-c.moved:
-			if Trial == "parallel" {
-				continue
-			}
 			err = c.lasting.follow(c.committed.Load())
-			if Trial == "background" {
-				err = errors.Join(err, c.lasting.sync())
-			}
 			select {
 			case <-time.After(lastingPause):
 			case <-c.stop:
