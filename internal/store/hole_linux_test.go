@@ -1,10 +1,15 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -89,5 +94,34 @@ func TestOnlyARestoreFillsTheHoleOfALog(t *testing.T) {
 			m.sh(ddLogs("*.log"))
 			m.rebooted().open().expectEvidence(0, replica.Behind)
 		})
+	}
+}
+
+// An image that is mounted lacks what the kernel has yet to write. Unasked, that writes a file only after 30 s.
+func TestTheLastingCounterReachesItsDiskSoonAfterACommit(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	m.sh("mkfs.ext4 -V; truncate -s 4M state.img; mkfs.ext4 -q state.img; mkdir state")
+	state := filepath.Join(m.base, "state")
+	if out, err := exec.Command("mount", "-o", "loop", state+".img", state).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount an image: %v %s", err, out)
+	}
+	t.Cleanup(func() { _ = exec.Command("umount", "-l", state).Run() })
+	m.opts.StateDirs = []string{state}
+	defer m.open().stop()
+	read := func(pattern string) []byte {
+		paths, _ := filepath.Glob(pattern)
+		content, err := os.ReadFile(paths[0])
+		must(t, err)
+		return content
+	}
+	before := read(state + "/*.last")
+	m.decide(10, 11)
+	for end := time.Now().Add(20 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if now := read(state + "/*.last"); !bytes.Equal(now, before) && bytes.Contains(read(state+".img"), now) {
+			return
+		} else if time.Now().After(end) {
+			t.Fatal("the lasting counter is only in memory")
+		}
 	}
 }

@@ -149,11 +149,15 @@ func (c *Counters) Advance(at Stamp) error {
 	}
 	err := c.rollback.advance(at)
 	c.committed.Store(at.Flushes)
+	c.noteMove()
+	return err
+}
+
+func (c *Counters) noteMove() {
 	select {
 	case c.moved <- struct{}{}:
 	default:
 	}
-	return err
 }
 
 // Last returns the commit that Begin or Advance was last given.
@@ -162,6 +166,8 @@ func (c *Counters) Last() Stamp { return Stamp{c.lineage, c.committed.Load()} }
 const (
 	// lastingPause is the least time between two writes of the lasting counter.
 	lastingPause = 50 * time.Millisecond
+	// syncShare bounds the time that syncs of the lasting counter take to one part in so many, since its disk may be the store's.
+	syncShare = 50
 	// restoreInterval is how often a node looks whether its counters' files are still there.
 	restoreInterval = time.Second
 )
@@ -170,17 +176,21 @@ const (
 func (c *Counters) keep() (err error) {
 	look := time.NewTicker(restoreInterval)
 	defer look.Stop()
+	moved := c.moved
+	var rested <-chan time.Time
 	for err == nil {
 		select {
 		case <-c.stop:
 			return c.lasting.follow(c.committed.Load())
 		case <-look.C:
 			err = errors.Join(c.checkGeneration(), c.rollback.restore(), c.lasting.restore())
-		case <-c.moved:
+		case <-moved:
 			err = c.lasting.follow(c.committed.Load())
-			select {
-			case <-time.After(lastingPause):
-			case <-c.stop:
+			c.lasting.syncIfDue()
+			moved, rested = nil, time.After(lastingPause)
+		case <-rested:
+			if moved = c.moved; c.lasting.unsynced {
+				c.noteMove()
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,7 +20,7 @@ import (
 
 // The lasting counter is a second rollback counter, on the machine's own disk, so that it outlasts a reboot. It shows
 // that an empty data directory is not a new node's, as when a volume was not mounted, and that one which was put back
-// block for block is old. Its count is written in the background, so it may lag and can never show a store to be current.
+// block for block is old. Its count is written and synced in the background, so it may lag and can never show a store to be current.
 //
 // It names the last lineage that may have voted, or the last of all until one has. Two rules keep it so:
 //
@@ -67,6 +68,10 @@ type lastingFile struct {
 type lastingCounter struct {
 	places []lastingFile
 	voted  bool // guarded by the store's lock on writing
+
+	// These belong to syncIfDue and its caller.
+	unsynced bool
+	nextSync time.Time
 
 	mu    sync.Mutex
 	own   counterValue
@@ -220,7 +225,7 @@ func (c *lastingCounter) begin(at Stamp) error {
 	return c.eachFile(c.create)
 }
 
-// follow writes the number of a commit that is durable. The kernel saves that soon, and before a reboot.
+// follow writes the number of a commit that is durable.
 func (c *lastingCounter) follow(flushes uint64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -231,6 +236,22 @@ func (c *lastingCounter) follow(flushes uint64) error {
 		}
 		return c.create(f)
 	})
+}
+
+// syncIfDue follows follow. A failure only leaves the counter behind the store.
+func (c *lastingCounter) syncIfDue() {
+	began := time.Now()
+	if c.unsynced = began.Before(c.nextSync); c.unsynced {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range c.files {
+		if f.File != nil {
+			_ = f.SyncData()
+		}
+	}
+	c.nextSync = began.Add(syncShare * time.Since(began))
 }
 
 // restore writes the counter anew where it has gone, as when /var/tmp is cleaned.
