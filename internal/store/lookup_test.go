@@ -191,6 +191,7 @@ func TestASalvageDoesNotTakeAnEarlierVoteForTheOneThatWasDecided(t *testing.T) {
 	n.merge(0, inALargeCommit(padded(decision(1)))...)
 	log := n.crash().largest("a.log")
 	n.flip(log, strings.Index(string(n.readFile(log)), decision(1).Record.Proposal.Value), 0)
+	n.spoilParity(log)
 	if got := n.open().salvage().record(0, rival.Slot); got != rival.Record {
 		t.Errorf("the slot holds %+v", got)
 	}

@@ -21,7 +21,7 @@ func TestALargeDecisionRestsOnItsVoteForOnlyTwoSeconds(t *testing.T) {
 		synctest.Wait()
 		m.AwaitCheckpoint()
 		must(t, m.CloseWithoutAWrite())
-		m.sh("env true; for log in live/data/store-*/*.log; do dd if=/dev/zero of=$log bs=32k count=1 conv=notrunc; done")
+		m.sh("env true; for log in live/data/store-*/*.log; do dd if=/dev/zero of=$log bs=32k count=8 conv=notrunc; done")
 		if record := m.open().salvage().record(0, "marked"); !record.Decided || record.Proposal != proposal {
 			t.Error("the decision was lost with its vote")
 		}

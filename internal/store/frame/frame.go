@@ -112,6 +112,7 @@ func (f *Writer) Replace(w *replica.Write) {
 
 // A decision is written whole, so that a salvage finds it even if its vote is damaged. Only a large one in a large frame
 // becomes an OpMark. Frames grow when the disk is at its limit, and twice the bytes would then make calls late.
+// The log adds parity to such a frame instead.
 const (
 	largeRecordBytes = 4 << 10
 	largeFrameBytes  = 1 << 20

@@ -144,6 +144,10 @@ func (sv *Salvager) readDirectory(from string) (unread error) {
 	for _, log := range logs {
 		sv.lineages = append(sv.lineages, wal.LineageOf(log))
 	}
+	for _, lineage := range slices.Compact(slices.Sorted(slices.Values(sv.lineages))) {
+		wal.Mend(logs[0], lineage)
+		wal.Mend(logs[1], lineage)
+	}
 	votes, lost := map[changeID][2][]byte{}, []uint32(nil)
 	for _, commit := range wal.CommitsIn(logs, sv.lineages...) {
 		if len(commit.Batch) > 0 && commit.Batch[0] == frame.Format {

@@ -18,6 +18,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ type Log struct {
 	size     [2]int64 // of each file, up to the end of its last marker
 	cut      bool     // a file was shorter than that when it was extended, which hides the cut
 	hasHole  [2]bool
+	parity   parity // of what was written to the current file
 	syncTook time.Duration
 	buffer   []byte
 	filling  []byte // zeros, and then an end marker
@@ -72,6 +74,7 @@ func (l *Log) rewind() (err error) {
 		return err
 	}
 	l.written = 0
+	l.parity.reset(l.lineage)
 	info, err := l.fs.Stat(path)
 	if err == nil && info.Size() != l.size[l.current] {
 		err = l.extendDurably(info.Size(), max(0, firstStep-info.Size()))
@@ -138,13 +141,23 @@ func (l Idle) Shrink(to int64, failure func() error) error {
 }
 
 // Append makes a commit durable, with one write and one sync unless the file must grow. Numbers must rise.
-func (l *Log) Append(number uint64, batch []byte) error {
+// One that refers to the bytes of earlier commits asks for parity.
+func (l *Log) Append(number uint64, batch []byte, withParity bool) error {
 	frame := Entry{l.lineage, number, batch}.Append(l.buffer[:0])
+	bytes := len(frame)
+	if withParity {
+		bytes += markerBytes + parityBytes
+	}
+	filler := l.filler(bytes)
+	l.count(filler)
+	if l.count(frame); withParity {
+		commit := len(frame)
+		frame = Entry{Lineage: l.lineage, Batch: l.parity[:]}.Append(frame)
+		l.count(frame[commit:])
+	}
 	if cap(frame) <= KeptBytes {
 		l.buffer = frame
 	}
-	filler := l.filler(len(frame))
-	l.written += int64(len(filler) + len(frame))
 	var err error
 	size, step := l.size[l.current], l.growth(int64(len(frame)))
 	if step > 0 && l.file.Fd() != vfs.InvalidFd {
@@ -167,6 +180,12 @@ func (l *Log) Append(number uint64, batch []byte) error {
 		return err
 	}
 	return l.sync()
+}
+
+// count notes the next bytes of the current file.
+func (l *Log) count(b []byte) {
+	l.parity.add(b, l.written)
+	l.written += int64(len(b))
 }
 
 // Current returns the index in Names of the file that the log is being written to.
@@ -296,24 +315,33 @@ func CommitsIn(contents [2][]byte, lineages ...uint64) (commits []Entry) {
 	lineages = slices.Compact(slices.Sorted(slices.Values(lineages)))
 	for _, b := range contents {
 		for _, lineage := range lineages {
-			commits = appendCommits(commits, b, lineage)
+			for _, entry := range entriesIn(b, lineage) {
+				if entry.Number > 0 {
+					commits = append(commits, entry)
+				}
+			}
 		}
 	}
 	slices.SortFunc(commits, func(a, b Entry) int { return cmp.Compare(a.Number, b.Number) })
 	return commits
 }
 
-// appendCommits adds those of one lineage that b holds. No log has lineage 0.
-func appendCommits(commits []Entry, b []byte, lineage uint64) []Entry {
-	start := walOrder.AppendUint64(nil, lineage)
-	for i := bytes.Index(b, start); i >= 0 && lineage != 0; i = bytes.Index(b, start) {
-		commit, size := decodeWALEntry(b[i:])
-		if size > 0 && commit.Number > 0 {
-			commits = append(commits, commit)
+// entriesIn yields the whole entries of one lineage that b holds, with their offsets. No log has lineage 0.
+func entriesIn(b []byte, lineage uint64) iter.Seq2[int, Entry] {
+	return func(yield func(int, Entry) bool) {
+		start := walOrder.AppendUint64(nil, lineage)
+		for at := 0; lineage != 0; {
+			i := bytes.Index(b[at:], start)
+			if i < 0 {
+				return
+			}
+			entry, size := decodeWALEntry(b[at+i:])
+			if size > 0 && !yield(at+i, entry) {
+				return
+			}
+			at += i + max(size, 1)
 		}
-		b = b[i+max(size, 1):]
 	}
-	return commits
 }
 
 // readLogs returns the contents of the logs, and fails if one is missing or cut short. They are marked unless release
