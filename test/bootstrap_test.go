@@ -32,6 +32,7 @@ func startUnfounded(t *testing.T) *cluster {
 func (c *cluster) exits(code int, says string, args ...string) {
 	c.t.Helper()
 	cmd := exec.Command(localtest.Binary(c.t), args...)
+	cmd.Env = append(os.Environ(), "XDG_STATE_HOME="+c.OperatorState())
 	if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != code || !strings.Contains(string(out), says) {
 		c.t.Errorf("verdict %q: %v with %q, want exit %d with %q", args, cmd.ProcessState, out, code, says)
 	}
@@ -48,8 +49,14 @@ func (c *cluster) foundersRecord() (*topology.Map, admin.RecordFile) {
 	return layout, admin.RecordBeside(c.File, layout.Cluster)
 }
 
-// loseRecord removes the record, and the cluster file's mark, as a fresh checkout of the file would.
+// loseRecord leaves the operator a new machine, with a fresh checkout of the cluster file.
 func (c *cluster) loseRecord() {
+	c.checkOutAfresh()
+	c.check(os.RemoveAll(c.OperatorState()))
+}
+
+// checkOutAfresh removes the record, and the cluster file's mark.
+func (c *cluster) checkOutAfresh() {
 	layout, record := c.foundersRecord()
 	c.check(errors.Join(os.Remove(record.String()), os.WriteFile(c.File, layout.Marshal(), 0o600)))
 }
@@ -95,8 +102,20 @@ func TestEmptyDisksWaitForBootstrapWhichFoundsTheClusterOnce(t *testing.T) {
 	c.check(os.Truncate(record.String(), 0))
 	c.bootstrap(1, "cannot read the record")
 	c.check(os.Remove(record.String()))
-	c.bootstrap(1, "the cluster is known to have run")
+	c.bootstrap(1, "the cluster is known to have run, by the mark in "+c.File)
+	c.checkOutAfresh()
+	c.bootstrap(1, "by the mark in "+c.OperatorState())
 	c.expectAllToWait()
+}
+
+func TestTheCredentialsDirectoryKeepsANewOperatorFromFoundingTheClusterAgain(t *testing.T) {
+	t.Parallel()
+	c := adopt(t, localtest.New(t, local.Config{Groups: 5, TLS: true}))
+	c.do("start", everyNode...)
+	c.bootstrap(0, "Founded", c.Flags...)
+	c.replaceMachines(everyNode...)
+	c.loseRecord()
+	c.bootstrap(1, "the cluster is known to have run", c.Flags...)
 }
 
 // killedAfterCreate is the record of a run that ends as soon as it has recorded the disks.

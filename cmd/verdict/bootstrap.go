@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
 func newBootstrapCommand() *cobra.Command {
@@ -24,9 +27,10 @@ those disks form the groups, and exits 0 once every group has formed.
 Keep that record with the cluster file. With it, the command is safe to interrupt
 and to repeat, and never founds the cluster on other disks. On a cluster that
 already runs it changes nothing, and only writes the record if there is none.
-It also adds a comment to the cluster file. Without the record it refuses if that
-comment or any node shows that the cluster has been used. With neither, it cannot
-tell a cluster whose every machine was replaced from a new one.
+It also marks the cluster file, the credential's directory and this user's state
+directory. Without the record it refuses if a mark or any node shows that the
+cluster has been used. With none of those, it cannot tell a cluster whose every
+machine was replaced from a new one.
 
 With TLS it needs an administrator's credential.`,
 		Example:           `  verdict bootstrap --cluster cluster.yaml --ca certs/ca.pem --credential certs/client-admin.pem`,
@@ -37,7 +41,7 @@ With TLS it needs an administrator's credential.`,
 			if err != nil {
 				return err
 			}
-			b.KeepRecordBeside(o.clusterFile)
+			b.KeepRecordBeside(o.clusterFile, o.dirsToMark()...)
 			return o.run(cmd, b)
 		},
 	}
@@ -71,6 +75,15 @@ func (o *bootstrapOptions) load() (b admin.Bootstrap, err error) {
 	}
 	b.Access, err = o.nodes.credentials()
 	return b, err
+}
+
+// dirsToMark returns those that may outlast both the nodes and a checkout of the cluster file.
+func (o *bootstrapOptions) dirsToMark() []string {
+	dirs := slices.DeleteFunc(evidence.StateDirs(), func(dir string) bool { return !evidence.CanKeepState("", dir) })
+	if credential := o.nodes.settings().Credential; credential != "" {
+		dirs = append(dirs, filepath.Dir(credential))
+	}
+	return dirs
 }
 
 func (o *bootstrapOptions) run(cmd *cobra.Command, b admin.Bootstrap) error {

@@ -47,6 +47,8 @@ type Bootstrap struct {
 	RecordOnly bool
 	// Waiting, unless nil, is told after each round what the run waits for.
 	Waiting func(why string)
+
+	marked string // a file that shows the cluster to have been founded, if any does
 }
 
 // Run returns once every group has formed and the record says so. It reports whether it gave any permit.
@@ -149,6 +151,8 @@ func (f *founding) survey(ctx context.Context) error {
 		f.used = "the cluster has already decided a later map than its first"
 	} else if f.RecordOnly {
 		f.used = "the cluster is known to have run"
+	} else if f.marked != "" {
+		f.used = "the cluster is known to have run, by the mark in " + f.marked
 	} else if !f.Map.TakesSteps() {
 		f.used = "its cluster file is from a release whose nodes founded it by themselves"
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 )
 
@@ -24,6 +25,9 @@ func (c *Cluster) HasLostAllData() bool {
 	return !exists(c.newMark()) && !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return exists(n.Data) })
 }
 
+// OperatorState is the state directory of whoever founds the cluster. It is deleted with the cluster.
+func (c *Cluster) OperatorState() string { return filepath.Join(filepath.Dir(c.File), "operator") }
+
 // exitUsage is how a binary ends that lacks a command.
 const exitUsage = 2
 
@@ -37,6 +41,7 @@ func (c *Cluster) Bootstrap(ctx context.Context) error {
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, c.cfg.Binary, append([]string{"bootstrap", "--cluster", c.File}, c.Flags...)...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "VERDICT_CA=", "VERDICT_CREDENTIAL=", "VERDICT_CLUSTER="), &stderr // those are another cluster's
+	cmd.Env = append(cmd.Env, "XDG_STATE_HOME="+c.OperatorState())
 	err := spawn(cmd, nil)
 	if err == nil {
 		err = cmd.Wait()
