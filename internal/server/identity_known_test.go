@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-// No node has run without TLS since release 0.1.0, which kept no note of that.
+// No node has run without TLS since release 0.1.0, which kept no note of that, and every key that it took looks like an identity's.
 func TestKnownIssueAnIdentityInheritsAnOldWinWhoseKeyBeginsWithItsName(t *testing.T) {
 	l := layOutLocked(t)
 	billing := l.certificate("billing", almighty, tomorrow)

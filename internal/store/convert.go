@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -41,10 +42,20 @@ func (s *Store) copyState(old *format4.Database) error {
 	return s.openTables()
 }
 
+// PlainTextNote is the name under which a store notes that its node has run without TLS.
+const PlainTextNote = "plain text"
+
+// showsPlainText reports whether a record of format 4 has a client's key that names no identity, as none did with TLS.
+// Release 0.1.0 kept no note, so such keys are the only sign that one like job:7 may be no identity's either.
+func showsPlainText(slot []byte, p paxos.Proposal) bool {
+	return p.Key != "" && p.Owner == "" && !bytes.HasPrefix(slot, []byte{0}) // the nodes' own slots begin so
+}
+
 func (s *Store) copyRecords(old *format4.Database) error {
 	run := s.tables.NewBaseWriter()
 	defer run.Abort()
 	var g *Group
+	plainText := false
 	copied, reported := 0, time.Now()
 	err := old.Records(func(id uint32, slot, value []byte) error {
 		if g == nil || g.id != id {
@@ -53,6 +64,7 @@ func (s *Store) copyRecords(old *format4.Database) error {
 		// These strings are parts of Pebble's buffers, and none is kept.
 		r := wire.NewSharingReader(value, codec.TextOf(value))
 		record := paxos.ReadRecord(&r)
+		plainText = plainText || showsPlainText(slot, record.Proposal)
 		g.count++
 		g.sums.Add(codec.TextOf(slot), value, codec.TraitsOf(&record), iblt.Digest{})
 		g.conflicts.Set(codec.TextOf(slot), record.Conflicted())
@@ -64,6 +76,9 @@ func (s *Store) copyRecords(old *format4.Database) error {
 	})
 	if err != nil {
 		return err
+	}
+	if plainText {
+		s.values[metaKey(PlainTextNote)] = []byte{1}
 	}
 	return s.tables.Ingest(run, func([]byte) error { return s.fuse.Err() })
 }

@@ -117,6 +117,17 @@ func TestAKeyThatMayBeAnIdentitysIsNotToldThatItLostOnceTLSIsOn(t *testing.T) {
 	c.expectWhole()
 }
 
+// The key job:7 won without TLS, and no later release has run the cluster without. Its other keys show that it once did.
+func TestAnIdentityDoesNotInheritAWinOfTheFirstReleaseWithoutTLS(t *testing.T) {
+	t.Parallel()
+	c := unpack(t, "testdata/"+firstRelease+"/plain-then-tls.zip")
+	c.Answers = append(c.Answers,
+		answer{"job", "colon", "7", "v", http.StatusServiceUnavailable, ""},
+		answer{"billing", "colon", "job:7", "v", http.StatusServiceUnavailable, ""},
+		answer{"job", "colon", "rival", "v", http.StatusOK, "v"})
+	c.expectUpgrade()
+}
+
 func TestABackupOfTheFirstReleaseIsTakenForAnOldDisk(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only on Linux does a node tell copies")

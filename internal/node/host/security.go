@@ -32,7 +32,7 @@ func (rs *Replicas) RanWithoutTLS() bool {
 }
 
 // StoredPlainText is the key under which the store notes that it has run without TLS.
-const StoredPlainText = "plain text"
+const StoredPlainText = store.PlainTextNote
 
 // recallPlainText reads that note, or writes it. A full disk leaves it for the next start.
 func (n *machine) recallPlainText(s *store.Store) error {
