@@ -103,6 +103,13 @@ func TestEmptyDisksWaitForBootstrapWhichFoundsTheClusterOnce(t *testing.T) {
 	c.bootstrap(1, "cannot read the record")
 	c.check(os.Remove(record.String()))
 	c.bootstrap(1, "the cluster is known to have run, by the mark in "+c.File)
+	c.expectAllToWait()
+}
+
+func TestAFreshCheckoutOfTheClusterFileDoesNotFoundTheClusterAgain(t *testing.T) {
+	c := startUnfounded(t)
+	c.bootstrap(0, "Founded")
+	c.replaceMachines(everyNode...)
 	c.checkOutAfresh()
 	c.bootstrap(1, "by the mark in "+c.OperatorState())
 	c.expectAllToWait()

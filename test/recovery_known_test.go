@@ -9,6 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
+// The operator has a new machine too, and a copy of the cluster file from before the founding.
 func TestKnownIssueABootstrapWithoutItsRecordFoundsTheClusterAgainOnNewMachines(t *testing.T) {
 	c := startUnfounded(t)
 	c.bootstrap(0, "Founded")
