@@ -24,4 +24,4 @@ Touched logs are excused if the machine has not rebooted, the rollback counter a
 ## What remains
 
 A restore that truncates nothing leaves the block, and Btrfs ignores a truncation to the same length. If such a restore sets the logs' times, only those show it. So after a loss of power a `chmod` that changes nothing is still refused.
-If it does not, or `chown -R` follows, it passes. To show that, each commit would have to change the file system's own records, which [triples the cost of a flush](the-cheapest-flush.md).
+If it does not, or `chown -R` follows, [a hole in each log and the lasting counter](logs-restored-without-a-truncation.md) show it.

@@ -18,7 +18,14 @@ TLS, and 0.1.0 noted nowhere how it ran. `billing` must get `201` in one history
 `TestKnownIssueAnIdentityInheritsAnOldWinWhoseKeyBeginsWithItsName` shows that. The same goes for one who sends `billing:7` in full, who is the winner in one history and a
 rival in the other. It [gets `503`](bug-retry-across-tls.md) wherever a node has reason to doubt.
 
-**Tests.** `TestAKeyThatBeginsLikeAnIdentityWinsAgainAtANewNode`, `TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName`.
+**Other keys can tell.** With TLS, 0.1.0 gave every client's key an identity. So one key without an identity shows a run without TLS, or an import with `--verbatim-keys`, and the conversion from format 4 now notes that (`store/convert.go`).
+In such a cluster `billing` and the winner's retry both get `503`, as does the retry of every win with TLS under format 4. In a cluster that always had TLS, each winner keeps its `201`.
+The wrong answer is left where every key of the plain cluster began like an identity, or where 0.2.0 or 0.3.0 converted the data and never ran without TLS.
+
+**The trade-off.** To answer `503` for every record that cannot tell would end that too, by one line of `replica.Judge`. But it would take the `201` from every winner of every cluster that ran 0.1.0 with TLS, for ever, including the calls that were cut off by the upgrade's stop.
+Those callers could never learn whether they had won. The wrong `201` needs an identity that is named like the first part of an old plain key, and that proposes the rest of that key, with the same value, for the same slot. We kept the promise to the winners.
+
+**Tests.** `TestAnIdentityDoesNotInheritAWinOfTheFirstReleaseWithoutTLS`, `TestAKeyThatBeginsLikeAnIdentityWinsAgainAtANewNode`, `TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName`.
 
 **Cost.** Only for such keys, won without TLS. A record is a byte longer. A node of 0.1.0 shows its time as after the year 6400, and refuses to import a line with `plain_key`.
 The `export` command of 0.1.0 leaves the mark out, if an upgraded node serves it. An import [refuses](bug-import-took-a-time-for-a-mark.md) a time between the years 6429 and 6708.

@@ -22,10 +22,18 @@
 **A second attempt.** Such a decision rested on its vote until the next checkpoint, which after a burst could be hours away. A checkpoint now begins within 2 s of it (`checkpointOldMarks`).
 Under a lasting overload checkpoints come that often anyway. `TestALargeDecisionRestsOnItsVoteForOnlyTwoSeconds` shows it.
 
-**What remains.** A node that crashes in those seconds still leaves such decisions, and the plan counts those that it cannot read.
-To outlast the loss of a whole vote, the log needs the value's bytes twice. The table shows that a disk at its limit then answers too few, whatever is admitted.
-Parity in the mark would mend only damage of its own size, and was not tried.
+**A third attempt** (`wal/parity.go`). A node that crashed in those seconds still lost such a decision to one spoilt byte. A commit with marks now ends in parity: the XOR of all the log before it, in pieces of 32 KiB.
+A salvage mends one damaged stretch of up to 16 KiB from that, and the commits' own checksums show when it has found the place. Earlier releases pass over the parity, so the disk format is unchanged.
 
-**Test.** `TestASalvageFindsADecisionWhoseVoteIsDamaged`. The tests of marks now use large values in large commits.
+| parity | answers | longest |
+|---|--:|--:|
+| 64 KiB, five runs | 576 to 583 | 0.62 s |
+| **32 KiB,** twelve runs | 586 to 603 | 0.63 s |
+
+Writing no marks at all was weighed again. The disk of that test takes 280 values a second, so with each value twice it cannot give 560 answers in 2 s, whatever is admitted.
+
+**What remains.** Longer damage, or damage in two places, can still destroy the only copy of such a value on a disk, and the plan then counts the decision. Whole decisions would only shorten that time, since every vote is the only copy until its decision is logged.
+
+**Test.** `TestASalvageFindsADecisionWhoseVoteIsDamaged`, `TestASalvageMendsTheDamagedVoteOfALargeDecision`, `TestAnyDamagedStretchOfHalfTheParitysLengthIsMended`. The tests of marks now use large values in large commits.
 
 **Cost.** Up to twice the bytes in the log, and so more checkpoints. No more flushes.

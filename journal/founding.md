@@ -47,7 +47,12 @@ had reached for 3 s. So the core no longer hears of any timeout, and a page no l
 
 ## What remains
 
-An operator who runs the command without the record, on machines that are all new, founds the cluster again. Nothing is left then that could know.
+The command marks all that it is given: the cluster file, the directory of the credential, and its user's state directory. It founds the cluster again only if every node's machine is new, the record is gone, and none of those marks
+is in sight. Its every input is then what it was at the first founding. Three other ideas fail:
+
+- **An id derived from the founders' disks.** `init` prints the id before there are disks, and clients and certificates are pinned to that one. A second id that clients learned would not protect a client that starts afresh.
+- **The age of the cluster file.** A first founding may come weeks after `init`, and a second one ten minutes after it.
+- **A ticket that `init` leaves and `bootstrap` uses up.** The two may run on different machines, and a ticket that is copied along is as old as the file.
 
 A node that loses its disk between the record and the forming of its groups ends that cluster. It needs a new `verdict init`.
 
