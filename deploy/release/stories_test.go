@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -125,9 +126,14 @@ func (c *cluster) restoreBesideTwoThatNeverKnew(how restore, claims ...string) {
 		for _, inode := range must(filepath.Glob(c.claim(claim, 2) + ".backup/*/*/*.inode")) {
 			path := strings.TrimSuffix(inode, ".inode")
 			if filepath.Ext(path) == ".log" || strings.Contains(filepath.Base(path), ".at-") {
-				file := must(os.OpenFile(inode, os.O_WRONLY, 0)) // not truncated, which the store would notice
-				must(file.WriteAt(make([]byte, must(file.Stat()).Size()), 0))
-				must(file.Write(must(os.ReadFile(path))))
+				// The store would notice a truncation, or a write to its hole.
+				file, now, then := must(os.OpenFile(inode, os.O_WRONLY, 0)), must(os.ReadFile(inode)), must(os.ReadFile(path))
+				then = append(then, make([]byte, max(0, len(now)-len(then)))...)
+				for at := 0; at < len(then); at += 4096 {
+					if block := then[at:min(at+4096, len(then))]; !bytes.HasPrefix(now[min(at, len(now)):], block) {
+						must(file.WriteAt(block, int64(at)))
+					}
+				}
 				check(file.Close())
 			}
 			check(os.Rename(inode, path))

@@ -16,7 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
-// Nodes a and c have decided a slot, and b has not heard. Then c loses its disk, and the vote in a's log rots.
+// Nodes a and c have decided a slot, and b has not heard. Then c loses its disk, and the vote in a's log is damaged beyond what parity mends.
 func TestAPlanReportsADecisionWhoseVoteIsDamaged(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	m := newMachine(t, disk, 1)
@@ -48,7 +48,7 @@ func TestAPlanReportsADecisionWhoseVoteIsDamaged(t *testing.T) {
 	}
 }
 
-// spoilText changes the first byte of a text in each file that holds it.
+// spoilText zeroes a text in each file that holds it.
 func (m *machine) spoilText(text string) {
 	dirs, err := m.disk.List("/data")
 	must(m.t, err)
@@ -61,7 +61,7 @@ func (m *machine) spoilText(text string) {
 			if at := bytes.Index(content, []byte(text)); at >= 0 {
 				file, err := m.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 				must(m.t, err)
-				_, err = file.WriteAt([]byte{0}, int64(at))
+				_, err = file.WriteAt(make([]byte, len(text)), int64(at))
 				must(m.t, errors.Join(err, file.Sync(), file.Close()))
 			}
 		}

@@ -1,9 +1,11 @@
 package local
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"math/rand/v2"
@@ -121,15 +123,20 @@ func PutImageBack(image, dir string) error {
 	})
 }
 
-// writeOver puts back the bytes of a store's log or progress file. Zeros replace the rest, since the store would notice a truncation.
+// writeOver puts back the bytes of a store's log or progress file. Zeros replace the rest, since the store would notice a
+// truncation. It writes only the blocks that differ, since the store would notice a filled hole too.
 func writeOver(path string, content []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	const block = 4 << 10
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
-	info, err := file.Stat()
-	if err == nil {
-		_, err = file.Write(append(content, make([]byte, max(0, info.Size()-int64(len(content))))...))
+	now, err := io.ReadAll(file)
+	content = append(content, make([]byte, max(0, len(now)-len(content)))...)
+	for at := 0; at < len(content) && err == nil; at += block {
+		if part := content[at:min(at+block, len(content))]; !bytes.HasPrefix(now[min(at, len(now)):], part) {
+			_, err = file.WriteAt(part, int64(at))
+		}
 	}
 	return errors.Join(err, file.Close())
 }
