@@ -25,7 +25,7 @@ func isACopyAfterALossOfPower(t *testing.T, script string) (behind bool) {
 	return behind
 }
 
-func TestKnownIssueLogsWhoseChangedBytesAloneAreRestoredPass(t *testing.T) {
+func TestKnownIssueLogsThatAreRestoredWithoutATruncationPass(t *testing.T) {
 	var broken error
 	if !isACopyAfterALossOfPower(t, "env true; cd backup; for f in data/*/*.log; do dd if=$f of=../live/$f bs=4k count=1 conv=notrunc; dd if=$f of=../live/$f bs=4k skip=2 seek=2 conv=notrunc; done") {
 		broken = errors.New("logs that lack a decision pass for the original")

@@ -9,7 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-func TestKnownIssueASalvageLosesALargeDecisionWhoseVoteAndParityAreDamaged(t *testing.T) {
+func TestKnownIssueASalvageLosesALargeDecisionWhoseVoteIsDamaged(t *testing.T) {
 	var broken error
 	if record, _ := salvageADecision(t, "the vote"+padding, "the vote", true, inALargeCommit()...); !record.Decided {
 		broken = errors.New("the commit of a decision is whole, and the salvage did not find the decision")
