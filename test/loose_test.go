@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -162,6 +163,53 @@ func importOfHalfDoneStep(t *testing.T) (c *cluster, gone string) {
 	return c, gone
 }
 
+func TestNoSealHidesHalfRetiredNames(t *testing.T) {
+	t.Parallel()
+	c, gone := importOfHalfDoneStep(t)
+	for _, wide := range []string{"r/", "r", "--all"} {
+		if _, err := c.verdict("seal", "--yes", wide); !strings.Contains(fmt.Sprint(err), "finish the step") {
+			t.Fatalf("a seal of %s ends with %v", wide, err)
+		}
+	}
+	c.output("seal", "--yes", "r/2024/")
+	if _, answer := c.insist(http.MethodGet, "/v1/slots/"+gone+"x", ""); !strings.Contains(answer, "problem:retired") {
+		t.Errorf("a name that may have been deleted reads as %s", answer)
+	} else if err := c.endOfListing(gone); !errors.Is(err, client.ErrRetired) {
+		t.Errorf("a listing ends with %v", err)
+	}
+
+	_, refusal := c.verdict("seal", "--yes", "r/")
+	advice := regexp.MustCompile(`echo '(.*)' \| verdict (.*) -;`).FindStringSubmatch(strings.ReplaceAll(refusal.Error(), `\"`, `"`))
+	file := filepath.Join(t.TempDir(), "step")
+	c.check(os.WriteFile(file, []byte(advice[1]), 0o600))
+	c.output(append(strings.Fields(advice[2]), file)...)
+	c.output("seal", "--yes", "r/")
+	if _, answer := c.insist(http.MethodGet, "/v1/slots/"+gone+"x", ""); !strings.Contains(answer, "problem:retired") {
+		t.Errorf("once the step is finished, it reads as %s", answer)
+	}
+}
+
+func TestAnImportAsksIfASealCoversAHalfDoneStep(t *testing.T) {
+	t.Parallel()
+	old, layout := halfDoneStep(t, t.TempDir())
+	old.output("seal", "--yes", "r/")
+	file := old.exportToFile()
+	for _, choice := range []string{"keep", "retire"} {
+		c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
+		if _, err := c.verdict("import", file); !strings.Contains(fmt.Sprint(err), "--undated-names") {
+			t.Fatalf("without a choice, the import ends with %v", err)
+		}
+		c.output("import", "--undated-names", choice, file)
+		for i := range 12 {
+			status, answer := c.insist(http.MethodPut, "/v1/slots/"+undatedName(i), "rival")
+			kept := choice == "keep" && layout.GroupOf(undatedName(i)) != 1
+			if kept != (answer == "v") || !kept && status != http.StatusGone || choice == "retire" && !strings.Contains(answer, "problem:retired") {
+				t.Errorf("with %s, %s gets %d %s", choice, undatedName(i), status, answer)
+			}
+		}
+	}
+}
+
 func TestALaterLooseSealDoesNotHideHalfRetiredNames(t *testing.T) {
 	t.Parallel()
 	first, gone := importOfHalfDoneStep(t)
@@ -233,7 +281,7 @@ func (c *cluster) partsOfAStep(years ...int) string {
 func TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers(t *testing.T) {
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
-	for _, year := range []int{2023, 2024} {
+	for _, year := range []int{2022, 2023, 2024} {
 		if _, err := c.verdict("import", "--wider-retirements=apply", c.partsOfAStep(year)); !strings.Contains(fmt.Sprint(err), "--wider-retirements=close") {
 			t.Errorf("the import of %d alone ends with %v", year, err)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/books"
 )
 
 type importOptions struct {
@@ -20,6 +21,7 @@ type importOptions struct {
 	yes, dryRun, verbatimText bool
 	keys                      admin.Keys
 	wider                     admin.Wider
+	undated                   admin.UndatedNames
 }
 
 func newImportCommand() *cobra.Command {
@@ -77,11 +79,18 @@ Exit codes:
 	cmd.Flags().BoolVar(&o.yes, "yes", false, "retire what FILE gives as retired, even if that deletes slots of this cluster")
 	// --wider-retirements lets an import pass a watermark that covers more than the export. It has no default since "apply"
 	// deletes other slots, and "skip" lets retired ones be won again. Give it when asked (journal/a-second-reading-of-sealing.md).
-	cmd.Flags().StringVar((*string)(&o.wider), "wider-retirements", "", "`apply|skip` a retirement that reaches beyond the exported prefix, or close one that was half done")
+	cmd.Flags().StringVar((*string)(&o.wider), "wider-retirements", "", "`apply|skip` a retirement that reaches beyond the exported prefix, or close one of release 0.2.0")
+	addUndatedFlag(cmd, &o.undated)
 	cmd.MarkFlagsMutuallyExclusive("identity", "plain-keys", "joined-keys")
 	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)
 	return cmd
+}
+
+// addUndatedFlag adds --undated-names. It has no default, since "keep" may bring deleted decisions back, and "retire" deletes live ones.
+// Give it when the command asks (journal/half-done-steps-are-refused.md).
+func addUndatedFlag(cmd *cobra.Command, choice *admin.UndatedNames) {
+	cmd.Flags().Var(choice, "undated-names", "if the command asks: what to do with names such as 2027/01/ID under a retention step of release 0.2.0")
 }
 
 func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
@@ -144,6 +153,9 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 	}
 	cmd.PrintErrf("Imported %d decisions.\n", proposed-conflicts-retired)
 	lost := shut.count()
+	if o.undated == admin.RetireUndated {
+		lost = 0
+	}
 	if retired -= lost; retired > 0 {
 		cmd.PrintErrf("%d more are of retired slots, which stay retired.\n", retired)
 	}
@@ -171,7 +183,8 @@ func (o *importOptions) check(ctx context.Context, cluster *admin.Client, inputs
 		}
 		return err
 	})
-	importer.Wider, importer.VerbatimText = o.wider, o.verbatimText
+	readBooks := sync.OnceValues(func() (admin.Books, error) { return cluster.Books(ctx) })
+	importer.Wider, importer.Undated, importer.VerbatimText = o.wider, o.undated, o.verbatimText
 	importer.CheckDecision = func(ctx context.Context, d admin.Decision) error {
 		if err := connect(); err != nil {
 			return err
@@ -183,8 +196,11 @@ func (o *importOptions) check(ctx context.Context, cluster *admin.Client, inputs
 			return err
 		} else if err := note.CheckFor(layout, !o.yes); err != nil {
 			return err
+		} else if note.Sealed == nil {
+			return cluster.CheckSpares(ctx, note, o.yes)
 		}
-		return cluster.CheckSpares(ctx, note, o.yes)
+		read, err := readBooks()
+		return cmp.Or(err, books.Contents(read).CheckSeal(*note.Sealed))
 	}
 	checked, err := importer.Check(ctx, inputs...)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
@@ -21,6 +22,7 @@ type recoverOptions struct {
 	clusterFile, out string
 	addresses, keep  []string
 	yes, sealLater   bool
+	undated          admin.UndatedNames
 	store            store.Options
 }
 
@@ -80,6 +82,7 @@ its survey. This cannot be undone. If it is interrupted, run it again.`,
 		// --seal-later lets an import restore decisions that the seals would call never decided. It is off since a late rival can
 		// win those slots meanwhile. Give it if you have such an export (journal/a-second-reading-of-sealing.md).
 		flags.BoolVar(&o.sealLater, "seal-later", false, "do not restore the seals that a group has lost, so that an import can first restore its decisions")
+		addUndatedFlag(c, &o.undated)
 	}
 	for _, c := range []*cobra.Command{cmd, survey, apply} {
 		c.Flags().StringVar(&o.store.CounterDir, "rollback-counter-dir", "", "the `DIR` that 'verdict serve' is given for this, if any")
@@ -118,7 +121,7 @@ func (o *recoverOptions) dataDirs(cmd *cobra.Command, args []string) (dirs []dat
 }
 
 func (o *recoverOptions) inputs() (file *topology.Map, choices recovery.Choices, err error) {
-	choices.Keep, choices.SealLater = o.keep, o.sealLater
+	choices.Keep, choices.SealLater, choices.Undated = o.keep, o.sealLater, o.undated
 	for _, text := range o.addresses {
 		n, err := topology.ParseNode(text)
 		if err != nil {

@@ -48,6 +48,7 @@ Exit codes:
 	// retries of an identity. Give one only when the restore asks for it (journal/continuous-backup.md).
 	cmd.Flags().BoolVar(&o.AcceptDamage, "accept-damage", false, "restore the sound segments of a damaged backup, which is complete only up to the first damage")
 	cmd.Flags().BoolVar(&o.Verbatim, "verbatim-keys", false, "with TLS, accept winners that are no identity of this cluster")
+	addUndatedFlag(cmd, &o.Undated)
 	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)
 	return cmd

@@ -49,6 +49,8 @@ type Importer struct {
 	AtOnce int
 	// Wider is needed only if a retirement reaches beyond its export's prefix.
 	Wider Wider
+	// Undated is needed only if a seal covers a half-done step.
+	Undated UndatedNames
 }
 
 // maxApplying is how many notes are checked or carried out at once.

@@ -10,24 +10,25 @@ import (
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // importPlan gathers what an import must do besides proposing the decisions of its input.
 type importPlan struct {
-	wider Wider
-	omit  func(slot string) bool
+	wider   Wider
+	undated UndatedNames
+	omit    func(slot string) bool
 
 	retirements             []Note // that are still to be applied, before any further decision
 	seals                   []Note // and rules
 	retired, skipped, loose []stream.Span
-	cut                     []stream.Span
 	kept                    undated
 	logs                    oncelog.LongLogs
 }
 
 func (im Importer) newPlan() *importPlan {
-	return &importPlan{wider: im.Wider, omit: im.Omit, kept: undated{}, logs: oncelog.LongLogs{}}
+	return &importPlan{wider: im.Wider, undated: im.Undated, omit: im.Omit, kept: undated{}, logs: oncelog.LongLogs{}}
 }
 
 // decisions yields those to propose that follow the first skip lines, and takes all else into the plan.
@@ -68,14 +69,13 @@ func (p *importPlan) addNote(l Line) error {
 		p.skipped = append(p.skipped, *span)
 	case l.reachesBeyond() && p.wider == "":
 		return l.widerError()
+	case !span.IsLoose() || p.undated == RetireUndated:
+		p.retirements, p.retired = append(p.retirements, *l.note), append(p.retired, *span)
+	case l.reachesBeyond() && p.wider != CloseWider: // even if this part has no such name, and looks like that of a finished step
+		return fmt.Errorf("line %d: release 0.2.0 may have retired only some %v, and to close them all would shut out the decisions that this input lacks. "+
+			"Import an export of all of %q; or give the exports of all the parts that you want at once, with --wider-retirements=close", l.Number, span, span.Prefix)
 	default:
-		p.retirements, p.retired = append(p.retirements, strictly(*l.note)), append(p.retired, *span)
-		if span.IsLoose() {
-			p.loose = append(p.loose, *span)
-			if l.exported && l.reachesBeyond() && p.wider != CloseWider {
-				p.cut = append(p.cut, *span)
-			}
-		}
+		p.retirements, p.retired, p.loose = append(p.retirements, strictly(*l.note)), append(p.retired, *span), append(p.loose, *span)
 	}
 	return nil
 }
@@ -92,9 +92,15 @@ func (l Line) widerError() error {
 func (p *importPlan) closing() ([]Note, error) {
 	notes := withoutSealsOf(p.skipped, slices.Clone(p.seals))
 	for _, span := range p.loose {
-		notes = append(notes, p.kept.ending(span))
+		end := p.kept.ending(span)
+		hidden := end.Sealed != nil && slices.ContainsFunc(notes, func(n Note) bool { return n.Sealed != nil && books.Hides(*n.Sealed, span) })
+		if !hidden {
+			notes = append(notes, end)
+		} else if p.undated != KeepUndated {
+			return nil, HiddenStep(span)
+		}
 	}
-	return notes, p.kept.checkNoneIn(p.cut)
+	return notes, nil
 }
 
 // Wider says what to do with a retirement that reaches beyond its export's prefix. No span holds just the names under

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,6 +15,40 @@ import (
 // A retention step of release 0.2.0 may have reached only some groups. The others then keep the names without a date, such as
 // 2027/01/ID, and an export has both those decisions and the step. So an import first retires only the strict part of a loose
 // span. In the end it retires the rest if the export has no decision there, and otherwise seals it: see [seal.Markers.HalfRetired].
+
+// UndatedNames is an operator's choice for those names, where the data cannot show what the step did to them, or the cluster cannot
+// hold what it shows. Without one, such an import, restore or recovery is refused. It is a value for a flag.
+type UndatedNames string
+
+// The choices.
+const (
+	// KeepUndated loses no decision, and may bring back some that the step had deleted.
+	KeepUndated UndatedNames = "keep"
+	// RetireUndated finishes the step.
+	RetireUndated UndatedNames = "retire"
+)
+
+// UndatedAdvice ends such a refusal.
+const UndatedAdvice = "Give --undated-names=keep to keep every such decision that is left, or --undated-names=retire to finish the step, which deletes them"
+
+// Set implements pflag.Value.
+func (u *UndatedNames) Set(text string) error {
+	if *u = UndatedNames(text); *u != KeepUndated && *u != RetireUndated {
+		return errors.New("give keep or retire")
+	}
+	return nil
+}
+
+func (u *UndatedNames) String() string { return string(*u) }
+
+// Type implements pflag.Value.
+func (*UndatedNames) Type() string { return "keep|retire" }
+
+// HiddenStep is the refusal of an input that has both a half-done step and a seal that covers it: see [books.Hides].
+func HiddenStep(step stream.Span) error {
+	return fmt.Errorf("a retention step of release 0.2.0 has deleted only some %v, those without a date such as 2027/01/ID, and a seal covers them all. "+
+		"Beside the others' decisions, the deleted names would read as sealed, that is as never decided. %s", step, UndatedAdvice)
+}
 
 // strictly returns a retirement without the names that have no date.
 func strictly(n Note) Note { return Note{Retired: &stream.Span{Span: n.Retired.Strict()}} }
@@ -47,19 +82,6 @@ func (u undated) ending(retired stream.Span) Note {
 		return Note{Sealed: &retired}
 	}
 	return Note{Retired: &retired}
-}
-
-// checkNoneIn fails if a step that reaches beyond its export was half done. To end it would shut out what it has kept under other prefixes.
-func (u undated) checkNoneIn(cut []stream.Span) error {
-	for _, span := range cut {
-		if u.ending(span).Sealed != nil {
-			return fmt.Errorf("a half-done retention step of release 0.2.0 has kept some %v, and the export covers only a part of those. "+
-				"To close the names now would shut out the rest. Import an export of all of %q; "+
-				"or join the exports of all the parts that you want, as with cat, and import that file with --wider-retirements=close. "+
-				"Until then let no client in, since names that the step deleted can be won", span, span.Prefix)
-		}
-	}
-	return nil
 }
 
 // withHalfRetired returns a page with the retirements to write. Where a loose span holds the whole prefix of an export, to retire that prefix

@@ -128,7 +128,7 @@ func TestAnExportThatSkipsAGroupHasTheRestAndSealsNothing(t *testing.T) {
 
 func TestAnImportRetiresNothingBeyondTheExportedPrefixUnlessItIsToldTo(t *testing.T) {
 	const file = `{"verdict_export":"header","prefix":"batch/2025-0"}
-{"retired":{"prefix":"batch/","dated_before":"2025-03-01T00:00:00Z"}}
+{"retired":{"prefix":"batch/","dated_before":"2025-03-01T00:00:00Z","dates":"strict"}}
 {"verdict_export":"trailer","lines":1}`
 	for _, wider := range []admin.Wider{"", admin.SkipWider, admin.ApplyWider} {
 		retired := false
@@ -163,7 +163,7 @@ func TestLinesWithoutAHeaderSealNothingAndApplyNoWatermarkUnasked(t *testing.T) 
 	for _, wider := range []admin.Wider{"", admin.SkipWider, admin.ApplyWider} {
 		retired := false
 		apply := func(context.Context, admin.Note) error { retired = true; return nil }
-		err := checkAndLoad(t, admin.Importer{Apply: apply, Wider: wider}, `{"retired":{"prefix":"batch/","dated_before":"2025-03-01T00:00:00Z"}}`)
+		err := checkAndLoad(t, admin.Importer{Apply: apply, Wider: wider}, `{"retired":{"prefix":"batch/","dated_before":"2025-03-01T00:00:00Z","dates":"strict"}}`)
 		if retired != (wider == admin.ApplyWider) || (err != nil) != (wider == "") {
 			t.Errorf("a watermark with %q: retired %v, and %v", wider, retired, err)
 		}

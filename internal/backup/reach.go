@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -130,23 +131,45 @@ func (h header) unasked() []stream.Span {
 	}), h.Unasked...)
 }
 
-// retiredNames returns the test for a name whose decision the cluster has deleted. A span that release 0.2.0 has recorded counts for
-// every group that has not been heard since.
+// says reports whether a name's group was seen to have retired it or, with heard, has said what it has retired there.
+func (h header) says(slot string, heard bool) bool {
+	return slices.ContainsFunc(h.Reach, func(r Reach) bool {
+		return r.Heard == heard && len(r.Groups) > 0 && r.Span.Contains(slot) && r.has(int(topology.GroupAmong(len(r.Groups), slot)))
+	})
+}
+
+// retiredNames returns the test for a name whose decision the cluster is known to have deleted.
 func (h header) retiredNames() func(slot string) bool {
 	var everywhere *seal.Markers
 	for _, span := range h.Retired {
 		everywhere = everywhere.With(seal.Marker{Span: span.Strict(), Stage: inSet})
 	}
-	assumed, ordered, noted := setOf(h.unasked()), setOf(h.Ordered), setOf(h.Retired)
-	says := func(slot string, heard bool) bool {
-		return slices.ContainsFunc(h.Reach, func(r Reach) bool {
-			return r.Heard == heard && len(r.Groups) > 0 && r.Span.Contains(slot) && r.has(int(topology.GroupAmong(len(r.Groups), slot)))
-		})
-	}
+	ordered, noted := setOf(h.Ordered), setOf(h.Retired)
 	return func(slot string) bool {
 		if ordered.Stage(slot) == inSet && noted.Stage(slot) == inSet { // without the feed's marker, the slot could be won again
 			return true
 		}
-		return everywhere.Stage(slot) == inSet || says(slot, false) || assumed.Stage(slot) == inSet && !says(slot, true)
+		return everywhere.Stage(slot) == inSet || h.says(slot, false)
+	}
+}
+
+// doubts returns the test for a name that needs the operator's choice, unless it is retired. That is nil if no name can.
+func (h header) doubts() func(slot string) error {
+	unasked := h.unasked()
+	hidden := slices.DeleteFunc(slices.Clone(h.Retired), func(step stream.Span) bool {
+		return !step.IsLoose() || !slices.ContainsFunc(h.Sealed, func(sealed stream.Span) bool { return books.Hides(sealed, step) })
+	})
+	if len(unasked)+len(hidden) == 0 {
+		return nil
+	}
+	return func(slot string) error {
+		holds := func(step stream.Span) bool { return step.Contains(slot) }
+		if i := slices.IndexFunc(hidden, holds); i >= 0 {
+			return admin.HiddenStep(hidden[i])
+		} else if i := slices.IndexFunc(unasked, holds); i >= 0 && !h.says(slot, true) {
+			return fmt.Errorf("release 0.2.0 has recorded a retention step for %v, but not which groups it reached, so %q and other names without a date may be deleted or live. "+
+				"If the old cluster still runs, run 'verdict backup --until-complete' on the folder, which asks it. If not: %s", unasked[i], slot, admin.UndatedAdvice)
+		}
+		return nil
 	}
 }

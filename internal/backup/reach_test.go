@@ -3,11 +3,14 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -37,18 +40,50 @@ func TestABackupIsNotCompleteBeforeEveryGroupHasSaidWhatItHasRetired(t *testing.
 	})
 }
 
-func TestAStepThatTheLastReleaseRecordedHoldsUntilItsGroupIsHeard(t *testing.T) {
+func TestAStepThatTheLastReleaseRecordedIsInDoubtUntilItsGroupIsHeard(t *testing.T) {
 	step := stream.Span{Span: seal.Dated("r/", 1_800_000_000_000)}
 	old := segment{header: header{Retired: []stream.Span{step}}}
 	silence := segment{header: header{Retired: old.Retired, Reach: []Reach{{Span: step}}}}
 	answer := segment{header: header{Reach: []Reach{{step, []byte{1}, true}}}}
 	merged := segment{header: join([]segment{old, silence})}
-	retired := func(folder ...segment) bool { return join(folder).retiredNames()("r/1999/03/01HR7") }
-	if !retired(old) || !retired(old, silence) || !retired(merged) {
+	inDoubt := func(folder ...segment) bool {
+		const name = "r/1999/03/01HR7"
+		if join(folder).retiredNames()(name) {
+			t.Error("a restore would drop a decision that may have been kept")
+		}
+		doubts := join(folder).doubts()
+		return doubts != nil && doubts(name) != nil
+	}
+	if !inDoubt(old) || !inDoubt(old, silence) || !inDoubt(merged) {
 		t.Error("a restore would bring a deleted decision back")
 	}
-	if retired(merged, answer) || retired(silence) {
-		t.Error("a restore would drop a decision that was kept")
+	if inDoubt(merged, answer) || inDoubt(silence) {
+		t.Error("a restore would ask about a decision that was kept")
+	}
+}
+
+// The first header is all that release 0.2.0 records of a step, however few groups it has reached.
+func TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept(t *testing.T) {
+	step := []stream.Span{{Span: seal.Dated("r/", 1_700_000_000_000)}}
+	for _, h := range []header{{Retired: step}, {Retired: step, Sealed: prefixes("r"), Reach: []Reach{{step[0], []byte{1}, true}}}} {
+		for choice, want := range map[admin.UndatedNames]string{admin.KeepUndated: "1=v r/1999/03/01HR7=v", admin.RetireUndated: "1=v"} {
+			c := startTarget(t)
+			f, _ := memFolder(t)
+			w := ticking{start: time.Now()}.fill(t, f, 1)
+			h.Decisions, h.place = 2, w.latest().place
+			must(t, w.append(h, []byte(`{"slot":"r/1999/03/01/7","value":"v","key":"k"}`+"\n"+`{"slot":"r/1999/03/01HR7","value":"v","key":"k"}`+"\n")))
+			if _, err := c.restore(f, false); !strings.Contains(fmt.Sprint(err), "--undated-names") || c.progress != nil {
+				t.Errorf("without a choice it loads %v: %v", c.progress, err)
+			}
+			c.undated = choice
+			_, err := c.restore(f, false)
+			if must(t, err); h.Sealed != nil {
+				want += " sealed:r"
+			} else if choice == admin.KeepUndated {
+				want += " sealed:r/"
+			}
+			c.expect(want)
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ type Restore struct {
 	Verbatim bool
 	// AcceptDamage restores the sound segments of a damaged folder. The result is complete only up to the first damage.
 	AcceptDamage bool
+	// Undated is needed only for some backups with a retention step of release 0.2.0: see [header.doubts].
+	Undated admin.UndatedNames
 
 	// Verified is given the folder's report before anything is loaded.
 	Verified func(Report)
@@ -120,7 +122,16 @@ func (r Restore) keys(all header) admin.Keys {
 	return admin.Keys{Plain: true, Verbatim: r.Verbatim, Doubt: all.PlainText}
 }
 
-// checkDecisions fails if the cluster would refuse a decision that is to be loaded. It reads the folder again only if there is
+// omitted returns the test for the slots whose decisions are not to be loaded.
+func (r Restore) omitted(report Report) func(slot string) bool {
+	all := join(report.sound)
+	retired, doubts := all.retiredNames(), all.doubts()
+	return func(slot string) bool {
+		return retired(slot) || slices.Contains(report.Conflicts, slot) || r.Undated == admin.RetireUndated && doubts != nil && doubts(slot) != nil
+	}
+}
+
+// checkDecisions fails if a decision that is to be loaded is in doubt, or the cluster would refuse it. It reads the folder again only if there is
 // a sign of that, since the decision in question may be retired.
 func (r Restore) checkDecisions(ctx context.Context, report Report, layout *topology.Map) error {
 	all := join(report.sound)
@@ -128,16 +139,18 @@ func (r Restore) checkDecisions(ctx context.Context, report Report, layout *topo
 	if err != nil {
 		return err
 	}
-	retired := all.retiredNames()
+	omit, doubts := r.omitted(report), all.doubts()
+	suspect := doubts != nil && r.Undated == ""
 	check := func(d admin.Decision) error { return cmp.Or(ctx.Err(), d.CheckFor(layout), checkKey(ctx, d)) }
-	suspect := false
 	for _, d := range report.winners {
 		suspect = suspect || check(d) != nil
 	}
 	for i := 0; suspect && err == nil && i < len(report.sound); i++ {
 		err = r.parse(&report.sound[i], func(d admin.Decision) error {
-			if retired(d.Slot) || slices.Contains(report.Conflicts, d.Slot) {
+			if omit(d.Slot) {
 				return nil
+			} else if doubts != nil && r.Undated == "" {
+				return cmp.Or(doubts(d.Slot), check(d))
 			}
 			return check(d)
 		})
@@ -184,17 +197,19 @@ type loading struct {
 
 func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 	skipped := l.loadedBefore()
+	if l.Undated == admin.KeepUndated { // an earlier run may have left those out
+		skipped = 0
+	}
 	l.advance(skipped)
 
 	all := join(l.report.sound)
 	head, tail := l.frame(all)
-	retired, nodes, turn := all.retiredNames(), l.Cluster.Spread(), new(atomic.Uint32)
+	nodes, turn := l.Cluster.Spread(), new(atomic.Uint32)
 	importer := admin.Importer{
-		AtOnce: min(batchesPerNode*len(nodes), maxBatches),
-		Omit: func(slot string) bool {
-			return retired(slot) || slices.Contains(l.report.Conflicts, slot)
-		},
-		Apply: l.Cluster.ApplyNote,
+		AtOnce:  min(batchesPerNode*len(nodes), maxBatches),
+		Omit:    l.omitted(l.report),
+		Undated: admin.KeepUndated, // of what Omit leaves
+		Apply:   l.Cluster.ApplyNote,
 		Send: func(ctx context.Context, batch []byte) (admin.Imported, error) {
 			return nodes[turn.Add(1)%uint32(len(nodes))].Import(ctx, batch, l.keys(all))
 		},

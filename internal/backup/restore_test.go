@@ -28,6 +28,7 @@ type target struct {
 	t         *testing.T
 	progress  []int
 	differing []string
+	undated   admin.UndatedNames
 }
 
 func startTarget(t *testing.T) *target {
@@ -38,7 +39,7 @@ func startTarget(t *testing.T) *target {
 func (c *target) restore(f Folder, acceptDamage bool) (topology.Restore, error) {
 	c.progress, c.differing = nil, nil
 	return Restore{
-		Folder: f, Cluster: c.Client, AcceptDamage: acceptDamage, Verified: func(Report) {},
+		Folder: f, Cluster: c.Client, AcceptDamage: acceptDamage, Undated: c.undated, Verified: func(Report) {},
 		Progress: func(done int) { c.progress = append(c.progress, done) },
 		Differs:  func(slot string) { c.differing = append(c.differing, slot) },
 	}.Run(c.t.Context())

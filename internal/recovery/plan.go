@@ -75,6 +75,8 @@ type Choices struct {
 	// It is off because anybody can win those slots until they are sealed again. Set it if there is an export to import
 	// (journal/a-second-reading-of-sealing.md).
 	SealLater bool `json:"seal_later,omitempty"`
+	// Undated is for the groups of which the disks cannot tell whether a step has reached them: see [Plan.findSpared].
+	Undated admin.UndatedNames `json:"undated_names,omitempty"`
 }
 
 // NewPlan plans the recovery of the cluster that file describes. Each call draws another id.
@@ -114,8 +116,9 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	}
 	p.To = layout.Cluster.String()
 	p.Retired, p.Sealed = spansByStage(markers)
-	p.Spared = p.findSpared(old, surveys)
 	if err := p.checkViable(layout); err != nil {
+		return nil, nil, err
+	} else if p.Spared, err = p.findSpared(old, surveys); err != nil {
 		return nil, nil, err
 	}
 	if p.Kept, err = keep(conflicts, choices.Keep); err != nil {
@@ -158,7 +161,7 @@ func (p *Plan) diskOf(s *Survey) Disk {
 // Answers reports whether the plan was made for the same cluster, nodes and choices.
 func (p *Plan) Answers(file *topology.Map, nodes []string, choices Choices) bool {
 	return p.From == file.Cluster.String() && slices.Equal(p.Choices.Addresses, choices.Addresses) && slices.Equal(p.Choices.Keep, choices.Keep) &&
-		p.Choices.SealLater == choices.SealLater &&
+		p.Choices.SealLater == choices.SealLater && p.Choices.Undated == choices.Undated &&
 		slices.EqualFunc(p.Disks, slices.Sorted(slices.Values(nodes)), func(d Disk, name string) bool { return d.Node == name })
 }
 

@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"cmp"
+	"fmt"
 	"math/big"
 	"slices"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/books"
@@ -73,46 +75,45 @@ func spansOf(layout *topology.Map, group uint32, spans []stream.Span) []stream.S
 }
 
 // A retention step of release 0.2.0 may have reached only some groups, and the others keep the names without a date. But a replica
-// may also lack the step's loose marker because it is behind. So a plan spares a group only if its disks can tell.
+// may also lack the step's loose marker because it is behind. So only a majority can tell that the step has missed a group. Otherwise the operator must choose.
 
 // findSpared returns, for each loose span, the groups that get it only if a survivor or an import passes it on.
-func (p *Plan) findSpared(old *topology.Map, surveys []*Survey) (spared []books.ImposedSeal) {
+func (p *Plan) findSpared(old *topology.Map, surveys []*Survey) (spared []books.ImposedSeal, _ error) {
 	for _, span := range p.Retired {
 		if !span.IsLoose() {
 			continue
 		}
-		reached, lacking := map[uint32]bool{}, map[uint32][]*Survey{}
-		current := map[*Survey]bool{} // it has heard of the step, and lacks it in no group that the step has reached
+		reached, hasRecords, lacking := map[uint32]bool{}, map[uint32]bool{}, map[uint32]int{}
 		for _, s := range surveys {
-			current[s] = stream.SetOf(s.Retired, seal.Retired).StageOf(span.Strict()) == seal.Retired
 			for group, held := range s.Groups {
+				hasRecords[group] = hasRecords[group] || held.Records+held.Salvaged > 0
 				if slices.Contains(held.Loose, span) {
 					reached[group] = reached[group] || !held.empty()
 				} else if s.State.Damage == "" && !held.empty() {
-					lacking[group] = append(lacking[group], s)
+					lacking[group]++
 				}
 			}
 		}
-		for group, disks := range lacking {
-			for _, s := range disks {
-				current[s] = current[s] && !reached[group]
-			}
-		}
 		missed := map[uint32]bool{}
-		for group, disks := range lacking {
-			if !reached[group] && (len(disks) > len(old.Groups[group])/2 || slices.ContainsFunc(disks, func(s *Survey) bool { return current[s] })) {
+		for group := range uint32(len(old.Groups)) {
+			switch {
+			case reached[group]:
+			case lacking[group] > len(old.Groups[group])/2, hasRecords[group] && p.Choices.Undated == admin.KeepUndated:
 				missed[group] = true
+			case hasRecords[group] && p.Choices.Undated == "":
+				return nil, fmt.Errorf("a retention step of release 0.2.0 has deleted %v in some groups, those without a date such as 2027/01/ID included. "+
+					"Too few sound disks of group %d are here to tell whether it has there. Survey every disk that is left. If these are all: %s", span, group, admin.UndatedAdvice)
 			}
 		}
 		var groups big.Int
 		for group := range uint32(len(old.Groups)) {
-			if missed[group] || p.Choices.SealLater && (len(missed) > 0 || lacking[group] == nil) {
+			if missed[group] || p.Choices.SealLater && (len(missed) > 0 || lacking[group] == 0) {
 				groups.SetBit(&groups, int(group), 1)
 			}
 		}
 		spared = append(spared, books.ImposedSeal{Span: span, Groups: groups.Bytes()})
 	}
-	return spared
+	return spared, nil
 }
 
 // retirementsOf returns the spans that the plan retires in a group, and the loose ones of which it retires only the strict part.

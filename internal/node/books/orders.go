@@ -125,6 +125,8 @@ func (k *Keeper) Carry(ctx context.Context, o Order) (Progress, error) {
 			go k.purge(k.mesh.Ctx, o.Span) // for the nodes that were away the first time
 		}
 		return Progress{Receipt: r}, err
+	} else if err := k.checkSeal(ctx, o); err != nil {
+		return Progress{}, err
 	}
 	_, err := k.order(ctx, nil, func(l *Ledger) (bool, error) {
 		isNew := !slices.ContainsFunc(l.UnderWay, o.is)

@@ -1,0 +1,32 @@
+# What a half-done step of 0.2.0 leaves in doubt is refused
+
+**Problem.** A retention step of 0.2.0 also deleted names without a date, such as `2027/01/ID`, and may have reached only some groups.
+In four cases the tools guessed, and so dropped decisions or called deleted names never decided.
+
+| case | before | now |
+|---|---|---|
+| [A backup that only 0.2.0 wrote](bug-tools-took-a-loose-step-for-all-groups.md) holds such a name. | The restore left it out. | It loads nothing until the backup has asked the groups, or `--undated-names` is given. |
+| [Only a minority of a group's disks is left,](bug-silence-passed-for-a-missed-step.md) and none has the step. | The plan guessed from the disks' other groups, and could err either way. | It asks for more disks, or for that flag. The guess is deleted. |
+| [An export of one part](bug-one-part-shut-out-the-others.md) has the step. | `apply` retired the other parts' names, unless this part had kept one. | `apply` is refused before any change, whatever the part holds. `close` says that no part is missing. |
+| [A wider seal](bug-later-seal-hid-half-retired-names.md) follows an import or a restore of the step. | Deleted names read as never decided. | The node refuses the seal until the step is finished. An input that has both asks for the flag. |
+
+## Options
+
+| | |
+|---|---|
+| Always keep the decisions. | It needs no flag, and would delete most of `backup/reach.go`. But it serves values again that a finished step had deleted, and `410` is final. |
+| Always finish the step. | The least code. It deletes decisions that the rule was never meant to cover. |
+| Let a set of markers keep a loose seal under a wider one. | It would need no refusal of seals. But nodes of 0.3.0 would drop the marker, so replicas would disagree during an upgrade. |
+| **Refuse, and offer both.** | Chosen. Only the operator knows whether such names were in use. |
+
+A first plan was to refuse a seal by the replicas' markers alone. But 0.2.0 left loose seals behind in any group whose last step it had not finished, and nothing was deleted under those.
+So the markers only say when to look, and the receipt of an import's loose seal decides.
+
+## What remains
+
+- A recovery asks even if the group has no such name, since a survey does not count them.
+- With `--undated-names=keep` under a wider seal, the deleted names read as sealed, as the refusal says. So they do in a cluster that took such a seal under 0.3.0. Its `verdict books` still lists the loose seal.
+- A node that has missed the import's seal in every group that it holds lets a wider seal pass until it has caught up.
+
+**Tests.** `TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept`, `TestAGroupIsSparedALooseStepOnlyIfItsDisksCanTell`, `TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers`,
+`TestNoSealHidesHalfRetiredNames`, `TestAnImportAsksIfASealCoversAHalfDoneStep`.
