@@ -18,5 +18,5 @@ ended as if it were whole. A plain `verdict seal` of the prefix, or of a shorter
 
 **Tests.** `TestALaterLooseSealDoesNotHideHalfRetiredNames`, `TestOnlyALooseMarkerMakesANameHalfRetiredAndNoLaterStepHidesIt`.
 
-**Left open.** A seal of the whole prefix still hides these names: `TestKnownIssueASealOfTheWholePrefixHidesHalfRetiredNames`. The first fix counted that seal too, and
+**Left open then.** A seal of the whole prefix still hid these names, and [is now refused](half-done-steps-are-refused.md). The first fix counted that seal too, and
 [lost decisions](bug-a-seal-passed-for-a-loose-step.md) in clusters that never had a loose step, whose markers are then the very same.

@@ -25,4 +25,4 @@ or for all the parts in one file with `--wider-retirements=close`. An import tha
 ## What remains
 
 A part in which the step kept nothing looks like an export after a finished step, which `apply` must go on retiring. The error that asks for the flag says to join the exports.
-`TestKnownIssueAPartInWhichAStepKeptNothingShutsOutTheOthers`
+[It is now refused.](half-done-steps-are-refused.md)

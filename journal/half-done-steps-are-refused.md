@@ -20,13 +20,12 @@ In four cases the tools guessed, and so dropped decisions or called deleted name
 | **Refuse, and offer both.** | Chosen. Only the operator knows whether such names were in use. |
 
 A first plan was to refuse a seal by the replicas' markers alone. But 0.2.0 left loose seals behind in any group whose last step it had not finished, and nothing was deleted under those.
-So the markers only say when to look, and the receipt of an import's loose seal decides.
+And a node that is behind lacks the marker. So each new seal of a prefix reads the receipts, and looks for that of an import's loose seal.
 
 ## What remains
 
 - A recovery asks even if the group has no such name, since a survey does not count them.
 - With `--undated-names=keep` under a wider seal, the deleted names read as sealed, as the refusal says. So they do in a cluster that took such a seal under 0.3.0. Its `verdict books` still lists the loose seal.
-- A node that has missed the import's seal in every group that it holds lets a wider seal pass until it has caught up.
 
 **Tests.** `TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept`, `TestAGroupIsSparedALooseStepOnlyIfItsDisksCanTell`, `TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers`,
 `TestNoSealHidesHalfRetiredNames`, `TestAnImportAsksIfASealCoversAHalfDoneStep`.

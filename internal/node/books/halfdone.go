@@ -34,25 +34,15 @@ func (b Contents) CheckSeal(span stream.Span) error {
 	return nil
 }
 
-// checkSeal is [Contents.CheckSeal]. It reads the books only if this node's replicas have such a marker, or it has no replica.
-func (k *Keeper) checkSeal(ctx context.Context, o Order) error {
+// checkSeal is [Contents.CheckSeal] for an order that is not yet under way.
+func (k *Keeper) checkSeal(ctx context.Context, o Order) (err error) {
 	if o.Retire || o.Span.IsDated() || o.Span.Kind == seal.KindSlot || slices.ContainsFunc(k.known().UnderWay, o.is) {
 		return nil
 	}
-	seen, suspect := map[seal.Digest]bool{}, false
-	for _, markers := range k.held {
-		if !seen[markers.Digest()] {
-			seen[markers.Digest()] = true
-			for m := range markers.All {
-				suspect = suspect || m.Stage < seal.Retired && Hides(o.Span, stream.Span{Span: m.Span})
-			}
-		}
-	}
-	if len(seen) > 0 && !suspect {
-		return nil
-	}
-	b, err := k.Read(ctx)
-	if err != nil {
+	var b Contents
+	if b.Receipts, err = k.Receipts(ctx); err != nil {
+		return err
+	} else if b.Inherited, err = k.InheritedSeals(ctx); err != nil {
 		return err
 	} else if err := b.CheckSeal(o.Span); err != nil {
 		return Mistaken(err)
