@@ -230,5 +230,5 @@ def another_cluster() -> None:
     probe("a whole export imports, and its winners win again", imports(whole) == 0 and propose(c, 1, "first") == {(201, b"first")})
     probe("an export keeps a key to its owner", verdict("propose", "--credential", "certs/client-audit.pem", "--key", "first", SLOTS[0], "first").returncode == 3)
     twice = "".join(json.dumps({"slot": f"twice/{i}", "value": value, "key": value}) + "\n" for i in range(50) for value in ("one", "two"))
-    probe("among an import's lines for one slot the first wins", imports(twice, "--identity", "web") == 3 and
-          propose(c, 2, "rival", [f"twice/{i}" for i in range(50)]) == {(200, b"one")})
+    probe("an import with two decisions for one slot decides nothing", imports(twice, "--identity", "web") == 1 and
+          propose(c, 2, "rival", [f"twice/{i}" for i in range(50)]) == {(201, b"rival")})

@@ -277,6 +277,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A violation with an empty message had no trace](bug-empty-message-has-no-trace.md)
 - [The stateless search overran its budget](bug-stateless-overruns-budget.md)
 - [A handler that never returned hung every search](bug-endless-handler.md)
+- [What a half-done step of 0.2.0 leaves in doubt is refused](half-done-steps-are-refused.md)
 - [An import decided lines of a file that it then refused](an-import-checks-first.md)
 - [An import guessed an owner, and took half an export for all](an-import-guesses-nothing.md)
 - [An export lacked decisions, and exited 0](bug-two-exports-one-file.md)

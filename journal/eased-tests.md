@@ -262,4 +262,11 @@ With `--callers persistent` or `patient`, and so with `--deployed`, a caller sle
 ## An import that checks first
 
 `import_resumed.txtar` and three tests in `admin/notes_test.go` demanded that a refused input has its earlier lines decided. They now demand that nothing changes.
+So does the audit's probe of two lines for one slot, which demanded that the first wins.
 The old node of `TestNothingIsLoadedIntoNodesThatAreTooOldForAWatermark` now answers an empty batch, and still fails the test for any other request.
+
+## Half-done steps that are now refused
+
+- `TestAGroupIsSparedALooseStepOnlyIfItsDisksCanTell` and `TestAStepThatTheLastReleaseRecordedIsInDoubtUntilItsGroupIsHeard` demand a refusal where they demanded a guess. The first also tries both choices, and its case "no disk" now has a majority of the other group.
+- Two tests of `--wider-retirements=apply` in `admin/notes_test.go` use a strict watermark, since a loose one is refused. `TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers` shows that refusal.
+- Four known issues became the tests that [the entry](half-done-steps-are-refused.md) names.
