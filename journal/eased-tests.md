@@ -270,3 +270,9 @@ The old node of `TestNothingIsLoadedIntoNodesThatAreTooOldForAWatermark` now ans
 - `TestAGroupIsSparedALooseStepOnlyIfItsDisksCanTell` and `TestAStepThatTheLastReleaseRecordedIsInDoubtUntilItsGroupIsHeard` demand a refusal where they demanded a guess. The first also tries both choices, and its case "no disk" now has a majority of the other group.
 - Two tests of `--wider-retirements=apply` in `admin/notes_test.go` use a strict watermark, since a loose one is refused. `TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers` shows that refusal.
 - Four known issues became the tests that [the entry](half-done-steps-are-refused.md) names.
+
+## Tests whose damage is now mended, or whose restore is now seen
+
+- Four tests need a vote that cannot be read, and one spoilt byte no longer makes one. `TestASalvageWarnsOfADecisionWhoseVoteIsDamaged` and `TestASalvageDoesNotTakeAnEarlierVoteForTheOneThatWasDecided` now spoil the parity too.
+  `TestAPlanReportsADecisionWhoseVoteIsDamaged` and `TestALargeDecisionRestsOnItsVoteForOnlyTwoSeconds` zero all of the value. Each demands what it did.
+- `local.PutImageBack` and the chart's tests imitate a restore block for block. They now write only the blocks that differ, or the store would see its holes filled and the tests would prove less.
