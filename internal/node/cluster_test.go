@@ -31,6 +31,8 @@ type cluster struct {
 	layout  *topology.Map
 	members []*member
 	certs   string // the directory of the certificates, if the nodes use TLS
+	// unstamped is set if no node exchanges stamps, so that a rollback stays unnoticed however long the test takes.
+	unstamped bool
 }
 
 type member struct {
@@ -39,6 +41,7 @@ type member struct {
 	fs         vfs.FS // disk, or a wrapper of it
 	counterDir string
 	trustDisk  bool
+	unstamped  bool
 	metrics    *prometheus.Registry
 	file       *topology.Map // its cluster file, if it is no founder
 	dial       func(address string) (net.Conn, error)
@@ -82,6 +85,14 @@ func startCluster(t testing.TB, size, groups int) *cluster {
 	return c
 }
 
+func startUnstamped(t testing.TB, size, groups int) *cluster {
+	c := newCluster(t, size, groups)
+	c.unstamped = true
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	return c
+}
+
 func (c *cluster) all() (all []int) {
 	for i := range c.members {
 		all = append(all, i)
@@ -110,7 +121,7 @@ func (c *cluster) start(nodes ...int) {
 		if m.metrics, m.listener = prometheus.NewRegistry(), listener; err == nil {
 			m.Node, err = node.Start(node.Config{
 				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, CounterDir: m.counterDir, TrustDisk: m.trustDisk,
-				Metrics: m.metrics, Dial: m.dial, Guard: c.guard(self.Name),
+				Unstamped: m.unstamped || c.unstamped, Metrics: m.metrics, Dial: m.dial, Guard: c.guard(self.Name),
 			})
 		}
 		if err != nil {

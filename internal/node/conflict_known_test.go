@@ -13,7 +13,7 @@ import (
 // n0 loses power just after its last answers, so it has stored its votes and not the decisions.
 func TestKnownIssueADecisionThatSurvivesOnlyAsAVoteIsNoConflict(t *testing.T) {
 	const slots = 32
-	c := startCluster(t, 3, 1)
+	c := startUnstamped(t, 3, 1)
 	c.decide(0, "once/", 10)
 	c.holds(10, 0, 1, 2)
 	c.stop(2)

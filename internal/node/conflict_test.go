@@ -13,7 +13,7 @@ import (
 // split has node 0 decide the slots twice/N for their own names, and then, by way of a rolled-back disk
 // that is trusted, has nodes 1 and 2 decide them for "other". Node 0 is left stopped.
 func split(t *testing.T, slots int) *cluster {
-	c := startCluster(t, 3, 2)
+	c := startUnstamped(t, 3, 2)
 	c.decideTwice(slots, func() { c.stop(0) })
 	return c
 }
@@ -180,7 +180,7 @@ func TestAMachineThatWasStoodInForGivesNoWithdrawnDecisionWhenItStarts(t *testin
 func TestAMachineThatWasStoodInForTakesNoEmptyOrFencedDiskForAMajority(t *testing.T) {
 	for _, disk := range []string{"empty", "fenced"} {
 		t.Run(disk, func(t *testing.T) {
-			c := startCluster(t, 3, 2)
+			c := startUnstamped(t, 3, 2)
 			c.decide(1, "early/", 20)
 			c.stop(1)
 			earlier := c.members[1]

@@ -119,6 +119,7 @@ func (c *cluster) keepsRefusing(at int, slot string) {
 
 func TestTwoRolledBackMachinesWaitForTheSlowNodeThatHoldsWhatTheyForgot(t *testing.T) {
 	c := newCluster(t, 5, 4)
+	c.unstamped = true
 	stall := c.stallable(2)
 	c.start(c.all()...)
 	c.ready(c.all()...)
@@ -277,7 +278,7 @@ func TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		for _, mark := range []string{"kept", "lost"} {
 			t.Run(disk+" disk, mark "+mark, func(t *testing.T) {
-				c := startCluster(t, 5, 4)
+				c := startUnstamped(t, 5, 4)
 				c.stop(1, 2)
 				returned := vfs.NewCrashableMem()
 				if disk == "old" {

@@ -13,6 +13,7 @@ import (
 // claimInSecret has n3 claim the seat of n0, and stops it. The others lose power before they can flush the claim.
 func claimInSecret(t *testing.T) *cluster {
 	c := newCluster(t, 3, 1)
+	c.unstamped = true
 	stalls := []func() func(){c.stallable(0), c.stallable(1), c.stallable(2)}
 	c.start(0, 1, 2)
 	c.ready(0, 1, 2)

@@ -147,7 +147,7 @@ func TestTwoRolledBackMachinesCopyTheLastHolderThoughItIsBehind(t *testing.T) {
 	heavy.Skip(t)
 	const slots = 12_000
 	prefix := strings.Repeat("s", 400) // so much that a catch-up could end before the copy does
-	c := startCluster(t, 5, 64)
+	c := startUnstamped(t, 5, 64)
 	c.stop(3, 4)
 	old, clone := []*vfs.MemFS{c.snapshot(0), c.snapshot(1)}, c.snapshot(2)
 	c.decide(2, prefix, slots)

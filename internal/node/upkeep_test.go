@@ -105,7 +105,7 @@ func TestADrainedNodePassesRequestsOnUntilItIsUndrainedOrRestarted(t *testing.T)
 }
 
 func TestSnapshotsOfDrainedMachinesAreGoodOnlyOnce(t *testing.T) {
-	c := startCluster(t, 5, 2)
+	c := startUnstamped(t, 5, 2)
 	c.stop(2)
 	c.drain(3, 4)
 	c.stop(3, 4)
@@ -182,7 +182,7 @@ func TestLosingMachinesLowersNoQuorumAndTheCureIsNamed(t *testing.T) {
 
 // If the vouch let 3 and 4 vote while 1 and 2 are only away, those four could later pass for a planned reboot beside a dead 0.
 func TestTwoSnapshotsFromBeforeAVouchForADrainedNodeDecideNothingAgain(t *testing.T) {
-	c := startCluster(t, 5, 1)
+	c := startUnstamped(t, 5, 1)
 	c.drain(3, 4)
 	c.stop(1, 2, 3, 4)
 	snapshots := map[int]*vfs.MemFS{3: c.snapshot(3), 4: c.snapshot(4)}

@@ -69,7 +69,7 @@ func (r *Replica) askAgain(was Doubts) bool {
 	}
 	for seat := range r.sources {
 		s := &r.sources[seat]
-		s.copied, s.joined, s.standing, s.lost, s.witness = false, false, Current, false, unheard
+		s.copied, s.joined, s.standing, s.lost, s.witness, s.unmet = false, false, Current, false, unheard, 0
 	}
 	return true
 }

@@ -92,6 +92,8 @@ type PullRequest struct {
 	Doubts Doubts
 	// Granted is the term in which the sender is about to claim its seat, or 0: see notice.go.
 	Granted uint32
+	// Meet has the seats that the receiver should meet: see introductions.go.
+	Meet paxos.Seats
 	// Markers stands for those of the sender. Closed has the ones that it is sealing, which the receiver closes too.
 	Markers seal.Digest
 	Closed  *seal.Markers
@@ -116,6 +118,8 @@ type PullReply struct {
 	Unwitnessed bool
 	// Unclaimed is the source's boot id, if its disk may have forgotten and the epoch does not show that.
 	Unclaimed uint64
+	// Unmet has the seats that could still disprove the source's disk: see introductions.go.
+	Unmet paxos.Seats
 	// WantsClaims is set if a claim that is withheld would hold up the source: see reticence.go.
 	WantsClaims bool
 	// PlainText is set if the source knows that the cluster has run without TLS.

@@ -32,9 +32,11 @@ import (
 //	rehome a VERSION b   a learns a map that makes b the slot's home
 //	permit a          "verdict bootstrap" gives a the permit for its first disk
 //	drop              all that is in flight
+//	cut a b c         from now on, messages between a and each of these are lost; "cut a" ends that
 //	restart a [empty|restored] [unknown|behind]
 //	restart a low     with a boot id below all earlier ones
 //	restart a reticent   as in a server: a disk that counts for nothing withholds its claim until it can catch up
+//	restart a stamped    as in a server: it notes which seats it has met
 //	restart a reseated   under a later map, by which its seat has left it and come back
 //	restart a returning  the same, but that move has not finished
 //	restart f empty   a sixth node starts, to take the seat of c over
@@ -91,6 +93,7 @@ type member struct {
 	other  *memoryDisk // of its other machine
 	boots  uint64
 	voting bool
+	cutOff paxos.Seats
 	sweep  *replica.Sweep
 }
 
@@ -206,6 +209,8 @@ func (g *group) event(verb string, i int, args []string) {
 		m.Lose(replica.NodeID(index(args[0]) + 1))
 	case "unfit":
 		m.SetUnfit(seats(args))
+	case "cut":
+		m.cutOff = seats(args)
 	case "swap":
 		m.disk, m.other = m.other, m.disk
 	case "standing":
@@ -264,6 +269,7 @@ func (g *group) event(verb string, i int, args []string) {
 			cfg.Term, cfg.Learner = 5, true
 		}
 		cfg.Markers, cfg.Reticent = m.disk.markers, slices.Contains(args, "reticent")
+		cfg.Stamped = slices.Contains(args, "stamped")
 		m.Replica = replica.Start(cfg, m.disk, m.disk.header, evidence)
 	default:
 		g.t.Fatalf("unknown command %q", verb)
@@ -297,6 +303,9 @@ func (g *group) deliver(senders, receivers string) (delivered int) {
 	for _, sent := range inFlight {
 		if !strings.Contains(senders, nameOf(sent.From)) || !strings.Contains(receivers, nameOf(sent.To)) {
 			g.inFlight = append(g.inFlight, sent)
+			continue
+		}
+		if g.members[sent.From-1].cutOff.Has(paxos.Seat(sent.To-1)) || g.members[sent.To-1].cutOff.Has(paxos.Seat(sent.From-1)) {
 			continue
 		}
 		m, err := replica.DecodeMessage(sent.From, sent.To, sent.Append(nil))

@@ -98,7 +98,7 @@ func (r *Replica) doubtInheritance(standing Standing) {
 
 // Learned reports whether a learner has copied a majority of current disks, none of them in the seat that it is to take.
 func (r *Replica) Learned() bool {
-	return r.learner && !r.holdsSeat() && r.tally().current >= paxos.Majority(r.size())
+	return r.learner && !r.holdsSeat() && r.tally().current.Len() >= paxos.Majority(r.size())
 }
 
 // Grant tells a learner that the seat is its own for good. It claims the seat as soon as it has Learned, and given any notice.

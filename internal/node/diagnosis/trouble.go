@@ -287,7 +287,7 @@ func (g *Group) explain(c census, m missing) string {
 			text += "; first start or reconnect the old holders of the seats of " + commas(c[orphaned]) + ", whose disks count as lost only while they are away"
 		}
 		return text + fmt.Sprintf("; %d have lost their disks or run on copies, so decisions may be lost too. "+
-			"Check their --data, and that their volumes are mounted. Copies of nodes that have stayed stopped since lack nothing, as after a move to new disks. "+
+			"A disk that was put back to a snapshot counts as lost. Check their --data, and that their volumes are mounted. Copies of nodes that have stayed stopped since lack nothing, as after a move to new disks. "+
 			"If no current disk can be brought back, %s", len(lost), adviseRecovery)
 	case voting >= majority, voting+unknown > majority:
 		return text + "; the others are catching up"

@@ -119,18 +119,46 @@ func (f *flusher) add(bytes int) {
 func (f *flusher) stalled() bool { return f.backlog.Load() > maxBacklog || f.full.Load() }
 
 func (f *flusher) run(ctx context.Context) {
+	idle := time.NewTimer(stampInterval)
+	defer idle.Stop()
 	for {
 		if err := f.flush(ctx); err != nil {
 			f.host.fail(err)
 			return
 		}
 		f.ended.Add(1)
-		select {
-		case <-ctx.Done():
-			return
-		case <-f.wakeUp:
+		for woken := false; !woken; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-f.wakeUp:
+				woken = true
+			case <-idle.C:
+				idle.Reset(f.saveStampsAlone())
+			}
 		}
 	}
+}
+
+// saveStampsAlone saves the stamps if they are due and no flush is likely to take them along, and returns when to look again.
+// A proposal may have to wait behind that, so a slow disk spends a twentieth of its time on it at most.
+func (f *flusher) saveStampsAlone() (pause time.Duration) {
+	if f.idleFor() < stampInterval {
+		return stampInterval - f.idleFor()
+	}
+	book := f.host.stamps.next()
+	if book == nil {
+		return stampInterval
+	}
+	start := time.Since(f.host.began)
+	f.began.Store(int64(start))
+	defer f.began.Store(0)
+	if err := f.host.store.CommitWith(nil, book); err == nil {
+		f.host.stamps.saved(book)
+	} else if !errors.Is(err, store.ErrFull) {
+		f.host.fail(err)
+	}
+	return max(stampInterval, 20*min(time.Since(f.host.began)-start, hungDisk))
 }
 
 // between calls change when no flush is writing, and starts none meanwhile.
@@ -222,9 +250,12 @@ func (f *flusher) release(groups []*group) {
 // Replicas may be stopped while it waits, since discarding their records is one way to get room. Their updates are
 // then dropped, as a crash would drop them.
 func (f *flusher) commit(ctx context.Context, groups []*group, updates []store.Update) error {
-	log := f.host.node.Log
+	log, book := f.host.node.Log, f.host.stamps.next()
 	for running := updates; ; running = f.stillRunning(groups, updates) {
-		err := f.host.store.Commit(running)
+		err := f.host.store.CommitWith(running, book)
+		if err == nil {
+			f.host.stamps.saved(book)
+		}
 		if !errors.Is(err, store.ErrFull) {
 			if err == nil && f.full.Swap(false) {
 				log.Info("the disk has room again; voting resumes")

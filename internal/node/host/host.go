@@ -63,6 +63,7 @@ func (rs *Replicas) Open() error {
 }
 
 func (rs *Replicas) open() error {
+	rs.node.heedProof()
 	h, err := openHost(rs.node, rs.metrics)
 	rs.host.Store(h)
 	rs.node.EndWait()
@@ -71,7 +72,7 @@ func (rs *Replicas) open() error {
 }
 
 // Run keeps the replicas going until ctx ends, and then closes the store. It opens the
-// store again after damage, a failed read, a full disk or a detached volume. Any other failure goes to the node, and ends it.
+// store again after damage, a disproof, a failed read, a full disk or a detached volume. Any other failure goes to the node, and ends it.
 func (rs *Replicas) Run(ctx context.Context) {
 	<-rs.opened
 	for err := rs.openErr; ; err = rs.open() {
@@ -79,6 +80,7 @@ func (rs *Replicas) Run(ctx context.Context) {
 		if err == nil {
 			err = h.run(ctx)
 			rs.host.Store(nil)
+			rs.node.heedProof()
 		}
 		if h != nil && errors.Is(err, store.ErrDisplaced) {
 			h.close() // which saves what it holds, however long that takes
@@ -91,7 +93,7 @@ func (rs *Replicas) Run(ctx context.Context) {
 		if again && errors.Is(err, store.ErrFull) {
 			rs.node.removeDamagedFiles(ctx)
 		}
-		if !again || ctx.Err() != nil || !errors.Is(err, store.ErrDamaged) && !mesh.Sleep(ctx, 4*fullRetry) {
+		if !again || ctx.Err() != nil || !errors.Is(err, store.ErrDamaged) && !errors.Is(err, errDisproved) && !mesh.Sleep(ctx, 4*fullRetry) {
 			return
 		}
 	}
@@ -100,6 +102,7 @@ func (rs *Replicas) Run(ctx context.Context) {
 // report tells of a failure of the store, and returns whether to open it again.
 func (rs *Replicas) report(err error) (again bool) {
 	switch {
+	case errors.Is(err, errDisproved): // which heedProof has told
 	case errors.Is(err, store.ErrDamaged):
 		rs.node.Log.Error("the store is damaged; setting it aside and catching up from the other nodes", "error", err)
 	case errors.Is(err, store.ErrFull):
@@ -144,12 +147,15 @@ type host struct {
 	metrics *metrics
 	store   *store.Store
 	diskID  replica.DiskID
-	began   time.Time               // when the store began to open
-	groups  []atomic.Pointer[group] // by group id
-	flusher *flusher
-	phases  phaseTimer
-	repair  *copying.Repair
-	probe   diskProbe
+	stamps  *stampBook
+	// disproved is what another node has proved of the disk, if that is why the store was opened again.
+	disproved string
+	began     time.Time               // when the store began to open
+	groups    []atomic.Pointer[group] // by group id
+	flusher   *flusher
+	phases    phaseTimer
+	repair    *copying.Repair
+	probe     diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
 	// the other.
 	records, pages *reading.Pool
@@ -183,6 +189,11 @@ func openHost(n *machine, m *metrics) (*host, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	h := &host{node: n, metrics: m, store: s, diskID: diskID, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
+	if h.stamps, err = newStampBook(h); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	n.gate.use(h.stamps)
+	h.disproved, n.gate.proof = n.gate.proof, ""
 	h.damaged = s.HasDamagedFiles()
 	h.flusher = newFlusher(h)
 	h.repair = copying.New(n.Mesh, h, h.flusher)
@@ -198,6 +209,7 @@ func openHost(n *machine, m *metrics) (*host, error) {
 func (n *machine) openStore() (*store.Store, *topology.Map, error) {
 	opts := n.cfg.Store
 	opts.WasFull, opts.Reopening, opts.AwaitBadSector = n.wasFull.Load(), n.wasOpen.Load(), n.awaitBadSector
+	opts.Disproved = n.gate.proof
 	s, err := store.Open(opts)
 	if n.wasFull.Store(errors.Is(err, store.ErrFull)); err != nil {
 		return nil, nil, err
@@ -225,7 +237,7 @@ func (h *host) startReplica(layout *topology.Map, id uint32) {
 	cfg.Markers = disk.Markers()
 	saved, evidence := disk.Saved()
 	memory := newMemory(disk)
-	cfg.Reticent, cfg.PlainText = true, h.node.ranWithoutTLS.Load()
+	cfg.Reticent, cfg.Stamped, cfg.PlainText = true, !h.node.cfg.Unstamped, h.node.ranWithoutTLS.Load()
 	r := replica.Start(cfg, memory, saved, evidence)
 	g := newGroup(h, id, memory, r)
 	g.mu.Lock()

@@ -15,6 +15,7 @@
 //   - damage.go: removing the files of a store that was damaged
 //   - seating.go, copies.go: following the map, and deleting the records of seats that were handed over
 //   - abstain.go, namesake.go: a disk that hangs, and a second machine under this node's name
+//   - stamps.go: a disk that was put back, if another node can prove it
 //   - orders.go: a drain, and nodes that were declared lost
 //   - founding.go, recovery.go: the node's part in verdict bootstrap and verdict recover
 //   - status.go, metrics.go, records.go: what an operator is told, with package diagnosis, and may do
@@ -40,6 +41,7 @@ import (
 type Config struct {
 	Store     store.Options
 	TrustDisk bool // as in node.Config
+	Unstamped bool // likewise
 	Calls     Calls
 	Metrics   prometheus.Registerer
 }
@@ -62,6 +64,7 @@ type machine struct {
 
 	abstentions   abstentions
 	orders        orders
+	gate          gate
 	inquiries     sync.Map // the latest inquiry, by node
 	damage        damage
 	ranWithoutTLS atomic.Bool // as the store has noted

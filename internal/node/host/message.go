@@ -161,7 +161,7 @@ func (g *group) receive(out *mesh.Batch, m *replica.Message) {
 		defer g.tellOvertaken(m.Slot, was.Promised, m.From)
 	}
 	switch {
-	case m.Kind == replica.Page:
+	case m.Kind == replica.Page && !m.Introduces():
 		later := *m
 		g.lookUp(func(out *mesh.Batch) { g.copying.TakePage(out, &later) }, slotsOf(m.Page.Entries)...).start(out, g.host.pages)
 	case !g.deliver(m):

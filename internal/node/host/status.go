@@ -61,7 +61,11 @@ func (g *group) status() (diagnosis.ReplicaStatus, bool) {
 		return diagnosis.ReplicaStatus{}, false
 	}
 	defer g.mu.Unlock()
-	return g.view().Status(g.host.full()), true
+	s := g.view().Status(g.host.full())
+	if s.State == diagnosis.Behind && g.host.disproved != "" {
+		s.Trouble = g.host.disproved + "; " + s.Trouble
+	}
+	return s, true
 }
 
 // Ready returns nil if every replica of the node votes and reaches a majority,

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -27,6 +28,7 @@ type Batch struct {
 	packs         []pack          // in order of first use; those beyond the length keep their memory
 	texts, writes strings.Builder // see Reader
 	outbox        *Outbox
+	open          *atomic.Int64 // the count of the outbox that includes it
 	scratch       []byte
 	peers         []uint32 // those with messages queued
 	messages      int      // queued, in all
@@ -84,7 +86,8 @@ var outputBatches = sync.Pool{New: func() any { return new(Batch) }}
 // Begin begins an output batch, which the same goroutine must end.
 func (o *Outbox) Begin() *Batch {
 	out := outputBatches.Get().(*Batch)
-	out.outbox = o
+	out.outbox, out.open = o, &o.open[o.waits.Load()%2]
+	out.open.Add(1)
 	return out
 }
 
@@ -195,6 +198,7 @@ func (out *Batch) End() {
 	if out.queuePacks(); len(out.peers) > 0 || out.flusher != nil || out.flushed > 0 {
 		out.outbox.release(out)
 	}
+	out.open.Add(-1)
 	out.peers, out.answers, out.delivered, out.messages = out.peers[:0], out.answers[:0], 0, 0
 	out.outbox, out.now, out.flusher, out.flushed = nil, time.Time{}, nil, 0
 	outputBatches.Put(out)

@@ -3,7 +3,10 @@ package mesh_test
 import (
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
@@ -49,4 +52,19 @@ func TestAMessagesStringsOutliveItsBufferAndItsBatch(t *testing.T) {
 			t.Fatalf("string %d has become %q", i, got)
 		}
 	}
+}
+
+func TestAwaitBatchesOutlastsEveryEarlierBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outbox, returned := mesh.NewOutbox(), atomic.Bool{}
+		out := outbox.Begin()
+		go func() { outbox.AwaitBatches(); returned.Store(true) }()
+		if time.Sleep(time.Minute); returned.Load() {
+			t.Error("it returned while a batch was open")
+		}
+		out.End()
+		if time.Sleep(time.Second); !returned.Load() {
+			t.Error("it still waits after the batch has ended")
+		}
+	})
 }

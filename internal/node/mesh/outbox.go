@@ -3,6 +3,7 @@ package mesh
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/peer"
@@ -37,6 +38,9 @@ type Outbox struct {
 	began   time.Time
 	// Cores is how many the node has. It may be set before the first batch.
 	Cores int
+	// open counts the batches that have not ended, by whether they began after an even or an odd number of calls of AwaitBatches.
+	open  [2]atomic.Int64
+	waits atomic.Uint32
 
 	mu      sync.Mutex
 	next    time.Duration // when the next batch may leave, from began
@@ -66,6 +70,15 @@ func NewOutbox() *Outbox { return &Outbox{began: time.Now(), Cores: 1} }
 
 // Connect gives the outbox its network.
 func (o *Outbox) Connect(network OutboxNetwork) { o.network = network }
+
+// AwaitBatches returns once every batch that began before has given its messages to the network. Calls must not overlap.
+func (o *Outbox) AwaitBatches() {
+	for range o.open {
+		for earlier := &o.open[(o.waits.Add(1)-1)%2]; earlier.Load() > 0; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
 
 // Gap returns the least time between two batches that the network calls for.
 func (o *Outbox) Gap() time.Duration {

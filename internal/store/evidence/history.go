@@ -45,6 +45,9 @@ type doubts struct {
 	unknownAt, behindAt uint64
 }
 
+// BehindAt returns the last flush at which Open found the store to be behind, or 0.
+func (p *Position) BehindAt() uint64 { return p.doubts.behindAt }
+
 // Standing returns that of a group whose header was written by the given flush. The doubts do not change while a store
 // is open, so this may be called during a commit.
 func (p *Position) Standing(headerFlush uint64) replica.Standing {

@@ -217,6 +217,8 @@ type stamps struct {
 	Held time.Duration
 	// Receiving says that part of a frame has arrived since the sender's last beat. It can be echoed only once it is whole.
 	Receiving bool
+	// Greets says that the frame's last message is a greeting, which holds from the frame's first message on: see Gate.
+	Greets bool
 }
 
 func (s stamps) asks() bool { return s.Sent != 0 }

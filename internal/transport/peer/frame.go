@@ -14,16 +14,17 @@ import (
 //
 //	4  CRC-32C of all that follows
 //	4  length of the body
-//	25 stamps: Sent, Echo, Held, and a byte for Probe (1) and Receiving (2)
+//	25 stamps: Sent, Echo, Held, and a byte for Probe (1), Receiving (2) and Greets (4)
 //	   body: messages, each behind its length as a varint
 const (
 	headerSize = 33
-	// maxFrame bounds a frame, and so a message, and all that a link may queue.
+	// maxFrame bounds a frame, and maxQueue a message, and all that a link may queue.
 	maxFrame = 8 << 20
+	maxQueue = maxFrame - maxGreeting
 	// maxKept bounds the buffers that a link holds on to between frames. A page or a piece of a copy fits.
 	maxKept = 288 << 10
 
-	probeFlag, receivingFlag = 1, 2
+	probeFlag, receivingFlag, greetsFlag = 1, 2, 4
 )
 
 var (
@@ -95,6 +96,9 @@ func (f *frame) seal(s stamps) []byte {
 	if s.Receiving {
 		f.bytes[32] |= receivingFlag
 	}
+	if s.Greets {
+		f.bytes[32] |= greetsFlag
+	}
 	little.PutUint32(f.bytes, crc32.Checksum(f.bytes[4:], castagnoli))
 	return f.bytes
 }
@@ -111,6 +115,7 @@ func (f *frame) emptied() frame {
 type received struct {
 	stamps   stamps
 	messages [][]byte
+	greeting string // the last that has come
 }
 
 // frameReader decodes a stream of frames.
@@ -163,10 +168,10 @@ func (r *frameReader) next() (*received, error) {
 }
 
 // more adds a further frame to the one that next returned, if all of it has been read already, and reports whether it
-// did. The stamps are then that frame's. A damaged frame is left for next to refuse.
+// did. The stamps are then that frame's. A damaged frame is left for next to refuse, and one with a greeting begins a batch.
 func (r *frameReader) more() bool {
 	b, _ := r.in.Peek(r.in.Buffered())
-	if len(b) < headerSize || little.Uint32(b[4:]) > uint32(len(b)-headerSize) {
+	if len(b) < headerSize || little.Uint32(b[4:]) > uint32(len(b)-headerSize) || b[32]&greetsFlag != 0 {
 		return false
 	}
 	size, sound := headerSize+int(little.Uint32(b[4:])), r.last
@@ -187,7 +192,7 @@ func (f *received) decode(b []byte) error {
 	f.stamps = stamps{
 		Sent: instant(little.Uint64(b[8:])), Echo: instant(little.Uint64(b[16:])),
 		Held:  time.Duration(little.Uint64(b[24:])),
-		Probe: b[32]&probeFlag != 0, Receiving: b[32]&receivingFlag != 0,
+		Probe: b[32]&probeFlag != 0, Receiving: b[32]&receivingFlag != 0, Greets: b[32]&greetsFlag != 0,
 	}
 	for b = b[headerSize:]; len(b) > 0; {
 		length, n := binary.Uvarint(b)
@@ -196,6 +201,9 @@ func (f *received) decode(b []byte) error {
 		}
 		end := n + int(length)
 		f.messages, b = append(f.messages, b[n:end:end]), b[end:]
+	}
+	if last := len(f.messages) - 1; f.stamps.Greets && last >= 0 {
+		f.messages, f.greeting = f.messages[:last], string(f.messages[last])
 	}
 	return nil
 }

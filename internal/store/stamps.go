@@ -1,0 +1,37 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/verdict-project/verdict/internal/core/stamps"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// stampsKey holds the cluster's id, the last flush at which the store had been found behind, and a stamps.Book.
+const stampsKey = "stamps"
+
+// Stamps returns the node's book. A store that has none for its cluster, as after an upgrade or a recovery, begins one under the given
+// id of its disk. So a snapshot from before the first book is still taken for the same disk.
+func (s *Store) Stamps(disk uint64) (stamps.Book, error) {
+	behindAt := s.position.BehindAt()
+	stored, ours := bytes.CutPrefix(s.value(metaKey(stampsKey)), s.dir.opts.Cluster[:])
+	if !ours {
+		return stamps.Book{}.Renewed(disk + behindAt), nil
+	}
+	r := wire.NewReader(stored)
+	known, book := r.Uint(), stamps.ReadBook(&r)
+	if err := r.Finish(); err != nil {
+		return book, fmt.Errorf("read the stamps in %s: %w", s.dir.Path, err)
+	}
+	if known != behindAt {
+		book = book.Renewed(rand.Uint64() | 1)
+	}
+	return book, nil
+}
+
+func (s *Store) putStamps(f *draft, book *stamps.Book) {
+	value := wire.AppendUint(bytes.Clone(s.dir.opts.Cluster[:]), s.position.BehindAt())
+	f.Value(metaKey(stampsKey), book.Append(value))
+}
