@@ -25,6 +25,8 @@ export -f check certify
 cheaper='--restarted --no-joins'
 # A new holder dies at any point, and its seat moves on.
 dying='--proposers 1 --reads 1 --one-reader --crashes 0 --move --steps --prompt --no-joins'
+# Machines go back to snapshots that the others can disprove.
+disproved='--proposers 1 --reads 1 --one-reader --crashes 0 --prompt --no-joins --introductions --went-back --cases'
 
 # One search alone leaves many cores idle, but each needs gigabytes. It counts its threads as it starts, and more cores may come later.
 GOMAXPROCS=16 .ci/together $((VERDICT_CI_CORES / 10)) <<-END
@@ -39,5 +41,7 @@ GOMAXPROCS=16 .ci/together $((VERDICT_CI_CORES / 10)) <<-END
 	check --replicas 3 $dying --back
 	check --replicas 3 --proposers 2 --crashes 0 --slots 2 $cheaper
 	check --replicas 3 --proposers 2 --crashes 0 --forming
+	check --replicas 5 $disproved --put-back 3
+	check --replicas 5 $disproved --put-back 2 --with-memory
 	check --replicas 3 --proposers 2 --crashes 1 --stateless
 END

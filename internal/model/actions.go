@@ -54,6 +54,12 @@ func (n *node) offers(offer offer) {
 			return
 		}
 	}
+	if n.offerStamps(offer); n.group.OnlyStamps && n.formed {
+		n.offerCrashes(offer)
+		n.offerMachines(offer)
+		n.offerDiskLoss(offer)
+		return
+	}
 	n.offerRequests(offer)
 	n.offerExport(offer)
 	n.offerSealing(offer)
@@ -219,7 +225,7 @@ func (n *node) offerCopying(offer offer) {
 		offer(greet, "", func(*check.Env) { ask(true) })
 	}
 	switch {
-	case n.replica.Retired():
+	case n.replica.Retired(), n.group.WentBack && n.formed && n.id > 0:
 	case !n.replica.Voting():
 		offer(pull, "", pullAll)
 		if n.group.Paged || n.group.Copies > 0 || n.replica.SeeksWitnesses() {
@@ -330,6 +336,7 @@ func (n *node) offerDiskLoss(offer offer) {
 // putBack restarts the node on a disk that has forgotten.
 func (n *node) putBack(to image, evidence replica.Standing) {
 	n.disk.durable = to
+	n.disk.durable.forgot = to.book != ""
 	n.noteLoss()
 	n.restart(evidence)
 }

@@ -104,7 +104,7 @@ type word struct {
 }
 
 func wordOf(sent check.Message) any {
-	m, _ := replica.DecodeMessage(0, 0, []byte(sent.Body.(packet))) // its receiver will object
+	m, _ := replica.DecodeMessage(0, 0, bare(sent.Body)) // its receiver will object
 	if m.Dispute != "" {
 		m.Kind = 0 // no ballot has chosen a conflict
 	}

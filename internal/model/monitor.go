@@ -126,6 +126,8 @@ func (m *monitor) Observe(id int, event any) error {
 	switch e := event.(type) {
 	case doomed:
 		m.doomed++
+	case disproved:
+		return e.judge(id)
 	case emptyHanded:
 		return m.exported(replica.Attestation(e))
 	case attested:

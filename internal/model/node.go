@@ -7,6 +7,7 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/stamps"
 )
 
 // node is a machine: a disk, and the process that runs on it.
@@ -19,6 +20,9 @@ type node struct {
 	backup *image
 	// losses is used with Scenario.LaterLosses: see later.go.
 	losses losses
+	// stamping is used with Scenario.Stamps and PutBack, and formed is then set once the search has begun: see stamps.go.
+	stamping stamping
+	formed   bool
 	// other is the node's other machine, and spared is set once the node has gone to a spare one: see machines.go.
 	other  *machine
 	spared bool
@@ -48,6 +52,9 @@ type node struct {
 // process is what a crash loses.
 type process struct {
 	replica *replica.Replica
+	// keeper has the stamps, and saving those whose save has begun.
+	keeper *stamps.Keeper
+	saving *stamps.Book
 	// shown is set once anything outside the process may hold its boot id.
 	shown bool
 	// idle is set if the map gives the node no replica.
@@ -88,11 +95,12 @@ func (n *node) start(evidence replica.Standing) {
 		}
 		cfg.Term, cfg.Holders, cfg.Learner = mapped.Term, mapped.Holders, mapped.Learner
 	}
-	cfg.Boot, cfg.Reticent = bootID(n.boots), n.group.Reticent
+	cfg.Boot, cfg.Reticent, cfg.Stamped = bootID(n.boots), n.group.Reticent, n.group.Introductions
 	saved := &n.disk.durable
 	saved.evidence, cfg.Disk = max(saved.evidence, evidence), saved.id()
 	cfg.Markers = saved.markers.read()
 	n.process = process{requests: []request{}, replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
+	n.openStamps(evidence)
 	n.permitAtStart()
 	n.noteClaim()
 }
@@ -148,6 +156,11 @@ func (n *node) Receive(env *check.Env, from int, message any) {
 	}
 	if n.group.waits() && !n.calm && n.savingHeader() {
 		return // it stays in the network
+	}
+	if n.group.stamped() {
+		if message = n.admit(env, from, message.(packet)); message == packet("") {
+			return
+		}
 	}
 	m := n.group.decode(message)
 	m.From, m.To = nodeID(from), nodeID(n.id)
@@ -212,7 +225,7 @@ func (n *node) send(env *check.Env, m *replica.Message) {
 		if to == 0 || int(to) > n.group.nodes() {
 			panic(fmt.Sprintf("a %v is addressed to nobody", m.Kind))
 		}
-		env.Send(int(to)-1, encoded)
+		env.Send(int(to)-1, n.greeted(to, encoded))
 	}
 }
 

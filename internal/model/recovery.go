@@ -48,6 +48,9 @@ func (g *group) isRecovered(l replica.Incarnation) bool {
 
 // oldDecisions returns what clients had been told before the recovery, and must be told after it.
 func (s *Scenario) oldDecisions() (decisions [len(slotNames)]paxos.Proposal) {
+	if s.WentBack {
+		decisions[0] = s.proposal(0, 0, 0)
+	}
 	if s.OldVotes {
 		decisions[0] = oldDecision
 	}

@@ -48,6 +48,10 @@ type Scenario struct {
 	Parked int
 	// Lost are the first nodes, which an operator may declare lost. With Redirect, one of them is the first new holder.
 	Lost int
+	// Stamps are saves of a node's stamps. Without them and PutBack, nodes have no stamps.
+	Stamps int
+	// PutBack are the first nodes, which may be a majority. Each may go back to a snapshot against which the others hold proof.
+	PutBack int
 	// Repairs are pulls by a replica that votes.
 	Repairs int
 	// ReadErrors make a disk fail to read a record.
@@ -115,6 +119,18 @@ type Scenario struct {
 	// Snapshots narrows DiskLosses to the last nodes. Each goes back to the start of the search, once and unnoticed.
 	// See whom-a-catch-up-waits-for.md.
 	Snapshots bool
+	// Memory lets a snapshot of PutBack have the rollback counter too, or the running process.
+	// See stamps.md.
+	Memory bool
+	// Introductions has the sources of a catch-up meet each other, as in a server. Without it they count at once, which only adds runs.
+	// See stamps.md.
+	Introductions bool
+	// WentBack narrows PutBack: before the search begins, a bare majority has decided and those nodes have gone back. Only the first catches up.
+	// Without it a proof for three of five had not ended in 16 minutes of processor (stamps.md).
+	WentBack bool
+	// OnlyStamps narrows Stamps: nodes greet each other, but nobody proposes or copies.
+	// With either, a proof of three saves had not ended in a minute (stamps.md).
+	OnlyStamps bool
 	// Resumed narrows Parked: those nodes vote again before the search begins, and as few others as possible know of that.
 	// With Snapshots, each goes back to its last disk that said it was parked, or with Vouches to its first. See parking.md.
 	Resumed bool
@@ -218,6 +234,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "parks", Count: &s.Parks, Help: "replicas that park, and then reboot or resume"},
 		{Name: "parked", Count: &s.Parked, Help: "start with this many of the last nodes parked and rebooted, which is cheaper"},
 		{Name: "lost", Count: &s.Lost, Help: "nodes that an operator may declare lost, though they live on"},
+		{Name: "stamps", Count: &s.Stamps, Help: "saves of the stamps by which peers disprove a disk that was put back"},
+		{Name: "put-back", Count: &s.PutBack, Help: "this many of the first nodes may go back to a snapshot, against which the others hold proof"},
 		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
@@ -238,6 +256,10 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "trusted", Flag: &s.Trusted, Help: "every node runs with --trust-disk, and no disk is put back"},
 		{Name: "reticent", Flag: &s.Reticent, Help: "an empty or old disk shows its claim only once it can catch up, and a new holder gives notice before it claims, as in a server"},
 		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
+		{Name: "with-memory", Flag: &s.Memory, Help: "with put-back: the snapshot may have the rollback counter, or the running process"},
+		{Name: "introductions", Flag: &s.Introductions, Help: "the sources of a catch-up count only once they have heard from each other, as in a server"},
+		{Name: "went-back", Flag: &s.WentBack, Help: "with put-back: start after a decision and the return to the snapshots, and let only the first node catch up"},
+		{Name: "only-stamps", Flag: &s.OnlyStamps, Help: "with stamps: nobody proposes or copies, which is cheaper"},
 		{Name: "resumed", Flag: &s.Resumed, Help: "with parked: start with those nodes voting again, so that their snapshots are used a second time"},
 		{Name: "overlap", Flag: &s.Overlap, Help: "with spares: both machines run at once"},
 		{Name: "spared", Flag: &s.Spared, Help: "with spares: start with the first node voting on its spare machine, which is cheaper"},
@@ -357,7 +379,7 @@ func (s Scenario) Validate() error {
 	case s.Slots > len(slotNames):
 		return fmt.Errorf("slots must be at most %d", len(slotNames))
 	}
-	return cmp.Or(s.validateParking(), s.validateLaterLosses())
+	return cmp.Or(s.validateParking(), s.validateLaterLosses(), s.validateStamps())
 }
 
 func once(happens bool) int {
@@ -376,7 +398,7 @@ func (s *Scenario) nodes() int { return s.Replicas + once(s.Move) + once(s.Redir
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs+s.Parks+s.Parked+s.Lost > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome || s.Seal
+	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs+s.Parks+s.Parked+s.Lost+s.PutBack > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome || s.Seal
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.

@@ -23,6 +23,7 @@ var glossary = []check.Term{
 	{Pattern: `\bseal\b\+?`, Meaning: "The ballot that all replicas share for a seal. It is above every ordinary ballot, and proposes only void: that the slot is never decided. Ballots after a plus are higher still."},
 	{Pattern: `\bepoch\b`, Meaning: "The newest incarnation known in each seat. Those in which the group formed are not shown."},
 	{Pattern: `doubts [0-9a-f]+`, Meaning: "A checksum of the possible losses of disks that the copying replica has heard of, and that no epoch shows. A page counts only while they are the same."},
+	{Pattern: `stamp ([0-9]+)/([0-9]+)/([0-9]+)`, Meaning: "Stamp $2 that a node's disk $1 has given to one peer, with the nonce $3. A node that is shown a stamp which it does not remember has been put back."},
 	{Pattern: `under map ([0-9]+)`, Meaning: "The homes are those that version $1 of the cluster map assigns."},
 }
 
@@ -32,7 +33,7 @@ type packet string
 // String prints every field that the message's kind uses, because a trace
 // knows a message only by this text.
 func (p packet) String() string {
-	if text := p.survivorText() + p.moveText() + p.lossText(); text != "" {
+	if text := p.survivorText() + p.moveText() + p.lossText() + p.greetingText(); text != "" {
 		return text
 	}
 	m, err := replica.DecodeMessage(0, 0, []byte(p))
@@ -86,6 +87,9 @@ func pullText(p replica.PullRequest) string {
 	if p.Doubts != replica.NoDoubts {
 		text += fmt.Sprintf(" (doubts %08x)", crc32.ChecksumIEEE([]byte(p.Doubts)))
 	}
+	if p.Meet != 0 {
+		text += " (meet the seats of " + nodeSet(p.Meet).String() + ")"
+	}
 	if p.Granted != 0 {
 		text += fmt.Sprintf(" (granted term %d)", p.Granted)
 	}
@@ -116,6 +120,9 @@ func pageText(p *replica.PullReply) string {
 	}
 	if p.Unclaimed != 0 {
 		text += ", no claim by boot " + bootText(p.Unclaimed)
+	}
+	if p.Unmet != 0 {
+		text += ", yet to meet the seats of " + nodeSet(p.Unmet).String()
 	}
 	if p.Floor != 0 {
 		text += fmt.Sprint(", no round below ", p.Floor)

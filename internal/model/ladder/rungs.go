@@ -47,7 +47,7 @@ var standardRungs = sync.OnceValue(func() []rung {
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
-		rungs(pairSamples, notices), rungs(2*pairCalms, noticeCalms),
+		rungs(pairSamples, notices), rungs(2*pairCalms, noticeCalms), stampRungs(),
 		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
 	))
 })

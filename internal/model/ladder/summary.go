@@ -110,7 +110,7 @@ var events = []event{
 	{"a second slot", "", "a second slot", once(func(s Scenario) bool { return s.Slots > 1 })},
 	{"a crash", "crashes", "crashes", func(s Scenario) int { return s.Crashes }},
 	{"a reboot", "reboots", "reboots", func(s Scenario) int { return s.Reboots }},
-	{"a lost disk", "lost disks", "lost disks", func(s Scenario) int { return s.DiskLosses }},
+	{"a lost disk", "lost disks", "lost disks", func(s Scenario) int { return s.DiskLosses + s.PutBack }},
 	{"a disk lost after another has caught up", "disks lost after others have caught up", "disks lost after others have caught up", func(s Scenario) int { return s.LaterLosses }},
 	{"a parked replica", "parked replicas", "parked replicas", func(s Scenario) int { return s.Parks + s.Parked }},
 	{"a machine declared lost", "machines declared lost", "machines declared lost", func(s Scenario) int { return s.Lost }},
@@ -156,6 +156,8 @@ var restrictions = []struct {
 	{"replicas other than the home before their first restart (--restarted)", func(s Scenario) bool { return s.Restarted }},
 	{"disks put back to an earlier state (--wipes)", func(s Scenario) bool { return s.Wipes }},
 	{"reads at all nodes but one (--one-reader)", func(s Scenario) bool { return s.OneReader }},
+	{"all that comes before the return to a snapshot, and catch-ups at all nodes but one (--went-back)", func(s Scenario) bool { return s.WentBack }},
+	{"proposals and copies (--only-stamps)", func(s Scenario) bool { return s.OnlyStamps }},
 }
 
 // String lays the summary out in lines of at most about a hundred columns.

@@ -79,6 +79,29 @@ func (a action) loseDisks(lost, away []*machine, how string) {
 	}
 }
 
+// rollBackMajority puts a majority back to snapshots that the others can disprove. What was decided meanwhile is on no disk.
+func (a action) rollBackMajority() {
+	if a.setup.Unstamped || !a.goBeyond() {
+		return
+	}
+	lost, earlier := a.some(a.tolerance()+1), map[*machine]snapshot{}
+	a.say(lost, "roll-back-majority")
+	for _, m := range lost {
+		earlier[m] = m.snapshot()
+	}
+	time.Sleep(6*time.Second + 100*(a.setup.Latency+a.setup.Sync)) // for a few stamps
+	a.killAll(a.allBut(lost))
+	a.crowd(12, 200*time.Millisecond, a.propose)
+	time.Sleep(3 * time.Second)
+	a.killAll(lost)
+	for _, m := range lost {
+		a.revert(m, earlier[m])
+	}
+	a.restoreService(a.members())
+	a.expectRefusal(lost)
+	a.recoverCluster(nil, false)
+}
+
 // expectRefusal asks for every slot again. No machine may become ready that sits in a group of which a majority is lost.
 func (a action) expectRefusal(lost []*machine) {
 	a.awaitOpen(lost)

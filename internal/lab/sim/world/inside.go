@@ -152,9 +152,10 @@ func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Heade
 	}
 	sameSeat := old != nil && old.header.Joined && old.header.Term == cfg.Term && old.header.Seat == cfg.Seat
 	remembers := sameSeat && (!m.harm.lossy || m.harm.moved || saved.Joined && standing == replica.Current)
+	m.wentBack = m.wentBack || m.harm.rolledBack() && standing != replica.Behind && !w.setup.Unstamped
 	if remembers {
 		s.header, s.records = old.header, old.records
-		w.judge(history.Remembers, saved.Joined && (standing != replica.Behind || old.header.Standing == replica.Behind || m.harm.moved), "",
+		w.judge(history.Remembers, saved.Joined && (standing != replica.Behind || old.header.Standing == replica.Behind || m.harm.moved || m.wentBack), "",
 			"node %s has lost nothing, and yet starts group %d as %v, with the header %+v", m.name, s.group, standing, saved)
 		for seat, incarnation := range old.header.Epoch {
 			w.judge(history.Remembers, !saved.Epoch[seat].Less(incarnation), "", "node %s starts group %d in epoch %v, and had flushed %v", m.name, s.group, saved.Epoch, old.header.Epoch)

@@ -34,6 +34,7 @@ type machine struct {
 	off           bool
 	process       *process // nil while the node is down
 	snapshots     []snapshot
+	wentBack      bool // unnoticed at its start, so a peer may disprove its disk even after it has caught up
 	oldCounters   bool // they come from a backup, and no start has moved them since
 
 	harm      harm
@@ -137,7 +138,7 @@ func (w *world) start(m *machine, file *topology.Map) {
 	p.spawn(func() {
 		err := server.Run(ctx, server.Config{Insecure: true, Node: node.Config{
 			Map: file, Name: m.name, Dir: dataDir, CounterDir: counterDir, SyncCounter: w.setup.Counter == syncedCounter,
-			StateDirs: w.stateDirs(), TrustDisk: w.setup.TrustDisk, Logger: w.log.With("node", m.name),
+			StateDirs: w.stateDirs(), TrustDisk: w.setup.TrustDisk, Unstamped: w.setup.Unstamped, Logger: w.log.With("node", m.name),
 		}})
 		w.kernel(func() { w.exit(p, err) })
 	})

@@ -57,8 +57,9 @@ type setup struct {
 	Sync, Read    time.Duration // of a sound disk
 	Counter       string
 	TrustDisk     bool
-	Interrupts    int // branches of the product between two forced changes of goroutine, on average
-	Slots         int // new in each round, about
+	Unstamped     bool // so that a machine which is put back stays unnoticed
+	Interrupts    int  // branches of the product between two forced changes of goroutine, on average
+	Slots         int  // new in each round, about
 	ValueBytes    int
 }
 
@@ -104,6 +105,7 @@ func drawSetup() setup {
 	case size < 50:
 		s.Rounds, s.Groups, s.Slots, s.Nodes = 2+r.IntN(2), pick(r, 1, 2, 3, 8, 20), pick(r, 10, 20, 40, 100), pick(r, 3, 5, 5, 5, 6, 7)
 	}
+	s.Unstamped = hook.Random("stamps").IntN(2) == 0
 	return s
 }
 

@@ -159,8 +159,9 @@ func (a action) challengeAll() {
 }
 
 // copyLastHolder puts two of a decision's three voters back to snapshots, and moves the third to a new disk that is slow to read.
+// With stamps all three would be known to be behind, and the group would refuse.
 func (a action) copyLastHolder() {
-	if a.tolerance() < 2 || a.setup.TrustDisk || !a.beginSeries() {
+	if a.tolerance() < 2 || a.setup.TrustDisk || !a.setup.Unstamped || !a.beginSeries() {
 		return
 	}
 	rolled := a.members()[:2]
