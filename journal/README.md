@@ -261,6 +261,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A late page of 0.2.0 counted in a catch-up](bug-late-page-of-the-last-release.md)
 - [A start on an empty directory erased the lasting counter](bug-empty-start-erased-the-lasting-counter.md)
 - [What no node can tell](what-no-node-can-tell.md)
+- [Stamps: survivors disprove a disk that was put back](stamps.md)
 - [Leads in the core](leads-in-the-core.md)
 - [A resumed snapshot of memory passed for a freeze](bug-resume-passed-for-a-freeze.md)
 - [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)

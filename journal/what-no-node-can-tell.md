@@ -2,7 +2,7 @@
 
 Two runs that look the same to every node in reach get the same answer. Each case below has an honest twin that is owed an answer.
 
-**A majority put back block for block.** In one run, a, b and c lose power at some moment, and return. In the other they go on, decide a slot while d and e are away, and are
+**A majority put back block for block, to a moment after the others last heard from them.** An earlier snapshot is [disproved by stamps](stamps.md). In one run, d and e go away, and then a, b and c lose power, and return. In the other they go on, decide a slot, and are
 put back to that moment: the same bytes, inodes, devices and counters. All five hold the same in both. The first run is owed a decision for that slot, so the second gets one too.
 Only storage that is never put back tells them apart, which is what `--sync-rollback-counter` on such a device is. Four or five put back are no different.
 
@@ -11,7 +11,7 @@ of the backup, and `chown` then covers the times. Only a name can show that, and
 
 **Disks that drop a confirmed flush** are put back by each loss of power, to a moment that they choose.
 
-**A snapshot of memory.** A node that is resumed from one is, to itself, a node that was frozen. With two others that missed the decision, it is a
+**A snapshot of memory.** A node that is resumed from one is, to itself, a node that was frozen. With two others that have been away since before the snapshot, it is a
 majority that was frozen or cut off, and is owed an answer. A clone that keeps its inodes, serial numbers and synced counter is the same case.
 
 **New machines with a new file.** Five empty machines and a file of ten minutes ago are a first start, which must need no operator. Whether five other machines

@@ -1,0 +1,39 @@
+# Stamps: survivors disprove a disk that was put back
+
+**The problem.** The known issues said that no protocol could mend a majority that is put back block for block, a minority that is put back to before a move, or a
+snapshot of memory. An audit of 0.3.0 took the snapshots 15 s before the other two nodes went down, and each case gave 20 second winners of 20. The argument
+had assumed that no survivor saw anything after the snapshot, and the tests had arranged just that.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Return each group's copy cursor in its pages (26 lines, tried) | It refused the first two cases. A cursor moves only when its group changes, it counts only after a reboot, and votes can come before the first page. |
+| One stamp of the store's lineage and flush count in each hello (not built) | A resumed process keeps its lineage, and passes any count. A hello comes before a slow store opens. The ancestry forgets after 64 starts, and an unknown lineage may be a later branch or an emptied disk. |
+| Third nodes pass stamps on (not built) | A third node cannot tell a late greeting from an old disk, so it would have to ask the owner, for every pair, before each quorum. |
+| **A number for each peer, which moves only when that peer has the last** | Chosen. A disk that was put back cannot outrun a witness that it has not met, so no history is needed. The rules are in [stamps.go](../internal/core/stamps/stamps.go). |
+
+Only the owner of a disk condemns it, from a comparison with what it has synced. A witness only drops messages, so a late greeting costs a message at most.
+The greeting travels in the first frame of each connection and whenever it changes, and not in the hello, since a store may open or reopen after its links.
+A disproved node opens its store again as behind, which the checker already covered. It first drops all that it has queued, because a resumed home may have used its ballot twice.
+
+Stamps move on an idle node too. Otherwise a snapshot of an idle cluster could not be disproved, though much was decided after the witnesses had left.
+The book goes with an ordinary flush once a second, and by itself only after a second without one. A proposal pays for no further flush, and for no further bytes but one greeting a second.
+`BenchmarkDecision` took 70 to 86 µs before and 72 to 83 after, in four alternating runs each, with medians of 74 and 78 and the same 8 allocations. That cannot show a difference of a few percent.
+
+## Wrong guesses
+
+- **That it is enough to compare on each link.** The node that is disproved first catches up from those that have yet to meet a witness, and then votes with the witnesses.
+  The checker finds that in seconds at five replicas. Hence [introductions.go](../internal/core/replica/introductions.go). Its first version covered only rebooted sources, and remembered a meeting for the life of
+  a process. A snapshot of memory says that it is current and remembers old meetings, so a meeting now counts only in the epoch that holds the copier's claim.
+- **That a number is enough.** A snapshot of memory may already have the receipt for its last stamp, and gives the next number a second time. Hence the nonce.
+- **That the stamps could be checked along with everything else.** Three saves and a crash beside one proposal had not ended in a minute. Alone, four take 3 s of processor.
+  A majority of five that may go back at any time had not ended in 16 minutes, even with only one node catching up. From just after they went back it takes 53 s, now that a disk which is behind notes no meetings.
+- **That knowing more costs nothing.** Two machines that are put back, beside a third that runs on a copy, used to catch up, because nobody knew of the first two. They are now three that are behind, and need a recovery.
+  Beside a reboot they need a vouch. The simulator showed that in seed 69. It also showed a node that had caught up after a rollback, and was disproved later by the only witness. That node only catches up again.
+
+## What remains
+
+- A snapshot from the last three seconds or so before the witnesses left, from after that, or from before the upgrade to 0.4.0 together with the old program: [what no node can tell](what-no-node-can-tell.md).
+- Machines that are put back with their memory, their rollback counters or `--trust-disk` vote with each other, and with nodes that hold no proof, until a witness reaches them.
+- A new holder inherits its former holder's disk without asking whom that has met. That matters only if two seats of a group are moving while a majority is put back.
