@@ -308,18 +308,18 @@ func readResponse(result node.Result) *verdictv1.ReadResponse {
 }
 
 // healthOf says of a service what /readyz says.
-func (a *api) healthOf(service string) health.HealthCheckResponse_ServingStatus {
+func (a *api) healthOf(ctx context.Context, service string) health.HealthCheckResponse_ServingStatus {
 	switch {
 	case service != "" && service != verdictv1.VerdictService_ServiceDesc.ServiceName:
 		return health.HealthCheckResponse_SERVICE_UNKNOWN
-	case a.gate.stopping.Err() != nil || a.node.Replicas().Ready() != nil:
+	case a.notice.check(&exchangeOf(ctx).request, a.node.Replicas().Ready()) != nil:
 		return health.HealthCheckResponse_NOT_SERVING
 	}
 	return health.HealthCheckResponse_SERVING
 }
 
-func (a *api) checkHealth(_ context.Context, in *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
-	status := a.healthOf(in.GetService())
+func (a *api) checkHealth(ctx context.Context, in *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
+	status := a.healthOf(ctx, in.GetService())
 	if status == health.HealthCheckResponse_SERVICE_UNKNOWN {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("unknown service"))
 	}
@@ -332,7 +332,7 @@ func (a *api) watchHealth(ctx context.Context, in *health.HealthCheckRequest, ou
 	for told := health.HealthCheckResponse_UNKNOWN; ctx.Err() == nil; {
 		exchangeOf(ctx).allowMoreTime(maxWait)
 		stopping := a.gate.stopping.Err() != nil
-		if status := a.healthOf(in.GetService()); status != told {
+		if status := a.healthOf(ctx, in.GetService()); status != told {
 			if err := out.Send(&health.HealthCheckResponse{Status: status}); err != nil {
 				return err
 			}

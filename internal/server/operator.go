@@ -31,16 +31,6 @@ import (
 // This file serves the routes for operators: health, status and metrics, changes of members, vouching for a
 // disk, conflicts, export and import. routes.go says who may use each.
 
-func (a *api) serveProbe(check func(*host.Replicas) error) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if err := check(a.node.Replicas()); err != nil {
-			problem.NotReady.Because("%v", err).ServeHTTP(w, r)
-			return
-		}
-		io.WriteString(w, "ready\n")
-	}
-}
-
 // serveLive depends on neither the disk nor other nodes: a restart mends neither,
 // and whatever restarts nodes on a failed probe would take all of them down at once.
 func serveLive(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "alive\n") }

@@ -27,6 +27,7 @@ type api struct {
 	gate    *gate
 	metrics prometheus.Gatherer
 	pages   watch.Pages
+	notice  *notice
 
 	latestChange atomic.Value // of members, and who asked for it
 }

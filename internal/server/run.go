@@ -113,10 +113,10 @@ func newRegistry() *prometheus.Registry {
 
 // serveWhileWell is Serve until ctx ends or the node fails, and returns that failure.
 func (s Server) serveWhileWell(ctx context.Context, listener net.Listener) error {
-	serving, stop := context.WithCancel(ctx)
+	serving, stop := context.WithCancelCause(ctx)
 	failure := make(chan error, 1)
 	go func() {
-		defer stop()
+		defer stop(errFailed)
 		select {
 		case err := <-s.Node.Failed():
 			failure <- err
