@@ -258,7 +258,7 @@ func toReply(result node.Result, p *problem.Problem) stream.Reply {
 		return stream.Reply{Outcome: stream.Undecided, Value: result.Value}
 	case p == nil:
 		return stream.Reply{Outcome: stream.Decided, Value: result.Value}
-	case p == errClosed:
+	case p.Kind == problem.Unavailable && result.Outcome != node.Unavailable: // the gate has refused, and not the node
 		return stream.Reply{Outcome: stream.Unavailable, Value: p.Detail}
 	case p.Kind == problem.Unavailable:
 		// The client words its own advice, and sheds by the thousand.

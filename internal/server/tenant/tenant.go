@@ -4,6 +4,7 @@ package tenant
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,8 +54,8 @@ const (
 var ErrRateLimited = problem.Overloaded.Because(
 	"this identity is over its rate limit in %s; slow down and ask again. A proposal may still win, so use the same key", access.AccessFile)
 
-// DurationBuckets are those of every histogram of calls, in seconds.
-var DurationBuckets = prometheus.ExponentialBuckets(0.000125, 2, 16)
+// DurationBuckets are those of every histogram of calls, in seconds. One ends at 20 ms, which is the target for the p99.
+var DurationBuckets = slices.Insert(prometheus.ExponentialBuckets(0.000125, 2, 16), 8, 0.020)
 
 // Tenant is what a node keeps for one identity: its rate limit and its metrics. It outlasts
 // a reload of the access file. The nil Tenant is everybody on a node without TLS.
