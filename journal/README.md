@@ -64,6 +64,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [How we measure](measuring.md) | Waits count from when a request was due, not sent; the client's retries can move etcd's figure sixfold | Retrying after 250 ms is fair to both systems. |
 | [How the Go client's calls travel](client-stream.md) | Plain frames decide 10 to 24% more than a gRPC stream | The transport holds throughput down. |
 | [Serving HTTP](serving-http.md) | A stock server with HTTP/2 replaces a fast path that had saved 6 to 8%, and cost a remote crash | Limits on counts bound memory. |
+| [Notice before a stop](notice-before-a-stop.md) | A node learns from its balancers' checks how long to go on serving: no call fails in a rolling restart | none recorded |
 | [HTTP/2 by callback](http2-by-callback.md) | Our own streams on x/net's frames take a decision from 290 to 157 µs | Frames must be held back to bound what a stranger begins. |
 | [What a load balancer must do](balancers.md) | It speaks HTTP/2 to the nodes, or passes TLS through | HTTP/2 would make HAProxy's rules about lengths needless. |
 | [Links between nodes](links-between-nodes.md) | Writing to the socket directly, with no writer goroutine, makes the median 12 to 23% better on several cores | One core gains most. |
