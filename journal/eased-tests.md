@@ -276,3 +276,11 @@ The old node of `TestNothingIsLoadedIntoNodesThatAreTooOldForAWatermark` now ans
 - Four tests need a vote that cannot be read, and one spoilt byte no longer makes one. `TestASalvageWarnsOfADecisionWhoseVoteIsDamaged` and `TestASalvageDoesNotTakeAnEarlierVoteForTheOneThatWasDecided` now spoil the parity too.
   `TestAPlanReportsADecisionWhoseVoteIsDamaged` and `TestALargeDecisionRestsOnItsVoteForOnlyTwoSeconds` zero all of the value. Each demands what it did.
 - `local.PutImageBack` and the chart's tests imitate a restore block for block. They now write only the blocks that differ, or the store would see its holes filled and the tests would prove less.
+
+## Tests of rollbacks that nobody notices
+
+With [stamps](stamps.md), a peer may disprove a snapshot that these tests need to stay unnoticed, depending on how long they take. Their nodes now exchange no stamps, and their assertions are the same:
+the tests of conflicts in `internal/node`, those that use `claimInSecret`, both `TestTwoRolledBackMachines...`, `TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp`, and the two of snapshots of drained nodes.
+
+Half of the simulator's seeds have no stamps either, and only those draw two rollbacks beside a copied disk: with stamps that is three disks behind, and the group rightly refuses.
+With stamps, a machine that went back unnoticed may later start as behind, which used to count as a sound disk condemned. Six new settings of the model are exempt from meeting every other on the ladder. A second reader has yet to check this.
