@@ -77,7 +77,7 @@ func (t *Stepper) repeat(step Step, first Result) {
 		t.learn(step.Input, check.Effects{}) // slices and maps that are shared must be known before one is changed
 	}
 	for range repeats {
-		again := t.execute(step)
+		again := t.resultOf(step, t.scan(step.Input)) // the first has learned what is shared
 		difference := t.g.differentOutputs(first, again)
 		if difference == "" && (again.Touched != first.Touched || again.Hash != first.Hash) {
 			difference = t.stateKeys.Difference(key, t.subject)

@@ -258,49 +258,63 @@ func (t *Stepper) Take(step Step) Result {
 	return result
 }
 
+// execute takes a step, and first learns of any shared objects that it leads to.
 func (t *Stepper) execute(step Step) Result {
-	result, effects, fingerprint := t.scan(step.Input)
+	effects := t.scan(step.Input)
 	if len(t.unknown) > 0 {
 		// If a second execution yields one of the same addresses, neither allocated it, and it may be a shared
 		// object.
 		first := slices.Clone(t.unknown)
-		result, effects, fingerprint = t.scan(step.Input)
+		effects = t.scan(step.Input)
 		if slices.ContainsFunc(t.unknown, func(at unsafe.Pointer) bool { return slices.Contains(first, at) }) {
 			t.learn(step.Input, effects)
-			result, effects, fingerprint = t.scan(step.Input)
+			effects = t.scan(step.Input)
 		}
 	}
+	return t.resultOf(step, effects)
+}
+
+// scan executes a step once, and encodes the state and the effects that come of it.
+func (t *Stepper) scan(in Input) check.Effects {
+	t.undo()
+	t.calls++
+	effects := t.g.run(t.subject, t.id, in, t.unchanged)
+	t.unknown = t.unknown[:0]
+	if t.dirty = t.here.Touched(); t.dirty && effects.Panic == nil {
+		t.stateKeys.Encode(t.subject)
+		t.unknown = t.stateKeys.Unknown(t.unknown, &t.here, false)
+	}
+	if hasOutputs(effects) {
+		t.outputs = outputsOf(effects)
+		t.effectKeys.Encode(&t.outputs)
+		t.unknown = slices.DeleteFunc(t.effectKeys.Unknown(t.unknown, &t.here, true), func(at unsafe.Pointer) bool { return at == unsafe.Pointer(&t.outputs) })
+	}
+	return effects
+}
+
+func hasOutputs(effects check.Effects) bool {
+	return len(effects.Sent)+len(effects.Events)+len(effects.Goals)+len(effects.Marks) > 0 || effects.Panic != nil
+}
+
+// resultOf hashes what the last scan encoded.
+func (t *Stepper) resultOf(step Step, effects check.Effects) (result Result) {
 	if err := t.opaque(); err != nil {
 		t.g.fail(fmt.Errorf("%w (after %s)", err, t.g.describe(t.id, step.Input)))
 		return Result{}
 	}
+	if t.dirty && effects.Panic == nil {
+		result.Touched, result.Hash = true, t.stateKeys.LastSum()
+	}
 	if t.id == len(t.g.System.Nodes) {
 		result.Objection = effects.Panic
-	} else if fingerprint != (snapshot.Hash{}) {
-		var known bool
+	} else if hasOutputs(effects) {
+		fingerprint, known := t.effectKeys.LastSum(), false
 		if result.Effect, known = t.effects[fingerprint]; !known {
 			result.Effect = t.g.Record(step, effects)
 			t.effects[fingerprint] = result.Effect
 		}
 	}
 	return result
-}
-
-// scan executes a step once, and hashes its results. The fingerprint of no effects is zero.
-func (t *Stepper) scan(in Input) (result Result, effects check.Effects, fingerprint snapshot.Hash) {
-	t.undo()
-	t.calls++
-	effects, t.unknown = t.g.run(t.subject, t.id, in, t.unchanged), t.unknown[:0]
-	if t.dirty = t.here.Touched(); t.dirty && effects.Panic == nil {
-		result.Touched, result.Hash = true, t.stateKeys.Sum(t.subject)
-		t.unknown = t.stateKeys.Unknown(t.unknown, &t.here, false)
-	}
-	if len(effects.Sent)+len(effects.Events)+len(effects.Goals)+len(effects.Marks) > 0 || effects.Panic != nil {
-		t.outputs = outputsOf(effects)
-		fingerprint = t.effectKeys.Sum(&t.outputs)
-		t.unknown = slices.DeleteFunc(t.effectKeys.Unknown(t.unknown, &t.here, true), func(at unsafe.Pointer) bool { return at == unsafe.Pointer(&t.outputs) })
-	}
-	return result, effects, fingerprint
 }
 
 func (t *Stepper) unchanged() bool {

@@ -116,7 +116,16 @@ func (e *Encoder) Key(v any) string { return string(e.encode(v)) }
 
 // Sum returns the first 128 bits of the SHA-256 of v's key.
 func (e *Encoder) Sum(v any) Hash {
-	sum := sha256.Sum256(e.encode(v))
+	e.Encode(v)
+	return e.LastSum()
+}
+
+// Encode makes v the value last encoded, without hashing it.
+func (e *Encoder) Encode(v any) { e.encode(v) }
+
+// LastSum is the [Encoder.Sum] of the value last encoded.
+func (e *Encoder) LastSum() Hash {
+	sum := sha256.Sum256(e.out)
 	return Hash(sum[:16])
 }
 
