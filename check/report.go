@@ -32,7 +32,7 @@ type Report struct {
 	System  string  `json:"system"`
 	Search  string  `json:"search"`
 	Outcome Outcome `json:"outcome"`
-	// Stopped says why an incomplete search ended.
+	// Stopped says why an incomplete search ended, or why sampling ended before its last run.
 	Stopped   string     `json:"stopped,omitempty"`
 	Violation *Violation `json:"violation,omitempty"`
 

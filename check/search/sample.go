@@ -41,11 +41,11 @@ type sampler struct {
 	signatures   *signatures
 	abstractions *abstractions
 	corpus       *corpus
-	// firstBreach is the earliest run to break a lemma.
-	firstBreach *check.Violation
 
 	mu     sync.Mutex
 	totals runTotals
+	// firstBreach is the earliest run to break a lemma. It changes only between generations, so runners read it without mu.
+	firstBreach *check.Violation
 }
 
 // runTotals is what the report says of some runs.
@@ -58,7 +58,8 @@ type runTotals struct {
 func newRunTotals() runTotals { return runTotals{reached: map[string]bool{}, cut: map[string]bool{}} }
 
 // Sample is the [Method] that tries random schedules, until one breaks a promise or opts.Runs
-// have been tried. A broken lemma does not end it. Its best outcome is [check.Sampled].
+// have been tried. A broken lemma does not end it, but shows in [Options.Progress] from then on.
+// Its best outcome is [check.Sampled].
 func Sample(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	return supervise(ctx, sys, opts, searchBySampling)
 }
@@ -95,8 +96,8 @@ func searchBySampling(ctx context.Context, sys *check.System, opts Options) (che
 	report := s.report()
 	if violation != nil {
 		report.Outcome, report.Violation = check.Violated, violation
-	} else if s.firstBreach != nil {
-		report.Outcome, report.Violation = check.Doubtful, s.firstBreach
+	} else if report.Runs < opts.Runs {
+		report.Stopped = whyStopped(ctx)
 	}
 	return report, nil
 }
@@ -131,7 +132,11 @@ func (s *sampler) generation(ctx context.Context, first, size int64) *check.Viol
 		if r.violation != nil {
 			return r.violation
 		}
-		s.firstBreach = cmp.Or(s.firstBreach, r.breach)
+		if r.breach != nil {
+			s.mu.Lock()
+			s.firstBreach = cmp.Or(s.firstBreach, r.breach)
+			s.mu.Unlock()
+		}
 		for _, f := range r.candidates {
 			s.corpus.file(f)
 		}
@@ -157,6 +162,9 @@ func (s *sampler) report() check.Report {
 	r.Bounds = append(r.Bounds, fmt.Sprintf("at most %d steps in a run", maxSteps))
 	r.Outcome, r.Elapsed = check.Sampled, time.Since(s.began)
 	r.Runs, r.HandlerCalls, r.MostInFlight = t.runs, t.handlerCalls, t.mostInFlight
+	if s.firstBreach != nil {
+		r.Outcome, r.Violation = check.Doubtful, s.firstBreach
+	}
 	return r
 }
 

@@ -1,12 +1,15 @@
 package search
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/snapshot"
 )
 
 // A random run is a series of phases, each with a fault or a call and its own partition.
@@ -36,6 +39,7 @@ type runner struct {
 	// These are the arguments of the lemmas. sentAbstracts is extended lazily, so it covers a prefix of
 	// runState.sent.
 	nodeAbstracts, sentAbstracts []any
+	sentHash                     uint64
 	inbox                        local.Bits // scratch
 }
 
@@ -53,7 +57,8 @@ func newRunner(s *sampler) *runner {
 // play plays the nth run of the seed, and returns what it found.
 func (p *runner) play(n int64) runResult {
 	p.source.Seed(p.seed, mix(uint64(n), 0))
-	p.runResult, p.rates, p.phase.active, p.sentAbstracts = runResult{}, newFaultRates(p.random), 0, p.sentAbstracts[:0]
+	p.runResult, p.rates, p.phase.active = runResult{}, newFaultRates(p.random), 0
+	p.sentAbstracts, p.sentHash = p.sentAbstracts[:0], 0
 	phases := maxSteps
 	if from := p.corpus.choose(p.random); from != nil && p.chance(0.9) {
 		if p.set(from); p.chance(0.4) {
@@ -424,18 +429,32 @@ const maxLemmas = 16
 // depth is 0 if all lemmas hold, and greater the nearer a broken one is to the promises.
 func (d lemmaSet) depth() int { return bits.Len16(uint16(d)) }
 
-// abstractions remembers what the system's argument makes of each state and message.
+// abstractions remembers what the system's argument makes of each state and message, and what its lemmas make of those.
 type abstractions struct {
 	graph            *local.Graph
-	states, messages lazy[any]
+	states, messages lazy[abstract]
+	// verdicts caches the lemmas that recent states of the system broke. An entry is the hash of
+	// their arguments, with a lemmaSet in place of its low bits, which are the entry's index.
+	verdicts [1 << maxLemmas]atomic.Uint64
 }
 
-func (g *abstractions) state(s local.State) any {
-	return g.states.get(uint32(s), func() any { return g.graph.Describe(s, g.graph.System.Argument.Node) })
+// abstract is one argument of the lemmas.
+type abstract struct {
+	value any
+	hash  uint64
 }
 
-func (g *abstractions) message(o local.Output) any {
-	return g.messages.get(uint32(o), func() any { return g.graph.System.Argument.Message(g.graph.Output(o).Message) })
+func abstractOf(value any) abstract {
+	sum := snapshot.Sum(value)
+	return abstract{value, binary.LittleEndian.Uint64(sum[:])}
+}
+
+func (g *abstractions) state(s local.State) abstract {
+	return g.states.get(uint32(s), func() abstract { return abstractOf(g.graph.Describe(s, g.graph.System.Argument.Node)) })
+}
+
+func (g *abstractions) message(o local.Output) abstract {
+	return g.messages.get(uint32(o), func() abstract { return abstractOf(g.graph.System.Argument.Message(g.graph.Output(o).Message)) })
 }
 
 // checkLemmas holds the present state against the lemmas, and keeps the run's first breach.
@@ -444,21 +463,32 @@ func (p *runner) checkLemmas() {
 	if len(lemmas) == 0 {
 		return
 	}
+	for _, o := range p.sent[len(p.sentAbstracts):] {
+		a := p.abstractions.message(o)
+		p.sentAbstracts, p.sentHash = append(p.sentAbstracts, a.value), mix(p.sentHash, a.hash)
+	}
+	hash := p.sentHash
 	p.nodeAbstracts = p.nodeAbstracts[:0]
 	for _, state := range p.states {
-		p.nodeAbstracts = append(p.nodeAbstracts, p.abstractions.state(state))
+		a := p.abstractions.state(state)
+		p.nodeAbstracts, hash = append(p.nodeAbstracts, a.value), mix(hash, a.hash)
 	}
-	for _, o := range p.sent[len(p.sentAbstracts):] {
-		p.sentAbstracts = append(p.sentAbstracts, p.abstractions.message(o))
-	}
-	p.broken = 0
-	for i, lemma := range lemmas {
-		if lemma.Check(p.nodeAbstracts, p.sentAbstracts) == nil {
-			continue
+	verdict := &p.abstractions.verdicts[lemmaSet(hash)]
+	if cached := verdict.Load(); cached>>maxLemmas == hash>>maxLemmas {
+		p.broken = lemmaSet(cached)
+	} else {
+		p.broken = 0
+		for i, lemma := range lemmas {
+			if lemma.Check(p.nodeAbstracts, p.sentAbstracts) != nil {
+				p.broken |= 1 << i
+			}
 		}
-		if p.broken |= 1 << i; p.breach == nil && p.firstBreach == nil {
-			p.breach = lemma.Judge(p.nodeAbstracts, p.sentAbstracts)
-			p.breach.Steps = append(p.steps(), lemma.Step())
+		verdict.Store(hash>>maxLemmas<<maxLemmas | uint64(p.broken))
+	}
+	if p.broken != 0 && p.breach == nil && p.firstBreach == nil {
+		first := lemmas[bits.TrailingZeros16(uint16(p.broken))]
+		if breach := first.Judge(p.nodeAbstracts, p.sentAbstracts); breach != nil {
+			p.breach = breach.After(append(p.steps(), first.Step()))
 		}
 	}
 }

@@ -229,7 +229,10 @@ func try(ctx context.Context, sys *check.System, opts Options, method Method) (a
 
 const tick = 100 * time.Millisecond
 
-var errMemory = errors.New("the memory limit was reached")
+// OutOfMemory is the [check.Report.Stopped] of a search that passed [Options.MemoryBytes].
+const OutOfMemory = "the memory limit was reached"
+
+var errMemory = errors.New(OutOfMemory)
 
 // watch returns a context that also ends at the limits on time and memory in
 // opts. Until stop returns, it shows opts.Progress the figures once a second.
