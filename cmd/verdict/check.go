@@ -38,8 +38,8 @@ func newCheckCommand() *cobra.Command {
 flushes and faults within the given bounds, with any number of drops and duplicates.
 It tries smaller sizes first. With no bounds given, it climbs a ladder of small
 scenarios that between them hold every kind of fault, and every pair of kinds whose
-flags go together. It ends by saying what was proved, what was only sampled, and what
-was not covered.
+flags go together. That takes about four minutes on six cores. It ends by saying what
+was proved, what was only sampled, and what was left out.
 
 Five replicas with three proposers and two crashes imply --restarted and --no-joins,
 unless either is given. The report then says RESTRICTED, and the smaller sizes
@@ -84,6 +84,9 @@ unless the bounds that were given are then proved safe.`,
 	// --certificate lets a small program check "safe" again. It is off since that takes a file and a second run; no gain was
 	// measured. Give it for a claim that is to be published (journal/choosing-the-search.md).
 	flags.StringVar(&c.plan.Certificate, "certificate", "", "write a proof of safety to this `file`, for 'verdict verify'")
+	// --whole-ladder adds the costliest proofs, more samples, and a hundred repeats of each new kind of step. It is off since it
+	// takes several times as long, and no planted bug needs it. CI gives it (journal/a-check-in-minutes.md).
+	flags.BoolVar(&c.plan.Whole, "whole-ladder", false, "with no bounds given, add the costliest scenarios, more samples, and the full test of determinism")
 	flags.BoolVar(&c.verbose, "verbose", false, "with no bounds given, list every search of the ladder")
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "progress", "certificate")
@@ -105,7 +108,10 @@ func (c *checker) completePlan(given func(flag string) bool) (err error) {
 	if bounded || c.stateless || c.cases || p.Samples > 0 || p.Certificate != "" {
 		p.Goal = &c.scenario
 	} else if !given("budget") {
-		p.Budget = time.Hour // the ladder takes over 20 minutes on five cores
+		p.Budget = time.Hour // enough for the plain ladder on one core
+	}
+	if p.Whole && p.Goal != nil {
+		return errors.New("--whole-ladder cannot go with bounds, a method or a certificate")
 	}
 	if s := &c.scenario; ladder.NeedsRestrictions(*s) && p.Samples == 0 && !given("restarted") && !given("no-joins") {
 		s.Restarted, s.NoJoins = true, true
@@ -126,11 +132,16 @@ func (c *checker) run(cmd *cobra.Command) error {
 	if err := c.completePlan(cmd.Flags().Changed); err != nil {
 		return exit(exitUsage, err)
 	}
-	out := newCheckOutput(cmd, c.json, c.plan.Goal == nil && !c.verbose)
+	out := newCheckOutput(cmd, c.json, c.plan.Goal == nil, c.verbose)
 	c.plan.Options = search.Options{MemoryBytes: ladder.TuneForSearch(c.memoryGiB), Progress: out.progress}
 	c.plan.Searched = out.searched
+	c.plan.Doubted = func(r check.Report) {
+		if _, err := ladder.SaveTrace(r, c.trace); err == nil { // an error comes again at the end
+			out.note(fmt.Sprintf("%s breaks %s. The trace is in %s; the search goes on, to find a broken promise.", r.System, r.Violation.Property, c.trace))
+		}
+	}
 	result, err := c.plan.Climb(cmd.Context())
-	switch {
+	switch out.clearStatus(); {
 	case err != nil:
 		return err
 	case result.Outcome == check.Violated || result.Outcome == check.Doubtful:
@@ -141,7 +152,7 @@ func (c *checker) run(cmd *cobra.Command) error {
 
 // explain shrinks and replays a violation, and only then reports it.
 func (c *checker) explain(out *checkOutput, result ladder.Result) error {
-	shrunk, err := result.SaveTrace(c.trace)
+	shrunk, err := ladder.SaveTrace(result.Report, c.trace)
 	if err != nil {
 		return err
 	}
@@ -153,45 +164,73 @@ type checkOutput struct {
 	stdout, stderr io.Writer
 	json, terminal bool
 	// brief leaves out the searches that end well. The standard ladder has some hundreds.
-	brief bool
-	done  int // searches
+	onLadder, brief bool
+	// done and left count searches.
+	done, left int
+	// nextLog is how long after began the next line of progress is due, if there is no terminal.
+	began   time.Time
+	nextLog time.Duration
 }
 
-func newCheckOutput(cmd *cobra.Command, json, brief bool) *checkOutput {
-	return &checkOutput{stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), json: json, brief: brief, terminal: isTerminal(cmd.ErrOrStderr())}
-}
-
-// progress keeps one line up to date on a terminal, and otherwise logs now and then.
-func (o *checkOutput) progress(r check.Report) {
-	if o.brief {
-		return
+func newCheckOutput(cmd *cobra.Command, json, onLadder, verbose bool) *checkOutput {
+	return &checkOutput{
+		stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), json: json, terminal: isTerminal(cmd.ErrOrStderr()),
+		onLadder: onLadder, brief: onLadder && !verbose, began: time.Now(),
 	}
+}
+
+// logEvery is the longest time between two lines of progress in a pipe. The first few come sooner.
+const logEvery = 10 * time.Second
+
+// status keeps one line up to date on a terminal, and otherwise logs now and then.
+func (o *checkOutput) status(line string) {
+	if elapsed := time.Since(o.began); o.terminal {
+		fmt.Fprintf(o.stderr, "\r\x1b[K%s", line)
+	} else if elapsed >= o.nextLog {
+		fmt.Fprintln(o.stderr, line)
+		o.nextLog = elapsed + min(elapsed+time.Second, logEvery)
+	}
+}
+
+func (o *checkOutput) clearStatus() {
 	if o.terminal {
+		fmt.Fprint(o.stderr, "\r\x1b[K")
+	}
+}
+
+func (o *checkOutput) note(line string) {
+	o.clearStatus()
+	fmt.Fprintln(o.stderr, line)
+}
+
+func (o *checkOutput) showCount() {
+	o.status(fmt.Sprintf("searched %d of %d scenarios in %v", o.done, o.done+o.left, time.Since(o.began).Round(time.Second)))
+}
+
+func (o *checkOutput) progress(r check.Report) {
+	switch {
+	case o.onLadder && o.done > 0:
+		o.showCount()
+	case o.terminal:
 		r.HandlerCalls = 0 // to fit the line
-		fmt.Fprintf(o.stderr, "\r\x1b[K%s", r.Figures())
-	} else if r.Elapsed.Round(time.Second)%(10*time.Second) == 0 {
-		fmt.Fprintf(o.stderr, "%s: so far %s\n", r.System, r.Figures())
+		o.status(r.Figures())
+	default:
+		o.status(fmt.Sprintf("%s: so far %s", r.System, r.Figures()))
 	}
 }
 
 func (o *checkOutput) searched(r check.Report, left int) {
-	o.done++
-	if o.terminal {
-		fmt.Fprint(o.stderr, "\r\x1b[K")
-	}
-	if !o.json && (!o.brief || r.Outcome == check.Violated || r.Outcome == check.Doubtful || r.Outcome == check.Vacuous) {
+	o.done, o.left = o.done+1, left
+	o.clearStatus()
+	if !o.json && (!o.brief || r.Outcome != check.Safe && r.Outcome != check.Sampled) {
 		unit := "states"
 		if r.Runs > 0 {
 			unit = "runs"
 		}
 		fmt.Fprintf(o.stdout, "%-11s%s (%d %s, %v)\n", r.Outcome, r.System, max(r.States, r.Runs), unit, r.Elapsed.Round(time.Millisecond))
 	}
-	switch count := fmt.Sprintf("searched %d of %d scenarios", o.done, o.done+left); {
-	case !o.brief || left == 0 || r.Outcome == check.Violated:
-	case o.terminal:
-		fmt.Fprint(o.stderr, count)
-	case o.done%50 == 0:
-		fmt.Fprintln(o.stderr, count)
+	if o.onLadder && left > 0 && r.Outcome != check.Violated {
+		o.showCount()
 	}
 }
 

@@ -55,6 +55,6 @@ func climb(path, rung string) (violated bool, err error) {
 	if err != nil || result.Outcome != check.Violated && result.Outcome != check.Doubtful {
 		return false, err
 	}
-	_, err = result.SaveTrace(path)
+	_, err = ladder.SaveTrace(result.Report, path)
 	return true, err
 }

@@ -37,7 +37,7 @@ func (b Bug) Hunt(ctx context.Context, dir string, flags ...string) (Catch, erro
 }
 
 // HuntIn is like Hunt, with a program that holds only the checker. It searches one rung
-// of the ladder just as a plain check does, or the whole ladder if rung is empty.
+// of the ladder just as a plain check does, or all of them if rung is empty.
 func (b Bug) HuntIn(ctx context.Context, dir, rung string) (Catch, error) {
 	return b.hunt(ctx, dir, "cmd/plant/checker", func(trace string) []string { return []string{"check", trace, rung} })
 }

@@ -3,10 +3,14 @@
 package plant_test
 
 import (
+	"bufio"
+	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/verdict-project/verdict/check/trace"
 	"github.com/verdict-project/verdict/internal/lab/plant"
 )
 
@@ -57,6 +61,38 @@ func TestTheWholeProgramFindsAndReplaysABug(t *testing.T) {
 		t.Fatal(err)
 	}
 	judge(t, caught)
+}
+
+func TestTheTraceOfABrokenLemmaIsWrittenWhileTheSearchGoesOn(t *testing.T) {
+	t.Parallel()
+	bug, err := plant.Find("vouch-at-once")
+	if err != nil {
+		t.Fatal(err)
+	}
+	binary, err := bug.Build(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	// At three replicas this bug breaks no promise, so the samples go on until the budget is spent.
+	path := filepath.Join(t.TempDir(), "lemma.trace")
+	flags := "check --proposers 1 --crashes 0 --reboots 1 --vouches --prompt --samples 1000000000000 --budget 5m --trace"
+	search := exec.CommandContext(t.Context(), binary, append(strings.Fields(flags), path)...)
+	notes, err := search.StderrPipe()
+	if err != nil {
+		t.Fatal(err)
+	} else if err := search.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = search.Process.Kill(), search.Wait() }()
+	for lines := bufio.NewScanner(notes); lines.Scan(); {
+		if strings.Contains(lines.Text(), path) {
+			if written, err := trace.Load(path); err != nil || !strings.HasPrefix(written.Property, "the lemma") {
+				t.Fatal(written, err)
+			}
+			return
+		}
+	}
+	t.Error("the search ended, and had not named a trace")
 }
 
 // These need five replicas, where only the proof by cases is complete.

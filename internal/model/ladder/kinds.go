@@ -23,14 +23,14 @@ var (
 	otherKinds = []kind{
 		"later-losses=1 disk-losses=1", "all-emptied", "recovery", "forming", "steps move", "tables paged", "vouches reboots=1",
 		"trusted reboots=1", "renewal crashes=1", "repairs=1", "export", "paged", "slots=2", "hurried", "replicas=5", "proposers=3",
-		"twins", "anywhere", "cancels=1", "retries=1", "reads=1", "reticent copies=1",
+		"twins", "anywhere", "cancels=1", "retries=1", "reads=1",
 	}
 )
 
 const (
 	// The least in which a lost decision shows, and the same with a rival.
-	oneProposer  = "replicas=3 proposers=1 reads=1 no-joins"
-	twoProposers = "replicas=3 proposers=2 reads=1 no-joins"
+	oneProposer  = "replicas=3 proposers=1 reads=1 no-joins reticent"
+	twoProposers = "replicas=3 proposers=2 reads=1 no-joins reticent"
 
 	// mostExtras keeps a scenario so small that its runs repeat states, on which sampling lives.
 	mostExtras = 2
@@ -40,15 +40,18 @@ const (
 
 // withEveryPair adds rungs until every two kinds have met, and each has met progress, as far as the model allows.
 func withEveryPair(ladder []rung) []rung {
+	// Two faults get their scenario even if they have met in another, which may be narrowed to a few of its runs.
+	ladder = slices.Concat(ladder, part(2, narrow(pairSamples, meetings{}.arrange(oneProposer, faults, faults, 0))))
 	met := meetings{}
 	for _, r := range ladder {
-		met.note(r.Scenario)
+		if !r.extra {
+			met.note(r.Scenario)
+		}
 	}
 	all := slices.Concat(faults, otherKinds)
 	return slices.Concat(ladder,
-		narrow(pairSamples, met.arrange(oneProposer, faults, faults, 0)),
 		rungs(pairCalms/2, met.arrange(oneProposer, []kind{"progress"}, all, 0)),
-		narrow(pairSamples/10, met.arrange(twoProposers, all, all, mostExtras)),
+		part(4, narrow(pairSamples/10, met.arrange(twoProposers, all, all, mostExtras))),
 	)
 }
 
@@ -89,7 +92,7 @@ func (met meetings) arrange(base string, these, those []kind, extras int) (scena
 	for _, a := range these {
 		for _, b := range those {
 			best, ok := smallestWith(base, a, b)
-			if !ok || met[[2]string{a.name(), b.name()}] {
+			if !ok || a == b || met[[2]string{a.name(), b.name()}] {
 				continue
 			}
 			for range extras {

@@ -1,12 +1,8 @@
 // Package ladder is the logic of "verdict check": which scenarios are searched and in what order (rungs.go, pairs.go),
-// by which search (search.go), and what their reports add up to (summary.go).
+// by which search (search.go), how many at a time (climb.go), and what their reports add up to (summary.go).
 package ladder
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,9 +15,6 @@ import (
 // Scenario is what a rung searches.
 type Scenario = model.Scenario
 
-// mostPursuits, for each size of group, bounds the time spent on a lemma whose breach may do no harm.
-const mostPursuits = 2
-
 // DefaultSeed draws the samples of a plain "verdict check".
 const DefaultSeed = 1
 
@@ -30,6 +23,9 @@ type Plan struct {
 	// Goal is the scenario to check, after smaller ones that lead up to it. Without
 	// one, the check climbs a standard ladder that holds every kind of fault.
 	Goal *Scenario
+	// Whole, if there is no Goal, adds what the plain ladder leaves out to save time: its costliest rungs, most of
+	// its samples, and the full test of determinism.
+	Whole bool
 	// Rung, if there is no Goal, keeps only that scenario of the standard ladder. See OnLadder.
 	Rung   string
 	Method Method
@@ -44,6 +40,9 @@ type Plan struct {
 	Without search.Reductions
 	// Searched is told each search's report as soon as there is one, and how many are still to come.
 	Searched func(report check.Report, left int)
+	// Doubted, if set, is told of the first broken lemma at once. The check goes on, to find a broken promise.
+	// It is never called at the same time as Searched or Options.Progress, nor they as each other.
+	Doubted func(check.Report)
 }
 
 // Result is the report that decides a check, with those of all its searches.
@@ -52,8 +51,8 @@ type Result struct {
 	Searches []check.Report `json:"searches"`
 }
 
-// SaveTrace shrinks and replays the result's violation, and only then writes it to path.
-func (r Result) SaveTrace(path string) (*trace.Trace, error) {
+// SaveTrace shrinks and replays the report's violation, and only then writes it to path.
+func SaveTrace(r check.Report, path string) (*trace.Trace, error) {
 	system, err := model.Open(r.System)
 	if err != nil {
 		return nil, err
@@ -65,47 +64,12 @@ func (r Result) SaveTrace(path string) (*trace.Trace, error) {
 	return shrunk, shrunk.Save(system, path)
 }
 
-// Climb searches each rung in turn, up to the first broken promise. A bug can make
-// one search endless or trip it up, and must not keep the others from showing it.
-func (p Plan) Climb(ctx context.Context) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, p.Budget)
-	defer cancel()
-	var reports []check.Report
-	var failure error
-	ladder, pursuits := p.rungs(), map[int]int{}
-	if len(ladder) == 0 {
-		return Result{}, fmt.Errorf("the ladder has no rung %q", p.Rung)
-	}
-	for i := 0; i < len(ladder); i++ {
-		rung := ladder[i]
-		report, err := p.attempt(ctx, rung, i == len(ladder)-1)
-		if err != nil && (p.Goal != nil || errors.Is(err, check.ErrInvalid)) {
-			return Result{}, err
-		} else if failure = cmp.Or(failure, err); err != nil {
-			continue
-		}
-		reports = append(reports, report)
-		p.Searched(report, len(ladder)-i-1)
-		if report.Outcome == check.Violated {
-			return Result{report, reports}, nil
-		} else if ctx.Err() != nil && report.Outcome == check.Incomplete {
-			break // only with such a report, or the rungs that are left would pass for searched
-		}
-		if more := rung.pursuit(); report.Outcome == check.Doubtful && more != nil && pursuits[rung.Replicas] < mostPursuits && p.Goal == nil {
-			ladder = slices.Insert(ladder, i+1, more...)
-			pursuits[rung.Replicas]++
-		}
-	}
-	report, err := p.conclude(reports, failure)
-	return Result{report, reports}, err
-}
-
 func (p Plan) rungs() []rung {
 	switch {
 	case p.Goal == nil && p.Rung != "":
 		return leadingTo(p.Rung)
 	case p.Goal == nil:
-		return standard()
+		return standard(p.Whole)
 	case p.Samples > 0:
 		return []rung{{Scenario: *p.Goal, samples: p.Samples}}
 	case p.Method == Stateless:
@@ -120,24 +84,7 @@ func OnLadder(scenario string) bool { return len(leadingTo(scenario)) > 0 }
 
 func leadingTo(scenario string) []rung {
 	named := func(r rung) bool { return r.Scenario.String() == scenario }
-	return slices.DeleteFunc(standard(), func(r rung) bool { return !named(r) && !slices.ContainsFunc(r.pursuit(), named) })
-}
-
-// attempt gives a rung a quarter of the budget, unless it is the last.
-func (p Plan) attempt(ctx context.Context, r rung, last bool) (check.Report, error) {
-	if !last {
-		var stop context.CancelFunc
-		ctx, stop = context.WithTimeout(ctx, p.Budget/4)
-		defer stop()
-	}
-	report, err := p.search(ctx, r, last)
-	if report.Outcome == check.Sampled && report.Runs < r.samples {
-		report.Outcome, report.Stopped = check.Incomplete, "it was stopped before all samples were taken"
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			report.Stopped = "the time budget was spent before all samples were taken"
-		}
-	}
-	return report, err
+	return slices.DeleteFunc(standard(false), func(r rung) bool { return !named(r) && !slices.ContainsFunc(r.pursuit(), named) })
 }
 
 // conclude picks the worst of the reports, none of which is a violation, or else the last complete one.

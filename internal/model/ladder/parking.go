@@ -3,13 +3,19 @@ package ladder
 // parkings are proved. A parked snapshot is used a second time, and as few replicas as possible know of the first.
 var parkings = withOneRead([]Scenario{
 	{Replicas: 3, Parked: 1, Resumed: true, DiskLosses: 1, Snapshots: true},
-	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true},          // each was the other's witness
-	{Replicas: 3, Lost: 1, DiskLosses: 1},                                            // a lost disk outvotes no rollback
-	{Replicas: 5, Parked: 1, Resumed: true, Lost: 1, DiskLosses: 1, Snapshots: true}, // a witness is lost
-	{Replicas: 3, Parks: 1, DiskLosses: 1},
+	{Replicas: 3, Lost: 1, DiskLosses: 1}, // a lost disk outvotes no rollback
 	{Replicas: 3, Parked: 1, Resumed: true, DiskLosses: 1, Snapshots: true, Move: true},
+})
+
+var parkingsOfFive = withOneRead([]Scenario{
+	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true},                // each was the other's witness
+	{Replicas: 5, Parked: 1, Resumed: true, Lost: 1, DiskLosses: 1, Snapshots: true},       // a witness is lost
+	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true, Vouches: true}, // both came back by a vouch
+})
+
+var costlyParkings = withOneRead([]Scenario{
+	{Replicas: 3, Parks: 1, DiskLosses: 1},
 	{Replicas: 5, Parked: 1, Resumed: true, DiskLosses: 1, Snapshots: true, Move: true, Claimed: true}, // a new holder is a witness
-	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true, Vouches: true},             // both came back by a vouch
 })
 
 // troubledParkings mix too much to be searched completely.

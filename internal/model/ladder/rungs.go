@@ -1,81 +1,6 @@
 package ladder
 
-import (
-	"slices"
-	"sync"
-)
-
-// rung is one search of a ladder. A bug spoils the reductions and lengthens its
-// own trace in a large scenario, so it is best met in the smallest that shows it.
-type rung struct {
-	Scenario
-	// samples is the number of random runs to make, or 0 for a complete search.
-	samples int64
-	// narrow is set if a sampled rung mixes so little that many more runs of it are affordable.
-	narrow bool
-	// byCases is set for a complete search that merging would not finish.
-	byCases bool
-}
-
-// The runs of a sampled rung.
-const (
-	calmSamples  = 5000 // each is slow
-	pairCalms    = 1000
-	pairSamples  = 10_000
-	swarmSamples = 40_000
-	longSamples  = 400_000
-)
-
-// standard returns the searches of a plain "verdict check". Those that find the most
-// for their cost come first: docs/planted-bugs.md shows which rung catches what.
-func standard() []rung { return slices.Clone(standardRungs()) }
-
-var standardRungs = sync.OnceValue(func() []rung {
-	return withEveryPair(slices.Concat(
-		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
-		rungs(0, small), rungs(pairSamples, foundings), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(0, steps), rungs(calmSamples, stepCalms[:1]), rungs(2*pairCalms, stepCalms[1:]), rungs(6*calmSamples, rescueCalm), rungs(pairSamples, troubledSteps),
-		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
-		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
-		byCases(fences[1:]), rungs(0, recoveries[:1]), rungs(pairSamples, recoveries[1:2]), rungs(2*swarmSamples, recoveries[2:3]), rungs(pairSamples/4, recoveries[3:]),
-		narrow(swarmSamples, shipments[:1]), narrow(pairSamples, shipments[1:]), byCases(seals), byCases(retirements),
-		rungs(swarmSamples, troubledSeals[:1]), rungs(pairSamples, troubledSeals[1:]), rungs(pairSamples/4, wideSeals), rungs(pairCalms, sealCalms),
-		byCases(parkings), rungs(swarmSamples, troubledParkings[:1]), rungs(pairSamples/4, troubledParkings[1:]), rungs(pairSamples/10, slowParking),
-		rungs(pairCalms/2, parkingCalms[:1]), rungs(2*pairCalms, parkingCalms[1:]),
-		byCases(spareMachines), rungs(2*swarmSamples, moreMachines), rungs(6*swarmSamples, lastCopy), rungs(calmSamples, []Scenario{spareCalm}),
-		byCases(lossesInTurn), rungs(pairSamples, troubledTurns), rungs(pairCalms, turnCalms),
-		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
-		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
-		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
-		rungs(pairSamples, notices), rungs(2*pairCalms, noticeCalms), stampRungs(),
-		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
-	))
-})
-
-func rungs(samples int64, scenarios []Scenario) (ladder []rung) {
-	for _, s := range scenarios {
-		s.Hurried = s.ChangesEpoch() && !s.Prompt
-		s.AnyBoot = s.AnyBoot || samples > 0 && s.DiskLosses > 0
-		ladder = append(ladder, rung{Scenario: s, samples: samples})
-	}
-	return ladder
-}
-
-func narrow(samples int64, scenarios []Scenario) []rung {
-	ladder := rungs(samples, scenarios)
-	for i := range ladder {
-		ladder[i].narrow = true
-	}
-	return ladder
-}
-
-func byCases(scenarios []Scenario) []rung {
-	ladder := rungs(0, scenarios)
-	for i := range ladder {
-		ladder[i].byCases = true
-	}
-	return ladder
-}
+import "slices"
 
 // These are searched completely. Each adds one kind of trouble, and says what needs it.
 var (
@@ -100,7 +25,6 @@ var (
 		{Replicas: 3, Proposers: 2, Retries: 2, Prompt: true},                                                           // a reply counted for a later ballot
 		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1, Prompt: true, NoJoins: true},                // an ordinary ballot used twice
 		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, AnyBoot: true},                               // catching up
-		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                               // a change of members
 		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                           // the attestations of an export
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},                                                         // two who believe that they are the home
@@ -108,6 +32,14 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1, Floor: true, Prompt: true},                                    // an old vote outranks a winner
 		{Replicas: 3, Proposers: 2, Reads: 1, Conflict: true},                                                           // either decision is given out
 	}
+	hurriedMove = []Scenario{{Replicas: 3, Proposers: 1, Reads: 1, Move: true}} // a page that outruns the flush of a fence
+	twoReboots  = []Scenario{{Replicas: 3, Proposers: 1, Reboots: 2, Prompt: true, Progress: true}}
+	// A restart while catching up must keep the doubt.
+	lossAndCrash = withoutJoins([]Scenario{{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Crashes: 1, Prompt: true}})
+	// A vote that is released by another slot's flush shows only if a crash then loses it.
+	sharedFlushes = withoutJoins([]Scenario{{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, OneReader: true, Crashes: 1}})
+	// A restarted proposer must not use a ballot again.
+	restartedBallot = withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1}})
 	// New machines must not form the group a second time.
 	foundings = withoutJoins([]Scenario{
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, AllEmptied: true, Prompt: true},
@@ -120,7 +52,6 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1, Prompt: true, Progress: true},
 		{Replicas: 5, Proposers: 1, Crashes: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, DiskLosses: 1, Prompt: true, Progress: true},
-		{Replicas: 3, Proposers: 1, Reboots: 2, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, ReadErrors: 1, Prompt: true, Progress: true},
 	}
@@ -150,14 +81,14 @@ var (
 		{Replicas: 3, Proposers: 2, Reads: 2, Retries: 1, OneReader: true, Prompt: true}, // a read that joins an old round
 		{Replicas: 5, Proposers: 2},
 		{Replicas: 3, Proposers: 2, Retries: 1},
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                           // flushing while catching up
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Crashes: 1, Prompt: true}, // a crash while catching up
-		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1},                                             // a restarted proposer's ballot
+	})
+	largeCatchUps = withoutJoins([]Scenario{
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1}, // flushing while catching up
+		{Replicas: 3, Proposers: 1, Move: true, Reboots: 1, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Reboots: 1, DiskLosses: 1, Wipes: true, AnyBoot: true, Prompt: true, Progress: true}, // a forgotten claim that turns up late
 	})
 	large = withoutJoins([]Scenario{
 		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1},
-		{Replicas: 3, Proposers: 1, Move: true, Reboots: 1, Prompt: true, Progress: true},
-		{Replicas: 3, Proposers: 1, Reboots: 1, DiskLosses: 1, Wipes: true, AnyBoot: true, Prompt: true, Progress: true}, // a forgotten claim that turns up late
 		{Replicas: 3, Proposers: 3},
 		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1}, // a read that meets a vote that lost
 	})
@@ -183,9 +114,8 @@ var seals = withoutJoins([]Scenario{
 	{Replicas: 5, Proposers: 1, Seal: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Seal: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Move: true, Seal: true, Prompt: true},
-	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Wipes: true, Seal: true, Prompt: true}, // a source that has forgotten
-	{Replicas: 3, Proposers: 1, Retries: 1, ReadErrors: 1, Seal: true, Prompt: true},                             // a sweep's read is refused
-	{Replicas: 3, Proposers: 1, Seal: true, TwoSpans: true, Prompt: true},                                        // a copy that was made for another span
+	{Replicas: 3, Proposers: 1, Retries: 1, ReadErrors: 1, Seal: true, Prompt: true}, // a sweep's read is refused
+	{Replicas: 3, Proposers: 1, Seal: true, TwoSpans: true, Prompt: true},            // a copy that was made for another span
 })
 
 // retirements delete the first slot's records. Nothing may take that for a slot without a vote.
@@ -195,8 +125,14 @@ var retirements = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Retire: true, Prompt: true},
 	{Replicas: 3, Proposers: 1, Export: true, DiskLosses: 1, Wipes: true, Paged: true, Retire: true, Prompt: true}, // a deletion overtakes a page
 	{Replicas: 3, Proposers: 1, Recovery: true, OldVotes: true, Retire: true, Prompt: true},                        // one survivor has the marker
-	{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, OneReader: true, Seal: true, Retire: true, Prompt: true},     // a retirement overtakes a sweep
 })
+
+var (
+	// A source of a seal's copy has forgotten.
+	lossUnderSeal = withOneRead([]Scenario{{Replicas: 3, DiskLosses: 1, Wipes: true, Seal: true}})
+	// A retirement overtakes a sweep.
+	overtakenSweep = withOneRead([]Scenario{{Replicas: 3, Retries: 1, Seal: true, Retire: true}})
+)
 
 // troubledSeals and wideSeals mix too much to be searched completely.
 var (
@@ -394,10 +330,15 @@ func swarm(troubles []feature, settings ...Scenario) (scenarios []Scenario) {
 // in r. They add a read, which shows a lost vote at once, and then two more seats,
 // since quorums of three overlap too much for some bugs to show.
 func (r rung) pursuit() []rung {
-	if !r.narrow {
+	if r.samples == 0 || r.Progress {
 		return nil
 	}
-	r.Reads, r.samples, r.narrow = max(r.Reads, 1), max(longSamples, 5*r.samples), false
+	r.Reads, r.skipped = max(r.Reads, 1), 0
+	if !r.narrow {
+		r.samples *= 10
+		return []rung{r}
+	}
+	r.samples, r.narrow = max(longSamples, 5*r.samples), false
 	five := r
 	five.Replicas, five.samples = 5, longSamples
 	return slices.Compact([]rung{r, five})

@@ -16,7 +16,7 @@ func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
 		"later-losses", "parks", "parked", "resumed", "lost", "spares", "copies", "overlap", "spared", "reseated", "unfit", "prompt", "wipes", "restarted", "no-joins", "all-emptied", "recovery", "old-votes", "tables", "seal", "retire",
 		"two-spans", "floor", "conflict", "owners", "reticent", "stamps", "put-back", "with-memory", "introductions", "went-back", "only-stamps"}
 	met := map[[2]string]bool{}
-	for _, r := range standard() {
+	for _, r := range standard(false) {
 		if err := r.Validate(); err != nil {
 			t.Errorf("%v: %v", r.Scenario, err)
 		}
@@ -41,22 +41,54 @@ func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
 	}
 }
 
-// A server always sets Reticent, and most rungs do not.
-func TestTheServersReticenceMeetsEveryFaultAndProgress(t *testing.T) {
-	met := meetings{}
-	for _, r := range standard() {
-		met.note(r.Scenario)
+// A server always sets Reticent.
+func TestAPlainCheckProvesEveryFaultAsAServerIsSet(t *testing.T) {
+	proved, sampled := meetings{}, meetings{}
+	for _, r := range standard(false) {
+		if r.samples == 0 {
+			proved.note(r.Scenario)
+		} else {
+			sampled.note(r.Scenario)
+		}
 	}
 	for _, k := range append([]kind{"progress", "steps", "replicas=5"}, faults...) {
-		if !met[[2]string{"reticent", k.name()}] {
-			t.Errorf("no rung has both reticent and %s", k.name())
+		if pair := [2]string{"reticent", k.name()}; !proved[pair] || !sampled[pair] {
+			t.Errorf("reticent with %s: proved %v, sampled %v", k.name(), proved[pair], sampled[pair])
+		}
+	}
+}
+
+// A read once kept a fenced reply only at five replicas, during a move, and at a node other than the last.
+func TestEveryFaultMeetsEveryRequestAtBothSizesAndAtAnyNode(t *testing.T) {
+	asks := map[string]func(Scenario) bool{
+		"a read":                      func(s Scenario) bool { return s.Reads > 0 },
+		"a read beside slow flushes":  func(s Scenario) bool { return s.Reads > 0 && !s.Prompt },
+		"a read of one of two slots":  func(s Scenario) bool { return s.Reads > 0 && s.Slots > 1 },
+		"a rival":                     func(s Scenario) bool { return s.Proposers > 1 && s.Anywhere },
+		"a retry, a cancel or a join": func(s Scenario) bool { return s.Retries > 0 && s.Cancels > 0 && !s.NoJoins },
+		"an export":                   func(s Scenario) bool { return s.Export },
+	}
+	ladder := slices.DeleteFunc(standard(false), func(r rung) bool { return r.OneReader || r.Snapshots || r.Claimed || !r.Reticent })
+	for name, asked := range asks {
+		met := meetings{}
+		for _, r := range ladder {
+			if asked(r.Scenario) {
+				met.note(r.Scenario)
+			}
+		}
+		for _, k := range faults {
+			for _, size := range []string{"replicas=3", "replicas=5"} {
+				if !met[[2]string{size, k.name()}] {
+					t.Errorf("no rung has %s with %s and %s", name, k.name(), size)
+				}
+			}
 		}
 	}
 }
 
 // The kinds are those that the summary of a check can name.
 func TestAPlainCheckHoldsEveryPairOfKinds(t *testing.T) {
-	ladder := standard()
+	ladder := standard(false)
 	var apart []string
 	for i, a := range events {
 		for _, b := range events[i+1:] {
@@ -90,7 +122,7 @@ func TestSmallerSizesComeBeforeARestrictedProofAndAreNotRestricted(t *testing.T)
 
 func TestTheSummaryTellsProofsFromSamples(t *testing.T) {
 	var result Result
-	for _, r := range standard() {
+	for _, r := range standard(false) {
 		outcome := check.Safe
 		if r.samples > 0 {
 			outcome = check.Sampled
@@ -102,5 +134,8 @@ func TestTheSummaryTellsProofsFromSamples(t *testing.T) {
 	proved, sampled := strings.Join(summary.Proved, "\n"), strings.Join(summary.Sampled, "\n")
 	if !strings.Contains(proved, "2 crashes") || strings.Contains(proved, "3 reboots") || !strings.Contains(sampled, "3 reboots") {
 		t.Errorf("two crashes are proved, and three reboots only sampled:\n%v", summary)
+	}
+	if whole := (Plan{Whole: true}).Summary(result); !strings.Contains(summary.String(), "--whole-ladder") || whole.LeftOut != nil {
+		t.Errorf("only a plain check leaves something out:\n%v\n%v", summary, whole)
 	}
 }

@@ -29,9 +29,17 @@ func MethodFor(s Scenario) Method {
 	return Merging
 }
 
+func (p Plan) isPlain() bool { return p.Goal == nil && !p.Whole }
+
 func (p Plan) search(ctx context.Context, r rung, last bool) (check.Report, error) {
-	opts := p.Options
-	switch system := r.System(); {
+	opts, system := p.Options, r.System()
+	if p.isPlain() {
+		r.samples -= r.skipped
+	}
+	if p.isPlain() && !r.repeated {
+		system.Repeats = 1 // each state is still computed twice
+	}
+	switch {
 	case r.samples > 0:
 		opts.Seed, opts.Runs = p.Seed, r.samples
 		return search.Sample(ctx, system, opts)

@@ -15,6 +15,8 @@ type Summary struct {
 	Proved     []string `json:"proved"`
 	Sampled    []string `json:"only_sampled"`
 	NotCovered []string `json:"not_covered"`
+	// LeftOut is what the whole ladder would add to a plain check.
+	LeftOut []string `json:"left_out,omitempty"`
 }
 
 // Summary sums up the searches. If bounds were given and proved, those that led up to them are left out.
@@ -52,7 +54,21 @@ func (p Plan) Summary(result Result) Summary {
 	}
 	s.NotCovered = append(s.NotCovered, "larger numbers, and other mixes",
 		"all that is outside the replica: the store, the network code and the timers ('verdict chaos' tests those)")
+	if p.isPlain() {
+		s.LeftOut = []string{leftOutOfPlain()}
+	}
 	return s
+}
+
+func leftOutOfPlain() string {
+	var extra, samples, skipped int64
+	for _, r := range standard(true) {
+		if samples, skipped = samples+r.samples, skipped+r.skipped; r.extra {
+			extra++
+		}
+	}
+	return fmt.Sprintf("what --whole-ladder adds: %d costly proofs, %d%% of its random runs, and a hundred repeats of each new kind of step, "+
+		"which test that the handlers are deterministic (here only the smallest scenarios had those)", extra, 100*skipped/samples)
 }
 
 // describe gives a line to each size of group, with the most of each event in any of its scenarios.
@@ -186,5 +202,8 @@ func (s Summary) String() string {
 		section("Only sampled:", s.Sampled)
 	}
 	section("Not covered:", s.NotCovered)
+	if len(s.LeftOut) > 0 {
+		section("Left out:", s.LeftOut)
+	}
 	return b.String()
 }
