@@ -67,7 +67,7 @@ func (p Plan) Climb(ctx context.Context) (Result, error) {
 func (p Plan) climb(ctx context.Context, ladder []rung) (Result, error) {
 	c := &climb{Plan: p, lanes: p.lanes(), ended: make(chan attempt), pursuits: map[rung]int{}}
 	for place, r := range ladder {
-		c.waiting = append(c.waiting, attempt{rung: r, place: place, alone: c.lanes == 1})
+		c.waiting = append(c.waiting, attempt{rung: r, place: place, alone: c.lanes == 1 || r.basic})
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.Budget)
 	defer func() {

@@ -24,8 +24,9 @@ type rung struct {
 	narrow bool
 	// byCases is set for a complete search that is quicker by cases than by merging.
 	byCases bool
-	// repeated gives the rung the full test of determinism in a plain check too.
-	repeated bool
+	// basic is set for the smallest rungs. They are searched in turn, so that a simple bug always gets the same short trace,
+	// and they have the full test of determinism in a plain check too.
+	basic bool
 }
 
 // The runs of a sampled rung.
@@ -54,7 +55,7 @@ var wholeLadder = sync.OnceValue(func() []rung {
 // firstMinute has the rungs that find the most for their cost: docs/planted-bugs.md shows which catches what.
 func firstMinute(grid []rung) []rung {
 	return slices.Concat(
-		repeated(proofs(tiny)), proofs(calms[:2]), // a duel, or a group that never forms, could make later searches endless
+		basic(proofs(tiny)), proofs(calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		proofs(small), grid, byCases(lossAndCrash), proofs(sharedFlushes), eager(proofs(hurriedMove)), eager(byCases(fences[:1])),
 		part(2, rungs(pairSamples, foundings[:1])), proofs(calms[2:]), eager(proofs(twoReboots)),
 	)
@@ -85,7 +86,8 @@ func hardCases() []rung {
 func wideMixes() []rung {
 	return slices.Concat(
 		proofs(pairs(twoRivals, faultless, mild)), leftOut(proofs(large)), leftOut(eager(proofs(largeCatchUps))),
-		part(2, narrow(swarmSamples, swarm(troubles, slowThree))),
+		narrow(swarmSamples, swarm(troubles[3:4], slowThree)), // a renewal
+		part(2, narrow(swarmSamples, swarm(slices.Concat(troubles[:3], troubles[4:]), slowThree))),
 		part(10, slices.Concat(
 			narrow(swarmSamples, swarm(troubles, lossOfFive)), narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)),
 			narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)), rungs(calmSamples, costlyCalms), rungs(pairSamples, foundings[1:]),
@@ -120,7 +122,7 @@ func narrow(samples int64, scenarios []Scenario) []rung {
 	return each(rungs(samples, scenarios), func(r *rung) { r.narrow = true })
 }
 
-func repeated(ladder []rung) []rung { return each(ladder, func(r *rung) { r.repeated = true }) }
+func basic(ladder []rung) []rung { return each(ladder, func(r *rung) { r.basic = true }) }
 
 // eager proves rungs without Reticent, so that a claim may show at any time. It is for those that cost several times as much with it.
 func eager(ladder []rung) []rung { return each(ladder, func(r *rung) { r.Reticent = false }) }

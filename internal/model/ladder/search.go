@@ -36,7 +36,7 @@ func (p Plan) search(ctx context.Context, r rung, last bool) (check.Report, erro
 	if p.isPlain() {
 		r.samples -= r.skipped
 	}
-	if p.isPlain() && !r.repeated {
+	if p.isPlain() && !r.basic {
 		system.Repeats = 1 // each state is still computed twice
 	}
 	switch {
