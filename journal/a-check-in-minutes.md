@@ -1,0 +1,57 @@
+# A plain check in minutes, and a grid of faults and requests
+
+A plain `verdict check` of 0.3.0 took some 25 minutes on six cores, and printed nothing into a pipe for over a minute. All of its 358 rungs
+passed one of four new planted bugs, `fenced-no-vote-kept`, in which a read is told "undecided" after the decision.
+
+## Why the ladder lacked the scenario
+
+The bug needs five replicas, a move, and a read at a founder. With three replicas, one reply and the reader's own record are a majority, so no read
+ever holds a reply while the epoch changes. The ladder had three faults of its own.
+
+- It covered *pairs* of settings, and this is a triple: a size, a fault and a kind of request.
+- A narrowed rung counted as covering its settings. Four of the six rungs with five replicas, a move and a read let only the new holder read.
+- We took five replicas with a move for too large to prove. With one proposer, the proof by cases takes 9 s of processor time.
+
+The ladder now has a [grid](../internal/model/ladder/grid.go): 20 faults (one of them none), six kinds of request and both sizes, with any node as the reader and with
+`Reticent`, as in a server. A cell is proved if that takes about two seconds, and otherwise sampled. Every two faults also get their own scenario, whether or
+not they have met in another.
+
+| bug | 0.3.0 | now, on six cores, with shrinking and replay |
+|---|--:|--:|
+| `fenced-no-vote-kept` | missed | 9 s |
+| `two-of-five-promise` | 41 s | 16 s |
+| `restart-clears-doubt` | 181 s | 22 s |
+| `vote-names-the-first-slot` | about 305 s | 28 s |
+
+What we tried and dropped:
+
+- **A grid that is only sampled.** Sampling needed 33,523 runs for the first bug, even in its smallest scenario. The proof by cases found it in 2.5 s. So the sampled cells, with
+  2,000 to 20,000 runs, are much weaker than the proved ones.
+- **Trying a proof in every cell, and sampling if it does not end.** That needs no table, but about half the cells do not end in 2.5 s, so it would waste a quarter of the time.
+- **Widening `--one-reader`.** It would have changed the draws of the deep rungs that it narrows. The grid does without the flag.
+- **`Reticent` in every proof.** Most proofs cost under twice as much with it. Those of a lost disk at five replicas, or of two at three, cost four times as much or did not end, and eight planted
+  bugs were no longer found within 50 s. Those rungs stay as they were (`eager` in [order.go](../internal/model/ladder/order.go)). A lost disk at five replicas with `Reticent` is therefore only sampled.
+- **Two slots without a crash.** `vote-names-the-first-slot` breaks a lemma there, but no promise. It has a rung of its own, since the proof takes 13 s.
+
+## What each change gained
+
+Processor seconds on one core, as the median of three runs. Each row adds one change to the row above. The runs of one row differ by up to 15%.
+
+| | 20,000 samples of a lost disk | by cases: a change of home, a retry | merging: 3 x 2, two crashes |
+|---|--:|--:|--:|
+| 0.3.0 | 14.0 | 6.1 | 6.8 |
+| decode saved headers and pages once | 12.5 | 5.0 | 6.0 |
+| cache the lemmas' verdicts | 11.6 | 4.9 | 6.5 |
+| hash a step once, and repeat it with one execution | 11.7 | 5.0 | 5.8 |
+| no repeats, as in a plain check | 2.5 | 1.4 | 2.7 |
+| 0.3.0 with no repeats, and nothing else | 2.9 | 1.7 | 2.9 |
+
+- **The repeats** were the one large cost. A plain check now makes them in its four smallest rungs only. Elsewhere it still computes each state twice, and replays a violation a hundred times.
+  A check with bounds, and `--whole-ladder`, make them all.
+- **Rungs side by side** keep 5.7 of six cores busy. One search at a time gained 3.5 to 4.7 times on six.
+- **Less work.** A plain check leaves out 16 costly proofs and over half of the random runs. Seven of those proofs become samples. Its runs are the first of the whole ladder's, so both find a bug in the same run.
+- **A wrong guess** was that keys and SHA-256 were worth a redesign. Without the repeats the profile is flat: SHA-256 has 3 to 6%, building keys 5 to 14%, and allocation 15%. Halving the
+  hashing gained nothing that we could measure outside merging. We kept the hash, and so the claim about collisions.
+
+The price of running side by side is that a deep bug may be reported from either of two rungs, whichever ends first. The four smallest rungs run in turn, so a simple bug always gets the same trace.
+A limit on memory holds for the whole process, so a search that meets it beside others is tried again alone.
