@@ -47,7 +47,7 @@ type attempt struct {
 	rung
 	// place is the rung's in the ladder, or that of the rung whose lemma it pursues.
 	place int
-	// A search that pursues a lemma has every core, and one that is alone has all the memory too.
+	// pursues is set if the search follows a broken lemma, and alone if no other may run beside it.
 	pursues, alone bool
 
 	report check.Report
@@ -118,7 +118,8 @@ func (c *climb) begin(ctx context.Context) {
 	for len(c.waiting) > 0 && c.running < c.lanes && (c.running == 0 || !c.waiting[0].alone) {
 		a, plan, last := c.waiting[0], c.Plan, len(c.waiting) == 1
 		c.waiting, plan.Options.Progress = c.waiting[1:], c.progress
-		if c.running++; !a.pursues && !a.alone && len(c.waiting) >= c.lanes {
+		// A search keeps to its share of the cores, unless it is long or urgent, or few are left.
+		if c.running++; !a.extra && !a.pursues && !a.alone && len(c.waiting) >= c.lanes {
 			plan.Options.Workers = (c.cores() + c.lanes - 1) / c.lanes
 		}
 		go func() {
