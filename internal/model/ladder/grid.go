@@ -52,6 +52,7 @@ var rows = []struct {
 	{"move", withOneSlot, read | retry},
 	{"reboots=1", withOneSlot, read | retry | export},
 	{"disk-losses=1", read | retry | export, 0},
+	{"put-back=1", read | retry | export, 0},
 	{"rehome", withOneSlot, read | retry | export},
 	{"repairs=1", withOneSlot, withOneSlot &^ rival},
 	{"renewal crashes=1", withOneSlot, 0},
