@@ -112,6 +112,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Comparing Go values](comparing-go-values.md) | Nodes are never copied, and what cannot be compared is refused; small searches take two to three times as long | A verifier that shares nothing with the search makes "safe" certain. **Broken programs were called safe.** |
 | [Finding bugs beyond a complete search](finding-deep-bugs.md) | Random runs that start from rare states found planted bugs 123 times, against 4 | Tuning the sampler's settings will help. |
 | [Checking progress](checking-progress.md) | From every state the faults stop, and a simulated clock shows whether answers come in time | It is enough that every request is answered, even by a refusal. |
+| [A plain check in minutes](a-check-in-minutes.md) | Every fault meets every kind of request at both sizes, rungs run side by side, and CI keeps the costliest | Keys and SHA-256 are worth a redesign. |
 
 ## Testing and reviewing it
 

@@ -12,7 +12,7 @@ ever holds a reply while the epoch changes. The ladder had three faults of its o
 - A narrowed rung counted as covering its settings. Four of the six rungs with five replicas, a move and a read let only the new holder read.
 - We took five replicas with a move for too large to prove. With one proposer, the proof by cases takes 9 s of processor time.
 
-The ladder now has a [grid](../internal/model/ladder/grid.go): 20 faults (one of them none), six kinds of request and both sizes, with any node as the reader and with
+The ladder now has a [grid](../internal/model/ladder/grid.go): 21 faults (one of them none), six kinds of request and both sizes, with any node as the reader and with
 `Reticent`, as in a server. A cell is proved if that takes about two seconds, and otherwise sampled. Every two faults also get their own scenario, whether or
 not they have met in another.
 
@@ -33,6 +33,18 @@ What we tried and dropped:
   bugs were no longer found within 50 s. Those rungs stay as they were (`eager` in [order.go](../internal/model/ladder/order.go)). A lost disk at five replicas with `Reticent` is therefore only sampled.
 - **Two slots without a crash.** `vote-names-the-first-slot` breaks a lemma there, but no promise. It has a rung of its own, since the proof takes 13 s.
 
+## What no rung reaches
+
+The 610 rungs of a plain check, before those of stamps were added, executed 87% of the statements of `core/replica`, 86% of `core/paxos`, 84% of `core/moves`, 62% of `core/byslot` and 45% of `core/seal`
+(`go build -cover`). Most of the rest are codecs of old formats and reports for operators. But these parts can change an answer, and only ordinary tests guard them:
+
+- `telling.go` and `Replica.Knows`, by which a node answers from its own record. The model never calls them.
+- The rules of `winner.go` for clusters that have run without TLS, and `Record.Keep`, which ends a conflict.
+- Which names a span holds, and a slot under a half-done retirement.
+- The index of `byslot.Table`, which starts above 64 open slots.
+
+We did not mutate the core mechanically. A mutant that survives costs a whole check, so a few hundred would take days of processor time.
+
 ## What each change gained
 
 Processor seconds on one core, as the median of three runs. Each row adds one change to the row above. The runs of one row differ by up to 15%.
@@ -49,7 +61,7 @@ Processor seconds on one core, as the median of three runs. Each row adds one ch
 - **The repeats** were the one large cost. A plain check now makes them in its four smallest rungs only. Elsewhere it still computes each state twice, and replays a violation a hundred times.
   A check with bounds, and `--whole-ladder`, make them all.
 - **Rungs side by side** keep 5.7 of six cores busy. One search at a time gained 3.5 to 4.7 times on six.
-- **Less work.** A plain check leaves out 16 costly proofs and over half of the random runs. Seven of those proofs become samples. Its runs are the first of the whole ladder's, so both find a bug in the same run.
+- **Less work.** A plain check leaves out 17 costly proofs and over half of the random runs. Seven of those proofs become samples. Its runs are the first of the whole ladder's, so both find a bug in the same run.
 - **A wrong guess** was that keys and SHA-256 were worth a redesign. Without the repeats the profile is flat: SHA-256 has 3 to 6%, building keys 5 to 14%, and allocation 15%. Halving the
   hashing gained nothing that we could measure outside merging. We kept the hash, and so the claim about collisions.
 

@@ -85,7 +85,7 @@ func hardCases() []rung {
 // wideMixes look for what nobody has thought of. A plain check takes a few runs of each.
 func wideMixes() []rung {
 	return slices.Concat(
-		proofs(pairs(twoRivals, faultless, mild)), leftOut(proofs(large)), leftOut(eager(proofs(largeCatchUps))),
+		proofs(pairs(twoRivals, faultless, mild)), leftOut(proofs(large)), leftOut(eager(proofs(largeCatchUps))), leftOut(eager(byCases(twoLossesAnyBoot))),
 		narrow(swarmSamples, swarm(troubles[3:4], slowThree)), // a renewal
 		part(2, narrow(swarmSamples, swarm(slices.Concat(troubles[:3], troubles[4:]), slowThree))),
 		part(10, slices.Concat(

@@ -59,10 +59,11 @@ var (
 	// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
 	fences = withoutJoins([]Scenario{
 		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true},
-		{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true},                                           // a promise of an ended incarnation
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, AnyBoot: true, Prompt: true}, // a source that has forgotten too
+		{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true},                            // a promise of an ended incarnation
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Prompt: true}, // a source that has forgotten too
 	})
-	recoveries = withoutJoins([]Scenario{
+	twoLossesAnyBoot = withOneRead([]Scenario{{Replicas: 3, DiskLosses: 2, AnyBoot: true}})
+	recoveries       = withoutJoins([]Scenario{
 		{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1, Recovery: true, OldVotes: true, Prompt: true},       // a vote before the merge
 		{Replicas: 3, Proposers: 1, DiskLosses: 1, Recovery: true, OldVotes: true, Prompt: true, Wipes: true}, // a survivor that loses its disk
 		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1, DiskLosses: 1, Recovery: true, Prompt: true},    // a disk put back to its recovery
