@@ -14,22 +14,31 @@ import (
 // Such lines are valid, and would be decided for ever with the wrong names, keys or values.
 type dump struct {
 	lines int
-	// escaped is the first line with a backslash. singly is set by any line that cannot be the result of doubling each backslash.
+	// escaped is the first line with a sign of doubling. singly is set by any line that cannot be the result of doubling each backslash.
 	escaped int
 	singly  bool
-	columns [len(dumpFields)]column
+	// exported is set by a line as the releases before 0.2.0 exported it, which wrote no header.
+	exported bool
+	columns  [len(dumpFields)]column
 }
 
 var dumpFields = [...]string{"slot", "key", "value"}
 
-// column has the first lines in which a field looks like bytea, and like char(n).
+// column describes a field. A column's type shows in every row, so one line that does not fit it clears the others.
 type column struct {
-	hex, padded int
-	width       int
-	uneven      bool
+	hex    int // how many lines look like bytea
+	padded int // the first line that ends with a space
+	width  int
+	uneven bool
 }
 
-var byteaText = regexp.MustCompile(`^\\x([0-9a-f]{2})*$`)
+var (
+	byteaText = regexp.MustCompile(`^\\x([0-9a-f]{2})*$`)
+	// doubled matches an escape that has been escaped again. A backslash before a word, as in C:\temp or \\nas\backup, is no sign of that.
+	doubled = regexp.MustCompile(`[^"]\\{4}|\\\\(u00|[nrt][^a-z0-9._-])`)
+	// exportedTime ends a line of an export. PostgreSQL gives a zone in digits.
+	exportedTime = regexp.MustCompile(`,"at":"[^"]+Z"}$`)
+)
 
 const copyAdvice = "PostgreSQL's COPY doubles each backslash, so run the SELECT with 'psql -At' instead"
 
@@ -41,16 +50,18 @@ func mayBeDoubled(text []byte) bool {
 
 func (d *dump) add(l Line) {
 	if d.lines++; !d.singly && bytes.ContainsRune(l.Text, '\\') {
-		setOnce(&d.escaped, l.Number)
-		d.singly = !mayBeDoubled(l.Text)
+		if d.singly = !mayBeDoubled(l.Text); doubled.Match(l.Text) {
+			setOnce(&d.escaped, l.Number)
+		}
 	}
+	d.exported = d.exported || !l.fields.At.IsZero() && exportedTime.Match(l.Text)
 	for i, text := range [...]string{l.Slot, l.Key, l.Value} {
 		c, width := &d.columns[i], utf8.RuneCountInString(text)
 		c.uneven, c.width = c.uneven || d.lines > 1 && width != c.width, width
 		if strings.HasSuffix(text, " ") {
 			setOnce(&c.padded, l.Number)
 		} else if strings.HasPrefix(text, `\x`) && byteaText.MatchString(text) {
-			setOnce(&c.hex, l.Number)
+			c.hex++
 		}
 	}
 }
@@ -64,13 +75,15 @@ func setOnce(first *int, line int) {
 // check follows the file's last line.
 func (d *dump) check() error {
 	const otherwise = ". If the text is meant as it stands, give --verbatim-text"
-	if d.escaped > 0 && !d.singly {
+	if d.exported || d.lines == 0 {
+		return nil
+	} else if d.escaped > 0 && !d.singly {
 		return fmt.Errorf("line %d: every backslash in the input is doubled. %s%s", d.escaped, copyAdvice, otherwise)
 	}
 	for i, c := range d.columns {
-		if c.hex > 0 {
-			return fmt.Errorf(`line %d: %q looks like the hex form of PostgreSQL's bytea. Select convert_from(COLUMN, 'UTF8') for text, `+
-				`or encode(COLUMN, 'base64') as "value_base64" or "key_base64"%s`, c.hex, dumpFields[i], otherwise)
+		if c.hex == d.lines {
+			return fmt.Errorf(`every %q looks like the hex form of PostgreSQL's bytea. Select convert_from(COLUMN, 'UTF8') for text, `+
+				`or encode(COLUMN, 'base64') as "value_base64" or "key_base64"%s`, dumpFields[i], otherwise)
 		} else if c.padded > 0 && !c.uneven && d.lines > 1 {
 			return fmt.Errorf("line %d: %q is padded with spaces to one length in all lines, as a column of type char(n) is. Select COLUMN::text%s",
 				c.padded, dumpFields[i], otherwise)

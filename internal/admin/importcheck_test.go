@@ -34,7 +34,6 @@ func TestAnImportChangesNothingIfItsLastLineIsRefused(t *testing.T) {
 		`{"slot":"x","value":"{\\"status\\":1}","key":"k"}`:                 "psql -At",
 		`{"slot":"x","value":"CORP\\\\worker","key":"k"}`:                   "psql -At",
 		`{"slot":"x","value":"void\\n","key":"k"}`:                          "psql -At",
-		`{"slot":"x","value":"\\x766f6964","key":"k"}`:                      "bytea",
 		`{"slot":"x","value_base64":"dm9p\\nZA==","key":"k"}`:               "psql -At",
 		`{"retired":{"prefix":"r/","dated_before":"2025-01-01T00:00:00Z"}}`: "--wider-retirements",
 	} {
@@ -54,10 +53,17 @@ func TestTextThatADatabaseMayHaveChangedNeedsAFlag(t *testing.T) {
 		}
 		return file
 	}
+	// The releases before 0.2.0 wrote no header, and no time for a decision that was imported without one.
+	headerless := func(values ...string) string {
+		return strings.Replace(lines(values...), `"k"}`, `"k","at":"2026-03-01T10:00:00.12Z"}`, 1)
+	}
 	exported := `{"verdict_export":"header"}` + "\n" + lines(`\\\\`, `\\x00`) + `{"verdict_export":"trailer","lines":2}`
 	for file, doubtful := range map[string]bool{
-		lines(`C:\\temp`): true, lines(`C:\\temp`, `\"`): false, lines(`CORP\\worker`, `C:\\temp`): false,
-		lines(`\\x`): true, lines(`\\xyz`): false,
+		lines(`void\\n`): true, lines(`void\\n`, `\"`): false, lines(`CORP\\worker`, `void\\n`): false,
+		lines(`C:\\temp`, `CORP\\bob`, `CORP\\Frank`): false, lines(`C:\\temp`, `CORP\\r.lee`, `CORP\\bob`, `\\\\nas\\backup`): false,
+		lines(`one\\ntwo`, `One\\nTwo`): true, lines(`CORP\\\\bob`): true, lines(`\\u001b`): true,
+		lines(`\\x`): true, lines(`\\xyz`): false, lines(`\\x766f6964`, `\\x00`): true, lines(`\\x41`, "void"): false,
+		headerless(`void\\n`, `\\\\`): false, headerless(`\\x41`, `\\x42`): false, headerless("void ", "retry"): false,
 		lines("void ", "retry"): true, lines("void ", "capture"): false, lines("void "): false,
 		exported: false, lines("v") + lines("v"): false,
 	} {
