@@ -104,3 +104,18 @@ func TestEveryPodWithACredentialKnowsTheRevocationsAndEachRenewalHasANewKey(t *t
 		}
 	}
 }
+
+func TestTheAdministratorsPodHasRoomForAnImportsCopy(t *testing.T) {
+	t.Parallel()
+	o, _, err := render(valuesOf(found(t, 0, 1, 2, 3, 4), "adminPod: true"), nil)
+	spec := podsOf(must(o, err))["verdict-admin"].Spec
+	for _, mount := range spec.Containers[0].VolumeMounts {
+		onDisk := func(v corev1.Volume) bool {
+			return v.Name == mount.Name && v.EmptyDir != nil && v.EmptyDir.Medium == ""
+		}
+		if mount.MountPath == "/tmp" && !mount.ReadOnly && slices.ContainsFunc(spec.Volumes, onDisk) {
+			return
+		}
+	}
+	t.Error("its root is read-only, so an import of over 8 MiB is refused")
+}

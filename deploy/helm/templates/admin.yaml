@@ -24,7 +24,9 @@ spec:
           {{- include "verdict.toolSettings" . | nindent 10 }}
           volumeMounts:
             - {name: credential, mountPath: /credential, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
       volumes:
+        - {name: tmp, emptyDir: {}} # for the copy that an import keeps of its input
         - name: credential
           projected: {sources: {{ include "verdict.clientSources" (dict "release" .Release.Name "client" "admin") }}, defaultMode: 288} # 0440
 {{- end }}
