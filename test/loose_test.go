@@ -32,15 +32,19 @@ func halfDoneStep(t *testing.T, backup string) (*cluster, *topology.Map) {
 		c.expect(0, proposal(fmt.Sprint("r/2024/03/01/", i), "v"), http.StatusCreated, "v")
 	}
 	c.output("backup", "--until-complete", backup)
+	c.markGroup(layout, 1, seal.Marker{Span: seal.Dated("r/", uint64(time.Now().Add(-time.Hour).UnixMilli())), Stage: seal.Retired})
+	return c, layout
+}
+
+// markGroup gives a group a marker on every disk, as an earlier release would have.
+func (c *cluster) markGroup(layout *topology.Map, group uint32, marker seal.Marker) {
 	c.do("stop", 0, 1, 2)
-	step := seal.Marker{Span: seal.Dated("r/", uint64(time.Now().Add(-time.Hour).UnixMilli())), Stage: seal.Retired}
 	for i, n := range c.Nodes {
 		s, err := store.Open(store.Options{Dir: n.Data, Cluster: layout.Cluster, Node: uint32(i + 1), NodeName: n.Name, CounterDir: n.CounterDir, Logger: slog.New(slog.DiscardHandler)})
 		c.check(err)
-		c.check(errors.Join(s.Commit([]store.Update{{Group: s.Group(1), Batch: replica.Batch{Markers: s.Group(1).Markers().With(step)}}}), s.Close()))
+		c.check(errors.Join(s.Commit([]store.Update{{Group: s.Group(group), Batch: replica.Batch{Markers: s.Group(group).Markers().With(marker)}}}), s.Close()))
 	}
 	c.startAll()
-	return c, layout
 }
 
 func TestWhatAHalfDoneStepOfTheLastReleaseHasKeptSurvives(t *testing.T) {
@@ -57,7 +61,7 @@ func TestWhatAHalfDoneStepOfTheLastReleaseHasKeptSurvives(t *testing.T) {
 		"a backup": func(old *cluster, backup string) *cluster {
 			old.output("backup", "--until-complete", backup)
 			c := startClusterOf(old.t, local.Config{Nodes: 3, Groups: 2, ForRestore: true})
-			for range 2 { // the second run skips every decision
+			for range 2 { // the second run finds the step's seal
 				c.output("restore", backup)
 			}
 			c.output("open")

@@ -67,6 +67,7 @@ func forEachNote(ctx context.Context, notes []Note, do func(context.Context, Not
 
 // Import proposes the decisions that follow the first skip lines as it reads them. It returns how many lines are done with, those included.
 // It is for a restore, which has verified its input, and knows by its segments' checksums that the cluster holds the skipped decisions.
+// It must skip none that a step of release 0.2.0 has kept.
 // Any other input must go through [Importer.Check].
 func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done int, err error) {
 	plan := im.newPlan()

@@ -33,14 +33,7 @@ func (im Importer) newPlan() *importPlan {
 
 // decisions yields those to propose that follow the first skip lines, and takes all else into the plan.
 func (p *importPlan) decisions(from io.Reader, skip int) iter.Seq2[Line, error] {
-	wanted := func(slot string) bool { return p.omit == nil || !p.omit(slot) }
-	noteSkipped := func(text []byte) {
-		var d Decision
-		// Only a restore skips lines, and its retirements come first.
-		if noteSkippedLog(p.logs, text); len(p.loose) > 0 && d.UnmarshalJSON(text) == nil && wanted(d.Slot) {
-			p.kept.note(d.Slot)
-		}
-	}
+	noteSkipped := func(text []byte) { noteSkippedLog(p.logs, text) }
 	return func(yield func(Line, error) bool) {
 		for l, err := range readLines(from, skip, noteSkipped) {
 			if err == nil && l.note != nil {
@@ -49,7 +42,7 @@ func (p *importPlan) decisions(from io.Reader, skip int) iter.Seq2[Line, error] 
 			if err != nil {
 				yield(l, err)
 				return
-			} else if l.note != nil || !wanted(l.Slot) {
+			} else if l.note != nil || p.omit != nil && p.omit(l.Slot) {
 				continue
 			}
 			p.kept.note(l.Slot)

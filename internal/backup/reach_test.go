@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -91,4 +92,28 @@ func TestAReceiptThatIsAheadOfTheFeedDropsNoDecision(t *testing.T) {
 	if (header{Ordered: []stream.Span{{Span: seal.Prefix("r/")}}}).retiredNames()("r/1") {
 		t.Error("a restore would leave a decided slot open")
 	}
+}
+
+func TestARunAfterOneThatLeftOutUndatedNamesLoadsThemOrFails(t *testing.T) {
+	step := stream.Span{Span: seal.Dated("r/", 1_700_000_000_000)}
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	must(t, w.append(header{Retired: []stream.Span{step}, Decisions: 1, place: w.latest().place}, []byte(`{"slot":"r/1999/03/01HR7","value":"v","key":"k"}`+"\n")))
+	finished, stopped := startTarget(t), startTarget(t)
+	finished.undated = admin.RetireUndated
+	state, err := finished.restore(f, false)
+	must(t, err)
+	finished.undated = admin.KeepUndated
+	if _, err := finished.restore(f, false); !strings.Contains(fmt.Sprint(err), "restore into a new cluster") {
+		t.Errorf("it cannot keep them, and says %v", err)
+	}
+
+	// The same first run has stopped before its last note, and the backup has since heard that the group kept the name.
+	stopped.decide("1", "v")
+	_, err = stopped.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreLoading, Source: state.Source, Loaded: state.Loaded})
+	must(t, err)
+	must(t, w.append(header{Reach: []Reach{{step, []byte{1}, true}}, place: w.latest().place}, nil))
+	_, err = stopped.restore(f, false)
+	must(t, err)
+	stopped.expect("1=v r/1999/03/01HR7=v sealed:r/")
 }

@@ -15,7 +15,9 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 const (
@@ -77,7 +79,15 @@ func (r Restore) Run(ctx context.Context) (state topology.Restore, _ error) {
 		return state, fmt.Errorf("nothing was loaded: %w", err)
 	} else if err := r.checkSettled(ctx, report.conflicts); err != nil {
 		return state, err
-	} else if _, err := r.Cluster.SetRestore(ctx, state); err != nil {
+	}
+	if layout.Restore.Source != "" {
+		if kept, err := r.checkKept(ctx, report); err != nil {
+			return state, fmt.Errorf("nothing was loaded: %w", err)
+		} else if kept { // an earlier run may have left those out
+			state.Loaded = ""
+		}
+	}
+	if _, err := r.Cluster.SetRestore(ctx, state); err != nil {
 		return state, err
 	}
 	l := &loading{Restore: r, report: report, state: state, saved: time.Now()}
@@ -158,6 +168,31 @@ func (r Restore) checkDecisions(ctx context.Context, report Report, layout *topo
 	return err
 }
 
+// checkKept reports whether a decision that is to be loaded has outlived a step of release 0.2.0. It fails if an earlier run has finished that step.
+func (r Restore) checkKept(ctx context.Context, report Report) (kept bool, _ error) {
+	loose := func(spans []stream.Span) *seal.Markers {
+		return setOf(slices.DeleteFunc(spans, func(span stream.Span) bool { return !span.IsLoose() }))
+	}
+	steps, omit := loose(join(report.sound).Retired), r.omitted(report)
+	if len(stream.SpansOf(steps)) == 0 {
+		return false, nil
+	}
+	read, err := r.Cluster.Books(ctx)
+	finished := loose(books.Contents(read).Retirements())
+	for i := 0; err == nil && i < len(report.sound); i++ {
+		err = r.parse(&report.sound[i], func(d admin.Decision) error {
+			if steps.Stage(d.Slot) != inSet || omit(d.Slot) {
+				return ctx.Err()
+			} else if kept = true; finished.Stage(d.Slot) == inSet && r.Undated != admin.RetireUndated {
+				return fmt.Errorf("an earlier run has finished a retention step of release 0.2.0 here, so %q and other names without a date are retired for ever. "+
+					"To keep them, restore into a new cluster. To go on without them, give --undated-names=retire", d.Slot)
+			}
+			return nil
+		})
+	}
+	return kept, err
+}
+
 // checkSettled fails unless an operator has dealt with each slot that the old cluster had decided twice.
 func (r Restore) checkSettled(ctx context.Context, conflicts []admin.Conflict) error {
 	if len(conflicts) == 0 {
@@ -197,9 +232,6 @@ type loading struct {
 
 func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 	skipped := l.loadedBefore()
-	if l.Undated == admin.KeepUndated { // an earlier run may have left those out
-		skipped = 0
-	}
 	l.advance(skipped)
 
 	all := join(l.report.sound)
