@@ -23,12 +23,16 @@ Checking first is not enough: `void\n` doubled is valid JSON for another value. 
 | output | what the import does |
 |---|---|
 | `psql -At` or `-t`, of `row_to_json` or `json_build_object`; wrapped base64; a time as text | It imports them. |
-| `COPY` | It refuses a file in which halving the backslashes gives valid JSON in every line. One `\"` or `\\w` anywhere proves that they are not doubled. |
-| `bytea`, as `\x766f6964` | It refuses. |
+| `COPY` | It refuses a file in which halving the backslashes gives valid JSON in every line, and some line has a sign such as `\\n"` or `a\\\\b`. One `\"` or `\\w` anywhere proves that they are not doubled. |
+| `bytea`, as `\x766f6964` | It refuses a field that looks so in all lines. |
 | `char(n)` | It refuses a field that has one length in all lines, and ends with a space in some. |
 | CSV, an aligned table, `json_agg`, a `timestamp` without a zone | It refuses. |
 
-The three guesses can refuse honest text, such as a lone `C:\\temp`, so `--verbatim-text` turns them off. They never apply to an export.
+The three guesses can refuse honest text, so `--verbatim-text` turns them off. At first they were wider, and a model-run test found that they refused `C:\\temp`, `CORP\\bob`,
+and one `\\x41` among other values. A backslash before a word is now no sign, so a file of `COPY` whose only escapes are like `one\\ntwo` passes.
+
+They also refused real exports of 21d62ee and d01b7dfa, which have no header. Such a file is now known by a line that ends with a time in `Z`, which PostgreSQL does not print.
+An export of those releases in which no decision has a time has the very bytes of `row_to_json`, and may still need the flag.
 A file that joins the output of `COPY` with sound lines can still pass, and so can a pipe whose writer died at the end of a line.
 
 ## The other commands

@@ -264,12 +264,18 @@ With `--callers persistent` or `patient`, and so with `--deployed`, a caller sle
 `import_resumed.txtar` and three tests in `admin/notes_test.go` demanded that a refused input has its earlier lines decided. They now demand that nothing changes.
 So does the audit's probe of two lines for one slot, which demanded that the first wins.
 The old node of `TestNothingIsLoadedIntoNodesThatAreTooOldForAWatermark` now answers an empty batch, and still fails the test for any other request.
+A second reader found them as strict, but for one case that was lost: that skipped lines still retire first. `TestSkippedLinesStillRetireAndSeal` has it again.
+
+The guesses at changed text were later narrowed, since they refused honest input. So `TestTextThatADatabaseMayHaveChangedNeedsAFlag` now demands that `C:\\temp` passes, and refuses `void\\n` in its place.
+One line in hex after a thousand others is no longer refused, and its case has become one of a whole column. A second reader has yet to check these two.
 
 ## Half-done steps that are now refused
 
 - `TestAGroupIsSparedALooseStepOnlyIfItsDisksCanTell` and `TestAStepThatTheLastReleaseRecordedIsInDoubtUntilItsGroupIsHeard` demand a refusal where they demanded a guess. The first also tries both choices, and its case "no disk" now has a majority of the other group.
 - Two tests of `--wider-retirements=apply` in `admin/notes_test.go` use a strict watermark, since a loose one is refused. `TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers` shows that refusal.
 - Four known issues became the tests that [the entry](half-done-steps-are-refused.md) names.
+
+A second reader found them as strict. Two cases of the first test also have the disk `--k` in place of `-kk`, so that only the last group is in doubt.
 
 ## Tests whose damage is now mended, or whose restore is now seen
 

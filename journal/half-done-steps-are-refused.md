@@ -22,10 +22,20 @@ In four cases the tools guessed, and so dropped decisions or called deleted name
 A first plan was to refuse a seal by the replicas' markers alone. But 0.2.0 left loose seals behind in any group whose last step it had not finished, and nothing was deleted under those.
 And a node that is behind lacks the marker. So each new seal of a prefix reads the receipts, and looks for that of an import's loose seal.
 
+## With the real 0.2.0
+
+A model-run test stopped three of seven nodes during a step, which then deleted 47 of 60 undated names. An import, a recovery, and a restore after the backup had asked the groups each kept just the other 13.
+A backup of a finished rule over dated names and ULIDs needed no flag. Two second runs of a restore were wrong:
+
+- After `retire`, a run with `keep` exited 0 and had kept nothing. It is now refused.
+- After a `retire` that had stopped early, and a backup that had since asked the groups, a run without the flag skipped the decisions that the first had left out, and sealed their names.
+  A second run now loads everything again if any decision has outlived a step.
+
 ## What remains
 
 - A recovery asks even if the group has no such name, since a survey does not count them.
 - With `--undated-names=keep` under a wider seal, the deleted names read as sealed, as the refusal says. So they do in a cluster that took such a seal under 0.3.0. Its `verdict books` still lists the loose seal.
+  So its receipts could tell, but reads, listings and the feed go by the markers, which are those of a cluster that never had such a step. A mend needs a marker that outlives the wider seal. Both are known issues.
 
 **Tests.** `TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept`, `TestAGroupIsSparedALooseStepOnlyIfItsDisksCanTell`, `TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers`,
 `TestNoSealHidesHalfRetiredNames`, `TestAnImportAsksIfASealCoversAHalfDoneStep`.

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -126,5 +127,21 @@ func TestALargeImportLoadsAPrivateCopyOfWhatItChecked(t *testing.T) {
 	}
 	if done, err := checked.Load(t.Context()); err != nil || done != 200 || arrived != 200 {
 		t.Errorf("%d arrived, and it says %d: %v", arrived, done, err)
+	}
+}
+
+func TestSkippedLinesStillRetireAndSeal(t *testing.T) {
+	file := `{"verdict_export":"header"}` + "\n" + `{"sealed":{"prefix":"s/"}}` + "\n" + `{"retired":{"prefix":"old/"}}` + "\n" + goodLines(2, 1) + `{"verdict_export":"trailer","lines":4}`
+	var steps []string
+	_, err := admin.Importer{
+		Send: func(context.Context, []byte) (admin.Imported, error) { return admin.Imported{}, nil },
+		Apply: func(_ context.Context, n admin.Note) error {
+			steps = append(steps, cmp.Or(n.Retired, n.Sealed).Prefix)
+			return nil
+		},
+		Progress: func(_, decisions int, _ admin.Imported) { steps = append(steps, fmt.Sprint(decisions)) },
+	}.Import(t.Context(), strings.NewReader(file), 4)
+	if got := strings.Join(steps, " "); err != nil || got != "old/ 1 s/" {
+		t.Errorf("it did %s: %v", got, err)
 	}
 }
