@@ -45,8 +45,13 @@ type notice struct {
 }
 
 // check returns why the node is not ready, or notes that one more of the caller's checks has passed.
+//
+// A check in HTTP/1.0, as HAProxy sends by default, gets no notice. With deploy/haproxy.cfg a failed check ends the node's calls
+// that are under way, while a closed port only sends the next ones to another node.
 func (n *notice) check(r *http.Request, trouble error) error {
-	if n.given.Load() {
+	if !r.ProtoAtLeast(1, 1) {
+		return trouble
+	} else if n.given.Load() {
 		return errStopping
 	} else if trouble == nil {
 		address, _, _ := net.SplitHostPort(r.RemoteAddr)
