@@ -194,7 +194,7 @@ func (l *late) Deadline() (time.Time, bool) {
 	return l.Context.Deadline()
 }
 
-func TestAnActionThatDeclaresNothingOrWhoseResultIsTooLargeRecordsNothing(t *testing.T) {
+func TestAnActionThatDeclaresNothingRecordsNothing(t *testing.T) {
 	t.Parallel()
 	c := connect(t, endpoints)
 	declared := client.FinalFailure(errors.New("declined"))

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -100,9 +99,6 @@ func (o *orderOptions) order(cmd *cobra.Command, args []string) (books.Order, er
 		}
 	}
 	order, err := admin.ParseOrder(query, o.retire)
-	if err == nil && o.retire { // nodes refuse it too, but only after the question
-		err = oncelog.CheckWhole(order.Span.Span)
-	}
 	if err != nil {
 		return order, exit(exitUsage, err)
 	}
@@ -120,6 +116,9 @@ func (o *orderOptions) run(cmd *cobra.Command, args []string) error {
 	}
 	warning := "Once they are sealed, nothing more can ever be decided there."
 	if o.retire {
+		if err := cluster.CheckWhole(cmd.Context(), order.Span.Span); err != nil { // nodes refuse it too, but only after the question
+			return err
+		}
 		warning = "To retire them deletes their decisions, and cannot be undone."
 	}
 	if err := showAndConfirm(cmd, cluster, order.Span, warning, o.yes); err != nil {

@@ -103,7 +103,7 @@ func (n Note) CheckFor(layout *topology.Map, sparingly bool) error {
 // ApplyNote carries out a note in the client's cluster. A rule is added as paused, unless its prefix has one.
 func (c *Client) ApplyNote(ctx context.Context, n Note) (err error) {
 	switch quiet := func(books.Progress) {}; {
-	case n.Retired != nil && oncelog.CheckWhole(n.Retired.Span) != nil: // releases up to 0.3.0 took such orders
+	case n.Retired != nil && errors.Is(c.CheckWhole(ctx, n.Retired.Span), oncelog.ErrCut): // releases up to 0.3.0 took such orders
 		err = c.ApplyNoteSparingly(ctx, n)
 	case n.Retired != nil:
 		_, err = c.Carry(ctx, books.Order{Span: *n.Retired, Retire: true}, quiet)
@@ -116,20 +116,20 @@ func (c *Client) ApplyNote(ctx context.Context, n Note) (err error) {
 }
 
 // CheckSpares fails if the note would delete decisions of the client's cluster, as far as an estimate shows, unless that is
-// confirmed and cuts no log of once.
+// confirmed and cuts no long log of once.
 func (c *Client) CheckSpares(ctx context.Context, n Note, confirmed bool) error {
-	if n.Retired == nil || confirmed && oncelog.CheckWhole(n.Retired.Span) == nil {
+	if n.Retired == nil || confirmed && !errors.Is(c.CheckWhole(ctx, n.Retired.Span), oncelog.ErrCut) {
 		return nil
 	}
 	size, err := c.Estimate(ctx, *n.Retired)
 	if err == nil && size.Records > 0 {
-		return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: %s", n.Retired, size.Records, n.deletionAdvice())
+		return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: %s", n.Retired, size.Records, c.deletionAdvice(ctx, n))
 	}
 	return err
 }
 
-func (n Note) deletionAdvice() string {
-	if cut := oncelog.CheckWhole(n.Retired.Span); cut != nil {
+func (c *Client) deletionAdvice(ctx context.Context, n Note) string {
+	if cut := c.CheckWhole(ctx, n.Retired.Span); errors.Is(cut, oncelog.ErrCut) {
 		return cut.Error()
 	}
 	return "give --yes to delete those for ever"
@@ -145,7 +145,7 @@ func (c *Client) ApplyNoteSparingly(ctx context.Context, n Note) error {
 	receipt, err := c.Carry(ctx, books.Order{Span: *n.Retired, RetireIfEmpty: true}, func(books.Progress) {})
 	if err == nil && !receipt.Retire {
 		return fmt.Errorf("the export has retired %v, where this cluster has decided %d slots. The names are now sealed, and those decisions are kept: %s",
-			n.Retired, receipt.Tally.Count, n.deletionAdvice())
+			n.Retired, receipt.Tally.Count, c.deletionAdvice(ctx, n))
 	}
 	return err
 }

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/books"
@@ -49,4 +51,36 @@ func TestABridgedLogIsRetiredOnlyAsAWhole(t *testing.T) {
 	expectKept(2)
 	must(t, retire(seal.Prefix("pay/once/")))
 	expectKept(0)
+}
+
+// A standby is restored again and again, so a marker can follow its decision.
+func TestALaterRunRetiresASlotThatIsInNoLongLog(t *testing.T) {
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	for _, line := range []string{`"fee/once/2025","value":"9"`, `"fee/once/2026","value":"9"`, `"pay/once/1","value":"once/2 result"`} {
+		must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":`+line+`,"key":"k"}`+"\n")))
+	}
+	_, err := c.restore(f, false)
+	must(t, err)
+	must(t, w.append(header{Retired: []stream.Span{{Span: seal.Slot("fee/once/2025")}, {Span: seal.Slot("pay/once/1")}}, place: w.latest().place}, nil))
+	_, err = c.restore(f, false)
+	must(t, err)
+	c.expect("1=v fee/once/2026=9")
+	_, err = c.SetRule(t.Context(), books.Rule{Prefix: "fee/once/", KeepSeconds: 60, Compact: true, Watermark: time.Now().Add(-time.Hour)})
+	must(t, err)
+}
+
+func TestALogThatIsKnownByItsBridgeAloneIsNotCut(t *testing.T) {
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"pay/once/40","value":"once/2 result","key":"k"}`+"\n")))
+	_, err := c.restore(f, false)
+	must(t, err)
+	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
+	must(t, err)
+	if err := c.CheckWhole(t.Context(), seal.Prefix("pay/once/4")); !errors.Is(err, oncelog.ErrCut) {
+		t.Errorf("got the error %v, want a refusal", err)
+	}
 }

@@ -27,7 +27,7 @@ func booksHandler(answer func(*http.Request, url.Values) (any, error)) http.Hand
 func writeOutcome(w http.ResponseWriter, r *http.Request, body any, err error) {
 	switch {
 	case refuseTicket(w, r, err):
-	case errors.Is(err, books.ErrMistaken):
+	case errors.Is(err, books.ErrMistaken), errors.Is(err, oncelog.ErrCut):
 		problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
 	case err != nil:
 		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
@@ -63,15 +63,16 @@ func (a *api) retire(r *http.Request, query url.Values) (any, error) { return a.
 
 func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error) {
 	order, err := admin.ParseOrder(query, retire)
-	if err == nil && order.Retire { // an order that deletes nothing may restore the marker of an earlier release
-		err = oncelog.CheckWhole(order.Span.Span)
+	switch {
+	case err != nil:
+		err = books.Mistaken(err)
+	case order.Retire: // an order that deletes nothing may restore the marker of an earlier release
+		err = admin.CheckWhole(r.Context(), a.node, order.Span.Span)
+	case !retire:
+		err = a.gate.gaps.BridgeAll(r.Context(), order.Span.Span)
 	}
 	if err != nil {
-		return nil, books.Mistaken(err)
-	} else if !retire {
-		if err := a.gate.gaps.BridgeAll(r.Context(), order.Span.Span); err != nil {
-			return nil, err
-		}
+		return nil, err
 	}
 	progress, err := a.node.Books().Carry(r.Context(), order)
 	if receipt := progress.Receipt; receipt != nil && retire {
@@ -84,11 +85,12 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 
 func (a *api) setRule(r *http.Request, query url.Values) (any, error) {
 	rule, err := admin.ParseRule(query)
-	if err == nil && !rule.Paused {
-		err = oncelog.CheckWhole(rule.Span().Span)
-	}
 	if err != nil {
 		return nil, books.Mistaken(err)
+	} else if !rule.Paused {
+		if err := admin.CheckWhole(r.Context(), a.node, rule.Span().Span); err != nil {
+			return nil, err
+		}
 	}
 	return a.node.Books().SetRule(r.Context(), rule)
 }

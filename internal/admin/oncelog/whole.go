@@ -1,29 +1,54 @@
 package oncelog
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
-// A log is retired whole or not at all. A result could otherwise live on in a bridge, and a restore that kept
-// only the marker of a log's end could not tell that the action has run.
+// A long log is retired whole or not at all. A result could otherwise live on in a bridge, and a restore that kept
+// only the marker of a log's end could not tell that the action has run. A short log has no bridges, and every
+// client reads all its slots, so it meets the marker of any of them.
 
 const separator = "/once/"
+
+// ErrCut says that a span holds only a part of a long log.
+var ErrCut = errors.New("an action could run again or its result outlive the order; retire all of that prefix or none of it")
 
 // numbered matches a slot of a log, which is also the prefix of some of its slots.
 var numbered = regexp.MustCompile(`^(.+` + separator + `)(0|[1-9][0-9]*)$`)
 
-// CheckWhole fails if a span may hold some slots of a log, and not all. It goes by names alone, since a log may grow.
-func CheckWhole(span seal.Span) error {
+// CheckWhole fails with ErrCut if a span may hold some slots of a long log, and not all. held returns what a slot's replicas hold.
+func CheckWhole(span seal.Span, held func(slot string) ([]paxos.Proposal, error)) error {
 	log := cutLog(span)
 	if log == "" {
 		return nil
 	}
-	return fmt.Errorf("to retire %v would cut the records that once keeps under %q, so that an action could run again or its result outlive the order; "+
-		"retire all of that prefix or none of it", span, log)
+	var looking errgroup.Group
+	look := func(slot string, isFar bool) {
+		looking.Go(func() error {
+			found, err := held(slot)
+			if slices.ContainsFunc(found, func(p paxos.Proposal) bool { return isFar && isOnceRecord(p) || p.Key == BridgeKey }) {
+				return fmt.Errorf("to retire %v would cut the records that once keeps under %q, so that %w", span, log, ErrCut)
+			}
+			return err
+		})
+	}
+	for n := range 2 * onceLookahead { // a long log has a record in the second half of these, or a bridge
+		look(log+strconv.Itoa(n), n >= onceLookahead)
+	}
+	if n, _ := strconv.Atoi(strings.TrimPrefix(span.Prefix, log)); n >= 2*onceLookahead { // the bridges may be yet to come
+		look(span.Prefix, true)
+	}
+	return looking.Wait()
 }
 
 // cutLog returns the prefix of a log that the span cuts, or "".

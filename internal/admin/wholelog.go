@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// CheckWhole is [oncelog.CheckWhole] for the client's cluster.
+func (c *Client) CheckWhole(ctx context.Context, span seal.Span) error {
+	return checkWhole(span, func(slot string) (Inspection, error) { return c.Inspect(ctx, slot) })
+}
+
+// CheckWhole is [oncelog.CheckWhole] for a node's cluster.
+func CheckWhole(ctx context.Context, n *node.Node, span seal.Span) error {
+	return checkWhole(span, func(slot string) (Inspection, error) { return Inspect(ctx, n, slot), nil })
+}
+
+// checkWhole inspects slots, since a read could make bridges or decide a vote.
+func checkWhole(span seal.Span, inspect func(slot string) (Inspection, error)) error {
+	return oncelog.CheckWhole(span, func(slot string) (held []paxos.Proposal, _ error) {
+		if len(slot) > topology.MaxName {
+			return nil, nil
+		}
+		found, err := inspect(slot)
+		silent := 0
+		for _, replica := range found.Replicas {
+			if replica.Error != "" {
+				silent++
+			} else if replica.Proposal != nil {
+				held = append(held, replica.Proposal.Proposal)
+			}
+		}
+		if err == nil && 2*silent >= len(found.Replicas) {
+			err = UnavailableError{fmt.Errorf("too few replicas of %q answer to tell whether once keeps records there; nothing was done", slot)}
+		}
+		return held, err
+	})
+}
