@@ -79,7 +79,7 @@ func ParseOrder(query url.Values, retire bool) (o books.Order, err error) {
 // orderOptions has the switch of a retirement, and that of a seal. A partial seal restores what a retirement with if_empty has left.
 var orderOptions = map[bool]string{true: "if_empty", false: "partial"}
 
-func orderPath(o books.Order) string {
+func orderPath(o books.Order, statesWidth bool) string {
 	path, query, retires := "/v1/books/seal?", o.Span.OrderQuery(), o.Retire || o.RetireIfEmpty
 	if retires {
 		path = "/v1/books/retire?"
@@ -90,7 +90,7 @@ func orderPath(o books.Order) string {
 	if o.RetireIfEmpty || !retires && o.Span.Kind != seal.KindPrefix {
 		query.Set(orderOptions[retires], "true")
 	}
-	if unpaddedNumber(o.Span.Span) != "" { // the order has been through ParseOrder, or restores a marker
+	if statesWidth && unpaddedNumber(o.Span.Span) != "" { // the order has been through ParseOrder, or restores a marker
 		query.Set(fixedWidth, "true")
 	}
 	return path + query.Encode()
@@ -102,7 +102,10 @@ func (c *Client) Carry(ctx context.Context, o books.Order, report func(books.Pro
 	t := ticket.New(c.Timeout)
 	var last books.Progress
 	for moved, taken := time.Now(), false; ; taken = true {
-		p, err := decode[books.Progress](c.order(ctx, t, orderPath(o), nil))
+		p, err := decode[books.Progress](c.order(ctx, t, orderPath(o, true), nil))
+		if lacksFixedWidth(err) {
+			p, err = decode[books.Progress](c.order(ctx, t, orderPath(o, false), nil))
+		}
 		_, unavailable := errors.AsType[UnavailableError](err)
 		switch {
 		case err != nil && taken:

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -13,6 +14,12 @@ import (
 
 // fixedWidth is the argument by which the caller says that the numbers in the names never get more digits.
 const fixedWidth = "fixed_width"
+
+// lacksFixedWidth reports whether a node of release 0.3.0 or earlier has refused that argument. It takes the order without it.
+func lacksFixedWidth(err error) bool {
+	r, refused := errors.AsType[*refusal](err)
+	return refused && strings.Contains(r.text, `"`+fixedWidth+`" is not one value`)
+}
 
 // calendar matches a month or a day with perhaps a time, such as 2027/01, 2027-01-08T12:30 or 20270108-0917.
 var calendar = regexp.MustCompile(`^(19|20)\d\d([-/._]\d\d([-/._]\d\d` + clock + `)?|(0\d|1[0-2])[0-3]\d` + clock + `)(\D|$)`)

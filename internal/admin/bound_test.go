@@ -1,9 +1,18 @@
 package admin
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 func TestABoundThatByteOrderIsLikelyToBetrayIsRefused(t *testing.T) {
@@ -24,9 +33,28 @@ func TestABoundThatByteOrderIsLikelyToBetrayIsRefused(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s, of fixed width: %v", line, err)
 		}
-		sent, _ := url.Parse(orderPath(order))
+		sent, _ := url.Parse(orderPath(order, true))
 		if again, err := ParseOrder(sent.Query(), true); err != nil || again.Span != order.Span || sent.Query().Has("fixed_width") == safe {
 			t.Errorf("%s is sent as %s: %v", line, sent, err)
 		}
+	}
+}
+
+// An import of a marker, or an order with --fixed-width, may meet a node that has yet to be upgraded.
+func TestANodeOfTheLastReleaseTakesABoundOfFixedWidth(t *testing.T) {
+	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(access.ClusterHeader, "c")
+		query := r.URL.Query()
+		query.Del("ticket")
+		if _, err := stream.ParseOrdered(query); err != nil {
+			problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
+			return
+		}
+		io.WriteString(w, `{"receipt": {}}`)
+	}))
+	defer old.Close()
+	c := Client{Addresses: []string{old.Listener.Addr().String()}, Cluster: "c", Timeout: time.Minute}
+	if err := c.ApplyNote(t.Context(), Note{Retired: &stream.Span{Span: seal.Before("n/", "n/2")}}); err != nil {
+		t.Error(err)
 	}
 }
