@@ -146,9 +146,7 @@ func readBatch(w http.ResponseWriter, r *http.Request) ([]batchCall, *problem.Pr
 	for i, call := range batch.Calls {
 		calls[i] = call.decode()
 	}
-	key, p := keyOfCall(r)
-	lendKey(calls, key)
-	return calls, p
+	return calls, takeBatchKey(r, calls)
 }
 
 type jsonCall struct {

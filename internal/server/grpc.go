@@ -166,9 +166,9 @@ func refuse(w http.ResponseWriter, r *http.Request, p *problem.Problem) {
 
 func (a *api) propose(ctx context.Context, in *verdictv1.ProposeRequest) (*verdictv1.ProposeResponse, error) {
 	call := a.proposeCall(in)
-	if key, p := keyOfCall(&exchangeOf(ctx).request); call.Problem == nil {
-		call.Problem = cmp.Or(p, takeKey(&call.Request, key))
-	}
+	r := &exchangeOf(ctx).request
+	key, p := keyOfCall(r)
+	call.Problem = cmp.Or(call.Problem, p, takeKey(&call.Request, key, misplacedKey(r)))
 	return answerCall(ctx, a.gate, call, proposeResponse)
 }
 
@@ -198,8 +198,7 @@ func (a *api) getCluster(ctx context.Context, _ *verdictv1.GetClusterRequest) (*
 func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, error) {
 	x := exchangeOf(ctx)
 	room, p := statedRoom(&x.request, maxAnswerBytes, maxAnswerBytes)
-	key, badKey := keyOfCall(&x.request)
-	if p = cmp.Or(p, badKey, unknownField(in)); p != nil {
+	if p = cmp.Or(p, unknownField(in)); p != nil {
 		return nil, grpcError(p)
 	}
 	x.answerRoom = new(atomic.Int64)
@@ -219,7 +218,9 @@ func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1
 			calls[i] = a.readCall(read)
 		}
 	}
-	lendKey(calls, key)
+	if p := takeBatchKey(&x.request, calls); p != nil {
+		return nil, grpcError(p)
+	}
 	out := &verdictv1.BatchResponse{Results: make([]*verdictv1.BatchResult, len(calls))}
 	for i, answer := range (SlotHandler{Backend: a.gate, Rejected: a.gate.reject}).doBatch(ctx, calls) {
 		out.Results[i] = batchResult(calls[i].Request, answer)

@@ -164,6 +164,8 @@ type slotCall struct {
 	wait    *slotWait // nil unless it is a read that waits
 	unary   bool      // it came in gRPC: see unary.go
 	unpaced bool      // it was begun as a record of once, and has not proved to be one
+
+	misplacedKey *problem.Problem // of a proposal in gRPC, unless its message has a key
 }
 
 func (c *slotCall) begin(r *http.Request, name, query string) {

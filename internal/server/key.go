@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
@@ -31,19 +32,22 @@ func keyOf(r *http.Request) (string, *problem.Problem) {
 	if len(keys) > 1 {
 		return "", problem.BadKey.Because("the request has several Idempotency-Key headers; send one")
 	}
-	if key := strings.Trim(strings.Join(keys, ""), " \t"); key != "" { // as HTTP/1.1 does, or a winner's retry in HTTP/2 would lose
-		return key, nil
-	}
+	return strings.Trim(strings.Join(keys, ""), " \t"), nil // as HTTP/1.1 does, or a winner's retry in HTTP/2 would lose
+}
+
+// misplacedKey is the problem of a proposal that has no key, if its request seems to have one elsewhere. Any other call may have
+// such a header, since gateways add them for their own ends.
+func misplacedKey(r *http.Request) *problem.Problem {
 	for _, name := range keyLookalikes {
 		if r.Header[name] != nil {
-			return "", problem.BadKey.Because("%s does not name a proposal; send the key as Idempotency-Key. Nothing was proposed", name)
+			return problem.BadKey.Because("%s does not name a proposal; send the key as Idempotency-Key. Nothing was proposed", name)
 		}
 	}
 	// net/http moves the announcement of trailers out of the headers, and package h2 leaves it there.
 	if _, announced := r.Trailer[keyHeader]; announced || httpguts.HeaderValuesContainsToken(r.Header["Trailer"], keyHeader) {
-		return "", errKeyInTrailer
+		return errKeyInTrailer
 	}
-	return "", nil
+	return nil
 }
 
 // keyOfCall is keyOf for a batch or a call in gRPC. Those succeed even if a proposal has lost, so a caller that expects an
@@ -56,21 +60,32 @@ func keyOfCall(r *http.Request) (string, *problem.Problem) {
 }
 
 // takeKey gives a lone proposal the key from its metadata, which must agree with any key of its own.
-func takeKey(req *node.Request, key string) *problem.Problem {
-	if own := &req.Proposal.Key; *own == "" {
+func takeKey(req *node.Request, key string, misplaced *problem.Problem) *problem.Problem {
+	switch own := &req.Proposal.Key; {
+	case *own == "" && key == "":
+		return misplaced
+	case *own == "":
 		*own = key
-	} else if key != "" && key != *own {
+	case key != "" && key != *own:
 		return errTwoKeys
 	}
 	return nil
 }
 
+// takeBatchKey is takeKey for the calls of a batch.
+func takeBatchKey(r *http.Request, calls []batchCall) *problem.Problem {
+	key, p := keyOfCall(r)
+	if key != "" {
+		lendKey(calls, key)
+	} else if p == nil && slices.ContainsFunc(calls, func(c batchCall) bool { return c.Request.Propose && c.Request.Proposal.Key == "" }) {
+		p = misplacedKey(r)
+	}
+	return p
+}
+
 // lendKey gives the batch's key to each proposal that has none. If another call then has the same slot, value and key,
 // both are refused, since each would be told that it won. A key made from its place would not do: a retry may leave out other calls.
 func lendKey(calls []batchCall, key string) {
-	if key == "" {
-		return
-	}
 	withKey, lent := map[[2]string][]int{}, map[[2]string]bool{}
 	for i := range calls {
 		if req := &calls[i].Request; calls[i].Problem == nil && req.Propose && (req.Proposal.Key == "" || req.Proposal.Key == key) {

@@ -69,6 +69,22 @@ func TestNoWayInDropsAKeyOrAConditionInSilence(t *testing.T) {
 	a.propose("s", "first", "Idempotency-Key: k", "X-Idempotency-Key: for another service").is(201, "first")
 }
 
+func TestAGatewaysOwnKeyStopsNoCallThatNeedsNone(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	rpc, in := verdictv1.NewVerdictServiceClient(a.dialGRPC()), &verdictv1.ProposeRequest{Slot: "s", Key: []byte("k")}
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "x-idempotency-key", "the gateway's")
+	if got, err := rpc.Propose(ctx, in); !got.GetWon() {
+		t.Errorf("a proposal: %v, %v", got, err)
+	}
+	if got, err := rpc.Batch(ctx, batchOf(in)); err != nil || !got.GetResults()[0].GetPropose().GetWon() {
+		t.Errorf("a batch in gRPC: %v, %v", got, err)
+	}
+	if got := a.askInHTTP1("POST", "/v2/batch", `{"calls": [{"read": {"slot": "s"}}]}`, "X-Idempotency-Key: the gateway's"); got.StatusCode != 200 {
+		t.Errorf("a batch of reads: %d %s", got.StatusCode, got.body)
+	}
+}
+
 func TestAGRPCTargetMayListSeveralAddresses(t *testing.T) {
 	t.Parallel()
 	a, b, _ := startCluster(t)

@@ -225,7 +225,10 @@ func (req *slotRequest) readHead(r *http.Request, name, query string) (p *proble
 	if p = checkRestatedName(r, req.Slot); p != nil || !req.Propose {
 		return p
 	}
-	if req.Proposal.Key, p = keyOf(r); p != nil {
+	if req.Proposal.Key, p = keyOf(r); p == nil && req.Proposal.Key == "" {
+		p = misplacedKey(r)
+	}
+	if p != nil {
 		return p
 	}
 	unless := r.Header["If-None-Match"]

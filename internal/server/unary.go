@@ -58,6 +58,7 @@ func (c *slotCall) beginUnary(r *http.Request) {
 			c.reject(p)
 			return
 		}
+		c.misplacedKey = misplacedKey(r)
 	}
 	c.stream.Collect(grpcPrefixBytes+MaxBatchBytes, c)
 }
@@ -73,7 +74,7 @@ func (c *slotCall) takeMessage(body string) *problem.Problem {
 		var in verdictv1.ProposeRequest
 		err = proto.Unmarshal(message, &in)
 		call = c.on.proposeCall(&in)
-		call.Problem = cmp.Or(call.Problem, takeKey(&call.Request, c.Proposal.Key))
+		call.Problem = cmp.Or(call.Problem, takeKey(&call.Request, c.Proposal.Key, c.misplacedKey))
 	} else {
 		var in verdictv1.ReadRequest
 		err = proto.Unmarshal(message, &in)
