@@ -14,8 +14,10 @@ import (
 var (
 	// pathWord matches the placeholders of paths in a command's usage line and in its flags' help.
 	pathWord = regexp.MustCompile(`(?i)^(NAME=)?(FILE|DIR|PATH|PLAN|SURVEY|RECORD)$`)
-	// elsewhere matches a URL, and "remote:path" as in scp or rclone, but no time of day, and no drive letter.
-	elsewhere = regexp.MustCompile(`://|^\s*[\w+.@-]{2,}:\D`)
+	// remote matches "remote:path" as in scp or rclone, but no drive letter.
+	remote = regexp.MustCompile(`^\s*[\w+.@[\]:-]{2,}:`)
+	// timed matches a name whose first colon is in a time of day.
+	timed = regexp.MustCompile(`^[^:@]*\d:\d\d(\D|$)`)
 	// flagsInUsage matches all of a usage line but the command's name and its arguments.
 	flagsInUsage = regexp.MustCompile(`\[--[^]]*]+|--\S+ \S+`)
 )
@@ -49,7 +51,7 @@ func refuseNonPaths(cmd *cobra.Command, args []string) (err error) {
 
 func checkPath(path string) error {
 	switch {
-	case elsewhere.MatchString(path):
+	case strings.Contains(path, "://") || remote.MatchString(path) && !timed.MatchString(path):
 		// Only the start is shown, since a URL may hold a password.
 		start, _, _ := strings.Cut(path, ":")
 		return usagef("%q begins an address, and only a local path is taken here. Mount that storage, or copy from a local folder; "+

@@ -32,6 +32,7 @@ func TestNoCommandTakesAnAddressForAPath(t *testing.T) {
 	} {
 		for path, local := range map[string]bool{
 			"s3://key:secret@bucket/v": false, "file:///v": false, "gs:/v": false, "remote:v": false, "me@10.0.0.1:/v": false, "$HOME/s3://v": false, "~/v": false,
+			"nas:": false, "s3:2027/v": false, "me@10.0.0.1:01/v": false, "[::1]:/v": false,
 			"v": true, "/v/a:b": true, "./s3:/bucket": true, "v-2027-01-09T18:30:00": true, `C:\v`: true,
 		} {
 			began, err := runChecks(strings.Fields(strings.Replace(line, "_", path, 1))...)
