@@ -16,4 +16,16 @@ serves all else for three and a half of the slowest rhythm's periods. A node tha
 
 **Result.** In one run each of the same scene, with `SIGTERM` and with `SIGUSR1`, none of 17,135 and of 17,764 proposals failed. Each stop takes 3.5 s longer there.
 
+**HAProxy.** The shipped configuration ends a node's sessions when its checks fail, so the notice cut calls that the closing port would have let finish. These are the failed calls of
+12 callers in HTTP mode, in two runs of six restarts each on a very busy machine:
+
+| | failed calls |
+|---|---|
+| release 0.3.0 | 7 and 6 |
+| with the notice | 13 and 12 |
+| with no notice for checks in HTTP/1.0, as HAProxy's are | 11 and 14 |
+| **with the notice, which HAProxy takes for "stopping" and not for "down"** | 0 and 0 |
+
+The third would have spared operators a new configuration, but gained nothing, probably since the port then closes under requests that HAProxy has just sent. In TCP mode a caller's connection still ends with its node.
+
 **Limit.** The notice is at most 6 s, so that a stop with a drain still ends within 15 s. A balancer that needs longer to give a node up still loses some calls.

@@ -31,6 +31,7 @@ const (
 )
 
 var (
+	// errStopping has the words that deploy/haproxy.cfg looks for.
 	errStopping = errors.New("this node is stopping")
 	// errFailed ends the context of a server whose node has failed, and can give no notice.
 	errFailed = errors.New("the node has failed")
@@ -45,13 +46,8 @@ type notice struct {
 }
 
 // check returns why the node is not ready, or notes that one more of the caller's checks has passed.
-//
-// A check in HTTP/1.0, as HAProxy sends by default, gets no notice. With deploy/haproxy.cfg a failed check ends the node's calls
-// that are under way, while a closed port only sends the next ones to another node.
 func (n *notice) check(r *http.Request, trouble error) error {
-	if !r.ProtoAtLeast(1, 1) {
-		return trouble
-	} else if n.given.Load() {
+	if n.given.Load() {
 		return errStopping
 	} else if trouble == nil {
 		address, _, _ := net.SplitHostPort(r.RemoteAddr)

@@ -56,13 +56,3 @@ func TestAStoppingNodeFailsThreeChecksWhileItStillServes(t *testing.T) {
 		})
 	}
 }
-
-func TestACheckInHTTP10GetsNoNotice(t *testing.T) {
-	var n notice
-	r := httptest.NewRequest("GET", "/readyz", nil)
-	r.ProtoMinor = 0
-	n.given.Store(true)
-	if err := n.check(r, nil); err != nil {
-		t.Errorf("HAProxy is told %q, and would end the calls that are under way", err)
-	}
-}
