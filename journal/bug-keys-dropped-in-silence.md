@@ -12,7 +12,7 @@ A walk through each way in found more that was accepted and then ignored:
 
 | what | now |
 |---|---|
-| a key only in `X-Idempotency-Key`, in `idempotency-key-bin` or in an announced trailer | refused |
+| a key only in `X-Idempotency-Key`, in `idempotency-key-bin` or in an announced trailer | refused, if a proposal would be left without a key |
 | `If-None-Match` or `If-Match` on a batch or in gRPC, where a loser gets a success | refused |
 | `Verdict-Timeout` in gRPC | kept |
 | a protobuf field of an unknown number, or of the wrong type, such as a key sent as a number | refused, as JSON's unknown members were |

@@ -11,6 +11,8 @@ It refuses a URL, `remote:path` as scp and rclone write it, and a `~` that the s
 
 Its test found the weakness of going by the help at once: `chaos --out` had no placeholder.
 
+The first pattern took any digit after the colon for a time of day, and so let `nas:2027/v` pass, as it did `nas:` and `[::1]:/v`.
+
 **Tests.** `TestNoCommandTakesAnAddressForAPath`, `TestANameOrAValueMayBeAURL`.
 
 **Cost.** None.

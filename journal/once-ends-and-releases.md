@@ -29,8 +29,12 @@ say that nothing was sent, so after a third of the lease it reports an unknown o
 
 ## Retiring part of a log
 
-Nodes refuse by the name alone, so `fee/once/2025` cannot be retired by itself even if `once` never used it. To look at the values would race with a log that grows.
-Backups of earlier releases can hold such markers, and must still be restored. They come back as orders that retire only empty names.
+At first nodes refused by the name alone. Then `fee/once/2025` could not be retired though `once` had never used it, and nor could a card number in a result at `pay/once/1`.
+Worse, a second run of a restore stopped at such a marker in a backup of 0.3.0, and so did `import --yes` of a later export.
+
+Both harms need a log of over 16 slots: only that has bridges, or an end that a client may not reach. So a node now inspects the first 32 slots and the one that is named, and refuses only such a log.
+A log that passes its sixteenth slot between the inspection and the seal escapes that. It has no bridge, and a restore would have to lose 16 slots in a row that were just decided.
+The marker of a long log, from a backup of an earlier release, comes back as an order that retires only empty names. If the cluster holds that slot, all of the log must be retired first.
 
 ## Closing a Java client
 
