@@ -259,6 +259,11 @@ With `--callers persistent` or `patient`, and so with `--deployed`, a caller sle
 - The Python case "it can start no child" expected a run, and now expects a refusal that claims nothing.
 - `TestALogWhoseLastSlotIsRetiredBeforeTheOpeningIsBridgedWithoutItsValue` retired part of a log. It is now `TestALogIsRetiredOnlyAsAWholeBeforeTheOpeningAndThenNotBridged`, and expects a refusal.
 
+A second reader found each of these as strict as before. The test of takeovers is stricter, since it now checks the claim's fencing number too. The last one fails without the refusal.
+
+Later only long logs were refused. So `once.txtar` retires a slot of a short log, and expects its refusal for slot 40, with exit 1 since the cluster is asked. The test of spans gives each name a long log, and demands what it did.
+A second reader has yet to check these two.
+
 ## An import that checks first
 
 `import_resumed.txtar` and three tests in `admin/notes_test.go` demanded that a refused input has its earlier lines decided. They now demand that nothing changes.
