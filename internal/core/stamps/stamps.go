@@ -51,10 +51,13 @@ func (s Stamp) lacks(other Stamp) bool {
 type Greeting struct {
 	// Given is the last stamp for that node. Before the first, it only names the disk.
 	Given Stamp
-	// Held has the last stamp from each of that node's latest disks, the most recent first. A node may return to an earlier
-	// disk, as after a start without its volume.
-	Held [3]Stamp
+	// Held has the last stamps from some of that node's disks, the most recent first. A node may return to an earlier disk, as after a
+	// start without its volume. Each such start has a new id, and so has each attempt to go back to a snapshot. So that those
+	// cannot push the proof out, the disks that have given the most stamps are kept beside the latest.
+	Held [latestDisks + longestDisks]Stamp
 }
+
+const latestDisks, longestDisks = 3, 3
 
 func (g *Greeting) disproves(last Stamp) bool { return slices.ContainsFunc(g.Held[:], last.lacks) }
 
@@ -65,7 +68,9 @@ func (g *Greeting) hold(s Stamp) {
 		return
 	}
 	if i < 0 {
-		i = len(g.Held) - 1
+		older := g.Held[latestDisks-1:]
+		briefest := slices.MinFunc(older, func(a, b Stamp) int { return cmp.Compare(a.Number, b.Number) })
+		i = latestDisks - 1 + slices.Index(older, briefest)
 	}
 	copy(g.Held[1:], g.Held[:i])
 	g.Held[0] = s

@@ -110,3 +110,33 @@ func TestABookThatIsRenewedKeepsItsProof(t *testing.T) {
 	}
 	expect(t, a.from(snapshot), b.from(stored.Renewed(21)), stamps.Disproved, stamps.Stale)
 }
+
+func TestProofOutlastsAnyNumberOfAttemptsToGoBack(t *testing.T) {
+	b := start(2, 20)
+	for disk := range uint64(10) {
+		run(start(1, 100+disk), b)
+	}
+	a := start(1, 10)
+	run(a, b)
+	snapshot := a.Book()
+	run(a, b)
+	for attempt := range uint64(20) {
+		expect(t, a.from(snapshot), b, stamps.Disproved, stamps.Stale)
+		run(a.from(snapshot.Renewed(200+attempt)), b)
+	}
+}
+
+func TestANewDiskIsRememberedBesideManyThatServedLonger(t *testing.T) {
+	b := start(2, 20)
+	for disk := range uint64(10) {
+		for a := start(1, 100+disk); a.Book().Greeting(b.id).Given.Number < 50; {
+			run(a, b)
+		}
+	}
+	a := start(1, 10)
+	snapshot := a.Book()
+	run(a, b)
+	run(start(1, 11), b)
+	run(start(1, 12), b)
+	expect(t, a.from(snapshot), b, stamps.Disproved, stamps.Stale)
+}
