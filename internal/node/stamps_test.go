@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -85,6 +86,47 @@ func (c *cluster) decideWithoutTheWitnesses(imaged ...int) {
 	putBack()
 }
 
+// cutAtNextStart keeps two sets of stopped nodes from reaching each other.
+func (c *cluster) cutAtNextStart(some, others []int) (heal func()) {
+	var healed atomic.Bool
+	cut := func(from, to []int) {
+		for _, i := range from {
+			c.members[i].dial = func(address string) (net.Conn, error) {
+				if !healed.Load() && slices.ContainsFunc(to, func(j int) bool { return address == c.layout.Nodes[j].PeerAddress() }) {
+					return nil, errors.New("cut")
+				}
+				return net.Dial("tcp", address)
+			}
+		}
+	}
+	cut(some, others)
+	cut(others, some)
+	return func() { healed.Store(true) }
+}
+
+func TestACutBetweenTwoSourcesHoldsUpNoCatchUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		size                      int
+		rebooted, emptied, absent []int
+	}{
+		"all five reboot":                    {size: 5, rebooted: []int{0, 1, 2, 3, 4}},
+		"one of three reboots":               {size: 3, rebooted: []int{0}},
+		"one is emptied and another is down": {size: 5, emptied: []int{0}, absent: []int{4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, test.size, 4)
+			c.decide(0, "s", 16)
+			c.stop(c.all()...)
+			c.reboot(test.rebooted...)
+			c.wipe(test.emptied...)
+			c.cutAtNextStart([]int{1}, []int{2})
+			c.start(c.all()[:test.size-len(test.absent)]...)
+			c.ready(0)
+			c.challenge(0, "s", 16)
+		})
+	}
+}
+
 func TestSurvivorsDisproveAMajorityThatWasPutBack(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.decideWithoutTheWitnesses(0, 1, 2)
@@ -142,23 +184,13 @@ func TestADisprovedNodeDoesNotCatchUpFromThoseThatHaveYetToBeDisproved(t *testin
 			c := startCluster(t, 5, 4)
 			c.decideWithoutTheWitnesses(0, 1, 2)
 			c.reboot(rebooted...)
-			var healed atomic.Bool
-			for i, others := range map[int][]int{1: {3, 4}, 2: {3, 4}, 3: {1, 2}, 4: {1, 2}} {
-				c.members[i].dial = func(address string) (net.Conn, error) {
-					for _, other := range others {
-						if address == c.layout.Nodes[other].PeerAddress() && !healed.Load() {
-							return nil, errors.New("cut")
-						}
-					}
-					return net.Dial("tcp", address)
-				}
-			}
+			heal := c.cutAtNextStart([]int{1, 2}, []int{3, 4})
 			c.start(3, 4, 0)
 			c.disproved(0)
 			c.start(1, 2)
 			c.noRivalWins(3, "s", 16)
 			c.noRivalWins(0, "s", 16)
-			healed.Store(true)
+			heal()
 			c.disproved(0, 1, 2)
 		})
 	}

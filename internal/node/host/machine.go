@@ -15,7 +15,7 @@
 //   - damage.go: removing the files of a store that was damaged
 //   - seating.go, copies.go: following the map, and deleting the records of seats that were handed over
 //   - abstain.go, namesake.go: a disk that hangs, and a second machine under this node's name
-//   - stamps.go: a disk that was put back, if another node can prove it
+//   - stamps.go, relay.go: a disk that was put back, if another node can prove it
 //   - orders.go: a drain, and nodes that were declared lost
 //   - founding.go, recovery.go: the node's part in verdict bootstrap and verdict recover
 //   - status.go, metrics.go, records.go: what an operator is told, with package diagnosis, and may do
@@ -86,6 +86,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	m.RPC.HandleBulk(copying.TopicPiece, n.answerPiece)
 	m.RPC.Handle(topicSurvivor, n.answerSurvivor)
 	m.RPC.Handle(topicAbstains, n.hearAbstention)
+	m.RPC.Handle(topicRelay, n.hearRelayed)
 	m.RPC.Handle(topicDrains, n.answerDrains)
 	return n.replicas
 }

@@ -24,6 +24,9 @@ func (g *group) send(out *mesh.Batch, m *replica.Message) {
 	if m.Kind == replica.Reject && g.rivals.rounds.Get(m.Slot).ballot == m.Ballot {
 		g.rivals.rounds.Delete(m.Slot) // such as that of a former home, which every seat rejects
 	}
+	if g.introducesAcrossACut(m) {
+		g.relay(out, m)
+	}
 	if m.Kind == replica.Page && !m.Pull.Probe {
 		g.host.pages.Add(&blankPage{group: g, Message: *m, joined: g.catchesUp(m.To)}, false)
 	} else {

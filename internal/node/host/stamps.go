@@ -76,10 +76,13 @@ func (g *gate) use(b *stampBook) {
 
 // Greeting implements peer.Gate.
 func (g *gate) Greeting(to uint32) string {
-	b := g.book.Load()
-	if b == nil {
-		return ""
+	if b := g.book.Load(); b != nil {
+		return b.greeting(to)
 	}
+	return ""
+}
+
+func (b *stampBook) greeting(to uint32) string {
 	all := b.greetings.Load()
 	encoded, ok := all.encoded.Load(to)
 	if !ok {
