@@ -60,7 +60,7 @@ Processor seconds on one core, as the median of three runs. Each row adds one ch
 
 - **The repeats** were the one large cost. A plain check now makes them in its four smallest rungs only. Elsewhere it still computes each state twice, and replays a violation a hundred times.
   A check with bounds, and `--whole-ladder`, make them all.
-- **Rungs side by side** keep 5.7 of six cores busy. One search at a time gained 3.5 to 4.7 times on six.
+- **Rungs side by side** keep 5.7 of six cores busy. The 610 rungs took 3 min 28 s. With those of stamps, 634 took 4 min 5 s while the rest of the machine was overloaded. One search at a time gained 3.5 to 4.7 times on six.
 - **Less work.** A plain check leaves out 17 costly proofs and over half of the random runs. Seven of those proofs become samples. Its runs are the first of the whole ladder's, so both find a bug in the same run.
 - **A wrong guess** was that keys and SHA-256 were worth a redesign. Without the repeats the profile is flat: SHA-256 has 3 to 6%, building keys 5 to 14%, and allocation 15%. Halving the
   hashing gained nothing that we could measure outside merging. We kept the hash, and so the claim about collisions.
