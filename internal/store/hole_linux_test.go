@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
@@ -71,6 +72,23 @@ func TestALogKeepsItsHoleThroughAnErasure(t *testing.T) {
 			m.rebooted().open().expectEvidence(0, replica.Behind)
 		})
 	}
+}
+
+// Tools that preallocate or deduplicate fill holes too, and are run while a node is down.
+func TestAHoleMayBeFilledAfterACleanStopUnlessThatIsUndoneToo(t *testing.T) {
+	onHoles(t, func(m *machine) {
+		m.decide(20, 21)
+		m.stop()
+		m.sh("fallocate --version; for f in live/data/*/*.log; do fallocate -l 32k $f; done")
+		m.rebooted().open().expectEvidence(0, replica.Unknown)
+
+		m.decide(21, 22)
+		m.backUp()
+		m.decide(22, 23)
+		m.stop()
+		m.sh(ddLogs("*.log") + "; " + ddLogs("*.at-*") + "; cp backup/data/*/" + datadir.ManifestName + " live/data/store-*/")
+		m.rebooted().open().expectEvidence(0, replica.Behind)
+	})
 }
 
 func TestOnlyARestoreFillsTheHoleOfALog(t *testing.T) {

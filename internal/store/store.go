@@ -139,6 +139,7 @@ func (s *Store) shutDown() (err error) {
 	s.background.Wait()
 	defer s.place.release()
 	if s.lock != nil {
+		s.identity.ForgoHoles()
 		s.acceptChanges(func(fill func(*draft)) error { return s.apply(s.encode(fill)) }) // the checkpoint stores it
 		if s.checkPlace(); s.Displaced() == nil && !s.hasLostALog() && s.fuse.Err() == nil && s.checkpoints.weight.Load() > 0 {
 			_ = s.checkpointNow() // like any failure, one here is left in the fuse

@@ -89,6 +89,7 @@ type Identity struct {
 	recorded   description // the latest
 	unrecorded []byte      // a description that the next commit is to store
 	progress   progressFile
+	closing    bool // see ForgoHoles
 }
 
 // NewIdentity returns that of the database at path, whose write-ahead logs have the given names.

@@ -78,7 +78,10 @@ func (id *Identity) Accept(seen Sighting) bool {
 			}
 		}
 	}
-	if d.Holes = seen.holes; otherDevices(d.Devices, seen.devices) {
+	if d.Holes = seen.holes; id.closing {
+		d.Holes = [2]bool{}
+	}
+	if otherDevices(d.Devices, seen.devices) {
 		d.Devices = seen.devices
 	} else if d.Tripwires == id.recorded.Tripwires && d.Holes == id.recorded.Holes && len(d.touchedLogs(seen.logs)) == 0 && d.Logs[0].Access == seen.logs[0].Access && d.Logs[1].Access == seen.logs[1].Access {
 		return false

@@ -59,6 +59,10 @@ func (was description) holesWereFilled(now description) bool {
 	return false
 }
 
+// ForgoHoles has the next Accept record no holes. It is for the checkpoint of a clean stop, after which the logs hold nothing
+// that a restore could take. A tool that preallocates or deduplicates may then fill them while the node is down.
+func (id *Identity) ForgoHoles() { id.closing = true }
+
 // hasHole reports whether a log has its hole, on a file system that shows that.
 func hasHole(path string) (bool, error) {
 	next, err := tripwireOf(path, wal.HoleStart)
