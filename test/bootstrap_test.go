@@ -123,6 +123,10 @@ func TestTheCredentialsDirectoryKeepsANewOperatorFromFoundingTheClusterAgain(t *
 	c.replaceMachines(everyNode...)
 	c.loseRecord()
 	c.bootstrap(1, "the cluster is known to have run", c.Flags...)
+
+	link := filepath.Join(t.TempDir(), "admin.pem")
+	c.check(os.Symlink(c.Flags[len(c.Flags)-1], link))
+	c.bootstrap(1, "the cluster is known to have run", append(c.Flags, "--credential", link)...)
 }
 
 // killedAfterCreate is the record of a run that ends as soon as it has recorded the disks.

@@ -81,7 +81,9 @@ func (o *bootstrapOptions) load() (b admin.Bootstrap, err error) {
 func (o *bootstrapOptions) dirsToMark() []string {
 	dirs := slices.DeleteFunc(evidence.StateDirs(), func(dir string) bool { return !evidence.CanKeepState("", dir) })
 	if credential := o.nodes.settings().Credential; credential != "" {
-		dirs = append(dirs, filepath.Dir(credential))
+		if file, err := filepath.EvalSymlinks(credential); err == nil { // a link may be new, and a pipe has no directory
+			dirs = append(dirs, filepath.Dir(file))
+		}
 	}
 	return dirs
 }
