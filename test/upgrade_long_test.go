@@ -85,7 +85,7 @@ func TestANewDiskFormatIsRefusedAndThenRolledOutOnEmptyDisks(t *testing.T) {
 	tr := c.startTraffic(answeredWithin)
 	for i, n := range c.Nodes {
 		c.install(i, next)
-		c.awaitLog(n, fmt.Sprintf("holds data in format %d, and this build reads formats 4, 5 and %d", store.FormatVersion, store.FormatVersion+1))
+		c.awaitLog(n, fmt.Sprintf("holds data in format %d, and this build reads formats 4, 5, 6 and %d", store.FormatVersion, store.FormatVersion+1))
 		<-n.Exited()
 		c.do("wipe", i)
 		c.do("start", i)

@@ -117,6 +117,23 @@ func TestADeletedStoreWaitsElsewhereIfItsDirectoryCannotBeMadeAgain(t *testing.T
 	m.expectWholeAfterARestart()
 }
 
+func TestAStoreThatAnEarlierReleaseSavedElsewhereStillWaits(t *testing.T) {
+	for _, save := range []string{"mkdir state/saved.$old; mv $old state/saved.$old", "mkdir volume; mv $old volume; ln -s $PWD/volume state/saved-at.$old"} {
+		m := newMachine(t, t.TempDir())
+		m.stop()
+		m.opts.StateDirs = []string{filepath.Join(m.base, "state")}
+		m.open().decide(10, 20)
+		m.stop()
+		old := store.NewDirectory(m.opts).NameIn(6)
+		m.sh("env true; old=" + old + "; mv live/data/store-* $old; " + save)
+		if err := m.tryOpen(); err == nil || !strings.Contains(err.Error(), "saved its store") {
+			t.Fatalf("after %q, a start gives %v", save, err)
+		}
+		m.sh("env true; mv $(find state volume -name " + old + ") live/data")
+		m.expectWholeAfterARestart()
+	}
+}
+
 func TestADeletedStoreIsNotSavedBeneathTheMountPointOfItsVolume(t *testing.T) {
 	m := onVolume(t, "mkfs.ext4")
 	m.atOnce("rm -r live/data; umount -l live")

@@ -25,12 +25,12 @@ import (
 // FormatVersion covers the log, the manifest, the tables and the change log. It is part of the
 // database's name, so an unknown version is refused before anything is opened.
 //
-// Format 6 is format 5 with more kinds of marker, which release 0.2.0 would take for damage. So a database of format 5
-// needs only its new name. Package format4 converts one of format 4.
-const FormatVersion = 6
+// Format 6 is format 5 with more kinds of marker, which release 0.2.0 would take for damage. Format 7 adds stamps, and the logs' holes and
+// parity, which release 0.3.0 would ignore. So a database of format 5 or 6 needs only its new name. Package format4 converts one of format 4.
+const FormatVersion = 7
 
 // earlierFormats are those that this build opens too, the latest first.
-var earlierFormats = [...]int{5, 4}
+var earlierFormats = [...]int{6, 5, 4}
 
 const (
 	// LockName is the file that a running node has locked.
@@ -43,9 +43,9 @@ const (
 //
 //	verdict.lock
 //	.probe                                  see package probe
-//	store-v6-CLUSTER-NODE-NAME/             the live database
-//	new.store-v6-CLUSTER-NODE-NAME/         one that is being built
-//	damaged-N.store-v6-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
+//	store-v7-CLUSTER-NODE-NAME/             the live database
+//	new.store-v7-CLUSTER-NODE-NAME/         one that is being built
+//	damaged-N.store-v7-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
 //
 // Format and owner are in the name rather than in a file, where a flipped bit
 // would leave a choice between refusing our own data and taking another's.
@@ -150,7 +150,7 @@ func (d *Dir) Survey() (Contents, error) {
 func (d *Dir) refuse(version, owner string) error {
 	m := OwnerName.FindStringSubmatch(owner)
 	if n, _ := strconv.Atoi(version); n != FormatVersion && !slices.Contains(earlierFormats[:], n) || m == nil {
-		return fmt.Errorf("%s holds data in format %s, and this build reads formats 4, 5 and %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.Path, version, FormatVersion)
+		return fmt.Errorf("%s holds data in format %s, and this build reads formats 4, 5, 6 and %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.Path, version, FormatVersion)
 	}
 	if ours := fmt.Sprintf("%x", d.owner.Cluster); m[1] != ours {
 		return fmt.Errorf("%s belongs to cluster %s, not to cluster %s: use that cluster's file, or choose another directory. "+

@@ -79,36 +79,42 @@ func Claim(data *datadir.Dir, stateDirs []string, deleted *pinned.Dir) (*datadir
 	return nil, nil, failures
 }
 
-// CheckNoneWaits fails if the data directory has no database, and its last one was saved elsewhere.
+// CheckNoneWaits fails if the data directory has no database, and its last one was saved elsewhere, by this release or an earlier one.
 func CheckNoneWaits(data *datadir.Dir, stateDirs []string) error {
+	names := append([]string{data.Name}, data.EarlierNames()...)
+	var present, unknown bool
+	for _, name := range names {
+		_, err := data.FS.Stat(data.FS.PathJoin(data.Path, name))
+		present, unknown = present || err == nil, unknown || err != nil && !errors.Is(err, fs.ErrNotExist)
+	}
 	for _, dir := range stateDirs {
-		if err := checkSignpost(dir, data); err != nil {
-			return err
-		}
-		refuge := within(dir, data)
-		if _, err := os.Stat(refuge.Live()); err != nil || !evidence.CanKeepState(data.Path, dir) {
-			continue
-		}
-		if _, err := data.FS.Stat(data.Live()); errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s was deleted under the running node, which saved its store. Make that directory again if it is missing, "+
-				"owned by the node's user, run 'mv %s %[1]s/', and start the node. Do not copy it, since a copy counts as a lost disk. "+
-				"If the data was meant to go, delete %[3]s", data.Path, refuge.Live(), refuge.Path)
+		for _, name := range names {
+			saved := *data
+			saved.Name = name
+			switch advice := waitsIn(dir, &saved); {
+			case unknown || !evidence.CanKeepState(data.Path, dir):
+			case present:
+				_ = os.Remove(signpost(dir, &saved)) // it has done its job, and is seldom there
+			case advice != nil:
+				return advice
+			}
 		}
 	}
 	return nil
 }
 
-// checkSignpost is CheckNoneWaits for the last resort. It removes a signpost that has done its job.
-func checkSignpost(stateDir string, data *datadir.Dir) error {
-	post, target := signpost(stateDir, data), *data
-	if target.Path, _ = os.Readlink(post); target.Path == "" || !evidence.CanKeepState(data.Path, stateDir) {
-		return nil
-	}
-	if _, err := data.FS.Stat(data.Live()); err == nil {
-		_ = os.Remove(post) // or the next start does
-	} else if _, gone := os.Stat(target.Live()); gone == nil && errors.Is(err, fs.ErrNotExist) {
+// waitsIn says how to put back a database that was saved in a state directory, or to which a signpost there points.
+func waitsIn(stateDir string, data *datadir.Dir) error {
+	target, refuge := *data, within(stateDir, data)
+	target.Path, _ = os.Readlink(signpost(stateDir, data))
+	if _, err := os.Stat(target.Live()); err == nil && target.Path != "" {
 		return fmt.Errorf("%s was deleted under the running node, which saved its store in %s, where that path led. Make the link again, "+
 			"as with 'ln -sT %[2]s %[1]s', and start the node. If the data was meant to go, delete %[3]s", data.Path, target.Path, target.Live())
+	}
+	if _, err := os.Stat(refuge.Live()); err == nil {
+		return fmt.Errorf("%s was deleted under the running node, which saved its store. Make that directory again if it is missing, "+
+			"owned by the node's user, run 'mv %s %[1]s/', and start the node. Do not copy it, since a copy counts as a lost disk. "+
+			"If the data was meant to go, delete %[3]s", data.Path, refuge.Live(), refuge.Path)
 	}
 	return nil
 }
