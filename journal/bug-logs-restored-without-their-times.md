@@ -48,7 +48,7 @@ The figures are from `verdict bench peak --deployed --duration 12s`: five nodes 
 The first two changes are kept. The trial of the third is the commit "Try syncing the lasting counter in the background, and beside each commit".
 
 **The hole** (`wal/hole.go`). The store never writes the second block of a log, and records that the block is a hole. A backup holds zeros there, and a tool that writes them back fills it. That needs no clock, and has no window.
-The hole lies inside an entry with no number, which earlier releases pass over, so the disk format is still 6. It costs two small writes after each checkpoint, and two syncs at the first start.
+The hole lies inside an entry with no number, which earlier releases pass over. They would also ignore a filled hole, and the stamps, so the disk format rose to 7 and they refuse the data. It costs two small writes after each checkpoint, and two syncs at the first start.
 
 **The sync in the background** takes at most a fiftieth of the time, because the counter may share a slow disk with the store. So the window is 50 ms if a sync takes under 1 ms, and 7.5 s if it takes 150 ms.
 The benchmark ran it without that bound, which is no cheaper.
@@ -71,9 +71,14 @@ Now all were refused, in seven runs with waits of 0 to 1 s. A wait of 0 is insid
 As we understand XFS before Linux 6.6, it writes back all of a large page, and could so fill a hole of a file that shares blocks. We had no such kernel, so there the hole is ignored unless the file system is ext4 or Btrfs.
 It is also ignored if the rollback counter shows the store to be current. A running store whose hole is filled records that within a second, and goes without until its next start.
 
+The power was also cut under real nodes on fourteen set-ups of ext3, ext4, XFS, Btrfs and overlayfs, with blocks of 1 to 16 KiB. Reads, reflinks, snapshots, defragmenters and an upgrade condemned no disk.
+But `fallocate` on the logs of a stopped node did, after a reboot, on most of them, and so did a deduplication against a backup on XFS. Release 0.3.0 minded neither.
+So a clean stop now records no holes. That loses nothing: its checkpoint has all that the logs held, and an earlier manifest brings its own record back (`TestAHoleMayBeFilledAfterACleanStopUnlessThatIsUndoneToo`).
+Such a tool still condemns a disk if it runs after a crash or in the second before one, and the machine reboots before the next start.
+
 ### What still passes
 
-A restore passes if all of these hold: the tool truncates nothing, skips the hole and sets no times, and the backup lacks only commits from the last window before the loss of power, or the lasting counter is restored too.
+A restore passes if all of these hold: the tool truncates nothing, skips the hole and sets no times, and the backup lacks only commits from the last window before the loss of power, or the lasting counter is restored too. `dd conv=notrunc,sparse bs=4k` is such a tool, and gave 20 second winners of 20 once the counter was restored too. `rsync --inplace` is not, even with `--sparse`.
 Every byte and every record of the file system, but for a time, is then as if the power had failed at the moment of the backup. Where there is no hole, as on ZFS or with blocks of over 4 KiB, only the counter guards.
 
 ### Wrong guesses

@@ -23,7 +23,7 @@
 Under a lasting overload checkpoints come that often anyway. `TestALargeDecisionRestsOnItsVoteForOnlyTwoSeconds` shows it.
 
 **A third attempt** (`wal/parity.go`). A node that crashed in those seconds still lost such a decision to one spoilt byte. A commit with marks now ends in parity: the XOR of all the log before it, in pieces of 32 KiB.
-A salvage mends one damaged stretch of up to 16 KiB from that, and the commits' own checksums show when it has found the place. Earlier releases pass over the parity, so the disk format is unchanged.
+A salvage mends one damaged stretch of up to 16 KiB from that, and the commits' own checksums show when it has found the place. Any other reader passes over the parity.
 
 | parity | answers | longest |
 |---|--:|--:|

@@ -249,7 +249,8 @@ Their assertions are the same. A second reader found them as strict, and asked f
 With `--callers persistent` or `patient`, and so with `--deployed`, a caller slept 20 ms after every failed attempt. With one node of five dead, a fifth of all requests met a refused connection first. So the p99 of
 `peak-kill` was that sleep, 23 to 26 ms, where it is about 8 without. The caller now asks the next node at once after a failed or silent connection. It still pauses after a refusal, and after as many failures as there are nodes.
 
-**This makes figures look better, and is no gain of the service.** Compare builds only under the same caller, by `--binary`. The load on the nodes is no lighter, since retries come sooner. No limit was changed. A second reader has yet to check it.
+**This makes figures look better, and is no gain of the service.** Compare builds only under the same caller, by `--binary`. The load on the nodes is no lighter, since retries come sooner. No limit was changed.
+A second reader found that waits still count from the planned start, that the other policies are unchanged, and that the pauses which remain are tested.
 
 ## Tests of `once` that expected what is now mended or refused
 
@@ -287,6 +288,10 @@ A second reader found them as strict. Two cases of the first test also have the 
 - Four tests need a vote that cannot be read, and one spoilt byte no longer makes one. `TestASalvageWarnsOfADecisionWhoseVoteIsDamaged` and `TestASalvageDoesNotTakeAnEarlierVoteForTheOneThatWasDecided` now spoil the parity too.
   `TestAPlanReportsADecisionWhoseVoteIsDamaged` and `TestALargeDecisionRestsOnItsVoteForOnlyTwoSeconds` zero all of the value. Each demands what it did.
 - `local.PutImageBack` and the chart's tests imitate a restore block for block. They now write only the blocks that differ, or the store would see its holes filled and the tests would prove less.
+- `TestASalvageFindsADecisionWhoseVoteIsDamaged` spoils the parity too, so that it still needs the whole decision. The known issue of restored logs now skips the hole, and that of a salvage spoils the parity.
+
+A second reader found each as strict. The restores leave the same bytes as before.
+`TestANewDiskFormatIsRefusedAndThenRolledOutOnEmptyDisks` expects a message that lists one more format.
 
 ## Tests of rollbacks that nobody notices
 
