@@ -278,7 +278,7 @@ func TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		for _, mark := range []string{"kept", "lost"} {
 			t.Run(disk+" disk, mark "+mark, func(t *testing.T) {
-				c := startUnstamped(t, 5, 4)
+				c := startCluster(t, 5, 4)
 				c.stop(1, 2)
 				returned := vfs.NewCrashableMem()
 				if disk == "old" {

@@ -153,6 +153,7 @@ func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Heade
 	sameSeat := old != nil && old.header.Joined && old.header.Term == cfg.Term && old.header.Seat == cfg.Seat
 	remembers := sameSeat && (!m.harm.lossy || m.harm.moved || saved.Joined && standing == replica.Current)
 	m.wentBack = m.wentBack || m.harm.rolledBack() && standing != replica.Behind && !w.setup.Unstamped
+	m.foundBehind = saved.Joined && evidence == replica.Behind
 	if remembers {
 		s.header, s.records = old.header, old.records
 		w.judge(history.Remembers, saved.Joined && (standing != replica.Behind || old.header.Standing == replica.Behind || m.harm.moved || m.wentBack), "",

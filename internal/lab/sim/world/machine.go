@@ -35,6 +35,7 @@ type machine struct {
 	process       *process // nil while the node is down
 	snapshots     []snapshot
 	wentBack      bool // unnoticed at its start, so a peer may disprove its disk even after it has caught up
+	foundBehind   bool // when its store last opened, which gave its disk a new id
 	oldCounters   bool // they come from a backup, and no start has moved them since
 
 	harm      harm

@@ -75,7 +75,7 @@ func (w *world) mend() bool {
 		return false
 	}
 	for _, m := range w.machines {
-		m.harm = harm{}
+		m.harm, m.wentBack = harm{}, m.wentBack && !m.foundBehind
 	}
 	w.skippedAHolder = false
 	return true
