@@ -44,7 +44,8 @@ func (r *Replica) introduce(seats paxos.Seats) {
 // Introduces reports whether a page answers such a pull, and so says nothing but that its sender is there.
 func (m *Message) Introduces() bool { return m.Pull.Boot == 0 }
 
-// toMeet returns the copied seats that a source has yet to meet, if this copy is to earn the replica its vote. Nobody waits for an empty disk.
+// toMeet returns the copied seats that a source has yet to meet, if this copy is to earn the replica its vote. Nobody waits for a disk
+// that is empty, or was declared lost.
 func (r *Replica) toMeet(source paxos.Seat) (seats paxos.Seats) {
 	s := &r.sources[source]
 	if s.unmet == 0 || !s.copied || source == r.header.Seat || r.Voting() || !r.claimed() {
@@ -54,7 +55,7 @@ func (r *Replica) toMeet(source paxos.Seat) (seats paxos.Seats) {
 		return 0 // it counts for nothing anyway
 	}
 	for seat := range paxos.Seat(r.size()) {
-		if other := &r.sources[seat]; seat != r.header.Seat && other.copied && !other.lost {
+		if other := &r.sources[seat]; seat != r.header.Seat && other.copied && !other.lost && !r.header.Epoch[seat].Lost() {
 			seats = seats.With(seat)
 		}
 	}
