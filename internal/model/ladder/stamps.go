@@ -24,6 +24,7 @@ func stampRungs() []rung {
 		rungs(pairCalms/2, withoutJoins([]Scenario{
 			{Replicas: 5, Proposers: 1, Reboots: 2, DiskLosses: 1, Introductions: true, Reticent: true, Prompt: true, Progress: true},
 			{Replicas: 3, Proposers: 1, Reboots: 1, Move: true, Introductions: true, Reticent: true, Prompt: true, Progress: true},
+			{Replicas: 5, Proposers: 1, Crashes: 1, Reboots: 2, Lost: 1, Introductions: true, Reticent: true, Prompt: true, Progress: true},
 		})),
 	)
 }
