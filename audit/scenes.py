@@ -340,11 +340,16 @@ def take_image(folder):
         shutil.rmtree(folder)
         os.rename(folder + ".inodes", folder)
         for path in filter(Path.is_file, Path(folder).rglob("*")):
-            if (old := Path(folder + ".bytes", path.relative_to(folder)).read_bytes()) != path.read_bytes():
-                if path.suffix == ".log":  # a truncation would show as a restore of files, and zeros end a log
-                    old = old.ljust(path.stat().st_size, b"\0")
-                with open(path, "r+b" if len(old) == path.stat().st_size else "wb") as file:
-                    file.write(old)
+            old, now = Path(folder + ".bytes", path.relative_to(folder)).read_bytes(), path.read_bytes()
+            if path.suffix == ".log":  # a truncation would show as a restore of files, and zeros end a log
+                old = old.ljust(len(now), b"\0")
+            if len(old) != len(now):
+                path.write_bytes(old)
+                continue
+            with open(path, "r+b") as file:
+                for at in range(0, len(old), 4096):
+                    if old[at:at + 4096] != now[at:at + 4096]:  # a hole that was filled would show too
+                        os.pwrite(file.fileno(), old[at:at + 4096], at)
     return roll_back
 
 
