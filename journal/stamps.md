@@ -20,6 +20,7 @@ A disproved node opens its store again as behind, which the checker already cove
 Stamps move on an idle node too. Otherwise a snapshot of an idle cluster could not be disproved, though much was decided after the witnesses had left.
 The book goes with an ordinary flush once a second, and by itself only after a second without one. A proposal pays for no further flush, and for no further bytes but one greeting a second.
 `BenchmarkDecision` took 70 to 86 µs before and 72 to 83 after, in four alternating runs each, with medians of 74 and 78 and the same 8 allocations. That cannot show a difference of a few percent.
+Over 30 idle seconds, one node of five made 5.4 writes and 3.3 flushes a second on its ext4 device, where 0.3.0 made 3.5 and 2.4. Both used 0.6% of a core.
 
 ## Wrong guesses
 
@@ -31,9 +32,16 @@ The book goes with an ordinary flush once a second, and by itself only after a s
   A majority of five that may go back at any time had not ended in 16 minutes, even with only one node catching up. From just after they went back it takes 53 s, now that a disk which is behind notes no meetings.
 - **That knowing more costs nothing.** Two machines that are put back, beside a third that runs on a copy, used to catch up, because nobody knew of the first two. They are now three that are behind, and need a recovery.
   Beside a reboot they need a vouch. The simulator showed that in seed 69. It also showed a node that had caught up after a rollback, and was disproved later by the only witness. That node only catches up again.
+- **That three disks of a peer are enough to remember.** Each attempt to start a snapshot takes a new id. The same snapshots of a majority were refused three times, and the fourth time gave 20 second winners of 20.
+  A peer now also keeps the three disks that have given the most stamps, and eight attempts were all refused. Giving no stamps while behind would not do, since a node may catch up in some of its groups.
+- **That a cut between two sources only delays a catch-up.** It stopped five nodes after a loss of power, and three after one reboot, where 0.3.0 was ready in 0.4 s.
+  Counting one of two strangers would have mended only the five. [Introductions are now relayed](../internal/node/host/relay.go), which the core cannot tell from a slow link, and both are ready in 0.4 s again.
+- **That every seat which was copied can be met.** One that was declared lost may have gone since, and nobody is to wait for it.
 
 ## What remains
 
 - A snapshot from the last three seconds or so before the witnesses left, from after that, or from before the upgrade to 0.4.0 together with the old program: [what no node can tell](what-no-node-can-tell.md).
 - Machines that are put back with their memory, their rollback counters or `--trust-disk` vote with each other, and with nodes that hold no proof, until a witness reaches them.
 - A new holder inherits its former holder's disk without asking whom that has met. That matters only if two seats of a group are moving while a majority is put back.
+- Release 0.3.0 relays nothing, so during an upgrade a cut between two sources can still hold a catch-up up.
+- A disk's stamps are dropped after three later disks, if three others of that node have given more.
