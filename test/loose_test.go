@@ -321,8 +321,12 @@ func (c *cluster) endOfListing(prefix string) (end error) {
 
 // insist sends a request that names the cluster to its last node, for as long as that is unavailable.
 func (c *cluster) insist(method, path, body string) (status int, answer string) {
+	return c.insistAt(c.Nodes[len(c.Nodes)-1].Addr, method, path, body)
+}
+
+func (c *cluster) insistAt(addr, method, path, body string) (status int, answer string) {
 	for end := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		if status, answer = c.send(c.Nodes[len(c.Nodes)-1].Addr, method, path, body, true); status != http.StatusServiceUnavailable || time.Now().After(end) {
+		if status, answer = c.send(addr, method, path, body, true); status != http.StatusServiceUnavailable || time.Now().After(end) {
 			return status, answer
 		}
 	}

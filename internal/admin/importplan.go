@@ -121,7 +121,7 @@ func (l Line) reachesBeyond() bool {
 func withoutSealsOf(skipped []stream.Span, notes []Note) []Note {
 	return slices.DeleteFunc(notes, func(n Note) bool {
 		return n.Sealed != nil && slices.ContainsFunc(skipped, func(retired stream.Span) bool {
-			_, some := retired.Under(n.Sealed.Prefix)
+			_, some := stream.Span{Span: retired.Loose()}.Under(n.Sealed.Prefix) // see stream.MayHaveBeenDeleted
 			return some
 		})
 	})

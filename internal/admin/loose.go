@@ -47,7 +47,7 @@ func (*UndatedNames) Type() string { return "keep|retire" }
 // HiddenStep is the refusal of an input that has both a half-done step and a seal that covers it: see [books.Hides].
 func HiddenStep(step stream.Span) error {
 	return fmt.Errorf("a retention step of release 0.2.0 has deleted only some %v, those without a date such as 2027/01/ID, and a seal covers them all. "+
-		"Beside the others' decisions, the deleted names would read as sealed, that is as never decided. %s", step, UndatedAdvice)
+		"The seal would replace the step's marker, and release 0.3.0 would call the deleted names never decided. %s", step, UndatedAdvice)
 }
 
 // strictly returns a retirement without the names that have no date.

@@ -219,7 +219,7 @@ func (rd *RecordReader) answerExcerpt(question []byte) ([]byte, error) {
 // upTo, or else at the range's end. A cluster may hold thousands of others.
 func (rd *RecordReader) retiredIn(r Range, upTo string) (found *seal.Markers, _ error) {
 	markers, err := rd.node.replicas.Markers(r.Group)
-	var meeting []seal.Marker
+	meeting := stream.RetiredAround(r.Prefix, markers)
 	for m := range markers.Retired().All {
 		part, some := stream.Span{Span: m.Span}.Under(r.Prefix)
 		if names, _ := part.Range(); some && (names.To == "" || names.To > r.After) && (upTo == "" || names.From < upTo) {

@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node/copying"
+	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
@@ -63,6 +64,11 @@ type Result struct {
 	Outcome Outcome
 	Value   string // the decision, for Won, Lost and Decided
 	Reason  string // for Unavailable: why, and what an operator can do
+}
+
+// MayHaveBeenDeleted reports whether the slot is Sealed, but may have had a decision that release 0.2.0 deleted.
+func (r Result) MayHaveBeenDeleted() bool {
+	return r.Outcome == Sealed && r.Value == host.MayHaveBeenDeleted
 }
 
 var (

@@ -10,7 +10,8 @@ import (
 )
 
 // An import or a restore of a half-done retention step of release 0.2.0 leaves a loose seal, under which a name without a decision
-// reads as retired: see [seal.Markers.HalfRetired]. A wider seal would replace that marker, and call the deleted names never decided.
+// reads as retired: see [seal.Markers.HalfRetired]. A wider seal would replace that marker, and leave only [stream.MayHaveBeenDeleted],
+// which release 0.3.0 does not know.
 
 // Hides reports whether a seal would replace that of a half-done step.
 func Hides(sealed, step stream.Span) bool {
@@ -26,7 +27,7 @@ func (b Contents) CheckSeal(span stream.Span) error {
 		}
 		hidden := slices.ContainsFunc(seals, func(earlier stream.Span) bool { return Hides(earlier, step) })
 		if set := stream.SetOf(retired, seal.Retired); !hidden && set.StageOf(step.Strict()) == seal.Retired && set.StageOf(step.Span) != seal.Retired {
-			return fmt.Errorf("a retention step of release 0.2.0 has deleted only some %v, and this seal would call those never decided. Seal longer prefixes. "+
+			return fmt.Errorf("a retention step of release 0.2.0 has deleted only some %v, and this seal would replace the marker that says so. Seal longer prefixes. "+
 				`Or finish the step, which deletes the decisions that it kept: echo '{"retired":%s}' | verdict import --yes --undated-names=retire --wider-retirements=apply -`,
 				step, encode(step))
 		}

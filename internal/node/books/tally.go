@@ -164,7 +164,7 @@ func (k *Keeper) answerTally(q tallyQuestion) (a tallyAnswer, _ error) {
 		a.Attestation = attestation.Append(nil)
 	}
 	markers, gone := k.replicas.Markers(q.Group) // after the scan, which a retirement may overtake
-	a.Page.PartlyRetired = stream.HalfRetiredAbove(q.Prefix, markers) != nil
+	a.Page.PartlyRetired = stream.HalfRetiredAbove(q.Prefix, markers) != nil || stream.RetiredAround(q.Prefix, markers) != nil
 	for m := range markers.Retired().All {
 		_, some := stream.Span{Span: m.Span}.Under(q.Prefix)
 		a.Page.PartlyRetired = a.Page.PartlyRetired || some

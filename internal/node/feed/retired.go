@@ -59,10 +59,13 @@ func (rs *retirements) addOwn(group uint32, markers *seal.Markers) {
 	}
 }
 
-// halfRetired returns all of [seal.Markers.HalfRetiredSpans], as seals.
+// halfRetired returns all of [seal.Markers.HalfRetiredSpans], as seals, and those that a wider seal may have replaced.
 func halfRetired(markers *seal.Markers) (half *seal.Markers) {
 	for m := range markers.Retired().All {
 		if m.Span.IsStrict() {
+			if markers.StageOf(m.Span.Loose()) != seal.Open {
+				half = half.With(seal.Marker{Span: m.Span.Loose(), Stage: seal.Sealed})
+			}
 			for _, span := range markers.HalfRetiredSpans(m.Span.Prefix) {
 				half = half.With(seal.Marker{Span: span, Stage: seal.Sealed})
 			}

@@ -5,8 +5,10 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // Request is a proposal, or else a read.
@@ -112,7 +114,8 @@ func (g *group) reachesMajority() bool {
 // ask is a request that the replica has not answered yet.
 type ask struct {
 	id       replica.RequestID // 0 in a free place
-	open     *openSlot         // nil if it is answered at once
+	slot     string
+	open     *openSlot // nil if it is answered at once
 	proposes bool
 	asker    mesh.Ticket
 	since    time.Time
@@ -172,7 +175,7 @@ func (as *asks) end(id replica.RequestID) ask {
 // ask hands a request to the replica. The group must be entered, and the slot in memory.
 func (g *group) ask(req *Request, from mesh.Ticket) {
 	a := g.asks.add()
-	if a.proposes, a.asker = req.Propose, from; req.Propose {
+	if a.slot, a.proposes, a.asker = req.Slot, req.Propose, from; req.Propose {
 		g.replica.ProposeUnder(g.node.security(req.Proposal.Key), a.id, req.Slot, req.Proposal)
 	} else {
 		g.replica.Read(a.id, req.Slot)
@@ -192,13 +195,32 @@ func (g *group) ask(req *Request, from mesh.Ticket) {
 
 func (g *group) answer(out *mesh.Batch, answer *replica.Answer) {
 	a := g.asks.end(answer.Request)
-	if out.Answer(a.asker, answer.Outcome, answer.Decision.Value); a.open != nil {
+	outcome, value := answer.Outcome, answer.Decision.Value
+	if outcome == replica.Sealed && stream.IsUndated(a.slot) {
+		outcome, value = sealedUndated(a.slot, g.replica.Markers())
+	}
+	if out.Answer(a.asker, outcome, value); a.open != nil {
 		if a.open.timed != 0 && a.proposes {
 			g.host.phases.end(a.open.timed, time.Since(g.host.began))
 		}
 		g.tellTap(a.open.slot, answer)
 		g.closeIfDone(out, a.open)
 	}
+}
+
+// MayHaveBeenDeleted is the value of an answer Sealed that a client must be given as Retired: see [stream.MayHaveBeenDeleted].
+// The outcome stays, since a seal's sweep and an import would take Retired for a marker.
+const MayHaveBeenDeleted = "may have been deleted"
+
+// sealedUndated returns the answer for such a name as 2027/01/ID. A replica that has only the others' votes for the seal may have
+// missed a retirement too, so it leaves the answer to them.
+func sealedUndated(slot string, markers *seal.Markers) (replica.Outcome, string) {
+	if stream.MayHaveBeenDeleted(slot, markers) {
+		return replica.Sealed, MayHaveBeenDeleted
+	} else if markers.Stage(slot) == seal.Open {
+		return replica.Refused, ""
+	}
+	return replica.Sealed, ""
 }
 
 // Large reports whether the request's messages may be large. Their ballot and epoch take up to envelope bytes.
