@@ -34,8 +34,8 @@ type column struct {
 
 var (
 	byteaText = regexp.MustCompile(`^\\x([0-9a-f]{2})*$`)
-	// doubled matches an escape that has been escaped again. A backslash before a word, as in C:\temp or \\nas\backup, is no sign of that.
-	doubled = regexp.MustCompile(`[^"]\\{4}|\\\\(u00|[nrt][^a-z0-9._-])`)
+	// doubled matches an escape that has been escaped again. A backslash after a drive, a domain or a quote, as in C:\temp, CORP\tom or \\nas, is no sign of that.
+	doubled = regexp.MustCompile(`[^"]\\{4}|\\{4}x([0-9a-f]{2})*"|\\\\(u00|[nrt][^a-z0-9._-])|[^A-Z:\\]\\\\[nrt]`)
 	// exportedTime ends a line of an export. PostgreSQL gives a zone in digits.
 	exportedTime = regexp.MustCompile(`,"at":"[^"]+Z"}$`)
 )

@@ -63,6 +63,7 @@ func TestTextThatADatabaseMayHaveChangedNeedsAFlag(t *testing.T) {
 		lines(`void\\n`): true, lines(`void\\n`, `\"`): false, lines(`CORP\\worker`, `void\\n`): false,
 		lines(`C:\\temp`, `CORP\\bob`, `CORP\\Frank`): false, lines(`C:\\temp`, `CORP\\r.lee`, `CORP\\bob`, `\\\\nas\\backup`): false,
 		lines(`one\\ntwo`, `One\\nTwo`): true, lines(`CORP\\\\bob`): true, lines(`\\u001b`): true,
+		lines(`one\\ntwo`): true, lines(`1\\t2`): true, lines(`\\\\x766f6964`): true, // the last is bytea through COPY
 		lines(`\\x`): true, lines(`\\xyz`): false, lines(`\\x766f6964`, `\\x00`): true, lines(`\\x41`, "void"): false,
 		headerless(`void\\n`, `\\\\`): false, headerless(`\\x41`, `\\x42`): false, headerless("void ", "retry"): false,
 		lines("void ", "retry"): true, lines("void ", "capture"): false, lines("void "): false,
