@@ -29,7 +29,7 @@ Checking first is not enough: `void\n` doubled is valid JSON for another value. 
 | CSV, an aligned table, `json_agg`, a `timestamp` without a zone | It refuses. |
 
 The three guesses can refuse honest text, so `--verbatim-text` turns them off. At first they were wider, and a model-run test found that they refused `C:\\temp`, `CORP\\bob`,
-and one `\\x41` among other values. A backslash before a word is now no sign, so a file of `COPY` whose only escapes are like `one\\ntwo` passes.
+and one `\\x41` among other values. Then no backslash before a word was a sign, and `one\\ntwo` and `bytea` through `COPY` passed. Now only one after a capital or a colon is none, so a file of `COPY` whose only escapes are like `OK\\nthen` passes.
 
 They also refused real exports of 21d62ee and d01b7dfa, which have no header. Such a file is now known by a line that ends with a time in `Z`, which PostgreSQL does not print.
 An export of those releases in which no decision has a time has the very bytes of `row_to_json`, and may still need the flag.

@@ -273,7 +273,12 @@ The old node of `TestNothingIsLoadedIntoNodesThatAreTooOldForAWatermark` now ans
 A second reader found them as strict, but for one case that was lost: that skipped lines still retire first. `TestSkippedLinesStillRetireAndSeal` has it again.
 
 The guesses at changed text were later narrowed, since they refused honest input. So `TestTextThatADatabaseMayHaveChangedNeedsAFlag` now demands that `C:\\temp` passes, and refuses `void\\n` in its place.
-One line in hex after a thousand others is no longer refused, and its case has become one of a whole column. A second reader has yet to check these two.
+One line in hex after a thousand others is no longer refused, and its case has become one of a whole column.
+A second reader found the case of hex as strict, since a column's type shows in every row. The other was weaker: `bytea` through `COPY`, and a doubled `one\ntwo`, were no longer refused, and were decided with wrong values.
+Both are refused again, and the test has their cases. It still demands that `C:\\temp` passes, so a doubled `OK\nthen` passes too, where the first test would have refused it.
+The same reader read the fix of a restore's second run, and found that it eased no test.
+
+The two known issues of seals that hid half-retired names became `TestNoNameThatAStepMayHaveDeletedReadsAsSealed`, which demands *retired* at every node.
 
 ## Half-done steps that are now refused
 

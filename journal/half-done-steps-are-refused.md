@@ -31,11 +31,28 @@ A backup of a finished rule over dated names and ULIDs needed no flag. Two secon
 - After a `retire` that had stopped early, and a backup that had since asked the groups, a run without the flag skipped the decisions that the first had left out, and sealed their names.
   A second run now loads everything again if any decision has outlived a step.
 
+## Under a seal that exists
+
+A seal that was made under 0.3.0, or one that `--undated-names=keep` brings in, has replaced the step's marker. The deleted names then read as sealed.
+
+| | |
+|---|---|
+| Go by the receipt of the loose seal. | It is exact, but a sealed read would need the control group. And exports, backups and recoveries merge seals, so data that has passed through those of 0.3.0 has no trace of it. |
+| Leave an empty loose retirement as a sign, which outlives any seal. | A steward must first write it, so it is late after an upgrade. It also depends on the receipt. |
+| **Say *retired* of every sealed name that a watermark would have deleted under 0.2.0.** | Chosen. It needs only the strict retirement, which every copy of the data carries. |
+
+The cost falls on clusters that never had such a step: a sealed name without a date reads as retired once the watermark has passed it, as its dated neighbours do. Decisions and open names are as before.
+
+[An earlier try](bug-a-seal-passed-for-a-loose-step.md) at this lost decisions, since exports wrote the loose span and imports took *retired* for an order. Now only the answer to a client changes.
+An import and a seal's sweep still see *sealed*. An export of a longer prefix carries the strict watermark, which is true, and from which the next cluster answers in the same way.
+With five real nodes of 0.3.0, a name read as sealed at each. It read as retired after the upgrade, two exports of parts, a restore and a recovery.
+
 ## What remains
 
 - A recovery asks even if the group has no such name, since a survey does not count them.
-- With `--undated-names=keep` under a wider seal, the deleted names read as sealed, as the refusal says. So they do in a cluster that took such a seal under 0.3.0. Its `verdict books` still lists the loose seal.
-  So its receipts could tell, but reads, listings and the feed go by the markers, which are those of a cluster that never had such a step. A mend needs a marker that outlives the wider seal. Both are known issues.
+- A replica that has missed a retirement, and is then ordered to close the span, could answer *sealed* until its first page arrives. That is reasoned, and was not seen: a test of a returning node found no such answer, even without the
+  refusal by a replica that lacks the seal. To refuse until then would cost every seal of such names some `503`s.
+- A cluster that has imported only a part, such as `r/2024/`, names no retirement to a watch of `r/2024/03/01HR`. Reads and listings there do.
 
 **Tests.** `TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept`, `TestAGroupIsSparedALooseStepOnlyIfItsDisksCanTell`, `TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers`,
-`TestNoSealHidesHalfRetiredNames`, `TestAnImportAsksIfASealCoversAHalfDoneStep`.
+`TestNoSealHidesHalfRetiredNames`, `TestAnImportAsksIfASealCoversAHalfDoneStep`, `TestNoNameThatAStepMayHaveDeletedReadsAsSealed`, `TestAnImportUnderASealStillFailsForANameThatReadsAsRetired`.
