@@ -301,7 +301,15 @@ A second reader found each as strict. The restores leave the same bytes as befor
 ## Tests of rollbacks that nobody notices
 
 With [stamps](stamps.md), a peer may disprove a snapshot that these tests need to stay unnoticed, depending on how long they take. Their nodes now exchange no stamps, and their assertions are the same:
-the tests of conflicts in `internal/node`, those that use `claimInSecret`, both `TestTwoRolledBackMachines...`, `TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp`, and the two of snapshots of drained nodes.
+the tests of conflicts in `internal/node`, those that use `claimInSecret`, both `TestTwoRolledBackMachines...`, and the two of snapshots of drained nodes.
 
 Half of the simulator's seeds have no stamps either, and only those draw two rollbacks beside a copied disk: with stamps that is three disks behind, and the group rightly refuses.
-With stamps, a machine that went back unnoticed may later start as behind, which used to count as a sound disk condemned. Six new settings of the model are exempt from meeting every other on the ladder. A second reader has yet to check this.
+With stamps, a machine that went back unnoticed may later start as behind, which used to count as a sound disk condemned. Six new settings of the model are exempt from meeting every other on the ladder.
+
+A second reader found the tests without stamps as strict as before: they run what 0.3.0 ran, and stamps could only hide the guards that they test. The same holds for the seeds without stamps. Three things were weaker than they had to be:
+
+- `TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp` needs no such setting, and is as it was again.
+- The simulator excused a machine that had gone back for the rest of the run. The excuse now ends when the cluster is whole again, if the store has just been found behind.
+- `introductions` makes a replica wait, so its exemption hid a stall beside a machine that was declared lost. That pair has a rung now. Samples of progress with parking, spares, vouches, forming and moves found nothing more, and are not on the ladder.
+
+`take_image` of the audit now writes only the blocks that differ, like `local.PutImageBack`.
