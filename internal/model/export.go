@@ -25,9 +25,19 @@ func (n *node) offerExport(offer offer) {
 	if record := n.disk.visible()[0]; !n.group.Export || record.Decided || record.HasVote() || n.replica.Markers().Retired() != nil {
 		return
 	}
-	if attestation, ok := n.replica.Attest(n.disk.durable.savedHeader()); ok {
+	if attestation, ok := n.replica.Attest(n.disk.durable.savedHeader()); ok && n.backed(attestation) {
 		offer("show the disk to an export", "", func(env *check.Env) { env.Observe(emptyHanded(attestation)) })
 	}
+}
+
+// backed stands for a server's roll call. Any greeting that has passed the gate since the node went back counts as an answer,
+// and a disk that has not forgotten needs none. Both only add runs.
+func (n *node) backed(w replica.Attestation) bool {
+	return !n.callsRoll() || w.Backed(func(id replica.NodeID) bool { return n.answered.has(int(id) - 1) })
+}
+
+func (n *node) callsRoll() bool {
+	return n.group.Export && n.stamping.wentBack && n.disk.durable.forgot
 }
 
 // mayExport reports whether the nodes' disks are enough for an export.

@@ -55,6 +55,8 @@ type process struct {
 	// keeper has the stamps, and saving those whose save has begun.
 	keeper *stamps.Keeper
 	saving *stamps.Book
+	// answered is for a roll call: see export.go.
+	answered nodeSet
 	// shown is set once anything outside the process may hold its boot id.
 	shown bool
 	// idle is set if the map gives the node no replica.

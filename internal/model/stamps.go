@@ -89,6 +89,8 @@ func (n *node) offerStamps(offer offer) {
 	if g.Stamps > 0 || g.PutBack > 0 && !n.formed {
 		n.offerSaving(offer)
 		offer(greetOthers, "", n.greetOthers)
+	} else if g.Export && n.id < g.PutBack && g.PutBack > 1 {
+		offer(greetOthers, "", n.greetOthers) // the answer of any other node disproves the one that calls the roll
 	}
 	if n.id >= g.PutBack || n.stamping.wentBack || !n.holdsRecord() {
 		return
@@ -192,6 +194,9 @@ func (n *node) admit(env *check.Env, from int, p packet) packet {
 	n.forgetGreetings()
 	switch finding {
 	case stamps.Sound:
+		if n.callsRoll() {
+			n.answered |= 1 << from
+		}
 		return rest
 	case stamps.Disproved:
 		if env.Observe(disproved{n.disk.durable.forgot}); n.disk.durable.forgot { // or else the monitor ends the run

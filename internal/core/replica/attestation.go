@@ -23,6 +23,20 @@ func (r *Replica) Attest(saved Header) (Attestation, bool) {
 	return Attestation{r.header.Seat, r.header.Epoch}, flushed && r.Voting()
 }
 
+// Backed reports whether the attestation may be given out. Answered says which nodes have answered this one since it was asked.
+//
+// A disk that was put back with its rollback counter or its memory attests in good faith. Only its peers can disprove it (package stamps),
+// and whoever gathers the attestations may be none of them. So the replica must first hear from a majority, as for a read.
+func (w Attestation) Backed(answered func(NodeID) bool) bool {
+	seats := paxos.Seats(0).With(w.Seat)
+	for seat := range paxos.Seat(w.Epoch.Size()) {
+		if answered(w.Epoch[seat].Holder) {
+			seats = seats.With(seat)
+		}
+	}
+	return seats.Len() >= paxos.Majority(w.Epoch.Size())
+}
+
 // Append appends the attestation's encoding.
 func (w Attestation) Append(b []byte) []byte {
 	return w.Epoch.append(wire.AppendUint(b, uint64(w.Seat)))

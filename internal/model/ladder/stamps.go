@@ -14,6 +14,10 @@ func stampRungs() []rung {
 			{Replicas: 3, PutBack: 1, Memory: true, Retries: 1},
 			{Replicas: 5, PutBack: 1, Memory: true, Trusted: true},
 		})),
+		byCases(withoutJoins([]Scenario{
+			{Replicas: 3, Proposers: 1, PutBack: 1, Memory: true, Export: true, Prompt: true},
+			{Replicas: 5, Proposers: 1, PutBack: 2, Memory: true, Export: true, Prompt: true, Introductions: true, WentBack: true},
+		})),
 		rungs(pairSamples, withOneRead([]Scenario{
 			{Replicas: 3, PutBack: 1, Memory: true, Stamps: 2}, // it tries to outrun the proof
 			{Replicas: 3, PutBack: 2, Move: true, Introductions: true, Reticent: true},

@@ -218,6 +218,8 @@ func readExcerpt(r *wire.Reader) excerpt {
 
 func (s *source) answerNames(r *wire.Reader) (b []byte, _ error) {
 	wanted, began, size, read := prefixes(readStrings(r)), time.Now(), 0, 0
+	roll := s.replicas.CallRoll(true)
+	defer roll.End()
 	for e := (excerpt{}); r.Len() > 0 && (b == nil || len(b) < pageBytes && time.Since(began) < pageTime); b = e.append(b) {
 		e = excerpt{decided: e.decided[:0]}
 		var err error
@@ -233,6 +235,10 @@ func (s *source) answerNames(r *wire.Reader) (b []byte, _ error) {
 			read++
 			return size < pageBytes && (read%256 != 0 || time.Since(began) < pageTime)
 		})
+		if paused := time.Now(); err == nil {
+			err = roll.Back(e.attestation)
+			began = began.Add(time.Since(paused)) // pageTime is for the disk, and a round trip may take longer
+		}
 		if err == nil {
 			e.conflicts, err = s.replicas.ConflictsAmong(group, e.decided)
 		}

@@ -37,7 +37,7 @@ func (rs *Replicas) Bookmark() (store.Bookmark, error) {
 	return store.Bookmark{}, errors.New("its store is not open")
 }
 
-// NamesSince is [store.Group.NamesSince], with an attestation as for Scan.
+// NamesSince is [store.Group.NamesSince], with an attestation that has yet to pass [RollCall.Back].
 func (rs *Replicas) NamesSince(id uint32, since store.Bookmark, at store.Place, visit func(slot string, decided bool) bool) (replica.Attestation, store.Place, error) {
 	attestation, err := rs.attested(id, func(g *group) (err error) {
 		at, err = g.disk.NamesSince(since, at, visit)

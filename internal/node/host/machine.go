@@ -87,6 +87,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	m.RPC.Handle(topicSurvivor, n.answerSurvivor)
 	m.RPC.Handle(topicAbstains, n.hearAbstention)
 	m.RPC.Handle(topicRelay, n.hearRelayed)
+	m.RPC.Handle(topicRollCall, n.answerRollCall)
 	m.RPC.Handle(topicDrains, n.answerDrains)
 	return n.replicas
 }

@@ -30,12 +30,23 @@ func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, stat
 
 // Scan is [store.Group.Scan] on the disk of a replica that has caught up.
 func (rs *Replicas) Scan(id uint32, prefix, after string, visit func(replica.Entry) bool) (replica.Attestation, error) {
-	return rs.attested(id, func(g *group) error { return g.disk.Scan(prefix, after, visit) })
+	return rs.backed(id, func(g *group) error { return g.disk.Scan(prefix, after, visit) })
 }
 
 // Attest returns the attestation of a replica that has caught up.
 func (rs *Replicas) Attest(id uint32) (replica.Attestation, error) {
-	return rs.attested(id, func(*group) error { return nil })
+	return rs.backed(id, func(*group) error { return nil })
+}
+
+// backed is attested, with a roll call of its own.
+func (rs *Replicas) backed(group uint32, read func(*group) error) (replica.Attestation, error) {
+	roll := rs.CallRoll(false)
+	defer roll.End()
+	attestation, err := rs.attested(group, read)
+	if err == nil {
+		err = roll.Back(attestation)
+	}
+	return attestation, err
 }
 
 // attested reads the disk of a replica that has caught up. The attestation is taken first, so the records include all
