@@ -89,8 +89,8 @@ func (n *node) offerStamps(offer offer) {
 	if g.Stamps > 0 || g.PutBack > 0 && !n.formed {
 		n.offerSaving(offer)
 		offer(greetOthers, "", n.greetOthers)
-	} else if g.Export && n.id < g.PutBack && g.PutBack > 1 {
-		offer(greetOthers, "", n.greetOthers) // the answer of any other node disproves the one that calls the roll
+	} else if g.Export && g.PutBack > 0 {
+		offer(greetOthers, "", n.greetOthers) // which answers a roll call
 	}
 	if n.id >= g.PutBack || n.stamping.wentBack || !n.holdsRecord() {
 		return
