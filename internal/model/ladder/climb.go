@@ -78,6 +78,9 @@ func (p Plan) climb(ctx context.Context, ladder []rung) (Result, error) {
 	for c.begin(ctx); c.running > 0; c.begin(ctx) {
 		a := <-c.ended
 		c.running--
+		if a.report.Stopped == search.OutOfMemory {
+			runtime.GC() // until then the memory of that search counts against the next
+		}
 		switch {
 		case a.err != nil && (p.Goal != nil || errors.Is(a.err, check.ErrInvalid)):
 			return Result{}, a.err

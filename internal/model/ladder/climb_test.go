@@ -3,6 +3,7 @@ package ladder
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,9 +34,13 @@ func TestAnEndlessRungHoldsUpNoOther(t *testing.T) {
 func TestAPlainCheckThatIsStoppedIsNotSafe(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	result, err := Plan{Budget: time.Hour, Searched: func(check.Report, int) { stop() }}.Climb(ctx)
+	plan := Plan{Budget: time.Hour, Searched: func(check.Report, int) { stop() }}
+	result, err := plan.Climb(ctx)
 	if err != nil || result.Outcome != check.Incomplete {
 		t.Errorf("%v%v", result.Report, err)
+	}
+	if summary := plan.Summary(result).String(); strings.Contains(summary, "Only sampled") || !strings.Contains(summary, "never began") {
+		t.Errorf("the summary claims samples, or hides the rungs that are left:\n%s", summary)
 	}
 }
 

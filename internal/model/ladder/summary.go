@@ -12,8 +12,10 @@ import (
 // Summary says in plain words what a check that found no violation has shown. It is made
 // from the reports, so it cannot claim a search that was not run or did not end.
 type Summary struct {
-	Proved     []string `json:"proved"`
-	Sampled    []string `json:"only_sampled"`
+	Proved  []string `json:"proved"`
+	Sampled []string `json:"only_sampled"`
+	// Unfinished are the searches that came to no result, as when they were stopped.
+	Unfinished []string `json:"unfinished,omitempty"`
 	NotCovered []string `json:"not_covered"`
 	// LeftOut is what the whole ladder would add to a plain check.
 	LeftOut []string `json:"left_out,omitempty"`
@@ -25,19 +27,25 @@ func (p Plan) Summary(result Result) Summary {
 	if p.Goal != nil && result.Outcome == check.Safe {
 		reports = []check.Report{result.Report}
 	}
-	var proved, tried []Scenario
+	var proved, sampled, unfinished []Scenario
 	var s Summary
 	for _, report := range reports {
 		scenario, _ := model.Parse(report.System) // it is the name that a scenario gave itself
-		if report.Outcome == check.Safe {
+		switch report.Outcome {
+		case check.Safe:
 			proved = append(proved, scenario)
-		} else {
-			tried = append(tried, scenario)
+		case check.Sampled:
+			sampled = append(sampled, scenario)
+		case check.Incomplete, check.Vacuous, check.Doubtful, check.Violated:
+			unfinished = append(unfinished, scenario)
 		}
 	}
-	s.Proved, s.Sampled = describe(proved, nil), describe(tried, proved)
+	s.Proved, s.Sampled, s.Unfinished = describe(proved, nil), describe(sampled, proved), describe(unfinished, nil)
+	if all := len(p.rungs()); len(reports) < all && result.Outcome == check.Incomplete {
+		s.Unfinished = append(s.Unfinished, fmt.Sprintf("%d of the %d searches, which never began", all-len(reports), all))
+	}
 
-	all := slices.Concat(proved, tried)
+	all := slices.Concat(proved, sampled, unfinished)
 	var absent []string
 	for _, e := range events {
 		if e.most(all) == 0 && e.none != "" {
@@ -200,6 +208,9 @@ func (s Summary) String() string {
 	section("Proved safe:", s.Proved)
 	if len(s.Sampled) > 0 {
 		section("Only sampled:", s.Sampled)
+	}
+	if len(s.Unfinished) > 0 {
+		section("Not finished:", s.Unfinished)
 	}
 	section("Not covered:", s.NotCovered)
 	if len(s.LeftOut) > 0 {
