@@ -20,6 +20,15 @@ func TestAScenarioIsKnownByItsName(t *testing.T) {
 	}
 }
 
+// Each of these has a node without proof count a disk that was put back, which no stamp can prevent.
+func TestPutBackIsRefusedWhereTheProofIsMissing(t *testing.T) {
+	for _, settings := range []string{"put-back=2 with-memory introductions", "put-back=1 all-emptied", "put-back=1 move", "put-back=1 move crossing introductions"} {
+		if _, err := model.Parse("replicas=5 proposers=1 " + settings); err == nil {
+			t.Errorf("%q was accepted", settings)
+		}
+	}
+}
+
 func TestTheFirstProposerIsTheHomeOfTheSlot(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		first := model.Scenario{Replicas: size, Proposers: 1}.System().Start().Enabled()[0]

@@ -122,7 +122,8 @@ type Scenario struct {
 	// Memory lets a snapshot of PutBack have the rollback counter too, or the running process.
 	// See stamps.md.
 	Memory bool
-	// Introductions has the sources of a catch-up meet each other, as in a server. Without it they count at once, which only adds runs.
+	// Introductions has the sources of a catch-up meet each other, as in a server. Without it they count at once, which only adds runs,
+	// some of them unsafe beside PutBack.
 	// See stamps.md.
 	Introductions bool
 	// WentBack narrows PutBack: before the search begins, a bare majority has decided and those nodes have gone back. Only the first catches up.

@@ -34,6 +34,7 @@ const (
 	greetOthers     = "greet the others"
 	backAndReboot   = "go back to the snapshot, and reboot"
 	backWithCounter = "go back to the snapshot, with its rollback counter"
+	backWithMemory  = "resume the snapshot of the memory"
 
 	// greetedPacket goes on with a greeting, and then with the message, if there is one.
 	greetedPacket packet = "\xff\xffgreeted"
@@ -106,7 +107,7 @@ func (n *node) offerStamps(offer offer) {
 	goBack(backAndReboot, func() { n.putBack(g.images[n.id], replica.Unknown) })
 	if g.Memory {
 		goBack(backWithCounter, func() { n.putBack(g.images[n.id], replica.Current) })
-		goBack("resume the snapshot of the memory", func() {
+		goBack(backWithMemory, func() {
 			was := *n
 			*n = node{group: g, id: n.id}
 			n.form(g.formation[n.id][:g.imagedAt[n.id]])
@@ -270,7 +271,11 @@ func (g *group) witnessSnapshots(nodes []*node, steps [][]func(*node), do func(i
 	}
 	way := map[bool]string{false: backAndReboot, true: backWithCounter}[g.Memory]
 	for id := range g.PutBack {
-		do(id, func(n *node) check.Effects { return check.Act(n, id, way) })
+		if g.Memory && id > 0 { // to resume is to repeat the formation, so this is left until that is complete
+			steps[id] = append(steps[id], func(n *node) { check.Act(n, id, backWithMemory) })
+		} else {
+			do(id, func(n *node) check.Effects { return check.Act(n, id, way) })
+		}
 	}
 }
 
@@ -280,8 +285,8 @@ func (s *Scenario) validateStamps() error {
 		return errors.New("stamps and put-back cannot go with recovery, steps or tables")
 	case s.PutBack == 0 && (s.Memory || s.WentBack):
 		return errors.New("with-memory and went-back need put-back")
-	case s.PutBack > 1 && s.Replicas == 5 && !s.Introductions:
-		return errors.New("put-back needs introductions for more than one of five")
+	case (s.PutBack > 1 && s.Replicas == 5 || s.PutBack > 0 && s.Move) && !s.Introductions:
+		return errors.New("put-back needs introductions for more than one of five, and with move")
 	case s.OnlyStamps && (s.Stamps < 3 || s.PutBack > 0 || s.Forming || s.Progress):
 		return errors.New("only-stamps needs three stamps or more, and cannot go with put-back, forming or progress")
 	case s.PutBack == 0:
@@ -289,10 +294,14 @@ func (s *Scenario) validateStamps() error {
 		return errors.New("went-back needs prompt, and cannot go with move, rehome, or more than a bare majority")
 	case s.PutBack >= s.Replicas:
 		return errors.New("put-back must leave a survivor")
-	case s.Forming || s.Progress || s.DiskLosses+s.Spares+s.Lost+s.Parked > 0:
-		return errors.New("put-back cannot go with forming, progress or parked, nor with a disk loss, spare or lost machine, which could take the proof away")
+	case s.Crossing:
+		return errors.New("put-back cannot go with crossing: the second new holder would vote with a disk against which it holds no proof")
+	case s.Forming || s.Progress || s.AllEmptied || s.DiskLosses+s.Spares+s.Lost+s.Parked > 0:
+		return errors.New("put-back cannot go with forming, progress or parked, nor with a disk loss, all-emptied, a spare or a lost machine, which could take the proof away")
 	case s.PutBack > s.Replicas/2 && (s.Memory || s.Trusted || s.Vouches):
 		return errors.New("a majority that is put back cannot go with with-memory, trusted or vouches: it would decide without asking a survivor")
+	case s.Memory && s.PutBack > 1 && !s.WentBack:
+		return errors.New("with-memory needs went-back for more than one node: until then one of them would count the other, against which it holds no proof")
 	}
 	return nil
 }

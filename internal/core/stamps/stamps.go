@@ -17,14 +17,14 @@
 // Why proof is never lost. Say that d holds stamp 9 of a, and a is put back to when it had given d stamp 7. By rule 2, a stays at 7
 // however long it runs without d, and whomever else it meets. If it had already heard that d holds 7, as a snapshot of its memory may have, it
 // can give a second stamp 8. That has another nonce than the first, and d never stores it, so a gets no further.
-// By rule 4, d counts nothing that a says, and by rule 3, a counts nothing that d says. So no quorum and no catch-up has both,
+// By rule 4, d counts nothing that a says, and by rule 3, a counts nothing that d says. So no quorum that either of them counts has both,
 // until a has admitted that it is behind. Neither a vouch nor --trust-disk can overrule that: see replica/catchup.go.
 //
 // Why proof does no harm later. By rule 5, a peer that returns after a has caught up cannot condemn it again. Nor do the
 // stamps of a disk that was emptied, or of another machine, count against the node's present disk: replica/fence.go covers those.
 //
 // No third node passes stamps on, since rule 2 needs the word of the peer that holds them. Nodes that hold no proof against
-// each other see an honest past, and may act on it until one that has proof is in reach.
+// each other see an honest past, and may act on it until one that has proof is in reach. A third node that holds none may even count both a and d.
 package stamps
 
 import (

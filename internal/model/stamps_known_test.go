@@ -1,0 +1,25 @@
+//go:build known
+
+package model_test
+
+import (
+	"testing"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/search"
+	"github.com/verdict-project/verdict/internal/lab/known"
+	"github.com/verdict-project/verdict/internal/model"
+)
+
+func TestKnownIssueANewHolderInheritsADiskThatWasPutBack(t *testing.T) {
+	s := model.Scenario{Replicas: 3, Proposers: 1, Reads: 1, PutBack: 1, Memory: true, Move: true, Introductions: true, Reticent: true, Export: true, Prompt: true, NoJoins: true}
+	report, err := search.Sample(t.Context(), s.System(), search.Options{Seed: 1, Runs: 200_000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	if report.Outcome == check.Violated {
+		broken = report.Violation
+	}
+	known.Issue(t, broken)
+}
