@@ -45,6 +45,20 @@ The 610 rungs of a plain check, before those of stamps were added, executed 87% 
 
 We did not mutate the core mechanically. A mutant that survives costs a whole check, so a few hundred would take days of processor time.
 
+## Eleven more bugs
+
+A second reader wrote eleven bugs without seeing the planted ones, and ran the rungs of a plain check that each could affect. Those found seven.
+
+| missed | now |
+|---|---|
+| An old disk attests before its copy is flushed. | A proof of 0.4 s. The grid's exports all flush at once. |
+| Meetings outlast the epoch. | Found in 3,582 runs, since `--went-back` now resumes a memory too. |
+| A cancelled ballot is used again. | It needs five replicas. The proof takes 34 s, so only the whole ladder has it. An ordinary test already failed. |
+| A forgotten promise counts for a seal. | An ordinary test only. The proof by cases finds it in 8 s at five replicas with a move, but had not ended in a minute on sound code, and 60,000 samples missed it. |
+
+`Replica.Knows` only chooses where a request goes, and the replica still gives the answer, so it needs no rung.
+To make room, a plain check takes fewer runs of the widest mixes, and leaves out progress at five replicas. By the rungs' earlier times that saves about 80 of 1,450 processor seconds. We did not time it again.
+
 ## What each change gained
 
 Processor seconds on one core, as the median of three runs. Each row adds one change to the row above. The runs of one row differ by up to 15%.

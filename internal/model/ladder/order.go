@@ -57,7 +57,7 @@ func firstMinute(grid []rung) []rung {
 	return slices.Concat(
 		basic(proofs(tiny)), proofs(calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		proofs(small), grid, byCases(lossAndCrash), proofs(sharedFlushes), eager(proofs(hurriedMove)), eager(byCases(fences[:1])),
-		part(2, rungs(pairSamples, foundings[:1])), proofs(calms[2:]), eager(proofs(twoReboots)),
+		part(2, rungs(pairSamples, foundings[:1])), proofs(calms[2:]), byCases(slowExport), eager(proofs(twoReboots)),
 	)
 }
 
@@ -68,7 +68,8 @@ func hardCases() []rung {
 		part(2, rungs(calmSamples, wideCalms)), rungs(pairCalms, movingCalms), byCases(inheritances),
 		proofs(steps[:1]), leftOut(proofs(steps[1:])), rungs(calmSamples, stepCalms[:1]), rungs(2*pairCalms, stepCalms[1:]), part(2, rungs(6*calmSamples, rescueCalm)),
 		byCases(rehomings[:2]), sampledInPlain(2*swarmSamples, byCases(rehomings[2:])),
-		part(10, narrow(longSamples, pairs(threeAlone, faultless))), narrow(swarmSamples, swarm(troubles, lossOfThree)),
+		part(10, narrow(longSamples, pairs(threeAlone, faultless))), narrow(swarmSamples, swarm(slices.Concat(troubles[:1], troubles[3:5], troubles[6:]), lossOfThree)),
+		part(2, narrow(swarmSamples, swarm(slices.Concat(troubles[1:3], troubles[5:6]), lossOfThree))),
 		part(10, rungs(5*swarmSamples, twoRollbacks[:1])), part(4, rungs(2*swarmSamples, twoRollbacks[1:])),
 		proofs(recoveries[:1]), rungs(pairSamples, recoveries[1:2]), part(8, rungs(2*swarmSamples, recoveries[2:3])),
 		narrow(swarmSamples, shipments[:1]), part(2, narrow(pairSamples, shipments[1:])),
@@ -86,9 +87,10 @@ func hardCases() []rung {
 func wideMixes() []rung {
 	return slices.Concat(
 		proofs(pairs(twoRivals, faultless, mild)), leftOut(proofs(large)), leftOut(eager(proofs(largeCatchUps))), leftOut(eager(byCases(twoLossesAnyBoot))),
+		leftOut(proofs(calmOfFive)), leftOut(byCases(cancelledBallot)),
 		narrow(swarmSamples, swarm(troubles[3:4], slowThree)), // a renewal
-		part(2, narrow(swarmSamples, swarm(slices.Concat(troubles[:3], troubles[4:]), slowThree))),
-		part(10, slices.Concat(
+		part(2, narrow(swarmSamples, swarm(troubles[2:3], slowThree))), part(8, narrow(swarmSamples, swarm(slices.Concat(troubles[:2], troubles[4:]), slowThree))),
+		part(16, slices.Concat(
 			narrow(swarmSamples, swarm(troubles, lossOfFive)), narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)),
 			narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)), rungs(calmSamples, costlyCalms), rungs(pairSamples, foundings[1:]),
 		)),

@@ -40,6 +40,10 @@ var (
 	sharedFlushes = withoutJoins([]Scenario{{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, OneReader: true, Crashes: 1}})
 	// A restarted proposer must not use a ballot again.
 	restartedBallot = withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1}})
+	// Nor may one whose round was cancelled. At three replicas a rival's promise hides that.
+	cancelledBallot = withoutJoins([]Scenario{{Replicas: 5, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1, Prompt: true}})
+	// A disk that has caught up must not attest before its copy is flushed.
+	slowExport = withoutJoins([]Scenario{{Replicas: 3, Proposers: 1, DiskLosses: 1, Snapshots: true, Export: true}})
 	// New machines must not form the group a second time.
 	foundings = withoutJoins([]Scenario{
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, AllEmptied: true, Prompt: true},
@@ -50,11 +54,11 @@ var (
 		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Crashes: 1, Progress: true},
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1, Prompt: true, Progress: true},
-		{Replicas: 5, Proposers: 1, Crashes: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, DiskLosses: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, ReadErrors: 1, Prompt: true, Progress: true},
 	}
+	calmOfFive = []Scenario{{Replicas: 5, Proposers: 1, Crashes: 1, Prompt: true, Progress: true}}
 	// Rivals that join a round double the cost of these, and meet each feature in the pairs.
 	// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
 	fences = withoutJoins([]Scenario{
