@@ -98,6 +98,18 @@ func TestAnImportUnderASealStillFailsForANameThatReadsAsRetired(t *testing.T) {
 	c.expect(0, proposal("r/2023/03/01HR", "v"), http.StatusCreated, "v")
 }
 
+// A consumer may erase its own copies of what the feed calls retired.
+func TestAWatchCallsNoPrefixRetiredThatIsOnlySealed(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
+	c.output("import", c.exportOf(`{"retired":{"prefix":"r/","dated_before":"2025-01-01T00:00:00Z","dates":"strict"}}`,
+		`{"slot":"r/2024-03-01rerun/1","value":"v","key":"k"}`, `{"sealed":{"prefix":"r/"}}`))
+	feed := c.output("watch", "--until-complete", "r/2024-03-01rerun/")
+	if !strings.Contains(feed, `"slot":`) || strings.Count(feed, `"retired":`) != 1 || !strings.Contains(feed, `"dated_before":`) {
+		t.Errorf("the feed is:\n%s", feed)
+	}
+}
+
 func (c *cluster) exportOf(lines ...string) string {
 	file := filepath.Join(c.t.TempDir(), "export")
 	c.check(os.WriteFile(file, fmt.Appendf(nil, `{"verdict_export":"header","cluster":"8187fb8f489b01ab1a5b6e5407ff526c"}

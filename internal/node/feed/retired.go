@@ -13,7 +13,7 @@ import (
 // answer about records bears the markers as they were afterwards. A watcher is given them before its next cursor.
 type retirements struct {
 	mu      sync.Mutex
-	all     *seal.Markers            // half-retired spans are only Sealed
+	all     *seal.Markers            // half-retired spans are only Sealed, and those that a wider seal covers only Closed
 	strict  *seal.Markers            // all, without the names that a loose span may have left to some groups
 	version uint64                   // of all; random, and 0 while there are none
 	merged  map[uint32]*seal.Markers // the latest of each of this node's replicas, by group
@@ -59,12 +59,12 @@ func (rs *retirements) addOwn(group uint32, markers *seal.Markers) {
 	}
 }
 
-// halfRetired returns all of [seal.Markers.HalfRetiredSpans], as seals, and those that a wider seal may have replaced.
+// halfRetired returns all of [seal.Markers.HalfRetiredSpans], as seals. Those that a wider seal may have replaced are only Closed.
 func halfRetired(markers *seal.Markers) (half *seal.Markers) {
 	for m := range markers.Retired().All {
 		if m.Span.IsStrict() {
 			if markers.StageOf(m.Span.Loose()) != seal.Open {
-				half = half.With(seal.Marker{Span: m.Span.Loose(), Stage: seal.Sealed})
+				half = half.With(seal.Marker{Span: m.Span.Loose(), Stage: seal.Closed})
 			}
 			for _, span := range markers.HalfRetiredSpans(m.Span.Prefix) {
 				half = half.With(seal.Marker{Span: span, Stage: seal.Sealed})
@@ -108,9 +108,19 @@ func (w *watcher) retiredNews() (spans []seal.Span) {
 		return nil
 	}
 	var news []seal.Marker
-	for _, span := range append(stream.SpansOf(known.Retired()), stream.HalfRetiredAbove(w.queue.prefix, known)...) {
-		if part, concerns := span.Under(w.queue.prefix); concerns && w.retired.StageOf(part.Span) != seal.Retired {
-			spans, news = append(spans, part.Span), append(news, seal.Marker{Span: part.Span, Stage: seal.Retired})
+	give := func(span seal.Span) {
+		if w.retired.StageOf(span) != seal.Retired {
+			spans, news = append(spans, span), append(news, seal.Marker{Span: span, Stage: seal.Retired})
+		}
+	}
+	for _, span := range append(stream.SpansOf(known.Retired()), stream.HalfRetiredAbove(w.queue.prefix, known.Since(known.Closed()))...) {
+		if part, concerns := span.Under(w.queue.prefix); concerns {
+			give(part.Span)
+		}
+	}
+	for m := range known.Closed().All { // most likely nothing under the prefix was deleted, so only the watermark is named
+		if stream.LiesAround(w.queue.prefix, m.Span.Strict()) {
+			give(m.Span.Strict())
 		}
 	}
 	w.known, w.retired = known, w.retired.With(news...)
