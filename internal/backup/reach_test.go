@@ -2,17 +2,22 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -91,6 +96,26 @@ func TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept(t *testing.T) {
 func TestAReceiptThatIsAheadOfTheFeedDropsNoDecision(t *testing.T) {
 	if (header{Ordered: []stream.Span{{Span: seal.Prefix("r/")}}}).retiredNames()("r/1") {
 		t.Error("a restore would leave a decided slot open")
+	}
+}
+
+func TestARunDoesNotKeepUndatedNamesWhoseRetirementIsUnderWay(t *testing.T) {
+	step := stream.Span{Span: seal.Dated("r/", 1_700_000_000_000)}
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	must(t, w.append(header{Retired: []stream.Span{step}, Decisions: 1, place: w.latest().place}, []byte(`{"slot":"r/1999/03/01HR7","value":"v","key":"k"}`+"\n")))
+	report, err := f.Verify(t.Context())
+	must(t, err)
+	for _, retire := range []bool{false, true} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(access.ClusterHeader, "c")
+			_ = json.NewEncoder(w).Encode(books.Contents{UnderWay: []books.Pending{{Order: books.Order{Span: step, Retire: retire}}}})
+		}))
+		defer node.Close()
+		r := Restore{Folder: f, Undated: admin.KeepUndated, Cluster: &admin.Client{Addresses: []string{node.Listener.Addr().String()}, Cluster: "c", Timeout: time.Minute}}
+		if kept, err := r.checkKept(t.Context(), report); !kept || retire != strings.Contains(fmt.Sprint(err), "restore into a new cluster") {
+			t.Errorf("beside an order whose retire is %t, it says %t, %v", retire, kept, err)
+		}
 	}
 }
 

@@ -168,7 +168,7 @@ func (r Restore) checkDecisions(ctx context.Context, report Report, layout *topo
 	return err
 }
 
-// checkKept reports whether a decision that is to be loaded has outlived a step of release 0.2.0. It fails if an earlier run has finished that step.
+// checkKept reports whether a decision that is to be loaded has outlived a step of release 0.2.0. It fails if an earlier run has ordered that step to be finished.
 func (r Restore) checkKept(ctx context.Context, report Report) (kept bool, _ error) {
 	loose := func(spans []stream.Span) *seal.Markers {
 		return setOf(slices.DeleteFunc(spans, func(span stream.Span) bool { return !span.IsLoose() }))
@@ -178,7 +178,13 @@ func (r Restore) checkKept(ctx context.Context, report Report) (kept bool, _ err
 		return false, nil
 	}
 	read, err := r.Cluster.Books(ctx)
-	finished := loose(books.Contents(read).Retirements())
+	ordered := books.Contents(read).Retirements()
+	for _, order := range read.UnderWay { // it ends even though its run has stopped
+		if order.Retire {
+			ordered = append(ordered, order.Span)
+		}
+	}
+	finished := loose(ordered)
 	for i := 0; err == nil && i < len(report.sound); i++ {
 		err = r.parse(&report.sound[i], func(d admin.Decision) error {
 			if steps.Stage(d.Slot) != inSet || omit(d.Slot) {
