@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/upkeep"
+	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
@@ -22,8 +24,12 @@ import (
 const (
 	// noticePeriods covers three failed checks, which HAProxy and Kubernetes wait for by default, and half a period for them to act.
 	noticePeriods = 3.5
-	// longestNotice leaves time for the requests under way and a drain, within the 15 s that a stop may take.
+	// StopLimit is how long a node outlasts SIGTERM at most, unless its store has deleted files to save.
+	StopLimit = 14 * time.Second
+	// longestNotice covers a balancer that checks every 2 s.
 	longestNotice = 6 * time.Second
+	// noticeBeforeDrain leaves time for the requests under way, the drain, and the store's last checkpoint.
+	noticeBeforeDrain = StopLimit - edge.StopGrace - upkeep.LongestSelfDrain - 1500*time.Millisecond
 	// keptChecks is enough to find the rhythm of a machine that runs several balancers.
 	keptChecks = 16
 	// mostCheckers bounds the memory that checks from many addresses can take.
@@ -39,7 +45,8 @@ var (
 
 // notice knows who checks this node's readiness, and how often.
 type notice struct {
-	given atomic.Bool
+	given       atomic.Bool
+	drainAtStop func() (drain, rebooting bool) // as in Config
 
 	mu     sync.Mutex
 	passed map[string][]time.Time // the latest checks that passed, by the checker's address
@@ -74,6 +81,11 @@ func (n *notice) needed(now time.Time) (longest time.Duration) {
 		// A checker that asks more seldom than longestNotice would not hear of it, and is more likely a monitor.
 		if period := periodOf(times); period <= longestNotice && now.Sub(times[len(times)-1]) < 2*period {
 			longest = max(longest, time.Duration(noticePeriods*float64(period)))
+		}
+	}
+	if n.drainAtStop != nil {
+		if drain, _ := n.drainAtStop(); drain {
+			longest = min(longest, noticeBeforeDrain)
 		}
 	}
 	return min(longest, longestNotice)

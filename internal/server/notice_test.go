@@ -6,6 +6,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/node/upkeep"
+	"github.com/verdict-project/verdict/internal/server/edge"
 )
 
 func TestANodeGivesNoticeOnlyToThoseWhoCheckItRegularly(t *testing.T) {
@@ -31,6 +34,16 @@ func TestANodeGivesNoticeOnlyToThoseWhoCheckItRegularly(t *testing.T) {
 		if got := n.needed(now); got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestANoticeAndADrainLeaveTheStoreASecondToClose(t *testing.T) {
+	n, now := notice{drainAtStop: func() (drain, rebooting bool) { return true, false }}, time.Now()
+	for _, ago := range []time.Duration{5, 3, 1} {
+		n.note("checker", now.Add(-ago*time.Second))
+	}
+	if given := n.needed(now); given < 5*time.Second || given+edge.StopGrace+upkeep.LongestSelfDrain > StopLimit-time.Second {
+		t.Errorf("the notice lasts %v", given)
 	}
 }
 

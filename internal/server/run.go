@@ -89,7 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
-	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: auditTo, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts, Cores: cfg.Cores, SlowCall: cfg.SlowCall}
+	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: auditTo, MaxConns: edge.MaxConns(), Hosts: cfg.Hosts, Cores: cfg.Cores, SlowCall: cfg.SlowCall, drainAtStop: cfg.DrainAtStop}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
 	if failure == nil && cfg.DrainAtStop != nil {

@@ -37,6 +37,8 @@ const (
 	recordPatience = 2 * time.Second
 	// stepPatience is how long it waits for its disk, or for its replicas to vote again.
 	stepPatience = 3 * time.Second
+	// LongestSelfDrain is how long [Agent.DrainSelf] may wait.
+	LongestSelfDrain = recordPatience + stepPatience
 	// announcementLasts outlasts the steps of a command that is still running.
 	announcementLasts = 30 * time.Second
 	// maxAsked bounds the handshakes that one command begins at once.

@@ -31,9 +31,9 @@ const (
 )
 
 const (
-	// stopGrace is how long requests may take to end once the server is stopping.
+	// StopGrace is how long requests may take to end once the server is stopping.
 	// The node answers any of them within 2 s.
-	stopGrace = 2500 * time.Millisecond
+	StopGrace = 2500 * time.Millisecond
 	// MaxHeaderBytes has room for the longest name with every byte escaped, and for what proxies add.
 	MaxHeaderBytes = 16 << 10
 	// headerOverhead is what HTTP/2 adds to the size of ten headers.
@@ -117,7 +117,7 @@ func (p *Port) Serve(ctx context.Context) {
 
 	<-ctx.Done()
 	_ = p.clients.Close()
-	grace, cancel := context.WithTimeout(context.Background(), stopGrace)
+	grace, cancel := context.WithTimeout(context.Background(), StopGrace)
 	defer cancel()
 	_ = p.http1.Shutdown(grace) // whatever has not ended by then is closed next
 	select {
