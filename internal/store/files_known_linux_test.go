@@ -41,6 +41,18 @@ func TestKnownIssueAChmodOfTheLogsAfterALossOfPowerMakesACopy(t *testing.T) {
 	known.Issue(t, broken)
 }
 
+func TestKnownIssueAHoleThatIsFilledAfterACrashMakesACopy(t *testing.T) {
+	onHoles(t, func(m *machine) {
+		must(m.t, m.CloseWithoutAWrite())
+		m.sh("fallocate --version; for f in live/data/*/*.log; do fallocate -l 32k $f; done")
+		var broken error
+		if m.rebooted().open().evidence(0) == replica.Behind {
+			broken = errors.New("the original counts as a copy")
+		}
+		known.Issue(m.t, broken)
+	})
+}
+
 func TestKnownIssueALossOfPowerOnBtrfsCondemnsAStoreWithoutTripwires(t *testing.T) {
 	m := onVolume(t, "mkfs.btrfs")
 	m.stop()

@@ -91,6 +91,21 @@ func TestAHoleMayBeFilledAfterACleanStopUnlessThatIsUndoneToo(t *testing.T) {
 	})
 }
 
+// The record in such a backup has no holes, so it must not come back in place of the one that the next start has made.
+func TestABackupOfAStoppedStoreIsACopyAfterALossOfPower(t *testing.T) {
+	for _, pattern := range []string{"*.log", "*"} {
+		onHoles(t, func(m *machine) {
+			m.stop()
+			m.backUp()
+			m.sh("mv backup cold")
+			m.open()
+			m.losePowerAfterABackup()
+			m.sh("rm -r backup; mv cold backup; " + ddLogs(pattern))
+			m.rebooted().open().expectEvidence(0, replica.Behind)
+		})
+	}
+}
+
 func TestOnlyARestoreFillsTheHoleOfALog(t *testing.T) {
 	for mkfs, defragment := range map[string]string{"mkfs.ext4": "e4defrag", "mkfs.xfs": "xfs_fsr", "mkfs.btrfs": "btrfs filesystem defragment -c"} {
 		t.Run(mkfs, func(t *testing.T) {
