@@ -125,6 +125,14 @@ def action(_):
 assert run(action).ran`,
 		"it can start no child": `
 sys.executable = "/nowhere/python"` + isRefused,
+		"its children die as they start": `
+verdict._deputy._PROGRAM = "import time; time.sleep(0.1)"` + isRefused,
+		"its children hang as they start": `
+verdict._deputy._PROGRAM = "import time; time.sleep(60)"
+try: raise SystemExit(client.once(name, "", lambda _: "unrenewed", take_over_after=1, timeout=1))
+except verdict.Unavailable: pass
+assert client.once(name, "", lambda _: "first", timeout=30) == verdict.Outcome(b"first", 1, True)
+client.close()`,
 		"it is bundled": `
 sys.frozen = True` + isRefused,
 		"it is stopped": `

@@ -28,6 +28,7 @@ RENEWALS_PER_LEASE = 3
 BEAT = 0.1  # so often a loop that is on time says so. A deputy would only add to the load of a slow link or cluster
 _RESTART_PAUSE = 5.0  # each child is started at most twice in this time
 _RESEND = 0.005  # so soon a full socket is tried again
+_LOOK = 0.01  # so often a claim that waits for a child looks whether one has started
 _PATIENCE = 2.0  # with a thread that is sending, since a signal handler on it may be waiting for this one
 _BUFFER = 1 << 20  # bytes, for the orders that come while a child starts
 _PROGRAM = """# keeps the claims of its parent's Verdict client
@@ -75,6 +76,22 @@ class Deputy:
         self._is_beating = self._will_resend = False
         self.close = weakref.finalize(self, self._office.close, self._account)  # which is also called if the client is dropped
         self.close.atexit = False  # a handler at exit may still make calls
+
+    async def await_child(self, deadline: float) -> bool:
+        """Wait until a child has shown that it works, or none can be started. Return False if the deadline comes first."""
+        self._account.is_used = True
+        self._account.waiting += 1
+        try:
+            self._post()  # which starts the children, and finds one that has died
+            while not (self._office.has_working_child() or self.absence() or self._account.is_closed):
+                if monotonic() >= deadline:
+                    return False
+                await asyncio.sleep(_LOOK)
+                if monotonic() >= self._office.posted_at + _LOOK:
+                    self._post()
+            return True
+        finally:
+            self._account.waiting -= 1
 
     def tell(self, run: int, orders: Orders) -> None:
         self._account.is_used, self._account.runs[run] = True, orders
@@ -133,6 +150,7 @@ class _Account:
     def __init__(self, settings: Settings) -> None:
         self.number, self.settings = next(_numbers), settings
         self.runs: dict[int, Orders] = {}
+        self.waiting = 0  # claims that wait for a child
         self.on_time = -math.inf  # when its event loop last was
         self.is_used = self.is_closed = False
 
@@ -156,6 +174,9 @@ class _Office:
 
     def absence(self) -> str:
         return "" if any(child.socket for child in self._children) else self._children[0].trouble
+
+    def has_working_child(self) -> bool:
+        return any(child.works for child in self._children)
 
     def has_backlog(self) -> bool:
         return any(child.unsent for child in self._children)
@@ -214,7 +235,7 @@ class _Office:
         return any(account.runs for account in self._accounts)
 
     def _send(self, child: "_Child") -> None:
-        if not child.socket and self._has_runs():
+        if not child.socket and any(account.runs or account.waiting for account in self._accounts):
             child.start(next((each.life for each in self._children if each.life), None))
             if child.socket:
                 child.changed = {account: set(account.runs) for account in self._accounts}
@@ -237,6 +258,7 @@ class _Child:
         self._known: set[_Account] = set()
         self._settings: object = None  # the last that it was sent
         self._pid = 0
+        self.works = False  # its process has said that it has taken its first orders
         self.trouble = ""  # why it has no process, once it has tried to start one
         self._started_before = self._started = -math.inf
 
@@ -279,6 +301,7 @@ class _Child:
                     self.unsent += _line([each for account, runs in self.changed.items() for each in self._news(account, runs)])
                     self.sending, self.changed = self.changed, {}
                 del self.unsent[: self.socket.send(self.unsent, getattr(socket, "MSG_NOSIGNAL", 0))]
+            self.works = self.works or bool(self.socket.recv(1))
 
     def _news(self, account: _Account, runs: set[int]) -> Iterator[tuple[object, ...]]:
         if account.is_closed:
@@ -295,7 +318,7 @@ class _Child:
 
     def end(self) -> None:
         if self.socket and self.life:
-            self.unsent, self._known, self._settings = bytearray(), set(), None
+            self.unsent, self._known, self._settings, self.works = bytearray(), set(), None, False
             self.socket.close()
             self.life.close()
             self.socket, self.life, wait = None, None, unpatched("os", "waitpid")

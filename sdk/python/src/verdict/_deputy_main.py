@@ -125,12 +125,13 @@ class _Account:
 
 
 async def _serve(parent: _Parent, elder: int) -> None:
-    lines, _writer = await asyncio.open_connection(sock=socket.socket(fileno=0), limit=1 << 40)
+    lines, writer = await asyncio.open_connection(sock=socket.socket(fileno=0), limit=1 << 40)
     in_office = asyncio.create_task(asyncio.to_thread(select.select, [elder], [], []))
     accounts: dict[int, _Account] = {}
     clients: dict[str, AsyncClient] = {}  # accounts with the same settings share their connections
     closing: set[asyncio.Task[None]] = set()
     settings = ""  # those of the latest account, which the parent does not repeat
+    greeting = b"."  # the parent makes no claim before it has this
     async for line in lines:
         for kind, number, body in json.loads(line):
             if kind == "open":
@@ -147,6 +148,8 @@ async def _serve(parent: _Parent, elder: int) -> None:
                 for unused in clients.keys() - {settings, *(each.settings for each in accounts.values())}:
                     closing.add(task := asyncio.create_task(clients.pop(unused).close()))
                     task.add_done_callback(closing.discard)
+        writer.write(greeting)
+        greeting = b""
     os._exit(0)
 
 
