@@ -263,7 +263,7 @@ A second reader found that waits still count from the planned start, that the ot
 A second reader found each of these as strict as before. The test of takeovers is stricter, since it now checks the claim's fencing number too. The last one fails without the refusal.
 
 Later only long logs were refused. So `once.txtar` retires a slot of a short log, and expects its refusal for slot 40, with exit 1 since the cluster is asked. The test of spans gives each name a long log, and demands what it did.
-A second reader has yet to check these two.
+A second reader found the test of spans as strict. The script no longer showed that the refusal comes before the question, which exit 2 had done, and no test tried the bound of 16 slots. It now demands both.
 
 ## An import that checks first
 

@@ -47,6 +47,10 @@ The cost falls on clusters that never had such a step: a sealed name without a d
 An import and a seal's sweep still see *sealed*. An export of a longer prefix carries the strict watermark, which is true, and from which the next cluster answers in the same way.
 With five real nodes of 0.3.0, a name read as sealed at each. It read as retired after the upgrade, two exports of parts, a restore and a recovery.
 
+A second reading compared the two releases on a cluster that had only a rule and a seal of `r/2024-03-01rerun/`. Counts, digests and the commands' exit codes for seals and listings were the same.
+But a watch was told that the whole prefix was retired, on which a consumer may erase its copies. It now gets the watermark, as a listing does.
+And each sealed answer for such a name read every retirement, in 308 µs beside 5,000. A look-up takes about 1. Both are single runs of `BenchmarkASealedNameBesideManyRetirements` on a busy machine.
+
 ## What remains
 
 - A recovery asks even if the group has no such name, since a survey does not count them.

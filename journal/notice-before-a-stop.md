@@ -28,4 +28,5 @@ serves all else for three and a half of the slowest rhythm's periods. A node tha
 
 The third would have spared operators a new configuration, but gained nothing, probably since the port then closes under requests that HAProxy has just sent. In TCP mode a caller's connection still ends with its node.
 
-**Limit.** The notice is at most 6 s, so that a stop with a drain still ends within 15 s. A balancer that needs longer to give a node up still loses some calls.
+**Limit.** The notice is at most 6 s. Before a drain it is 5 s: the last requests may take 2.5 s and the drain 5, which left the store half a second before the node exits with an error.
+With a stalled request and two frozen peers, such a stop took 10.5 s before that change and 9.5 s after it. Only a slow disk could have used the rest. A balancer that needs longer to give a node up still loses some calls.

@@ -27,6 +27,9 @@ A takeover is not released. Its run did nothing, but the run before it may have 
 The deputy used to read an unanswered claim, which a rate limit could hold up. It now repeats the claim with the parent's key. The parent can then no longer
 say that nothing was sent, so after a third of the lease it reports an unknown outcome. Where no deputy can start, a claim with a lease is refused.
 
+A child that started and died at once still counted as cover. Now each answers its first orders with one byte, and a claim waits for that from either child. So a program's first claim
+is later by the start of a Python. The claim is dated after that wait, or it would use up a short lease.
+
 ## Retiring part of a log
 
 At first nodes refused by the name alone. Then `fee/once/2025` could not be retired though `once` had never used it, and nor could a card number in a result at `pay/once/1`.
