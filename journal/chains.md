@@ -1,0 +1,66 @@
+# Chains
+
+## The problem
+
+Invoice numbers, a shard's terms and the runs of `once` are all a chain of numbered slots. By hand, an append proposes for slot n+1 and
+moves on if it loses. Forty callers then spend forty proposals on each number, get 200 to 550 a second, and one of them lost 321 times running.
+To find the head, the example reads every term. A caller that dies cannot find out which number it got. A retirement by byte order cuts the
+chain in the wrong place. And anyone who may propose can take slot n+1000, and so wedge it.
+
+## The design
+
+A chain `C` is two kinds of ordinary slots. Paxos does not know of them.
+
+| slot | value |
+|---|---|
+| `C` U+001F `b` INDEX | a *batch*: the number of its first entry, and for each entry its value, its identity and the hash of its key. Indexes run from 1. |
+| `C` U+001F `k` HASH | a *key record*: the index of the batch that has this key |
+
+No request can name these, since a name has no control character. So no plain proposal forges, forks or wedges a chain, and every
+name that worked before still does. The slot `C` and the chain `C` have nothing to do with each other. All slots of a chain are in the group of the name `C`.
+
+**One rule gives one number for each key:** batch n+1 is proposed only by a node that knows batch n, has seen the records of all its keys decided,
+and has *then* found no record of any new key. So a batch exists only if all keys before it are recorded. Two nodes that race with the
+same key propose for the same slot, and the loser starts again from the winner's batch. A retry costs two reads, however long ago its entry was appended.
+
+**The head** is the last batch. A node gallops from the last one that it knew: 1, 2, 4 … further, and then bisects. One read is enough if nothing has changed.
+It is linearizable because the search ends between a decided slot and one that was undecided after the request began.
+
+**Speed.** A node passes each append to the first node of the chain's group that seems to be up. That one puts all waiting appends into a batch, oldest first, so none starves.
+It answers as soon as the batch is decided, and writes the key records while the callers come back. Any node may do this at any time: a wrong guess or a timer
+only makes two nodes compete for a slot.
+
+**A trim** is a retirement of the batches before one that exists. So it never takes the head, and a retired slot can never be won again. Key records stay.
+
+| a retry with its key | gets |
+|---|---|
+| with the same value and identity, whatever its `after` | the same number |
+| after its entry was trimmed, or lost in a restore | `410` retired, or from a node that has not heard of the trim the same number. Never another. |
+| with another value, or as another identity | `422`, and nothing is appended |
+
+A refusal of `after=N` is final if N is below the head. If N is beyond the head, it is true only of that moment, since a delayed copy of the request could meet N later.
+So it has a problem type of its own, and whoever still has such a copy in flight reports an unknown outcome.
+
+## Where chains meet the rest
+
+| | chains | leaders, `once` and claims, when they are built on chains |
+|---|---|---|
+| rights | Those of the name `C`: propose to append, read to read. A trim deletes, and leaves a marker in every group, so it needs an administrator. | Each needs its own letter after the separator, or an appender could forge a term. A claim needs the right to every name. |
+| rate limits | An append counts as a proposal of its size, and a page as a listing. The node that was asked charges it, and internal reads are free. | A replay is one read. Heartbeats stay outside chains, and need a lane of their own. |
+| seals | A prefix holds all of a chain or none. The head and entries stay, a retry gets its number, and a new append gets `410`. If a key record is sealed undecided, the next batch is never proposed. | A sealed term cannot be taken over, and a sealed run cannot end. Both must say so. |
+| retirement and retention | The separator sorts below every byte of a name, and ends a date. So no prefix, bound or watermark that an administrator can type cuts a chain: it goes whole, and gets `410` for ever. `retire --slot C` is about the slot. | A claim's deciding slot must outlive all its names, so a pointer to a retired one must mean "unknown", and never "free". |
+| feed and listings | They show the chain's slots as they are, so a seal's digest covers the entries and agrees with `list --digest`. Keys are hashed. A trim's span goes only to exports and backups, since a Go client of 0.3.0 could not parse it. To follow entries in order, read the chain. | To observe a leader is to follow its chain. |
+| export, import, backup | The slots and the trim are carried like any others. An export gives a group in order of name, so it reads the key records after the batches. The slots have no owner, and an import needs no flag for them. An identity is inside each entry. | The same. |
+| restore or recovery with gaps | A gallop would stop at a gap, and an append would fill it with numbers that later batches have. So a node first lists what lies beyond the apparent head, and goes on after the last batch that is left. Entries in a gap get `410`. A key record is believed only if its batch has the key. What is lost off the end is given out again, as with any lost slot, and a key whose record is lost can get a second number. | A lost term can be given again, so fenced resources must be reconciled. A gap replaces the bridges of `once`. |
+| home rules | They go by prefix, so the chain's slots and its first node are in the rule's zone. | The same. |
+| half-done upgrade | A node of 0.3.0 would send the slots to other groups, leave them out of exports, and fail on a trim in the ledger. So all chain calls, and imports of chain slots, get `503` until the map has format 5. | They share that format. Old `once` clients need a record in their own log that makes them wait. |
+
+## Options that lost
+
+These were argued, and not built.
+
+- **A claim on the key before the batch,** which names a window of batches. A retry then scans the window, and a starved append needs a second window. It has two flushes before each answer.
+- **Answering only once the key is recorded.** A backup would then have the key of every append that was told before its time. As it is, the last batch before that time may lack its key records. It would halve the rate of forty callers, to move the backup's time by milliseconds.
+- **Spreading a chain over all groups.** Any stopped group would stop every busy chain, any lost group would leave gaps in all of them, and to look beyond a gap would take a listing of every group.
+- **Naming a batch by its first number,** downwards, so that one listing finds the head or any entry. A retirement takes only the low end of a range, so there would be no trim.
+- **Keys for each identity.** When TLS is turned on or off, a retry would look for its key under another name, and get a second number. A refusal is safe.
