@@ -141,7 +141,7 @@ func (c *Chain) lookUp(s Slots, r round) error {
 
 // fill returns the batch to follow Head, and refuses the appends whose conditions fail.
 func (c *Chain) fill(r round) Batch {
-	next, room := Batch{Index: c.Head.Index + 1, After: c.Head.Last()}, MaxBatch
+	next, room := Batch{Index: c.Head.Index + 1, After: c.Head.Last()}, MaxBatch-headerBytes
 	for i, a := range r.open {
 		switch {
 		case a.Conditional && a.After < next.After:

@@ -25,6 +25,7 @@ const (
 	MaxNumber = 1<<53 - 1
 
 	batchFormat = 1
+	headerBytes = 16 // at most, before the entries of a batch
 )
 
 // NameOf returns the name of the chain to which a slot belongs. For any other slot it returns that slot, and false.
