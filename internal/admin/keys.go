@@ -9,6 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
@@ -53,7 +54,7 @@ func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) err
 func (k Keys) findOwner(d *Decision, exists func(identity string) bool) error {
 	prefix, _, looksOwned := paxos.SplitJoinedKey(d.Key)
 	switch {
-	case d.Owner != "", k.Plain:
+	case d.Owner != "", k.Plain, chain.IsSlot(d.Slot): // a chain has its owners in its entries
 	case k.Joined && d.OwnerUnstated:
 		return d.splitKey()
 	// An exported line has no time if it was itself imported without one. With TLS, such a line needs a flag in any case.

@@ -40,7 +40,7 @@ type Listing struct {
 // List returns the first decisions in a range. It leaves out none that a client
 // was told before the call (see replica.Attestation) unless that is retired, and fails rather than risk that.
 func (rd *RecordReader) List(ctx context.Context, r Range) (Listing, error) {
-	return rd.list(ctx, r, func(slot string) bool { return topology.CheckName(slot) == nil })
+	return rd.list(ctx, r, func(slot string) bool { return topology.CheckStored(slot) == nil })
 }
 
 // list is List for the slots that are wanted, which may be the cluster's own.

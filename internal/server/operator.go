@@ -19,6 +19,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
@@ -64,7 +65,7 @@ func (a *api) serveOverview(w http.ResponseWriter, r *http.Request) {
 
 func (a *api) serveInspect(w http.ResponseWriter, r *http.Request) {
 	slot := r.URL.Query().Get("slot")
-	if err := topology.CheckName(slot); err != nil {
+	if err := topology.CheckStored(slot); err != nil {
 		problem.BadName.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
@@ -274,6 +275,10 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 		}
 		if decisions[i].Format4 == paxos.Doubted && tooOld != nil {
 			problem.Unavailable.Because("slot %q is doubted, so nothing in this batch was proposed: %v", d.Slot, tooOld).ServeHTTP(w, r)
+			return
+		}
+		if err := a.node.Map().Needs(topology.ChainLevel); err != nil && chain.IsSlot(d.Slot) {
+			problem.Unavailable.Because("slot %q is one of a chain, so nothing in this batch was proposed: %v", d.Slot, err).ServeHTTP(w, r)
 			return
 		}
 		bySlot[d.Slot] = append(bySlot[d.Slot], i)

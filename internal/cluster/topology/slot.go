@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
@@ -70,6 +71,7 @@ func GroupAmong(groups int, slot string) uint32 {
 	if strings.HasPrefix(slot, DecisionPrefix) || strings.HasPrefix(slot, LedgerPrefix) {
 		return ControlGroup
 	}
+	slot, _ = chain.NameOf(slot) // a chain is in one group
 	return uint32(xxhash.Sum64String(slot) % uint64(groups))
 }
 

@@ -30,6 +30,9 @@ type Order struct {
 
 // Level returns the level that the map needs for every node to understand the order.
 func (o Order) Level() int {
+	if o.Span.IsOfChain() {
+		return topology.ChainLevel
+	}
 	if o.Span.IsStrict() || o.RetireIfEmpty || !o.Retire && o.Span.Kind != seal.KindPrefix {
 		return topology.StrictLevel
 	}

@@ -12,6 +12,7 @@ import (
 	strict "github.com/go-json-experiment/json"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
@@ -76,11 +77,13 @@ func parseWatermark(text string) (uint64, error) {
 func (j *spanJSON) span() (seal.Span, error) {
 	switch {
 	case j.Name != nil && *j == spanJSON{Name: j.Name}:
-		return seal.Slot(*j.Name), topology.CheckName(*j.Name)
+		return seal.Slot(*j.Name), topology.CheckStored(*j.Name)
 	case j.Name != nil || j.Prefix == nil || j.Before != nil && j.DatedBefore != nil || j.CompactBefore != nil && cmp.Or(j.Before, j.DatedBefore) != nil:
 		return seal.Span{}, errors.New(`give either "name", or "prefix" and at most one of "before", "dated_before" and "yyyymmdd_before"`)
 	case j.Dates != nil && (cmp.Or(j.DatedBefore, j.CompactBefore) == nil || *j.Dates != "strict" && *j.Dates != "loose"):
 		return seal.Span{}, errors.New(`"dates" is "strict" or "loose", and goes with "dated_before" or "yyyymmdd_before"`)
+	case j.Before != nil && chain.IsTrim(seal.Before(*j.Prefix, *j.Before)):
+		return seal.Before(*j.Prefix, *j.Before), topology.CheckStored(*j.Before)
 	case *j.Prefix != "" && topology.CheckName(*j.Prefix) != nil:
 		return seal.Span{}, fmt.Errorf("no slot's name can begin with this prefix: %w", topology.CheckName(*j.Prefix))
 	case j.Before != nil && (!strings.HasPrefix(*j.Before, *j.Prefix) || *j.Before == *j.Prefix):
@@ -204,6 +207,13 @@ func MayBeHalfRetired(prefix string) bool {
 		}
 	}
 	return false
+}
+
+// IsOfChain reports whether the span has only some slots of one chain, as that of a trim does. Listings and feeds leave such a span
+// out, since a client of release 0.3.0 cannot parse it. Exports and backups have it.
+func (s Span) IsOfChain() bool {
+	_, ofChain := chain.NameOf(s.Prefix)
+	return ofChain
 }
 
 // SetOf returns the set in which the spans have a stage.
