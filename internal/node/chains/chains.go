@@ -1,0 +1,108 @@
+// Package chains runs package chain on a node. That package has the rules, so nothing here can give a number twice.
+//
+//   - chains.go: what the node remembers of each chain, and reads
+//   - sequencer.go: the appends that wait for one chain share a batch
+//   - routing.go: they meet at one node, so that batches do not compete
+package chains
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// Config is the rest of the node.
+type Config struct {
+	Mesh *mesh.Mesh
+	Map  func() *topology.Map
+	// Slots returns a way to the slots whose calls end with the context.
+	Slots   func(context.Context) chain.Slots
+	Metrics prometheus.Registerer
+}
+
+// Keeper is one node's part in all chains.
+type Keeper struct {
+	cfg Config
+
+	awaited        sync.Map     // id -> chan result, for the appends that other nodes have been given
+	pendingBytes   atomic.Int64 // of the appends that are being routed
+	rounds, rivals prometheus.Counter
+
+	mu        sync.Mutex
+	queues    map[string][]*job // a chain is here for as long as its sequencer runs
+	hints     map[string]hint
+	hintBytes int
+}
+
+// New returns a Keeper, which takes other nodes' appends from now on.
+func New(cfg Config) *Keeper {
+	k := &Keeper{cfg: cfg, queues: map[string][]*job{}, hints: map[string]hint{}}
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	k.rounds = counter("verdict_chain_rounds_total", "Rounds in which this node took the waiting appends of a chain, to put them into one batch.")
+	k.rivals = counter("verdict_chain_hedges_total", "Appends that this node gave to one more node, because another was slow or had failed.")
+	cfg.Mesh.RPC.Handle(topicAppend, k.receiveAppend)
+	cfg.Mesh.RPC.Handle(topicResult, k.receiveResult)
+	return k
+}
+
+// hint is what spares the next call a search.
+type hint struct {
+	chain.Chain
+	since time.Time // when it was found to be gapless
+}
+
+const (
+	maxHintBytes = 32 << 20
+	// After gaplessFor a chain is searched for gaps again. An import can bring some to a chain that was read too early.
+	gaplessFor = time.Minute
+)
+
+func (h hint) size() int {
+	size := 256 + len(h.Name)
+	for _, e := range h.Head.Entries {
+		size += 64 + e.Size()
+	}
+	return size
+}
+
+// With calls f with what this node knows of a chain, and keeps what f learns. Any number of calls may run at once.
+func (k *Keeper) With(ctx context.Context, name string, f func(*chain.Chain, chain.Slots) error) error {
+	k.mu.Lock()
+	h := k.hints[name]
+	k.mu.Unlock()
+	if h.Name = name; !h.Gapless || time.Since(h.since) > gaplessFor {
+		h.Gapless, h.since = false, time.Now()
+	}
+	defer k.remember(&h)
+	return f(&h.Chain, k.cfg.Slots(ctx))
+}
+
+func (k *Keeper) remember(h *hint) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if old, known := k.hints[h.Name]; known {
+		if old.Head.Index > h.Head.Index {
+			return
+		}
+		h.Recorded = h.Recorded || old.Recorded && old.Head.Index == h.Head.Index
+		k.hintBytes -= old.size()
+	}
+	k.hints[h.Name], k.hintBytes = *h, k.hintBytes+h.size()
+	for name, other := range k.hints {
+		if k.hintBytes <= maxHintBytes {
+			break
+		}
+		delete(k.hints, name)
+		k.hintBytes -= other.size()
+	}
+}

@@ -1,0 +1,72 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// chainProblems are the refusals of a chain, the more particular first.
+var chainProblems = []struct {
+	err  error
+	kind problem.Kind
+}{
+	{client.ErrBeyondHead, problem.BeyondHead}, {client.ErrNotHead, problem.NotHead}, {client.ErrKeyReused, problem.KeyReused},
+	{client.ErrUndecided, problem.Undecided}, {client.ErrSealed, problem.Sealed}, {client.ErrRetired, problem.Retired},
+}
+
+// callChain is the proxy's [server.ChainBackend].
+func (b backend) callChain(ctx context.Context, call stream.ChainCall) (answer stream.ChainAnswer, _ *problem.Problem) {
+	if call.Wait > 0 && !b.memory.mayWait() {
+		return answer, errBusy
+	}
+	ctx, cancel := context.WithDeadline(ctx, b.deadline.Add(b.upload.Took()+call.Wait))
+	defer cancel()
+	if call.Wait > 0 {
+		defer context.AfterFunc(b.stopping, cancel)()
+	}
+	err := b.unnamed.pass(ctx, b.client)
+	if err == nil {
+		answer, err = pass(ctx, b.client.Chain(call.Chain), call)
+	}
+	if err == nil {
+		for _, e := range answer.Entries {
+			if !b.memory.grow(bodyCopies * len(e.Value)) {
+				return answer, errBusy
+			}
+		}
+		return answer, nil
+	} else if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); !unknown {
+		for _, p := range chainProblems {
+			if errors.Is(err, p.err) {
+				return answer, p.kind.Because("%v", err)
+			}
+		}
+	} else if errors.Is(err, client.ErrInvalid) { // a 400 would say that nothing has changed
+		return answer, problem.Unavailable.Because("the append may still be carried out: ask again with the same key")
+	}
+	return answer, problemOf(err, node.Request{Propose: call.Op == stream.ChainAppend})
+}
+
+func pass(ctx context.Context, chain client.Chain, call stream.ChainCall) (answer stream.ChainAnswer, err error) {
+	switch call.Op {
+	case stream.ChainHead:
+		answer.Entries = make([]client.Entry, 1)
+		answer.Entries[0], err = chain.Head(ctx)
+	case stream.ChainRead:
+		answer.Entries, err = chain.Read(ctx, *call.Number, call.Limit, call.Wait)
+	case stream.ChainTrim:
+		answer.Number, err = chain.Trim(ctx, *call.Number)
+	case stream.ChainAppend:
+		if call.Number == nil {
+			answer.Number, err = chain.Append(ctx, []byte(call.Value), client.WithKey(call.Key))
+		} else {
+			answer.Number, err = chain.AppendAfter(ctx, *call.Number, []byte(call.Value), client.WithKey(call.Key))
+		}
+	}
+	return answer, err
+}

@@ -1,0 +1,84 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// The chains' HTTP interface, for a node (chaingate.go) or the proxy. A name, a key and a value are read as those of a slot are.
+
+// A ChainBackend answers calls that have passed [checkLimits].
+type ChainBackend func(context.Context, stream.ChainCall) (stream.ChainAnswer, *problem.Problem)
+
+func chainPatterns() []string {
+	const path = stream.ChainsPath + "{name}"
+	return []string{"GET " + path, "POST " + path, "DELETE " + path}
+}
+
+// IsChainRequest reports whether r is for a ChainBackend.
+func IsChainRequest(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, stream.ChainsPath) }
+
+// ServeHTTP must not stand behind a ServeMux, which would clean the name.
+func (backend ChainBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodGet && r.Method != http.MethodPost && r.Method != http.MethodDelete {
+		problem.RefuseMethod(w, r, "GET, POST, DELETE")
+		return
+	}
+	ctx := r.Context()
+	call, p := readChainCall(w, r)
+	deadline, badDeadline := statedDeadline(r)
+	if !deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	var answer stream.ChainAnswer
+	if p = cmp.Or(p, badDeadline); p == nil {
+		answer, p = backend(ctx, call)
+	}
+	if p != nil {
+		p.ServeHTTP(w, r)
+		return
+	}
+	if w.Header().Set("Cache-Control", "no-store"); call.Op == stream.ChainAppend {
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusCreated)
+	}
+	writeJSON(w, answer.ForJSON(call.Op))
+}
+
+func readChainCall(w http.ResponseWriter, r *http.Request) (stream.ChainCall, *problem.Problem) {
+	call, err := stream.ParseChainCall(r.Method, strings.TrimPrefix(r.URL.Path, stream.ChainsPath), r.URL.RawQuery)
+	if err != nil {
+		return call, problem.BadRequest.Because("%v. Nothing was done", err)
+	} else if p := cmp.Or(checkLimits(requestOf(call)), checkRestatedName(r, call.Chain)); p != nil || call.Op != stream.ChainAppend {
+		return call, p
+	}
+	var p *problem.Problem
+	switch call.Key, p = keyOf(r); {
+	case p != nil:
+		return call, p
+	case r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil:
+		return call, problem.BadRequest.Because("the only condition of an append is ?after=N. Nothing was appended")
+	case r.Header["Content-Length"] == nil && isForwarded(r):
+		return call, errForwardedWithoutLength
+	}
+	body, p := readBody(w, r, topology.MaxValue, errValueTooLarge)
+	if call.Value = string(body); isJSONString(r.Header.Get("Content-Type"), call.Value) {
+		return call, errQuoted
+	}
+	return call, cmp.Or(p, checkLimits(requestOf(call)))
+}
+
+// requestOf returns the request for a slot that has the same limits, rights and cost as a call.
+func requestOf(c stream.ChainCall) node.Request {
+	return node.Request{Slot: c.Chain, Propose: c.Op == stream.ChainAppend, Proposal: paxos.Proposal{Key: c.Key, Value: c.Value}, Wait: c.Wait}
+}
