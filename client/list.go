@@ -85,6 +85,13 @@ func (c *Client) List(ctx context.Context, q ListQuery) iter.Seq2[Listed, error]
 //
 // It fails with [ErrInvalid], [ErrDenied], [ErrConflict] or [ErrUnavailable].
 func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
+	return fetch(ctx, c, 0, func(ctx context.Context, address string) (ListPage, string, error) {
+		return c.lister.Fetch(ctx, address, q)
+	})
+}
+
+// fetch asks the endpoints in turn until one gives a page, or refuses for good. Each may hold the request for wait.
+func fetch[Page any](ctx context.Context, c *Client, wait time.Duration, ask func(ctx context.Context, address string) (_ Page, cluster string, _ error)) (none Page, _ error) {
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	ctx, stop := context.WithCancelCause(ctx)
@@ -92,13 +99,13 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 	defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
 	type attempt struct {
 		turn uint32
-		page ListPage
+		page Page
 		err  error
 	}
 	l, ended := c.lister, make(chan attempt, maxPageAttempts)
 	addressOf := func(turn uint32) string { return l.endpoints[turn%uint32(len(l.endpoints))] }
 	if c.open.Err() != nil {
-		return ListPage{}, because(ErrUnavailable, ErrClosed)
+		return none, because(ErrUnavailable, ErrClosed)
 	}
 	var cause error
 	deniers := map[string]int{}
@@ -120,19 +127,19 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 			}
 			open[addressOf(next)] = true
 			go func(turn uint32) {
-				ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+				ctx, cancel := context.WithTimeout(ctx, wait+pageTimeout)
 				defer cancel()
-				page, cluster, err := l.Fetch(ctx, addressOf(turn), q)
+				page, cluster, err := ask(ctx, addressOf(turn))
 				ended <- attempt{turn, page, c.admit(access.Binding{Cluster: cluster}, err)}
 			}(next)
-			next, due = next+1, time.After(pageHedge)
+			next, due = next+1, time.After(wait+pageHedge)
 			continue
 		case <-done:
-			return ListPage{}, because(ErrUnavailable, fmt.Errorf("%w, after %w", context.Cause(ctx), cause))
+			return none, because(ErrUnavailable, fmt.Errorf("%w, after %w", context.Cause(ctx), cause))
 		case a = <-ended:
 			delete(open, addressOf(a.turn))
 		}
-		address, page, err := addressOf(a.turn), ListPage{}, a.err
+		address, page, err := addressOf(a.turn), none, a.err
 		refusal, refused := errors.AsType[*stream.ListError](err)
 		if refused && !strings.HasPrefix(refusal.Type, "urn:verdict:problem:") && refusal.Status != http.StatusTooManyRequests {
 			foreign[address] = true

@@ -154,6 +154,10 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	case stream.WatchPath:
 		b.serveWatch(w, r, &p.pages)
 	default:
+		if server.IsChainRequest(r) {
+			server.ChainBackend(b.callChain).ServeHTTP(w, r)
+			return
+		}
 		server.SlotHandler{Backend: b, Next: http.HandlerFunc(b.serveReady)}.ServeHTTP(w, r)
 	}
 }

@@ -24,6 +24,9 @@ var (
 	Undecided       = Kind{"undecided", "The slot is undecided", http.StatusNotFound}
 	Sealed          = Kind{"sealed", "The slot was sealed without a decision", http.StatusGone}
 	Retired         = Kind{"retired", "The slot was retired, and any decision is no longer known", http.StatusGone}
+	NotHead         = Kind{"not-head", "That entry is no longer the chain's head", http.StatusConflict}
+	BeyondHead      = Kind{"beyond-head", "The chain has no such entry yet", http.StatusConflict}
+	KeyReused       = Kind{"key-reused", "The key belongs to another append", http.StatusUnprocessableEntity}
 	Unavailable     = Kind{"unavailable", "No majority is in reach", http.StatusServiceUnavailable}
 	Conflict        = Kind{"conflicting-decisions", "The slot was decided more than once", http.StatusServiceUnavailable}
 	Overloaded      = Kind{"overloaded", "The node is overloaded", http.StatusTooManyRequests}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -187,11 +188,12 @@ func (e *ListError) Error() string { return e.Detail }
 type Lister struct {
 	dialer Dialer
 	web    *http.Client
+	header http.Header // more for each request
 }
 
 // Lister returns a Lister that reaches nodes as d does.
 func (d Dialer) Lister() Lister {
-	transport := &http.Transport{DialContext: d.connect, IdleConnTimeout: MaxWait}
+	transport := &http.Transport{DialContext: d.connect, IdleConnTimeout: MaxWait, MaxIdleConnsPerHost: maxIdleConns}
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		tcp, err := d.connect(ctx, network, address)
 		if err != nil {
@@ -206,7 +208,7 @@ func (d Dialer) Lister() Lister {
 		}
 		return link, nil
 	}
-	return Lister{d, &http.Client{Transport: transport, CheckRedirect: noRedirect}}
+	return Lister{dialer: d, web: &http.Client{Transport: transport, CheckRedirect: noRedirect}}
 }
 
 // Close closes the connections that are not in use.
@@ -219,13 +221,14 @@ func (l Lister) send(ctx context.Context, method, url, body string) (*http.Respo
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(request.Header, l.header)
 	authorize(request, l.dialer.token())
 	if l.dialer.Cluster != "" {
 		request.Header.Set(clusterHeader, l.dialer.Cluster)
 	}
 	request.Close = request.URL.Path == WatchPath
 	response, err := l.dialer.send(l.web, request)
-	if err == nil && response.StatusCode != http.StatusOK {
+	if err == nil && !isAnswer(request, response) {
 		response.Body = lastBody{response.Body, conn}
 	} else if err == nil && l.dialer.Recheck != nil && response.TLS != nil {
 		response.Body = &recheckedBody{response.Body, l.dialer.recheckerOf(*response.TLS)}
@@ -265,7 +268,7 @@ func (l Lister) do(ctx context.Context, method, url, body string) (*http.Respons
 	}
 	if earlier, renewed := l.dialer.beforeRenewal(); renewed && err == nil && response.StatusCode == http.StatusUnauthorized {
 		response.Body.Close()
-		response, err = Lister{earlier, l.web}.send(ctx, method, url, body)
+		response, err = Lister{earlier, l.web, l.header}.send(ctx, method, url, body)
 	}
 	return response, err
 }
