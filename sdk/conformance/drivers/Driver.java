@@ -1,5 +1,6 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.github.verdictproject.client.Chain;
 import io.github.verdictproject.client.Decision;
 import io.github.verdictproject.client.Listed;
 import io.github.verdictproject.client.Proposal;
@@ -24,6 +25,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Makes the calls that the conformance suite asks for: see driver_test.go. */
 public class Driver {
@@ -64,6 +66,7 @@ public class Driver {
     VerdictClient.Action action = fence -> act(number, slot, fence);
     return switch (op) {
       case "propose" -> client.propose(new Proposal(slot, args.get(1), text(args.get(2))));
+      case "chain" -> callChain(client.chain(slot), args);
       case "read" -> client.read(slot);
       case "wait" -> client.await(slot, timeout);
       case "list" -> client.list(slot, Instant.ofEpochMilli(Long.parseLong(text(args.get(1))))).map(Driver::listed).collect(Collectors.joining("", "end", ""));
@@ -76,6 +79,26 @@ public class Driver {
           ? client.once(slot, args.get(1), lease(args), action)
           : client.takeOver(slot, args.get(1), Long.parseLong(text(args.get(2))), lease(args), action);
     };
+  }
+
+  static String callChain(Chain chain, List<byte[]> args) {
+    return switch (text(args.get(1))) {
+      case "append" -> word("number", args.get(4).length == 0
+          ? chain.append(args.get(2), text(args.get(3)))
+          : chain.appendAfter(number(args.get(4)), args.get(2), text(args.get(3))));
+      case "trim" -> word("number", chain.trim(number(args.get(2))));
+      case "head" -> entries(Stream.of(chain.head()));
+      case "read" -> entries(chain.read(number(args.get(2)), number(args.get(3)), Duration.ZERO).stream());
+      default -> entries(chain.follow(number(args.get(2))).limit(number(args.get(3))));
+    };
+  }
+
+  static String entries(Stream<Chain.Entry> all) {
+    return word("entries", all.flatMap(entry -> Stream.of(entry.number(), entry.value())).toArray());
+  }
+
+  static int number(byte[] digits) {
+    return Integer.parseInt(text(digits));
   }
 
   static Duration lease(List<byte[]> args) {

@@ -67,6 +67,16 @@ async function follow(updates, last) {
   }
 }
 
+async function callChain(chain, options, [op, a, b, c]) {
+  const entries = all => [['entries', ...all.flatMap(({number, value}) => [number, value])]];
+  if (`${op}` === 'append') return [['number', await chain.append(a, {...options, key: `${b}`, after: c.length ? Number(c) : undefined})]];
+  if (`${op}` === 'trim') return [['number', await chain.trim(Number(a), options)]];
+  if (`${op}` === 'head') return entries([await chain.head(options)]);
+  if (`${op}` === 'read') return entries(await chain.read(Number(a), {...options, limit: Number(b)}));
+  const all = [];
+  for await (const entry of chain.follow(Number(a))) if (all.push(entry) === Number(b)) return entries(all);
+}
+
 function invoke(number, op, options, args) {
   switch (op) {
     case 'propose':
@@ -81,6 +91,8 @@ function invoke(number, op, options, args) {
       return client.listPage(`${args[0]}`, options).then(page => [['retired', ...page.retired.map(({prefix}) => prefix)]]);
     case 'watch':
       return follow(client.watch(`${args[0]}`, {...options, cursor: `${args[1]}`, fromNow: args[2].length > 0}), `${args[3]}`);
+    case 'chain':
+      return callChain(client.chain(`${args[0]}`), options, args.slice(1));
     case 'once':
       return client.once(`${args[0]}`, args[1], fence => act(number, args[0], fence), {
         ...options, takeOver: Number(args[2]) || undefined, takeOverAfter: args[3] && Number(args[3]),

@@ -1,5 +1,6 @@
 """Makes the calls that the conformance suite asks for: see driver_test.go. Its argument is "sync" or "asyncio"."""
 import asyncio
+import itertools
 import queue
 import subprocess
 import sys
@@ -94,9 +95,39 @@ async def retired_in_async(page: Any) -> object:
     return retired_in(await page)
 
 
+def describe_chain(answer: Any) -> object:
+    if isinstance(answer, int):
+        return "number", answer
+    return "entries", *itertools.chain(*(answer if isinstance(answer, list) else [answer]))
+
+
+async def describe_chain_async(answer: Any) -> object:
+    return describe_chain(await answer)
+
+
+async def take_async(entries: Any, count: int) -> list[object]:
+    return [await anext(entries) for _ in range(count)]
+
+
+def call_chain(chain: Any, timeout: float, op: bytes, *args: bytes) -> Any:
+    if op == b"append":
+        return chain.append(args[0], key=args[1].decode(), after=int(args[2]) if args[2] else None, timeout=timeout)
+    if op == b"trim":
+        return chain.trim(int(args[0]), timeout=timeout)
+    if op == b"head":
+        return chain.head(timeout=timeout)
+    if op == b"read":
+        return chain.read(int(args[0]), limit=int(args[1]), timeout=timeout)
+    entries, count = chain.follow(int(args[0])), int(args[1])
+    return list(itertools.islice(entries, count)) if isinstance(chain, verdict.Chain) else take_async(entries, count)
+
+
 def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: object) -> Any:
     if op == "propose":
         return client.propose(args[0].decode(), args[1], key=args[2].decode(), timeout=timeout)
+    if op == "chain":
+        answer = call_chain(client.chain(args[0].decode()), timeout, *args[1:])
+        return describe_chain(answer) if isinstance(client, verdict.Client) else describe_chain_async(answer)
     if op == "proposeMany":
         return client.propose_many([(slot.decode(), value) for slot, value in zip(args[::2], args[1::2])], timeout=timeout)
     if op == "readMany":

@@ -2,7 +2,7 @@
 // sdk/README.md describes the policy, which the Python and Java packages share.
 import {Endpoint} from './endpoint.js';
 import {Ends} from './ends.js';
-import {ConflictError, DeniedError, InvalidError, RetiredError, SealedError, UnavailableError, type VerdictError} from './errors.js';
+import {BeyondHeadError, ConflictError, DeniedError, InvalidError, NotHeadError, RetiredError, SealedError, UnavailableError, type VerdictError} from './errors.js';
 import {type Node, PROBE_INTERVAL, type Request, type Response, SLOWEST_UPLOAD, UNNAMED} from './node.js';
 import {Ramp} from './ramp.js';
 import type {Settings} from './settings.js';
@@ -32,7 +32,7 @@ const MAX_SMALL_RECORD = 1 << 10; // bytes, and more than any claim takes
 export const LIST_PATH = '/v1/decisions';
 export const WATCH_PATH = '/v1/watch';
 export const NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy";
-const GONE = new Map([['urn:verdict:problem:sealed', SealedError], ['urn:verdict:problem:retired', RetiredError]]);
+const GONE = new Map([['urn:verdict:problem:sealed', SealedError], ['urn:verdict:problem:retired', RetiredError], ['urn:verdict:problem:not-head', NotHeadError]]);
 
 /** When a call must end, by `performance.now()` or by a signal. */
 export interface Limit {
@@ -49,6 +49,7 @@ export interface Problem {
 /** Returns the error for a problem. Only UnavailableError is worth a retry. */
 export function errorOf({type, status, detail}: Problem): VerdictError {
   if (type === 'urn:verdict:problem:conflicting-decisions') return new ConflictError(detail);
+  if (type === 'urn:verdict:problem:beyond-head') return new BeyondHeadError(detail); // which says nothing of the other attempts
   const Gone = GONE.get(type);
   if (Gone) return new Gone(detail);
   if (status >= 500 || status === 408 || status === 429) return new UnavailableError(detail);
@@ -139,7 +140,7 @@ export class Cluster {
    */
   readonly #forRecords: {small: Cluster; large: Cluster} | undefined;
   readonly #endpoints: Endpoint[];
-  readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), wait: new Pace(), list: new Pace()};
+  readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), DELETE: new Pace(), wait: new Pace(), list: new Pace()};
 
   constructor(readonly settings: Settings, isForRecords = false) {
     this.#forRecords = isForRecords ? undefined : {small: new Cluster(settings, true), large: new Cluster(settings, true)};

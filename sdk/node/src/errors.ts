@@ -21,6 +21,12 @@ export class SealedError extends VerdictError {}
 /** The slot may have been decided, even for this very proposal, but that is no longer known. The answer is final. */
 export class RetiredError extends VerdictError {}
 
+/** The entry after which to append is not the chain's head. Nothing was appended. */
+export class NotHeadError extends VerdictError {}
+
+/** The chain has no such entry yet. */
+export class BeyondHeadError extends NotHeadError {}
+
 /** Replicas hold two decisions for the slot, and it gives no answer until an operator settles that. */
 export class ConflictError extends VerdictError {}
 

@@ -1,3 +1,4 @@
+export type {Chain, Entry} from './chain.js';
 export {Client} from './client.js';
 export type {CallOptions, Data, Decision, Listed, ListOptions, Page, Proposal, Update, WatchOptions} from './client.js';
 export type {ClientOptions} from './settings.js';

@@ -28,7 +28,7 @@ const NEARBY = 5; // differences in distance well below this do not matter
 export const UNNAMED = 'its reply names no cluster; it must be a node, or a proxy that passes on Verdict-Cluster';
 
 export interface Request {
-  method: 'GET' | 'PUT' | 'POST';
+  method: 'GET' | 'PUT' | 'POST' | 'DELETE';
   path: string;
   headers?: Record<string, string>;
   body?: Buffer;

@@ -4,18 +4,22 @@
         value, won = client.propose("batch/42/owner", "alice")
 """
 from ._blocking import Client
+from ._chain import AsyncChain, Chain
 from ._client import AsyncClient
 from ._types import (
     Abandon,
+    BeyondHead,
     Conflict,
     Decision,
     Denied,
+    Entry,
     Failed,
     FinalFailure,
     InProgress,
     Invalid,
     Listed,
     Mismatch,
+    NotHead,
     NothingHappened,
     NotRecorded,
     Outcome,
@@ -35,17 +39,22 @@ from ._types import (
 
 __all__ = [
     "Abandon",
+    "AsyncChain",
     "AsyncClient",
+    "BeyondHead",
+    "Chain",
     "Client",
     "Conflict",
     "Decision",
     "Denied",
+    "Entry",
     "Failed",
     "FinalFailure",
     "InProgress",
     "Invalid",
     "Listed",
     "Mismatch",
+    "NotHead",
     "NotRecorded",
     "NothingHappened",
     "Outcome",

@@ -19,7 +19,7 @@ from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Requ
 from ._ramp import Ramp
 from ._settings import Settings
 from ._turns import Turns
-from ._types import Conflict, Denied, Invalid, Retired, Sealed, Unavailable, VerdictError
+from ._types import BeyondHead, Conflict, Denied, Invalid, NotHead, Retired, Sealed, Unavailable, VerdictError
 
 # Times are in seconds.
 _MIN_HEDGE_DELAY = 0.025
@@ -37,7 +37,7 @@ _MAX_SMALL_RECORD = 1 << 10  # bytes, and more than any claim takes
 LIST_PATH = "/v1/decisions"
 WATCH_PATH = "/v1/watch"
 NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy"
-_GONE = {"urn:verdict:problem:sealed": Sealed, "urn:verdict:problem:retired": Retired}
+_GONE = {"urn:verdict:problem:sealed": Sealed, "urn:verdict:problem:retired": Retired, "urn:verdict:problem:not-head": NotHead}
 _ANSWERS = ("urn:verdict:problem:undecided", *_GONE)  # the problems that tell of the slot, and not of the request or the node
 
 
@@ -64,6 +64,8 @@ def error_of(problem: dict[str, Any]) -> VerdictError:
     status, detail = problem["status"], problem["detail"]
     if problem["type"] == "urn:verdict:problem:conflicting-decisions":
         return Conflict(detail)
+    if problem["type"] == "urn:verdict:problem:beyond-head":  # which says nothing of the other attempts
+        return BeyondHead(detail)
     if gone := _GONE.get(str(problem["type"])):
         return gone(detail)
     if status >= 500 or status in (408, 429):

@@ -72,6 +72,13 @@ class Update:
     waiting: str  # why some group makes no progress, if one does not
 
 
+class Entry(NamedTuple):
+    """A value, and its number in its chain."""
+
+    number: int
+    value: bytes
+
+
 class VerdictError(Exception):
     """The base of every error that this package raises."""
 
@@ -98,6 +105,14 @@ class Sealed(VerdictError):
 
 class Retired(VerdictError):
     """The slot may have been decided, even for this very proposal, but that is no longer known. The answer is final."""
+
+
+class NotHead(VerdictError):
+    """The entry after which to append is not the chain's head. Nothing was appended."""
+
+
+class BeyondHead(NotHead):
+    """The chain has no such entry yet."""
 
 
 class Conflict(VerdictError):

@@ -205,6 +205,7 @@ final class Cluster {
   record Problem(String type, int status, String detail) {
     private static final String SEALED = "urn:verdict:problem:sealed";
     private static final String RETIRED = "urn:verdict:problem:retired";
+    private static final String NOT_HEAD = "urn:verdict:problem:not-head";
 
     static Problem in(Response response) {
       int status = response.statusCode();
@@ -217,13 +218,19 @@ final class Cluster {
     }
 
     boolean isGone() {
-      return type.equals(SEALED) || type.equals(RETIRED);
+      return type.equals(SEALED) || type.equals(RETIRED) || type.equals(NOT_HEAD);
     }
 
     /** Only Unavailable is worth a retry. */
     VerdictException error() {
       if (type.equals("urn:verdict:problem:conflicting-decisions")) {
         return new Conflict(detail);
+      }
+      if (type.equals("urn:verdict:problem:beyond-head")) { // which says nothing of the other attempts
+        return new VerdictException.BeyondHead(detail);
+      }
+      if (type.equals(NOT_HEAD)) {
+        return new VerdictException.NotHead(detail);
       }
       if (isGone()) {
         return type.equals(SEALED) ? new Sealed(detail) : new Retired(detail);

@@ -98,6 +98,11 @@ public final class VerdictClient implements AutoCloseable {
     cluster.close();
   }
 
+  /** Returns the chain of a name. It has nothing to do with the slot of that name. */
+  public Chain chain(String name) {
+    return new Chain(cluster, name, timeout);
+  }
+
   /** Offers text under a fresh key, and returns the slot's one decision. Throws OutcomeUnknown or Unavailable. */
   public Decision propose(String slot, String value) {
     return propose(new Proposal(slot, value));
@@ -361,18 +366,18 @@ public final class VerdictClient implements AutoCloseable {
     return detached;
   }
 
-  private static VerdictException proposalError(VerdictException error, Proposal proposal, boolean inDoubt) {
+  static VerdictException proposalError(VerdictException error, Proposal proposal, boolean inDoubt) {
     boolean isFinal = error instanceof Conflict || error instanceof Sealed || error instanceof Retired;
     return inDoubt && !isFinal ? new OutcomeUnknown(proposal, error) : error;
   }
 
   /** With dots and slashes escaped there is no path to clean. */
-  private static String path(String slot) {
+  static String path(String slot) {
     return "/v1/slots/" + URLEncoder.encode(slot, UTF_8).replace("+", "%20").replace(".", "%2E");
   }
 
   /** The header lets a node notice a proxy that cleans the path anyway. */
-  private static String nameHeader(String slot) {
+  static String nameHeader(String slot) {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(slot.getBytes(UTF_8));
   }
 }

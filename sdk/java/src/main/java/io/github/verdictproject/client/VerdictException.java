@@ -53,6 +53,20 @@ public abstract sealed class VerdictException extends RuntimeException {
     }
   }
 
+  /** The entry after which to append is not the chain's head. Nothing was appended. */
+  public static sealed class NotHead extends VerdictException {
+    NotHead(String message) {
+      super(message, null);
+    }
+  }
+
+  /** The chain has no such entry yet. */
+  public static final class BeyondHead extends NotHead {
+    BeyondHead(String message) {
+      super(message);
+    }
+  }
+
   /** Replicas hold two decisions for the slot, and it gives no answer until an operator settles that. */
   public static final class Conflict extends VerdictException {
     Conflict(String message) {
