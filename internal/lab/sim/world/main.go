@@ -13,7 +13,7 @@
 //   - recovery.go: how the cluster goes on after those, under a new id
 //   - books.go: seals, retirements and retention rules
 //   - overload.go, cores.go: runs in which work takes time, and the nodes get too much of it
-//   - clients.go, feed.go: what is asked, and watched
+//   - clients.go, feed.go, chains.go: what is asked, and watched
 //   - inside.go: the checks from inside the nodes
 //   - machine.go, network.go, mounts.go, package disk: what the nodes run on
 package main
@@ -252,6 +252,7 @@ func (w *world) run() {
 	defer stop()
 	w.clients.spawn(func() { w.trickle(ctx) })
 	judgeFeed := w.consume()
+	judgeChain := w.useChain(ctx)
 	for _, round := range rounds {
 		if !w.play(round) {
 			return
@@ -262,6 +263,7 @@ func (w *world) run() {
 	w.readBack()
 	w.checkTallies()
 	judgeFeed()
+	judgeChain()
 	if w.converge() && w.finale != nil {
 		w.finale()
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -264,8 +265,9 @@ func (w *world) readMany() {
 	}
 	var retired *seal.Markers
 	err := scan(prefix, func(slot, value string) {
-		listed[slot] = true
-		read(slot, history.Decided, value)
+		if listed[slot] = true; !chain.IsSlot(slot) {
+			read(slot, history.Decided, value)
+		}
 	}, func(span stream.Span) { retired = retired.With(seal.Marker{Span: span.Span, Stage: seal.Retired}) })
 	for _, s := range slots {
 		switch {

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/chaos"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+)
+
+// chainName is under no prefix that the operator closes.
+const chainName = "numbers"
+
+// useChain has some callers append to a chain, read it and trim it until ctx ends, each call through any one node. It does so in one
+// seed of four, but not beside a consumer of the feed, whose record knows only plain slots. The result is for when every caller has ended.
+func (w *world) useChain(ctx context.Context) (judge func()) {
+	r := hook.Random("chain")
+	if r.IntN(3) > 0 || w.result.Faults["watch"] > 0 {
+		return func() {}
+	}
+	w.result.Faults["chain"]++
+	record := chaos.NewChainRecord()
+	through := func(patience time.Duration, machines []*machine, do func(context.Context, client.Chain)) {
+		var addresses []string
+		for _, m := range machines {
+			addresses = append(addresses, m.address())
+		}
+		c, err := client.New(addresses, client.WithCluster(w.founding.Cluster.String()))
+		check(err)
+		defer c.Close()
+		limited, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		do(limited, c.Chain(chainName))
+	}
+	call := func() {
+		through(pick(r, 20*(w.setup.Latency+w.setup.Sync), 3*time.Second, 3*time.Second), []*machine{pick(r, w.members()...)}, func(ctx context.Context, chain client.Chain) {
+			if r.IntN(30) == 0 {
+				record.Trim(ctx, chain)
+			} else {
+				record.Call(ctx, chain, r)
+			}
+		})
+	}
+	w.clients.spawn(func() {
+		for bursts := 0; bursts < 40 && sleep(ctx, time.Duration(r.ExpFloat64()*float64(time.Second))); bursts++ {
+			for range 1 + r.IntN(5) {
+				w.call(call)
+				time.Sleep(time.Duration(r.Int64N(int64(4 * (w.setup.Latency + w.setup.Sync)))))
+			}
+		}
+	})
+	return func() {
+		judged := make(chan history.Findings)
+		w.clients.spawn(func() {
+			through(time.Minute, w.members(), func(ctx context.Context, chain client.Chain) { judged <- record.Judge(ctx, chain) })
+		})
+		w.findings.Add(<-judged)
+	}
+}
