@@ -28,6 +28,9 @@ import (
 
 func requestFor(pattern string) string {
 	method, path, _ := strings.Cut(pattern, " ")
+	if method == "DELETE" {
+		path += "?before=1"
+	}
 	return head(method, strings.NewReplacer("{name}", "s", "{node}", "a", "{profile}", "heap", stream.WatchPath, stream.WatchPath+"?wait=0s").Replace(path))
 }
 
@@ -95,6 +98,7 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	forObservers := append([]string{"GET /v1/status", "GET /v1/overview"}, forUsers...)
 	for _, pattern := range server.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions" || strings.HasSuffix(pattern, stream.WatchPath)
+		slot = slot || strings.Contains(pattern, stream.ChainsPath) && !strings.HasPrefix(pattern, "DELETE")
 		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot, observer: slices.Contains(forObservers, pattern)} {
 			if got := m.ask(requestFor(pattern)); !allowed {
 				got.isProblem(403, "forbidden")

@@ -1,0 +1,26 @@
+package server_test
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+func TestNothingOfAChainIsProposedWhileANodeMaySendItToAnotherGroup(t *testing.T) {
+	t.Parallel()
+	a := layOut(t)[0]
+	old := *a.cfg.Node.Map
+	old.Level, old.Version = topology.ChainLevel-1, 1
+	s, err := store.Open(store.Options{Dir: a.cfg.Node.Dir, CounterDir: a.cfg.Node.CounterDir, Logger: a.cfg.Node.Logger, Cluster: old.Cluster, Node: 1, NodeName: "a"})
+	must(t, err)
+	must(t, errors.Join(s.SetMeta(host.StoredMap, old.Marshal()), s.Close()))
+	a.start() // alone, so the level cannot rise
+	eventually(t, "it has its map", func() bool { return a.askInHTTP1("POST", "/v1/import", "[]").StatusCode == http.StatusOK })
+	a.askInHTTP1("POST", "/v1/chains/c", "v").has("there are no chains yet")
+	a.askInHTTP1("POST", "/v1/import", `[{"slot": "c\u001fk`+strings.Repeat("0", 32)+`", "value": "v", "key": "chain"}]`).has("is one of a chain")
+}
