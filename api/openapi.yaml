@@ -96,6 +96,87 @@ paths:
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/chains/{name}:
+    parameters:
+      - {name: name, in: path, required: true, description: "As that of a slot.", schema: {type: string, minLength: 1, maxLength: 512}, example: invoices/2027}
+      - {name: Verdict-Slot, in: header, description: "The name again, as for a slot.", schema: {type: string}}
+      - $ref: "#/components/parameters/Timeout"
+    post:
+      operationId: append
+      summary: Add an entry to a chain, and be told its number
+      description: |
+        Numbers run from 1, without gaps. After a 429, a 503 or a broken connection the entry may be in the chain, now or later:
+        ask again with the same key. See `docs/chains.md`.
+      parameters:
+        - {name: after, in: query, description: "Append only if the head has this number, which is 0 for an empty chain.", schema: {type: integer, minimum: 0}}
+        - name: Idempotency-Key
+          in: header
+          description: With the same value it gets the same number again, or 410 once that entry is trimmed. A request without a key is an append of its own.
+          schema: {type: string, maxLength: 128}
+      requestBody:
+        content:
+          application/octet-stream:
+            schema: {$ref: "#/components/schemas/Value"}
+      responses:
+        "201":
+          description: The entry is in the chain.
+          content:
+            application/json: {schema: {type: object, required: [number], properties: {number: {type: integer}}}}
+        "409": {$ref: "#/components/responses/NotHead"}
+        "422":
+          description: The key has an entry with another value, or of another identity. Nothing was appended.
+          content:
+            application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: readChain
+      summary: Read a chain's head, or with `from` some consecutive entries
+      description: Both are linearizable. An entry that is trimmed gets 410, and so does a wait for one that a seal rules out.
+      parameters:
+        - {name: from, in: query, description: "The first entry to give, or 0 for the oldest that is kept.", schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, description: "With `from`, the most entries to give. A page also ends at 1,000, or after 256 KiB.", schema: {type: integer, minimum: 1}}
+        - {name: wait, in: query, description: "With `from`, how long to wait if there is no such entry yet.", schema: {type: string}, example: 5s}
+      responses:
+        "200":
+          description: The head, or with `from` the entries, of which there are none if the head is before it.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Entry"
+                  - {type: object, required: [entries], properties: {entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}}}
+        "404": {$ref: "#/components/responses/Undecided"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: trim
+      summary: Delete a chain's old entries for good, as an administrator
+      description: After a 503 the trim may be under way. Ask again to wait for it.
+      parameters:
+        - {name: before, in: query, required: true, description: "This entry and all later ones are kept. It must exist.", schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The entries before `first` are gone. Those that were appended together with `before` are kept.
+          content:
+            application/json: {schema: {type: object, required: [first], properties: {first: {type: integer}}}}
+        "409": {$ref: "#/components/responses/NotHead"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v2/batch:
     post:
       operationId: batch
@@ -882,6 +963,13 @@ components:
       schema: {type: string}
 
   schemas:
+    Entry:
+      type: object
+      required: [number]
+      properties:
+        number: {type: integer}
+        value: {type: string}
+        value_base64: {type: string, format: byte, description: In place of a value that is not UTF-8.}
     Restore:
       type: object
       properties:
@@ -1030,6 +1118,9 @@ components:
             - urn:verdict:problem:undecided
             - urn:verdict:problem:sealed
             - urn:verdict:problem:retired
+            - urn:verdict:problem:not-head
+            - urn:verdict:problem:beyond-head
+            - urn:verdict:problem:key-reused
             - urn:verdict:problem:unavailable
             - urn:verdict:problem:conflicting-decisions
             - urn:verdict:problem:overloaded
@@ -1098,6 +1189,10 @@ components:
       description: |
         Final, so do not ask again. With the type `sealed`, the slot was never decided and never will be.
         With `retired`, it may have been decided, even for this proposal, but that is no longer known.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    NotHead:
+      description: With the type `not-head`, another entry follows that one, which is final. With `beyond-head`, the chain has no such entry yet.
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Invalid:

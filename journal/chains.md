@@ -34,7 +34,7 @@ only makes two nodes compete for a slot.
 
 | a retry with its key | gets |
 |---|---|
-| with the same value and identity, whatever its `after` | the same number |
+| with the same value and identity | the same number |
 | after its entry was trimmed, or lost in a restore | `410` retired, or from a node that has not heard of the trim the same number. Never another. |
 | with another value, or as another identity | `422`, and nothing is appended |
 
