@@ -14,7 +14,11 @@ import (
 func TestNothingOfAChainIsProposedWhileANodeMaySendItToAnotherGroup(t *testing.T) {
 	t.Parallel()
 	a := layOut(t)[0]
-	old := *a.cfg.Node.Map
+	layout := a.cfg.Node.Map
+	founding, err := topology.Parse([]byte(strings.NewReplacer("format: 5", "format: 3", layout.ChecksumLine(), "").Replace(string(layout.Marshal()))))
+	must(t, err)
+	a.cfg.Node.Map = founding
+	old := *founding
 	old.Level, old.Version = topology.ChainLevel-1, 1
 	s, err := store.Open(store.Options{Dir: a.cfg.Node.Dir, CounterDir: a.cfg.Node.CounterDir, Logger: a.cfg.Node.Logger, Cluster: old.Cluster, Node: 1, NodeName: "a"})
 	must(t, err)
