@@ -9,6 +9,7 @@ import (
 	"iter"
 	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode"
@@ -26,8 +27,14 @@ var (
 	ErrKeyReused = errors.New("the key belongs to another append")
 )
 
-// followPoll is how long Follow lets one node hold its request.
-const followPoll = 2 * time.Second
+const (
+	// followPoll is how long Follow lets one node hold its request.
+	followPoll = 2 * time.Second
+	// Each call in progress has a connection. So only chainTurns begin at once, or a crowd's handshakes would leave no time
+	// for answers. A call that is not answered makes room after chainTurn, so that a stopped group does not keep out the others.
+	chainTurns = 64
+	chainTurn  = 250 * time.Millisecond
+)
 
 // Entry is a Value, and its Number in its chain.
 type Entry = stream.ChainEntry
@@ -128,6 +135,18 @@ func (ch Chain) call(ctx context.Context, call stream.ChainCall) (_ stream.Chain
 	call.Chain = ch.name
 	if err := check(stream.Call{Slot: call.Chain, Key: call.Key, Value: call.Value}); err != nil {
 		return stream.ChainAnswer{}, false, because(ErrInvalid, err)
+	}
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	if turns := ch.client.lister.turns; call.Wait == 0 {
+		select {
+		case turns <- struct{}{}:
+		case <-ctx.Done():
+			return stream.ChainAnswer{}, false, because(ErrUnavailable, because(ErrOverloaded, ctx.Err()))
+		}
+		makeRoom := sync.OnceFunc(func() { <-turns })
+		defer makeRoom()
+		defer time.AfterFunc(chainTurn, makeRoom).Stop()
 	}
 	var doubts atomic.Int32 // the attempts that are under way, or were sent and not rejected
 	answer, err := fetch(ctx, ch.client, call.Wait, func(ctx context.Context, address string) (stream.ChainAnswer, string, error) {

@@ -46,10 +46,11 @@ type lister struct {
 	stream.Lister
 	endpoints []string
 	current   atomic.Uint32
+	turns     chan struct{} // see chainTurns
 }
 
 func newLister(dialer stream.Dialer, endpoints []string) *lister {
-	l := &lister{Lister: dialer.Lister(), endpoints: append([]string(nil), endpoints...)}
+	l := &lister{Lister: dialer.Lister(), endpoints: append([]string(nil), endpoints...), turns: make(chan struct{}, chainTurns)}
 	l.current.Store(rand.Uint32())
 	return l
 }
