@@ -55,6 +55,37 @@ So it has a problem type of its own, and whoever still has such a copy in flight
 | home rules | They go by prefix, so the chain's slots and its first node are in the rule's zone. | The same. |
 | half-done upgrade | A node of 0.3.0 would send the slots to other groups, leave them out of exports, and fail on a trim in the ledger. So all chain calls, and imports of chain slots, get `503` until the map has format 5. | They share that format. Old `once` clients need a record in their own log that makes them wait. |
 
+## Figures
+
+Forty callers with values of 100 bytes, five nodes with mutual TLS, and one quiet machine with 32 cores (`BenchmarkChain` in `test`). Six runs gave
+6,956, 7,440, 7,637, 7,724, 7,741 and 8,383 appends a second, with a p50 of 4.5 to 5.4 ms and a p99 of 8.9 to 10.6. A round is two flushes and one read, and takes nearly all forty.
+The head of those 75,000 entries took 1 ms, and 12 to 22 ms at a node that had just started. Batching and routing were not measured apart.
+
+Plain proposals pay one search for the separator. In three runs each, `BenchmarkDecision` took 56 to 73 µs before and 60 to 72 after, with 8 allocations,
+and the workload `peak` with TLS took the same processor time to within 1%.
+
+One call at a time, with the five nodes and the client on two cores of a busy machine (`BenchmarkChainCall` in `sdk/conformance`, one run). These are medians in ms:
+
+| | Go | Python | asyncio | Node | Java | Node through the proxy |
+|---|--:|--:|--:|--:|--:|--:|
+| append | 5.9 | 5.0 | 6.1 | 5.8 | 6.6 | 3.9 |
+| head | 1.2 | 2.5 | 2.1 | 1.7 | 2.5 | 2.5 |
+| read one entry | 0.9 | 2.6 | 2.2 | 1.5 | 2.6 | 2.3 |
+
+A batch has 65 KiB, so large values get no batching: forty callers made 71 appends of 64 KiB a second on those two cores.
+
+## Checking it
+
+`go test -tags heavy ./internal/core/chain` searches six scenarios completely, with 1,600 to 53,000 states each, and requires that twelve bugs are found when they are planted
+in the source. It takes the slots to keep their promises, which the ladder shows. A quarter of the simulator's seeds use a chain, and one test does on real processes under kills and pauses.
+
+Wrong guesses:
+
+- **A scenario that has a gap makes the search meet it.** Three planted bugs passed at first. The gallop jumped over the one lost batch, no node was stale enough to propose for a
+  trimmed slot, and the chain was too short for a trim to overtake a listing. The scenarios were changed until each was found.
+- **The simulator will find any bug in the node's hints.** One that keeps a new head marked as recorded passed 1,434 seeds. It needs a failed record, a further batch and then a retry. The core's search finds the same mistake at once.
+- **The Go client can call chains as it fetches listings.** That is HTTP/1.1, with a connection for each call. A thousand callers on two cores made 228 appends a second, and some timed out. With 64 beginning at once they made 1,758, and none did.
+
 ## Options that lost
 
 These were argued, and not built.
