@@ -148,6 +148,28 @@ func TestAChainSurvivesABackupAndAnExportWithGaps(t *testing.T) {
 	moved.appends("c", "new", 0, client.ErrSealed)
 }
 
+func TestAnImportExtendsAChainOnlyIfItIsTheSameOne(t *testing.T) {
+	t.Parallel()
+	source, export := startSite(t, local.Config{Nodes: 3, Groups: 1}), filepath.Join(t.TempDir(), "export")
+	target := startSite(t, local.Config{Nodes: 3, Groups: 2})
+	for number := range uint64(3) {
+		source.appends("c", fmt.Sprint("k", number+1), number+1, nil)
+		source.run(0, "export", "--output", export)
+		target.run(0, "import", export)
+		target.run(0, "import", export)
+	}
+	target.appends("c", "k2", 2, nil)
+	target.appends("c", "rival", 4, nil)
+	source.appends("c", "k4", 4, nil)
+	source.appends("c", "rival", 5, nil)
+	source.run(0, "export", "--output", export)
+	if said := target.run(1, "import", export); !strings.Contains(said, `the chain "c" has other entries`) {
+		t.Errorf("the import says %s", said)
+	}
+	target.appends("c", "rival", 4, nil)
+	target.appends("c", "k4", 5, nil)
+}
+
 func TestARequestForAChainIsRefusedUnlessItsMeaningIsClear(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Nodes: 3, Groups: 1})

@@ -19,7 +19,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
@@ -277,11 +276,11 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 			problem.Unavailable.Because("slot %q is doubted, so nothing in this batch was proposed: %v", d.Slot, tooOld).ServeHTTP(w, r)
 			return
 		}
-		if err := a.node.Map().Needs(topology.ChainLevel); err != nil && chain.IsSlot(d.Slot) {
-			problem.Unavailable.Because("slot %q is one of a chain, so nothing in this batch was proposed: %v", d.Slot, err).ServeHTTP(w, r)
-			return
-		}
 		bySlot[d.Slot] = append(bySlot[d.Slot], i)
+	}
+	if p := a.checkImportedChains(ctx, decisions); p != nil {
+		p.ServeHTTP(w, r)
+		return
 	}
 	for first, d := range decisions {
 		if bySlot[d.Slot][0] != first {

@@ -10,6 +10,7 @@ package chain
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
@@ -89,6 +90,24 @@ func (c *Chain) adopt(b Batch) error {
 	}
 	c.Head, c.Recorded = b, false
 	return nil
+}
+
+// Fits reports whether one of the chain's slots may be imported, as far as Head can tell. A batch of another chain with the same
+// name would give numbers again.
+func (c Chain) Fits(slot, value string) bool {
+	if !strings.HasPrefix(slot, c.Name+batchTag) {
+		return true
+	}
+	switch b, err := decodeBatch(c.indexIn(slot), value); {
+	case err != nil:
+		return false
+	case b.Index < c.Head.Index:
+		return b.Last() <= c.Head.After
+	case b.Index == c.Head.Index:
+		return value == c.Head.encode()
+	default:
+		return c.adopt(b) == nil
+	}
 }
 
 // probe reads the slot of a batch beyond Head, and adopts the batch if there is one.

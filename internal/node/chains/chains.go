@@ -87,6 +87,13 @@ func (k *Keeper) With(ctx context.Context, name string, f func(*chain.Chain, cha
 	return f(&h.Chain, k.cfg.Slots(ctx))
 }
 
+// Find returns a chain with its head, and keeps no hint. It is for an import, which leaves gaps while it runs.
+func (k *Keeper) Find(ctx context.Context, name string) (chain.Chain, error) {
+	c := chain.Chain{Name: name}
+	err := c.Refresh(k.cfg.Slots(ctx))
+	return c, err
+}
+
 func (k *Keeper) remember(h *hint) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
