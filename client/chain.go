@@ -73,6 +73,9 @@ func (ch Chain) append(ctx context.Context, after *uint64, value []byte, opts []
 	}
 	answer, inDoubt, err := ch.call(ctx, stream.ChainCall{Op: stream.ChainAppend, Number: after, Key: key, Value: string(value)})
 	if inDoubt {
+		if errors.Is(err, ErrNotHead) { // which would say that nothing was appended
+			err = chainError{ErrUnavailable, err}
+		}
 		return 0, &UnknownOutcomeError{ch.name, key, err}
 	}
 	return answer.Number, err
@@ -151,11 +154,14 @@ func (ch Chain) call(ctx context.Context, call stream.ChainCall) (_ stream.Chain
 	var doubts atomic.Int32 // the attempts that are under way, or were sent and not rejected
 	answer, err := fetch(ctx, ch.client, call.Wait, func(ctx context.Context, address string) (stream.ChainAnswer, string, error) {
 		doubts.Add(1)
-		var connected atomic.Bool
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+		var sent, answered atomic.Int32 // net/http sends a request with a key again if a kept connection breaks
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			GotConn:              func(httptrace.GotConnInfo) { sent.Add(1) },
+			GotFirstResponseByte: func() { answered.Add(1) },
+		})
 		answer, cluster, err := ch.client.lister.CallChain(ctx, address, call)
 		refusal, refused := errors.AsType[*stream.ListError](err)
-		if !connected.Load() || refused && cluster != "" && refusal.IsRejection() {
+		if sent.Load() == 0 || refused && cluster != "" && refusal.IsRejection() && answered.Load() == sent.Load() {
 			doubts.Add(-1)
 		}
 		return answer, cluster, err
@@ -166,6 +172,8 @@ func (ch Chain) call(ctx context.Context, call stream.ChainCall) (_ stream.Chain
 			return answer, false, chainError{final, refusal}
 		} else if kind == "beyond-head" {
 			err = chainError{fmt.Errorf("%w: %w", ErrNotHead, ErrBeyondHead), refusal}
+		} else if kind == "no-such-route" {
+			err = because(ErrInvalid, errors.New("that node or proxy has a release without chains; upgrade it"))
 		}
 	}
 	return answer, err != nil && doubts.Load() > 0, err
