@@ -195,6 +195,8 @@ func TestARequestForAChainIsRefusedUnlessItsMeaningIsClear(t *testing.T) {
 			{"POST chains/C?after=-1", "", "a", `400 .bad-request`},
 			{"POST chains/C?after=1&after=1", "", "a", `400 .bad-request`},
 			{"POST chains/C?afer=1", "", "a", `400 .bad-request`},
+			{"POST chains/C?", "", "a", `400 .bad-request`},
+			{"POST chains/C", "X-Idempotency-Key: k", "a", `400 .bad-key`},
 			{"POST chains/C", "If-Match: 1", "a", `400 .bad-request`},
 			{"POST chains/C", "Content-Encoding: gzip", "a", `400 .bad-request`},
 			{"POST chains/C", "Content-Type: application/json", `"a"`, `400 .bad-request`},

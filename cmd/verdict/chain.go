@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os/signal"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -48,6 +49,16 @@ func chainCommand(cmd *cobra.Command, o *endpoints, args int, run func(chain cli
 	return cmd
 }
 
+// decimalFlag is a flag for a number that may have leading zeros, as an invoice's often has. Package pflag would read 010 as 8.
+func decimalFlag(cmd *cobra.Command, name, usage string) *uint64 {
+	number := new(uint64)
+	cmd.Flags().Func(name, usage, func(text string) (err error) {
+		*number, err = strconv.ParseUint(text, 10, 64)
+		return err
+	})
+	return number
+}
+
 func newChainAppendCommand() *cobra.Command {
 	var o endpoints
 	cmd := &cobra.Command{
@@ -69,8 +80,11 @@ Exit codes:
   verdict chain append --after 7 shard/412/leader eu-west`,
 	}
 	given := cmd.Flags().String("key", "", "a `KEY` that names this append; with the same value it gets the same number again (default: a random one)")
-	after := cmd.Flags().Uint64("after", 0, "append only if the head has the number `N`, which is 0 for an empty chain")
+	after := decimalFlag(cmd, "after", "append only if the head has the number `N`, which is 0 for an empty chain")
 	return chainCommand(cmd, &o, 2, func(chain client.Chain, args []string) error {
+		if *given == "" && cmd.Flags().Changed("key") {
+			return usagef("--key is empty, so a second run would get a second number")
+		}
 		value, err := readValue(cmd.Context(), cmd.InOrStdin(), args[1])
 		if err != nil {
 			return err
@@ -139,8 +153,8 @@ Exit codes: 0 printed, 3 there is no such entry yet, 4 unavailable,
 		Example: `  verdict chain read --from 42 --limit 1 invoices/2027
   verdict chain read --follow shard/412/leader`,
 	}
-	from := cmd.Flags().Uint64("from", 0, "begin with the entry `N` (default: the oldest that is kept)")
-	limit := cmd.Flags().Uint64("limit", 0, "end after `COUNT` entries (default: at the head)")
+	from := decimalFlag(cmd, "from", "begin with the entry `N` (default: the oldest that is kept)")
+	limit := decimalFlag(cmd, "limit", "end after `COUNT` entries (default: at the head)")
 	follow := cmd.Flags().Bool("follow", false, "go on with new entries, and wait through outages")
 	return chainCommand(cmd, &o, 1, func(chain client.Chain, _ []string) error {
 		out, printed := json.NewEncoder(cmd.OutOrStdout()), uint64(0)
@@ -187,7 +201,7 @@ Exit codes: 0 done, 3 N is beyond the head, 4 it may still be under way,
 5 the chain is retired.`,
 		Example: `  verdict chain trim --before 99000 shard/412/leader`,
 	}
-	before := cmd.Flags().Uint64("before", 0, "the entry `N` and all later ones are kept")
+	before := decimalFlag(cmd, "before", "the entry `N` and all later ones are kept")
 	_ = cmd.MarkFlagRequired("before") // the flag exists
 	return chainCommand(cmd, &o, 1, func(chain client.Chain, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)

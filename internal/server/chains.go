@@ -66,6 +66,10 @@ func readChainCall(w http.ResponseWriter, r *http.Request) (stream.ChainCall, *p
 	switch call.Key, p = keyOf(r); {
 	case p != nil:
 		return call, p
+	case call.Key == "" && misplacedKey(r) != nil:
+		return call, misplacedKey(r)
+	case r.URL.ForceQuery:
+		return call, problem.BadRequest.Because("the query is empty; write a ? in a chain's name as %%3F. Nothing was appended")
 	case r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil:
 		return call, problem.BadRequest.Because("the only condition of an append is ?after=N. Nothing was appended")
 	case r.Header["Content-Length"] == nil && isForwarded(r):
