@@ -50,7 +50,7 @@ So it has a problem type of its own, and whoever still has such a copy in flight
 | seals | A prefix holds all of a chain or none. The head and entries stay, a retry gets its number, and a new append gets `410`. If a key record is sealed undecided, the next batch is never proposed. | A sealed term cannot be taken over, and a sealed run cannot end. Both must say so. |
 | retirement and retention | The separator sorts below every byte of a name, and ends a date. So no prefix, bound or watermark that an administrator can type cuts a chain: it goes whole, and gets `410` for ever. `retire --slot C` is about the slot. | A claim's deciding slot must outlive all its names, so a pointer to a retired one must mean "unknown", and never "free". |
 | feed and listings | They show the chain's slots as they are, so a seal's digest covers the entries and agrees with `list --digest`. Keys are hashed. A trim's span goes only to exports and backups, since a Go client of 0.3.0 could not parse it. To follow entries in order, read the chain. | To observe a leader is to follow its chain. |
-| export, import, backup | The slots and the trim are carried like any others. An export gives a group in order of name, so it reads the key records after the batches. The slots have no owner, and an import needs no flag for them. An identity is inside each entry. | The same. |
+| export, import, backup | The slots and the trim are carried like any others. An export gives a group in order of name, so it reads the key records after the batches. The slots have no owner, and an import needs no flag for them. An identity is inside each entry. An import is refused if its batches do not fit the head that the cluster has. | The same. |
 | restore or recovery with gaps | A gallop would stop at a gap, and an append would fill it with numbers that later batches have. So a node first lists what lies beyond the apparent head, and goes on after the last batch that is left. Entries in a gap get `410`. A key record is believed only if its batch has the key. What is lost off the end is given out again, as with any lost slot, and a key whose record is lost can get a second number. | A lost term can be given again, so fenced resources must be reconciled. A gap replaces the bridges of `once`. |
 | home rules | They go by prefix, so the chain's slots and its first node are in the rule's zone. | The same. |
 | half-done upgrade | A node of 0.3.0 would send the slots to other groups, leave them out of exports, and fail on a trim in the ledger. So all chain calls, and imports of chain slots, get `503` until the map has format 5. | They share that format. Old `once` clients need a record in their own log that makes them wait. |
@@ -85,6 +85,9 @@ Wrong guesses:
   trimmed slot, and the chain was too short for a trim to overtake a listing. The scenarios were changed until each was found.
 - **The simulator will find any bug in the node's hints.** One that keeps a new head marked as recorded passed 1,434 seeds. It needs a failed record, a further batch and then a retry. The core's search finds the same mistake at once.
 - **The Go client can call chains as it fetches listings.** That is HTTP/1.1, with a connection for each call. A thousand callers on two cores made 228 appends a second, and some timed out. With 64 beginning at once they made 1,758, and none did.
+- **An import overwrites nothing, so it cannot harm a chain.** A cluster had 33 entries in six batches, and an export of another had seven batches of one entry under the same name.
+  Six slots were reported as conflicts, and the seventh was added. The next search jumped from batch 3 to batch 7, so the head was 7, and the number 8 was given again.
+- **A refusal ends the doubt about its attempt.** Go's HTTP client sends a request with `Idempotency-Key` again if a kept connection breaks, so one attempt can be two copies. The client now counts both.
 
 ## Options that lost
 
