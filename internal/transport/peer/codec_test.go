@@ -67,8 +67,12 @@ func FuzzFrame(f *testing.F) {
 		if err != nil {
 			return
 		}
-		back, err := newFrameReader(bytes.NewReader(sealed(got.stamps, got.messages...))).next()
-		if err != nil || back.stamps != got.stamps || !slices.EqualFunc(back.messages, got.messages, bytes.Equal) {
+		body := got.messages
+		if got.stamps.Greets { // the greeting travels as the last message
+			body = append(slices.Clone(body), []byte(got.greeting))
+		}
+		back, err := newFrameReader(bytes.NewReader(sealed(got.stamps, body...))).next()
+		if err != nil || back.stamps != got.stamps || back.greeting != got.greeting || !slices.EqualFunc(back.messages, got.messages, bytes.Equal) {
 			t.Errorf("%v reads back as %v, %v", got, back, err)
 		}
 	})
