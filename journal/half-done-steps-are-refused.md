@@ -51,11 +51,14 @@ A second reading compared the two releases on a cluster that had only a rule and
 But a watch was told that the whole prefix was retired, on which a consumer may erase its copies. It now gets the watermark, as a listing does.
 And each sealed answer for such a name read every retirement, in 308 µs beside 5,000. A look-up takes about 1. Both are single runs of `BenchmarkASealedNameBesideManyRetirements` on a busy machine.
 
+A replica that had missed the retirement, and was then ordered to close the span, still answered *sealed* until its first page arrived. A test of a returning node had found no such answer, since pages come quickly.
+`TestAReplicaThatMissedARetirementCallsNoUndatedNameSealed` keeps them away, and shows it. Such a replica now refuses until it has copied a majority, which brings every finished retirement.
+Its sweep waits for the same copy, so the seal is not held up. To wait for the stage *sealed* would also have refused the sweep's own reads. If no replica has made that copy yet, a call for such a name can get `503`.
+The test found a second fault. A node answers from memory on a short path that expects no refusal, so the replica's refusal reached the server as an answer without an outcome. A void slot now takes the ordinary path.
+
 ## What remains
 
 - A recovery asks even if the group has no such name, since a survey does not count them.
-- A replica that has missed a retirement, and is then ordered to close the span, could answer *sealed* until its first page arrives. That is reasoned, and was not seen: a test of a returning node found no such answer, even without the
-  refusal by a replica that lacks the seal. To refuse until then would cost every seal of such names some `503`s.
 - A cluster that has imported only a part, such as `r/2024/`, names no retirement to a watch of `r/2024/03/01HR`. Reads and listings there do.
 
 **Tests.** `TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept`, `TestAGroupIsSparedALooseStepOnlyIfItsDisksCanTell`, `TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers`,

@@ -80,11 +80,13 @@ func (rs *Replicas) AskIfDecided(out *mesh.Batch, req *Request, from mesh.Ticket
 		return false
 	}
 	defer g.leave(out)
-	known := g.voters.MayTell(g.replica) && g.replica.Knows(req.Slot)
-	if known {
-		g.ask(req, from)
+	if !g.voters.MayTell(g.replica) || !g.replica.Knows(req.Slot) {
+		return false
+	} else if record, _ := g.replica.Record(req.Slot); record.IsVoid() {
+		return false // sealedUndated may refuse, and this asker could not try another replica
 	}
-	return known
+	g.ask(req, from)
+	return true
 }
 
 // canRunRound reports whether this replica's links and disk would let a round finish. A slow disk does not delay a
@@ -197,7 +199,7 @@ func (g *group) answer(out *mesh.Batch, answer *replica.Answer) {
 	a := g.asks.end(answer.Request)
 	outcome, value := answer.Outcome, answer.Decision.Value
 	if outcome == replica.Sealed && stream.IsUndated(a.slot) {
-		outcome, value = sealedUndated(a.slot, g.replica.Markers())
+		outcome, value = g.sealedUndated(a.slot)
 	}
 	if out.Answer(a.asker, outcome, value); a.open != nil {
 		if a.open.timed != 0 && a.proposes {
@@ -212,15 +214,18 @@ func (g *group) answer(out *mesh.Batch, answer *replica.Answer) {
 // The outcome stays, since a seal's sweep and an import would take Retired for a marker.
 const MayHaveBeenDeleted = "may have been deleted"
 
-// sealedUndated returns the answer for such a name as 2027/01/ID. A replica that has only the others' votes for the seal may have
-// missed a retirement too, so it leaves the answer to them.
-func sealedUndated(slot string, markers *seal.Markers) (replica.Outcome, string) {
+// sealedUndated returns the answer for such a name as 2027/01/ID. A replica may have missed a retirement, so it leaves the answer to
+// the others until it has the seal, and has copied a majority since. A sweep begins only then, and so is not held up.
+func (g *group) sealedUndated(slot string) (replica.Outcome, string) {
+	markers := g.replica.Markers()
 	if stream.MayHaveBeenDeleted(slot, markers) {
 		return replica.Sealed, MayHaveBeenDeleted
-	} else if markers.Stage(slot) == seal.Open {
-		return replica.Refused, ""
+	} else if markers.Stage(slot) == seal.Sealed {
+		return replica.Sealed, ""
+	} else if _, copied := g.replica.BeginSweep(seal.Slot(slot)); copied {
+		return replica.Sealed, ""
 	}
-	return replica.Sealed, ""
+	return replica.Refused, ""
 }
 
 // Large reports whether the request's messages may be large. Their ballot and epoch take up to envelope bytes.

@@ -3,21 +3,24 @@ package host
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 func TestOnlyAReplicaThatHasTheSealCallsAnUndatedNameSealed(t *testing.T) {
-	var markers *seal.Markers
+	g := loneReplica(t, vfs.NewMem())
 	expect := func(want replica.Outcome, says string) {
 		t.Helper()
-		if got, value := sealedUndated("r/2020/03/01HR", markers); got != want || value != says {
-			t.Errorf("with %v it answers %v %q", markers.List(), got, value)
+		if got, value := g.sealedUndated("r/2020/03/01HR"); got != want || value != says {
+			t.Errorf("with %v it answers %v %q", g.replica.Markers().List(), got, value)
 		}
 	}
 	expect(replica.Refused, "")
-	markers = markers.With(seal.Marker{Span: seal.Prefix("r/"), Stage: seal.Sealed}, seal.Marker{Span: seal.Dated("r/", 1_500_000_000_000).Strict(), Stage: seal.Retired})
-	expect(replica.Sealed, "")
-	markers = markers.With(seal.Marker{Span: seal.Dated("r/", 1_700_000_000_000).Strict(), Stage: seal.Retired})
+	g.replica.Close(seal.Prefix("r/"))
+	g.replica.Retire(seal.Dated("r/", 1_500_000_000_000).Strict())
+	expect(replica.Refused, "")
+	g.replica.Retire(seal.Dated("r/", 1_700_000_000_000).Strict())
 	expect(replica.Sealed, MayHaveBeenDeleted)
 }
