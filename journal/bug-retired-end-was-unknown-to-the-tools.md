@@ -14,13 +14,18 @@ They do so even if an export or a stale disk still has the value, which they use
 **Cost.** None.
 
 **A first version decided values that nobody proposed,** as another model-run test found. It went by the marker alone, so the retirement of `fee/once/2025`, which `once` had never used, gave 126 empty decisions.
-A log now needs a record of `once` at slot 16 or later.
+A log now needs a record of `once`.
+
+**A second version looked only from slot 16 on,** so a log of which only earlier slots were left ran again. To remember every short log would cost a tool memory for each name, and a survey cannot
+pick out those with a retired end, since the marker may be on another disk. So the cluster is asked instead: an import inspects the first sixteen slots of such a log, and after a restore or a recovery
+the nodes read them. That costs up to sixteen reads for each name with such a marker. A sealed log gets no bridge in this way, but no claim can win there.
+Tests: `TestARetiredEndIsBridgedIfAnEarlySlotShowsItsLog`, `TestTheNodesBridgeARetiredEndIfAnEarlySlotShowsItsLog`, and the script `once.txtar`.
 
 **A wrong guess.** A gap that is made by hand and then sealed reads as *sealed* after a recovery. But it did so before, and without any retirement too: the groups had finished the seal, and keep their word.
 
 ## What remains
 
-If every record from slot 16 on is lost or retired, the log is not bridged. With no record at all, it cannot be told from `fee/once/2025`. Earlier records could tell, but a survey keeps none of them.
+If every record is lost, the log is not bridged, since it cannot be told from `fee/once/2025`.
 `TestKnownIssueALogThatIsLostButForARetiredEndIsNotBridged` shows that.
 
 A result that was copied before its slot is retired lives on in the copy, and `once` replays it. The answer is the true one, but the value is not erased. No way out was built:

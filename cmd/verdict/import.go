@@ -121,6 +121,7 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 	shut := shutOut{cluster: cluster, keys: o.keys}
 	checked, err = o.check(cmd.Context(), cluster, inputs, admin.Importer{
 		Send: shut.send,
+		Held: cluster.Held,
 		Apply: func(ctx context.Context, note admin.Note) error {
 			if shut.note(note); note.Retention != nil {
 				rules.Add(1)

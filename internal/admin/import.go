@@ -43,6 +43,8 @@ type Importer struct {
 	VerbatimText bool
 	// NameLogs, unless nil, is given the long logs of once, which the import then does not bridge.
 	NameLogs func(context.Context, oncelog.LongLogs) error
+	// Held is needed without NameLogs, if the input may retire a slot such as NAME/once/17.
+	Held func(context.Context) oncelog.Held
 	// Omit, unless nil, names slots to leave out.
 	Omit func(slot string) bool
 	// AtOnce, if above 1, is how many batches may be under way.
@@ -114,11 +116,8 @@ func (im Importer) load(ctx context.Context, plan *importPlan, done int, decisio
 			return sent.done, err
 		}
 	}
-	plan.logs.NoteRetired(plan.retired)
-	if err = send(0); err == nil && im.NameLogs != nil {
-		err = im.NameLogs(ctx, plan.logs)
-	} else if err == nil {
-		err = im.bridgeGaps(ctx, plan.logs)
+	if err = send(0); err == nil {
+		err = im.endLogs(ctx, plan)
 	}
 	closing, bad := plan.closing()
 	if err = cmp.Or(err, bad); err == nil {

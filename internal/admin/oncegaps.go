@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"maps"
 
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -18,6 +19,23 @@ func noteSkippedLog(logs oncelog.LongLogs, text []byte) {
 	if mayBeOnce && d.UnmarshalJSON(text) == nil {
 		logs.Note(d.Slot, paxos.Decision(d.Proposal))
 	}
+}
+
+// endLogs names the logs of a plan whose decisions are all in the cluster, or bridges them.
+func (im Importer) endLogs(ctx context.Context, plan *importPlan) error {
+	doubtful := plan.logs.NoteRetired(plan.retired)
+	if im.NameLogs != nil {
+		maps.Copy(plan.logs, doubtful)
+		return im.NameLogs(ctx, plan.logs)
+	}
+	for log, end := range doubtful {
+		if begun, err := oncelog.HasBegun(log, im.Held(ctx)); err != nil {
+			return err
+		} else if begun {
+			plan.logs[log] = end
+		}
+	}
+	return im.bridgeGaps(ctx, plan.logs)
 }
 
 // bridgeGaps must follow the file's last line, or a copy could take the slot of a real record. The cluster may hold more of a log than

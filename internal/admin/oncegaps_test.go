@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
 func TestTheBridgesOfARunWithManyRenewalsGoInBatches(t *testing.T) {
@@ -88,6 +90,9 @@ func TestAnImportBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) 
 			}
 		}
 		return admin.Imported{}, err
+	}
+	importer.Held = func(context.Context) oncelog.Held {
+		return func(string) ([]paxos.Proposal, error) { return nil, nil }
 	}
 	want := map[string]string{"gone/once/8": "", "gone/once/24": "", "middle/once/2": "once/2 result", "overtaken/once/1": ""}
 	if _, err := importer.Import(t.Context(), strings.NewReader(file), 0); err != nil || !maps.Equal(bridges, want) {

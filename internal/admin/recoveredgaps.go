@@ -102,11 +102,16 @@ func (g *Gaps) BridgeAll(ctx context.Context, span seal.Span) error {
 // restoredLogs has the last end that any run of the restore has named.
 func (g *Gaps) restoredLogs(ctx context.Context, span seal.Span) (map[string]*gappedLog, error) {
 	ends, err := g.node.Books().RestoredLogs(ctx, span.Prefix)
-	slices.SortFunc(ends, func(a, b books.LogEnd) int { return cmp.Or(len(a.Slot)-len(b.Slot), strings.Compare(a.Slot, b.Slot)) })
+	slices.SortFunc(ends, func(a, b books.LogEnd) int {
+		return cmp.Or(len(a.Slot)-len(b.Slot), strings.Compare(a.Slot, b.Slot), a.Size-b.Size)
+	})
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	logs := map[string]*gappedLog{}
 	for _, end := range ends {
+		if earlier := logs[oncelog.Of(end.Slot)]; earlier != nil && end.Size == 0 {
+			end.Size = earlier.Size // another run has seen a record
+		}
 		g.restored[end] = cmp.Or(g.restored[end], &gappedLog{LogEnd: end})
 		logs[oncelog.Of(end.Slot)] = g.restored[end]
 	}
@@ -150,6 +155,11 @@ func (g *Gaps) load() *job {
 
 func (g *Gaps) bridge(log *gappedLog) *job {
 	return log.bridging.begin(g.running, func(ctx context.Context) error {
+		if log.Size == 0 {
+			if begun, err := oncelog.HasBegun(oncelog.Of(log.Slot), g.held(ctx)); !begun {
+				return err
+			}
+		}
 		last, err := g.do(ctx, node.Request{Slot: log.Slot})
 		if err != nil || last.Value == "" && last.Outcome != node.Conflict && last.Outcome != node.Retired { // its vote has lost
 			return err
@@ -158,6 +168,14 @@ func (g *Gaps) bridge(log *gappedLog) *job {
 		logs.Add(log.Slot, paxos.Decision(paxos.Proposal{Value: last.Value}), log.Size)
 		return Importer{Send: g.offer}.bridgeGaps(ctx, logs)
 	})
+}
+
+// held reads slots, since the replicas of a recovered group may have yet to merge their records.
+func (g *Gaps) held(ctx context.Context) oncelog.Held {
+	return func(slot string) ([]paxos.Proposal, error) {
+		result, err := g.do(ctx, node.Request{Slot: slot})
+		return []paxos.Proposal{{Value: result.Value}}, err
+	}
 }
 
 func (g *Gaps) offer(ctx context.Context, batch []byte) (result Imported, _ error) {

@@ -91,7 +91,7 @@ func NameLogs(request *http.Request, n *node.Node) error {
 	var ends []books.LogEnd
 	err := strict.UnmarshalRead(request.Body, &ends, strict.RejectUnknownMembers(true))
 	invalid := func(end books.LogEnd) bool {
-		return !oncelog.Slot.MatchString(end.Slot) || topology.CheckName(end.Slot) != nil || end.Size < 1 || end.Size > math.MaxInt32
+		return !oncelog.Slot.MatchString(end.Slot) || topology.CheckName(end.Slot) != nil || end.Size < 0 || end.Size > math.MaxInt32
 	}
 	if err != nil || len(ends) > MaxBatchDecisions || slices.ContainsFunc(ends, invalid) {
 		return books.Mistaken(errors.New(`send up to 1000 logs, as in [{"slot": "pay/once/39", "size": 24}]`))

@@ -13,17 +13,22 @@ import (
 
 // CheckWhole is [oncelog.CheckWhole] for the client's cluster.
 func (c *Client) CheckWhole(ctx context.Context, span seal.Span) error {
-	return checkWhole(span, func(slot string) (Inspection, error) { return c.Inspect(ctx, slot) })
+	return oncelog.CheckWhole(span, c.Held(ctx))
+}
+
+// Held looks at the slots of the client's cluster, and changes none.
+func (c *Client) Held(ctx context.Context) oncelog.Held {
+	return heldBy(func(slot string) (Inspection, error) { return c.Inspect(ctx, slot) })
 }
 
 // CheckWhole is [oncelog.CheckWhole] for a node's cluster.
 func CheckWhole(ctx context.Context, n *node.Node, span seal.Span) error {
-	return checkWhole(span, func(slot string) (Inspection, error) { return Inspect(ctx, n, slot), nil })
+	return oncelog.CheckWhole(span, heldBy(func(slot string) (Inspection, error) { return Inspect(ctx, n, slot), nil }))
 }
 
-// checkWhole inspects slots, since a read could make bridges or decide a vote.
-func checkWhole(span seal.Span, inspect func(slot string) (Inspection, error)) error {
-	return oncelog.CheckWhole(span, func(slot string) (held []paxos.Proposal, _ error) {
+// heldBy inspects slots, since a read could make bridges or decide a vote.
+func heldBy(inspect func(slot string) (Inspection, error)) oncelog.Held {
+	return func(slot string) (held []paxos.Proposal, _ error) {
 		if len(slot) > topology.MaxName {
 			return nil, nil
 		}
@@ -37,8 +42,8 @@ func checkWhole(span seal.Span, inspect func(slot string) (Inspection, error)) e
 			}
 		}
 		if err == nil && 2*silent >= len(found.Replicas) {
-			err = UnavailableError{fmt.Errorf("too few replicas of %q answer to tell whether once keeps records there; nothing was done", slot)}
+			err = UnavailableError{fmt.Errorf("too few replicas of %q answer to tell whether once keeps records there", slot)}
 		}
 		return held, err
-	})
+	}
 }

@@ -84,3 +84,16 @@ func TestALogThatIsKnownByItsBridgeAloneIsNotCut(t *testing.T) {
 		t.Errorf("got the error %v, want a refusal", err)
 	}
 }
+
+func TestARetiredEndIsBridgedIfAnEarlySlotShowsItsLog(t *testing.T) {
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	lines := `{"slot":"fee/once/0","value":"9","key":"k"}` + "\n" + `{"slot":"pay/once/0","value":"once/2 release","key":"k"}` + "\n"
+	must(t, w.append(header{Retired: append(prefixes("fee/once/17"), prefixes("pay/once/17")...), Decisions: 2, place: w.latest().place}, []byte(lines)))
+	_, err := c.restore(f, false)
+	must(t, err)
+	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
+	must(t, err)
+	c.expect("1=v fee/once/0=9 pay/once/0=once/2 release pay/once/1=")
+}

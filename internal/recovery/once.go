@@ -40,13 +40,22 @@ func (p *Plan) closed() *seal.Markers {
 	return stream.SetOf(p.Sealed, seal.Sealed)
 }
 
-// openLogs returns the logs that the nodes are to bridge.
+// openLogs returns the logs that the nodes are to bridge. A survey keeps no early record, so the nodes also look whether
+// a retired slot of which the plan knows no log has one.
 func (p *Plan) openLogs() (logs []books.LogEnd) {
 	closed := p.closed()
 	for _, slot := range slices.Sorted(maps.Keys(p.LogEnds)) {
 		if closed.Stage(slot) == seal.Open {
 			logs = append(logs, books.LogEnd{Slot: slot, Size: p.LogSizes[slot]})
 		}
+	}
+	known := oncelog.LongLogs{}
+	for slot, record := range p.LogEnds {
+		known.Add(slot, record, p.LogSizes[slot])
+	}
+	doubtful, _ := known.NoteRetired(p.Retired).Ends()
+	for _, slot := range slices.Sorted(maps.Keys(doubtful)) {
+		logs = append(logs, books.LogEnd{Slot: slot})
 	}
 	return logs
 }

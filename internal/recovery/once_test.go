@@ -42,6 +42,11 @@ type recovered struct {
 
 // recoverDisks gives the first nodes of a stopped cluster of three their records, recovers it without choices, and starts it.
 func recoverDisks(t *testing.T, groups int, disks ...recovery.Records) recovered {
+	return recoverRetired(t, groups, nil, disks...)
+}
+
+// recoverRetired is recoverDisks for a cluster of which the last node alone shows some retirements.
+func recoverRetired(t *testing.T, groups int, retired []stream.Span, disks ...recovery.Records) recovered {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: groups})
 	layout, err := topology.Load(cluster.File)
@@ -66,6 +71,7 @@ func recoverDisks(t *testing.T, groups int, disks ...recovery.Records) recovered
 		must(t, err)
 		surveys = append(surveys, s)
 	}
+	surveys[len(surveys)-1].Retired = retired
 	plan, _, err := recovery.NewPlan(layout, surveys, recovery.Choices{})
 	must(t, err)
 	for _, n := range cluster.Nodes {
@@ -97,6 +103,16 @@ func TestABridgeOfTheNodesReplacesNoRealRecord(t *testing.T) {
 	})
 	for n, want := range map[int]string{49: "once/2 release", 33: "once/2 claim", 17: "once/2 result", 2: "", 1: "once/2 result"} {
 		r.expect(fmt.Sprint("pay/once/", n), want)
+	}
+}
+
+func TestTheNodesBridgeARetiredEndIfAnEarlySlotShowsItsLog(t *testing.T) {
+	r := recoverRetired(t, 1, []stream.Span{{Span: seal.Slot("pay/once/40")}, {Span: seal.Slot("fee/once/40")}},
+		recovery.Records{"pay/once/15": decided("once/2 release"), "fee/once/15": decided("9")})
+	for slot, want := range map[string]error{"pay/once/8": nil, "pay/once/24": nil, "fee/once/8": client.ErrUndecided} {
+		if got, err := r.caller.Read(ctx, slot); len(got) > 0 || !errors.Is(err, want) {
+			t.Errorf("%s has %q: %v", slot, got, err)
+		}
 	}
 }
 

@@ -116,10 +116,14 @@ func (logs LongLogs) Bridges() iter.Seq2[string, paxos.Proposal] {
 
 // NoteRetired must follow the last record. A log may end in a slot that was retired without the earlier ones, and of which only
 // the marker is left. That slot, or one before it, is the marker's prefix: a span with a shorter one holds a slot that every client reads.
-// A marker alone shows no log, since a name such as fee/once/2025 may have nothing to do with once.
-func (logs LongLogs) NoteRetired(spans []stream.Span) {
+// A marker alone shows no log, since a name such as fee/once/2025 may have nothing to do with once. So the ends of
+// which logs has no record are returned apart, with a count of 0. They are to be bridged only if the cluster [HasBegun] their logs.
+func (logs LongLogs) NoteRetired(spans []stream.Span) (doubtful LongLogs) {
+	doubtful = LongLogs{}
 	for _, span := range spans {
-		if slot := span.Prefix; span.Contains(slot) && logs[Of(slot)].number > 0 {
+		if slot := span.Prefix; span.Contains(slot) && logs[Of(slot)].number == 0 {
+			doubtful.Add(slot, paxos.Record{}, 0)
+		} else if span.Contains(slot) {
 			logs.Add(slot, paxos.Record{}, 1)
 			if last := logs[Of(slot)]; slot == Of(slot)+strconv.Itoa(last.number) {
 				last.Record = paxos.Record{} // a value that is to be erased is not copied
@@ -127,6 +131,21 @@ func (logs LongLogs) NoteRetired(spans []stream.Span) {
 			}
 		}
 	}
+	return doubtful
+}
+
+// Held returns what a cluster holds in a slot.
+type Held func(slot string) ([]paxos.Proposal, error)
+
+// HasBegun reports whether one of a log's first sixteen slots has a record of once. The cluster is asked, since
+// a tool that remembered every short log would need memory for each name.
+func HasBegun(log string, held Held) (bool, error) {
+	for n := range onceLookahead {
+		if found, err := held(log + strconv.Itoa(n)); err != nil || slices.ContainsFunc(found, isOnceRecord) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // KeepUnbridged takes how many offers to each log have lost. It keeps the logs that need more, and doubles their offers.

@@ -26,8 +26,8 @@ var ErrCut = errors.New("an action could run again or its result outlive the ord
 // numbered matches a slot of a log, which is also the prefix of some of its slots.
 var numbered = regexp.MustCompile(`^(.+` + separator + `)(0|[1-9][0-9]*)$`)
 
-// CheckWhole fails with ErrCut if a span may hold some slots of a long log, and not all. held returns what a slot's replicas hold.
-func CheckWhole(span seal.Span, held func(slot string) ([]paxos.Proposal, error)) error {
+// CheckWhole fails with ErrCut if a span may hold some slots of a long log, and not all.
+func CheckWhole(span seal.Span, held Held) error {
 	log := cutLog(span)
 	if log == "" {
 		return nil

@@ -58,6 +58,7 @@ func (h *Handover) Take(entry replica.Entry, cluster string) bool {
 }
 
 // LogEnd is the last slot of a log of once. Size is how many of the log's records all disks held.
+// It is 0 if only the slot's retirement suggests a log.
 type LogEnd struct {
 	Slot string `json:"slot"`
 	Size int    `json:"size"`

@@ -26,7 +26,7 @@ func (k *Keeper) NoteRestoredLogs(ctx context.Context, ends []LogEnd) error {
 	noting.SetLimit(notesAtOnce)
 	for _, end := range ends {
 		noting.Go(func() error {
-			_, err := k.slots.Decide(ctx, fmt.Sprintf("%s/%.16x", k.restoredPrefix(end.Slot), sha256.Sum256([]byte(end.Slot))), encode(end))
+			_, err := k.slots.Decide(ctx, fmt.Sprintf("%s/%.16x", k.restoredPrefix(end.Slot), sha256.Sum256(encode(end))), encode(end))
 			return err
 		})
 	}
