@@ -18,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/process"
 )
 
@@ -30,6 +31,7 @@ type benchCommand struct {
 	startAt   int64
 	callers   string
 	cores     float64
+	gap       time.Duration
 	deployed  bool
 	proxy     bool
 	pin, json bool
@@ -91,6 +93,9 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&b.deployed, "deployed", false, "measure as users run it: mutual TLS, small machines and a stock client")
 	flags.BoolVar(&b.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
 	flags.Float64Var(&b.cores, "cores", 1, "how many cores each node is given; with under 1 the nodes share theirs; implies --pin")
+	// --gap shows on one machine what a decision costs on separate ones, where batches are 2 ms apart. It is off since it
+	// lengthens every wait. Give it to compare processor time (journal/the-comparison-with-postgresql.md).
+	flags.DurationVar(&b.gap, "gap", 0, "keep the batches of each local node this far apart, as a slower network would")
 	// --by-second shows whether an overload ends, and why not. It is off since each reading of the metrics costs a node some
 	// milliseconds, which shows in a p99. Give it to study faults and overloads (journal/an-overload-ends-with-its-cause.md).
 	flags.BoolVar(&b.config.BySecond, "by-second", false, "also report each second's waits, with the nodes' calls, retries and messages")
@@ -109,6 +114,8 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&b.local.TLS, "tls", false, "give a local cluster TLS, and use a token")
 	b.endpoints.addCredentialFlags(b.Command)
 	b.overrides.AddFlags(flags)
+	b.MarkFlagsMutuallyExclusive("gap", "endpoints")
+	b.MarkFlagsMutuallyExclusive("gap", "binary") // an older one would ignore it
 	b.MarkFlagsMutuallyExclusive("tls", "endpoints")
 	b.MarkFlagsMutuallyExclusive("proxy", "endpoints")
 	b.MarkFlagsMutuallyExclusive("proxy", "go-client")
@@ -160,6 +167,9 @@ func (b *benchCommand) chooseConditions() error {
 	}
 	if b.pin = b.pin || given("cores"); !(b.cores > 0) || b.cores > 1 && b.cores != math.Trunc(b.cores) {
 		return usagef("--cores is a whole number, or a fraction between 0 and 1, not %v", b.cores)
+	}
+	if b.gap != 0 && (b.gap < time.Millisecond || b.gap > 20*time.Millisecond) {
+		return usagef("--gap is between 1ms and 20ms, not %v", b.gap)
 	}
 	if given("connections") && (b.config.Connections < 1 || b.config.HTTP != "frames" && !b.config.GoClient) {
 		return usagef("--connections is 1 or more, and needs --http frames or --go-client")
@@ -216,6 +226,9 @@ func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err e
 	}
 	if b.local.Binary = cmp.Or(b.local.Binary, self); b.proxy {
 		b.config.Proxy = self
+	}
+	if err := os.Setenv(mesh.GapVariable, b.gap.String()); err != nil { // the nodes inherit it
+		return nil, err
 	}
 	if b.pin {
 		if b.local.Cores, err = local.SetAsideCores(max(int(math.Round(float64(b.config.Workload.Nodes)*b.cores)), 1)); err != nil {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,11 @@ const (
 	burst = 4
 )
 
+// GapVariable names an environment variable with a duration, which then replaces the gap that the network calls for.
+// It is for measuring, and "verdict bench --gap" sets it: on loopback a node otherwise fills its core with small batches,
+// and no saving shows. It lengthens every wait, so leave it unset in service (journal/the-comparison-with-postgresql.md).
+const GapVariable = "VERDICT_BENCH_GAP"
+
 // Outbox sends the output of the batches that have ended: it writes to their peers and wakes the flusher.
 //
 // Sending a packet or starting a flush costs far more than adding a message to one, so output leaves in batches,
@@ -34,8 +40,9 @@ const (
 // A batch that is due flushes first and writes afterwards, if its votes would otherwise just miss it, and wait a
 // whole gap for the next. The writes are as far apart as ever, so other messages wait no longer on average.
 type Outbox struct {
-	network OutboxNetwork
-	began   time.Time
+	network   OutboxNetwork
+	began     time.Time
+	forcedGap time.Duration // from GapVariable
 	// Cores is how many the node has. It may be set before the first batch.
 	Cores int
 	// open counts the batches that have not ended, by whether they began after an even or an odd number of calls of AwaitBatches.
@@ -66,7 +73,10 @@ type OutboxNetwork interface {
 }
 
 // NewOutbox returns an outbox, which must be connected before its first output batch ends.
-func NewOutbox() *Outbox { return &Outbox{began: time.Now(), Cores: 1} }
+func NewOutbox() *Outbox {
+	forced, _ := time.ParseDuration(os.Getenv(GapVariable)) // 0 if it is unset
+	return &Outbox{began: time.Now(), forcedGap: forced, Cores: 1}
+}
 
 // Connect gives the outbox its network.
 func (o *Outbox) Connect(network OutboxNetwork) { o.network = network }
@@ -82,6 +92,9 @@ func (o *Outbox) AwaitBatches() {
 
 // Gap returns the least time between two batches that the network calls for.
 func (o *Outbox) Gap() time.Duration {
+	if o.forcedGap > 0 {
+		return o.forcedGap
+	}
 	if roundTrip := o.network.Nearest(); roundTrip >= minGap {
 		return min(roundTrip, maxGap)
 	}

@@ -139,3 +139,13 @@ func TestVotesLeaveAsTheirFlushEndsAndCostNoWriteOfTheirOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestAForcedGapHoldsBatchesOnAFastNetwork(t *testing.T) {
+	t.Setenv(mesh.GapVariable, "2ms")
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(0)
+		if m.busy(1000, 100*time.Microsecond); m.flushes.Load() < 45 || m.flushes.Load() > 56 {
+			t.Errorf("100 ms had %d flushes, want one in 2 ms", m.flushes.Load())
+		}
+	})
+}
