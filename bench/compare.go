@@ -3,164 +3,216 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
-	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
-// contender is a system, and a way to talk to it.
+// A contender is a system, and a way to lay it out and talk to it.
 type contender struct {
-	name    string
-	command []string // takes a workload and the flags of `verdict bench`
+	name, program string
+	start         func(*site, context.Context, *local.Cluster) (putFunc, error)
+	crash         syscall.Signal // ends all of a server's processes at once, with nothing saved
+	// shards is the number of replica sets. Each is led from another node, so that no one core is the limit.
+	shards int
+	// Each shard has conns connections in the test peak, and pacedConns in the others. Up to batch calls share a round trip.
+	conns, pacedConns, batch int
 }
 
+// peers have the settings that served each best (journal/the-comparison-with-postgresql.md).
+var peers = []contender{
+	{"postgres-shards", "postgres", (*site).startPostgres, syscall.SIGQUIT, 5, 2, 1, 256},
+	{"postgres", "postgres", (*site).startPostgres, syscall.SIGQUIT, 1, 4, 2, 512},
+	{"postgres-plain", "postgres", (*site).startPostgres, syscall.SIGQUIT, 1, 32, 16, 1},
+	{"valkey-shards", "valkey-server", (*site).startValkey, syscall.SIGKILL, 5, 2, 1, 256},
+	{"valkey", "valkey-server", (*site).startValkey, syscall.SIGKILL, 1, 4, 1, 512},
+}
+
+const (
+	verdictName = "verdict"
+	testPeak    = "peak"
+	testLatency = "latency"
+	testKill    = "kill"
+)
+
 type comparison struct {
-	workloads []string
-	only      []string
-	binaries  map[string]string
-	rounds    int
-	cpus, dir string
-	plain     bool
+	tests, only   []string
+	rates         []int
+	binaries      map[string]string
+	rounds, conns int
+	warm, length  time.Duration
+	dir, data     string
+	cores         []int // the nodes'
 }
 
 func newCompareCommand() *cobra.Command {
 	var c comparison
 	cmd := &cobra.Command{
 		Use:   "compare",
-		Short: "Run etcd and Verdict in turn on this machine, and report",
-		Long: `Run each workload on etcd and on Verdict in turn, each time on a fresh cluster,
-and then print the table of ratios and draw the plots. Runs add to those that are
-already in the directory. With the defaults it takes under ten minutes.
-
-Both systems run as they are deployed: mutual TLS, one core for each node, and
-callers that retry. That needs Linux and at least six cores; twelve are better.`,
-		Example: `  go run . compare --cpus 0-11
-  go run . compare --workloads peak --binary baseline=/tmp/verdict-baseline`,
+		Short: "Run Verdict, PostgreSQL and Valkey in turn on this machine, and report",
+		Long: `Run each test on each contender in turn, each time on a fresh cluster, and then
+report. Runs add to those that are already in the directory. The nodes take the
+first five of this process's cores, and the load has the rest.`,
+		Example: `  taskset -c 0-11 go run . compare
+  go run . compare --test peak --only verdict,old,postgres-shards --binary old=/tmp/verdict-0.3.0`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := c.run(cmd); err != nil {
 				return err
 			}
-			return report(cmd, c.dir)
+			return report(cmd.OutOrStdout(), c.dir)
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringSliceVar(&c.workloads, "workloads", []string{"peak:12s", "peak-kill:15s", "flat-out:6s"}, "built-in workloads or files, each with a length after a colon or else its own")
+	flags.StringSliceVar(&c.tests, "test", []string{testPeak, testLatency, testKill}, "the tests to run")
+	flags.IntSliceVar(&c.rates, "rate", []int{3000, 30000, 60000}, "new names a second in latency; kill uses the first")
 	flags.StringToStringVar(&c.binaries, "binary", nil, "also run another Verdict, as `NAME=PATH`; the name verdict replaces the build of this tree")
-	flags.StringSliceVar(&c.only, "only", nil, "run only these of etcd, verdict-http, verdict-go, NAME-http and NAME-go")
+	flags.StringSliceVar(&c.only, "only", nil, "run only these of verdict, NAME, postgres-shards, postgres, postgres-plain, valkey-shards and valkey")
 	flags.IntVar(&c.rounds, "rounds", 3, "how many times to run each")
-	// --plain compares the two with cores to spare: a p99 of 11 ms for etcd, against 3,100 as deployed. It is off since that
-	// hides what users meet. Give it to repeat the figures of journal/measuring.md.
-	flags.BoolVar(&c.plain, "plain", false, "run without TLS on shared cores, and use a lean HTTP/1.1 client")
-	flags.StringVar(&c.cpus, "cpus", "", "pin the nodes and the load generator together to these cores, as taskset's `LIST`")
-	flags.StringVar(&c.dir, "dir", "out", "where the results go, and the clusters' data meanwhile")
+	flags.IntVar(&c.conns, "conns", 0, "connections to each shard of PostgreSQL or Valkey (default each one's own)")
+	flags.DurationVar(&c.warm, "warm", 2*time.Second, "load that is not counted")
+	flags.DurationVar(&c.length, "length", 10*time.Second, "load that is counted")
+	flags.StringVar(&c.dir, "dir", "out", "where the results go")
+	flags.StringVar(&c.data, "data", "/var/tmp", "where the clusters live meanwhile: on a real disk, and open to every user")
 	return cmd
+}
+
+// A trial is a test at one rate, which is 0 for peak.
+type trial struct {
+	Test string `json:"test"`
+	Rate int    `json:"rate"`
+}
+
+func (c *comparison) trials() (all []trial, err error) {
+	if len(c.rates) == 0 || slices.Min(c.rates) < 1 || c.length <= 0 || c.warm < 0 || c.conns < 0 {
+		return nil, errors.New("--rate and --length must be above zero, and --warm and --conns not below")
+	}
+	for _, test := range c.tests {
+		rates, known := map[string][]int{testPeak: {0}, testLatency: c.rates, testKill: c.rates[:1]}[test]
+		if !known {
+			return nil, fmt.Errorf("--test is peak, latency or kill, not %q", test)
+		}
+		for _, rate := range rates {
+			all = append(all, trial{test, rate})
+		}
+	}
+	return all, nil
+}
+
+func (c *comparison) contenders(ctx context.Context) ([]contender, error) {
+	binaries := map[string]string{verdictName: ""}
+	maps.Copy(binaries, c.binaries)
+	var all []contender
+	for _, name := range slices.Sorted(maps.Keys(binaries)) {
+		all = append(all, contender{name: name, program: binaries[name], crash: syscall.SIGKILL, shards: 1})
+	}
+	all = append(all, peers...)
+	for _, name := range c.only {
+		if !slices.ContainsFunc(all, func(who contender) bool { return who.name == name }) {
+			return nil, fmt.Errorf("--only: nobody is called %s; see --help", name)
+		}
+	}
+	all = slices.DeleteFunc(all, func(who contender) bool { return len(c.only) > 0 && !slices.Contains(c.only, who.name) })
+	for i, who := range all {
+		var err error
+		if who.program == "" {
+			all[i].program, err = buildVerdict(ctx, c.dir)
+		} else {
+			all[i].program, err = exec.LookPath(who.program)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w; README.md says what to install, and --only leaves a contender out", who.name, err)
+		}
+	}
+	return all, nil
 }
 
 func (c *comparison) run(cmd *cobra.Command) error {
 	ctx, stop := untilInterrupted(cmd)
 	defer stop()
-	if err := os.MkdirAll(c.dir, 0o755); err != nil {
+	trials, err := c.trials()
+	if err != nil {
 		return err
 	}
 	contenders, err := c.contenders(ctx)
 	if err != nil {
 		return err
 	}
+	if c.cores, err = local.SetAsideCores(nodes); err != nil {
+		return err
+	}
+	debug.SetGCPercent(400) // or the load's own collections would count as waits
+	peaks := map[string]float64{}
 	for round := 1; round <= c.rounds; round++ {
-		for _, workload := range c.workloads {
+		for _, t := range trials {
 			for _, who := range contenders {
-				output, err := c.measure(ctx, who, workload)
-				if err != nil && who.name == etcdName && ctx.Err() == nil {
-					// On one core it may be so far behind that it has no leader to kill. The table counts its runs.
-					cmd.PrintErrf("round %d of %d, %s on %s FAILED, and is left out: %v\n", round, c.rounds, workload, who.name, err)
-					continue
+				if peak, known := peaks[who.name]; known && float64(t.Rate) > peak {
+					continue // its waits would only measure the length of the run
+				}
+				r, err := c.measure(ctx, who, t)
+				if err == nil {
+					err = saveRun(c.dir, r)
 				}
 				if err != nil {
-					return fmt.Errorf("%s on %s: %w", workload, who.name, err)
+					return fmt.Errorf("%s on %s: %w", t.Test, who.name, err)
 				}
-				r, err := saveRun(c.dir, who.name, output)
-				if err != nil {
-					return err
+				if t.Test == testPeak {
+					peaks[who.name] = r.PerSecond
 				}
-				cmd.PrintErrf("round %d of %d, %s on %s: %.0f decisions a second, p99 %v ms\n",
-					round, c.rounds, r.Workload, who.name, r.DecisionsPerSecond, r.Proposals.P99)
+				cmd.PrintErrf("round %d, %s on %s: %.0f a second, p99 %v ms\n", round, t.Test, who.name, r.PerSecond, r.P99)
 			}
 		}
-		// Nobody always runs in the wake of the same other.
-		slices.Reverse(contenders)
+		slices.Reverse(contenders) // so that nobody always runs after the same other
 	}
 	return nil
 }
 
-func (c *comparison) contenders(ctx context.Context) ([]contender, error) {
-	self, err := os.Executable()
+// measure makes one run on a fresh cluster.
+func (c *comparison) measure(ctx context.Context, who contender, t trial) (r run, err error) {
+	if t.Test != testPeak {
+		who.conns = who.pacedConns
+	}
+	who.conns = cmp.Or(c.conns, who.conns)
+	data, err := filepath.Abs(c.data)
 	if err != nil {
-		return nil, err
+		return r, err
 	}
-	binaries := map[string]string{}
-	maps.Copy(binaries, c.binaries)
-	if binaries[verdictName] == "" {
-		if binaries[verdictName], err = buildVerdict(ctx, c.dir); err != nil {
-			return nil, err
-		}
+	s := &site{contender: who, cores: c.cores}
+	if s.dir, err = os.MkdirTemp(data, "verdict-compare-"); err != nil {
+		return r, err
 	}
-	all := []contender{{etcdName, []string{self, "drive-etcd"}}}
-	for _, name := range slices.Sorted(maps.Keys(binaries)) {
-		// Over HTTP all versions meet one generator. The Go client is part of a version.
-		all = append(all,
-			contender{name + overHTTP, []string{binaries[verdictName], "bench", "--binary", binaries[name]}},
-			contender{name + overGo, []string{binaries[name], "bench", "--go-client"}})
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() { cancel(); err = errors.Join(err, s.close()) }()
+	put, err := s.open(ctx)
+	if err != nil {
+		return r, err
 	}
-	for _, name := range c.only {
-		if !slices.ContainsFunc(all, func(who contender) bool { return who.name == name }) {
-			return nil, fmt.Errorf("--only: nobody is called %s; see --help", name)
-		}
-	}
-	return slices.DeleteFunc(all, func(who contender) bool { return len(c.only) > 0 && !slices.Contains(c.only, who.name) }), nil
-}
+	syscall.Sync() // or the run's flushes would wait behind the writes of its set-up
 
-// buildVerdict builds in Verdict's own module, so that etcd has no say in the
-// versions of its dependencies.
-func buildVerdict(ctx context.Context, dir string) (string, error) {
-	binary, err := filepath.Abs(filepath.Join(dir, "verdict"))
-	if err != nil {
-		return "", err
-	}
-	if output, err := exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", binary, "./cmd/verdict").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build Verdict: %w\n%sRun this in bench/, or give --binary verdict=PATH", err, output)
-	}
-	return binary, nil
-}
-
-// measure makes one run in a process of its own, and returns its report.
-func (c *comparison) measure(ctx context.Context, who contender, workload string) ([]byte, error) {
-	workload, length, _ := strings.Cut(workload, ":")
-	args := slices.Concat(who.command, []string{workload, "--json", "--data", c.dir, "--duration", cmp.Or(length, "0")})
-	if !c.plain {
-		args = append(args, "--deployed")
-	}
-	if c.cpus != "" {
-		args = slices.Concat([]string{"taskset", "--cpu-list", c.cpus}, args)
-	}
-	syscall.Sync() // or this run's flushes would wait behind the last one's writes
-	var stderr strings.Builder
-	run := exec.CommandContext(ctx, args[0], args[1:]...)
-	run.Stderr = &stderr
-	run.Cancel = func() error { return run.Process.Signal(syscall.SIGTERM) }
-	output, err := run.Output()
-	if err == nil {
-		err = ctx.Err()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w\n%s", err, &stderr)
-	}
-	return output, nil
+	d := newDriver(put, t, c.warm, c.length)
+	watched := make(chan error, 1)
+	var busy utilisation
+	go func() {
+		time.Sleep(c.warm)
+		if t.Test == testKill {
+			watched <- s.killAndRestart(c.length / 3)
+		} else {
+			watched <- busy.measure(c.cores, c.length)
+		}
+	}()
+	r = d.run(ctx)
+	err = errors.Join(<-watched, ctx.Err())
+	r.Contender, r.LoadBusy, r.Micros = who.name, round(100*busy.load), round(1e6*nodes*busy.nodes/max(r.PerSecond, 1))
+	return r, err
 }

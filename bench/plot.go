@@ -3,12 +3,10 @@ package main
 import (
 	"bytes"
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"image/color"
 	"math"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -19,36 +17,45 @@ import (
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 	"gonum.org/v1/plot/vg/vgsvg"
-
-	"github.com/verdict-project/verdict/internal/lab/load"
 )
 
 // palette is Okabe and Ito's, which the colour-blind can tell apart.
 var palette = []color.RGBA{{213, 94, 0, 255}, {0, 114, 178, 255}, {0, 158, 115, 255}, {204, 121, 167, 255}, {230, 159, 0, 255}, {86, 180, 233, 255}}
 
-var (
-	grey = color.Gray{Y: 110}
-	grid = &plotter.Grid{Horizontal: draw.LineStyle{Color: color.Gray{Y: 225}, Width: 0.5}}
-)
+var grid = &plotter.Grid{Horizontal: draw.LineStyle{Color: color.Gray{Y: 225}, Width: 0.5}}
 
-// Plot draws WORKLOAD.svg in dir for each workload.
-func (s *results) Plot(dir string) error {
-	for _, workload := range s.workloads {
-		draw := s.drawPercentiles
-		if sample := s.sample(workload); sample.Clients > 0 {
-			draw = s.drawThroughput
-		} else if len(sample.Faults) > 0 {
-			draw = s.drawTimeline
-		}
+// plotWaits draws each contender's waits against its load, on a logarithmic scale. It draws nothing without a run of latency.
+func (s *results) plotWaits(path string) error {
+	var panels []*plot.Plot
+	for _, f := range figures[testLatency][:2] {
 		p := newPlot()
-		if err := draw(p, workload); err != nil {
-			return fmt.Errorf("plot %s: %w", workload, err)
+		p.Title.Text, p.X.Label.Text = f.name, "thousands of new names a second"
+		p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.TickerFunc(roundTicks)
+		p.Add(grid)
+		for i, name := range s.contenders {
+			var points plotter.XYs
+			for _, t := range s.trials {
+				if values := s.values(name, t, f); t.Test == testLatency && len(values) > 0 {
+					points = append(points, plotter.XY{X: float64(t.Rate) / 1000, Y: max(median(values), 0.01)})
+				}
+			}
+			if len(points) == 0 {
+				continue
+			}
+			if len(panels) > 0 {
+				name = "" // one legend is enough
+			}
+			if err := drawLine(p, i, name, points); err != nil {
+				return err
+			}
 		}
-		if err := saveSVG(filepath.Join(dir, workload+".svg"), p); err != nil {
-			return err
+		if p.Y.Min > p.Y.Max {
+			return nil
 		}
+		p.X.Min, p.Y.Min, p.Y.Max = 0, p.Y.Min/1.5, p.Y.Max*6 // room for the legend
+		panels = append(panels, p)
 	}
-	return nil
+	return saveSVG(path, panels...)
 }
 
 func newPlot() *plot.Plot {
@@ -81,59 +88,6 @@ func saveSVG(path string, plots ...*plot.Plot) error {
 	return os.WriteFile(path, text.Bytes(), 0o644)
 }
 
-func (s *results) drawPercentiles(p *plot.Plot, workload string) error {
-	p.Title.Text = workload + ": how long a proposal waits (the median run)"
-	p.NominalX("p50", "p90", "p99", "p99.9", "longest")
-	return s.drawWaits(p, workload, func(r *load.Report) (points plotter.XYs) {
-		w := r.Proposals
-		for i, wait := range []load.Millis{w.P50, w.P90, w.P99, w.P999, w.Max} {
-			points = append(points, plotter.XY{X: float64(i), Y: float64(wait)})
-		}
-		return points
-	})
-}
-
-func (s *results) drawTimeline(p *plot.Plot, workload string) error {
-	p.Title.Text, p.X.Label.Text = workload+": proposal p99 in each second (the median run)", "seconds"
-	errs := []error{s.drawWaits(p, workload, func(r *load.Report) (points plotter.XYs) {
-		for _, second := range r.Timeline {
-			// The last rivals spill into a second that has too few for a p99.
-			if second.Proposals.Count >= 100 {
-				points = append(points, plotter.XY{X: second.AtSeconds + 0.5, Y: float64(second.Proposals.P99)})
-			}
-		}
-		return points
-	})}
-	p.X.Min, p.X.Max = 0, math.Ceil(p.X.Max)
-	for _, f := range s.sample(workload).Faults {
-		ends := plotter.XYs{{X: f.Fault.AtSeconds, Y: p.Y.Min}, {X: f.Fault.AtSeconds, Y: p.Y.Max}}
-		mark := &plotter.Line{XYs: ends, LineStyle: draw.LineStyle{Color: grey, Width: 0.7, Dashes: []vg.Length{3, 3}}}
-		p.Add(mark)
-		errs = append(errs, label(p, ends[1], f.Fault.Do, vg.Point{X: 3, Y: -9}))
-	}
-	return errors.Join(errs...)
-}
-
-// drawWaits draws a line for each contender, on a logarithmic scale.
-func (s *results) drawWaits(p *plot.Plot, workload string, points func(*load.Report) plotter.XYs) error {
-	p.Y.Label.Text, p.Y.Scale, p.Y.Tick.Marker = "ms", plot.LogScale{}, plot.TickerFunc(roundTicks)
-	p.Add(grid)
-	for i, contender := range s.contenders {
-		runs, ran := s.spread(contender, workload, proposalP99)
-		if !ran {
-			continue
-		}
-		if err := drawLine(p, i, contender, points(runs.typical)); err != nil {
-			return err
-		}
-	}
-	if p.Y.Min > p.Y.Max {
-		return errors.New("the runs have too few proposals")
-	}
-	p.Y.Min, p.Y.Max = p.Y.Min/1.5, p.Y.Max*2
-	return nil
-}
-
 // drawLine adds a plot's numbered line, and its name to the legend if it has one.
 func drawLine(p *plot.Plot, number int, name string, points plotter.XYs) error {
 	line, dots, err := plotter.NewLinePoints(points)
@@ -157,41 +111,6 @@ func roundTicks(least, most float64) (ticks []plot.Tick) {
 		}
 	}
 	return ticks
-}
-
-func (s *results) drawThroughput(p *plot.Plot, workload string) error {
-	p.Title.Text = fmt.Sprintf("%s: thousands of decisions a second from %d clients (median)", workload, s.sample(workload).Clients)
-	var names []string
-	for i, contender := range s.contenders {
-		runs, ran := s.spread(contender, workload, throughput)
-		if !ran {
-			continue
-		}
-		end := plotter.XY{X: runs.median / 1000, Y: float64(len(names))}
-		bar, err := plotter.NewBarChart(plotter.Values{end.X}, 28)
-		if err != nil {
-			return err
-		}
-		bar.Horizontal, bar.XMin, bar.Color, bar.LineStyle.Width = true, end.Y, palette[i%len(palette)], 0
-		p.Add(bar)
-		if err := label(p, end, fmt.Sprintf("%.1f", end.X), vg.Point{X: 4, Y: -3}); err != nil {
-			return err
-		}
-		names = append(names, contender)
-	}
-	p.NominalY(names...)
-	p.HideX() // each bar has its figure
-	p.X.Max, p.Y.Min, p.Y.Max = p.X.Max*1.1, -0.5, float64(len(names))-0.5
-	return nil
-}
-
-func label(p *plot.Plot, at plotter.XY, text string, offset vg.Point) error {
-	labels, err := plotter.NewLabels(plotter.XYLabels{XYs: plotter.XYs{at}, Labels: []string{text}})
-	if err == nil {
-		labels.Offset = offset
-		p.Add(labels)
-	}
-	return err
 }
 
 func newChartCommand() *cobra.Command {

@@ -3,230 +3,149 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
-
-	"github.com/verdict-project/verdict/internal/lab/load"
 )
 
-// A comparison keeps the report of each run in a directory. This file turns them into a table.
+// runsFile has a line of JSON for each run of a comparison.
+const runsFile = "runs.jsonl"
+
+// A run is the result of one trial on one contender.
+type run struct {
+	Contender string `json:"contender"`
+	trial
+	PerSecond float64 `json:"per_second"`
+	P50       float64 `json:"p50_ms"`
+	P99       float64 `json:"p99_ms"`
+	Longest   float64 `json:"max_ms"`
+	Gap       float64 `json:"gap_ms"`
+	Micros    float64 `json:"us_per_name"` // of all five nodes' cores; 0 in the test kill, as is the next
+	LoadBusy  float64 `json:"load_busy_pct"`
+	Wrong     int64   `json:"wrong"`
+	Missed    int64   `json:"missed"`
+}
+
+type figure struct {
+	name string
+	of   func(run) float64
+}
+
+// figures are the rows that each test has in the table.
+var figures = map[string][]figure{
+	testPeak:    {{"thousands a second", func(r run) float64 { return r.PerSecond / 1000 }}, {"µs a name", func(r run) float64 { return r.Micros }}},
+	testLatency: {{"p50, ms", func(r run) float64 { return r.P50 }}, {"p99, ms", func(r run) float64 { return r.P99 }}},
+	testKill:    {{"longest wait, ms", func(r run) float64 { return r.Longest }}, {"longest time with no answer, ms", func(r run) float64 { return r.Gap }}},
+}
 
 func newReportCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "report DIR",
-		Short: "Print the table and draw the plots for the runs in a directory",
-		Long: `Print the table and draw the plots for the runs in a directory. Each run is the
-output of --json, in a file CONTENDER.ANYTHING.json. The contenders etcd,
-verdict-http and verdict-go are compared with the targets.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return report(cmd, args[0]) },
+		Short: "Print the table and draw waits.svg for the runs in a directory",
+		Args:  cobra.ExactArgs(1),
+		RunE:  func(cmd *cobra.Command, args []string) error { return report(cmd.OutOrStdout(), args[0]) },
 	}
 }
 
-func report(cmd *cobra.Command, dir string) error {
-	set, err := loadResults(dir)
+// report fails, after it has written everything, if any run had a wrong or a missed answer.
+func report(out io.Writer, dir string) error {
+	s, err := loadResults(dir)
 	if err != nil {
 		return err
 	}
-	table := set.Table()
-	fmt.Fprint(cmd.OutOrStdout(), table)
-	if err := os.WriteFile(filepath.Join(dir, "table.md"), []byte(table), 0o644); err != nil {
-		return err
+	fmt.Fprint(out, s.table())
+	errs := []error{s.plotWaits(filepath.Join(dir, "waits.svg"))}
+	for _, r := range s.runs {
+		if r.Wrong+r.Missed > 0 {
+			errs = append(errs, fmt.Errorf("%s on %s: %d answers were wrong, and %d missed", r.Test, r.Contender, r.Wrong, r.Missed))
+		}
 	}
-	return set.Plot(dir)
+	return errors.Join(errs...)
 }
 
-// A contender is called etcd, or by a binary's name and the way it is reached.
-const (
-	etcdName    = "etcd"
-	verdictName = "verdict"
-	overHTTP    = "-http"
-	overGo      = "-go"
-)
+func saveRun(dir string, r run) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, runsFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(file).Encode(r), file.Close())
+}
 
 // results is the runs of a comparison.
 type results struct {
-	contenders, workloads []string
-	runs                  map[pairing][]*load.Report
+	contenders []string
+	trials     []trial
+	runs       []run
 }
 
-type pairing struct{ contender, workload string }
-
-// saveRun adds a run's JSON report to dir.
-func saveRun(dir, contender string, text []byte) (*load.Report, error) {
-	var r load.Report
-	if err := json.Unmarshal(text, &r); err != nil {
+func loadResults(dir string) (*results, error) {
+	text, err := os.ReadFile(filepath.Join(dir, runsFile))
+	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%s.%s.%d.json", contender, r.Workload, r.Started.UnixMilli())
-	return &r, os.WriteFile(filepath.Join(dir, name), text, 0o644)
-}
-
-// loadResults reads every run in dir.
-func loadResults(dir string) (*results, error) {
-	paths, _ := filepath.Glob(filepath.Join(dir, "*.json"))
-	if len(paths) == 0 {
-		return nil, fmt.Errorf("%s holds no file CONTENDER.ANYTHING.json", dir)
-	}
-	s := &results{runs: map[pairing][]*load.Report{}}
-	for _, path := range paths {
-		var r load.Report
-		text, err := os.ReadFile(path)
-		if err == nil {
-			err = json.Unmarshal(text, &r)
+	var s results
+	for line := range strings.Lines(string(text)) {
+		var r run
+		if err := json.Unmarshal([]byte(line), &r); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", runsFile, len(s.runs)+1, err)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		contender, _, _ := strings.Cut(filepath.Base(path), ".")
-		p := pairing{contender, r.Workload}
-		s.runs[p] = append(s.runs[p], &r)
-		s.contenders, s.workloads = append(s.contenders, contender), append(s.workloads, r.Workload)
-	}
-	s.contenders = inOrder(s.contenders, etcdName, verdictName+overHTTP, verdictName+overGo)
-	s.workloads = inOrder(s.workloads, "peak", "peak-kill", "peak-pause")
-	return s, nil
-}
-
-// inOrder returns the distinct names: the leading ones, then the rest sorted.
-func inOrder(names []string, leading ...string) []string {
-	rank := func(name string) uint { return uint(slices.Index(leading, name)) } // -1 comes last
-	slices.SortFunc(names, func(a, b string) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a, b)) })
-	return slices.Compact(names)
-}
-
-// sample returns one of a workload's runs, to show what kind of workload it is.
-func (s *results) sample(workload string) *load.Report {
-	for _, contender := range s.contenders {
-		if runs := s.runs[pairing{contender, workload}]; len(runs) > 0 {
-			return runs[0]
+		s.runs, s.trials = append(s.runs, r), append(s.trials, r.trial)
+		if !slices.Contains(s.contenders, r.Contender) {
+			s.contenders = append(s.contenders, r.Contender)
 		}
 	}
-	return nil
+	slices.SortFunc(s.trials, func(a, b trial) int { return cmp.Or(cmp.Compare(b.Test, a.Test), a.Rate-b.Rate) }) // peak, latency, kill
+	s.trials = slices.Compact(s.trials)
+	return &s, nil
 }
 
-// figure is one number of a report.
-type figure struct {
-	name string
-	of   func(*load.Report) float64
-}
-
-var (
-	proposalP50 = figure{"proposal p50, ms", func(r *load.Report) float64 { return float64(r.Proposals.P50) }}
-	proposalP99 = figure{"proposal p99, ms", func(r *load.Report) float64 { return float64(r.Proposals.P99) }}
-	readP99     = figure{"read p99, ms", func(r *load.Report) float64 { return float64(r.Reads.P99) }}
-	stall       = figure{"longest stall, ms", func(r *load.Report) float64 { return float64(r.LongestStall) }}
-	throughput  = figure{"decisions a second", func(r *load.Report) float64 { return r.DecisionsPerSecond }}
-)
-
-// spread is a figure over several runs.
-type spread struct {
-	least, median, most float64
-	typical             *load.Report // the run nearest to the median
-}
-
-func (s *results) spread(contender, workload string, f figure) (spread, bool) {
-	runs := slices.Clone(s.runs[pairing{contender, workload}])
-	if len(runs) == 0 {
-		return spread{}, false
+// values returns a figure of each run that a contender made of a trial, in rising order.
+func (s *results) values(contender string, t trial, f figure) (values []float64) {
+	for _, r := range s.runs {
+		if r.Contender == contender && r.trial == t {
+			values = append(values, f.of(r))
+		}
 	}
-	slices.SortFunc(runs, func(a, b *load.Report) int { return cmp.Compare(f.of(a), f.of(b)) })
-	low, high := runs[(len(runs)-1)/2], runs[len(runs)/2]
-	return spread{f.of(runs[0]), (f.of(low) + f.of(high)) / 2, f.of(runs[len(runs)-1]), high}, true
+	slices.Sort(values)
+	return values
 }
 
-// target is the ratio to etcd that Verdict means to reach, over plain HTTP and
-// through the Go client: at least that for throughput, and else at most.
-type target struct{ overHTTP, overGo float64 }
+func median(sorted []float64) float64 { return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2 }
 
-var targets = map[[2]string]target{
-	{"peak", proposalP99.name}:       {0.4, 0.4},
-	{"peak", readP99.name}:           {0.3, 0.3},
-	{"peak-kill", proposalP99.name}:  {0.02, 0.02},
-	{"peak-kill", stall.name}:        {0.1, 0.1},
-	{"peak-pause", proposalP99.name}: {0.02, 0.02},
-	{"peak-pause", stall.name}:       {0.1, 0.1},
-	{"flat-out", throughput.name}:    {1.5, 4},
-}
-
-// Table returns the comparison as a Markdown table.
-func (s *results) Table() string {
-	var out strings.Builder
-	row := func(cells ...string) { fmt.Fprintf(&out, "| %s |\n", strings.Join(cells, " | ")) }
-	row(append([]string{"median (range), x etcd"}, s.contenders...)...)
-	fmt.Fprintf(&out, "%s|\n", strings.Repeat("|---", 1+len(s.contenders)))
-	for _, workload := range s.workloads {
-		for _, f := range figuresFor(s.sample(workload)) {
-			cells := []string{workload + ": " + f.name}
-			for _, contender := range s.contenders {
-				cells = append(cells, s.cell(contender, workload, f))
+// table gives each figure's median and range, in Markdown.
+func (s *results) table() string {
+	text := "| | " + strings.Join(s.contenders, " | ") + " |\n" + strings.Repeat("|---", len(s.contenders)+1) + "|\n"
+	for _, t := range s.trials {
+		title := t.Test
+		if t.Rate > 0 {
+			title += fmt.Sprint(" at ", t.Rate)
+		}
+		for _, f := range figures[t.Test] {
+			text += "| " + title + ": " + f.name
+			for _, name := range s.contenders {
+				text += " | "
+				if v := s.values(name, t, f); len(v) > 0 {
+					text += fmt.Sprintf("%s (%s–%s)", short(median(v)), short(v[0]), short(v[len(v)-1]))
+				}
 			}
-			row(cells...)
+			text += " |\n"
 		}
 	}
-	cells := []string{"runs / misses / wrong answers"}
-	for _, contender := range s.contenders {
-		cells = append(cells, s.totals(contender))
-	}
-	row(cells...)
-	return out.String()
+	return text
 }
 
-func figuresFor(r *load.Report) []figure {
-	switch {
-	case r.Clients > 0:
-		return []figure{throughput, proposalP99}
-	case len(r.Faults) > 0:
-		return []figure{proposalP99, stall}
-	case r.Reads.Count > 0:
-		return []figure{proposalP50, proposalP99, readP99}
+func short(x float64) string {
+	if x < 10 {
+		return fmt.Sprintf("%.1f", x)
 	}
-	return []figure{proposalP50, proposalP99}
-}
-
-func (s *results) cell(contender, workload string, f figure) string {
-	own, ran := s.spread(contender, workload, f)
-	if !ran {
-		return ""
-	}
-	cell := load.Millis(own.median).String() // for its three digits, whatever the unit
-	if own.least != own.most {
-		cell += fmt.Sprintf(" (%v-%v)", load.Millis(own.least), load.Millis(own.most))
-	}
-	if etcd, ran := s.spread(etcdName, workload, f); ran && contender != etcdName {
-		ratio := own.median / etcd.median
-		cell += fmt.Sprintf(", %.3gx%s", ratio, judge(contender, workload, f, ratio))
-	}
-	return cell
-}
-
-func judge(contender, workload string, f figure, ratio float64) string {
-	t := targets[[2]string{workload, f.name}]
-	goal := map[string]float64{verdictName + overHTTP: t.overHTTP, verdictName + overGo: t.overGo}[contender]
-	met := ratio <= goal
-	if f.name == throughput.name {
-		met = ratio >= goal
-	}
-	switch {
-	case goal == 0:
-		return ""
-	case met:
-		return fmt.Sprintf(", meets %g", goal)
-	}
-	return fmt.Sprintf(", MISSES %g", goal)
-}
-
-func (s *results) totals(contender string) string {
-	var runs, missed, wrong int
-	for _, workload := range s.workloads {
-		for _, r := range s.runs[pairing{contender, workload}] {
-			runs, missed, wrong = runs+1, missed+r.Missed.Count, wrong+r.Wrong.Count
-		}
-	}
-	return fmt.Sprintf("%d / %d / %d", runs, missed, wrong)
+	return fmt.Sprintf("%.0f", x)
 }
