@@ -1,4 +1,4 @@
-# The comparison with etcd, and the runner of these jobs. Each is in a module of its own.
+# The comparison with other systems, and the runner of these jobs. Each is in a module of its own.
 #: lane clusters
 #: cores 8
 #: needs modules
