@@ -56,6 +56,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [The main job, step by step](the-main-job-step-by-step.md) | Every step from the baseline, in one table | Asking only a majority gives 15% more. |
 | [The rebuilt data path](the-rebuilt-data-path.md) | Half the peak's p99, and 1.9 to 2.7 times the decisions on a core | The parts' budgets will add up to four times. |
 | [The comparison, repeated](the-comparison-repeated.md) | 2.1 to 4.2 times the last release's decisions, and 12 to 19 times etcd's as deployed | A fresh machine is a quiet one. |
+| [The last comparison with etcd](the-last-comparison-with-etcd.md) | The figures of 0.2.0, which the manual no longer gives | Etcd can carry the peak on one core. |
 | [The comparison with PostgreSQL](the-comparison-with-postgresql.md) | Batched PostgreSQL is the reference, in place of etcd | Etcd is the system to beat. |
 | [The rebuilt data path, where packets are dear](where-packets-are-dear.md) | Keep holding batches; a quiet connection has no goroutine | Stacks are all that the collector spends on a connection. |
 | [The target, on fifty machines](the-target-on-fifty-machines.md) | 100,000 a second, crowds of quiet clients, and real losses of power | a p99 of 19.5 ms over few connections, and of 41 or more over 200,000 |

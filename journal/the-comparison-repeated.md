@@ -12,7 +12,7 @@ It made the load for the old nodes too, through its own Go client. The last colu
 |---|---|---|---|---|
 | 1 | `29f626cf` | `d01b7dfa` | [the first table](../docs/performance.md#on-one-machine), but for the dead node and the connections | **115**, 2, 2; 4, 7, 5 |
 | 2 | `6a4bb391`, and etcd | `1b129bd` | 500 slots a second as deployed, and then plain text | **50**, 7, **321**; 5, 2, 0 |
-| 3 | `cbc73009`, and etcd | `d01b7dfa` | the dead node, the connections, and [the peak as deployed](../docs/comparison.md#as-deployed) | all under 0.4 |
+| 3 | `cbc73009`, and etcd | `d01b7dfa` | the dead node, the connections, and [the peak as deployed](the-last-comparison-with-etcd.md#as-deployed) | all under 0.4 |
 | 4 | `cbc73009`, and etcd | `1b129bd` | plain text again | **154**, **135**, 0; **79**, **55**, 0 |
 
 In series 2 the host was busy during two rounds of etcd and the new commit, and during none of the baseline's. Its figures in plain text:

@@ -88,7 +88,7 @@ On one machine, with a core for each of five nodes, packets are cheap. There, in
 | `9d2984a`, on a slower machine | 10.3 to 10.6 | 19.8, 20.4, 20.2, 20.0 | 0.79 to 0.84 |
 | `d487638`, there | 2.3 to 2.6 | 9.2, 9.8, 10.5, 8.8 | 1.33 to 1.36 |
 
-The median meets our aim of a quarter. The p99 is 0.36 and 0.47 times what it was, or 0.31 in [the comparison's](../docs/comparison.md#as-deployed) shorter runs, and [misses the aim of 0.3](runtime-settings.md#what-the-tail-on-one-core-is-made-of).
+The median meets our aim of a quarter. The p99 is 0.36 and 0.47 times what it was, or 0.31 in [the comparison's](the-last-comparison-with-etcd.md#as-deployed) shorter runs, and [misses the aim of 0.3](runtime-settings.md#what-the-tail-on-one-core-is-made-of).
 The node takes up to twice the processor time, mostly because it no longer holds packets and flushes back while its core is idle.
 
 ### What the fixes since 0.1.0 cost
