@@ -30,7 +30,7 @@ type contender struct {
 	conns, pacedConns, batch int
 }
 
-// peers have the settings that served each best (journal/the-comparison-with-postgresql.md).
+// peers have the settings of an earlier trial (journal/the-comparison-with-postgresql.md).
 var peers = []contender{
 	{"postgres-shards", "postgres", (*site).startPostgres, syscall.SIGQUIT, 5, 2, 1, 256},
 	{"postgres", "postgres", (*site).startPostgres, syscall.SIGQUIT, 1, 4, 2, 512},

@@ -19,7 +19,7 @@ With it went the running of whole workloads in turn; `verdict bench --binary` st
 ## What makes it fair
 
 - **Waiting calls share a round trip,** as in Verdict's client. That is worth over tenfold to PostgreSQL.
-- **Pools are small.** The sizes for `peak` are the trial's. Under a paced load, one or two connections gave the shortest waits there. `--conns` tries others.
+- **Pools are small.** The sizes for `peak` are the trial's. Under a paced load, one or two connections gave the shortest waits there. They have not been tuned again at 30,000 a second or more; `--conns` tries others.
 - **PostgreSQL's log files are made before the load,** as on a server that has run for a while. Sequential scans are off, or a plan for the empty table is kept.
 - **Its standbys look for a lost primary every 100 ms.** With the default of 5 s, a primary that was down for half a second answered nothing for five.
 - **Valkey's `WAITAOF` covers only a connection's own writes.** A `SET NX` that loses writes nothing, so it is followed by a write that does.
