@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/feed"
 )
@@ -66,4 +67,20 @@ func TestAFeedCountsNoDiskThatIsCutOffFromItsWitnesses(t *testing.T) {
 	}
 	c.start(stopped)
 	w.catchUp().has("s", 16)
+}
+
+// The node cannot tell itself from one whose snapshot was taken during the seal.
+func TestAReplicaAttestsNoSealWhileItHearsNoMajority(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	attest := func() error {
+		_, _, err := c.members[0].Replicas().Advance(t.Context(), 0, seal.Marker{Span: seal.Prefix("s/"), Stage: seal.Sealed})
+		return err
+	}
+	c.eventually(attest)
+	c.stop(1, 2)
+	if attest() == nil {
+		t.Error("a replica that is alone attests a seal")
+	}
+	c.start(1)
+	c.eventually(attest)
 }

@@ -127,6 +127,16 @@ func TestACutBetweenTwoSourcesHoldsUpNoCatchUp(t *testing.T) {
 	}
 }
 
+// The new holder needs the old one's disk, which has to meet the only other node that is up.
+func TestACutHoldsUpNoInheritance(t *testing.T) {
+	c := stopAfterTheClaim(t)
+	c.stop(c.all()...)
+	c.cutAtNextStart([]int{0}, []int{1})
+	c.start(0, 1, 3)
+	c.ready(3)
+	c.challenge(3, "s", 20)
+}
+
 func TestSurvivorsDisproveAMajorityThatWasPutBack(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.decideWithoutTheWitnesses(0, 1, 2)

@@ -14,9 +14,18 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //   - TryEndCatchUp counts only the disks that have met every seat that was copied.
 //
 // A source that has not is asked again, and told whom to meet. It sends those seats a pull whose page it drops.
+//
+// A former holder needs a rule of its own. Its disk goes on counting under the new holder's name (succession.go), which no stamp disproves,
+// and the new holder may have no stamp of it. So it is inherited only once it has met a majority of the seats, its own included, in an
+// epoch that holds the new holder's claim. Those could have made a quorum with it, had it kept the seat. It counts only the ones whose
+// pages show a whole disk, since an emptied one has lost its proof. No catch-up waits in vain for that, since each needs as many whole disks.
+// The inheritance is stored, so the meeting need not be repeated when the epoch changes, or the former holder has gone.
 
 // meet takes note of a message whose epoch has been adopted.
 func (r *Replica) meet(m *Message) {
+	if r.Retired() && (m.Kind != Page || m.Page.worth() == Behind) {
+		return
+	}
 	if r.stamped && !r.met.Has(m.Seat) && m.Epoch == r.header.Epoch && m.From == m.Epoch[m.Seat].Holder && !r.countsForNothing() {
 		r.met = r.met.With(m.Seat)
 	}
@@ -30,10 +39,22 @@ func (r *Replica) unmet() paxos.Seats {
 	return (1<<r.size() - 1) &^ r.met.With(r.header.Seat)
 }
 
-// introduce asks some seats for a message, unless they have been met.
-func (r *Replica) introduce(seats paxos.Seats) {
+// leavesMajority reports whether a replica that has yet to meet these seats has met a majority.
+func (r *Replica) leavesMajority(unmet paxos.Seats) bool {
+	return r.size()-unmet.Len() >= paxos.Majority(r.size())
+}
+
+// introduce asks for a message from the seats that a pull's sender needs this replica to meet.
+func (r *Replica) introduce(pull *Message) {
+	seats := pull.Pull.Meet
+	if r.Retired() {
+		if pull.Seat != r.header.Seat || r.leavesMajority(r.unmet()) {
+			return
+		}
+		seats = r.unmet()
+	}
 	for seat := range paxos.Seat(r.size()) {
-		if (seats & r.unmet()).Has(seat) && !r.Retired() {
+		if (seats & r.unmet()).Has(seat) {
 			m := r.message(Pull, "")
 			m.To, m.Pull = r.Holder(seat), PullRequest{Probe: true, Doubts: NoDoubts, Markers: r.markers.Digest()}
 			r.send(&m)

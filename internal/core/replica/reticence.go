@@ -33,7 +33,7 @@ func (r *Replica) hearProspect(m *Message) {
 	if !r.reticent || m.Seat == r.header.Seat || m.From != r.Holder(m.Seat) {
 		return
 	}
-	p, standing := &r.prospects, worth(m.Page.Joined, m.Page.Inheriting, m.Page.Standing, &m.Page.Succession)
+	p, standing := &r.prospects, m.Page.worth()
 	p.forget(paxos.Seats(0).With(m.Seat))
 	note := func(seats *paxos.Seats, holds bool) {
 		if holds {
@@ -59,6 +59,8 @@ func worth(joined, inheriting bool, standing Standing, s *Succession) Standing {
 	}
 	return Behind
 }
+
+func (p *PullReply) worth() Standing { return worth(p.Joined, p.Inheriting, p.Standing, &p.Succession) }
 
 func (r *Replica) countsForNothing() bool {
 	h := &r.header

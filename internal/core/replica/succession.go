@@ -8,6 +8,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //
 // So the new holder copies the old holder too, once that has flushed the claim and can vote no more. It has then inherited
 // the old holder's last incarnation, and every catch-up counts its disk as it would have counted the old one.
+// The old holder must first have met a majority, which may hold proof that its disk was put back: see introductions.go.
 //
 // That is sound only if nothing has voted in the seat since that incarnation. Three things might have:
 //

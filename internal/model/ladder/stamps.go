@@ -24,6 +24,8 @@ func stampRungs() []rung {
 			{Replicas: 5, PutBack: 3, Introductions: true, WentBack: true},
 			{Replicas: 5, PutBack: 2, Memory: true, Introductions: true, WentBack: true},
 		})),
+		// A new holder inherits a disk that went back with a reboot, its rollback counter or its memory.
+		rungs(swarmSamples, withOneRead([]Scenario{{Replicas: 3, PutBack: 1, Memory: true, Trusted: true, Move: true, Claimed: true, Introductions: true, Reticent: true}})),
 		rungs(pairSamples/10, withOneRead([]Scenario{{Replicas: 5, PutBack: 3, Introductions: true}})),
 		rungs(pairCalms/2, withoutJoins([]Scenario{
 			{Replicas: 5, Proposers: 1, Reboots: 2, DiskLosses: 1, Introductions: true, Reticent: true, Prompt: true, Progress: true},

@@ -32,6 +32,11 @@ const (
 // they have then, which may be higher. They share their flushes and pages. What it has done when ctx ends is kept. It cannot be undone.
 func (rs *Replicas) Advance(ctx context.Context, group uint32, goals ...seal.Marker) (replica.Attestation, seal.Stage, error) {
 	g := rs.group(group)
+	if g == nil {
+		return replica.Attestation{}, seal.Open, ErrNoReplica
+	}
+	roll := rs.CallRoll(false)
+	defer roll.End()
 	for pause := shortestSealPause; ; pause = min(2*pause, longestSealPause) {
 		var sweeps []*replica.Sweep
 		if !g.event(func() { sweeps = g.approach(goals) }) {
@@ -43,7 +48,7 @@ func (rs *Replicas) Advance(ctx context.Context, group uint32, goals ...seal.Mar
 			}
 			attestation, stage := replica.Attestation{}, seal.Open
 			if g.event(func() { attestation, stage = g.endSweeps(sweeps) }); stage != seal.Open {
-				return attestation, stage, nil
+				return attestation, stage, roll.Back(attestation)
 			} else if !slices.ContainsFunc(sweeps, func(s *replica.Sweep) bool { return len(s.Unfinished()) > 0 }) {
 				pause = shortestSealPause
 			}
