@@ -40,15 +40,18 @@ Over 30 idle seconds, one node of five made 5.4 writes and 3.3 flushes a second 
 - **That the gate covers exports.** Their attestations do pass it, but the node that gathers them may hold no stamp of the sender. With one of five put back and cut off from its two witnesses, a listing
   at a sixth node had 0 of 16 decisions, and a feed skipped them. A replica now [calls the roll](../internal/node/host/rollcall.go) for each question, which costs a round trip; we did not measure that.
   Stamps inside the attestation would cost none, but the gatherer cannot tell an early attestation from an old disk. Trusting the links' state would let a resumed process attest until they time out.
+  The attestations of a seal have a roll call too, for a snapshot from within that seal. The model does not put a disk back beside a seal.
+- **That a move adds nothing, unless two seats move and a majority is put back.** One of each was enough for a stale read in 18 steps, and one random run in some 10,000 found it. The new holder has no stamp of the former one, copies
+  it before a witness reaches it, and then counts that disk under its own name. It now inherits only once the former holder has met a majority, for which a retired replica introduces itself.
+  We first meant to count any message as a meeting, but an emptied disk would then have stood in for a witness.
+  To have it meet every source, as other disks must, would be stricter. But the meetings would have to be stored and passed on, and a former holder that died just after it was inherited would hold up a move that ends today.
 
 ## What remains
 
 - A snapshot from the last three seconds or so before the witnesses left, from after that, or from before the upgrade to 0.4.0 together with the old program: [what no node can tell](what-no-node-can-tell.md).
 - Machines that are put back with their memory, their rollback counters or `--trust-disk` vote with each other, and with nodes that hold no proof, until a witness reaches them.
   Such a node may even count them beside a witness, so the model refuses the scenarios that have one.
-- A new holder inherits its former holder's disk without asking whom that has met. We thought that this took two moving seats and a majority, but one of each is enough:
-  `verdict check --proposers 1 --reads 1 --crashes 0 --put-back 1 --trusted --move --introductions --reticent --prompt --no-joins --one-reader --cases` finds a stale read in 18 steps.
-  It should be enough to inherit only once the former holder has met a majority in the claim's epoch. That is not built: a retired replica would have to introduce itself, and progress be checked again.
-- The attestations of a seal have no roll call. That could matter only for a snapshot from within that seal.
-- Release 0.3.0 relays nothing, so during an upgrade a cut between two sources can still hold a catch-up up.
+- A former holder is inherited once it has met a majority of whole disks. If none of those holds proof, as when they were put back with it or are new holders themselves, a witness that
+  meets it later cannot take the inheritance back. A former holder of 0.3.0 names no strangers, and is inherited at once.
+- Release 0.3.0 relays nothing, so during an upgrade a cut between two sources, or between a former holder and one of them, can still hold a catch-up up.
 - A disk's stamps are dropped after three later disks, if three others of that node have given more.
