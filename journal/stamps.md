@@ -43,6 +43,7 @@ Over 30 idle seconds, one node of five made 5.4 writes and 3.3 flushes a second 
   The attestations of a seal have a roll call too, for a snapshot from within that seal. The model does not put a disk back beside a seal.
 - **That a move adds nothing, unless two seats move and a majority is put back.** One of each was enough for a stale read in 18 steps, and one random run in some 10,000 found it. The new holder has no stamp of the former one, copies
   it before a witness reaches it, and then counts that disk under its own name. It now inherits only once the former holder has met a majority, for which a retired replica introduces itself.
+  The scenario with `--trusted` is then proved in 82 s of processor time, which is too much for the ladder, so that samples it.
   We first meant to count any message as a meeting, but an emptied disk would then have stood in for a witness.
   To have it meet every source, as other disks must, would be stricter. But the meetings would have to be stored and passed on, and a former holder that died just after it was inherited would hold up a move that ends today.
 
