@@ -312,4 +312,4 @@ A second reader found the tests without stamps as strict as before: they run wha
 - The simulator excused a machine that had gone back for the rest of the run. The excuse now ends when the cluster is whole again, if the store has just been found behind.
 - `introductions` makes a replica wait, so its exemption hid a stall beside a machine that was declared lost. That pair has a rung now. Samples of progress with parking, spares, vouches, forming and moves found nothing more, and are not on the ladder.
 
-`take_image` of the audit now writes only the blocks that differ, like `local.PutImageBack`.
+`take_image` of the audit now writes only the blocks that differ, like `local.PutImageBack`. A second reader found that it leaves the same bytes as before.
