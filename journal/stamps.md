@@ -46,6 +46,7 @@ Over 30 idle seconds, one node of five made 5.4 writes and 3.3 flushes a second 
   The scenario with `--trusted` is then proved in 82 s of processor time, which is too much for the ladder, so that samples it.
   We first meant to count any message as a meeting, but an emptied disk would then have stood in for a witness.
   To have it meet every source, as other disks must, would be stricter. But the meetings would have to be stored and passed on, and a former holder that died just after it was inherited would hold up a move that ends today.
+  The first version never inherited a disk that had filled after the claim, since a full node dropped every page. It now takes the answers to its introductions, which hold no records.
 
 ## What remains
 

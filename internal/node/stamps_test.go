@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/stamps"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -133,6 +134,36 @@ func TestACutHoldsUpNoInheritance(t *testing.T) {
 	c.stop(c.all()...)
 	c.cutAtNextStart([]int{0}, []int{1})
 	c.start(0, 1, 3)
+	c.ready(3)
+	c.challenge(3, "s", 20)
+}
+
+// The old holder has flushed the claim, and needs no more room to meet the others.
+func TestAFullDiskHoldsUpNoInheritance(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	var full atomic.Bool
+	c.members[0].fs = cramped{c.members[0].fs, full.Load}
+	stallOld, stallOther := c.stallable(0), c.stallable(1)
+	c.start(0, 1, 2)
+	c.claimAndStop(stallOld, stallOther)
+	c.stop(0, 2) // so that it forgets whom it has met
+	c.start(0)
+	full.Store(true)
+	defer full.Store(false)
+	// A late decision gives it something to flush, as the votes of its other groups would.
+	c.retiresForGood(0, 0)
+	h := c.members[0].Stored(0)
+	late := replica.Message{Kind: replica.Decided, From: c.layout.Nodes[1].ID, Seat: (h.Seat + 1) % 3, Epoch: h.Epoch, Homes: h.Homes, Slot: "late"}
+	if err := c.members[0].Deliver(0, &late); err != nil {
+		t.Fatal(err)
+	}
+	c.eventually(func() error {
+		if !c.members[0].Replicas().Full() {
+			return errors.New("the disk is not full")
+		}
+		return nil
+	})
+	c.start(3)
 	c.ready(3)
 	c.challenge(3, "s", 20)
 }

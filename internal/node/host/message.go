@@ -99,7 +99,8 @@ func (rs *Replicas) Receive(out *mesh.Batch, from uint32, b []byte) (err error) 
 		}
 	}
 	empty := m.Kind == replica.Page && len(m.Page.Entries) == 0 // and so adds nothing to the backlog
-	if empty && !g.host.flusher.full.Load() || !g.wastesLoan(&m, len(b)) && g.admit(m.Kind, len(b)) {
+	// A full disk takes an introduction too, or no new holder could inherit it.
+	if empty && (m.Introduces() || !g.host.flusher.full.Load()) || !g.wastesLoan(&m, len(b)) && g.admit(m.Kind, len(b)) {
 		g.receive(out, &m)
 	}
 	return nil
