@@ -97,3 +97,22 @@ func TestARetiredEndIsBridgedIfAnEarlySlotShowsItsLog(t *testing.T) {
 	must(t, err)
 	c.expect("1=v fee/once/0=9 pay/once/0=once/2 release pay/once/1=")
 }
+
+// Such a cluster bridges nothing by itself, so the restore has to look at the early slots.
+func TestARetiredEndIsBridgedInAClusterOfAnEarlyLevel(t *testing.T) {
+	c := startTarget(t)
+	f, _ := memFolder(t)
+	w := ticking{start: time.Now()}.fill(t, f, 1)
+	line := `{"slot":"pay/once/0","value":"once/2 release","key":"k"}` + "\n"
+	must(t, w.append(header{Retired: prefixes("pay/once/17"), Decisions: 1, place: w.latest().place}, []byte(line)))
+	r := Restore{Folder: f, Cluster: c.Client, Progress: func(int) {}}
+	report, err := r.Verify(t.Context())
+	must(t, err)
+	layout, err := c.CurrentMap(t.Context())
+	must(t, err)
+	layout.Level = topology.StrictLevel - 1
+	must(t, (&loading{Restore: r, report: report, saved: time.Now()}).load(t.Context(), layout))
+	if held, err := c.Held(t.Context())("pay/once/1"); err != nil || len(held) == 0 || held[0].Key != oncelog.BridgeKey {
+		t.Errorf("the bridge's slot holds %v: %v", held, err)
+	}
+}

@@ -248,6 +248,7 @@ func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 		Omit:    l.omitted(l.report),
 		Undated: admin.KeepUndated, // of what Omit leaves
 		Apply:   l.Cluster.ApplyNote,
+		Held:    l.Cluster.Held,
 		Send: func(ctx context.Context, batch []byte) (admin.Imported, error) {
 			return nodes[turn.Add(1)%uint32(len(nodes))].Import(ctx, batch, l.keys(all))
 		},
