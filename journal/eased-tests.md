@@ -313,3 +313,8 @@ A second reader found the tests without stamps as strict as before: they run wha
 - `introductions` makes a replica wait, so its exemption hid a stall beside a machine that was declared lost. That pair has a rung now. Samples of progress with parking, spares, vouches, forming and moves found nothing more, and are not on the ladder.
 
 `take_image` of the audit now writes only the blocks that differ, like `local.PutImageBack`. A second reader found that it leaves the same bytes as before.
+
+## A replica that has only closed a span
+
+`TestOnlyAReplicaThatHasTheSealCallsAnUndatedNameSealed` now expects a refusal from a replica that has only closed the span. Its case of a plain *sealed* has moved to
+`TestAReplicaThatMissedARetirementCallsNoUndatedNameSealed`. A second reader found that the new test covers it.
