@@ -130,6 +130,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Auditing seals, healing, the feed and backups](audit-of-seals-healing-and-the-feed.md) | None of 29,304 late rivals won; a planted bug made the feed say `complete` too soon | Dropping what a dialler sends cuts a link. |
 | [The last audit of 0.2.0](audit-of-0.2.0.md) | A seal over lone votes finds the planted bugs that busy scenes hide | More traffic makes a scene stricter. |
 | [The audit of 0.3.0](audit-of-0.3.0.md) | No wrong answer; four of 24 scenes of time are late | A scene that passes has played its fault. |
+| [The audit of 0.4.0](audit-of-0.4.0.md) | No wrong answer or loss at the peak, or in four upgrades from 0.3.0 under faults; a node that wakes from a freeze is still late | none recorded |
 | [Splitting the node and the store](splitting-node-and-store.md) | Five packages and four, with no import upwards | Four packages would do for the node. |
 | [Making it readable](making-it-readable.md) | Split by role, and later gathered by concern: from 97 packages to 60. It did not get smaller | Small files and packages are easy to read. |
 | [Tests that can be believed](believable-tests.md) | 14 of 24 deliberate bugs had passed the tests; starving and repeating them found a panic in the store, and a dial that lost a page | Coverage will show what is untested. |

@@ -1,0 +1,44 @@
+# The audit of 0.4.0
+
+This short audit was model-run. It asked whether proposals at the peak, with TLS and failing nodes, get a wrong answer, and whether the data of 0.3.0 (`b3510931`) opens whole.
+**No run had a wrong answer or a loss.** A node that wakes from a freeze at the peak answers late, as it does in 0.3.0.
+
+The records were held to these promises. A slot has one value, which was proposed. One proposal wins, and its retry wins again. "Undecided" is never stale.
+A majority answers within 2 s, and a minority refuses. Feeds and exports leave nothing out. A chain has no gaps, a key gets one number, and a head is never stale.
+
+## The runs
+
+All had TLS, and shared twelve cores of a busy machine. Fixes landed meanwhile, so there are three commits. *Late* counts the answers that a majority owed.
+
+| run | commit | calls | decided slots | wrong or lost | late |
+|---|---|---|---|---|---|
+| `peak-kill` | `f41e7e4f` | 433,126 | 114,334 | 0 | 0 of 357,098 |
+| `peak-kill` | `824787b7` | 434,849 | 114,737 | 0 | 0 of 357,190 |
+| `peak-pause` | `f41e7e4f` | 459,940 | 120,846 | 0 | **75,777** of 431,435 |
+| `peak-pause` | `824787b7` | 424,363 | 114,660 | 0 | **524** of 349,757 |
+| `peak-pause`, to compare | `b3510931` | 424,128 | 114,622 | 0 | **352** of 349,494 |
+| `old-disk` | `f41e7e4f` | 22,386 | 3,311 | 0 | 0 of 4,737 |
+| `old-disk` | `824787b7` | 22,335 | 3,296 | 0 | 0 of 4,744 |
+| upgrade of five nodes, 16 faults | `f41e7e4f` | 1,111,990 + 1,250,154 | 131,997 + 288,059 | 0 | 0 of 139,230 |
+| upgrade of five nodes, 12 faults | `824787b7` | 1,114,558 + 1,113,975 | 132,999 + 249,581 | 0 | 0 of 147,886 |
+| upgrade of five nodes, 8 faults | `778c6b35` | 1,050,497 + 802,940 | 134,201 + 232,416 | 0 | 0 of 169,591 |
+| upgrade of ten nodes, 13 faults | `824787b7` | 918,682 | 57,576 | 0 | 0 of 69,246 |
+| every kind of client, 11 faults | `824787b7` | 168,967 | 17,710 | 0 | 0 of 12,269 |
+
+The first seven are `verdict chaos --tls --clients all`. In the first `peak-pause` the recorder stood still for 6.8 s and left 36,122 requests unsent; we did not trace why.
+In the other two, every late call was at the node that had been frozen, and the longest owed wait was 2.6 s, and 2.8 s in 0.3.0.
+
+The last five had checkers in Python that share no code with `verdict chaos`, and are not in this repository. Each found all the damage that was planted in copies of its record. Their calls include the reading back.
+
+An upgrade began on 0.3.0 with 100,000 slots (20,000 on ten nodes), a seal and a retirement. Nodes were upgraded one at a time, between kills, freezes, partitions, emptied disks and losses of power, and on ten nodes two replacements.
+Then every slot was read at every node, every winner asked again, and two feeds and an export were compared with the record. Four chains, begun when the map reached format 5, had 12,360 entries in the four runs.
+On five nodes, `verdict chaos --endpoints --rate 3000` recorded beside that, and its counts follow the plus signs. In the first two runs it left about 20,000 requests unsent, and so called itself inconclusive.
+
+The last run also judged the packages, the proxy, `once`, seals, a restore and a recovery, at 150 sequences of calls a second.
+
+## What was not judged
+
+- Commits after `778c6b35`, separate machines, stores of over half a million slots, and the scenes of `audit/run`.
+- The deadlines of the peak's load during an upgrade. The late counts there are of the Python callers alone, with the fill, and leave out broken connections.
+- Trims of chains, chains in the clients or after a restore, and backups, cursors on disk or records of `once` that 0.3.0 wrote.
+- The median and the p99.
