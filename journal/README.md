@@ -606,6 +606,7 @@ Found in release 0.2.0:
 - [`backup s3://...` wrote a local folder](bug-url-taken-for-a-folder.md)
 - [`retire --before` term 99000 retired term 100000](bug-byte-order-retired-later-numbers.md)
 - [The chart lost its majority if a pod was replaced while a zone was down](bug-pod-stayed-pending-beside-a-dead-zone.md)
+- [A proposal that had waited for a rival was refused](bug-parked-proposal-lost-its-record.md)
 
 ## Words
 

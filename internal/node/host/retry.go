@@ -37,6 +37,7 @@ type openSlot struct {
 	firstAsk [1]replica.RequestID // the memory of asks, at first
 	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
 	parked      []parked
+	pin         *pin          // set once one is parked: the replica keeps no record for it, and would refuse it if the store's had left memory
 	rejectedFor paxos.Ballot  // the highest that a rejection has named
 	timed       time.Duration // when its round began, if the host's phaseTimer times that
 	closed      bool
@@ -111,7 +112,9 @@ func (g *group) closeIfDone(out *mesh.Batch, s *openSlot) {
 	}
 	if s.prepared = false; len(s.parked) == 0 {
 		s.closed = true
-		g.open.Delete(slot)
+		if g.open.Delete(slot); s.pin != nil {
+			g.unpin(s.pin)
+		}
 	}
 	if g.open.Len() == 0 {
 		g.lookAt = time.Time{}
@@ -160,6 +163,9 @@ func (g *group) linkBrokeWithin(while time.Duration) bool {
 // park sets a proposal aside until the slot is decided, or its rival is no longer at work.
 func (g *group) park(req *Request, from mesh.Ticket) {
 	s := g.openSlot(req.Slot, time.Now())
+	if s.pin == nil {
+		s.pin = g.pin(req.Slot)
+	}
 	s.parked = append(s.parked, parked{*req, from, time.Now()})
 }
 

@@ -50,3 +50,26 @@ func TestARoundThatReachesNoMajorityDoesNotKeepTheOthersWaitingByAskingAgain(t *
 		}
 	})
 }
+
+func TestAProposalThatWaitedForARivalIsNotRefusedBecauseItsRecordLeftMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, told := newDistantReplica(t), make(replicaOutcomes, 1)
+		r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
+		if err := r.host.flusher.flush(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		r.event(func(out *mesh.Batch) {
+			r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: told})
+			r.unpin(r.memory.pins.Get("slot")) // the one that votingReplica took
+			r.memory.forget()
+		})
+		forgetRecords(t, r.group)
+		if round := r.roundAfter(RoundLasts + aLook); len(told) > 0 || round != 2 {
+			t.Errorf("once the rival has fallen silent, %d requests have ended, and the round is %d", len(told), round)
+		}
+		r.hear(replica.Message{Kind: replica.Decided})
+		if len(told) != 1 || r.memory.pins.Len() > 0 {
+			t.Errorf("after the decision, %d requests have ended, and %d records are kept in memory", len(told), r.memory.pins.Len())
+		}
+	})
+}
