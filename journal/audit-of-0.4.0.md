@@ -42,3 +42,15 @@ The last run also judged the packages, the proxy, `once`, seals, a restore and a
 - The deadlines of the peak's load during an upgrade. The late counts there are of the Python callers alone, with the fill, and leave out broken connections.
 - Trims of chains, chains in the clients or after a restore, and backups, cursors on disk or records of `once` that 0.3.0 wrote.
 - The median and the p99.
+
+## What the fixes cost together
+
+Three runs in turn on a quiet machine, with `--deployed`, of 0.3.0 and of `fbba0334`:
+
+| | 0.3.0 | with the fixes |
+|---|---|---|
+| `peak` for 12 s, the proposals' p50 in ms | 1.73, 1.75, 1.69 | 1.76, 1.79, 1.81 |
+| their p99 | 3.15, 3.23, 3.27 | 3.22, 3.35, 3.41 |
+| `flat-random --go-client` for 6 s, thousand a second | 81, 101, 100 | 94, 92, 105 |
+
+The p99 rose by about 0.1 ms in each pair. Which fix that comes from was not traced.

@@ -121,3 +121,8 @@ and the list of homes' rounds as a structure tuned for every slot. Once no node 
 1. A test plays random histories on two clusters of several groups, one with runs and one with the single messages that those stand for, and compares replicas, disks and output.
 2. The model gets three slots of one home, proposals in runs, and a slot of another group in the same run. Its lemmas read a run as its single messages.
 3. The simulator and the fault runs drive the host's part.
+
+## A first build
+
+The commits from `ba1c4c78` to `d2b3b911` build this design, and their copy of this entry has each step's gain. They are in the history, and not yet in the tree, since nobody else has read them.
+Flat out they decided 130,000 to 151,000 a second, where 0.3.0 decided 93,000 to 104,000, in three runs in turn.
