@@ -25,6 +25,7 @@ type Burst struct {
 	asks       []host.Ask // for this node's replicas
 	// largeBytes is the size of the values that have been let through since the links last showed their load.
 	largeBytes int
+	refused    int
 	known      *knownCalls // nil until one is needed
 }
 
@@ -39,7 +40,7 @@ func (n *Node) Burst() *Burst { return n.burstIn(n.mesh.Outbox.Begin()) }
 // burstIn begins a burst within an output batch. It must be left before that ends.
 func (n *Node) burstIn(out *mesh.Batch) *Burst {
 	b := bursts.Get().(*Burst)
-	b.node, b.out, b.began = n, out, time.Now()
+	b.node, b.out, b.began, b.refused = n, out, time.Now(), 0
 	b.now = b.began.Sub(n.started)
 	return b
 }
@@ -67,7 +68,7 @@ func (b *Burst) Submit(req *Request, from Caller) {
 		refuseFrom: b.now + max(req.left(b.began)-mesh.RefusalMargin, mesh.Patience),
 		admitBy:    min(b.now+maxQueueWait-req.Unread, deadline),
 	}
-	if n.admission.refuses(&c) {
+	if xUnread > 0 && req.Unread > time.Duration(xUnread)*time.Millisecond && c.gate.line.tooLong.Load() || n.admission.refuses(&c) {
 		b.refuse(&c)
 		return
 	}

@@ -238,7 +238,9 @@ func (c *slotCall) submit() {
 		return
 	}
 	c.Unread = m.conn.Unread()
+	before := m.burst.burst.Credit()
 	m.burst.Submit(c.who.from, c.Request, c)
+	m.conn.Prepay(m.burst.burst.Credit() - before)
 }
 
 // Gone implements Answerer.

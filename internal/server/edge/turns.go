@@ -67,3 +67,6 @@ func (c *Conn) NoteValue(n int) {
 		c.prepaid = min(c.prepaid+n-n/valueShare, maxPrepaid)
 	}
 }
+
+// Prepay is a trial.
+func (c *Conn) Prepay(n int) { c.prepaid = min(c.prepaid+n, maxPrepaid) }
