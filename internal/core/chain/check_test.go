@@ -81,7 +81,7 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"a retired slot is taken for a win", "append.go", "case slot.Value != value:", "case slot.Value != value && slot.State != Gone:", "trim", "is told"},
 	{"a trim takes one batch more", "chain.go", "c.batchSlot(kept.Index)), kept", "c.batchSlot(kept.Index+1)), kept", "trim", "takes the head"},
 	{"an overtaken search gives up", "chain.go", "case state == Gone:\n\t\t\tend++", "", "readers", "a call fails"},
-	{"a gap is taken for the end", "chain.go", "case beyond > end:", "case beyond > end && false:", "restore", "follows entry"},
+	{"a gap is taken for the end", "chain.go", "case beyond > end:", "case beyond > end && false:", "restore", "chain.require"}, // it breaks appends and reads alike, and either may show first
 	{"a record is believed without its batch", "append.go", "r.answers[i].Outcome = Forgotten", "r.answers[i] = Answer{Appended, b.After + 1}", "restore", "is told"},
 }
 
