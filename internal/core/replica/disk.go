@@ -62,9 +62,25 @@ type Entry struct {
 type Batch struct {
 	Header *Header // nil if unchanged
 	Writes []Write // one for each slot; valid until EndFlush
+	// InRuns are further writes, of other slots. They too are valid until EndFlush.
+	InRuns []RunWrite
 	// Markers is nil if unchanged, and otherwise replaces those stored. Once it is durable, the records of the slots
 	// that it retires may be deleted, including any in Writes. No later batch writes such a slot.
 	Markers *seal.Markers
+}
+
+// AllWrites yields the Writes, and then the InRuns as Writes.
+func (b *Batch) AllWrites(yield func(Write) bool) {
+	for _, w := range b.Writes {
+		if !yield(w) {
+			return
+		}
+	}
+	for _, w := range b.InRuns {
+		if !yield(w.Write()) {
+			return
+		}
+	}
 }
 
 // Write replaces a slot's record.

@@ -38,9 +38,9 @@ const (
 // Urgency returns how soon BeginFlush should be called.
 func (r *Replica) Urgency() Urgency {
 	switch w := &r.waiting; {
-	case w.gate || len(w.held) > 0 || w.writes.votes > 0:
+	case w.gate || len(w.held) > 0 || w.writes.votes > 0 || r.inRuns.votes > 0:
 		return Urgent
-	case w.header || len(w.writes.list) > 0:
+	case w.header || len(w.writes.list) > 0 || r.inRuns.unbegun > 0:
 		return Lazy
 	}
 	return Clean
@@ -53,7 +53,7 @@ func (r *Replica) Gated() bool { return r.waiting.gate || r.flushing.gate }
 // durable, and then calls EndFlush before it begins another.
 func (r *Replica) BeginFlush() Batch {
 	r.flushing, r.waiting = r.waiting, r.flushing
-	batch := Batch{Writes: r.flushing.writes.list}
+	batch := Batch{Writes: r.flushing.writes.list, InRuns: r.inRuns.beginFlush()}
 	if r.flushing.header {
 		header := r.header
 		batch.Header = &header
@@ -68,6 +68,8 @@ func (r *Replica) BeginFlush() Batch {
 func (r *Replica) EndFlush() {
 	held := r.flushing.held
 	r.flushing.header, r.flushing.gate, r.flushing.held = false, false, nil
+	r.admitRuns()
+	r.endFlushInRuns()
 	r.releaseVotes()
 	r.flushing.writes.empty()
 	for _, m := range held {
@@ -79,6 +81,10 @@ func (r *Replica) EndFlush() {
 func (r *Replica) record(slot string) (record paxos.Record, ok bool) {
 	if r.ingesting {
 		return paxos.Record{}, false // see ingest.go
+	}
+	if i := r.inRuns.named(slot); i >= 0 {
+		e := &r.inRuns.list[i]
+		return e.slot.record(e.now), true
 	}
 	if w := r.waiting.writes.find(slot); w != nil {
 		return w.Now, true
@@ -99,6 +105,9 @@ func (r *Replica) record(slot string) (record paxos.Record, ok bool) {
 
 // write replaces was, the slot's newest record.
 func (r *Replica) write(slot string, was, now *paxos.Record) {
+	if i := r.inRuns.named(slot); i >= 0 {
+		r.leaveRun(i) // even if nothing changes, since a reply must then find the write that it waits for
+	}
 	if *now == *was {
 		return
 	}
@@ -113,7 +122,16 @@ func (r *Replica) write(slot string, was, now *paxos.Record) {
 }
 
 // saveHeader stops all messages until the header, as it is now, is durable.
-func (r *Replica) saveHeader() { r.waiting.header, r.waiting.gate = true, true }
+func (r *Replica) saveHeader() {
+	r.waiting.header = true
+	r.closeGate()
+}
+
+// closeGate stops all messages until the next flush has ended.
+func (r *Replica) closeGate() {
+	r.leaveRuns()
+	r.waiting.gate = true
+}
 
 // send lets m go as soon as the two rules allow.
 func (r *Replica) send(m *Message) {

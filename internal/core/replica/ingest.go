@@ -37,7 +37,7 @@ func (r *Replica) TakesTables() bool {
 
 // HasUnflushedRecords reports whether the disk may lack some of what the replica holds.
 func (r *Replica) HasUnflushedRecords() bool {
-	return len(r.waiting.writes.list)+len(r.flushing.writes.list) > 0
+	return len(r.waiting.writes.list)+len(r.flushing.writes.list)+int(r.inRuns.unbegun)+len(r.inRuns.flushing) > 0
 }
 
 // BeginIngest reports whether the caller may now put a table on the disk. Last is the greatest slot that the disk

@@ -57,7 +57,10 @@ func (r *Replica) Pause() {
 }
 
 // Resume lets a parked replica work its way back to a vote, as it would after a restart.
-func (r *Replica) Resume() { r.resting = false }
+func (r *Replica) Resume() {
+	r.resting = false
+	r.admitRuns()
+}
 
 // Parked reports whether Park or Pause has stopped the replica's vote in this process.
 func (r *Replica) Parked() bool { return r.resting }

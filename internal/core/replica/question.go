@@ -58,7 +58,9 @@ type question struct {
 }
 
 // Open reports whether any request waits for the slot.
-func (r *Replica) Open(slot string) bool { return r.questions.Get(slot) != nil }
+func (r *Replica) Open(slot string) bool {
+	return r.questions.Get(slot) != nil || r.asksInRun(slot) >= 0
+}
 
 // Knows reports whether the replica would answer for the slot at once.
 func (r *Replica) Knows(slot string) bool {
@@ -74,7 +76,7 @@ func (r *Replica) Knows(slot string) bool {
 
 // Cancel forgets a request without answering it. A proposal may still win.
 func (r *Replica) Cancel(id RequestID, slot string) {
-	q := r.questions.Get(slot)
+	q := r.question(slot)
 	if q == nil {
 		return
 	}
@@ -94,7 +96,7 @@ func (r *Replica) NeedsBallot(slot string) bool {
 // Timeout tells the replica that a slot has stayed open for too long. It asks again, or else tries a higher ballot.
 // It also asks those who have replied, since only they may know of a seat's new holder or of the decision.
 func (r *Replica) Timeout(slot string) {
-	q := r.questions.Get(slot)
+	q := r.question(slot)
 	if q == nil {
 		return
 	}
@@ -133,23 +135,28 @@ func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool
 }
 
 func (r *Replica) open(slot string, record *paxos.Record) *question {
-	q := r.questions.Get(slot)
-	if q == nil {
-		both := new(struct { // so that the usual question is one allocation, and one piece of memory
-			question
-			first [1]proposer
-		})
-		q = &both.question
-		q.proposers, q.readers, q.record = both.first[:0], []reader{}, *record
-		r.questions.Add(slot, q)
-		r.effects.Timers = append(r.effects.Timers, slot)
+	r.LeaveRun(slot)
+	if q := r.questions.Get(slot); q != nil {
+		return q
 	}
+	return r.newQuestion(slot, record)
+}
+
+func (r *Replica) newQuestion(slot string, record *paxos.Record) *question {
+	both := new(struct { // so that the usual question is one allocation, and one piece of memory
+		question
+		first [1]proposer
+	})
+	q := &both.question
+	q.proposers, q.readers, q.record = both.first[:0], []reader{}, *record
+	r.questions.Add(slot, q)
+	r.effects.Timers = append(r.effects.Timers, slot)
 	return q
 }
 
 // close answers all who wait for the slot, with Chosen, Refused, Conflict, Sealed or Retired.
 func (r *Replica) close(slot string, outcome Outcome, decision paxos.Proposal) {
-	q := r.questions.Get(slot)
+	q := r.question(slot)
 	if q == nil {
 		return
 	}
@@ -172,7 +179,7 @@ func (r *Replica) answer(id RequestID, outcome Outcome, decision paxos.Proposal)
 
 // count hands an acceptor's reply to the round or the read that asked for it.
 func (r *Replica) count(m *Message) {
-	q := r.questions.Get(m.Slot)
+	q := r.question(m.Slot)
 	if q == nil || r.fenced(m) {
 		return
 	}

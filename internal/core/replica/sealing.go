@@ -49,7 +49,8 @@ func (r *Replica) mark(markers ...seal.Marker) {
 	if r.markers = was.With(markers...); r.markers == was {
 		return
 	}
-	r.waiting.markers, r.waiting.gate = true, true
+	r.waiting.markers = true
+	r.closeGate()
 	r.listClosing()
 	if r.markers.Retired() != was.Retired() {
 		r.endRetired()

@@ -27,8 +27,8 @@ type Shorthand struct {
 	earlier [3]Epoch // for the messages that are under way while the epoch changes
 }
 
-// stamp is never 0. Each step is one-to-one, so epochs that differ only by a renewal differ before the last.
-func (e *Epoch) stamp() (h uint64) {
+// Stamp names the epoch, and is never 0. Each step is one-to-one, so epochs that differ only by a renewal differ before the last.
+func (e *Epoch) Stamp() (h uint64) {
 	for _, l := range e {
 		for _, word := range [...]uint64{uint64(l.Term)<<32 | uint64(l.Holder), uint64(l.Count), l.Boot} {
 			h = paxos.Mix(h ^ word)
@@ -40,7 +40,7 @@ func (e *Epoch) stamp() (h uint64) {
 func (s *Shorthand) follow(r *Replica) {
 	if s.epoch != r.header.Epoch {
 		copy(s.earlier[1:], s.earlier[:])
-		s.earlier[0], s.epoch, s.stamp, s.shared = s.epoch, r.header.Epoch, r.header.Epoch.stamp(), 0
+		s.earlier[0], s.epoch, s.stamp, s.shared = s.epoch, r.header.Epoch, r.header.Epoch.Stamp(), 0
 	}
 }
 
@@ -75,8 +75,8 @@ func Peek(b []byte) (kind Kind, slot []byte) {
 // Decode decodes a message into m, which must be zero but for From and To.
 func (s *Shorthand) Decode(m *Message, in *wire.Reader) error { return m.decode(in, s) }
 
-// expand sets e to the epoch that has a stamp. A nil Shorthand knows none.
-func (s *Shorthand) expand(stamp uint64, e *Epoch) bool {
+// Expand sets e to the epoch that has a stamp. A nil Shorthand knows none.
+func (s *Shorthand) Expand(stamp uint64, e *Epoch) bool {
 	if s == nil {
 		return false
 	}
@@ -85,7 +85,7 @@ func (s *Shorthand) expand(stamp uint64, e *Epoch) bool {
 		return true
 	}
 	for i := range s.earlier {
-		if s.earlier[i].stamp() == stamp {
+		if s.earlier[i].Stamp() == stamp {
 			*e = s.earlier[i]
 			return true
 		}

@@ -19,6 +19,7 @@ import (
 // searches all races; these are for people to read. Regenerate with -rewrite.
 //
 //	propose a VALUE | read a | timeout a | vouch a | standing a
+//	propose-in-run a VALUE
 //	try-end a         a ends its catch-up without a current majority, if the rules allow
 //	catch-up a b c    a copies all that it can while only these reach each other; the messages are not shown
 //	form a b c        begin again, with a group of these
@@ -79,6 +80,7 @@ type group struct {
 	absent     int // of the five seats
 	members    [len(names + newHolder)]member
 	inFlight   []replica.Message
+	runs       storyRuns
 	requests   replica.RequestID
 	transcript strings.Builder
 	// lastRelease names the nodes whose pages are those of release 0.2.0, which drops the doubts of a pull and gives no boot id.
@@ -95,6 +97,7 @@ type member struct {
 	voting bool
 	cutOff paxos.Seats
 	sweep  *replica.Sweep
+	run    *replica.Run // the latest
 }
 
 func formGroup(t testing.TB) *group {
@@ -163,7 +166,7 @@ func (g *group) command(verb string, args []string) {
 	case "catch-up":
 		g.catchUp(args)
 	case "drop":
-		g.inFlight = nil
+		g.inFlight, g.runs.inFlight = nil, nil
 	case "deliver":
 		g.deliver(names+newHolder, strings.Join(args, ""))
 	case "flush":
@@ -184,6 +187,8 @@ func (g *group) event(verb string, i int, args []string) {
 	case "propose":
 		g.requests++
 		m.Propose(g.requests, slot, paxos.Proposal{Key: "key of " + args[0], Value: args[0]})
+	case "propose-in-run":
+		g.proposeInRun(i, args[0])
 	case "read":
 		g.requests++
 		m.Read(g.requests, slot)
@@ -270,7 +275,7 @@ func (g *group) event(verb string, i int, args []string) {
 		}
 		cfg.Markers, cfg.Reticent = m.disk.markers, slices.Contains(args, "reticent")
 		cfg.Stamped = slices.Contains(args, "stamped")
-		m.Replica = replica.Start(cfg, m.disk, m.disk.header, evidence)
+		m.Replica, m.run = replica.Start(cfg, m.disk, m.disk.header, evidence), nil
 	default:
 		g.t.Fatalf("unknown command %q", verb)
 	}
@@ -300,6 +305,7 @@ func (g *group) sweep(i int) {
 func (g *group) deliver(senders, receivers string) (delivered int) {
 	inFlight := g.inFlight
 	g.inFlight = nil
+	delivered = g.deliverRuns(senders, receivers)
 	for _, sent := range inFlight {
 		if !strings.Contains(senders, nameOf(sent.From)) || !strings.Contains(receivers, nameOf(sent.To)) {
 			g.inFlight = append(g.inFlight, sent)
@@ -340,6 +346,7 @@ func (g *group) flush(which string) (flushed int) {
 func (g *group) collect(i int) {
 	m := &g.members[i]
 	effects, to := m.Effects(), ""
+	g.collectRuns(i, &effects.Runs)
 	for n, sent := range effects.Messages {
 		for id := range effects.Messages[n].Recipients {
 			sent.To = id
@@ -384,7 +391,7 @@ func (d *memoryDisk) write(batch replica.Batch) {
 	if batch.Header != nil {
 		d.header = *batch.Header
 	}
-	for _, w := range batch.Writes {
+	for w := range batch.AllWrites {
 		d.records[w.Slot] = w.Now
 	}
 	if batch.Markers != nil {

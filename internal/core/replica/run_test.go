@@ -1,0 +1,76 @@
+package replica_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+)
+
+// runOf has the first replica of a formed group propose a value for each of its slots among some names, as one run.
+func runOf(t testing.TB, names int, value string) (*replica.Run, []byte) {
+	var b replica.RunBuilder
+	b.Begin(replica.RunID{Home: 1, Boot: 7, Number: 300}, names, 0)
+	home := formGroup(t).members[0]
+	for i := range names {
+		home.ProposeInRun(&b, uint32(i), replica.WithTLS, replica.RequestID(i+1), fmt.Sprint("batch/", i), paxos.Proposal{Key: "k", Value: value})
+	}
+	run, message := b.End()
+	return run, []byte(message)
+}
+
+func TestAFullRunAndItsBitsSurviveTheWire(t *testing.T) {
+	sent, message := runOf(t, 2000, "v")
+	run, err := replica.DecodeRun(1, message)
+	if err != nil || run.ID != sent.ID || len(run.Slots) != replica.MaxRunSlots {
+		t.Fatalf("got %d slots of the run %v: %v", len(run.Slots), run.ID, err)
+	}
+	for i := range run.Slots {
+		got, want := &run.Slots[i], &sent.Slots[i]
+		if got.Name() != want.Name() || got.Group() != want.Group() || got.Stamp() != want.Stamp() || got.Vote() != want.Vote() {
+			t.Fatalf("slot %d arrived as %+v, and was sent as %+v", i, got, want)
+		}
+		votes := (&replica.RunEffects{Voted: []*replica.RunSlot{got}}).Gather(nil)
+		bits, err := replica.DecodeRunBits(2, 1, votes[0].Append(nil))
+		if slots := sent.Select(nil, bits.Slots); err != nil || bits.Run != sent.ID || len(slots) != 1 || slots[0] != want {
+			t.Fatalf("the vote for slot %d arrived as %+v: %v", i, bits, err)
+		}
+	}
+}
+
+func TestAProposalThatIsTooLargeStaysOutOfARun(t *testing.T) {
+	if run, _ := runOf(t, 20, strings.Repeat("v", 64<<10)); run != nil {
+		t.Errorf("%d slots joined the run", len(run.Slots))
+	}
+}
+
+func TestTheEncodingsOfRunsNeverChange(t *testing.T) {
+	run, message := runOf(t, 4, "v")
+	bits := replica.RunBits{Kind: replica.Mark, Run: run.ID, Slots: replica.SlotSet{0, 5}}
+	const want = "030700000000000000ac02" +
+		"003f4ef1c4baa9eae80762617463682f3000000000000100000000010001016b017600" +
+		"023f4ef1c4baa9eae80762617463682f3200000000000100000000010001016b017600" +
+		"033f4ef1c4baa9eae80762617463682f3300000000000100000000010001016b017600" +
+		" 0c0700000000000000ac0200000000000000000500000000000000"
+	if got := fmt.Sprintf("%x %x", message, bits.Append(nil)); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
+func FuzzRun(f *testing.F) {
+	_, message := runOf(f, 12, "v")
+	for n := range len(message) + 1 {
+		f.Add(message[:n])
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		_, _ = replica.DecodeRunBits(1, 2, message)
+		run, err := replica.DecodeRun(1, message)
+		for i := 0; err == nil && i < len(run.Slots); i++ {
+			if s := &run.Slots[i]; !s.Vote().Voted.IsHome() || !strings.Contains(string(message), s.Name()) {
+				t.Errorf("slot %q has the vote %+v", s.Name(), s.Vote())
+			}
+		}
+	})
+}
