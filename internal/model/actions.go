@@ -61,6 +61,7 @@ func (n *node) offers(offer offer) {
 		return
 	}
 	n.offerRequests(offer)
+	n.offerRuns(offer)
 	n.offerExport(offer)
 	n.offerSealing(offer)
 	n.offerRetiring(offer)
@@ -98,15 +99,12 @@ func (n *node) offerRequests(offer offer) {
 		if proposing && !g.NoJoins && !n.calm {
 			n.offerJoin(offer, i)
 		}
-		if first := n.proposed[i] == 0; g.mayPropose(n.id) && (first || again) {
+		if first := n.proposed[i] == 0; g.mayPropose(n.id) && (first && !g.proposesInRuns(n.id) || !first && again) {
 			p, budget := g.proposal(n.id, i, n.proposed[i]), g.retriesAt(n.id)
 			if first {
 				budget = proposals
 			}
-			offer("propose "+slot+" = "+proposalText(p), budget, func(*check.Env) {
-				n.proposed[i]++
-				n.replica.Propose(n.open(request{slot: slot, proposal: p}), slot, p)
-			})
+			offer("propose "+slot+" = "+proposalText(p), budget, func(env *check.Env) { n.propose(env, i) })
 		}
 		if g.Reads > 0 && (!g.OneReader || n.id == g.nodes()-1) {
 			offer("read "+slot, reads, func(env *check.Env) {
@@ -182,7 +180,7 @@ func (n *node) flushPromptly(env *check.Env) {
 
 func (n *node) beginFlush(env *check.Env) {
 	batch := n.replica.BeginFlush()
-	if n.disk.flushing = n.disk.durable.with(batch); len(batch.Writes) > 1 {
+	if n.disk.flushing = n.disk.durable.with(batch); len(batch.Writes)+len(batch.InRuns) > 1 {
 		env.Reach(goalShared)
 	}
 }

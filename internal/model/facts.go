@@ -103,12 +103,24 @@ type word struct {
 	homes    paxos.HomesID
 }
 
-func wordOf(sent check.Message) any {
+// wordsOf returns the words of a message. One about a run has those of the single messages that it stands for.
+func wordsOf(sent check.Message) any {
+	if p, ok := sent.Body.(runPacket); ok {
+		var words []word
+		for _, m := range p.singles() {
+			words = append(words, wordOf(sent.From, m))
+		}
+		return words
+	}
 	m, _ := replica.DecodeMessage(0, 0, bare(sent.Body)) // its receiver will object
+	return []word{wordOf(sent.From, m)}
+}
+
+func wordOf(from int, m replica.Message) word {
 	if m.Dispute != "" {
 		m.Kind = 0 // no ballot has chosen a conflict
 	}
-	return &word{speaker{sent.From, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes}
+	return word{speaker{from, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes}
 }
 
 // binds reports whether w is a promise or a vote.
@@ -144,8 +156,11 @@ func (f facts) voters(yield func(*member) bool) {
 
 func (f facts) words(yield func(*word) bool) {
 	for _, each := range f.sent {
-		if !yield(each.(*word)) {
-			return
+		words := each.([]word)
+		for i := range words {
+			if !yield(&words[i]) {
+				return
+			}
 		}
 	}
 }

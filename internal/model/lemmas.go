@@ -15,7 +15,7 @@ func (g *group) argument() check.Argument {
 	lemma := func(name string, holds func(facts) error) check.Lemma {
 		return check.Lemma{Name: name, Check: func(nodes, sent []any) error { return holds(facts{g.Replicas, nodes, sent}) }}
 	}
-	return check.Argument{Node: memberOf, Message: wordOf, Lemmas: []check.Lemma{
+	return check.Argument{Node: memberOf, Message: wordsOf, Lemmas: []check.Lemma{
 		lemma("a disk is behind until it has caught up", facts.gapsAreAdmitted),
 		lemma("an incarnation votes only once a majority knows of it", g.incarnationsAreKnown),
 		lemma("what was said is remembered or fenced", facts.wordsAreKept),

@@ -69,6 +69,9 @@ type process struct {
 	sweep    *replica.Sweep
 	latePage *replica.Message
 
+	// runs are sorted by id.
+	runs []knownRun
+
 	lastID   replica.RequestID
 	requests []request // those not yet answered
 	// timers marks the slots for which the replica has asked for a timeout. Only
@@ -101,7 +104,7 @@ func (n *node) start(evidence replica.Standing) {
 	saved := &n.disk.durable
 	saved.evidence, cfg.Disk = max(saved.evidence, evidence), saved.id()
 	cfg.Markers = saved.markers.read()
-	n.process = process{requests: []request{}, replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
+	n.process = process{requests: []request{}, runs: []knownRun{}, replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
 	n.openStamps(evidence)
 	n.permitAtStart()
 	n.noteClaim()
@@ -144,6 +147,10 @@ func (n *node) close(id replica.RequestID) request {
 
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
+	if p, ok := message.(runPacket); ok {
+		n.receiveRun(env, p)
+		return
+	}
 	if n.group.LaterLosses > 0 && n.receiveLoss(from, message.(packet)) {
 		return
 	}
@@ -207,6 +214,7 @@ func (n *node) handle(env *check.Env, event func()) {
 	for _, entry := range effects.Learned {
 		env.Observe(learned{entry.Slot, entry.Record.Proposal})
 	}
+	n.applyRuns(env, &effects.Runs)
 	for _, answer := range effects.Answers {
 		n.answer(env, n.close(answer.Request), answer)
 	}

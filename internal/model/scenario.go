@@ -91,6 +91,9 @@ type Scenario struct {
 	// of a map under which they are at their usual homes.
 	// See regions.md.
 	Rehome bool
+	// Runs makes the first seat the home of every slot. It proposes for one or several at once, in runs.
+	// See runs.md.
+	Runs bool
 	// Forming starts from empty disks, instead of from a group that has formed.
 	// No entry.
 	Forming bool
@@ -222,7 +225,7 @@ func (s *Scenario) Settings() []Setting {
 	return []Setting{
 		{Name: "replicas", Count: &s.Replicas, Help: "size of the group: 3 or 5"},
 		{Name: "proposers", Count: &s.Proposers, Help: "replicas that compete, each with a ballot of its own"},
-		{Name: "slots", Count: &s.Slots, Help: "slots, which share flushes: 1 or 2"},
+		{Name: "slots", Count: &s.Slots, Help: "slots, which share flushes: 1 or 2, and with runs 3"},
 		{Name: "retries", Count: &s.Retries, Help: "timeouts and further proposals, each of which may begin a ballot"},
 		{Name: "reads", Count: &s.Reads, Help: "reads, at any replica"},
 		{Name: "cancels", Count: &s.Cancels, Help: "requests that their caller gives up"},
@@ -248,6 +251,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "crossing", Flag: &s.Crossing, Help: "with move: a second seat changes hands at the same time"},
 		{Name: "unfit", Flag: &s.Unfit, Help: "with move: before its claim, the new holder may be told not to count a seat"},
 		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
+		{Name: "runs", Flag: &s.Runs, Help: "all slots have one home, which proposes for several of them in one message"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "all-emptied", Flag: &s.AllEmptied, Help: "every machine may be replaced by an empty one, and bootstrap may run at any time"},
 		{Name: "recovery", Flag: &s.Recovery, Help: "start just after 'verdict recover', with two survivors"},
@@ -377,8 +381,8 @@ func (s Scenario) Validate() error {
 		return errors.New("spares and disk losses may together be a minority of the replicas, or a bare majority if no disk is put back")
 	case s.Each && (s.Anywhere || s.Move || s.Reads > 0):
 		return errors.New("each gives retries to the first proposers only, so it cannot go with anywhere, move or reads")
-	case s.Slots > len(slotNames):
-		return fmt.Errorf("slots must be at most %d", len(slotNames))
+	case s.Slots > len(slotNames)-once(!s.Runs):
+		return fmt.Errorf("slots must be at most %d, or %d with runs", len(slotNames)-1, len(slotNames))
 	}
 	return cmp.Or(s.validateParking(), s.validateLaterLosses(), s.validateStamps())
 }
@@ -390,8 +394,8 @@ func once(happens bool) int {
 	return 0
 }
 
-// slotNames have their homes in seats 0 and 1, in a group of either size.
-var slotNames = [...]string{"y", "x"}
+// The first two slotNames have their homes in seats 0 and 1, in a group of either size.
+var slotNames = [...]string{"y", "x", "z"}
 
 func (s *Scenario) slots() []string { return slotNames[:max(s.Slots, 1)] }
 
@@ -410,7 +414,7 @@ func (s *Scenario) waits() bool { return s.ChangesEpoch() && !s.Hurried }
 
 // isHome reports whether a node holds, or will hold, the home seat of a slot.
 func (s *Scenario) isHome(id int) bool {
-	return id < len(s.slots()) || id >= s.Replicas || s.Rehome && id == firstHome
+	return id == 0 || id < len(s.slots()) && !s.Runs || id >= s.Replicas || s.Rehome && id == firstHome
 }
 
 // mayPropose reports whether clients propose at a node. A new holder is the

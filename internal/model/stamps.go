@@ -181,7 +181,8 @@ func (p packet) split() (greeting stamps.Greeting, rest packet, ok bool) {
 
 // bare returns the bytes of a message without its greeting.
 func bare(message any) []byte {
-	_, rest, _ := message.(packet).split()
+	p, _ := message.(packet) // one about a run is no single message
+	_, rest, _ := p.split()
 	return []byte(rest)
 }
 
