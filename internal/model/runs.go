@@ -62,7 +62,7 @@ func (s *runSource) decode() *replica.Run {
 // bits decodes the message. A run counts as the Accept of every slot.
 func (p *runPacket) bits() replica.RunBits {
 	if replica.IsRun([]byte(p.message)) {
-		return replica.RunBits{Kind: replica.Accept, Run: p.run.decode().ID, Slots: replica.SlotSet{^uint64(0)}}
+		return replica.RunBits{Kind: replica.Accept, Run: p.run.decode().ID, Slots: replica.AllSlots}
 	}
 	bits, err := replica.DecodeRunBits(p.from, p.to, []byte(p.message))
 	if err != nil {

@@ -44,8 +44,12 @@ func (n *Node) receive(b *Burst, from uint32, message []byte) error {
 		return wire.ErrMalformed
 	}
 	switch tag, r := message[0], wire.NewReader(message[1:]); tag {
-	case mesh.TagReplica:
-		err := n.replicas.Receive(out, from, message[1:])
+	case mesh.TagReplica, mesh.TagRun:
+		receive := n.replicas.Receive
+		if tag == mesh.TagRun {
+			receive = n.replicas.ReceiveRun
+		}
+		err := receive(out, from, message[1:])
 		if errors.Is(err, host.ErrNoReplica) {
 			n.maps.SendVersion(out, from) // one of the two may have a stale map
 			return nil

@@ -40,6 +40,13 @@ func (f *draft) writes(g *Group, writes []replica.Write) {
 	}
 }
 
+// runWrites is writes for slots that are in runs.
+func (f *draft) runWrites(g *Group, writes []replica.RunWrite) {
+	for _, w := range writes {
+		f.writes(g, []replica.Write{w.Write()})
+	}
+}
+
 func (f *draft) write(g *Group, w *replica.Write) {
 	young, hash, last := g.young, recent.HashOf(w.Slot), -1
 	isNew := w.Was.Promised.Boot == 0 && w.Was == paxos.Record{} // the first test only saves time

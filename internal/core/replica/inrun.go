@@ -275,18 +275,18 @@ func (r *Replica) endFlushInRuns() {
 	in.list = in.list[:kept]
 }
 
-// IsInRun reports whether the replica keeps a slot in its run, and it is undecided.
-func (r *Replica) IsInRun(s *RunSlot) bool {
-	i := r.inRuns.find(s)
-	return i >= 0 && r.inRuns.list[i].now == voted
-}
-
 // LeaveRun takes a slot out of its run, if it is in one and undecided. That may be done at any time. It must be done
 // before the caller forgets the run, or the replica would keep the slot for ever.
 func (r *Replica) LeaveRun(slot string) {
 	if i := r.inRuns.named(slot); i >= 0 && r.inRuns.list[i].now == voted {
 		r.leaveRun(i)
 	}
+}
+
+// LeaveRuns is LeaveRun for every slot.
+func (r *Replica) LeaveRuns() {
+	r.leaveRuns()
+	r.admitRuns()
 }
 
 // asksInRun returns the index of a slot for which a request waits in its run, or -1.

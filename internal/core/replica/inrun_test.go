@@ -180,6 +180,8 @@ func (c *twinCluster) step() {
 				r.Cancel(id, slot)
 			}
 		})
+	case draw < 977:
+		on("leave all", (*replica.Replica).LeaveRuns)
 	case draw < 982:
 		on("leave", func(r *replica.Replica) { r.LeaveRun(slot) })
 	case draw < 984:
@@ -296,7 +298,7 @@ func (c *twinCluster) slotsOf(n *twinNode, p twinPacket) (replica.Kind, []*repli
 	if n.runs[run.ID] == nil {
 		n.runs[run.ID] = run
 	}
-	return replica.Accept, run.Select(nil, replica.SlotSet{^uint64(0)})
+	return replica.Accept, run.Select(nil, replica.AllSlots)
 }
 
 func (c *twinCluster) single(kind replica.Kind, p twinPacket, s *replica.RunSlot) replica.Message {

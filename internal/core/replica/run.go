@@ -26,7 +26,7 @@ const MaxRunSlots = 256
 // RunID names a run for ever, so that late bits cannot be taken for those of another run.
 type RunID struct {
 	Home NodeID
-	// Boot is drawn at random by the home's process, which uses each Number once.
+	// No two runs of the home, in any of its processes, have the same pair.
 	Boot, Number uint64
 }
 
@@ -59,9 +59,6 @@ const maxRunText = math.MaxUint16
 // Run returns the id of the slot's run.
 func (s *RunSlot) Run() RunID { return *s.run }
 
-// Index returns the slot's place in its run.
-func (s *RunSlot) Index() int { return int(s.index) }
-
 // Group returns the id of the slot's group.
 func (s *RunSlot) Group() uint32 { return uint32(s.group) }
 
@@ -81,6 +78,9 @@ func (s *RunSlot) Request() RequestID {
 	}
 	return s.asked.id
 }
+
+// Asked returns the proposal of that request.
+func (s *RunSlot) Asked() paxos.Proposal { return s.asked.proposal }
 
 // Vote returns the record of a replica that has voted for the slot.
 func (s *RunSlot) Vote() paxos.Record {
@@ -112,25 +112,36 @@ func (e *Epoch) onlySeatOf(node NodeID) paxos.Seat {
 
 // RunBuilder makes a run at its home: see Replica.ProposeInRun.
 type RunBuilder struct {
-	run     *Run
-	asked   []proposer
-	text    strings.Builder // the whole message
-	scratch []byte
+	id          RunID
+	slots, size int
+	run         *Run
+	asked       []proposer
+	text        strings.Builder // the whole message
+	scratch     []byte
 }
 
-// Begin starts a run with room for so many slots, whose names and proposals take about size bytes.
+// Begin starts a run with room for so many slots, whose names and proposals take about size bytes. It costs nothing until a slot joins.
 func (b *RunBuilder) Begin(id RunID, slots, size int) {
-	const envelope, perSlot = 24, 40
-	slots = min(slots, MaxRunSlots)
-	b.run, b.asked = &Run{ID: id, Slots: make([]RunSlot, 0, slots)}, make([]proposer, 0, slots)
+	b.run, b.id, b.slots, b.size = nil, id, min(slots, MaxRunSlots), size
+}
+
+// Len returns the number of slots that have joined.
+func (b *RunBuilder) Len() int { return len(b.asked) }
+
+func (b *RunBuilder) allocate() {
+	const envelope, perSlot = 24, 36
+	b.run, b.asked = &Run{ID: b.id, Slots: make([]RunSlot, 0, b.slots)}, make([]proposer, 0, b.slots)
 	b.text.Reset()
-	b.text.Grow(envelope + slots*perSlot + size)
-	b.scratch = id.append(append(b.scratch[:0], byte(Accept)))
+	b.text.Grow(envelope + b.slots*perSlot + b.size)
+	b.scratch = b.id.append(append(b.scratch[:0], byte(Accept)))
 	b.text.Write(b.scratch)
 }
 
 // add returns nil if the run has no room for the slot.
 func (b *RunBuilder) add(group uint32, stamp uint64, slot string, ballot paxos.Ballot, asked proposer) *RunSlot {
+	if b.run == nil {
+		b.allocate()
+	}
 	slots := b.run.Slots
 	encoded := wire.AppendWord(wire.AppendUint(b.scratch[:0], uint64(group)), stamp)
 	prefix := len(encoded)
@@ -155,7 +166,7 @@ func (b *RunBuilder) add(group uint32, stamp uint64, slot string, ballot paxos.B
 func (b *RunBuilder) End() (run *Run, message string) {
 	run, message = b.run, b.text.String()
 	b.run, b.asked = nil, nil
-	if b.text.Reset(); len(run.Slots) == 0 {
+	if b.text.Reset(); run == nil || len(run.Slots) == 0 {
 		return nil, ""
 	}
 	return run, message
@@ -201,6 +212,25 @@ func DecodeRun(from NodeID, message []byte) (*Run, error) {
 // SlotSet is a set of places in a run.
 type SlotSet [MaxRunSlots / 64]uint64
 
+// AllSlots has every place.
+var AllSlots = SlotSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
+
+// With returns the union of two sets.
+func (set SlotSet) With(other SlotSet) SlotSet {
+	for i := range set {
+		set[i] |= other[i]
+	}
+	return set
+}
+
+// Without returns the places that are not in the other set.
+func (set SlotSet) Without(other SlotSet) SlotSet {
+	for i := range set {
+		set[i] &^= other[i]
+	}
+	return set
+}
+
 // Add adds a slot.
 func (set *SlotSet) Add(s *RunSlot) { set[s.index/64] |= 1 << (s.index % 64) }
 
@@ -216,9 +246,11 @@ func (set *SlotSet) Len() (n int) {
 func (run *Run) Select(to []*RunSlot, set SlotSet) []*RunSlot {
 	for w, word := range set {
 		for ; word != 0; word &= word - 1 {
-			if i := 64*w + bits.TrailingZeros64(word); i < len(run.Slots) {
-				to = append(to, &run.Slots[i])
+			i := 64*w + bits.TrailingZeros64(word)
+			if i >= len(run.Slots) {
+				return to
 			}
+			to = append(to, &run.Slots[i])
 		}
 	}
 	return to

@@ -56,6 +56,14 @@ func (s *Shorthand) Readers(r *Replica, m *Message) paxos.Seats {
 	return s.shared
 }
 
+// RunReaders is Readers for a slot that r is about to put in a run.
+func (s *Shorthand) RunReaders(r *Replica) paxos.Seats {
+	if s.stamp != r.inRuns.stamp {
+		return 0
+	}
+	return s.shared
+}
+
 // Append is like Message.Append, for one of the message's Readers.
 func (s *Shorthand) Append(b []byte, m *Message) []byte { return m.encode(b, s.stamp) }
 

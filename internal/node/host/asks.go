@@ -28,16 +28,21 @@ type Ask struct {
 // finish a round, the request is refused at once, so that the asker can try another. AskAll never blocks on the disk,
 // but an answer may be delayed by it without limit or never come, so the asker needs a timer.
 func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
-	if h := rs.host.Load(); h != nil {
+	h := rs.host.Load()
+	if h != nil {
 		h.repair.NoteCaller()
 	}
+	runs := h.makeRuns(out, asks)
+	defer runs.end()
 	for i := range asks {
 		if i%Run == 0 {
 			rs.warmAsks(asks[i:min(i+Run, len(asks))])
 		}
 		a := &asks[i]
-		if g := rs.group(a.Group); g.enterFor(out) {
-			g.take(out, &a.Request, a.Ticket)
+		if g := h.group(a.Group); g.enterFor(out) {
+			if !runs.propose(g, a) {
+				g.take(out, &a.Request, a.Ticket)
+			}
 			g.leave(out)
 		} else {
 			out.Answer(a.Ticket, replica.Refused, "")
@@ -58,6 +63,7 @@ func (g *group) take(out *mesh.Batch, req *Request, from mesh.Ticket) {
 }
 
 func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Ticket) {
+	g.leaveRun(req.Slot)
 	switch known := g.replica.Knows(req.Slot); {
 	case known && g.voters.MayTell(g.replica):
 		g.ask(req, from)
@@ -105,19 +111,23 @@ func (g *group) canRunRound() bool {
 func (g *group) reachesMajority() bool {
 	epoch, reached := g.replica.Epoch(), 0
 	for seat, incarnation := range epoch[:epoch.Size()] {
-		inReach := incarnation.Holder == g.node.ID || g.node.Up(incarnation.Holder) && g.copying.MayVote(paxos.Seat(seat))
-		if inReach && !g.node.cannotFlush(incarnation.Holder) && !g.node.replicas.IsDrained(incarnation.Holder) {
+		if g.node.couldVote(incarnation.Holder) && (incarnation.Holder == g.node.ID || g.copying.MayVote(paxos.Seat(seat))) {
 			reached++
 		}
 	}
 	return reached >= paxos.Majority(epoch.Size())
 }
 
+// couldVote is the part of that which is the same for all of a node's replicas.
+func (n *machine) couldVote(id uint32) bool {
+	return (id == n.ID || n.Up(id)) && !n.cannotFlush(id) && !n.replicas.IsDrained(id)
+}
+
 // ask is a request that the replica has not answered yet.
 type ask struct {
 	id       replica.RequestID // 0 in a free place
 	slot     string
-	open     *openSlot // nil if it is answered at once
+	open     *openSlot // nil if it is answered at once, and while its slot is in a run
 	proposes bool
 	asker    mesh.Ticket
 	since    time.Time
@@ -231,7 +241,11 @@ func (g *group) sealedUndated(slot string) (replica.Outcome, string) {
 // Large reports whether the request's messages may be large. Their ballot and epoch take up to envelope bytes.
 func (r *Request) Large() bool {
 	const envelope = 160
-	return len(r.Slot)+len(r.Proposal.Owner)+len(r.Proposal.Key)+len(r.Proposal.Value)+envelope >= peer.Large
+	return r.size()+envelope >= peer.Large
+}
+
+func (r *Request) size() int {
+	return len(r.Slot) + len(r.Proposal.Owner) + len(r.Proposal.Key) + len(r.Proposal.Value)
 }
 
 // jams reports whether a request would begin a round that the links have no room for. The group must be entered.

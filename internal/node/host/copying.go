@@ -55,7 +55,12 @@ func (g owner) Unlock()               { g.mu.Unlock() }
 func (g owner) Enter() bool           { return g.enter() }
 func (g owner) Leave(out *mesh.Batch) { g.leave(out) }
 func (g owner) Obey()                 { g.obey() }
-func (g owner) SolicitAgain()         { g.solicitAgain() }
+
+func (g owner) SolicitAgain() {
+	g.replica.LeaveRuns()
+	g.takeLeft()
+	g.solicitAgain()
+}
 
 func (g owner) Pull(seat paxos.Seat, probe, ripeOnly bool) {
 	g.memory.ripeOnly = ripeOnly

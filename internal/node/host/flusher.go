@@ -218,7 +218,7 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 			batch := g.beginFlush()
 			g.mu.Unlock()
 			groups, updates = append(groups, g), append(updates, store.Update{Group: g.disk, Batch: batch})
-			writes += len(batch.Writes)
+			writes += len(batch.Writes) + len(batch.InRuns)
 		}
 	}
 	clear(queue[len(groups):])
@@ -229,6 +229,7 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 func (f *flusher) release(groups []*group) {
 	out := f.host.node.Outbox.Begin()
 	defer out.End()
+	defer f.host.sendBits(out)
 	out.Flushed(time.Duration(f.took.Load()))
 	for i, g := range groups {
 		if i%Run == 0 {

@@ -31,7 +31,7 @@ type group struct {
 	closed  bool
 	queued  replica.Urgency // the urgency with which it is in the flusher's queue; Clean if it is not
 	// flushing is the batch of the flush in progress.
-	flushing []replica.Write
+	flushing replica.Batch
 	newEpoch bool // it changes epoch
 	marked   bool // it changes the markers
 	voters   replica.VotersMet
@@ -94,6 +94,9 @@ func (g *group) leave(out *mesh.Batch) {
 // learned. What could block or come back to this group waits for the output batch's end.
 func (g *group) apply(out *mesh.Batch) (learned int) {
 	effects := g.replica.Pending()
+	if len(effects.Runs.Left) > 0 {
+		g.takeLeft()
+	}
 	for i := range effects.Messages {
 		g.send(out, &effects.Messages[i])
 	}
@@ -101,13 +104,20 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 		g.answer(out, &effects.Answers[i])
 	}
 	var settled []*openSlot // slots for which proposals are parked
-	for i := range effects.Learned {
-		slot := effects.Learned[i].Slot
+	learn := func(slot string) {
 		g.node.cfg.Calls.HearOfDecision(slot)
 		if s := g.open.Get(slot); s != nil && len(s.parked) > 0 {
 			settled = append(settled, s)
 		}
 	}
+	for i := range effects.Learned {
+		learn(effects.Learned[i].Slot)
+	}
+	for _, s := range effects.Runs.Decided {
+		learn(s.Name())
+		g.tellTapOfRun(s)
+	}
+	out.RunBits = effects.Runs.Gather(out.RunBits)
 	for _, slot := range effects.Conflicts {
 		g.node.Log.Error("a slot has conflicting decisions, and is refused until a recovery; see 'verdict conflicts'", "slot", slot, "group", g.id)
 		g.node.cfg.Calls.HearOfDecision(slot)
@@ -136,7 +146,7 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 // beginFlush and endFlush are those of the replica. The group must be entered.
 func (g *group) beginFlush() replica.Batch {
 	batch := g.replica.BeginFlush()
-	g.queued, g.flushing, g.marked = replica.Clean, batch.Writes, batch.Markers != nil
+	g.queued, g.flushing, g.marked = replica.Clean, batch, batch.Markers != nil
 	if batch.Header != nil && batch.Header.Epoch != g.epoch {
 		g.epoch, g.newEpoch = batch.Header.Epoch, true
 	}
@@ -144,8 +154,8 @@ func (g *group) beginFlush() replica.Batch {
 }
 
 func (g *group) endFlush() {
-	g.memory.flushed(g.flushing)
-	g.flushing = nil
+	g.memory.flushed(&g.flushing)
+	g.flushing = replica.Batch{}
 	g.replica.EndFlush()
 	if g.marked {
 		g.replica.ShareMarkers(g.disk.Markers())
@@ -164,6 +174,8 @@ func (g *group) close() {
 		return
 	}
 	defer g.mu.Unlock()
+	g.replica.LeaveRuns()
+	g.takeLeft()
 	g.closed = true
 	g.node.Timers.Stop(&g.timer)
 	for _, a := range g.asks.places {

@@ -153,6 +153,7 @@ type host struct {
 	began     time.Time               // when the store began to open
 	groups    []atomic.Pointer[group] // by group id
 	flusher   *flusher
+	runs      openRuns
 	phases    phaseTimer
 	repair    *copying.Repair
 	probe     diskProbe
@@ -195,7 +196,7 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	n.gate.use(h.stamps)
 	h.disproved, n.gate.proof = n.gate.proof, ""
 	h.damaged = s.HasDamagedFiles()
-	h.flusher = newFlusher(h)
+	h.flusher, h.runs.byID = newFlusher(h), map[replica.RunID]*openRun{}
 	h.repair = copying.New(n.Mesh, h, h.flusher)
 	h.records = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, recordReaders, recordPatience)
 	h.pages = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, pageReaders, copying.PullTimeout)

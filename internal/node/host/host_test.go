@@ -30,6 +30,7 @@ func (f *fakeLinks) Process(uint32) uint64                           { return 1 
 func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }
 func (f *fakeLinks) RoundTrip(id uint32) time.Duration               { return f.roundTrip(id) }
 func (f *fakeLinks) LongestTimeout() time.Duration                   { return f.longestTimeout() }
+func (f *fakeLinks) ReadsRuns(uint32) bool                           { return false }
 func (f *fakeLinks) Load(uint32) peer.Load                           { return peer.Load{} }
 func (f *fakeLinks) Falters(id uint32) bool                          { return id != 0 && id == f.faltering }
 func (f *fakeLinks) Crowded() bool                                   { return false }

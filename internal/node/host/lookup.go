@@ -74,14 +74,19 @@ func (m *memory) Changes(after replica.Cursor, have replica.Summary, probe bool)
 }
 
 // flushed takes in a batch that is durable. It must come before the replica's EndFlush.
-func (m *memory) flushed(writes []replica.Write) {
+func (m *memory) flushed(batch *replica.Batch) {
 	m.last = replica.Entry{}
 	if m.pins.Len() == 0 {
 		return
 	}
-	for i := range writes {
-		if p := m.pins.Get(writes[i].Slot); p != nil {
-			p.record, p.known = writes[i].Now, true
+	for i := range batch.Writes {
+		if p := m.pins.Get(batch.Writes[i].Slot); p != nil {
+			p.record, p.known = batch.Writes[i].Now, true
+		}
+	}
+	for _, w := range batch.InRuns {
+		if p := m.pins.Get(w.Slot.Name()); p != nil {
+			p.record, p.known = w.Write().Now, true
 		}
 	}
 }

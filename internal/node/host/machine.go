@@ -3,6 +3,7 @@
 // A proposal passes through these files, in this order:
 //
 //   - asks.go, group.go: the request reaches a replica, and the replica's effects are carried out
+//   - runs.go: new slots go to the other nodes many at a time
 //   - message.go: the replica's messages arrive at the other nodes
 //   - flusher.go: one goroutine makes the writes of all groups durable
 //

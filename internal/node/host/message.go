@@ -92,7 +92,7 @@ func (rs *Replicas) Receive(out *mesh.Batch, from uint32, b []byte) (err error) 
 			in = out.Reader(b)
 		}
 		if err = g.shorthand.Decode(&m, &in); errors.Is(err, replica.ErrUnknownStamp) {
-			out.SendSmall(from, wire.AppendUint(out.Message(mesh.TagUnknownStamp), uint64(g.id)))
+			g.tellUnknownStamp(out, from)
 			return nil
 		} else if err != nil {
 			return err
@@ -115,6 +115,10 @@ func (g *group) wastesLoan(m *replica.Message, size int) bool {
 	}
 	retired := g.replica.Markers().Retired()
 	return retired.Merge(m.Page.Markers.Retired()) == retired
+}
+
+func (g *group) tellUnknownStamp(out *mesh.Batch, to uint32) {
+	out.SendSmall(to, wire.AppendUint(out.Message(mesh.TagUnknownStamp), uint64(g.id)))
 }
 
 // ReceiveUnknownStamp takes in another node's notice that it could not read the stamp of a message.
@@ -159,6 +163,9 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 
 // receive hands a message to the replica, now or once its records are in memory.
 func (g *group) receive(out *mesh.Batch, m *replica.Message) {
+	if m.Kind == replica.Reject {
+		g.leaveRun(m.Slot)
+	}
 	g.noteRival(out, m)
 	if m.Slot != "" && g.node.replicas.Shuns(g.id, m.From) {
 		was, _ := g.replica.Record(m.Slot)

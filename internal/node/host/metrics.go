@@ -14,9 +14,9 @@ import (
 )
 
 type metrics struct {
-	ballots, retries          prometheus.Counter
-	readsRefused              prometheus.Counter
-	flushSeconds, flushWrites prometheus.Histogram
+	ballots, retries            prometheus.Counter
+	readsRefused, runExceptions prometheus.Counter
+	flushSeconds, flushWrites   prometheus.Histogram
 }
 
 func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
@@ -29,9 +29,10 @@ func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
 	}
 	registry.MustRegister(statusCollector{rs}, tableCollector{rs})
 	return &metrics{
-		ballots:      counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
-		retries:      counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
-		readsRefused: counter("verdict_disk_reads_refused_total", "Requests and messages left to other replicas because reads of the disk were far behind."),
+		ballots:       counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
+		retries:       counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
+		runExceptions: counter("verdict_run_exceptions_total", "Slots in other nodes' messages about runs that a replica had to handle singly."),
+		readsRefused:  counter("verdict_disk_reads_refused_total", "Requests and messages left to other replicas because reads of the disk were far behind."),
 		flushSeconds: histogram("verdict_flush_seconds", "Time to make one batch durable.",
 			prometheus.ExponentialBuckets(50e-6, 2, 16)),
 		flushWrites: histogram("verdict_flush_writes", "Records in one batch.",

@@ -16,14 +16,18 @@ type phaseTimer struct {
 // timeRound times the round that a proposal has just begun, if it is a home round and no other is being timed. A round that
 // has outlasted RoundLasts is stuck, and says nothing of the disks.
 func (g *group) timeRound(s *openSlot, now time.Duration) {
-	p := &g.host.phases
-	if began := time.Duration(p.began.Load()); began != 0 && now-began <= RoundLasts {
-		return
-	}
 	if record, _ := g.replica.Record(s.slot); record.Promised.IsHome() {
-		s.timed = now
-		p.began.Store(int64(now))
+		s.timed = g.host.phases.begin(now)
 	}
+}
+
+// begin returns now if it times the round that begins then, and otherwise 0.
+func (p *phaseTimer) begin(now time.Duration) time.Duration {
+	if began := time.Duration(p.began.Load()); began != 0 && now-began <= RoundLasts {
+		return 0
+	}
+	p.began.Store(int64(now))
+	return now
 }
 
 func (p *phaseTimer) end(began, now time.Duration) {

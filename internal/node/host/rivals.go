@@ -190,6 +190,7 @@ func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
 	}
 	if g := rs.group(group); g.enter() {
 		defer g.mu.Unlock()
+		g.leaveRun(slot)
 		g.rivals.abandon(slot, from)
 	}
 	return nil

@@ -50,7 +50,7 @@ func (g *group) warmFor(kind replica.Kind) {
 		prefetch.Start(m.Waiting.Next, 24)
 		prefetch.Start(m.NextWrite, unsafe.Sizeof(*m.NextWrite))
 	}
-	if kind == replica.Mark && len(g.flushing) > 0 { // the slowest two replicas hear the decision while their votes are at the disk
+	if kind == replica.Mark && len(g.flushing.Writes) > 0 { // the slowest two replicas hear the decision while their votes are at the disk
 		prefetch.Start(m.Flushing.Tags, 1)
 		prefetch.Start(m.Flushing.First, 24)
 	}
@@ -90,10 +90,10 @@ func (g *group) warmFlushing() {
 	var m replica.Memory
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if n := uintptr(min(len(g.flushing), most)); n > 0 {
+	if n := uintptr(min(len(g.flushing.Writes), most)); n > 0 {
 		g.replica.Memory(&m)
 		prefetch.Start(m.Flushing.First, n*entryBytes)
-		prefetch.Start(&g.flushing[0], n*unsafe.Sizeof(g.flushing[0]))
+		prefetch.Start(&g.flushing.Writes[0], n*unsafe.Sizeof(replica.Write{}))
 	}
 }
 
@@ -128,6 +128,27 @@ func (rs *Replicas) Warm(messages [][]byte) {
 			groups[i].warmOpenSlot(slot)
 		}
 	}
+}
+
+// warmRun prepares for what a message says of some slots of a run.
+func (h *host) warmRun(kind replica.Kind, slots []*replica.RunSlot) {
+	if len(slots) < leastRun {
+		return
+	}
+	var groups [Run]*group
+	for i, s := range slots {
+		groups[i] = h.group(s.Group())
+	}
+	if warmGroups(groups[:]); kind != replica.Accept {
+		return
+	}
+	hints := make([]store.Hint, 0, Run)
+	for i, g := range groups {
+		if g != nil {
+			hints = append(hints, g.disk.Hint(slots[i].Name()))
+		}
+	}
+	store.Warm(hints)
 }
 
 // warmAsks prepares for a run of requests.

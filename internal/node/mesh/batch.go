@@ -23,6 +23,8 @@ import (
 type Batch struct {
 	// Effects is for the replicas to borrow, one after the other.
 	Effects replica.Effects
+	// RunBits gathers their votes and marks for slots in runs, until their host sends those.
+	RunBits []replica.RunBits
 
 	now           time.Time
 	packs         []pack          // in order of first use; those beyond the length keep their memory

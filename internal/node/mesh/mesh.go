@@ -60,6 +60,7 @@ type FailureDetector interface {
 	Falters(node uint32) bool
 	BrokeWithin(node uint32, while time.Duration) bool
 	Process(node uint32) uint64
+	ReadsRuns(node uint32) bool
 	RoundTrip(node uint32) time.Duration
 	LongestTimeout() time.Duration
 	Load(node uint32) peer.Load

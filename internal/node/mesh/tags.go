@@ -15,4 +15,5 @@ const (
 	TagAbandoned                    // host/retry.go: group, slot
 	TagUnknownStamp                 // host/message.go: group
 	TagDecisions                    // gossip/gossip.go: a version of the map, and the decisions that follow it
+	TagRun                          // host/runs.go: a replica.Run, or replica.RunBits
 )

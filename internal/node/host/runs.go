@@ -1,0 +1,395 @@
+package host
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// The new slots of a burst go out in runs (replica/run.go), one for each set of nodes. A slot in a run has no openSlot and no
+// timer. Its run has one, and when that finds a reason to retry, the slots leave the run and retry.go takes over.
+//
+// Bits mean nothing without their run, so both ends keep it until all its slots are marked. If some have left the run instead,
+// the home ends it with marks for no slot. Lost messages and forgotten runs cost only time.
+
+const (
+	// maxRunBytes is the size at which a run is sent, though its burst goes on.
+	maxRunBytes = 32 << 10
+	// runLasts is the longest that a run is kept, which is as long as a request waits at a replica.
+	runLasts = 2 * mesh.Deadline
+)
+
+// openRuns are those that a host has sent or received, and still needs. No group may be entered under the lock.
+type openRuns struct {
+	mu   sync.Mutex
+	byID map[replica.RunID]*openRun
+}
+
+type openRun struct {
+	*replica.Run // at the home, set before any other node hears of it
+	since        time.Time
+	timer        mesh.Timer
+	// marked and left are guarded by openRuns.mu. Only the home notes the slots that have left.
+	marked, left replica.SlotSet
+
+	followers []uint32      // those to whom this node has sent it
+	timed     time.Duration // as in openSlot
+}
+
+// add reports whether the id is new.
+func (rs *openRuns) add(id replica.RunID, run *openRun) bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if rs.byID[id] != nil {
+		return false
+	}
+	rs.byID[id] = run
+	return true
+}
+
+// take returns a message's run, or nil, and leaves the slots that are marked out of the message. Marks are noted, and the last end the run.
+func (h *host) take(bits *replica.RunBits) *openRun {
+	h.runs.mu.Lock()
+	defer h.runs.mu.Unlock()
+	run := h.runs.byID[bits.Run]
+	if run == nil {
+		return nil
+	}
+	if bits.Slots = bits.Slots.Without(run.marked); bits.Kind == replica.Mark {
+		if run.marked = run.marked.With(bits.Slots); run.marked.Len() >= len(run.Slots) {
+			delete(h.runs.byID, bits.Run)
+			h.node.Timers.Stop(&run.timer)
+		}
+	}
+	return run
+}
+
+// newRun is a run that a burst is making.
+type newRun struct {
+	replica.RunBuilder
+	id   replica.RunID
+	open *openRun // nil until it has a slot
+	size int
+	// set stands for the holders, in any order. Those that are up read runs, if usable is set, and voters could vote.
+	set            uint64
+	usable         bool
+	up, voters     []uint32
+	upAt, votersAt [paxos.MaxSeats]uint32 // their memory
+}
+
+// runMaker makes the runs of one burst.
+type runMaker struct {
+	host *host
+	out  *mesh.Batch
+	// proposals are those of the burst that have yet to be handed over, and size their bytes.
+	proposals, size int
+	runs            []*newRun // those beyond the length keep their memory
+}
+
+var runMakers = sync.Pool{New: func() any { return new(runMaker) }}
+
+func (h *host) makeRuns(out *mesh.Batch, asks []Ask) *runMaker {
+	m := runMakers.Get().(*runMaker)
+	m.host, m.out, m.proposals, m.size = h, out, 0, 0
+	for i := range asks {
+		if req := &asks[i].Request; req.fitsRun() {
+			m.proposals, m.size = m.proposals+1, m.size+req.size()
+		}
+	}
+	return m
+}
+
+func (r *Request) fitsRun() bool { return r.Propose && !r.Large() }
+
+// end sends the runs.
+func (m *runMaker) end() {
+	for _, run := range m.runs {
+		m.send(run)
+	}
+	m.host, m.out, m.runs = nil, nil, m.runs[:0]
+	runMakers.Put(m)
+}
+
+// propose reports whether a request has joined a run. The group must be entered.
+func (m *runMaker) propose(g *group, a *Ask) bool {
+	if !a.fitsRun() {
+		return false
+	}
+	defer func() { m.proposals, m.size = m.proposals-1, m.size-a.size() }()
+	run := m.runFor(g.replica.Epoch())
+	if !g.mayUse(run) || g.open.Find(a.Slot) >= 0 || g.rivals.rounds.Find(a.Slot) >= 0 {
+		return false
+	}
+	if run.open == nil {
+		// A process that is resumed from a snapshot draws the same random numbers again, but seldom in the same nanosecond.
+		run.id = replica.RunID{Home: g.node.ID, Boot: rand.Uint64(), Number: uint64(time.Now().Nanosecond())}
+		run.Begin(run.id, m.proposals, min(m.size, maxRunBytes))
+	}
+	ask := g.asks.add()
+	if !g.replica.ProposeInRun(&run.RunBuilder, g.id, g.node.security(a.Proposal.Key), ask.id, a.Slot, a.Proposal) {
+		g.asks.end(ask.id)
+		return false
+	}
+	if run.open == nil {
+		run.open = &openRun{since: time.Now()}
+		m.host.runs.add(run.id, run.open)
+	}
+	ask.slot, ask.proposes, ask.asker, ask.since = a.Slot, true, a.Ticket, run.open.since
+	if run.size += a.size(); run.size >= maxRunBytes || run.Len() == replica.MaxRunSlots {
+		m.send(run)
+	}
+	return true
+}
+
+// runFor returns the run for the holders of an epoch. It looks at their links once in a burst.
+func (m *runMaker) runFor(epoch *replica.Epoch) *newRun {
+	var set uint64
+	for seat := range epoch {
+		set += paxos.Mix(uint64(epoch[seat].Holder))
+	}
+	for _, run := range m.runs {
+		if run.set == set {
+			return run
+		}
+	}
+	last, n := len(m.runs), m.host.node
+	if m.runs = slices.Grow(m.runs, 1)[:last+1]; m.runs[last] == nil {
+		m.runs[last] = new(newRun)
+	}
+	run := m.runs[last]
+	run.set, run.usable, run.up, run.voters = set, !m.host.flusher.stalled(), run.upAt[:0], run.votersAt[:0]
+	for _, incarnation := range epoch[:epoch.Size()] {
+		id := incarnation.Holder
+		if id != n.ID && n.Up(id) {
+			run.up, run.usable = append(run.up, id), run.usable && n.Links.ReadsRuns(id)
+		}
+		if n.couldVote(id) {
+			run.voters = append(run.voters, id)
+		}
+	}
+	return run
+}
+
+// mayUse reports whether every node that is to get a run can read this group's stamp, and the group could decide as in canRunRound.
+func (g *group) mayUse(run *newRun) bool {
+	epoch, readers, voters := g.replica.Epoch(), g.shorthand.RunReaders(g.replica), 0
+	for seat := range paxos.Seat(epoch.Size()) {
+		id := epoch[seat].Holder
+		if !readers.Has(seat) && slices.Contains(run.up, id) {
+			return false
+		}
+		if slices.Contains(run.voters, id) && (id == g.node.ID || g.copying.MayVote(seat)) {
+			voters++
+		}
+	}
+	return run.usable && voters >= paxos.Majority(epoch.Size())
+}
+
+// send sends a run if it has a slot. The next slot of its set begins another.
+func (m *runMaker) send(run *newRun) {
+	h, open := m.host, run.open
+	if open == nil {
+		return
+	}
+	var message string
+	open.Run, message = run.End()
+	open.followers, open.timed = slices.Clone(run.up), h.phases.begin(open.since.Sub(h.began))
+	run.open, run.size = nil, 0
+	h.flusher.add(len(message) + len(open.Slots)*writeOverhead)
+	open.timer.Expired = func(out *mesh.Batch) { h.lookAtRun(out, open) }
+	h.node.Timers.SetAt(&open.timer, open.since.Add(mesh.Backoff(h.node.Links.LongestTimeout(), 0)))
+	open.sendToFollowers(m.out, append(m.out.Message(mesh.TagRun), message...))
+}
+
+func (run *openRun) sendToFollowers(out *mesh.Batch, message []byte) {
+	for _, to := range run.followers {
+		out.SendSmall(to, message)
+	}
+}
+
+// sendBits sends the votes and marks that the replicas have gathered in a batch. It follows the end of a flush, and the arrival of votes.
+func (h *host) sendBits(out *mesh.Batch) {
+	for i := range out.RunBits {
+		if bits := &out.RunBits[i]; bits.Kind == replica.Accepted {
+			out.SendSmall(bits.Run.Home, bits.Append(out.Message(mesh.TagRun)))
+		} else if run := h.take(bits); run != nil {
+			h.flusher.add(bits.Slots.Len() * writeOverhead)
+			run.sendToFollowers(out, bits.Append(out.Message(mesh.TagRun)))
+			if run.timed != 0 {
+				h.phases.end(run.timed, time.Since(h.began))
+			}
+		}
+	}
+	out.RunBits = out.RunBits[:0]
+}
+
+// ReceiveRun takes in another node's message about a run, without its tag.
+func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) error {
+	h := rs.host.Load()
+	if h == nil {
+		return ErrNoReplica
+	}
+	var room [replica.MaxRunSlots]*replica.RunSlot
+	if replica.IsRun(message) {
+		decoded, err := replica.DecodeRun(from, message)
+		if err != nil {
+			return err
+		}
+		run := &openRun{Run: decoded, since: out.Now()}
+		if run.timer.Expired = func(out *mesh.Batch) { h.forget(out, run) }; !h.runs.add(run.ID, run) {
+			return nil
+		}
+		// The timer comes last. A replica would keep for ever a slot that entered after its run was forgotten.
+		defer h.node.Timers.Set(&run.timer, runLasts)
+		return h.deliverAll(out, replica.Accept, from, run.Select(room[:0], replica.AllSlots))
+	}
+	bits, err := replica.DecodeRunBits(from, h.node.ID, message)
+	if err != nil {
+		return err
+	}
+	ends := bits.Kind == replica.Mark && bits.Slots.Len() == 0
+	if run := h.take(&bits); run != nil && ends {
+		h.forget(out, run)
+	} else if run != nil {
+		err = h.deliverAll(out, bits.Kind, from, run.Select(room[:0], bits.Slots))
+		h.sendBits(out)
+	}
+	return err
+}
+
+// deliverAll hands the replicas what a message says of some slots. Each takes it in the run, or else gets the single message.
+func (h *host) deliverAll(out *mesh.Batch, kind replica.Kind, from uint32, slots []*replica.RunSlot) (err error) {
+	// A stalled disk takes no new slots. A mark for one that it has taken needs no more memory.
+	inRun, charged := kind != replica.Accept || !h.flusher.stalled(), 0
+	for i, s := range slots {
+		if i%Run == 0 {
+			h.warmRun(kind, slots[i:min(i+Run, len(slots))])
+		}
+		g := h.group(s.Group())
+		if !g.enterFor(out) {
+			err = ErrNoReplica
+			continue
+		}
+		if inRun && g.replica.ReceiveInRun(kind, from, s) {
+			charged += s.Size() + writeOverhead
+		} else {
+			g.receiveSingle(out, kind, from, s)
+		}
+		g.leave(out)
+	}
+	if kind != replica.Accepted {
+		h.flusher.add(charged)
+	}
+	return err
+}
+
+func (g *group) receiveSingle(out *mesh.Batch, kind replica.Kind, from uint32, s *replica.RunSlot) {
+	var epoch replica.Epoch
+	if !g.shorthand.Expand(s.Stamp(), &epoch) {
+		g.tellUnknownStamp(out, from)
+	} else if m := s.Single(kind, from, g.node.ID, &epoch); int(m.Seat) < epoch.Size() && g.admit(kind, s.Size()) {
+		g.host.metrics.runExceptions.Inc()
+		g.receive(out, &m)
+	}
+}
+
+// lookAtRun is the timer of a run at its home. It asks of one slot what look would ask of each.
+func (h *host) lookAtRun(out *mesh.Batch, run *openRun) {
+	h.runs.mu.Lock()
+	marked, left, open := run.marked, run.left, h.runs.byID[run.ID] != nil
+	h.runs.mu.Unlock()
+	if !open {
+		return
+	}
+	waited, staying := time.Since(run.since), run.Select(nil, replica.AllSlots.Without(marked).Without(left))
+	holds := func(s *replica.RunSlot, condition func(g *group) bool) bool {
+		g := h.group(s.Group())
+		if !g.enter() {
+			return false
+		}
+		defer g.mu.Unlock()
+		return condition(g)
+	}
+	waits := func(s *replica.RunSlot) bool {
+		return holds(s, func(g *group) bool { return g.replica.Open(s.Name()) })
+	}
+	if waited >= runLasts || len(staying) == 0 && !slices.ContainsFunc(run.Select(nil, left), waits) {
+		h.forget(out, run)
+		run.sendToFollowers(out, (&replica.RunBits{Kind: replica.Mark, Run: run.ID}).Append(out.Message(mesh.TagRun)))
+		return
+	}
+	mayWait := func(g *group) bool {
+		return g.canRunRound() && !g.linkBrokeWithin(waited) && (waited < mesh.Patience || g.waitsForLinks(waited))
+	}
+	if len(staying) > 0 && !holds(staying[0], mayWait) {
+		h.leaveAll(out, staying)
+	}
+	h.node.Timers.Set(&run.timer, mesh.Backoff(h.node.Links.LongestTimeout(), waited))
+}
+
+// forget ends a run, of which some slots have not been marked.
+func (h *host) forget(out *mesh.Batch, run *openRun) {
+	h.node.Timers.Stop(&run.timer)
+	h.runs.mu.Lock()
+	marked := run.marked
+	h.runs.mu.Unlock()
+	h.leaveAll(out, run.Select(nil, replica.AllSlots.Without(marked)))
+	h.runs.mu.Lock()
+	defer h.runs.mu.Unlock()
+	delete(h.runs.byID, run.ID)
+}
+
+func (h *host) leaveAll(out *mesh.Batch, slots []*replica.RunSlot) {
+	for _, s := range slots {
+		if g := h.group(s.Group()); g.enterFor(out) {
+			g.replica.LeaveRun(s.Name())
+			g.leave(out)
+		}
+	}
+}
+
+// leaveRun comes before the rules of retry.go and rivals.go look at a slot. The group must be entered.
+func (g *group) leaveRun(slot string) {
+	g.replica.LeaveRun(slot)
+	g.takeLeft()
+}
+
+// takeLeft notes what single messages would have of the slots that have left their runs: at the home a request that
+// waits, and elsewhere the home's round.
+func (g *group) takeLeft() {
+	effects, runs := &g.replica.Pending().Runs, &g.host.runs
+	for _, s := range effects.Left {
+		if s.Request() == 0 {
+			g.rivals.hearHome(&replica.Message{Slot: s.Name(), From: s.Run().Home}, runs.noteLeft(s).Sub(g.host.began))
+			continue
+		}
+		a, open := g.asks.place(s.Request()), g.openSlot(s.Name(), runs.noteLeft(s))
+		a.open, open.asks, open.prepared = open, append(open.asks, a.id), true
+	}
+	effects.Left = effects.Left[:0]
+}
+
+// noteLeft returns when a slot's run was sent or received.
+func (rs *openRuns) noteLeft(s *replica.RunSlot) time.Time {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	run := rs.byID[s.Run()]
+	if run == nil {
+		return time.Now()
+	}
+	run.left.Add(s)
+	return run.since
+}
+
+// tellTapOfRun is tellTap for a slot that was decided in its run.
+func (g *group) tellTapOfRun(s *replica.RunSlot) {
+	if hear := g.node.tap.Load(); hear != nil && s.Request() != 0 {
+		(*hear)(replica.Entry{Slot: strings.Clone(s.Name()), Record: paxos.Decision(s.Asked())})
+	}
+}
