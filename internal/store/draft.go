@@ -40,10 +40,25 @@ func (f *draft) writes(g *Group, writes []replica.Write) {
 	}
 }
 
-// runWrites is writes for slots that are in runs.
+// runWrites is writes for slots that are in runs, and gives the same bytes. Each slot's note is the seq of its vote, which
+// stays its last change until the decision.
 func (f *draft) runWrites(g *Group, writes []replica.RunWrite) {
+	young := g.young
 	for _, w := range writes {
-		f.writes(g, []replica.Write{w.Write()})
+		vote := int(int64(w.Slot.DiskNote-young.Start().Seq) - 1)
+		if !w.IsNew() && vote < 0 { // a checkpoint has taken it
+			f.writes(g, []replica.Write{w.Write()})
+			continue
+		}
+		t := target{group: g}
+		if g.encoded++; w.IsNew() {
+			w.Slot.DiskNote, vote = g.head.Seq+uint64(g.encoded), -1
+		} else {
+			t.hint.Vote, t.hint.Skip = uint32(vote), uint8(1+w.BallotBytes())
+		}
+		t.young = young.TargetOf(recent.HashOf(w.Slot.Name()), vote, w.IsNew())
+		f.targets = append(f.targets, t)
+		f.InRun(w)
 	}
 }
 
@@ -53,7 +68,7 @@ func (f *draft) write(g *Group, w *replica.Write) {
 	if !isNew {
 		last = young.Find(w.Slot, hash)
 	}
-	f.targets = append(f.targets, target{g, young.TargetOf(hash, last)})
+	f.targets = append(f.targets, target{group: g, young: young.TargetOf(hash, last, true)})
 	switch {
 	case isNew:
 		f.Insert(w)

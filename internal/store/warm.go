@@ -109,7 +109,8 @@ func (f *draft) warm(updates []Update) (count int) {
 		u := &updates[count]
 		prefetch.Start(u.Group, groupFront)
 		prefetch.Start(unsafe.SliceData(u.Batch.Writes), uintptr(len(u.Batch.Writes))*unsafe.Sizeof(replica.Write{}))
-		writes += len(u.Batch.Writes)
+		prefetch.Start(unsafe.SliceData(u.Batch.InRuns), uintptr(len(u.Batch.InRuns))*unsafe.Sizeof(replica.RunWrite{}))
+		writes += len(u.Batch.Writes) + len(u.Batch.InRuns)
 	}
 	for _, u := range updates[:count] {
 		prefetch.Start(u.Group.young, unsafe.Sizeof(recent.Table{}))
@@ -117,6 +118,11 @@ func (f *draft) warm(updates []Update) (count int) {
 			w := &u.Batch.Writes[i]
 			prefetch.Start(unsafe.StringData(w.Slot), uintptr(len(w.Slot)))
 			prefetch.Start(unsafe.StringData(w.Now.Proposal.Value), 1)
+		}
+	}
+	for _, u := range updates[:count] {
+		for _, w := range u.Batch.InRuns {
+			prefetch.Start(unsafe.StringData(w.Slot.Name()), uintptr(w.Slot.Size()))
 		}
 	}
 	hints := f.hints[:0]
@@ -143,6 +149,7 @@ const warmAhead = 6
 type target struct {
 	group *Group
 	young recent.Target
+	hint  recent.Hint
 }
 
 func (t *target) warm() {

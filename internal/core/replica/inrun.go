@@ -226,6 +226,9 @@ func (w RunWrite) IsNew() bool { return w.was == unheardOf }
 // Decides reports whether the new record is the decision. Otherwise it is the vote.
 func (w RunWrite) Decides() bool { return w.now == decided }
 
+// BallotBytes returns how many more bytes the encoded vote takes than the decision.
+func (w RunWrite) BallotBytes() int { return 2 * int(w.Slot.proposalAt-w.Slot.ballotAt) }
+
 // Append appends the slot's name and its new record, each behind its length, without decoding either.
 func (w RunWrite) Append(b []byte) []byte {
 	s := w.Slot

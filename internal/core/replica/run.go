@@ -33,7 +33,7 @@ type RunID struct {
 // Run is a run, as its home has made it or another node has read it.
 type Run struct {
 	ID RunID
-	// Slots never move or change, so replicas under different locks may point to them.
+	// Slots never move, and only their DiskNotes change, so replicas under different locks may point to them.
 	Slots []RunSlot
 }
 
@@ -51,6 +51,8 @@ type RunSlot struct {
 	homes                        paxos.HomesID // of the ballot
 	// asked is the request that waits for the slot. It is nil except at the home.
 	asked *proposer
+	// DiskNote is for the disk, which may note there where it has put the slot's vote. Nothing else uses it.
+	DiskNote uint64
 }
 
 // maxRunText bounds the text of one slot, whose offsets must fit.

@@ -102,6 +102,18 @@ func (f *Writer) Insert(w *replica.Write) {
 	f.Bytes = codec.AppendBytes(wire.AppendString(f.opening(OpNew, w), w.Slot), f.scratch)
 }
 
+// InRun writes a slot that is in a run. If it had a record, no checkpoint may have taken that.
+func (f *Writer) InRun(w replica.RunWrite) {
+	kind, traits := OpRewrite, codec.Traits(0)
+	if w.IsNew() {
+		kind = OpNew
+	}
+	if w.Decides() {
+		traits = codec.Decided
+	}
+	f.Bytes = w.Append(append(f.Bytes, byte(kind), byte(traits)))
+}
+
 // Replace writes a slot whose last record a checkpoint has taken.
 func (f *Writer) Replace(w *replica.Write) {
 	f.scratch = w.Was.Append(f.scratch[:0])

@@ -127,9 +127,25 @@ func (t *Table) Get(slot string, hash uint32, record *paxos.Record) bool {
 	return true
 }
 
+// A Hint says that a write, though it is logged whole, is the decision that a frame.OpMark would make of an entry. The two
+// then share their bytes. A replay has only the zero Hint, which says nothing.
+type Hint struct {
+	Vote uint32 // the entry's index
+	Skip uint8
+}
+
 // Apply adds the write that f is at, and returns its slot. It returns false for a mark whose vote is not here.
-func (t *Table) Apply(f *frame.Reader) (slot string, ok bool) {
+func (t *Table) Apply(f *frame.Reader, hint Hint) (slot string, ok bool) {
 	e := entry{hash: f.Was, mark: f.Position.Mark(), traits: f.Traits}
+	if hint.Skip != 0 {
+		hash := HashOf(codec.TextOf(f.Key))
+		if at := t.placeOf(hint.Vote, hash); at != nil {
+			vote := &t.entries[hint.Vote]
+			e.chunk, e.offset, e.skip = vote.chunk, vote.offset, hint.Skip
+			t.add(at, hash, e)
+			return codec.TextOf(f.Key), true
+		}
+	}
 	if f.Kind != frame.OpMark {
 		slot = codec.TextOf(f.Key)
 		e.chunk, e.offset = t.keep(f.Both)
@@ -140,8 +156,23 @@ func (t *Table) Apply(f *frame.Reader) (slot string, ok bool) {
 		vote := &t.entries[len(t.entries)-int(f.Back)]
 		slot, e.chunk, e.offset, e.skip = t.slotOf(vote), vote.chunk, vote.offset, f.Skip
 	}
-	t.add(slot, e)
+	if 2*t.slots >= len(t.index) {
+		t.grow()
+	}
+	hash := HashOf(slot)
+	t.add(t.place(slot, hash), hash, e)
 	return slot, true
+}
+
+// placeOf returns the place of the slot that has a hash and a last entry, or nil. It reads no name.
+func (t *Table) placeOf(last, hash uint32) *uint64 {
+	want, mask := uint64(hash)<<32|uint64(last+1), uint32(len(t.index)-1)
+	for i := hash; t.slots > 0 && t.index[i&mask] != 0; i++ {
+		if t.index[i&mask] == want {
+			return &t.index[i&mask]
+		}
+	}
+	return nil
 }
 
 // AddBlank adds a change that names no slot.
@@ -149,13 +180,8 @@ func (t *Table) AddBlank(mark uint32) {
 	t.entries = append(t.entries, entry{mark: mark, traits: blank | superseded})
 }
 
-// add makes e the slot's last entry.
-func (t *Table) add(slot string, e entry) {
-	if 2*t.slots >= len(t.index) {
-		t.grow()
-	}
-	hash := HashOf(slot)
-	at := t.place(slot, hash)
+// add makes e the last entry of the slot that has a place and a hash.
+func (t *Table) add(at *uint64, hash uint32, e entry) {
 	if *at == 0 {
 		t.slots++
 	} else {

@@ -58,8 +58,8 @@ type Target struct {
 	bytes *byte
 }
 
-// TargetOf returns that of a write whose slot's last entry has index i, or -1.
-func (t *Table) TargetOf(hash uint32, i int) Target {
+// TargetOf returns that of a write whose slot's last entry has index i, or -1. It leaves out the bytes unless they are used.
+func (t *Table) TargetOf(hash uint32, i int, usesBytes bool) Target {
 	if t.slots == 0 {
 		return Target{}
 	}
@@ -68,6 +68,9 @@ func (t *Table) TargetOf(hash uint32, i int) Target {
 		return Target{t, place, &t.entries[len(t.entries)-1], &t.tail[len(t.tail)-1]}
 	}
 	e := &t.entries[i]
+	if !usesBytes {
+		return Target{t, place, e, nil}
+	}
 	return Target{t, place, e, &t.chunks[e.chunk][e.offset]}
 }
 
