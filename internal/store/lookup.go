@@ -29,19 +29,24 @@ func (g *Group) Record(slot string) (record paxos.Record, err error) {
 // and allocates nothing. It covers the two cases on the path of a decision: a slot that was written a moment ago, and
 // one that was never written, which the tables' filters rule out.
 func (g *Group) Recall(slot string) (record paxos.Record, known bool) {
+	return (&Hint{group: g, slot: slot, hash: recent.HashOf(slot)}).Recall()
+}
+
+// Recall is that of the hint's group and slot. The hint may be of any age.
+func (h *Hint) Recall() (record paxos.Record, known bool) {
+	g, slot, hash := h.group, h.slot, h.hash
 	if g.store.fuse.Err() != nil {
 		return record, false
 	}
-	hash := recent.HashOf(slot)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
 	case g.young.Get(slot, hash, &record):
 		known = true
 	case g.frozen != nil:
-		known = g.older.Get(slot, hash, &record) || !g.tablesMayContain(slot)
+		known = g.older.Get(slot, hash, &record) || !g.tablesMayContain(h)
 	default:
-		known = !g.tablesMayContain(slot) || g.older.Get(slot, hash, &record)
+		known = !g.tablesMayContain(h) || g.older.Get(slot, hash, &record)
 	}
 	return record, known
 }

@@ -19,12 +19,17 @@ type Hint struct {
 	group *Group
 	slot  string
 	hash  uint32
+	// absentIn is a version of the tables that has no record of the slot, or 0.
+	absentIn uint64
 }
+
+// Slot returns the slot that the hint names.
+func (h *Hint) Slot() string { return h.slot }
 
 // Hint returns the hint for one of the group's slots.
 func (g *Group) Hint(slot string) Hint {
 	prefetch.Start(g, unsafe.Offsetof(g.queued))
-	return Hint{g, slot, recent.HashOf(slot)}
+	return Hint{group: g, slot: slot, hash: recent.HashOf(slot)}
 }
 
 // HintBytes is Hint for a name that is still part of a message. It must not change until Warm returns.
@@ -60,6 +65,35 @@ func Warm(hints []Hint) {
 	}
 }
 
+// WarmNew is Warm for slots that are most likely new. It notes the filters' answers in the hints, for [Hint.Recall].
+func WarmNew(hints []Hint) {
+	if len(hints) == 0 {
+		return
+	}
+	questions := make([]runs.Question, 0, usualHints)
+	for i := range hints {
+		h := &hints[i]
+		h.group.mu.Lock()
+		prefetch.Start(h.group.young, unsafe.Sizeof(recent.Table{}))
+		h.group.mu.Unlock()
+		questions = append(questions, runs.Question{Group: h.group.id, Slot: h.slot})
+	}
+	for i := range hints {
+		g := hints[i].group
+		g.mu.Lock()
+		if g.young.Warm(hints[i].hash, 0); g.frozen != nil {
+			g.older.Warm(hints[i].hash, 0)
+		}
+		g.mu.Unlock()
+	}
+	version := hints[0].group.store.tables.Screen(questions)
+	for i := range hints {
+		if !questions[i].MayContain {
+			hints[i].absentIn = version
+		}
+	}
+}
+
 // usualHints are handled without an allocation.
 const usualHints = 24
 
@@ -91,13 +125,13 @@ func screen(hints []Hint) {
 	}
 }
 
-// tablesMayContain is runs.Set.MayContain, unless Warm has had the answer from the very same tables. The caller holds g.mu.
-func (g *Group) tablesMayContain(slot string) bool {
+// tablesMayContain is runs.Set.MayContain, unless Warm or WarmNew has had the answer from the very same tables. The caller holds g.mu.
+func (g *Group) tablesMayContain(h *Hint) bool {
 	a, tables := &g.absent, g.store.tables
-	if a.version == tables.Version() && string(a.name[:a.length]) == slot {
+	if version := tables.Version(); h.absentIn == version || a.version == version && string(a.name[:a.length]) == h.slot {
 		return false
 	}
-	return tables.MayContain(g.id, slot)
+	return tables.MayContain(g.id, h.slot)
 }
 
 // warmWrites is about how many writes are prepared at once, so that all that they need stays in the nearest cache.

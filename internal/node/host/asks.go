@@ -34,15 +34,18 @@ func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 	}
 	runs := h.makeRuns(out, asks)
 	defer runs.end()
+	w := spareWarmed.Get().(*warmed)
+	defer w.release()
 	for i := range asks {
 		if i%Run == 0 {
-			rs.warmAsks(asks[i:min(i+Run, len(asks))])
+			w.warmAsks(h, asks[i:min(i+Run, len(asks))])
 		}
 		a := &asks[i]
-		if g := h.group(a.Group); g.enterFor(out) {
-			if !runs.propose(g, a) {
+		if g := w.groups[i%Run]; g.enterFor(out) {
+			if g.memory.hint = w.hints[i%Run]; !runs.propose(g, a) {
 				g.take(out, &a.Request, a.Ticket)
 			}
+			g.memory.hint = nil
 			g.leave(out)
 		} else {
 			out.Answer(a.Ticket, replica.Refused, "")

@@ -19,6 +19,8 @@ import (
 // memory is the replica.Disk of a group, and never blocks. The group must be entered.
 type memory struct {
 	disk *store.Group
+	// hint, if set, names the slot that is about to enter a run.
+	hint *store.Hint
 	// pins are the slots that are open, or that a postponed event needs.
 	pins byslot.Table[*pin]
 	// last is the record that store.Group.Recall returned last. It is kept because the store's cache may evict it
@@ -41,6 +43,11 @@ func newMemory(disk *store.Group) *memory { return &memory{disk: disk} }
 
 // Record implements replica.Disk.
 func (m *memory) Record(slot string) (paxos.Record, error) {
+	if m.hint != nil && m.hint.Slot() == slot {
+		if record, ok := m.hint.Recall(); ok {
+			return record, nil
+		}
+	}
 	if slot == m.last.Slot && slot != "" {
 		return m.last.Record, nil
 	}

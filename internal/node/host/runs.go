@@ -267,20 +267,23 @@ func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) err
 func (h *host) deliverAll(out *mesh.Batch, kind replica.Kind, from uint32, slots []*replica.RunSlot) (err error) {
 	// A stalled disk takes no new slots. A mark for one that it has taken needs no more memory.
 	inRun, charged := kind != replica.Accept || !h.flusher.stalled(), 0
+	w := spareWarmed.Get().(*warmed)
+	defer w.release()
 	for i, s := range slots {
 		if i%Run == 0 {
-			h.warmRun(kind, slots[i:min(i+Run, len(slots))])
+			w.warmRun(h, kind, slots[i:min(i+Run, len(slots))])
 		}
-		g := h.group(s.Group())
+		g := w.groups[i%Run]
 		if !g.enterFor(out) {
 			err = ErrNoReplica
 			continue
 		}
-		if inRun && g.replica.ReceiveInRun(kind, from, s) {
+		if g.memory.hint = w.hints[i%Run]; inRun && g.replica.ReceiveInRun(kind, from, s) {
 			charged += s.Size() + writeOverhead
 		} else {
 			g.receiveSingle(out, kind, from, s)
 		}
+		g.memory.hint = nil
 		g.leave(out)
 	}
 	if kind != replica.Accepted {

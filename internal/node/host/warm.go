@@ -2,6 +2,7 @@ package host
 
 import (
 	"encoding/binary"
+	"sync"
 	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/byslot"
@@ -130,48 +131,67 @@ func (rs *Replicas) Warm(messages [][]byte) {
 	}
 }
 
-// warmRun prepares for what a message says of some slots of a run.
-func (h *host) warmRun(kind replica.Kind, slots []*replica.RunSlot) {
-	if len(slots) < leastRun {
-		return
-	}
-	var groups [Run]*group
-	for i, s := range slots {
-		groups[i] = h.group(s.Group())
-	}
-	if warmGroups(groups[:]); kind != replica.Accept {
-		return
-	}
-	hints := make([]store.Hint, 0, Run)
-	for i, g := range groups {
-		if g != nil {
-			hints = append(hints, g.disk.Hint(slots[i].Name()))
-		}
-	}
-	store.Warm(hints)
+// warmed is the groups of a Run of slots, and the hints for those of the slots that are expected to be new.
+type warmed struct {
+	groups [Run]*group
+	hints  [Run]*store.Hint
+	room   [Run]store.Hint
 }
 
-// warmAsks prepares for a run of requests.
-func (rs *Replicas) warmAsks(asks []Ask) {
-	if len(asks) < leastRun {
-		return
-	}
-	var groups [Run]*group
-	for i := range asks {
-		groups[i] = rs.group(asks[i].Group)
-	}
-	warmGroups(groups[:])
-	hints := make([]store.Hint, 0, Run)
-	for i, g := range groups {
-		if g != nil {
-			g.warmFor(replica.Accepted)
-			if asks[i].Propose {
-				g.copying.Warm() // see reachesMajority
-			}
-			hints = append(hints, g.disk.Hint(asks[i].Slot))
+var spareWarmed = sync.Pool{New: func() any { return new(warmed) }}
+
+func (w *warmed) release() {
+	*w = warmed{}
+	spareWarmed.Put(w)
+}
+
+// warmNew fills in the hints of the first n slots, but for those whose names are given as empty.
+func (w *warmed) warmNew(n int, name func(i int) string) {
+	hints := w.room[:0]
+	for i, g := range w.groups[:n] {
+		if w.hints[i] = nil; g != nil && n >= leastRun && name(i) != "" {
+			hints = append(hints, g.disk.Hint(name(i)))
+			w.hints[i] = &hints[len(hints)-1]
 		}
 	}
-	store.Warm(hints)
+	store.WarmNew(hints)
+}
+
+// warmRun prepares for what a message says of some slots of a run.
+func (w *warmed) warmRun(h *host, kind replica.Kind, slots []*replica.RunSlot) {
+	for i, s := range slots {
+		w.groups[i] = h.group(s.Group())
+	}
+	groups := w.groups[:len(slots)]
+	if warmGroups(groups); kind == replica.Accept {
+		w.warmNew(len(slots), func(i int) string { return slots[i].Name() })
+	}
+}
+
+// warmAsks prepares for some requests.
+func (w *warmed) warmAsks(h *host, asks []Ask) {
+	for i := range asks {
+		w.groups[i] = h.group(asks[i].Group)
+	}
+	groups, reads := w.groups[:len(asks)], make([]store.Hint, 0, Run)
+	warmGroups(groups)
+	for i, g := range groups {
+		switch {
+		case g == nil || len(asks) < leastRun:
+		case asks[i].Propose:
+			g.copying.Warm() // see mayUse
+		default:
+			g.warmFor(replica.Accepted)
+			reads = append(reads, g.disk.Hint(asks[i].Slot))
+		}
+	}
+	store.Warm(reads)
+	w.warmNew(len(asks), func(i int) string {
+		if asks[i].Propose {
+			return asks[i].Slot
+		}
+		return ""
+	})
 }
 
 // GroupSlot is a slot with its group.
