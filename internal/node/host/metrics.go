@@ -14,9 +14,9 @@ import (
 )
 
 type metrics struct {
-	ballots, retries            prometheus.Counter
-	readsRefused, runExceptions prometheus.Counter
-	flushSeconds, flushWrites   prometheus.Histogram
+	ballots, retries          prometheus.Counter
+	readsRefused, runSlots    prometheus.Counter
+	flushSeconds, flushWrites prometheus.Histogram
 }
 
 func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
@@ -28,11 +28,13 @@ func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
 	registry.MustRegister(statusCollector{rs}, tableCollector{rs})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "verdict_open_runs", Help: "Runs of slots that this node has sent or received, and that are not yet decided."},
+		func() float64 { return float64(rs.OpenRuns()) })
 	return &metrics{
-		ballots:       counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
-		retries:       counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
-		runExceptions: counter("verdict_run_exceptions_total", "Slots in other nodes' messages about runs that a replica had to handle singly."),
-		readsRefused:  counter("verdict_disk_reads_refused_total", "Requests and messages left to other replicas because reads of the disk were far behind."),
+		ballots:      counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
+		runSlots:     counter("verdict_run_slots_total", "Those of the rounds that went out in runs, which is the cheapest way."),
+		retries:      counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
+		readsRefused: counter("verdict_disk_reads_refused_total", "Requests and messages left to other replicas because reads of the disk were far behind."),
 		flushSeconds: histogram("verdict_flush_seconds", "Time to make one batch durable.",
 			prometheus.ExponentialBuckets(50e-6, 2, 16)),
 		flushWrites: histogram("verdict_flush_writes", "Records in one batch.",

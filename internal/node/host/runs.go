@@ -42,6 +42,17 @@ type openRun struct {
 	timed     time.Duration // as in openSlot
 }
 
+// OpenRuns returns how many runs the node keeps.
+func (rs *Replicas) OpenRuns() int {
+	h := rs.host.Load()
+	if h == nil {
+		return 0
+	}
+	h.runs.mu.Lock()
+	defer h.runs.mu.Unlock()
+	return len(h.runs.byID)
+}
+
 // add reports whether the id is new.
 func (rs *openRuns) add(id replica.RunID, run *openRun) bool {
 	rs.mu.Lock()
@@ -201,6 +212,7 @@ func (m *runMaker) send(run *newRun) {
 	open.Run, message = run.End()
 	open.followers, open.timed = slices.Clone(run.up), h.phases.begin(open.since.Sub(h.began))
 	run.open, run.size = nil, 0
+	h.metrics.runSlots.Add(float64(len(open.Slots)))
 	h.flusher.add(len(message) + len(open.Slots)*writeOverhead)
 	open.timer.Expired = func(out *mesh.Batch) { h.lookAtRun(out, open) }
 	h.node.Timers.SetAt(&open.timer, open.since.Add(mesh.Backoff(h.node.Links.LongestTimeout(), 0)))
@@ -297,7 +309,6 @@ func (g *group) receiveSingle(out *mesh.Batch, kind replica.Kind, from uint32, s
 	if !g.shorthand.Expand(s.Stamp(), &epoch) {
 		g.tellUnknownStamp(out, from)
 	} else if m := s.Single(kind, from, g.node.ID, &epoch); int(m.Seat) < epoch.Size() && g.admit(kind, s.Size()) {
-		g.host.metrics.runExceptions.Inc()
 		g.receive(out, &m)
 	}
 }
