@@ -216,12 +216,12 @@ func (m *runMaker) send(run *newRun) {
 	h.flusher.add(len(message) + len(open.Slots)*writeOverhead)
 	open.timer.Expired = func(out *mesh.Batch) { h.lookAtRun(out, open) }
 	h.node.Timers.SetAt(&open.timer, open.since.Add(mesh.Backoff(h.node.Links.LongestTimeout(), 0)))
-	open.sendToFollowers(m.out, append(m.out.Message(mesh.TagRun), message...))
+	open.sendToFollowers(m.out, append(m.out.Message(mesh.TagRun), message...), len(open.Slots))
 }
 
-func (run *openRun) sendToFollowers(out *mesh.Batch, message []byte) {
+func (run *openRun) sendToFollowers(out *mesh.Batch, message []byte, slots int) {
 	for _, to := range run.followers {
-		out.SendSmall(to, message)
+		out.SendForSlots(to, message, slots)
 	}
 }
 
@@ -229,10 +229,10 @@ func (run *openRun) sendToFollowers(out *mesh.Batch, message []byte) {
 func (h *host) sendBits(out *mesh.Batch) {
 	for i := range out.RunBits {
 		if bits := &out.RunBits[i]; bits.Kind == replica.Accepted {
-			out.SendSmall(bits.Run.Home, bits.Append(out.Message(mesh.TagRun)))
+			out.SendForSlots(bits.Run.Home, bits.Append(out.Message(mesh.TagRun)), bits.Slots.Len())
 		} else if run := h.take(bits); run != nil {
 			h.flusher.add(bits.Slots.Len() * writeOverhead)
-			run.sendToFollowers(out, bits.Append(out.Message(mesh.TagRun)))
+			run.sendToFollowers(out, bits.Append(out.Message(mesh.TagRun)), bits.Slots.Len())
 			if run.timed != 0 {
 				h.phases.end(run.timed, time.Since(h.began))
 			}
@@ -335,7 +335,7 @@ func (h *host) lookAtRun(out *mesh.Batch, run *openRun) {
 	}
 	if waited >= runLasts || len(staying) == 0 && !slices.ContainsFunc(run.Select(nil, left), waits) {
 		h.forget(out, run)
-		run.sendToFollowers(out, (&replica.RunBits{Kind: replica.Mark, Run: run.ID}).Append(out.Message(mesh.TagRun)))
+		run.sendToFollowers(out, (&replica.RunBits{Kind: replica.Mark, Run: run.ID}).Append(out.Message(mesh.TagRun)), 1)
 		return
 	}
 	mayWait := func(g *group) bool {

@@ -122,6 +122,12 @@ func (out *Batch) SendSmall(to uint32, message []byte) {
 	}
 }
 
+// SendForSlots is SendSmall for a message that stands for one about each of so many slots. Those count in how dense the traffic is.
+func (out *Batch) SendForSlots(to uint32, message []byte, slots int) {
+	out.SendSmall(to, message)
+	out.messages += slots - 1
+}
+
 func (out *Batch) queuePacks() {
 	for i := range out.packs {
 		p := &out.packs[i]
