@@ -16,14 +16,22 @@ type phaseTimer struct {
 // timeRound times the round that a proposal has just begun, if it is a home round and no other is being timed. A round that
 // has outlasted RoundLasts is stuck, and says nothing of the disks.
 func (g *group) timeRound(s *openSlot, now time.Duration) {
+	if g.host.phases.isTiming(now) {
+		return
+	}
 	if record, _ := g.replica.Record(s.slot); record.Promised.IsHome() {
 		s.timed = g.host.phases.begin(now)
 	}
 }
 
+func (p *phaseTimer) isTiming(now time.Duration) bool {
+	began := time.Duration(p.began.Load())
+	return began != 0 && now-began <= RoundLasts
+}
+
 // begin returns now if it times the round that begins then, and otherwise 0.
 func (p *phaseTimer) begin(now time.Duration) time.Duration {
-	if began := time.Duration(p.began.Load()); began != 0 && now-began <= RoundLasts {
+	if p.isTiming(now) {
 		return 0
 	}
 	p.began.Store(int64(now))
