@@ -168,6 +168,7 @@ func (g *group) receive(out *mesh.Batch, m *replica.Message) {
 	}
 	g.noteRival(out, m)
 	if m.Slot != "" && g.node.replicas.Shuns(g.id, m.From) {
+		g.leaveRun(m.Slot)
 		was, _ := g.replica.Record(m.Slot)
 		defer g.tellOvertaken(m.Slot, was.Promised, m.From)
 	}

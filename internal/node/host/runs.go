@@ -148,7 +148,8 @@ func (m *runMaker) propose(g *group, a *Ask) bool {
 		return false
 	}
 	if run.open == nil {
-		run.open = &openRun{since: time.Now()}
+		now := time.Now()
+		run.open = &openRun{since: now, timed: m.host.phases.begin(now.Sub(m.host.began))}
 		m.host.runs.add(run.id, run.open)
 	}
 	ask.slot, ask.proposes, ask.asker, ask.since = a.Slot, true, a.Ticket, run.open.since
@@ -210,7 +211,7 @@ func (m *runMaker) send(run *newRun) {
 	}
 	var message string
 	open.Run, message = run.End()
-	open.followers, open.timed = slices.Clone(run.up), h.phases.begin(open.since.Sub(h.began))
+	open.followers = slices.Clone(run.up)
 	run.open, run.size = nil, 0
 	h.metrics.runSlots.Add(float64(len(open.Slots)))
 	h.flusher.add(len(message) + len(open.Slots)*writeOverhead)
@@ -379,26 +380,27 @@ func (g *group) leaveRun(slot string) {
 func (g *group) takeLeft() {
 	effects, runs := &g.replica.Pending().Runs, &g.host.runs
 	for _, s := range effects.Left {
+		run := runs.noteLeft(s)
 		if s.Request() == 0 {
-			g.rivals.hearHome(&replica.Message{Slot: s.Name(), From: s.Run().Home}, runs.noteLeft(s).Sub(g.host.began))
+			g.rivals.hearHome(&replica.Message{Slot: s.Name(), From: s.Run().Home}, run.since.Sub(g.host.began))
 			continue
 		}
-		a, open := g.asks.place(s.Request()), g.openSlot(s.Name(), runs.noteLeft(s))
-		a.open, open.asks, open.prepared = open, append(open.asks, a.id), true
+		a, open := g.asks.place(s.Request()), g.openSlot(s.Name(), run.since)
+		a.open, open.asks, open.prepared, open.timed = open, append(open.asks, a.id), true, run.timed
 	}
 	effects.Left = effects.Left[:0]
 }
 
-// noteLeft returns when a slot's run was sent or received.
-func (rs *openRuns) noteLeft(s *replica.RunSlot) time.Time {
+// noteLeft returns the slot's run, or one that begins now if that has been forgotten.
+func (rs *openRuns) noteLeft(s *replica.RunSlot) *openRun {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	run := rs.byID[s.Run()]
 	if run == nil {
-		return time.Now()
+		return &openRun{since: time.Now()}
 	}
 	run.left.Add(s)
-	return run.since
+	return run
 }
 
 // tellTapOfRun is tellTap for a slot that was decided in its run.
