@@ -33,7 +33,7 @@ var productFolders, testingFolders = []string{"client", "internal"}, []string{"i
 // watched lists the functions that package world watches. Like the constants they are
 // found by name, in whichever package, with PACKAGE. in front if two have the name.
 var watched = []string{
-	"replica.Start", "Replica.BeginFlush", "Replica.EndFlush", "Message.encode",
+	"replica.Start", "Replica.BeginFlush", "Replica.EndFlush", "Message.encode", "withBit",
 	"host.startReplica", "newMemory", "Group.Changes", "Store.SetMeta", "openRollbackCounter", "admission.trade", "newGroup", "processMemoryIsShort",
 	"socket.Inspect", "node.newNode", "Table.count", "Table.Ingest", "Replica.EndIngest",
 }

@@ -122,6 +122,10 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		w.tableIsIngested(w.shadows[*argument[*replica.Replica](args)], *argument[replica.Table](args))
 	case "Message.encode":
 		w.messageLeaves(m, *argument[*replica.Message](args))
+	case "withBit":
+		s := *argument[*replica.RunSlot](args)
+		message := s.Single(*argument[replica.Kind](args), replica.NodeID(m.number+1), s.Run().Home, &replica.Epoch{})
+		w.messageLeaves(m, &message)
 	case "Group.Changes":
 		after = w.pageIsRead(m, *argument[*store.Group](args), argument[replica.Changes](args))
 	default:
@@ -223,6 +227,7 @@ func (d watchedDisk) Record(slot string) (paxos.Record, error) {
 // flushBegins notes each vote. Two values under one ballot are a wrong answer that has yet to be given.
 func (w *world) flushBegins(s *shadow, batch replica.Batch) {
 	d := s.machine.data
+	batch.Writes, batch.InRuns = slices.Collect(batch.AllWrites), nil
 	s.flushing, s.savedAtFlush = batch, d.SavedBefore+len(d.Saved)
 	if h := batch.Header; h != nil && h.Joined {
 		s.machine.seated[s.group] = true
@@ -399,6 +404,11 @@ func (w *world) leak() string {
 		for _, group := range w.layout.GroupsOf(uint32(m.number + 1)) {
 			if m.replicas[group].host.FieldByName("open").FieldByName("entries").Len() > 0 {
 				return "node " + m.name + " keeps a slot open for which nobody waits"
+			}
+			if g := m.replicas[group].host; g.FieldByName("host").Elem().FieldByName("runs").FieldByName("byID").Len() == 0 {
+				if in := g.FieldByName("replica").Elem().FieldByName("inRuns"); int64(in.FieldByName("list").Len()) > in.FieldByName("unbegun").Int()+int64(in.FieldByName("flushing").Len()) {
+					return "node " + m.name + " keeps a slot in a run that it has forgotten"
+				}
 			}
 		}
 	}
