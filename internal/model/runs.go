@@ -198,7 +198,9 @@ func (n *node) applyRuns(env *check.Env, effects *replica.RunEffects) {
 	}
 	for _, bits := range effects.Gather(nil) {
 		i, known := n.findRun(bits.Run)
-		if !known {
+		if !known && bits.Kind == replica.Mark {
+			continue // they are lost, as in a server
+		} else if !known {
 			panic("a replica has kept a slot in a run that its node has forgotten")
 		}
 		to := replica.Others

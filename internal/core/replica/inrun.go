@@ -26,7 +26,7 @@ import (
 //
 // Whatever does not fit goes as the single message. Say that a sends a run of x and y, and b has promised a higher ballot for y.
 // Then b rejects y as ever, and its votes have only the bit of x. The rejection takes y out of the run at a, which goes
-// on with the votes that it has counted. The bits for y that come later are single votes to it.
+// on with the votes that it has counted. The bits for y that come later are single votes to it, and its mark may still be a bit.
 
 // runStep is how far a slot in a run has come.
 type runStep uint8
@@ -195,9 +195,33 @@ func (r *Replica) countInRun(e *inRun, seat paxos.Seat) {
 	}
 	if e.acks = e.acks.With(seat); e.acks.Len() >= paxos.Majority(r.size()) {
 		r.decideInRun(e)
+		r.effects.Runs.Marked = append(r.effects.Runs.Marked, e.slot)
 		p := e.slot.asked
 		r.answer(p.id, p.outcome(p.proposal), p.proposal)
 	}
+}
+
+// countsInRun counts a single vote for a slot that is still in its run at the home, and reports whether it was one. So a slot that
+// one replica has taken out of its run stays in it at the others.
+func (r *Replica) countsInRun(m *Message) bool {
+	if m.Kind != Accepted {
+		return false
+	}
+	i := r.asksInRun(m.Slot)
+	if i < 0 || r.fenced(m) || m.Ballot != r.inRuns.list[i].slot.Vote().Voted {
+		return false
+	}
+	r.countInRun(&r.inRuns.list[i], m.Seat)
+	return true
+}
+
+// marksInRun sends the Mark of a slot that has left its run as a bit, if that stands for the very same message, and reports whether it did.
+func (r *Replica) marksInRun(q *question) bool {
+	if q.inRun == nil || q.inRun.stamp != r.inRuns.stamp {
+		return false
+	}
+	r.effects.Runs.Marked = append(r.effects.Runs.Marked, q.inRun)
+	return true
 }
 
 func (r *Replica) decideInRun(e *inRun) {
@@ -347,6 +371,6 @@ func (r *Replica) spellOut(e *inRun) {
 		vote := s.Vote()
 		q := r.newQuestion(s.Name(), &vote)
 		q.proposers, q.round = append(q.proposers, *s.asked), paxos.Skip(vote.Voted, s.asked.proposal)
-		q.round.Acks = e.acks
+		q.round.Acks, q.inRun = e.acks, s
 	}
 }

@@ -25,7 +25,7 @@ func TestARunDoesJustWhatItsSingleMessagesWould(t *testing.T) {
 	}
 	for _, what := range []string{
 		"decided in a run at the home", "decided in a run elsewhere", "left at the home", "left elsewhere", "a run of several groups",
-		"single accept", "single accepted", "single mark", "a single of an earlier epoch", "a vote and its mark in one write",
+		"single accept", "single accepted", "single mark", "a single of an earlier epoch", "a vote and its mark in one write", "a bit for a slot that has left",
 	} {
 		if seen[what] < 20 {
 			t.Errorf("the histories had %d cases of %q", seen[what], what)
@@ -356,6 +356,7 @@ func (c *twinCluster) compare(n *twinNode, run []byte) {
 				effects.Learned = append(slices.Clip(effects.Learned), replica.Entry{Slot: s.Name(), Record: paxos.Decision(s.Vote().Proposal)})
 				c.seen["decided in a run "+placeOf(s)]++
 			}
+			c.seen["a bit for a slot that has left"] += len(slices.DeleteFunc(slices.Clone(effects.Runs.Marked), func(s *replica.RunSlot) bool { return slices.Contains(effects.Runs.Decided, s) }))
 			for _, s := range effects.Runs.Left {
 				c.seen["left "+placeOf(s)]++
 			}

@@ -25,9 +25,11 @@ func (r *Replica) announce(slot string, q *question) {
 		r.broadcast(&decided)
 		return
 	}
-	mark := r.message(Mark, slot)
-	mark.Ballot = q.round.Ballot
-	r.sendToOthers(&mark)
+	if !r.marksInRun(q) {
+		mark := r.message(Mark, slot)
+		mark.Ballot = q.round.Ballot
+		r.sendToOthers(&mark)
+	}
 	decided.To = r.self
 	r.send(&decided)
 }

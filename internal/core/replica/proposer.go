@@ -67,6 +67,7 @@ func (r *Replica) begin(slot string, q *question, record paxos.Record, round pax
 
 // solicit asks every seat to agree to the round's phase.
 func (r *Replica) solicit(slot string, q *question) {
+	q.inRun = nil
 	m := r.message(Prepare, slot)
 	m.Ballot = q.round.Ballot
 	if q.round.Phase == paxos.Accepting {

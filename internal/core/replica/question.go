@@ -53,6 +53,8 @@ type question struct {
 	// voteSeen is set once a reader has met a vote that may have been chosen.
 	voteSeen bool
 	round    paxos.Round
+	// inRun is set while the round is that of a run, and has asked nobody by a single message.
+	inRun *RunSlot
 	// record is the slot's newest, so that no reply and no timeout depends on a read of the disk.
 	record paxos.Record
 }
@@ -179,6 +181,9 @@ func (r *Replica) answer(id RequestID, outcome Outcome, decision paxos.Proposal)
 
 // count hands an acceptor's reply to the round or the read that asked for it.
 func (r *Replica) count(m *Message) {
+	if r.countsInRun(m) {
+		return
+	}
 	q := r.question(m.Slot)
 	if q == nil || r.fenced(m) {
 		return

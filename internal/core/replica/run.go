@@ -295,9 +295,10 @@ func DecodeRunBits(from, to NodeID, message []byte) (RunBits, error) {
 
 // RunEffects is what the caller must do about the slots that a replica keeps in their runs.
 type RunEffects struct {
-	// Voted are the slots whose votes are to be sent, and Decided those whose decisions are new to the replica. The home
-	// sends marks for those. Gather makes both messages.
-	Voted, Decided []*RunSlot
+	// Voted are the slots whose votes are to be sent, and Marked those whose marks are. Gather makes both messages.
+	Voted, Marked []*RunSlot
+	// Decided are the slots in runs whose decisions are new to the replica.
+	Decided []*RunSlot
 	// Left are undecided slots that the replica has taken out of their runs. At the home they now need timers.
 	Left []*RunSlot
 }
@@ -307,10 +308,8 @@ func (e *RunEffects) Gather(messages []RunBits) []RunBits {
 	for _, s := range e.Voted {
 		messages = withBit(messages, Accepted, s)
 	}
-	for _, s := range e.Decided {
-		if s.asked != nil {
-			messages = withBit(messages, Mark, s)
-		}
+	for _, s := range e.Marked {
+		messages = withBit(messages, Mark, s)
 	}
 	return messages
 }

@@ -230,7 +230,6 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 func (f *flusher) release(groups []*group) {
 	out := f.host.node.Outbox.Begin()
 	defer out.End()
-	defer f.host.sendBits(out)
 	out.Flushed(time.Duration(f.took.Load()))
 	for i, g := range groups {
 		if i%Run == 0 {

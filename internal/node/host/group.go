@@ -117,7 +117,9 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 		learn(s.Name())
 		g.tellTapOfRun(s)
 	}
-	out.RunBits = effects.Runs.Gather(out.RunBits)
+	if len(effects.Runs.Voted)+len(effects.Runs.Marked) > 0 {
+		out.RunBits, out.RunSender = effects.Runs.Gather(out.RunBits), g.host
+	}
 	for _, slot := range effects.Conflicts {
 		g.node.Log.Error("a slot has conflicting decisions, and is refused until a recovery; see 'verdict conflicts'", "slot", slot, "group", g.id)
 		g.node.cfg.Calls.HearOfDecision(slot)

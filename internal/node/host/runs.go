@@ -15,7 +15,7 @@ import (
 // The new slots of a burst go out in runs (replica/run.go), one for each set of nodes. A slot in a run has no openSlot and no
 // timer. Its run has one, and when that finds a reason to retry, the slots leave the run and retry.go takes over.
 //
-// Bits mean nothing without their run, so both ends keep it until all its slots are marked. If some have left the run instead,
+// Bits mean nothing without their run, so both ends keep it until all its slots are marked. If some are settled in another way,
 // the home ends it with marks for no slot. Lost messages and forgotten runs cost only time.
 
 const (
@@ -226,8 +226,8 @@ func (run *openRun) sendToFollowers(out *mesh.Batch, message []byte, slots int) 
 	}
 }
 
-// sendBits sends the votes and marks that the replicas have gathered in a batch. It follows the end of a flush, and the arrival of votes.
-func (h *host) sendBits(out *mesh.Batch) {
+// SendBits sends the votes and marks that the replicas have gathered in a batch.
+func (h *host) SendBits(out *mesh.Batch) {
 	for i := range out.RunBits {
 		if bits := &out.RunBits[i]; bits.Kind == replica.Accepted {
 			out.SendForSlots(bits.Run.Home, bits.Append(out.Message(mesh.TagRun)), bits.Slots.Len())
@@ -239,7 +239,6 @@ func (h *host) sendBits(out *mesh.Batch) {
 			}
 		}
 	}
-	out.RunBits = out.RunBits[:0]
 }
 
 // ReceiveRun takes in another node's message about a run, without its tag.
@@ -271,7 +270,6 @@ func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) err
 		h.forget(out, run)
 	} else if run != nil {
 		err = h.deliverAll(out, bits.Kind, from, run.Select(room[:0], bits.Slots))
-		h.sendBits(out)
 	}
 	return err
 }

@@ -23,8 +23,9 @@ import (
 type Batch struct {
 	// Effects is for the replicas to borrow, one after the other.
 	Effects replica.Effects
-	// RunBits gathers their votes and marks for slots in runs, until their host sends those.
-	RunBits []replica.RunBits
+	// RunBits gathers their votes and marks for slots in runs. If there are any, End has RunSender send them.
+	RunBits   []replica.RunBits
+	RunSender interface{ SendBits(*Batch) }
 
 	now           time.Time
 	packs         []pack          // in order of first use; those beyond the length keep their memory
@@ -202,6 +203,10 @@ func (out *Batch) End() {
 		d.to.Answered(out, d.answers)
 		clear(d.answers)
 		out.answers[i] = delivery{answers: d.answers[:0]}
+	}
+	if len(out.RunBits) > 0 {
+		out.RunSender.SendBits(out)
+		out.RunBits, out.RunSender = out.RunBits[:0], nil
 	}
 	if out.queuePacks(); len(out.peers) > 0 || out.flusher != nil || out.flushed > 0 {
 		out.outbox.release(out)
