@@ -420,3 +420,34 @@ func (c *twinCluster) fail(format string, args ...any) {
 	}
 	c.t.Fatalf("seed %d: %s", c.seed, fmt.Sprintf(format, args...))
 }
+
+// Random histories seldom keep a vote under way for that long.
+func TestASingleVoteCountsForASlotInARunOnlyInItsBallotAndFromAPresentIncarnation(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil  func(*replica.Message)
+		counts bool
+	}{
+		"a sound vote":           {func(*replica.Message) {}, true},
+		"an earlier home ballot": {func(m *replica.Message) { m.Ballot.Era-- }, false},
+		"an earlier incarnation": {func(m *replica.Message) { m.Epoch[m.Seat].Boot-- }, false},
+	} {
+		g := formGroup(t)
+		g.tell("propose-in-run a x; deliver b; flush a b; deliver a")
+		home := g.members[0]
+		vote := home.run.Slots[0].Single(replica.Accepted, 3, 1, home.Epoch())
+		c.spoil(&vote)
+		home.Receive(&vote)
+		if won := len(home.Effects().Answers) > 0; won != c.counts {
+			t.Errorf("%s has decided the slot: %t", name, won)
+		}
+	}
+}
+
+// Those who voted when they were asked again may never have had the run.
+func TestARoundThatHasAskedAgainSendsSingleMarks(t *testing.T) {
+	g := formGroup(t)
+	g.tell("propose-in-run a x; drop; timeout a; run a b c")
+	if record, _ := g.members[1].Record(slot); !record.Decided {
+		t.Errorf("b holds %+v", record)
+	}
+}
