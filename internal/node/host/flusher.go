@@ -213,7 +213,6 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 	for i, g := range queue {
 		if i%Run == 0 {
 			warmGroups(queue[i:min(i+Run, len(queue))])
-			warmInRuns(queue[i:min(i+Run, len(queue))])
 		}
 		if g.enter() {
 			batch := g.beginFlush()
@@ -234,7 +233,6 @@ func (f *flusher) release(groups []*group) {
 	for i, g := range groups {
 		if i%Run == 0 {
 			warmGroups(groups[i:min(i+Run, len(groups))])
-			warmInRuns(groups[i:min(i+Run, len(groups))])
 		}
 		if i+1 < len(groups) {
 			groups[i+1].warmFlushing()

@@ -30,7 +30,6 @@ type group struct {
 	memory  *memory
 	closed  bool
 	queued  replica.Urgency // the urgency with which it is in the flusher's queue; Clean if it is not
-	open    byslot.Table[*openSlot]
 	// flushing is the batch of the flush in progress.
 	flushing replica.Batch
 	newEpoch bool // it changes epoch
@@ -38,6 +37,7 @@ type group struct {
 	voters   replica.VotersMet
 
 	rivals rivals
+	open   byslot.Table[*openSlot]
 	asks   asks
 	// timer looks at the open slots at lookAt, which is zero while it is not set.
 	timer     mesh.Timer

@@ -26,20 +26,15 @@ const (
 
 // warmGroups prefetches what every event reads of its group, which may be nil.
 func warmGroups(groups []*group) {
-	warmFronts(groups, unsafe.Offsetof(group{}.shorthand)+shorthandFront, unsafe.Sizeof(memory{}))
-}
-
-// warmFronts prefetches each group's replica, and so many bytes of the group and of its memory.
-func warmFronts(groups []*group, groupBytes, memoryBytes uintptr) {
 	for _, g := range groups {
 		if g != nil {
-			prefetch.Start(g, groupBytes)
+			prefetch.Start(g, unsafe.Offsetof(g.shorthand)+shorthandFront)
 		}
 	}
 	for _, g := range groups {
 		if g != nil {
 			prefetch.Start(g.replica, replicaFront)
-			prefetch.Start(g.memory, memoryBytes)
+			prefetch.Start(g.memory, unsafe.Sizeof(*g.memory))
 		}
 	}
 }
@@ -168,27 +163,8 @@ func (w *warmed) warmRun(h *host, kind replica.Kind, slots []*replica.RunSlot) {
 		w.groups[i] = h.group(s.Group())
 	}
 	groups := w.groups[:len(slots)]
-	if kind == replica.Accepted {
-		warmGroups(groups)
-	} else {
-		warmFronts(groups, unsafe.Offsetof(group{}.flushing), 1)
-	}
-	if kind == replica.Accept {
+	if warmGroups(groups); kind == replica.Accept {
 		w.warmNew(len(slots), func(i int) string { return slots[i].Name() })
-	}
-	warmInRuns(groups)
-}
-
-// warmInRuns follows warmFronts, and prefetches the replicas' notes of their slots in runs.
-func warmInRuns(groups []*group) {
-	const most = 16
-	for _, g := range groups {
-		if g != nil && len(groups) >= leastRun {
-			g.mu.Lock()
-			first, count := g.replica.RunMemory()
-			g.mu.Unlock()
-			prefetch.Start(first, uintptr(min(count+1, most))*unsafe.Sizeof(*first))
-		}
 	}
 }
 

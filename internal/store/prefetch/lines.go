@@ -6,6 +6,3 @@ import "unsafe"
 
 //go:noescape
 func lines(at unsafe.Pointer, bytes uintptr)
-
-//go:noescape
-func three(a, b, c *byte)

@@ -11,12 +11,3 @@ next:
 	CMPQ AX, BX
 	JCS  next
 	RET
-
-TEXT ·three(SB), NOSPLIT, $0-24
-	MOVQ a+0(FP), AX
-	MOVQ b+8(FP), BX
-	MOVQ c+16(FP), CX
-	PREFETCHT0 (AX)
-	PREFETCHT0 (BX)
-	PREFETCHT0 (CX)
-	RET

@@ -11,12 +11,3 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
-
-TEXT ·three(SB), NOSPLIT, $0-24
-	MOVD a+0(FP), R0
-	MOVD b+8(FP), R1
-	MOVD c+16(FP), R2
-	PRFM (R0), PLDL1KEEP
-	PRFM (R1), PLDL1KEEP
-	PRFM (R2), PLDL1KEEP
-	RET

@@ -14,6 +14,3 @@ func Start[T any](value *T, bytes uintptr) {
 		lines(unsafe.Pointer(value), bytes)
 	}
 }
-
-// Three is Start for three single bytes, in one call.
-func Three(a, b, c *byte) { three(a, b, c) }

@@ -97,7 +97,9 @@ func (p *probe) aim(hash uint64) {
 	p.at[1] = s.width * ((first + length) ^ uint32(hash>>18)&(length-1))
 	p.at[2] = s.width * ((first + 2*length) ^ uint32(hash)&(length-1))
 	p.want = uint16(hash ^ hash>>32)
-	prefetch.Three(&s.prints[p.at[0]], &s.prints[p.at[1]], &s.prints[p.at[2]])
+	for _, at := range &p.at {
+		prefetch.Start(&s.prints[at], 1)
+	}
 }
 
 func (p *probe) xor(i uint32) uint16 {
