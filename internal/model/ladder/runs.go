@@ -32,6 +32,7 @@ func runRungs() []rung {
 			{Replicas: 3, Proposers: 1, Crashes: 1, Progress: true},
 			{Replicas: 5, Proposers: 1, Slots: 3},
 		}))),
+		narrow(swarmSamples, withRuns(withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, Slots: 3}}))), // an exception in one of two runs
 		eager(byCases(withRuns(fences[:1]))),
 		part(4, rungs(pairCalms, withRuns(features[:1]))), part(4, rungs(pairSamples, withRuns(features[1:]))),
 		leftOut(slices.Concat(
