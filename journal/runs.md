@@ -1,6 +1,6 @@
 # A run of slots as the unit of work
 
-This entry is a design. Nothing in it is built yet, and its budgets are estimates.
+Runs take a decision from 51 µs to about 37. **The aim was 25, and it was missed.** The design comes first, and then [what it gained](#what-it-gained).
 
 ## The problem
 
@@ -32,7 +32,7 @@ With 200 groups, a run of 100 slots has half a slot for each group. So nothing c
 | votes | the id, and one bit for each slot | an Accepted for each bit, in the epoch that the slot's stamp names |
 | marks | the same | a Mark for each bit |
 
-A run holds the new slots of one home, from all groups that have the same five nodes. Its id is the home's boot id and a count.
+A run holds the new slots of one home, from all groups that have the same five nodes. Its id is random, and has the time's nanosecond in it, since a machine that is resumed from a snapshot would repeat a count.
 
 A replica keeps a slot *in its run* only in the plainest case. The replica votes, no header or marker waits for a flush, its epoch has the slot's stamp, no seal, floor or newer homes forbid the
 ballot, it has no record of the slot, and no request waits for it. It then keeps a few bytes: where the slot is in the run, whether it is a vote or a decision, how much of that is flushed, and at the home the seats
@@ -50,7 +50,7 @@ Whatever would change the slot calls that function first. So do a change of epoc
 | fences and epochs | No slot stays in a run across a change of epoch. Bits that come later become single votes of the old epoch, which are struck out or counted as today. |
 | the homes' promise, the floor, seals | They are checked when the vote is cast. Raising one takes all slots out, and their votes go to the disk no later than it does. |
 | pages, digests, the change log, the feed, exports, checkpoints | They read the store, which holds the same records and changes as after single messages. |
-| rivals, reads, timeouts, cancellations | The slot leaves its run, and goes on in the same ballot with the votes that it has. |
+| rivals, reads, timeouts, cancellations | The slot leaves its run at that replica, and goes on in the same ballot with the votes that it has. Its mark is still a bit, unless the round has asked again. |
 
 Bits were chosen over a list of exceptions. Groups flush apart, and may stop or change epoch apart, so "all but these" would have to wait for every group and know about each. A bit that is set is one message that the core has released.
 
@@ -73,6 +73,8 @@ message would need a lock of the whole node, to ask the index. **The second is c
 
 ## The budget
 
+These were the estimates before anything was built.
+
 | ns a slot | follower | home | today, follower |
 |---|--:|--:|--:|
 | reading the run, or making it | 60 | 150 | |
@@ -90,7 +92,7 @@ That is 6 µs in place of 29. Fewer bytes and less garbage should save 3 more, w
 
 A vote is logged from the run's bytes, as today's `OpNew`. A decision is still logged whole, because [a salvage must find it when its vote is damaged](bug-salvage-of-a-damaged-vote.md), and that was measured to cost 2% at most.
 In memory it shares the vote's bytes. So runs need no new format and no migration, and a log does not show whether a slot came in a run.
-A format 7 with one record for a run and one for its marks is worth having only with the third design. Its marks would have to repeat the run, or rest on it for two seconds at most, as large decisions do.
+A format with one record for a run and one for its marks is worth having only with the third design. Its marks would have to repeat the run, or rest on it for two seconds at most, as large decisions do.
 
 ## Timers and flow
 
@@ -116,13 +118,96 @@ Since a run is only a set of today's messages, the two may be mixed freely, and 
 The single messages stay, since exceptions and rivals need them. What made them fast can go: the prefetching of questions, open slots and writes (`host/warm.go`, `Replica.Memory`, `byslot.Memory`),
 and the list of homes' rounds as a structure tuned for every slot. Once no node of 0.3.0 is left, the votes that are noted beside their writes (`replica/held.go`) can be ordinary held messages.
 
-## How it will be checked
+## What it gained
 
-1. A test plays random histories on two clusters of several groups, one with runs and one with the single messages that those stand for, and compares replicas, disks and output.
-2. The model gets three slots of one home, proposals in runs, and a slot of another group in the same run. Its lemmas read a run as its single messages.
-3. The simulator and the fault runs drive the host's part.
+All runs are `verdict bench … --deployed`, of 8 or 10 s, on a machine of 32 cores with nothing else on it. Its speed drifted by a quarter within minutes, so compare figures of one turn. In the runs in turn, no answer was wrong and no call was missed.
 
-## A first build
+| the build as it is, in three turns | 0.3.0 | with runs |
+|---|---|---|
+| `flat-random --go-client`, thousand a second | 93, 104, 99 | 132, 130, 151 |
+| the same, with a node dead | 91, 83, 90 | 104, 109, 117 |
+| `regions`: p99, ms | 34.7, 35.6, 34.5 | 34.5, 35.1, 34.7 |
+| `peak-wipe`: p99, ms | 23, 23, 23 | 9.6, 9.6, 8.1 |
 
-The commits from `ba1c4c78` to `d2b3b911` build this design, and their copy of this entry has each step's gain. They are in the history, and not yet in the tree, since nobody else has read them.
-Flat out they decided 130,000 to 151,000 a second, where 0.3.0 decided 93,000 to 104,000, in three runs in turn.
+Release 0.3.0 lacks other changes too, so the gain in `peak-wipe` need not be that of runs. Each step was also measured by itself:
+
+| `flat-random --go-client`, thousand a second | turn 1 | turn 2 | turn 3 |
+|---|--:|--:|--:|
+| 0.3.0 | 81 | 91 | 101 |
+| the build before runs | 87 | 92 | 103 |
+| runs in the core and on the wire; the store still gets decoded writes | 93 | 122 | 118 |
+| and the log takes the run's bytes, and a decision shares its vote's memory | 114 | 141 | 137 |
+| and the filters' answers travel in hints | 110 | 141 | 142 |
+
+The last step gained nothing that these runs can show. Three smaller ones were compared side by side, with four clusters at once on eight cores each, twelve times. The load generator may have limited those clusters too.
+
+| | gain | |
+|---|--:|---|
+| a run counts as its slots in the outbox's measure of dense traffic | −0.6% | kept, so that the gap between batches stays as it was |
+| checkpoints of half as many slots again, in the same memory | 0.7% | removed |
+| narrower prefetching for runs, and one call for a filter's three fingerprints | 0.6% | removed |
+
+The next figures are from before those two were removed.
+
+| | 0.3.0 | with runs |
+|---|---|---|
+| `flat-random --go-client`, thousand a second | 78, 102, 100 | 112, 134, 150 |
+| `flat-mixed --go-client` | 45, 62, 66 | 64, 78, 86 |
+| `forty-racers --go-client`: p99, ms | 2.7, 2.2, 2.3 | 2.7, 2.2, 2.0 |
+| the same: processor, ms a decision | 5.6, 5.0, 5.2 | 5.8, 5.1, 5.0 |
+
+And these are from before single votes were counted in a run.
+
+| | 0.3.0 | with runs |
+|---|---|---|
+| `flat-random --http frames`, thousand a second | 86, 70, 91 | 101, 102, 118 |
+| `flat-random --go-client --cores 4 --connections 4 --clients 8192` | 208, 204, 237 | 245, 263, 320 |
+| `peak`: p99, ms | 3.7, 3.5, 3.5 | 3.3, 3.8, 3.4 |
+| `switch --go-client --connections 400`: p99, ms | 75, 14, 20 | 16, 15, 7 |
+
+At the rates of `peak` and `switch` the processor time did not change. Probably a run there has only a slot or two, and a node fills its core with smaller batches.
+
+### What is left
+
+This is a profile of `flat-random` with runs, at about 37 µs a decision.
+
+| | % | µs |
+|---|--:|--:|
+| checkpoints, of which the manifest with its sketches | 13; 5 | 4.9 |
+| digests | 10 | 3.8 |
+| receiving runs, votes and marks, of which the filters | 17; 5 | 6.2 |
+| proposing at the home | 5 | 2.0 |
+| commits, of which the log's write and sync | 15; 5 | 5.6 |
+| collecting and releasing flushes | 5 | 1.8 |
+| sockets and TLS | 10 | 3.6 |
+| the client's stream, the gate, calls, copying, and the runtime | 25 | 9.1 |
+
+The protocol's path takes about 14 µs, where the budget said 6, and everything else costs what it did. So even the budget would have given 29, and the third design cannot reach 25 by itself. Half the cost needs
+cheaper digests and checkpoints, and a cheaper call, as well.
+
+## How it is checked
+
+- `TestARunDoesJustWhatItsSingleMessagesWould` plays 150 random histories on three groups of three or five nodes. Each replica has a twin that gets only single messages, and after every event the two must have sent, answered, learned and written the same.
+- `verdict check --runs` gives the first seat up to three slots. The lemmas read a run as its single messages. The model has one group, so runs across groups rest on the test above and on the simulator.
+- Twelve planted bugs, named `run-*`, are each found on the plain ladder. That test found them too, as the rule first stood. They were written with the rule, and so show less than a second reader's would.
+
+The complete searches are in `internal/model/ladder/runs.go`. These are the largest, all with `--runs --reticent`:
+
+| replicas | proposers | slots | faults | restrictions | states |
+|--:|--:|--:|---|---|--:|
+| 3 | 1 | 3 | a crash | no joins | 195,580 |
+| 3 | 2 | 2 | | no joins | 29,608 |
+| 3 | 1 | 1 | a move, with a read | | 149,473 |
+| 5 | 1 | 3 | | no joins | 1,044 |
+| 5 | 2 | 1 | two crashes | | 26,375 |
+| 5 | 2 | 1 | a lost disk | no joins, prompt flushes, by cases | 1,653 |
+
+Three slots with two proposers at three replicas were proved, in 993,856 states, before single votes were counted in a run. Since then that search has only been run for 270 s, without ending.
+Two slots with two proposers and a crash did not end in 300 s. The simulator broke no promise in 600 seeds.
+
+## Wrong guesses
+
+- *"A slot that leaves its run is rare, so it may be dear."* One read at one follower made that replica send a single vote. The vote took the slot out at the home, whose single mark took it out everywhere, and the run then needed a message to end it.
+  `flat-mixed` gained nothing, and `forty-racers` took 7 to 18% more processor. The home now counts a single vote where the slot is, and marks by a bit.
+- *"A run can time a phase as a slot does."* A run whose slots left it never ended its timing. New ballots then seemed to cost half a second, and nobody passed over a lossy node. `TestALossyMinorityCostsTheMajorityNoAnswer` showed that.
+- *"Random histories cover the rule."* They missed a single vote of an earlier ballot or incarnation that meets a slot in its run. That has a test of its own.
