@@ -3,8 +3,8 @@ package main
 import "time"
 
 // In most runs work takes no time. In an overload each node has one core, on which every branch of the product and every
-// packet has a price. A goroutine whose connection has input queues for that core, as in Go's scheduler, and gets it once all
-// earlier work is paid for. Timers and flushes are charged too, but do not queue.
+// packet has a price. As in Go's scheduler, a goroutine queues for that core when its connection gets input, and when it has
+// used up its time slice. It gets the core once all earlier work is paid for.
 
 // prices is what work costs a node.
 type prices struct{ Branch, Packet time.Duration }
@@ -18,22 +18,19 @@ type core struct {
 	free  time.Time     // when all that has been charged is done
 }
 
-func (p *process) charge(cost time.Duration) {
-	if p.machine != nil && !p.inspector && cost > 0 {
-		p.core.free = time.Now().Add(max(time.Until(p.core.free), 0) + cost)
-	}
-}
-
-// awaitCore comes before a read that will find input. woken says that the reader has had to wait for it.
-func (w *world) awaitCore(p *process, woken bool) {
+// compute charges a node for some work. woken says that the goroutine has just waited for input.
+func (p *process) compute(cost time.Duration, woken bool) {
 	c := &p.core
-	if p.machine == nil || w.prices.Packet == 0 || !woken && time.Until(c.free) < timeSlice {
-		p.charge(w.prices.Packet)
+	if p.machine == nil || p.inspector || cost == 0 {
 		return
 	}
-	c.queue <- struct{}{}
-	for p.charge(w.prices.Packet); time.Now().Before(c.free); {
+	queues := p.checking == 0 && (woken || time.Until(c.free) > timeSlice)
+	if queues {
+		c.queue <- struct{}{}
+		defer func() { <-c.queue }()
+	}
+	c.free = time.Now().Add(max(time.Until(c.free), 0) + cost)
+	for queues && time.Now().Before(c.free) {
 		time.Sleep(time.Until(c.free))
 	}
-	<-c.queue
 }

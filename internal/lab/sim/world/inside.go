@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net"
 	"reflect"
 	"slices"
 	"time"
@@ -79,8 +80,11 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		argument[evidence.Options](args).Boot = m.bootID()
 	case "processMemoryIsShort": // that process is all the nodes, and what it holds depends on the collector
 		after = func() { *argument[bool](args) = false }
-	case "socket.Inspect": // the kernel's least round trip to a client
-		after = func() { argument[socket.State](args).RoundTrip = 2 * w.setup.Latency }
+	case "socket.Inspect": // the kernel's least round trip to a client, and when that last sent something
+		after = func() {
+			state := argument[socket.State](args)
+			state.RoundTrip, state.Silence = 2*w.setup.Latency, (*argument[net.Conn](args)).(*conn).silence()
+		}
 	case "node.newNode":
 		p.metrics = argument[node.Config](args).Metrics.(prometheus.Gatherer)
 	case "admission.trade":

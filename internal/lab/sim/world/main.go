@@ -329,7 +329,7 @@ const spinLimit = 1 << 28
 // lets a little time pass as well, as if the kernel had taken the core away.
 func (w *world) interrupt() {
 	hook.Countdown = w.random.IntN(2 * w.setup.Interrupts)
-	w.caller().charge(time.Duration(w.setup.Interrupts) * w.prices.Branch)
+	w.caller().compute(time.Duration(w.setup.Interrupts)*w.prices.Branch, false)
 	if now := time.Now(); now != w.interrupted {
 		w.interrupted, w.branchesSince = now, 0
 	} else if w.branchesSince += hook.Countdown; w.branchesSince > spinLimit {

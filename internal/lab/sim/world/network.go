@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -113,6 +114,7 @@ type conn struct {
 	unread int       // bytes written here that the peer has not read
 	last   time.Time // when the last segment from this end arrives
 	free   time.Time // when it will have left
+	heard  time.Time // when the last segment that was read here had arrived
 	closed bool
 	broken error // by a reset
 
@@ -123,7 +125,7 @@ type conn struct {
 const longestSegment = 8 << 10
 
 func (c *conn) Write(b []byte) (int, error) {
-	for c.process.charge(c.world.prices.Packet); ; {
+	for c.process.compute(c.world.prices.Packet, false); ; {
 		stuck := len(c.unsent) > 0 || len(c.peer.inbox) > 0 && !c.peer.inbox[0].arrives.After(time.Now())
 		switch {
 		case c.closed:
@@ -207,7 +209,7 @@ func (c *conn) Read(b []byte) (int, error) {
 		case c.inbox[0].end != nil:
 			c.reset(c.inbox[0].end)
 		case !running:
-			c.world.awaitCore(c.process, woken)
+			c.process.compute(c.world.prices.Packet, woken)
 			running = true
 		default:
 			return c.take(b), nil
@@ -223,6 +225,7 @@ func (c *conn) take(b []byte) (n int) {
 	for now := time.Now(); n < len(b) && len(c.inbox) > 0 && c.inbox[0].end == nil && !c.inbox[0].arrives.After(now); {
 		head := &c.inbox[0]
 		copied := copy(b[n:], head.data)
+		c.heard = head.arrives
 		if n, head.data = n+copied, head.data[copied:]; len(head.data) == 0 {
 			c.inbox = c.inbox[1:]
 		}
@@ -230,6 +233,15 @@ func (c *conn) take(b []byte) (n int) {
 	c.peer.unread -= n
 	c.peer.writer.wake()
 	return n
+}
+
+// silence returns how long ago the latest data arrived.
+func (c *conn) silence() time.Duration {
+	last, now := c.heard, time.Now()
+	for i := 0; i < len(c.inbox) && !c.inbox[i].arrives.After(now); i++ {
+		last = c.inbox[i].arrives
+	}
+	return now.Sub(cmp.Or(last, now))
 }
 
 func (c *conn) Close() error {

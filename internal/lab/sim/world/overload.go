@@ -135,7 +135,7 @@ func (c *crowdRun) connect(endpoints []string, remote bool) {
 
 // capacity returns how many slots a second are decided for callers that each wait for their last answer.
 func (c *crowdRun) capacity() float64 {
-	const callers, lasting = 200, 2 * time.Second
+	const callers, lasting = 100, 2 * time.Second
 	decided, end := 0, time.Now().Add(lasting)
 	for range callers {
 		c.call(func() {
