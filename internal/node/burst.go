@@ -18,13 +18,11 @@ type Burst struct {
 	began time.Time
 	now   instant // the same
 
-	entering      []call     // new calls, for admission
-	mayBeKnown    []int      // indexes in entering: see answerKnown
-	vacated       []int      // the places of calls that have ended, for admission
-	vacatedWeight int        // of those calls
-	vacatedSmall  int        // how many of them weigh 1
-	admitted      []admitted // from admission
-	asks          []host.Ask // for this node's replicas
+	entering   []call     // new calls, for admission
+	mayBeKnown []int      // indexes in entering: see answerKnown
+	vacated    []vacated  // for admission
+	admitted   []admitted // from admission
+	asks       []host.Ask // for this node's replicas
 	// largeBytes is the size of the values that have been let through since the links last showed their load.
 	largeBytes int
 	known      *knownCalls // nil until one is needed
@@ -60,60 +58,49 @@ func (b *Burst) Submit(req *Request, from Caller) {
 		go func(req Request) { from.Done(n.wait(n.mesh.Ctx, req)) }(*req)
 		return
 	}
-	if a := &n.admission; (len(req.Proposal.Value) >= bytesPerPlace || a.crowded.Load()) && a.queue.refuses() {
-		b.refuse(req, from)
-		return
-	}
-	deadline := b.now + req.timeLeft(b.began)
-	b.entering = append(b.entering, call{
-		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
-		direct: req.Direct, caller: from, route: n.replicasFor(req), began: b.now, deadline: deadline,
+	layout := n.Map()
+	route := n.replicasFor(layout, req)
+	deadline, ask := b.now+req.timeLeft(b.began), host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal}
+	c := call{
+		node: n, req: ask, direct: req.Direct, caller: from, route: route, began: b.now, deadline: deadline,
+		gate:       n.setOf(layout, route.Group).gate(layout.Groups[route.Group][route.Order[0]].Node, ask.Large()),
 		refuseFrom: b.now + max(req.left(b.began)-mesh.RefusalMargin, mesh.Patience),
 		admitBy:    min(b.now+maxQueueWait-req.Unread, deadline),
-	})
-	last := len(b.entering) - 1
-	c := &b.entering[last]
+	}
+	if n.admission.refuses(&c) {
+		b.refuse(&c)
+		return
+	}
 	if req.Propose && req.Proposal.Key == "" {
 		c.req.Proposal.Key = randomKey()
 	}
 	if req.Propose && req.Proposal.At == 0 {
 		c.req.Proposal.At = uint64(b.began.UnixMilli())
 	}
-	if !b.needsPlace(c, req) {
-		*c, b.entering = call{}, b.entering[:last]
-	} else if b.letThrough(c); b.largeBytes >= linkStep {
-		b.sendSoFar()
-	}
-}
-
-// refuse turns a request away before anything has been done for it, unless it is a read whose answer is in memory.
-func (b *Burst) refuse(req *Request, from Caller) {
-	if req.Propose || !b.answerIfKnown(&host.Request{Slot: req.Slot}, b.node.Map().GroupOf(req.Slot), from) {
-		from.Done(Result{Outcome: Overloaded})
-	}
-}
-
-// needsPlace reports whether a new call is ready for admission. If not, it has been answered, refused, or put among
-// those that wait for the links.
-func (b *Burst) needsPlace(c *call, req *Request) bool {
-	n, a := b.node, &b.node.admission
-	stale, held := req.Unread >= maxQueueWait, c.req.Large() && a.holding.Load() || !c.hasRoom()
-	switch {
-	case (req.MakeWay || stale || held) && b.answerIfKnown(&c.req, c.route.Group, c.caller):
+	switch stale := req.Unread >= maxQueueWait; {
+	case (req.MakeWay || stale) && b.answerIfKnown(&c):
 	case req.MakeWay:
-		c.caller.Done(madeWay)
-	case stale, held && a.held.refuses():
-		c.shed()
-	case held:
-		a.hold(c)
+		from.Done(madeWay)
+	case stale:
+		b.shed(&c)
 	default:
-		elsewhere := n.Map().Groups[c.route.Group][c.route.Order[0]].Node != n.mesh.ID
-		if elsewhere || len(b.entering) > int(a.room.Load()) { // otherwise this node's replica is about to be asked anyway
-			b.mayBeKnown = append(b.mayBeKnown, len(b.entering)-1)
-		}
-		return true
+		b.enter(&c)
 	}
-	return false
+}
+
+// refuse turns a call away before anything has been done for it, unless it is a read whose answer is in memory.
+func (b *Burst) refuse(c *call) {
+	if c.req.Propose || !b.answerIfKnown(c) {
+		b.shed(c)
+	}
+}
+
+// enter has a new call go to admission.
+func (b *Burst) enter(c *call) {
+	if c.gate.first != b.node.mesh.ID || len(b.entering) >= int(b.node.admission.room.Load()) { // otherwise this node's replica is about to be asked anyway
+		b.mayBeKnown = append(b.mayBeKnown, len(b.entering))
+	}
+	b.entering = append(b.entering, *c)
 }
 
 // knownCalls is the [mesh.Asker] of a burst's calls whose decisions are in memory. Those need no place: each is answered
@@ -126,14 +113,17 @@ type knownCalls struct {
 var spareKnownCalls = sync.Pool{New: func() any { return new(knownCalls) }}
 
 // answerIfKnown answers a call if its decision is in memory, since that costs no more than refusing it.
-func (b *Burst) answerIfKnown(req *host.Request, group uint32, from Caller) bool {
+func (b *Burst) answerIfKnown(c *call) bool {
+	if c.forwarded() {
+		return b.node.replicas.AskIfDecided(b.out, &c.req, c.asker)
+	}
 	if b.known == nil {
 		b.known = spareKnownCalls.Get().(*knownCalls)
 	}
 	k := b.known
-	known := b.node.replicas.AskIfDecided(b.out, req, mesh.Ticket{To: k, Group: group, Tag: uint64(len(k.callers))})
+	known := b.node.replicas.AskIfDecided(b.out, &c.req, mesh.Ticket{To: k, Group: c.route.Group, Tag: uint64(len(k.callers))})
 	if known {
-		k.node, k.callers = b.node, append(k.callers, from)
+		k.node, k.callers = b.node, append(k.callers, c.caller)
 	}
 	return known
 }
@@ -152,7 +142,7 @@ func (b *Burst) answerKnown() {
 		}
 		b.node.replicas.WarmRecords(slots)
 		for _, i := range run {
-			if c := &b.entering[i]; b.answerIfKnown(&c.req, c.route.Group, c.caller) {
+			if c := &b.entering[i]; b.answerIfKnown(c) {
 				c.caller = nil
 			}
 		}
@@ -170,37 +160,23 @@ func (k *knownCalls) Answered(_ *mesh.Batch, answers []mesh.Answer) {
 	}
 }
 
-// letThrough notes that a call has been found to have room on the links, and will use some of it.
-func (b *Burst) letThrough(c *call) {
-	if c.req.Large() {
-		b.largeBytes += len(c.req.Slot) + len(c.req.Proposal.Value)
-	}
-}
-
-// sendSoFar sends the burst's calls on their way, and lets the burst go on.
-func (b *Burst) sendSoFar() {
-	b.dispatch()
-	b.out.End()
-	b.out = b.node.mesh.Outbox.Begin()
-}
-
 // dispatch trades places with admission, starts the calls that it lets in, and asks this node's replicas.
 func (b *Burst) dispatch() {
 	b.answerKnown()
-	for len(b.entering)+len(b.vacated)+len(b.admitted) > 0 { // a call may end as it starts, and make room for another
+	for more := len(b.entering)+len(b.vacated)+len(b.admitted)+len(b.asks) > 0; more; {
 		b.node.admission.trade(b)
 		for i := range b.admitted {
-			p := b.admitted[i].place
+			p := &b.node.admission.places[b.admitted[i].place]
 			p.mu.Lock()
 			p.take(&b.admitted[i].call)
 			b.advance(p)
 		}
-		b.admitted = emptied(b.admitted)
+		if len(b.asks) > 0 {
+			b.node.replicas.AskAll(b.out, b.asks)
+		}
+		more = len(b.vacated) > 0 || b.largeBytes >= linkStep // a call may end as it starts, and make room for another
+		b.admitted, b.asks, b.largeBytes = emptied(b.admitted), emptied(b.asks), 0
 	}
-	if len(b.asks) > 0 {
-		b.node.replicas.AskAll(b.out, b.asks)
-	}
-	b.asks, b.largeBytes = emptied(b.asks), 0
 	if b.known != nil && len(b.known.callers) > 0 {
 		b.known = nil // it now belongs to the output batch
 	}

@@ -33,30 +33,33 @@ func (n *Node) Reaches(id uint32) bool { return n.mesh.Up(id) }
 // Candidates returns the nodes that a read of the slot would ask.
 func (n *Node) Candidates(slot string) (ids []uint32) {
 	var p place
-	p.take(&call{node: n, route: n.replicasFor(&Request{Slot: slot})})
+	route := n.replicasFor(n.Map(), &Request{Slot: slot})
+	p.take(&call{node: n, route: route, gate: n.setOf(n.Map(), route.Group).gate(n.mesh.ID, false)})
 	for a := p.choose(0); a != nil; a = p.choose(0) {
 		ids = append(ids, a.node)
 	}
 	return ids
 }
 
-// Occupy takes so many of the places for calls, until the function that it returns is called.
-func (n *Node) Occupy(places int) (release func()) {
-	var taken []int
+// Occupy takes the places of so many calls, until the function that it returns is called.
+// With more than half of them, it also takes all that are kept for small windows.
+func (n *Node) Occupy(calls int) (release func()) {
+	taken, places := []vacated(nil), calls
+	if calls > MaxCalls/2 {
+		places += MaxCalls
+	}
 	for a := &n.admission; len(taken) < places; runtime.Gosched() { // a call that has just ended may still have its place
 		a.mu.Lock()
 		for len(taken) < places && a.used-len(a.free) < len(a.places) {
-			taken = append(taken, placeOf(a.vacant().tag))
+			taken = append(taken, vacated{place: a.vacant(), weight: 1, gate: new(gate)})
 			a.weight++
-			a.small++
 		}
 		a.count(time.Now())
 		a.mu.Unlock()
-		a.resize(false)
 	}
 	return func() {
 		b := n.Burst()
-		b.vacated, b.vacatedWeight, b.vacatedSmall = append(b.vacated, taken...), places, places
+		b.vacated = append(b.vacated, taken...)
 		b.End()
 	}
 }

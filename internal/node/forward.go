@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -12,8 +13,8 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
-// This file is a call's hop to another node's replica, and the answer's way back. Neither node keeps anything for the
-// hop: the call's tag travels with it.
+// This file is a call's hop to another node's replica, and the answer's way back. The call's tag travels
+// with it. At that node it is a call of its own, which is admitted like any other, and asks only that node's replica.
 
 // forwards is what a node knows of the hops to and from it.
 type forwards struct {
@@ -36,7 +37,6 @@ func send(out *mesh.Batch, to uint32, message []byte) {
 	}
 }
 
-// receiveForward never forwards again, so a request cannot go round in circles.
 func (b *Burst) receiveForward(from uint32, message []byte) error {
 	r := b.out.Reader(message)
 	n, tag := b.node, r.Word()
@@ -44,7 +44,8 @@ func (b *Burst) receiveForward(from uint32, message []byte) error {
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	group := n.Map().GroupOf(req.Slot)
+	layout := n.Map()
+	group := layout.GroupOf(req.Slot)
 	if !n.replicas.Has(group) {
 		n.maps.SendVersion(b.out, from) // one of the two may have a stale map
 	}
@@ -52,7 +53,16 @@ func (b *Burst) receiveForward(from uint32, message []byte) error {
 	if !known {
 		asker, _ = n.forwards.askers.LoadOrStore(from, &forwarder{n, from})
 	}
-	b.asks = append(b.asks, host.Ask{Request: req, Ticket: mesh.Ticket{To: asker.(*forwarder), Group: group, Tag: tag}})
+	c := call{
+		node: n, req: req, caller: nobody{}, asker: mesh.Ticket{To: asker.(*forwarder), Group: group, Tag: tag},
+		route: topology.Route{Group: group, Size: len(layout.Groups[group])}, gate: n.setOf(layout, group).gate(n.mesh.ID, req.Large()),
+		began: b.now, admitBy: b.now + maxQueueWait, refuseFrom: b.now + mesh.Deadline, deadline: b.now + mesh.Deadline,
+	}
+	if n.admission.refuses(&c) {
+		b.refuse(&c)
+	} else {
+		b.enter(&c)
+	}
 	return nil
 }
 
@@ -70,7 +80,7 @@ func (f *forwarder) Answered(out *mesh.Batch, answers []mesh.Answer) {
 		case a.Outcome == replica.Refused && a.Value == "":
 			a.Value = f.reason(a.Group)
 		case (a.Outcome == replica.Chosen || a.Outcome == replica.Lost) && len(a.Value) >= peer.Large && mesh.Jammed(f.node.mesh.Links.Load(f.from)):
-			a.Outcome, a.Value = replica.Refused, mesh.LinksFull
+			a.Outcome, a.Value = replica.Refused, mesh.Overloaded
 		}
 		message := wire.AppendUint(wire.AppendWord(out.Message(mesh.TagReply), a.Tag), uint64(a.Outcome))
 		send(out, f.from, wire.AppendString(message, a.Value))

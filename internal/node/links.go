@@ -9,16 +9,14 @@ import (
 
 // How a call takes account of the load on the links: see mesh/load.go.
 
-// hasRoom reports whether the links to a majority have room for the call's value, and that to its first replica.
-func (c *call) hasRoom() bool {
+// linksHaveRoom reports whether the links to a majority have room for a large call's value, and that to its first replica.
+func (c *call) linksHaveRoom() bool {
 	n := c.node
-	switch {
-	case n.mesh.Links.Crowded() && c.majorityNeeds(mesh.Crowded):
+	if c.majorityNeeds(mesh.Full) {
 		return false
-	case !c.req.Large():
+	}
+	if c.forwarded() {
 		return true
-	case c.majorityNeeds(mesh.Full):
-		return false
 	}
 	seats := n.Map().Groups[c.route.Group]
 	for _, seat := range c.route.Order[:c.route.Size] {
@@ -49,36 +47,6 @@ func (c *call) waitsForLinks(id uint32, waited time.Duration) bool {
 
 func (c *call) majorityNeeds(state func(peer.Load) bool) bool {
 	return c.node.mesh.MajorityNeeds(c.node.Map().Groups[c.route.Group], state)
-}
-
-const (
-	// lateEcho is how much longer than a link's distance an echo takes when either end has a backlog of input.
-	lateEcho = 25 * time.Millisecond
-	// A node that has echoed nothing at all for silentAfter is more likely to have failed than to be busy. That is known
-	// before calls for it can have made the line too long.
-	silentAfter = promptWait
-)
-
-// survey reports whether a fifth of the nodes in reach are late to echo what this one has sent them. An echo needs no disk,
-// so only a full processor or link delays it. It also returns the nodes from which no vote is to be expected, or nil.
-func (n *Node) survey() (behind bool, missing map[uint32]bool) {
-	reached, late := 0, 0
-	for _, other := range n.Map().Nodes {
-		var load peer.Load
-		if other.ID != n.mesh.ID && n.mesh.Up(other.ID) {
-			reached++
-			load = n.mesh.Links.Load(other.ID)
-		}
-		if !load.Moving && n.mesh.Links.Suspects(other.ID, silentAfter) || n.replicas.Abstains(other.ID) {
-			if missing == nil {
-				missing = map[uint32]bool{}
-			}
-			missing[other.ID] = true
-		} else if load.Delay > lateEcho {
-			late++
-		}
-	}
-	return 5*late > reached, missing
 }
 
 // RoundTrips returns the least recent round trip to each neighbour in reach.

@@ -88,3 +88,40 @@ func TestFurtherPlacesOpenWhereDistanceMakesCallsSlow(t *testing.T) {
 		}
 	})
 }
+
+// ballots returns how many rounds all nodes have begun.
+func (w *wired) ballots() (sum int) {
+	for i := range w.members {
+		sum += int(w.counter("verdict_ballots_total", i))
+	}
+	return sum
+}
+
+func TestAnotherNodesCallWaitsForAPlaceToo(t *testing.T) {
+	onWires(t, 6, 1, func(t *testing.T, w *wired) {
+		const full = 300 * time.Millisecond
+		time.AfterFunc(full, w.members[w.seatHolder("slot", 0)-1].Occupy(node.MaxCalls))
+		began := time.Now()
+		if w.expect(outsider, propose("slot", "key", "value"), node.Won, "value"); time.Since(began) < full {
+			t.Errorf("a home that has no place for %v has decided the call in %v", full, time.Since(began))
+		}
+	})
+}
+
+// The other nodes are late with every echo, as if their processors were full.
+func TestANodeBeginsLittleWhileItsMajorityIsBehindThoughCallersLeave(t *testing.T) {
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		const calls = 1200
+		before, proposal := w.ballots(), values(8)
+		w.cards[1].delay.Store(int64(700 * time.Millisecond))
+		w.cards[2].delay.Store(int64(700 * time.Millisecond))
+		impatient := w.offer(2*calls, time.Second/2, []int{0}, func(i int) node.Request {
+			req := proposal(i)
+			req.Direct, req.Deadline = true, time.Now().Add(20*time.Millisecond)
+			return req
+		})
+		if got, begun := impatient(), w.ballots()-before; begun > calls/4 || got.longestRefusal > 100*time.Millisecond {
+			t.Errorf("it has begun %d rounds; of the calls, %v", begun, got)
+		}
+	})
+}

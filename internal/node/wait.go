@@ -122,7 +122,7 @@ func (n *Node) hearOfDecision(slot string) {
 // group.
 func (n *Node) watchElsewhere(slot string) {
 	var p place
-	p.take(&call{node: n, route: n.replicasFor(&Request{Slot: slot})})
+	p.take(&call{node: n, route: n.replicasFor(n.Map(), &Request{Slot: slot})})
 	if first := p.choose(0); first != nil && first.node != n.mesh.ID {
 		n.sendSlot(first.node, mesh.TagWatch, slot)
 	}

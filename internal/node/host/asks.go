@@ -75,7 +75,7 @@ func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Ticket) {
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.proposes(req.Slot):
 		g.park(req, from)
 	case g.jams(req):
-		out.Answer(from, replica.Refused, mesh.LinksFull)
+		out.Answer(from, replica.Refused, mesh.Overloaded)
 	default:
 		g.ask(req, from)
 	}
@@ -254,11 +254,6 @@ func (r *Request) size() int {
 // jams reports whether a request would begin a round that the links have no room for. The group must be entered.
 func (g *group) jams(req *Request) bool {
 	return req.Large() && !g.proposes(req.Slot) && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Jammed)
-}
-
-// waitsForLinks reports whether what a round has sent a while ago is more likely to be in a queue than lost.
-func (g *group) waitsForLinks(while time.Duration) bool {
-	return while < 2*mesh.Patience && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Queues)
 }
 
 // RepeatNews calls HearOfDecision if the replica would answer for the slot by itself, now or once it has read the record.

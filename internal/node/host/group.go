@@ -38,6 +38,7 @@ type group struct {
 
 	rivals rivals
 	open   byslot.Table[*openSlot]
+	due    dueSlots // the same
 	asks   asks
 	// timer looks at the open slots at lookAt, which is zero while it is not set.
 	timer     mesh.Timer

@@ -33,7 +33,6 @@ func (f *fakeLinks) LongestTimeout() time.Duration                   { return f.
 func (f *fakeLinks) ReadsRuns(uint32) bool                           { return false }
 func (f *fakeLinks) Load(uint32) peer.Load                           { return peer.Load{} }
 func (f *fakeLinks) Falters(id uint32) bool                          { return id != 0 && id == f.faltering }
-func (f *fakeLinks) Crowded() bool                                   { return false }
 func (f *fakeLinks) BulkReceived(uint32) int64                       { return 0 }
 func (f *fakeLinks) Underway(uint32, time.Time, time.Duration) bool  { return false }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,7 +17,8 @@ import (
 // the replies are still on their way, and a new ballot would preempt a round that is nearly over. A replica
 // therefore has two rules:
 //
-//   - It asks again when a connection has broken, or after Patience.
+//   - It asks again when a connection has broken. Otherwise it does so only after Patience, and once a majority has
+//     read what it sent. A seat may have ignored that, for a disk that was behind or a catch-up.
 //   - It begins no ballot while another replica's round is at work on the slot.
 //
 // A proposer sends to every seat, so a round that has not reached this replica lately is taken to be dead. That
@@ -31,6 +33,7 @@ const RoundLasts = 2 * mesh.Patience
 type openSlot struct {
 	slot     string
 	lookAt   time.Time
+	due      int       // its index in the group's dueSlots
 	began    time.Time // when the replica began its latest round
 	asked    time.Time // when it last asked the other seats
 	asks     []replica.RequestID
@@ -54,9 +57,10 @@ type parked struct {
 func (g *group) openSlot(slot string, now time.Time) *openSlot {
 	s := g.open.Get(slot)
 	if s == nil {
-		s = &openSlot{slot: slot, began: now, asked: now}
+		s = &openSlot{slot: slot, lookAt: now.Add(RoundLasts), began: now, asked: now}
 		s.asks = s.firstAsk[:0]
 		g.open.Add(slot, s)
+		heap.Push(&g.due, s)
 		g.planLook(s, now.Add(g.nextLook(0)))
 	}
 	return s
@@ -64,34 +68,49 @@ func (g *group) openSlot(slot string, now time.Time) *openSlot {
 
 // planLook says when to look at a slot next. The timer is moved only to make it earlier, which a new slot seldom does.
 func (g *group) planLook(s *openSlot, at time.Time) {
-	if s.lookAt = at; g.lookAt.IsZero() || at.Before(g.lookAt) {
+	s.lookAt = at
+	if heap.Fix(&g.due, s.due); g.lookAt.IsZero() || at.Before(g.lookAt) {
 		g.lookAt = at
 		g.node.Timers.SetAt(&g.timer, at)
 	}
 }
 
-// lookAtOpenSlots looks at those that are due. A pass takes time for each open slot, so the next one waits at least
-// passPause for each.
+// dueSlots implements heap.Interface for a group's open slots, with the next to be looked at first.
+type dueSlots []*openSlot
+
+func (h dueSlots) Len() int           { return len(h) }
+func (h dueSlots) Less(i, j int) bool { return h[i].lookAt.Before(h[j].lookAt) }
+
+func (h dueSlots) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].due, h[j].due = i, j
+}
+
+func (h *dueSlots) Push(s any) {
+	s.(*openSlot).due = len(*h)
+	*h = append(*h, s.(*openSlot))
+}
+
+func (h *dueSlots) Pop() any {
+	last := len(*h) - 1
+	s := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return s
+}
+
+// lookAtOpenSlots looks at those that are due, and at no others.
 func (g *group) lookAtOpenSlots(out *mesh.Batch) {
-	const passPause = time.Microsecond
 	if !g.enterFor(out) {
 		return
 	}
 	defer g.leave(out)
 	now := time.Now()
-	g.lookAt = now // so that the pass does not move the timer
-	next := now.Add(RoundLasts)
-	for slot, s := range g.open.All {
-		if !s.lookAt.After(now) {
-			g.look(out, slot, s, now)
-		}
-		if s.lookAt.Before(next) {
-			next = s.lookAt
-		}
+	g.lookAt = now // so that the looks do not move the timer
+	for len(g.due) > 0 && !g.due[0].lookAt.After(now) {
+		g.look(out, g.due[0].slot, g.due[0], now)
 	}
-	if g.lookAt = (time.Time{}); g.open.Len() > 0 {
-		g.lookAt = now.Add(max(next.Sub(now), time.Duration(g.open.Len())*passPause))
-		g.node.Timers.SetAt(&g.timer, g.lookAt)
+	if g.lookAt = (time.Time{}); len(g.due) > 0 {
+		g.planLook(g.due[0], g.due[0].lookAt)
 	}
 }
 
@@ -115,6 +134,7 @@ func (g *group) closeIfDone(out *mesh.Batch, s *openSlot) {
 		if g.open.Delete(slot); s.pin != nil {
 			g.unpin(s.pin)
 		}
+		heap.Remove(&g.due, s.due)
 	}
 	if g.open.Len() == 0 {
 		g.lookAt = time.Time{}
@@ -138,15 +158,21 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 		g.unpark(s)
 	case needsBallot && !g.proposes(slot) && g.rival(slot).heard.IsZero() && now.Sub(s.began) < g.node.replicas.ballotCost()/2:
 		// A read has met another seat's vote, whose Accept may still be on its way here.
-	case needsBallot || waited >= mesh.Patience && !g.waitsForLinks(waited) && !g.standsBack(waited) || g.linkBrokeWithin(waited):
+	case needsBallot || waited >= mesh.Patience && !g.mayBeQueued(waited) && !g.standsBack(waited) || g.linkBrokeWithin(waited):
 		if s.asked = now; needsBallot {
 			s.began = now
 		}
 		g.host.metrics.retries.Inc()
 		g.replica.Timeout(slot)
 	}
-	g.planLook(s, now.Add(min(g.nextLook(now.Sub(s.asked)), rivalLasts)))
-	g.closeIfDone(out, s)
+	if g.closeIfDone(out, s); !s.closed {
+		g.planLook(s, now.Add(min(g.nextLook(now.Sub(s.asked)), rivalLasts)))
+	}
+}
+
+// mayBeQueued reports whether what a round has sent a while ago, or the replies to it, may still wait for a processor or a link.
+func (g *group) mayBeQueued(while time.Duration) bool {
+	return g.node.EpochDelay(g.replica.Epoch()) > while/8
 }
 
 func (g *group) linkBrokeWithin(while time.Duration) bool {

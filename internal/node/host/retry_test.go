@@ -545,3 +545,28 @@ func TestANodeWithAQuickDiskTakesOverNoRoundOfASlowMajorityForAHiccup(t *testing
 		})
 	}
 }
+
+// queuedLinks has the echoes of every node late.
+type queuedLinks struct{ *fakeLinks }
+
+func (queuedLinks) Load(uint32) peer.Load { return peer.Load{Delay: mesh.Patience} }
+
+func TestARoundDoesNotRepeatWhatMayStillBeInAQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newDistantReplica(t), time.Now()
+		links := r.fakeLinks()
+		askedAgain := func(over mesh.FailureDetector) (again bool) {
+			r.event(func(*mesh.Batch) { r.node.Links = over })
+			r.roundAfter(RoundLasts)
+			r.event(func(*mesh.Batch) { again = r.open.Get("slot").asked.After(began) })
+			return again
+		}
+		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
+		if askedAgain(queuedLinks{links}) {
+			t.Error("it adds to the queues")
+		}
+		if !askedAgain(links) {
+			t.Error("it does not repeat what has arrived and was not answered")
+		}
+	})
+}

@@ -13,17 +13,21 @@ import (
 // for up to four flushes, costs more than a stall, so nobody is shunned there. Nor is anybody while large values fill
 // the other links: behind a full network card, the links stall by turns.
 func (rs *Replicas) Shuns(group, id uint32) bool {
-	n, steady := rs.node, 0
+	n := rs.node
 	if !n.Links.Falters(id) {
 		return false
 	}
 	seats := n.Map().Groups[group]
+	spare := len(seats) - paxos.Majority(len(seats))
 	for _, seat := range seats {
-		if !rs.Suspects(seat.Node) && !n.Links.Falters(seat.Node) && !rs.Abstains(seat.Node) && !n.Links.Load(seat.Node).Filled {
-			steady++
+		// In an overload all links falter, and every message comes here. So the cheapest test is first.
+		if n.Links.Falters(seat.Node) || rs.Suspects(seat.Node) || rs.Abstains(seat.Node) || n.Links.Load(seat.Node).Filled {
+			if spare--; spare < 0 {
+				return false
+			}
 		}
 	}
-	return steady >= paxos.Majority(len(seats)) && 4*rs.ballotCost() < mesh.Patience/2
+	return 4*rs.ballotCost() < mesh.Patience/2
 }
 
 // overrules reports whether a shunned rival's round is to be preempted. That is only for a slot's first few ballots, since the

@@ -1,10 +1,12 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -13,34 +15,31 @@ import (
 // says how full a link is. The rules here keep work that the links cannot carry from being begun, or begun twice:
 //
 //   - A call with a large value is admitted only when the links that it needs have room (node/admission.go). Other calls
-//     pass it, and wait only if small messages alone have filled the links.
+//     pass it.
 //   - It passes over a replica whose link has a queue, if a majority's have none. If those have one too, it waits
 //     for the replica that it has asked, since another would only add to the queues.
 //   - A replica refuses to begin a large round, or to send a large decision, over links that are jammed. That is for
 //     the calls of other nodes, whose own links may have room.
 
-// queueDelay is how late an echo must be to show a queue on a link, rather than a burst or a busy core.
-const queueDelay = 50 * time.Millisecond
+// QueueDelay is how late an echo must be to show a queue on a link, rather than a burst or a busy core.
+const QueueDelay = 50 * time.Millisecond
 
-// LinksFull is the reason for such a refusal. A call that ends with it is Overloaded.
-const LinksFull = "the links between the nodes are full; ask again later, or send smaller values"
+// Overloaded is the reason with which a node refuses another's call for want of room, on its links or in its line. Nodes of 0.3.0 know it by these words.
+const Overloaded = "the links between the nodes are full; ask again later, or send smaller values"
 
 // Full reports whether a link has a whole window of large messages in flight.
 func Full(l peer.Load) bool { return l.Large >= 1 }
 
 // Jammed reports whether twice that many wait, and are late.
-func Jammed(l peer.Load) bool { return l.Large >= 2 && l.Delay > queueDelay }
+func Jammed(l peer.Load) bool { return l.Large >= 2 && l.Delay > QueueDelay }
 
 // Queues reports whether a message would have to wait behind others.
 func Queues(l peer.Load) bool {
-	return l.Large >= 0.5 && l.Delay > queueDelay || l.Small >= 0.5 && l.Delay > Patience/2
+	return l.Large >= 0.5 && l.Delay > QueueDelay || l.Small >= 0.5 && l.Delay > Patience/2
 }
 
 // InUse takes in links that may have a queue. With less than a quarter of a window in flight, an echo need not be prompt.
-func InUse(l peer.Load) bool { return Full(l) || Queues(l) || l.Large >= 0.25 && l.Delay > queueDelay }
-
-// Crowded is for links that small messages alone have filled. That takes very slow ones.
-func Crowded(l peer.Load) bool { return l.Small >= 1 && l.Delay > queueDelay }
+func InUse(l peer.Load) bool { return Full(l) || Queues(l) || l.Large >= 0.25 && l.Delay > QueueDelay }
 
 // MajorityNeeds reports whether a group has a majority in reach, but none without a link that is in some state.
 func (m *Mesh) MajorityNeeds(seats []topology.Seat, state func(peer.Load) bool) bool {
@@ -53,4 +52,36 @@ func (m *Mesh) MajorityNeeds(seats []topology.Seat, state func(peer.Load) bool) 
 		}
 	}
 	return reached >= paxos.Majority(len(seats)) && others < paxos.Majority(len(seats))
+}
+
+// Delay returns how late the echoes of a node are, or 0 if it is this one or is down.
+func (m *Mesh) Delay(id uint32) time.Duration {
+	if id == m.ID || !m.Up(id) {
+		return 0
+	}
+	m.Links.Suspects(id, 0) // which asks for an echo, if one is overdue
+	return m.Links.Load(id).Delay
+}
+
+// MajorityDelay returns the Delay of the slowest among the quickest majority of some nodes, or 0 if no majority is up.
+func (m *Mesh) MajorityDelay(nodes []uint32) time.Duration {
+	delays := make([]time.Duration, 0, paxos.MaxSeats)
+	for _, id := range nodes {
+		if id == m.ID || m.Up(id) {
+			delays = append(delays, m.Delay(id))
+		}
+	}
+	if slices.Sort(delays); len(delays) < paxos.Majority(len(nodes)) {
+		return 0
+	}
+	return delays[paxos.Majority(len(nodes))-1]
+}
+
+// EpochDelay is MajorityDelay for the holders of a group's seats.
+func (m *Mesh) EpochDelay(epoch *replica.Epoch) time.Duration {
+	nodes := make([]uint32, 0, paxos.MaxSeats)
+	for _, incarnation := range epoch[:epoch.Size()] {
+		nodes = append(nodes, incarnation.Holder)
+	}
+	return m.MajorityDelay(nodes)
 }

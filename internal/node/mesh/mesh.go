@@ -64,7 +64,6 @@ type FailureDetector interface {
 	RoundTrip(node uint32) time.Duration
 	LongestTimeout() time.Duration
 	Load(node uint32) peer.Load
-	Crowded() bool
 	BulkReceived(node uint32) int64
 	Underway(node uint32, sent time.Time, patience time.Duration) bool
 }

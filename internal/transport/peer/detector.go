@@ -216,6 +216,7 @@ type stamps struct {
 	Echo instant
 	Held time.Duration
 	// Receiving says that part of a frame has arrived since the sender's last beat. It can be echoed only once it is whole.
+	// It also says that the sender has spent a whole beat on earlier frames.
 	Receiving bool
 	// Greets says that the frame's last message is a greeting, which holds from the frame's first message on: see Gate.
 	Greets bool

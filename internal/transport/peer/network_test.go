@@ -287,3 +287,16 @@ func TestGarbageIsExplainedAndHarmsNobody(t *testing.T) {
 	two.tell(1, peer.Urgent, "vote")
 	one.expect(t, message{2, peer.Urgent, "vote"})
 }
+
+func TestAConnectionIsKeptWhileItsReaderIsBehindButNotForEver(t *testing.T) {
+	t.Parallel()
+	one, two := neighbours(t, new(book))
+	two.stall[peer.Urgent].Lock()
+	defer two.stall[peer.Urgent].Unlock()
+	began := time.Now()
+	one.tell(2, peer.Urgent, "much work")
+	eventually(t, "the connection is given up", func() bool { return one.BrokeWithin(2, time.Since(began)) })
+	if kept := time.Since(began); kept < 12*peer.Beat {
+		t.Errorf("it was given up after %v", kept)
+	}
+}

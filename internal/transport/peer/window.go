@@ -231,12 +231,6 @@ type Load struct {
 	Filled bool
 }
 
-// Crowded is false if Load.Small is below 1 for every link, and costs less to ask.
-func (n *Network) Crowded() bool {
-	last := instant(n.crowded.Load())
-	return last != 0 && time.Duration(n.now()-last) < 2*Beat
-}
-
 // Load returns the load of the link to a node.
 func (n *Network) Load(node uint32) (load Load) {
 	r := n.find(node)

@@ -1,0 +1,155 @@
+package node
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// A gate is the window and the line of one destination: the nodes of a group, the one among them that is asked first, and
+// whether the value is large. Calls that can be slow for different reasons thus never wait for each other.
+//
+// The window follows the delay of the links' echoes. An echo needs no disk, and the distance is taken off, so only a full processor
+// or a full link delays it. The window grows while the delay is under a quarter of queueTarget, as it must on slow disks or over long
+// links. Above queueTarget it shrinks, down to the calls that the gate has lately ended in a leastWork. So it does when another
+// node refuses its calls.
+const (
+	queueTarget = 100 * time.Millisecond
+	leastWork   = 200 * time.Millisecond
+	// firstWindow is open while the delay is short, whether or not it is used. leastWindow is always open.
+	firstWindow = 128
+	leastWindow = 8
+	// paceSpan is about how far back the pace of a gate is measured.
+	paceSpan = 250 * time.Millisecond
+)
+
+type gate struct {
+	set   *set
+	first uint32
+	large bool
+
+	// These are guarded by the admission's lock.
+	line   line
+	weight int     // of the calls at work
+	window int     // no call is let in while they weigh so much
+	ended  int     // the weight of those that were answered since the last resize
+	pace   float64 // the same in a second, of late
+	active bool
+
+	// fullUntil is the instant until which the first node counts as overloaded: it has refused a call, or is this one and has a line.
+	fullUntil atomic.Int64
+	// servedAt is when the first node last answered a call that took a majority, and servedUpTo when the latest of those was sent.
+	servedAt, servedUpTo atomic.Int64
+}
+
+func (g *gate) leave(weight int, answered bool) {
+	if g.weight -= weight; answered {
+		g.ended += weight
+	}
+}
+
+// rests reports whether the gate has had no calls for a while. It then begins anew.
+func (g *gate) rests() bool {
+	if g.active = g.weight > 0 || !g.line.empty() || g.pace >= 1; !g.active {
+		g.window = firstWindow
+	}
+	return !g.active
+}
+
+func (g *gate) isFull(now instant) bool { return now < instant(g.fullUntil.Load()) }
+func (g *gate) noteFull(now instant)    { g.fullUntil.Store(int64(now + mesh.Patience)) }
+
+// resize sets the window. span is the time since it last did.
+func (g *gate) resize(n *Node, now instant, span time.Duration) {
+	g.pace += (float64(g.ended)/span.Seconds() - g.pace) * min(float64(span)/float64(paceSpan), 1)
+	if g.ended = 0; g.window == firstWindow && 2*g.weight < firstWindow {
+		return // nothing is held back, and nothing would be
+	}
+	delay := g.delay(n)
+	if g.first != n.mesh.ID && g.isFull(now) {
+		delay = 2 * queueTarget
+	} else if g.first == n.mesh.ID && g.line.stands(now) {
+		g.noteFull(now)
+	}
+	late := float64(delay) / float64(queueTarget)
+	growth := max(1.5-2*late, min(1.5-late/2, 1), 0.5)
+	window := min(float64(g.window)*growth, max(float64(g.weight)*growth, firstWindow))
+	g.window = max(int(math.Ceil(window)), int(g.pace*leastWork.Seconds()), leastWindow)
+}
+
+// delay returns how late the echoes are of the nodes that the gate's calls wait for.
+func (g *gate) delay(n *Node) (delay time.Duration) {
+	if g.first != n.mesh.ID {
+		delay = n.mesh.Delay(g.first)
+	}
+	if nodes := g.set.nodes[:g.set.size]; slices.Contains(nodes, n.mesh.ID) {
+		delay = max(delay, n.mesh.MajorityDelay(nodes))
+	}
+	return delay
+}
+
+// set is the gates of the groups that have the same nodes.
+type set struct {
+	nodes [paxos.MaxSeats]uint32 // in order
+	size  int
+	// gates is by node, and then for small and large values. The last is this node's, should it hold no seat.
+	gates [paxos.MaxSeats + 1][2]gate
+}
+
+// gate returns that of the calls which ask a node first. Any node without a seat stands for this one.
+func (s *set) gate(first uint32, large bool) *gate {
+	i := slices.Index(s.nodes[:s.size], first)
+	if i < 0 {
+		i = paxos.MaxSeats
+	}
+	if large {
+		return &s.gates[i][1]
+	}
+	return &s.gates[i][0]
+}
+
+// sets has the set of each group of a map.
+type sets struct {
+	layout  *topology.Map
+	byGroup []*set
+}
+
+// setOf returns the set of a group. A new map keeps the sets that it shares with the last.
+func (n *Node) setOf(layout *topology.Map, group uint32) *set {
+	old := n.admission.sets.Load()
+	if old.layout == layout {
+		return old.byGroup[group]
+	}
+	byNodes, next := map[[paxos.MaxSeats]uint32]*set{}, &sets{layout: layout}
+	for _, s := range old.byGroup {
+		byNodes[s.nodes] = s
+	}
+	for _, seats := range layout.Groups {
+		var nodes [paxos.MaxSeats]uint32
+		for i, seat := range seats {
+			nodes[i] = seat.Node
+		}
+		if slices.Sort(nodes[:len(seats)]); byNodes[nodes] == nil {
+			byNodes[nodes] = n.newSet(nodes, len(seats))
+		}
+		next.byGroup = append(next.byGroup, byNodes[nodes])
+	}
+	n.admission.sets.CompareAndSwap(old, next)
+	return next.byGroup[group]
+}
+
+func (n *Node) newSet(nodes [paxos.MaxSeats]uint32, size int) *set {
+	s := &set{nodes: nodes, size: size}
+	for _, first := range append(nodes[:size:size], n.mesh.ID) {
+		for _, large := range [...]bool{false, true} {
+			g := s.gate(first, large)
+			g.set, g.first, g.large, g.window = s, first, large, firstWindow
+		}
+	}
+	return s
+}
