@@ -6,6 +6,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/feed"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
 // Feed returns the node's feed of decisions.
@@ -36,3 +37,6 @@ func (n feedCluster) ReadHere(ctx context.Context, slot string) bool {
 	result := n.Do(ctx, Request{Slot: slot, Direct: true})
 	return result.Outcome != Unavailable && result.Outcome != Overloaded
 }
+
+// HasCallers leaves out a trickle of reads, since the sweeper's own would pass for one.
+func (n feedCluster) HasCallers() bool { return n.Busy() || n.admission.hasProposers(mesh.Patience) }

@@ -243,7 +243,7 @@ func (g *Group) fetchNext(now time.Time) bool {
 		if g.shipping.from.cancel != nil {
 			g.shipping.from.endPull()
 		}
-	case voting && g.node.MajorityNeeds(g.repair.host.Map().Groups[g.id], mesh.Queues): // most of what it lacks is in those queues
+	case voting && g.node.EpochDelay(g.replica.Epoch()) > mesh.QueueDelay: // callers leave no room, and most of what it lacks is in those queues
 	case g.repair.flusher.Flushes() < g.awaitedFlush:
 		g.repair.flusher.Wake()
 	case g.rationed(s) && !g.repair.ration.allows(now, g.node.Links.RoundTrip(from.node)):
@@ -335,7 +335,7 @@ func (g *Group) pull(seat paxos.Seat, now time.Time) {
 // wantsAll reports whether a pull asks for all that a seat holds. Otherwise it leaves out the last few seconds, whose
 // decisions are probably on their way. After a break they are probably not, but a busy node would spend much on the rest.
 func (g *Group) wantsAll(seat paxos.Seat) bool {
-	return g.awaited(seat) || g.outOfDate(seat) && !g.repair.host.Busy()
+	return g.awaited(seat) || g.outOfDate(seat) && !g.repair.ration.hasCallers(time.Now())
 }
 
 // awaited reports whether a catch-up, a seal or another node, waits for this replica to copy a seat to its end.

@@ -47,16 +47,23 @@ func (r *ration) noteCaller() {
 	}
 }
 
-// allows reports whether a fetch may begin, from a source at some distance. A fetch that is busyTick overdue no longer
-// counts, so that a slow source does not hold up the others.
-func (r *ration) allows(now time.Time, roundTrip time.Duration) bool {
+func (r *ration) hasCallers(now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.asked.Swap(false) {
 		r.askedAt = now
 	}
+	return now.Sub(r.askedAt) <= callersLinger
+}
+
+// allows reports whether a fetch may begin, from a source at some distance. A fetch that is busyTick overdue no longer
+// counts, so that a slow source does not hold up the others.
+func (r *ration) allows(now time.Time, roundTrip time.Duration) bool {
+	idle := !r.hasCallers(now)
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.out = slices.DeleteFunc(r.out, func(f *fetch) bool { return now.Sub(f.asked) > roundTrip+busyTick })
-	return now.Sub(r.askedAt) > callersLinger || !now.Before(r.rested) && len(r.out) <= r.spareCores+r.light+int(roundTrip/pageWork)
+	return idle || !now.Before(r.rested) && len(r.out) <= r.spareCores+r.light+int(roundTrip/pageWork)
 }
 
 func (r *ration) begin(f *fetch) {

@@ -45,7 +45,8 @@ type Cluster interface {
 	Resolve(ctx context.Context, slot string) (Listing, error)
 	// ReadHere reads a slot at this node's own replica, and reports whether it got an answer.
 	ReadHere(ctx context.Context, slot string) bool
-	Busy() bool
+	// HasCallers reports whether clients keep the node at work.
+	HasCallers() bool
 }
 
 // Listing is a page of a group's decisions.

@@ -18,9 +18,9 @@ const (
 	voteAge = 5 * time.Second
 	// maxSwept bounds the votes of one pass.
 	maxSwept = 8192
-	// The sweeper has sweepReads in flight, or busySweepReads while callers keep the node busy. Their values may have
-	// about sweepBytes, since each crosses every link several times.
-	sweepReads, busySweepReads, sweepBytes = 64, 4, 32 << 10
+	// The sweeper has sweepReads in flight. Beside callers it has gentleSweepReads, and rests sweepRest times as long as
+	// those took. Their values may have about sweepBytes, since each crosses every link several times.
+	sweepReads, gentleSweepReads, sweepRest, sweepBytes = 64, 2, 3, 32 << 10
 	// longestRest bounds the pause after a pass that has failed. A round that is too large for its links would otherwise
 	// be tried by every replica again and again, and keep those links full for ever.
 	longestRest = 2 * time.Minute
@@ -38,9 +38,9 @@ func (f *Feed) Sweep(ctx context.Context) {
 // finish reads the votes that are still unfinished, a few at a time. It gives up if most of those reads fail.
 func (f *Feed) finish(ctx context.Context, votes []host.Vote) bool {
 	for len(votes) > 0 && ctx.Err() == nil {
-		slots, most := []string(nil), sweepReads
-		if f.cluster.Busy() {
-			most = busySweepReads
+		slots, most, began := []string(nil), sweepReads, time.Now()
+		if f.cluster.HasCallers() {
+			most = gentleSweepReads
 		}
 		for size := 0; len(votes) > 0 && len(slots) < most && size < sweepBytes; votes = votes[1:] {
 			if record, unfinished := f.source.replicas.Unfinished(votes[0]); unfinished && (prefixes{""}).cover(votes[0].Slot) {
@@ -57,6 +57,9 @@ func (f *Feed) finish(ctx context.Context, votes []host.Vote) bool {
 		})
 		if 2*int(failed.Load()) > len(slots) {
 			return false
+		}
+		if most == gentleSweepReads {
+			sleep(ctx, sweepRest*time.Since(began))
 		}
 	}
 	return true
