@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -32,6 +33,7 @@ type clientStream struct {
 	waits          sync.Map       // the function that cancels each read that waits, by its id
 	waiting        sync.WaitGroup // their goroutines
 	closed         atomic.Bool
+	unread         time.Duration // how long the calls that are being served have waited in the socket
 }
 
 // serveStream takes r's connection over, and has it served until the client hangs up or the node
@@ -91,6 +93,7 @@ func (s *clientStream) serveBurst(open context.Context, socket *edge.Conn, conn 
 	}
 	socket.ResetReceived()
 	burst := s.gate.beginBurst()
+	s.unread = socket.Stale(mesh.Patience, burst.burst.Began())
 	for i := range calls {
 		socket.NoteValue(len(calls[i].Value))
 		s.serveCall(open, burst, &calls[i])
@@ -147,9 +150,10 @@ func (s *clientStream) serveCall(open context.Context, burst *gateBurst, call *s
 		Propose:  call.Kind == stream.Propose,
 		Proposal: paxos.Proposal{Key: call.Key, Value: call.Value},
 		Direct:   call.Direct,
+		Unread:   s.unread,
 	}
 	if call.Timeout > 0 {
-		req.Deadline = burst.burst.Began().Add(call.Timeout)
+		req.Deadline = burst.burst.Began().Add(call.Timeout - s.unread)
 	}
 	size := callBytes + bodyCopies*(len(call.Slot)+len(call.Key)+len(call.Value))
 	if call.Kind == stream.Read && call.Wait > 0 {

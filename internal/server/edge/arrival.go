@@ -65,6 +65,17 @@ func (c *Conn) Used() bool { return c.used.Load() }
 // Unread returns how long the input that was read last has waited in the socket, behind other input.
 func (c *Conn) Unread() time.Duration { return time.Duration(c.backlog.wait.Load()) }
 
+// Stale is Unread for a connection that may also have had all its input for long, as when the node wakes from a freeze. The kernel
+// is asked only if the reader last called at least so long ago.
+func (c *Conn) Stale(least time.Duration, now time.Time) time.Duration {
+	wait := c.Unread()
+	if now.Sub(c.backlog.looked) >= least {
+		wait = max(wait, socket.Inspect(c.Conn).Silence)
+	}
+	c.backlog.looked = now
+	return wait
+}
+
 // inputWait returns how long ago the input that was read last reached the machine.
 func (c *Conn) inputWait(version int, state socket.State) time.Duration {
 	if version != 1 {
@@ -112,6 +123,7 @@ func (u *Upload) Took() time.Duration {
 type backlog struct {
 	read     int64        // bytes
 	arrivals []arrival    // that have not all been read, oldest first
+	looked   time.Time    // see Conn.Stale
 	wait     atomic.Int64 // of what was read last
 }
 
