@@ -1,8 +1,6 @@
 package client
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -10,11 +8,10 @@ import (
 )
 
 const (
-	trialGapGrowth = 4
-	// longestTrialGap is within the 5 s that a majority is given to settle.
+	// longestTrialGap, between two trials of one group, is within the 5 s that a majority is given to settle.
 	longestTrialGap = 3 * time.Second
-	// A group with a backlog of so many calls has a trial in each retryInterval, which is little for each call.
-	backlog = 8
+	// longestTurnGap is between two trials of any groups.
+	longestTurnGap = time.Second
 )
 
 // backoff is a circuit breaker for one group: it holds the calls that no replica would take.
@@ -22,93 +19,89 @@ const (
 // If each call retried by itself, the retries would grow with the backlog. So only one call at a time
 // is sent, as a half-open probe, and all the others resume once an answer shows that the group is back.
 //
-// Nor must these trials grow with the number of groups, of which a quiet client has one for each call. So a group's own
-// come at growing gaps. The lane sees to one in each retryInterval, and if a trial is answered, every group has one.
+// A quiet client has about one group for each call, so the groups take turns, at gaps that grow from retryInterval. A whole
+// crowd then makes one trial a second for each client, or one in longestTrialGap for each call. If a trial is answered, the
+// groups on the same nodes resume with it, and each of the others has a trial at once.
 type backoff struct {
-	group int
-	calls []*call
-
+	group   int
+	calls   []*call
 	triedAt time.Time
-	gap     time.Duration // from then until its own next trial
 }
 
 func (call *call) backOff() {
 	c, group := call.client, call.client.groupOf(call.request.Slot)
 	b := c.backoffs[group]
 	if b == nil {
-		b = &backoff{group: group}
-		c.backoffs[group] = b
-		c.after(retryInterval, func() { c.tend(b) })
+		b = &backoff{group: group, triedAt: time.Now()}
+		c.backoffs[group], c.turns = b, append(c.turns, b)
 	}
-	if b.gap == 0 {
-		b.triedAt = time.Now()
-	}
-	if !c.takingTurns {
-		c.takingTurns = true
-		c.after(2*retryInterval, c.takeTurns)
+	if c.turnGap == 0 {
+		c.turnGap = retryInterval
+		c.planTurn(retryInterval)
 	}
 	call.backedOff, b.calls = true, append(b.calls, call)
 	call.stranded = call.stranded || call.inFlight() == 0
 }
 
-func (c *lane) tend(b *backoff) {
-	due := time.Since(b.triedAt) >= b.gap
-	if b.isEmpty() && due {
-		delete(c.backoffs, b.group)
+// takeTurn tries the group that has waited longest. A group that has no calls at its turn is forgotten.
+func (c *lane) takeTurn() {
+	for len(c.turns) > 0 && c.turns[0].isEmpty() {
+		delete(c.backoffs, c.turns[0].group)
+		c.turns = c.turns[1:]
+	}
+	if len(c.turns) == 0 {
+		c.turnGap = 0
 		return
 	}
-	c.after(retryInterval, func() { c.tend(b) })
-	if due || len(b.calls) >= backlog {
-		c.makeTrial(b)
+	b, round := c.turns[0], longestTrialGap
+	if c.urgent() {
+		round = retryInterval
 	}
+	c.turns, c.turnGap = append(c.turns[1:], b), min(c.turnGap*3/2, longestTurnGap)
+	c.planTurn(min(c.turnGap, round/time.Duration(len(c.turns))))
+	b.makeTrial()
 }
 
-// takeTurns tries the group that has waited longest, whenever a retryInterval has passed without any trial.
-func (c *lane) takeTurns() {
-	if c.takingTurns = len(c.backoffs) > 0; !c.takingTurns {
-		return
-	}
-	if early := retryInterval - time.Since(c.triedAt); early > 0 {
-		c.after(early, c.takeTurns)
-		return
-	}
-	c.after(retryInterval, c.takeTurns)
-	if due := c.rested(); len(due) > 0 {
-		c.makeTrial(due[0])
-	}
-}
-
-// rested returns the backoffs whose calls have waited for a retryInterval, the longest first.
-func (c *lane) rested() []*backoff {
-	due := slices.DeleteFunc(slices.Collect(maps.Values(c.backoffs)), func(b *backoff) bool {
-		return time.Since(b.triedAt) < retryInterval || b.isEmpty()
-	})
-	slices.SortFunc(due, func(a, b *backoff) int { return cmp.Or(a.triedAt.Compare(b.triedAt), a.group-b.group) })
-	return due
-}
-
-// hastenTrials makes a trial due in each group of a node that is back. The last one may only have begun its dial.
+// hastenTrials follows the return of a node. Its groups go first. Its links to the others may take a moment more, so the
+// gaps begin anew.
 func (l *link) hastenTrials() {
-	m := l.client.layout
-	for group, b := range l.client.backoffs {
-		if group >= 0 && group < len(m.holders) && slices.Contains(m.holders[group], l) {
-			b.triedAt = time.Time{}
-		}
+	if c := l.client; len(c.turns) > 0 {
+		elsewhere := func(b *backoff) int { return -min(slices.Index(c.holders(b.group), l), 0) }
+		slices.SortStableFunc(c.turns, func(a, b *backoff) int { return elsewhere(a) - elsewhere(b) })
+		c.turnGap = retryInterval / 4
+		c.takeTurn()
 	}
+}
+
+// holders returns the links to a group's nodes, or nil if the client had no map when it chose the group.
+func (c *lane) holders(group int) []*link {
+	if group < 0 || group >= len(c.layout.holders) {
+		return nil
+	}
+	return c.layout.holders[group]
+}
+
+// planTurn replaces the turn that was planned, if any.
+func (c *lane) planTurn(delay time.Duration) {
+	c.turnsPlanned++
+	plan := c.turnsPlanned
+	c.after(delay, func() {
+		if plan == c.turnsPlanned {
+			c.takeTurn()
+		}
+	})
 }
 
 func (b *backoff) isEmpty() bool {
-	b.calls = slices.DeleteFunc(b.calls, func(call *call) bool { return call.ended })
+	for len(b.calls) > 0 && b.calls[0].ended {
+		b.calls[0], b.calls = nil, b.calls[1:]
+	}
 	return len(b.calls) == 0
 }
 
-func (c *lane) makeTrial(b *backoff) {
-	b.triedAt, c.triedAt = time.Now(), time.Now()
-	if !c.urgent() {
-		b.gap = min(trialGapGrowth*max(b.gap, retryInterval), longestTrialGap)
-	}
+func (b *backoff) makeTrial() {
 	first := b.calls[0]
-	b.calls = slices.Delete(b.calls, 0, 1)
+	b.calls[0], b.calls, b.triedAt = nil, b.calls[1:], time.Now()
 	first.resume(b)
 }
 
@@ -122,23 +115,31 @@ func (call *call) resume(trialFor *backoff) {
 // back. Any answer to the half-open probe counts. For another call only Won and Undecided do, which take a
 // majority: a minority can also answer with the decisions that it knows.
 func (call *call) endBackoff(outcome stream.Outcome) {
-	c, b := call.client, call.trialFor
-	if b == nil && len(c.backoffs) > 0 && (outcome == stream.Won || outcome == stream.Undecided) {
-		b = c.backoffs[c.groupOf(call.request.Slot)]
+	c := call.client
+	if len(c.backoffs) == 0 || call.trialFor == nil && outcome != stream.Won && outcome != stream.Undecided {
+		return
 	}
-	if b != nil {
+	if b := c.backoffs[c.groupOf(call.request.Slot)]; b != nil {
 		b.release()
 	}
-	if call.trialFor != nil {
-		for _, other := range c.rested() {
-			c.makeTrial(other)
+	if call.trialFor == nil {
+		return
+	}
+	back := c.holders(call.trialFor.group)
+	for _, b := range slices.Clone(c.turns) {
+		if !slices.ContainsFunc(c.holders(b.group), func(l *link) bool { return !slices.Contains(back, l) }) {
+			b.release()
+		} else if time.Since(b.triedAt) >= retryInterval && !b.isEmpty() {
+			b.makeTrial()
 		}
 	}
+	c.turnGap = retryInterval
+	c.planTurn(retryInterval / 4)
 }
 
 func (b *backoff) release() {
 	calls := b.calls
-	b.calls, b.gap = nil, 0
+	b.calls = nil
 	for _, call := range calls {
 		call.resume(nil)
 	}

@@ -238,6 +238,10 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 	default:
 		beaten := call.beatenBy(a, now)
 		call.end(reply, nil)
+		call.client.probes.spare += sparePerAnswer
+		if call.client.hedges.spare += sparePerAnswer; len(beaten) > 0 {
+			call.client.hedges.spare++
+		}
 		if a.immediate {
 			a.link.observe(reply.Outcome, now.Sub(a.since))
 		}

@@ -57,7 +57,8 @@ type connection struct {
 	silent bool
 
 	dialling   bool
-	fault      error // why the last dial or stream failed, until another works
+	stopDial   context.CancelFunc // ends the latest dial
+	fault      error              // why the last dial or stream failed, until another works
 	failedAt   time.Time
 	detours    int   // calls that have passed the link over since then
 	hastyDials int   // since a dial last worked
@@ -148,7 +149,9 @@ func (l *link) open() {
 	}
 	if !l.dialling && !l.connected() {
 		l.setState(l.conn, true)
-		l.client.running.Go(l.run)
+		ctx, cancel := context.WithCancel(l.client.open)
+		l.stopDial = cancel
+		l.client.running.Go(func() { defer cancel(); l.run(ctx) })
 	}
 }
 
@@ -163,10 +166,10 @@ func (l *link) setState(conn stream.Caller, dialling bool) {
 }
 
 // run dials a stream, and then reads its replies until it ends.
-func (l *link) run() {
+func (l *link) run(ctx context.Context) {
 	c := l.client
-	c.gate.enter(c.open, &c.opened)
-	ctx, cancel := context.WithTimeout(c.open, deadTimeout)
+	c.gate.enter(ctx, &c.opened)
+	ctx, cancel := context.WithTimeout(ctx, deadTimeout)
 	conn, named, err := c.dial(ctx, l.address)
 	cancel()
 	c.gate.leave()
@@ -205,7 +208,7 @@ func (l *link) dialled(conn stream.Caller, err error) bool {
 		return false
 	}
 	if l.replace(conn); l.fault != nil {
-		l.hastenTrials()
+		defer l.hastenTrials()
 	}
 	l.denials, l.hastyDials = denials{}, 0
 	l.fault, l.probedAt, l.wantedAt = nil, time.Time{}, time.Now()
@@ -227,6 +230,10 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 		return false
 	}
 	now := time.Now()
+	if l.silent {
+		l.stopDial() // or a node that wakes would have to shake hands with its whole crowd
+		defer l.hastenTrials()
+	}
 	l.silent, l.fault, l.heardAt = false, nil, now
 	for _, reply := range replies {
 		l.deliver(reply, now)

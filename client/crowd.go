@@ -56,3 +56,32 @@ func (call *call) wasLost(other *link) bool {
 		return a.refused || a.link.connected() && a.link.muteFor() < other.lag()*5/4
 	})
 }
+
+// A node that protects itself answers pings at once, and has its calls wait in line. So hedges also have a budget, and the probes of
+// suspects another. However many calls are late, each adds a tenth to what a crowd is answered, and one request in four seconds for
+// each client. A hedge that exposes a failed node is given back, as is a probe that clears one. A hedge past a mute node is free.
+const (
+	maxSpare       = 4
+	sparePerAnswer = 0.1
+	sparePerSecond = 0.25
+)
+
+// budget is how many requests a lane may send that no caller has asked for.
+type budget struct {
+	spare float64
+	at    time.Time
+}
+
+func (b *budget) left() float64 {
+	now := time.Now()
+	b.spare, b.at = min(max(b.spare, 0)+sparePerSecond*now.Sub(b.at).Seconds(), maxSpare), now
+	return b.spare
+}
+
+func (l *link) mayBeHedged() bool {
+	return l.client.hedges.left() >= 1 || l.client.urgent() || !l.connected() || l.muteFor() > l.hedgeDelay
+}
+
+func (l *link) mayBeProbed() bool {
+	return !l.lags(l.probedAt) && (l.client.probes.left() >= 1 || l.client.urgent())
+}

@@ -112,3 +112,48 @@ func TestAQuietClientSoonLeavesAFailedNodeInAnOverload(t *testing.T) {
 		}
 	}
 }
+
+// Such nodes have their calls wait in line, and answer pings at once.
+func TestAQuietClientHedgesFewOfItsCallsWhenAllAreLate(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.offer(2, 10*time.Second, forever).Wait()
+		s.set(behaviour{sync: 1500 * time.Millisecond})
+		s.tallies()
+		s.offer(1, 40*time.Second, forever).Wait()
+		asked := 0
+		for _, node := range s.tallies() {
+			asked += len(node.served)
+		}
+		atMost(t, "requests for 40 calls", asked, 60)
+	})
+}
+
+func TestAQuietClientsTrialsInALongOutageAreFewerThanItsCalls(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down, 0, 1, 2)
+		s.set(refusing, 3, 4)
+		calls := s.offer(3, time.Second, forever)
+		time.Sleep(5 * time.Second)
+		s.tallies()
+		time.Sleep(10 * time.Second)
+		node := s.tallies()[3]
+		atMost(t, "trials in ten seconds", len(node.served)+node.refused-node.pings, 11)
+		s.set(usual)
+		calls.Wait()
+	})
+}
+
+func TestCallsGoToTheirHomesAgainOnceAFrozenMajorityWakes(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		thaw := s.freeze(0, 1, 2)
+		s.set(refusing, 3, 4)
+		calls := s.offer(10, 4*time.Second, forever)
+		s.set(behaviour{distance: time.Millisecond, majority: 100 * time.Millisecond}) // so that no probe is in time
+		s.tallies()
+		close(thaw)
+		time.Sleep(time.Millisecond)
+		s.offer(100, time.Second/10, forever).Wait()
+		calls.Wait()
+		atMost(t, "calls of 50 that missed their home", s.strays(s.tallies()), 5)
+	})
+}

@@ -143,6 +143,9 @@ func (call *call) hedge(late *attempt, age time.Duration) {
 		late.late = true
 		return
 	}
+	if !late.link.mayBeHedged() {
+		return
+	}
 	avoided := false
 	l, direct := call.choose(func(l *link) bool {
 		if call.client.urgent() && time.Since(l.shedAt) < deadTimeout {
@@ -153,6 +156,7 @@ func (call *call) hedge(late *attempt, age time.Duration) {
 		return stalled
 	})
 	if late.late = l != nil || !avoided; l != nil {
+		call.client.hedges.spare--
 		call.try(l, direct)
 	} else if late.late {
 		call.advance()
@@ -196,16 +200,37 @@ func (l *link) markSuspect(cause error) {
 // starts small and doubles, so a node is soon cleared after a short stall.
 func (l *link) probeIfDue(slot string) {
 	gap := min(max(l.probedAt.Sub(l.suspectedAt), l.hedgeDelay), retryInterval)
-	if l.probing || l.suspect && (time.Since(l.probedAt) < gap || l.lags(l.probedAt)) {
+	if l.probing || l.suspect && (time.Since(l.probedAt) < gap || !l.mayBeProbed()) {
 		return
 	}
-	l.probing = true
+	if l.probing = true; l.suspect {
+		l.client.probes.spare--
+	}
 	l.request(stream.Call{Kind: stream.Probe, Slot: l.unusedSlot(slot)}, func(reply stream.Reply, took time.Duration) {
 		if reply.Outcome == stream.Undecided && !l.suspect {
 			l.latency[stream.Undecided].add(took)
 		}
 		l.updateDelay()
 		l.probing, l.probedAt = false, time.Now()
-		l.suspect = l.suspect && (reply.Outcome != stream.Undecided || took >= l.lateAfter)
+		if l.suspect && reply.Outcome == stream.Undecided && took < l.lateAfter {
+			l.suspect = false
+			l.client.probes.spare++
+		}
 	})
+}
+
+// acquitMajority ends the suspicion of a group's replicas if most of them are suspects. The others could not decide without
+// them. And after an outage every call would go to those few, while every client probed the rest.
+func acquitMajority(replicas []*link) {
+	suspects := 0
+	for _, l := range replicas {
+		if l.suspect {
+			suspects++
+		}
+	}
+	if 2*suspects > len(replicas) {
+		for _, l := range replicas {
+			l.suspect = false
+		}
+	}
 }

@@ -25,16 +25,18 @@ const (
 type lane struct {
 	*Client
 
-	links       map[string]*link // by address
-	endpoints   []*link
-	connections int          // links that are open or opening
-	opened      atomic.Int64 // streams, so far
-	layout      *layout      // nil until the client has a map
-	latency     latency      // of all nodes
-	backoffs    map[int]*backoff
-	triedAt     time.Time // when the last trial of any backoff was made
-	takingTurns bool      // a timer will run takeTurns
-	answeredAt  time.Time // when a node last answered a call
+	links          map[string]*link // by address
+	endpoints      []*link
+	connections    int          // links that are open or opening
+	opened         atomic.Int64 // streams, so far
+	layout         *layout      // nil until the client has a map
+	latency        latency      // of all nodes
+	backoffs       map[int]*backoff
+	turns          []*backoff    // the same, in the order of their next trials
+	turnGap        time.Duration // zero unless a timer will run takeTurn
+	turnsPlanned   int
+	hedges, probes budget
+	answeredAt     time.Time // when a node last answered a call
 
 	ends endQueue // has a lock of its own
 }

@@ -21,7 +21,6 @@ import (
 const (
 	baseWindow = 256
 	nodeRate   = 3200 // calls a second, which even a starved node can serve
-	minWindow  = 16   // after any answer that is not a shed
 	maxWindow  = 2048 // all that a node works on at once
 	// queueAllowance is about how long this client's calls may make a node's other callers wait.
 	queueAllowance = 40 * time.Millisecond
@@ -29,6 +28,8 @@ const (
 	// it sheds narrows the window by at least one.
 	answersPerShed = 32
 
+	// batchedCalls in flight are enough to leave a gap between writes.
+	batchedCalls = 16
 	// queueingPerGap sets the gap between writes to a node: the time that calls spend queueing there, divided by
 	// this.
 	queueingPerGap = 4
@@ -146,7 +147,7 @@ func (l *link) enqueue(a *attempt) {
 	}
 	a.since = time.Now()
 	heap.Push(&l.queue, a)
-	if l.connected() && !l.shedsAll() {
+	if l.connected() && l.inFlight >= int(l.window()) {
 		l.probeIfDue(a.call.request.Slot) // to learn whether distance is what fills the window
 	}
 	l.watchFor(l.hedgeDelay)
@@ -211,7 +212,7 @@ func (l *link) write(a *attempt, request stream.Call, now time.Time) {
 // link gets only a trickle of calls, and a packet costs a node more than the call in it. The gap is a fraction of
 // the time that calls queue at the node anyway, so it adds little to their wait.
 func (l *link) writeGap() time.Duration {
-	if l.inFlight < minWindow {
+	if l.inFlight < batchedCalls {
 		return 0
 	}
 	return min(l.queueing/queueingPerGap, minHedgeDelay).Truncate(time.Millisecond)
@@ -251,12 +252,13 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		call.fail(a, because(errRefused, errors.New(reply.Value)))
 	case reply.Outcome != stream.Overloaded:
 		call.answer(a, reply, now)
-	case a.immediate && !l.client.urgent() && call.inFlight() == 1:
-		// The node shed the call. It goes back to its old place in this link's queue, since any other replica
+	case a.immediate && !l.client.urgent():
+		// The node shed the call. Unless another has it, it goes back to its old place in this link's queue, since any other replica
 		// would need an extra round of Paxos.
 		call.sent, call.cause = true, ErrOverloaded
-		call.forget(a)
-		call.try(l, a.direct)
+		if call.forget(a); call.inFlight() == 0 {
+			call.try(l, a.direct)
+		}
 	default:
 		a.refused, a.unheld = true, !a.immediate
 		l.client.ends.slowDown()
@@ -279,10 +281,10 @@ func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 	case outcome != stream.Overloaded:
 		l.countAnswer(now)
 		growth := 1.0
-		if now.Sub(l.shedAt) < pingInterval {
+		if now.Sub(l.shedAt) < deadTimeout {
 			growth /= answersPerShed
 		}
-		l.allowed = min(max(l.allowed+growth, minWindow), maxWindow)
+		l.allowed = min(max(l.allowed+growth, float64(min(1+len(l.queue)/batchedCalls, batchedCalls))), maxWindow)
 	case !l.shedsAll():
 		if l.allowed, l.shedAt = min(l.allowed-1, float64(l.inFlight)), now; l.shedsAll() {
 			l.client.after(retryInterval, func() {

@@ -52,6 +52,7 @@ func (call *call) formers() []*link {
 // A node that is chosen only because a better one is not connected may forward the call to that.
 func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 	slot, replicas := call.request.Slot, call.replicas(make([]*link, 0, paxos.MaxSeats))
+	acquitMajority(replicas)
 	best := slices.IndexFunc(replicas, func(l *link) bool {
 		_, spent := call.history(l)
 		return l.healthy() && !spent
@@ -70,7 +71,7 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 	for part, links := range [...][]*link{replicas, call.client.endpoints, call.formers()} {
 		isEndpoint := part > 0
 		for _, l := range links {
-			if part == 1 && relays >= maxRelays {
+			if part == 1 && (relays >= maxRelays || call.isKnownToFail()) {
 				break
 			}
 			if isEndpoint && !dialled || part == 2 {
@@ -81,7 +82,7 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 			case spent:
 				if !isEndpoint {
 					asked++
-				} else if asked > len(replicas)/2 && !slices.Contains(replicas, l) {
+				} else if asked > 0 && !slices.Contains(replicas, l) {
 					relays++
 				}
 			case l.lags(call.sentAt) && !call.wasLost(l):
@@ -108,6 +109,15 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 		opening = nil // the gate may hold these dials back, so the last attempt is kept for whichever link opens first
 	}
 	return cmp.Or(suspect, opening), suspect != nil
+}
+
+// isKnownToFail reports whether the call was refused while others are backed off. Only their trials then go through nodes
+// without a seat, which would pass every call on to the same replicas.
+func (call *call) isKnownToFail() bool {
+	return call.trialFor == nil && len(call.client.backoffs) > 0 && call.client.layout != nil &&
+		slices.ContainsFunc(call.attempts, func(a *attempt) bool {
+			return a.refused && slices.Contains(call.client.holders(int(call.route.Group)), a.link)
+		})
 }
 
 // dialLongestFailed dials the endpoint whose last failure is the oldest, or one that has never failed, so that every
