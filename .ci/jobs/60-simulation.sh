@@ -7,6 +7,7 @@ export GOGC=400 # for the compiler, which builds the simulator again for each bu
 out=$(mktemp -d)
 go build -o "$out/simulate" ./cmd/simulate
 "$out/simulate" --seeds 3000 --dir "$out"
+"$out/simulate" --seeds 32 --dir "$out" --overload
 # This diff is no bug: it gives every seed a cut during a partial partition.
 "$out/simulate" --seeds 400 --dir "$out" --plant internal/lab/sim/testdata/draws/one-way-cuts.diff
 

@@ -46,28 +46,3 @@ func missesPromiseFour(t *testing.T, faults string) {
 	}
 	known.Race(t, broken, known.AtMost(fmt.Sprintf("of %d seeds, those that missed an answer", seeds), missed, seeds/10))
 }
-
-// The runs are deterministic, and 24 seeds of 24 have shown it, so eight do whatever a change to the code makes of them.
-func TestKnownIssueAnOverloadOutlastsItsCause(t *testing.T) {
-	program, err := overlay.Build(t.Context(), t.TempDir())
-	if errors.Is(err, overlay.ErrUnfit) {
-		t.Skip(err)
-	} else if err != nil {
-		t.Fatal(err)
-	}
-	var broken error
-	err = sim.Simulator{Program: program, Overload: true}.Search(t.Context(), 1, 8, func(run *sim.Run) bool {
-		for _, promise := range run.Broken {
-			if p := history.Promise(promise); p == history.Subsides {
-				broken = fmt.Errorf("seed %d: %s\n%s", run.Seed, p, run.Course)
-			} else if !p.AboutTime() {
-				t.Error(run.Report)
-			}
-		}
-		return broken == nil
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	known.Issue(t, broken)
-}
