@@ -48,3 +48,52 @@ one seed then gave two histories, because that page also describes the real proc
 4. **A refused call comes back.** During the freeze the crowd made seven calls for each that it makes when healthy, and after it two to five. Reading and refusing those takes the time in which the backlog would be cleared.
 
 Each loop feeds the others, and none of them needs the freeze once it runs.
+
+Counting messages by their kind showed three more, once the first two were mended.
+
+5. **Clients avoid the homes that have woken.** A frozen node is a suspect until a probe is quick, and in an overload none is. So two calls in three went to another seat and took two phases. The probes were reads that take a majority, and were half of all messages.
+6. **A node that wakes begins all that lay in its sockets,** though most of it had been taken back, or sent to two other replicas as well.
+7. **Repair and the sweep of old votes begin in full 7 s after an outage,** just as the backlog has been cleared.
+
+## The design
+
+Admission had a floor of 1,024 calls because of slow disks: at 450 ms a flush the peak needs that many, and a long wait alone does not say whether a disk or a processor is the cause.
+An echo does. Every frame between nodes is echoed when it has been read, so its delay, less the distance, is the queue for processors and links and nothing else. We already had that signal, but used it only above the floor.
+
+- **Each destination has a window, which follows that delay** (`node/gate.go`). It grows by up to half in 20 ms while the delay is short, and shrinks above 100 ms, down to what the destination has lately finished in 200 ms.
+- **A destination is a set of nodes, the one that is asked first, and whether the value is large.** That replaced the survey of stopped groups with its line and share, the line for full links, the places kept for small calls, and the rule for links that small messages have filled.
+- **Another node's call is a call like any other,** and a call counts until its replica has answered. A refusal for overload shrinks the window of the node that sent it, so the excess is refused where it entered.
+- **A round is repeated only when its messages cannot be in a queue,** or a connection has broken. A timer looks only at slots that are due. A late call goes to no second replica while the first is at work on earlier calls, or while the second is known to be overloaded.
+- **A connection is kept while its reader is behind,** for up to 4 s.
+- **The Go client's hedges and probes have budgets,** its window can shrink to one call, its stopped groups take turns, and it does not suspect a majority.
+
+No message or field was added, so nodes of 0.3.0 can be mixed with these.
+
+## What each step gained
+
+Seeds 1 to 16 of `simulate --overload`: twelve freezes and four surges. The simulator's model had time slices by then, and measured the capacity with 100 callers in place of 200, which had overloaded 0.3.0 by themselves.
+Calls that begin early in a freeze are missed by any design, since the callers wait only 5 s.
+
+| | seeds that recover | calls missed in the freezes | calls that nodes were sent | share of the capacity decided in each surge |
+|---|--:|--:|--:|---|
+| 0.3.0 | 0 | 62,869 | 236,000 | 0.01, 0.06, 0.02, 0.01 |
+| the Go client alone | 0 | 62,766 | 168,000 | 0.03, 0.01, 0.01, 0.01 |
+| windows, repeats and connections alone | 5 | 19,015 | 332,000 | 0.64, 0.91, 0.85, 0.24 |
+| both | 12 | 14,736 | 185,000 | 0.84, 0.94, 0.90, 0.54 |
+| and gentler repair | 15 | 14,019 | 184,000 | 0.86, 0.95, 0.88, 0.57 |
+| and stale calls are refused | 16 | 13,650 | 183,000 | 0.82, 0.99, 0.86, 0.48 |
+
+The last two steps are near the noise of sixteen seeds. The fourth surge has five times the capacity, 200 clients, and three in ten of them at the wrong node.
+
+## What failed, and wrong guesses
+
+- *The crowd was the cause.* The client's changes alone spare the nodes three calls in ten, and no seed recovers.
+- *One budget can serve hedges and probes.* Useless hedges took every token, so no suspect was ever cleared, and a sixth of all calls missed their homes long after the thaw.
+- *An overloaded node should pass a proposal on to its home, even if the client chose this node.* It gained nothing, and halved what one surge decided. It was removed before it was committed.
+- *A destination can simply be limited to a multiple of the places that are still vacant.* That shares them equally, so the destination with most calls had the longest line, and an overload of large values had waits of 1.3 s. The shared places now go in order of arrival.
+- *A window may grow until the delay reaches its target.* The signal is a round trip late, and a new connection has none, so windows reached 880 on nodes that finish 150 calls a second. Growth now stops at a quarter of the target.
+- *Without a majority a window should shrink.* A node that reaches its majority only through another then refused calls that it could have passed on.
+
+We did not try windows from flush times that peers report. They need a new field, and the echo made them unnecessary.
+
+REAL
