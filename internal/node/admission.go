@@ -117,6 +117,9 @@ func (a *admission) enter(b *Burst, c *call) {
 	if c.req.Propose {
 		a.proposedAt = b.began
 	}
+	if len(a.active) == 0 {
+		a.sizedAt = b.now
+	}
 	if !g.active {
 		g.active, a.active = true, append(a.active, g)
 	}
@@ -239,7 +242,7 @@ func (a *admission) resize(n *Node, now instant) (overdue []call, used int) {
 		a.active = slices.DeleteFunc(a.active, func(g *gate) bool {
 			overdue = g.line.shed(overdue, now)
 			g.resize(n, now, span)
-			return g.rests()
+			return g.rests(n)
 		})
 	}
 	return overdue, a.used

@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
@@ -21,7 +22,7 @@ import (
 const (
 	queueTarget = 100 * time.Millisecond
 	leastWork   = 200 * time.Millisecond
-	// firstWindow is open while the delay is short, whether or not it is used. leastWindow is always open.
+	// firstWindow is open while the delay is short, whether or not it is used, but not just after an outage. leastWindow is always open.
 	firstWindow = 128
 	leastWindow = 8
 	// paceSpan is about how far back the pace of a gate is measured.
@@ -53,11 +54,9 @@ func (g *gate) leave(weight int, answered bool) {
 	}
 }
 
-// rests reports whether the gate has had no calls for a while. It then begins anew.
-func (g *gate) rests() bool {
-	if g.active = g.weight > 0 || !g.line.empty() || g.pace >= 1; !g.active {
-		g.window = firstWindow
-	}
+// rests reports whether the gate has had no calls for a while, and is as it began.
+func (g *gate) rests(n *Node) bool {
+	g.active = g.weight > 0 || !g.line.empty() || g.pace >= 1 || g.window != firstWindow && n.mesh.Ctx.Err() == nil
 	return !g.active
 }
 
@@ -67,7 +66,12 @@ func (g *gate) noteFull(now instant)    { g.fullUntil.Store(int64(now + mesh.Pat
 // resize sets the window. span is the time since it last did.
 func (g *gate) resize(n *Node, now instant, span time.Duration) {
 	g.pace += (float64(g.ended)/span.Seconds() - g.pace) * min(float64(span)/float64(paceSpan), 1)
-	if g.ended = 0; g.window == firstWindow && 2*g.weight < firstWindow {
+	g.ended = 0
+	unused := float64(firstWindow)
+	if span > host.RoundLasts || !g.set.hasMajority(n) {
+		unused = leastWindow // this node or its majority has stood still, and a backlog is about to come
+	}
+	if float64(g.window) == unused && 2*g.weight < g.window {
 		return // nothing is held back, and nothing would be
 	}
 	delay := g.delay(n)
@@ -78,7 +82,7 @@ func (g *gate) resize(n *Node, now instant, span time.Duration) {
 	}
 	late := float64(delay) / float64(queueTarget)
 	growth := max(1.5-2*late, min(1.5-late/2, 1), 0.5)
-	window := min(float64(g.window)*growth, max(float64(g.weight)*growth, firstWindow))
+	window := min(float64(g.window)*growth, max(float64(g.weight)*growth, unused))
 	g.window = max(int(math.Ceil(window)), int(g.pace*leastWork.Seconds()), leastWindow)
 }
 
@@ -99,6 +103,16 @@ type set struct {
 	size  int
 	// gates is by node, and then for small and large values. The last is this node's, should it hold no seat.
 	gates [paxos.MaxSeats + 1][2]gate
+}
+
+func (s *set) hasMajority(n *Node) bool {
+	up := 0
+	for _, id := range s.nodes[:s.size] {
+		if id == n.mesh.ID || n.mesh.Up(id) {
+			up++
+		}
+	}
+	return up >= paxos.Majority(s.size)
 }
 
 // gate returns that of the calls which ask a node first. Any node without a seat stands for this one.
