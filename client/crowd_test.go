@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -155,5 +156,31 @@ func TestCallsGoToTheirHomesAgainOnceAFrozenMajorityWakes(t *testing.T) {
 		s.offer(100, time.Second/10, forever).Wait()
 		calls.Wait()
 		atMost(t, "calls of 50 that missed their home", s.strays(s.tallies()), 5)
+	})
+}
+
+// Such a node would pass each call on to the replicas that have just refused it.
+func TestAnOutageSendsFewCallsToNodesWithoutASeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 15)
+		s.strict = true
+		seated := s.holders("x")
+		for _, n := range seated[:3] {
+			s.set(down, slices.Index(s.nodes, n))
+		}
+		for i := range 70 {
+			if i == 30 {
+				s.tallies() // of the calls that found the outage
+			}
+			go func() { _, _ = s.Propose(t.Context(), "x", nil) }()
+			time.Sleep(time.Second / 10)
+		}
+		relayed := 0
+		for i, n := range s.tallies() {
+			if !slices.Contains(seated, s.nodes[i]) {
+				relayed += n.doomed
+			}
+		}
+		atMost(t, "requests for 40 calls at the other nodes", relayed, 20)
 	})
 }

@@ -56,6 +56,7 @@ type simulatedNode struct {
 // tally is what a node has seen.
 type tally struct {
 	refused      int
+	doomed       int // calls for groups without a majority
 	pings, dials int
 	served       []string // proposals, in their order
 	longestQueue time.Duration
@@ -281,6 +282,7 @@ func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, ti
 		reply.Outcome = n.refusal
 		n.refused++
 	case s.strict && s.doomed(call.Slot):
+		n.doomed++
 		if reply.Outcome = stream.Unavailable; !slices.Contains(s.holders(call.Slot), n) {
 			return reply, 1500 * time.Millisecond
 		}
