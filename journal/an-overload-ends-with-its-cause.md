@@ -85,6 +85,9 @@ Calls that begin early in a freeze are missed by any design, since the callers w
 
 The last two steps are near the noise of sixteen seeds. The fourth surge has five times the capacity, 200 clients, and three in ten of them at the wrong node.
 
+One seed in 96 still failed then. Its nodes finished 65 calls a second, and each began 128 while its links were still coming back. So a window now starts from 8 after an outage.
+That took about two seconds from the recovery, and seeds 1 to 200 all pass.
+
 ## What failed, and wrong guesses
 
 - *The crowd was the cause.* The client's changes alone spare the nodes three calls in ten, and no seed recovers.
@@ -96,4 +99,38 @@ The last two steps are near the noise of sixteen seeds. The fourth surge has fiv
 
 We did not try windows from flush times that peers report. They need a new field, and the echo made them unnecessary.
 
-REAL
+## On real processes
+
+Both builds ran in turn three times on 32 cores, four scenes side by side, with mutual TLS. Each has its own Go client. The freezes are `frozen-crowd`.
+
+| | before | with the windows |
+|---|---|---|
+| a freeze of 4 s, 400 clients, one core for all nodes: proposals late for promise 4 | 22,839; 18,027; 15,895 | 0; 0; 0 |
+| its p99 when healthy, and 7 s after the thaw, ms | 26 to 50, and 5,000 | 54 and 49; 45 and 44; 37 and 71 |
+| the same with 1,000 clients on two cores: late | 39,051; 9,146; 7,399 | 0; 0; 0 |
+| its p99 | 17 to 20, and 2,802 to 5,000 | 25 and 35; 31 and 33; 15 and 17 |
+| a freeze of 20 s, 400 clients on two cores: late | 271; 0; 103 | 0; 0; 0 |
+| its p99 | 24 and 367; 16 and 20; 16 and 434 | 18 and 14; 12 and 9; 17 and 12 |
+| three times the capacity in HTTP/2, on one core: share decided | 19%; 72%; 41% | 81%; 47%; 79% |
+| ten times | 21%; 31%; 20% | 61%; 34%; 83% |
+| back to normal after either | 3 s, to over 5 | 2.5 to 4.3 s |
+| `slow-disks`, p99 | 985; 991; 966 | 966; 990; 978 |
+| `regions`, p99 | 34; 33; 33 | 34; 33; 34 |
+| `peak`, p99 | 6.6; 3.8; 5.5 | 4.4; 3.7; 8.1 |
+| `peak-kill` through the Go client, p99 | 5.1; 2.3; 3.7 | 2.8; 2.6; 3.0 |
+| `forty-racers`, p99 | 7.7; 7.2; 7.6 | 11.3; 7.3; 7.4 |
+| `flat-random` through the Go client, thousand a second | 84; 102; 96 | 86; 85; 84 |
+| the same in HTTP/2 | 62; 73; 75 | 66; 73; 65 |
+
+A capacity is that of one run of three seconds, so the shares are rough.
+
+## What is left
+
+- **A surge in HTTP/2 misses its goal,** which is 90% and 60% of the capacity, and normal again in 1 s. In one run a node read 4,000 of the 9,000 requests that it was sent in a second. The rest waited at the caller, where no node can see their age, and it
+  then decided them for callers who had left. We let a refused request count for less of its connection's turn, and refused without the ration once input had waited 100 ms. Alone and together, those decided
+  7,600 to 13,000 a second against 6,200 to 13,000, and were normal after 2.2 to 4.8 s. That is no clear gain, so neither was kept.
+- **A live connection still carries repeats,** after 500 ms and once a majority has read the first. A replica may ignore a request, as while it catches up, and does not say so.
+- **A link still drops** large messages that have waited a second, and anything beyond 8 MiB. A slow minority is not held back, since only a majority's delay counts.
+- **A window does not see a disk whose throughput is the limit.** It then grows to the shared 4,096 calls, as before.
+- **A slow or absent home's slots still take two phases.** Nothing was done for a node that shares its core, or for a dead zone.
+- The sets of five that did not freeze were not measured, and nothing was run on separate machines.

@@ -323,3 +323,9 @@ A second reader found the tests without stamps as strict as before: they run wha
 
 `TestTheSearchFindsEachPlantedBug` demanded that "a gap is taken for the end" shows as a misnumbered entry. That bug also makes a read stop short, and in two runs of five the search met that first, with one worker too.
 For this bug the test now takes any promise that the model finds broken, though no other panic. That is less specific than it was, and no second reader has checked it.
+
+## The simulated overload's model
+
+Between the run that showed the collapse and the runs that pass, the model changed in three ways. A goroutine that has computed for 10 ms now queues for the core, where a checkpoint had held it for over a second.
+A socket says how long ago its data came. And the capacity is measured with 100 callers in place of 200. The first makes nodes less likely to stall, so we ran the old nodes again with all three: **they fail 16 seeds of 16.**
+No limit, price or share was changed. `Occupy`, which tests use to fill a node, now also takes the places that are kept for small windows. A second reader has yet to check these.
