@@ -294,8 +294,10 @@ func TestAConnectionIsKeptWhileItsReaderIsBehindButNotForEver(t *testing.T) {
 	two.stall[peer.Urgent].Lock()
 	defer two.stall[peer.Urgent].Unlock()
 	began := time.Now()
-	one.tell(2, peer.Urgent, "much work")
-	eventually(t, "the connection is given up", func() bool { return one.BrokeWithin(2, time.Since(began)) })
+	eventually(t, "the connection is given up", func() bool {
+		one.tell(2, peer.Urgent, "much work") // again and again, since one of two first dials is dropped
+		return one.logged("stopped answering")+two.logged("stopped answering") > 0
+	})
 	if kept := time.Since(began); kept < 12*peer.Beat {
 		t.Errorf("it was given up after %v", kept)
 	}
