@@ -124,7 +124,7 @@ Both builds ran in turn three times on 32 cores, four scenes side by side, with 
 
 A capacity is that of one run of three seconds, so the shares are rough. Flat out we then ran each build alone, six times. The Go client had 88 to 114 thousand before and 85 to 110 after, and HTTP/2 63 to 90 and 71 to 91. So no cost shows, but one of 5% would not.
 
-4,000 Go clients at 10,000 slots a second, on five nodes of one core, recovered from a freeze of 4 s in six runs of six. Their p99 was still 230 to 560 ms at the end of those runs, on nodes whose cores were nearly full.
+4,000 Go clients at 10,000 slots a second, on five nodes of one core, recovered from a freeze of 4 s in six runs of six. Their longest wait in the last second was still 230 to 560 ms, on nodes whose cores were nearly full.
 
 ## What is left
 
