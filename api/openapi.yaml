@@ -177,6 +177,120 @@ paths:
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/once/{name}:
+    parameters:
+      - {name: name, in: path, required: true, description: "As that of a slot, in up to 480 bytes.", schema: {type: string, minLength: 1, maxLength: 480}, example: payment/1042}
+      - {name: Verdict-Slot, in: header, description: "The name again, as for a slot.", schema: {type: string}}
+      - $ref: "#/components/parameters/Timeout"
+    post:
+      operationId: beginRun
+      summary: Claim a name in order to run its action, or be told how its run stands
+      description: Run the action only after a 201, and then end the run with a PUT. See `docs/once.md`.
+      parameters:
+        - {name: token, in: query, description: "Drawn at random for each call, and kept for its retries. Whoever repeats it is told to run again. Without one, a lost answer leaves the name in progress.", schema: {$ref: "#/components/schemas/Token"}}
+        - $ref: "#/components/parameters/Fingerprint"
+        - {name: owner, in: query, description: "Who calls, for people to read. It is cut to 96 bytes.", schema: {type: string}}
+        - {name: take_over, in: query, description: "Supersede the run with this fencing number, if it is still open.", schema: {type: integer, minimum: 1}}
+        - $ref: "#/components/parameters/TakeOverAfter"
+        - {name: heartbeat, in: query, description: "ID.NUMBER. The caller lives for as long as beats of that id list that number. It goes with `lease`.", schema: {type: string}}
+        - {name: lease, in: query, description: "For how long the heartbeat may be silent, from 100ms to 168h.", schema: {type: string}, example: 30s}
+        - $ref: "#/components/parameters/RunWait"
+      responses:
+        "201": {$ref: "#/components/responses/Run"}
+        "200": {$ref: "#/components/responses/Run"}
+        "202": {$ref: "#/components/responses/Run"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "422": {$ref: "#/components/responses/Mismatch"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: lookAtRun
+      summary: Be told how a name's last run stands, and change nothing
+      description: With `take_over_after`, a wait also ends once the owner is overdue.
+      parameters:
+        - $ref: "#/components/parameters/Fingerprint"
+        - $ref: "#/components/parameters/TakeOverAfter"
+        - $ref: "#/components/parameters/RunWait"
+      responses:
+        "200": {$ref: "#/components/responses/Run"}
+        "202": {$ref: "#/components/responses/Run"}
+        "404": {$ref: "#/components/responses/Undecided"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "422": {$ref: "#/components/responses/Mismatch"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: endRun
+      summary: Record how a run has ended
+      description: A 201 says that this end is recorded, also to a retry. After a takeover or a seal the answer is that of a GET.
+      parameters:
+        - {name: run, in: query, required: true, description: "From the answer to the POST.", schema: {type: string}}
+        - {name: as, in: query, description: "A `failure` is final. After a `release` the next caller runs the action. `lost` is a success whose result cannot be recorded.", schema: {enum: [result, failure, release, lost], default: result}}
+      requestBody:
+        description: The result, or a message in UTF-8, of up to 65,000 bytes.
+        content:
+          application/octet-stream:
+            schema: {$ref: "#/components/schemas/Value"}
+      responses:
+        "201": {$ref: "#/components/responses/Run"}
+        "200": {$ref: "#/components/responses/Run"}
+        "202": {$ref: "#/components/responses/Run"}
+        "409":
+          description: The name has no such run of this identity. Nothing was recorded.
+          content:
+            application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "422": {$ref: "#/components/responses/Mismatch"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: withdrawClaim
+      summary: Give up a POST that got no answer, so that the name does not stay in progress
+      description: Never send it once the action has begun. It does not release a takeover.
+      parameters:
+        - {name: token, in: query, required: true, schema: {$ref: "#/components/schemas/Token"}}
+        - $ref: "#/components/parameters/Fingerprint"
+      responses:
+        "204": {description: "Any claim of the token that was no takeover is released."}
+        "410": {$ref: "#/components/responses/Gone"}
+        "422": {$ref: "#/components/responses/Mismatch"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/heartbeats/{id}:
+    post:
+      operationId: beat
+      summary: Say which of your runs are still alive
+      description: Send one three times in the shortest lease. It writes nothing, and is outside the identity's rate limit.
+      parameters:
+        - {name: id, in: path, required: true, description: "Drawn at random, once for a process.", schema: {$ref: "#/components/schemas/Token"}}
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          text/plain: {schema: {type: string, maxLength: 65000}, example: "1-40,43"}
+      responses:
+        "204": {description: "A majority of the nodes that keep this heartbeat have heard it."}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v2/batch:
     post:
       operationId: batch
@@ -943,6 +1057,9 @@ components:
     Length: {required: true, description: The value's length in bytes. A shorter body was cut on the way., schema: {type: integer}}
 
   parameters:
+    Fingerprint: {name: fingerprint, in: query, description: "The SHA-256 of the caller's request. Without one a caller is told of any request's run, and claims as the empty request.", schema: {type: string, pattern: "^[0-9a-f]{64}$"}}
+    TakeOverAfter: {name: take_over_after, in: query, description: "An owner may be superseded once it has been silent for this long, and for its own lease. From 100ms to 168h.", schema: {type: string}, example: 30s}
+    RunWait: {name: wait, in: query, description: "How long to wait while a run is in progress, up to 60s.", schema: {type: string}, example: 5s}
     Ticket:
       name: Verdict-Ticket
       in: header
@@ -963,6 +1080,7 @@ components:
       schema: {type: string}
 
   schemas:
+    Token: {type: string, pattern: "^[A-Za-z0-9_-]{16,64}$"}
     Entry:
       type: object
       required: [number]
@@ -1121,6 +1239,9 @@ components:
             - urn:verdict:problem:not-head
             - urn:verdict:problem:beyond-head
             - urn:verdict:problem:key-reused
+            - urn:verdict:problem:mismatch
+            - urn:verdict:problem:not-once
+            - urn:verdict:problem:no-such-run
             - urn:verdict:problem:unavailable
             - urn:verdict:problem:conflicting-decisions
             - urn:verdict:problem:overloaded
@@ -1189,6 +1310,27 @@ components:
       description: |
         Final, so do not ask again. With the type `sealed`, the slot was never decided and never will be.
         With `retired`, it may have been decided, even for this proposal, but that is no longer known.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Run:
+      description: How a run stands. The status is 201 if the caller's own claim or end has won, and otherwise 202 while a run is in progress.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [state, fence]
+            properties:
+              state: {enum: [claimed, in progress, succeeded, failed, result lost, released, unfinished]}
+              fence: {type: integer, description: "The run's fencing number."}
+              run: {type: string, description: "With `claimed`, what to end the run with."}
+              owner: {type: string, description: "Of a run that is open."}
+              renewed: {type: string, format: date-time, description: "The owner's last beat, if the node has looked for it."}
+              overdue: {type: boolean, description: "The owner has been silent for its lease, and for any `take_over_after`."}
+              value: {type: string, description: "The result, if it is UTF-8. A 201 does not repeat it."}
+              value_base64: {type: string, contentEncoding: base64}
+              message: {type: string, description: "Of any other end."}
+    Mismatch:
+      description: With the type `mismatch`, the name is in use for another request. With `not-once`, one of its slots holds no record of once.
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     NotHead:

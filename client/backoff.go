@@ -53,12 +53,9 @@ func (c *lane) takeTurn() {
 		c.turnGap = 0
 		return
 	}
-	b, round := c.turns[0], longestTrialGap
-	if c.urgent() {
-		round = retryInterval
-	}
+	b := c.turns[0]
 	c.turns, c.turnGap = append(c.turns[1:], b), min(c.turnGap*3/2, longestTurnGap)
-	c.planTurn(min(c.turnGap, round/time.Duration(len(c.turns))))
+	c.planTurn(min(c.turnGap, longestTrialGap/time.Duration(len(c.turns))))
 	b.makeTrial()
 }
 

@@ -7,10 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"net/http/httptrace"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -27,14 +24,8 @@ var (
 	ErrKeyReused = errors.New("the key belongs to another append")
 )
 
-const (
-	// followPoll is how long Follow lets one node hold its request.
-	followPoll = 2 * time.Second
-	// Each call in progress has a connection. So only chainTurns begin at once, or a crowd's handshakes would leave no time
-	// for answers. A call that is not answered makes room after chainTurn, so that a stopped group does not keep out the others.
-	chainTurns = 64
-	chainTurn  = 250 * time.Millisecond
-)
+// followPoll is how long Follow lets one node hold its request.
+const followPoll = 2 * time.Second
 
 // Entry is a Value, and its Number in its chain.
 type Entry = stream.ChainEntry
@@ -74,7 +65,7 @@ func (ch Chain) append(ctx context.Context, after *uint64, value []byte, opts []
 	answer, inDoubt, err := ch.call(ctx, stream.ChainCall{Op: stream.ChainAppend, Number: after, Key: key, Value: string(value)})
 	if inDoubt {
 		if errors.Is(err, ErrNotHead) { // which would say that nothing was appended
-			err = chainError{ErrUnavailable, err}
+			err = wordedError{ErrUnavailable, err}
 		}
 		return 0, &UnknownOutcomeError{ch.name, key, err}
 	}
@@ -129,10 +120,6 @@ func (ch Chain) Trim(ctx context.Context, before uint64) (first uint64, _ error)
 	return answer.Number, err
 }
 
-// finalProblems hold for every attempt of a call.
-var finalProblems = map[string]error{"undecided": ErrUndecided, "sealed": ErrSealed, "retired": ErrRetired, "not-head": ErrNotHead,
-	"key-reused": because(ErrInvalid, ErrKeyReused), "conflicting-decisions": ErrConflict}
-
 // call also reports whether it has failed in such a way that an attempt may still take effect.
 func (ch Chain) call(ctx context.Context, call stream.ChainCall) (_ stream.ChainAnswer, inDoubt bool, _ error) {
 	call.Chain = ch.name
@@ -141,46 +128,28 @@ func (ch Chain) call(ctx context.Context, call stream.ChainCall) (_ stream.Chain
 	}
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
-	if turns := ch.client.lister.turns; call.Wait == 0 {
-		select {
-		case turns <- struct{}{}:
-		case <-ctx.Done():
-			return stream.ChainAnswer{}, false, because(ErrUnavailable, because(ErrOverloaded, ctx.Err()))
+	if call.Wait == 0 {
+		makeRoom, err := ch.client.lister.awaitTurn(ctx)
+		if err != nil {
+			return stream.ChainAnswer{}, false, err
 		}
-		makeRoom := sync.OnceFunc(func() { <-turns })
 		defer makeRoom()
-		defer time.AfterFunc(chainTurn, makeRoom).Stop()
 	}
-	var doubts atomic.Int32 // the attempts that are under way, or were sent and not rejected
-	answer, err := fetch(ctx, ch.client, call.Wait, func(ctx context.Context, address string) (stream.ChainAnswer, string, error) {
-		doubts.Add(1)
-		var sent, answered atomic.Int32 // net/http sends a request with a key again if a kept connection breaks
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			GotConn:              func(httptrace.GotConnInfo) { sent.Add(1) },
-			GotFirstResponseByte: func() { answered.Add(1) },
+	var doubts doubts
+	answer, err := fetch(ctx, ch.client, call.Wait, func(ctx context.Context, address string) (answer stream.ChainAnswer, cluster string, err error) {
+		doubts.count(ctx, func(ctx context.Context) (string, error) {
+			answer, cluster, err = ch.client.lister.CallChain(ctx, address, call)
+			return cluster, err
 		})
-		answer, cluster, err := ch.client.lister.CallChain(ctx, address, call)
-		refusal, refused := errors.AsType[*stream.ListError](err)
-		if sent.Load() == 0 || refused && cluster != "" && refusal.IsRejection() && answered.Load() == sent.Load() {
-			doubts.Add(-1)
-		}
 		return answer, cluster, err
 	})
-	if refusal, refused := errors.AsType[*stream.ListError](err); refused && !errors.Is(err, ErrUnavailable) {
-		kind := strings.TrimPrefix(refusal.Type, "urn:verdict:problem:")
-		if final := finalProblems[kind]; final != nil {
-			return answer, false, chainError{final, refusal}
-		} else if kind == "beyond-head" {
-			err = chainError{fmt.Errorf("%w: %w", ErrNotHead, ErrBeyondHead), refusal}
-		} else if kind == "no-such-route" {
-			err = because(ErrInvalid, errors.New("that node or proxy has a release without chains; upgrade it"))
-		}
+	switch kind, refusal := problemIn(err); {
+	case finalProblems[kind] != nil:
+		return answer, false, wordedError{finalProblems[kind], refusal}
+	case kind == "beyond-head":
+		err = wordedError{fmt.Errorf("%w: %w", ErrNotHead, ErrBeyondHead), refusal}
+	case kind == "no-such-route":
+		err = because(ErrInvalid, errors.New("that node or proxy has a release without chains; upgrade it"))
 	}
 	return answer, err != nil && doubts.Load() > 0, err
 }
-
-// chainError is a kind of error in the node's words, which speak of the chain and not of a slot.
-type chainError struct{ kind, words error }
-
-func (e chainError) Error() string { return e.words.Error() }
-func (e chainError) Unwrap() error { return e.kind }

@@ -79,9 +79,9 @@ func (b *budget) left() float64 {
 }
 
 func (l *link) mayBeHedged() bool {
-	return l.client.hedges.left() >= 1 || l.client.urgent() || !l.connected() || l.muteFor() > l.hedgeDelay
+	return l.client.hedges.left() >= 1 || !l.connected() || l.muteFor() > l.hedgeDelay
 }
 
 func (l *link) mayBeProbed() bool {
-	return !l.lags(l.probedAt) && (l.client.probes.left() >= 1 || l.client.urgent())
+	return !l.lags(l.probedAt) && l.client.probes.left() >= 1
 }

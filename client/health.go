@@ -148,9 +148,6 @@ func (call *call) hedge(late *attempt, age time.Duration) {
 	}
 	avoided := false
 	l, direct := call.choose(func(l *link) bool {
-		if call.client.urgent() && time.Since(l.shedAt) < deadTimeout {
-			return false // the node may only be holding its refusals of other calls, which are over a rate limit
-		}
 		stalled := l.shedsAll() || l.stalledFor() > age/2
 		avoided = avoided || stalled
 		return stalled

@@ -3,20 +3,12 @@ package client
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// The records of Once are urgent. If a claim or a renewal is late, a live owner is taken for dead and its action runs
-// twice. If the end of a run is late, its result is lost. So they never wait for the client's other calls:
-//
-//   - They have streams of their own. On a shared one, megabytes of values may stand before a call or before its reply.
-//   - Each is hedged by a timer of its own, and goes on to the next replica if a node sheds it.
-//   - A node lets them in though the identity's other calls have used up its rate (server/tenant).
+// Ping's probes have a lane of their own, since megabytes of the client's own calls may stand before them on a shared stream.
 const (
 	plainLane = iota
-	urgentLane
-	largeUrgentLane // so that the results of some runs do not hold up the renewals of others
+	probeLane
 	laneCount
 )
 
@@ -37,22 +29,7 @@ type lane struct {
 	turnsPlanned   int
 	hedges, probes budget
 	answeredAt     time.Time // when a node last answered a call
-
-	ends endQueue // has a lock of its own
 }
-
-// laneFor returns the lane of a proposal that is no part of a batch.
-func (c *Client) laneFor(value string) *lane {
-	switch {
-	case !stream.IsUrgent(value):
-		return &c.lanes[plainLane]
-	case len(value) > stream.MaxSmallRecord:
-		return &c.lanes[largeUrgentLane]
-	}
-	return &c.lanes[urgentLane]
-}
-
-func (c *lane) urgent() bool { return c != &c.lanes[plainLane] }
 
 func (c *lane) prepared() bool { return c.links != nil }
 
@@ -68,14 +45,4 @@ func (c *lane) prepare() {
 	if c.latest != nil {
 		c.routeBy(c.latest)
 	}
-}
-
-// hedgeWhenLate does not wait for the turn of the attempt among those that its link watches.
-func (l *link) hedgeWhenLate(a *attempt) {
-	l.client.after(l.hedgeDelay, func() {
-		if !a.withdrawn() && !a.late {
-			a.call.hedge(a, time.Since(a.since))
-			l.hedgeWhenLate(a)
-		}
-	})
 }

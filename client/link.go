@@ -68,9 +68,6 @@ type link struct {
 }
 
 func (l *link) hasRoom() bool {
-	if l.client.urgent() {
-		return l.connected() && l.inFlight < int(min(l.window(), maxWindow))
-	}
 	return l.connected() && l.inFlight < int(min(l.window(), l.allowed))
 }
 
@@ -189,9 +186,6 @@ func (l *link) send(a *attempt) {
 		l.watched = append(l.watched, a)
 		l.watchFor(l.hedgeDelay)
 	}
-	if l.client.urgent() {
-		l.hedgeWhenLate(a)
-	}
 	l.write(a, request, now)
 }
 
@@ -252,7 +246,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		call.fail(a, because(errRefused, errors.New(reply.Value)))
 	case reply.Outcome != stream.Overloaded:
 		call.answer(a, reply, now)
-	case a.immediate && !l.client.urgent():
+	case a.immediate:
 		// The node shed the call. Unless another has it, it goes back to its old place in this link's queue, since any other replica
 		// would need an extra round of Paxos.
 		call.sent, call.cause = true, ErrOverloaded
@@ -261,7 +255,6 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		}
 	default:
 		a.refused, a.unheld = true, !a.immediate
-		l.client.ends.slowDown()
 		call.fail(a, ErrOverloaded)
 	}
 }

@@ -46,11 +46,11 @@ type lister struct {
 	stream.Lister
 	endpoints []string
 	current   atomic.Uint32
-	turns     chan struct{} // see chainTurns
+	turns     chan struct{} // see maxTurns
 }
 
 func newLister(dialer stream.Dialer, endpoints []string) *lister {
-	l := &lister{Lister: dialer.Lister(), endpoints: append([]string(nil), endpoints...), turns: make(chan struct{}, chainTurns)}
+	l := &lister{Lister: dialer.Lister(), endpoints: append([]string(nil), endpoints...), turns: make(chan struct{}, maxTurns)}
 	l.current.Store(rand.Uint32())
 	return l
 }

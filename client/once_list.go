@@ -3,10 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"regexp"
 	"slices"
-	"strconv"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/core/once"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // Run is a run of a name that was given to [Client.Once]. It is the name's last, unless it was taken over.
@@ -30,23 +31,19 @@ const (
 	runTakenOver  = "taken over"
 )
 
-var runStates = map[recordKind]string{claimRecord: "in progress", resultRecord: "succeeded", doneRecord: "result lost", failureRecord: "failed", releaseRecord: "released"}
-
 // Open reports whether the run was claimed, and no end of it is recorded.
 func (r Run) Open() bool {
-	return r.State == runStates[claimRecord] || r.State == runUnfinished || r.TakenOver()
+	return r.State == string(stream.OnceInProgress) || r.State == runUnfinished || r.TakenOver()
 }
 
 // TakenOver reports whether the run is not the last of its name.
 func (r Run) TakenOver() bool { return r.State == runTakenOver }
 
-var onceSlotName = regexp.MustCompile(`^(.+)/once/(0|[1-9][0-9]{0,8})$`)
-
 // listedRun is what one record says. That is its name's last run unless a later slot is decided.
 type listedRun struct {
 	Run
 	slot   int
-	record record
+	record once.Record
 }
 
 // ListRuns returns the last run of some of the names under the query's prefix, and the cursor of the next page,
@@ -64,7 +61,7 @@ func (c *Client) ListRuns(ctx context.Context, q ListQuery) (runs []Run, next st
 	for _, d := range page.Decisions {
 		switch run, ok := runIn(d); {
 		case !ok:
-		case run.record.isFinal():
+		case run.record.Kind.IsFinal():
 			runs = append(runs, run.Run)
 		case !run.Renewed.IsZero():
 			mayBeRenewals = append(mayBeRenewals, run)
@@ -78,13 +75,13 @@ func (c *Client) ListRuns(ctx context.Context, q ListQuery) (runs []Run, next st
 	}
 	unsure = append(unsure, first...)
 	// Most claims are followed by their result, so one read rules them out.
-	for ahead := 1; len(unsure) > 0; ahead = onceLookahead {
+	for ahead := 1; len(unsure) > 0; ahead = once.Lookahead {
 		var last []listedRun
 		if last, unsure, err = c.readAhead(ctx, unsure, ahead); err != nil {
 			return nil, "", err
 		}
 		for _, run := range last {
-			if moot, err := c.isMoot(ctx, run); err != nil {
+			if moot, err := c.isMoot(ctx, &run); err != nil {
 				return nil, "", err
 			} else if !moot {
 				runs = append(runs, run.Run)
@@ -96,20 +93,29 @@ func (c *Client) ListRuns(ctx context.Context, q ListQuery) (runs []Run, next st
 
 // runIn reads a decision as a record of Once.
 func runIn(d Listed) (run listedRun, ok bool) {
-	m := onceSlotName.FindStringSubmatch(d.Slot)
-	if m == nil || len(m[1]) > maxOnceName {
+	name, n, ok := once.CutSlot(d.Slot)
+	if !ok {
 		return run, false
 	}
-	n, _ := strconv.Atoi(m[2]) // it has nine digits at most
-	r, ok := decodeRecord(d.Value, n, record{layout1: true})
-	run = listedRun{Run{Name: m[1], Fence: r.fence, State: runStates[r.kind], At: d.At}, n, r}
-	if r.kind == claimRecord {
-		run.Owner = string(r.body)
+	r, ok := once.Decode(string(d.Value), n, once.Record{Layout1: true})
+	run = listedRun{Run{Name: name, Fence: r.Fence, State: string(stream.OnceStates[r.Kind]), At: d.At}, n, r}
+	if r.Kind == once.Claim {
+		run.Owner = r.Owner().String()
 	}
-	if n > 0 && r.age() != 0 {
-		run.At, run.Renewed = d.At.Add(-r.age()), d.At
+	if n > 0 && ageOf(r) != 0 {
+		run.At, run.Renewed = d.At.Add(-ageOf(r)), d.At
 	}
 	return run, ok
+}
+
+// ageOf returns how long after its run's first claim a renewal by a client of 0.3.0 was sent, and zero for any other record.
+func ageOf(r once.Record) time.Duration {
+	claimed, _ := time.Parse(time.RFC3339, r.Owner().Claimed)
+	sent, err := time.Parse(time.RFC3339, r.Owner().Sent)
+	if err != nil || r.Kind != once.Claim {
+		return 0
+	}
+	return sent.Sub(claimed)
 }
 
 // withoutRenewals drops the claims that follow a claim of their own run, since each run is found from its first. A claim's
@@ -117,12 +123,12 @@ func runIn(d Listed) (run listedRun, ok bool) {
 func (c *Client) withoutRenewals(ctx context.Context, claims []listedRun) (first []listedRun, _ error) {
 	var slots []string
 	for _, run := range claims {
-		slots = append(slots, onceSlot(run.Name, run.slot-1))
+		slots = append(slots, once.Slot(run.Name, run.slot-1))
 	}
 	for i, answer := range c.ReadMany(ctx, slots) {
 		run := claims[i]
-		switch before, _ := decodeRecord(answer.Value, run.slot-1, record{}); {
-		case errors.Is(answer.Err, ErrUndecided) || isGone(answer.Err): // a gap, such as a restore leaves
+		switch before, _ := once.Decode(string(answer.Value), run.slot-1, once.Record{}); {
+		case errors.Is(answer.Err, ErrUndecided) || errors.Is(answer.Err, ErrSealed) || errors.Is(answer.Err, ErrRetired): // a gap, such as a restore leaves
 		case answer.Err != nil:
 			return nil, answer.Err
 		case run.isClaimedBy(before):
@@ -135,25 +141,27 @@ func (c *Client) withoutRenewals(ctx context.Context, claims []listedRun) (first
 	return first, nil
 }
 
-func (run *listedRun) isClaimedBy(r record) bool {
-	return r.kind == claimRecord && r.fence == run.Fence
+func (run *listedRun) isClaimedBy(r once.Record) bool {
+	return r.Kind == once.Claim && r.Fence == run.Fence
 }
 
 // isMoot reports whether Once finds a result or a failure before it comes to the run. A restore copies
 // one into the first long gap of a name's log, and may leave the last claim with nothing after it.
-// A run that was taken over is moot unless the log ends with a release.
-func (c *Client) isMoot(ctx context.Context, run listedRun) (bool, error) {
-	if run.slot < onceLookahead && !run.TakenOver() {
+// A run that was taken over is moot unless the log ends with a release. It also notes the last beat of the run's owner.
+func (c *Client) isMoot(ctx context.Context, run *listedRun) (bool, error) {
+	if run.slot < once.Lookahead && !run.TakenOver() && run.record.Owner().Heartbeat == "" {
 		return false, nil
 	}
-	o := &once{client: c, name: run.Name, digest: run.record.digest}
-	if err := o.readToEnd(ctx); errors.Is(err, ErrUnavailable) {
+	now, err := c.RelayOnce(ctx, stream.OnceCall{Op: stream.OnceLook, Name: run.Name})
+	switch {
+	case errors.Is(err, ErrUnavailable):
 		return false, err
+	case run.TakenOver(): // a sealed name is unfinished for the first such run, or for a later one that is still open
+		return now.State != stream.OnceReleased && (now.State != stream.OnceUnfinished || now.Fence > run.Fence), nil
+	case now.Fence == run.Fence && !now.Renewed.IsZero():
+		run.Renewed = now.Renewed
 	}
-	if run.TakenOver() {
-		return o.last.kind != releaseRecord, nil
-	}
-	return o.last.isFinal(), nil // after any other error Once gives no outcome either
+	return isFinal(now.State), nil // after any other error Once gives no outcome either
 }
 
 // readAhead reads so many slots after each run's. It drops the records that a later one tells more of, and returns the runs that are
@@ -162,7 +170,7 @@ func (c *Client) readAhead(ctx context.Context, runs []listedRun, ahead int) (la
 	var slots []string
 	for _, run := range runs {
 		for i := range ahead {
-			slots = append(slots, onceSlot(run.Name, run.slot+1+i))
+			slots = append(slots, once.Slot(run.Name, run.slot+1+i))
 		}
 	}
 	for answers := range slices.Chunk(c.ReadMany(ctx, slots), ahead) {
@@ -173,7 +181,7 @@ func (c *Client) readAhead(ctx context.Context, runs []listedRun, ahead int) (la
 		case run.TakenOver():
 			last = append(last, run)
 		case superseded:
-		case ahead < onceLookahead || run.slot > runs[0].slot:
+		case ahead < once.Lookahead || run.slot > runs[0].slot:
 			unsure = append(unsure, run)
 		default:
 			last = append(last, run)
@@ -189,16 +197,16 @@ func (run *listedRun) follow(answers []Answer) (superseded bool, _ error) {
 	for i, answer := range answers {
 		switch n, err := first+i, answer.Err; {
 		case err == nil:
-			r, ok := decodeRecord(answer.Value, n, record{layout1: true})
+			r, ok := once.Decode(string(answer.Value), n, once.Record{Layout1: true})
 			if !ok { // it ends no run, and is not listed itself
 				continue
 			} else if !run.isClaimedBy(r) {
-				if run.Open() && r.fence > run.Fence && !r.isFinal() {
+				if run.Open() && r.Fence > run.Fence && !r.Kind.IsFinal() {
 					run.State = runTakenOver
 				}
 				return true, nil
 			}
-			run.slot, run.Renewed = n, run.At.Add(r.age())
+			run.slot, run.Renewed = n, run.At.Add(ageOf(r))
 		case errors.Is(err, ErrRetired):
 			return true, nil
 		case errors.Is(err, ErrSealed):

@@ -421,7 +421,7 @@ func TestAnOwnerMayBeKilledAtEveryStep(t *testing.T) {
 				io.WriteString(goOn, "\n")
 			}
 			if story.then != neither {
-				proposal := fmt.Sprintf("once/2 %s %x", story.record, sha256.Sum256(request))
+				proposal := map[string]string{"claim": "POST", "result": "PUT"}[story.record] + " /v1/once/"
 				for _, m := range nodes.nodes {
 					m.change(func() { m.received = nil }) // earlier stories sent the same text
 					m.loseFrom(proposal, story.then)

@@ -25,7 +25,7 @@ const (
 	// Until Ping has an answer, it tries another slot after each pingProbeGap.
 	pingProbeGap  = 50 * time.Millisecond
 	maxPingProbes = 64
-	// After so many, every other probe takes the urgent lane, since the client's own calls may be what holds them up.
+	// After so many, every other probe takes a lane of its own, since the client's own calls may be what holds them up.
 	plainPingProbes = 4
 )
 
@@ -63,7 +63,7 @@ func (c *Client) Propose(ctx context.Context, slot string, value []byte, opts ..
 	if err := check(r); err != nil {
 		return Decision{}, because(ErrInvalid, err)
 	}
-	reply, err := c.laneFor(r.Value).ask(ctx, r, true)
+	reply, err := c.lanes[plainLane].ask(ctx, r, true)
 	if err != nil {
 		return Decision{}, err
 	}
@@ -115,7 +115,7 @@ func (c *Client) Ping(ctx context.Context) error {
 	for i := range maxPingProbes { // each keeps to the group of its slot, which may have stopped
 		lane := &c.lanes[plainLane]
 		if i >= plainPingProbes && i%2 == 0 {
-			lane = &c.lanes[urgentLane]
+			lane = &c.lanes[probeLane]
 		}
 		go func() {
 			_, err := lane.ask(ctx, stream.Call{Kind: stream.Probe, Slot: stream.ProbePrefix + rand.Text()}, true)

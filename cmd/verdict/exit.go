@@ -68,7 +68,7 @@ func withExitCode(err error) error {
 }
 
 // zeroIsAnAnswer lists the commands whose exit code 0 says "won", "decided", "complete" or "safe".
-var zeroIsAnAnswer = []string{"propose", "append", "head", "trim", "read", "list", "check", "verify", "replay"}
+var zeroIsAnAnswer = []string{"propose", "append", "head", "trim", "run", "read", "list", "check", "verify", "replay"}
 
 // refuseHelpAsAnswer returns an error if such a command has shown its help in place of running, as it does when a
 // script passes it a value of -h. Only "verdict COMMAND --help", with nothing else, still exits 0.

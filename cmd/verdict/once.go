@@ -12,8 +12,8 @@ import (
 )
 
 func newOnceCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "once", Short: "Find the runs that clients have made with their call 'once'"}
-	cmd.AddCommand(newOnceListCommand())
+	cmd := &cobra.Command{Use: "once", Short: "Run a command only once, or list such runs"}
+	cmd.AddCommand(newOnceRunCommand(), newOnceListCommand())
 	return cmd
 }
 

@@ -26,43 +26,64 @@ type chainSlots struct {
 // chainKey is the key of every proposal for a chain's slot. Only their values count.
 const chainKey = "chain"
 
-func (s chainSlots) Do(ops ...chain.Op) ([]chain.Slot, error) {
+func (s chainSlots) Do(ops ...chain.Op) (_ []chain.Slot, err error) {
 	if len(ops) == 0 {
 		return nil, nil
 	}
-	results, ended := make([]Result, len(ops)), make(chan int, len(ops))
-	b := s.Burst()
+	reqs, found := make([]Request, len(ops)), make([]chain.Slot, len(ops))
 	for i, op := range ops {
-		req := Request{Slot: op.Slot, Propose: op.Value != "", Proposal: paxos.Proposal{Value: op.Value}}
-		if req.Propose {
-			req.Proposal.Key = chainKey
+		if reqs[i].Slot = op.Slot; op.Value != "" {
+			reqs[i].Propose, reqs[i].Proposal = true, paxos.Proposal{Key: chainKey, Value: op.Value}
 		}
-		b.Submit(&req, funcCaller{s.ctx, func(r Result) { results[i] = r; ended <- i }})
+	}
+	result := s.start(reqs)
+	for i := range ops {
+		if found[i], err = result(i); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// start submits requests. The function that it returns waits for the end of one.
+func (s chainSlots) start(reqs []Request) func(int) (chain.Slot, error) {
+	results, ended, known := make([]Result, len(reqs)), make(chan int, len(reqs)), make([]bool, len(reqs))
+	b := s.Burst()
+	for i := range reqs {
+		b.Submit(&reqs[i], funcCaller{s.ctx, func(r Result) { results[i] = r; ended <- i }})
 	}
 	b.End()
-	found := make([]chain.Slot, len(ops))
-	for range ops {
-		var i int
-		select {
-		case i = <-ended:
-		case <-s.ctx.Done():
-			return nil, errors.New("the chain's group has not answered in time")
+	return func(i int) (chain.Slot, error) {
+		for !known[i] {
+			select {
+			case j := <-ended:
+				known[j] = true
+			case <-s.ctx.Done():
+				return chain.Slot{}, errors.New("a group has not answered in time")
+			}
 		}
-		switch r := results[i]; r.Outcome {
-		case Won, Lost, Decided:
-			found[i] = chain.Slot{State: chain.Decided, Value: r.Value}
-		case Undecided:
-		case Sealed:
-			found[i].State = chain.Void
-		case Retired:
-			found[i].State = chain.Gone
-		case Overloaded:
-			return nil, chains.ErrOverloaded
-		case Conflict:
-			return nil, chains.ErrConflict
-		case Unavailable:
-			return nil, errors.New(r.Reason)
+		return SlotOf(results[i])
+	}
+}
+
+// SlotOf returns what a result says of its slot.
+func SlotOf(r Result) (found chain.Slot, _ error) {
+	switch r.Outcome {
+	case Won, Lost, Decided:
+		found = chain.Slot{State: chain.Decided, Value: r.Value}
+	case Undecided:
+	case Sealed:
+		if found.State = chain.Void; r.MayHaveBeenDeleted() {
+			found.State = chain.Gone
 		}
+	case Retired:
+		found.State = chain.Gone
+	case Overloaded:
+		return found, chains.ErrOverloaded
+	case Conflict:
+		return found, chains.ErrConflict
+	case Unavailable:
+		return found, errors.New(r.Reason)
 	}
 	return found, nil
 }

@@ -57,9 +57,6 @@ func (b backend) checkBinding(r *http.Request) *problem.Problem {
 
 // Do implements [server.Backend].
 func (b backend) Do(ctx context.Context, req node.Request) (node.Result, *problem.Problem) {
-	if !b.memory.mayAsk(req) {
-		return node.Result{}, errBusy
-	}
 	if req.Wait > 0 {
 		if !b.memory.mayWait() {
 			return node.Result{}, errBusy
@@ -124,7 +121,7 @@ func (b backend) resultOf(req node.Request, outcome node.Outcome, value []byte, 
 		return node.Result{Outcome: node.Undecided}, nil
 	case err != nil:
 		return node.Result{}, problemOf(err, req)
-	case !b.memory.growFor(req, len(value)):
+	case !b.memory.grow(len(value)):
 		return node.Result{}, errBusy
 	}
 	return node.Result{Outcome: outcome, Value: string(value)}, nil
@@ -139,7 +136,7 @@ func (b backend) DoAll(ctx context.Context, reqs []node.Request) []server.Answer
 		if reqs[i].Propose && reqs[i].Proposal.Key == "" {
 			reqs[i].Proposal.Key = rand.Text() // so that no try loses to an earlier one
 		}
-		if b.memory.growFor(reqs[i], callBytes) {
+		if b.memory.grow(callBytes) {
 			open = append(open, i)
 		} else {
 			answers[i].Problem = errBusy

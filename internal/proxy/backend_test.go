@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -32,7 +33,13 @@ func (h hijackable) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 // pace is a node that gives ten calls a second the outcome.
 func pace(conn net.Conn, outcome stream.Outcome) {
-	if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil {
+	r, err := http.ReadRequest(bufio.NewReader(conn))
+	if err != nil {
+		return
+	} else if r.URL.Path != stream.Path { // an end of a run, or a beat
+		defer conn.Close()
+		_, _ = io.Copy(io.Discard, r.Body)
+		fmt.Fprintf(conn, "HTTP/1.0 %d\r\nVerdict-Cluster: %s\r\n\r\n"+`{"state":"succeeded","fence":1}`, map[string]int{"PUT": 201, "POST": 204}[r.Method], pacedCluster)
 		return
 	}
 	end, err := stream.Accept(hijackable{httptest.NewRecorder(), conn}, access.Binding{Cluster: pacedCluster})
@@ -86,14 +93,15 @@ func TestAPacedBatchGoesOnWhileItsAnswersAreFinalRefusals(t *testing.T) {
 	}
 }
 
-func TestOnlyTheRecordsOfOnceAndProbesPassWhileTheBudgetIsSpent(t *testing.T) {
+func TestOnlyEndsOfRunsBeatsAndProbesPassWhileTheBudgetIsSpent(t *testing.T) {
 	const batch = `{"calls": [{"propose": {"slot": "a", "value": "%s"}}]}`
 	paced(t, stream.Won, func(t *testing.T, p *proxy) {
 		p.held.Store(budgetBytes)
 		for range 100 { // so that a leak would show
 			for _, r := range [][4]string{
-				{"PUT", "/v1/slots/a", stream.OncePrefix + strings.Repeat("v", 65000), "201 value"},
-				{"POST", "/v2/batch", fmt.Sprintf(batch, stream.OncePrefix), `"won":true`},
+				{"PUT", "/v1/once/a?run=0.0123456789abcdef", strings.Repeat("v", 65000), `201 {"state":"succeeded"`},
+				{"POST", "/v1/heartbeats/0123456789abcdef", "1-3", "204"},
+				{"POST", "/v1/once/a", "", "429"},
 				{"GET", "/readyz", "", "200 ready"},
 				{"PUT", "/v1/slots/a", "v", "429"},
 				{"POST", "/v2/batch", fmt.Sprintf(batch, "v"), "429"},

@@ -3,9 +3,7 @@ package proxy
 import (
 	"sync/atomic"
 
-	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/problem"
-	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // These limits bound the proxy's memory.
@@ -16,68 +14,41 @@ const (
 	bodyCopies  = 4        // as read, as decoded, in the client's call and in its stream
 	pageBytes   = 4 << 20  // for a page of a listing
 
-	// spareBytes more are for the records of Once, since paced batches may hold the whole budget for minutes. Only its
-	// body shows what a request is, so any may be read in that room, and the others are refused at once afterwards.
+	// spareBytes more are for the requests that go ahead, since paced batches may hold the whole budget for minutes.
 	spareBytes = 32 << 20
-	// What needs more than smallBytes leaves half of that room to claims, renewals and probes.
+	// What needs more than smallBytes leaves half of that room to beats and probes.
 	smallBytes = 64 << 10
 )
 
 var errBusy = problem.Overloaded.Because("the proxy holds as many requests as it may; pause and ask again. A proposal may still win, so use the same key")
 
-// budget is what all requests hold, of budgetBytes and of spareBytes.
-type budget struct{ held, spare atomic.Int64 }
+// budget is what all requests hold.
+type budget struct{ held atomic.Int64 }
 
 // reservation is what one request holds.
 type reservation struct {
-	budget       *budget
-	bytes, spare atomic.Int64
-	onlyUrgent   bool // the budget had no room for the request
-}
-
-// take adds n to a total and to a request's share of it, unless the total would exceed the limit.
-func take(total, share *atomic.Int64, n int, limit int64) bool {
-	if total.Add(int64(n)) > limit {
-		total.Add(-int64(n))
-		return false
-	}
-	share.Add(int64(n))
-	return true
-}
-
-// admit reserves the n bytes that it takes to read the request, and reports whether there was room for them.
-func (r *reservation) admit(n int) bool {
-	r.onlyUrgent = !r.grow(n)
-	return !r.onlyUrgent || r.growSpare(n)
+	budget *budget
+	bytes  atomic.Int64
+	ahead  bool // it may use spareBytes
 }
 
 // grow reserves n more bytes, and reports whether there was room for them.
 func (r *reservation) grow(n int) bool {
-	return !r.onlyUrgent && take(&r.budget.held, &r.bytes, n, budgetBytes)
-}
-
-// growFor is grow on behalf of a call, which may be urgent.
-func (r *reservation) growFor(req node.Request, n int) bool {
-	return r.grow(n) || stream.IsUrgent(req.Proposal.Value) && r.growSpare(n)
-}
-
-func (r *reservation) growSpare(n int) bool {
-	limit := int64(spareBytes)
-	if n > smallBytes {
-		limit /= 2
+	limit := int64(budgetBytes)
+	if r.ahead && n > smallBytes {
+		limit += spareBytes / 2
+	} else if r.ahead {
+		limit += spareBytes
 	}
-	return take(&r.budget.spare, &r.spare, n, limit)
-}
-
-// mayAsk reports whether a call that needs no more room may be made.
-func (r *reservation) mayAsk(req node.Request) bool {
-	return !r.onlyUrgent || stream.IsUrgent(req.Proposal.Value)
+	if r.budget.held.Add(int64(n)) > limit {
+		r.budget.held.Add(-int64(n))
+		return false
+	}
+	r.bytes.Add(int64(n))
+	return true
 }
 
 // mayWait reports whether a read may stay. Such reads can last for hours, so they leave half of the budget to the rest.
 func (r *reservation) mayWait() bool { return r.budget.held.Load() <= budgetBytes/2 }
 
-func (r *reservation) release() {
-	r.budget.held.Add(-r.bytes.Load())
-	r.budget.spare.Add(-r.spare.Load())
-}
+func (r *reservation) release() { r.budget.held.Add(-r.bytes.Load()) }

@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/node"
@@ -24,11 +25,8 @@ func (b backend) callChain(ctx context.Context, call stream.ChainCall) (answer s
 	if call.Wait > 0 && !b.memory.mayWait() {
 		return answer, errBusy
 	}
-	ctx, cancel := context.WithDeadline(ctx, b.deadline.Add(b.upload.Took()+call.Wait))
+	ctx, cancel := b.within(ctx, call.Wait)
 	defer cancel()
-	if call.Wait > 0 {
-		defer context.AfterFunc(b.stopping, cancel)()
-	}
 	err := b.unnamed.pass(ctx, b.client)
 	if err == nil {
 		answer, err = pass(ctx, b.client.Chain(call.Chain), call)
@@ -50,6 +48,16 @@ func (b backend) callChain(ctx context.Context, call stream.ChainCall) (answer s
 		return answer, problem.Unavailable.Because("the append may still be carried out: ask again with the same key")
 	}
 	return answer, problemOf(err, node.Request{Propose: call.Op == stream.ChainAppend})
+}
+
+// within returns the context of a call that may wait. A wait ends when the proxy stops.
+func (b backend) within(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithDeadline(ctx, b.deadline.Add(b.upload.Took()+wait))
+	if wait == 0 {
+		return ctx, cancel
+	}
+	stop := context.AfterFunc(b.stopping, cancel)
+	return ctx, func() { stop(); cancel() }
 }
 
 func pass(ctx context.Context, chain client.Chain, call stream.ChainCall) (answer stream.ChainAnswer, err error) {

@@ -128,9 +128,9 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	if server.MeantBy(r).Cluster != "" {
 		b.unnamed = nil
 	}
-	b.memory = &reservation{budget: &p.budget}
+	b.memory = &reservation{budget: &p.budget, ahead: server.GoesAhead(r.Method, r.URL.Path) || r.URL.Path == "/readyz"}
 	defer b.memory.release()
-	if !b.memory.admit(callBytes + bodyCopies*bodyBytes(r)) {
+	if !b.memory.grow(callBytes + bodyCopies*bodyBytes(r)) {
 		errBusy.ServeHTTP(w, r)
 		return
 	}
@@ -154,8 +154,8 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	case stream.WatchPath:
 		b.serveWatch(w, r, &p.pages)
 	default:
-		if server.IsChainRequest(r) {
-			server.ChainBackend(b.callChain).ServeHTTP(w, r)
+		if handler := (server.Recipes{Chains: b.callChain, Once: b.callOnce, Beats: b.takeBeat}).HandlerFor(r.URL.Path); handler != nil {
+			handler.ServeHTTP(w, r)
 			return
 		}
 		server.SlotHandler{Backend: b, Next: http.HandlerFunc(b.serveReady)}.ServeHTTP(w, r)

@@ -75,16 +75,22 @@ func (c *chainCall) end(outcome node.Outcome, p *problem.Problem) node.Result {
 
 func (c *chainCall) fail(err error) node.Result {
 	switch {
-	case errors.Is(err, chains.ErrOverloaded):
-		return c.end(node.Overloaded, nil)
-	case errors.Is(err, chains.ErrConflict):
-		return c.end(node.Conflict, nil)
 	case errors.Is(err, chain.ErrDamaged):
 		return c.end(node.Conflict, problem.Conflict.Because("%v", err))
 	case errors.Is(err, chain.ErrRetired):
 		return c.end(node.Retired, problem.Retired.Because("%v", err))
 	case errors.Is(err, chain.ErrBeyondHead):
 		return c.end(node.Undecided, problem.BeyondHead.Because("%v", err))
+	}
+	return resultOfFailure(err)
+}
+
+// resultOfFailure is the inverse of [node.SlotOf], for its errors.
+func resultOfFailure(err error) node.Result {
+	if errors.Is(err, chains.ErrOverloaded) {
+		return node.Result{Outcome: node.Overloaded}
+	} else if errors.Is(err, chains.ErrConflict) {
+		return node.Result{Outcome: node.Conflict}
 	}
 	return node.Result{Outcome: node.Unavailable, Reason: err.Error()}
 }

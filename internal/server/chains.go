@@ -23,8 +23,25 @@ func chainPatterns() []string {
 	return []string{"GET " + path, "POST " + path, "DELETE " + path}
 }
 
-// IsChainRequest reports whether r is for a ChainBackend.
-func IsChainRequest(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, stream.ChainsPath) }
+// Recipes serves what is built on slots.
+type Recipes struct {
+	Chains ChainBackend
+	Once   OnceBackend
+	Beats  BeatBackend
+}
+
+// HandlerFor returns the handler of a path, or nil if that is none of theirs.
+func (rs Recipes) HandlerFor(path string) http.Handler {
+	switch {
+	case strings.HasPrefix(path, stream.ChainsPath):
+		return rs.Chains
+	case strings.HasPrefix(path, stream.OncePath):
+		return rs.Once
+	case strings.HasPrefix(path, stream.HeartbeatsPath):
+		return rs.Beats
+	}
+	return nil
+}
 
 // ServeHTTP must not stand behind a ServeMux, which would clean the name.
 func (backend ChainBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -32,27 +49,33 @@ func (backend ChainBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		problem.RefuseMethod(w, r, "GET, POST, DELETE")
 		return
 	}
-	ctx := r.Context()
 	call, p := readChainCall(w, r)
+	answer, ok := callBackend(w, r, backend, call, p)
+	if !ok {
+		return
+	} else if call.Op == stream.ChainAppend {
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusCreated)
+	}
+	writeJSON(w, answer.ForJSON(call.Op))
+}
+
+// callBackend makes a call within the time that its request states, unless it has a problem already. It answers with any problem.
+func callBackend[Call, Answer any](w http.ResponseWriter, r *http.Request, backend func(context.Context, Call) (Answer, *problem.Problem), call Call, p *problem.Problem) (answer Answer, ok bool) {
+	ctx := r.Context()
 	deadline, badDeadline := statedDeadline(r)
 	if !deadline.IsZero() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
-	var answer stream.ChainAnswer
 	if p = cmp.Or(p, badDeadline); p == nil {
 		answer, p = backend(ctx, call)
 	}
-	if p != nil {
+	if w.Header().Set("Cache-Control", "no-store"); p != nil {
 		p.ServeHTTP(w, r)
-		return
 	}
-	if w.Header().Set("Cache-Control", "no-store"); call.Op == stream.ChainAppend {
-		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(http.StatusCreated)
-	}
-	writeJSON(w, answer.ForJSON(call.Op))
+	return answer, p == nil
 }
 
 func readChainCall(w http.ResponseWriter, r *http.Request) (stream.ChainCall, *problem.Problem) {

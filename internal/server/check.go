@@ -106,7 +106,7 @@ func (g *gate) checkCall(v *visitor, req *node.Request) *problem.Problem {
 // admit checks a call, and charges it to its caller's rate limit. The call must be delayed by the time returned, and only
 // then refused if there is a problem. A flood of forbidden requests is thus slowed down too.
 func (g *gate) admit(v *visitor, req *node.Request) (time.Duration, *problem.Problem) {
-	hold, limited := v.tenant.ReserveFor(v.id, req)
+	hold, limited := v.tenant.Reserve(v.id, tenant.CostOf(req))
 	return hold, cmp.Or(g.checkCall(v, req), limited)
 }
 

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -17,7 +16,6 @@ import (
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/server/tenant"
-	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // In HTTP/2, a PUT or GET of a slot has no goroutine. The connection's reader checks it with the functions of slots.go, and
@@ -27,8 +25,7 @@ import (
 // multiplexer is a node's [h2.Handler] for one connection. Only the connection's reader uses it.
 type multiplexer struct {
 	*front
-	conn     *edge.Conn
-	ordinary atomic.Int64 // requests under a rate limit that were neither probes nor records of once
+	conn *edge.Conn
 
 	// These last until the reader pauses.
 	burst   *gateBurst // nil until a request needs it
@@ -54,10 +51,6 @@ func (m *multiplexer) arrival() time.Time {
 	return m.arrived
 }
 
-// The packages keep a connection for the records of once, on which they send at most greeting other requests. It must not be
-// paused for the identity's other calls. So while a connection may be of that kind, a proposal is paced once its value is known.
-const greeting = 8
-
 // Open implements h2.Handler.
 func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	if s.Others() == 0 {
@@ -70,13 +63,12 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	name, query, isSlot := cutSlotTarget(r.RequestURI)
 	// No flood may make a probe late, since clients and balancers judge a node by it. A balancer carries those of many.
 	exempt := isProbe(r.RequestURI) && (who.id == nil || r.Header["X-Forwarded-For"] != nil || m.conn.MayProbe())
-	mayBeRecord := false
+	exempt = exempt || who.id != nil && GoesAhead(r.Method, r.RequestURI)
 	if who.id != nil && who.id.Rate > 0 {
 		if r.Header["X-Forwarded-For"] != nil {
 			m.conn.Share()
 		}
-		mayBeRecord = isSlot && r.Method == http.MethodPut && m.ordinary.Load() <= greeting
-		if !exempt && !mayBeRecord && m.ordinary.Add(1) > greeting {
+		if !exempt {
 			m.gate.tenants.Pace(m.conn, 1)
 		}
 		if !m.conn.AwaitPause() {
@@ -91,7 +83,7 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 		return
 	}
 
-	call := &slotCall{on: m, stream: s, who: who, named: slow.TraceOf(r.Header), unary: unary, unpaced: mayBeRecord}
+	call := &slotCall{on: m, stream: s, who: who, named: slow.TraceOf(r.Header), unary: unary}
 	call.Deadline = deadline
 	call.memory.Open(m.conn, who.id)
 	if !call.memory.Grow(slotBytes + max(s.HeaderBytes()-smallBytes, 0)) {
@@ -156,14 +148,13 @@ func serveOnGoroutine(s *h2.Stream, c *edge.Conn, log *slog.Logger, handler http
 // slotCall is a request about a slot that is answered by callback.
 type slotCall struct {
 	slotRequest
-	on      *multiplexer
-	stream  *h2.Stream
-	who     *visitor
-	named   slow.Trace
-	memory  edge.Reservation
-	wait    *slotWait // nil unless it is a read that waits
-	unary   bool      // it came in gRPC: see unary.go
-	unpaced bool      // it was begun as a record of once, and has not proved to be one
+	on     *multiplexer
+	stream *h2.Stream
+	who    *visitor
+	named  slow.Trace
+	memory edge.Reservation
+	wait   *slotWait // nil unless it is a read that waits
+	unary  bool      // it came in gRPC: see unary.go
 
 	misplacedKey *problem.Problem // of a proposal in gRPC, unless its message has a key
 }
@@ -193,7 +184,7 @@ func (c *slotCall) Body(body string, err error) {
 		p = bodyProblem(err, errMessageTooLarge)
 	case err != nil:
 		p = bodyProblem(err, errValueTooLarge)
-	case c.unpaced && !c.pace(body), !c.memory.Grow(bodyCopies*len(body) - smallBytes):
+	case !c.memory.Grow(bodyCopies*len(body) - smallBytes):
 		p = problem.ErrOverloaded
 	case c.unary:
 		p = c.takeMessage(body)
@@ -205,19 +196,6 @@ func (c *slotCall) Body(body string, err error) {
 	} else {
 		c.submit()
 	}
-}
-
-// pace waits for the turn of a proposal with that value, and reports whether the connection is still open.
-func (c *slotCall) pace(value string) bool {
-	m := c.on
-	if c.unpaced = false; stream.IsUrgent(value) {
-		m.ordinary.Store(max(m.ordinary.Load()-1, 0)) // so that records which were cut short do not add up
-		m.conn.Pause(c.who.tenant.RecordDelay(c.who.id, value))
-	} else {
-		m.ordinary.Add(1)
-		m.gate.tenants.Pace(m.conn, 1)
-	}
-	return m.conn.AwaitPause()
 }
 
 func (c *slotCall) reject(p *problem.Problem) {
@@ -248,9 +226,6 @@ func (c *slotCall) Gone() bool { return c.stream.Gone() }
 func (c *slotCall) Answer(result node.Result, p *problem.Problem) {
 	if c.wait != nil {
 		c.endWait()
-	}
-	if c.unpaced {
-		c.on.ordinary.Add(1)
 	}
 	head, body := c.word(result, p)
 	if result.Outcome != node.Won && !c.memory.Grow(len(body)-smallBytes) { // a winner's value was reserved with the request

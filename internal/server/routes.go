@@ -90,7 +90,7 @@ func (a *api) routes() map[string]route {
 
 // Patterns returns every HTTP route as a ServeMux pattern.
 func Patterns() []string {
-	return slices.AppendSeq(append(slotPatterns(), chainPatterns()...), maps.Keys(new(api).routes()))
+	return slices.AppendSeq(slices.Concat(slotPatterns(), chainPatterns(), oncePatterns()), maps.Keys(new(api).routes()))
 }
 
 // needsNoMap matches the paths that a node serves before it believes its map.
@@ -99,7 +99,7 @@ var needsNoMap = regexp.MustCompile(`^/(livez|metrics|v1/status|v1/founding)$`)
 // handler serves all that a node serves. Its requests must carry an [exchange].
 func (a *api) handler() http.Handler {
 	slots := a.restrict(route{audience: identified, handler: SlotHandler{Backend: a.gate, Rejected: a.gate.reject}.ServeHTTP})
-	chains := a.restrict(route{audience: identified, handler: ChainBackend(a.gate.callChain).ServeHTTP})
+	recipes := Recipes{a.gate.callChain, a.gate.callOnce, a.gate.takeBeat}
 	rpc, others := a.grpcHandler(), a.router()
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -108,8 +108,8 @@ func (a *api) handler() http.Handler {
 			refuse(w, r, p)
 		case isSlotRequest(r):
 			slots(w, r)
-		case IsChainRequest(r):
-			chains(w, r)
+		case recipes.HandlerFor(r.URL.Path) != nil:
+			a.restrict(route{audience: identified, handler: recipes.HandlerFor(r.URL.Path).ServeHTTP})(w, r)
 		case isGRPC(r):
 			rpc.ServeHTTP(w, r)
 		default:

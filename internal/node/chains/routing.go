@@ -29,7 +29,7 @@ const (
 // The errors of [chain.Slots] that a caller must tell from the others, which all mean "unavailable".
 var (
 	ErrOverloaded = errors.New("the node is overloaded")
-	ErrConflict   = errors.New("a slot of the chain was decided more than once")
+	ErrConflict   = errors.New("a slot was decided more than once")
 )
 
 var (

@@ -27,6 +27,9 @@ var (
 	NotHead         = Kind{"not-head", "That entry is no longer the chain's head", http.StatusConflict}
 	BeyondHead      = Kind{"beyond-head", "The chain has no such entry yet", http.StatusConflict}
 	KeyReused       = Kind{"key-reused", "The key belongs to another append", http.StatusUnprocessableEntity}
+	Mismatch        = Kind{"mismatch", "The name is in use for another request", http.StatusUnprocessableEntity}
+	NotOnce         = Kind{"not-once", "The name's slots hold something else", http.StatusUnprocessableEntity}
+	NoSuchRun       = Kind{"no-such-run", "The name has no such run", http.StatusConflict}
 	Unavailable     = Kind{"unavailable", "No majority is in reach", http.StatusServiceUnavailable}
 	Conflict        = Kind{"conflicting-decisions", "The slot was decided more than once", http.StatusServiceUnavailable}
 	Overloaded      = Kind{"overloaded", "The node is overloaded", http.StatusTooManyRequests}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
-	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // An identity's rate limit delays a call that is over the rate. One that
@@ -30,12 +28,11 @@ const (
 	// maxRateWait is the longest that the rate limit delays a call. It also sets the burst: an idle identity saves
 	// up this much of its rate.
 	maxRateWait = 250 * time.Millisecond
-	// The small ends of runs are refused sooner, so they cannot get the renewals refused that share their limiter.
-	maxEndWait = maxRateWait / 2
-	// endShare is the part of the rate up to which ends rank as renewals. Or renewals that used all of it would let no run end.
-	endShare = 0.25
 	// A refusal is held for a random time up to maxRefusalHold, so that refused callers do not return in waves.
 	maxRefusalHold = 1800 * time.Millisecond
+
+	// beatsPerSecond is how many beats of heartbeats an identity may send to a node, besides as many as its rate.
+	beatsPerSecond = 1000
 
 	// refusalsPerSecond is how many of an identity's requests a node reads only to refuse them.
 	refusalsPerSecond = 250
@@ -65,9 +62,7 @@ type Tenant struct {
 	intake   *rate.Limiter
 	registry *prometheus.Registry
 
-	small, large urgentLane // see ReserveFor
-	endsMu       sync.Mutex
-	endDueAt     time.Time // until then, the ends of runs have had their share
+	ahead, beats *rate.Limiter // see ReserveAhead and ReserveBeat
 
 	batchTurn    chan struct{} // full while a batch has its turn; see pacing.go
 	pacedBatches atomic.Int32
@@ -77,9 +72,6 @@ type Tenant struct {
 	decidedBytes       prometheus.Counter
 	duration           prometheus.Observer
 }
-
-// An urgentLane has the rate and the intake for urgent proposals of one size.
-type urgentLane struct{ limiter, intake *rate.Limiter }
 
 // Set holds the *Tenant of each identity that has called, by its name.
 type Set struct{ byName sync.Map }
@@ -110,9 +102,7 @@ func newTenant(name string) *Tenant {
 	t := &Tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond/10), registry: prometheus.NewRegistry()}
 	t.batchTurn = make(chan struct{}, 1)
 	t.intake = rate.NewLimiter(rate.Inf, 2*maxCost+refusalsPerSecond/10)
-	for _, lane := range []*urgentLane{&t.small, &t.large} {
-		lane.limiter, lane.intake = rate.NewLimiter(rate.Inf, maxCost), rate.NewLimiter(rate.Inf, t.intake.Burst())
-	}
+	t.ahead, t.beats = rate.NewLimiter(rate.Inf, maxCost), rate.NewLimiter(rate.Inf, maxCost)
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "verdict_identity_requests_total",
@@ -139,53 +129,35 @@ func (t *Tenant) Reserve(id *access.Identity, cost int) (time.Duration, *problem
 	if t == nil || id.Rate == 0 {
 		return 0, nil
 	}
-	return t.reserveIn(t.limiter, id, cost, maxRateWait)
+	return t.reserveIn(t.limiter, id, cost)
 }
 
-// ReserveFor is Reserve for a proposal or a read. An urgent proposal waits only for others of its kind, or a batch could
-// cost the owner of a run its claim. It still counts against the rate, so the identity's other calls pay for it.
-// In the same way a small one, such as a renewal, goes ahead of large results, which pay for it.
-func (t *Tenant) ReserveFor(id *access.Identity, req *node.Request) (time.Duration, *problem.Problem) {
-	if t == nil || id.Rate == 0 || !stream.IsUrgent(req.Proposal.Value) {
-		return t.Reserve(id, CostOf(req))
+// ReserveAhead is Reserve for a call that waits only for others of its kind. It still counts against the rate, so the identity's other calls pay for it.
+func (t *Tenant) ReserveAhead(id *access.Identity, cost int) (time.Duration, *problem.Problem) {
+	if t == nil || id.Rate == 0 {
+		return 0, nil
 	}
-	cost, ranks := CostOf(req), []*rate.Limiter{t.small.limiter, t.large.limiter, t.limiter}
-	own, longest := ranks, maxEndWait
-	if len(req.Proposal.Value) > stream.MaxSmallRecord {
-		own, longest = ranks[1:], maxRateWait
-	} else if strings.HasPrefix(req.Proposal.Value, stream.OncePrefix+"claim") {
-		return t.reserveAhead(ranks, id, cost, maxRateWait)
-	}
-	t.endsMu.Lock()
-	defer t.endsMu.Unlock()
-	now := time.Now()
-	if now.After(t.endDueAt) && timeToRepay(id, -own[0].TokensAt(now)) > longest {
-		own, longest = ranks, maxRateWait
-	}
-	hold, refusal := t.reserveAhead(own, id, cost, longest)
-	if due := now.Add(timeToRepay(id, float64(cost)/endShare)); refusal == nil && due.After(t.endDueAt) {
-		t.endDueAt = due
-	}
-	return hold, refusal
-}
-
-// reserveAhead reserves in the first limiter, and lets the others pay too.
-func (t *Tenant) reserveAhead(limiters []*rate.Limiter, id *access.Identity, cost int, longest time.Duration) (time.Duration, *problem.Problem) {
-	hold, refusal := t.reserveIn(limiters[0], id, cost, longest)
+	hold, refusal := t.reserveIn(t.ahead, id, cost)
 	if now := time.Now(); refusal == nil {
-		for _, payer := range limiters[1:] {
-			setRate(payer, id, now)
-			payer.ReserveN(now, min(cost, maxCost))
-		}
+		setRate(t.limiter, id, now)
+		t.limiter.ReserveN(now, min(cost, maxCost))
 	}
 	return hold, refusal
 }
 
-func (t *Tenant) reserveIn(limiter *rate.Limiter, id *access.Identity, cost int, longest time.Duration) (time.Duration, *problem.Problem) {
+// ReserveBeat is Reserve for a beat with so many ranges of numbers. Beats have a rate of their own, so that nothing else can silence an owner.
+func (t *Tenant) ReserveBeat(id *access.Identity, ranges int) (time.Duration, *problem.Problem) {
+	if t == nil || id.Rate == 0 {
+		return 0, nil
+	}
+	return t.reserveIn(t.beats, &access.Identity{Rights: access.Rights{Rate: id.Rate + beatsPerSecond}}, 1+16*ranges/bytesPerCall)
+}
+
+func (t *Tenant) reserveIn(limiter *rate.Limiter, id *access.Identity, cost int) (time.Duration, *problem.Problem) {
 	now := time.Now()
 	setRate(limiter, id, now)
 	owed := -limiter.TokensAt(now)
-	if timeToRepay(id, owed) > longest {
+	if timeToRepay(id, owed) > maxRateWait {
 		t.limited.Inc()
 		return maxRefusalHold/2 + rand.N(maxRefusalHold/2), ErrRateLimited
 	}
@@ -239,19 +211,7 @@ func (t *Tenant) IntakeDelay(id *access.Identity, requests int) time.Duration {
 	if t == nil || id.Rate == 0 || requests == 0 {
 		return 0
 	}
-	return intakeDelay(t.intake, id, requests)
-}
-
-// RecordDelay is IntakeDelay for an urgent proposal, which waits only for others of its kind. The identity must have a rate.
-func (t *Tenant) RecordDelay(id *access.Identity, value string) time.Duration {
-	if len(value) > stream.MaxSmallRecord {
-		return intakeDelay(t.large.intake, id, 1)
-	}
-	return intakeDelay(t.small.intake, id, 1)
-}
-
-func intakeDelay(intake *rate.Limiter, id *access.Identity, requests int) time.Duration {
-	now, limit := time.Now(), rate.Limit(id.Rate+refusalsPerSecond)
+	intake, now, limit := t.intake, time.Now(), rate.Limit(id.Rate+refusalsPerSecond)
 	if intake.Limit() != limit {
 		// The burst is what Reserve lets in at once: the calls that were saved up, and those that may wait.
 		intake.SetBurstAt(now, 2*max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost)+refusalsPerSecond/10)

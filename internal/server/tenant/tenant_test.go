@@ -1,14 +1,11 @@
 package tenant
 
 import (
-	"math/rand/v2"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
-	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 )
 
@@ -50,98 +47,52 @@ func TestCallsWaitTheirTurnAndThoseBeyondAreRefusedLate(t *testing.T) {
 	})
 }
 
-func TestTheRecordsOfOncePassAFloodAndStillCountAgainstTheRate(t *testing.T) {
-	for _, recordsPerSecond := range []int{10, 1000} {
+func TestEndsOfRunsPassAFloodAndStillCountAgainstTheRate(t *testing.T) {
+	for _, endsPerSecond := range []int{10, 1000} {
 		synctest.Test(t, func(t *testing.T) {
 			tenant, id := newTenant("a"), new(access.Identity)
-			var other, record node.Request
-			id.Rate, record.Proposal.Value = 100, "once/2 claim"
-			var others, records int
+			id.Rate = 100
+			var others, ends int
 			for i := range 10_000 { // for ten seconds
-				if _, p := tenant.ReserveFor(id, &other); p == nil {
+				if _, p := tenant.Reserve(id, 1); p == nil {
 					others++
 				}
-				if i%(1000/recordsPerSecond) == 0 {
-					if hold, p := tenant.ReserveFor(id, &record); p == nil && hold <= maxRateWait {
-						records++
+				if i%(1000/endsPerSecond) == 0 {
+					if hold, p := tenant.ReserveAhead(id, 1); p == nil && hold <= maxRateWait {
+						ends++
 					}
 				}
 				time.Sleep(time.Millisecond)
 			}
-			if records < min(10*recordsPerSecond, 1000) || records+others > 1100 {
-				t.Errorf("with %d records a second, %d were let in, and %d other calls", recordsPerSecond, records, others)
+			if ends < min(10*endsPerSecond, 1000) || ends+others > 1100 {
+				t.Errorf("with %d ends a second, %d were let in, and %d other calls", endsPerSecond, ends, others)
 			}
 		})
 	}
 }
 
-func TestSmallResultsGetNoRenewalRefused(t *testing.T) {
+func TestBeatsWaitForNoOtherCallAndTakeNoneOfTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, id := newTenant("a"), new(access.Identity)
-		var renewal, result node.Request
-		id.Rate, renewal.Proposal.Value, result.Proposal.Value = 100, "once/2 claim", "once/2 result"
+		id.Rate = 100
 		admitted := 0
-		for i := range 10_000 { // for ten seconds
-			if _, p := tenant.ReserveFor(id, &result); p == nil {
-				admitted++
+		for range 10_000 { // for ten seconds
+			if _, p := tenant.ReserveAhead(id, 16); p == nil {
+				admitted += 16
 			}
-			if i%20 == 0 {
-				if hold, p := tenant.ReserveFor(id, &renewal); hold > maxRateWait || p != nil {
-					t.Fatalf("a renewal is held for %v, with the problem %v", hold, p)
-				}
-				admitted++
+			if hold, p := tenant.ReserveBeat(id, 1); hold > 0 || p != nil {
+				t.Fatalf("a beat is held for %v, with the problem %v", hold, p)
 			}
 			time.Sleep(time.Millisecond)
 		}
 		if admitted < 1000 || admitted > 1100 {
-			t.Errorf("%d calls were admitted", admitted)
+			t.Errorf("ends worth %d were admitted", admitted)
+		}
+		for range 1000 {
+			_, _ = tenant.ReserveBeat(id, 1)
+		}
+		if _, p := tenant.ReserveBeat(id, 1); p == nil {
+			t.Error("a flood of beats is let in")
 		}
 	})
-}
-
-func TestRenewalsPassLargeResultsAndBothKeepToOneRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		tenant, id := newTenant("a"), new(access.Identity)
-		var renewal, result node.Request
-		id.Rate, renewal.Proposal.Value, result.Proposal.Value = 100, "once/2 claim", "once/2 result"+strings.Repeat("x", 64_000)
-		admitted := 0
-		for i := range 10_000 { // for ten seconds
-			tenant.RecordDelay(id, result.Proposal.Value)
-			if _, p := tenant.ReserveFor(id, &result); p == nil {
-				admitted += CostOf(&result)
-			}
-			if i%20 == 0 {
-				unread := tenant.RecordDelay(id, renewal.Proposal.Value)
-				if hold, p := tenant.ReserveFor(id, &renewal); unread > 0 || hold > 0 || p != nil {
-					t.Fatalf("a renewal is left unread for %v and held for %v, with the problem %v", unread, hold, p)
-				}
-				admitted++
-			}
-			time.Sleep(time.Millisecond)
-		}
-		if admitted < 1000 || admitted > 1100 {
-			t.Errorf("calls worth %d were admitted", admitted)
-		}
-	})
-}
-
-func TestRenewalsLeaveResultsAShareOfTheRate(t *testing.T) {
-	for _, size := range []int{60, 2000, 64_000} {
-		synctest.Test(t, func(t *testing.T) {
-			tenant, id := newTenant("a"), new(access.Identity)
-			var renewal, result node.Request
-			id.Rate, renewal.Proposal.Value, result.Proposal.Value = 100, "once/2 claim", "once/2 result"+strings.Repeat("x", size)
-			admitted, random := map[*node.Request]int{}, rand.New(rand.NewPCG(1, 2))
-			for range 60_000 { // for a minute
-				req := []*node.Request{&renewal, &result}[random.IntN(2)]
-				if _, p := tenant.ReserveFor(id, req); p == nil {
-					admitted[req] += CostOf(req)
-				}
-				time.Sleep(time.Millisecond)
-			}
-			if results, renewals := admitted[&result], admitted[&renewal]; results < 1000 || renewals < 4000 || results+renewals > 6100 {
-				t.Errorf("results of %d bytes got %d of the rate, and renewals %d", size, results, renewals)
-			}
-		})
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -104,7 +103,16 @@ func (c ChainCall) target() string {
 	if c.Wait > 0 {
 		query.Set("wait", c.Wait.String())
 	}
-	return strings.TrimSuffix(ChainsPath+strings.ReplaceAll(url.PathEscape(c.Chain), ".", "%2E")+"?"+query.Encode(), "?")
+	return targetOf(ChainsPath, c.Chain, query)
+}
+
+func targetOf(path, name string, query url.Values) string {
+	return strings.TrimSuffix(path+strings.ReplaceAll(url.PathEscape(name), ".", "%2E")+"?"+query.Encode(), "?")
+}
+
+// restating returns the header by which a node can tell that a name has reached it unaltered.
+func restating(name string) http.Header {
+	return http.Header{"Verdict-Slot": {base64.RawURLEncoding.EncodeToString([]byte(name))}}
 }
 
 // ChainEntry is a Value, and its Number in its chain.
@@ -183,30 +191,15 @@ func decodeChainAnswer(op ChainOp, body []byte) (a ChainAnswer, ok bool) {
 }
 
 // CallChain is [Lister.Fetch] for a chain.
-func (l Lister) CallChain(ctx context.Context, address string, c ChainCall) (_ ChainAnswer, cluster string, _ error) {
-	header := http.Header{"Verdict-Slot": {base64.RawURLEncoding.EncodeToString([]byte(c.Chain))}}
-	if c.Op == ChainAppend {
-		header.Set("Idempotency-Key", c.Key)
+func (l Lister) CallChain(ctx context.Context, address string, c ChainCall) (answer ChainAnswer, cluster string, err error) {
+	if l.header = restating(c.Chain); c.Op == ChainAppend {
+		l.header.Set("Idempotency-Key", c.Key)
 	}
-	l.header = header
-	response, err := l.do(ctx, chainOps[c.Op].method, l.dialer.URL(address, c.target()), c.Value)
-	if err != nil {
-		return ChainAnswer{}, "", err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
-	if err != nil {
-		return ChainAnswer{}, "", err
-	}
-	refusal := &ListError{Detail: response.Status + ", and no answer about a chain; check the endpoints and any proxy"}
-	cluster = response.Header.Get(clusterHeader)
-	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusCreated {
-		_ = json.Unmarshal(body, refusal) // a proxy's page has no detail
-	} else if answer, ok := decodeChainAnswer(c.Op, body); ok {
-		return answer, cluster, nil
-	}
-	refusal.Status = response.StatusCode
-	return ChainAnswer{}, cluster, refusal
+	cluster, err = l.exchange(ctx, chainOps[c.Op].method, address, c.target(), c.Value, func(_ int, body []byte) (ok bool) {
+		answer, ok = decodeChainAnswer(c.Op, body)
+		return ok
+	})
+	return answer, cluster, err
 }
 
 // maxIdleConns is how many callers of chains can be at work at once, without a new connection for each call.
@@ -214,8 +207,9 @@ const maxIdleConns = 1024
 
 // isAnswer reports whether any other node would have said the same, so that the connection is worth keeping.
 func isAnswer(request *http.Request, response *http.Response) bool {
-	ofChains := []int{http.StatusCreated, http.StatusNotFound, http.StatusConflict, http.StatusGone}
-	return response.StatusCode == http.StatusOK || strings.HasPrefix(request.URL.Path, ChainsPath) && slices.Contains(ofChains, response.StatusCode)
+	final := []int{http.StatusNotFound, http.StatusConflict, http.StatusGone, http.StatusUnprocessableEntity}
+	named := strings.HasPrefix(request.URL.Path, ChainsPath) || strings.HasPrefix(request.URL.Path, OncePath) && response.StatusCode != http.StatusNotFound
+	return response.StatusCode/100 == 2 || named && slices.Contains(final, response.StatusCode)
 }
 
 // IsRejection reports whether a node's refusal says that the request has changed nothing, and never will.

@@ -275,23 +275,31 @@ func (l Lister) do(ctx context.Context, method, url, body string) (*http.Respons
 
 // Fetch asks the node at address for a page, once. It also returns the id of the cluster that gave
 // the page or refused it, which is empty if the answer names none.
-func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (_ ListPage, cluster string, _ error) {
-	response, err := l.do(ctx, http.MethodGet, l.dialer.URL(address, ListPath+"?"+q.encode()), "")
+func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (page ListPage, cluster string, err error) {
+	cluster, err = l.exchange(ctx, http.MethodGet, address, ListPath+"?"+q.encode(), "", func(status int, body []byte) (ok bool) {
+		page, ok = decodePage(body)
+		return ok && status == http.StatusOK
+	})
+	return page, cluster, err
+}
+
+// exchange makes one request. Any answer but a success that decode accepts is a [ListError].
+func (l Lister) exchange(ctx context.Context, method, address, target, body string, decode func(status int, body []byte) bool) (cluster string, _ error) {
+	response, err := l.do(ctx, method, l.dialer.URL(address, target), body)
 	if err != nil {
-		return ListPage{}, "", err
+		return "", err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
 	if err != nil {
-		return ListPage{}, "", err
+		return "", err
 	}
-	refusal := &ListError{Detail: response.Status + ", and no page of a listing; check the endpoints and any proxy"}
-	cluster = response.Header.Get(clusterHeader)
-	if response.StatusCode != http.StatusOK {
-		_ = json.Unmarshal(body, refusal) // a proxy's page has no detail
-	} else if page, ok := decodePage(body); ok {
-		return page, cluster, nil
+	refusal := &ListError{Detail: response.Status + ", and no answer that a node would give; check the endpoints and any proxy"}
+	if cluster = response.Header.Get(clusterHeader); response.StatusCode/100 != 2 {
+		_ = json.Unmarshal(answer, refusal) // a proxy's page has no detail
+	} else if decode(response.StatusCode, answer) {
+		return cluster, nil
 	}
 	refusal.Status = response.StatusCode
-	return ListPage{}, cluster, refusal
+	return cluster, refusal
 }

@@ -9,7 +9,6 @@ package stream
 
 import (
 	"math"
-	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -17,16 +16,6 @@ import (
 
 // MaxWait is the longest that a read may wait. It bounds what a client that has gone leaves behind.
 const MaxWait = 10 * time.Second
-
-// OncePrefix begins each record that a client's call "once" writes.
-const OncePrefix = "once/2 "
-
-// IsUrgent reports whether a proposal must not wait behind its caller's other calls; client/lane.go says why. It goes by
-// the value, which reaches the proxy and the nodes from every client and through any load balancer.
-func IsUrgent(value string) bool { return strings.HasPrefix(value, OncePrefix) }
-
-// MaxSmallRecord is more than any claim takes. Urgent proposals up to this size do not wait for larger ones.
-const MaxSmallRecord = 1 << 10
 
 // Kind says what a call asks for.
 type Kind uint8

@@ -1,0 +1,304 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/once"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// The nodes have the rules of Once (package once). The client begins a run, runs the action if it is told to, and ends the run.
+
+const (
+	withdrawalTimeout = 30 * time.Second
+	maxWithdrawals    = 10_000 // at once
+	// closeGrace is how long Close waits for open claims.
+	closeGrace = 5 * time.Second
+
+	// The ends of runs that are in flight weigh at most endWindowBytes, each endBytes more than its body. More would fill a
+	// slow link, on which the client's heartbeat must get through.
+	endWindowBytes, endBytes = 128 << 10, 512
+	// An end of over promptEndBytes is hedged later, by slowEndDelay.
+	promptEndBytes, slowEndDelay = 4 << 10, time.Second
+	// maxEndTries bounds how often an end gets its DefaultTimeout while the nodes shed it.
+	maxEndTries = 6
+)
+
+var processName = sync.OnceValue(func() string {
+	host, _ := os.Hostname() // it is only a hint
+	return fmt.Sprintf("process %d on %s", os.Getpid(), strings.TrimFunc(strings.ToValidUTF8(host, ""), unicode.IsControl))
+})
+
+// onceCall is one call of Once or TakeOver.
+type onceCall struct {
+	client *Client
+	begin  stream.OnceCall
+	noWait bool
+	doubts doubts // of its begins
+}
+
+// runOnce supersedes the run numbered takeOver, unless that is 0.
+func (c *Client) runOnce(ctx context.Context, name string, request []byte, takeOver int, action Action, opts []OnceOption) (Result, error) {
+	if name == "" || len(name) > once.MaxName {
+		return Result{}, because(ErrInvalid, fmt.Errorf("the name has %d bytes; use 1 to %d", len(name), once.MaxName))
+	} else if err := topology.CheckName(name); err != nil {
+		return Result{}, because(ErrInvalid, err)
+	}
+	o := &onceCall{client: c, begin: stream.OnceCall{Op: stream.OnceBegin, Name: name, Token: rand.Text(),
+		Fingerprint: fmt.Sprintf("%x", sha256.Sum256(request)), Owner: processName(), TakeOver: takeOver}}
+	for _, opt := range opts {
+		if err := opt(o); err != nil {
+			return Result{}, because(ErrInvalid, err)
+		}
+	}
+	if action == nil { // it can replay a result, but must not claim
+		o.begin.Op = stream.OnceLook
+	} else if o.begin.Lease > 0 { // before the claim, which may be old by the time it is answered
+		var letGo func()
+		o.begin.Heartbeat, letGo = c.holdNumber(o.begin.Lease)
+		defer letGo()
+	}
+	answer, err := o.claim(ctx)
+	if err != nil {
+		return Result{}, err
+	} else if answer.State == stream.OnceClaimed {
+		return o.run(ctx, action, answer)
+	}
+	return outcomeOf(answer, nil)
+}
+
+// claim returns the call's own claim, or a final state. If it leaves while a claim may still win, it has that withdrawn.
+func (o *onceCall) claim(ctx context.Context) (answer stream.OnceAnswer, err error) {
+	claims, needed := &o.client.claims, false
+	if !claims.begin() {
+		return answer, because(ErrUnavailable, ErrClosed)
+	}
+	defer func() { claims.end(needed, func() { o.withdraw(context.WithoutCancel(ctx)) }) }()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(claims.closed, func() { cancel(ErrClosed) })()
+	for again := true; again; {
+		if answer, err = o.client.callOnce(ctx, o.begin, &o.doubts); err == nil && answer.State == stream.OnceInProgress {
+			answer, err = o.await(ctx, answer, o.begin.TakeOverAfter)
+		}
+		again = errors.Is(err, ErrUndecided) || err == nil && (answer.State == stream.OnceInProgress || answer.State == stream.OnceReleased)
+		if again && o.begin.Op == stream.OnceLook {
+			return answer, because(ErrInvalid, errors.New("the action is nil"))
+		}
+	}
+	if needed = err != nil && o.begin.Op == stream.OnceBegin && o.doubts.Load() > 0; answer.State == stream.OnceClaimed && claims.closed.Err() != nil {
+		needed, err = true, because(ErrUnavailable, ErrClosed) // a closed client could record no result
+	}
+	return answer, err
+}
+
+// await waits until a run is no longer in progress, or may be taken over after a time. It only looks, so no request
+// that a node still holds can claim the name after the caller has left.
+func (o *onceCall) await(ctx context.Context, open stream.OnceAnswer, takeOverAfter time.Duration) (stream.OnceAnswer, error) {
+	look := stream.OnceCall{Op: stream.OnceLook, Name: o.begin.Name, Fingerprint: o.begin.Fingerprint, TakeOverAfter: takeOverAfter, Wait: longPoll}
+	why := ErrNoWait
+	for !o.noWait {
+		answer, err := o.client.RelayOnce(ctx, look)
+		if err == nil && answer.State == stream.OnceInProgress && (!answer.Overdue || takeOverAfter == 0) {
+			open = answer
+		} else if !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrDenied) {
+			return answer, err
+		} else if why = err; ctx.Err() != nil {
+			why = context.Cause(ctx)
+			break
+		} else if errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed) {
+			break
+		}
+	}
+	return open, &InProgressError{Fence: open.Fence, Owner: open.Owner, Overdue: open.Overdue, Err: why}
+}
+
+func (o *onceCall) withdraw(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, withdrawalTimeout)
+	defer cancel()
+	_, _ = o.client.RelayOnce(ctx, stream.OnceCall{Op: stream.OnceWithdraw, Name: o.begin.Name, Token: o.begin.Token, Fingerprint: o.begin.Fingerprint}) // nobody is left to tell
+}
+
+// run runs the action, whose claim has just won, and records its end. From here on the errors of calls to
+// Verdict are kept as text, because ErrUnavailable, ErrMismatch and the like would say that nothing has run.
+func (o *onceCall) run(ctx context.Context, action Action, claim stream.OnceAnswer) (Result, error) {
+	value, err := action(ctx, claim.Fence)
+	end := stream.OnceCall{Op: stream.OnceEnd, Name: o.begin.Name, Run: claim.Run, Body: string(value)}
+	declared, isDeclared := err.(declaration)
+	switch {
+	case isDeclared:
+		message := declared.Error()
+		end.As, end.Body, value = declared.as, strings.ToValidUTF8(message[:min(len(message), once.MaxBody)], ""), nil
+	case err != nil:
+		return Result{}, abandoned(err)
+	case len(value) > once.MaxBody:
+		end.As, end.Body = "lost", fmt.Sprintf("it is too large to record, with %d bytes", len(value))
+	}
+	// The work is done, so it is recorded even for a caller who has left.
+	answer, err := o.client.endRun(context.WithoutCancel(ctx), end)
+	if err == nil && answer.Won {
+		answer.Value, answer.Message = value, end.Body
+		return outcomeOf(answer, declared.cause)
+	} else if err == nil && answer.State == stream.OnceInProgress { // this run was superseded
+		if answer, err = o.await(ctx, answer, 0); answer.State == stream.OnceInProgress {
+			return Result{}, &InProgressError{Fence: answer.Fence, Owner: answer.Owner, Overdue: answer.Overdue, Err: errors.Join(errors.New(errors.Unwrap(err).Error()), ctx.Err())}
+		}
+	}
+	switch {
+	case err != nil:
+	case isFinal(answer.State):
+		return outcomeOf(answer, nil)
+	case answer.State == stream.OnceUnfinished:
+		err = errors.New("the name has been sealed")
+	default: // that a later run did nothing says nothing of this run
+		err = errors.New("it was taken over, and a later run has released the name")
+	}
+	return Result{}, &NotRecordedError{Fence: claim.Fence, Value: value, Err: errors.Join(errors.New(err.Error()), ofAction(declared.cause))}
+}
+
+func isFinal(s stream.OnceState) bool {
+	return s == stream.OnceSucceeded || s == stream.OnceFailed || s == stream.OnceResultLost
+}
+
+// outcomeOf reports a state in which no run is open. The cause is what this call's action has declared, if that is recorded.
+func outcomeOf(a stream.OnceAnswer, cause error) (Result, error) {
+	switch a.State {
+	case stream.OnceSucceeded:
+		return Result{Value: a.Value, Fence: a.Fence, Ran: a.Won}, nil
+	case stream.OnceFailed:
+		return Result{}, &FailedError{Message: a.Message, Fence: a.Fence, Err: cause}
+	case stream.OnceResultLost:
+		return Result{}, &ResultLostError{Message: a.Message, Fence: a.Fence}
+	case stream.OnceReleased:
+		return Result{}, &ReleasedError{Message: a.Message, Fence: a.Fence, Err: cause}
+	case stream.OnceUnfinished, stream.OnceClaimed, stream.OnceInProgress:
+	}
+	return Result{}, &UnfinishedError{Fence: a.Fence, Owner: a.Owner}
+}
+
+// endWindow lets the ends of runs take turns. The heartbeat keeps a run's claim meanwhile.
+type endWindow struct {
+	room    *semaphore.Weighted
+	answers atomic.Uint64 // how many tries a node has answered or shed
+}
+
+func (c *Client) endRun(ctx context.Context, end stream.OnceCall) (stream.OnceAnswer, error) {
+	w, weight := &c.ends, int64(endBytes+len(end.Body))
+	// In an outage all go ahead, or they would reach their timeouts one after another.
+	for moving := true; moving; {
+		before := w.answers.Load()
+		turn, cancel := context.WithTimeout(c.open, DefaultTimeout)
+		err := w.room.Acquire(turn, weight)
+		if cancel(); err == nil {
+			defer w.room.Release(weight)
+			break
+		}
+		moving = w.answers.Load() != before
+	}
+	for try := 1; ; try++ {
+		if answer, err := c.RelayOnce(ctx, end); !errors.Is(err, ErrOverloaded) || try == maxEndTries {
+			return answer, err
+		}
+	}
+}
+
+// RelayOnce takes one request of once's HTTP interface to the nodes, as "verdict proxy" does. Other programs need only [Client.Once].
+func (c *Client) RelayOnce(ctx context.Context, call stream.OnceCall) (stream.OnceAnswer, error) {
+	return c.callOnce(ctx, call, new(doubts))
+}
+
+func (c *Client) callOnce(ctx context.Context, call stream.OnceCall, doubts *doubts) (stream.OnceAnswer, error) {
+	if _, limited := ctx.Deadline(); !limited {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, call.Wait+DefaultTimeout)
+		defer cancel()
+	}
+	patience := call.Wait
+	if len(call.Body) > promptEndBytes {
+		patience = slowEndDelay
+	} else if call.Op != stream.OnceEnd && call.Wait == 0 {
+		makeRoom, err := c.lister.awaitTurn(ctx)
+		if err != nil {
+			return stream.OnceAnswer{}, err
+		}
+		defer makeRoom()
+	}
+	answer, err := fetch(ctx, c, patience, func(ctx context.Context, address string) (answer stream.OnceAnswer, cluster string, err error) {
+		doubts.count(ctx, func(ctx context.Context) (string, error) {
+			answer, cluster, err = c.lister.CallOnce(ctx, address, call)
+			return cluster, err
+		})
+		if kind, _ := problemIn(err); kind == "no-such-route" { // another may have been upgraded
+			err = errors.New("this node or proxy has a release that does not serve once; upgrade it")
+		} else if call.Op == stream.OnceEnd && (err == nil || kind == "overloaded") {
+			c.ends.answers.Add(1)
+		}
+		return answer, cluster, err
+	})
+	if kind, refusal := problemIn(err); finalProblems[kind] != nil {
+		err = wordedError{finalProblems[kind], refusal}
+	}
+	return answer, err
+}
+
+// openClaims are a client's calls from their first begin until they may run, or have left and been withdrawn.
+type openClaims struct {
+	mu          sync.Mutex
+	closed      context.Context // ends when Close begins
+	close       context.CancelFunc
+	open        sync.WaitGroup
+	withdrawing atomic.Int32
+}
+
+// begin reports whether a call may claim. If so, end must follow.
+func (c *openClaims) begin() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed.Err() == nil {
+		c.open.Add(1)
+	}
+	return c.closed.Err() == nil
+}
+
+func (c *openClaims) end(inDoubt bool, withdraw func()) {
+	if !inDoubt {
+		c.open.Done()
+		return
+	}
+	go func() {
+		defer c.open.Done()
+		defer c.withdrawing.Add(-1)
+		if c.withdrawing.Add(1) <= maxWithdrawals {
+			withdraw()
+		}
+	}()
+}
+
+// settle ends the calls that have no claim yet, and gives their withdrawals some time.
+func (c *openClaims) settle() {
+	c.mu.Lock()
+	c.close()
+	c.mu.Unlock()
+	settled := make(chan struct{})
+	go func() {
+		c.open.Wait()
+		close(settled)
+	}()
+	select {
+	case <-settled:
+	case <-time.After(closeGrace):
+	}
+}

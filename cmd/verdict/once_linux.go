@@ -1,0 +1,8 @@
+package main
+
+import "syscall"
+
+// endingWithItsParent keeps a command from going on unseen after its runner was killed.
+func endingWithItsParent() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package main
+
+import "syscall"
+
+func endingWithItsParent() *syscall.SysProcAttr { return nil }
