@@ -1327,7 +1327,7 @@ components:
               renewed: {type: string, format: date-time, description: "The owner's last beat, if the node has looked for it."}
               overdue: {type: boolean, description: "The owner has been silent for its lease, and for any `take_over_after`."}
               value: {type: string, description: "The result, if it is UTF-8. A 201 does not repeat it."}
-              value_base64: {type: string, contentEncoding: base64}
+              value_base64: {type: string, format: byte}
               message: {type: string, description: "Of any other end."}
     Mismatch:
       description: With the type `mismatch`, the name is in use for another request. With `not-once`, one of its slots holds no record of once.

@@ -23,11 +23,13 @@ import (
 )
 
 // through returns a chain as a client of one node has it.
-func (s site) through(node int, name string) client.Chain {
+func (s site) through(node int, name string) client.Chain { return s.clientOf(node).Chain(name) }
+
+func (s site) clientOf(node int) *client.Client {
 	c, err := client.New(s.Endpoints()[node:node+1], client.WithTLS(s.Client.TLS), client.WithCluster(s.ID()))
 	s.check(err)
 	s.t.Cleanup(func() { c.Close() })
-	return c.Chain(name)
+	return c
 }
 
 // appends requires that an append, whose value is its key, gets a number or an error.
@@ -40,29 +42,35 @@ func (s site) appends(name, key string, number uint64, failure error) {
 	}
 }
 
-func TestAChainKeepsItsPromisesThroughKillsPausesAndTrims(t *testing.T) {
+func TestAChainAndOnceKeepTheirPromisesThroughKillsPausesAndTrims(t *testing.T) {
 	heavy.Skip(t)
 	s, record := startSite(t, local.Config{Groups: 5}), chaos.NewChainRecord()
+	runs := chaos.NewOnceRecord(20 * time.Millisecond)
 	var chains []client.Chain
+	var clients []*client.Client
 	for node := range s.Nodes {
-		chains = append(chains, s.through(node, "invoices"))
+		chains, clients = append(chains, s.through(node, "invoices")), append(clients, s.clientOf(node))
 	}
 	running, stop := context.WithCancel(t.Context())
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	defer stop()
-	for range 20 {
+	for caller := range 30 {
 		callers.Go(func() {
 			for random := rand.New(rand.NewPCG(rand.Uint64(), 0)); running.Err() == nil; {
 				ctx, cancel := context.WithTimeout(running, []time.Duration{3 * time.Millisecond, 200 * time.Millisecond, time.Second}[random.IntN(3)])
-				record.Call(ctx, chains[random.IntN(len(chains))], random)
+				if node := random.IntN(len(chains)); caller < 20 {
+					record.Call(ctx, chains[node], random)
+				} else {
+					runs.Call(ctx, clients[node], random)
+				}
 				cancel()
 			}
 		})
 	}
 	grow := func() {
-		goal := record.Head() + 50
-		s.await("the chain has grown", func() bool { return record.Head() >= goal })
+		goal, names := record.Head()+50, runs.Names()+5
+		s.await("the chain has grown", func() bool { return record.Head() >= goal && runs.Names() >= names })
 	}
 	for node := range s.Nodes { // so each fault hits the chain's first node once
 		other := (node + 1) % len(s.Nodes)
@@ -87,10 +95,11 @@ func TestAChainKeepsItsPromisesThroughKillsPausesAndTrims(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	found := record.Judge(ctx, s.verdict.Chain("invoices"))
+	found.Add(runs.Judge(ctx, s.verdict))
 	for _, promise := range found.Broken() {
 		t.Errorf("%s: %+v", promise, found[promise])
 	}
-	t.Log(record.Head(), "entries")
+	t.Log(record.Head(), "entries, and", runs.Names(), "names")
 }
 
 func TestAChainSurvivesABackupAndAnExportWithGaps(t *testing.T) {

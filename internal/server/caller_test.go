@@ -99,6 +99,9 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	for _, pattern := range server.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions" || strings.HasSuffix(pattern, stream.WatchPath)
 		slot = slot || strings.Contains(pattern, stream.ChainsPath) && !strings.HasPrefix(pattern, "DELETE")
+		if strings.Contains(pattern, stream.OncePath) || strings.Contains(pattern, stream.HeartbeatsPath) {
+			continue // TestOnceKeepsToRightsAndIdentities has these
+		}
 		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot, observer: slices.Contains(forObservers, pattern)} {
 			if got := m.ask(requestFor(pattern)); !allowed {
 				got.isProblem(403, "forbidden")

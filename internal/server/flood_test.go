@@ -149,9 +149,8 @@ func isReadUnpaced(t *testing.T, next func(fields []string) []string) {
 	}
 }
 
-// The packages send the records of once on a connection of their own. If that were paced with the identity's other calls, each
-// of these would wait for 10 s until the connection was closed, and a live owner would lose its claim.
-func TestRecordsOfOnceAreReadThoughBatchesHaveSpentTheIntake(t *testing.T) {
+// If these were paced with the identity's other calls, each would wait for 10 s until its connection was closed, and a live owner would lose its claim.
+func TestBeatsAndEndsOfRunsAreReadThoughBatchesHaveSpentTheIntake(t *testing.T) {
 	t.Parallel()
 	l := layOutLocked(t)
 	owner := l.members[0].as(l.token("owner", access.Rights{Propose: []string{""}, Read: []string{""}, Rate: 100}, tomorrow))
@@ -161,8 +160,8 @@ func TestRecordsOfOnceAreReadThoughBatchesHaveSpentTheIntake(t *testing.T) {
 	for range batches { // worth 23 s of the intake, and for each a connection that is not yet paused
 		owner.flood(1, "POST", "/v2/batch", batch, make(chan struct{}, 1))
 	}
-	for _, c := range [][]string{{"GET", "/readyz", ""}, {"PUT", "/v1/slots/job/once/0", "once/2 claim"}} {
-		count := map[string]int{"GET": 10, "PUT": records}[c[0]]
+	for _, c := range [][]string{{"GET", "/readyz", ""}, {"PUT", "/v1/once/job?run=0." + aToken, "paid"}, {"POST", "/v1/heartbeats/" + aToken, "1"}} {
+		count := map[string]int{"GET": 10, "PUT": records, "POST": records}[c[0]]
 		ended, late := make(chan struct{}, count), time.After(patience)
 		owner.flood(count, c[0], c[1], c[2], ended)
 		for n := range count {

@@ -150,6 +150,9 @@ func TestEveryRouteIsServedInHTTP2(t *testing.T) {
 	for _, pattern := range server.Patterns() {
 		method, path, _ := strings.Cut(pattern, " ")
 		target := strings.NewReplacer("/v1/watch", "/v1/watch?wait=0s", "{name}", "s", "{node}", "b", "{profile}", "heap").Replace(path)
+		if pattern == "POST /v1/once/{name}" {
+			target += "?token=" + aToken // or the second would be another call
+		}
 		if one, two := a.askInHTTP1(method, target, ""), a.askInHTTP2(method, target, ""); one.StatusCode != two.StatusCode {
 			t.Errorf("%s: %d in HTTP/1.1, but %d in HTTP/2", pattern, one.StatusCode, two.StatusCode)
 		}

@@ -1,11 +1,6 @@
 package chain
 
 import (
-	"encoding/json"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/check/checktest"
@@ -90,21 +85,7 @@ func TestTheSearchFindsEachPlantedBug(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			source, err := os.ReadFile(bug.file)
-			if err != nil || strings.Count(string(source), bug.right) != 1 {
-				t.Fatalf("%s does not have %q once: %v", bug.file, bug.right, err)
-			}
-			planted, overlay := filepath.Join(t.TempDir(), bug.file), filepath.Join(t.TempDir(), "overlay.json")
-			list, _ := json.Marshal(map[string]any{"Replace": map[string]string{bug.file: planted}})
-			for path, text := range map[string]string{planted: strings.Replace(string(source), bug.right, bug.wrong, 1), overlay: string(list)} {
-				if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-					t.Fatal(err)
-				}
-			}
-			output, err := exec.Command("go", "test", "-vet=off", "-tags=heavy", "-overlay", overlay, "-run", "TestNoSchedule/"+bug.scenario).CombinedOutput()
-			if _, violation, _ := strings.Cut(string(output), "no panic: "); err == nil || violation == "" || !strings.Contains(violation, bug.words) {
-				t.Errorf("the search should fail with %q, and says:\n%.2000s", bug.words, output)
-			}
+			heavy.Plant(t, bug.file, bug.right, bug.wrong, "TestNoSchedule/"+bug.scenario, bug.words)
 		})
 	}
 }

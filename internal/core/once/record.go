@@ -124,10 +124,10 @@ func cutLast(text, separator string) (before, after string, found bool) {
 
 // Owner returns what a claim says of its owner. Any body is valid.
 func (r Record) Owner() Owner {
-	who, times, _ := cutLast(r.Body, " at ")
+	who, times, found := cutLast(r.Body, " at ")
 	o, words := Owner{Who: who}, strings.Split(times, " ")
 	switch {
-	case len(words) == 1:
+	case len(words) == 1 && found:
 		o.Claimed, o.Sent = times, times
 	case len(words) == 6 && words[1] == "for" && words[3] == "ms" && words[4] == "from":
 		o.Claimed, o.Sent = words[0], words[5]

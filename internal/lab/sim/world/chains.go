@@ -13,16 +13,16 @@ import (
 // chainName is under no prefix that the operator closes.
 const chainName = "numbers"
 
-// useChain has some callers append to a chain, read it and trim it until ctx ends, each call through any one node. It does so in one
-// seed of four, but not beside a consumer of the feed, whose record knows only plain slots. The result is for when every caller has ended.
+// useChain has some callers append to a chain, read it and trim it until ctx ends, and others call once, each call through any one node.
+// It does so in one seed of four, but not beside a consumer of the feed, whose record knows only plain slots. The result is for when every caller has ended.
 func (w *world) useChain(ctx context.Context) (judge func()) {
 	r := hook.Random("chain")
 	if r.IntN(3) > 0 || w.result.Faults["watch"] > 0 {
 		return func() {}
 	}
 	w.result.Faults["chain"]++
-	record := chaos.NewChainRecord()
-	through := func(patience time.Duration, machines []*machine, do func(context.Context, client.Chain)) {
+	record, runs := chaos.NewChainRecord(), chaos.NewOnceRecord(10*(w.setup.Latency+w.setup.Sync))
+	through := func(patience time.Duration, machines []*machine, do func(context.Context, *client.Client)) {
 		var addresses []string
 		for _, m := range machines {
 			addresses = append(addresses, m.address())
@@ -32,20 +32,22 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 		defer c.Close()
 		limited, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
-		do(limited, c.Chain(chainName))
+		do(limited, c)
 	}
 	call := func() {
-		through(pick(r, 20*(w.setup.Latency+w.setup.Sync), 3*time.Second, 3*time.Second), []*machine{pick(r, w.members()...)}, func(ctx context.Context, chain client.Chain) {
-			if r.IntN(30) == 0 {
-				record.Trim(ctx, chain)
+		through(pick(r, 20*(w.setup.Latency+w.setup.Sync), 3*time.Second, 3*time.Second), []*machine{pick(r, w.members()...)}, func(ctx context.Context, c *client.Client) {
+			if kind := r.IntN(50); kind == 0 {
+				record.Trim(ctx, c.Chain(chainName))
+			} else if kind < 30 {
+				record.Call(ctx, c.Chain(chainName), r)
 			} else {
-				record.Call(ctx, chain, r)
+				runs.Call(ctx, c, r)
 			}
 		})
 	}
 	w.clients.spawn(func() {
 		for bursts := 0; bursts < 40 && sleep(ctx, time.Duration(r.ExpFloat64()*float64(time.Second))); bursts++ {
-			for range 1 + r.IntN(5) {
+			for range 1 + r.IntN(9) {
 				w.call(call)
 				time.Sleep(time.Duration(r.Int64N(int64(4 * (w.setup.Latency + w.setup.Sync)))))
 			}
@@ -54,8 +56,10 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 	return func() {
 		judged := make(chan history.Findings)
 		w.clients.spawn(func() {
-			through(time.Minute, w.members(), func(ctx context.Context, chain client.Chain) { judged <- record.Judge(ctx, chain) })
+			through(time.Minute, w.members(), func(ctx context.Context, c *client.Client) { judged <- record.Judge(ctx, c.Chain(chainName)) })
+			through(5*time.Minute, w.members(), func(ctx context.Context, c *client.Client) { judged <- runs.Judge(ctx, c) })
 		})
+		w.findings.Add(<-judged)
 		w.findings.Add(<-judged)
 	}
 }

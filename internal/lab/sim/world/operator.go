@@ -265,7 +265,7 @@ func (w *world) readMany() {
 	}
 	var retired *seal.Markers
 	err := scan(prefix, func(slot, value string) {
-		if listed[slot] = true; !chain.IsSlot(slot) {
+		if listed[slot] = true; !chain.IsSlot(slot) && !strings.HasPrefix(slot, "runs/") {
 			read(slot, history.Decided, value)
 		}
 	}, func(span stream.Span) { retired = retired.With(seal.Marker{Span: span.Span, Stage: seal.Retired}) })

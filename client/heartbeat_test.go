@@ -1,0 +1,121 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+)
+
+// lease is long enough for a busy machine.
+const lease = 3 * time.Second
+
+func TestOneHeartbeatKeepsManyClaimsBeyondTheirContextsAndPastAFrozenNode(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	owner, rival := nodes.connect(t, nodes.endpoints()), nodes.connect(t, []string{nodes.nodes[0].backdoor})
+	var claimed, calls sync.WaitGroup
+	var names []string
+	finish := make(chan struct{})
+	for range 30 {
+		name := freshSlot()
+		names = append(names, name)
+		claimed.Add(1)
+		calls.Go(func() {
+			ctx, leave := context.WithCancel(t.Context())
+			defer leave()
+			expectRun(t, 1, true)(owner.Once(ctx, name, request, func(ctx context.Context, fence int) ([]byte, error) {
+				leave()
+				claimed.Done()
+				calls.Go(func() {
+					expectRun(t, 1, false)(rival.Once(within(t, patience), name, request, mustNotRun(t), client.TakeOverAfter(100*time.Millisecond)))
+				})
+				<-finish
+				return numbered(ctx, fence)
+			}, client.WithLease(lease)))
+		})
+	}
+	claimed.Wait()
+	beats := func() (sum int) {
+		for _, m := range nodes.nodes {
+			sum += m.count("POST /v1/heartbeats/")
+		}
+		return sum
+	}
+	began := time.Now()
+	for _, m := range nodes.nodes { // so it meets the one that the heartbeat uses
+		m.hold(toNode)
+		time.Sleep(lease * 2 / 3)
+		m.hold(neither)
+	}
+	if most := int(time.Since(began) / (lease / 12)); beats() > most+3 {
+		t.Errorf("30 runs took %d beats", beats())
+	}
+	close(finish)
+	calls.Wait()
+	if value, err := rival.Read(t.Context(), names[0]+"/once/1"); !strings.HasPrefix(string(value), "once/2 result") {
+		t.Errorf("the claim is followed by %q, with the error %v", value, err)
+	}
+}
+
+func TestARunThatIsLeftGoesSilentThoughItsClientBeatsForAnother(t *testing.T) {
+	t.Parallel()
+	c, ctx, name := connect(t, endpoints), within(t, patience), freshSlot()
+	short := client.TakeOverAfter(100 * time.Millisecond)
+	expectRun(t, 1, true)(c.Once(ctx, freshSlot(), request, func(ctx context.Context, fence int) ([]byte, error) {
+		_, _ = c.Once(ctx, name, request, endingWith(errors.New("no answer")), short)
+		func() {
+			defer func() { _ = recover() }()
+			_, _ = c.Once(ctx, name, request, func(context.Context, int) ([]byte, error) { panic("as planned") }, short)
+		}()
+		expectRun(t, 3, true)(c.Once(ctx, name, request, numbered, short))
+		return numbered(ctx, fence)
+	}, short))
+	if _, err := c.Once(ctx, name, request, mustNotRun(t), client.TakeOverAfter(30)); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("30 ns gave %v", err)
+	}
+}
+
+func TestAFirstRunTakesTwoRequestsAndADuplicateOrAReplayOne(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	c, ctx, name := nodes.connect(t, nodes.endpoints()[:1]), within(t, patience), freshSlot()
+	before := nodes.nodes[0].count(" /v1/") // of the founding
+	expectRun(t, 1, true)(c.Once(ctx, name, request, func(ctx context.Context, fence int) ([]byte, error) {
+		_, err := c.Once(ctx, name, request, mustNotRun(t), client.NoWait())
+		if open, ok := errors.AsType[*client.InProgressError](err); !ok || open.Fence != 1 || open.Overdue || !errors.Is(err, client.ErrNoWait) {
+			t.Errorf("a duplicate gets %v", err)
+		}
+		if _, err := c.Once(ctx, name, nil, mustNotRun(t), client.NoWait()); !errors.Is(err, client.ErrMismatch) {
+			t.Errorf("another request gets %v", err)
+		}
+		return numbered(ctx, fence)
+	}, client.TakeOverAfter(time.Hour)))
+	expectRun(t, 1, false)(c.Once(ctx, name, nil, mustNotRun(t), client.AnyRequest()))
+	if sent := nodes.nodes[0].count(" /v1/") - before; sent != 5 {
+		t.Errorf("that took %d requests, want 5", sent)
+	}
+}
+
+func TestAClaimWhoseAnswerIsLostIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	m, name := nodes.nodes[0], freshSlot()
+	c, other := nodes.connect(t, nodes.endpoints()[:1]), nodes.connect(t, []string{m.backdoor}, client.WithMaxConnections(0))
+	ctx, leave := context.WithCancel(within(t, patience))
+	defer leave()
+	m.lose(toClient)
+	go func() {
+		_, _ = other.Wait(ctx, name+"/once/0")
+		leave()
+	}()
+	if _, err := c.Once(ctx, name, request, mustNotRun(t)); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+	m.lose(neither)
+	expectRun(t, 2, true)(other.Once(within(t, patience), name, request, numbered))
+}

@@ -1,0 +1,104 @@
+package once
+
+import (
+	"testing"
+
+	"github.com/verdict-project/verdict/check/checktest"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
+)
+
+var (
+	paying, idle, dying = plan{end: Result, digest: mine}, plan{end: Release, digest: mine}, plan{digest: mine}
+	takingOver          = plan{end: Failure, takeOver: true, digest: mine}
+)
+
+var scenarios = []scenario{{
+	name:    "rivals",
+	callers: []plan{paying, paying, {end: Result, digest: other}},
+	budgets: map[string]int{"retry": 1},
+	goals:   []string{"told result", "told claim", "mismatch"},
+}, {
+	name:    "takeovers",
+	callers: []plan{paying, takingOver, takingOver},
+	budgets: map[string]int{"retry": 1},
+	goals:   []string{"told result", "told failure", "run 3"},
+}, {
+	name:    "releases",
+	callers: []plan{idle, paying},
+	budgets: map[string]int{"retry": 1, "leave": 1, "early": 1},
+	goals:   []string{"told release", "withdrawn", "run 2"},
+}, {
+	name:    "withdrawals",
+	callers: []plan{dying, takingOver, paying},
+	budgets: map[string]int{"leave": 1, "early": 1},
+	goals:   []string{"withdrawn", "run 2"},
+}, {
+	name:    "seal",
+	callers: []plan{dying, {end: Release, takeOver: true, digest: mine}, paying},
+	budgets: map[string]int{"seal": 2},
+	goals:   []string{"sealed", "unfinished"},
+}, {
+	name:    "upgrade",
+	callers: []plan{paying, takingOver},
+	old:     true,
+	budgets: map[string]int{"leave": 1, "early": 1},
+	goals:   []string{"an old client's result", "run 2", "told claim"},
+}, {
+	name:    "restore",
+	before:  map[int]Record{1: {Kind: Release, Digest: mine, Fence: 1}, 17: {Kind: Result, Digest: mine, Fence: 3}},
+	callers: []plan{paying, takingOver},
+	goals:   []string{"told result"},
+}}
+
+func TestNoScheduleBreaksAPromiseOfOnce(t *testing.T) {
+	for _, s := range scenarios {
+		t.Run(s.name, func(t *testing.T) {
+			if s.name != "rivals" && s.name != "restore" { // the smallest
+				heavy.Skip(t)
+			}
+			t.Parallel()
+			t.Log(checktest.Safe(t, s.system()))
+		})
+	}
+}
+
+func TestTheSearchFindsEachPlantedBug(t *testing.T) {
+	heavy.Skip(t)
+	for _, bug := range [][6]string{
+		{"any claim passes for the call's own", "log.go", " && c.Last.Owner().Call == c.ID", "", "rivals", "two runs have"},
+		{"the request is not compared", "log.go", `c.Digest != "" && r.Digest != c.Digest`, "false", "rivals", "another request"},
+		{"everybody takes over", "call.go", "c.Last.Kind == Claim && !takeOver(c.Last)", "c.Last.Fence > 1", "rivals", "is no takeover"},
+		{"an end that lost counts as recorded", "call.go", "err == nil && found.Value == value", "err == nil && found.Value != \"\"", "takeovers", "called recorded"},
+		{"a takeover keeps the fencing number", "call.go", "Claim, c.Last.Fence+1,", "Claim, max(c.Last.Fence, 1),", "takeovers", "two runs have"},
+		{"a late copy claims after its call's release", "log.go", "c.owns() || r.Body", "r.Body", "releases", "after it has let go"},
+		{"a late copy claims after the withdrawal", "log.go", " || r.Body == c.withdrawal()", "", "releases", "after it has let go"},
+		{"a withdrawal leaves a free name", "call.go", "} else if c.Last.Kind == Claim {", "} else {", "releases", "to a late claim"},
+		{"a slot that was read early is taken for a gap", "log.go", "n > max(c.Next, beyond)", "n < beyond", "releases", "after it has let go"},
+		{"a takeover is released", "call.go", "c.owns() && !c.takeover", "c.owns()", "withdrawals", "is no takeover"},
+		{"another's claim is released", "call.go", "c.owns() && !c.takeover", "c.Last.Kind == Claim && !c.takeover", "withdrawals", "is no takeover"},
+		{"any sealed slot seals the name", "log.go", "c.sealed || n == c.Next", "true", "seal", "is called"},
+		{"the last release speaks for all runs", "log.go", "case c.released < c.Last.Fence:", "case false:", "seal", "called sealed"},
+		{"a search ends a slot too soon", "log.go", "n+1 == c.Next+Lookahead", "n+2 == c.Next+Lookahead", "restore", "once.require"},
+	} {
+		t.Run(bug[0], func(t *testing.T) {
+			t.Parallel()
+			heavy.Plant(t, bug[1], bug[2], bug[3], "TestNoSchedule/"+bug[4], bug[5])
+		})
+	}
+}
+
+func TestAClaimReadsTheSameInBothReleases(t *testing.T) {
+	owner := Owner{Who: "me [x] at home", Call: "c", Heartbeat: "h.1", Lease: 300, Claimed: "noon", Sent: "noon"}
+	for body, want := range map[string]Owner{
+		owner.encode(): owner,
+		"me [c 0 ] at noon for 999999999 ms from noon": {Who: "me", Call: "c", Claimed: "noon", Sent: "noon"},
+		"me [c 0 h.1] at noon for 300 ms from one":     {Who: "me [c 0 h.1]", Lease: 300, Claimed: "noon", Sent: "one"},
+		"me at noon":  {Who: "me", Claimed: "noon", Sent: "noon"},
+		"me at a bar": {Who: "me at a bar"},
+		"me":          {Who: "me"},
+	} {
+		if got := (Record{Kind: Claim, Body: body}).Owner(); got != want {
+			t.Errorf("%q gives %#v", body, got)
+		}
+	}
+}

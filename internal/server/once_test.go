@@ -1,0 +1,227 @@
+package server_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/access"
+)
+
+const (
+	aToken, otherToken = "0123456789abcdef", "fedcba9876543210"
+	emptyRequest       = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+)
+
+func (m *member) begin(target string) answer {
+	m.t.Helper()
+	return m.ask(head("POST", "/v1/once/"+target))
+}
+
+func (m *member) look(target string) answer { m.t.Helper(); return m.get("/v1/once/" + target) }
+
+func (m *member) end(target, body string) answer {
+	m.t.Helper()
+	return m.ask(put("/v1/once/"+target, body))
+}
+
+func (m *member) beat(id, numbers string) answer {
+	m.t.Helper()
+	return m.ask(head("POST", "/v1/heartbeats/"+id, fmt.Sprint("Content-Length: ", len(numbers))) + numbers)
+}
+
+// stands checks the answer about a run.
+func (a answer) stands(status int, state string, fence int) answer {
+	a.t.Helper()
+	var run struct {
+		State string
+		Fence int
+	}
+	if err := json.Unmarshal([]byte(a.body), &run); err != nil || a.StatusCode != status || run.State != state || run.Fence != fence {
+		a.t.Errorf("got %d %.300s, want %d and run %d %s", a.StatusCode, a.body, status, fence, state)
+	}
+	return a
+}
+
+func TestARunMayBeBegunRepeatedAndEndedAtAnyNode(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	a.look("pay").isProblem(404, "undecided")
+	a.begin("pay?owner=me&token="+aToken).is(201, `{"state":"claimed","fence":1,"run":"0.`+aToken+"\"}\n")
+	b.begin("pay?token="+aToken).stands(201, "claimed", 1)
+	c.begin("pay").stands(202, "in progress", 1).has(`"owner":"me at 20`)
+	c.begin("pay?fingerprint="+strings.Repeat("0", 64)).isProblem(422, "mismatch")
+	waiting := c.dial().send(head("POST", "/v1/once/pay?wait=60s"))
+	b.end("pay?run=0."+otherToken, "stolen").isProblem(409, "no-such-run")
+	b.end("pay?run=1."+aToken, "misplaced").isProblem(409, "no-such-run")
+	for _, m := range []*member{b, c} {
+		m.end("pay?run=0."+aToken, "\xff").is(201, `{"state":"succeeded","fence":1}`+"\n")
+	}
+	const replay = `{"state":"succeeded","fence":1,"value_base64":"/w=="}` + "\n"
+	waiting.receive().is(200, replay)
+	a.end("pay?as=failure&run=0."+aToken, "second thoughts").is(200, replay)
+	a.begin("pay?token="+aToken).is(200, replay)
+	a.look("pay?fingerprint="+emptyRequest).is(200, replay)
+}
+
+func TestNoCopyOfARequestClaimsAfterItsCallHasLetGo(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	withdraw := func(name string) { a.ask(head("DELETE", "/v1/once/"+name+"?token="+aToken)).is(204, "") }
+	for name, before := range map[string]func(){
+		"unsent":   func() {},
+		"claimed":  func() { a.begin("claimed?token=" + aToken) },
+		"released": func() { a.begin("released?token=" + aToken); a.end("released?as=release&run=0."+aToken, "") },
+	} {
+		before()
+		withdraw(name)
+		b.begin(name+"?token="+aToken).stands(200, "released", 1)
+		b.begin(name).stands(201, "claimed", 2)
+		withdraw(name)
+		b.look(name).stands(202, "in progress", 2)
+	}
+	a.begin("taken")
+	a.begin("taken?take_over=1&token="+aToken).stands(201, "claimed", 2)
+	withdraw("taken")
+	b.begin("taken").stands(202, "in progress", 2)
+}
+
+func TestOnceRefusesWhatItDoesNotUnderstand(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	for _, query := range []string{"token=1", "token=", "tokn=" + aToken, "token=" + aToken + "&token=" + aToken, "fingerprint=abc", "owner=%0a", "take_over=0", "take_over=1",
+		"take_over_after=30", "take_over_after=0s", "take_over_after=1ms", "lease=1s", "heartbeat=" + aToken + ".1", "lease=1s&heartbeat=" + aToken, "wait=2m", "wait=-1s", "as=result", ""} {
+		a.begin("n?"+query).isProblem(400, "bad-request")
+	}
+	a.ask(head("POST", "/v1/once/n", "Idempotency-Key: k")).isProblem(400, "bad-request")
+	a.ask(head("POST", "/v1/once/n", "Content-Length: 3")+"pay").isProblem(400, "bad-request")
+	a.begin(strings.Repeat("n", 481)).isProblem(400, "bad-name")
+	a.begin("n//m").isProblem(400, "bad-name")
+	a.begin("n?token="+aToken).stands(201, "claimed", 1)
+	a.end("n?run=0."+aToken, strings.Repeat("v", 65001)).isProblem(413, "value-too-large")
+	a.end("n?as=failure&run=0."+aToken, "\xff").isProblem(400, "bad-request")
+	a.end("n?as=claim&run=0."+aToken, "").isProblem(400, "bad-request")
+	a.end("n", "").isProblem(400, "bad-request")
+	for _, numbers := range []string{"", "0", "3-1", "1,", "1 2", "-1", "1-2-3"} {
+		a.beat(aToken, numbers).isProblem(400, "bad-request")
+	}
+	a.beat("short", "1").isProblem(400, "bad-request")
+	a.look("n").stands(202, "in progress", 1)
+	a.propose("other/once/3", "9.99")
+	a.begin("other").isProblem(422, "not-once")
+}
+
+func TestOnceKeepsToRightsAndIdentities(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	as := func(name string, rights access.Rights) *member {
+		return l.members[0].as(l.token(name, rights, tomorrow))
+	}
+	owner, rival := as("owner", access.Rights{Propose: []string{"pay/"}}), as("rival", access.Rights{Propose: []string{""}})
+	reader, admin := as("reader", access.Rights{Read: []string{"pay/"}}), as("admin", access.Rights{Admin: true})
+	l.start()
+	owner.begin("refund/1").isProblem(403, "forbidden")
+	reader.begin("pay/1").isProblem(403, "forbidden")
+	reader.ask(head("DELETE", "/v1/once/pay/1?token="+aToken)).isProblem(403, "forbidden")
+	owner.begin("pay/1?lease=100ms&heartbeat="+aToken+".1&token="+aToken).stands(201, "claimed", 1)
+	rival.begin("pay/1?token="+aToken).stands(202, "in progress", 1)
+	rival.end("pay/1?run=0."+aToken, "").isProblem(409, "no-such-run")
+	reader.end("pay/1?run=0."+aToken, "").isProblem(403, "forbidden")
+	rival.beat(aToken, "1").is(204, "")
+	if got := reader.look("pay/1"); got.says("renewed") {
+		t.Errorf("another identity's beat counts: %s", got.body)
+	}
+	owner.beat(aToken, "1").is(204, "")
+	reader.look("pay/1").has("renewed")
+	if got := reader.read("pay/1/once/0"); got.says(aToken) {
+		t.Errorf("the claim gives its token away: %s", got.body)
+	}
+	owner.end("pay/1?run=0."+aToken, "").stands(201, "succeeded", 1)
+	reader.begin("pay/1").is(200, `{"state":"succeeded","fence":1,"value":""}`+"\n")
+	admin.look("pay/1").isProblem(403, "forbidden")
+}
+
+func TestATakeoverIsDueOnlyAfterTheLongerOfTwoTimes(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	const due = 600 * time.Millisecond
+	for name, times := range map[string][2]string{"unleased": {"", "600ms"}, "owner's": {"?lease=600ms&heartbeat=" + aToken + ".1", "100ms"}, "caller's": {"?lease=100ms&heartbeat=" + aToken + ".2", "600ms"}} {
+		began := time.Now().Truncate(time.Millisecond)
+		a.begin(name+times[0]).stands(201, "claimed", 1)
+		if times[0] != "" {
+			time.Sleep(due / 3)
+			began = time.Now()
+			a.beat(aToken, "1-2").is(204, "")
+			a.beat(aToken, "3").is(204, "") // the client lives on, and has let go of this run
+		}
+		eventually(t, "short calls add up to a takeover", func() bool { return b.begin(name+"?wait=50ms&take_over_after="+times[1]).StatusCode == 201 })
+		if took := time.Since(began); took < due {
+			t.Errorf("the %s run was taken over after %v", name, took)
+		}
+	}
+	for i, body := range []string{"somebody", "somebody at noon", "somebody at 2999-01-01T00:00:00Z"} {
+		a.propose(fmt.Sprint(i, "/once/0"), "once/2 claim "+emptyRequest+" 1\n"+body)
+		began := time.Now()
+		b.look(fmt.Sprint(i, "?wait=60s&take_over_after=200ms")).stands(202, "in progress", 1).has(`"overdue":true`)
+		if b.begin(fmt.Sprint(i, "?take_over_after=200ms")).stands(201, "claimed", 2); time.Since(began) < 200*time.Millisecond {
+			t.Errorf("%q was taken over after %v", body, time.Since(began))
+		}
+	}
+}
+
+func TestARunThatASealOvertakesIsNeverSaidNotToHaveHappened(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	for _, name := range []string{"day/open", "day/paid", "day/idle", "half"} {
+		a.begin(name + "?token=" + aToken)
+	}
+	a.end("day/idle?as=release&run=0."+aToken, "").stands(201, "released", 1)
+	a.begin("day/paid?take_over=1&token="+otherToken).stands(201, "claimed", 2)
+	a.end("day/paid?as=release&run=1."+otherToken, "").stands(201, "released", 2)
+	waiting := b.dial().send(head("GET", "/v1/once/day/open?wait=60s"))
+	seal := func(prefix string) {
+		eventually(t, "the seal has ended", func() bool { return a.order("/v1/books/seal?prefix="+prefix, "").says(`"receipt"`) })
+	}
+	seal("day/")
+	waiting.receive().stands(200, "unfinished", 1)
+	a.end("day/open?run=0."+aToken, "paid").stands(200, "unfinished", 1)
+	b.begin("day/open?take_over=1").stands(200, "unfinished", 1)
+	b.begin("day/open?token="+aToken).stands(200, "unfinished", 1)
+	b.begin("day/paid").stands(200, "unfinished", 1).has("a caller from 127.0.0.1")
+	b.begin("day/idle").isProblem(410, "sealed")
+	b.begin("day/new").isProblem(410, "sealed")
+
+	// While a seal has reached only some slots, nothing begins, and nothing is ruled out.
+	seal("half/once/7")
+	seal("fresh/once/7")
+	b.begin("half?take_over=1").stands(202, "in progress", 1)
+	b.begin("fresh").isProblem(503, "unavailable")
+
+	eventually(t, "the name is retired", func() bool {
+		a.order("/v1/books/retire?prefix=day/", "")
+		return b.begin("day/open").says("problem:retired")
+	})
+}
+
+func TestALongLogIsReplayedByOneRequestUnderARateLimit(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	writer := l.members[0].as(l.token("writer", access.Rights{Propose: []string{""}}, tomorrow))
+	limited := l.members[1].as(l.token("limited", access.Rights{Propose: []string{""}, Rate: 50}, tomorrow))
+	l.start()
+	var log []client.Proposal
+	for n := range 1172 {
+		kind := map[bool]string{true: "result", false: "claim"}[n == 1171]
+		log = append(log, client.Proposal{Slot: fmt.Sprint("long/once/", n), Value: []byte("once/2 " + kind + " " + emptyRequest + " 1\npaid")})
+	}
+	for _, answer := range writer.goClient().ProposeMany(t.Context(), log) {
+		must(t, answer.Err)
+	}
+	limited.begin("long").is(200, `{"state":"succeeded","fence":1,"value":"paid"}`+"\n")
+	again := l.members[1].as(writer.client) // which begins near the end
+	again.begin("long").stands(200, "succeeded", 1)
+	again.begin("long?fingerprint="+strings.Repeat("0", 64)).isProblem(422, "mismatch")
+}
