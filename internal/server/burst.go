@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/server/tenant"
@@ -43,6 +44,9 @@ type gateBurst struct {
 
 // beginBurst begins a burst.
 func (g *gate) beginBurst() *gateBurst { return &gateBurst{gate: g, burst: g.node.Burst()} }
+
+// burstOf returns the burst for the requests that a connection's reader has at hand.
+func burstOf(c *edge.Conn) *gateBurst { return c.Batch().(*gateBurst) }
 
 // End sends the burst's requests on their way.
 func (b *gateBurst) End() { b.burst.End() }

@@ -31,20 +31,16 @@ type multiplexer struct {
 	ordinary atomic.Int64 // requests under a rate limit that were neither probes nor records of once
 
 	// These last until the reader pauses.
-	burst   *gateBurst // nil until a request needs it
-	arrived time.Time  // when the requests of the burst reached the machine
-	latest  *visitor   // so that a credential is checked once for all of them
+	arrived time.Time // when the requests of the burst reached the machine
+	latest  *visitor  // so that a credential is checked once for all of them
 }
 
 func (f *front) newMultiplexer(c *edge.Conn) h2.Handler { return &multiplexer{front: f, conn: c} }
 
 // Pause implements h2.Handler.
 func (m *multiplexer) Pause() {
-	burst := m.burst
-	m.burst, m.arrived, m.latest = nil, time.Time{}, nil
-	if burst != nil {
-		burst.End()
-	}
+	m.arrived, m.latest = time.Time{}, nil
+	m.conn.EndBatch()
 }
 
 func (m *multiplexer) arrival() time.Time {
@@ -230,15 +226,12 @@ func (c *slotCall) refuseAfter(hold time.Duration, p *problem.Problem) {
 
 func (c *slotCall) submit() {
 	m := c.on
-	if m.burst == nil {
-		m.burst = m.gate.beginBurst()
-	}
 	if c.Arrived = m.arrival(); c.Wait > 0 {
 		c.beginWait()
 		return
 	}
 	c.Unread = m.conn.Unread()
-	m.burst.Submit(c.who.from, c.Request, c)
+	burstOf(m.conn).Submit(c.who.from, c.Request, c)
 }
 
 // Gone implements Answerer.
@@ -287,7 +280,7 @@ func (c *slotCall) beginWait() {
 		return
 	}
 	c.wait = w
-	cancel := c.on.burst.Wait(c.who.from, c.Request, c)
+	cancel := burstOf(c.on.conn).Wait(c.who.from, c.Request, c)
 	c.stream.OnGone(cancel)
 	c.watchWait(cancel)
 }

@@ -1,12 +1,11 @@
 package server
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server/edge"
+	"github.com/verdict-project/verdict/internal/server/h2"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -48,57 +48,88 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	x.memory.Shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
 	s := &clientStream{api: a, from: x.from, calls: &x.memory, replies: x.memory.Sibling()}
 	s.from.meant = access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)} // for the stream's life; its client checks them
-	conn, err := stream.Accept(meteredHijacker{w, s.replies}, s.from.meant)
+	conn, err := stream.Accept(w, s.from.meant)
 	if err != nil {
 		return // the client has gone
 	}
 	s.deliver = conn.Send
+	conn.SendBy(x.conn.Sender, func(bytes int) { s.replies.Shrink(replyCopies * bytes) })
 	x.conn.Switch()
-	open, cancel := a.gate.whileWanted(r.Context(), identified)
-	context.AfterFunc(open, conn.Close)
-	unwatch, idle := context.AfterFunc(a.gate.stopping, conn.Close), time.AfterFunc(edge.IdleTimeout, conn.Close)
-	postponed := time.Now()
-	go x.conn.ReadOnInput(func() (rests bool) {
-		for s.serveBurst(open, x.conn, conn) {
-			if time.Since(postponed) > edge.IdleTimeout/2 {
-				postponed = time.Now()
-				idle.Reset(edge.IdleTimeout)
-			}
-			if conn.Quiet() && x.conn.Drained() {
-				return true
-			}
+	session := &streamSession{clientStream: s, socket: x.conn, conn: conn}
+	session.open, session.cancel = context.WithCancel(r.Context())
+	context.AfterFunc(session.open, conn.Close)
+	session.unwatch = context.AfterFunc(a.gate.stopping, conn.Close)
+	go x.conn.Serve(session)
+}
+
+// streamSession is the [edge.Session] of a stream.
+type streamSession struct {
+	*clientStream
+	socket  *edge.Conn
+	conn    *stream.NodeEnd
+	open    context.Context
+	cancel  func()
+	unwatch func() bool
+
+	heard         atomic.Bool   // since the last tick
+	idle, checked time.Duration // for how long nothing has been heard, and the credential not been checked, by the ticks
+}
+
+func (s *streamSession) Read() (rests bool) {
+	for s.serveBurst() {
+		if s.socket.Drained() && s.conn.Rest() {
+			return true
 		}
-		return false
-	}, func() {
-		s.closed.Store(true)
-		cancel()
-		unwatch()
-		idle.Stop()
-		conn.Close()
-		s.replies.Release()
-		s.waiting.Wait() // or other streams would be given the memory that these goroutines still hold
-		s.calls.Release()
-	})
+	}
+	return false
+}
+
+func (s *streamSession) Tick() {
+	if s.idle, s.checked = s.idle+h2.Tick, s.checked+h2.Tick; s.heard.Swap(false) {
+		s.idle, s.checked = 0, 0
+	}
+	lapsed := false
+	if s.checked >= edge.RecheckPeriod-h2.Tick {
+		s.checked, lapsed = 0, s.gate.checkNow(s.from, identified, "") != nil
+	}
+	if lapsed || s.idle >= edge.IdleTimeout {
+		s.cancel()
+	}
+}
+
+func (s *streamSession) Close() {
+	s.closed.Store(true)
+	s.socket.EndBatch()
+	s.cancel()
+	s.unwatch()
+	s.conn.Close()
+	s.replies.Release()
+	s.waiting.Wait() // or other streams would be given the memory that these goroutines still hold
+	s.calls.Release()
 }
 
 // serveBurst waits for calls and begins them. It reports whether the stream goes on.
-func (s *clientStream) serveBurst(open context.Context, socket *edge.Conn, conn *stream.NodeEnd) bool {
-	conn.AwaitRoom()
-	calls, err := conn.Receive()
+func (s *streamSession) serveBurst() bool {
+	s.conn.AwaitRoom(s.socket.Leave)
+	calls, err := s.conn.Receive()
 	if err != nil {
 		return false
 	}
 	if s.gate.checkNow(s.from, identified, stream.Path) != nil {
 		return false // the client dials again, perhaps with a newer credential
 	}
-	socket.ResetReceived()
-	burst := s.gate.beginBurst()
-	s.unread = socket.Stale(mesh.Patience, burst.burst.Began())
-	for i := range calls {
-		socket.NoteValue(len(calls[i].Value))
-		s.serveCall(open, burst, &calls[i])
+	if slices.ContainsFunc(calls, func(c stream.Call) bool { return c.Kind == stream.GetMap }) {
+		s.socket.Leave() // a large cluster's map takes long to write
 	}
-	burst.End()
+	s.heard.Store(true)
+	s.socket.ResetReceived()
+	burst := burstOf(s.socket)
+	s.unread = s.socket.Stale(mesh.Patience, burst.burst.Began())
+	for i := range calls {
+		s.socket.NoteValue(len(calls[i].Value))
+		s.serveCall(s.open, burst, &calls[i])
+	}
+	s.socket.EndBatch()
 	return true
 }
 
@@ -230,28 +261,6 @@ func (s *clientStream) send(reply stream.Reply) {
 		reply.Outcome, reply.Value = stream.Overloaded, ""
 	}
 	s.deliver(reply)
-}
-
-// meteredHijacker hands over a connection that gives back the memory of what it has written.
-type meteredHijacker struct {
-	http.ResponseWriter
-	unwritten *edge.Reservation
-}
-
-func (h meteredHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	conn, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
-	return meteredConn{conn, h.unwritten}, buffers, err
-}
-
-type meteredConn struct {
-	net.Conn
-	unwritten *edge.Reservation
-}
-
-func (c meteredConn) Write(b []byte) (int, error) {
-	defer c.unwritten.Shrink(replyCopies * len(b))
-	c.SetWriteDeadline(time.Now().Add(edge.WriteTimeout))
-	return c.Conn.Write(b)
 }
 
 func toReply(result node.Result, p *problem.Problem) stream.Reply {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/pprof"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -32,6 +33,10 @@ func TestAQuietStreamHasNoGoroutinesAndAnswersCallsOfEverySize(t *testing.T) {
 		}
 	}
 	eventually(t, "the stream rests", func() bool {
+		time.Sleep(200 * time.Millisecond) // after so many calls, it rests only once they come seldom
+		conn.Send(stream.Ping)
+		_, err := conn.Receive()
+		must(t, err)
 		var stacks bytes.Buffer
 		must(t, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
 		return !bytes.Contains(stacks.Bytes(), []byte("transport/stream."))

@@ -37,7 +37,7 @@ const (
 	// justAnswered is a wait too short to be worth a system call.
 	justAnswered = 20 * time.Millisecond
 	// roundTripLasts is how long the kernel's figure for a connection is used.
-	roundTripLasts = time.Second
+	roundTripLasts = time.Minute
 )
 
 // inspection is what the kernel last said of a connection.
@@ -66,10 +66,10 @@ func (c *Conn) Used() bool { return c.used.Load() }
 func (c *Conn) Unread() time.Duration { return time.Duration(c.backlog.wait.Load()) }
 
 // Stale is Unread for a connection that may also have had all its input for long, as when the node wakes from a freeze. The kernel
-// is asked only if the reader last called at least so long ago.
+// is asked only if the reader, and any loop that it is in, last looked at least so long ago.
 func (c *Conn) Stale(least time.Duration, now time.Time) time.Duration {
 	wait := c.Unread()
-	if now.Sub(c.backlog.looked) >= least {
+	if now.Sub(c.backlog.looked) >= least && (!c.inLoop() || c.loop.Behind(now) >= least) {
 		wait = max(wait, socket.Inspect(c.Conn).Silence)
 	}
 	c.backlog.looked = now

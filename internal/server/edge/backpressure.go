@@ -64,7 +64,7 @@ func (c *Conn) AwaitPause() bool {
 	if !c.backpressure.active() {
 		return true
 	}
-	c.beforeWaiting()
+	c.BeforeWaiting()
 	if _, ok := c.backpressure.await(c.closed); !ok {
 		c.Close()
 	}

@@ -30,6 +30,7 @@ type connSet struct {
 	pooled, multiplexed, strangers *turns
 	handshakes                     *handshakes
 
+	beginBatch    func() Batch
 	batchGap      func() time.Duration
 	busy          func() bool
 	memoryIsShort func() bool
@@ -44,6 +45,8 @@ type connSet struct {
 	mu        sync.Mutex
 	open      map[*Conn]struct{}
 	anonymous list.List // the open connections that have shown no credential, oldest first
+	loops     []*loop   // started for the first session
+	sessions  int       // so far
 }
 
 func newConnSet(log *slog.Logger) *connSet {
@@ -84,15 +87,25 @@ func (s *connSet) count() int {
 	return len(s.open)
 }
 
-func (s *connSet) all() []*Conn {
+func (s *connSet) appendAll(to []*Conn) []*Conn {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.open))
+	return slices.AppendSeq(to, maps.Keys(s.open))
 }
 
 func (s *connSet) closeAll() {
-	for _, c := range s.all() {
+	for _, c := range s.appendAll(nil) {
 		c.Close()
+	}
+}
+
+// close is for a set that gets no more connections.
+func (s *connSet) close() {
+	s.closeAll()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.loops {
+		l.Close()
 	}
 }
 
@@ -108,6 +121,8 @@ type Conn struct {
 	input  *h2.Input     // nil unless it speaks HTTP/2
 	http2  *h2.Conn      // likewise; only its reader uses either
 	probes *rate.Limiter // see MayProbe
+	resting
+	ticked atomic.Bool // it has a session
 
 	endRequests atomic.Pointer[context.CancelCauseFunc] // those in HTTP/1
 
@@ -152,7 +167,9 @@ func (c *Conn) Read(b []byte) (int, error) {
 }
 
 func (c *Conn) readSocket(b []byte) (int, error) {
-	c.yieldHandshake()
+	if c.yieldHandshake(); c.inRound >= loopBytes {
+		c.Leave()
+	}
 	n, err := c.Conn.Read(b)
 	if c.received.Add(int64(n)) > access.MaxHandshakeBytes && c.handshaking {
 		return 0, errHandshakeTooLarge
@@ -168,7 +185,9 @@ func (c *Conn) readSocket(b []byte) (int, error) {
 		return 0, err
 	}
 	c.backlog.noteRead(n, n == len(b) && !c.backpressure.active(), c.bytesArrived) // backpressure is no overload
-	if n > 0 && !c.handshaking {
+	if c.inLoop() {                                                                // whose rounds are its turns
+		c.inRound += max(n, leastRead)
+	} else if n > 0 && !c.handshaking {
 		c.awaitTurn(n, n == len(b))
 	}
 	return n, err
@@ -181,7 +200,14 @@ func (c *Conn) Write(b []byte) (int, error) {
 		c.yieldHandshake() // the client may never read
 		c.shookHands = time.Now()
 	}
-	return c.Conn.Write(b)
+	switch {
+	case c.outlet.Conn == nil:
+		return c.Conn.Write(b)
+	case c.outlet.Backlog() > 2*socket.Piece: // only what TLS answers by itself can add up to that
+		c.Close()
+		return 0, net.ErrClosed
+	}
+	return c.outlet.Write(b)
 }
 
 func (c *Conn) Close() error {

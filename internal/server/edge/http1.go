@@ -118,7 +118,9 @@ type servedConn struct {
 }
 
 func (c *servedConn) Read(b []byte) (int, error) {
-	c.base.expect(0)
+	if c.base.expect(0); c.base.backpressure.active() {
+		c.base.Leave()
+	}
 	most, ok := c.base.backpressure.await(c.base.closed) // above TLS, one record of which can hold a thousand calls
 	if !ok {
 		return 0, errFlooding

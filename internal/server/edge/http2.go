@@ -9,22 +9,22 @@ import (
 // serveHTTP2 returns when the connection ends, or first rests.
 func (a *acceptor) serveHTTP2(c *Conn, plain net.Conn) {
 	c.input = h2.NewInput(c.readSocket)
-	c.http2 = h2.NewConn(plain, c.input, h2.Config{
+	c.http2 = h2.NewConn(c.Sender(plain), c.input, h2.Config{
 		Streams: maxStreams, HeaderBytes: MaxHeaderBytes + headerOverhead,
 		RequestTimeout: RequestTimeout, WriteTimeout: WriteTimeout, IdleTimeout: IdleTimeout, Gap: a.conns.batchGap,
-		BodyRead: c.NoteValue,
+		BodyRead: c.NoteValue, BeforeWaiting: c.Leave,
 	}, a.http2(c))
 	c.http2.Start(a.open)
 	a.serving.Add(1)
-	c.ReadOnInput(c.http2.Read, func() {
-		c.http2.Close()
-		a.serving.Done()
-	})
+	c.Serve(http2Session{c.http2, a})
 }
 
-// beforeWaiting is for a connection's reader. In HTTP/2 it sends the requests that have been read on their way.
-func (c *Conn) beforeWaiting() {
-	if c.http2 != nil {
-		c.http2.Pause()
-	}
+type http2Session struct {
+	*h2.Conn
+	acceptor *acceptor
+}
+
+func (s http2Session) Close() {
+	s.Conn.Close()
+	s.acceptor.serving.Done()
 }

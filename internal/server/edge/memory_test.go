@@ -109,7 +109,7 @@ func TestNoCallerIsClosedForMemoryWhileAStrangerIsOpen(t *testing.T) {
 		openConn(t, set)
 	}
 	set.memoryIsShort = func() bool { return set.count() > 1 }
-	if _ = caller.noteArrival(checkBytes, 0); !slices.Contains(set.all(), caller) {
+	if _ = caller.noteArrival(checkBytes, 0); !slices.Contains(set.appendAll(nil), caller) {
 		t.Error("the caller's connection was closed")
 	}
 }
@@ -147,7 +147,7 @@ func TestWhenMemoryIsShortStrangersAndHeavyConnectionsGoFirst(t *testing.T) {
 	for _, next := range []*Conn{stranger, heavy} {
 		open := set.count()
 		set.memoryIsShort = func() bool { return set.count() == open }
-		if _ = light.noteArrival(checkBytes, 0); set.count() != open-1 || slices.Contains(set.all(), next) {
+		if _ = light.noteArrival(checkBytes, 0); set.count() != open-1 || slices.Contains(set.appendAll(nil), next) {
 			t.Fatalf("of %d connections %d are left, or the wrong ones", open, set.count())
 		}
 	}

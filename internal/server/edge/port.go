@@ -3,6 +3,7 @@
 //
 //	accept.go        accepts a connection (conn.go), and gives it to package h2 or to net/http (http1.go)
 //	handshake.go     decides when its TLS handshake is computed (queue.go, storm.go, settling.go)
+//	rest.go          reads and answers quiet connections in place
 //	turns.go         keeps its input waiting while the processor is behind
 //	backpressure.go  leaves it unread while its caller is over a rate limit
 //	arrival.go       tells when a request reached the machine
@@ -59,6 +60,8 @@ type Config struct {
 	// HTTP1 serves one request, and HTTP2 returns the handler of one connection.
 	HTTP1 func(*Conn, http.ResponseWriter, *http.Request)
 	HTTP2 func(*Conn) h2.Handler
+	// BeginBatch serves [Conn.Batch].
+	BeginBatch func() Batch
 }
 
 // Refusals are the answers that a Port gives by itself, in HTTP/1.
@@ -95,6 +98,7 @@ func NewPort(listener net.Listener, cfg Config) *Port {
 		a.paceHandshakesFor(int(min(cfg.Cores, uint(process.Cores))))
 	}
 	a.http2, a.conns.refusals, a.conns.batchGap, a.conns.busy = cfg.HTTP2, cfg.Refusals, cfg.BatchGap, cfg.Busy
+	a.conns.beginBatch = cfg.BeginBatch
 	return &Port{a, newHTTP1Server(cfg.Log, cfg.HTTP1)}
 }
 
@@ -114,6 +118,8 @@ func (p *Port) Serve(ctx context.Context) {
 		close(drained)
 	})
 	running.Go(func() { _ = p.http1.Serve(p.clients) }) // its error only says that it was shut down
+	ticking, stopTicking := context.WithCancel(context.Background())
+	running.Go(func() { p.clients.conns.tick(ticking) })
 
 	<-ctx.Done()
 	_ = p.clients.Close()
@@ -125,5 +131,7 @@ func (p *Port) Serve(ctx context.Context) {
 	case <-grace.Done():
 	}
 	p.clients.conns.closeAll()
+	stopTicking()
 	running.Wait()
+	p.clients.conns.close()
 }

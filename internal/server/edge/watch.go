@@ -46,7 +46,7 @@ func (c *Conn) noteArrival(bytes, expected int) error {
 		if roomMade == nil {
 			return nil
 		}
-		c.beforeWaiting()
+		c.BeforeWaiting()
 		select {
 		case <-roomMade:
 		case <-c.closed:
@@ -123,7 +123,7 @@ func (s *connSet) closeHeaviest(onlyAnonymous, all bool) (closed int) {
 		weight int
 	}
 	var candidates []weighed
-	total, open := 0, s.all()
+	total, open := 0, s.appendAll(nil)
 	for _, c := range open {
 		if !onlyAnonymous || !c.identified.Load() {
 			weight := connWeight + int(c.reserved.Load()+c.handshakeBytes.Load()+c.received.Load()+c.expected.Load())

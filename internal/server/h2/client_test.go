@@ -18,6 +18,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 var testConfig = Config{
@@ -135,15 +137,29 @@ type throughInput struct {
 
 func (c throughInput) Read(b []byte) (int, error) { return c.input.Read(b) }
 
-func serve(stopping context.Context, socket net.Conn, config Config, handler Handler) *Conn {
-	input := NewInput(socket.Read)
-	c := NewConn(throughInput{socket, input}, input, config, handler)
+func serve(stopping context.Context, conn net.Conn, config Config, handler Handler) *Conn {
+	input := NewInput(conn.Read)
+	c := NewConn(socket.Sender{To: throughInput{conn, input}, Timeout: config.WriteTimeout}, input, config, handler)
+	ended := make(chan struct{})
 	go func() {
+		defer close(ended)
 		defer c.Close()
-		for c.Start(stopping); c.Read(); {
+		c.Start(stopping)
+		go tickUntil(ended, c)
+		for c.Read() {
 		}
 	}()
 	return c
+}
+
+func tickUntil(ended <-chan struct{}, c *Conn) {
+	for ticks := time.Tick(Tick); ; c.Tick() {
+		select {
+		case <-ended:
+			return
+		case <-ticks:
+		}
+	}
 }
 
 // client writes frames by hand, in a bubble of package synctest. They are sent together by settle.

@@ -1,16 +1,18 @@
-// Package h2 serves HTTP/2 without a goroutine for each request. Frames and header compression are x/net's; this
+// Package h2 serves HTTP/2 without a goroutine for each request. Reading frames and header compression are x/net's; this
 // package keeps the state of streams, their flow control and their timeouts. It knows nothing of Verdict's routes.
 //
 // A connection's reader gives each request to a [Handler], which either answers it by callback
 // ([Stream.Collect], [Stream.Answer]) or has an ordinary http.Handler serve it ([Stream.Prepare]). Its writer sends all
 // the answers that have gathered in one write. Only the writer waits for the client to read. A quiet connection needs a
-// goroutine for neither, except while it has input or output.
+// goroutine for neither: it rests between requests, with no buffer, and whoever has its last answer writes that.
 //
 //	conn.go     a connection's life, and its timeouts
 //	read.go     the frames that arrive
 //	request.go  a request's headers
 //	stream.go   a request's body, and its end
 //	write.go    answers, and the client's windows
+//	frames.go   the frames that leave
+//	input.go    the socket's input, and what a reader borrows
 //	handler.go  ordinary handlers
 //
 // What a client can make a connection hold is bounded as follows. A request counts towards Config.Streams until its work
@@ -19,19 +21,18 @@
 package h2
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // Config has a connection's limits.
@@ -47,6 +48,8 @@ type Config struct {
 	Gap func() time.Duration
 	// BodyRead, if set, is told the size of each part of a body, stored or not. It is called on the reader.
 	BodyRead func(bytes int)
+	// BeforeWaiting, if set, is called on the reader before that waits for anything but input.
+	BeforeWaiting func()
 }
 
 // A Handler takes the requests of one connection. Its methods are called on the connection's reader, and must call
@@ -85,13 +88,14 @@ const (
 
 // Conn is the server's end of one connection.
 type Conn struct {
-	socket  net.Conn
+	socket  socket.Sender
 	config  Config
 	handler Handler
 
 	// Only the reader uses these.
-	in        *http2.Framer
-	block     headerBlock
+	*reader   // nil while it rests
+	decoder   *hpack.Decoder
+	remote    string
 	lastPaced time.Time
 	input     *Input
 	timed     bool        // a deadline is set for the next frame
@@ -113,39 +117,34 @@ type Conn struct {
 	retired    bool               // GOAWAY has been sent, so no more requests begin
 	ending     bool               // the writer is to send what it has, and stop
 	aborted    bool               // the socket is closed, or about to be
+	lingering  *time.Timer
 	output
 	clock
 }
 
-// NewConn returns a connection whose client has sent the preface. All that is read from socket must come through input.
-func NewConn(socket net.Conn, input *Input, config Config, handler Handler) *Conn {
+// NewConn returns a connection whose client has sent the preface. All that is read from socket.To must come through input.
+func NewConn(socket socket.Sender, input *Input, config Config, handler Handler) *Conn {
 	c := &Conn{socket: socket, input: input, config: config, handler: handler, streams: map[uint32]*Stream{}, allowance: firstAllowance}
-	input.beforeRead = c.Pause
-	c.in = http2.NewFramer(nil, plaintext{c})
-	c.in.SetMaxReadFrameSize(frameBytes)
-	c.in.SetReuseFrames()
-	c.block.init(config.HeaderBytes, socket.RemoteAddr().String())
-
+	input.conn, c.remote = c, socket.To.RemoteAddr().String()
+	c.decoder = hpack.NewDecoder(headerTableBytes, func(f hpack.HeaderField) { c.block.add(f) })
+	c.decoder.SetMaxStringLength(oversizeFactor * config.HeaderBytes)
 	c.window, c.streamsWindow = firstWindow, firstWindow
-	c.frames = http2.NewFramer(&c.out, nil)
-	c.encoded = new(bytes.Buffer)
-	c.encoder, c.known = hpack.NewEncoder(c.encoded), map[*Head][]byte{}
 	c.filled.L, c.emptied.L = &c.mu, &c.mu
 	return c
 }
 
 // Start sends the server's settings. Once stopping has ended, the client is told to go away, and the connection ends
 // when its requests have been answered. The caller must call Read until it returns false, and then Close, even after a panic.
+// Meanwhile it must call Tick.
 func (c *Conn) Start(stopping context.Context) {
 	c.setReadDeadline(time.Now().Add(c.config.RequestTimeout))
 	c.mu.Lock()
-	c.timer = time.AfterFunc(tick, c.checkTimeouts)
-	c.step, c.date = 1, today()
-	_ = c.frames.WriteSettings( // here and elsewhere, writing to c.out cannot fail
+	c.date = today()
+	c.out.settings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.config.Streams)},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(c.config.HeaderBytes)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindow})
-	_ = c.frames.WriteWindowUpdate(0, connWindow-firstWindow)
+	c.out.control(http2.FrameWindowUpdate, 0, 0, connWindow-firstWindow)
 	c.unlock()
 	c.unwatch = context.AfterFunc(stopping, func() {
 		c.mu.Lock()
@@ -157,16 +156,22 @@ func (c *Conn) Start(stopping context.Context) {
 // Read waits for input and handles it, until the connection ends or rests. A quiet one rests when its input runs out between
 // two frames. It then needs no reader until its socket has more, or has been closed.
 func (c *Conn) Read() (rests bool) {
+	c.wake()
 	err := c.read()
+	if err == errRest {
+		c.rest()
+		return true
+	}
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
 		c.mu.Lock()
-		_ = c.frames.WriteGoAway(c.lastBegun, http2.ErrCode(code), nil)
+		c.out.control(http2.FrameGoAway, 0, 0, c.lastBegun, uint32(code))
 		c.end()
 		c.unlock()
-		c.socket.SetReadDeadline(time.Now().Add(lingerTime))
-		_, _ = io.CopyN(io.Discard, c.socket, connWindow)
+		c.setReadDeadline(time.Now().Add(lingerTime))
+		c.input.between = false
+		_, _ = io.CopyN(io.Discard, c.socket.To, connWindow)
 	}
-	return err == errRest
+	return false
 }
 
 // quietStreams is about twice as many requests as a quiet connection has in a second.
@@ -185,9 +190,11 @@ func (c *Conn) abort() {
 	c.mu.Lock()
 	c.end()
 	c.aborted = true
-	c.timer.Stop()
+	if c.lingering != nil {
+		c.lingering.Stop()
+	}
 	c.unlock()
-	c.socket.Close()
+	c.socket.To.Close()
 }
 
 // linger has the socket closed after lingerTime. A read deadline would not reach a connection that rests. The timer keeps
@@ -196,7 +203,7 @@ func (c *Conn) linger() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.aborted {
-		c.timer = time.AfterFunc(lingerTime, c.abort)
+		c.lingering = time.AfterFunc(lingerTime, c.abort)
 	}
 }
 
@@ -206,6 +213,14 @@ func (c *Conn) Pause() {
 	c.mu.Lock()
 	c.reading, c.input.quiet = false, c.isQuiet()
 	c.unlock()
+}
+
+// beforeWaiting is Pause for a reader that is about to wait.
+func (c *Conn) beforeWaiting() {
+	if c.config.BeforeWaiting != nil {
+		c.config.BeforeWaiting()
+	}
+	c.Pause()
 }
 
 // unlock wakes the writer if it has work, and then makes the calls that must not be made under the lock.
@@ -222,7 +237,7 @@ func (c *Conn) unlock() {
 func (c *Conn) retire() {
 	if !c.retired && !c.ending {
 		c.retired = true
-		_ = c.frames.WriteGoAway(c.lastBegun, http2.ErrCodeNo, nil)
+		c.out.control(http2.FrameGoAway, 0, 0, c.lastBegun, uint32(http2.ErrCodeNo))
 	}
 	if len(c.streams) == 0 {
 		c.end()
@@ -235,7 +250,6 @@ func (c *Conn) end() {
 		return
 	}
 	c.ending = true
-	c.timer.Stop()
 	for _, s := range c.streams {
 		s.close()
 	}
@@ -243,18 +257,16 @@ func (c *Conn) end() {
 	c.emptied.Broadcast()
 }
 
-// tick is the unit of the timeouts, each of which may be up to one tick late.
-const tick = time.Second
+// Tick is the unit of the timeouts, each of which may be up to one tick late.
+const Tick = time.Second
 
 // ticks is a time on a connection's clock.
 type ticks int64
 
-// clock counts the firings of a connection's one timer. So a request needs no timer of its own, and the time for which
+// clock counts a connection's ticks. So a request needs no timer of its own, and the time for which
 // the process stood still is not held against a client.
 type clock struct {
-	timer  *time.Timer
 	now    ticks
-	step   ticks // until the timer fires: more than one only while the connection is idle
 	heard  ticks // when the last frame came
 	used   ticks // by when the last stream had closed
 	pinged bool  // since the last frame
@@ -281,107 +293,28 @@ func today() *date {
 }
 
 // after returns the first tick that is sure to be at least d from now.
-func (k *clock) after(d time.Duration) ticks { return k.now + ticks((d+tick-1)/tick) + 1 }
+func (k *clock) after(d time.Duration) ticks { return k.now + ticks((d+Tick-1)/Tick) + 1 }
 
-// idleStep spares a node with many idle connections most of their timers.
-const idleStep = 5
-
-// noteUse is called as a stream opens.
-func (c *Conn) noteUse() {
-	c.lately++
-	if c.used = c.now + 1; c.step > 1 {
-		c.setTimer(1)
-	}
-}
-
-func (c *Conn) setTimer(step ticks) {
-	c.step, c.date = step, today()
-	clear(c.known)
-	c.timer.Reset(time.Duration(step) * tick)
-}
-
-func (c *Conn) checkTimeouts() {
+// Tick checks the timeouts. It must be called once in each [Tick], and does not block.
+func (c *Conn) Tick() {
 	c.mu.Lock()
 	defer c.unlock()
 	if c.ending {
 		return
 	}
-	c.now, c.lately = c.now+c.step, c.lately/2
+	c.now, c.lately, c.date = c.now+1, c.lately/2, today()
+	clear(c.known)
 	for _, s := range c.streams {
 		c.used = c.now + 1
 		s.checkTimeouts()
 	}
-	silent, idle := time.Duration(c.now-c.heard)*tick, time.Duration(c.now-c.used)*tick
-	if idle >= idleStep*tick {
-		c.setTimer(idleStep)
-	} else {
-		c.setTimer(1)
-	}
-	switch {
+	switch silent, idle := time.Duration(c.now-c.heard)*Tick, time.Duration(c.now-c.used)*Tick; {
 	case silent >= pingAfter+pingTimeout:
-		c.due = append(c.due, c.abort)
+		go c.abort()
 	case idle >= c.config.IdleTimeout:
 		c.retire()
 	case silent >= pingAfter && !c.pinged:
 		c.pinged = true
-		_ = c.frames.WritePing(false, [8]byte{})
+		c.out.ping(0, [8]byte{})
 	}
-}
-
-// Input buffers a connection's socket, beneath any TLS. The requests that one read of the socket has brought make a batch,
-// however many TLS records they came in.
-type Input struct {
-	read       func([]byte) (int, error)
-	beforeRead func()
-	buffer     []byte
-	unread     []byte
-	filled     bool // the last read had no more room
-
-	// It gives errRest in place of waiting, if all three hold.
-	drained bool // the last read has emptied the socket, and was not followed by a rest
-	between bool // no byte of the next frame has been read, and no deadline waits for one
-	quiet   bool
-}
-
-// errRest is temporary, so crypto/tls keeps the part of a record that it has.
-const errRest = syscall.EAGAIN
-
-// plaintext is a connection's input, above any TLS.
-type plaintext struct{ *Conn }
-
-func (p plaintext) Read(b []byte) (int, error) {
-	n, err := p.socket.Read(b)
-	if n == 0 {
-		return 0, err
-	}
-	p.input.between = false
-	return n, nil // an error will come again
-}
-
-// An Input's buffer begins at leastInput, and doubles while reads fill it. mostInput holds a few hundred requests.
-const leastInput, mostInput = 2 << 10, 32 << 10
-
-// NewInput returns an Input for a socket's Read, which must return an error again once it has returned it with data.
-func NewInput(read func([]byte) (int, error)) *Input {
-	return &Input{read: read, buffer: make([]byte, leastInput)}
-}
-
-func (in *Input) Read(b []byte) (int, error) {
-	if len(in.unread) == 0 {
-		if in.beforeRead(); in.drained && in.between && in.quiet {
-			in.drained = false
-			return 0, errRest
-		}
-		if in.filled && len(in.buffer) < mostInput {
-			in.buffer = make([]byte, 2*len(in.buffer))
-		}
-		n, err := in.read(in.buffer)
-		if n == 0 {
-			return 0, err
-		}
-		in.unread, in.filled, in.drained = in.buffer[:n], n == len(in.buffer), n < len(in.buffer)
-	}
-	n := copy(b, in.unread)
-	in.unread = in.unread[n:]
-	return n, nil
 }

@@ -113,7 +113,7 @@ func TestACutBodyIsNeverTakenForAWholeOne(t *testing.T) {
 		"its end is late": {nil, func(c *client) {
 			c.after(testConfig.RequestTimeout)
 			c.expect(1, "")
-			c.after(tick)
+			c.after(Tick)
 			c.data(1, true, "ce")
 		}, "400 " + os.ErrDeadlineExceeded.Error() + "<END>"},
 	} {
@@ -147,7 +147,7 @@ func TestABodyIsStoredOnlyWithinItsLimitAndItsMemory(t *testing.T) {
 	talk(t, &site{room: 4 * bodyLimit}, func(c *client) {
 		c.put(1, "/echo", "content-length", "1000000")
 		c.expect(1, "400 "+ErrTooLarge.Error()+"<END>")
-		c.after(2 * tick)
+		c.after(2 * Tick)
 		c.expect(1, "400 "+ErrTooLarge.Error()+"<END><NO_ERROR>")
 		c.fields(1, true, "trailers", "that have crossed the reset")
 		c.put(3, "/echo")
@@ -308,7 +308,7 @@ func TestAnAnswerThatIsNotTakenIsDropped(t *testing.T) {
 			c.data(1, true, "v")
 			c.after(testConfig.WriteTimeout)
 			c.expect(1, "200 ")
-			c.after(tick)
+			c.after(Tick)
 			if c.expect(1, "200 <INTERNAL_ERROR>"); c.used.Load() != 0 {
 				c.t.Error("it still holds memory")
 			}
@@ -540,7 +540,7 @@ func TestAHeadMeansTheSameWhileTheTableOfHeadersChanges(t *testing.T) {
 			case 14:
 				c.must(c.WriteSettings(http2.Setting{ID: http2.SettingHeaderTableSize, Val: id % 3 * 2000}))
 			case 19:
-				c.after(tick)
+				c.after(Tick)
 			}
 			c.get(id, "/echo")
 			c.expect(id, "200 <END>")

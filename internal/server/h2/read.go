@@ -40,7 +40,7 @@ func (c *Conn) read() error {
 
 func (c *Conn) setReadDeadline(t time.Time) {
 	c.timed = !t.IsZero()
-	c.socket.SetReadDeadline(t)
+	c.socket.To.SetReadDeadline(t)
 }
 
 // lockForFrame takes the lock once there is room for whatever a frame may make the connection send. So a client that
@@ -49,7 +49,7 @@ func (c *Conn) lockForFrame() {
 	c.mu.Lock()
 	if len(c.out) >= readerRoom {
 		c.mu.Unlock()
-		c.Pause()
+		c.beforeWaiting()
 		c.mu.Lock()
 		for len(c.out) >= readerRoom && !c.ending {
 			c.emptied.Wait()
@@ -124,7 +124,7 @@ func (c *Conn) unlockAndPace() {
 	spent := c.allowance < 0
 	c.allowance = max(c.allowance, 0)
 	if c.unlock(); spent {
-		c.Pause()
+		c.beforeWaiting()
 		time.Sleep(chatterGap - time.Since(c.lastPaced))
 		c.lastPaced = time.Now()
 	}
@@ -138,7 +138,7 @@ func (c *Conn) reset(id uint32, code http2.ErrCode) {
 		return
 	}
 	c.lastReset = max(c.lastReset, id)
-	_ = c.frames.WriteRSTStream(id, code)
+	c.out.control(http2.FrameRSTStream, 0, id, uint32(code))
 	if s := c.streams[id]; s != nil {
 		s.close()
 	}
@@ -204,7 +204,7 @@ func (c *Conn) open(b *headerBlock) *Stream {
 		c.reset(b.stream, http2.ErrCodeRefusedStream)
 		return nil
 	}
-	c.noteUse()
+	c.lately, c.used = c.lately+1, c.now+1
 	s := newStream(c, b)
 	c.streams[s.id], c.lastBegun = s, s.id
 	c.active++
@@ -213,7 +213,7 @@ func (c *Conn) open(b *headerBlock) *Stream {
 
 func (c *Conn) handleData(f *http2.DataFrame) (whole collected, err error) {
 	if c.unreturned += f.Length; c.unreturned >= connWindow/16 {
-		_ = c.frames.WriteWindowUpdate(0, c.unreturned)
+		c.out.control(http2.FrameWindowUpdate, 0, 0, c.unreturned)
 		c.unreturned = 0
 	}
 	data := f.Data()
@@ -249,7 +249,7 @@ func (c *Conn) handleControl(frame http2.Frame) error {
 		return c.handleWindowUpdate(f.StreamID, int64(f.Increment))
 	case *http2.PingFrame:
 		if !f.IsAck() {
-			_ = c.frames.WritePing(true, f.Data)
+			c.out.ping(http2.FlagPingAck, f.Data)
 		}
 	case *http2.RSTStreamFrame:
 		if c.neverOpened(f.StreamID) {
@@ -282,9 +282,9 @@ func (c *Conn) handleSettings(f *http2.SettingsFrame) error {
 		if setting.ID == http2.SettingInitialWindowSize {
 			c.streamsWindow = int64(setting.Val)
 		}
-		if setting.ID == http2.SettingHeaderTableSize {
-			c.encoder.SetMaxDynamicTableSize(setting.Val)
-			c.shrunk = c.shrunk || setting.Val < headerTableBytes
+		if setting.ID == http2.SettingHeaderTableSize && (c.shrunk || setting.Val < headerTableBytes) {
+			c.tableEncoder().SetMaxDynamicTableSize(setting.Val)
+			c.shrunk = true
 			clear(c.known)
 		}
 		return setting.Valid()
@@ -292,7 +292,7 @@ func (c *Conn) handleSettings(f *http2.SettingsFrame) error {
 	if err != nil {
 		return err
 	}
-	_ = c.frames.WriteSettingsAck()
+	c.out.control(http2.FrameSettings, http2.FlagSettingsAck, 0)
 	if c.streamsWindow > before {
 		c.allowance -= len(c.streams)
 		for _, s := range c.streams {

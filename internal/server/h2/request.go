@@ -15,7 +15,7 @@ import (
 type headerBlock struct {
 	decoder *hpack.Decoder
 	limit   int
-	names   map[string]string // the canonical forms of some valid names that the connection has used
+	names   map[string]string // the canonical forms of some valid names that have been used
 
 	request    http.Request
 	values     [usualFields]string // the first value of each name in request.Header
@@ -30,7 +30,7 @@ type headerBlock struct {
 }
 
 const (
-	// usualFields and usualName bound what a connection keeps from one request to the next.
+	// usualFields and usualName bound what is kept from one request to the next.
 	usualFields = 32
 	usualName   = 64
 	// A block of up to oversizeFactor times the limit is decoded and refused, which costs only its own request. A larger one
@@ -38,13 +38,6 @@ const (
 	// buffer, because callers share that balancer's connections.
 	oversizeFactor = 8
 )
-
-func (b *headerBlock) init(limit int, remote string) {
-	b.limit, b.names = limit, map[string]string{}
-	b.decoder = hpack.NewDecoder(headerTableBytes, b.add)
-	b.decoder.SetMaxStringLength(oversizeFactor * limit)
-	b.request = http.Request{Proto: "HTTP/2.0", ProtoMajor: 2, Header: http.Header{}, RemoteAddr: remote}
-}
 
 func (b *headerBlock) begin(f *http2.HeadersFrame) {
 	b.stream, b.endsStream, b.malformed = f.StreamID, f.StreamEnded(), f.Priority.StreamDep == f.StreamID
@@ -115,7 +108,10 @@ func (b *headerBlock) addOrdinary(f hpack.HeaderField) (ok bool) {
 		if !httpguts.ValidHeaderFieldName(f.Name) || strings.ToLower(f.Name) != f.Name || isForHTTP1(f.Name) {
 			return false
 		}
-		if name = http.CanonicalHeaderKey(f.Name); len(b.names) < usualFields && len(name) <= usualName {
+		if len(b.names) == 2*usualFields {
+			clear(b.names)
+		}
+		if name = http.CanonicalHeaderKey(f.Name); len(name) <= usualName {
 			b.names[f.Name] = name
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // dripping sends a few bytes at a time.
@@ -33,12 +35,11 @@ func TestARestInTheMiddleOfATLSRecordLosesNothing(t *testing.T) {
 	near, far := net.Pipe()
 	defer far.Close()
 	input := NewInput(near.Read)
-	input.beforeRead = func() {}
 	secure := tls.Server(throughInput{near, input}, &tls.Config{Certificates: lender.TLS.Certificates, SessionTicketsDisabled: true})
 	var rests atomic.Int64
 	go func() {
 		_, _ = io.ReadFull(secure, make([]byte, len(http2.ClientPreface))) // a failure shows at the client
-		c := NewConn(secure, input, Config{
+		c := NewConn(socket.Sender{To: secure}, input, Config{
 			Streams: 10, HeaderBytes: 1000, RequestTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: time.Minute,
 			Gap: func() time.Duration { return 0 },
 		}, new(site))

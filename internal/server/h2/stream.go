@@ -246,7 +246,7 @@ func (s *Stream) returnWindow() {
 	}
 	if taken >= streamWindow/4 && !s.requestEnded {
 		s.unreturned -= taken
-		_ = s.conn.frames.WriteWindowUpdate(s.id, uint32(taken))
+		s.conn.out.control(http2.FrameWindowUpdate, 0, s.id, uint32(taken))
 	}
 }
 
@@ -297,7 +297,7 @@ func (s *Stream) endAnswer() {
 		s.close()
 		return
 	}
-	s.room, s.readBy = discardBytes, s.conn.after(tick)
+	s.room, s.readBy = discardBytes, s.conn.after(Tick)
 	s.failBody(ErrGone)
 	s.returnWindow()
 }

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // Whoever has an answer puts its frames into the connection's buffer, and the writer sends that. An answer for which the
@@ -32,10 +34,9 @@ const (
 // output is what a connection has to send. The connection's lock guards it.
 type output struct {
 	out     buffer
-	frames  *http2.Framer // writes to out
-	filled  sync.Cond     // the writer has work
-	emptied sync.Cond     // it has taken out
-	writing bool          // it has a goroutine
+	filled  sync.Cond // the writer has work
+	emptied sync.Cond // it has taken out
+	writing bool      // it has a goroutine
 
 	// Only the writer uses these.
 	batch     buffer
@@ -45,17 +46,18 @@ type output struct {
 	streamsWindow int64     // what its settings give each stream
 	waiting       list.List // the streams that can send once out and window have room
 
-	encoder *hpack.Encoder
-	encoded *bytes.Buffer    // the block of headers that is being made
+	encoder *hpack.Encoder   // see tableEncoder
+	encoded buffer           // the block of headers that is being made
 	known   map[*Head][]byte // blocks that are valid until the encoder's table or the date changes
 	shrunk  bool             // the client has made that table smaller, which only the encoder can confirm
 }
 
-type buffer []byte
-
-func (b *buffer) Write(p []byte) (int, error) {
-	*b = append(*b, p...)
-	return len(p), nil
+// tableEncoder returns the encoder, which a connection has only once an answer has needed it.
+func (c *Conn) tableEncoder() *hpack.Encoder {
+	if c.encoder == nil {
+		c.encoder, c.known = hpack.NewEncoder(&c.encoded), map[*Head][]byte{}
+	}
+	return c.encoder
 }
 
 // Head is the status and the headers that many answers share. One that is used again costs least.
@@ -190,7 +192,8 @@ func (s *Stream) sendFrame() {
 		return
 	}
 	end := s.last && int(n) == len(s.unsent)
-	_ = c.frames.WriteData(s.id, end && s.trailers == nil, []byte(s.unsent[:n]))
+	c.out.begin(http2.FrameData, flagIf(end && s.trailers == nil, http2.FlagDataEndStream), s.id, int(n))
+	c.out = append(c.out, s.unsent[:n]...)
 	c.window, s.credit, s.unsent = c.window-n, s.credit-n, s.unsent[n:]
 	if n >= bytesPerChatter || s.unsent == "" { // a client that opens its window by single bytes earns nothing
 		c.noteUsefulFrame(int(n))
@@ -207,21 +210,22 @@ func (s *Stream) sendFrame() {
 }
 
 func (c *Conn) encodeHead(h *Head, length int) {
+	if c.encoded == nil {
+		c.encoded = socket.Borrow()
+	}
 	if c.isQuiet() && !c.shrunk { // a table that is out of the processor's cache costs more than a hundred bytes do
-		if c.encoded.Write(h.plain); h.status != 0 {
-			c.encoded.Write(c.date.plain)
+		if c.encoded = append(c.encoded, h.plain...); h.status != 0 {
+			c.encoded = append(c.encoded, c.date.plain...)
 		}
 	} else if block, ok := c.known[h]; ok {
-		c.encoded.Write(block)
+		c.encoded = append(c.encoded, block...)
 	} else if c.encodeAnswer(h.status, h.header) && len(c.known) < usualFields {
-		c.known[h] = bytes.Clone(c.encoded.Bytes())
+		c.known[h] = bytes.Clone(c.encoded)
 	}
 	var room [20]byte
 	digits := strconv.AppendInt(room[:0], int64(length), 10)
 	for _, name := range h.lengths {
-		c.encoded.Write(name)
-		c.encoded.WriteByte(byte(len(digits)))
-		c.encoded.Write(digits)
+		c.encoded = append(append(append(c.encoded, name...), byte(len(digits))), digits...)
 	}
 }
 
@@ -236,9 +240,9 @@ func (c *Conn) encodeAnswer(status int, header http.Header) (repeatable bool) {
 
 // encodeField reports whether the field took one byte. Only a reference to the table does, and it changes nothing there.
 func (c *Conn) encodeField(name, value string) (repeatable bool) {
-	before := c.encoded.Len()
-	_ = c.encoder.WriteField(hpack.HeaderField{Name: name, Value: value})
-	if repeatable = c.encoded.Len() == before+1; !repeatable {
+	before := len(c.encoded)
+	_ = c.tableEncoder().WriteField(hpack.HeaderField{Name: name, Value: value})
+	if repeatable = len(c.encoded) == before+1; !repeatable {
 		clear(c.known)
 	}
 	return repeatable
@@ -247,13 +251,16 @@ func (c *Conn) encodeField(name, value string) (repeatable bool) {
 // sendHeaders sends the fields that have just been encoded.
 func (s *Stream) sendHeaders(end bool) {
 	c := s.conn
-	part := c.encoded.Next(frameBytes)
-	_ = c.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: part, EndStream: end, EndHeaders: c.encoded.Len() == 0})
-	for c.encoded.Len() > 0 {
-		part = c.encoded.Next(frameBytes)
-		_ = c.frames.WriteContinuation(s.id, c.encoded.Len() == 0, part)
+	kind, flags := http2.FrameHeaders, flagIf(end, http2.FlagHeadersEndStream)
+	for rest, last := c.encoded, false; !last; kind, flags = http2.FrameContinuation, 0 {
+		n := min(len(rest), frameBytes)
+		last = n == len(rest)
+		c.out.begin(kind, flags|flagIf(last, http2.FlagHeadersEndHeaders), s.id, n)
+		c.out, rest = append(c.out, rest[:n]...), rest[n:]
 	}
-	c.encoded.Reset()
+	if c.encoded = c.encoded[:0]; c.isQuiet() {
+		c.encoded.release()
+	}
 	if end {
 		s.endAnswer()
 	}
@@ -268,6 +275,11 @@ func (c *Conn) wakeWriter() {
 	case !c.hasWork():
 	case c.writing:
 		c.filled.Signal()
+	case c.active == 0 && !c.ending && c.isQuiet() && c.socket.Takes(len(c.out)): // no other answer could share the packet
+		if _, err := c.socket.To.Write(c.out); err != nil {
+			go c.abort()
+		}
+		c.out.release()
 	default:
 		c.writing = true
 		go c.write()
@@ -284,6 +296,9 @@ func (c *Conn) write() {
 		c.mu.Lock()
 		for !c.hasWork() {
 			if c.writing = !c.isQuiet(); !c.writing {
+				if c.batch.release(); len(c.out) == 0 {
+					c.out.release()
+				}
 				c.mu.Unlock()
 				return
 			}
@@ -306,14 +321,13 @@ func (c *Conn) write() {
 		if gap := c.config.Gap(); len(c.batch) < fullWrite { // after a quiet spell, two may go at once
 			c.nextWrite = now.Add(max(c.nextWrite.Sub(now), -gap) + gap)
 		}
-		c.socket.SetWriteDeadline(now.Add(c.config.WriteTimeout))
-		if _, err := c.socket.Write(c.batch); err != nil {
+		if err := c.socket.Send(c.batch); err != nil {
 			c.abort()
 			return
 		}
 	}
 	c.linger()
-	if half, ok := c.socket.(interface{ CloseWrite() error }); ok {
+	if half, ok := c.socket.To.(interface{ CloseWrite() error }); ok {
 		_ = half.CloseWrite() // the reader ends either way
 	}
 }

@@ -1,5 +1,5 @@
 // Package socket reads and writes TCP connections without waking the Go
-// runtime's monitor thread.
+// runtime's monitor thread, and lets thousands of quiet ones share a goroutine (loop.go).
 //
 // Go tells its scheduler of every ordinary system call, in case the call blocks. In a process that is often idle,
 // that wakes the monitor thread (sysmon), which then polls every 20 µs until all is idle again. A socket's calls
@@ -7,24 +7,40 @@
 package socket
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
 
 // Conn is a TCP connection that reads and writes with raw system calls.
+//
+// While it rests in a [Loop], its descriptor is bare: Go's poller does not know it, and so its packets wake no thread. The first
+// read or write that has to wait gives it back to that poller.
 type Conn struct {
-	*net.TCPConn
-	raw           syscall.RawConn
-	reads, writes transfer
+	mu      sync.Mutex // is held during a call on the bare descriptor, which never waits
+	fd      uintptr
+	raw     syscall.RawConn // nil while the descriptor is bare
+	file    polled          // likewise
+	closed  bool
+	watcher *Loop  // whose epoll has the descriptor
+	onInput func() // set while it rests
 
-	onInput atomic.Pointer[func()]
-	watched atomic.Pointer[int32] // its descriptor, from the first OnInput on
+	host *Loop // whose goroutine is its reader. Only the reader uses it
+
+	reads, writes transfer
+	local, remote net.Addr
+}
+
+// polled is a descriptor in Go's poller.
+type polled interface {
+	io.Closer
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
 }
 
 // transfer is one direction's call in progress. It is kept here, with its step
@@ -35,6 +51,8 @@ type transfer struct {
 	wait bool // for the socket to be ready, rather than stop short
 	err  error
 	step func(fd uintptr) (finished bool)
+
+	deadline time.Time // which the connection's lock guards
 }
 
 // Wrap returns a *Conn for a TCP connection, and any other kind as it is.
@@ -43,59 +61,126 @@ func Wrap(conn net.Conn) net.Conn {
 	if !ok || runtime.GOOS == "windows" {
 		return conn
 	}
-	raw, err := tcp.SyscallConn()
-	if err != nil {
+	c := &Conn{file: tcp, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
+	var err error
+	if c.raw, err = tcp.SyscallConn(); err != nil || c.raw.Control(func(fd uintptr) { c.fd = fd }) != nil {
 		return conn
 	}
-	c := &Conn{TCPConn: tcp, raw: raw}
 	c.reads.step, c.writes.step = c.reads.read, c.writes.write
 	return c
 }
 
-// Read implements net.Conn.
-func (c *Conn) Read(b []byte) (int, error) { return c.reads.run(c.raw.Read, b, true) }
+// Read implements net.Conn. Before it waits, it leaves any loop.
+func (c *Conn) Read(b []byte) (int, error) {
+	if c.host != nil {
+		if n, err := c.run(&c.reads, b, false); n > 0 || err != nil {
+			return n, err
+		}
+		c.Leave()
+	}
+	return c.run(&c.reads, b, true)
+}
 
 // Write implements net.Conn.
-func (c *Conn) Write(b []byte) (int, error) { return c.writes.run(c.raw.Write, b, true) }
+func (c *Conn) Write(b []byte) (int, error) { return c.run(&c.writes, b, true) }
 
 // TryWrite writes as much of b as the kernel has room for now.
-func (c *Conn) TryWrite(b []byte) (int, error) { return c.writes.run(c.raw.Write, b, false) }
+func (c *Conn) TryWrite(b []byte) (int, error) { return c.run(&c.writes, b, false) }
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
-	defer c.wake()
-	defer c.unwatch()
-	return c.TCPConn.Close()
-}
-
-// OnInput has f called once, at the latest when a Read of conn would not wait, and reports whether it could arrange
-// that. It can only on Linux, for a connection from Wrap. f must not block, and may be called before OnInput returns.
-func OnInput(conn net.Conn, f func()) bool {
-	c, ok := conn.(*Conn)
-	if !ok {
-		return false
+	c.mu.Lock()
+	if c.closed {
+		c.mu.Unlock()
+		return net.ErrClosed
 	}
-	c.onInput.Store(&f)
-	return c.watch() || !c.onInput.CompareAndSwap(&f, nil) // Close may have taken it
+	c.unwatch()
+	c.poll()
+	onInput := c.onInput
+	c.closed, c.onInput = true, nil
+	if c.mu.Unlock(); onInput != nil {
+		go onInput()
+	}
+	return c.file.Close()
 }
 
-func (c *Conn) wake() {
-	if f := c.onInput.Swap(nil); f != nil {
-		(*f)()
+// CloseWrite tells the other end that nothing more will be written.
+func (c *Conn) CloseWrite() error {
+	err := net.ErrClosed
+	c.control(func(fd uintptr) { err = shutdown(fd) })
+	return err
+}
+
+// control calls f unless the connection is closed.
+func (c *Conn) control(f func(fd uintptr)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		f(c.fd)
 	}
 }
 
-func (t *transfer) run(poll func(func(uintptr) bool) error, b []byte, wait bool) (int, error) {
+// LocalAddr implements net.Conn.
+func (c *Conn) LocalAddr() net.Addr { return c.local }
+
+// RemoteAddr implements net.Conn.
+func (c *Conn) RemoteAddr() net.Addr { return c.remote }
+
+// SetDeadline implements net.Conn.
+func (c *Conn) SetDeadline(t time.Time) error {
+	return cmp.Or(c.SetReadDeadline(t), c.SetWriteDeadline(t))
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Conn) SetReadDeadline(t time.Time) error {
+	return c.setDeadline(&c.reads, t, polled.SetReadDeadline)
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	return c.setDeadline(&c.writes, t, polled.SetWriteDeadline)
+}
+
+func (c *Conn) setDeadline(of *transfer, t time.Time, set func(polled, time.Time) error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if of.deadline = t; c.file == nil {
+		return nil
+	}
+	return set(c.file, t)
+}
+
+// poll gives a bare descriptor to Go's poller. If that will not have it, the wait fails.
+func (c *Conn) poll() {
+	if c.file == nil {
+		file := os.NewFile(c.fd, "tcp")
+		c.raw, _ = file.SyscallConn()
+		c.file = file
+		_, _ = file.SetReadDeadline(c.reads.deadline), file.SetWriteDeadline(c.writes.deadline)
+	}
+}
+
+func (c *Conn) run(t *transfer, b []byte, wait bool) (int, error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.rest, t.wait, t.err = b, wait, nil
-	err := poll(t.step)
+	c.mu.Lock()
+	if c.raw == nil && !t.step(c.fd) {
+		c.poll()
+	}
+	raw := c.raw
+	c.mu.Unlock()
+	var err error
+	if raw != nil && t == &c.reads {
+		err = raw.Read(t.step)
+	} else if raw != nil {
+		err = raw.Write(t.step)
+	}
 	n := len(b) - len(t.rest)
-	t.rest = nil
-	if err == nil {
+	if t.rest = nil; err == nil {
 		err = t.err
 	}
 	return n, err
@@ -107,7 +192,7 @@ func (t *transfer) read(fd uintptr) bool {
 		case err == syscall.EINTR:
 			continue
 		case err == syscall.EAGAIN:
-			return false
+			return !t.wait
 		case err != nil:
 			t.err = &net.OpError{Op: "read", Net: "tcp", Err: os.NewSyscallError("read", err)}
 		case n == 0:
@@ -135,80 +220,6 @@ func (t *transfer) write(fd uintptr) bool {
 	return true
 }
 
-// Outlet is a connection whose Write never blocks, and so neither does that of
-// TLS on top of it. The caller makes the system call itself, which spares each
-// message the wake-up of a writing goroutine. Only what the kernel has no room
-// for is left to one.
-type Outlet struct {
-	net.Conn
-	unsent atomic.Int64 // bytes in backlog or in drain's hands
-
-	mu      sync.Mutex
-	backlog []byte
-	drained chan struct{} // nil unless drain runs, and closed when it ends
-}
-
-// NewOutlet returns an Outlet for a connection.
-func NewOutlet(conn net.Conn) *Outlet { return &Outlet{Conn: Wrap(conn)} }
-
-// Backlog returns how many bytes are written and not yet with the kernel.
-func (s *Outlet) Backlog() int { return int(s.unsent.Load()) }
-
-// Write takes all of b. The caller bounds the backlog.
-func (s *Outlet) Write(b []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	rest := b
-	if conn, ok := s.Conn.(*Conn); ok && s.drained == nil {
-		n, err := conn.TryWrite(b)
-		if err != nil {
-			return n, err
-		}
-		rest = b[n:]
-	}
-	if len(rest) > 0 {
-		s.backlog = append(s.backlog, rest...)
-		s.unsent.Add(int64(len(rest)))
-		if s.drained == nil {
-			s.drained = make(chan struct{})
-			go s.drain(s.drained)
-		}
-	}
-	return len(b), nil
-}
-
-// Wait blocks until the backlog is written, or the connection has failed.
-func (s *Outlet) Wait() {
-	s.mu.Lock()
-	drained := s.drained
-	s.mu.Unlock()
-	if drained != nil {
-		<-drained
-	}
-}
-
-// drain writes the backlog until there is none. A failure closes the
-// connection, which its reader then notices.
-func (s *Outlet) drain(done chan<- struct{}) {
-	defer close(done)
-	for b := s.takeBacklog(); len(b) > 0; b = s.takeBacklog() {
-		if _, err := s.Conn.Write(b); err != nil {
-			s.Close()
-		}
-		s.unsent.Add(-int64(len(b)))
-	}
-}
-
-func (s *Outlet) takeBacklog() []byte {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	b := s.backlog
-	if s.backlog = nil; len(b) == 0 {
-		s.drained = nil
-	}
-	return b
-}
-
 // State is what the kernel knows of a connection. Only Linux tells; elsewhere it is zero.
 type State struct {
 	Silence   time.Duration // since the last data reached this machine, whether or not it has been read
@@ -219,8 +230,9 @@ type State struct {
 
 // Inspect returns a connection's State.
 func Inspect(conn net.Conn) (s State) {
-	if c, ok := conn.(*Conn); ok && c.raw.Control(func(fd uintptr) { s = inspect(fd) }) != nil {
-		return State{Closed: true}
+	if c, ok := conn.(*Conn); ok {
+		s.Closed = true
+		c.control(func(fd uintptr) { s = inspect(fd) })
 	}
 	return s
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 const (
@@ -37,7 +38,12 @@ const (
 
 var errClosed = errors.New("the connection was closed")
 
-type message interface{ append([]byte) []byte }
+type message interface {
+	append([]byte) []byte
+	paired() bool // it is a reply, or a call that gets one
+}
+
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, socket.BufferBytes) }}
 
 // Conn is one end of a stream, which sends Outs and receives Ins.
 //
@@ -46,7 +52,9 @@ type message interface{ append([]byte) []byte }
 // Only [Conn.Space] holds a write back.
 type Conn[Out, In message] struct {
 	socket   net.Conn
-	reader   *bufio.Reader
+	sender   socket.Sender
+	sent     func(bytes int) // may be nil
+	reader   *bufio.Reader   // nil while it rests
 	decode   func([]byte) (In, error)
 	maxBytes uint32 // of a frame received
 	received []In
@@ -71,22 +79,37 @@ type (
 	NodeEnd   = Conn[Reply, Call]
 )
 
-func newConn[Out, In message](socket net.Conn, reader *bufio.Reader, decode func([]byte) (In, error), maxBytes uint32) *Conn[Out, In] {
-	c := &Conn[Out, In]{socket: socket, reader: reader, decode: decode, maxBytes: maxBytes}
+func newConn[Out, In message](link net.Conn, reader *bufio.Reader, decode func([]byte) (In, error), maxBytes uint32) *Conn[Out, In] {
+	c := &Conn[Out, In]{socket: link, sender: socket.Sender{To: link}, reader: reader, decode: decode, maxBytes: maxBytes}
 	c.filled.L, c.drained.L = &c.mu, &c.mu
 	return c
+}
+
+// SendBy has the stream written by a sender, and sent told of each write. It must be called before the first Send.
+func (c *Conn[Out, In]) SendBy(sender func(net.Conn) socket.Sender, sent func(bytes int)) {
+	c.sender, c.sent = sender(c.socket), sent
 }
 
 // Send queues m and never blocks, so a frozen peer holds up no caller. If m
 // cannot be written, the stream closes and Receive fails.
 func (c *Conn[Out, In]) Send(m Out) {
-	c.balance.Add(1)
+	alone := m.paired() && c.balance.Add(1) == 0 // no other reply could share its packet
 	c.mu.Lock()
 	if !c.closed {
+		if c.backlog == nil {
+			c.backlog = socket.Borrow()
+		}
 		start := len(c.backlog)
 		c.backlog = m.append(append(c.backlog, make([]byte, headerBytes)...))
 		binary.BigEndian.PutUint32(c.backlog[start:], uint32(len(c.backlog)-start-headerBytes))
-		if !c.writing {
+		switch {
+		case c.writing:
+		case alone && c.sender.Takes(len(c.backlog)):
+			_, err := c.socket.Write(c.backlog)
+			c.noteWrite(c.backlog, err)
+			socket.Return(c.backlog)
+			c.backlog = nil
+		default:
 			c.writing = true
 			go c.write()
 		}
@@ -95,14 +118,28 @@ func (c *Conn[Out, In]) Send(m Out) {
 	c.filled.Signal()
 }
 
+func (c *Conn[Out, In]) noteWrite(batch []byte, err error) {
+	if c.sent != nil {
+		c.sent(len(batch))
+	}
+	if err != nil {
+		go c.Close()
+	}
+}
+
 // Space sets the time to leave after each write, so that more goes with the next.
 func (c *Conn[Out, In]) Space(gap time.Duration) { c.gap.Store(int64(gap)) }
 
-// AwaitRoom blocks while much is waiting to be written. A node that calls it
+// AwaitRoom blocks while much is waiting to be written, and calls beforeWaiting first. A node that calls it
 // before each Receive takes no more calls from a client that takes no replies.
-func (c *Conn[Out, In]) AwaitRoom() {
+func (c *Conn[Out, In]) AwaitRoom(beforeWaiting func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if len(c.backlog) > maxBacklogBytes {
+		c.mu.Unlock()
+		beforeWaiting()
+		c.mu.Lock()
+	}
 	for len(c.backlog) > maxBacklogBytes && !c.closed {
 		c.drained.Wait()
 	}
@@ -117,8 +154,8 @@ func (c *Conn[Out, In]) write() {
 		if batch = c.take(batch[:0]); batch == nil {
 			return
 		}
-		if _, err := c.socket.Write(batch); err != nil {
-			c.Close()
+		err := c.sender.Send(batch)
+		if c.noteWrite(batch, err); err != nil {
 			return
 		}
 		time.Sleep(time.Duration(c.gap.Load()))
@@ -131,7 +168,9 @@ func (c *Conn[Out, In]) take(spare []byte) []byte {
 	defer c.mu.Unlock()
 	for len(c.backlog) == 0 && !c.closed {
 		if !c.busy.Load() {
-			c.backlog, c.writing = spare, false
+			socket.Return(spare)
+			socket.Return(c.backlog)
+			c.backlog, c.writing = nil, false
 			return nil
 		}
 		c.filled.Wait()
@@ -156,15 +195,21 @@ func (c *Conn[Out, In]) take(spare []byte) []byte {
 // are valid until the next call. Only one goroutine may call it.
 func (c *Conn[Out, In]) Receive() ([]In, error) {
 	clear(c.received)
-	c.received = c.received[:0]
+	if c.received = c.received[:0]; c.reader == nil {
+		c.reader = readers.Get().(*bufio.Reader)
+		c.reader.Reset(c.socket)
+	}
+	paired := int64(0)
 	for len(c.received) == 0 || len(c.received) < maxBurst && c.frameBuffered() {
 		m, err := c.receiveOne()
 		if err != nil {
 			return nil, err
 		}
-		c.received = append(c.received, m)
+		if c.received = append(c.received, m); m.paired() {
+			paired++
+		}
 	}
-	c.balance.Add(-int64(len(c.received)))
+	c.balance.Add(-paired)
 	if len(c.received) > busyCalls {
 		c.busy.Store(true)
 		c.reader = bufio.NewReaderSize(c.reader, busyReadBytes) // which returns a reader of that size as it is
@@ -172,8 +217,18 @@ func (c *Conn[Out, In]) Receive() ([]In, error) {
 	return c.received, nil
 }
 
-// Quiet reports whether the stream has never been busy, and holds no input. It is for the goroutine that calls Receive.
-func (c *Conn[Out, In]) Quiet() bool { return !c.busy.Load() && c.reader.Buffered() == 0 }
+// Rest reports whether the stream has never been busy, and holds no input. If so, it gives up its buffer until the next
+// Receive. It is for the goroutine that calls that.
+func (c *Conn[Out, In]) Rest() bool {
+	if c.busy.Load() || c.reader.Buffered() > 0 {
+		return false
+	}
+	c.reader.Reset(nil)
+	readers.Put(c.reader)
+	clear(c.received)
+	c.reader = nil
+	return true
+}
 
 // frameBuffered reports whether a message can be received without waiting.
 func (c *Conn[Out, In]) frameBuffered() bool {

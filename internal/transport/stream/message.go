@@ -92,6 +92,9 @@ type Reply struct {
 	MapVersion uint32
 }
 
+func (c Call) paired() bool { return c.Kind != Cancel }
+func (Reply) paired() bool  { return true }
+
 func (c Call) append(b []byte) []byte {
 	b = wire.AppendUint(b, c.ID)
 	b = wire.AppendUint(b, uint64(c.Kind))

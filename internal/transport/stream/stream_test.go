@@ -88,7 +88,7 @@ func TestANodeWaitsForAClientThatTakesNoReplies(t *testing.T) {
 			synctest.Wait()
 		}
 		room := false
-		go func() { node.AwaitRoom(); room = true }()
+		go func() { node.AwaitRoom(func() {}); room = true }()
 		if synctest.Wait(); room {
 			t.Fatal("there is room, although the client has read nothing")
 		}

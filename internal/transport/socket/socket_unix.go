@@ -24,3 +24,5 @@ func MakeRoom() int {
 	}
 	return room
 }
+
+func shutdown(fd uintptr) error { return unix.Shutdown(int(fd), unix.SHUT_WR) }

@@ -1,0 +1,168 @@
+package socket
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Loop reads many quiet connections on one goroutine, in rounds: it calls the reader of each that has input.
+//
+// The readers are ordinary code, and may wait. But one that is about to must first leave the loop ([Conn.Leave]), as Read
+// does by itself. It then keeps the goroutine, and the loop goes on at once on a new one. So no connection holds up another.
+//
+// Waking up costs a node more than a request does. So a loop that is woken often sleeps for a tick after each round, and no packet
+// wakes it meanwhile. journal/quiet-connections.md has the measurements.
+type Loop struct {
+	endRound func()
+	poller   poller
+	runs     atomic.Int64 // goroutines that it has had
+
+	mu    sync.Mutex
+	conns []*Conn // those that the poller has, by descriptor
+
+	// Only the loop's goroutine uses these.
+	polled, emptied time.Time // when this round began, and the last one before it that took all the input
+	full            bool      // this round has left some out
+	counted         time.Time
+	inputs          int // since counted
+	ticking         bool
+}
+
+const (
+	// roundConns is how many connections are read for each pass through the run queue.
+	roundConns = 64
+	// tick is the shortest sleep that an idle Go process can make.
+	tick = time.Millisecond
+	// A loop ticks for as long as it has had tickingInputs in each tickingSpan.
+	tickingInputs = 150
+	tickingSpan   = 100 * time.Millisecond
+)
+
+// NewLoop starts a loop, which calls endRound after each round, and when a reader leaves. It returns nil unless this is
+// Linux, and the process has a descriptor to spare.
+func NewLoop(endRound func()) *Loop {
+	l := &Loop{endRound: endRound}
+	if !l.poller.open() {
+		return nil
+	}
+	go l.run()
+	return l
+}
+
+// Close ends a loop whose connections have all been closed.
+func (l *Loop) Close() { l.poller.close() }
+
+// Behind returns how long the input of this round can have waited at most. It is for the readers.
+func (l *Loop) Behind(now time.Time) time.Duration { return now.Sub(l.emptied) }
+
+func (l *Loop) run() {
+	run := l.runs.Load()
+	var ready [roundConns]int32
+	for {
+		n, open := l.poller.collect(&ready, !l.ticking)
+		if !open {
+			return
+		}
+		l.beginRound(n)
+		for _, fd := range ready[:n] {
+			if l.read(fd); l.runs.Load() != run {
+				return // the poller will tell the next goroutine of the others again
+			}
+		}
+		if l.endRound(); l.full {
+			runtime.Gosched()
+		} else if l.ticking {
+			time.Sleep(tick)
+		}
+	}
+}
+
+func (l *Loop) beginRound(inputs int) {
+	if !l.full {
+		l.emptied = l.polled
+	}
+	l.polled, l.full, l.inputs = time.Now(), inputs == roundConns, l.inputs+inputs
+	if span := l.polled.Sub(l.counted); span >= tickingSpan {
+		l.ticking = time.Duration(l.inputs)*tickingSpan >= tickingInputs*span
+		l.counted, l.inputs = l.polled, 0
+	}
+}
+
+func (l *Loop) read(fd int32) {
+	l.mu.Lock()
+	c := l.conns[fd]
+	if l.mu.Unlock(); c == nil {
+		return
+	}
+	c.mu.Lock()
+	onInput := c.onInput
+	c.onInput = nil
+	if c.mu.Unlock(); onInput != nil {
+		c.host = l
+		onInput()
+	}
+}
+
+// Rest has onInput called once, at the latest when a Read would not wait, and reports whether it could arrange that. It is for the
+// connection's reader, which must then return. onInput is the next reader, and must in turn end with Rest or Leave. A connection
+// keeps to one loop.
+func (c *Conn) Rest(in *Loop, onInput func()) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || c.watcher == nil && !c.watch(in) {
+		return false
+	}
+	c.host, c.onInput = nil, onInput
+	return true
+}
+
+// Host returns the loop on whose goroutine the reader runs, or nil. It is for that reader.
+func (c *Conn) Host() *Loop { return c.host }
+
+// Leave gives the connection's reader the goroutine for itself, if it has been a loop's.
+func (c *Conn) Leave() {
+	l := c.host
+	if l == nil {
+		return
+	}
+	c.mu.Lock()
+	c.host = nil
+	c.unwatch()
+	c.mu.Unlock()
+	l.endRound()
+	l.full = true
+	l.runs.Add(1)
+	go l.run()
+}
+
+func (c *Conn) watch(in *Loop) bool {
+	if c.file != nil && c.writes.mu.TryLock() { // a writer that waits needs Go's poller
+		if fd, ok := duplicate(c.fd); ok { // only closing takes a descriptor out of that
+			_ = c.file.Close()
+			c.fd, c.file, c.raw = fd, nil, nil
+		}
+		c.writes.mu.Unlock()
+	}
+	in.note(c.fd, c)
+	if c.watcher = in; !in.poller.add(c.fd) {
+		c.unwatch()
+	}
+	return c.watcher != nil
+}
+
+func (c *Conn) unwatch() {
+	if l := c.watcher; l != nil {
+		c.watcher = nil
+		l.poller.remove(c.fd)
+		l.note(c.fd, nil)
+	}
+}
+
+func (l *Loop) note(fd uintptr, c *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conns = append(l.conns, make([]*Conn, max(int(fd)+1-len(l.conns), 0))...)
+	l.conns[fd] = c
+}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package socket
-
-func (*Conn) watch() bool { return false }
-
-func (*Conn) unwatch() {}
