@@ -96,6 +96,8 @@ That took about two seconds from the recovery, and seeds 1 to 200 all pass.
 - *A destination can simply be limited to a multiple of the places that are still vacant.* That shares them equally, so the destination with most calls had the longest line, and an overload of large values had waits of 1.3 s. The shared places now go in order of arrival.
 - *A window may grow until the delay reaches its target.* The signal is a round trip late, and a new connection has none, so windows reached 880 on nodes that finish 150 calls a second. Growth now stops at a quarter of the target.
 - *Without a majority a window should shrink.* A node that reaches its majority only through another then refused calls that it could have passed on.
+- *The delay of the node that is asked first should shrink its window too.* One node of five on a slow or lossy link then made the others shed 3 to 18% of 2,000 calls a second, with 100 ms between nodes. Its calls take over 200 ms, so the window
+  shrank without end, and fewer calls do not mend such a link. Only a majority's delay counts now, and seeds 1 to 64 still recover.
 
 We did not try windows from flush times that peers report. They need a new field, and the echo made them unnecessary.
 
@@ -133,6 +135,7 @@ A capacity is that of one run of three seconds, so the shares are rough. Flat ou
   7,600 to 13,000 a second against 6,200 to 13,000, and were normal after 2.2 to 4.8 s. That is no clear gain, so neither was kept.
 - **A live connection still carries repeats,** after 500 ms and once a majority has read the first. A replica may ignore a request, as while it catches up, and does not say so.
 - **A link still drops** large messages that have waited a second, and anything beyond 8 MiB. A slow minority is not held back, since only a majority's delay counts.
+- **A link that stalls passes for one with a queue.** With one segment in a hundred held up for 200 ms on every link, a quarter of the calls went unanswered, against 2 to 7% before the windows. That is on simulated wires, with no fast retransmission.
 - **A window does not see a disk whose throughput is the limit.** It then grows to the shared 4,096 calls, as before.
 - **A slow or absent home's slots still take two phases.** Nothing was done for a node that shares its core, or for a dead zone.
 - The sets of five that did not freeze were not measured, and nothing was run on separate machines.

@@ -19,6 +19,9 @@ import (
 // or a full link delays it. The window grows while the delay is under a quarter of queueTarget, as it must on slow disks or over long
 // links. Above queueTarget it shrinks, down to the calls that the gate has lately ended in a leastWork. So it does when another
 // node refuses its calls.
+//
+// The delay is a majority's. One node's may be a fault of its link, which fewer calls would not mend. Its calls then take
+// longer than leastWork, so a window that followed it would shrink until it refused calls that the others could serve.
 const (
 	queueTarget = 100 * time.Millisecond
 	leastWork   = 200 * time.Millisecond
@@ -74,7 +77,7 @@ func (g *gate) resize(n *Node, now instant, span time.Duration) {
 	if float64(g.window) == unused && 2*g.weight < g.window {
 		return // nothing is held back, and nothing would be
 	}
-	delay := g.delay(n)
+	delay := n.mesh.MajorityDelay(g.set.nodes[:g.set.size])
 	if g.first != n.mesh.ID && g.isFull(now) {
 		delay = 2 * queueTarget
 	} else if g.first == n.mesh.ID && g.line.stands(now) {
@@ -84,17 +87,6 @@ func (g *gate) resize(n *Node, now instant, span time.Duration) {
 	growth := max(1.5-2*late, min(1.5-late/2, 1), 0.5)
 	window := min(float64(g.window)*growth, max(float64(g.weight)*growth, unused))
 	g.window = max(int(math.Ceil(window)), int(g.pace*leastWork.Seconds()), leastWindow)
-}
-
-// delay returns how late the echoes are of the nodes that the gate's calls wait for.
-func (g *gate) delay(n *Node) (delay time.Duration) {
-	if g.first != n.mesh.ID {
-		delay = n.mesh.Delay(g.first)
-	}
-	if nodes := g.set.nodes[:g.set.size]; slices.Contains(nodes, n.mesh.ID) {
-		delay = max(delay, n.mesh.MajorityDelay(nodes))
-	}
-	return delay
 }
 
 // set is the gates of the groups that have the same nodes.

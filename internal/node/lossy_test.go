@@ -50,6 +50,23 @@ func TestALossyMinorityCostsTheMajorityNoAnswer(t *testing.T) {
 	}
 }
 
+func TestAHomeWithABadLinkDoesNotShrinkTheWindowsOfTheOthers(t *testing.T) {
+	for name, spoil := range map[string]func(*card){
+		"slow":  func(c *card) { c.delay.Store(int64(700 * time.Millisecond)) },
+		"lossy": func(c *card) { c.loss.Store(20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			onLongWires(t, 5, 12, 50*time.Millisecond, func(t *testing.T, w *wired) {
+				spoil(&w.cards[4])
+				if got := w.offer(1000, 5*time.Second, []int{0}, values(10))(); got.answered != 5000 {
+					t.Error(got)
+				}
+			})
+		})
+	}
+}
+
 // No lossy node is passed over while the others' links count as filled.
 func TestLargeValuesFillOnlyALinkOnWhichTheyQueue(t *testing.T) {
 	for speed, want := range map[int64]bool{1000 * mbit: false, 20 * mbit: true} {
