@@ -55,6 +55,7 @@ func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 
 // take hands a request to the replica, now or once its record is in memory.
 func (g *group) take(out *mesh.Batch, req *Request, from mesh.Ticket) {
+	g.leaveRun(req.Slot) // first, since only the run may have its record in memory
 	if !g.replica.Voting() || g.inMemory(req.Slot) {
 		g.askOrRefuse(out, req, from)
 		return

@@ -73,7 +73,8 @@ func (h *host) take(bits *replica.RunBits) *openRun {
 		return nil
 	}
 	if bits.Slots = bits.Slots.Without(run.marked); bits.Kind == replica.Mark {
-		if run.marked = run.marked.With(bits.Slots); run.marked.Len() >= len(run.Slots) {
+		run.marked = run.marked.With(bits.Slots)
+		if run.marked.Len() >= len(run.Slots) && run.Select(nil, replica.AllSlots.Without(run.marked)) == nil { // a bit may be for no slot
 			delete(h.runs.byID, bits.Run)
 			h.node.Timers.Stop(&run.timer)
 		}

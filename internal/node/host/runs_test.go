@@ -1,0 +1,108 @@
+package host
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// runOf returns the message of a run from the next seat, which proposes "theirs" for some slots.
+func (r distantReplica) runOf(slots ...string) []byte {
+	seat := (r.replica.Header().Seat + 1) % 3
+	b := wire.AppendUint(wire.AppendWord([]byte{byte(replica.Accept)}, 1), 1)
+	for _, slot := range slots {
+		b = wire.AppendString(wire.AppendWord(wire.AppendUint(b, uint64(r.id)), r.replica.Epoch().Stamp()), slot)
+		b = paxos.Proposal{Key: "key", Value: "theirs"}.Append(paxos.Ballot{Homes: r.replica.Header().Homes, Seat: seat, Era: 1, Boot: 1}.Append(b))
+	}
+	return b
+}
+
+// hearRun delivers a message about that run, and flushes what comes of it.
+func (r distantReplica) hearRun(t *testing.T, message []byte) error {
+	out := r.node.Outbox.Begin()
+	err := r.node.replicas.ReceiveRun(out, r.replica.Holder((r.replica.Header().Seat+1)%3), message)
+	out.End()
+	if err := r.host.flusher.flush(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return err
+}
+
+// newFollower returns a replica that takes runs, and keeps no record in memory for the test's sake.
+func newFollower(t *testing.T) distantReplica {
+	r := newDistantReplica(t)
+	r.event(func(*mesh.Batch) {
+		r.unpin(r.memory.pins.Get("slot"))
+		r.beginFlush()
+		r.endFlush()
+	})
+	return r
+}
+
+func TestAProposalIsNotRefusedBecauseOnlyItsRunHadTheRecordInMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, told := newFollower(t), make(replicaOutcomes, 1)
+		if err := r.hearRun(t, r.runOf("slot")); err != nil {
+			t.Fatal(err)
+		}
+		forgetRecords(t, r.group)
+		r.event(func(out *mesh.Batch) {
+			if r.memory.forget(); !r.inMemory("slot") {
+				t.Fatal("the slot is not in its run")
+			}
+			r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: told})
+		})
+		if round := r.roundAfter(RoundLasts + aLook); len(told) > 0 || round != 1 {
+			t.Errorf("once the home has fallen silent, %d requests have ended, and the round is %d", len(told), round)
+		}
+	})
+}
+
+func TestMarksForPlacesBeyondARunDoNotEndIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newFollower(t)
+		marks := func(bits uint64) []byte {
+			return (&replica.RunBits{Kind: replica.Mark, Run: replica.RunID{Boot: 1, Number: 1}, Slots: replica.SlotSet{bits}}).Append(nil)
+		}
+		for _, message := range [][]byte{r.runOf("slot", "slot", "other"), r.runOf("slot"), marks(0b111000), marks(0b011), marks(0b011), marks(0b100)} {
+			if err := r.hearRun(t, message); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, slot := range []string{"slot", "other"} {
+			if record, err := r.disk.Record(slot); record != paxos.Decision(paxos.Proposal{Key: "key", Value: "theirs"}) {
+				t.Errorf("the disk has %+v for %s: %v", record, slot, err)
+			}
+		}
+	})
+}
+
+func TestADamagedRunIsRefusedOrStoredReadably(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newFollower(t)
+		whole := len(r.runOf("aaaa"))
+		for at := range whole {
+			for _, bits := range []byte{1, 4, 0x7f, 0x80, 0xff} {
+				slot := string([]byte{'a' + byte(at/26), 'a' + byte(at%26), 'a' + bits%26, 'z'})
+				message := r.runOf(slot)
+				_ = r.hearRun(t, message[:at])
+				message[at] ^= bits
+				_ = r.hearRun(t, message)
+				_ = r.hearRun(t, (&replica.RunBits{Kind: replica.Mark, Run: replica.RunID{Boot: 1, Number: 1}, Slots: replica.SlotSet{1}}).Append(nil))
+				if _, err := r.disk.Record(slot); err != nil {
+					t.Fatalf("with byte %d changed by %#x: %v", at, bits, err)
+				}
+			}
+		}
+		forgetRecords(t, r.group)
+		time.Sleep(2 * runLasts)
+		if open := r.node.replicas.OpenRuns(); open > 0 {
+			t.Errorf("%d runs are kept", open)
+		}
+	})
+}
