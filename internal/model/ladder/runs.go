@@ -20,11 +20,13 @@ func runRungs() []rung {
 	}
 	return slices.Concat(
 		proofs(withRuns(withoutJoins([]Scenario{
-			{Replicas: 3, Proposers: 2, Crashes: 1},                          // a slot with a promise, and the flush gate
-			{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, Crashes: 1},    // a repeated request, and a home that has restarted
-			{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},              // a run that is forgotten
-			{Replicas: 3, Proposers: 2, Slots: 2},                            // votes for a part of a run
-			{Replicas: 3, Proposers: 1, Slots: 3, Reads: 1, OneReader: true}, // two runs in one flush
+			{Replicas: 3, Proposers: 2, Crashes: 1},                                      // a slot with a promise, and the flush gate
+			{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, Crashes: 1},                // a repeated request, and a home that has restarted
+			{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                          // a run that is forgotten
+			{Replicas: 3, Proposers: 2, Slots: 2},                                        // votes for a part of a run
+			{Replicas: 3, Proposers: 1, Slots: 3, Reads: 1, OneReader: true},             // two runs in one flush
+			{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, OneReader: true, Crashes: 1}, // a run that comes during a flush
+			{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, Floor: true, Prompt: true},
 			{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},
 			{Replicas: 3, Proposers: 1, Seal: true, Prompt: true},
 			{Replicas: 3, Proposers: 2, Retire: true, Prompt: true},
@@ -34,6 +36,8 @@ func runRungs() []rung {
 		}))),
 		narrow(swarmSamples, withRuns(withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, Slots: 3}}))), // an exception in one of two runs
 		eager(byCases(withRuns(fences[:1]))),
+		// A run meets a replica that is catching up, and a home's second run for a slot meets the votes for its first.
+		eager(byCases(withRuns(withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, Retries: 1, DiskLosses: 1, Wipes: true, Prompt: true}})))),
 		part(4, rungs(pairCalms, withRuns(features[:1]))), part(4, rungs(pairSamples, withRuns(features[1:]))),
 		leftOut(slices.Concat(
 			proofs(withRuns([]Scenario{{Replicas: 5, Proposers: 2, Crashes: 2}, {Replicas: 3, Proposers: 1, Reads: 1, Move: true}})),
