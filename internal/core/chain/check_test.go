@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -68,7 +69,7 @@ func TestNoScheduleBreaksAPromiseOfAChain(t *testing.T) {
 	}
 }
 
-// Each bug is built into the real source, and its scenario must then fail with the words given.
+// Each bug is built into the real source, and its scenario must then fail with the words given, as a regular expression.
 var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"keys are not looked up", "append.go", "record.State == Decided || record.State == Gone", "record.State == Gone", "retries", "two numbers"},
 	{"the head's keys are overlooked", "append.go", "r.answerFrom(c.Head)\n\tif err := c.Record(s); err != nil {\n\t\treturn r.answers, err\n\t}\n\tif err := c.lookUp(s, r)",
@@ -81,7 +82,7 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"a retired slot is taken for a win", "append.go", "case slot.Value != value:", "case slot.Value != value && slot.State != Gone:", "trim", "is told"},
 	{"a trim takes one batch more", "chain.go", "c.batchSlot(kept.Index)), kept", "c.batchSlot(kept.Index+1)), kept", "trim", "takes the head"},
 	{"an overtaken search gives up", "chain.go", "case state == Gone:\n\t\t\tend++", "", "readers", "a call fails"},
-	{"a gap is taken for the end", "chain.go", "case beyond > end:", "case beyond > end && false:", "restore", "chain.require"}, // it breaks appends and reads alike, and either may show first
+	{"a gap is taken for the end", "chain.go", "case beyond > end:", "case beyond > end && false:", "restore", "follows entry|finds nothing"}, // either may show first
 	{"a record is believed without its batch", "append.go", "r.answers[i].Outcome = Forgotten", "r.answers[i] = Answer{Appended, b.After + 1}", "restore", "is told"},
 }
 
@@ -102,7 +103,7 @@ func TestTheSearchFindsEachPlantedBug(t *testing.T) {
 				}
 			}
 			output, err := exec.Command("go", "test", "-vet=off", "-tags=heavy", "-overlay", overlay, "-run", "TestNoSchedule/"+bug.scenario).CombinedOutput()
-			if _, violation, _ := strings.Cut(string(output), "no panic: "); err == nil || violation == "" || !strings.Contains(violation, bug.words) {
+			if _, violation, _ := strings.Cut(string(output), "no panic: "); err == nil || violation == "" || !regexp.MustCompile(bug.words).MatchString(violation) {
 				t.Errorf("the search should fail with %q, and says:\n%.2000s", bug.words, output)
 			}
 		})
