@@ -106,7 +106,8 @@ func TestAnEarlierTripwireThatComesBackNeitherMakesNorHidesACopy(t *testing.T) {
 			onTripwires(t, func(m *machine) {
 				m.losePowerAfterABackup()
 				m.sh(restore)
-				m.sh("fallocate -V; for f in live/data/*/*.log; do fallocate --keep-size -o 64GiB -l 1 $f; done")
+				// A replay sets no time. fallocate may set the two a tick apart, like a restore, and touch makes them equal again.
+				m.sh("fallocate -V; for f in live/data/*/*.log; do fallocate --keep-size -o 64GiB -l 1 $f; touch $f; done")
 				m.rebooted().open().expectEvidence(0, want)
 			})
 		})
