@@ -69,7 +69,7 @@ const (
 	// tableBytes is the size of a table.
 	tableBytes = 16 << 20
 	// wideRecords have filters that pass hardly any new slot, for about 100 MiB more.
-	wideRecords = 80_000_000
+	wideRecords = 60_000_000
 )
 
 func (s *Store) openTables() (err error) {

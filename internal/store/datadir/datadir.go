@@ -25,8 +25,8 @@ import (
 // FormatVersion covers the log, the manifest, the tables and the change log. It is part of the
 // database's name, so an unknown version is refused before anything is opened.
 //
-// Format 6 is format 5 with more kinds of marker, which release 0.2.0 would take for damage. Format 7 adds stamps, and the logs' holes and
-// parity, which release 0.3.0 would ignore. So a database of format 5 or 6 needs only its new name. Package format4 converts one of format 4.
+// Format 6 is format 5 with more kinds of marker, which release 0.2.0 would take for damage. Format 7 adds stamps, the logs' holes and
+// parity, and Bloom filters, none of which release 0.3.0 knows. So a database of format 5 or 6 needs only its new name. Package format4 converts one of format 4.
 const FormatVersion = 7
 
 // earlierFormats are those that this build opens too, the latest first.

@@ -144,7 +144,7 @@ func (f *filter) passesAll(hashes []uint64) bool {
 	for some := range slices.Chunk(hashes, len(probes)) {
 		for i, hash := range some {
 			f.choose(&probes[i], hash)
-			probes[i].aim(hash)
+			probes[i].aim()
 		}
 		for i := range some {
 			if !probes[i].passed() {

@@ -1,7 +1,6 @@
 package runs
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -16,10 +15,13 @@ import (
 // filter says of nearly every slot that a table lacks that it is not there. It must never say so of a slot that the
 // table holds: the replica would take the slot for new, and vote for a second value.
 //
-// It is a row of binary fuse filters (Graf and Lemire, 2022), each for a share of the hashes and small enough to be
-// built in about a millisecond. With fingerprints of 8 bits it takes 1.2 bytes a slot and passes one absent slot in
-// 256. With 16 bits it takes twice that and passes one in 65,536. The zero filter passes everything.
+// A wide filter is a bloom, which is quick. A narrow one is small: a row of binary fuse filters (Graf and Lemire, 2022), each
+// for a share of the hashes and small enough to be built in about a millisecond. With fingerprints of 8 bits it takes 1.2
+// bytes a slot and passes one absent slot in 256. Formats 5 and 6 had fingerprints of 16 bits for a wide filter.
+//
+// The zero filter passes everything.
 type filter struct {
+	bloom  bloom
 	shards []shard
 	memory memory
 	halved bool
@@ -35,12 +37,11 @@ type shard struct {
 }
 
 const (
-	// shardSlots is for 8-bit fingerprints. A shard of 16-bit ones has a third as many, which costs 6% more memory.
 	shardSlots = 30_000
 	// shardHeaderBytes hold a shard's seed, the length and the count of its segments, and its width.
 	shardHeaderBytes = 20
-	// narrowRuns is how many of the oldest runs of the stack may have 8-bit fingerprints. With a base run that makes
-	// seven, which together pass 2.7% of new slots.
+	// narrowRuns is how many of the oldest runs of the stack may have narrow or halved filters. With a base run that makes
+	// seven, which together pass under 3% of new slots.
 	narrowRuns = 6
 	// narrowFiles is the least size of a run that has them, in tables. A smaller run saves too little memory.
 	narrowFiles = 4
@@ -67,27 +68,33 @@ func (f *filter) loaded() bool { return f.memory.bytes != nil }
 // probe is a question to a filter. Its shard and its three fingerprints each miss the processor's cache. A look-up takes
 // each step for all of its filters in turn, so that the misses overlap, which the library's Contains prevents.
 type probe struct {
-	shard *shard // nil if the filter passes everything
+	line  *line  // of a bloom
+	shard *shard // nil for a bloom, and if the filter passes everything
+	hash  uint64
 	at    [3]uint32
 	want  uint16 // the slot's fingerprint
 }
 
 func (f *filter) choose(p *probe, hash uint64) {
-	if len(f.shards) == 0 {
-		*p = probe{}
-		return
+	switch *p = (probe{hash: hash}); {
+	case f.bloom != nil:
+		p.line = f.bloom.lineOf(hash)
+		prefetch.Start(p.line, 1)
+	case len(f.shards) > 0:
+		p.shard = &f.shards[shardOf(hash, len(f.shards))]
+		prefetch.Start(p.shard, unsafe.Sizeof(shard{}))
 	}
-	p.shard = &f.shards[shardOf(hash, len(f.shards))]
-	prefetch.Start(p.shard, unsafe.Sizeof(shard{}))
 }
 
 // aim follows choose.
-func (p *probe) aim(hash uint64) {
-	s := p.shard
-	if s == nil {
-		return
+func (p *probe) aim() {
+	if p.shard != nil {
+		p.aimAt(p.shard)
 	}
-	hash += s.seed
+}
+
+func (p *probe) aimAt(s *shard) {
+	hash := p.hash + s.seed
 	hash = (hash ^ hash>>33) * 0xff51afd7ed558ccd
 	hash = (hash ^ hash>>33) * 0xc4ceb9fe1a85ec53
 	hash ^= hash >> 33
@@ -109,18 +116,17 @@ func (p *probe) xor(i uint32) uint16 {
 
 // passed follows aim.
 func (p *probe) passed() bool {
+	if p.line != nil {
+		return p.line.passes(p.hash)
+	}
 	return p.shard == nil || p.want&0xff == p.xor(0) && (p.shard.width == 1 || p.want>>8 == p.xor(1))
 }
 
-func (f *filter) passes(hash uint64) bool {
-	var p probe
-	f.choose(&p, hash)
-	p.aim(hash)
-	return p.passed()
-}
-
-// decode reads the shards in the content of a filter block.
+// decode reads the content of a filter block.
 func (f *filter) decode(b []byte) (ok bool) {
+	if f.bloom = readBloom(b); f.bloom != nil {
+		return true
+	}
 	for len(b) > shardHeaderBytes {
 		s := shard{seed: order.Uint64(b), segmentLength: order.Uint32(b[8:]), segments: order.Uint32(b[12:]), width: order.Uint32(b[16:])}
 		end := shardHeaderBytes + int((s.segments+2)*s.segmentLength*s.width)
@@ -140,13 +146,13 @@ type filterBuilder struct {
 	fuse   xorfilter.BinaryFuseBuilder
 }
 
-// finish appends the content of the filter block. It pauses after each shard.
+// finish appends the content of the filter block. It pauses after each fraction of a millisecond.
 func (b *filterBuilder) finish(to []byte, narrow bool, pause func()) []byte {
-	slots := shardSlots
+	defer func() { b.hashes = b.hashes[:0] }()
 	if !narrow {
-		slots /= 3
+		return appendBloom(to, b.hashes, pause)
 	}
-	count := (len(b.hashes) + slots - 1) / slots
+	count := (len(b.hashes) + shardSlots - 1) / shardSlots
 	b.shards = slices.Grow(b.shards[:0], count)[:count]
 	for i := range b.shards {
 		b.shards[i] = slices.Grow(b.shards[i][:0], len(b.hashes)/count*33/32)
@@ -155,23 +161,20 @@ func (b *filterBuilder) finish(to []byte, narrow bool, pause func()) []byte {
 		shard := &b.shards[shardOf(hash, count)]
 		*shard = append(*shard, hash)
 	}
-	if b.hashes = b.hashes[:0]; narrow {
-		return appendShards[uint8](to, b, pause)
-	}
-	return appendShards[uint16](to, b, pause)
+	return b.appendShards(to, pause)
 }
 
 // appendShards tries each hash on the finished shard. If one fails, or a shard cannot be built, the table gets the
 // filter that passes everything.
-func appendShards[T uint8 | uint16](to []byte, b *filterBuilder, pause func()) []byte {
+func (b *filterBuilder) appendShards(to []byte, pause func()) []byte {
 	start := len(to)
 	for _, hashes := range b.shards {
-		built, err := xorfilter.BuildBinaryFuse[T](&b.fuse, hashes)
+		built, err := xorfilter.BuildBinaryFuse[uint8](&b.fuse, hashes)
 		at := len(to)
 		to = order.AppendUint32(order.AppendUint32(order.AppendUint64(to, built.Seed), built.SegmentLength), built.SegmentCount)
-		to, _ = binary.Append(order.AppendUint32(to, uint32(binary.Size(T(0)))), order, built.Fingerprints) // any integers will do
+		to = append(order.AppendUint32(to, 1), built.Fingerprints...)
 		var stored filter
-		if err != nil || !stored.decode(to[at:]) || slices.ContainsFunc(hashes, func(hash uint64) bool { return !stored.passes(hash) }) {
+		if err != nil || !stored.decode(to[at:]) || !stored.passesAll(hashes) {
 			return to[:start]
 		}
 		if len(hashes) > shardSlots/8 {
@@ -193,20 +196,25 @@ func (t *table) loadFilter() error {
 	}
 	if t.halve.Load() {
 		defer f.memory.free()
-		f = f.lowBytes()
+		f = f.half()
 	}
 	t.setFilter(f)
 	return nil
 }
 
-// lowBytes returns a copy with the low byte of each fingerprint. XOR works bit by bit, so that is a filter of the same slots.
-func (f *filter) lowBytes() filter {
-	size := 0
+// half returns a filter of the same slots, in half the memory of a wide one. A shard keeps the low byte of each
+// fingerprint, since XOR works bit by bit.
+func (f *filter) half() filter {
+	size := len(f.bloom) / 2
 	for _, s := range f.shards {
 		size += len(s.prints) / int(s.width)
 	}
 	low := filter{memory: allocate(int64(size)), halved: true}
 	rest := low.memory.bytes
+	if f.bloom != nil {
+		low.bloom = rest
+		f.bloom.halveInto(low.bloom)
+	}
 	for _, s := range f.shards {
 		prints := rest[:len(s.prints)/int(s.width)]
 		for i := range prints {
@@ -225,10 +233,10 @@ func (t *table) setFilter(f filter) {
 	f.memory.free()
 }
 
-// narrowed returns how many of the oldest runs make do with 8-bit fingerprints. Each costs one new slot in 256 a read
-// whatever its size, so the memory for 16 bits is spent on the newest runs, which are the smallest.
+// narrowed returns how many of the oldest runs make do with narrow or halved filters. Each costs one new slot in 250 a read
+// whatever its size, so the memory for wide ones is spent on the newest runs, which are the smallest.
 func (v *View) narrowed() int {
-	spare := v.set.opts.Memory / 3 * 2 // in records: either half of a fingerprint takes under 1.5 bytes
+	spare := v.set.opts.Memory / 3 * 2 // in records: either half of a wide filter takes 1.5 bytes
 	for f := range v.files() {
 		spare -= f.records
 	}
@@ -272,7 +280,7 @@ func (s *Set) balanceFilters(limit int64) (loaded bool, err error) {
 		case has && beyond[f.table]:
 			f.setFilter(filter{})
 		case has && f.halve.Load() && !f.filter.halved:
-			f.setFilter(f.filter.lowBytes())
+			f.setFilter(f.filter.half())
 		case !has && !beyond[f.table] && limit > 0:
 			limit, loaded = limit-f.filterBytes(), true
 			loads.Go(f.loadFilter)

@@ -55,15 +55,16 @@ func allocate(size int64) memory {
 }
 
 func (a *arena) take(size int) memory {
-	i := slices.IndexFunc(a.gaps, func(g gap) bool { return g.to-g.from >= size })
+	room := (size + lineBytes - 1) &^ (lineBytes - 1) // so that each line of a bloom is one of the cache
+	i := slices.IndexFunc(a.gaps, func(g gap) bool { return g.to-g.from >= room })
 	if i < 0 {
 		return memory{}
 	}
 	at := a.gaps[i].from
-	if a.gaps[i].from += size; a.gaps[i].from == a.gaps[i].to {
+	if a.gaps[i].from += room; a.gaps[i].from == a.gaps[i].to {
 		a.gaps = slices.Delete(a.gaps, i, i+1)
 	}
-	return memory{a.bytes[at : at+size : at+size], a, at}
+	return memory{a.bytes[at : at+size : at+room], a, at}
 }
 
 func (m memory) free() {
@@ -73,7 +74,7 @@ func (m memory) free() {
 	}
 	arenas.Lock()
 	defer arenas.Unlock()
-	freed := gap{m.at, m.at + len(m.bytes)}
+	freed := gap{m.at, m.at + cap(m.bytes)}
 	i, _ := slices.BinarySearchFunc(a.gaps, m.at, func(g gap, at int) int { return g.from - at })
 	end := i
 	if end < len(a.gaps) && a.gaps[end].from == freed.to {

@@ -51,7 +51,7 @@ type Options struct {
 	Save func(manifest []byte) error
 	// Memory bounds the bytes of filters and indexes, unless it is 0. Beyond it, the oldest tables go without filters.
 	Memory int64
-	// WideRecords is how many of the newest records keep 16-bit fingerprints, as far as Memory has room to spare.
+	// WideRecords is how many of the newest records keep wide filters, as far as Memory has room to spare.
 	WideRecords int64
 	// Hold, if set, reports whether merges should wait. They do so only until runs pile up.
 	Hold func() bool

@@ -336,7 +336,7 @@ func TestTheScrubFindsAFilterOrIndexThatChangedInMemory(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.add(f.fresh(100, 3))
 	for _, spoil := range []func(*table){
-		func(t *table) { clear(t.filter.shards[0].prints) },
+		func(t *table) { clear(t.filter.bloom) },
 		func(t *table) { t.entries[3]++ },
 	} {
 		f.must(f.reopen())

@@ -10,7 +10,7 @@ type Question struct {
 // Version changes whenever the Set's records do, and is never 0.
 func (s *Set) Version() uint64 { return s.replacements.Load() + 1 }
 
-// screenProbes is how many probes wait for memory together. Each reads three cache lines.
+// screenProbes is how many probes wait for memory together. Each reads one cache line, or three.
 const screenProbes = 64
 
 // Screen is [Set.MayContain] for several slots, whose waits for the filters' memory overlap. Its answers hold for as
@@ -20,13 +20,12 @@ func (s *Set) Screen(questions []Question) (version uint64) {
 	var pending [screenProbes]struct {
 		probe
 		file     *file
-		hash     uint64
 		question int
 	}
 	count := 0
 	answer := func() {
 		for i := range count {
-			pending[i].aim(pending[i].hash)
+			pending[i].aim()
 		}
 		for i := range count {
 			p := &pending[i]
@@ -45,7 +44,7 @@ func (s *Set) Screen(questions []Question) (version uint64) {
 		hash := s.hash(q.Group, bytesOf(q.Slot))
 		for _, f := range s.current.covering(room[:0], q.Group, q.Slot) {
 			p := &pending[count]
-			p.file, p.hash, p.question = f, hash, i
+			p.file, p.question = f, i
 			f.filter.choose(&p.probe, hash)
 			if count++; count == len(pending) {
 				answer()

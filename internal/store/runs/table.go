@@ -125,7 +125,7 @@ type table struct {
 
 	views  atomic.Int32 // that hold it
 	dead   atomic.Bool  // no manifest that may be on the disk lists it
-	halve  atomic.Bool  // its fingerprints have 16 bits, and its run has since sunk among the narrowRuns
+	halve  atomic.Bool  // its filter is wide, and its run has since sunk among the narrowRuns
 	handle *handle      // guarded by set.handles.mu
 
 	hollowed int // how many dropped groups it had at the last call of hollow. Guarded by set.working

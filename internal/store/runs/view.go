@@ -196,7 +196,7 @@ func (v *View) candidates(files []*file, group uint32, slot string) []*file {
 			f.filter.choose(&probes[i], hash)
 		}
 		for i := range some {
-			probes[i].aim(hash)
+			probes[i].aim()
 		}
 		for i, f := range some {
 			if f.mayHold(&probes[i], group, slot) {
