@@ -150,16 +150,16 @@ func (d *Directory) absent() error {
 	return fmt.Errorf("%w from %s: mount its volume again, or move it back. If it is lost for good, restart the node", ErrAbsent, d.Path)
 }
 
-// checkLog costs one call of stat. The caller holds s.writing.
+// checkLog costs one system call. The caller holds s.writing.
 func (s *Store) checkLog(index int) {
 	p := &s.place
 	if p.dir == nil {
 		return
 	}
-	switch now, moved := pinned.Follow(p.logs[index].Name(), p.logInfos[index]); {
+	switch size, moved := pinned.Follow(p.logs[index].Name(), p.logInfos[index]); {
 	case moved:
 		s.displace(wal.Names[index] + " has been deleted or replaced")
-	case now != nil && s.log.WasCut(index, now.Size()) && s.fuse.Err() == nil:
+	case size >= 0 && s.log.WasCut(index, size) && s.fuse.Err() == nil:
 		s.displace(wal.Names[index] + " has been cut short")
 	}
 }

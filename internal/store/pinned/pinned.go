@@ -114,14 +114,17 @@ func (d *Dir) HoldsDeleted() bool {
 	return false
 }
 
-// Follow returns what is at path now, and whether that is known not to be the file that was there. A disk that fails to
-// answer shows neither. That file must still be open, or another may have been given its inode.
-func Follow(path string, was fs.FileInfo) (now fs.FileInfo, moved bool) {
+// Follow returns the size of what is at path now, or -1, and whether that is known not to be the file that was there. A disk that
+// fails to answer shows neither. That file must still be open, or another may have been given its inode.
+func Follow(path string, was fs.FileInfo) (size int64, moved bool) {
+	if size, same := sizeIfSame(path, was); same {
+		return size, false
+	}
 	now, err := os.Stat(path)
 	if err != nil {
-		return nil, errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
+		return -1, errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
 	}
-	return now, !os.SameFile(was, now)
+	return now.Size(), !os.SameFile(was, now)
 }
 
 // heldFile is open for reading, so its content outlasts its name.

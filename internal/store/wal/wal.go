@@ -212,17 +212,20 @@ const (
 	// The most that a log grows by at once, on a quick disk and on a slow one.
 	QuickStep = 512 << 10
 	slowStep  = 4 << 20
+	// pieceBytes is how many zeros are written at once. Linux caches them in pieces as large as the write, and every later
+	// sync visits all the blocks of the piece that it touches.
+	pieceBytes = 64 << 10
 )
 
 // growth returns how many zeros to append with a commit of some size. While syncs are quick, the log is kept half
-// as long again as what was written, so that it seldom needs to grow if the disk turns slow. While they are slow,
+// as long again as what was written, or 8 MiB longer, so that it seldom needs to grow if the disk turns slow. While they are slow,
 // it grows only when the next commits may not fit, and in large steps.
 func (l *Log) growth(commit int64) int64 {
 	spare, wanted := l.size[l.current]-markerBytes-l.written, max(4*commit, firstStep/2)
 	switch slow := l.syncTook > SlowSync; {
 	case slow && spare < min(wanted, slowStep):
 		return min(16*l.written, slowStep)
-	case !slow && spare < max(l.written/2, wanted):
+	case !slow && spare < max(min(l.written/2, 2*slowStep), wanted):
 		return min(4*l.written, max(QuickStep, wanted), slowStep)
 	}
 	return 0
@@ -241,8 +244,13 @@ func (l *Log) extend(at, zeros int64) error {
 	l.size[l.current] = at + int64(len(tail))
 	// If a write beyond the end finds no room, ext4 truncates the file, and the next start would take that for a restore.
 	failstop.TryTruncate(l.file, l.size[l.current])
-	_, err := l.file.WriteAt(tail, at)
-	return err
+	for piece := range slices.Chunk(tail, pieceBytes) {
+		if _, err := l.file.WriteAt(piece, at); err != nil {
+			return err
+		}
+		at += int64(len(piece))
+	}
+	return nil
 }
 
 func (l *Log) extendDurably(at, zeros int64) error {
