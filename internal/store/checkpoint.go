@@ -33,6 +33,9 @@ const (
 	entryBytes = 44
 	// backlogBytes is how much more may be written, once a checkpoint is due and must wait for the last, before commits wait too.
 	backlogBytes = 48 << 20
+	// checkpointGap is the least time between checkpoints that limits.rushBytes allows. Larger ones share a manifest among
+	// more records, and leave fewer runs to ask and to merge. Small ones take less memory, and a start replays less.
+	checkpointGap = 2 * time.Second
 	// paceRecords is how many records a checkpoint handles between pauses. They take a fifth of a millisecond.
 	paceRecords = 256
 )
@@ -45,8 +48,11 @@ type checkpoints struct {
 	waiting atomic.Int32 // for the turn
 	weight  atomic.Int64 // of the young writes
 	due     atomic.Int64 // the weight at which a checkpoint begins
-	// firstMark is the first young commit with a frame.OpMark, or 0. It is guarded by store.writing.
-	firstMark uint64
+	latest  atomic.Int64 // the same, within checkpointGap of the last
+
+	// These two are guarded by store.writing.
+	began     time.Time // the last
+	firstMark uint64    // the first young commit with a frame.OpMark, or 0
 }
 
 func (c *checkpoints) endTurn() { <-c.turn }
@@ -80,12 +86,17 @@ func (s *Store) awaitCheckpoint() {
 // A group's nodes take in the same writes. With checkpoints of one size they would all be busy at the same moment, and
 // no majority would be left to hide that.
 func (s *Store) planCheckpoint(manifestBytes int) {
-	least := s.limits.checkpointBytes
-	due := min(max(least, 2*int64(manifestBytes)), 4*least)
+	least, rush := s.limits.checkpointBytes, s.limits.rushBytes
+	due, most := min(max(least, 2*int64(manifestBytes)), 4*least), 4*least
 	if usage, err := s.dir.FS.GetDiskUsage(s.dir.Path); err == nil && usage.TotalBytes > 0 {
-		due = min(due, int64(usage.TotalBytes/32)) // a checkpoint must fit into a small disk's reserve
+		most = min(most, int64(usage.TotalBytes/32)) // a checkpoint must fit into a small disk's reserve
+		if usage.AvailBytes < 4*datadir.ReserveBytes {
+			rush = 0 // or the logs could grow into the reserve
+		}
 	}
-	s.checkpoints.due.Store(due + due/16*int64(s.dir.opts.Node%5))
+	forNode := func(bytes int64) int64 { return bytes + bytes/16*int64(s.dir.opts.Node%5) }
+	s.checkpoints.due.Store(forNode(min(due, most)))
+	s.checkpoints.latest.Store(forNode(min(max(due, least+rush), most)))
 }
 
 // checkpointIfDue follows a commit. The caller holds s.writing.
@@ -94,7 +105,7 @@ func (s *Store) checkpointIfDue() {
 	if s.draft.HasMarks && c.firstMark == 0 {
 		c.firstMark = s.position.Flushes
 	}
-	if c.weight.Load() >= c.due.Load() {
+	if weight := c.weight.Load(); weight >= c.latest.Load() || weight >= c.due.Load() && time.Since(c.began) >= checkpointGap {
 		s.tryCheckpoint()
 	}
 }
@@ -211,7 +222,7 @@ func (s *Store) freeze() *checkpoint {
 		g.mu.Unlock()
 	}
 	s.checkpoints.weight.Store(0)
-	s.checkpoints.firstMark = 0
+	s.checkpoints.began, s.checkpoints.firstMark = time.Now(), 0
 	return c
 }
 

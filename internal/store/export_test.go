@@ -85,7 +85,7 @@ func Reboot(t *testing.T) {
 func (s *Store) BeginFlushingTables() error { return s.forceCheckpoint() }
 
 // SayACheckpointIsDue is as if that much had been committed.
-func (s *Store) SayACheckpointIsDue() { s.checkpoints.weight.Add(s.checkpoints.due.Load()) }
+func (s *Store) SayACheckpointIsDue() { s.checkpoints.weight.Add(s.checkpoints.latest.Load()) }
 
 // SayCheckpointsAreFarBehind has the next commit wait for the checkpoint in progress, and begin another.
 func (s *Store) SayCheckpointsAreFarBehind() {

@@ -106,6 +106,8 @@ type Store struct {
 type limits struct {
 	// checkpointBytes is about how much memory the young writes take when a checkpoint begins.
 	checkpointBytes int64
+	// rushBytes more may be written if the last checkpoint began less than checkpointGap ago.
+	rushBytes int64
 	// logChanges are kept in the change log even for a small group, and each for changeLife: see retention.
 	logChanges uint64
 	changeLife time.Duration
@@ -120,7 +122,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	checkpointBytes: 16 << 20, logChanges: 1024, changeLife: time.Minute,
+	checkpointBytes: 16 << 20, rushBytes: 32 << 20, logChanges: 1024, changeLife: time.Minute,
 	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048, shipRecords: 2048,
 }
 
