@@ -2,6 +2,7 @@
 package codec
 
 import (
+	"encoding/binary"
 	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -44,6 +45,20 @@ func DecodeRecord(b []byte) (paxos.Record, error) {
 
 // TextOf returns bytes that will never change as a string.
 func TextOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// BytesOf lends a string's bytes to a function that only reads them.
+func BytesOf(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
+
+// WordAt returns eight bytes of a name, which is taken to go on in zeros. Of two names that agree before those
+// bytes, that with the lesser word sorts first.
+func WordAt(name string, at int) uint64 {
+	if at+8 <= len(name) {
+		return binary.BigEndian.Uint64(BytesOf(name)[at:])
+	}
+	var part [8]byte
+	copy(part[:], name[min(at, len(name)):])
+	return binary.BigEndian.Uint64(part[:])
+}
 
 // WordBytes is the size of what wire.AppendWord appends.
 const WordBytes = 8

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
@@ -165,7 +166,7 @@ func (e *Erasure) leavesOf(f *file, from string) (int64, error) {
 		names := e.of(group)
 		start, end := f.section(group)
 		for r.open(f.table, group, start, end, longestRead); !f.isDropped(group) && r.next(); {
-			if slot := textOf(r.slot); slot >= from && (names == nil || !names.Covers(slot)) {
+			if slot := codec.TextOf(r.slot); slot >= from && (names == nil || !names.Covers(slot)) {
 				bytes += int64(len(slot) + len(r.value) + 2*headerBytes)
 			}
 		}
@@ -191,7 +192,7 @@ func (e *Erasure) findsAnyIn(f *file) (bool, error) {
 			}
 			start, end := f.extent(group, span{b.From, b.To}, &r.records)
 			for r.open(f.table, group, start, end, firstRead); r.next(); {
-				if slot := textOf(r.slot); b.Has(slot) && (dropped || names.Covers(slot)) {
+				if slot := codec.TextOf(r.slot); b.Has(slot) && (dropped || names.Covers(slot)) {
 					return true, nil
 				}
 				if read++; read%passedRecords == 0 {

@@ -55,9 +55,6 @@ func (s *Set) hash(group uint32, slot []byte) uint64 {
 	return d.Sum64()
 }
 
-// bytesOf lends a string's bytes to a function that only reads them.
-func bytesOf(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
-
 func shardOf(hash uint64, shards int) uint64 {
 	shard, _ := bits.Mul64(hash, uint64(shards))
 	return shard

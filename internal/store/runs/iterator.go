@@ -3,9 +3,11 @@ package runs
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"sync"
-	"unsafe"
+
+	"github.com/verdict-project/verdict/internal/store/codec"
 )
 
 // A scan begins with short reads, since a listing may want one record, and doubles them up to longestRead.
@@ -68,18 +70,14 @@ type cursor struct {
 	within  span
 	skip    bool // names before the span may still come
 	merging bool // later steps will read the rest of the group
-	newness int  // the lowest hides the others
 }
-
-// textOf lends bytes to a function that does not keep the string.
-func textOf(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 var spareCursors = sync.Pool{New: func() any { return new(cursor) }}
 
 func (c *cursor) next() bool {
 	for {
 		for c.blockReader.next() {
-			slot := textOf(c.slot)
+			slot := codec.TextOf(c.slot)
 			if c.at == c.end && !c.within.endsAfter(slot) { // only the last block reaches beyond the span
 				return false
 			}
@@ -101,17 +99,17 @@ func (c *cursor) next() bool {
 	}
 }
 
-func (c *cursor) before(other *cursor) bool {
-	order := bytes.Compare(c.slot, other.slot)
-	return order < 0 || order == 0 && c.newness < other.newness
-}
-
 // Iterator yields the newest record of each slot of one group, in order.
+//
+// Neighbouring names share most of their bytes, so it compares one word of each: the eight bytes that follow a prefix of the
+// least name. Only if the least word occurs twice does it compare whole names, and choose another prefix.
 type Iterator struct {
-	heap     []*cursor // the least first
-	previous []byte
-	begun    bool
-	err      error
+	cursors []*cursor // the newest first
+	words   []uint64  // of each cursor
+	prefix  []byte
+	least   int // the cursor that has the present record
+	begun   bool
+	err     error
 }
 
 // Iterate returns the group's records from the given slot on. Close the iterator before releasing the view.
@@ -137,9 +135,9 @@ func (it *Iterator) include(r *run, group uint32, within span, merging bool) {
 		c.step = longestRead
 	}
 	within.from = max(within.from, r.from)
-	c.later, c.within, c.skip, c.newness = r.files[r.seek(within.from):], within, true, len(it.heap)
+	c.later, c.within, c.skip = r.files[r.seek(within.from):], within, true
 	if c.next() {
-		it.heap = append(it.heap, c)
+		it.cursors, it.words = append(it.cursors, c), append(it.words, 0)
 	} else {
 		it.retire(c)
 	}
@@ -151,51 +149,82 @@ func (it *Iterator) retire(c *cursor) {
 	spareCursors.Put(c)
 }
 
-// sink restores the order of the heap below i.
-func (it *Iterator) sink(i int) {
-	heap := it.heap
-	for child := 2*i + 1; child < len(heap); i, child = child, 2*child+1 {
-		if child+1 < len(heap) && heap[child+1].before(heap[child]) {
-			child++
-		}
-		if !heap[child].before(heap[i]) {
-			return
-		}
-		heap[i], heap[child] = heap[child], heap[i]
+// wordOf is for a name that sorts no earlier than the prefix.
+func (it *Iterator) wordOf(slot []byte) uint64 {
+	if !bytes.HasPrefix(slot, it.prefix) {
+		return math.MaxUint64
+	}
+	return codec.WordAt(codec.TextOf(slot), len(it.prefix))
+}
+
+// advance moves a cursor on, and removes it at its end.
+func (it *Iterator) advance(i int) {
+	if c := it.cursors[i]; c.next() {
+		it.words[i] = it.wordOf(c.slot)
+	} else {
+		it.cursors, it.words = slices.Delete(it.cursors, i, i+1), slices.Delete(it.words, i, i+1)
+		it.retire(c)
 	}
 }
 
 // Next moves to the next record. It returns false at the end and after an error, which Close tells apart.
 func (it *Iterator) Next() bool {
-	if !it.begun {
-		it.begun = true
-		for i := len(it.heap)/2 - 1; i >= 0; i-- {
-			it.sink(i)
-		}
-	} else if len(it.heap) > 0 {
-		it.previous = append(it.previous[:0], it.heap[0].slot...)
-		for hidden := true; hidden && it.err == nil; hidden = len(it.heap) > 0 && bytes.Equal(it.heap[0].slot, it.previous) {
-			if top, last := it.heap[0], len(it.heap)-1; !top.next() {
-				it.heap[0], it.heap = it.heap[last], it.heap[:last]
-				it.retire(top)
-			}
-			it.sink(0)
+	if it.begun && len(it.cursors) > 0 {
+		it.advance(it.least)
+	}
+	if len(it.cursors) == 0 {
+		return false
+	}
+	at, least, second := 0, uint64(math.MaxUint64), uint64(math.MaxUint64)
+	for i, word := range it.words {
+		if second = min(second, max(least, word)); word < least {
+			at, least = i, word
 		}
 	}
-	return len(it.heap) > 0 && it.err == nil
+	if it.least = at; !it.begun || least == second {
+		it.compareNames()
+	}
+	it.begun = true
+	return it.err == nil
+}
+
+// compareNames finds the least name, passes its older records, and chooses a prefix that the next names are likely to have too.
+func (it *Iterator) compareNames() {
+	const slack = 4 // bytes, by which the words begin before the two least names differ
+	it.least = 0
+	for i, c := range it.cursors {
+		if bytes.Compare(c.slot, it.Slot()) < 0 {
+			it.least = i
+		}
+	}
+	slot, shared := it.Slot(), 0
+	for i := len(it.cursors) - 1; i > it.least; i-- {
+		if bytes.Equal(it.cursors[i].slot, slot) {
+			it.advance(i)
+		}
+	}
+	for i, c := range it.cursors {
+		if i != it.least {
+			shared = max(shared, sharedPrefix(c.slot, slot))
+		}
+	}
+	it.prefix = append(it.prefix[:0], slot[:max(0, shared-slack)]...)
+	for i, c := range it.cursors {
+		it.words[i] = it.wordOf(c.slot)
+	}
 }
 
 // Slot returns the record's name. It is valid until Next or Close.
-func (it *Iterator) Slot() []byte { return it.heap[0].slot }
+func (it *Iterator) Slot() []byte { return it.cursors[it.least].slot }
 
 // Value returns the record. It is valid until Next or Close.
-func (it *Iterator) Value() []byte { return it.heap[0].value }
+func (it *Iterator) Value() []byte { return it.cursors[it.least].value }
 
 // Close returns the first error that the iterator met.
 func (it *Iterator) Close() error {
-	for _, c := range it.heap {
+	for _, c := range it.cursors {
 		it.retire(c)
 	}
-	it.heap = nil
+	it.cursors = nil
 	return it.err
 }

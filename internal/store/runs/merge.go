@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/codec"
 )
 
 // A merge goes through the names in order, one output table at a time. After each table it saves a manifest in which
@@ -220,7 +221,7 @@ func (v *View) take(ctx context.Context, s *step, pause func()) error {
 			it.include(&s.inputs[i], group, within, true)
 		}
 		for erased := v.set.erasure.of(group); err == nil && it.Next(); {
-			if erased == nil || !erased.Covers(textOf(it.Slot())) {
+			if erased == nil || !erased.Covers(codec.TextOf(it.Slot())) {
 				if w.Append(group, it.Slot(), it.Value()) != nil {
 					break
 				}

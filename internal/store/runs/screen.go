@@ -1,5 +1,7 @@
 package runs
 
+import "github.com/verdict-project/verdict/internal/store/codec"
+
 // A Question is one slot of a call to [Set.Screen].
 type Question struct {
 	Slot       string
@@ -41,7 +43,7 @@ func (s *Set) Screen(questions []Question) (version uint64) {
 	for i := range questions {
 		q := &questions[i]
 		q.MayContain = s.current.err != nil
-		hash := s.hash(q.Group, bytesOf(q.Slot))
+		hash := s.hash(q.Group, codec.BytesOf(q.Slot))
 		for _, f := range s.current.covering(room[:0], q.Group, q.Slot) {
 			p := &pending[count]
 			p.file, p.question = f, i

@@ -6,6 +6,8 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+
+	"github.com/verdict-project/verdict/internal/store/codec"
 )
 
 // span is the names from one up to, but not including, another. An empty end is no bound.
@@ -189,7 +191,7 @@ func (f *file) mayHold(p *probe, group uint32, slot string) bool {
 func (v *View) candidates(files []*file, group uint32, slot string) []*file {
 	files = v.covering(files, group, slot)
 	var probes [24]probe
-	hash, passed := v.set.hash(group, bytesOf(slot)), files[:0]
+	hash, passed := v.set.hash(group, codec.BytesOf(slot)), files[:0]
 	for from := 0; from < len(files); from += len(probes) {
 		some := files[from:min(from+len(probes), len(files))]
 		for i, f := range some {

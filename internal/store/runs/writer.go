@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
@@ -181,7 +182,7 @@ func (w *Writer) seal(kind blockKind, group uint32) (block []byte, offset int64)
 func (w *Writer) endBlock() error {
 	block, offset := w.seal(recordBlock, w.group)
 	w.index.add(w.group, w.separator, offset, len(block))
-	if w.table.records += int64(w.inBlock); bytes.Compare(w.slot, bytesOf(w.table.last)) > 0 {
+	if w.table.records += int64(w.inBlock); bytes.Compare(w.slot, codec.BytesOf(w.table.last)) > 0 {
 		w.table.last = string(w.slot)
 	}
 	if len(w.out) < writeBytes {
