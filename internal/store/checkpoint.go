@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/store/changelog"
+	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
@@ -259,7 +260,7 @@ func (c *checkpoint) write(pause func()) error {
 }
 
 func (c *checkpoint) writeGroups(run *runs.Writer, changes *changelog.Writer, pause func()) error {
-	var slot, scratch []byte
+	var scratch []byte
 	work := 0
 	rest := func() {
 		for ; work >= paceRecords; work -= paceRecords {
@@ -284,8 +285,7 @@ func (c *checkpoint) writeGroups(run *runs.Writer, changes *changelog.Writer, pa
 		f.writes.WarmAll()
 		sorted.Records = f.writes.AppendHeld(sorted.Records[:0], "")
 		for record := range sorted.InOrder {
-			slot = append(slot[:0], record.Slot...)
-			if err := run.Append(g.id, slot, record.Encoded(&scratch)); err != nil {
+			if err := run.Append(g.id, codec.BytesOf(record.Slot), record.Encoded(&scratch)); err != nil {
 				return err
 			}
 			spend(1)

@@ -244,6 +244,9 @@ const (
 	storedBits = storedStep<<1 - 1
 )
 
+// RefersBack reports whether change i of a block is stored without its slot, which an earlier one has named.
+func (c *Change) RefersBack(i int) bool { return c.Back > 0 && c.Back <= uint64(i) }
+
 // appendTo appends change i of a block, which follows one with the given mark.
 func (c *Change) appendTo(b []byte, i int, mark uint32) []byte {
 	at := len(b)
@@ -254,7 +257,7 @@ func (c *Change) appendTo(b []byte, i int, mark uint32) []byte {
 		b = wire.AppendUint(b, uint64(c.Mark))
 		b[at] |= storedMark
 	}
-	if c.Back > 0 && c.Back <= uint64(i) {
+	if c.RefersBack(i) {
 		b = wire.AppendUint(b, c.Back)
 		b[at] |= storedBack
 	} else {
@@ -303,6 +306,7 @@ type Writer struct {
 	offset uint64   // of buffer in the file
 	buffer []byte
 	index  []byte
+	change Change // scratch
 }
 
 // changeBufferBytes is about how much of the file is written at once.
@@ -315,10 +319,11 @@ func (l *Log) NewWriter(commit, token uint64) *Writer {
 }
 
 // AddBlock writes a group's next count changes, which follow base. It must be given the groups in order.
-func (w *Writer) AddBlock(group uint32, base Point, count int, changeAt func(int) Change) error {
-	start, at := len(w.buffer), base
+// A change may lack its slot if [Change.RefersBack].
+func (w *Writer) AddBlock(group uint32, base Point, count int, read func(i int, into *Change)) error {
+	start, at, c := len(w.buffer), base, &w.change
 	for i := range count {
-		c := changeAt(i)
+		read(i, c)
 		w.buffer, at = c.appendTo(w.buffer, i, at.Mark), c.Point
 	}
 	w.File.changes += uint64(count)

@@ -82,12 +82,10 @@ func (l *Log) rewrite(file *File, e *Erasure) (*File, error) {
 	w.File.written = file.written
 	w.File.read.Store(file.read.Load())
 	unread := l.eachBlock(file, e, func(block changeBlock, changes []Change) error {
-		return w.AddBlock(block.group, block.base, len(changes), func(i int) Change {
-			c := changes[i]
-			if e.Doomed(block.group, c) {
-				c = Change{Point: c.Point, Step: c.Step}
+		return w.AddBlock(block.group, block.base, len(changes), func(i int, c *Change) {
+			if *c = changes[i]; e.Doomed(block.group, *c) {
+				*c = Change{Point: c.Point, Step: c.Step}
 			}
-			return c
 		})
 	})
 	if err := w.Finish(); err != nil || unread != nil {

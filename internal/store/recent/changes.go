@@ -5,18 +5,19 @@ import (
 
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
-func (t *Table) change(i int) changelog.Change {
+// readChange is for entry i, as the nth change of a block that is to be stored. With n = 0 it always reads the slot.
+func (t *Table) readChange(i, n int, c *changelog.Change) {
 	e := &t.entries[i]
-	c := changelog.Change{Point: t.pointBefore(i + 1), Decided: e.traits&codec.Decided != 0, Step: t.stepAt(i), Back: uint64(e.back)}
-	if e.traits&blank == 0 {
+	c.Seq, c.Mark, c.Decided, c.Step, c.Back = t.base.Seq+uint64(i)+1, e.mark, e.traits&codec.Decided != 0, t.stepAt(i), uint64(e.back)
+	if c.Slot = ""; e.traits&blank == 0 && !c.RefersBack(n) {
 		c.Slot = t.slotOf(e)
 	}
-	if e.traits&summed != 0 {
+	if c.Hash = (iblt.Digest{}); e.traits&summed != 0 {
 		c.Hash = e.hash
 	}
-	return c
 }
 
 // step says that all of a group's changes before one entry were written by commits before some other.
@@ -44,7 +45,7 @@ func (t *Table) Block(seq uint64) (base changelog.Point, changes []changelog.Cha
 	first := int(seq-t.base.Seq) / SumStep * SumStep
 	changes = make([]changelog.Change, min(SumStep, len(t.entries)-first))
 	for i := range changes {
-		changes[i] = t.change(first + i)
+		t.readChange(first+i, 0, &changes[i])
 	}
 	return t.pointBefore(first), changes
 }
@@ -53,7 +54,7 @@ func (t *Table) Block(seq uint64) (base changelog.Point, changes []changelog.Cha
 func (t *Table) WriteChanges(w *changelog.Writer, group uint32) error {
 	for first := 0; first < len(t.entries); first += changelog.BlockChanges {
 		count := min(changelog.BlockChanges, len(t.entries)-first)
-		if err := w.AddBlock(group, t.pointBefore(first), count, func(i int) changelog.Change { return t.change(first + i) }); err != nil {
+		if err := w.AddBlock(group, t.pointBefore(first), count, func(i int, c *changelog.Change) { t.readChange(first+i, i, c) }); err != nil {
 			return err
 		}
 	}

@@ -1,11 +1,11 @@
 package recent
 
 import (
-	"cmp"
-	"encoding/binary"
 	"math/bits"
 	"slices"
 	"strings"
+
+	"github.com/verdict-project/verdict/internal/store/codec"
 )
 
 // Sorter puts a group's records in order of slot, for a checkpoint.
@@ -16,16 +16,16 @@ type Sorter struct {
 	// Spend is told of the work as it is done, in records.
 	Spend func(records int)
 
-	Records []Held
-	words   []uint64
-	mask    uint64 // of the number in a word
+	Records      []Held
+	words, spare []uint64
+	mask         uint64 // of the number in a word
 }
 
 const (
-	// fewNames are sorted whole.
-	fewNames = 8
-	// quickSort is how many words take a tenth of a millisecond to sort. More than that are sorted with pauses.
-	quickSort = 2048
+	// fewNames are sorted whole, and fewWords by insertion.
+	fewNames, fewWords = 4, 12
+	// spendWords is how many words are moved between two calls of Spend.
+	spendWords = 4096
 )
 
 // InOrder yields the records in order.
@@ -34,6 +34,7 @@ func (s *Sorter) InOrder(yield func(*Held) bool) {
 	for i := range s.Records {
 		s.words = append(s.words, uint64(i))
 	}
+	s.spare = slices.Grow(s.spare[:0], len(s.words))
 	s.sort(s.words, 0)
 	for _, word := range s.words {
 		if !yield(&s.Records[word&s.mask]) {
@@ -51,10 +52,7 @@ func (s *Sorter) sort(words []uint64, depth int) {
 		return
 	}
 	for i, word := range words {
-		var part [8]byte
-		name := s.name(word)
-		copy(part[:], name[min(depth, len(name)):])
-		words[i] = binary.BigEndian.Uint64(part[:])&^s.mask | word&s.mask
+		words[i] = codec.WordAt(s.name(word), depth)&^s.mask | word&s.mask
 	}
 	s.sortWords(words)
 	for len(words) > 0 {
@@ -69,17 +67,46 @@ func (s *Sorter) sort(words []uint64, depth int) {
 	}
 }
 
+// sortWords is a radix sort, which ignores the numbers. A sort that compares would mispredict every second branch.
 func (s *Sorter) sortWords(words []uint64) {
-	if len(words) <= quickSort {
+	if len(words) <= fewWords {
 		slices.Sort(words)
-		s.Spend(len(words) / 16)
 		return
 	}
-	comparisons := 0
-	slices.SortFunc(words, func(a, b uint64) int {
-		if comparisons++; comparisons%2048 == 0 {
-			s.Spend(16)
+	least, most := words[0], words[0]
+	for _, word := range words {
+		least, most = min(least, word), max(most, word)
+	}
+	if least^most <= s.mask {
+		return
+	}
+	// The digit is the highest bits in which the words differ.
+	shift := uint(max(bits.Len64(least^most)-8, bits.Len64(s.mask))) & 63
+	var counts [256]uint32
+	for _, word := range words {
+		counts[byte(word>>shift)]++
+	}
+	var digits [256]byte // those that occur
+	used, end := 0, uint32(0)
+	for digit := least >> shift; digit <= most>>shift; digit++ {
+		count := counts[byte(digit)]
+		digits[byte(used)], counts[byte(digit)] = byte(digit), end
+		used, end = used+int(min(count, 1)), end+count
+	}
+	spare := append(s.spare[:0], words...)
+	for some := range slices.Chunk(spare, spendWords) {
+		for _, word := range some {
+			at := &counts[byte(word>>shift)]
+			words[*at] = word
+			*at++
 		}
-		return cmp.Compare(a, b)
-	})
+		s.Spend(len(some) / 64)
+	}
+	start := uint32(0)
+	for _, digit := range digits[:used] {
+		if end := counts[digit]; end-start > 1 {
+			s.sortWords(words[start:end])
+		}
+		start = counts[digit]
+	}
 }

@@ -10,7 +10,7 @@ import (
 func TestRecordsAreSortedAsTheirNamesAre(t *testing.T) {
 	random, sorted := rand.New(rand.NewPCG(1, 2)), Sorter{Spend: func(int) {}}
 	prefixes := []string{"", "a", "payment/", "payment/2025-03-14/", strings.Repeat("é", 200)}
-	for _, size := range []int{0, 1, fewNames, fewNames + 1, 255, 256, 257, 3 * quickSort, 40} {
+	for _, size := range []int{0, 1, fewNames, fewNames + 1, 255, 256, 257, 3 * spendWords, 40} {
 		for _, alphabet := range []string{"\x00", "\x00\x01\xff", "0123456789abcdef"} {
 			var names, got []string
 			sorted.Records = sorted.Records[:0]
