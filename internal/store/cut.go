@@ -137,7 +137,7 @@ func (c *cut) apply(w *watch) error {
 	}
 	if c.anew {
 		c.sums.Undecided, c.parts = g.sums.Undecided, []watchedCut{{}}
-		g.count, g.sums = c.count, c.sums
+		g.count, *g.sums = c.count, c.sums
 	} else if c.count > 0 {
 		g.count -= c.count
 		g.sums.Minus(&c.sums)

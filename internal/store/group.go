@@ -35,7 +35,7 @@ type Group struct {
 	queued bool // in store.toSum
 	groupState
 	absent  absence
-	sums    sums.Sums
+	sums    *sums.Sums // apart, so that all the groups lie in a few pages
 	watches []*watch
 	cuts    int // since Open
 
@@ -75,7 +75,7 @@ func (s *Store) Group(id uint32) *Group {
 }
 
 func (s *Store) addGroup(id uint32, state groupState, summed sums.Sums) *Group {
-	g := &Group{store: s, id: id, groupState: state, sums: summed, young: recent.New(state.head), older: recent.New(state.head)}
+	g := &Group{store: s, id: id, groupState: state, sums: &summed, young: recent.New(state.head), older: recent.New(state.head)}
 	s.groups[id] = g
 	return g
 }
@@ -195,7 +195,7 @@ func (g *Group) applyRestatement(f *frame.Reader) {
 	}
 	g.young.AddBlank(f.Position.Mark())
 	g.head, g.floor, g.flush = f.Head(), f.Seq, f.Position.Flushes
-	g.count, g.sums, g.conflicts = r.Count, r.Sums, r.Conflicts
+	g.count, *g.sums, g.conflicts = r.Count, r.Sums, r.Conflicts
 	if g.deleted = r.Deleted; r.Forget {
 		g.markers = g.markers.Retired()
 	}

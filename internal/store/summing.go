@@ -8,16 +8,18 @@ import (
 // settle brings the sums up to the head, and returns them. The caller holds g.mu.
 func (g *Group) settle() *sums.Sums {
 	g.settleOlder()
-	g.young.SumAll(&g.sums, g.summed)
-	return &g.sums
+	g.young.SumAll(g.sums, g.summed)
+	return g.sums
 }
 
 // settleOlder brings the sums to the point at which a checkpoint began, and remembers them for it. It must come before
 // the sums take in anything later.
 func (g *Group) settleOlder() {
 	if g.frozen != nil && g.frozen.sums == nil {
-		g.older.SumAll(&g.sums, g.tellWatches)
-		g.frozen.sums = g.sums.Remember()
+		g.older.SumAll(g.sums, g.tellWatches)
+		if g.frozen.sums = g.sums.Remember(); g.older.Len() >= sums.MaxEdits {
+			g.frozen.sums.Detach() // as would happen before long in so busy a group, and then with edits to undo
+		}
 	}
 }
 
@@ -35,7 +37,7 @@ func (g *Group) sumSome() bool {
 	t := g.young
 	if g.queued = t.HasStepToSum(); g.queued {
 		g.settleOlder()
-		t.SumDecisions(&g.sums, g.summed)
+		t.SumDecisions(g.sums, g.summed)
 	}
 	return g.queued
 }

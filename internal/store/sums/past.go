@@ -16,8 +16,8 @@ type Past struct {
 	encoded   []byte
 }
 
-// maxEdits take less room than an encoding.
-const maxEdits = 256
+// MaxEdits take less room than an encoding.
+const MaxEdits = 256
 
 // Remember returns the sums as they are now.
 func (s *Sums) Remember() *Past {
@@ -32,13 +32,17 @@ func (p *Past) Edited(was, now iblt.Digest) {
 	if p.present == nil {
 		return
 	}
-	if p.edits = append(p.edits, [2]iblt.Digest{was, now}); len(p.edits) == maxEdits {
+	if p.edits = append(p.edits, [2]iblt.Digest{was, now}); len(p.edits) == MaxEdits {
 		p.Detach()
 	}
 }
 
 // Detach copies the past, after which the sums may change in any way.
-func (p *Past) Detach() { p.encoded = p.Append(nil) }
+func (p *Past) Detach() {
+	if p.present != nil {
+		p.encoded = p.Append(nil)
+	}
+}
 
 // Append appends what Sums.Append would have at that moment, and ends the use of p.
 func (p *Past) Append(b []byte) []byte {
