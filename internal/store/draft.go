@@ -10,21 +10,25 @@ import (
 // draft is a commit that is being encoded.
 type draft struct {
 	frame.Writer
-	number  uint64
-	hints   []Hint   // scratch
-	targets []target // of each write
-	groups  []*Group // of each frame.OpGroup
+	number uint64
+	parts  []part        // of each frame.OpGroup
+	hints  []recent.Hint // of each write
+}
+
+// part is a group's share of a commit.
+type part struct {
+	group *Group
+	first int // of its hints
 }
 
 func (f *draft) start(p *frame.Position) {
-	clear(f.targets)
-	f.number, f.targets, f.groups = p.Flushes, f.targets[:0], f.groups[:0]
+	f.number, f.parts, f.hints = p.Flushes, f.parts[:0], f.hints[:0]
 	f.Begin(p)
 }
 
 // enter makes the next operations a group's.
 func (f *draft) enter(g *Group) {
-	if f.groups = append(f.groups, g); g.encodedFor != f.number {
+	if f.parts = append(f.parts, part{g, len(f.hints)}); g.encodedFor != f.number {
 		g.encoded, g.encodedFor = 0, f.number
 	}
 	f.Group(g.id, g.head.Seq+uint64(g.encoded))
@@ -43,21 +47,19 @@ func (f *draft) writes(g *Group, writes []replica.Write) {
 // runWrites is writes for slots that are in runs, and gives the same bytes. Each slot's note is the seq of its vote, which
 // stays its last change until the decision.
 func (f *draft) runWrites(g *Group, writes []replica.RunWrite) {
-	young := g.young
+	start := g.young.Start().Seq
 	for _, w := range writes {
-		vote := int(int64(w.Slot.DiskNote-young.Start().Seq) - 1)
-		if !w.IsNew() && vote < 0 { // a checkpoint has taken it
+		if !w.IsNew() && w.Slot.DiskNote <= start { // a checkpoint has taken its vote
 			f.writes(g, []replica.Write{w.Write()})
 			continue
 		}
-		t := target{group: g}
+		hint := recent.Hint{Hash: recent.HashOf(w.Slot.Name())}
 		if g.encoded++; w.IsNew() {
-			w.Slot.DiskNote, vote = g.head.Seq+uint64(g.encoded), -1
+			w.Slot.DiskNote = g.head.Seq + uint64(g.encoded)
 		} else {
-			t.hint.Vote, t.hint.Skip = uint32(vote), uint8(1+w.BallotBytes())
+			hint.Last, hint.Skip = uint32(w.Slot.DiskNote-start), uint8(1+w.BallotBytes())
 		}
-		t.young = young.TargetOf(recent.HashOf(w.Slot.Name()), vote, w.IsNew())
-		f.targets = append(f.targets, t)
+		f.hints = append(f.hints, hint)
 		f.InRun(w)
 	}
 }
@@ -68,7 +70,7 @@ func (f *draft) write(g *Group, w *replica.Write) {
 	if !isNew {
 		last = young.Find(w.Slot, hash)
 	}
-	f.targets = append(f.targets, target{group: g, young: young.TargetOf(hash, last, true)})
+	f.hints = append(f.hints, recent.Hint{Hash: hash, Last: uint32(last + 1)})
 	switch {
 	case isNew:
 		f.Insert(w)

@@ -70,21 +70,19 @@ func WarmNew(hints []Hint) {
 	if len(hints) == 0 {
 		return
 	}
-	questions := make([]runs.Question, 0, usualHints)
+	questions, places := make([]runs.Question, 0, usualHints), make([]*uint64, 0, 2*usualHints)
 	for i := range hints {
 		h := &hints[i]
-		h.group.mu.Lock()
-		prefetch.Start(h.group.young, unsafe.Sizeof(recent.Table{}))
-		h.group.mu.Unlock()
-		questions = append(questions, runs.Question{Group: h.group.id, Slot: h.slot})
-	}
-	for i := range hints {
-		g := hints[i].group
+		g := h.group
 		g.mu.Lock()
-		if g.young.Warm(hints[i].hash, 0); g.frozen != nil {
-			g.older.Warm(hints[i].hash, 0)
+		if places = append(places, g.young.Place(h.hash)); g.frozen != nil {
+			places = append(places, g.older.Place(h.hash))
 		}
 		g.mu.Unlock()
+		questions = append(questions, runs.Question{Group: g.id, Slot: h.slot})
+	}
+	for _, place := range places { // together, since a lock would wait for each
+		prefetch.Start(place, 1)
 	}
 	version := hints[0].group.store.tables.Screen(questions)
 	for i := range hints {
@@ -147,7 +145,10 @@ func (f *draft) warm(updates []Update) (count int) {
 		writes += len(u.Batch.Writes) + len(u.Batch.InRuns)
 	}
 	for _, u := range updates[:count] {
-		prefetch.Start(u.Group.young, unsafe.Sizeof(recent.Table{}))
+		u.Group.young.WarmFront()
+		for _, w := range u.Batch.InRuns {
+			prefetch.Start(w.Slot, unsafe.Sizeof(*w.Slot))
+		}
 		for i := range u.Batch.Writes {
 			w := &u.Batch.Writes[i]
 			prefetch.Start(unsafe.StringData(w.Slot), uintptr(len(w.Slot)))
@@ -159,7 +160,7 @@ func (f *draft) warm(updates []Update) (count int) {
 			prefetch.Start(unsafe.StringData(w.Slot.Name()), uintptr(w.Slot.Size()))
 		}
 	}
-	hints := f.hints[:0]
+	hints := make([]Hint, 0, warmWrites)
 	for _, u := range updates[:count] {
 		for i := range u.Batch.Writes {
 			if w := &u.Batch.Writes[i]; w.Was.HasVote() {
@@ -172,21 +173,24 @@ func (f *draft) warm(updates []Update) (count int) {
 			h.group.young.Warm(h.hash, depth)
 		}
 	}
-	f.hints = hints
 	return count
 }
 
-// warmAhead is how many writes before its own turn a target is prefetched.
-const warmAhead = 6
-
-// target is about where applying a write will touch memory.
-type target struct {
-	group *Group
-	young recent.Target
-	hint  recent.Hint
-}
-
-func (t *target) warm() {
-	prefetch.Start(t.group, groupFront)
-	t.young.Warm()
+// warmParts prefetches what applying the first few parts of a commit will touch, and returns how many. The sync has emptied
+// the cache. The caller holds store.writing.
+func warmParts(parts []part, hints []recent.Hint) (count int) {
+	for ; count < len(parts) && parts[count].first-parts[0].first < warmWrites; count++ {
+		prefetch.Start(parts[count].group, groupFront)
+	}
+	for _, p := range parts[:count] {
+		p.group.young.WarmFront()
+	}
+	for i, p := range parts[:count] {
+		own := hints[p.first:]
+		if i+1 < len(parts) {
+			own = hints[p.first:parts[i+1].first]
+		}
+		p.group.young.WarmWrites(own[:min(len(own), warmWrites)])
+	}
+	return count
 }

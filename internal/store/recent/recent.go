@@ -2,6 +2,7 @@
 package recent
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"math"
 	"math/bits"
@@ -20,24 +21,25 @@ import (
 //
 // Neither an entry nor the index holds a pointer, so the garbage collector does not look inside them.
 type Table struct {
-	// chunks hold each slot and its record, as a frame has them. A group's records lie side by side, because memory is
-	// ten times as quick to read in order. Those bytes are never used again, so a record that refers to them may be kept.
-	chunks [][]byte
-	tail   []byte // the used part of the last chunk
+	// index is a hash table with linear probing, at most half full. A place holds the upper half of a slot's hash, and
+	// 1 + the index of its last entry, or of the vote that links to that.
+	index []uint64
+	slots int
 
 	base    changelog.Point // before the first entry
 	entries []entry         // one for each change, in order
-	steps   []step          // see changes.go
+	// The sums have taken in the decisions before summedDecisions, and every record before summedAll: see sums.go.
+	summedDecisions int
 
-	// index is a hash table with linear probing, at most half full. A place holds the upper half of a slot's hash, and
-	// 1 + the index of its last entry.
-	index []uint64
-	slots int
+	// chunks hold each slot and its record, as a frame has them. A group's records lie side by side, because memory is
+	// ten times as quick to read in order. Those bytes are never used again, so a record that refers to them may be kept.
+	tail   []byte // the used part of the last chunk
+	chunks [][]byte
+
+	summedAll int
+	steps     []step // see changes.go
 	// expected is how many entries the group had before the last checkpoint, so that the table seldom has to grow.
 	expected int
-
-	// The sums have taken in the decisions before summedDecisions, and every record before summedAll: see sums.go.
-	summedDecisions, summedAll int
 }
 
 // New returns an empty table for the changes after base.
@@ -53,13 +55,18 @@ func (t *Table) Len() int { return len(t.entries) }
 type entry struct {
 	// hash is what the group's sums held for the slot when this entry was last its latest. Until the entry is summed,
 	// that is the hash of an earlier record, or zero.
-	hash          iblt.Digest
-	chunk, offset uint32 // of the slot, which the record follows
-	mark          uint32 // see changelog.Point
-	back          uint16 // how many entries ago the slot was last changed; 0 if never, or too many
-	skip          uint8  // as in frame.OpMark; 0 if the record is stored as it is
-	traits        codec.Traits
+	hash   iblt.Digest
+	mark   uint32 // see changelog.Point
+	chunk  uint32
+	offset uint16 // of the slot, which the record follows
+	back   uint16 // how many entries ago the slot was last changed; 0 if never, or too many
+	// link is 15 bits of the slot's hash. Once a decision shares this vote's bytes, it is linked + how many entries later that is.
+	link   uint16
+	skip   uint8 // as in frame.OpMark; 0 if the record is stored as it is
+	traits codec.Traits
 }
+
+const linked = 1 << 15
 
 // The traits that an entry gains in memory.
 const (
@@ -73,10 +80,20 @@ var slotSeed = maphash.MakeSeed()
 // HashOf returns the hash by which any table finds a slot.
 func HashOf(slot string) uint32 { return uint32(maphash.String(slotSeed, slot) >> 32) }
 
+// cutField returns the field that b begins with, behind its length, and the rest. A frame.Reader has checked those bytes.
+func cutField(b []byte) (field, rest []byte) {
+	size, at := uint64(b[0]), 1
+	if size >= 0x80 {
+		size, at = binary.Uvarint(b)
+	}
+	return b[at:][:size:size], b[at:][size:]
+}
+
 // bytesOf returns an entry's slot and its stored record, which for a mark is the vote.
 func (t *Table) bytesOf(e *entry) (slot string, record []byte) {
-	r := wire.NewReader(t.chunks[e.chunk][e.offset:])
-	return codec.TextOf(r.Bytes()), r.Bytes()
+	name, rest := cutField(t.chunks[e.chunk][e.offset:])
+	record, _ = cutField(rest)
+	return codec.TextOf(name), record
 }
 
 // StoredAt returns the stored record of the entry with index i.
@@ -86,8 +103,8 @@ func (t *Table) StoredAt(i int) []byte {
 }
 
 func (t *Table) slotOf(e *entry) string {
-	r := wire.NewReader(t.chunks[e.chunk][e.offset:])
-	return codec.TextOf(r.Bytes())
+	name, _ := cutField(t.chunks[e.chunk][e.offset:])
+	return codec.TextOf(name)
 }
 
 // place returns the slot's place in the index, which holds 0 if the slot has no entry.
@@ -106,7 +123,16 @@ func (t *Table) Find(slot string, hash uint32) int {
 	if t.slots == 0 {
 		return -1
 	}
-	return int(uint32(*t.place(slot, hash))) - 1
+	return t.lastAt(*t.place(slot, hash))
+}
+
+// lastAt returns the index of the last entry of the slot that has some place, or -1.
+func (t *Table) lastAt(place uint64) int {
+	i := int(uint32(place)) - 1
+	if i >= 0 && t.entries[i].link >= linked {
+		i += int(t.entries[i].link - linked)
+	}
+	return i
 }
 
 // Get reads the slot's record, if it has one here. The record's strings are parts of a chunk.
@@ -127,52 +153,50 @@ func (t *Table) Get(slot string, hash uint32, record *paxos.Record) bool {
 	return true
 }
 
-// A Hint says that a write, though it is logged whole, is the decision that a frame.OpMark would make of an entry. The two
-// then share their bytes. A replay has only the zero Hint, which says nothing.
+// A Hint is what the encoding of a write has found out. A replay has only the zero Hint, which says nothing.
 type Hint struct {
-	Vote uint32 // the entry's index
+	Hash uint32 // of the slot, or 0
+	Last uint32 // 1 + the index of the slot's last entry, or 0
+	// Skip says that the write, though it is logged whole, is the decision that a frame.OpMark would make of that entry.
+	// The two then share their bytes.
 	Skip uint8
 }
 
 // Apply adds the write that f is at, and returns its slot. It returns false for a mark whose vote is not here.
 func (t *Table) Apply(f *frame.Reader, hint Hint) (slot string, ok bool) {
-	e := entry{hash: f.Was, mark: f.Position.Mark(), traits: f.Traits}
-	if hint.Skip != 0 {
-		hash := HashOf(codec.TextOf(f.Key))
-		if at := t.placeOf(hint.Vote, hash); at != nil {
-			vote := &t.entries[hint.Vote]
-			e.chunk, e.offset, e.skip = vote.chunk, vote.offset, hint.Skip
-			t.add(at, hash, e)
-			return codec.TextOf(f.Key), true
+	slot, back := codec.TextOf(f.Key), len(t.entries)-int(hint.Last)+1
+	e := t.extend()
+	e.mark, e.traits = f.Position.Mark(), f.Traits
+	if hint.Skip != 0 && back < linked {
+		if vote := &t.entries[hint.Last-1]; vote.traits&(superseded|codec.Decided) == 0 && vote.link == uint16(hint.Hash%linked) {
+			e.hash, e.chunk, e.offset, e.back, e.skip = vote.hash, vote.chunk, vote.offset, uint16(back), hint.Skip
+			vote.link, vote.traits = linked+e.back, vote.traits|superseded
+			return slot, true
 		}
 	}
-	if f.Kind != frame.OpMark {
-		slot = codec.TextOf(f.Key)
+	if e.hash = f.Was; f.Kind != frame.OpMark {
 		e.chunk, e.offset = t.keep(f.Both)
-	} else {
-		if f.Back-1 >= uint64(len(t.entries)) {
-			return "", false
-		}
-		vote := &t.entries[len(t.entries)-int(f.Back)]
+	} else if before := t.entries[:len(t.entries)-1]; f.Back-1 < uint64(len(before)) {
+		vote := &before[len(before)-int(f.Back)]
 		slot, e.chunk, e.offset, e.skip = t.slotOf(vote), vote.chunk, vote.offset, f.Skip
+	} else {
+		t.entries = before
+		return "", false
 	}
-	if 2*t.slots >= len(t.index) {
-		t.grow()
+	if hint.Hash == 0 {
+		hint.Hash = HashOf(slot)
 	}
-	hash := HashOf(slot)
-	t.add(t.place(slot, hash), hash, e)
+	t.enter(e, slot, hint.Hash)
 	return slot, true
 }
 
-// placeOf returns the place of the slot that has a hash and a last entry, or nil. It reads no name.
-func (t *Table) placeOf(last, hash uint32) *uint64 {
-	want, mask := uint64(hash)<<32|uint64(last+1), uint32(len(t.index)-1)
-	for i := hash; t.slots > 0 && t.index[i&mask] != 0; i++ {
-		if t.index[i&mask] == want {
-			return &t.index[i&mask]
-		}
+// extend adds a zero entry.
+func (t *Table) extend() *entry {
+	if len(t.entries) == cap(t.entries) {
+		t.entries = slices.Grow(t.entries, max(len(t.entries), t.expected+t.expected/4)) // append would add only a quarter, and so leave far more garbage
 	}
-	return nil
+	t.entries = append(t.entries, entry{})
+	return &t.entries[len(t.entries)-1]
 }
 
 // AddBlank adds a change that names no slot.
@@ -180,22 +204,22 @@ func (t *Table) AddBlank(mark uint32) {
 	t.entries = append(t.entries, entry{mark: mark, traits: blank | superseded})
 }
 
-// add makes e the last entry of the slot that has a place and a hash.
-func (t *Table) add(at *uint64, hash uint32, e entry) {
-	if *at == 0 {
+// enter makes the newest entry its slot's last.
+func (t *Table) enter(e *entry, slot string, hash uint32) {
+	if 2*t.slots >= len(t.index) {
+		t.grow()
+	}
+	at := t.place(slot, hash)
+	if i := t.lastAt(*at); i < 0 {
 		t.slots++
 	} else {
-		i := int(uint32(*at)) - 1
 		last := &t.entries[i]
 		last.traits |= superseded
-		if e.hash = last.hash; len(t.entries)-i <= math.MaxUint16 {
-			e.back = uint16(len(t.entries) - i)
+		if e.hash = last.hash; len(t.entries)-1-i <= math.MaxUint16 {
+			e.back = uint16(len(t.entries) - 1 - i)
 		}
 	}
-	if len(t.entries) == cap(t.entries) {
-		t.entries = slices.Grow(t.entries, len(t.entries)) // append would add only a quarter, and so leave far more garbage
-	}
-	t.entries = append(t.entries, e)
+	e.link = uint16(hash % linked)
 	*at = uint64(hash)<<32 | uint64(len(t.entries))
 }
 
@@ -210,9 +234,6 @@ func (t *Table) Recycle(base changelog.Point, expected int) *Table {
 }
 
 func (t *Table) grow() {
-	if t.entries == nil {
-		t.entries = make([]entry, 0, t.expected+t.expected/4)
-	}
 	old := t.index
 	t.index = make([]uint64, max(2*len(old), 8, 1<<bits.Len(uint(t.expected))))
 	mask := uint64(len(t.index) - 1)
@@ -276,11 +297,11 @@ func (t *Table) AppendHeld(to []Held, from string) []Held {
 const chunkBytes = 16 << 10
 
 // keep copies an encoded slot and record, and returns their place.
-func (t *Table) keep(b []byte) (chunk, offset uint32) {
-	if len(b) > cap(t.tail)-len(t.tail) {
+func (t *Table) keep(b []byte) (chunk uint32, offset uint16) {
+	if len(b) > cap(t.tail)-len(t.tail) || len(t.tail) > math.MaxUint16 {
 		t.tail = slices.Grow([]byte(nil), max(len(b), min(max(2*cap(t.tail), 16*t.expected), chunkBytes)))
 		t.chunks = append(t.chunks, t.tail[:cap(t.tail)])
 	}
 	t.tail = append(t.tail, b...)
-	return uint32(len(t.chunks) - 1), uint32(len(t.tail) - len(b))
+	return uint32(len(t.chunks) - 1), uint16(len(t.tail) - len(b))
 }

@@ -23,7 +23,7 @@ func (t *Table) Warm(hash uint32, depth int) bool {
 		if at := t.index[i&mask]; uint32(at>>32) == hash {
 			e := &t.entries[uint32(at)-1]
 			if depth == 1 {
-				prefetch.Start(&e.offset, 12)
+				prefetch.Start(e, 1)
 			} else {
 				prefetch.Start(&t.chunks[e.chunk][e.offset], usualRecord)
 			}
@@ -50,34 +50,34 @@ func (t *Table) warmEntries(entries []entry) {
 	}
 }
 
-// Target is about where applying a write will touch memory. The sync lies between, and other work empties the cache.
-type Target struct {
-	young *Table
-	place *uint64
-	entry *entry
-	bytes *byte
+// Place returns where a look-up of a slot begins to read, or nil.
+func (t *Table) Place(hash uint32) *uint64 {
+	if len(t.index) == 0 {
+		return nil
+	}
+	return &t.index[hash&uint32(len(t.index)-1)]
 }
 
-// TargetOf returns that of a write whose slot's last entry has index i, or -1. It leaves out the bytes unless they are used.
-func (t *Table) TargetOf(hash uint32, i int, usesBytes bool) Target {
-	if t.slots == 0 {
-		return Target{}
-	}
-	place := &t.index[hash&uint32(len(t.index)-1)]
-	if i < 0 {
-		return Target{t, place, &t.entries[len(t.entries)-1], &t.tail[len(t.tail)-1]}
-	}
-	e := &t.entries[i]
-	if !usesBytes {
-		return Target{t, place, e, nil}
-	}
-	return Target{t, place, e, &t.chunks[e.chunk][e.offset]}
-}
+// WarmFront prefetches the fields that a write uses.
+func (t *Table) WarmFront() { prefetch.Start(t, unsafe.Offsetof(t.summedAll)) }
 
-// Warm prefetches all of it.
-func (t *Target) Warm() {
-	prefetch.Start(t.young, unsafe.Sizeof(Table{}))
-	prefetch.Start(t.place, 16)
-	prefetch.Start(t.entry, 2*unsafe.Sizeof(entry{}))
-	prefetch.Start(t.bytes, usualRecord)
+// WarmWrites follows WarmFront, and prefetches what applying some writes will touch.
+func (t *Table) WarmWrites(hints []Hint) {
+	kept := uintptr(0)
+	for _, h := range hints {
+		if h.Last > 0 {
+			prefetch.Start(&t.entries[h.Last-1], 1)
+		}
+		if h.Skip == 0 {
+			prefetch.Start(t.Place(h.Hash), 1)
+			kept += usualRecord
+		}
+	}
+	const most = 8 // lines in a row, after which the processor goes on by itself
+	if room := t.entries[len(t.entries):cap(t.entries)]; len(room) > 0 {
+		prefetch.Start(&room[0], min(uintptr(len(hints))*unsafe.Sizeof(entry{}), most*64))
+	}
+	if room := t.tail[len(t.tail):cap(t.tail)]; len(room) > 0 && kept > 0 {
+		prefetch.Start(&room[0], min(kept, most*64))
+	}
 }
