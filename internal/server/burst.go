@@ -3,8 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
@@ -12,10 +10,10 @@ import (
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/server/tenant"
-	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// This file is the gate for requests that have no goroutine of their own. Such a request allocates nothing here.
+// This file has the gate's one entry, [gateBurst.Submit]. A protocol decodes a request, reserves its memory, submits it, and encodes
+// the answer. An ordinary call needs no goroutine here, and allocates nothing.
 
 // An Answerer waits for the end of one request.
 type Answerer interface {
@@ -23,23 +21,43 @@ type Answerer interface {
 	Answer(node.Result, *problem.Problem)
 	// Gone reports whether the caller has stopped waiting. It must not block, and is not called after Answer.
 	Gone() bool
-	tracer
+	// trace says how the caller has named the request. It is asked only about a slow one, before the answer.
+	trace() slow.Trace
 }
 
-// A tracer knows how the caller has named a request. It is asked only about a slow one, before the answer.
-type tracer interface{ trace() slow.Trace }
+// gateCall is one request at the gate, and its [node.Caller]. Its protocol keeps it, and the request, until the answer.
+type gateCall struct {
+	req *node.Request
+	who *visitor
+	to  Answerer
 
-func (x *exchange) trace() slow.Trace     { return slow.TraceOf(x.request.Header) }
-func (c *slotCall) trace() slow.Trace     { return c.named }
-func (part *batchPart) trace() slow.Trace { return part.of.exchange.trace() }
-func (c *streamCall) trace() slow.Trace   { return slow.Trace(*cmp.Or(c.named, new(stream.Trace))) }
+	charged  bool      // its caller's rate limit has let it in already
+	awaiting *awaiting // for a call that needs a goroutine
+
+	gate    *gate
+	began   time.Time
+	problem *problem.Problem // set if the request is to be refused
+}
+
+// awaiting is what the gate needs for a call that has a goroutine, as every read that waits does.
+type awaiting struct {
+	ctx  context.Context // ends when the caller stops waiting
+	conn *edge.Conn
+	// A read that waits has reserved so many bytes.
+	memory   *edge.Reservation
+	reserved int
+	// work, unless nil, is done in place of asking for the request's slot.
+	work func() node.Result
+	// A call that is on its caller's goroutine gets no other. If Submit sets due, the caller must call resume.
+	onCaller, due bool
+	hold          time.Duration
+}
 
 // gateBurst takes requests that arrived together, as a [node.Burst] does. It is for one
 // goroutine, which must not block before End.
 type gateBurst struct {
-	gate   *gate
-	burst  *node.Burst
-	latest visitor // so that a credential is checked once for all the requests
+	gate  *gate
+	burst *node.Burst
 }
 
 // beginBurst begins a burst.
@@ -51,170 +69,120 @@ func burstOf(c *edge.Conn) *gateBurst { return c.Batch().(*gateBurst) }
 // End sends the burst's requests on their way.
 func (b *gateBurst) End() { b.burst.End() }
 
-// Submit is [gate.Do] without a goroutine, for a request that does not wait for a decision.
-func (b *gateBurst) Submit(from credentials, req node.Request, to Answerer) {
-	g := b.gate
-	if b.latest.id == nil || b.latest.from != from {
-		b.latest = g.recognize(from)
+// Submit checks a call, charges it to its caller's rate limit, and takes it to the node once that allows. A call that is
+// to be refused is held just as long, so a flood of forbidden requests is slowed down too.
+func (b *gateBurst) Submit(c *gateCall) {
+	g, now := b.gate, b.burst.Began()
+	c.gate, c.who = g, g.current(c.who, now)
+	var hold time.Duration
+	if !c.charged {
+		c.began = now
+		hold, c.problem = c.who.tenant.ReserveFor(c.who.id, c.req)
 	}
-	hold, p := g.admit(&b.latest, &req)
-	c := g.newCall(b.latest.tenant, &req, b.burst.Began(), p, to)
-	if hold == 0 {
-		b.pass(&b.latest.from, c)
-		return
+	c.problem = cmp.Or(g.checkCall(c.who, c.req), c.problem)
+	l := c.awaiting
+	if l != nil && l.onCaller && c.problem == tenant.ErrRateLimited && l.conn.CarriesOneRequest() {
+		// In HTTP/1.1 a later refusal slows its caller as a pause does in HTTP/2. A pause would fall on the next request,
+		// which behind a load balancer is somebody else's.
+		hold = max(hold, c.who.tenant.RefusalDelay())
 	}
-	time.AfterFunc(hold, func() {
-		c.checkAgain(from)
-		c.passAlone(from)
-	})
-}
-
-// Wait is Submit for a read that waits for a decision. The wait also ends when cancel is called, or the node stops.
-func (b *gateBurst) Wait(from credentials, req node.Request, to Answerer) (cancel func()) {
-	g := b.gate
-	v := g.recognize(from)
-	hold, p := g.admit(&v, &req)
-	c := &gateCall{gate: g, req: req, tenant: v.tenant, began: b.burst.Began(), problem: p, tracer: to}
-	ctx, cancel := context.WithCancel(context.Background())
-	go func() {
-		waiting, stop := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(g.stopping, stop)()
-		to.Answer(g.await(ctx, from, c, hold, func() node.Result { return g.node.Do(waiting, req) }))
-	}()
-	return cancel
+	switch {
+	case hold == 0 && (c.problem != nil || c.req.Wait == 0 && (l == nil || l.work == nil) && !c.needsBridges()):
+		b.pass(c)
+	case l == nil:
+		time.AfterFunc(hold, c.resume)
+	case c.isWait() && c.problem == nil && !l.memory.BeginWait(l.reserved):
+		c.Done(node.Result{Outcome: node.Overloaded})
+	case l.onCaller:
+		l.hold, l.due = hold, true
+	default:
+		l.hold = hold
+		go c.resume()
+	}
 }
 
 // pass takes a call to the node, unless it has a problem.
-func (b *gateBurst) pass(from *credentials, c *gateCall) {
+func (b *gateBurst) pass(c *gateCall) {
 	if c.problem != nil {
-		c.end(node.Result{}, c.problem)
-	} else if c.needsBridges() {
-		go func(from credentials) {
-			c.awaitBridges(from)
-			c.passAlone(from)
-		}(*from)
+		c.to.Answer(node.Result{}, c.problem)
 	} else {
-		b.burst.Submit(&c.req, c)
+		b.burst.Submit(c.req, c)
 	}
 }
 
-// passAlone is pass for a call that has outlasted its burst.
-func (c *gateCall) passAlone(from credentials) {
-	b := c.gate.beginBurst()
-	b.pass(&from, c)
-	b.End()
+func (c *gateCall) isWait() bool { return c.req.Wait > 0 && c.awaiting.work == nil }
+
+// resume goes on with a call that has outlasted its burst. It needs a goroutine.
+func (c *gateCall) resume() {
+	g, l := c.gate, c.awaiting
+	waits := c.isWait() && c.problem == nil
+	if l != nil {
+		tenant.Sleep(l.ctx, l.hold)
+	}
+	if c.needsBridges() {
+		c.awaitBridges()
+	}
+	if c.checkAgain(); !waits && (l == nil || l.work == nil) {
+		b := g.beginBurst()
+		b.pass(c)
+		b.End()
+		return
+	}
+	result := node.Result{Outcome: node.Unavailable}
+	switch {
+	case c.problem != nil || l.ctx.Err() != nil:
+	case waits:
+		result = g.awaitDecision(l.ctx, l.conn, c.who.from, *c.req)
+	default:
+		result = l.work()
+	}
+	if waits {
+		l.memory.EndWait(l.reserved)
+	}
+	if c.req.Wait > 0 {
+		c.checkAgain()
+	}
+	if c.problem != nil {
+		c.to.Answer(node.Result{}, c.problem)
+	} else {
+		c.Done(result)
+	}
 }
 
-// gateCall is a request that the gate has checked. It is the [node.Caller] of one that came in a burst.
-type gateCall struct {
-	gate    *gate
-	req     node.Request
-	tenant  *tenant.Tenant
-	began   time.Time
-	problem *problem.Problem // set if the request is to be refused
-	to      Answerer
-	tracer  tracer // for a call that has no Answerer
+// Gone implements node.Caller. A caller whose deadline passes has not gone, unless it was waiting for a decision.
+func (c *gateCall) Gone() bool {
+	if l := c.awaiting; l != nil {
+		return l.ctx.Err() == context.Canceled || c.req.Wait > 0 && l.ctx.Err() != nil
+	}
+	return c.to.Gone()
 }
-
-var gateCalls = sync.Pool{New: func() any { return new(gateCall) }}
-
-func (g *gate) newCall(of *tenant.Tenant, req *node.Request, began time.Time, p *problem.Problem, to Answerer) *gateCall {
-	c := gateCalls.Get().(*gateCall)
-	c.gate, c.req, c.tenant, c.began, c.problem, c.to = g, *req, of, began, p, to
-	return c
-}
-
-// Gone implements node.Caller.
-func (c *gateCall) Gone() bool { return c.to.Gone() }
 
 // Done implements node.Caller.
 func (c *gateCall) Done(result node.Result) {
-	if result.Outcome == node.Unavailable && c.to.Gone() {
+	// Callers that hedge, or that tire of a wait, must not raise an alarm about a healthy cluster.
+	if result.Outcome == node.Unavailable && c.Gone() {
 		c.abandon()
-		c.end(result, errGaveUp)
+		c.to.Answer(result, errGaveUp)
 	} else {
-		c.end(c.conclude(result))
+		c.to.Answer(c.conclude(result))
 	}
 }
 
 // conclude counts the node's result, and returns what the caller is to be told.
 func (c *gateCall) conclude(result node.Result) (node.Result, *problem.Problem) {
 	took := time.Since(c.began)
-	c.gate.metrics.of(&c.req).observe(result.Outcome, took)
-	c.tenant.Observe(c.req, result.Outcome, took)
-	if c.gate.slow.IsSlow(&c.req, took) {
-		c.logSlow(took, result.Outcome.String())
+	c.gate.metrics.of(c.req).observe(result.Outcome, took)
+	c.who.tenant.Observe(*c.req, result.Outcome, took)
+	if c.gate.slow.IsSlow(c.req, took) {
+		c.gate.slow.Record(c.req, took, result.Outcome.String(), c.to.trace())
 	}
 	return result, c.gate.refusal(c.req, result)
 }
 
 // abandon counts a call whose caller has stopped waiting.
 func (c *gateCall) abandon() {
-	c.gate.metrics.of(&c.req).abandoned.Inc()
-	if took := time.Since(c.began); c.gate.slow.IsSlow(&c.req, took) {
-		c.logSlow(took, "abandoned")
-	}
-}
-
-func (c *gateCall) logSlow(took time.Duration, outcome string) {
-	c.gate.slow.Record(&c.req, took, outcome, cmp.Or[tracer](c.tracer, c.to).trace())
-}
-
-func (c *gateCall) end(result node.Result, p *problem.Problem) {
-	to := c.to
-	*c = gateCall{}
-	gateCalls.Put(c)
-	to.Answer(result, p)
-}
-
-// gathering collects the answers to a batch.
-type gathering struct {
-	exchange *exchange
-	parts    []batchPart
-	complete chan struct{} // closed with the last answer
-	gone     atomic.Bool
-
-	mu      sync.Mutex
-	answers []Answer
-	missing int
-}
-
-// batchPart is the [Answerer] of one call of a batch.
-type batchPart struct {
-	of    *gathering
-	index int
-}
-
-func newGathering(x *exchange, answers []Answer) *gathering {
-	g := &gathering{exchange: x, parts: make([]batchPart, len(answers)), complete: make(chan struct{}), answers: answers, missing: len(answers)}
-	for i := range g.parts {
-		g.parts[i] = batchPart{g, i}
-	}
-	return g
-}
-
-// abandon leaves the answers as they are from now on.
-func (g *gathering) abandon() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.gone.Store(true)
-}
-
-func (part *batchPart) Gone() bool { return part.of.gone.Load() }
-
-func (part *batchPart) Answer(result node.Result, p *problem.Problem) {
-	g := part.of
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.gone.Load() {
-		return
-	}
-	if p = g.exchange.holdAnswer(result, p); p != nil {
-		result = node.Result{}
-	}
-	g.answers[part.index] = Answer{Result: result, Problem: p}
-	if g.missing--; g.missing == 0 {
-		close(g.complete)
+	c.gate.metrics.of(c.req).abandoned.Inc()
+	if took := time.Since(c.began); c.gate.slow.IsSlow(c.req, took) {
+		c.gate.slow.Record(c.req, took, "abandoned", c.to.trace())
 	}
 }

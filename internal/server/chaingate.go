@@ -15,7 +15,6 @@ import (
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/chains"
 	"github.com/verdict-project/verdict/internal/server/problem"
-	"github.com/verdict-project/verdict/internal/server/tenant"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -43,20 +42,14 @@ type chainCall struct {
 
 // callChain is the node's [ChainBackend].
 func (g *gate) callChain(ctx context.Context, call stream.ChainCall) (stream.ChainAnswer, *problem.Problem) {
-	x, c := exchangeOf(ctx), &chainCall{ChainCall: call, gate: g, req: requestOf(call)}
+	c := &chainCall{ChainCall: call, gate: g, req: requestOf(call)}
 	if err := g.node.Map().Needs(topology.ChainLevel); err != nil {
 		return c.answer, problem.Unavailable.Because("there are no chains yet: %v", err)
 	} else if c.Op == stream.ChainTrim {
 		p := c.trim(ctx)
 		return c.answer, p
-	} else if c.Wait > 0 {
-		x.allowMoreTime(c.Wait)
 	}
-	c.req.Arrived = x.arrived.Add(x.upload.Took())
-	v := g.recognize(x.from)
-	hold, limited := v.tenant.Reserve(v.id, tenant.CostOf(&c.req))
-	p := cmp.Or(g.checkCall(&v, &c.req), limited)
-	result, p := g.await(ctx, x.from, &gateCall{gate: g, req: c.req, tenant: v.tenant, began: time.Now(), problem: p, tracer: x}, hold, func() node.Result {
+	result, p := g.do(ctx, &c.req, func() node.Result {
 		if c.Op == stream.ChainAppend {
 			return c.append(ctx)
 		}
@@ -189,7 +182,7 @@ func (c *chainCall) trim(ctx context.Context) *problem.Problem {
 	})
 	if err != nil {
 		result := c.fail(err)
-		return cmp.Or(c.problem, g.refusal(c.req, result))
+		return cmp.Or(c.problem, g.refusal(&c.req, result))
 	} else if c.answer.Number = kept.After + 1; kept.Index == 1 {
 		return nil
 	}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"net/http"
 	"strings"
 	"time"
@@ -25,22 +24,31 @@ type credentials struct {
 	address       string         // for the audit log
 }
 
-// visitor is what some credentials have proved to be.
+// visitor is what some credentials have proved to be. It never changes, so a connection's calls share one.
 type visitor struct {
 	from    credentials
 	id      *access.Identity // nil without TLS, or if the credentials are not valid
 	tenant  *tenant.Tenant
 	invalid error // why they are not
+	term    access.Term
 }
 
 // recognize goes by the access file as it is now.
 func (g *gate) recognize(from credentials) visitor {
 	v := visitor{from: from}
 	if g.guard != nil {
-		v.id, v.invalid = g.guard.Identify(from.authorization, from.chain)
+		v.id, v.term, v.invalid = g.guard.IdentifyForTerm(from.authorization, from.chain)
 		v.tenant = g.tenants.Of(v.id)
 	}
 	return v
+}
+
+// current returns v if recognize would return the same now, and otherwise what that does return.
+func (g *gate) current(v *visitor, now time.Time) *visitor {
+	if g.guard == nil || g.guard.Stands(v.term, now) {
+		return v
+	}
+	return new(g.recognize(v.from))
 }
 
 // An action is a kind of thing that a caller may ask for.
@@ -103,17 +111,10 @@ func (g *gate) checkCall(v *visitor, req *node.Request) *problem.Problem {
 	return g.check(v, proposing, req.Slot)
 }
 
-// admit checks a call, and charges it to its caller's rate limit. The call must be delayed by the time returned, and only
-// then refused if there is a problem. A flood of forbidden requests is thus slowed down too.
-func (g *gate) admit(v *visitor, req *node.Request) (time.Duration, *problem.Problem) {
-	hold, limited := v.tenant.ReserveFor(v.id, req)
-	return hold, cmp.Or(g.checkCall(v, req), limited)
-}
-
-// checkAgain is for a call that has been delayed, or has waited, since it was admitted.
-func (c *gateCall) checkAgain(from credentials) {
+// checkAgain is for a call that has been delayed, or has waited, since it was submitted.
+func (c *gateCall) checkAgain() {
 	if c.problem == nil {
-		c.problem = c.gate.checkCall(new(c.gate.recognize(from)), &c.req)
+		c.problem = c.gate.checkCall(c.gate.current(c.who, time.Now()), c.req)
 	}
 }
 

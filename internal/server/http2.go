@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -30,6 +31,8 @@ type multiplexer struct {
 	conn     *edge.Conn
 	ordinary atomic.Int64 // requests under a rate limit that were neither probes nor records of once
 
+	known *visitor // the latest, which as a rule stands for the next request too
+
 	// These last until the reader pauses.
 	arrived time.Time // when the requests of the burst reached the machine
 	latest  *visitor  // so that a credential is checked once for all of them
@@ -50,6 +53,14 @@ func (m *multiplexer) arrival() time.Time {
 	return m.arrived
 }
 
+// greetAgain is greet, without a second check of a credential that still stands.
+func (m *multiplexer) greetAgain(from credentials) *visitor {
+	if m.known == nil || m.known.from != from || m.gate.guard != nil && !m.gate.guard.Stands(m.known.term, time.Now()) {
+		m.known = new(m.greet(m.conn, from))
+	}
+	return m.known
+}
+
 // The packages keep a connection for the records of once, on which they send at most greeting other requests. It must not be
 // paused for the identity's other calls. So while a connection may be of that kind, a proposal is paced once its value is known.
 const greeting = 8
@@ -60,7 +71,7 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 		m.conn.ResetReceived()
 	}
 	if from := credentialsOf(m.conn, r); m.latest == nil || m.latest.from != from {
-		m.latest = new(m.greet(m.conn, from))
+		m.latest = m.greetAgain(from)
 	}
 	who := m.latest
 	name, query, isSlot := cutSlotTarget(r.RequestURI)
@@ -87,8 +98,8 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 		return
 	}
 
-	call := &slotCall{on: m, stream: s, who: who, named: slow.TraceOf(r.Header), unary: unary, unpaced: mayBeRecord}
-	call.Deadline = deadline
+	call := &slotCall{on: m, stream: s, named: slow.TraceOf(r.Header), unary: unary, unpaced: mayBeRecord}
+	call.Deadline, call.call = deadline, gateCall{req: &call.Request, who: who, to: call}
 	call.memory.Open(m.conn, who.id)
 	if !call.memory.Grow(slotBytes + max(s.HeaderBytes()-smallBytes, 0)) {
 		m.shed(s, r)
@@ -154,12 +165,12 @@ type slotCall struct {
 	slotRequest
 	on      *multiplexer
 	stream  *h2.Stream
-	who     *visitor
+	call    gateCall
 	named   slow.Trace
 	memory  edge.Reservation
-	wait    *slotWait // nil unless it is a read that waits
-	unary   bool      // it came in gRPC: see unary.go
-	unpaced bool      // it was begun as a record of once, and has not proved to be one
+	cancel  func() // nil unless it is a read that waits
+	unary   bool   // it came in gRPC: see unary.go
+	unpaced bool   // it was begun as a record of once, and has not proved to be one
 
 	misplacedKey *problem.Problem // of a proposal in gRPC, unless its message has a key
 }
@@ -208,7 +219,7 @@ func (c *slotCall) pace(value string) bool {
 	m := c.on
 	if c.unpaced = false; stream.IsUrgent(value) {
 		m.ordinary.Store(max(m.ordinary.Load()-1, 0)) // so that records which were cut short do not add up
-		m.conn.Pause(c.who.tenant.RecordDelay(c.who.id, value))
+		m.conn.Pause(c.call.who.tenant.RecordDelay(c.call.who.id, value))
 	} else {
 		m.ordinary.Add(1)
 		m.gate.tenants.Pace(m.conn, 1)
@@ -226,21 +237,37 @@ func (c *slotCall) refuseAfter(hold time.Duration, p *problem.Problem) {
 
 func (c *slotCall) submit() {
 	m := c.on
-	if c.Arrived = m.arrival(); c.Wait > 0 {
-		c.beginWait()
+	if c.Arrived = m.arrival(); c.Wait == 0 {
+		c.Unread = m.conn.Unread()
+	} else if !c.readyWait() {
+		m.gate.metrics.of(&c.Request).observe(node.Overloaded, 0)
+		c.Answer(node.Result{}, problem.ErrOverloaded)
 		return
 	}
-	c.Unread = m.conn.Unread()
-	burstOf(m.conn).Submit(c.who.from, c.Request, c)
+	burstOf(m.conn).Submit(&c.call)
 }
+
+// readyWait reports whether there is memory for the goroutine of a read that waits.
+func (c *slotCall) readyWait() bool {
+	if !c.memory.Grow(requestBytes - c.memory.Bytes()) { // so that every way in holds the same number
+		return false
+	}
+	l := &awaiting{conn: c.on.conn, memory: &c.memory, reserved: c.memory.Bytes()}
+	l.ctx, c.cancel = context.WithDeadline(context.Background(), cmp.Or(c.Deadline, time.Now().Add(2*maxWait)))
+	c.call.awaiting = l
+	c.stream.OnGone(c.cancel)
+	return true
+}
+
+func (c *slotCall) trace() slow.Trace { return c.named }
 
 // Gone implements Answerer.
 func (c *slotCall) Gone() bool { return c.stream.Gone() }
 
 // Answer implements Answerer.
 func (c *slotCall) Answer(result node.Result, p *problem.Problem) {
-	if c.wait != nil {
-		c.endWait()
+	if c.cancel != nil {
+		c.cancel()
 	}
 	if c.unpaced {
 		c.on.ordinary.Add(1)
@@ -261,58 +288,6 @@ func (c *slotCall) word(result node.Result, p *problem.Problem) (head *h2.Head, 
 		return c.on.headOf(p.Kind), p.Body
 	}
 	return c.on.values[status], result.Value
-}
-
-// slotWait ends a read that waits, if its caller's deadline passes or its credential lapses.
-type slotWait struct {
-	reserved int
-
-	mu    sync.Mutex
-	timer *time.Timer
-	ended bool
-}
-
-func (c *slotCall) beginWait() {
-	w := &slotWait{reserved: max(c.memory.Bytes(), requestBytes)} // so that every way in holds the same number
-	if !c.memory.Grow(w.reserved-c.memory.Bytes()) || !c.memory.BeginWait(w.reserved) {
-		c.on.gate.metrics.of(&c.Request).observe(node.Overloaded, 0)
-		c.Answer(node.Result{}, problem.ErrOverloaded)
-		return
-	}
-	c.wait = w
-	cancel := burstOf(c.on.conn).Wait(c.who.from, c.Request, c)
-	c.stream.OnGone(cancel)
-	c.watchWait(cancel)
-}
-
-func (c *slotCall) watchWait(cancel func()) {
-	next, last := edge.RecheckPeriod, false
-	if left := time.Until(c.Deadline); !c.Deadline.IsZero() && left < next {
-		next, last = left, true
-	}
-	w := c.wait
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.ended {
-		return
-	}
-	w.timer = time.AfterFunc(next, func() {
-		if last || c.on.gate.checkNow(c.who.from, identified, "") != nil {
-			cancel()
-		} else {
-			c.watchWait(cancel)
-		}
-	})
-}
-
-func (c *slotCall) endWait() {
-	w := c.wait
-	c.memory.EndWait(w.reserved)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.ended = true; w.timer != nil {
-		w.timer.Stop()
-	}
 }
 
 // heads has the headers of the answers that are given by callback, each set encoded once.

@@ -25,7 +25,7 @@ import (
 // simulated clock. This is what the client is then told.
 func TestAShedRequestIsToldWhenToComeBack(t *testing.T) {
 	shed := node.Result{Outcome: node.Overloaded}
-	p := new(gate).refusal(node.Request{}, shed)
+	p := new(gate).refusal(&node.Request{}, shed)
 	got := httptest.NewRecorder()
 	p.ServeHTTP(got, nil)
 	if got.Code != http.StatusTooManyRequests || got.Header().Get("Retry-After") != "1" {

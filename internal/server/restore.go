@@ -35,11 +35,10 @@ func (c *gateCall) needsBridges() bool {
 }
 
 // awaitBridges refuses the call if they take long. It needs a goroutine of its own.
-func (c *gateCall) awaitBridges(from credentials) {
+func (c *gateCall) awaitBridges() {
 	if !c.gate.gaps.MayReadSoon(c.req.Slot) {
 		c.problem = errBridging
 	}
-	c.checkAgain(from)
 }
 
 const restoreRoute = "POST /v1/restore"

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/h2"
 	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -27,7 +27,8 @@ import (
 type clientStream struct {
 	*api
 	deliver func(stream.Reply)
-	from    credentials
+	socket  *edge.Conn
+	who     *visitor // only the reader uses it
 	// Memory is reserved for each call until it ends, and for each reply until it is written.
 	calls, replies *edge.Reservation
 	waits          sync.Map       // the function that cancels each read that waits, by its id
@@ -45,30 +46,26 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	x := exchangeOf(r.Context())
-	x.memory.Shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
-	s := &clientStream{api: a, from: x.from, calls: &x.memory, replies: x.memory.Sibling()}
-	s.from.meant = access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)} // for the stream's life; its client checks them
-	conn, err := stream.Accept(w, s.from.meant)
+	from := x.from
+	from.meant = access.Binding{Cluster: w.Header().Get(access.ClusterHeader), Identity: w.Header().Get(access.IdentityHeader)} // for the stream's life; its client checks them
+	conn, err := stream.Accept(w, from.meant)
 	if err != nil {
 		return // the client has gone
 	}
-	s.deliver = conn.Send
+	// The session keeps nothing of the request. An idle stream is bounded by the limit on connections, and needs no reservation.
+	s := &streamSession{conn: conn, first: a.gate.recognize(from)}
+	s.clientStream = clientStream{api: a, deliver: conn.Send, socket: x.conn, who: &s.first, calls: x.memory.Sibling(), replies: x.memory.Sibling()}
 	conn.SendBy(x.conn.Sender, func(bytes int) { s.replies.Shrink(replyCopies * bytes) })
 	x.conn.Switch()
-	session := &streamSession{clientStream: s, socket: x.conn, conn: conn}
-	session.open, session.cancel = context.WithCancel(r.Context())
-	context.AfterFunc(session.open, conn.Close)
-	session.unwatch = context.AfterFunc(a.gate.stopping, conn.Close)
-	go x.conn.Serve(session)
+	s.unwatch = context.AfterFunc(a.gate.stopping, conn.Close)
+	go x.conn.Serve(s)
 }
 
 // streamSession is the [edge.Session] of a stream.
 type streamSession struct {
-	*clientStream
-	socket  *edge.Conn
+	clientStream
 	conn    *stream.NodeEnd
-	open    context.Context
-	cancel  func()
+	first   visitor
 	unwatch func() bool
 
 	heard         atomic.Bool   // since the last tick
@@ -90,19 +87,19 @@ func (s *streamSession) Tick() {
 	}
 	lapsed := false
 	if s.checked >= edge.RecheckPeriod-h2.Tick {
-		s.checked, lapsed = 0, s.gate.checkNow(s.from, identified, "") != nil
+		s.checked, lapsed = 0, s.gate.checkNow(s.first.from, identified, "") != nil
 	}
 	if lapsed || s.idle >= edge.IdleTimeout {
-		s.cancel()
+		go s.conn.Close()
 	}
 }
 
 func (s *streamSession) Close() {
 	s.closed.Store(true)
 	s.socket.EndBatch()
-	s.cancel()
 	s.unwatch()
 	s.conn.Close()
+	s.cancelWaits()
 	s.replies.Release()
 	s.waiting.Wait() // or other streams would be given the memory that these goroutines still hold
 	s.calls.Release()
@@ -115,19 +112,19 @@ func (s *streamSession) serveBurst() bool {
 	if err != nil {
 		return false
 	}
-	if s.gate.checkNow(s.from, identified, stream.Path) != nil {
-		return false // the client dials again, perhaps with a newer credential
-	}
 	if slices.ContainsFunc(calls, func(c stream.Call) bool { return c.Kind == stream.GetMap }) {
 		s.socket.Leave() // a large cluster's map takes long to write
 	}
 	s.heard.Store(true)
 	s.socket.ResetReceived()
 	burst := burstOf(s.socket)
+	if s.who = s.gate.current(s.who, burst.burst.Began()); s.gate.check(s.who, identified, stream.Path) != nil {
+		return false // the client dials again, perhaps with a newer credential
+	}
 	s.unread = s.socket.Stale(mesh.Patience, burst.burst.Began())
 	for i := range calls {
 		s.socket.NoteValue(len(calls[i].Value))
-		s.serveCall(s.open, burst, &calls[i])
+		s.serveCall(burst, &calls[i])
 	}
 	s.socket.EndBatch()
 	return true
@@ -149,18 +146,25 @@ func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	x, replies := exchangeOf(r.Context()), make(chan stream.Reply, 1)
-	s := &clientStream{api: a, from: x.from, calls: &x.memory, replies: &x.memory, deliver: func(out stream.Reply) { replies <- out }}
+	s := &clientStream{api: a, socket: x.conn, who: &x.visitor, calls: &x.memory, replies: &x.memory, deliver: func(out stream.Reply) { replies <- out }}
 	burst := a.gate.beginBurst()
-	s.serveCall(r.Context(), burst, &call)
+	s.serveCall(burst, &call)
 	burst.End()
 	select {
 	case out := <-replies:
 		stream.WritePosted(w, out)
 	case <-r.Context().Done():
+		s.cancelWaits()
 	}
 }
 
-func (s *clientStream) serveCall(open context.Context, burst *gateBurst, call *stream.Call) {
+func (s *clientStream) cancelWaits() {
+	for _, cancel := range s.waits.Range {
+		cancel.(context.CancelFunc)()
+	}
+}
+
+func (s *clientStream) serveCall(burst *gateBurst, call *stream.Call) {
 	id := call.ID
 	switch {
 	case call.Kind == stream.GetMap:
@@ -176,19 +180,9 @@ func (s *clientStream) serveCall(open context.Context, burst *gateBurst, call *s
 		}
 		return
 	}
-	req := node.Request{
-		Slot:     call.Slot,
-		Propose:  call.Kind == stream.Propose,
-		Proposal: paxos.Proposal{Key: call.Key, Value: call.Value},
-		Direct:   call.Direct,
-		Unread:   s.unread,
-	}
-	if call.Timeout > 0 {
-		req.Deadline = burst.burst.Began().Add(call.Timeout - s.unread)
-	}
-	size := callBytes + bodyCopies*(len(call.Slot)+len(call.Key)+len(call.Value))
-	if call.Kind == stream.Read && call.Wait > 0 {
-		req.Wait, size = call.Wait, size+waitBytes
+	size, waits := callBytes+bodyCopies*(len(call.Slot)+len(call.Key)+len(call.Value)), call.Kind == stream.Read && call.Wait > 0
+	if waits {
+		size += waitBytes
 	}
 	if call.Trace != nil {
 		size += len(call.Trace.Parent) + len(call.Trace.RequestID)
@@ -198,23 +192,28 @@ func (s *clientStream) serveCall(open context.Context, burst *gateBurst, call *s
 		return
 	}
 	c := streamCalls.Get().(*streamCall)
-	*c = streamCall{stream: s, id: id, bytes: size, named: call.Trace}
-	switch {
-	case call.Kind == stream.Probe:
+	c.stream, c.id, c.bytes, c.named = s, id, size, call.Trace
+	if call.Kind == stream.Probe {
 		s.probe(call.Slot, c)
-	case req.Wait > 0:
-		ctx, cancel := context.WithTimeout(open, cmp.Or(call.Timeout, 2*stream.MaxWait))
-		s.waits.Store(id, cancel)
-		s.waiting.Add(1)
-		go func(req node.Request) {
-			defer s.waiting.Done()
-			defer cancel()
-			defer s.waits.Delete(id)
-			c.Answer(s.gate.ask(ctx, s.from, req, c.bytes))
-		}(req)
-	default:
-		burst.Submit(s.from, req, c)
+		return
 	}
+	req := &c.req
+	req.Slot, req.Propose, req.Direct = call.Slot, call.Kind == stream.Propose, call.Direct
+	req.Proposal.Key, req.Proposal.Value = call.Key, call.Value
+	if req.Arrived, req.Unread = burst.burst.Began(), s.unread; s.unread > 0 {
+		req.Arrived = req.Arrived.Add(-s.unread)
+	}
+	if call.Timeout > 0 {
+		req.Deadline = req.Arrived.Add(call.Timeout)
+	}
+	c.call.req, c.call.who, c.call.to = req, s.who, c
+	if waits {
+		req.Wait, c.call.awaiting = call.Wait, &awaiting{conn: s.socket, memory: s.calls, reserved: size}
+		c.call.awaiting.ctx, c.cancel = context.WithTimeout(context.Background(), cmp.Or(call.Timeout, 2*stream.MaxWait))
+		s.waits.Store(id, c.cancel)
+		s.waiting.Add(1)
+	}
+	burst.Submit(&c.call)
 }
 
 // probe reads a slot only to show that the node can. It needs no right, since its answer is the same whatever the
@@ -229,7 +228,7 @@ func (s *clientStream) probe(slot string, to Answerer) {
 		if result.Outcome == node.Sealed || result.Outcome == node.Retired { // as in a cluster that was sealed whole
 			result.Outcome = node.Undecided
 		}
-		to.Answer(node.Result{Outcome: node.Undecided, Reason: result.Reason}, s.gate.refusal(req, result))
+		to.Answer(node.Result{Outcome: node.Undecided, Reason: result.Reason}, s.gate.refusal(&req, result))
 	})
 }
 
@@ -239,16 +238,25 @@ type streamCall struct {
 	id     uint64
 	bytes  int // that it has reserved
 	named  *stream.Trace
+	cancel context.CancelFunc // nil unless it is a read that waits
+	req    node.Request
+	call   gateCall
 }
 
 var streamCalls = sync.Pool{New: func() any { return new(streamCall) }}
 
 func (c *streamCall) Gone() bool { return c.stream.closed.Load() }
 
+func (c *streamCall) trace() slow.Trace { return slow.Trace(*cmp.Or(c.named, new(stream.Trace))) }
+
 func (c *streamCall) Answer(result node.Result, p *problem.Problem) {
 	s, reply := c.stream, toReply(result, p)
 	reply.ID, reply.MapVersion = c.id, s.node.Map().Version
-	s.calls.Shrink(c.bytes)
+	if s.calls.Shrink(c.bytes); c.cancel != nil {
+		c.cancel()
+		s.waits.Delete(c.id)
+		defer s.waiting.Done()
+	}
 	*c = streamCall{}
 	streamCalls.Put(c)
 	s.send(reply)

@@ -163,22 +163,43 @@ func (g *Guard) Expires() time.Time { return g.trust.Load().expires }
 // Identify returns the client that has sent an Authorization header or, if that
 // is empty, shown the chain. The error is fit to tell the caller.
 func (g *Guard) Identify(authorization string, chain *Chain) (*Identity, error) {
+	id, _, err := g.IdentifyForTerm(authorization, chain)
+	return id, err
+}
+
+// A Term is the time for which a credential need not be checked again. The zero Term is over.
+type Term struct {
+	by      *trust
+	expires time.Time
+}
+
+// Stands reports whether the files are still those of the term, and its credential has not expired.
+func (g *Guard) Stands(term Term, now time.Time) bool {
+	return term.by == g.trust.Load() && now.Before(term.expires)
+}
+
+// IdentifyForTerm is Identify, and also says for how long the identity stands.
+func (g *Guard) IdentifyForTerm(authorization string, chain *Chain) (*Identity, Term, error) {
 	t := g.trust.Load()
 	if authorization != "" {
-		return t.identifyBearer(authorization)
+		b, err := t.identifyBearer(authorization)
+		if err != nil {
+			return nil, Term{}, err
+		}
+		return b.identity, Term{t, b.expires}, nil
 	}
 	if chain == nil {
-		return nil, errors.New("send a bearer token or a client certificate; 'verdict certs --client' makes them")
+		return nil, Term{}, errors.New("send a bearer token or a client certificate; 'verdict certs --client' makes them")
 	}
 	h, err := chain.holderFor(t, clientRole)
 	if err != nil {
-		return nil, err
+		return nil, Term{}, err
 	}
 	id := t.policy.Identities[h.name]
 	if id == nil {
-		return nil, fmt.Errorf("this node's %s has no identity %s", AccessFile, h.name)
+		return nil, Term{}, fmt.Errorf("this node's %s has no identity %s", AccessFile, h.name)
 	}
-	return id, nil
+	return id, Term{t, h.expires}, nil
 }
 
 // NamesCluster reports whether a credential that Identify has accepted names this cluster. One that is known by its
@@ -192,21 +213,21 @@ func (g *Guard) NamesCluster(authorization string, chain *Chain) bool {
 	return err == nil && h.bound
 }
 
-func (t *trust) identifyBearer(authorization string) (*Identity, error) {
+func (t *trust) identifyBearer(authorization string) (bearer, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	// How long the look-up takes says something of a hash at most, and nothing of a token.
 	b, known := t.policy.bearers[hashToken(token)]
 	switch {
 	case !strings.EqualFold(scheme, "Bearer"):
-		return nil, errors.New("write the header as Authorization: Bearer TOKEN")
+		return b, errors.New("write the header as Authorization: Bearer TOKEN")
 	case !known:
-		return nil, errors.New("this node's " + AccessFile + " has no such token")
+		return b, errors.New("this node's " + AccessFile + " has no such token")
 	case t.isForeign(token):
-		return nil, errors.New("the token is for another cluster; 'verdict certs --client' makes one for this")
+		return b, errors.New("the token is for another cluster; 'verdict certs --client' makes one for this")
 	case time.Now().After(b.expires):
-		return nil, errors.New("the token has expired; 'verdict certs --client' makes another")
+		return b, errors.New("the token has expired; 'verdict certs --client' makes another")
 	}
-	return b.identity, nil
+	return b, nil
 }
 
 // isForeign reports whether a token names another cluster, as it does if the access file was carried over from one.

@@ -278,7 +278,7 @@ func (c *Conn) WhileWanted(ctx context.Context, entitled func() bool) (context.C
 		if !entitled() {
 			cancel()
 		}
-		if c.served != nil && !c.Switched() && c.hungUp() {
+		if c.CarriesOneRequest() && c.hungUp() {
 			c.served.inputEnded()
 		}
 		if ctx.Err() == nil {

@@ -61,6 +61,9 @@ func (c *Conn) ContextOf(r *http.Request) context.Context {
 // Switch notes that a connection in HTTP/1 has become the Go client's stream.
 func (c *Conn) Switch() { c.served.switched.Store(true) }
 
+// CarriesOneRequest reports whether the connection speaks HTTP/1.
+func (c *Conn) CarriesOneRequest() bool { return c.served != nil && !c.Switched() }
+
 // Switched reports whether it has.
 func (c *Conn) Switched() bool { return c.served != nil && c.served.switched.Load() }
 

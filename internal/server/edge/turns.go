@@ -41,7 +41,7 @@ func (c *Conn) awaitTurn(n int, more bool) {
 	c.prepaid -= prepaid
 	if c.unpaid += n - prepaid; !c.midTurn || c.unpaid >= turnBytes {
 		line := c.set.multiplexed
-		if c.served != nil && !c.Switched() {
+		if c.CarriesOneRequest() {
 			line = c.set.pooled
 		} else if c.set.guarded && !c.identified.Load() {
 			line = c.set.strangers
