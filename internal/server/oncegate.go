@@ -87,20 +87,9 @@ func (g *gate) takeBeat(ctx context.Context, id string, held stream.Numbers) *pr
 // callOnce is the node's [OnceBackend].
 func (g *gate) callOnce(ctx context.Context, call stream.OnceCall) (stream.OnceAnswer, *problem.Problem) {
 	x := exchangeOf(ctx)
-	v := g.recognize(x.from)
-	c := &onceCall{OnceCall: call, gate: g, from: x.from, identity: v.identity(), Slots: g.node.OnceSlots(ctx, v.identity())}
-	req := node.Request{Slot: once.Slot(c.Name, 0), Propose: c.Op == stream.OnceEnd, Proposal: paxos.Proposal{Value: c.Body}, Wait: c.Wait, Arrived: x.arrived}
-	reserve := v.tenant.Reserve
-	if GoesAhead(string(c.Op), stream.OncePath) {
-		reserve = v.tenant.ReserveAhead
-	} else if c.Wait > 0 {
-		x.allowMoreTime(c.Wait)
-	}
-	hold, limited := reserve(v.id, tenant.CostOf(&req))
-	p := cmp.Or(g.checkCall(&v, &req), limited)
-	result, p := g.await(ctx, x.from, &gateCall{gate: g, req: req, tenant: v.tenant, began: time.Now(), problem: p, tracer: x}, hold, func() node.Result {
-		return c.conclude(x, c.serve(ctx))
-	})
+	c := &onceCall{OnceCall: call, gate: g, from: x.from, identity: x.identity(), Slots: g.node.OnceSlots(ctx, x.identity())}
+	req := node.Request{Slot: once.Slot(c.Name, 0), Propose: c.Op == stream.OnceEnd, Proposal: paxos.Proposal{Value: c.Body}, Wait: c.Wait}
+	result, p := g.do(ctx, &req, func() node.Result { return c.conclude(x, c.serve(ctx)) })
 	if result.Outcome != 0 { // or else the caller has no right to hear of it
 		p = cmp.Or(c.problem, p)
 	}
@@ -178,9 +167,11 @@ func (c *onceCall) follow(ctx context.Context) error {
 	for {
 		c.silence = ownerSilence{}
 		if c.Op == stream.OnceBegin {
-			if run, err := c.log.Begin(c, c.owner, takeOver); run || err != nil {
-				c.answer = stream.OnceAnswer{State: stream.OnceClaimed, Fence: c.log.Last.Fence, Won: true, Run: stream.RunOf(c.log.Next-1, c.Token)}
+			if run, err := c.log.Begin(c, c.owner, takeOver); err != nil {
 				return err
+			} else if run {
+				c.answer = stream.OnceAnswer{State: stream.OnceClaimed, Fence: c.log.Last.Fence, Won: true, Run: stream.RunOf(c.log.Next-1, c.Token)}
+				return nil
 			}
 		}
 		state, last := c.log.State()

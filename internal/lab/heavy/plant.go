@@ -5,11 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
 
-// Plant builds a bug into a file of the package under test, and requires that a search then finds a violation with the given words.
+// Plant builds a bug into a file of the package under test, and requires that a search then finds a violation that matches words.
 func Plant(t *testing.T, file, right, wrong, search, words string) {
 	source, err := os.ReadFile(file)
 	if err != nil || strings.Count(string(source), right) != 1 {
@@ -23,7 +24,7 @@ func Plant(t *testing.T, file, right, wrong, search, words string) {
 		}
 	}
 	output, err := exec.Command("go", "test", "-vet=off", "-tags=heavy", "-overlay", overlay, "-run", search).CombinedOutput()
-	if _, violation, _ := strings.Cut(string(output), "no panic: "); err == nil || violation == "" || !strings.Contains(violation, words) {
+	if _, violation, _ := strings.Cut(string(output), "no panic: "); err == nil || violation == "" || !regexp.MustCompile(words).MatchString(violation) {
 		t.Errorf("the search should fail with %q, and says:\n%.2000s", words, output)
 	}
 }

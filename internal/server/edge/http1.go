@@ -61,6 +61,9 @@ func (c *Conn) ContextOf(r *http.Request) context.Context {
 // Switch notes that a connection in HTTP/1 has become the Go client's stream.
 func (c *Conn) Switch() { c.served.switched.Store(true) }
 
+// CarriesOneRequest reports whether the connection speaks HTTP/1.
+func (c *Conn) CarriesOneRequest() bool { return c.served != nil && !c.Switched() }
+
 // Switched reports whether it has.
 func (c *Conn) Switched() bool { return c.served != nil && c.served.switched.Load() }
 
@@ -118,7 +121,9 @@ type servedConn struct {
 }
 
 func (c *servedConn) Read(b []byte) (int, error) {
-	c.base.expect(0)
+	if c.base.expect(0); c.base.backpressure.active() {
+		c.base.Leave()
+	}
 	most, ok := c.base.backpressure.await(c.base.closed) // above TLS, one record of which can hold a thousand calls
 	if !ok {
 		return 0, errFlooding
