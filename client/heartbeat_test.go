@@ -3,8 +3,12 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,4 +122,30 @@ func TestAClaimWhoseAnswerIsLostIsWithdrawn(t *testing.T) {
 	}
 	m.lose(neither)
 	expectRun(t, 2, true)(other.Once(within(t, patience), name, request, numbered))
+}
+
+// The first begin gets no answer. It wins after the open run has been released, and between two looks.
+func TestAWaitingCallerLearnsThatItsLateClaimHasWon(t *testing.T) {
+	t.Parallel()
+	var begins atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Verdict-Cluster", clusterID)
+		status, answer := http.StatusAccepted, `"in progress","fence":2`
+		if r.Method == http.MethodPut {
+			status, answer = http.StatusCreated, `"succeeded","fence":2`
+		} else if r.Method == http.MethodPost {
+			switch begins.Add(1) {
+			case 1:
+				status = http.StatusServiceUnavailable
+			case 2:
+				answer = `"in progress","fence":1`
+			default:
+				status, answer = http.StatusCreated, `"claimed","fence":2,"run":"r"`
+			}
+		}
+		w.WriteHeader(status)
+		fmt.Fprintf(w, `{"state":%s}`, answer)
+	}))
+	defer node.Close()
+	expectRun(t, 2, true)(connect(t, []string{node.Listener.Addr().String()}).Once(within(t, 10*time.Second), "job", request, numbered))
 }

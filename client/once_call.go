@@ -48,6 +48,7 @@ type onceCall struct {
 	begin  stream.OnceCall
 	noWait bool
 	doubts doubts // of its begins
+	seen   int    // the fencing number of the last run that a begin has found to be another's
 }
 
 // runOnce supersedes the run numbered takeOver, unless that is 0.
@@ -92,7 +93,8 @@ func (o *onceCall) claim(ctx context.Context) (answer stream.OnceAnswer, err err
 	defer context.AfterFunc(claims.closed, func() { cancel(ErrClosed) })()
 	for again := true; again; {
 		if answer, err = o.client.callOnce(ctx, o.begin, &o.doubts); err == nil && answer.State == stream.OnceInProgress {
-			answer, err = o.await(ctx, answer, o.begin.TakeOverAfter)
+			o.seen = answer.Fence
+			answer, err = o.await(ctx, answer, true)
 		}
 		again = errors.Is(err, ErrUndecided) || err == nil && (answer.State == stream.OnceInProgress || answer.State == stream.OnceReleased)
 		if again && o.begin.Op == stream.OnceLook {
@@ -105,15 +107,19 @@ func (o *onceCall) claim(ctx context.Context) (answer stream.OnceAnswer, err err
 	return answer, err
 }
 
-// await waits until a run is no longer in progress, or may be taken over after a time. It only looks, so no request
-// that a node still holds can claim the name after the caller has left.
-func (o *onceCall) await(ctx context.Context, open stream.OnceAnswer, takeOverAfter time.Duration) (stream.OnceAnswer, error) {
-	look := stream.OnceCall{Op: stream.OnceLook, Name: o.begin.Name, Fingerprint: o.begin.Fingerprint, TakeOverAfter: takeOverAfter, Wait: longPoll}
-	why := ErrNoWait
+// await waits until a run is no longer in progress. It only looks, so no request that a node still holds can claim the name after
+// the caller has left. A call that may claim also stops if the owner is overdue, or may be the call itself, by a begin that got no answer.
+func (o *onceCall) await(ctx context.Context, open stream.OnceAnswer, mayClaim bool) (stream.OnceAnswer, error) {
+	look, why := stream.OnceCall{Op: stream.OnceLook, Name: o.begin.Name, Fingerprint: o.begin.Fingerprint, Wait: longPoll}, ErrNoWait
+	if mayClaim {
+		look.TakeOverAfter = o.begin.TakeOverAfter
+	}
 	for !o.noWait {
 		answer, err := o.client.RelayOnce(ctx, look)
-		if err == nil && answer.State == stream.OnceInProgress && (!answer.Overdue || takeOverAfter == 0) {
-			open = answer
+		if err == nil && answer.State == stream.OnceInProgress {
+			if open = answer; open.Overdue && look.TakeOverAfter > 0 || mayClaim && o.doubts.Load() > 0 && open.Fence != o.seen {
+				return open, nil
+			}
 		} else if !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrDenied) {
 			return answer, err
 		} else if why = err; ctx.Err() != nil {
@@ -153,7 +159,7 @@ func (o *onceCall) run(ctx context.Context, action Action, claim stream.OnceAnsw
 		answer.Value, answer.Message = value, end.Body
 		return outcomeOf(answer, declared.cause)
 	} else if err == nil && answer.State == stream.OnceInProgress { // this run was superseded
-		if answer, err = o.await(ctx, answer, 0); answer.State == stream.OnceInProgress {
+		if answer, err = o.await(ctx, answer, false); answer.State == stream.OnceInProgress {
 			return Result{}, &InProgressError{Fence: answer.Fence, Owner: answer.Owner, Overdue: answer.Overdue, Err: errors.Join(errors.New(errors.Unwrap(err).Error()), ctx.Err())}
 		}
 	}

@@ -1,6 +1,6 @@
 // Package oncelog says where the gaps in a log of once need bridges.
 //
-// The clients' once keeps a log in the slots NAME/once/0, NAME/once/1 and so on, and takes onceLookahead undecided slots in
+// Package once keeps a log in the slots NAME/once/0, NAME/once/1 and so on, and takes onceLookahead undecided slots in
 // a row for its end (docs/once.md). An export is no snapshot, so it may lack more than that, and hold a later record.
 // An import therefore ends by offering a copy of a long log's last record to every sixteenth slot before it. If the
 // file has only slot 40, then 24 and 8 get a copy. Where nothing is missing, each offer loses and changes nothing.
@@ -16,11 +16,12 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/verdict-project/verdict/internal/core/once"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-const onceLookahead = 16
+const onceLookahead = once.Lookahead
 
 // BridgeKey is the key of every copy. With a colon in its key, a line states that it has no owner, which every cluster accepts.
 const BridgeKey = "import:gap"

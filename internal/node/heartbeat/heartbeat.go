@@ -4,7 +4,7 @@
 // still holds. The nodes of one group keep the beats in memory, so a beat writes nothing.
 //
 // A beat is answered once a majority of those nodes has it, and a silence counts only if a majority reports it. A node that has
-// restarted, or has forgotten a heartbeat for lack of room, counts from then. So faults make a silence seem shorter.
+// restarted, has joined the group, or has forgotten a heartbeat for lack of room, counts from then. So those make a silence seem shorter.
 // Even so, a silence is no proof of anything. It may choose when to propose a takeover, and no more.
 package heartbeat
 
@@ -30,6 +30,7 @@ type Keeper struct {
 	mesh   *mesh.Mesh
 	layout func() *topology.Map
 	memory memory
+	seats  seats
 }
 
 // New returns a Keeper, which answers other nodes from now on.
@@ -38,6 +39,13 @@ func New(m *mesh.Mesh, layout func() *topology.Map) *Keeper {
 	m.RPC.Handle(topicBeat, k.receiveBeat)
 	m.RPC.Handle(topicSilence, k.answerSilence)
 	return k
+}
+
+// Run notes when the node joins a group, until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	for k.seats.follow(k.layout(), k.mesh.ID, time.Now()); mesh.Sleep(ctx, time.Second); {
+		k.seats.follow(k.layout(), k.mesh.ID, time.Now())
+	}
 }
 
 // Beat says that the client with a heartbeat still holds some numbers.
@@ -97,7 +105,12 @@ func (k *Keeper) SilenceOf(ctx context.Context, id string, number uint64, limit 
 
 func (k *Keeper) answerSilence(question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
-	at, heard := k.memory.lastHeard(r.Text(), r.Uint())
+	id, layout := r.Text(), k.layout()
+	at, heard := k.memory.lastHeard(id, r.Uint())
+	k.seats.follow(layout, k.mesh.ID, time.Now())
+	if joined := k.seats.heldSince(layout.GroupOf(id), time.Now()); joined.After(at) {
+		at, heard = joined, false
+	}
 	return wire.AppendBool(wire.AppendUint(nil, uint64(time.Since(at))), heard), r.Finish()
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -30,6 +31,22 @@ func TestAHeartbeatThatIsForgottenDoesNotSeemSilentForLonger(t *testing.T) {
 		m.note("busy", stream.Numbers{}.With(uint64(i)), second(i))
 		if at, _ := m.lastHeard(fmt.Sprint(i/2+1), 1); at.Before(second(i/2+1)) || m.bytes > m.room+maxBeats*300 {
 			t.Fatalf("after %d beats, one counts from %d, and %d bytes are held", i, at.Unix(), m.bytes)
+		}
+	}
+}
+
+func TestANodeCountsNoSilenceFromBeforeItJoinedAGroup(t *testing.T) {
+	var s seats
+	for i, holders := range [][3]uint32{{1, 2, 1}, {1, 1, 2}, {1, 1, 1}} {
+		layout := &topology.Map{}
+		for _, node := range holders {
+			layout.Groups = append(layout.Groups, []topology.Seat{{Node: node}})
+		}
+		s.follow(layout, 1, second(i+1))
+	}
+	for group, want := range []int{1, 2, 3, 9} {
+		if got := s.heldSince(uint32(group), second(9)); got != second(want) {
+			t.Errorf("group %d counts from %d, want %d", group, got.Unix(), want)
 		}
 	}
 }
