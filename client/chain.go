@@ -136,7 +136,7 @@ func (ch Chain) call(ctx context.Context, call stream.ChainCall) (_ stream.Chain
 		defer makeRoom()
 	}
 	var doubts doubts
-	answer, err := fetch(ctx, ch.client, call.Wait, func(ctx context.Context, address string) (answer stream.ChainAnswer, cluster string, err error) {
+	answer, err := fetch(ctx, ch.client, ch.client.lister, call.Wait, func(ctx context.Context, address string) (answer stream.ChainAnswer, cluster string, err error) {
 		doubts.count(ctx, func(ctx context.Context) (string, error) {
 			answer, cluster, err = ch.client.lister.CallChain(ctx, address, call)
 			return cluster, err

@@ -49,8 +49,8 @@ type lister struct {
 	turns     chan struct{} // see maxTurns
 }
 
-func newLister(dialer stream.Dialer, endpoints []string) *lister {
-	l := &lister{Lister: dialer.Lister(), endpoints: append([]string(nil), endpoints...), turns: make(chan struct{}, maxTurns)}
+func newLister(way stream.Lister, endpoints []string) *lister {
+	l := &lister{Lister: way, endpoints: append([]string(nil), endpoints...), turns: make(chan struct{}, maxTurns)}
 	l.current.Store(rand.Uint32())
 	return l
 }
@@ -86,13 +86,13 @@ func (c *Client) List(ctx context.Context, q ListQuery) iter.Seq2[Listed, error]
 //
 // It fails with [ErrInvalid], [ErrDenied], [ErrConflict] or [ErrUnavailable].
 func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
-	return fetch(ctx, c, 0, func(ctx context.Context, address string) (ListPage, string, error) {
+	return fetch(ctx, c, c.lister, 0, func(ctx context.Context, address string) (ListPage, string, error) {
 		return c.lister.Fetch(ctx, address, q)
 	})
 }
 
 // fetch asks the endpoints in turn until one gives a page, or refuses for good. Each may hold the request for wait.
-func fetch[Page any](ctx context.Context, c *Client, wait time.Duration, ask func(ctx context.Context, address string) (_ Page, cluster string, _ error)) (none Page, _ error) {
+func fetch[Page any](ctx context.Context, c *Client, l *lister, wait time.Duration, ask func(ctx context.Context, address string) (_ Page, cluster string, _ error)) (none Page, _ error) {
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	ctx, stop := context.WithCancelCause(ctx)
@@ -103,7 +103,7 @@ func fetch[Page any](ctx context.Context, c *Client, wait time.Duration, ask fun
 		page Page
 		err  error
 	}
-	l, ended := c.lister, make(chan attempt, maxPageAttempts)
+	ended := make(chan attempt, maxPageAttempts)
 	addressOf := func(turn uint32) string { return l.endpoints[turn%uint32(len(l.endpoints))] }
 	if c.open.Err() != nil {
 		return none, because(ErrUnavailable, ErrClosed)

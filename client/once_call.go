@@ -31,8 +31,8 @@ const (
 	// The ends of runs that are in flight weigh at most endWindowBytes, each endBytes more than its body. More would fill a
 	// slow link, on which the client's heartbeat must get through.
 	endWindowBytes, endBytes = 128 << 10, 512
-	// An end of over promptEndBytes is hedged later, by slowEndDelay.
-	promptEndBytes, slowEndDelay = 4 << 10, time.Second
+	// An end is hedged only once the ends in flight could have crossed a link with slowLinkBytes a second.
+	slowLinkBytes = 64 << 10
 	// maxEndTries bounds how often an end gets its DefaultTimeout while the nodes shed it.
 	maxEndTries = 6
 )
@@ -197,7 +197,9 @@ func outcomeOf(a stream.OnceAnswer, cause error) (Result, error) {
 
 // endWindow lets the ends of runs take turns. The heartbeat keeps a run's claim meanwhile.
 type endWindow struct {
+	lister  *lister // of its own, since under a rate limit a node may stop reading the others
 	room    *semaphore.Weighted
+	bytes   atomic.Int64  // in flight
 	answers atomic.Uint64 // how many tries a node has answered or shed
 }
 
@@ -232,19 +234,20 @@ func (c *Client) callOnce(ctx context.Context, call stream.OnceCall, doubts *dou
 		ctx, cancel = context.WithTimeout(ctx, call.Wait+DefaultTimeout)
 		defer cancel()
 	}
-	patience := call.Wait
-	if len(call.Body) > promptEndBytes {
-		patience = slowEndDelay
-	} else if call.Op != stream.OnceEnd && call.Wait == 0 {
-		makeRoom, err := c.lister.awaitTurn(ctx)
+	l, patience := c.claims.lister, call.Wait
+	if weight := int64(endBytes + len(call.Body)); call.Op == stream.OnceEnd {
+		defer c.ends.bytes.Add(-weight)
+		l, patience = c.ends.lister, time.Duration(min(c.ends.bytes.Add(weight), endWindowBytes))*time.Second/slowLinkBytes
+	} else if call.Wait == 0 {
+		makeRoom, err := l.awaitTurn(ctx)
 		if err != nil {
 			return stream.OnceAnswer{}, err
 		}
 		defer makeRoom()
 	}
-	answer, err := fetch(ctx, c, patience, func(ctx context.Context, address string) (answer stream.OnceAnswer, cluster string, err error) {
+	answer, err := fetch(ctx, c, l, patience, func(ctx context.Context, address string) (answer stream.OnceAnswer, cluster string, err error) {
 		doubts.count(ctx, func(ctx context.Context) (string, error) {
-			answer, cluster, err = c.lister.CallOnce(ctx, address, call)
+			answer, cluster, err = l.CallOnce(ctx, address, call)
 			return cluster, err
 		})
 		if kind, _ := problemIn(err); kind == "no-such-route" { // another may have been upgraded
@@ -262,6 +265,8 @@ func (c *Client) callOnce(ctx context.Context, call stream.OnceCall, doubts *dou
 
 // openClaims are a client's calls from their first begin until they may run, or have left and been withdrawn.
 type openClaims struct {
+	lister *lister
+
 	mu          sync.Mutex
 	closed      context.Context // ends when Close begins
 	close       context.CancelFunc

@@ -15,7 +15,7 @@ import (
 // What the calls of chains and of Once share. Each is an HTTP request of its own, which fetch takes to the endpoints.
 
 const (
-	// Each call in progress has a connection. So only maxTurns begin at once, or a crowd's handshakes would leave no time
+	// In HTTP/1.1 each call in progress has a connection. So only maxTurns begin at once, or a crowd's handshakes would leave no time
 	// for answers. A call that is not answered makes room after longestTurn, so that a stopped group does not keep out the others.
 	maxTurns    = 64
 	longestTurn = 250 * time.Millisecond

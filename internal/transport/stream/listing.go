@@ -193,7 +193,12 @@ type Lister struct {
 
 // Lister returns a Lister that reaches nodes as d does.
 func (d Dialer) Lister() Lister {
-	transport := &http.Transport{DialContext: d.connect, IdleConnTimeout: MaxWait, MaxIdleConnsPerHost: maxIdleConns}
+	return Lister{dialer: d, web: &http.Client{Transport: d.transport("http/1.1", ALPN), CheckRedirect: noRedirect}}
+}
+
+// transport offers those protocols in TLS.
+func (d Dialer) transport(protocols ...string) *http.Transport {
+	transport := &http.Transport{DialContext: d.connect, ForceAttemptHTTP2: protocols[0] == "h2", IdleConnTimeout: MaxWait, MaxIdleConnsPerHost: maxIdleConns}
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		tcp, err := d.connect(ctx, network, address)
 		if err != nil {
@@ -201,14 +206,16 @@ func (d Dialer) Lister() Lister {
 		}
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		link := secure(tcp, d.TLSFor(address)).(*tls.Conn) // only a dialer with TLS has https in its URLs
+		config := d.TLSFor(address) // only a dialer with TLS has https in its URLs
+		config.NextProtos = protocols
+		link := tls.Client(tcp, config)
 		if err := link.HandshakeContext(ctx); err != nil {
 			tcp.Close()
 			return nil, err
 		}
 		return link, nil
 	}
-	return Lister{dialer: d, web: &http.Client{Transport: transport, CheckRedirect: noRedirect}}
+	return transport
 }
 
 // Close closes the connections that are not in use.
@@ -228,7 +235,7 @@ func (l Lister) send(ctx context.Context, method, url, body string) (*http.Respo
 	}
 	request.Close = request.URL.Path == WatchPath
 	response, err := l.dialer.send(l.web, request)
-	if err == nil && !isAnswer(request, response) {
+	if err == nil && response.ProtoMajor == 1 && !isAnswer(request, response) {
 		response.Body = lastBody{response.Body, conn}
 	} else if err == nil && l.dialer.Recheck != nil && response.TLS != nil {
 		response.Body = &recheckedBody{response.Body, l.dialer.recheckerOf(*response.TLS)}
