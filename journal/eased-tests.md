@@ -329,3 +329,16 @@ For this bug the test now takes any promise that the model finds broken, though 
 Between the run that showed the collapse and the runs that pass, the model changed in three ways. A goroutine that has computed for 10 ms now queues for the core, where a checkpoint had held it for over a second.
 A socket says how long ago its data came. And the capacity is measured with 100 callers in place of 200. The first makes nodes less likely to stall, so we ran the old nodes again with all three: **they fail 16 seeds of 16.**
 No limit, price or share was changed. `Occupy`, which tests use to fill a node, now also takes the places that are kept for small windows. A second reader has yet to check these.
+
+## Tests of the client's own state machine for `once`
+
+The nodes now run it, so tests that played it on slots in memory have no subject. No second reader has checked the replacements.
+
+| removed | what stands for it |
+|---|---|
+| `client/once_lease_test.go`: the longer of two times, claims without a time, seals | `internal/server/once_test.go`, on real nodes. It bounds a takeover's time from below only, since its clock is real. |
+| the same file: a live owner, a panic, an owner that is fenced | `client/heartbeat_test.go` and `TestASupersededOwnerGetsItsSuccessorsResult`. No renewal can win unanswered any more. |
+| `client/once_ends_test.go`, its known issue, and two tests of urgent lanes | `TestABurstOfResultsOnASlowLinkIsRecordedAndCostsNoClaim`, and the bursts in `sdk/conformance` |
+| three tests of how renewals and results share a rate | `TestBeatsWaitForNoOtherCallAndTakeNoneOfTheRate` |
+
+The tests of a flood, of the proxy's budget and of a killed owner now send the new requests in place of the records.
