@@ -107,11 +107,7 @@ func (n *node) offerRequests(offer offer) {
 			offer("propose "+slot+" = "+proposalText(p), budget, func(env *check.Env) { n.propose(env, i) })
 		}
 		if g.Reads > 0 && (!g.OneReader || n.id == g.nodes()-1) {
-			offer("read "+slot, reads, func(env *check.Env) {
-				n.reads++
-				env.Observe(readBegan{slot, n.reads})
-				n.replica.Read(n.open(request{slot: slot, read: n.reads}), slot)
-			})
+			offer("read "+slot, reads, func(env *check.Env) { n.read(env, i) })
 		}
 		if (g.Retries > 0 || n.calm) && n.replica.Open(slot) {
 			budget := g.retriesAt(n.id)

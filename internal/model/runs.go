@@ -11,7 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
-// With Scenario.Runs, the first seat is the home of every slot, and proposes in runs (replica/run.go). A run here has slots
+// With Scenario.Runs, the first seat is the home of every slot, and proposes in runs (replica/run.go). Any node reads in runs. A run here has slots
 // of one group. Replicas of different groups share nothing but the bits of one message, and a test of package replica covers that.
 
 const (
@@ -21,6 +21,7 @@ const (
 	goalRunMarked  = "a slot marked in its run"
 	goalRunLeft    = "a slot left its run"
 	goalRunPartly  = "votes for a part of a run"
+	goalRunRead    = "a read answered in its run"
 )
 
 var oneHome = paxos.NewHomes(0, []paxos.HomeRule{{Zone: "first"}}, [paxos.MaxSeats]string{"first"})
@@ -90,7 +91,11 @@ func (p runPacket) String() string {
 		texts = append(texts, fmt.Sprintf("bits beyond the run, %b", bits.Slots))
 	}
 	for i := range run.Slots {
-		all = append(all, proposalText(run.Slots[i].Vote().Proposal))
+		if s := &run.Slots[i]; s.IsRead() {
+			all = append(all, "read "+s.Name())
+		} else {
+			all = append(all, proposalText(s.Vote().Proposal))
+		}
 	}
 	if greeting, ok := strings.CutSuffix(string(p.greeting), string(behindGreeting)); ok && greeting != "" {
 		texts = append(texts, packet(greeting).String())
@@ -124,17 +129,39 @@ func (n *node) offerRuns(offer offer) {
 
 // propose makes the node's next proposal for each of some slots. Like a server, it puts as many as it can in one run.
 func (n *node) propose(env *check.Env, slots ...int) {
-	var b replica.RunBuilder
-	b.Begin(replica.RunID{Home: nodeID(n.id), Boot: bootID(n.boots), Number: uint64(n.lastID) + 1}, len(slots), 0)
+	b := n.beginRun(len(slots))
 	for _, i := range slots {
 		slot, p := slotNames[i], n.group.proposal(n.id, i, n.proposed[i])
 		n.proposed[i]++
-		if id := n.open(request{slot: slot, proposal: p}); n.group.Runs && n.replica.ProposeInRun(&b, 0, replica.WithTLS, id, slot, p) {
+		if id := n.open(request{slot: slot, proposal: p}); n.group.Runs && n.replica.ProposeInRun(b, 0, replica.WithTLS, id, slot, p) {
 			n.timers[i] = n.group.Progress
 		} else {
 			n.replica.Propose(id, slot, p)
 		}
 	}
+	n.endRun(env, b)
+}
+
+// read begins a read of a slot, in a run if it can.
+func (n *node) read(env *check.Env, i int) {
+	b, slot := n.beginRun(1), slotNames[i]
+	n.reads++
+	env.Observe(readBegan{slot, n.reads})
+	if id := n.open(request{slot: slot, read: n.reads}); n.group.Runs && n.replica.ReadInRun(b, 0, id, slot) {
+		n.timers[i] = n.group.Progress
+	} else {
+		n.replica.Read(id, slot)
+	}
+	n.endRun(env, b)
+}
+
+func (n *node) beginRun(slots int) *replica.RunBuilder {
+	b := new(replica.RunBuilder)
+	b.Begin(replica.RunID{Home: nodeID(n.id), Boot: bootID(n.boots), Number: uint64(n.lastID) + 1}, nil, slots, 0)
+	return b
+}
+
+func (n *node) endRun(env *check.Env, b *replica.RunBuilder) {
 	if run, message := b.End(); run != nil {
 		source := runSource{run.ID.Home, message, *n.replica.Epoch()}
 		n.keepRun(knownRun{run, source})
@@ -160,7 +187,7 @@ func (n *node) sendRun(env *check.Env, source runSource, message string, to repl
 	}
 }
 
-// receiveRun ignores a run that the process has, and the bits of one that it lacks.
+// receiveRun ignores a run that the process has, and the bits of one that it lacks. Like a server, it does not keep a run of reads.
 func (n *node) receiveRun(env *check.Env, p runPacket) {
 	bits := p.bits()
 	i, known := n.findRun(bits.Run)
@@ -174,6 +201,9 @@ func (n *node) receiveRun(env *check.Env, p runPacket) {
 		n.keepRun(knownRun{p.run.decode(), p.run})
 	}
 	run := n.runs[i]
+	if !known && run.Slots[0].IsRead() {
+		defer func() { n.runs = slices.Delete(n.runs, i, i+1) }()
+	}
 	n.handle(env, func() {
 		for _, s := range run.Select(nil, bits.Slots) {
 			if !n.replica.ReceiveInRun(bits.Kind, p.from, s) {
@@ -191,6 +221,11 @@ func (n *node) applyRuns(env *check.Env, effects *replica.RunEffects) {
 			env.Reach(goalRunDecided)
 		} else {
 			env.Reach(goalRunMarked)
+		}
+	}
+	for _, s := range effects.Answered {
+		if n.answer(env, n.close(s.Request()), s.Answer()); s.IsRead() {
+			env.Reach(goalRunRead)
 		}
 	}
 	if len(effects.Left) > 0 {

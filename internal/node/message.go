@@ -17,10 +17,7 @@ func (n inbox) Receive(from uint32, _ peer.Lane, messages [][]byte) {
 	<-n.mesh.Started
 	b := n.Burst()
 	defer b.End()
-	for i, message := range messages {
-		if i%host.Run == 0 {
-			n.replicas.Warm(messages[i:min(i+host.Run, len(messages))])
-		}
+	for _, message := range messages {
 		if err := n.receive(b, from, message); err != nil {
 			n.malformed.Inc()
 		}

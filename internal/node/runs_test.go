@@ -110,3 +110,72 @@ func TestTheVotesOfARunOutlastItsHome(t *testing.T) {
 		w.expectNoRuns()
 	})
 }
+
+func TestReadsOfUndecidedSlotsGoInRuns(t *testing.T) {
+	onWires(t, 5, 12, func(t *testing.T, w *wired) {
+		w.settle(w.all())
+		for dead := range 3 {
+			w.stop(w.all()[max(dead-1, 0):dead]...)
+			time.Sleep(time.Second)
+			before := w.sum("verdict_run_reads_total")
+			for i := range 20 {
+				slot := fmt.Sprint("slot/", dead, "/", i)
+				w.expect(2+i%3, read(slot), node.Undecided, "")
+				w.expect(2+i%2, propose(slot, "key", "value"), node.Won, "value")
+				w.expect(4, read(slot), node.Decided, "value")
+			}
+			if inRuns := w.sum("verdict_run_reads_total") - before; inRuns < 20 {
+				t.Errorf("with %d nodes dead, %v of 20 reads went in runs", dead, inRuns)
+			}
+			time.Sleep(20 * time.Millisecond)
+			w.expectNoRuns()
+		}
+	})
+}
+
+func TestAReadInARunIsRefusedOnceItsMajorityHasGone(t *testing.T) {
+	const distance = 20 * time.Millisecond
+	onLongWires(t, 3, 12, distance, func(t *testing.T, w *wired) {
+		w.settle(w.all())
+		told := make(chan node.Result, 1)
+		w.members[0].Submit(read("slot"), func(r node.Result) { told <- r })
+		time.Sleep(distance / 2)
+		w.stop(1, 2)
+		began := time.Now()
+		if r := <-told; r.Outcome != node.Unavailable || time.Since(began) > mesh.Deadline/2 || w.counter("verdict_run_reads_total", 0) != 1 {
+			t.Errorf("after %v the read was told %+v", time.Since(began), r)
+		}
+		time.Sleep(mesh.Deadline)
+		w.expectNoRuns()
+	})
+}
+
+func TestCallsThatComeOneByOneShareRunsWhileOutputIsHeld(t *testing.T) {
+	const distance, calls = 20 * time.Millisecond, 200
+	onLongWires(t, 3, 12, distance, func(t *testing.T, w *wired) {
+		w.settle(w.all())
+		w.expect(0, propose("decided", "key", "value"), node.Won, "value")
+		time.Sleep(time.Second)
+		var answers sync.WaitGroup
+		proposal := values(10)
+		for i := range calls {
+			answers.Add(1)
+			w.members[0].Submit(proposal(i), func(r node.Result) {
+				if r.Outcome != node.Won {
+					t.Errorf("call %d was told %+v", i, r)
+				}
+				answers.Done()
+			})
+			time.Sleep(50 * time.Microsecond)
+		}
+		began := time.Now()
+		if w.expect(0, propose("decided", "key", "value"), node.Won, "value"); time.Since(began) > 0 {
+			t.Errorf("a known decision waited for %v", time.Since(began))
+		}
+		time.Sleep(distance / 4)
+		if slots, runs := w.counter("verdict_run_slots_total", 0), w.members[0].Replicas().OpenRuns(); runs == 0 || runs > calls/3/4 {
+			t.Errorf("%v slots in all have gone in runs, and those of 10 ms took %d", slots, runs)
+		}
+		answers.Wait()
+	})
+}

@@ -1,10 +1,7 @@
 // Package byslot has the table in which a replica and its node keep what they know of the slots in flight.
 package byslot
 
-import (
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
 // few entries are quicker to find by their tags, which fill four cache lines, than through a map.
 const few = 64
@@ -158,30 +155,4 @@ func (t *Table[V]) Slots() (slots []string) {
 		slots = append(slots, t.entries[i].slot)
 	}
 	return slots
-}
-
-// Memory is where a table's tags and entries begin, and where the next entry goes. It is for prefetching, and any may be nil.
-type Memory struct {
-	Tags        *uint32
-	First, Next *string
-}
-
-// Memory returns the table's.
-func (t *Table[V]) Memory() Memory {
-	n := min(len(t.entries)+1, cap(t.entries))
-	if n == 0 {
-		return Memory{}
-	}
-	entries := t.entries[:n]
-	return Memory{&t.tags[:1][0], &entries[0].slot, &entries[n-1].slot}
-}
-
-// Guess returns an entry whose name has the tag, or zeros. It reads no name, and is for prefetching.
-func (t *Table[V]) Guess(tag uint32) (slot string, value V) {
-	if t.index == nil {
-		if i := slices.Index(t.tags, tag); i >= 0 {
-			return t.entries[i].slot, t.entries[i].value
-		}
-	}
-	return slot, value
 }

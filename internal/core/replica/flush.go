@@ -82,7 +82,7 @@ func (r *Replica) record(slot string) (record paxos.Record, ok bool) {
 	if r.ingesting {
 		return paxos.Record{}, false // see ingest.go
 	}
-	if i := r.inRuns.named(slot); i >= 0 {
+	if i := r.inRuns.named(slot); i >= 0 && r.inRuns.list[i].now != unheardOf {
 		e := &r.inRuns.list[i]
 		return e.slot.record(e.now), true
 	}

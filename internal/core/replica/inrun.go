@@ -24,6 +24,10 @@ import (
 //  3. All slots leave before the replica changes its epoch, is gated, or stops voting. So what rule 1 has checked of the replica
 //     still holds when a vote is sent, a vote is counted, or a mark is sent.
 //
+// A read of a slot without a record is kept in the same way at the replica that was asked. Its note stands for a question with one
+// reader, and the seats that have told it "no vote". Another replica sets the read's bit at once, and keeps nothing, if
+// rule 1 holds there. The bit answers this very read, since it names a run that was made after the read began.
+//
 // Whatever does not fit goes as the single message. Say that a sends a run of x and y, and b has promised a higher ballot for y.
 // Then b rejects y as ever, and its votes have only the bit of x. The rejection takes y out of the run at a, which goes
 // on with the votes that it has counted. The bits for y that come later are single votes to it, and its mark may still be a bit.
@@ -32,7 +36,7 @@ import (
 type runStep uint8
 
 const (
-	unheardOf runStep = iota
+	unheardOf runStep = iota // a read stays here
 	voted
 	decided
 )
@@ -55,7 +59,7 @@ type inRun struct {
 	tag  uint32
 	// now is the step of the slot's newest record, begun that of the last flush that has begun, and durable that of the disk.
 	now, begun, durable runStep
-	acks                paxos.Seats // at the home
+	acks                paxos.Seats // at the home: the votes, or for a read the replies "no vote"
 }
 
 // mostInRuns bounds the search for a slot. Further slots go as single messages.
@@ -76,6 +80,15 @@ type inRuns struct {
 }
 
 func newInRuns() inRuns { return inRuns{list: []inRun{}, flushing: []RunWrite{}} }
+
+// RunMemory returns where the replica keeps its slots in runs and their writes, for a caller that prefetches. Either may be nil.
+// They move only when they grow.
+func (r *Replica) RunMemory() (slots **RunSlot, writes *RunWrite) {
+	if in := &r.inRuns; cap(in.list) > 0 && cap(in.flushing) > 0 {
+		return &in.list[:1][0].slot, &in.flushing[:1][0]
+	}
+	return nil, nil
+}
 
 func bitOfTag(tag uint32) uint64 { return 1 << (tag % 64) }
 
@@ -117,14 +130,15 @@ func (in *inRuns) count(e *inRun, by int32) {
 	}
 }
 
-func (in *inRuns) add(s *RunSlot) {
-	in.list, in.present = append(in.list, inRun{slot: s, tag: s.tag, now: voted}), in.present|bitOfTag(s.tag)
-	in.count(&in.list[len(in.list)-1], 1)
+func (in *inRuns) add(e inRun) {
+	e.tag = e.slot.tag
+	in.list, in.present = append(in.list, e), in.present|bitOfTag(e.tag)
+	in.count(&e, 1)
 }
 
-// notePresent follows the removal of slots.
-func (in *inRuns) notePresent() {
-	in.present = 0
+func (in *inRuns) remove(i int) {
+	in.count(&in.list[i], -1)
+	in.list, in.present = slices.Delete(in.list, i, i+1), 0
 	for i := range in.list {
 		in.present |= bitOfTag(in.list[i].tag)
 	}
@@ -140,8 +154,13 @@ func (r *Replica) admitRuns() {
 
 // mayEnter is the rest of rule 1, for a slot with a home ballot of some homes.
 func (r *Replica) mayEnter(name string, tag uint32, homes paxos.HomesID) bool {
+	return homes >= r.inRuns.homes && r.isUntouched(name, tag)
+}
+
+// isUntouched is the part of that which a read needs too.
+func (r *Replica) isUntouched(name string, tag uint32) bool {
 	in := &r.inRuns
-	if in.stamp == 0 || homes < in.homes || len(in.list) >= mostInRuns || r.markers.Stage(name) != seal.Open || in.tagged(name, tag) >= 0 {
+	if in.stamp == 0 || len(in.list) >= mostInRuns || r.markers.Stage(name) != seal.Open || in.tagged(name, tag) >= 0 {
 		return false
 	}
 	if r.questions.Find(name) >= 0 || r.waiting.writes.find(name) != nil || r.flushing.writes.find(name) != nil {
@@ -157,29 +176,51 @@ func (r *Replica) ProposeInRun(run *RunBuilder, group uint32, security Security,
 	if !r.fresh || !r.isHome(slot) || !r.mayEnter(slot, byslot.Tag(slot), r.homes.ID()) {
 		return false
 	}
-	s := run.add(group, r.inRuns.stamp, slot, r.homeBallot(), proposer{id, p, r.informed(security)})
+	s := run.add(group, slot, r.runSlot(slot, false), r.homeBallot(), &proposer{id, p, r.informed(security)})
 	if s == nil {
 		return false
 	}
-	r.inRuns.add(s)
-	r.effects.Ballots++
+	r.inRuns.add(inRun{slot: s, now: voted})
 	return true
+}
+
+// ReadInRun is to Read as ProposeInRun is to ProposeUnder.
+func (r *Replica) ReadInRun(run *RunBuilder, group uint32, id RequestID, slot string) bool {
+	if r.size() == 1 || !r.isUntouched(slot, byslot.Tag(slot)) {
+		return false
+	}
+	s := run.add(group, slot, r.runSlot(slot, true), paxos.Ballot{Boot: r.boot}, &proposer{id: id})
+	if s != nil {
+		r.inRuns.add(inRun{slot: s, acks: paxos.Seats(0).With(r.header.Seat)})
+	}
+	return s != nil
+}
+
+func (r *Replica) runSlot(slot string, read bool) RunSlot {
+	return RunSlot{stamp: r.inRuns.stamp, tag: byslot.Tag(slot), seat: r.header.Seat, read: read}
 }
 
 // ReceiveInRun is Receive for the message that s.Single would return. If the result is false, nothing has happened, and the
 // caller is to deliver that message.
 func (r *Replica) ReceiveInRun(kind Kind, from NodeID, s *RunSlot) bool {
 	seat := s.seat
-	if kind == Accept {
+	if kind == Accept && s.read {
+		if s.stamp != r.inRuns.stamp || !r.isUntouched(s.Name(), s.tag) {
+			return false
+		}
+		r.effects.Runs.Voted = append(r.effects.Runs.Voted, s)
+	} else if kind == Accept {
 		if s.stamp != r.inRuns.stamp || !r.mayEnter(s.Name(), s.tag, s.homes) {
 			return false
 		}
-		r.inRuns.add(s)
-	} else if i := r.inRuns.find(s); i < 0 {
+		r.inRuns.add(inRun{slot: s, now: voted})
+	} else if i := r.inRuns.find(s); i < 0 || kind == Mark && s.read {
 		return false
 	} else if kind == Mark {
 		r.decideInRun(&r.inRuns.list[i])
-	} else if seat = r.header.Epoch.onlySeatOf(from); s.asked != nil {
+	} else if seat = r.header.Epoch.onlySeatOf(from); s.read {
+		r.countNoVoteInRun(i, seat)
+	} else if s.atHome() {
 		r.countInRun(&r.inRuns.list[i], seat)
 	}
 	if r.stamped && !r.met.Has(seat) && int(seat) < r.size() {
@@ -196,8 +237,19 @@ func (r *Replica) countInRun(e *inRun, seat paxos.Seat) {
 	if e.acks = e.acks.With(seat); e.acks.Len() >= paxos.Majority(r.size()) {
 		r.decideInRun(e)
 		r.effects.Runs.Marked = append(r.effects.Runs.Marked, e.slot)
-		p := e.slot.asked
-		r.answer(p.id, p.outcome(p.proposal), p.proposal)
+		r.effects.Runs.Answered = append(r.effects.Runs.Answered, e.slot)
+	}
+}
+
+// countNoVoteInRun counts a reply to a read, and with a majority answers the reader.
+func (r *Replica) countNoVoteInRun(i int, seat paxos.Seat) {
+	e := &r.inRuns.list[i]
+	if int(seat) >= r.size() {
+		return
+	}
+	if e.acks = e.acks.With(seat); e.acks.Len() >= paxos.Majority(r.size()) {
+		r.effects.Runs.Answered = append(r.effects.Runs.Answered, e.slot)
+		r.inRuns.remove(i)
 	}
 }
 
@@ -208,7 +260,7 @@ func (r *Replica) countsInRun(m *Message) bool {
 		return false
 	}
 	i := r.asksInRun(m.Slot)
-	if i < 0 || r.fenced(m) || m.Ballot != r.inRuns.list[i].slot.Vote().Voted {
+	if i < 0 || r.inRuns.list[i].slot.read || r.fenced(m) || m.Ballot != r.inRuns.list[i].slot.Vote().Voted {
 		return false
 	}
 	r.countInRun(&r.inRuns.list[i], m.Seat)
@@ -288,7 +340,7 @@ func (r *Replica) endFlushInRuns() {
 	for i := range in.list {
 		e := &in.list[i]
 		switch castNow := e.durable != e.begun && e.now == voted; {
-		case castNow && e.slot.asked != nil:
+		case castNow && e.slot.atHome():
 			r.countInRun(e, r.header.Seat)
 		case castNow:
 			r.effects.Runs.Voted = append(r.effects.Runs.Voted, e.slot)
@@ -305,7 +357,7 @@ func (r *Replica) endFlushInRuns() {
 // LeaveRun takes a slot out of its run, if it is in one and undecided. That may be done at any time. It must be done
 // before the caller forgets the run, or the replica would keep the slot for ever.
 func (r *Replica) LeaveRun(slot string) {
-	if i := r.inRuns.named(slot); i >= 0 && r.inRuns.list[i].now == voted {
+	if i := r.inRuns.named(slot); i >= 0 && r.inRuns.list[i].now != decided {
 		r.leaveRun(i)
 	}
 }
@@ -318,7 +370,7 @@ func (r *Replica) LeaveRuns() {
 
 // asksInRun returns the index of a slot for which a request waits in its run, or -1.
 func (r *Replica) asksInRun(slot string) int {
-	if i := r.inRuns.named(slot); i >= 0 && r.inRuns.list[i].now == voted && r.inRuns.list[i].slot.asked != nil {
+	if i := r.inRuns.named(slot); i >= 0 && r.inRuns.list[i].now != decided && r.inRuns.list[i].slot.atHome() {
 		return i
 	}
 	return -1
@@ -342,10 +394,8 @@ func (r *Replica) leaveRuns() {
 }
 
 func (r *Replica) leaveRun(i int) {
-	in, e := &r.inRuns, r.inRuns.list[i]
-	in.count(&e, -1)
-	in.list = slices.Delete(in.list, i, i+1)
-	in.notePresent()
+	e := r.inRuns.list[i]
+	r.inRuns.remove(i)
 	r.spellOut(&e)
 }
 
@@ -358,7 +408,7 @@ func (r *Replica) spellOut(e *inRun) {
 		}
 		was, now := s.record(from), s.record(to)
 		if w.put(s.Name(), &was, &now); e.now == voted {
-			w.tellVote(len(w.list)-1, s.run.Home)
+			w.tellVote(len(w.list)-1, s.run.ID.Home)
 		}
 	}
 	put(&r.flushing.writes, e.durable, e.begun)
@@ -367,10 +417,13 @@ func (r *Replica) spellOut(e *inRun) {
 		return
 	}
 	r.effects.Runs.Left = append(r.effects.Runs.Left, s)
-	if s.asked != nil {
+	if s.read {
+		q := r.newQuestion(s.Name(), &paxos.Record{})
+		q.readers = append(q.readers, reader{s.asked().id, e.acks})
+	} else if s.atHome() {
 		vote := s.Vote()
 		q := r.newQuestion(s.Name(), &vote)
-		q.proposers, q.round = append(q.proposers, *s.asked), paxos.Skip(vote.Voted, s.asked.proposal)
+		q.proposers, q.round = append(q.proposers, *s.asked()), paxos.Skip(vote.Voted, s.asked().proposal)
 		q.round.Acks, q.inRun = e.acks, s
 	}
 }

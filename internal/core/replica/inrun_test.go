@@ -26,6 +26,7 @@ func TestARunDoesJustWhatItsSingleMessagesWould(t *testing.T) {
 	for _, what := range []string{
 		"decided in a run at the home", "decided in a run elsewhere", "left at the home", "left elsewhere", "a run of several groups",
 		"single accept", "single accepted", "single mark", "a single of an earlier epoch", "a vote and its mark in one write", "a bit for a slot that has left",
+		"a read answered in a run", "a read left", "single query", "single no-vote", "a run of reads and proposals",
 	} {
 		if seen[what] < 20 {
 			t.Errorf("the histories had %d cases of %q", seen[what], what)
@@ -222,13 +223,20 @@ func (c *twinCluster) both(n *twinNode, group int, event func(*replica.Replica))
 
 func (c *twinCluster) proposeRun(n *twinNode) {
 	var b replica.RunBuilder
-	b.Begin(replica.RunID{Home: n.id, Boot: n.boots, Number: uint64(c.ids)}, 5, 0)
+	b.Begin(replica.RunID{Home: n.id, Boot: n.boots, Number: uint64(c.ids)}, nil, 5, 0)
 	for range 12 {
 		group, slot := c.random.IntN(twinGroups), c.slot()
 		id, p := c.proposal()
-		if g := &n.groups[group]; g.replicas[0].ProposeInRun(&b, uint32(group), replica.WithTLS, id, slot, p) {
+		if g := &n.groups[group]; c.random.IntN(8) == 0 {
+			if g.replicas[0].ReadInRun(&b, uint32(group), id, slot) {
+				c.note("%d/%d: read %s in a run", n.id, group, slot)
+				g.replicas[1].Read(id, slot)
+				c.epochs[g.replicas[0].Epoch().Stamp()] = *g.replicas[0].Epoch()
+			}
+		} else if g.replicas[0].ProposeInRun(&b, uint32(group), replica.WithTLS, id, slot, p) {
 			c.note("%d/%d: propose %s in a run", n.id, group, slot)
 			g.replicas[1].Propose(id, slot, p)
+			g.replicas[0].Pending().Ballots++
 			c.epochs[g.replicas[0].Epoch().Stamp()] = *g.replicas[0].Epoch()
 		}
 	}
@@ -238,6 +246,9 @@ func (c *twinCluster) proposeRun(n *twinNode) {
 	}
 	if n.runs[run.ID] = run; run.Slots[0].Group() != run.Slots[len(run.Slots)-1].Group() {
 		c.seen["a run of several groups"]++
+	}
+	if reads := run.Reads(); reads.Len() > 0 && reads.Len() < len(run.Slots) {
+		c.seen["a run of reads and proposals"]++
 	}
 	c.compare(n, []byte(message))
 }
@@ -324,7 +335,7 @@ func (c *twinCluster) deliver(p twinPacket) {
 		g, m := &n.groups[s.Group()], c.single(kind, p, s)
 		c.note("%d/%d: %v %s from %d, in a run", n.id, s.Group(), kind, s.Name(), p.from)
 		if !g.replicas[0].ReceiveInRun(kind, p.from, s) {
-			if c.seen["single "+kind.String()]++; m.Epoch != *g.replicas[0].Epoch() {
+			if c.seen["single "+m.Kind.String()]++; m.Epoch != *g.replicas[0].Epoch() {
 				c.seen["a single of an earlier epoch"]++
 			}
 			g.replicas[0].Receive(&m)
@@ -358,7 +369,16 @@ func (c *twinCluster) compare(n *twinNode, run []byte) {
 			}
 			c.seen["a bit for a slot that has left"] += len(slices.DeleteFunc(slices.Clone(effects.Runs.Marked), func(s *replica.RunSlot) bool { return slices.Contains(effects.Runs.Decided, s) }))
 			for _, s := range effects.Runs.Left {
-				c.seen["left "+placeOf(s)]++
+				if s.IsRead() {
+					c.seen["a read left"]++
+				} else {
+					c.seen["left "+placeOf(s)]++
+				}
+			}
+			for _, s := range effects.Runs.Answered {
+				if effects.Answers = append(slices.Clip(effects.Answers), s.Answer()); s.IsRead() {
+					c.seen["a read answered in a run"]++
+				}
 			}
 			for _, entry := range effects.Learned {
 				did[twin] = append(did[twin], fmt.Sprint(group, " learned ", entry))
@@ -437,7 +457,8 @@ func TestASingleVoteCountsForASlotInARunOnlyInItsBallotAndFromAPresentIncarnatio
 		vote := home.run.Slots[0].Single(replica.Accepted, 3, 1, home.Epoch())
 		c.spoil(&vote)
 		home.Receive(&vote)
-		if won := len(home.Effects().Answers) > 0; won != c.counts {
+		effects := home.Effects()
+		if won := len(effects.Answers)+len(effects.Runs.Answered) > 0; won != c.counts {
 			t.Errorf("%s has decided the slot: %t", name, won)
 		}
 	}

@@ -17,6 +17,9 @@ import (
 //   - Accepted: the run's id, and a bit for each slot that the sender has voted for, in the epoch that has the slot's stamp.
 //   - Mark: the same, with a bit for each slot that has chosen its proposal.
 //
+// A run may also carry reads of slots that its sender has no record of. The sender need not be those slots' home, but it is
+// called the home of the run. For such a slot the run stands for a Query, and the bit for a NoVote. It is never marked.
+//
 // This file has their encoding, and RunSlot.Single, which says what they mean. A replica may skip the single message, and
 // inrun.go shows why that changes nothing.
 
@@ -32,25 +35,34 @@ type RunID struct {
 
 // Run is a run, as its home has made it or another node has read it.
 type Run struct {
-	ID RunID
+	runHead
 	// Slots never move, and only their DiskNotes change, so replicas under different locks may point to them.
 	Slots []RunSlot
 }
 
-// RunSlot is one slot of a run.
+// runHead is what the slots of a run share.
+type runHead struct {
+	ID RunID
+	// HomeNote is for the node that makes the run, which may note there what it needs to answer the requests.
+	HomeNote any
+	// requests has one for each slot at the home, and is nil elsewhere. That of a read has only an id.
+	requests []proposer
+}
+
+// RunSlot is one slot of a run. It fills one line of the processor's cache.
 type RunSlot struct {
-	run *RunID
+	run *runHead
 	// text has the encodings of the name, the ballot and the proposal, which begin at these offsets. That of the name leaves out its length.
+	// A read has readMark, its seat and its QueryID in place of the ballot, and no proposal.
 	text                         string
 	nameAt, ballotAt, proposalAt uint16
 	group                        uint16
 	tag                          uint32
 	index                        uint8
-	seat                         paxos.Seat // of the ballot
+	seat                         paxos.Seat // of the home
+	read                         bool
 	stamp                        uint64
 	homes                        paxos.HomesID // of the ballot
-	// asked is the request that waits for the slot. It is nil except at the home.
-	asked *proposer
 	// DiskNote is for the disk, which may note there where it has put the slot's vote. Nothing else uses it.
 	DiskNote uint64
 }
@@ -58,8 +70,25 @@ type RunSlot struct {
 // maxRunText bounds the text of one slot, whose offsets must fit.
 const maxRunText = math.MaxUint16
 
+// readMark is a byte with which no home ballot begins.
+const readMark = 0x7f
+
 // Run returns the id of the slot's run.
-func (s *RunSlot) Run() RunID { return *s.run }
+func (s *RunSlot) Run() RunID { return s.run.ID }
+
+// HomeNote returns that of the slot's run.
+func (s *RunSlot) HomeNote() any { return s.run.HomeNote }
+
+// Index returns the slot's place in its run.
+func (s *RunSlot) Index() int { return int(s.index) }
+
+// IsRead reports whether the run asks for the slot's record, and not for a vote.
+func (s *RunSlot) IsRead() bool { return s.read }
+
+func (s *RunSlot) atHome() bool { return s.run.requests != nil }
+
+// asked returns the request that waits for the slot at its home.
+func (s *RunSlot) asked() *proposer { return &s.run.requests[s.index] }
 
 // Group returns the id of the slot's group.
 func (s *RunSlot) Group() uint32 { return uint32(s.group) }
@@ -75,16 +104,21 @@ func (s *RunSlot) Size() int { return len(s.text) }
 
 // Request returns the request that waits for the slot at its home, and 0 at any other node.
 func (s *RunSlot) Request() RequestID {
-	if s.asked == nil {
+	if !s.atHome() {
 		return 0
 	}
-	return s.asked.id
+	return s.asked().id
 }
 
-// Asked returns the proposal of that request.
-func (s *RunSlot) Asked() paxos.Proposal { return s.asked.proposal }
+// Answer returns the answer to that request, for a slot among RunEffects.Answered.
+func (s *RunSlot) Answer() Answer {
+	if s.read {
+		return Answer{Request: s.asked().id, Outcome: Undecided}
+	}
+	return Answer{s.asked().id, Won, s.asked().proposal}
+}
 
-// Vote returns the record of a replica that has voted for the slot.
+// Vote returns the record of a replica that has voted for the slot, which must not be a read.
 func (s *RunSlot) Vote() paxos.Record {
 	encoded := s.text[s.ballotAt:]
 	r := wire.NewSharingReader([]byte(encoded), encoded)
@@ -92,18 +126,36 @@ func (s *RunSlot) Vote() paxos.Record {
 	return paxos.Record{Promised: ballot, Voted: ballot, Proposal: paxos.ReadProposal(&r)}
 }
 
-// Single returns the message of the given kind that a message about the run stands for, as far as this slot goes. The epoch
+// Single returns the message that one of the given kind about the run stands for, as far as this slot goes. The epoch
 // must be the one that has the slot's Stamp.
 func (s *RunSlot) Single(kind Kind, from, to NodeID, epoch *Epoch) Message {
-	vote := s.Vote()
-	m := Message{Kind: kind, From: from, To: to, Seat: vote.Voted.Seat, Epoch: *epoch, Slot: s.Name(), Ballot: vote.Voted}
-	if kind == Accept {
-		m.Proposal = vote.Proposal
-	}
+	m := Message{Kind: kind, From: from, To: to, Seat: s.seat, Epoch: *epoch, Slot: s.Name()}
 	if kind == Accepted {
 		m.Seat = epoch.onlySeatOf(from)
 	}
+	if s.read {
+		r := wire.NewReader([]byte(s.text[s.ballotAt:]))
+		if _, m.Query = readQuery(&r); kind == Accept {
+			m.Kind = Query
+		} else if kind == Accepted {
+			m.Kind = NoVote
+		}
+		return m
+	}
+	vote := s.Vote()
+	if m.Ballot = vote.Voted; kind == Accept {
+		m.Proposal = vote.Proposal
+	}
 	return m
+}
+
+func appendQuery(b []byte, seat paxos.Seat, id QueryID) []byte {
+	return wire.AppendUint(wire.AppendWord(append(b, readMark, byte(seat)), id.Boot), uint64(id.Request))
+}
+
+func readQuery(r *wire.Reader) (paxos.Seat, QueryID) {
+	r.Uint()
+	return paxos.ReadSeat(r), QueryID{r.Word(), RequestID(r.Uint())}
 }
 
 // onlySeatOf returns the seat of a node that has voted in a run. It does so only in an epoch that gives it one seat. For a node
@@ -112,62 +164,70 @@ func (e *Epoch) onlySeatOf(node NodeID) paxos.Seat {
 	return paxos.Seat(bits.TrailingZeros8(uint8(e.SeatsOf(node))))
 }
 
-// RunBuilder makes a run at its home: see Replica.ProposeInRun.
+// RunBuilder makes a run at its home: see Replica.ProposeInRun and Replica.ReadInRun.
 type RunBuilder struct {
 	id          RunID
+	note        any
 	slots, size int
 	run         *Run
-	asked       []proposer
 	text        strings.Builder // the whole message
 	scratch     []byte
 }
 
-// Begin starts a run with room for so many slots, whose names and proposals take about size bytes. It costs nothing until a slot joins.
-func (b *RunBuilder) Begin(id RunID, slots, size int) {
-	b.run, b.id, b.slots, b.size = nil, id, min(slots, MaxRunSlots), size
+// Begin starts a run with a HomeNote, and with room for so many slots, whose names and proposals take about size bytes. It costs
+// nothing until a slot joins.
+func (b *RunBuilder) Begin(id RunID, note any, slots, size int) {
+	b.run, b.id, b.note, b.slots, b.size = nil, id, note, min(slots, MaxRunSlots), size
 }
 
 // Len returns the number of slots that have joined.
-func (b *RunBuilder) Len() int { return len(b.asked) }
+func (b *RunBuilder) Len() int {
+	if b.run == nil {
+		return 0
+	}
+	return len(b.run.Slots)
+}
 
 func (b *RunBuilder) allocate() {
-	const envelope, perSlot = 24, 36
-	b.run, b.asked = &Run{ID: b.id, Slots: make([]RunSlot, 0, b.slots)}, make([]proposer, 0, b.slots)
+	const envelope, perSlot = 24, 44
+	b.run = &Run{runHead{b.id, b.note, make([]proposer, b.slots)}, make([]RunSlot, 0, b.slots)}
 	b.text.Reset()
 	b.text.Grow(envelope + b.slots*perSlot + b.size)
 	b.scratch = b.id.append(append(b.scratch[:0], byte(Accept)))
 	b.text.Write(b.scratch)
 }
 
-// add returns nil if the run has no room for the slot.
-func (b *RunBuilder) add(group uint32, stamp uint64, slot string, ballot paxos.Ballot, asked proposer) *RunSlot {
+// add adds a slot of which the stamp, the tag, the seat and read are set. A proposal has a ballot, and a read has a boot id.
+// It returns nil if the run has no room.
+func (b *RunBuilder) add(group uint32, slot string, s RunSlot, ballot paxos.Ballot, asked *proposer) *RunSlot {
 	if b.run == nil {
 		b.allocate()
 	}
 	slots := b.run.Slots
-	encoded := wire.AppendWord(wire.AppendUint(b.scratch[:0], uint64(group)), stamp)
+	encoded := wire.AppendWord(wire.AppendUint(b.scratch[:0], uint64(group)), s.stamp)
 	prefix := len(encoded)
 	encoded = wire.AppendString(encoded, slot)
-	ballotAt := len(encoded) - prefix
-	encoded = ballot.Append(encoded)
-	proposalAt := len(encoded) - prefix
-	if b.scratch = asked.proposal.Append(encoded); len(slots) == cap(slots) || len(b.scratch) > maxRunText || group > math.MaxUint16 {
+	if s.ballotAt = uint16(len(encoded) - prefix); s.read {
+		encoded = appendQuery(encoded, s.seat, QueryID{ballot.Boot, asked.id})
+	} else {
+		encoded = ballot.Append(encoded)
+		s.proposalAt, s.homes = uint16(len(encoded)-prefix), ballot.Homes
+		encoded = asked.proposal.Append(encoded)
+	}
+	if b.scratch = encoded; len(slots) == cap(slots) || len(encoded) > maxRunText || group > math.MaxUint16 {
 		return nil
 	}
-	b.text.Write(b.scratch)
-	b.asked = append(b.asked, asked)
-	b.run.Slots = append(slots, RunSlot{
-		run: &b.run.ID, text: b.text.String()[b.text.Len()-len(b.scratch)+prefix:],
-		nameAt: uint16(ballotAt - len(slot)), ballotAt: uint16(ballotAt), proposalAt: uint16(proposalAt),
-		group: uint16(group), tag: byslot.Tag(slot), index: uint8(len(slots)), stamp: stamp, seat: ballot.Seat, homes: ballot.Homes, asked: &b.asked[len(slots)],
-	})
+	b.text.Write(encoded)
+	s.run, s.text = &b.run.runHead, b.text.String()[b.text.Len()-len(encoded)+prefix:]
+	s.nameAt, s.group, s.index = s.ballotAt-uint16(len(slot)), uint16(group), uint8(len(slots))
+	b.run.Slots, b.run.requests[len(slots)] = append(slots, s), *asked
 	return &b.run.Slots[len(slots)]
 }
 
 // End returns the run and its message, or nil if no slot has joined it. The message is for the other nodes of its groups.
 func (b *RunBuilder) End() (run *Run, message string) {
 	run, message = b.run, b.text.String()
-	b.run, b.asked = nil, nil
+	b.run, b.note = nil, nil
 	if b.text.Reset(); run == nil || len(run.Slots) == 0 {
 		return nil, ""
 	}
@@ -190,17 +250,22 @@ func DecodeRun(from NodeID, message []byte) (*Run, error) {
 	if Kind(r.Uint()) != Accept {
 		r.Fail()
 	}
-	run := &Run{ID: RunID{from, r.Word(), r.Uint()}, Slots: make([]RunSlot, 0, min(1+r.Len()/usualSlotBytes, MaxRunSlots))}
+	run := &Run{runHead{ID: RunID{from, r.Word(), r.Uint()}}, make([]RunSlot, 0, min(1+r.Len()/usualSlotBytes, MaxRunSlots))}
 	at := func() int { return len(message) - r.Len() }
 	for r.Len() > 0 && len(run.Slots) < MaxRunSlots {
-		s := RunSlot{run: &run.ID, index: uint8(len(run.Slots)), group: uint16(r.UpTo(math.MaxUint16)), stamp: r.Word()}
+		s := RunSlot{run: &run.runHead, index: uint8(len(run.Slots)), group: uint16(r.UpTo(math.MaxUint16)), stamp: r.Word()}
 		start := at()
 		name := r.Text()
 		s.tag, s.nameAt, s.ballotAt = byslot.Tag(name), uint16(at()-len(name)-start), uint16(at()-start)
-		ballot := paxos.ReadBallot(&r)
-		s.seat, s.homes, s.proposalAt = ballot.Seat, ballot.Homes, uint16(at()-start)
-		paxos.ReadProposal(&r)
-		if s.text = text[start:at()]; !ballot.IsHome() || len(s.text) > maxRunText {
+		if s.read = r.Len() > 0 && message[at()] == readMark; s.read {
+			s.seat, _ = readQuery(&r)
+		} else if ballot := paxos.ReadBallot(&r); ballot.IsHome() {
+			s.seat, s.homes, s.proposalAt = ballot.Seat, ballot.Homes, uint16(at()-start)
+			paxos.ReadProposal(&r)
+		} else {
+			r.Fail()
+		}
+		if s.text = text[start:at()]; len(s.text) > maxRunText {
 			r.Fail()
 		}
 		run.Slots = append(run.Slots, s)
@@ -229,6 +294,16 @@ func (set SlotSet) With(other SlotSet) SlotSet {
 func (set SlotSet) Without(other SlotSet) SlotSet {
 	for i := range set {
 		set[i] &^= other[i]
+	}
+	return set
+}
+
+// Reads returns the places of the run's reads.
+func (run *Run) Reads() (set SlotSet) {
+	for i := range run.Slots {
+		if s := &run.Slots[i]; s.read {
+			set.Add(s)
+		}
 	}
 	return set
 }
@@ -297,6 +372,8 @@ func DecodeRunBits(from, to NodeID, message []byte) (RunBits, error) {
 type RunEffects struct {
 	// Voted are the slots whose votes are to be sent, and Marked those whose marks are. Gather makes both messages.
 	Voted, Marked []*RunSlot
+	// Answered are the slots whose requests have ended: see RunSlot.Answer. Effects.Answers leaves those out.
+	Answered []*RunSlot
 	// Decided are the slots in runs whose decisions are new to the replica.
 	Decided []*RunSlot
 	// Left are undecided slots that the replica has taken out of their runs. At the home they now need timers.
@@ -318,12 +395,12 @@ func (e *RunEffects) Gather(messages []RunBits) []RunBits {
 func withBit(messages []RunBits, kind Kind, s *RunSlot) []RunBits {
 	const latest = 64
 	for i := len(messages) - 1; i >= max(len(messages)-latest, 0); i-- {
-		if m := &messages[i]; m.Run.Number == s.run.Number && m.Run == *s.run && m.Kind == kind {
+		if m := &messages[i]; m.Run.Number == s.run.ID.Number && m.Run == s.run.ID && m.Kind == kind {
 			m.Slots.Add(s)
 			return messages
 		}
 	}
-	messages = append(messages, RunBits{Kind: kind, Run: *s.run})
+	messages = append(messages, RunBits{Kind: kind, Run: s.run.ID})
 	messages[len(messages)-1].Slots.Add(s)
 	return messages
 }

@@ -12,11 +12,21 @@ import (
 // runOf has the first replica of a formed group propose a value for each of its slots among some names, as one run.
 func runOf(t testing.TB, names int, value string) (*replica.Run, []byte) {
 	var b replica.RunBuilder
-	b.Begin(replica.RunID{Home: 1, Boot: 7, Number: 300}, names, 0)
+	b.Begin(replica.RunID{Home: 1, Boot: 7, Number: 300}, nil, names, 0)
 	home := formGroup(t).members[0]
 	for i := range names {
 		home.ProposeInRun(&b, uint32(i), replica.WithTLS, replica.RequestID(i+1), fmt.Sprint("batch/", i), paxos.Proposal{Key: "k", Value: value})
 	}
+	run, message := b.End()
+	return run, []byte(message)
+}
+
+func runOfReads(t testing.TB) (*replica.Run, []byte) {
+	var b replica.RunBuilder
+	b.Begin(replica.RunID{Home: 2, Boot: 7, Number: 300}, nil, 2, 0)
+	reader := formGroup(t).members[1]
+	reader.ReadInRun(&b, 3, 200, "x")
+	reader.ReadInRun(&b, 4, 201, "y")
 	run, message := b.End()
 	return run, []byte(message)
 }
@@ -57,18 +67,25 @@ func TestTheEncodingsOfRunsNeverChange(t *testing.T) {
 	if got := fmt.Sprintf("%x %x", message, bits.Append(nil)); got != want {
 		t.Errorf("got %s", got)
 	}
+	const wantReads = "030700000000000000ac02" + "033f4ef1c4baa9eae801787f010000000100000000c801" + "043f4ef1c4baa9eae801797f010000000100000000c901"
+	if _, got := runOfReads(t); fmt.Sprintf("%x", got) != wantReads {
+		t.Errorf("got %x", got)
+	}
 }
 
 func FuzzRun(f *testing.F) {
 	_, message := runOf(f, 12, "v")
-	for n := range len(message) + 1 {
-		f.Add(message[:n])
+	_, reads := runOfReads(f)
+	for _, message := range [][]byte{message, reads} {
+		for n := range len(message) + 1 {
+			f.Add(message[:n])
+		}
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		_, _ = replica.DecodeRunBits(1, 2, message)
 		run, err := replica.DecodeRun(1, message)
 		for i := 0; err == nil && i < len(run.Slots); i++ {
-			if s := &run.Slots[i]; !s.Vote().Voted.IsHome() || !strings.Contains(string(message), s.Name()) {
+			if s := &run.Slots[i]; !s.IsRead() && !s.Vote().Voted.IsHome() || !strings.Contains(string(message), s.Name()) {
 				t.Errorf("slot %q has the vote %+v", s.Name(), s.Vote())
 			}
 		}

@@ -357,6 +357,9 @@ func (g *group) collect(i int) {
 			to = ""
 		}
 	}
+	for _, s := range effects.Runs.Answered {
+		effects.Answers = append(effects.Answers, s.Answer())
+	}
 	for _, answer := range effects.Answers {
 		if m.sweep != nil {
 			m.sweep.Answered(slot, answer.Outcome)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -24,7 +25,7 @@ type Ask struct {
 	mesh.Ticket
 }
 
-// AskAll hands each request to its group's replica, and may reorder them. If there is no replica, or it could not
+// AskAll hands each request to its group's replica, and may reorder or overwrite them. If there is no replica, or it could not
 // finish a round, the request is refused at once, so that the asker can try another. AskAll never blocks on the disk,
 // but an answer may be delayed by it without limit or never come, so the asker needs a timer.
 func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
@@ -32,17 +33,25 @@ func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 	if h != nil {
 		h.repair.NoteCaller()
 	}
+	if len(asks) < Run && out.IsHeld() {
+		rs.postponeNew(out, h, asks)
+	} else {
+		h.askAll(out, asks, false)
+	}
+}
+
+func (h *host) askAll(out *mesh.Batch, asks []Ask, areNew bool) {
 	runs := h.makeRuns(out, asks)
 	defer runs.end()
 	w := spareWarmed.Get().(*warmed)
 	defer w.release()
 	for i := range asks {
 		if i%Run == 0 {
-			w.warmAsks(h, asks[i:min(i+Run, len(asks))])
+			w.warmAsks(h, asks[i:min(i+Run, len(asks))], areNew)
 		}
 		a := &asks[i]
 		if g := w.groups[i%Run]; g.enterFor(out) {
-			if g.memory.hint = w.hints[i%Run]; !runs.propose(g, a) {
+			if g.memory.hint = w.hints[i%Run]; !runs.add(g, a) {
 				g.take(out, &a.Request, a.Ticket)
 			}
 			g.memory.hint = nil
@@ -51,6 +60,62 @@ func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 			out.Answer(a.Ticket, replica.Refused, "")
 		}
 	}
+}
+
+// postponed are requests for new slots that wait for the outbox's next writes. Their messages would have had to wait as long,
+// and this way the calls of many quiet connections share one run.
+type postponed struct {
+	replicas    *Replicas
+	mu          sync.Mutex
+	asks, spare []Ask
+}
+
+// postponeNew postpones the requests that could go in a run. Any other may be answered at once, or join a round.
+func (rs *Replicas) postponeNew(out *mesh.Batch, h *host, asks []Ask) {
+	later := asks[:0]
+	for i := range asks {
+		a := &asks[i]
+		g := h.group(a.Group)
+		if !g.enterFor(out) {
+			out.Answer(a.Ticket, replica.Refused, "")
+			continue
+		}
+		if g.isNew(a.Slot) && !a.Large() {
+			later = append(later, *a)
+		} else {
+			g.take(out, &a.Request, a.Ticket)
+		}
+		g.leave(out)
+	}
+	if p := &rs.postponed; len(later) > 0 {
+		p.mu.Lock()
+		p.replicas, p.asks = rs, append(p.asks, later...)
+		full := len(p.asks) >= replica.MaxRunSlots/2
+		if p.mu.Unlock(); full {
+			p.Resume(out)
+		} else {
+			out.Postpone(p)
+		}
+	}
+}
+
+// isNew reports whether the replica votes, and is known to have nothing about a slot. The group must be entered.
+func (g *group) isNew(slot string) bool {
+	record, known := g.replica.Record(slot)
+	return known && !record.Decided && record == paxos.Record{} && g.replica.Voting() && g.open.Find(slot) < 0
+}
+
+// Resume implements mesh.Postponed.
+func (p *postponed) Resume(out *mesh.Batch) {
+	p.mu.Lock()
+	asks, h := p.asks, p.replicas.host.Load()
+	p.asks, p.spare = p.spare, nil
+	p.mu.Unlock()
+	h.askAll(out, asks, true)
+	clear(asks)
+	p.mu.Lock()
+	p.spare = asks[:0]
+	p.mu.Unlock()
 }
 
 // take hands a request to the replica, now or once its record is in memory.
@@ -127,11 +192,11 @@ func (n *machine) couldVote(id uint32) bool {
 	return (id == n.ID || n.Up(id)) && !n.cannotFlush(id) && !n.replicas.IsDrained(id)
 }
 
-// ask is a request that the replica has not answered yet.
+// ask is a request that the replica has not answered yet, and whose slot is not in a run.
 type ask struct {
 	id       replica.RequestID // 0 in a free place
 	slot     string
-	open     *openSlot // nil if it is answered at once, and while its slot is in a run
+	open     *openSlot // nil if it is answered at once
 	proposes bool
 	asker    mesh.Ticket
 	since    time.Time
@@ -149,9 +214,17 @@ const keptAsks = 64
 
 func (as *asks) place(id replica.RequestID) *ask { return &as.places[int(id)&(len(as.places)-1)] }
 
-// add returns a new request, with an id that has never been used. It is valid until the next add.
-func (as *asks) add() *ask {
-	if as.waiting++; 2*as.waiting > len(as.places) {
+// newID returns an id that has never been used.
+func (as *asks) newID() replica.RequestID {
+	for as.last++; as.waiting > 0 && as.place(as.last).id != 0; {
+		as.last++
+	}
+	return as.last
+}
+
+// add returns a new request, which is valid until the next add. Only an id from before other requests can find its place taken.
+func (as *asks) add(id replica.RequestID) *ask {
+	for as.waiting++; 2*as.waiting > len(as.places) || as.place(id).id != 0; {
 		old := as.places
 		as.places = make([]ask, max(2*len(old), 2))
 		for _, a := range old {
@@ -160,11 +233,8 @@ func (as *asks) add() *ask {
 			}
 		}
 	}
-	for as.last++; as.place(as.last).id != 0; {
-		as.last++
-	}
-	a := as.place(as.last)
-	a.id = as.last
+	a := as.place(id)
+	a.id = id
 	return a
 }
 
@@ -190,7 +260,7 @@ func (as *asks) end(id replica.RequestID) ask {
 
 // ask hands a request to the replica. The group must be entered, and the slot in memory.
 func (g *group) ask(req *Request, from mesh.Ticket) {
-	a := g.asks.add()
+	a := g.asks.add(g.asks.newID())
 	if a.slot, a.proposes, a.asker = req.Slot, req.Propose, from; req.Propose {
 		g.replica.ProposeUnder(g.node.security(req.Proposal.Key), a.id, req.Slot, req.Proposal)
 	} else {

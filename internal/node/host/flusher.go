@@ -212,7 +212,7 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 	groups, updates = queue[:0], f.spareUpdates
 	for i, g := range queue {
 		if i%Run == 0 {
-			warmGroups(queue[i:min(i+Run, len(queue))])
+			warmFlushes(queue[i:min(i+Run, len(queue))])
 		}
 		if g.enter() {
 			batch := g.beginFlush()
@@ -232,10 +232,7 @@ func (f *flusher) release(groups []*group) {
 	out.Flushed(time.Duration(f.took.Load()))
 	for i, g := range groups {
 		if i%Run == 0 {
-			warmGroups(groups[i:min(i+Run, len(groups))])
-		}
-		if i+1 < len(groups) {
-			groups[i+1].warmFlushing()
+			warmFlushes(groups[i:min(i+Run, len(groups))])
 		}
 		if g.enterFor(out) {
 			g.endFlush()

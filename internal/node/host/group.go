@@ -16,20 +16,23 @@ import (
 // group wraps a replica, which is a pure state machine, with a lock, timers, and a record of who waits for each
 // answer.
 type group struct {
-	host *host
-	node *machine
-	id   uint32
-	disk *store.Group
-
-	refusal atomic.Pointer[refusal]
-	// ingesting is held throughout the ingestion of a table. No other replica may start on the disk meanwhile.
-	ingesting sync.Mutex
+	// What every event touches comes first: see warm.go.
 
 	mu      sync.Mutex
-	replica *replica.Replica
-	memory  *memory
 	closed  bool
 	queued  replica.Urgency // the urgency with which it is in the flusher's queue; Clean if it is not
+	id      uint32
+	replica *replica.Replica
+	memory  *memory
+	host    *host
+	node    *machine
+	disk    *store.Group
+	// runSlots and runWrites are the replica's RunMemory at its last flush.
+	runSlots  atomic.Pointer[*replica.RunSlot]
+	runWrites atomic.Pointer[replica.RunWrite]
+	asks      asks
+	open      byslot.Table[*openSlot]
+
 	// flushing is the batch of the flush in progress.
 	flushing replica.Batch
 	newEpoch bool // it changes epoch
@@ -37,16 +40,15 @@ type group struct {
 	voters   replica.VotersMet
 
 	rivals rivals
-	open   byslot.Table[*openSlot]
-	due    dueSlots // the same
-	asks   asks
+	due    dueSlots // the open slots
 	// timer looks at the open slots at lookAt, which is zero while it is not set.
 	timer     mesh.Timer
 	lookAt    time.Time
 	shorthand replica.Shorthand
 
-	// The rest is seldom read, and is not prefetched.
-
+	refusal atomic.Pointer[refusal]
+	// ingesting is held throughout the ingestion of a table. No other replica may start on the disk meanwhile.
+	ingesting     sync.Mutex
 	epoch         replica.Epoch // in the last header that went into a flush
 	copying       copying.Group
 	displacements displacements
@@ -104,6 +106,9 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 	for i := range effects.Answers {
 		g.answer(out, &effects.Answers[i])
 	}
+	for _, s := range effects.Runs.Answered {
+		g.answerInRun(out, s)
+	}
 	var settled []*openSlot // slots for which proposals are parked
 	learn := func(slot string) {
 		g.node.cfg.Calls.HearOfDecision(slot)
@@ -116,7 +121,6 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 	}
 	for _, s := range effects.Runs.Decided {
 		learn(s.Name())
-		g.tellTapOfRun(s)
 	}
 	if len(effects.Runs.Voted)+len(effects.Runs.Marked) > 0 {
 		out.RunBits, out.RunSender = effects.Runs.Gather(out.RunBits), g.host
@@ -150,7 +154,7 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 func (g *group) beginFlush() replica.Batch {
 	batch := g.replica.BeginFlush()
 	g.queued, g.flushing, g.marked = replica.Clean, batch, batch.Markers != nil
-	if batch.Header != nil && batch.Header.Epoch != g.epoch {
+	if g.noteRunMemory(); batch.Header != nil && batch.Header.Epoch != g.epoch {
 		g.epoch, g.newEpoch = batch.Header.Epoch, true
 	}
 	return batch

@@ -14,9 +14,9 @@ import (
 )
 
 type metrics struct {
-	ballots, retries          prometheus.Counter
-	readsRefused, runSlots    prometheus.Counter
-	flushSeconds, flushWrites prometheus.Histogram
+	ballots, retries                 prometheus.Counter
+	readsRefused, runSlots, runReads prometheus.Counter
+	flushSeconds, flushWrites        prometheus.Histogram
 }
 
 func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
@@ -33,6 +33,7 @@ func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
 	return &metrics{
 		ballots:      counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
 		runSlots:     counter("verdict_run_slots_total", "Those of the rounds that went out in runs, which is the cheapest way."),
+		runReads:     counter("verdict_run_reads_total", "Reads of undecided slots that went out in runs."),
 		retries:      counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
 		readsRefused: counter("verdict_disk_reads_refused_total", "Requests and messages left to other replicas because reads of the disk were far behind."),
 		flushSeconds: histogram("verdict_flush_seconds", "Time to make one batch durable.",

@@ -12,10 +12,10 @@ import (
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
-// The new slots of a burst go out in runs (replica/run.go), one for each set of nodes. A slot in a run has no openSlot and no
+// The new slots and the reads of a burst go out in runs (replica/run.go), one for each set of nodes. A slot in a run has no openSlot and no
 // timer. Its run has one, and when that finds a reason to retry, the slots leave the run and retry.go takes over.
 //
-// Bits mean nothing without their run, so both ends keep it until all its slots are marked. If some are settled in another way,
+// Bits mean nothing without their run, so both ends keep it until all its slots are marked, or are reads that have been answered. If some are settled in another way,
 // the home ends it with marks for no slot. Lost messages and forgotten runs cost only time.
 
 const (
@@ -36,10 +36,13 @@ type openRun struct {
 	since        time.Time
 	timer        mesh.Timer
 	// marked and left are guarded by openRuns.mu. Only the home notes the slots that have left.
+	// A read counts as marked once this node is done with it.
 	marked, left replica.SlotSet
 
-	followers []uint32      // those to whom this node has sent it
-	timed     time.Duration // as in openSlot
+	askers      []mesh.Ticket // at the home, of each slot
+	followers   []uint32      // those to whom this node has sent it
+	followersAt [paxos.MaxSeats]uint32
+	timed       time.Duration // as in openSlot
 }
 
 // OpenRuns returns how many runs the node keeps.
@@ -73,21 +76,25 @@ func (h *host) take(bits *replica.RunBits) *openRun {
 		return nil
 	}
 	if bits.Slots = bits.Slots.Without(run.marked); bits.Kind == replica.Mark {
-		run.marked = run.marked.With(bits.Slots)
-		if run.marked.Len() >= len(run.Slots) && run.Select(nil, replica.AllSlots.Without(run.marked)) == nil { // a bit may be for no slot
-			delete(h.runs.byID, bits.Run)
-			h.node.Timers.Stop(&run.timer)
-		}
+		h.noteMarked(run, bits.Slots)
 	}
 	return run
+}
+
+// noteMarked needs the lock of the runs.
+func (h *host) noteMarked(run *openRun, slots replica.SlotSet) {
+	run.marked = run.marked.With(slots)
+	if run.marked.Len() >= len(run.Slots) && run.Select(nil, replica.AllSlots.Without(run.marked)) == nil { // a bit may be for no slot
+		delete(h.runs.byID, run.ID)
+		h.node.Timers.Stop(&run.timer)
+	}
 }
 
 // newRun is a run that a burst is making.
 type newRun struct {
 	replica.RunBuilder
-	id   replica.RunID
-	open *openRun // nil until it has a slot
-	size int
+	open          *openRun // which may be left over from a run that no slot joined
+	size, ballots int
 	// set stands for the holders, in any order. Those that are up read runs, if usable is set, and voters could vote.
 	set            uint64
 	usable         bool
@@ -99,25 +106,23 @@ type newRun struct {
 type runMaker struct {
 	host *host
 	out  *mesh.Batch
-	// proposals are those of the burst that have yet to be handed over, and size their bytes.
-	proposals, size int
-	runs            []*newRun // those beyond the length keep their memory
+	// asks counts those of the burst that have yet to be handed over, and size their bytes.
+	asks, size int
+	runs       []*newRun // those beyond the length keep their memory
 }
 
 var runMakers = sync.Pool{New: func() any { return new(runMaker) }}
 
 func (h *host) makeRuns(out *mesh.Batch, asks []Ask) *runMaker {
 	m := runMakers.Get().(*runMaker)
-	m.host, m.out, m.proposals, m.size = h, out, 0, 0
+	m.host, m.out, m.asks, m.size = h, out, 0, 0
 	for i := range asks {
-		if req := &asks[i].Request; req.fitsRun() {
-			m.proposals, m.size = m.proposals+1, m.size+req.size()
+		if req := &asks[i].Request; !req.Large() {
+			m.asks, m.size = m.asks+1, m.size+req.size()
 		}
 	}
 	return m
 }
-
-func (r *Request) fitsRun() bool { return r.Propose && !r.Large() }
 
 // end sends the runs.
 func (m *runMaker) end() {
@@ -128,36 +133,50 @@ func (m *runMaker) end() {
 	runMakers.Put(m)
 }
 
-// propose reports whether a request has joined a run. The group must be entered.
-func (m *runMaker) propose(g *group, a *Ask) bool {
-	if !a.fitsRun() {
+// add reports whether a request has joined a run. The group must be entered.
+func (m *runMaker) add(g *group, a *Ask) bool {
+	if a.Large() {
 		return false
 	}
-	defer func() { m.proposals, m.size = m.proposals-1, m.size-a.size() }()
+	asks, size := m.asks, m.size
+	if m.asks, m.size = asks-1, size-a.size(); !a.Propose && !g.isNew(a.Slot) {
+		return false
+	}
 	run := m.runFor(g.replica.Epoch())
 	if !g.mayUse(run) || g.open.Find(a.Slot) >= 0 || g.rivals.rounds.Find(a.Slot) >= 0 {
 		return false
 	}
-	if run.open == nil {
-		// A process that is resumed from a snapshot draws the same random numbers again, but seldom in the same nanosecond.
-		run.id = replica.RunID{Home: g.node.ID, Boot: rand.Uint64(), Number: uint64(time.Now().Nanosecond())}
-		run.Begin(run.id, m.proposals, min(m.size, maxRunBytes))
+	if run.Len() == 0 {
+		run.begin(g.node.ID, min(asks, replica.MaxRunSlots), min(size, maxRunBytes))
 	}
-	ask := g.asks.add()
-	if !g.replica.ProposeInRun(&run.RunBuilder, g.id, g.node.security(a.Proposal.Key), ask.id, a.Slot, a.Proposal) {
-		g.asks.end(ask.id)
+	open, id := run.open, g.asks.newID()
+	if a.Propose && !g.replica.ProposeInRun(&run.RunBuilder, g.id, g.node.security(a.Proposal.Key), id, a.Slot, a.Proposal) ||
+		!a.Propose && !g.replica.ReadInRun(&run.RunBuilder, g.id, id, a.Slot) {
 		return false
 	}
-	if run.open == nil {
-		now := time.Now()
-		run.open = &openRun{since: now, timed: m.host.phases.begin(now.Sub(m.host.began))}
-		m.host.runs.add(run.id, run.open)
+	if open.askers[run.Len()-1] = a.Ticket; run.Len() == 1 {
+		open.since = time.Now()
 	}
-	ask.slot, ask.proposes, ask.asker, ask.since = a.Slot, true, a.Ticket, run.open.since
+	if a.Propose {
+		if run.ballots++; run.ballots == 1 {
+			open.timed = m.host.phases.begin(open.since.Sub(m.host.began))
+		}
+	}
 	if run.size += a.size(); run.size >= maxRunBytes || run.Len() == replica.MaxRunSlots {
 		m.send(run)
 	}
 	return true
+}
+
+func (run *newRun) begin(home uint32, slots, size int) {
+	if run.open == nil {
+		run.open = new(openRun)
+	}
+	if len(run.open.askers) < slots {
+		run.open.askers = make([]mesh.Ticket, slots)
+	}
+	// A process that is resumed from a snapshot draws the same random numbers again, but seldom in the same nanosecond.
+	run.Begin(replica.RunID{Home: home, Boot: rand.Uint64(), Number: uint64(time.Now().Nanosecond())}, run.open, slots, size)
 }
 
 // runFor returns the run for the holders of an epoch. It looks at their links once in a burst.
@@ -207,15 +226,22 @@ func (g *group) mayUse(run *newRun) bool {
 // send sends a run if it has a slot. The next slot of its set begins another.
 func (m *runMaker) send(run *newRun) {
 	h, open := m.host, run.open
-	if open == nil {
+	if run.Len() == 0 {
 		return
 	}
 	var message string
 	open.Run, message = run.End()
-	open.followers = slices.Clone(run.up)
-	run.open, run.size = nil, 0
-	h.metrics.runSlots.Add(float64(len(open.Slots)))
-	h.flusher.add(len(message) + len(open.Slots)*writeOverhead)
+	open.followers = append(open.followersAt[:0], run.up...)
+	h.runs.add(open.ID, open)
+	if run.ballots > 0 {
+		h.metrics.runSlots.Add(float64(run.ballots))
+		h.metrics.ballots.Add(float64(run.ballots))
+		h.flusher.add(len(message) + run.ballots*writeOverhead)
+	}
+	if reads := len(open.Slots) - run.ballots; reads > 0 {
+		h.metrics.runReads.Add(float64(reads))
+	}
+	run.open, run.size, run.ballots = nil, 0, 0
 	open.timer.Expired = func(out *mesh.Batch) { h.lookAtRun(out, open) }
 	h.node.Timers.SetAt(&open.timer, open.since.Add(mesh.Backoff(h.node.Links.LongestTimeout(), 0)))
 	open.sendToFollowers(m.out, append(m.out.Message(mesh.TagRun), message...), len(open.Slots))
@@ -254,7 +280,11 @@ func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) err
 		if err != nil {
 			return err
 		}
-		run := &openRun{Run: decoded, since: out.Now()}
+		reads := decoded.Reads()
+		if reads.Len() == len(decoded.Slots) {
+			return h.deliverAll(out, replica.Accept, from, decoded.Select(room[:0], reads))
+		}
+		run := &openRun{Run: decoded, since: out.Now(), marked: reads}
 		if run.timer.Expired = func(out *mesh.Batch) { h.forget(out, run) }; !h.runs.add(run.ID, run) {
 			return nil
 		}
@@ -290,10 +320,10 @@ func (h *host) deliverAll(out *mesh.Batch, kind replica.Kind, from uint32, slots
 			err = ErrNoReplica
 			continue
 		}
-		if g.memory.hint = w.hints[i%Run]; inRun && g.replica.ReceiveInRun(kind, from, s) {
-			charged += s.Size() + writeOverhead
-		} else {
+		if g.memory.hint = w.hints[i%Run]; !inRun || !g.replica.ReceiveInRun(kind, from, s) {
 			g.receiveSingle(out, kind, from, s)
+		} else if !s.IsRead() {
+			charged += s.Size() + writeOverhead
 		}
 		g.memory.hint = nil
 		g.leave(out)
@@ -308,7 +338,7 @@ func (g *group) receiveSingle(out *mesh.Batch, kind replica.Kind, from uint32, s
 	var epoch replica.Epoch
 	if !g.shorthand.Expand(s.Stamp(), &epoch) {
 		g.tellUnknownStamp(out, from)
-	} else if m := s.Single(kind, from, g.node.ID, &epoch); int(m.Seat) < epoch.Size() && g.admit(kind, s.Size()) {
+	} else if m := s.Single(kind, from, g.node.ID, &epoch); int(m.Seat) < epoch.Size() && g.admit(m.Kind, s.Size()) {
 		g.receive(out, &m)
 	}
 }
@@ -384,8 +414,11 @@ func (g *group) takeLeft() {
 			g.rivals.hearHome(&replica.Message{Slot: s.Name(), From: s.Run().Home}, run.since.Sub(g.host.began))
 			continue
 		}
-		a, open := g.asks.place(s.Request()), g.openSlot(s.Name(), run.since)
-		a.open, open.asks, open.prepared, open.timed = open, append(open.asks, a.id), true, run.timed
+		open := g.openSlot(s.Name(), run.since)
+		*g.asks.add(s.Request()) = ask{s.Request(), s.Name(), open, !s.IsRead(), run.askers[s.Index()], run.since}
+		if open.asks = append(open.asks, s.Request()); !s.IsRead() {
+			open.prepared, open.timed = true, run.timed
+		}
 	}
 	effects.Left = effects.Left[:0]
 }
@@ -394,7 +427,10 @@ func (g *group) takeLeft() {
 func (rs *openRuns) noteLeft(s *replica.RunSlot) *openRun {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	run := rs.byID[s.Run()]
+	run, atHome := s.HomeNote().(*openRun)
+	if !atHome {
+		run = rs.byID[s.Run()]
+	}
 	if run == nil {
 		return &openRun{since: time.Now()}
 	}
@@ -402,9 +438,17 @@ func (rs *openRuns) noteLeft(s *replica.RunSlot) *openRun {
 	return run
 }
 
-// tellTapOfRun is tellTap for a slot that was decided in its run.
-func (g *group) tellTapOfRun(s *replica.RunSlot) {
-	if hear := g.node.tap.Load(); hear != nil && s.Request() != 0 {
-		(*hear)(replica.Entry{Slot: strings.Clone(s.Name()), Record: paxos.Decision(s.Asked())})
+// answerInRun is answer for a slot that is in its run.
+func (g *group) answerInRun(out *mesh.Batch, s *replica.RunSlot) {
+	run, answer := s.HomeNote().(*openRun), s.Answer()
+	out.Answer(run.askers[s.Index()], answer.Outcome, answer.Decision.Value)
+	if h := g.host; s.IsRead() {
+		var read replica.SlotSet
+		read.Add(s)
+		h.runs.mu.Lock()
+		defer h.runs.mu.Unlock()
+		h.noteMarked(run, read)
+	} else if hear := g.node.tap.Load(); hear != nil {
+		(*hear)(replica.Entry{Slot: strings.Clone(s.Name()), Record: paxos.Decision(answer.Decision)})
 	}
 }

@@ -1,133 +1,56 @@
 package host
 
 import (
-	"encoding/binary"
 	"sync"
 	"unsafe"
 
-	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/prefetch"
 )
 
-// The events of a batch are for many groups, and most of the time that each takes is spent waiting for its group's
-// memory. So they are taken a Run at a time, and all that a run will read is prefetched first.
+// The slots of a run or of a burst are of many groups, and most of the time that each takes is spent waiting for its group's
+// memory. So they are taken a few at a time, and all that those will read is prefetched first. No group is locked for that.
 
 const (
 	// Run is as many events as have room in the processor's nearest cache.
 	Run = 24
-	// leastRun is the fewest for which prefetching pays.
-	leastRun = 4
-	// A Replica and a Shorthand begin with the fields that every event uses, which take about so many bytes.
-	replicaFront, shorthandFront = 576, 136
+	// leastRun is the fewest for which it pays to prefetch in the store.
+	leastRun = 2
+	// A Replica, a Shorthand and a byslot.Table begin with the fields that every event uses, which take about so many bytes.
+	replicaFront, shorthandFront, tableFront = 512, 16, 24
+	// A group has seldom more slots in runs, or writes of those in one flush, than take so many bytes.
+	slotsFront, writesFront = 192, 64
 )
 
 // warmGroups prefetches what every event reads of its group, which may be nil.
 func warmGroups(groups []*group) {
 	for _, g := range groups {
-		if g != nil {
-			prefetch.Start(g, unsafe.Offsetof(g.shorthand)+shorthandFront)
-		}
+		prefetch.Start(g, unsafe.Offsetof(g.open)+tableFront)
 	}
 	for _, g := range groups {
 		if g != nil {
 			prefetch.Start(g.replica, replicaFront)
-			prefetch.Start(g.memory, unsafe.Sizeof(*g.memory))
+			prefetch.Start(g.runSlots.Load(), slotsFront)
 		}
 	}
 }
 
-// warmFor prefetches the tables that a kind of message uses. A request uses the same as a vote.
-func (g *group) warmFor(kind replica.Kind) {
-	const fewEntries = 96
-	var m replica.Memory
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.replica.Memory(&m)
-	if kind == replica.Accept || kind == replica.Mark || kind == replica.Accepted {
-		prefetch.Start(m.Waiting.Tags, 1)
-		prefetch.Start(m.Waiting.Next, 24)
-		prefetch.Start(m.NextWrite, unsafe.Sizeof(*m.NextWrite))
-	}
-	if kind == replica.Mark && len(g.flushing.Writes) > 0 { // the slowest two replicas hear the decision while their votes are at the disk
-		prefetch.Start(m.Flushing.Tags, 1)
-		prefetch.Start(m.Flushing.First, 24)
-	}
-	if homes := g.rivals.homes; kind == replica.Accept && len(homes) > 0 {
-		prefetch.Start(&homes[len(homes)-1], 2*unsafe.Sizeof(homes[0]))
-	}
-	if kind == replica.Accepted || kind == replica.NoVote {
-		for _, table := range [...]byslot.Memory{m.Questions, g.open.Memory()} {
-			prefetch.Start(table.Tags, 1)
-			prefetch.Start(table.First, fewEntries)
-		}
-		if len(g.asks.places) > 0 {
-			prefetch.Start(g.asks.place(g.asks.last), 2*unsafe.Sizeof(ask{}))
-		}
+// warmFlushes is warmGroups for the beginning or the end of a flush.
+func warmFlushes(groups []*group) {
+	warmGroups(groups)
+	for _, g := range groups {
+		prefetch.Start(&g.flushing, unsafe.Sizeof(g.flushing))
+		prefetch.Start(g.memory, unsafe.Sizeof(*g.memory))
+		prefetch.Start(g.runWrites.Load(), writesFront)
 	}
 }
 
-// warmOpenSlot follows warmFor, and prefetches what a reply reads if its slot is still open.
-func (g *group) warmOpenSlot(name []byte) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.open.Len() == 0 {
-		return
-	}
-	tag := byslot.Tag(unsafe.String(unsafe.SliceData(name), len(name)))
-	if slot, question := g.replica.QuestionMemory(tag); question != nil {
-		_, open := g.open.Guess(tag)
-		prefetch.Start(unsafe.StringData(slot), uintptr(len(slot)))
-		prefetch.Start(question, unsafe.Sizeof(*question)+unsafe.Sizeof(Request{}))
-		prefetch.Start(open, unsafe.Sizeof(*open))
-	}
-}
-
-// warmFlushing prefetches the batch whose flush has ended.
-func (g *group) warmFlushing() {
-	const most, entryBytes = 8, 24
-	var m replica.Memory
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if n := uintptr(min(len(g.flushing.Writes), most)); n > 0 {
-		g.replica.Memory(&m)
-		prefetch.Start(m.Flushing.First, n*entryBytes)
-		prefetch.Start(&g.flushing.Writes[0], n*unsafe.Sizeof(replica.Write{}))
-	}
-}
-
-// Warm prepares for a run of messages from another node, with their tags.
-func (rs *Replicas) Warm(messages [][]byte) {
-	if len(messages) < leastRun {
-		return
-	}
-	var groups [Run]*group
-	for i, b := range messages {
-		if len(b) > groupBytes && b[0] == mesh.TagReplica {
-			groups[i] = rs.group(uint32(binary.LittleEndian.Uint16(b[1:])))
-		}
-	}
-	warmGroups(groups[:])
-	hints := make([]store.Hint, 0, Run)
-	var replies [Run][]byte // the slots that they are about
-	for i, g := range groups {
-		if g == nil {
-			continue
-		}
-		kind, slot := replica.Peek(messages[i][1+groupBytes:])
-		if g.warmFor(kind); kind == replica.Accept || kind == replica.Mark || kind == replica.Query {
-			hints = append(hints, g.disk.HintBytes(slot))
-		} else if kind == replica.Accepted || kind == replica.NoVote {
-			replies[i] = slot
-		}
-	}
-	store.Warm(hints)
-	for i, slot := range &replies {
-		if slot != nil {
-			groups[i].warmOpenSlot(slot)
-		}
+// noteRunMemory notes the addresses that those need. The group must be entered.
+func (g *group) noteRunMemory() {
+	if slots, writes := g.replica.RunMemory(); slots != g.runSlots.Load() || writes != g.runWrites.Load() {
+		g.runSlots.Store(slots)
+		g.runWrites.Store(writes)
 	}
 }
 
@@ -136,12 +59,16 @@ type warmed struct {
 	groups [Run]*group
 	hints  [Run]*store.Hint
 	room   [Run]store.Hint
+	used   int
 }
 
 var spareWarmed = sync.Pool{New: func() any { return new(warmed) }}
 
 func (w *warmed) release() {
-	*w = warmed{}
+	clear(w.groups[:w.used])
+	clear(w.hints[:w.used])
+	clear(w.room[:w.used])
+	w.used = 0
 	spareWarmed.Put(w)
 }
 
@@ -150,6 +77,7 @@ func (w *warmed) warmNew(n int, name func(i int) string) {
 	hints := w.room[:0]
 	for i, g := range w.groups[:n] {
 		if w.hints[i] = nil; g != nil && n >= leastRun && name(i) != "" {
+			prefetch.Start(g.memory, 1)
 			hints = append(hints, g.disk.Hint(name(i)))
 			w.hints[i] = &hints[len(hints)-1]
 		}
@@ -162,32 +90,34 @@ func (w *warmed) warmRun(h *host, kind replica.Kind, slots []*replica.RunSlot) {
 	for i, s := range slots {
 		w.groups[i] = h.group(s.Group())
 	}
-	groups := w.groups[:len(slots)]
-	if warmGroups(groups); kind == replica.Accept {
+	w.used = max(w.used, len(slots))
+	if warmGroups(w.groups[:len(slots)]); kind == replica.Accept {
 		w.warmNew(len(slots), func(i int) string { return slots[i].Name() })
 	}
 }
 
-// warmAsks prepares for some requests.
-func (w *warmed) warmAsks(h *host, asks []Ask) {
+// warmAsks prepares for some requests. Unless they are known to be for new slots, the reads are expected to find records.
+func (w *warmed) warmAsks(h *host, asks []Ask, areNew bool) {
 	for i := range asks {
 		w.groups[i] = h.group(asks[i].Group)
 	}
+	w.used = max(w.used, len(asks))
 	groups, reads := w.groups[:len(asks)], make([]store.Hint, 0, Run)
 	warmGroups(groups)
 	for i, g := range groups {
 		switch {
-		case g == nil || len(asks) < leastRun:
-		case asks[i].Propose:
-			g.copying.Warm() // see mayUse
-		default:
-			g.warmFor(replica.Accepted)
+		case g == nil:
+		case asks[i].Propose || areNew: // see mayUse
+			prefetch.Start(&g.shorthand, shorthandFront)
+			prefetch.Start(g.replica.Epoch(), unsafe.Sizeof(replica.Epoch{}))
+			g.copying.Warm()
+		case len(asks) >= leastRun:
 			reads = append(reads, g.disk.Hint(asks[i].Slot))
 		}
 	}
 	store.Warm(reads)
 	w.warmNew(len(asks), func(i int) string {
-		if asks[i].Propose {
+		if asks[i].Propose || areNew {
 			return asks[i].Slot
 		}
 		return ""

@@ -39,6 +39,8 @@ type Batch struct {
 	delivered     int           // how many of those have been made
 	flusher       Flusher       // set if it has urgent work
 	flushed       time.Duration // how long the flush took whose replies these are, if any
+	postponed     Postponed
+	timed         bool // the outbox's timer has begun it
 }
 
 // pack is the small messages for one node.
@@ -194,8 +196,19 @@ func (out *Batch) NeedFlush(f Flusher) { out.flusher = f }
 // Flushed says that the output batch holds the replies of a flush, which took so long.
 func (out *Batch) Flushed(took time.Duration) { out.flushed = max(took, 1) }
 
-// End lets the output batch's output go. It must be called with no lock held.
-func (out *Batch) End() {
+// Postponed is work whose only output is messages and writes, and which is cheaper if it is done together.
+type Postponed interface {
+	// Resume is called with no lock held.
+	Resume(*Batch)
+}
+
+// IsHeld reports whether the outbox would hold the batch's messages, if it ended now.
+func (out *Batch) IsHeld() bool { return out.outbox.isHolding() }
+
+// Postpone has work resumed in the batch, this or a later one, with which held output leaves. A node has only one such kind of work.
+func (out *Batch) Postpone(work Postponed) { out.postponed = work }
+
+func (out *Batch) deliverAnswers() {
 	// A refusal makes its call try elsewhere, which may add to out.answers.
 	for out.delivered < len(out.answers) {
 		i, d := out.delivered, out.answers[out.delivered]
@@ -204,15 +217,24 @@ func (out *Batch) End() {
 		clear(d.answers)
 		out.answers[i] = delivery{answers: d.answers[:0]}
 	}
+}
+
+// End lets the output batch's output go. It must be called with no lock held.
+func (out *Batch) End() {
+	out.deliverAnswers()
+	for work := out.outbox.dueWork(out); work != nil; work = out.outbox.dueWork(out) {
+		work.Resume(out)
+		out.deliverAnswers()
+	}
 	if len(out.RunBits) > 0 {
 		out.RunSender.SendBits(out)
 		out.RunBits, out.RunSender = out.RunBits[:0], nil
 	}
-	if out.queuePacks(); len(out.peers) > 0 || out.flusher != nil || out.flushed > 0 {
+	if out.queuePacks(); len(out.peers) > 0 || out.flusher != nil || out.flushed > 0 || out.timed {
 		out.outbox.release(out)
 	}
 	out.open.Add(-1)
 	out.peers, out.answers, out.delivered, out.messages = out.peers[:0], out.answers[:0], 0, 0
-	out.outbox, out.now, out.flusher, out.flushed = nil, time.Time{}, nil, 0
+	out.outbox, out.now, out.flusher, out.flushed, out.timed = nil, time.Time{}, nil, 0, false
 	outputBatches.Put(out)
 }

@@ -49,12 +49,17 @@ type Outbox struct {
 	open  [2]atomic.Int64
 	waits atomic.Uint32
 
-	mu      sync.Mutex
-	next    time.Duration // when the next batch may leave, from began
-	peers   []uint32      // those with messages queued
-	flusher Flusher       // set if a flush is due
-	timer   *time.Timer
-	holding bool // the timer is set
+	// holdsUntil is next, or 0 if that had passed when it was set. hasWork says whether postponed is set.
+	holdsUntil atomic.Int64
+	hasWork    atomic.Bool
+
+	mu        sync.Mutex
+	next      time.Duration // when the next batch may leave, from began
+	postponed Postponed
+	peers     []uint32 // those with messages queued
+	flusher   Flusher  // set if a flush is due
+	timer     *time.Timer
+	holding   bool // the timer is set
 	// flushTook is how long the last flush took, or 0 if it is overdue. awaitsFlush is set while a batch's writes wait for its flush.
 	flushTook   time.Duration
 	awaitsFlush bool
@@ -117,7 +122,11 @@ func (o *Outbox) release(out *Batch) {
 		if o.dense {
 			gap = max(gap, denseGap)
 		}
-		o.next = max(o.next, now-burst*gap) + gap
+		if o.next = max(o.next, now-burst*gap) + gap; o.next > now {
+			o.holdsUntil.Store(int64(o.next))
+		} else if o.holdsUntil.Load() != 0 {
+			o.holdsUntil.Store(0)
+		}
 		if flusher, o.flusher = o.flusher, nil; o.awaitsFlush {
 			o.flushTook = 0
 		}
@@ -136,6 +145,31 @@ func (o *Outbox) release(out *Batch) {
 	if flusher != nil {
 		flusher.Wake()
 	}
+}
+
+func (o *Outbox) isHolding() bool {
+	until := time.Duration(o.holdsUntil.Load())
+	return until != 0 && time.Since(o.began) < until
+}
+
+// dueWork takes over what a batch has postponed. It returns all that is postponed if output is about to leave.
+func (o *Outbox) dueWork(out *Batch) (work Postponed) {
+	if out.postponed == nil && !o.hasWork.Load() {
+		return nil
+	}
+	now := time.Since(o.began)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if out.postponed != nil {
+		o.postponed, out.postponed = out.postponed, nil
+	}
+	if now >= o.next || o.awaitsFlush && out.flushed > 0 {
+		work, o.postponed = o.postponed, nil
+	} else if !o.holding && o.postponed != nil {
+		o.hold(o.next - now)
+	}
+	o.hasWork.Store(o.postponed != nil)
+	return work
 }
 
 // collect moves what a batch has to do into the outbox.
@@ -175,7 +209,6 @@ func (o *Outbox) expired() {
 	o.holding = false
 	o.mu.Unlock()
 	out := o.Begin()
-	o.release(out)
-	out.peers = out.peers[:0]
+	out.timed = true
 	out.End()
 }

@@ -13,8 +13,8 @@ import (
 // machine counts how often its disk is told to flush, and its network to write.
 type machine struct {
 	*mesh.Outbox
-	roundTrip       time.Duration
-	flushes, writes atomic.Int64
+	roundTrip                time.Duration
+	flushes, writes, resumed atomic.Int64
 }
 
 func (m *machine) Wake()                          { m.flushes.Add(1) }
@@ -146,6 +146,35 @@ func TestAForcedGapHoldsBatchesOnAFastNetwork(t *testing.T) {
 		m := newMachine(0)
 		if m.busy(1000, 100*time.Microsecond); m.flushes.Load() < 45 || m.flushes.Load() > 56 {
 			t.Errorf("100 ms had %d flushes, want one in 2 ms", m.flushes.Load())
+		}
+	})
+}
+
+// Resume makes the machine a piece of postponed work, which sends a message.
+func (m *machine) Resume(out *mesh.Batch) {
+	m.resumed.Add(1)
+	out.Send(2, peer.Urgent, nil)
+}
+
+func TestPostponedWorkLeavesWithTheNextWritesThoughNoEventFollows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(2 * time.Millisecond)
+		m.busy(5, 0)
+		writes := m.writes.Load()
+		for range 10 {
+			out := m.Begin()
+			if !out.IsHeld() {
+				t.Fatal("the outbox holds nothing after a burst")
+			}
+			out.Postpone(m)
+			out.End()
+		}
+		if m.resumed.Load() != 0 {
+			t.Error("the work was resumed while its message could not leave")
+		}
+		time.Sleep(2 * time.Millisecond)
+		if synctest.Wait(); m.resumed.Load() != 1 || m.writes.Load() != writes+1 {
+			t.Errorf("a gap later it has been resumed %d times, with %d writes", m.resumed.Load(), m.writes.Load()-writes)
 		}
 	})
 }
