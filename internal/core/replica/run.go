@@ -244,7 +244,7 @@ func IsRun(message []byte) bool { return len(message) > 0 && Kind(message[0]) ==
 
 // DecodeRun decodes the message that RunBuilder.End returned. It copies the message once.
 func DecodeRun(from NodeID, message []byte) (*Run, error) {
-	const usualSlotBytes = 80
+	const usualSlotBytes = 100
 	text := string(message)
 	r := wire.NewSharingReader(message, text)
 	if Kind(r.Uint()) != Accept {

@@ -15,15 +15,18 @@ const keptWrites = 96
 type writes struct {
 	list []Write
 	// voteFor has an entry for each write, with the same number: the node that is to be told of the write's vote, or 0.
-	voteFor byslot.Table[NodeID]
+	// It is apart, so that a replica whose slots are all in runs touches less memory.
+	voteFor *byslot.Table[NodeID]
 	votes   int // the entries that are not 0
 }
 
-func newWrites() writes { return writes{list: []Write{}, voteFor: byslot.New[NodeID]()} }
+func newWrites() writes { return writes{list: []Write{}, voteFor: new(byslot.New[NodeID]())} }
 
 // find returns the slot's write, or nil. It is valid until the next put.
 func (w *writes) find(slot string) *Write {
-	if i := w.voteFor.Find(slot); i >= 0 {
+	if len(w.list) == 0 {
+		return nil
+	} else if i := w.voteFor.Find(slot); i >= 0 {
 		return &w.list[i]
 	}
 	return nil
@@ -49,7 +52,9 @@ func (w *writes) tellVote(i int, node NodeID) {
 }
 
 func (w *writes) empty() {
-	if len(w.list) > keptWrites {
+	if len(w.list) == 0 {
+		return
+	} else if len(w.list) > keptWrites {
 		w.list = []Write{}
 	}
 	clear(w.list)

@@ -18,7 +18,7 @@ const (
 	// leastRun is the fewest for which it pays to prefetch in the store.
 	leastRun = 2
 	// A Replica, a Shorthand and a byslot.Table begin with the fields that every event uses, which take about so many bytes.
-	replicaFront, shorthandFront, tableFront = 512, 16, 24
+	replicaFront, shorthandFront, tableFront = 320, 16, 24
 	// A group has seldom more slots in runs, or writes of those in one flush, than take so many bytes.
 	slotsFront, writesFront = 192, 64
 )
@@ -43,6 +43,15 @@ func warmFlushes(groups []*group) {
 		prefetch.Start(&g.flushing, unsafe.Sizeof(g.flushing))
 		prefetch.Start(g.memory, unsafe.Sizeof(*g.memory))
 		prefetch.Start(g.runWrites.Load(), writesFront)
+	}
+}
+
+// warmWritten prefetches the slots of some updates, whose flush has ended.
+func warmWritten(updates []store.Update) {
+	for i := range updates {
+		for _, w := range updates[i].Batch.InRuns {
+			prefetch.Start(w.Slot, 1)
+		}
 	}
 }
 
