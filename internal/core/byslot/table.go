@@ -86,6 +86,9 @@ func (t *Table[V]) Find(slot string) int {
 	return -1
 }
 
+// MayHave is false only if no name in the table has the tag.
+func (t *Table[V]) MayHave(tag uint32) bool { return t.present&bitOf(tag) != 0 }
+
 // At returns the value of an entry. The pointer is valid until an entry is added or deleted.
 func (t *Table[V]) At(i int) *V { return &t.entries[i].value }
 

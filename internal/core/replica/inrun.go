@@ -362,6 +362,12 @@ func (r *Replica) LeaveRun(slot string) {
 	}
 }
 
+// HasVoteInRun reports whether a slot is in its run, with a vote and no decision.
+func (r *Replica) HasVoteInRun(slot string) bool {
+	i := r.inRuns.named(slot)
+	return i >= 0 && r.inRuns.list[i].now == voted
+}
+
 // LeaveRuns is LeaveRun for every slot.
 func (r *Replica) LeaveRuns() {
 	r.leaveRuns()

@@ -99,6 +99,9 @@ func (s *RunSlot) Stamp() uint64 { return s.stamp }
 // Name returns the slot's name. It shares the memory of the whole run.
 func (s *RunSlot) Name() string { return s.text[s.nameAt:s.ballotAt] }
 
+// Tag returns the byslot.Tag of the name.
+func (s *RunSlot) Tag() uint32 { return s.tag }
+
 // Size returns about how many bytes the slot takes in a message, or with its vote on a disk.
 func (s *RunSlot) Size() int { return len(s.text) }
 

@@ -120,6 +120,10 @@ func (p *postponed) Resume(out *mesh.Batch) {
 
 // take hands a request to the replica, now or once its record is in memory.
 func (g *group) take(out *mesh.Batch, req *Request, from mesh.Ticket) {
+	if g.replica.HasVoteInRun(req.Slot) && g.canRunRound() {
+		g.park(req, from).behindRun = true // for the decision, which is nearly always on its way: the slot then need not leave its run
+		return
+	}
 	g.leaveRun(req.Slot) // first, since only the run may have its record in memory
 	if !g.replica.Voting() || g.inMemory(req.Slot) {
 		g.askOrRefuse(out, req, from)

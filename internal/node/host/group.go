@@ -109,18 +109,19 @@ func (g *group) apply(out *mesh.Batch) (learned int) {
 	for _, s := range effects.Runs.Answered {
 		g.answerInRun(out, s)
 	}
-	var settled []*openSlot // slots for which proposals are parked
-	learn := func(slot string) {
-		g.node.cfg.Calls.HearOfDecision(slot)
-		if s := g.open.Get(slot); s != nil && len(s.parked) > 0 {
+	var settled []*openSlot // slots for which requests are parked
+	learn := func(slot string, mayBeOpen bool) {
+		if g.node.cfg.Calls.HearOfDecision(slot); !mayBeOpen {
+			return
+		} else if s := g.open.Get(slot); s != nil && len(s.parked) > 0 {
 			settled = append(settled, s)
 		}
 	}
 	for i := range effects.Learned {
-		learn(effects.Learned[i].Slot)
+		learn(effects.Learned[i].Slot, true)
 	}
 	for _, s := range effects.Runs.Decided {
-		learn(s.Name())
+		learn(s.Name(), g.open.MayHave(s.Tag()))
 	}
 	if len(effects.Runs.Voted)+len(effects.Runs.Marked) > 0 {
 		out.RunBits, out.RunSender = effects.Runs.Gather(out.RunBits), g.host

@@ -38,12 +38,13 @@ type openSlot struct {
 	asked    time.Time // when it last asked the other seats
 	asks     []replica.RequestID
 	firstAsk [1]replica.RequestID // the memory of asks, at first
-	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
+	// parked are the proposals that wait for a rival's round, and the requests that wait for a run. The replica has not seen them yet.
 	parked      []parked
 	pin         *pin          // set once one is parked: the replica keeps no record for it, and would refuse it if the store's had left memory
 	rejectedFor paxos.Ballot  // the highest that a rejection has named
 	timed       time.Duration // when its round began, if the host's phaseTimer times that
 	closed      bool
+	behindRun   bool // requests were parked because the slot was in its run, and no look has followed
 	prepared    bool // the replica has asked for promises or votes
 }
 
@@ -143,6 +144,17 @@ func (g *group) closeIfDone(out *mesh.Batch, s *openSlot) {
 }
 
 func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
+	if s.behindRun && g.replica.HasVoteInRun(slot) && g.replica.Open(slot) { // the run's own timer decides, and ends the run in time
+		g.planLook(s, now.Add(g.nextLook(now.Sub(s.asked))))
+		return
+	}
+	if g.leaveRun(slot); s.behindRun {
+		waiting := s.parked
+		s.parked, s.behindRun = nil, false
+		for i := range waiting {
+			g.askOrRefuse(out, &waiting[i].Request, waiting[i].asker)
+		}
+	}
 	if g.expire(slot, s, now); !g.canRunRound() {
 		g.refuseWaiting(out, slot, s)
 	}
@@ -186,13 +198,15 @@ func (g *group) linkBrokeWithin(while time.Duration) bool {
 	return false
 }
 
-// park sets a proposal aside until the slot is decided, or its rival is no longer at work.
-func (g *group) park(req *Request, from mesh.Ticket) {
-	s := g.openSlot(req.Slot, time.Now())
+// park sets a request aside until the slot is decided, or a look finds no reason to wait.
+func (g *group) park(req *Request, from mesh.Ticket) *openSlot {
+	now := time.Now()
+	s := g.openSlot(req.Slot, now)
 	if s.pin == nil {
 		s.pin = g.pin(req.Slot)
 	}
-	s.parked = append(s.parked, parked{*req, from, time.Now()})
+	s.parked = append(s.parked, parked{*req, from, now})
+	return s
 }
 
 // unpark hands the slot's parked proposals to the replica.
