@@ -65,7 +65,7 @@ func TestNewSlotsGoInRunsEvenBesideADeadNode(t *testing.T) {
 	}
 }
 
-func TestRivalsTakeSlotsOutOfTheirRunsAndNeedNoOtherBallot(t *testing.T) {
+func TestRivalsForASlotInARunNeedNoOtherBallot(t *testing.T) {
 	onWires(t, 5, 12, func(t *testing.T, w *wired) {
 		w.settle(w.all())
 		var calls sync.WaitGroup

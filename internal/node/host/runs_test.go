@@ -106,3 +106,37 @@ func TestADamagedRunIsRefusedOrStoredReadably(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsWaitForASlotInARunWithoutTakingItOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, told := newFollower(t), make(replicaOutcomes, 2)
+		if err := r.hearRun(t, r.runOf("slot")); err != nil {
+			t.Fatal(err)
+		}
+		r.event(func(out *mesh.Batch) {
+			r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: told})
+			if r.take(out, &Request{Slot: "slot"}, mesh.Ticket{To: told}); !r.replica.HasVoteInRun("slot") {
+				t.Error("the slot has left its run")
+			}
+		})
+		if err := r.hearRun(t, (&replica.RunBits{Kind: replica.Mark, Run: replica.RunID{Boot: 1, Number: 1}, Slots: replica.SlotSet{1}}).Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		if len(told) != 2 || <-told != replica.Lost || <-told != replica.Chosen || r.open.Len()+r.memory.pins.Len() > 0 {
+			t.Errorf("the mark has not ended both requests: %d slots are open", r.open.Len())
+		}
+	})
+}
+
+func TestAReadFinishesTheVoteOfARunWhoseHomeHasFallenSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, told := newFollower(t), make(replicaOutcomes, 1)
+		if err := r.hearRun(t, r.runOf("slot")); err != nil {
+			t.Fatal(err)
+		}
+		r.event(func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot"}, mesh.Ticket{To: told}) })
+		if round := r.roundAfter(RoundLasts + aLook); len(told) > 0 || round != 1 {
+			t.Errorf("%d requests have ended, and the round is %d", len(told), round)
+		}
+	})
+}
