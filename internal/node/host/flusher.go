@@ -194,7 +194,7 @@ func (f *flusher) flush(ctx context.Context) error {
 	f.wrote.Store(int64(start + took))
 	f.began.Store(0)
 
-	f.release(groups, updates)
+	f.release(groups)
 	f.host.metrics.flushSeconds.Observe(took.Seconds())
 	f.host.metrics.flushWrites.Observe(float64(writes))
 	return nil
@@ -226,14 +226,14 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 }
 
 // release tells the groups that their writes are durable, all in one output batch.
-func (f *flusher) release(groups []*group, updates []store.Update) {
+func (f *flusher) release(groups []*group) {
 	out := f.host.node.Outbox.Begin()
 	defer out.End()
 	out.Flushed(time.Duration(f.took.Load()))
 	for i, g := range groups {
 		if i%Run == 0 {
 			warmFlushes(groups[i:min(i+Run, len(groups))])
-			warmWritten(updates[i:min(i+Run, len(groups))])
+			warmWritten(groups[i:min(i+Run, len(groups))])
 		}
 		if g.enterFor(out) {
 			g.endFlush()

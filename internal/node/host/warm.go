@@ -46,10 +46,10 @@ func warmFlushes(groups []*group) {
 	}
 }
 
-// warmWritten prefetches the slots of some updates, whose flush has ended.
-func warmWritten(updates []store.Update) {
-	for i := range updates {
-		for _, w := range updates[i].Batch.InRuns {
+// warmWritten follows warmFlushes at the end of a flush. Only the flusher changes what it reads.
+func warmWritten(groups []*group) {
+	for _, g := range groups {
+		for _, w := range g.flushing.InRuns {
 			prefetch.Start(w.Slot, 1)
 		}
 	}
