@@ -11,18 +11,22 @@ import (
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
-// runOf returns the message of a run from the next seat, which proposes "theirs" for some slots.
-func (r distantReplica) runOf(slots ...string) []byte {
+// runOf returns the message of a run from the next seat, which proposes "theirs" for some slots. Each number has a ballot of its own.
+func (r distantReplica) runOf(number uint64, slots ...string) []byte {
 	seat := (r.replica.Header().Seat + 1) % 3
-	b := wire.AppendUint(wire.AppendWord([]byte{byte(replica.Accept)}, 1), 1)
+	b := wire.AppendUint(wire.AppendWord([]byte{byte(replica.Accept)}, 1), number)
 	for _, slot := range slots {
 		b = wire.AppendString(wire.AppendWord(wire.AppendUint(b, uint64(r.id)), r.replica.Epoch().Stamp()), slot)
-		b = paxos.Proposal{Key: "key", Value: "theirs"}.Append(paxos.Ballot{Homes: r.replica.Header().Homes, Seat: seat, Era: 1, Boot: 1}.Append(b))
+		b = paxos.Proposal{Key: "key", Value: "theirs"}.Append(paxos.Ballot{Homes: r.replica.Header().Homes, Seat: seat, Era: number, Boot: 1}.Append(b))
 	}
 	return b
 }
 
-// hearRun delivers a message about that run, and flushes what comes of it.
+func marksOf(number, bits uint64) []byte {
+	return (&replica.RunBits{Kind: replica.Mark, Run: replica.RunID{Boot: 1, Number: number}, Slots: replica.SlotSet{bits}}).Append(nil)
+}
+
+// hearRun delivers a message about such a run, and flushes what comes of it.
 func (r distantReplica) hearRun(t *testing.T, message []byte) error {
 	out := r.node.Outbox.Begin()
 	err := r.node.replicas.ReceiveRun(out, r.replica.Holder((r.replica.Header().Seat+1)%3), message)
@@ -47,7 +51,7 @@ func newFollower(t *testing.T) distantReplica {
 func TestAProposalIsNotRefusedBecauseOnlyItsRunHadTheRecordInMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, told := newFollower(t), make(replicaOutcomes, 1)
-		if err := r.hearRun(t, r.runOf("slot")); err != nil {
+		if err := r.hearRun(t, r.runOf(1, "slot")); err != nil {
 			t.Fatal(err)
 		}
 		forgetRecords(t, r.group)
@@ -66,10 +70,7 @@ func TestAProposalIsNotRefusedBecauseOnlyItsRunHadTheRecordInMemory(t *testing.T
 func TestMarksForPlacesBeyondARunDoNotEndIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newFollower(t)
-		marks := func(bits uint64) []byte {
-			return (&replica.RunBits{Kind: replica.Mark, Run: replica.RunID{Boot: 1, Number: 1}, Slots: replica.SlotSet{bits}}).Append(nil)
-		}
-		for _, message := range [][]byte{r.runOf("slot", "slot", "other"), r.runOf("slot"), marks(0b111000), marks(0b011), marks(0b011), marks(0b100)} {
+		for _, message := range [][]byte{r.runOf(1, "slot", "slot", "other"), r.runOf(1, "slot"), marksOf(1, 0b111000), marksOf(1, 0b011), marksOf(1, 0b011), marksOf(1, 0b100)} {
 			if err := r.hearRun(t, message); err != nil {
 				t.Fatal(err)
 			}
@@ -82,18 +83,34 @@ func TestMarksForPlacesBeyondARunDoNotEndIt(t *testing.T) {
 	})
 }
 
+// The model hands every slot of a run to its replica, so no search meets this.
+func TestTheMarkOfARunWhoseSlotWasDroppedDecidesNoVoteOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newFollower(t)
+		for i, message := range [][]byte{r.runOf(1, "slot"), r.runOf(2, "slot"), marksOf(2, 1)} {
+			r.host.flusher.full.Store(i == 1)
+			if err := r.hearRun(t, message); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if record, err := r.disk.Record("slot"); record.Decided || record.Voted.Era != 1 {
+			t.Errorf("the disk has %+v: %v", record, err)
+		}
+	})
+}
+
 func TestADamagedRunIsRefusedOrStoredReadably(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newFollower(t)
-		whole := len(r.runOf("aaaa"))
+		whole := len(r.runOf(1, "aaaa"))
 		for at := range whole {
 			for _, bits := range []byte{1, 4, 0x7f, 0x80, 0xff} {
 				slot := string([]byte{'a' + byte(at/26), 'a' + byte(at%26), 'a' + bits%26, 'z'})
-				message := r.runOf(slot)
+				message := r.runOf(1, slot)
 				_ = r.hearRun(t, message[:at])
 				message[at] ^= bits
 				_ = r.hearRun(t, message)
-				_ = r.hearRun(t, (&replica.RunBits{Kind: replica.Mark, Run: replica.RunID{Boot: 1, Number: 1}, Slots: replica.SlotSet{1}}).Append(nil))
+				_ = r.hearRun(t, marksOf(1, 1))
 				if _, err := r.disk.Record(slot); err != nil {
 					t.Fatalf("with byte %d changed by %#x: %v", at, bits, err)
 				}
@@ -110,7 +127,7 @@ func TestADamagedRunIsRefusedOrStoredReadably(t *testing.T) {
 func TestRequestsWaitForASlotInARunWithoutTakingItOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, told := newFollower(t), make(replicaOutcomes, 2)
-		if err := r.hearRun(t, r.runOf("slot")); err != nil {
+		if err := r.hearRun(t, r.runOf(1, "slot")); err != nil {
 			t.Fatal(err)
 		}
 		r.event(func(out *mesh.Batch) {
@@ -131,7 +148,7 @@ func TestRequestsWaitForASlotInARunWithoutTakingItOut(t *testing.T) {
 func TestAReadFinishesTheVoteOfARunWhoseHomeHasFallenSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, told := newFollower(t), make(replicaOutcomes, 1)
-		if err := r.hearRun(t, r.runOf("slot")); err != nil {
+		if err := r.hearRun(t, r.runOf(1, "slot")); err != nil {
 			t.Fatal(err)
 		}
 		r.event(func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot"}, mesh.Ticket{To: told}) })
