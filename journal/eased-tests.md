@@ -322,10 +322,13 @@ A second reader found the tests without stamps as strict as before: they run wha
 ## A planted bug of chains with two symptoms
 
 `TestTheSearchFindsEachPlantedBug` demanded that "a gap is taken for the end" shows as a misnumbered entry. That bug also makes a read stop short, and in two runs of five the search met that first, with one worker too.
-For this bug the test now takes any promise that the model finds broken, though no other panic. That is less specific than it was, and no second reader has checked it.
+For this bug the test then took any promise that the model finds broken. A second reader found that weaker than it had to be: eight searches gave only those two symptoms, seven of them the read. The test now takes only those.
 
 ## The simulated overload's model
 
 Between the run that showed the collapse and the runs that pass, the model changed in three ways. A goroutine that has computed for 10 ms now queues for the core, where a checkpoint had held it for over a second.
 A socket says how long ago its data came. And the capacity is measured with 100 callers in place of 200. The first makes nodes less likely to stall, so we ran the old nodes again with all three: **they fail 16 seeds of 16.**
-No limit, price or share was changed. `Occupy`, which tests use to fill a node, now also takes the places that are kept for small windows. A second reader has yet to check these.
+No limit, price or share was changed. `Occupy`, which tests use to fill a node, now also takes the places that are kept for small windows.
+
+A second reader ran the old nodes with the new model, and they failed 16 seeds of 16. The new nodes pass those seeds with 200 callers too, so they do not need that change. `Occupy` still leaves a node without a place.
+But the model's links are all alike and short, so it missed [a window that one bad link shrank](an-overload-ends-with-its-cause.md#what-failed-and-wrong-guesses).

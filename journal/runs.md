@@ -205,6 +205,16 @@ The complete searches are in `internal/model/ladder/runs.go`. These are the larg
 Three slots with two proposers at three replicas were proved, in 993,856 states, before single votes were counted in a run. Since then that search has only been run for 270 s, without ending.
 Two slots with two proposers and a crash did not end in 300 s. The simulator broke no promise in 600 seeds.
 
+### A second reading
+
+A second reader found no wrong answer, and two faults. A follower refused a proposal if only the slot's run had its record in memory, since it took the slot out after it had checked that. And marks with bits for no slot ended a run early.
+
+That reader wrote nine more planted bugs, knowing only the first twelve's one-line descriptions. **The rungs for runs found four,** one of them only by a lemma. Three new rungs find that one by a promise, and three more: a vote under a floor, a vote while catching up, and a
+vote for an earlier ballot. The other two have only unit tests. No run of the protocol seems to reach the check for a fenced vote in `countsInRun`, since a voter adopts the home's epoch first. And a mark that is matched by name does harm only if
+a node drops one slot of a run, as it does on a stalled disk. The model never does that.
+
+`peak-wipe` once missed its deadlines on an overloaded machine, where calls took half a second before any fault. On a quiet one it kept every promise in twelve runs, with a longest wait of 511 ms.
+
 ## Wrong guesses
 
 - *"A slot that leaves its run is rare, so it may be dear."* One read at one follower made that replica send a single vote. The vote took the slot out at the home, whose single mark took it out everywhere, and the run then needed a message to end it.
