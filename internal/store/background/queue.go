@@ -3,7 +3,11 @@ package background
 import (
 	"context"
 	"sync"
+	"time"
 )
+
+// gather is how long further items may wait, since waking a thread costs nearly as much as a step of work.
+const gather = 4 * time.Millisecond
 
 // Queue holds things that have work left, for one goroutine to do.
 type Queue[T any] struct {
@@ -42,5 +46,6 @@ func (q *Queue[T]) Run(ctx context.Context, step func(T) bool) {
 			for step(item) {
 			}
 		}
+		time.Sleep(gather)
 	}
 }

@@ -209,7 +209,11 @@ func Hash(slot string, record []byte) Digest {
 		h.Write(record)
 		h.Sum(sum[:0])
 	}
-	return Digest{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+	return digestOf(sum[:])
+}
+
+func digestOf(sum []byte) Digest {
+	return Digest{binary.LittleEndian.Uint64(sum), binary.LittleEndian.Uint64(sum[8:])}
 }
 
 // Plus returns d + other.

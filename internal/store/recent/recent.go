@@ -2,7 +2,6 @@
 package recent
 
 import (
-	"encoding/binary"
 	"hash/maphash"
 	"math"
 	"math/bits"
@@ -82,11 +81,11 @@ func HashOf(slot string) uint32 { return uint32(maphash.String(slotSeed, slot) >
 
 // cutField returns the field that b begins with, behind its length, and the rest. A frame.Reader has checked those bytes.
 func cutField(b []byte) (field, rest []byte) {
-	size, at := uint64(b[0]), 1
-	if size >= 0x80 {
-		size, at = binary.Uvarint(b)
+	size := 0
+	for shift, more := 0, true; more; shift += 7 { // which the compiler inlines, unlike binary.Uvarint
+		size, more, b = size|int(b[0]&0x7f)<<(shift&63), b[0] >= 0x80, b[1:]
 	}
-	return b[at:][:size:size], b[at:][size:]
+	return b[:size:size], b[size:]
 }
 
 // bytesOf returns an entry's slot and its stored record, which for a mark is the vote.

@@ -1,10 +1,10 @@
 package recent
 
 import (
+	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/store/codec"
-	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/sums"
 )
@@ -29,22 +29,44 @@ func (t *Table) SumAll(s *sums.Sums, edited func(slot string, was, now iblt.Dige
 	t.summedAll, t.summedDecisions = len(t.entries), len(t.entries)
 }
 
+// summing is some entries that are hashed together.
+type summing struct {
+	batch   *iblt.Batch
+	entries []picked
+	hashes  []iblt.Digest
+}
+
+type picked struct {
+	index  int
+	slot   string
+	record []byte
+}
+
+var spareSumming = sync.Pool{New: func() any { return &summing{batch: iblt.NewBatch()} }}
+
+// batchBytes fit into the processor's nearest cache.
+const batchBytes = 8 << 10
+
 // sum takes in those of some entries that have all the given traits.
 func (t *Table) sum(s *sums.Sums, edited func(slot string, was, now iblt.Digest), from, to int, only codec.Traits) {
-	var small [256]byte
-	scratch, now := small[:0], time.Now().Unix()
-	s.Ripen(now)
-	for i := from; i < to; i++ {
-		if e := &t.entries[i]; e.traits&(superseded|summed|only) == only {
-			slot, record := t.bytesOf(e)
-			if e.skip > 0 {
-				scratch = frame.AppendMarked(scratch[:0], record, e.skip)
-				record = scratch
+	present, w := time.Now().Unix(), spareSumming.Get().(*summing)
+	defer spareSumming.Put(w)
+	for s.Ripen(present); from < to; {
+		for w.entries = w.entries[:0]; from < to && w.batch.Bytes() < batchBytes; from++ {
+			if e := &t.entries[from]; e.traits&(superseded|summed|only) == only {
+				slot, stored := t.bytesOf(e)
+				head := []byte{codec.DecidedByte}[:min(e.skip, 1)] // as frame.AppendMarked has it
+				w.entries = append(w.entries, picked{from, slot, w.batch.Add(slot, head, stored[e.skip:])})
 			}
-			was := e.hash
-			e.hash = s.AddRecent(slot, record, e.traits, was, t.pointBefore(i), now)
-			edited(slot, was, e.hash)
-			e.traits |= summed
 		}
+		w.hashes = w.batch.Hashes(w.hashes[:0])
+		for i := range w.entries {
+			p, now := &w.entries[i], w.hashes[i]
+			e := &t.entries[p.index]
+			s.AddRecent(p.slot, p.record, e.traits, e.hash, now, t.pointBefore(p.index), present)
+			edited(p.slot, e.hash, now)
+			e.hash, e.traits = now, e.traits|summed
+		}
+		clear(w.entries)
 	}
 }

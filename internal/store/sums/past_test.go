@@ -21,9 +21,10 @@ func TestThePastIsEncodedAsItWasWhateverHasChangedSince(t *testing.T) {
 			s, hashes := sums.New(), map[string]iblt.Digest{}
 			write := func(i int) (was, now iblt.Digest) {
 				slot, record := fmt.Sprint(i/2), []paxos.Record{vote, paxos.Decision(proposal)}[i%2]
-				was = hashes[slot]
-				hashes[slot] = s.AddRecent(slot, record.Append(nil), codec.TraitsOf(&record), was, changelog.Point{}, second)
-				return was, hashes[slot]
+				was, now = hashes[slot], iblt.Hash(slot, record.Append(nil))
+				s.AddRecent(slot, record.Append(nil), codec.TraitsOf(&record), was, now, changelog.Point{}, second)
+				hashes[slot] = now
+				return was, now
 			}
 			for i := range before {
 				write(i)

@@ -40,22 +40,22 @@ func New() Sums { return Sums{sketch: iblt.New(iblt.Full), few: []iblt.Digest{}}
 
 // Add takes in a record, in place of the one with the hash was, or of none if that is zero. It returns the record's hash.
 func (s *Sums) Add(slot string, record []byte, t codec.Traits, was iblt.Digest) iblt.Digest {
-	return s.addTo(nil, slot, record, t, was)
+	now := iblt.Hash(slot, record)
+	s.addTo(nil, slot, record, t, was, now)
+	return now
 }
 
-// AddRecent is Add for a record that was written just after a point, and may be unripe at the second now.
-func (s *Sums) AddRecent(slot string, record []byte, t codec.Traits, was iblt.Digest, after changelog.Point, now int64) iblt.Digest {
-	return s.addTo(s.secondOf(record, after, now), slot, record, t, was)
+// AddRecent is Add for a record with the hash now, which was written just after a point, and may be unripe at the present second.
+func (s *Sums) AddRecent(slot string, record []byte, t codec.Traits, was, now iblt.Digest, after changelog.Point, present int64) {
+	s.addTo(s.secondOf(record, after, present), slot, record, t, was, now)
 }
 
 // addTo is Add for a record of an unripe second, or for a ripe one if that is nil.
-func (s *Sums) addTo(sec *second, slot string, record []byte, t codec.Traits, was iblt.Digest) iblt.Digest {
-	now := iblt.Hash(slot, record)
+func (s *Sums) addTo(sec *second, slot string, record []byte, t codec.Traits, was, now iblt.Digest) {
 	s.edit(was, now, sec, t)
 	if t&codec.Decided == 0 || was != (iblt.Digest{}) {
 		s.Undecided.Set(slot, t&codec.Decided == 0 && isUnfinished(record))
 	}
-	return now
 }
 
 // isUnfinished reports whether an undecided record may yet lead to a decision, sealed or not.

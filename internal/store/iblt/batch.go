@@ -1,0 +1,57 @@
+package iblt
+
+import (
+	"crypto/sha256"
+	"encoding"
+	"encoding/binary"
+	"hash"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// Batch gives what Hash would for several records, in under two thirds of the time. For a short input, the library spends as long on
+// buffering and padding as on SHA-256 itself. So a batch pads its inputs, and reads the state that their blocks lead to.
+type Batch struct {
+	sha           hasher
+	blocks, state []byte
+	ends          []int
+}
+
+type hasher interface {
+	hash.Hash
+	encoding.BinaryAppender
+}
+
+// NewBatch returns an empty one.
+func NewBatch() *Batch {
+	return &Batch{sha: sha256.New().(hasher)}
+}
+
+// Add adds the record that has two parts, and returns it in one piece, which is valid until the next Add after Hashes.
+func (b *Batch) Add(slot string, head, rest []byte) (record []byte) {
+	var zeros [sha256.BlockSize]byte
+	start := len(b.blocks)
+	m := append(append(wire.AppendString(b.blocks, slot), head...), rest...)
+	record, size := m[len(m)-len(head)-len(rest):], len(m)-start
+	m = append(append(m, 0x80), zeros[:]...)[:start+(size+8)/sha256.BlockSize*sha256.BlockSize+sha256.BlockSize-8]
+	b.blocks = binary.BigEndian.AppendUint64(m, 8*uint64(size))
+	b.ends = append(b.ends, len(b.blocks))
+	return record
+}
+
+// Bytes returns the memory that the records take.
+func (b *Batch) Bytes() int { return len(b.blocks) }
+
+// Hashes appends the records' hashes, and empties the batch.
+func (b *Batch) Hashes(to []Digest) []Digest {
+	const magicBytes = 4 // before the state, in the encoding that package hash keeps compatible
+	start := 0
+	for _, end := range b.ends {
+		b.sha.Reset()
+		b.sha.Write(b.blocks[start:end])
+		b.state, _ = b.sha.AppendBinary(b.state[:0]) // which never fails
+		to, start = append(to, digestOf(b.state[magicBytes:])), end
+	}
+	b.blocks, b.ends = b.blocks[:0], b.ends[:0]
+	return to
+}
