@@ -339,13 +339,15 @@ func (w *Writer) extentFrom(start int) extent {
 	return extent{w.offset + uint64(start), uint64(len(w.buffer) - start), xxhash.Sum64(w.buffer[start:])}
 }
 
-func (w *Writer) flush() (err error) {
+func (w *Writer) flush() error {
 	if w.out == nil {
-		if w.out, err = w.log.fuse.Create(w.log.pathOf(w.File.name), vfs.WriteCategoryUnspecified); err != nil {
+		file, err := w.log.fuse.Create(w.log.pathOf(w.File.name), vfs.WriteCategoryUnspecified)
+		if err != nil {
 			return err
 		}
+		w.out = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 2 * changeBufferBytes}) // the syncs of commits queue behind this file's
 	}
-	_, err = w.out.Write(w.buffer)
+	_, err := w.out.Write(w.buffer)
 	w.offset, w.buffer = w.offset+uint64(len(w.buffer)), w.buffer[:0]
 	return err
 }
