@@ -93,3 +93,21 @@ func TestAHintKnowsOfWhatWasWrittenAfterIt(t *testing.T) {
 		must(t, n.Checkpoint())
 	}
 }
+
+// A decision is linked to its vote only within some distance, and an entry's offset in its chunk has 16 bits.
+func TestADecisionIsFoundHoweverMuchLiesBetweenItAndItsVote(t *testing.T) {
+	for _, between := range []int{1<<15 - 2, 1<<15 - 1, 1 << 15, 1 << 16} {
+		n, large := newNode(t), replica.Entry{Slot: "large", Record: paxos.Decision(paxos.Proposal{Value: string(make([]byte, 1<<16))})}
+		f := newFollower(n)
+		n.merge(0, large)
+		s := f.vote("slot", "value", 1)
+		f.flush()
+		n.decide(0, between)
+		f.ReceiveInRun(replica.Mark, 2, s)
+		f.flush()
+		if got := n.record(0, "slot"); got != paxos.Decision(s.Vote().Proposal) {
+			t.Errorf("with %d writes after its vote, the slot holds %+v", between, got)
+		}
+		n.expectDecided(0, between)
+	}
+}
