@@ -5,7 +5,6 @@ import (
 	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/prefetch"
 	"github.com/verdict-project/verdict/internal/store/recent"
 	"github.com/verdict-project/verdict/internal/store/runs"
@@ -31,9 +30,6 @@ func (g *Group) Hint(slot string) Hint {
 	prefetch.Start(g, unsafe.Offsetof(g.queued))
 	return Hint{group: g, slot: slot, hash: recent.HashOf(slot)}
 }
-
-// HintBytes is Hint for a name that is still part of a message. It must not change until Warm returns.
-func (g *Group) HintBytes(slot []byte) Hint { return g.Hint(codec.TextOf(slot)) }
 
 // Warm prepares for calls of Recall on one store, and uses the hints up.
 //
