@@ -187,6 +187,7 @@ func (c *Conn) readSocket(b []byte) (int, error) {
 	c.backlog.noteRead(n, n == len(b) && !c.backpressure.active(), c.bytesArrived) // backpressure is no overload
 	if c.inLoop() {                                                                // whose rounds are its turns
 		c.inRound += max(n, leastRead)
+		c.backlog.wait.Add(int64(c.loop.Queued()))
 	} else if n > 0 && !c.handshaking {
 		c.awaitTurn(n, n == len(b))
 	}

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -25,9 +26,11 @@ type Loop struct {
 	// Only the loop's goroutine uses these.
 	polled, emptied time.Time // when this round began, and the last one before it that took all the input
 	full            bool      // this round has left some out
-	counted         time.Time
-	inputs          int // since counted
-	ticking         bool
+	// lap is the least time for which a connection of the last round had not been read, and nextLap that of this round.
+	lap, nextLap time.Duration
+	counted      time.Time
+	inputs       int // since counted
+	ticking      bool
 }
 
 const (
@@ -57,6 +60,14 @@ func (l *Loop) Close() { l.poller.close() }
 // Behind returns how long the input of this round can have waited at most. It is for the readers.
 func (l *Loop) Behind(now time.Time) time.Duration { return now.Sub(l.emptied) }
 
+// Queued returns about how long the input of this round has waited behind that of other connections. It is for the readers.
+func (l *Loop) Queued() time.Duration {
+	if !l.full {
+		return 0
+	}
+	return min(l.lap, l.Behind(l.polled))
+}
+
 func (l *Loop) run() {
 	run := l.runs.Load()
 	var ready [roundConns]int32
@@ -84,6 +95,7 @@ func (l *Loop) beginRound(inputs int) {
 		l.emptied = l.polled
 	}
 	l.polled, l.full, l.inputs = time.Now(), inputs == roundConns, l.inputs+inputs
+	l.lap, l.nextLap = l.nextLap, math.MaxInt64
 	if span := l.polled.Sub(l.counted); span >= tickingSpan {
 		l.ticking = time.Duration(l.inputs)*tickingSpan >= tickingInputs*span
 		l.counted, l.inputs = l.polled, 0
@@ -96,6 +108,7 @@ func (l *Loop) read(fd int32) {
 	if l.mu.Unlock(); c == nil {
 		return
 	}
+	l.nextLap, c.polled = min(l.nextLap, l.polled.Sub(c.polled)), l.polled
 	c.mu.Lock()
 	onInput := c.onInput
 	c.onInput = nil

@@ -144,3 +144,32 @@ func TestAWriteToARestingConnectionWaitsForRoomOrItsDeadline(t *testing.T) {
 		t.Errorf("a write that nobody reads ended with %v", err)
 	}
 }
+
+func TestALoopKnowsHowLongItsConnectionsWaitForTheirTurns(t *testing.T) {
+	const conns, each, laps = 200, time.Millisecond, 3
+	l, queued := newLoop(t), make(chan time.Duration, conns)
+	for range conns {
+		near, far := pair(t)
+		_, _ = far.Write(make([]byte, laps)) // a failure shows below
+		var onInput func()
+		lap := 0
+		onInput = func() {
+			_, _ = near.Read(make([]byte, 1))
+			time.Sleep(each)
+			if lap++; lap == laps {
+				queued <- l.Queued()
+				near.Leave()
+			} else {
+				near.Rest(l, onInput)
+			}
+		}
+		near.Rest(l, onInput)
+	}
+	var longest time.Duration
+	for range conns {
+		longest = max(longest, <-queued)
+	}
+	if longest < conns*each/4 {
+		t.Errorf("a lap of %d connections took %v at most", conns, longest)
+	}
+}

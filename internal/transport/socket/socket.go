@@ -30,7 +30,8 @@ type Conn struct {
 	watcher *Loop  // whose epoll has the descriptor
 	onInput func() // set while it rests
 
-	host *Loop // whose goroutine is its reader. Only the reader uses it
+	host   *Loop     // whose goroutine is its reader. Only the reader uses it
+	polled time.Time // when its loop last found input. Only that uses it
 
 	reads, writes transfer
 	local, remote net.Addr
