@@ -60,3 +60,15 @@ func TestARoundIsToldThatAFalteringRivalHasOvertakenIt(t *testing.T) {
 		})
 	}
 }
+
+func TestNobodyIsShunnedWhileMostLinksQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.letRivalFalter()
+		for queueing, want := range map[time.Duration]bool{time.Millisecond: true, 30 * time.Millisecond: false} {
+			if r.fakeLinks().queueing = queueing; r.node.replicas.Shuns(r.id, r.fakeLinks().faltering) != want {
+				t.Errorf("with %v of queueing, the rival is shunned: %t", queueing, !want)
+			}
+		}
+	})
+}

@@ -54,6 +54,9 @@ func (m *Mesh) MajorityNeeds(seats []topology.Seat, state func(peer.Load) bool) 
 	return reached >= paxos.Majority(len(seats)) && others < paxos.Majority(len(seats))
 }
 
+// IsQueueing reports whether the echoes of most neighbours wait longer than they would for a core that has time to spare.
+func (m *Mesh) IsQueueing() bool { return m.Links.Queueing() > 10*time.Millisecond }
+
 // Delay returns how late the echoes of a node are, or 0 if it is this one or is down.
 func (m *Mesh) Delay(id uint32) time.Duration {
 	if id == m.ID || !m.Up(id) {
