@@ -211,7 +211,7 @@ func TestALastingOverloadLeavesNoCallsInTheQueueThatWereGivenUp(t *testing.T) {
 		defer s.Client.mu.Unlock()
 		queued := 0
 		for _, l := range s.plain().links {
-			queued += len(l.queue)
+			queued += l.queue.len()
 		}
 		atMost(t, "queued attempts", queued, 2*rate)
 	})
@@ -231,5 +231,40 @@ func TestEachCallWithoutADeadlineGetsTheWholeDefaultTimeout(t *testing.T) {
 			time.Sleep(DefaultTimeout / 3)
 		}
 		calls.Wait()
+	})
+}
+
+func TestNewCallsArePromptAsSoonAsASurgeEnds(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		const capacity = 2500
+		s.set(behaviour{cost: 5 * time.Second / capacity})
+		surge := s.offer(3*capacity, 2*time.Second, forever)
+		after := s.offer(capacity*3/10, time.Second, forever)
+		after.Wait()
+		atMost(t, "the longest wait after the surge", after.longest, time.Second) // half of that is the least window
+		surge.Wait()
+		atMost(t, "the longest wait in it, which is 4 s in order", surge.longest, 6*time.Second)
+	})
+}
+
+func TestCallersWhoWaitForEachAnswerAreServedInOrder(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		const capacity, callers = 1000, 1500
+		s.set(behaviour{cost: time.Second / capacity})
+		s.balanceTo(t, 0)
+		calls := new(load)
+		for i := range callers {
+			calls.Go(func() {
+				for range 4 {
+					began := time.Now()
+					_, _ = s.Propose(t.Context(), strconv.Itoa(i), nil) // only its time counts
+					calls.mu.Lock()
+					calls.longest = max(calls.longest, time.Since(began))
+					calls.mu.Unlock()
+				}
+			})
+		}
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 1600*time.Millisecond)
 	})
 }

@@ -63,6 +63,7 @@ type attempt struct {
 	direct bool   // see [stream.Call]
 	rank   uint64 // in the link's queue
 	queued int    // its index in the link's queue plus one, or 0
+	ahead  int    // how many were in that queue when it joined
 	hedge  bool   // another attempt of the call was in flight when this one began
 
 	since     time.Time // when it was queued, and then when it was sent
@@ -302,7 +303,7 @@ func (call *call) withdraw() {
 			call.cause = fmt.Errorf("queueing for %s: %w", a.link.address, ErrOverloaded)
 		}
 		if a.call = nil; a.queued != 0 {
-			heap.Remove(&a.link.queue, a.queued-1)
+			heap.Remove(&a.link.queue.attempts, a.queued-1)
 		}
 	}
 }

@@ -230,13 +230,17 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 		return false
 	}
 	now := time.Now()
-	if l.silent {
+	woke := l.silent
+	if woke {
 		l.stopDial() // or a node that wakes would have to shake hands with its whole crowd
 		defer l.hastenTrials()
 	}
 	l.silent, l.fault, l.heardAt = false, nil, now
 	for _, reply := range replies {
 		l.deliver(reply, now)
+	}
+	if woke {
+		l.quickest = 0 // its silence was no queue, and must not keep the backlog from its homes
 	}
 	if !l.refusingSince.IsZero() && !l.served && l.inFlight == 0 && l.hastyDrops < maxHastyDrops && l.mayBeBalancer() {
 		l.hastyDrops++
@@ -262,7 +266,7 @@ func (l *link) replace(conn stream.Caller) {
 	}
 	l.setState(conn, l.dialling)
 	l.pending, l.inFlight = map[uint64]*attempt{}, 0
-	l.quickest = 0
+	l.quickest, l.leastPing, l.sounding = 0, 0, false
 	l.silent, l.pinging, l.probing, l.served, l.refusingSince = false, false, false, false, time.Time{}
 }
 
@@ -308,15 +312,16 @@ func (l *link) keepAlive(conn stream.Caller) {
 	case !l.failing() && l.client.hasTooManyStreams():
 		l.drop(errSurplus)
 		return
-	case now.Sub(l.wantedAt) >= idleTimeout && len(l.queue) == 0 && (l.silent || !inUse):
+	case now.Sub(l.wantedAt) >= idleTimeout && l.queue.len() == 0 && (l.silent || !inUse):
 		l.replace(nil)
 		return
 	case (inUse && l.needsPing(now) || l.mayBeBalancer()) && !l.pinging: // behind a balancer, the next call may have no other stream to go to
 		l.pinging, l.pingedAt, l.heardAt = true, now, now
-		l.request(stream.Ping, func(_ stream.Reply, took time.Duration) {
+		l.request(stream.Ping, func(reply stream.Reply, took time.Duration) {
 			l.pings.add(took)
 			l.pinging, l.pingTook, l.quickest = false, took, took
 			l.roundTrip, _ = l.pings.summary()
+			l.resize(reply, took)
 		})
 	}
 	l.client.after(pingInterval, func() { l.keepAlive(conn) })

@@ -5,7 +5,6 @@ import (
 	"container/heap"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -15,13 +14,12 @@ import (
 // Flow control. Each link has a window, which bounds its calls in flight. Calls beyond it queue in the client,
 // where they delay none of the node's other callers, and where one that is given up is never sent.
 //
-// The window is at least baseWindow. Where distance or slow disks make calls take long, it grows to what nodeRate
-// calls a second need (Little's law). For a node that has shown itself faster than that, it grows to what the node
-// answers in queueAllowance. When a node sheds calls the window shrinks, as TCP's does on a loss.
+// The window follows pings. A ping needs no disk and no majority, so beyond the distance only a full processor or a full link delays
+// it. And a node says in its reply if calls queue behind it. The window shrinks on either sign, and otherwise grows while it is full,
+// as it must for slow disks or long links. When a node sheds calls it shrinks too, as TCP's does on a loss.
 const (
 	baseWindow = 256
-	nodeRate   = 3200 // calls a second, which even a starved node can serve
-	maxWindow  = 2048 // all that a node works on at once
+	maxWindow  = 2048 // a line that is harmless to a node
 	// queueAllowance is about how long this client's calls may make a node's other callers wait.
 	queueAllowance = 40 * time.Millisecond
 	// answersPerShed is how many answers widen the window by one, while the node has shed lately. Each call that
@@ -53,9 +51,9 @@ type link struct {
 	inFlight int // how many of those are immediate
 	queue    queue
 
-	pace         float64 // how many calls the node has lately answered in a second
-	counted      int     // answers, since countedSince
-	countedSince time.Time
+	window    int
+	leastPing time.Duration // on this stream
+	sounding  bool          // a ping is under way to set the window, or has just been
 
 	allowed float64 // the congestion window: how many may be in flight, given what the node has shed
 	shedAt  time.Time
@@ -63,108 +61,72 @@ type link struct {
 	lastWon  uint64 // the greatest id of an attempt that has won
 	wonAt    time.Time
 	unloaded time.Duration // how long a win takes that meets no queue
-	// toMajority is the least time of an "undecided", which takes a round trip to a majority and no flush.
-	toMajority time.Duration
 }
 
 func (l *link) hasRoom() bool {
-	if l.client.urgent() {
-		return l.connected() && l.inFlight < int(min(l.window(), maxWindow))
+	return l.connected() && l.inFlight < l.window && (l.client.urgent() || l.inFlight < int(l.allowed))
+}
+
+// sound pings the node again and again, for as long as calls wait for the window.
+func (l *link) sound() {
+	if l.sounding || !l.connected() || l.queue.len() == 0 || l.inFlight < l.window {
+		return
 	}
-	return l.connected() && l.inFlight < int(min(l.window(), l.allowed))
+	l.sounding = true
+	conn := l.conn
+	l.request(stream.Ping, func(reply stream.Reply, took time.Duration) {
+		l.resize(reply, took)
+		l.client.after(queueAllowance/2-took, func() {
+			if conn == l.conn {
+				l.sounding = false
+				l.sound()
+			}
+		})
+	})
 }
 
-func (l *link) window() float64 {
-	// A replica that stands in for a slot's home needs two round trips to a majority. Twice that leaves room to
-	// clear a backlog.
-	slowness := max(l.unloaded, 4*l.toMajority)
-	return max(baseWindow, nodeRate*slowness.Seconds(), l.pace*(2*l.unloaded+queueAllowance).Seconds())
-}
-
-// countAnswer keeps the node's pace up to date. One stall only halves it, since a backlog then needs the window.
-func (l *link) countAnswer(now time.Time) {
-	l.counted++
-	if span := now.Sub(l.countedSince); span >= queueAllowance {
-		l.pace, l.counted, l.countedSince = max(float64(l.counted)/span.Seconds(), l.pace/2), 0, now
+// resize sets the window by the reply to a ping. It leaves no more than half of it unused.
+func (l *link) resize(reply stream.Reply, took time.Duration) {
+	l.leastPing = min(cmp.Or(l.leastPing, took), took, maxRoundTrip)
+	switch late := took - l.leastPing; {
+	case late > queueAllowance || reply.Value == stream.Behind:
+		l.window -= l.window / 4
+	case late < queueAllowance/2:
+		l.window *= 2
 	}
-}
-
-// queue implements heap.Interface, with the lowest rank first. It holds no attempt that is withdrawn.
-type queue []*attempt
-
-func (q queue) Len() int { return len(q) }
-
-func (q queue) Less(i, j int) bool { return q[i].rank < q[j].rank }
-
-func (q queue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].queued, q[j].queued = i+1, j+1
-}
-
-func (q *queue) Push(a any) {
-	*q = append(*q, a.(*attempt))
-	a.(*attempt).queued = len(*q)
-}
-
-func (q *queue) Pop() any {
-	last := len(*q) - 1
-	a := (*q)[last]
-	(*q)[last], *q, a.queued = nil, (*q)[:last], 0
-	return a
+	l.window = max(min(l.window, 2*(l.inFlight+l.queue.len()), maxWindow), baseWindow)
 }
 
 // shedsAll reports whether the node has shed everything. It then gets one attempt in each retryInterval.
 func (l *link) shedsAll() bool { return l.allowed < 1 }
 
-// noteWait raises the estimate of a win's unloaded latency, given how long an attempt has waited. Only waits that
-// are due to distance or disks may count, since a wider window would make a busy node worse. So it counts only the
-// time since the node last won a call, and nothing while the node is late even with a ping.
-func (l *link) noteWait(waited time.Duration, now time.Time) {
-	if l.pingTook < maxRoundTrip && (!l.pinging || now.Sub(l.pingedAt) < maxRoundTrip) {
-		l.unloaded = max(l.unloaded, min(waited, now.Sub(l.wonAt)))
-	}
-}
-
-// noteWin updates the estimate of a win's unloaded latency. It ignores a win that has overtaken much older calls,
-// since that was a retry, answered from memory.
+// noteWin updates the estimate of a win's unloaded latency. Of a long wait only the time since the last win counts, since the rest
+// may be a queue.
 func (l *link) noteWin(a *attempt, now time.Time) {
 	for len(l.watched) > 0 && l.watched[0].withdrawn() {
 		l.watched[0], l.watched = nil, l.watched[1:]
 	}
-	if took := now.Sub(a.since); len(l.watched) == 0 || 2*took >= now.Sub(l.watched[0].since) {
-		l.noteWait(took, now)
-		l.wonAt, l.unloaded = now, min(l.unloaded, took)
-	}
-	l.lastWon = max(l.lastWon, a.id)
+	l.unloaded = min(max(l.unloaded, now.Sub(l.wonAt)), now.Sub(a.since))
+	l.wonAt, l.lastWon = now, max(l.lastWon, a.id)
 }
 
 // enqueue sends the attempt, or queues it until the window has room. A hedge is sent at once. Otherwise, in an
 // overload, no hedge would ever be answered in time to expose a frozen node.
 func (l *link) enqueue(a *attempt) {
-	if l.hasRoom() && len(l.queue) == 0 || l.connected() && (a.hedge && !l.shedsAll() || !a.immediate) {
+	if l.hasRoom() && l.queue.len() == 0 || l.connected() && (a.hedge && !l.shedsAll() || !a.immediate) {
 		l.send(a)
 		return
 	}
-	a.since = time.Now()
-	heap.Push(&l.queue, a)
-	if l.connected() && l.inFlight >= int(l.window()) {
-		l.probeIfDue(a.call.request.Slot) // to learn whether distance is what fills the window
-	}
+	l.queue.add(a, time.Now())
+	l.sound()
 	l.watchFor(l.hedgeDelay)
 }
 
 // drain sends from the queue while there is room.
 func (l *link) drain(now time.Time) {
-	for len(l.queue) > 0 && l.hasRoom() {
-		a := heap.Pop(&l.queue).(*attempt)
+	for l.queue.len() > 0 && l.hasRoom() {
+		a := l.queue.take(now, l.lateAfter)
 		call := a.call
-		if a.rank == call.rank && !call.deadline.IsZero() && call.deadline.Sub(now) < l.lateAfter {
-			// In a lasting overload the oldest calls have too little time left to succeed. They move to the back
-			// of the queue, in reverse order, so the queue is served last in, first out.
-			a.rank = math.MaxUint64 - a.rank
-			l.enqueue(a)
-			continue
-		}
 		// A better replica may have come back while the call queued.
 		call.forget(a)
 		if better, direct := call.choose(nil); better != nil && better != l && better.healthy() {
@@ -174,6 +136,7 @@ func (l *link) drain(now time.Time) {
 		a.call, call.attempts = call, append(call.attempts, a)
 		l.send(a)
 	}
+	l.sound()
 }
 
 func (l *link) send(a *attempt) {
@@ -279,12 +242,12 @@ func (l *link) noteReach(outcome stream.Outcome, now time.Time) {
 func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 	switch {
 	case outcome != stream.Overloaded:
-		l.countAnswer(now)
+		l.queue.noteAnswer(now)
 		growth := 1.0
 		if now.Sub(l.shedAt) < deadTimeout {
 			growth /= answersPerShed
 		}
-		l.allowed = min(max(l.allowed+growth, float64(min(1+len(l.queue)/batchedCalls, batchedCalls))), maxWindow)
+		l.allowed = min(max(l.allowed+growth, float64(min(1+l.queue.len()/batchedCalls, batchedCalls))), maxWindow)
 	case !l.shedsAll():
 		if l.allowed, l.shedAt = min(l.allowed-1, float64(l.inFlight)), now; l.shedsAll() {
 			l.client.after(retryInterval, func() {
@@ -298,8 +261,8 @@ func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 // abandon fails every attempt, the oldest first, so that its call moves on.
 func (l *link) abandon(cause error) {
 	attempts := slices.SortedFunc(maps.Values(l.pending), func(a, b *attempt) int { return cmp.Compare(a.id, b.id) })
-	for len(l.queue) > 0 {
-		attempts = append(attempts, heap.Pop(&l.queue).(*attempt))
+	for l.queue.len() > 0 {
+		attempts = append(attempts, heap.Pop(&l.queue.attempts).(*attempt))
 	}
 	l.watched = nil
 	for _, a := range attempts {

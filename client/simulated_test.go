@@ -273,7 +273,9 @@ func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, ti
 	defer s.mu.Unlock()
 	reply := stream.Reply{ID: call.ID, MapVersion: s.layout.Version}
 	if call.Kind == stream.Ping.Kind && call.Slot == stream.Ping.Slot {
-		n.pings++
+		if n.pings++; time.Until(n.busyUntil) > 10*time.Millisecond {
+			reply.Value = stream.Behind
+		}
 	}
 	switch {
 	case call.Kind == stream.GetMap:
@@ -281,7 +283,7 @@ func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, ti
 	case n.refusal != stream.Won:
 		reply.Outcome = n.refusal
 		n.refused++
-	case s.strict && s.doomed(call.Slot):
+	case s.strict && call.Slot != stream.Ping.Slot && s.doomed(call.Slot):
 		n.doomed++
 		if reply.Outcome = stream.Unavailable; !slices.Contains(s.holders(call.Slot), n) {
 			return reply, 1500 * time.Millisecond

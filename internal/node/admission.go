@@ -39,6 +39,7 @@ type admission struct {
 	calls    atomic.Int64   // at work or waiting
 	room     atomic.Int64   // the least of the gates to this node's own replicas
 	refusals atomic.Int64   // how many calls may be refused as they arrive
+	lined    atomic.Bool    // a line for those stands
 	sets     atomic.Pointer[sets]
 
 	mu         sync.Mutex // is taken once for a burst, and guards the gates too
@@ -97,10 +98,15 @@ func (a *admission) trade(b *Burst) {
 		a.letIn(b, g.line.head())
 		g.line.admitHead()
 	}
+	lined := false
 	a.waiting = slices.DeleteFunc(a.waiting, func(g *gate) bool {
+		lined = lined || g.first == a.self && g.line.stands(b.now)
 		g.line.judge(b.now, a.scale*harmlessLine/len(a.waiting))
 		return g.line.empty()
 	})
+	if lined != a.lined.Load() {
+		a.lined.Store(lined)
+	}
 	if a.count(b.began); len(a.waiting) == 0 && a.refusals.Load() != 0 {
 		a.refusals.Store(0)
 	}
@@ -250,6 +256,11 @@ func (a *admission) resize(n *Node, now instant) (overdue []call, used int) {
 
 // Busy reports whether many calls are at work or wait.
 func (n *Node) Busy() bool { return int(n.admission.calls.Load()) >= busyCalls }
+
+// IsBehind reports whether calls wait for the processors of most nodes or the links to them, or in a line for this node's replicas.
+func (n *Node) IsBehind() bool {
+	return n.mesh.IsQueueing() || n.admission.lined.Load()
+}
 
 // busyWithin reports whether the node has been busy at any time in the last while.
 func (a *admission) busyWithin(while time.Duration) bool {

@@ -172,7 +172,11 @@ func (s *clientStream) serveCall(burst *gateBurst, call *stream.Call) {
 		s.send(stream.Reply{ID: id, Outcome: stream.Decided, Value: string(m.Marshal()), MapVersion: m.Version})
 		return
 	case call.Kind == stream.Ping.Kind && call.Slot == stream.Ping.Slot:
-		s.send(stream.Reply{ID: id, Outcome: stream.Undecided, MapVersion: s.node.Map().Version})
+		reply := stream.Reply{ID: id, Outcome: stream.Undecided, MapVersion: s.node.Map().Version}
+		if s.node.IsBehind() {
+			reply.Value = stream.Behind
+		}
+		s.send(reply)
 		return
 	case call.Kind == stream.Cancel:
 		if cancel, waiting := s.waits.Load(id); waiting {

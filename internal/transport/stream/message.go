@@ -43,6 +43,9 @@ const (
 // Ping is a Probe of no slot, which a node answers at once. Its outcome means nothing.
 var Ping = Call{Kind: Probe}
 
+// Behind is the value of the reply to a Ping, if more calls at once would only wait longer at the node.
+const Behind = "behind"
+
 // ProbePrefix begins the slot of every Probe.
 const ProbePrefix = "probe/"
 
