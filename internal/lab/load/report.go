@@ -35,12 +35,14 @@ type Report struct {
 	CPUPerThousand float64 `json:"cpu_s_per_1000,omitempty"` // the nodes' processor seconds for 1,000 decisions
 	BallotsPerSlot float64 `json:"ballots_per_slot,omitempty"`
 
-	Phases    []PhaseReport  `json:"phases,omitempty"` // if there are several
-	Regions   []RegionReport `json:"regions,omitempty"`
-	Faults    []FaultReport  `json:"faults,omitempty"`
-	ReadBack  *ReadBack      `json:"read_back,omitempty"`
-	Generator Generator      `json:"generator"`
-	Timeline  []Second       `json:"timeline"`
+	Phases  []PhaseReport  `json:"phases,omitempty"` // if there are several
+	Regions []RegionReport `json:"regions,omitempty"`
+	Faults  []FaultReport  `json:"faults,omitempty"`
+	// Spared covers the groups that have no node which a fault names, if there are such.
+	Spared    *RegionReport `json:"spared,omitempty"`
+	ReadBack  *ReadBack     `json:"read_back,omitempty"`
+	Generator Generator     `json:"generator"`
+	Timeline  []Second      `json:"timeline"`
 	// Nodes has what all the nodes did in each second, if BenchConfig.BySecond was set.
 	Nodes []Counts `json:"nodes_by_second,omitempty"`
 }
@@ -82,7 +84,7 @@ type PhaseReport struct {
 	NormalAfter float64 `json:"normal_after_s"`
 }
 
-// RegionReport covers the callers in one region.
+// RegionReport covers some of the requests, such as those of the callers in one region.
 type RegionReport struct {
 	Name string `json:"name"`
 	Figures
@@ -186,14 +188,23 @@ func (r *Report) writeSeconds(out io.Writer) {
 		return
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "second\tp50\tp99\tmissed\tcalls\twon\trefused\tballots\tretries\thedges\tmessages\tdropped\tcores\t")
+	fmt.Fprint(table, "second\tp50\tp99\tmissed\tcalls\twon\trefused\tballots\tretries\thedges\tmessages\tdropped\tcores\t")
+	var spared []Second
+	if r.Spared != nil {
+		spared = r.Spared.Timeline
+		fmt.Fprint(table, "p99 without a fault\t")
+	}
+	fmt.Fprintln(table)
 	for i, n := range r.Nodes[:min(len(r.Nodes), len(r.Timeline))] {
 		w := r.Timeline[i].Proposals
 		fmt.Fprintf(table, "%d\t%v\t%v\t%d\t", i, w.P50, w.P99, w.Missed)
 		for _, count := range []float64{n.Calls, n.Won, n.Refused, n.Ballots, n.Retries, n.Hedges, n.Messages, n.Dropped} {
 			fmt.Fprintf(table, "%.0f\t", count)
 		}
-		fmt.Fprintf(table, "%.1f\t\n", n.Processor)
+		if fmt.Fprintf(table, "%.1f\t", n.Processor); i < len(spared) {
+			fmt.Fprintf(table, "%v\t", spared[i].Proposals.P99)
+		}
+		fmt.Fprintln(table)
 	}
 	_ = table.Flush()
 	fmt.Fprintln(out)
@@ -205,6 +216,9 @@ func (r *Report) writeTable(out io.Writer) {
 	r.Figures.writeRows(table, "whole run")
 	for _, region := range r.Regions {
 		region.writeRows(table, "callers in "+region.Name)
+	}
+	if r.Spared != nil {
+		r.Spared.writeRows(table, r.Spared.Name)
 	}
 	for _, f := range r.Faults {
 		title := fmt.Sprintf("%.1f s: %s", f.Fault.AtSeconds, f.Fault.Do)

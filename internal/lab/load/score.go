@@ -22,6 +22,7 @@ type outcome struct {
 	begun, ended time.Duration
 	deciding     bool // a proposal, begun before anyone was told the decision
 	first        bool // its answer was the first to tell the decision
+	spared       bool // no fault strikes a node of its group
 	wrong        error
 }
 
@@ -31,6 +32,7 @@ type score struct {
 	whole         *tally
 	faults        []*watchedFault
 	regions       []*tally
+	spared        *tally // see Report.Spared
 	phases        []*phase
 	majorities    majorities
 	late, failed  int
@@ -46,7 +48,7 @@ type watchedFault struct {
 }
 
 func newScore(w *workload.Workload, timeout time.Duration) *score {
-	s := &score{whole: newTally(0, timeout), majorities: newMajorities(), lateness: newHistogram(3)}
+	s := &score{whole: newTally(0, timeout), spared: newTally(0, timeout), majorities: newMajorities(), lateness: newHistogram(3)}
 	for range w.Regions {
 		s.regions = append(s.regions, newTally(0, timeout))
 	}
@@ -89,6 +91,9 @@ func (s *score) add(o outcome) {
 	s.lateness.add(o.begun - o.request.At)
 	s.whole.add(o)
 	s.whole.stall.observe(o)
+	if o.spared {
+		s.spared.add(o)
+	}
 	if s.regions != nil {
 		s.regions[o.request.Region].add(o)
 	}
@@ -141,6 +146,9 @@ func (s *score) report(elapsed time.Duration) *Report {
 	r.DecisionsPerSecond = float64(r.Decisions) / r.Seconds
 	r.Failed = s.failed
 	r.Late, r.Backlog, r.Generator.Lateness = s.late, s.backlog.Seconds(), s.lateness.waits()
+	if len(s.spared.seconds) > 0 {
+		r.Spared = &RegionReport{"groups without a fault", s.spared.figures(elapsed), s.spared.timeline()}
+	}
 	for _, p := range s.phases {
 		r.Phases = append(r.Phases, p.report())
 	}
