@@ -54,8 +54,10 @@ rollbackCounter:
 zones: 3
 onePodPerMachine: true
 
+# A node divides its limit among requests, connections and its store's filters. Without one it would count on the whole machine.
 resources:
   requests: {cpu: 2, memory: 2Gi}
+  limits: {memory: 2Gi}
 # For the jobs and the administrator's pod. Give them limits too if a quota asks for those.
 adminResources:
   requests: {cpu: 10m, memory: 32Mi}

@@ -1,19 +1,80 @@
 package process
 
-import "github.com/KimMachineGun/automemlimit/memlimit"
+import (
+	"os"
+	"runtime/debug"
 
-// baseMemory is the most that a node uses besides its store's filters and indexes.
-const baseMemory = 1 << 30
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
 
-// FilterMemory returns how much the store's filters and indexes may take, by the limit of the process's cgroup and the
-// machine's memory. It is 0 if neither is known.
-func FilterMemory() int64 {
+// A process divides the memory of its container, or else of its machine. The first GiB is for its ordinary work. Of the rest, a
+// quarter is for a crowd of connections, and three quarters for the store's filters. With less than a GiB, all limits shrink together.
+
+const (
+	// baseMemory is the most that a node uses besides its store's filters and a crowd of connections.
+	baseMemory = 1 << 30
+	// MemoryLimit keeps it within that, with room for the binary and for what Go overshoots.
+	// Near it Go collects garbage sooner, and the server closes the connections that hold most.
+	MemoryLimit = baseMemory / 4 * 3
+	// connBytes is what a connection holds between requests in HTTP/1.1, which is the dearest kind.
+	connBytes = 32 << 10
+)
+
+// memory is the bytes that a process may use. It is 0 if they are not known.
+type memory int64
+
+// granted is set by LimitMemory. limits says that the runtime's limit is this package's to change.
+var (
+	granted memory = baseMemory
+	limits  bool
+)
+
+func findMemory() memory {
 	limit, _ := memlimit.FromSystem() // 0 if it cannot tell
 	if cgroup, err := memlimit.FromCgroup(); err == nil && (cgroup < limit || limit == 0) {
 		limit = cgroup
 	}
-	return filterMemoryWithin(int64(limit))
+	return memory(limit)
 }
 
-// filterMemoryWithin leaves even a small container some filters, since a node seldom uses all of baseMemory.
-func filterMemoryWithin(limit int64) int64 { return max((limit-baseMemory)/8*7, limit/8) }
+// LimitMemory fits the process to its container or machine, and must be called before it serves. GOMEMLIMIT replaces the runtime's limit.
+func LimitMemory() {
+	if found := findMemory(); found > 0 {
+		granted = found
+	}
+	limits = os.Getenv("GOMEMLIMIT") == ""
+	AllowFor(0)
+}
+
+// Fit returns so many bytes, or a share of them if the process has less than a GiB.
+func Fit(bytes int64) int64 { return granted.fit(bytes) }
+
+func (m memory) fit(bytes int64) int64 {
+	return bytes * int64(min(m, baseMemory)>>20) / (baseMemory >> 20)
+}
+
+func (m memory) forCrowd() int64 { return max(int64(m)-baseMemory, 0) / 4 }
+
+// AllowFor sets the runtime's limit for so many connections of known callers. Strangers get no more room, however many they are.
+func AllowFor(conns int) {
+	if limits {
+		debug.SetMemoryLimit(granted.limitFor(conns))
+	}
+}
+
+// limitFor lets connections have a quarter of the usual limit. It adds a third to the rest, since live memory may fill only three quarters of a limit.
+func (m memory) limitFor(conns int) int64 {
+	usual := m.fit(MemoryLimit)
+	return usual + min(max(int64(conns)*connBytes-usual/4, 0)/3*4, m.forCrowd())
+}
+
+// MaxConns returns for how many connections there is memory.
+func MaxConns() int { return granted.maxConns() }
+
+func (m memory) maxConns() int { return int((m.fit(MemoryLimit)/2 + m.forCrowd()/4*3) / connBytes) }
+
+// FilterMemory returns how much the store's filters and indexes may take. It is 0 if the memory is not known.
+func FilterMemory() int64 { return findMemory().forFilters() }
+
+// forFilters leaves even a small container some filters, since a node seldom uses all of baseMemory.
+func (m memory) forFilters() int64 { return max(3*m.forCrowd(), int64(m)/8) }

@@ -24,10 +24,6 @@ const (
 	// would also multiply the heap when it is large.
 	garbageRoom = 64 << 20
 
-	// MemoryLimit keeps a node within 1 GiB, with room for the binary and for what Go overshoots.
-	// Near it Go collects garbage sooner, and the server closes the connections that hold most.
-	MemoryLimit = 768 << 20
-
 	// A node that allocates less than littleGarbage in restPeriod is at rest.
 	littleGarbage = 1 << 20
 	restPeriod    = 5 * time.Second
@@ -43,7 +39,7 @@ var Cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 //
 // GOMAXPROCS, GOGC and GOMEMLIMIT are unset by default, and each turns a part of this off. GOGC=400 took a decision from 165
 // µs of processor to 149, but multiplies a heap that is large just when the node is in trouble. Set GOMEMLIMIT to keep to
-// another bound than [MemoryLimit], and the others only to measure.
+// another bound than that of [LimitMemory], and the others only to measure.
 func TuneRuntime() (ballast []byte) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minThreads {
 		runtime.GOMAXPROCS(minThreads)
@@ -53,13 +49,6 @@ func TuneRuntime() (ballast []byte) {
 	return Ballast()
 }
 
-// LimitMemory applies [MemoryLimit], unless the environment sets another.
-func LimitMemory() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(MemoryLimit)
-	}
-}
-
 // Ballast makes collections rarer for as long as the caller keeps it alive, unless the environment
 // tunes them. It counts as live heap, but is never touched and so takes no memory. That holds only before
 // the first collection, which reading a large cluster file brings on: Go then clears what it reuses.
@@ -67,7 +56,7 @@ func Ballast() []byte {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
-	return make([]byte, garbageRoom)
+	return make([]byte, Fit(garbageRoom))
 }
 
 // WarmBallast is Ballast for a load generator, and also touches the room for garbage. On a virtual machine the first use of

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -53,7 +54,7 @@ func (r *reservation) admit(n int) bool {
 
 // grow reserves n more bytes, and reports whether there was room for them.
 func (r *reservation) grow(n int) bool {
-	return !r.onlyUrgent && take(&r.budget.held, &r.bytes, n, budgetBytes)
+	return !r.onlyUrgent && take(&r.budget.held, &r.bytes, n, process.Fit(budgetBytes))
 }
 
 // growFor is grow on behalf of a call, which may be urgent.
@@ -62,7 +63,7 @@ func (r *reservation) growFor(req node.Request, n int) bool {
 }
 
 func (r *reservation) growSpare(n int) bool {
-	limit := int64(spareBytes)
+	limit := process.Fit(spareBytes)
 	if n > smallBytes {
 		limit /= 2
 	}
@@ -75,7 +76,7 @@ func (r *reservation) mayAsk(req node.Request) bool {
 }
 
 // mayWait reports whether a read may stay. Such reads can last for hours, so they leave half of the budget to the rest.
-func (r *reservation) mayWait() bool { return r.budget.held.Load() <= budgetBytes/2 }
+func (r *reservation) mayWait() bool { return r.budget.held.Load() <= process.Fit(budgetBytes)/2 }
 
 func (r *reservation) release() {
 	r.budget.held.Add(-r.bytes.Load())

@@ -28,6 +28,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
@@ -102,7 +103,7 @@ func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
 	go func() { _ = backend{client: c, deadline: time.Now().Add(mesh.Deadline)}.ping(ctx) }() // so that the first caller finds the client connected
 	// A caller of HTTP/1.1 dials just when answers are late, and growing the table of descriptors then stalls them all.
 	socket.MakeRoom()
-	server.ServeProxy(ctx, listener, maxConnections, slog.Default(), c.Cluster, p.serve)
+	server.ServeProxy(ctx, listener, min(maxConnections, process.MaxConns()), slog.Default(), c.Cluster, p.serve)
 }
 
 type proxy struct {

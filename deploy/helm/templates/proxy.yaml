@@ -24,7 +24,7 @@ data:
                 - --endpoints={{ $.Release.Name }}-clients.{{ $.Release.Namespace }}.svc:7400
                 - --ca=/etc/verdict/ca.crt
                 - --credential=/etc/verdict/tls.crt
-              resources: {requests: {cpu: 100m, memory: 64Mi}}
+              resources: {requests: {cpu: 100m, memory: 96Mi}, limits: {memory: 256Mi}} # it fits itself to the limit
               securityContext:
                 {{- include "verdict.securityContext" $ | nindent 16 }}
               volumeMounts:

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
@@ -41,7 +42,7 @@ const (
 // handshake has proved. It is checked at every use, since a connection may
 // outlast a credential; the result is kept until the files change or it expires.
 type Chain struct {
-	certificates []*x509.Certificate
+	certificates []unique.Handle[string] // as they were sent: parsed, each would be some twenty objects for the collector
 	holder       atomic.Pointer[holder]
 	checking     sync.Mutex // so that a connection's requests share one check
 }
@@ -51,7 +52,11 @@ func NewChain(certificates []*x509.Certificate) *Chain {
 	if len(certificates) == 0 {
 		return nil
 	}
-	return &Chain{certificates: certificates[:min(len(certificates), maxChain)]}
+	c := new(Chain)
+	for _, certificate := range certificates[:min(len(certificates), maxChain)] {
+		c.certificates = append(c.certificates, unique.Make(string(certificate.Raw)))
+	}
+	return c
 }
 
 // holder is what one reading of the files makes of a chain.
@@ -94,11 +99,18 @@ func (h *holder) standsFor(t *trust, r role) bool {
 }
 
 // recall verifies a certificate once, however many connections its holder opens.
-func (t *trust) recall(certificates []*x509.Certificate, r role) (*holder, error) {
-	leaf := string(certificates[0].Raw)
+func (t *trust) recall(chain []unique.Handle[string], r role) (*holder, error) {
+	leaf := chain[0]
 	known, _ := t.verified.Load(leaf)
 	if h, _ := known.(*holder); h.standsFor(t, r) {
 		return h, nil
+	}
+	certificates := make([]*x509.Certificate, len(chain))
+	for i, sent := range chain {
+		var err error
+		if certificates[i], err = x509.ParseCertificate([]byte(sent.Value())); err != nil {
+			return nil, err
+		}
 	}
 	h, err := t.verify(certificates, r)
 	if err == nil {

@@ -276,13 +276,13 @@ func TestAClientFollowsASecretWhoseLinkIsSwapped(t *testing.T) {
 	ok(0, c.TLS.VerifyConnection(node))
 
 	renewed := renew(1, issuer.SerialNumber.Text(16))
-	if !shown(c).certificates[0].Equal(renewed.Certificate) || c.TLSFor("a:1").ClientSessionCache != nil {
+	if shown(c).certificates[0].Value() != string(renewed.Certificate.Raw) || c.TLSFor("a:1").ClientSessionCache != nil {
 		t.Error("a new connection may show the old certificate")
 	}
 	if c.Recheck(node) == nil {
 		t.Error("an open connection outlasts the revocation of its node's issuer")
 	}
-	if renew(2, ""); !shown(c).certificates[0].Equal(renewed.Certificate) {
+	if renew(2, ""); shown(c).certificates[0].Value() != string(renewed.Certificate.Raw) {
 		t.Error("the client shows another cluster's certificate")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/time/rate"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/process"
@@ -56,10 +57,10 @@ func (a *acceptor) paceHandshakesFor(cores int) {
 }
 
 // MaxConns leaves descriptors for the store and the peers, since a store that
-// cannot open a file stops the node.
+// cannot open a file stops the node. It is no more than there is memory for, so that a new connection is refused before an old one has to go.
 func MaxConns() int {
 	room := socket.MakeRoom()
-	return room - min(room/2, 4096)
+	return min(room-min(room/2, 4096), process.MaxConns())
 }
 
 // Accept implements net.Listener.
@@ -84,6 +85,7 @@ const acceptsPerPass = 16
 
 // run accepts connections until the acceptor is closed.
 func (a *acceptor) run() {
+	warning := rate.Sometimes{Interval: time.Minute}
 	for tries := 1; ; tries++ {
 		if tries%acceptsPerPass == 0 {
 			runtime.Gosched()
@@ -100,6 +102,9 @@ func (a *acceptor) run() {
 			c := a.conns.add(socket.Wrap(tcp))
 			a.serving.Go(func() { a.serve(c) })
 		default:
+			warning.Do(func() {
+				a.log.Warn("refusing new connections: raise the limit on open files, or the memory", "open", a.maxConns)
+			})
 			if a.tls == nil { // a handshake is too dear to spend on a refusal
 				_, _ = tcp.Write(a.conns.refusals.TooManyConns.LastResponse(a.conns.refusals.header())) // a new socket has room for it
 			}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/process"
 )
 
 // Requests reserve what they and their answers hold from a budget, and get 429 when it is spent. Nothing waits for the
@@ -13,7 +14,7 @@ import (
 // It has no lock, which every request on every core would take twice. So threads that reserve at the same moment can
 // pass a limit by one reservation each.
 
-// The budget's limits.
+// The budget's limits. Those for the whole node shrink with its memory.
 const (
 	maxNodeBytes = 384 << 20
 	maxConnBytes = 128 << 20 // room for a batch of the largest answers
@@ -46,7 +47,9 @@ type account struct {
 func (b *budget) total() int { return int(b.held.Load() + b.anonymous.Load()) }
 
 // share returns how much one caller may hold once n more bytes are reserved.
-func (b *budget) share(n int64) int64 { return callerShare * (maxNodeBytes - b.held.Load() - n) }
+func (b *budget) share(n int64) int64 {
+	return callerShare * (process.Fit(maxNodeBytes) - b.held.Load() - n)
+}
 
 func (c *Conn) accountOf(name string) *account {
 	a := c.account.Load()
@@ -137,8 +140,8 @@ func (r *Reservation) fits(n int64) bool {
 	case onConn > maxConnBytes && !r.conn.backpressure.shared.Load(): // or one caller could fill a load balancer's
 		return false
 	case r.caller == nil:
-		return r.bytes.Load()+n <= maxAnonymousRequestBytes && b.anonymous.Load()+n <= maxAnonymousBytes &&
-			(onConn <= maxAnonymousBytes/2 || r.conn.identified.Load())
+		return r.bytes.Load()+n <= maxAnonymousRequestBytes && b.anonymous.Load()+n <= process.Fit(maxAnonymousBytes) &&
+			(onConn <= process.Fit(maxAnonymousBytes)/2 || r.conn.identified.Load())
 	}
 	// A caller's share shrinks as others reserve, and its waits cannot. They must not keep out its other calls.
 	own, share := r.caller.held.Load()+n, b.share(n)

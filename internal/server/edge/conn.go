@@ -87,6 +87,16 @@ func (s *connSet) count() int {
 	return len(s.open)
 }
 
+// countKnown leaves out the strangers' connections.
+func (s *connSet) countKnown() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.guarded {
+		return len(s.open)
+	}
+	return len(s.open) - s.anonymous.Len()
+}
+
 func (s *connSet) appendAll(to []*Conn) []*Conn {
 	s.mu.Lock()
 	defer s.mu.Unlock()

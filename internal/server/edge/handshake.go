@@ -29,7 +29,9 @@ func (a *acceptor) handshake(c *Conn) (*tls.Conn, error) {
 		_, _ = c.Write(c.set.refusals.NeedsTLS.LastResponse(c.set.refusals.header()))
 		_ = linger(c)
 	}
-	c.chain = access.NewChain(secure.ConnectionState().PeerCertificates)
+	shown := secure.ConnectionState().PeerCertificates
+	c.chain = access.NewChain(shown)
+	clear(shown) // crypto/tls has no more use for them, and would keep them for the connection's life
 	c.handshakeBytes.Store(c.received.Swap(0))
 	if err == nil && c.chain != nil {
 		if _, err := a.guard.Identify("", c.chain); err == nil {

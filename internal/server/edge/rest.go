@@ -158,7 +158,7 @@ func endBatch(batch *Batch) {
 	}
 }
 
-// tick drives the timeouts of all sessions until ctx ends. A timer for each would start a goroutine each time.
+// tick drives the timeouts of all sessions, and fits the memory to the connections, until ctx ends. A timer for each would start a goroutine each time.
 func (s *connSet) tick(ctx context.Context) {
 	const connsPerPass = 256
 	var conns []*Conn
@@ -169,6 +169,7 @@ func (s *connSet) tick(ctx context.Context) {
 		case <-ticks:
 		}
 		conns = s.appendAll(conns[:0])
+		process.AllowFor(s.countKnown())
 		for i, c := range conns {
 			if c.ticked.Load() {
 				c.wakes.Store(min(c.wakes.Load(), 2*quietWakes) / 2)

@@ -110,7 +110,7 @@ func processMemoryIsShort(expected int64) bool {
 		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	runtimemetrics.Read(samples)
 	at := func(i int) uint64 { return samples[i].Value.Uint64() }
-	limit, live, mapped := max(at(0), process.MemoryLimit), at(1)+at(2), at(3)-at(4)
+	limit, live, mapped := max(at(0), uint64(process.Fit(process.MemoryLimit))), at(1)+at(2), at(3)-at(4)
 	return mapped+uint64(max(expected, 0)) > limit || live > limit/4*3
 }
 
