@@ -23,6 +23,7 @@ import (
 
 // api holds what the handlers of the routes need.
 type api struct {
+	mapText atomic.Pointer[mapText]
 	node    *node.Node
 	gate    *gate
 	metrics prometheus.Gatherer

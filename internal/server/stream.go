@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/server/edge"
@@ -67,14 +68,15 @@ type streamSession struct {
 	conn    *stream.NodeEnd
 	first   visitor
 	unwatch func() bool
+	begun   bool // Read has been called, so the next call is for input
 
 	heard         atomic.Bool   // since the last tick
 	idle, checked time.Duration // for how long nothing has been heard, and the credential not been checked, by the ticks
 }
 
 func (s *streamSession) Read() (rests bool) {
-	for s.serveBurst() {
-		if s.socket.Drained() && s.conn.Rest() {
+	for going := !s.begun || s.serveBurst(); going; going = s.serveBurst() {
+		if s.begun = true; s.socket.Drained() && s.conn.Rest() {
 			return true
 		}
 	}
@@ -169,7 +171,7 @@ func (s *clientStream) serveCall(burst *gateBurst, call *stream.Call) {
 	switch {
 	case call.Kind == stream.GetMap:
 		m := s.node.Map()
-		s.send(stream.Reply{ID: id, Outcome: stream.Decided, Value: string(m.Marshal()), MapVersion: m.Version})
+		s.send(stream.Reply{ID: id, Outcome: stream.Decided, Value: s.textOf(m), MapVersion: m.Version})
 		return
 	case call.Kind == stream.Ping.Kind && call.Slot == stream.Ping.Slot:
 		reply := stream.Reply{ID: id, Outcome: stream.Undecided, MapVersion: s.node.Map().Version}
@@ -218,6 +220,21 @@ func (s *clientStream) serveCall(burst *gateBurst, call *stream.Call) {
 		s.waiting.Add(1)
 	}
 	burst.Submit(&c.call)
+}
+
+// mapText is the cluster file of a map, for which every client asks when it starts.
+type mapText struct {
+	of   *topology.Map
+	text string
+}
+
+func (a *api) textOf(m *topology.Map) string {
+	latest := a.mapText.Load()
+	if latest == nil || latest.of != m {
+		latest = &mapText{m, string(m.Marshal())}
+		a.mapText.Store(latest)
+	}
+	return latest.text
 }
 
 // probe reads a slot only to show that the node can. It needs no right, since its answer is the same whatever the

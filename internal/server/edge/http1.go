@@ -59,7 +59,12 @@ func (c *Conn) ContextOf(r *http.Request) context.Context {
 }
 
 // Switch notes that a connection in HTTP/1 has become the Go client's stream.
-func (c *Conn) Switch() { c.served.switched.Store(true) }
+func (c *Conn) Switch() {
+	var first [1]byte
+	n, _ := c.records.Buffered(c.served.Conn, first[:]) // for Drained; an error will come again
+	c.served.unread = append(c.served.unread, first[:n]...)
+	c.served.switched.Store(true)
+}
 
 // CarriesOneRequest reports whether the connection speaks HTTP/1.
 func (c *Conn) CarriesOneRequest() bool { return c.served != nil && !c.Switched() }

@@ -183,4 +183,4 @@ func (s *connSet) tick(ctx context.Context) {
 }
 
 // Drained reports whether the Go client's stream has read all the whole TLS records that were taken from its socket.
-func (c *Conn) Drained() bool { return c.records.Drained() }
+func (c *Conn) Drained() bool { return c.records.Drained() && len(c.served.unread) == 0 }

@@ -34,8 +34,17 @@ func (g *Gatherer) Shut() error {
 // Gather waits for input from the TLS connection, and adds what that has buffered.
 func (g *Gatherer) Gather(secured io.Reader, b []byte) (int, error) {
 	n, err := secured.Read(b)
+	if g.drained = false; n == 0 || err != nil {
+		return n, err
+	}
+	more, err := g.Buffered(secured, b[n:])
+	return n + more, err
+}
+
+// Buffered reads only what the TLS connection has taken from its socket already.
+func (g *Gatherer) Buffered(secured io.Reader, b []byte) (n int, err error) {
 	g.shut = true
-	for more := n; more > 0 && err == nil && n < len(b); n += more {
+	for more := 1; more > 0 && err == nil && n < len(b); n += more {
 		more, err = secured.Read(b[n:])
 	}
 	if g.shut, g.drained = false, err == errShut; g.drained {
