@@ -199,6 +199,7 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	h.disproved, n.gate.proof = n.gate.proof, ""
 	h.damaged = s.HasDamagedFiles()
 	h.flusher, h.runs.byID = newFlusher(h), map[replica.RunID]*openRun{}
+	h.runs.sweep.Expired = h.sweepRuns
 	h.repair = copying.New(n.Mesh, h, h.flusher)
 	h.records = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, recordReaders, recordPatience)
 	h.pages = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, pageReaders, copying.PullTimeout)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -22,19 +23,25 @@ const (
 	// maxRunBytes is the size at which a run is sent, though its burst goes on.
 	maxRunBytes = 32 << 10
 	// runLasts is the longest that a run is kept, which is as long as a request waits at a replica.
-	runLasts = 2 * mesh.Deadline
+	runLasts   = 2 * mesh.Deadline
+	sweepPause = runLasts / 4
 )
 
 // openRuns are those that a host has sent or received, and still needs. No group may be entered under the lock.
 type openRuns struct {
 	mu   sync.Mutex
 	byID map[replica.RunID]*openRun
+	// sweep ends the runs of other homes that have lasted too long. It is set while sweeping is.
+	sweep    mesh.Timer
+	sweeping bool
 }
 
 type openRun struct {
 	*replica.Run // at the home, set before any other node hears of it
 	since        time.Time
-	timer        mesh.Timer
+	timer        mesh.Timer // at the home
+	// delivered is set once all slots of another home's run have been handed over. A replica would keep for ever one that entered after its run was forgotten.
+	delivered atomic.Bool
 	// marked and left are guarded by openRuns.mu. Only the home notes the slots that have left.
 	// A read counts as marked once this node is done with it.
 	marked, left replica.SlotSet
@@ -56,14 +63,18 @@ func (rs *Replicas) OpenRuns() int {
 	return len(h.runs.byID)
 }
 
-// add reports whether the id is new.
-func (rs *openRuns) add(id replica.RunID, run *openRun) bool {
+// keep reports whether the run's id is new.
+func (h *host) keep(run *openRun) bool {
+	rs := &h.runs
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if rs.byID[id] != nil {
+	if rs.byID[run.ID] != nil {
 		return false
 	}
-	rs.byID[id] = run
+	if rs.byID[run.ID] = run; !rs.sweeping {
+		rs.sweeping = true
+		h.node.Timers.Set(&rs.sweep, sweepPause)
+	}
 	return true
 }
 
@@ -86,7 +97,27 @@ func (h *host) noteMarked(run *openRun, slots replica.SlotSet) {
 	run.marked = run.marked.With(slots)
 	if run.marked.Len() >= len(run.Slots) && run.Select(nil, replica.AllSlots.Without(run.marked)) == nil { // a bit may be for no slot
 		delete(h.runs.byID, run.ID)
-		h.node.Timers.Stop(&run.timer)
+		if run.askers != nil {
+			h.node.Timers.Stop(&run.timer)
+		}
+	}
+}
+
+// sweepRuns is the timer of all the runs that the node has received.
+func (h *host) sweepRuns(out *mesh.Batch) {
+	var old []*openRun
+	h.runs.mu.Lock()
+	for _, run := range h.runs.byID {
+		if run.delivered.Load() && out.Now().Sub(run.since) >= runLasts {
+			old = append(old, run)
+		}
+	}
+	if h.runs.sweeping = len(h.runs.byID) > len(old); h.runs.sweeping {
+		h.node.Timers.Set(&h.runs.sweep, sweepPause)
+	}
+	h.runs.mu.Unlock()
+	for _, run := range old {
+		h.forget(out, run)
 	}
 }
 
@@ -232,7 +263,7 @@ func (m *runMaker) send(run *newRun) {
 	var message string
 	open.Run, message = run.End()
 	open.followers = append(open.followersAt[:0], run.up...)
-	h.runs.add(open.ID, open)
+	h.keep(open)
 	if run.ballots > 0 {
 		h.metrics.runSlots.Add(float64(run.ballots))
 		h.metrics.ballots.Add(float64(run.ballots))
@@ -274,23 +305,19 @@ func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) err
 	if h == nil {
 		return ErrNoReplica
 	}
-	var room [replica.MaxRunSlots]*replica.RunSlot
 	if replica.IsRun(message) {
 		decoded, err := replica.DecodeRun(from, message)
 		if err != nil {
 			return err
 		}
-		reads := decoded.Reads()
-		if reads.Len() == len(decoded.Slots) {
-			return h.deliverAll(out, replica.Accept, from, decoded.Select(room[:0], reads))
+		if reads := decoded.Reads(); reads.Len() < len(decoded.Slots) {
+			run := &openRun{Run: decoded, since: out.Now(), marked: reads}
+			if !h.keep(run) {
+				return nil
+			}
+			defer run.delivered.Store(true)
 		}
-		run := &openRun{Run: decoded, since: out.Now(), marked: reads}
-		if run.timer.Expired = func(out *mesh.Batch) { h.forget(out, run) }; !h.runs.add(run.ID, run) {
-			return nil
-		}
-		// The timer comes last. A replica would keep for ever a slot that entered after its run was forgotten.
-		defer h.node.Timers.Set(&run.timer, runLasts)
-		return h.deliverAll(out, replica.Accept, from, run.Select(room[:0], replica.AllSlots))
+		return h.deliverAll(out, replica.Accept, from, decoded, replica.AllSlots)
 	}
 	bits, err := replica.DecodeRunBits(from, h.node.ID, message)
 	if err != nil {
@@ -299,33 +326,39 @@ func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) err
 	ends := bits.Kind == replica.Mark && bits.Slots.Len() == 0
 	if run := h.take(&bits); run != nil && ends {
 		h.forget(out, run)
-	} else if run != nil {
-		err = h.deliverAll(out, bits.Kind, from, run.Select(room[:0], bits.Slots))
+	} else if run != nil && bits.Slots.Len() > 0 {
+		err = h.deliverAll(out, bits.Kind, from, run.Run, bits.Slots)
 	}
 	return err
 }
 
 // deliverAll hands the replicas what a message says of some slots. Each takes it in the run, or else gets the single message.
-func (h *host) deliverAll(out *mesh.Batch, kind replica.Kind, from uint32, slots []*replica.RunSlot) (err error) {
+func (h *host) deliverAll(out *mesh.Batch, kind replica.Kind, from uint32, run *replica.Run, set replica.SlotSet) (err error) {
 	// A stalled disk takes no new slots. A mark for one that it has taken needs no more memory.
 	inRun, charged := kind != replica.Accept || !h.flusher.stalled(), 0
 	w := spareWarmed.Get().(*warmed)
 	defer w.release()
-	for i, s := range slots {
+	w.slots = run.Select(w.slots, set)
+	for i, s := range w.slots {
 		if i%Run == 0 {
-			w.warmRun(h, kind, slots[i:min(i+Run, len(slots))])
+			w.warmRun(h, kind, w.slots[i:min(i+Run, len(w.slots))])
 		}
 		g := w.groups[i%Run]
 		if !g.enterFor(out) {
 			err = ErrNoReplica
 			continue
 		}
-		if g.memory.hint = w.hints[i%Run]; !inRun || !g.replica.ReceiveInRun(kind, from, s) {
+		if kind == replica.Accept {
+			g.memory.hint = w.hints[i%Run]
+		}
+		if !inRun || !g.replica.ReceiveInRun(kind, from, s) {
 			g.receiveSingle(out, kind, from, s)
 		} else if !s.IsRead() {
 			charged += s.Size() + writeOverhead
 		}
-		g.memory.hint = nil
+		if kind == replica.Accept {
+			g.memory.hint = nil
+		}
 		g.leave(out)
 	}
 	if kind != replica.Accepted {

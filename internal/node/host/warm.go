@@ -69,6 +69,7 @@ type warmed struct {
 	hints  [Run]*store.Hint
 	room   [Run]store.Hint
 	used   int
+	slots  []*replica.RunSlot // those of a whole message
 }
 
 var spareWarmed = sync.Pool{New: func() any { return new(warmed) }}
@@ -77,7 +78,8 @@ func (w *warmed) release() {
 	clear(w.groups[:w.used])
 	clear(w.hints[:w.used])
 	clear(w.room[:w.used])
-	w.used = 0
+	clear(w.slots)
+	w.used, w.slots = 0, w.slots[:0]
 	spareWarmed.Put(w)
 }
 
