@@ -3,6 +3,7 @@ package proxy
 import (
 	"sync/atomic"
 
+	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
@@ -34,7 +35,7 @@ type reservation struct {
 
 // grow reserves n more bytes, and reports whether there was room for them.
 func (r *reservation) grow(n int) bool {
-	limit := int64(budgetBytes)
+	limit := process.Fit(budgetBytes)
 	if r.ahead && n > smallBytes {
 		limit += spareBytes / 2
 	} else if r.ahead {
@@ -49,6 +50,6 @@ func (r *reservation) grow(n int) bool {
 }
 
 // mayWait reports whether a read may stay. Such reads can last for hours, so they leave half of the budget to the rest.
-func (r *reservation) mayWait() bool { return r.budget.held.Load() <= budgetBytes/2 }
+func (r *reservation) mayWait() bool { return r.budget.held.Load() <= process.Fit(budgetBytes)/2 }
 
 func (r *reservation) release() { r.budget.held.Add(-r.bytes.Load()) }

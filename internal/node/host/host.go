@@ -37,6 +37,8 @@ type Replicas struct {
 	opened  chan struct{} // closed when the first opening has ended
 	openErr error         // of that opening
 	noRoom  atomic.Bool   // the latest opening failed for a full disk
+
+	postponed postponed
 }
 
 // openPatience is how long a starting node waits for its store. After that it starts without, and forwards
@@ -197,6 +199,7 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	h.disproved, n.gate.proof = n.gate.proof, ""
 	h.damaged = s.HasDamagedFiles()
 	h.flusher, h.runs.byID = newFlusher(h), map[replica.RunID]*openRun{}
+	h.runs.sweep.Expired = h.sweepRuns
 	h.repair = copying.New(n.Mesh, h, h.flusher)
 	h.records = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, recordReaders, recordPatience)
 	h.pages = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, pageReaders, copying.PullTimeout)

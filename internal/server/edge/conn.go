@@ -87,6 +87,16 @@ func (s *connSet) count() int {
 	return len(s.open)
 }
 
+// countKnown leaves out the strangers' connections.
+func (s *connSet) countKnown() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.guarded {
+		return len(s.open)
+	}
+	return len(s.open) - s.anonymous.Len()
+}
+
 func (s *connSet) appendAll(to []*Conn) []*Conn {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -187,6 +197,7 @@ func (c *Conn) readSocket(b []byte) (int, error) {
 	c.backlog.noteRead(n, n == len(b) && !c.backpressure.active(), c.bytesArrived) // backpressure is no overload
 	if c.inLoop() {                                                                // whose rounds are its turns
 		c.inRound += max(n, leastRead)
+		c.backlog.wait.Add(int64(c.loop.Queued()))
 	} else if n > 0 && !c.handshaking {
 		c.awaitTurn(n, n == len(b))
 	}
