@@ -37,8 +37,8 @@ export class Batcher {
 
   constructor(private readonly cluster: Cluster) {}
 
-  /** Unless the timeout `renews` with each answer, it bounds the whole batch. */
-  async run(items: object[], {deadline, signal}: Limit, renews = true): Promise<BatchCall[]> {
+  /** The timeout begins anew with each answer. */
+  async run(items: object[], {deadline, signal}: Limit): Promise<BatchCall[]> {
     const timeout = deadline - performance.now();
     const unsent = new UnavailableError('the batch ended before the call was sent');
     const calls = items.map((item): BatchCall => ({item, result: unsent, inDoubt: false}));
@@ -54,7 +54,7 @@ export class Batcher {
         refusedSince = Math.min(refusedSince, performance.now());
         if (performance.now() >= refusedSince + timeout) break; // its waits for a turn would renew the timeout for ever
       }
-      if (renews && fate !== 'refused') progressAt = fate === 'answered' ? performance.now() : Math.max(progressAt, this.#pacedAt);
+      if (fate !== 'refused') progressAt = fate === 'answered' ? performance.now() : Math.max(progressAt, this.#pacedAt);
       if (fate !== 'answered' && !signal?.aborted) await sleep(Math.max(0, Math.min(pauseAfter(performance.now() - progressAt), progressAt + timeout - performance.now())));
       if (!pending.length) [pending, later] = [later.reverse(), []];
     }

@@ -1,5 +1,5 @@
 import type {BatchValue} from './batch.js';
-import {type CallOptions, type Data, keyOf, limitOf, nameOf, proposalError, slotRequest, valueIn, valueOf} from './client.js';
+import {type CallOptions, type Data, keyOf, limitOf, namedRequest, nameOf, proposalError, valueIn, valueOf} from './client.js';
 import {type Cluster, holding, NOT_VERDICT} from './cluster.js';
 import {BeyondHeadError, InvalidError, NotHeadError, UndecidedError, type VerdictError} from './errors.js';
 import {drawKeys} from './keys.js';
@@ -77,9 +77,7 @@ export class Chain {
   }
 
   #request(method: Request['method'], query: Record<string, number | string>, headers: Record<string, string> = {}): Request {
-    const request = slotRequest('GET', this.name, 0, headers);
-    const parameters = `${new URLSearchParams(Object.entries(query).map(([name, value]): [string, string] => [name, `${value}`]))}`;
-    return {...request, method, path: request.path.replace('/v1/slots/', '/v1/chains/') + (parameters && `?${parameters}`)};
+    return namedRequest(method, '/v1/chains/', this.name, query, headers);
   }
 
   async #ask(request: Request, options: CallOptions, field: keyof Answer): Promise<Answer> {

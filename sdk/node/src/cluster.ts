@@ -1,8 +1,9 @@
 // Gets a request answered by some node: balancing, hedging and retries.
 // sdk/README.md describes the policy, which the Python and Java packages share.
 import {Endpoint} from './endpoint.js';
-import {Ends} from './ends.js';
-import {BeyondHeadError, ConflictError, DeniedError, InvalidError, NotHeadError, RetiredError, SealedError, UnavailableError, type VerdictError} from './errors.js';
+import {
+  BeyondHeadError, ConflictError, DeniedError, InvalidError, MismatchError, NotHeadError, RetiredError, SealedError, UnavailableError, type VerdictError,
+} from './errors.js';
 import {type Node, PROBE_INTERVAL, type Request, type Response, SLOWEST_UPLOAD, UNNAMED} from './node.js';
 import {Ramp} from './ramp.js';
 import type {Settings} from './settings.js';
@@ -25,14 +26,16 @@ const BATCHES = 32; // so many batches and listings may begin at once
 const BATCHES_TURN = 250;
 const PLENTY_OF_BATCHES = 256;
 const WAIT_DOUBTS = 12; // rounds of 401s that a call passes over while the same connection holds waits, and so may lead to other nodes too
-
-const RECORD_PREFIX = 'once/2 ';
-const MAX_SMALL_RECORD = 1 << 10; // bytes, and more than any claim takes
+const MAX_SMALL_END = 4 << 10; // bytes
+const LARGE_END_DELAY = 1500; // added to a larger one's hedge delay, since its hedge would share a slow link with it
 
 export const LIST_PATH = '/v1/decisions';
 export const WATCH_PATH = '/v1/watch';
+export const ONCE_PATH = '/v1/once/';
+export const BEAT_PATH = '/v1/heartbeats/';
 export const NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy";
-const GONE = new Map([['urn:verdict:problem:sealed', SealedError], ['urn:verdict:problem:retired', RetiredError], ['urn:verdict:problem:not-head', NotHeadError]]);
+const GONE = new Map(Object.entries({'sealed': SealedError, 'retired': RetiredError, 'not-head': NotHeadError, 'mismatch': MismatchError})
+  .map(([kind, error]) => [`urn:verdict:problem:${kind}`, error]));
 
 /** When a call must end, by `performance.now()` or by a signal. */
 export interface Limit {
@@ -114,10 +117,6 @@ class Pace {
   }
 }
 
-function isRecord({method, body}: Request): boolean {
-  return method === 'PUT' && body?.toString('latin1', 0, RECORD_PREFIX.length) === RECORD_PREFIX;
-}
-
 /** A balancer says 404 while it has no route, as at its start. A wait goes on, and so does a watch that has been served. */
 function outlastsRoutes({path, preferred, wait, beginsWait}: Request): boolean {
   return Boolean(path.startsWith(WATCH_PATH) ? preferred : wait || beginsWait);
@@ -126,31 +125,24 @@ function outlastsRoutes({path, preferred, wait, beginsWait}: Request): boolean {
 export class Cluster {
   closed = false;
   readonly turns = new Turns();
-  readonly ends = new Ends();
+  /** When a node last answered 429. */
+  shedAt = -Infinity;
   /**
    * A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
-   * that it failed every call, the renewals of `once` included.
+   * that it failed every call, the heartbeat included.
    */
   readonly batches = new Ramp(BATCHES, 0, BATCHES_TURN, PLENTY_OF_BATCHES);
   /** Hundreds of waits that began together would stand before a proposal. */
   readonly waits = new Ramp(FIRST_WAITS, WAITS_GROWTH, WAITS_TURN);
-  /**
-   * The records of `once` have their own connections and budget. Behind the caller's other calls a renewal could be so late
-   * that a live owner is taken for dead. For the same reason, large results have yet others.
-   */
-  readonly #forRecords: {small: Cluster; large: Cluster} | undefined;
   readonly #endpoints: Endpoint[];
   readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), DELETE: new Pace(), wait: new Pace(), list: new Pace()};
 
-  constructor(readonly settings: Settings, isForRecords = false) {
-    this.#forRecords = isForRecords ? undefined : {small: new Cluster(settings, true), large: new Cluster(settings, true)};
+  constructor(readonly settings: Settings) {
     this.#endpoints = settings.endpoints.map(place => new Endpoint(place, settings));
   }
 
   close(): void {
     this.closed = true;
-    this.#forRecords?.small.close();
-    this.#forRecords?.large.close();
     for (const endpoint of this.#endpoints) endpoint.close();
   }
 
@@ -160,21 +152,22 @@ export class Cluster {
     return usable;
   }
 
-  carrying(record: Buffer): Cluster {
-    return this.#forRecords![record.length > MAX_SMALL_RECORD ? 'large' : 'small'];
-  }
-
   /** Returns the first answer of any node, or nothing if that is "undecided". */
   ask(request: Request, limit: Limit): Promise<Response | undefined> {
-    if (this.#forRecords && isRecord(request)) return this.carrying(request.body!).ask(request, limit);
     const pace = this.#paces[request.wait ? 'wait' : request.path.startsWith(LIST_PATH) ? 'list' : request.method];
     pace.budget = Math.min(pace.budget + RETRY_SHARE, RETRY_BUDGET);
     return new Promise((resolve, reject) => new Call(this, pace, request, limit, resolve, reject).start());
   }
 
-  choose(tried: Map<Node, number>, preferred: Node | undefined): Node | undefined {
+  /** Begins to open the connections that are missing. */
+  tend(): void {
+    if (this.closed) return;
     this.settings.credentials?.reloadIfDue();
     for (const endpoint of this.#endpoints) endpoint.tend();
+  }
+
+  choose(tried: Map<Node, number>, preferred: Node | undefined): Node | undefined {
+    this.tend();
     const ranked = this.#usable().map(node => ({node, tries: tried.get(node) ?? 0, cost: node === preferred ? 0 : node.cost()}));
     return ranked.sort((a, b) => a.tries - b.tries || Number(a.node.suspect) - Number(b.node.suspect) || a.cost - b.cost)[0]?.node;
   }
@@ -294,8 +287,10 @@ class Call {
     this.#firstSent = Math.min(this.#firstSent, now);
     this.#due = now + this.pace.hedgeDelay(node.patienceFor(this.request)) * 2 ** Math.max(this.#open.size - 1, 0); // two nodes may be frozen
     this.#free = Infinity;
+    const size = this.request.body?.length ?? 0;
     // A hedge of a batch that is still being sent would only share the link with it.
-    if (this.request.method === 'POST') this.#due += Math.min(this.request.body!.length / SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);
+    if (this.request.method === 'POST') this.#due += Math.min(size / SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);
+    else if (size > MAX_SMALL_END && this.request.path.startsWith(ONCE_PATH)) this.#due += LARGE_END_DELAY;
     // Silence says nothing about a node that holds a wait, so two nodes hold it.
     if (this.request.wait) this.#due = this.#free = this.#open.size ? Infinity : this.#due;
     // A second node would have to find a watcher's place anew.
@@ -317,7 +312,7 @@ class Call {
       this.#due = this.#free = 0;
       return this.#stepSoon();
     }
-    const problem = response.status === 200 || response.status === 201 ? undefined : problemIn(response);
+    const problem = [200, 201, 202, 204].includes(response.status) ? undefined : problemIn(response);
     const isAnswer = !problem || problem.type === 'urn:verdict:problem:undecided' || GONE.has(problem.type);
     if (isAnswer && response.cluster) {
       if (problem && GONE.has(problem.type)) return this.#answered(attempt, errorOf(problem));
@@ -327,9 +322,11 @@ class Call {
     }
     const error = isAnswer ? new UnavailableError(`${attempt.node.address}: ${UNNAMED}`) : errorOf(problem);
     if (error instanceof ConflictError) return this.#finish(error);
-    if (error instanceof UnavailableError) {
-      this.#shed ||= response.status === 429;
-      if (response.status === 429 && error.message.includes('rate limit')) this.cluster.ends.slowDown();
+    if (problem?.type === 'urn:verdict:problem:no-such-route' && [ONCE_PATH, BEAT_PATH].some(route => this.request.path.startsWith(route))) {
+      this.request.inDoubt--;
+      this.#refused(new UnavailableError(`${attempt.node.address} has a release that does not serve once; upgrade it`), attempt.node);
+    } else if (error instanceof UnavailableError) {
+      if (response.status === 429) [this.#shed, this.cluster.shedAt] = [true, performance.now()];
       this.#refused(error, attempt.node);
     } else if (response.cluster) {
       this.request.inDoubt--;
@@ -399,9 +396,9 @@ class Call {
     this.cluster.waits.leave(this.#begin);
     clearTimeout(this.#timer);
     this.limit.signal?.removeEventListener('abort', this.#step);
-    // Attempts other than waits stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,
+    // Attempts other than waits stay open, to count against a silent node. After "undecided" or "in progress" a wait's twin is about to end too,
     // and to cancel it would cost a balancer its connection to the node.
-    if (this.request.wait && result) for (const attempt of this.#open) attempt.cancel();
+    if (this.request.wait && result && (result instanceof Error || result.status !== 202)) for (const attempt of this.#open) attempt.cancel();
     if (result instanceof Error) this.reject(result);
     else this.resolve(result);
   }

@@ -1,113 +1,52 @@
-// Lets a client record only as many ends of runs at once as are answered promptly.
-import {OutcomeUnknownError, UnavailableError} from './errors.js';
+// Lets the ends of runs take turns. More at once would fill a slow link, on which the heartbeat must get through.
+import type {Cluster} from './cluster.js';
+import {UnavailableError} from './errors.js';
+import type {Request, Response} from './node.js';
 
-/** A record's cost is counted as a rate limit counts it: 1, and 1 more for each of these. */
-const BYTES_PER_COST = 4 << 10;
-/** Twice the cost of the largest. */
-const LEAST_ROOM = 32;
-/** About the bytes of a renewal. Larger ends would flood a slow link if they all went out of turn. */
-const MAX_JUMPING = 256;
-/** So often an end gets its timeout while records are being refused for the rate limit. */
-const MAX_TRIES = 6;
-// Times are in milliseconds.
-/** So soon a record must be answered to make room for more. */
-const QUICK = 1000;
-/** So long one keeps its place without an answer, so that a stopped group does not hold up the others. */
-const TURN = 6000;
-/** After so long without an answer all begin, or they would reach their timeouts one after another. */
-const OUTAGE = 10_000;
+const WINDOW = 128 << 10; // bytes in flight
+const OVERHEAD = 512; // what an end weighs beyond its body
+const TIMEOUT = 10_000; // milliseconds
+const MAX_TRIES = 6; // so often an end gets its timeout while the nodes shed ends
 
-type Place = {cost: number; begin: () => void};
-
-/**
- * An end competes with its run's renewals for one slot, so those must stop while it is proposed.
- * While it waits here, they go on, and its timeout has not begun.
- */
 export class Ends {
-  readonly #waiting = new Set<Place>();
-  #open = 0; // in cost
-  #room = 0;
-  #answeredAt = 0; // or when the queue was last idle
-  #isDraining = false;
-  #growsAt = 0; // set once a rate limit has been met
-  #limitedAt = -Infinity;
+  readonly #waiting = new Set<{weight: number; begin: () => void}>();
+  #open = 0; // in weight
+  #movedAt = 0; // when an end was last answered, or none was open
 
-  /**
-   * Takes note that a record was refused for the rate limit.
-   * A node holds that refusal for a second or two, in which later ends would use up the rate again. So none begins until the open ones have left.
-   */
-  slowDown(): void {
-    [this.#isDraining, this.#room, this.#growsAt] = [true, LEAST_ROOM / 2, performance.now() + TURN];
-    this.#limitedAt = performance.now();
-  }
+  constructor(readonly cluster: Cluster) {}
 
-  /**
-   * Calls `propose` once an end of this size may be proposed. It counts as answered unless that throws.
-   * One that is about as small as its run's next renewal goes just before that, in its place.
-   */
-  async inTurn<T>(size: number, renewalGap: number, renewedAt: number, propose: () => Promise<T>): Promise<T> {
-    if (!this.#open) [this.#room, this.#answeredAt, this.#growsAt] = [LEAST_ROOM, performance.now(), 0];
-    const cost = 1 + Math.floor(size / BYTES_PER_COST);
-    let jump: ReturnType<typeof setTimeout> | undefined;
+  async send(end: Request): Promise<Response | undefined> {
+    if (!this.#open) this.#movedAt = performance.now();
+    const weight = OVERHEAD + end.body!.length;
     await new Promise<void>(begin => {
-      const place = {cost, begin};
-      this.#waiting.add(place);
+      this.#waiting.add({weight, begin});
       this.#admit();
-      if (renewalGap && size <= MAX_JUMPING) jump = setTimeout(() => this.#begin(place), Math.max(renewedAt + 0.9 * renewalGap - performance.now(), 0));
     });
-    clearTimeout(jump);
-    let held = cost;
-    const leave = () => {
-      this.#open -= held;
-      held = 0;
-      this.#admit();
-    };
-    const began = performance.now();
-    const lapse = setTimeout(() => {
-      if (size <= MAX_JUMPING && this.#waiting.size && !this.#growsAt) this.#room++; // it has not filled the link, so its group may be stopped
-      leave();
-    }, TURN);
     try {
-      const answer = await this.#persist(propose);
-      this.#noteAnswer(cost, performance.now() - began < Math.min(QUICK, renewalGap || QUICK));
-      return answer;
-    } finally {
-      clearTimeout(lapse);
-      leave();
-    }
-  }
-
-  /** Under a rate limit, a timeout is no sign of an outage. */
-  async #persist<T>(propose: () => Promise<T>): Promise<T> {
-    for (let tries = 1; ; tries++) {
-      try {
-        return await propose();
-      } catch (error) {
-        const isLate = error instanceof UnavailableError || error instanceof OutcomeUnknownError;
-        if (!isLate || tries === MAX_TRIES || performance.now() >= this.#limitedAt + TURN) throw error;
+      for (let tries = 1; ; tries++) {
+        const began = performance.now();
+        try {
+          const answer = await this.cluster.ask(end, {deadline: began + TIMEOUT, signal: undefined});
+          this.#movedAt = performance.now();
+          return answer;
+        } catch (error) {
+          if (!(error instanceof UnavailableError) || tries === MAX_TRIES || this.cluster.shedAt < began) throw error;
+        }
       }
+    } finally {
+      this.#open -= weight;
+      this.#admit();
     }
   }
 
-  #noteAnswer(cost: number, isQuick: boolean): void {
-    this.#answeredAt = performance.now();
-    if (!isQuick) this.#room = Math.max(this.#room - Math.ceil(cost / 2), Math.min(this.#room, LEAST_ROOM));
-    else if (this.#waiting.size && !this.#growsAt) this.#room += Math.ceil(cost / 2);
-    else if (this.#waiting.size && this.#answeredAt >= this.#growsAt) [this.#room, this.#growsAt] = [2 * this.#room, this.#answeredAt + TURN];
-  }
-
+  /** In an outage all go ahead, or they would reach their timeouts one after another. */
   #admit(): void {
-    this.#isDraining &&= this.#open > 0;
+    const isOutage = performance.now() >= Math.max(this.#movedAt, this.cluster.shedAt) + TIMEOUT;
     for (const next of this.#waiting) {
-      const fits = !this.#isDraining && this.#open + next.cost <= this.#room;
-      if (!fits && performance.now() < this.#answeredAt + OUTAGE) return;
-      this.#begin(next);
+      if (!isOutage && this.#open + next.weight > WINDOW) return;
+      this.#waiting.delete(next);
+      this.#open += next.weight;
+      next.begin();
     }
-  }
-
-  #begin(place: Place): void {
-    if (!this.#waiting.delete(place)) return;
-    this.#open += place.cost;
-    place.begin();
   }
 }

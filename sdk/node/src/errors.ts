@@ -42,7 +42,7 @@ export class MismatchError extends VerdictError {}
 
 /** The run numbered `fence` has recorded nothing yet. `owner` says who claimed it, and when. */
 export class InProgressError extends VerdictError {
-  constructor(readonly fence: number, readonly owner: string, cause: Error) {
+  constructor(readonly fence: number, readonly owner: string, cause?: unknown) {
     super(`run ${fence} is in progress, claimed by ${owner}; ask again, or take over if its owner is dead`, {cause});
   }
 }

@@ -3,7 +3,7 @@ const STEPS_PER_TURN = 64;
 
 /**
  * Runs steps in order, and only so many in one turn of the event loop. If thousands of calls were tried again in each turn,
- * a renewal of `once`, which takes several turns, would come after its lease had ended.
+ * a beat of the heartbeat, which takes several turns, would come after a lease had ended.
  */
 export class Turns {
   readonly #waiting = new Set<() => void>();

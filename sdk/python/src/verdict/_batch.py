@@ -44,11 +44,11 @@ class PartSize:
 
 async def run_batch(
     cluster: Cluster, size: PartSize, items: Sequence[Item], encode: Callable[[Item], str], decode: Callable[[Any], Result],
-    timeout: float, renews: bool = True,
+    timeout: float,
 ) -> tuple[list[Result | VerdictError], set[int]]:
     """Return each call's result or error, and the places of the calls that may take effect in spite of their error.
 
-    Unless the timeout `renews` with each answer, it bounds the whole batch.
+    The timeout begins anew with each answer.
     """
     results: list[Result | VerdictError] = [Unavailable("the batch ended before the call was sent")] * len(items)
     in_doubt: set[int] = set()
@@ -73,8 +73,8 @@ async def run_batch(
             in_doubt.update(part if request.in_doubt else ())
             if isinstance(error, Unavailable):
                 pending.extendleft(reversed(part))
-                progress_at = max(progress_at, size.paced_at) if renews else progress_at
-            elif renews and monotonic() < progress_at + timeout:
+                progress_at = max(progress_at, size.paced_at)
+            elif monotonic() < progress_at + timeout:
                 progress_at = monotonic()
             continue
         took = monotonic() - sent
@@ -99,14 +99,14 @@ async def run_batch(
         if (shed or refused) and request.answered_by:
             request.answered_by.refused()
         if len(shed) + len(refused) + len(left_out) < len(part):
-            progress_at = monotonic() if renews else progress_at
+            progress_at = monotonic()
             refused_since = math.inf
         else:
             if not shed:
                 refused_since = min(refused_since, monotonic())
                 if monotonic() >= refused_since + timeout:  # its waits for a turn would renew the timeout for ever
                     break
-            if shed and renews:  # the client's other batches are using its rate
+            if shed:  # the client's other batches are using its rate
                 progress_at = max(progress_at, size.paced_at)
             await asyncio.sleep(min(pause_after(monotonic() - progress_at), progress_at + timeout - monotonic()))
     return results, in_doubt

@@ -1,51 +1,43 @@
-"""Releases the claims of calls that have left before their action began, since only they can know that nothing ran.
-
-A takeover is never released. The run before it may have taken effect, and a release would let a caller who has asked for
-no takeover run the action again.
-"""
+"""Withdraws the claims of calls that have left before their action began, since only they can know that nothing ran."""
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable, Iterator
 from time import monotonic
 
-from ._types import VerdictError
+from ._http2 import Response
 
-_MAX_RELEASES = 10_000  # at once
+_MAX_WITHDRAWALS = 10_000  # at once
 # Times are in seconds.
-_RELEASE_TIMEOUT = 30.0
+_WITHDRAWAL_TIMEOUT = 30.0
 _CLOSE_GRACE = 5.0
 _CLOSE_POLL = 0.005  # a thread or a signal handler may close the client too, and can wait for no event of the loop
 
 
 class Claims:
-    """A client's claims on one event loop, from when they are proposed until they lose, their action begins, or they are released."""
+    """A client's claims on one event loop, from when they are sent until they lose, their action begins, or they are withdrawn."""
 
     def __init__(self) -> None:
-        self.open: set[int] = set()  # the serial numbers of their calls
-        self._releasing: set[asyncio.Task[None]] = set()
+        self.open: set[str] = set()  # the tokens of their calls
+        self._withdrawing = 0
         self._closes_at = math.inf
 
     @property
     def is_closing(self) -> bool:
         return self._closes_at < math.inf
 
-    def release(self, call: int, steps: Callable[[float], Awaitable[None]]) -> None:
-        """Take the steps in the background. They are given their deadline."""
+    def withdraw(self, token: str, send: Callable[[float], "asyncio.Future[Response | None]"]) -> None:
+        """Send a withdrawal in the background. `send` is given its deadline."""
 
-        async def release() -> None:
-            try:
-                await steps(monotonic() + _RELEASE_TIMEOUT)
-            except VerdictError:  # nobody is left to tell
-                pass
+        def forget(answer: "asyncio.Future[Response | None]") -> None:
+            answer.exception()  # nobody is left to tell
+            self._withdrawing -= 1
+            self.open.discard(token)
 
-        def forget(task: "asyncio.Task[None]") -> None:
-            self._releasing.discard(task)
-            self.open.discard(call)
-
-        if len(self._releasing) >= _MAX_RELEASES:
-            return self.open.discard(call)
-        self._releasing.add(task := asyncio.create_task(release()))
-        task.add_done_callback(forget)
+        if self._withdrawing >= _MAX_WITHDRAWALS:
+            return self.open.discard(token)
+        self._withdrawing += 1
+        self.open.add(token)
+        send(monotonic() + _WITHDRAWAL_TIMEOUT).add_done_callback(forget)
 
     def closing(self) -> Iterator[float]:
         """Let no more claims begin, and yield pauses while the open ones are given some time."""

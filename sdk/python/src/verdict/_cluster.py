@@ -6,6 +6,7 @@ import asyncio
 import json
 import math
 import random
+import secrets
 from collections import Counter, defaultdict, deque
 from functools import cached_property
 from time import monotonic
@@ -14,12 +15,13 @@ from typing import Any
 from ._claims import Claims
 from ._deputy import Deputy
 from ._ends import Ends
+from ._heartbeat import BEAT_PATH, Heartbeat
 from ._http2 import Response
 from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Request
 from ._ramp import Ramp
 from ._settings import Settings
 from ._turns import Turns
-from ._types import BeyondHead, Conflict, Denied, Invalid, NotHead, Retired, Sealed, Unavailable, VerdictError
+from ._types import BeyondHead, Conflict, Denied, Invalid, Mismatch, NotHead, Retired, Sealed, Unavailable, VerdictError
 
 # Times are in seconds.
 _MIN_HEDGE_DELAY = 0.025
@@ -32,12 +34,14 @@ _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
 _RETRY_REWARD = 2  # earned by a call that was refused and then answered, or a spent budget would stay so
 _WAIT_DOUBTS = 12  # rounds of 401s that a call passes over while the same connection holds waits, and so may lead to other nodes too
-_MAX_SMALL_RECORD = 1 << 10  # bytes, and more than any claim takes
+_MAX_SMALL_END = 4 << 10  # bytes
+_LARGE_END_DELAY = 1.5  # added to a larger one's, since its hedge would share a slow link with it
 
 LIST_PATH = "/v1/decisions"
 WATCH_PATH = "/v1/watch"
+ONCE_PATH = "/v1/once/"
 NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy"
-_GONE = {"urn:verdict:problem:sealed": Sealed, "urn:verdict:problem:retired": Retired, "urn:verdict:problem:not-head": NotHead}
+_GONE = {f"urn:verdict:problem:{kind}": error for kind, error in [("sealed", Sealed), ("retired", Retired), ("not-head", NotHead), ("mismatch", Mismatch)]}
 _ANSWERS = ("urn:verdict:problem:undecided", *_GONE)  # the problems that tell of the slot, and not of the request or the node
 
 
@@ -114,10 +118,6 @@ class _Pace:
         return min(max(_MIN_HEDGE_DELAY, 2 * latencies[len(latencies) * 9 // 10]), max(patience, slow))
 
 
-def _is_record(request: Request) -> bool:
-    return request.method == "PUT" and request.body.startswith(b"once/2 ")
-
-
 def _outlasts_routes(request: Request) -> bool:
     """A balancer says 404 while it has no route, as at its start. A wait goes on, and so does a watch that has been served."""
     return bool(request.preferred if request.path.startswith(WATCH_PATH) else request.wait or request.begins_wait)
@@ -126,25 +126,34 @@ def _outlasts_routes(request: Request) -> bool:
 class Cluster:
     """A client's connections on one event loop.
 
-    The records of `once` go through a second Cluster, with its own connections and budget. Behind the caller's other
-    calls a renewal could be so late that a live owner is taken for dead. For the same reason, large results go through a third.
+    The ends of runs go through a second Cluster, with its own connections and budget, and the heartbeat through a third.
+    Under a rate limit a node stops reading the connections that carry other calls.
     """
 
-    def __init__(self, settings: Settings, *, is_for_records: bool = False) -> None:
+    def __init__(self, settings: Settings, *, is_lane: bool = False) -> None:
         self.settings = settings
-        self._for_records = [] if is_for_records else [Cluster(settings, is_for_records=True) for _ in range(2)]
+        self._lanes = [] if is_lane else [Cluster(settings, is_lane=True) for _ in range(2)]
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
-        self.turns, self.ends, self.claims = Turns(), Ends(), Claims()
+        self.turns, self.claims = Turns(), Claims()
+        self.shed_at = -math.inf  # when a node last answered 429
         # A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
-        # that it failed every call, the renewals of `once` included.
+        # that it failed every call, the heartbeat included.
         self.batches = Ramp(room=32, growth=0, turn=0.25, plenty=256)
         self.waits = Ramp(room=2, growth=1 / 16, turn=0.05)  # hundreds that began together would stand before a proposal
         self.closed = False
 
     @cached_property
     def deputy(self) -> Deputy:
-        return Deputy(self.settings)
+        return Deputy(self.settings, Heartbeat(self._lanes[1], secrets.token_hex(16)))
+
+    @property
+    def for_ends(self) -> "Cluster":
+        return self._lanes[0]
+
+    @cached_property
+    def ends(self) -> Ends:
+        return Ends(self.for_ends)
 
     def nodes(self) -> list[Node]:
         return [node for endpoint in self._endpoints for node in endpoint.nodes]
@@ -152,24 +161,20 @@ class Cluster:
     async def close(self) -> None:
         self.closed = True
         tasks = [task for endpoint in self._endpoints for task in endpoint.close()]
-        if self._for_records:
-            await asyncio.gather(*(each.close() for each in self._for_records))
+        if self._lanes:
+            await asyncio.gather(*(each.close() for each in self._lanes))
         if tasks:
             await asyncio.wait(tasks)
 
-    def carrying(self, record: bytes) -> "Cluster":
-        small, large = self._for_records
-        return large if len(record) > _MAX_SMALL_RECORD else small
-
     def ask(self, request: Request, deadline: float) -> "asyncio.Future[Response | None]":
         """Return the first answer of any node, or None if that is "undecided"."""
-        if self._for_records and _is_record(request) and not self.closed:
-            return self.carrying(request.body).ask(request, deadline)
         kind = "wait" if request.wait else "list" if request.path.startswith(LIST_PATH) else request.method
         return _Call(self, self._paces[kind], request, deadline).answer
 
     def tend(self) -> None:
         """Begin to open the connections that are missing."""
+        if self.closed:
+            return
         if self.settings.credentials:
             self.settings.credentials.reload_if_due()
         for endpoint in self._endpoints:
@@ -269,6 +274,8 @@ class _Call:
         self._due, self._free = now + delay * 2 ** max(len(self._open) - 1, 0), math.inf  # two nodes may be frozen
         if self._request.method == "POST":  # a hedge of a batch that is still being sent would only share the link with it
             self._due += min(len(self._request.body) / SLOWEST_UPLOAD, _MAX_UPLOAD_DELAY)
+        elif len(self._request.body) > _MAX_SMALL_END and self._request.path.startswith(ONCE_PATH):
+            self._due += _LARGE_END_DELAY
         if self._request.path.startswith(WATCH_PATH):  # a second node would have to find the watcher's place anew
             self._due = math.inf
         elif self._request.wait:  # silence says nothing about a node that holds a wait, so two nodes hold it
@@ -291,7 +298,7 @@ class _Call:
         self._step_soon()
 
     def _met(self, response: Response, node: Node, sent: float, token: str) -> None:
-        problem = None if response.status in (200, 201) else _problem_in(response)
+        problem = None if response.status in (200, 201, 202, 204) else _problem_in(response)
         if response.cluster not in ("", self._cluster.settings.cluster):
             self._request.in_doubt -= response.status == 421
             self._due = self._free = 0
@@ -304,12 +311,14 @@ class _Call:
                 node.refused()  # being quick to refuse must not beat a node that may yet serve them
             else:
                 self._answered(None if problem else response, node, sent)
+        elif problem["type"] == "urn:verdict:problem:no-such-route" and self._request.path.startswith((ONCE_PATH, BEAT_PATH)):
+            self._request.in_doubt -= 1
+            self._refused(Unavailable(f"{node.address} has a release that does not serve once; upgrade it"), node)
         elif isinstance(error := error_of(problem), Conflict):
             self.answer.set_exception(error)
         elif isinstance(error, Unavailable):
-            self._shed |= response.status == 429
-            if response.status == 429 and "rate limit" in str(error):
-                self._cluster.ends.slow_down()
+            if response.status == 429:
+                self._shed, self._cluster.shed_at = True, monotonic()
             self._refused(error, node)
         elif response.cluster:
             self._request.in_doubt -= 1
@@ -377,9 +386,9 @@ class _Call:
         self._cluster.waits.leave(self._begin)
         if self._timer:
             self._timer.cancel()
-        # Other attempts stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,
+        # Other attempts stay open, to count against a silent node. After "undecided" or "in progress" a wait's twin is about to end too,
         # and to cancel it would cost a balancer its connection to the node.
-        undecided = not self.answer.cancelled() and not self.answer.exception() and self.answer.result() is None
+        undecided = not self.answer.cancelled() and not self.answer.exception() and (self.answer.result() or Response(202)).status == 202
         if self._request.wait and not undecided:
             for reply in self._open:
                 reply.cancel()

@@ -1,11 +1,10 @@
-"""A client's side of its deputy: a child process that keeps its claims while other work holds the interpreter's lock, or the event loop.
+"""A client's side of its deputies: child processes that beat its heartbeat while other work holds the interpreter's lock, or the event loop.
 
-The client does all that it would do alone, so a deputy that dies costs only that cover. Without one it makes no claim that needs renewing.
+The client beats too, so a deputy that dies costs only that cover. Without one it makes no claim that has a lease.
 _deputy_main.py is the other side.
 """
 import asyncio
 import contextlib
-import itertools
 import json
 import math
 import os
@@ -17,15 +16,13 @@ import weakref
 from collections import deque
 from collections.abc import Iterator
 from time import monotonic
-from typing import NamedTuple
 
+from ._heartbeat import Heartbeat
 from ._settings import Settings
 from ._threads import Process, this_process, unpatched
 
-RENEWALS_PER_LEASE = 3
-
 # Times are in seconds.
-BEAT = 0.1  # so often a loop that is on time says so. A deputy would only add to the load of a slow link or cluster
+_CHECK = 0.1  # so often a client with runs looks for a child that has died
 _RESTART_PAUSE = 5.0  # each child is started at most twice in this time
 _RESEND = 0.005  # so soon a full socket is tried again
 _LOOK = 0.01  # so often a claim that waits for a child looks whether one has started
@@ -34,12 +31,10 @@ _BUFFER = 1 << 20  # bytes, for the orders that come while a child starts
 _PROGRAM = """# keeps the claims of its parent's Verdict client
 import sys; sys.path[:] = sys.argv[3:]
 import os; os.setsid(); os.closerange(3, 1 + max(map(int, os.listdir("/proc/self/fd" if sys.argv[2] else "/dev/fd"))))
-life, elder, null = os.dup(1), os.dup(2), os.open(os.devnull, os.O_WRONLY); os.dup2(null, 1); os.dup2(null, 2)
-from verdict._deputy_main import main; main(elder, *sys.argv[1:3])"""
+from verdict._deputy_main import main; main(*sys.argv[1:3])"""
 
 _sockets: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
 _offices: dict[Process, "_Office"] = {}
-_numbers = itertools.count()
 
 
 def _close_inherited() -> None:
@@ -52,30 +47,18 @@ if sys.platform != "win32":
     os.register_at_fork(after_in_child=_close_inherited)
 
 
-class Orders(NamedTuple):
-    """All that a deputy needs to know of one run."""
-
-    name: str
-    number: int  # of the slot after the run's latest claim
-    sent: float  # when that claim was, on the monotonic clock
-    lease: float
-    digest: str
-    fence: int
-    owner: str
-    offer: str = ""  # that claim in base64, if it is not known to have won
-    end: str = ""  # the run's last record in base64, once the action has ended
-    key: str = ""  # of the offer or the end
-
-
 class Deputy:
     """What one client, on one event loop, has of its process's children. Only that loop's thread may use it, but any may close it."""
 
-    def __init__(self, settings: Settings) -> None:
+    def __init__(self, settings: Settings, heartbeat: Heartbeat) -> None:
         self._office = _offices.get(this_process()) or _offices.setdefault(this_process(), _Office())
-        self._account = _Account(settings)
-        self._is_beating = self._will_resend = False
+        self.heartbeat, self._account = heartbeat, _Account(settings, heartbeat)
+        self._is_checking = self._will_resend = False
         self.close = weakref.finalize(self, self._office.close, self._account)  # which is also called if the client is dropped
         self.close.atexit = False  # a handler at exit may still make calls
+
+    def has_working_child(self) -> bool:
+        return self._office.has_working_child()
 
     async def await_child(self, deadline: float) -> bool:
         """Wait until a child has shown that it works, or none can be started. Return False if the deadline comes first."""
@@ -93,15 +76,16 @@ class Deputy:
         finally:
             self._account.waiting -= 1
 
-    def tell(self, run: int, orders: Orders) -> None:
-        self._account.is_used, self._account.runs[run] = True, orders
-        self._post(run)
+    def hold(self, run: int, lease: float) -> None:
+        if run not in self._account.runs:
+            self.heartbeat.hold(run, monotonic(), lease)
+            self._post(run)
 
     def absence(self) -> str:
         """Say why no child has been told of the runs, or nothing if one has."""
         return self._office.absence()
 
-    def forget(self, run: int) -> None:
+    def let_go(self, run: int) -> None:
         if self._account.runs.pop(run, None):
             self._post(run)
 
@@ -112,53 +96,41 @@ class Deputy:
         if not self._will_resend and self._office.owes(self._account):
             self._will_resend = True
             asyncio.get_running_loop().call_later(_RESEND, self._resend)  # no loop may watch a socket that another thread can close
-        if not self._is_beating and (self._account.runs or self._office.has_backlog()):
-            self._beat_later()
+        if not self._is_checking and (self._account.runs or self._office.has_backlog()):
+            self._check_later()
 
     def _resend(self) -> None:
         self._will_resend = False
         self._post()
 
-    def _is_beat_news(self) -> bool:
-        """A child heeds a beat only once a renewal is overdue. Else a few for the whole process suffice, to find a child that has died."""
-        now = monotonic()
-        is_due = any(now + BEAT >= run.sent + run.lease / RENEWALS_PER_LEASE for run in self._account.runs.values())
-        return is_due or now >= self._office.posted_at + BEAT / 2 or self._office.has_backlog()
-
-    def _beat_later(self) -> None:
-        self._is_beating, due = True, monotonic() + BEAT
-
-        def beat() -> None:
+    def _check_later(self) -> None:
+        def check() -> None:
             if_dropped.detach()
-            if monotonic() < due + BEAT / 2:
-                self._account.on_time = due
-            self._is_beating = False
-            if self._is_beat_news():
+            self._is_checking = False
+            if monotonic() >= self._office.posted_at + _CHECK / 2 or self._office.has_backlog():  # a few checks serve the whole process
                 self._post()
             elif self._account.runs and not self._account.is_closed:
-                self._beat_later()
+                self._check_later()
 
         # A loop that is closed drops its timers. Its runs can never end, but to a child it would only look busy.
-        if_dropped = weakref.finalize(beat, self.close)
-        if_dropped.atexit = False
-        asyncio.get_running_loop().call_later(BEAT, beat)
+        if_dropped = weakref.finalize(check, self.close)
+        if_dropped.atexit, self._is_checking = False, True
+        asyncio.get_running_loop().call_later(_CHECK, check)
 
 
 class _Account:
-    """What the children are to know of one Deputy."""
+    """What the children are to know of one Deputy. It must not keep that from being dropped."""
 
-    def __init__(self, settings: Settings) -> None:
-        self.number, self.settings = next(_numbers), settings
-        self.runs: dict[int, Orders] = {}
+    def __init__(self, settings: Settings, heartbeat: Heartbeat) -> None:
+        self.settings, self.name, self.runs = settings, heartbeat.name, heartbeat.held
         self.waiting = 0  # claims that wait for a child
-        self.on_time = -math.inf  # when its event loop last was
         self.is_used = self.is_closed = False
 
 
 class _Office:
     """The children that all clients of a process share, from the first claim until the last of those clients is closed.
 
-    There are two, since a parent that needs one is too busy to replace it. The younger does nothing until the elder has died.
+    There are two, since a parent that needs one is too busy to replace it.
     """
 
     def __init__(self) -> None:
@@ -225,7 +197,7 @@ class _Office:
                 child.changed.setdefault(account, set()).update(runs)
         for child in self._children:
             self._send(child)
-        # Without a run there may be no further beat, and a child that has not heard of the close would renew for ever.
+        # Without a run there may be no further check, and a child that has not heard of the close would beat for ever.
         if has_closed and (not self._accounts or (self.has_backlog() and not self._has_runs())):
             for child in self._children:
                 child.end()
@@ -236,21 +208,20 @@ class _Office:
 
     def _send(self, child: "_Child") -> None:
         if not child.socket and any(account.runs or account.waiting for account in self._accounts):
-            child.start(next((each.life for each in self._children if each.life), None))
+            child.start()
             if child.socket:
                 child.changed = {account: set(account.runs) for account in self._accounts}
         try:
             child.send()
         except OSError:
             child.end()
-            self._send(child)  # by the next beat an action may hold the lock
+            self._send(child)  # by the next check an action may hold the lock
 
 
 class _Child:
     """The place of one child process."""
 
     def __init__(self) -> None:
-        self.life: socket.socket | None = None  # reads as ended once the process has
         self.socket: socket.socket | None = None
         self.changed: dict[_Account, set[int]] = {}  # the accounts of which it has yet to be told, and which of their runs
         self.sending: dict[_Account, set[int]] = {}  # the same for those in `unsent`
@@ -262,25 +233,21 @@ class _Child:
         self.trouble = ""  # why it has no process, once it has tried to start one
         self._started_before = self._started = -math.inf
 
-    def start(self, elder: "socket.socket | None") -> None:
+    def start(self) -> None:
         if monotonic() < self._started_before + _RESTART_PAUSE:
             return
         self._started_before, self._started = self._started, monotonic()
         path = [each for each in sys.path if isinstance(each, str) and os.path.isabs(each)] + [os.path.dirname(os.path.dirname(__file__))]
         try:
             with contextlib.ExitStack() as always, contextlib.ExitStack() as on_failure:
-                python, ends = _interpreter(), []
-                files: list[tuple[object, ...]] = []
-                for number in 0, 1:
-                    # A socket of gevent's would belong to this thread, which may end first.
-                    ours, theirs = (unpatched("socket", "socket")(fileno=each.detach()) for each in unpatched("_socket", "socketpair")())
-                    _sockets.update([on_failure.enter_context(ours), always.enter_context(theirs)])
-                    ours.setblocking(False)
-                    with contextlib.suppress(OSError):
-                        ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER)
-                    ends.append(ours)
-                    files.append((os.POSIX_SPAWN_DUP2, theirs.fileno(), number))
-                files.append((os.POSIX_SPAWN_DUP2, elder.fileno(), 2) if elder else (os.POSIX_SPAWN_OPEN, 2, os.devnull, os.O_RDWR, 0))
+                python = _interpreter()
+                # A socket of gevent's would belong to this thread, which may end first.
+                ours, theirs = (unpatched("socket", "socket")(fileno=each.detach()) for each in unpatched("_socket", "socketpair")())
+                _sockets.update([on_failure.enter_context(ours), always.enter_context(theirs)])
+                ours.setblocking(False)
+                with contextlib.suppress(OSError):
+                    ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER)
+                files = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0), *((os.POSIX_SPAWN_OPEN, number, os.devnull, os.O_RDWR, 0) for number in (1, 2))]
                 stat = f"/proc/{os.readlink('/proc/self')}/stat" if sys.platform == "linux" else ""
                 # It takes no signals, since its parent may go on after a Ctrl-C, or after a SIGTERM to each process of a service.
                 spawn, command = unpatched("os", "posix_spawn"), [python, "-S", "-B", "-c", _PROGRAM, str(os.getpid()), stat, *path]
@@ -289,7 +256,7 @@ class _Child:
         except Exception as error:  # an audit hook may raise anything
             self.trouble = str(error) or type(error).__name__
             return
-        self.socket, self.life, self.trouble = ends[0], ends[1], "it has died again and again"
+        self.socket, self.trouble = ours, "it has died again and again"
 
     def send(self) -> None:
         """Send as much as the socket has room for."""
@@ -298,30 +265,33 @@ class _Child:
         with contextlib.suppress(BlockingIOError):
             while self.unsent or self.changed:
                 if not self.unsent:
-                    self.unsent += _line([each for account, runs in self.changed.items() for each in self._news(account, runs)])
+                    news = [each for account, runs in self.changed.items() for each in self._news(account, runs)]
+                    self.unsent += json.dumps(news).encode() + b"\n" if news else b""
                     self.sending, self.changed = self.changed, {}
                 del self.unsent[: self.socket.send(self.unsent, getattr(socket, "MSG_NOSIGNAL", 0))]
-            self.works = self.works or bool(self.socket.recv(1))
+            while self.socket.recv(1):
+                self.works = True
+            raise ConnectionError("the child has ended")
 
     def _news(self, account: _Account, runs: set[int]) -> Iterator[tuple[object, ...]]:
         if account.is_closed:
             if account in self._known:
                 self._known.remove(account)
-                yield "close", account.number, None
+                yield "close", account.name, None
             return
         if account not in self._known:
             settings = account.settings.export()
-            yield "open", account.number, None if settings == self._settings else settings
+            yield "open", account.name, None if settings == self._settings else settings
             self._known.add(account)
             self._settings = settings
-        yield "runs", account.number, [account.on_time, [(run, account.runs.get(run)) for run in runs]]
+        for run in runs:
+            yield ("hold", account.name, [run, *held]) if (held := account.runs.get(run)) else ("let go", account.name, run)
 
     def end(self) -> None:
-        if self.socket and self.life:
+        if self.socket:
             self.unsent, self._known, self._settings, self.works = bytearray(), set(), None, False
             self.socket.close()
-            self.life.close()
-            self.socket, self.life, wait = None, None, unpatched("os", "waitpid")
+            self.socket, wait = None, unpatched("os", "waitpid")
             with contextlib.suppress(OSError):  # the program may have collected it, and its id may then be another's
                 if not wait(self._pid, os.WNOHANG)[0]:
                     os.kill(self._pid, signal.SIGKILL)
@@ -335,7 +305,3 @@ def _interpreter() -> str:
     if os.path.basename(sys.executable or "").lower().startswith(("python", "pypy")):
         return sys.executable
     return os.path.join(sys.base_exec_prefix, "bin", f"python{sysconfig.get_python_version()}")
-
-
-def _line(message: object) -> bytes:
-    return json.dumps(message).encode() + b"\n"

@@ -1,11 +1,13 @@
 """The nodes behind each endpoint: their connections, and what the client knows of their health."""
 import asyncio
+import base64
 import contextlib
 import ipaddress
 import math
 import random
 from dataclasses import dataclass, field
 from time import monotonic
+from urllib.parse import quote
 
 from ._denials import Denials
 from ._http2 import Connection, Response, connect, resolve
@@ -43,6 +45,12 @@ class Request:
 
     def heard(self) -> None:
         self.heard_at = monotonic()
+
+
+def named_request(method: str, route: str, name: str, query: str = "") -> Request:
+    """With dots and slashes escaped there is no path to clean. The header lets a node notice a proxy that does so anyway."""
+    path = route + quote(name, safe="").replace(".", "%2E") + (query and f"?{query}")
+    return Request(method, path, [("verdict-slot", base64.urlsafe_b64encode(name.encode()).decode().rstrip("="))])
 
 
 class Node:

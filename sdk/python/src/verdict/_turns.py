@@ -9,8 +9,8 @@ _STEPS_PER_TURN = 64
 class Turns:
     """Runs steps in order, and only so many in one turn of the event loop.
 
-    All tasks of a loop share its queue. If thousands of calls were tried again in each turn, a renewal of `once`, which
-    takes several turns, would come after its lease had ended.
+    All tasks of a loop share its queue. If thousands of calls were tried again in each turn, a beat of the heartbeat, which
+    takes several turns, would come after a lease had ended.
     """
 
     def __init__(self) -> None:

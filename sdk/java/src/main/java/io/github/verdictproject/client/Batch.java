@@ -79,8 +79,8 @@ final class Batch {
     calls.forEach(call -> call.error = unsent);
   }
 
-  /** Unless the timeout renews with each answer, it bounds the whole batch. */
-  void run(double timeout, boolean renews) {
+  /** The timeout begins anew with each answer. */
+  void run(double timeout) {
     double progressAt = Cluster.now();
     double refusedSince = Cluster.NEVER; // the first refusal of a whole part since the last answer
     while (!pending.isEmpty() && Cluster.now() < progressAt + timeout && !Thread.currentThread().isInterrupted() && !cluster.closed) {
@@ -95,7 +95,7 @@ final class Batch {
           break;
         }
       }
-      if (renews && fate != Fate.REFUSED) {
+      if (fate != Fate.REFUSED) {
         progressAt = fate == Fate.ANSWERED ? Cluster.now() : Math.max(progressAt, cluster.partSize.pacedAt);
       }
       if (fate != Fate.ANSWERED) {

@@ -99,7 +99,7 @@ public final class Chain {
   }
 
   private String path(String query) {
-    return VerdictClient.path(name).replaceFirst("/v1/slots/", "/v1/chains/") + query;
+    return VerdictClient.path("/v1/chains/", name) + query;
   }
 
   private Request request(String method, String query, byte[] body, long hold) {

@@ -28,19 +28,18 @@ import java.util.stream.Stream;
 /**
  * Gets a request answered by some node: balancing, hedging and retries. sdk/README.md describes the policy, which the
  * Python and Node packages share. All its state belongs to one thread, which waits for nothing but the files of the credentials.
- *
- * <p>The records of {@code once} go through a second Cluster, with its own thread, connections and budget. Behind the caller's
- * other calls a renewal could be so late that a live owner is taken for dead. For the same reason, large results go through a third.
  */
 final class Cluster {
   static final String LIST_PATH = "/v1/decisions";
   static final String WATCH_PATH = "/v1/watch";
-  private static final byte[] RECORD_PREFIX = "once/2 ".getBytes(UTF_8);
-  private static final int MAX_SMALL_RECORD = 1 << 10; // bytes, and more than any claim takes
+  static final String ONCE_PATH = "/v1/once/";
+  static final String BEAT_PATH = "/v1/heartbeats/";
+  private static final int MAX_SMALL_END = 4 << 10; // bytes
 
   // Times are in milliseconds.
   private static final double MIN_HEDGE_DELAY = 25;
   private static final double MAX_UPLOAD_DELAY = 600; // what a batch's upload may add to that
+  private static final double LARGE_END_DELAY = 1500; // and what a larger end adds, since its hedge would share a slow link with it
   private static final double FIRST_LATENCY = 75; // assumed until some have been measured
   private static final double SLOWNESS_LASTS = 3000; // for which slow answers show that the cluster is slow
   private static final double OVER_LONGEST = 1.1; // while it is, a call is hedged only after so many times the longest latency that is kept
@@ -62,9 +61,7 @@ final class Cluster {
   volatile boolean closed;
   final Settings settings;
   final Batch.PartSize partSize = new Batch.PartSize();
-  final Ends ends = new Ends(this);
-  final Claims claims = new Claims();
-  private final List<Cluster> forRecords; // for the small and the large; empty in those two
+  volatile double shedAt = -NEVER; // when a node last answered 429
   private final List<Endpoint> endpoints;
   private final Map<String, Pace> paces = new HashMap<>();
 
@@ -76,16 +73,11 @@ final class Cluster {
 
   /**
    * A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
-   * that it failed every call, the renewals of {@code once} included.
+   * that it failed every call, the heartbeat included.
    */
   final Ramp batches = new Ramp(this, BATCHES, 0, BATCHES_TURN, PLENTY_OF_BATCHES);
 
   Cluster(Settings settings) {
-    this(settings, List.of(new Cluster(settings, List.of()), new Cluster(settings, List.of())));
-  }
-
-  private Cluster(Settings settings, List<Cluster> forRecords) {
-    this.forRecords = forRecords;
     this.settings = settings;
     endpoints = settings.endpoints.stream().map(place -> new Endpoint(this, place)).toList();
     thread.setRemoveOnCancelPolicy(true);
@@ -106,15 +98,23 @@ final class Cluster {
     return thread.schedule(task, (long) (delay * 1e6), TimeUnit.NANOSECONDS);
   }
 
-  /** Returns the Cluster through which a value is to be proposed. */
-  Cluster carrying(byte[] value) {
-    return Arrays.equals(Arrays.copyOf(value, RECORD_PREFIX.length), RECORD_PREFIX) ? forRecords.get(value.length > MAX_SMALL_RECORD ? 1 : 0) : this;
+  /** Begins to open the connections that are missing. */
+  void connect() {
+    thread.execute(this::tend);
+  }
+
+  private void tend() {
+    if (closed) {
+      return;
+    }
+    if (settings.credentials != null) {
+      settings.credentials.reloadIfDue();
+    }
+    endpoints.forEach(Endpoint::tend);
   }
 
   void close() {
-    claims.close();
     closed = true;
-    forRecords.forEach(Cluster::close);
     thread.setKeepAliveTime(100, TimeUnit.MILLISECONDS);
     thread.execute(() -> nodes().forEach(Node::retire));
   }
@@ -206,6 +206,7 @@ final class Cluster {
     private static final String SEALED = "urn:verdict:problem:sealed";
     private static final String RETIRED = "urn:verdict:problem:retired";
     private static final String NOT_HEAD = "urn:verdict:problem:not-head";
+    private static final String MISMATCH = "urn:verdict:problem:mismatch";
 
     static Problem in(Response response) {
       int status = response.statusCode();
@@ -218,7 +219,7 @@ final class Cluster {
     }
 
     boolean isGone() {
-      return type.equals(SEALED) || type.equals(RETIRED) || type.equals(NOT_HEAD);
+      return type.equals(SEALED) || type.equals(RETIRED) || type.equals(NOT_HEAD) || type.equals(MISMATCH);
     }
 
     /** Only Unavailable is worth a retry. */
@@ -231,6 +232,9 @@ final class Cluster {
       }
       if (type.equals(NOT_HEAD)) {
         return new VerdictException.NotHead(detail);
+      }
+      if (type.equals(MISMATCH)) {
+        return new VerdictException.Mismatch(detail);
       }
       if (isGone()) {
         return type.equals(SEALED) ? new Sealed(detail) : new Retired(detail);
@@ -371,10 +375,7 @@ final class Cluster {
 
     private Node choose() {
       record Rank(Node node, int tries, boolean suspect, double cost) {}
-      if (settings.credentials != null) {
-        settings.credentials.reloadIfDue();
-      }
-      endpoints.forEach(Endpoint::tend);
+      tend();
       return nodes().filter(Node::usable)
           .map(node -> new Rank(node, tried.getOrDefault(node, 0), node.suspect, node == limit.preferred ? 0 : node.cost()))
           .min(Comparator.comparingInt(Rank::tries).thenComparing(Rank::suspect).thenComparingDouble(Rank::cost))
@@ -401,6 +402,8 @@ final class Cluster {
       free = NEVER;
       if (request.method().equals("POST")) { // a hedge of a batch that is still being sent would only share the link with it
         due += Math.min(request.body().length / Node.SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);
+      } else if (request.body() != null && request.body().length > MAX_SMALL_END && request.path().startsWith(ONCE_PATH)) {
+        due += LARGE_END_DELAY;
       }
       if (request.path().startsWith(WATCH_PATH)) { // a second node would have to find the watcher's place anew
         due = NEVER;
@@ -435,7 +438,7 @@ final class Cluster {
         due = free = 0;
         return;
       }
-      Problem problem = response.statusCode() == 200 || response.statusCode() == 201 ? null : Problem.in(response);
+      Problem problem = List.of(200, 201, 202, 204).contains(response.statusCode()) ? null : Problem.in(response);
       boolean isAnswer = problem == null || problem.type.equals("urn:verdict:problem:undecided") || problem.isGone();
       if (isAnswer && !named.isEmpty()) {
         if (!open.isEmpty() && request.method().equals("POST") && Batch.refusesEveryCall(response.body())) {
@@ -448,10 +451,13 @@ final class Cluster {
       VerdictException error = isAnswer ? new Unavailable(attempt.node.address + ": " + Node.UNNAMED) : problem.error();
       if (error instanceof Conflict) {
         finish(null, error);
+      } else if (!isAnswer && problem.type.equals("urn:verdict:problem:no-such-route") && Stream.of(ONCE_PATH, BEAT_PATH).anyMatch(request.path()::startsWith)) {
+        inDoubt--;
+        refused(new Unavailable(attempt.node.address + " has a release that does not serve once; upgrade it"), attempt.node);
       } else if (error instanceof Unavailable) {
-        shed |= response.statusCode() == 429;
-        if (response.statusCode() == 429 && error.toString().contains("rate limit")) {
-          ends.slowDown();
+        if (response.statusCode() == 429) {
+          shed = true;
+          shedAt = now();
         }
         refused(error, attempt.node);
       } else if (!named.isEmpty()) {
@@ -472,7 +478,7 @@ final class Cluster {
 
     /** A balancer says 404 while it has no route, as at its start. A wait goes on, and so does a watch that has been served. */
     private boolean outlastsRoutes() {
-      return request.path().startsWith(WATCH_PATH) ? limit.preferred != null : limit.isWait;
+      return request.path().startsWith(WATCH_PATH) ? limit.preferred != null : limit.isWait || request.hold() > 0;
     }
 
     /** A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one. */
@@ -536,9 +542,9 @@ final class Cluster {
 
     private void finish(Response response, VerdictException error) {
       timer.cancel(false);
-      // Other attempts stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,
+      // Other attempts stay open, to count against a silent node. After "undecided" or "in progress" a wait's twin is about to end too,
       // and to cancel it would cost a balancer its connection to the node.
-      if (request.hold() > 0 && (response != null || error != null)) {
+      if (request.hold() > 0 && (response != null && response.statusCode() != 202 || error != null)) {
         open.forEach(attempt -> attempt.cancel.run());
       }
       reply.complete(new Reply(response, error, inDoubt, answeredBy));

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 
 /**
  * The last good contents of a client's authority, credential and revocations. The identity never changes: a retry under
- * another would lose to its own first try. The threads of both of a client's Clusters use it.
+ * another would lose to its own first try. The threads of all of a client's Clusters use it.
  */
 final class Credentials {
   private static final double RELOAD_INTERVAL = 1000; // milliseconds

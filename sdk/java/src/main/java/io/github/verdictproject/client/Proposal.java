@@ -60,7 +60,7 @@ public record Proposal(String slot, byte[] value, String key) implements Seriali
    * Returns a random UUID. A seed is read from the kernel each time. UUID.randomUUID() uses a buffer in the process's
    * memory, which every process that starts from one snapshot shares, and two with one key would both be told that they won.
    */
-  private static String drawKey() {
+  static String drawKey() {
     var bits = ByteBuffer.wrap(KERNEL.generateSeed(16));
     return new UUID(bits.getLong() & ~0xf000L | 0x4000L, bits.getLong() >>> 2 | Long.MIN_VALUE).toString();
   }

@@ -43,14 +43,19 @@ import java.util.stream.Stream;
 public final class VerdictClient implements AutoCloseable {
   static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
   private static final long LONG_POLL_MILLIS = 5000;
+  private static final String SLOT_PATH = "/v1/slots/";
   private static final String VALUE_TYPE = "application/octet-stream";
 
   private final Cluster cluster;
+  private final Once.Shared runs;
   private final Duration timeout;
+  private final boolean waits;
 
-  private VerdictClient(Cluster cluster, Duration timeout) {
-    this.cluster = cluster;
+  private VerdictClient(Once.Shared runs, Duration timeout, boolean waits) {
+    cluster = runs.cluster();
+    this.runs = runs;
     this.timeout = timeout;
+    this.waits = waits;
   }
 
   /** Uses VERDICT_ENDPOINTS (by default those of {@code verdict dev}), VERDICT_CA, VERDICT_CREDENTIAL and VERDICT_CLUSTER. */
@@ -76,7 +81,7 @@ public final class VerdictClient implements AutoCloseable {
   }
 
   private static VerdictClient of(Settings settings) {
-    return new VerdictClient(new Cluster(settings), DEFAULT_TIMEOUT);
+    return new VerdictClient(Once.Shared.of(settings), DEFAULT_TIMEOUT, true);
   }
 
   private static <T> T variable(String name, Function<String, T> parse) {
@@ -86,16 +91,21 @@ public final class VerdictClient implements AutoCloseable {
 
   /** Returns a client that shares this one's connections, and gives each call this long instead of 10 s. */
   public VerdictClient withTimeout(Duration timeout) {
-    return new VerdictClient(cluster, timeout);
+    return new VerdictClient(runs, timeout, waits);
+  }
+
+  /** Returns a client that shares this one's connections, and whose {@link #once} throws InProgress as soon as it finds a run in progress. */
+  public VerdictClient withoutWaiting() {
+    return new VerdictClient(runs, timeout, false);
   }
 
   /**
    * Ends the calls in progress. Its connections and threads end a moment later.
-   * If claims of {@link #once} are unanswered, it first takes up to 5 s to release them.
+   * If claims of {@link #once} are unanswered, it first takes up to 5 s to withdraw them.
    */
   @Override
   public void close() {
-    cluster.close();
+    runs.close();
   }
 
   /** Returns the chain of a name. It has nothing to do with the slot of that name. */
@@ -115,33 +125,19 @@ public final class VerdictClient implements AutoCloseable {
 
   /** The same, under the proposal's key. */
   public Decision propose(Proposal proposal) {
-    Limit limit = limit(proposal);
+    Limit limit = limit(timeout);
     return block(limit, propose(proposal, limit));
   }
 
   /** The same, without blocking. */
   public CompletableFuture<Decision> proposeAsync(Proposal proposal) {
-    Limit limit = limit(proposal);
+    Limit limit = limit(timeout);
     return detach(limit, propose(proposal, limit));
-  }
-
-  Claims claims() {
-    return cluster.claims;
-  }
-
-  Ends queueFor(byte[] end) {
-    return cluster.carrying(end).ends;
-  }
-
-  Decision proposeThroughInterrupts(Proposal proposal) {
-    CompletableFuture<Decision> call = propose(proposal, limit(proposal));
-    Threads.awaitThroughInterrupts(call);
-    return resultOf(call);
   }
 
   private CompletableFuture<Decision> propose(Proposal proposal, Limit limit) {
     var headers = Map.of("Verdict-Slot", nameHeader(proposal.slot()), "Idempotency-Key", proposal.key());
-    return limit.ask(new Request("PUT", path(proposal.slot()), headers, proposal.value(), 0)).thenApply(reply -> {
+    return limit.ask(new Request("PUT", path(SLOT_PATH, proposal.slot()), headers, proposal.value(), 0)).thenApply(reply -> {
       try {
         return new Decision(reply.body(VALUE_TYPE), reply.response().statusCode() == 201);
       } catch (VerdictException e) {
@@ -188,7 +184,7 @@ public final class VerdictClient implements AutoCloseable {
   }
 
   private static Request reading(String slot, long hold) {
-    String target = path(Proposal.checkName(slot)) + (hold > 0 ? "?wait=" + hold + "ms" : "");
+    String target = path(SLOT_PATH, Proposal.checkName(slot)) + (hold > 0 ? "?wait=" + hold + "ms" : "");
     return new Request("GET", target, Map.of("Verdict-Slot", nameHeader(slot)), null, hold);
   }
 
@@ -210,7 +206,7 @@ public final class VerdictClient implements AutoCloseable {
    * whenever some of the calls are answered, so a batch of any size can end.
    */
   public List<Result<Decision>> proposeMany(List<Proposal> proposals) {
-    return batch(proposals, true, Batch.Call::new, (proposal, call) -> {
+    return batch(proposals, Batch.Call::new, (proposal, call) -> {
       if (call.error != null) {
         throw proposalError(call.error, proposal, call.inDoubt);
       }
@@ -220,11 +216,7 @@ public final class VerdictClient implements AutoCloseable {
 
   /** Reads in bulk. The results are in the order of the slots. The timeout is as in {@link #proposeMany}. */
   public List<Result<byte[]>> readMany(List<String> slots) {
-    return readMany(slots, true);
-  }
-
-  List<Result<byte[]>> readMany(List<String> slots, boolean renews) {
-    return batch(slots, renews, Batch.Call::new, (slot, call) -> {
+    return batch(slots, Batch.Call::new, (slot, call) -> {
       if (call.error != null || !(Boolean) call.result.get("decided")) {
         throw call.error != null ? call.error : new Undecided(slot);
       }
@@ -232,10 +224,10 @@ public final class VerdictClient implements AutoCloseable {
     });
   }
 
-  private <I, T> List<Result<T>> batch(List<I> given, boolean renews, Function<I, Batch.Call> toCall, BiFunction<I, Batch.Call, T> toResult) {
+  private <I, T> List<Result<T>> batch(List<I> given, Function<I, Batch.Call> toCall, BiFunction<I, Batch.Call, T> toResult) {
     List<I> items = List.copyOf(given);
     List<Batch.Call> calls = items.stream().map(toCall).toList();
-    new Batch(cluster, calls).run(limit(timeout).deadline - Cluster.now(), renews);
+    new Batch(cluster, calls).run(limit(timeout).deadline - Cluster.now());
     return IntStream.range(0, calls.size()).<Result<T>>mapToObj(i -> () -> toResult.apply(items.get(i), calls.get(i))).toList();
   }
 
@@ -298,17 +290,17 @@ public final class VerdictClient implements AutoCloseable {
    * Read docs/once.md for what this cannot promise.
    */
   public Outcome once(String name, byte[] request, Action action) {
-    return new Once(this, name, request, limit(timeout).deadline, null).claim(0, action);
+    return new Once(runs, name, request, limit(timeout).deadline, waits, null).claim(0, action);
   }
 
   /**
-   * The same, but takes over from an owner that has been silent for so long, and renews this call's own claim while its action runs.
+   * The same, but takes over from an owner that has been silent for so long, and has the client's heartbeat keep this call's own claim.
    *
    * <p>That lets a name go on whose owner has died; there is no gain to measure. It is not the default, since the owner may only be
    * paused, and the action then runs twice. Use it only if the action heeds its fence (journal/doing-something-once.md).
    */
   public Outcome once(String name, byte[] request, Duration takeOverAfter, Action action) {
-    return new Once(this, name, request, limit(timeout).deadline, takeOverAfter).claim(0, action);
+    return new Once(runs, name, request, limit(timeout).deadline, waits, takeOverAfter).claim(0, action);
   }
 
   /** Is {@link #once} for a name whose owner you take for dead. The fence is that of an InProgress. */
@@ -321,15 +313,11 @@ public final class VerdictClient implements AutoCloseable {
     if (fence < 1) {
       throw new Invalid("the fence must be that of a run in progress, which is at least 1");
     }
-    return new Once(this, name, request, limit(timeout).deadline, takeOverAfter).claim(fence, action);
+    return new Once(runs, name, request, limit(timeout).deadline, waits, takeOverAfter).claim(fence, action);
   }
 
   private Limit limit(Duration timeout) {
     return cluster.new Limit(Cluster.now() + millis(timeout));
-  }
-
-  private Limit limit(Proposal proposal) {
-    return cluster.carrying(proposal.value()).new Limit(Cluster.now() + millis(timeout));
   }
 
   static double millis(Duration time) {
@@ -347,7 +335,7 @@ public final class VerdictClient implements AutoCloseable {
     return resultOf(call);
   }
 
-  private static <T> T resultOf(CompletableFuture<T> done) {
+  static <T> T resultOf(CompletableFuture<T> done) {
     try {
       return done.join();
     } catch (CompletionException e) {
@@ -372,8 +360,8 @@ public final class VerdictClient implements AutoCloseable {
   }
 
   /** With dots and slashes escaped there is no path to clean. */
-  static String path(String slot) {
-    return "/v1/slots/" + URLEncoder.encode(slot, UTF_8).replace("+", "%20").replace(".", "%2E");
+  static String path(String route, String name) {
+    return route + URLEncoder.encode(name, UTF_8).replace("+", "%20").replace(".", "%2E");
   }
 
   /** The header lets a node notice a proxy that cleans the path anyway. */

@@ -91,8 +91,8 @@ public abstract sealed class VerdictException extends RuntimeException {
 
   /** The name of a {@code once} was claimed for another request. */
   public static final class Mismatch extends VerdictException {
-    Mismatch(String name) {
-      super('"' + name + "\" was claimed for another request", null);
+    Mismatch(String message) {
+      super(message, null);
     }
   }
 
