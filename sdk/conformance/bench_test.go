@@ -97,6 +97,36 @@ func BenchmarkHealthy(b *testing.B) {
 	})
 }
 
+// BenchmarkOnce times one call after another, with and without a lease, and then 64 at once.
+func BenchmarkOnce(b *testing.B) {
+	benchEach(b, clients, func(b *testing.B, c *cluster, name string) {
+		d := c.driver(b, name)
+		first := func(job string, lease ...string) {
+			run := d.begin("once", patience, append([]string{job, "pay 10", "0"}, lease...)...)
+			if r := run.result(); r.kind() != "running" || run.end("return", "receipt").result().kind() != "ran" {
+				b.Errorf("got %q", r)
+			}
+		}
+		first("done", "30000")
+		for _, kind := range []struct {
+			name string
+			call func()
+		}{
+			{"first", func() { first(rand.Text()) }},
+			{"leased", func() { first(rand.Text(), "30000") }},
+			{"replay", func() {
+				if r := d.once("done", 0, patience).result(); r.kind() != "replayed" {
+					b.Errorf("got %q", r)
+				}
+			}},
+		} {
+			flatOut(64, time.Second, kind.call)
+			b.ReportMetric(flatOut(64, time.Second, kind.call), kind.name+"s/s")
+			b.ReportMetric(1000/flatOut(1, time.Second, kind.call), kind.name+"-ms")
+		}
+	})
+}
+
 // BenchmarkBatch times one batch after another, of each size, with the default timeout.
 func BenchmarkBatch(b *testing.B) {
 	benchEach(b, packages, func(b *testing.B, c *cluster, name string) {

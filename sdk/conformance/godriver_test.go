@@ -116,8 +116,8 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 		return describe(err, words...)
 	case "chain":
 		return g.chain(ctx, args)
-	case "once":
-		r, err := g.once(ctx, args[0], []byte(args[1]), args[2], args[3:])
+	case "once", "onceNow":
+		r, err := g.once(ctx, args[0], []byte(args[1]), args[2], args[3:], op == "once")
 		return describe(err, map[bool]string{true: "ran", false: "replayed"}[r.Ran], string(r.Value), strconv.Itoa(r.Fence))
 	}
 	return g.batch(ctx, op, args)
@@ -161,7 +161,7 @@ func (g *goCall) batch(ctx context.Context, op string, args []string) (results [
 	return results
 }
 
-func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver string, lease []string) (client.Result, error) {
+func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver string, lease []string, waits bool) (client.Result, error) {
 	action := func(_ context.Context, fence int) ([]byte, error) {
 		g.say(result{"running", strconv.Itoa(fence)})
 		end := <-g.ending
@@ -196,6 +196,9 @@ func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver
 		return nil, err
 	}
 	var options []client.OnceOption
+	if !waits {
+		options = append(options, client.NoWait())
+	}
 	for _, millis := range lease {
 		silence, _ := time.ParseDuration(millis + "ms")
 		options = append(options, client.TakeOverAfter(silence))

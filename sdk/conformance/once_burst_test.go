@@ -1,10 +1,8 @@
 package conformance
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -70,60 +68,47 @@ func TestABurstOfResultsEndsInAnOutage(t *testing.T) {
 	})
 }
 
-// The rate limit refuses every result for longer than its timeout. The last finds no room in the queue.
-func TestSmallResultsReplaceTheirRenewalsAndOutlastARateLimit(t *testing.T) {
+// The rate limit refuses every result for longer than its timeout.
+func TestResultsOutlastARateLimit(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
-	limit := answerWith(429, "application/problem+json", strings.Replace(problemOf(429, "overloaded"), "as planned", "over its rate limit", 1))
 	forEach(t, packages, func(t *testing.T, job string) {
 		f := c.startFront(t)
 		owner := c.driver(t, job, f.environment...)
-		runs := owner.openRuns(t, job, 40, time.Hour)
-		var results, renewals atomic.Int64
+		runs := append(owner.openRuns(t, job, 40, time.Hour), owner.leasing(job, 900*time.Millisecond, time.Hour).running(t, 1))
+		var results atomic.Int64
 		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
-			body, _ := io.ReadAll(r.Body)
-			r.Body = io.NopCloser(bytes.NewReader(body))
-			if bytes.HasPrefix(body, []byte("once/2 claim")) {
-				renewals.Add(1)
-			}
-			return bytes.HasPrefix(body, []byte("once/2 result")) && results.Add(1) > 0 && limit(node, w, r)
+			return r.Method == http.MethodPut && results.Add(1) > 0 && refuse(429, "overloaded")(node, w, r)
 		})
 		for _, run := range runs {
 			run.end("return", "small")
 		}
-		eventually(t, "the queue is full", func() bool { return results.Load() >= 32 })
-		last := owner.leasing(job, 900*time.Millisecond, time.Hour).running(t, 1).end("return", "small")
-		renewals.Store(0)
-		time.Sleep(13 * time.Second)
+		eventually(t, "the results are refused", func() bool { return results.Load() >= 32 })
+		c.awaitBeat(t, job, 13*time.Second)
 		f.meddle(nil)
-		if got := renewals.Load(); got > 10 {
-			t.Errorf("a run sent %d renewals after it had ended", got)
-		}
-		for _, run := range append(runs, last) {
+		for _, run := range runs {
 			run.result().is(t, "ran", "small", "1")
 		}
 	})
 }
 
-// Out of turn, a burst of such results would flood a slow link. A place is kept for 6 s, and a renewal is due each 0.3 s.
-func TestAResultThatIsMuchLargerThanARenewalWaitsItsTurn(t *testing.T) {
+// Out of turn, a burst of results would flood a slow link. These fill the window of 128 KiB, since each weighs 512 bytes more than it has.
+func TestAResultWaitsItsTurn(t *testing.T) {
 	const room = 32
 	c := startCluster(t, local.Config{Nodes: 3})
 	forEach(t, packages, func(t *testing.T, job string) {
 		f := c.startFront(t)
-		owner, result := c.driver(t, job, f.environment...), strings.Repeat("x", 500)
-		runs, last := owner.openRuns(t, job, room, time.Hour), owner.leasing(job, 900*time.Millisecond, time.Hour).running(t, 1)
+		owner, result := c.driver(t, job, f.environment...), strings.Repeat("x", 128<<10/room-512)
+		runs, last := owner.openRuns(t, job, room, time.Hour), owner.leasing(job+"-last", 900*time.Millisecond, time.Hour).running(t, 1)
 		var held atomic.Int64
-		var slots sync.Map // a hedge repeats its call
+		var names sync.Map // a hedge repeats its call
 		holding, release := context.WithTimeout(t.Context(), 3*time.Second)
 		defer release()
 		f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
-			body, _ := io.ReadAll(r.Body)
-			r.Body = io.NopCloser(bytes.NewReader(body))
-			if bytes.HasPrefix(body, []byte("once/2 result")) && holding.Err() == nil {
-				if _, seen := slots.LoadOrStore(r.URL.Path, true); !seen {
+			if r.Method == http.MethodPut && holding.Err() == nil {
+				if _, seen := names.LoadOrStore(r.URL.Path, true); !seen {
 					held.Add(1)
 				}
-				if bytes.HasSuffix(body, []byte("last")) {
+				if strings.HasSuffix(r.URL.Path, "last") {
 					t.Error("the last result went out of turn")
 				}
 				<-holding.Done()
@@ -134,9 +119,29 @@ func TestAResultThatIsMuchLargerThanARenewalWaitsItsTurn(t *testing.T) {
 			run.end("return", result)
 		}
 		eventually(t, "the queue is full", func() bool { return held.Load() >= room || holding.Err() != nil })
-		last.end("return", result+"last").result().is(t, "ran", result+"last", "1")
+		last.end("return", "last").result().is(t, "ran", "last", "1")
 		for _, run := range runs {
 			run.result().is(t, "ran", result, "1")
+		}
+	})
+}
+
+// A renewal for each run would take three times the rate.
+func TestTheClaimsOfManyOpenRunsLeaveTheRateToTheirResults(t *testing.T) {
+	const count, lease = 300, 3 * time.Second
+	c := startLimited(t, 100)
+	forEach(t, packages, func(t *testing.T, job string) {
+		runs := c.driver(t, job, c.credential("client-"+job+".pem"), endpoints(c.Endpoints()[0])).openRuns(t, job, count, lease)
+		c.awaitBeat(t, job+" 0", lease)
+		began := time.Now()
+		for _, run := range runs {
+			run.end("return", strings.Repeat("x", 5000))
+		}
+		for _, run := range runs {
+			run.result().is(t, "ran")
+		}
+		if took := time.Since(began); took > patience { // at this rate they take 6 s
+			t.Errorf("the results took %v", took)
 		}
 	})
 }

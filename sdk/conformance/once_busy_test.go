@@ -24,7 +24,7 @@ func TestAnOwnerKeepsItsClaimAndRecordsItsResultAheadOfItsClientsOtherCalls(t *t
 	forEach(t, clientsAndProxy, func(t *testing.T, job string) {
 		owner := c.driver(t, job, c.credential("client-"+job+".pem"))
 		kept := owner.leasing(job, lease, patience).running(t, 1)
-		c.awaitDecision(t, job+"/once/1")
+		c.awaitBeat(t, job, 0)
 		follower := rival.leasing(job, lease, 2*patience)
 		owner.begin("proposeMany", time.Hour, pairsUnder(job+" batch", 5000)...)
 		calls := 6000
@@ -34,7 +34,7 @@ func TestAnOwnerKeepsItsClaimAndRecordsItsResultAheadOfItsClientsOtherCalls(t *t
 		for i := range calls {
 			owner.begin("propose", time.Hour, fmt.Sprint(job, " alone ", i), "v", "")
 		}
-		c.awaitDecision(t, job+"/once/5")
+		c.awaitBeat(t, job, lease+time.Second)
 		kept.end("return", "first").result().is(t, "ran", "first", "1")
 		follower.result().is(t, "replayed", "first", "1")
 	})
@@ -60,7 +60,7 @@ public class Main {
     held.acquire();
     CompletableFuture.runAsync(() -> {
       CompletableFuture.runAsync(hold);
-      var outcome = client.once("job", new byte[0], Duration.ofMillis(300), fence -> client.await("job/once/3", Duration.ofSeconds(30)));
+      var outcome = client.once("job", new byte[0], Duration.ofMillis(300), fence -> client.await("beaten", Duration.ofSeconds(30)));
       if (!outcome.ran() || !client.proposeMany(List.of(new Proposal("a", "v"))).get(0).get().won()) throw new AssertionError();
     }).get();
     if (client.proposeAsync(new Proposal("a", "w")).get().won()) throw new AssertionError();
@@ -73,7 +73,16 @@ func TestNoCallOfJavasNeedsTheCommonPool(t *testing.T) {
 	jar, source := filepath.Join(installed(t), "java/verdict-client.jar"), filepath.Join(t.TempDir(), "Main.java")
 	t.Parallel()
 	write(t, source, []byte(withoutTheCommonPool))
-	startPlain(t, 3).expectSuccess(t, "127.0.0.1", "java", pool+"parallelism=2", pool+"maximumSpares=0", "-cp", jar, source)
+	c := startPlain(t, 3)
+	var program sync.WaitGroup
+	defer program.Wait()
+	program.Go(func() {
+		c.expectSuccess(t, "127.0.0.1", "java", pool+"parallelism=2", pool+"maximumSpares=0", "-cp", jar, source)
+	})
+	c.awaitDecision(t, "job/once/0")
+	c.awaitBeat(t, "job", 300*time.Millisecond)
+	_, err := c.direct.Propose(t.Context(), "beaten", nil)
+	must(t, err)
 }
 
 // The last call of each batch is invalid, so nothing is sent. The event loop must get turns while the others are checked.
@@ -100,7 +109,7 @@ for (const batch of [() => client.readMany(slots), () => client.proposeMany(slot
 `)
 }
 
-// Each call of once begins with a batch, for which HAProxy needs a connection to a node. A thousand handshakes at once made it fail the renewals.
+// Each call of once begins with a POST, for which HAProxy needs a connection to a node. A thousand handshakes at once made it fail the heartbeat.
 func TestABurstOfOnceCallsBeginsItsBatchesAFewAtATime(t *testing.T) {
 	const calls = 900
 	c := startCluster(t, local.Config{Nodes: 3})
@@ -143,7 +152,7 @@ type bodies struct{ seen sync.Map }
 func (b *bodies) isNew(r *http.Request) bool {
 	body, _ := io.ReadAll(r.Body)
 	r.Body = io.NopCloser(bytes.NewReader(body))
-	_, again := b.seen.LoadOrStore(string(body), nil)
+	_, again := b.seen.LoadOrStore(r.URL.String()+string(body), nil)
 	return !again
 }
 
@@ -261,15 +270,17 @@ func TestOnlySoManyBatchesPassTheirPlacesOn(t *testing.T) {
 }
 
 // On a slow link, whatever shares a connection with large results waits for them all.
-func TestLargeResultsShareNoConnectionWithClaimsOrOtherCalls(t *testing.T) {
+func TestResultsAndBeatsShareNoConnectionWithOtherCalls(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	forEach(t, packages, func(t *testing.T, name string) {
 		f := c.startFront(t)
 		var carried sync.Map // by connection
 		f.meddle(func(node int, _ http.ResponseWriter, r *http.Request) bool {
-			kind := "a read"
-			if r.Method == http.MethodPut {
-				kind = map[bool]string{false: "a claim", true: "a large result"}[r.ContentLength > 2000]
+			kind := "a claim or another call"
+			if strings.HasPrefix(r.URL.Path, "/v1/heartbeats/") {
+				kind = "a beat"
+			} else if r.Method == http.MethodPut && strings.HasPrefix(r.URL.Path, "/v1/once/") {
+				kind = "a result"
 			}
 			if earlier, _ := carried.LoadOrStore(fmt.Sprint(node, r.RemoteAddr), kind); earlier != kind {
 				t.Errorf("%s came on the connection of %s", kind, earlier)
@@ -277,7 +288,10 @@ func TestLargeResultsShareNoConnectionWithClaimsOrOtherCalls(t *testing.T) {
 			return false
 		})
 		d := c.driver(t, name, f.environment...)
+		d.leasing(name, 300*time.Millisecond, patience).running(t, 1)
+		c.awaitBeat(t, name, 0)
 		for i := range 10 {
+			d.propose(fmt.Sprint(name, i), "v").is(t, "won")
 			d.leasing(fmt.Sprint(name, i), time.Minute, patience).running(t, 1).end("return", strings.Repeat("x", 2000)).result().is(t, "ran")
 		}
 	})

@@ -3,17 +3,27 @@ package conformance
 import (
 	"crypto/sha256"
 	"fmt"
-	"regexp"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// leasing is a once that takes over after a silence, and renews its own claim.
+// leasing is a once that takes over after a silence, and has its client's heartbeat keep its own claim.
 func (d *driver) leasing(name string, silence, timeout time.Duration) *call {
 	return d.begin("once", timeout, name, "pay 10", "0", fmt.Sprint(silence.Milliseconds()))
+}
+
+// awaitBeat waits until the nodes have a beat for a name's open run that came some time after this call.
+func (c *cluster) awaitBeat(t *testing.T, name string, after time.Duration) {
+	t.Helper()
+	due := time.Now().Add(after)
+	time.Sleep(after)
+	eventually(t, name+" is in a beat", func() bool {
+		answer, err := c.direct.RelayOnce(t.Context(), stream.OnceCall{Op: stream.OnceLook, Name: name})
+		return err == nil && answer.Renewed.After(due)
+	})
 }
 
 func firstClaim(body string) string {
@@ -22,20 +32,17 @@ func firstClaim(body string) string {
 
 func ago(age time.Duration) string { return time.Now().Add(-age).UTC().Format(time.RFC3339) }
 
-// Each rival asks for a silence far shorter than the owner's renewals are apart, so it must heed the owner's lease.
+// Each rival asks for a silence far shorter than the owner's beats are apart, so it must heed the owner's lease.
 func TestALiveOwnerKeepsItsClaimAndADeadOneLosesIt(t *testing.T) {
 	const lease = 6 * time.Second
 	c := startCluster(t, local.Config{Nodes: 3})
-	layout := regexp.MustCompile(`^` + firstClaim(`.+ at [-0-9]+T[0-9:.]+Z for 6000 ms from [-0-9]+T[0-9:.]+Z$`))
 	forEach(t, clients, func(t *testing.T, job string) {
 		owner, rival := c.driver(t, job), c.driver(t, after(job))
 		kept := owner.leasing(job, lease, patience).running(t, 1)
 		owner.leasing(job+" dies", lease, patience).running(t, 1)
 		follower, successor := rival.leasing(job, 500*time.Millisecond, 2*patience), rival.leasing(job+" dies", 500*time.Millisecond, 2*patience)
-		c.awaitDecision(t, job+"/once/4")
-		if renewal := c.holds(job + "/once/4")[1]; !layout.MatchString(renewal) {
-			t.Fatalf("the fourth renewal is %q", renewal)
-		}
+		c.awaitBeat(t, job, lease+time.Second)
+		c.holds(job+"/once/1").is(t, "Undecided") // a beat writes nothing
 		kept.end("return", "first").result().is(t, "ran", "first", "1")
 		follower.result().is(t, "replayed", "first", "1")
 
@@ -78,13 +85,13 @@ func TestASilentOwnerIsTakenOverOnlyByACallerWhoAsks(t *testing.T) {
 	})
 }
 
-func TestRenewalsEndWithTheirRun(t *testing.T) {
+func TestARunLeavesTheHeartbeatWhenItEnds(t *testing.T) {
 	const lease = 150 * time.Millisecond
 	c := startCluster(t, local.Config{Nodes: 3})
 	forEach(t, clients, func(t *testing.T, job string) {
 		d, other := c.driver(t, job), c.driver(t, after(job))
 		slow := d.leasing(job, lease, patience).running(t, 1)
-		c.awaitDecision(t, job+"/once/20")
+		c.awaitBeat(t, job, 7*lease)
 		successor := other.once(job, 1, patience).running(t, 2)
 		d.inProgress(t, job, 2) // meanwhile the first owner meets the takeover
 		slow.end("return", "stale")
@@ -92,15 +99,8 @@ func TestRenewalsEndWithTheirRun(t *testing.T) {
 		successor.end("return", "fresh").result().is(t, "ran", "fresh", "2")
 		slow.result().is(t, "replayed", "fresh", "2")
 
+		d.leasing(job+" goes on", lease, patience).running(t, 1) // so the heartbeat does too
 		d.leasing(job+" abandoned", lease, patience).running(t, 1).end("abandon", "").result().is(t, "Abandoned")
 		other.leasing(job+" abandoned", time.Second, patience).running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
-
-		// A renewal may win without its owner hearing of that.
-		owner := d.leasing(job+" unheard", time.Hour, patience).running(t, 1)
-		other.propose(job+" unheard/once/1", c.holds(job + " unheard/once/0")[1]).is(t, "won")
-		owner.end("return", "v").result().is(t, "ran", "v", "1")
-		if end := c.holds(job + " unheard/once/2"); !strings.HasPrefix(end[1], "once/2 result ") {
-			t.Errorf("the renewal is followed by %q", end)
-		}
 	})
 }

@@ -18,7 +18,7 @@ func TestAnOwnerWithoutAFreeDescriptorKeepsItsClaimAndRecordsItsResult(t *testin
 		pid := owner.process.Process.Pid
 		must(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &usual))
 		must(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: usual.Max}, nil))
-		c.awaitDecision(t, job+"/once/5")
+		c.awaitBeat(t, job, 5*time.Second)
 		run.end("return", "first").result().is(t, "ran", "first", "1")
 		must(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &usual, nil))
 	})

@@ -1,10 +1,11 @@
 package conformance
 
 import (
-	"bytes"
-	"io"
+	"context"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -55,7 +56,7 @@ func TestACallerThatLeavesDuringItsClaimReleasesIt(t *testing.T) {
 				}
 				slot := job + "/once/" + strconv.Itoa(takeOver)
 				letGo = network.holdRepliesOnceDecided(t, c, slot)
-				if d.once(job, takeOver, timeout).result().kind() == "OutcomeUnknown" && c.holds(slot).kind() == "value" {
+				if d.once(job, takeOver, timeout).result().kind() == "Unavailable" && c.holds(slot).kind() == "value" {
 					return true
 				}
 				letGo()
@@ -98,24 +99,25 @@ func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
 		f := c.startFront(t)
 		d, other := c.driver(t, name, f.environment...), c.driver(t, "go")
 		// keptBack returns a name whose claim has reached no node, after meanwhile has seen it.
-		keptBack := func(story string, meanwhile func(job, claim string)) string {
+		keptBack := func(story string, meanwhile func(job string, begin *http.Request)) string {
 			return untilClaimed(t, name+story, func(job string, timeout time.Duration) bool {
-				claims, left := make(chan string, 1), make(chan struct{})
+				claims, left := make(chan *http.Request, 1), make(chan struct{})
 				defer close(left)
 				f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
-					body, _ := io.ReadAll(r.Body)
-					if r.Body = io.NopCloser(bytes.NewReader(body)); r.Method != http.MethodPut {
-						return false
+					if r.Method == http.MethodPost {
+						select {
+						case claims <- r.Clone(context.WithoutCancel(r.Context())):
+						default:
+						}
 					}
 					select {
 					case <-left:
 						return false
-					case claims <- string(body):
 					default:
+						return refuse(503, "unavailable")(node, w, r)
 					}
-					return refuse(503, "unavailable")(node, w, r)
 				})
-				if d.once(job, 0, timeout).result().kind() != "OutcomeUnknown" || len(claims) == 0 {
+				if d.once(job, 0, timeout).result().kind() != "Unavailable" || len(claims) == 0 {
 					return false
 				}
 				meanwhile(job, <-claims)
@@ -123,14 +125,17 @@ func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
 			})
 		}
 
-		var late string
-		job := keptBack(" is late", func(_, claim string) { late = claim })
+		var late *http.Request
+		job := keptBack(" is late", func(_ string, begin *http.Request) { late = begin })
 		c.awaitDecision(t, job+"/once/0")
-		other.propose(job+"/once/0", late).is(t, "lost")
+		answer := httptest.NewRecorder()
+		late.Body = http.NoBody
+		if f.servers[0].Config.Handler.ServeHTTP(answer, late); !strings.Contains(answer.Body.String(), `"released"`) {
+			t.Errorf("the late claim got %d %s", answer.Code, answer.Body)
+		}
 		other.once(job, 0, patience).running(t, 2)
 
-		// Two calls of one process can send the same claim in one millisecond.
-		job = keptBack(" has a twin", func(job, claim string) { other.propose(job+"/once/0", claim).is(t, "won") })
+		job = keptBack(" has a rival", func(job string, _ *http.Request) { other.once(job, 0, patience).running(t, 1) })
 		d.begin("close", 0).result().is(t, "closed")
 		c.holds(job+"/once/1").is(t, "Undecided")
 	})

@@ -1,8 +1,6 @@
 package conformance
 
 import (
-	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -12,8 +10,20 @@ import (
 const holdingTheLock = `
 import contextlib, ctypes, glob, os, shlex, signal, sys, threading, time
 name, client = os.urandom(8).hex(), verdict.Client()
+beats = """
+import json, time
+def await_beat(name, after=2):
+    due, look = time.time() + after, lambda client: client._cluster.ask(verdict._node.named_request("GET", "/v1/once/", name), time.monotonic() + 25)
+    time.sleep(after)
+    async def ask(client): return json.loads((await look(client)).body)
+    with verdict.Client() as own:
+        while verdict._types.parse_time(own._worker.run(ask).get("renewed", "2000-01-01T00:00:00Z")).timestamp() < due:
+            assert time.time() < due + 25, "no beat came"
+            time.sleep(0.1)
+"""
+exec(beats)
 def command(code):
-    start = f"import os, signal, verdict; client, name, owner = verdict.Client(), {name!r}, {os.getpid()}\n"
+    start = f"import os, signal, verdict; client, name, owner = verdict.Client(), {name!r}, {os.getpid()}\n" + beats
     return [sys.executable, "-c", start + code]
 def hold(code):
     assert ctypes.PyDLL(None).system(shlex.join(command(code)).encode()) == 0, code
@@ -26,13 +36,9 @@ def children():
         except OSError:
             return 0
     return [int(path.split("/")[2]) for path in glob.glob("/proc/[0-9]*/stat") if parent(path) == os.getpid()]
-renewed = "assert client.wait(name + '/once/6', timeout=25).startswith(b'once/2 claim')\n"
+renewed = "await_beat(name)\n"
 take_over = "assert client.once(name, '', lambda _: 'second', take_over_after=1, timeout=25) == verdict.Outcome(b'second', 2, True)\n"
 stop = "os.kill(owner, signal.SIGSTOP)\ntry: " + take_over + "finally: os.kill(owner, signal.SIGCONT)"
-renewed_further = """
-ahead = sum(isinstance(each, bytes) for each in client.read_many([f"{name}/once/{i}" for i in range(400)])) + 6
-assert client.wait(f"{name}/once/{ahead}", timeout=25).startswith(b"once/2 claim")
-"""
 `
 
 // isRefused expects that only a claim with a lease is.
@@ -51,7 +57,7 @@ assert run(lambda _: hold(renewed)) == verdict.Outcome(b"", 1, True)
 client.close()
 while children(): time.sleep(0.05)`,
 		"it goes on without the lock": `
-assert run(lambda _: hold(renewed) or client.wait(name + "/once/12", timeout=25)).ran`,
+assert run(lambda _: hold(renewed) or await_beat(name)).ran`,
 		"its files are gone": `
 import shutil, tempfile
 with tempfile.TemporaryDirectory() as folder:
@@ -64,27 +70,26 @@ name, sys.unraisablehook = name + " forked", lambda _: os._exit(1)
 if not (fork := os.fork()): os._exit(not run(lambda _: hold(renewed)).ran)
 assert os.waitpid(fork, 0)[1] == 0`,
 		"the lock is held as it claims and as it records": `
-propose = verdict.AsyncClient.propose
-async def late(self, slot, value, **options):
-    if value.startswith(b"once/2 result") and not late.has_waited:
-        late.has_waited = True
-        hold("assert client.once(name, '', None, timeout=25).value == b'first'")
-    decision = await propose(self, slot, value, **options)
-    if slot.endswith("/0"): hold(renewed)
-    return decision
-late.has_waited, verdict.AsyncClient.propose = False, late
+import asyncio
+ask = verdict._cluster.Cluster.ask
+def late(self, request, deadline):
+    if request.method == "PUT": asyncio.get_running_loop().call_soon(hold, "await_beat(name, 11)")  # for longer than an end's timeout
+    answer = ask(self, request, deadline)
+    if request.method == "POST" and "/once/" in request.path: answer.add_done_callback(lambda _: hold(renewed))
+    return answer
+verdict._cluster.Cluster.ask = late
 assert run(lambda _: "first") == verdict.Outcome(b"first", 1, True)`,
 		"its children are killed": `
 def action(_):
     for killed in (both := children()): os.kill(killed, signal.SIGKILL)
     while not set(children()) - set(both): time.sleep(0.05)
-    hold(renewed_further)
+    hold(renewed)
 assert run(action).ran`,
 		"either child is killed while the lock is held": `
 def action(_):
     for victim in 0, 1, 0:
         while len(both := children()) < 2: time.sleep(0.05)
-        hold(renewed_further + f"os.kill({both[victim]}, signal.SIGKILL)\n" + renewed_further)
+        hold(renewed + f"os.kill({both[victim]}, signal.SIGKILL)\n" + renewed)
         while both[victim] in children(): time.sleep(0.05)
 assert run(action).ran`,
 		"its children are killed between runs": `
@@ -103,17 +108,14 @@ assert run(action).ran`,
 		"it is stopped on a system without /proc": `
 sys.platform = "freebsd14"
 assert run(lambda _: hold(renewed + stop)) == verdict.Outcome(b"second", 2, False)`,
-		"it is slow to pass its child's renewals": `
-propose = verdict.AsyncClient.propose
-async def slow(self, slot, value, **options):
-    if not slot.endswith("/0"): await self.once(name, "", None, timeout=55)
-    return await propose(self, slot, value, **options)
-verdict.AsyncClient.propose = slow
+		"its fork dies in a run of its own": `
 def action(_):
-    hold(renewed)
-    client.wait(name + "/once/18", timeout=25)
-    return "first"
-assert run(action) == verdict.Outcome(b"first", 1, True)`,
+    global name
+    own, name = name, name + " forked"
+    if not (fork := os.fork()): run(lambda _: hold(renewed) or os._exit(0))
+    assert os.waitpid(fork, 0)[1] == 0
+    hold(take_over + f"await_beat({own!r})")
+assert run(action).ran`,
 		"each of its processes is asked to stop": `
 def action(_):
     both = children()
@@ -169,16 +171,9 @@ run(action)`,
 	}
 }
 
-// A read is an ordinary call, which a rate limit may hold up. And from afar, to connect takes much of a short lease.
-func TestAPythonDeputyConnectsBeforehandAndRenewsWithoutARead(t *testing.T) {
-	c := startCluster(t, local.Config{Nodes: 3})
-	f := c.startFront(t)
-	f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
-		return r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/once/0") && refuse(429, "overloaded")(node, w, r)
-	})
-	c.runProgram(t, "python", holdingTheLock+`
-os.environ.update(each.split("=") for each in """`+strings.Join(f.environment, "\n")+`""".splitlines())
-client = verdict.Client()
+// From afar, to connect takes much of a short lease.
+func TestAPythonDeputyConnectsBeforehand(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", holdingTheLock+`
 def connections():
     held = os.popen("ls -l " + " ".join(f"/proc/{child}/fd" for child in both)).read()
     return sum(f"socket:[{line.split()[9]}]" in held for line in open("/proc/net/tcp"))
@@ -186,15 +181,7 @@ def await_connections(_):
     both.extend(children())
     while connections() < 3: time.sleep(0.05)
 both = []
-assert client.once(name + " idle", "", await_connections, take_over_after=9, timeout=30).ran
-assert run(lambda _: hold(renewed)).ran
-name, propose = name + " unanswered", verdict.AsyncClient.propose
-async def late(self, slot, value, **options):
-    decision = await propose(self, slot, value, **options)
-    if slot.endswith("/0"): hold(renewed)
-    return decision
-verdict.AsyncClient.propose = late
-assert run(lambda _: "first") == verdict.Outcome(b"first", 1, True)`)
+assert client.once(name + " idle", "", await_connections, take_over_after=9, timeout=30).ran`)
 }
 
 const onAnEventLoop = `
@@ -264,8 +251,8 @@ first.once(name + " first", "", lambda _: "", take_over_after=1, timeout=30)
 both = children()
 def action(_):
     first.close()
-    client.wait(name + "/once/2", timeout=25)
-    hold(renewed_further)
+    await_beat(name, 0)
+    hold(renewed)
     assert children() == both
 assert run(action).ran
 client.close()
@@ -294,7 +281,7 @@ def one(i):
     with verdict.Client() as own: return own.once(f"{name} {i}", "", lambda _: str(all_begun.wait()), take_over_after=1, timeout=30).ran
 assert all(ThreadPoolExecutor(8).map(one, range(8)))
 while children(): time.sleep(0.05)`,
-		"clients that owe no renewal share their beats": `
+		"clients share their checks of the children": `
 async def main():
     begun, posts, post = asyncio.Queue(), [], verdict._deputy._Office.post
     action = lambda _: begun.put_nowait(0) or asyncio.Event().wait()
@@ -318,11 +305,11 @@ other = verdict.Client()
 async def main():
     task = await begin()
     await client.close()
-    hold(take_over + "name += ' other'" + renewed_further)
+    hold(take_over + "name += ' other'" + renewed)
 assert other.once(name + " other", "", lambda _: asyncio.run(main()), take_over_after=1, timeout=30).ran`,
 		"one loop is blocked and another is on time": `
 other = verdict.Client()
-blocked = expect(lambda _: other.wait(name + "/once/6", timeout=25) and "")
+blocked = expect(lambda _: await_beat(name))
 assert other.once(name + " other", "", lambda _: asyncio.run(blocked), take_over_after=1, timeout=30).ran`,
 		"each has its own settings": `
 other = verdict.Client()
@@ -332,8 +319,8 @@ assert other.once(name + " other", "", lambda _: asyncio.run(expect(lambda _: ho
 		"their sockets are full for a while": `
 verdict._deputy._BUFFER = 1
 async def main():
-    for i in range(4):
-        await client.once(f"{name} {i}", "", lambda _: bytes(60_000), take_over_after=30, timeout=30)
+    for i in range(40):
+        await client.once(f"{name} {i}", "", lambda _: "", take_over_after=30, timeout=30)
         for child in children(): os.kill(child, signal.SIGSTOP)
     office = client._cluster.deputy._office
     async def action(_):
@@ -341,7 +328,7 @@ async def main():
         for child in children(): os.kill(child, signal.SIGCONT)
         assert was_full
         while office.has_backlog(): await asyncio.sleep(0.05)
-        hold(renewed_further)
+        hold(renewed)
     await expect(action)
 asyncio.run(main())`,
 	} {

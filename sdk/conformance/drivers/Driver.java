@@ -61,7 +61,7 @@ public class Driver {
   }
 
   static Object invoke(String number, String op, Duration timeout, List<byte[]> args) {
-    VerdictClient client = shared.withTimeout(timeout);
+    VerdictClient client = (op.equals("onceNow") ? shared.withoutWaiting() : shared).withTimeout(timeout);
     String slot = text(args.get(0));
     VerdictClient.Action action = fence -> act(number, slot, fence);
     return switch (op) {

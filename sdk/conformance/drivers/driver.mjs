@@ -94,8 +94,9 @@ function invoke(number, op, options, args) {
     case 'chain':
       return callChain(client.chain(`${args[0]}`), options, args.slice(1));
     case 'once':
+    case 'onceNow':
       return client.once(`${args[0]}`, args[1], fence => act(number, args[0], fence), {
-        ...options, takeOver: Number(args[2]) || undefined, takeOverAfter: args[3] && Number(args[3]),
+        ...options, takeOver: Number(args[2]) || undefined, takeOverAfter: args[3] && Number(args[3]), wait: op === 'once',
       });
     default:
       return client[op](`${args[0]}`, options);

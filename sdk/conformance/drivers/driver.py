@@ -142,9 +142,10 @@ def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: obje
     if op == "watch":
         updates = client.watch(args[0].decode(), cursor=args[1].decode(), from_now=bool(args[2]), timeout=timeout)
         return (follow if isinstance(client, verdict.Client) else follow_async)(updates, args[3].decode())
-    if op == "once":
+    if op in ("once", "onceNow"):
         lease = int(args[3]) / 1000 if args[3:] else None
-        return client.once(args[0].decode(), args[1], action, take_over=int(args[2]) or None, take_over_after=lease, timeout=timeout)
+        now = {"wait": False} if op == "onceNow" else {}  # the package of 0.3.0 has no such argument
+        return client.once(args[0].decode(), args[1], action, take_over=int(args[2]) or None, take_over_after=lease, timeout=timeout, **now)
     return getattr(client, op)(args[0].decode(), timeout=timeout)
 
 
