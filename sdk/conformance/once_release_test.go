@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,5 +139,31 @@ func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
 		job = keptBack(" has a rival", func(job string, _ *http.Request) { other.once(job, 0, patience).running(t, 1) })
 		d.begin("close", 0).result().is(t, "closed")
 		c.holds(job+"/once/1").is(t, "Undecided")
+	})
+}
+
+// The call's first begin is held up, and wins after a release. To a look, that run is just another that is in progress.
+func TestAWaitingCallerLearnsThatItsLateClaimHasWon(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, job string) {
+		f := c.startFront(t)
+		rival := c.driver(t, "go").once(job, 0, patience).running(t, 1)
+		var late atomic.Pointer[http.Request]
+		var looks atomic.Bool
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodGet {
+				looks.Store(true)
+			}
+			isLate := r.Method == http.MethodPost && late.CompareAndSwap(nil, r.Clone(context.WithoutCancel(r.Context())))
+			return (isLate || r.Method == http.MethodGet) && refuse(503, "unavailable")(node, w, r)
+		})
+		waiting := c.driver(t, job, f.environment...).once(job, 0, patience)
+		eventually(t, "it waits", looks.Load)
+		rival.end("release", "").result().is(t, "Released", "1")
+		late.Load().Body = http.NoBody
+		f.servers[0].Config.Handler.ServeHTTP(httptest.NewRecorder(), late.Load())
+		c.awaitDecision(t, job+"/once/2")
+		f.meddle(nil)
+		waiting.running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
 	})
 }

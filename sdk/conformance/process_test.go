@@ -119,13 +119,14 @@ import java.io.File;
 
 public class Main {
   static long threads() {
-    return Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().matches("HttpClient-.*|verdict")).count();
+    return Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().matches("HttpClient-.*|verdict.*")).count();
   }
 
   static int descriptorsAfter(int calls) throws Exception {
     for (int i = 0; i < calls; i++) {
       try (var client = VerdictClient.fromEnvironment()) {
         client.withTimeout(java.time.Duration.ofSeconds(30)).propose("a", "v");
+        client.withTimeout(java.time.Duration.ofSeconds(30)).once(calls + " " + i, new byte[0], java.time.Duration.ofHours(1), fence -> null);
       }
     }
     for (int tries = 0; threads() > 0; Thread.sleep(100)) {

@@ -315,7 +315,10 @@ class Call {
     const problem = [200, 201, 202, 204].includes(response.status) ? undefined : problemIn(response);
     const isAnswer = !problem || problem.type === 'urn:verdict:problem:undecided' || GONE.has(problem.type);
     if (isAnswer && response.cluster) {
-      if (problem && GONE.has(problem.type)) return this.#answered(attempt, errorOf(problem));
+      if (problem && GONE.has(problem.type)) {
+        this.request.inDoubt--;
+        return this.#answered(attempt, errorOf(problem));
+      }
       // Being quick to refuse a batch's calls must not beat a node that may yet serve them.
       if (this.#open.size && this.request.method === 'POST' && refusesEveryCall(response)) return attempt.node.refused();
       return this.#answered(attempt, problem ? undefined : response);

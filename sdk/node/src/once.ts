@@ -141,8 +141,9 @@ export class Once {
     try {
       let answer = typeof this.action === 'function' ? answerIn(undefined) : await this.#look(0, 0);
       for (;; answer = await this.#awaitNews(answer, this.#lease)) {
-        const isOverdue = answer.state === 'in progress' && (answer.fence === takeOver || (this.#lease && answer.overdue));
-        if (isOverdue || answer.state === 'undecided' || answer.state === 'released') answer = await this.#begin();
+        // A begin that was not answered may have won since, and only another tells.
+        const mayClaim = answer.state === 'in progress' && (this.#doubts || answer.fence === takeOver || (this.#lease && answer.overdue));
+        if (mayClaim || answer.state === 'undecided' || answer.state === 'released') answer = await this.#begin();
         if (answer.state !== 'in progress') return answer;
       }
     } catch (error) {

@@ -158,8 +158,13 @@ class Cluster:
     def nodes(self) -> list[Node]:
         return [node for endpoint in self._endpoints for node in endpoint.nodes]
 
+    def refuse_calls(self) -> None:
+        """Any thread may call this."""
+        for each in self, *self._lanes:
+            each.closed = True
+
     async def close(self) -> None:
-        self.closed = True
+        self.refuse_calls()
         tasks = [task for endpoint in self._endpoints for task in endpoint.close()]
         if self._lanes:
             await asyncio.gather(*(each.close() for each in self._lanes))
@@ -306,6 +311,7 @@ class _Call:
             if not response.cluster:
                 self._refused(Unavailable(f"{node.address}: {UNNAMED}"), node)
             elif problem and problem["type"] in _GONE:
+                self._request.in_doubt -= 1
                 self._answered(error_of(problem), node, sent)
             elif self._open and self._request.method == "POST" and _refuses_every_call(response):
                 node.refused()  # being quick to refuse must not beat a node that may yet serve them

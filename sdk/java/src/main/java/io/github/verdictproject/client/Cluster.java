@@ -444,6 +444,7 @@ final class Cluster {
         if (!open.isEmpty() && request.method().equals("POST") && Batch.refusesEveryCall(response.body())) {
           attempt.node.refused(); // being quick to refuse must not beat a node that may yet serve them
         } else {
+          inDoubt -= problem != null && problem.isGone() ? 1 : 0;
           answered(attempt, problem == null ? response : null, problem != null && problem.isGone() ? problem.error() : null);
         }
         return;

@@ -3,12 +3,14 @@ package io.github.verdictproject.client;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Keeps the client apart from the JVM's common pool, all of whose threads the program's own work may hold for any time. */
 final class Threads {
-  /** For work that may block. No task waits for another. */
-  static final ExecutorService SPARE = Executors.newCachedThreadPool(task -> daemon("verdict worker", task));
+  /** For work that may block. No task waits for another. An idle thread soon ends, so a closed client leaves none. */
+  static final ExecutorService SPARE = new ThreadPoolExecutor(0, Integer.MAX_VALUE, 2, TimeUnit.SECONDS, new SynchronousQueue<>(), task -> daemon("verdict worker", task));
 
   private Threads() {}
 
