@@ -38,7 +38,7 @@ def describe(result: object) -> tuple[Any, ...]:
         return "Failed", result.message, result.fence
     if isinstance(result, verdict.NotRecorded):
         return "NotRecorded", result.fence, result.value or b""
-    if isinstance(result, (verdict.InProgress, verdict.Unfinished, verdict.Released, verdict.ResultLost)):
+    if hasattr(result, "fence"):
         return type(result).__name__, result.fence
     if isinstance(result, verdict.Abandon):
         return ("Abandoned",)
