@@ -314,6 +314,25 @@ A second reader found the tests without stamps as strict as before: they run wha
 
 `take_image` of the audit now writes only the blocks that differ, like `local.PutImageBack`. A second reader found that it leaves the same bytes as before.
 
+## The packages' tests of `once`, without renewals
+
+A live owner no longer writes records, so tests in `sdk/conformance` that waited for its Nth renewal now wait until the nodes have a beat for its run, at least as long after. No second reader has checked these.
+
+| test | what changed, and why |
+|---|---|
+| `TestALiveOwnerKeepsItsClaim...`, `TestAnOwnerKeepsItsClaimAndRecords...`, `TestAnOwnerWithoutAFreeDescriptor...`, `TestNoCallOfJavasNeedsTheCommonPool`, and the three tables of `python_busy_linux_test.go` | They wait for a beat. The first checks that nothing was written, in place of a renewal's layout. |
+| `TestRenewalsEndWithTheirRun`, now `TestARunLeavesTheHeartbeatWhenItEnds` | The same, and another run keeps the heartbeat going. The case of a renewal that wins unheard is gone with the renewals. |
+| `TestACallerThatLeavesDuringItsClaimReleasesIt` | The caller gets *unavailable*, as in Go. *Outcome unknown* named a slot and a key to propose again, which a caller of `once` no longer has. |
+| `TestAReleaseStopsALateClaimAndSparesAnothersRun` | The same, and the late claim is a request, not a record. A rival's run replaces the twin, since two calls no longer send the same claim. |
+| `TestSmallResultsReplaceTheirRenewalsAndOutlastARateLimit`, now `TestResultsOutlastARateLimit` | It demands beats during the 13 s of refusals, where it bounded the renewals. |
+| `TestAResultThatIsMuchLargerThanARenewalWaitsItsTurn`, now `TestAResultWaitsItsTurn` | The window counts bytes, so its 32 results have 3,584 bytes in place of 500. The last is now tiny, and must wait too. **Up to 256 small results may be in flight, where a client began with 32.** |
+| `TestLargeResultsShareNoConnection...`, now `TestResultsAndBeatsShareNoConnectionWithOtherCalls` | Beats have the connections that claims and renewals had. A claim is now an ordinary call, which the heartbeat covers from before it is sent. Small results share the connections of large ones, behind at most 128 KiB. |
+| `TestAPythonDeputyConnectsBeforehandAndRenewsWithoutARead` | Only its first half remains, since a child makes no call but a beat. The table has the case of a claim whose answer is taken late. |
+| Python: "the lock is held as it claims and as it records" | The child no longer records the result. It keeps the claim for longer than an end's timeout, and then the parent must record it. |
+| Python: "it is slow to pass its child's renewals" | Removed: there are none to pass. |
+| Python: "their sockets are full for a while" | It takes 40 runs to fill them, since results no longer go to the children. |
+| `TestADistantClientOpensAsManyBatchesAsItNeeds` | It tells requests apart by their URL too, since a begin has no body. |
+
 ## A replica that has only closed a span
 
 `TestOnlyAReplicaThatHasTheSealCallsAnUndatedNameSealed` now expects a refusal from a replica that has only closed the span. Its case of a plain *sealed* has moved to

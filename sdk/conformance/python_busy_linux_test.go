@@ -305,7 +305,7 @@ other = verdict.Client()
 async def main():
     task = await begin()
     await client.close()
-    hold(take_over + "name += ' other'" + renewed)
+    hold(take_over + "await_beat(name + ' other')")
 assert other.once(name + " other", "", lambda _: asyncio.run(main()), take_over_after=1, timeout=30).ran`,
 		"one loop is blocked and another is on time": `
 other = verdict.Client()
