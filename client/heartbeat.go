@@ -115,7 +115,11 @@ func (c *Client) sendBeat(id string, numbers stream.Numbers) error {
 	l := c.heartbeat.lister
 	turn := l.current.Add(1) - 1
 	for some := range slices.Chunk(numbers, maxBeatRanges) {
-		if _, err := l.Beat(ctx, l.endpoints[turn%uint32(len(l.endpoints))], id, some); err != nil {
+		_, err := l.Beat(ctx, l.addressOf(turn), id, some)
+		if spare, address := c.spareWay(err); spare != nil {
+			_, err = spare.Beat(ctx, address, id, some)
+		}
+		if err != nil {
 			return err
 		}
 	}

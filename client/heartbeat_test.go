@@ -87,7 +87,7 @@ func TestARunThatIsLeftGoesSilentThoughItsClientBeatsForAnother(t *testing.T) {
 func TestAFirstRunTakesTwoRequestsAndADuplicateOrAReplayOne(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
-	c, ctx, name := nodes.connect(t, nodes.endpoints()[:1]), within(t, patience), freshSlot()
+	c, ctx, name := nodes.connect(t, nodes.endpoints()[:1], client.WithMaxConnections(0)), within(t, patience), freshSlot()
 	before := nodes.nodes[0].count(" /v1/") // of the founding
 	expectRun(t, 1, true)(c.Once(ctx, name, request, func(ctx context.Context, fence int) ([]byte, error) {
 		_, err := c.Once(ctx, name, request, mustNotRun(t), client.NoWait())
@@ -148,4 +148,17 @@ func TestAWaitingCallerLearnsThatItsLateClaimHasWon(t *testing.T) {
 	}))
 	defer node.Close()
 	expectRun(t, 2, true)(connect(t, []string{node.Listener.Addr().String()}).Once(within(t, 10*time.Second), "job", request, numbered))
+}
+
+func TestAnOpenRunOutlivesItsClientsOnlyEndpoint(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	c := nodes.connect(t, nodes.endpoints()[:1])
+	expectRun(t, 1, true)(c.Once(within(t, patience), freshSlot(), request, func(ctx context.Context, fence int) ([]byte, error) {
+		for !c.HasMap() && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		nodes.nodes[0].hold(toNode)
+		return numbered(ctx, fence)
+	}))
 }

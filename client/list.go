@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,7 @@ const (
 type lister struct {
 	stream.Lister
 	endpoints []string
+	nodes     atomic.Pointer[[]string] // those of the map that are no endpoints, if it is to use them
 	current   atomic.Uint32
 	turns     chan struct{} // see maxTurns
 }
@@ -53,6 +55,22 @@ func newLister(way stream.Lister, endpoints []string) *lister {
 	l := &lister{Lister: way, endpoints: append([]string(nil), endpoints...), turns: make(chan struct{}, maxTurns)}
 	l.current.Store(rand.Uint32())
 	return l
+}
+
+// addressOf gives every other turn to an endpoint, since behind a load balancer the nodes may be out of reach.
+func (l *lister) addressOf(turn uint32) string {
+	among := l.endpoints
+	if nodes := l.nodes.Load(); nodes != nil {
+		among, turn = [][]string{among, *nodes}[turn%2], turn/2
+	}
+	return among[turn%uint32(len(among))]
+}
+
+// spreadTo adds nodes. The first time, it stays with its endpoint.
+func (l *lister) spreadTo(nodes []string) {
+	if l.nodes.Swap(&nodes) == nil {
+		l.current.Store(l.current.Load() % uint32(len(l.endpoints)) * 2)
+	}
 }
 
 // List yields the decisions that the query asks for, each once, in no useful order. If it ends without
@@ -99,12 +117,12 @@ func fetch[Page any](ctx context.Context, c *Client, l *lister, wait time.Durati
 	defer stop(nil)
 	defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
 	type attempt struct {
-		turn uint32
-		page Page
-		err  error
+		turn    uint32
+		address string
+		page    Page
+		err     error
 	}
 	ended := make(chan attempt, maxPageAttempts)
-	addressOf := func(turn uint32) string { return l.endpoints[turn%uint32(len(l.endpoints))] }
 	if c.open.Err() != nil {
 		return none, because(ErrUnavailable, ErrClosed)
 	}
@@ -120,42 +138,46 @@ func fetch[Page any](ctx context.Context, c *Client, l *lister, wait time.Durati
 		var a attempt
 		select {
 		case <-due:
-			if len(open) == min(maxPageAttempts, len(l.endpoints)) {
-				continue
-			}
-			for open[addressOf(next)] {
+			for tries := 0; open[l.addressOf(next)] && tries < 2*maxPageAttempts; tries++ {
 				next++
 			}
-			open[addressOf(next)] = true
-			go func(turn uint32) {
+			turn, address := next, l.addressOf(next)
+			if len(open) == maxPageAttempts || open[address] {
+				continue
+			}
+			open[address] = true
+			go func() {
 				ctx, cancel := context.WithTimeout(ctx, wait+pageTimeout)
 				defer cancel()
-				page, cluster, err := ask(ctx, addressOf(turn))
-				ended <- attempt{turn, page, c.admit(access.Binding{Cluster: cluster}, err)}
-			}(next)
+				page, cluster, err := ask(ctx, address)
+				ended <- attempt{turn, address, page, c.admit(access.Binding{Cluster: cluster}, err)}
+			}()
 			next, due = next+1, time.After(wait+pageHedge)
 			continue
 		case <-done:
 			return none, because(ErrUnavailable, fmt.Errorf("%w, after %w", context.Cause(ctx), cause))
 		case a = <-ended:
-			delete(open, addressOf(a.turn))
+			delete(open, a.address)
 		}
-		address, page, err := addressOf(a.turn), none, a.err
+		address, page, err := a.address, none, a.err
 		refusal, refused := errors.AsType[*stream.ListError](err)
+		given := slices.Contains(l.endpoints, address) // only the endpoints can show that the client is misconfigured
 		if refused && !strings.HasPrefix(refusal.Type, "urn:verdict:problem:") && refusal.Status != http.StatusTooManyRequests {
-			foreign[address] = true
+			if given {
+				foreign[address] = true
+			}
 			refused = len(foreign) == len(l.endpoints) // until then, another endpoint may give the page
 		}
 		switch {
 		case err == nil:
 			l.current.Store(a.turn)
 			return a.page, nil
-		case errors.Is(err, ErrWrongCluster):
+		case errors.Is(err, ErrWrongCluster) && given:
 			if misdirected[address] = true; len(misdirected) == len(l.endpoints) {
 				return page, because(ErrInvalid, fmt.Errorf("%s: %w", address, err))
 			}
 			cause = cmp.Or(cause, fmt.Errorf("%s: %v", address, err))
-		case !refused:
+		case !refused || errors.Is(err, ErrWrongCluster):
 			if cause == nil { // an error from a node is more informative than a timeout
 				cause = fmt.Errorf("%s: %w", address, err)
 			}

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -25,6 +27,8 @@ import (
 const (
 	withdrawalTimeout = 30 * time.Second
 	maxWithdrawals    = 10_000 // at once
+	// A run that lasts for longRun is worth the request for a map.
+	longRun = 50 * time.Millisecond
 	// closeGrace is how long Close waits for open claims.
 	closeGrace = 5 * time.Second
 
@@ -141,6 +145,7 @@ func (o *onceCall) withdraw(ctx context.Context) {
 // run runs the action, whose claim has just won, and records its end. From here on the errors of calls to
 // Verdict are kept as text, because ErrUnavailable, ErrMismatch and the like would say that nothing has run.
 func (o *onceCall) run(ctx context.Context, action Action, claim stream.OnceAnswer) (Result, error) {
+	defer time.AfterFunc(longRun, o.client.learnNodes).Stop()
 	value, err := action(ctx, claim.Fence)
 	end := stream.OnceCall{Op: stream.OnceEnd, Name: o.begin.Name, Run: claim.Run, Body: string(value)}
 	declared, isDeclared := err.(declaration)
@@ -248,6 +253,9 @@ func (c *Client) callOnce(ctx context.Context, call stream.OnceCall, doubts *dou
 	answer, err := fetch(ctx, c, l, patience, func(ctx context.Context, address string) (answer stream.OnceAnswer, cluster string, err error) {
 		doubts.count(ctx, func(ctx context.Context) (string, error) {
 			answer, cluster, err = l.CallOnce(ctx, address, call)
+			if spare, address := c.spareWay(err); spare != nil {
+				answer, cluster, err = spare.CallOnce(ctx, address, call)
+			}
 			return cluster, err
 		})
 		if kind, _ := problemIn(err); kind == "no-such-route" { // another may have been upgraded
@@ -263,9 +271,46 @@ func (c *Client) callOnce(ctx context.Context, call stream.OnceCall, doubts *dou
 	return answer, err
 }
 
+// spareWay returns the connection of the latest begin, if a request has failed for want of a descriptor.
+func (c *Client) spareWay(err error) (_ *lister, address string) {
+	if l := c.claims.lister; errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		return l, l.addressOf(l.current.Load())
+	}
+	return nil, ""
+}
+
+// learnNodes fetches the map, unless the client has it or is at that. An open run then outlives the client's endpoints.
+func (c *Client) learnNodes() {
+	c.mu.Lock()
+	known := c.latest != nil || c.maxConnections == 0
+	c.mu.Unlock()
+	if !known && c.claims.learning.CompareAndSwap(false, true) {
+		defer c.claims.learning.Store(false)
+		if m, err := c.fetchMap(c.open); err == nil {
+			c.adopt(m)
+		}
+	}
+}
+
+// spreadOnce lets the calls of Once fail over to all nodes of a map.
+func (c *Client) spreadOnce(m *topology.Map) {
+	var others []string
+	for _, n := range m.Nodes {
+		if !slices.Contains(c.addresses, n.Address) {
+			others = append(others, n.Address)
+		}
+	}
+	if len(others) > 0 && c.maxConnections > 0 {
+		for _, l := range []*lister{c.claims.lister, c.ends.lister, c.heartbeat.lister} {
+			l.spreadTo(others)
+		}
+	}
+}
+
 // openClaims are a client's calls from their first begin until they may run, or have left and been withdrawn.
 type openClaims struct {
-	lister *lister
+	lister   *lister
+	learning atomic.Bool // see learnNodes
 
 	mu          sync.Mutex
 	closed      context.Context // ends when Close begins

@@ -191,6 +191,7 @@ func (c *Client) adopt(m *topology.Map) {
 		return
 	}
 	c.latest = m
+	c.spreadOnce(m)
 	for i := range c.lanes {
 		if lane := &c.lanes[i]; lane.prepared() {
 			lane.routeBy(m)

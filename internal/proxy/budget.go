@@ -37,9 +37,9 @@ type reservation struct {
 func (r *reservation) grow(n int) bool {
 	limit := process.Fit(budgetBytes)
 	if r.ahead && n > smallBytes {
-		limit += spareBytes / 2
+		limit += process.Fit(spareBytes) / 2
 	} else if r.ahead {
-		limit += spareBytes
+		limit += process.Fit(spareBytes)
 	}
 	if r.budget.held.Add(int64(n)) > limit {
 		r.budget.held.Add(-int64(n))
