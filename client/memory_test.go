@@ -15,14 +15,6 @@ import (
 type memory struct {
 	mu      sync.Mutex
 	winners map[string]stream.Call
-
-	shedUntil time.Time
-}
-
-func (m *memory) change(f func()) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	f()
 }
 
 func (m *memory) serve(call stream.Call) (_ stream.Outcome, value string) {
@@ -30,8 +22,6 @@ func (m *memory) serve(call stream.Call) (_ stream.Outcome, value string) {
 	defer m.mu.Unlock()
 	winner, decided := m.winners[call.Slot]
 	switch {
-	case time.Now().Before(m.shedUntil):
-		return stream.Overloaded, ""
 	case decided:
 	case call.Kind == stream.Read:
 		return stream.Undecided, ""
