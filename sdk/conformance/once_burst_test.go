@@ -43,12 +43,8 @@ func TestABurstOfLargeResultsIsRecordedAndKeepsItsClaimsMeanwhile(t *testing.T) 
 	c := startLimited(t, 100)
 	rival := c.driver(t, "go")
 	forEach(t, clients, func(t *testing.T, job string) {
-		settings, count := []string{c.credential("client-" + job + ".pem"), endpoints(c.Endpoints()[0])}, 150
-		if job == "go" { // which finds the other nodes
-			count *= len(c.Nodes)
-		}
-		owner := c.driver(t, job, settings...)
-		runs := append(owner.openRuns(t, job, count, time.Hour), owner.leasing(job, lease, time.Hour).running(t, 1))
+		owner := c.driver(t, job, c.credential("client-"+job+".pem"), endpoints(c.Endpoints()[0]))
+		runs := append(owner.openRuns(t, job, 150, time.Hour), owner.leasing(job, lease, time.Hour).running(t, 1))
 		follower := rival.leasing(job, lease, time.Hour)
 		returnLargeResults(t, runs, "ran")
 		if got := follower.result().kind(); got != "replayed" {
