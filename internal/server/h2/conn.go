@@ -121,6 +121,7 @@ type Conn struct {
 	lately     int                // streams opened, halved at each tick
 	due        []func()           // to be called by unlock
 	reading    bool               // the reader has input at hand, and will wake the writer when it pauses
+	offered    bool               // a table for headers
 	retired    bool               // GOAWAY has been sent, so no more requests begin
 	ending     bool               // the writer is to send what it has, and stop
 	aborted    bool               // the socket is closed, or about to be
@@ -149,6 +150,7 @@ func (c *Conn) Start(stopping context.Context) {
 	c.mu.Lock()
 	c.date = today()
 	c.out.settings(
+		http2.Setting{ID: http2.SettingHeaderTableSize}, // see offerTable
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.config.Streams)},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(c.config.HeaderBytes)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindow})
@@ -186,6 +188,15 @@ func (c *Conn) Read() (rests bool) {
 const quietStreams = 64
 
 func (c *Conn) isQuiet() bool { return c.lately < quietStreams }
+
+// offerTable lets a client index its headers once its connection is busy. Many index every name and key that they send, which would
+// double the memory of a quiet connection, and save no time there. The decoder takes a table of the usual size from any client.
+func (c *Conn) offerTable() {
+	if !c.offered && !c.isQuiet() {
+		c.offered = true
+		c.out.settings(http2.Setting{ID: http2.SettingHeaderTableSize, Val: headerTableBytes})
+	}
+}
 
 // Close ends the connection and all its requests. It is for the connection's reader; others close the socket.
 func (c *Conn) Close() {

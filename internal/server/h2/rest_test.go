@@ -112,3 +112,32 @@ func TestNoTimerKeepsAConnectionThatHasBeenClosed(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyABusyConnectionIsOfferedATableForItsHeaders(t *testing.T) {
+	near, far := net.Pipe()
+	defer far.Close()
+	serve(t.Context(), near, testConfig, new(site))
+	frames := http2.NewFramer(far, far)
+	go func() { // a failure to write shows as one to read
+		_ = frames.WriteSettings()
+		for i := range uint32(quietStreams * 4) {
+			_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: []byte{0x82, 0x84, 0x86}, EndStream: true, EndHeaders: true})
+			_ = frames.WriteRSTStream(2*i+1, http2.ErrCodeCancel)
+		}
+	}()
+	far.SetDeadline(time.Now().Add(time.Minute))
+	for _, want := range []uint32{0, headerTableBytes} {
+		for stated := false; !stated; {
+			frame, err := frames.ReadFrame()
+			if err != nil {
+				t.Fatalf("before a table of %d bytes: %v", want, err)
+			}
+			if settings, ok := frame.(*http2.SettingsFrame); ok {
+				var size uint32
+				if size, stated = settings.Value(http2.SettingHeaderTableSize); stated && size != want {
+					t.Fatalf("the table has %d bytes, want %d", size, want)
+				}
+			}
+		}
+	}
+}
