@@ -27,15 +27,15 @@ import (
 // clientStream turns one stream's calls into requests for the gate, and their results into replies.
 type clientStream struct {
 	*api
-	deliver func(stream.Reply)
+	deliver func(reply stream.Reply, held int)
 	socket  *edge.Conn
 	who     *visitor // only the reader uses it
-	// Memory is reserved for each call until it ends, and for each reply until it is written.
-	calls, replies *edge.Reservation
-	waits          sync.Map       // the function that cancels each read that waits, by its id
-	waiting        sync.WaitGroup // their goroutines
-	closed         atomic.Bool
-	unread         time.Duration // how long the calls that are being served have waited in the socket
+	// Memory is reserved for each call until its reply is written.
+	memory  *edge.Reservation
+	waits   sync.Map       // the function that cancels each read that waits, by its id
+	waiting sync.WaitGroup // their goroutines
+	closed  atomic.Bool
+	unread  time.Duration // how long the calls that are being served have waited in the socket
 }
 
 // serveStream takes r's connection over, and has it served until the client hangs up or the node
@@ -55,8 +55,8 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	}
 	// The session keeps nothing of the request. An idle stream is bounded by the limit on connections, and needs no reservation.
 	s := &streamSession{conn: conn, first: a.gate.recognize(from)}
-	s.clientStream = clientStream{api: a, deliver: conn.Send, socket: x.conn, who: &s.first, calls: x.memory.Sibling(), replies: x.memory.Sibling()}
-	conn.SendBy(x.conn.Sender, func(bytes int) { s.replies.Shrink(replyCopies * bytes) })
+	s.clientStream = clientStream{api: a, deliver: conn.SendHolding, socket: x.conn, who: &s.first, memory: x.memory.Sibling()}
+	conn.SendBy(x.conn.Sender, s.memory.Shrink)
 	x.conn.Switch()
 	s.unwatch = context.AfterFunc(a.gate.stopping, conn.Close)
 	go x.conn.Serve(s)
@@ -102,9 +102,8 @@ func (s *streamSession) Close() {
 	s.unwatch()
 	s.conn.Close()
 	s.cancelWaits()
-	s.replies.Release()
 	s.waiting.Wait() // or other streams would be given the memory that these goroutines still hold
-	s.calls.Release()
+	s.memory.Release()
 }
 
 // serveBurst waits for calls and begins them. It reports whether the stream goes on.
@@ -148,7 +147,7 @@ func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	x, replies := exchangeOf(r.Context()), make(chan stream.Reply, 1)
-	s := &clientStream{api: a, socket: x.conn, who: &x.visitor, calls: &x.memory, replies: &x.memory, deliver: func(out stream.Reply) { replies <- out }}
+	s := &clientStream{api: a, socket: x.conn, who: &x.visitor, memory: &x.memory, deliver: func(out stream.Reply, _ int) { replies <- out }}
 	burst := a.gate.beginBurst()
 	s.serveCall(burst, &call)
 	burst.End()
@@ -171,14 +170,14 @@ func (s *clientStream) serveCall(burst *gateBurst, call *stream.Call) {
 	switch {
 	case call.Kind == stream.GetMap:
 		m := s.node.Map()
-		s.send(stream.Reply{ID: id, Outcome: stream.Decided, Value: s.textOf(m), MapVersion: m.Version})
+		s.send(stream.Reply{ID: id, Outcome: stream.Decided, Value: s.textOf(m), MapVersion: m.Version}, 0)
 		return
 	case call.Kind == stream.Ping.Kind && call.Slot == stream.Ping.Slot:
 		reply := stream.Reply{ID: id, Outcome: stream.Undecided, MapVersion: s.node.Map().Version}
 		if s.node.IsBehind() {
 			reply.Value = stream.Behind
 		}
-		s.send(reply)
+		s.send(reply, 0)
 		return
 	case call.Kind == stream.Cancel:
 		if cancel, waiting := s.waits.Load(id); waiting {
@@ -193,8 +192,8 @@ func (s *clientStream) serveCall(burst *gateBurst, call *stream.Call) {
 	if call.Trace != nil {
 		size += len(call.Trace.Parent) + len(call.Trace.RequestID)
 	}
-	if !s.calls.Grow(size) {
-		s.send(stream.Reply{ID: id, Outcome: stream.Overloaded, MapVersion: s.node.Map().Version})
+	if !s.memory.Grow(size) {
+		s.send(stream.Reply{ID: id, Outcome: stream.Overloaded, MapVersion: s.node.Map().Version}, 0)
 		return
 	}
 	c := streamCalls.Get().(*streamCall)
@@ -214,7 +213,7 @@ func (s *clientStream) serveCall(burst *gateBurst, call *stream.Call) {
 	}
 	c.call.req, c.call.who, c.call.to = req, s.who, c
 	if waits {
-		req.Wait, c.call.awaiting = call.Wait, &awaiting{conn: s.socket, memory: s.calls, reserved: size}
+		req.Wait, c.call.awaiting = call.Wait, &awaiting{conn: s.socket, memory: s.memory, reserved: size}
 		c.call.awaiting.ctx, c.cancel = context.WithTimeout(context.Background(), cmp.Or(call.Timeout, 2*stream.MaxWait))
 		s.waits.Store(id, c.cancel)
 		s.waiting.Add(1)
@@ -273,23 +272,26 @@ func (c *streamCall) trace() slow.Trace { return slow.Trace(*cmp.Or(c.named, new
 func (c *streamCall) Answer(result node.Result, p *problem.Problem) {
 	s, reply := c.stream, toReply(result, p)
 	reply.ID, reply.MapVersion = c.id, s.node.Map().Version
-	if s.calls.Shrink(c.bytes); c.cancel != nil {
+	held := c.bytes
+	if c.cancel != nil {
 		c.cancel()
 		s.waits.Delete(c.id)
 		defer s.waiting.Done()
 	}
 	*c = streamCall{}
 	streamCalls.Put(c)
-	s.send(reply)
+	s.send(reply, held)
 }
 
-// send queues a reply, or a refusal if there is no room for its value. Replies
-// without a value need no reservation, since AwaitRoom bounds them.
-func (s *clientStream) send(reply stream.Reply) {
-	if !s.replies.Grow(replyCopies * len(reply.Value)) {
+// send queues a reply, or a refusal if there is no room for its value. It takes over the bytes that its call has held, which
+// as a rule are enough. Replies without a value need no reservation, since AwaitRoom bounds them.
+func (s *clientStream) send(reply stream.Reply, held int) {
+	if need := replyCopies * len(reply.Value); s.memory.Grow(need - held) {
+		held = max(held, need)
+	} else {
 		reply.Outcome, reply.Value = stream.Overloaded, ""
 	}
-	s.deliver(reply)
+	s.deliver(reply, held)
 }
 
 func toReply(result node.Result, p *problem.Problem) stream.Reply {

@@ -41,12 +41,22 @@ func CheckName(slot string) error {
 		return fmt.Errorf("the slot's name is empty; use 1 to %d bytes", MaxName)
 	case len(slot) > MaxName:
 		return fmt.Errorf("the slot's name has %d bytes; use at most %d", len(slot), MaxName)
+	case isPrintableASCII(slot):
 	case !utf8.ValidString(slot):
 		return errors.New("the slot's name is not UTF-8; write binary names in hex or base64")
 	case strings.ContainsFunc(slot, unicode.IsControl):
 		return errors.New("the slot's name has a control character, such as a newline or a tab; remove it")
 	}
 	return nil
+}
+
+func isPrintableASCII(text string) bool {
+	for i := range len(text) {
+		if text[i]-' ' > '~'-' ' {
+			return false
+		}
+	}
+	return true
 }
 
 // Route says where a slot lives.

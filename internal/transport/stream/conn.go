@@ -53,8 +53,8 @@ var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, socket
 type Conn[Out, In message] struct {
 	socket   net.Conn
 	sender   socket.Sender
-	sent     func(bytes int) // may be nil
-	reader   *bufio.Reader   // nil while it rests
+	sent     func(held int) // may be nil
+	reader   *bufio.Reader  // nil while it rests
 	decode   func([]byte) (In, error)
 	maxBytes uint32 // of a frame received
 	received []In
@@ -67,6 +67,7 @@ type Conn[Out, In message] struct {
 
 	mu      sync.Mutex
 	backlog []byte
+	held    int // by its messages
 	closed  bool
 	writing bool      // the writer's goroutine exists
 	filled  sync.Cond // the backlog has something in it
@@ -85,14 +86,17 @@ func newConn[Out, In message](link net.Conn, reader *bufio.Reader, decode func([
 	return c
 }
 
-// SendBy has the stream written by a sender, and sent told of each write. It must be called before the first Send.
-func (c *Conn[Out, In]) SendBy(sender func(net.Conn) socket.Sender, sent func(bytes int)) {
+// SendBy has the stream written by a sender, and sent told after each write what its messages held. It must be called before the first Send.
+func (c *Conn[Out, In]) SendBy(sender func(net.Conn) socket.Sender, sent func(held int)) {
 	c.sender, c.sent = sender(c.socket), sent
 }
 
 // Send queues m and never blocks, so a frozen peer holds up no caller. If m
 // cannot be written, the stream closes and Receive fails.
-func (c *Conn[Out, In]) Send(m Out) {
+func (c *Conn[Out, In]) Send(m Out) { c.SendHolding(m, 0) }
+
+// SendHolding is Send for a message that holds so much of some memory until it is written.
+func (c *Conn[Out, In]) SendHolding(m Out, held int) {
 	alone := m.paired() && c.balance.Add(1) == 0 // no other reply could share its packet
 	c.mu.Lock()
 	if !c.closed {
@@ -100,15 +104,16 @@ func (c *Conn[Out, In]) Send(m Out) {
 			c.backlog = socket.Borrow()
 		}
 		start := len(c.backlog)
+		c.held += held
 		c.backlog = m.append(append(c.backlog, make([]byte, headerBytes)...))
 		binary.BigEndian.PutUint32(c.backlog[start:], uint32(len(c.backlog)-start-headerBytes))
 		switch {
 		case c.writing:
 		case alone && c.sender.Takes(len(c.backlog)):
 			_, err := c.socket.Write(c.backlog)
-			c.noteWrite(c.backlog, err)
+			c.noteWrite(c.held, err)
 			socket.Return(c.backlog)
-			c.backlog = nil
+			c.backlog, c.held = nil, 0
 		default:
 			c.writing = true
 			go c.write()
@@ -118,9 +123,9 @@ func (c *Conn[Out, In]) Send(m Out) {
 	c.filled.Signal()
 }
 
-func (c *Conn[Out, In]) noteWrite(batch []byte, err error) {
+func (c *Conn[Out, In]) noteWrite(held int, err error) {
 	if c.sent != nil {
-		c.sent(len(batch))
+		c.sent(held)
 	}
 	if err != nil {
 		go c.Close()
@@ -151,11 +156,12 @@ func (c *Conn[Out, In]) write() {
 		if cap(batch) > keptBytes {
 			batch = nil
 		}
-		if batch = c.take(batch[:0]); batch == nil {
+		var held int
+		if batch, held = c.take(batch[:0]); batch == nil {
 			return
 		}
 		err := c.sender.Send(batch)
-		if c.noteWrite(batch, err); err != nil {
+		if c.noteWrite(held, err); err != nil {
 			return
 		}
 		time.Sleep(time.Duration(c.gap.Load()))
@@ -163,7 +169,7 @@ func (c *Conn[Out, In]) write() {
 }
 
 // take waits for a backlog and swaps it for spare. It returns nil if the writer is to end.
-func (c *Conn[Out, In]) take(spare []byte) []byte {
+func (c *Conn[Out, In]) take(spare []byte) (batch []byte, held int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.backlog) == 0 && !c.closed {
@@ -171,7 +177,7 @@ func (c *Conn[Out, In]) take(spare []byte) []byte {
 			socket.Return(spare)
 			socket.Return(c.backlog)
 			c.backlog, c.writing = nil, false
-			return nil
+			return nil, 0
 		}
 		c.filled.Wait()
 	}
@@ -183,12 +189,12 @@ func (c *Conn[Out, In]) take(spare []byte) []byte {
 		c.mu.Lock()
 	}
 	if c.closed {
-		return nil
+		return nil, 0
 	}
-	batch := c.backlog
-	c.backlog = spare
+	batch, held = c.backlog, c.held
+	c.backlog, c.held = spare, 0
 	c.drained.Broadcast()
-	return batch
+	return batch, held
 }
 
 // Receive waits for a message, and returns it with those that came along. They

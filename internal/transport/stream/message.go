@@ -115,8 +115,14 @@ func (c Call) append(b []byte) []byte {
 	return b
 }
 
+// The strings of a call of up to maxSharedBytes are one allocation. The name of a larger one must not keep its value alive.
+const maxSharedBytes = 512
+
 func decodeCall(b []byte) (Call, error) {
 	r := wire.NewReader(b)
+	if len(b) <= maxSharedBytes {
+		r = wire.NewSharingReader(b, string(b))
+	}
 	c := Call{
 		ID:     r.Uint(),
 		Kind:   Kind(r.UpTo(uint64(Cancel))),
