@@ -11,14 +11,13 @@ import (
 
 // SumStep is how many of a group's entries are summed at once in the background. The group is locked meanwhile, for
 // some tens of microseconds.
-const SumStep = 64
+const SumStep = 128
 
 // HasStepToSum reports whether SumStep entries wait for SumDecisions.
 func (t *Table) HasStepToSum() bool { return len(t.entries)-t.summedDecisions >= SumStep }
 
 // SumDecisions has s take in the decisions among the next SumStep entries. It tells edited of each.
 func (t *Table) SumDecisions(s *sums.Sums, edited func(slot string, was, now iblt.Digest)) {
-	t.warmEntries(t.entries[t.summedDecisions:][:SumStep])
 	t.sum(s, edited, t.summedDecisions, t.summedDecisions+SumStep, codec.Decided)
 	t.summedDecisions += SumStep
 }
@@ -51,8 +50,13 @@ const batchBytes = 8 << 10
 func (t *Table) sum(s *sums.Sums, edited func(slot string, was, now iblt.Digest), from, to int, only codec.Traits) {
 	present, w := time.Now().Unix(), spareSumming.Get().(*summing)
 	defer spareSumming.Put(w)
-	for s.Ripen(present); from < to; {
-		for w.entries = w.entries[:0]; from < to && w.batch.Bytes() < batchBytes; from++ {
+	s.Ripen(present)
+	for warmed := from; from < to; {
+		if from == warmed {
+			warmed = min(from+SumStep, to)
+			t.warmEntries(t.entries[from:warmed])
+		}
+		for w.entries = w.entries[:0]; from < warmed && w.batch.Bytes() < batchBytes; from++ {
 			if e := &t.entries[from]; e.traits&(superseded|summed|only) == only {
 				slot, stored := t.bytesOf(e)
 				head := []byte{codec.DecidedByte}[:min(e.skip, 1)] // as frame.AppendMarked has it

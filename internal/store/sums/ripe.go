@@ -29,10 +29,10 @@ type second struct {
 	unix int64
 	// since is a point of the change log before all their writes.
 	since              changelog.Point
-	hash               iblt.SetHash
 	digest             iblt.Digest
 	decided, undecided []iblt.Digest
 	sketched           int // how many of decided the sketch has
+	hash               iblt.SetHash
 }
 
 var spareSeconds = sync.Pool{New: func() any { return new(second) }}
@@ -107,6 +107,10 @@ func (s *Sums) secondOf(record []byte, after changelog.Point, now int64) *second
 
 // Ripen stops keeping apart the seconds that are no longer recent.
 func (s *Sums) Ripen(now int64) {
+	if now == s.ripenedAt {
+		return
+	}
+	s.ripenedAt = now
 	s.unripe = slices.DeleteFunc(s.unripe, func(sec *second) bool {
 		if isRecent(sec.unix, now) {
 			return false

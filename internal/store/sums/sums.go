@@ -24,12 +24,13 @@ type Sums struct {
 	Digest iblt.Digest
 	sketch iblt.Sketch // it may lack unripe decisions: see wholeSketch
 	// The set hash of all the records is that of the ripe ones, plus that of each second in unripe: see ripe.go.
-	ripe      iblt.SetHash
 	unripe    []*second
+	ripenedAt int64 // the second that Ripen was last given
 	Undecided Names // see isUnfinished. An ordinary promise can decide nothing, and nothing would ever remove its name
 	// few has the hash of each record, in no order, and is stored in place of the sketch. It is nil once there have been
 	// more than fewRecords, and must be set to nil by whatever changes the sketch other than by add.
-	few []iblt.Digest
+	few  []iblt.Digest
+	ripe iblt.SetHash // last, since a recent record does not touch it
 }
 
 // fewRecords have hashes that take much less room than a sketch.
