@@ -89,6 +89,9 @@ func (s *Store) awaitCheckpoint() {
 func (s *Store) planCheckpoint(manifestBytes int) {
 	least, rush := s.limits.checkpointBytes, s.limits.rushBytes
 	due, most := min(max(least, 2*int64(manifestBytes)), 4*least), 4*least
+	if memory := s.dir.opts.FilterMemory; memory > 0 {
+		rush = min(rush, memory/4) // which binds on a node with under 1 GiB
+	}
 	if usage, err := s.dir.FS.GetDiskUsage(s.dir.Path); err == nil && usage.TotalBytes > 0 {
 		most = min(most, int64(usage.TotalBytes/32)) // a checkpoint must fit into a small disk's reserve
 		if usage.AvailBytes < 4*datadir.ReserveBytes {

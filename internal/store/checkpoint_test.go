@@ -10,17 +10,24 @@ import (
 )
 
 func TestCheckpointsGrowOnlyWhileWritesComeFastAndOnlySoFar(t *testing.T) {
-	for pause, want := range map[time.Duration]int{0: 1, 200 * time.Millisecond: 3} {
+	for _, c := range []struct {
+		pause  time.Duration
+		memory int64
+		want   int
+	}{{0, 0, 1}, {200 * time.Millisecond, 0, 3}, {0, 32 << 12, 2}} {
 		synctest.Test(t, func(t *testing.T) {
-			n, record := newNode(t), paxos.Decision(paxos.Proposal{Value: strings.Repeat("v", 1<<20)})
+			n, record := newNodeIn(t, t.TempDir()), paxos.Decision(paxos.Proposal{Value: strings.Repeat("v", 1<<12)})
+			n.opts.FilterMemory = c.memory
+			n.open().DivideCheckpoints(256)
 			for i := range 56 {
 				e := decision(i)
 				e.Record = record
 				n.merge(0, e)
-				time.Sleep(pause)
+				time.Sleep(c.pause)
+				n.AwaitCheckpoint()
 			}
-			if n.AwaitCheckpoint(); n.Runs() != want {
-				t.Errorf("56 commits of 1 MiB, %v apart, make %d checkpoints, want %d", pause, n.Runs(), want)
+			if n.Runs() != c.want {
+				t.Errorf("%+v: 56 commits of 4 KiB make %d checkpoints", c, n.Runs())
 			}
 		})
 	}

@@ -24,6 +24,11 @@ func (s *Store) Shrink() {
 	})
 }
 
+// DivideCheckpoints makes them so many times smaller.
+func (s *Store) DivideCheckpoints(by int64) {
+	s.setLimits(func(l *limits) { l.checkpointBytes, l.rushBytes = l.checkpointBytes/by, l.rushBytes/by })
+}
+
 // OutwaitChanges keeps no part of the change log for being young.
 func (s *Store) OutwaitChanges() { s.setLimits(func(l *limits) { l.changeLife = 0 }) }
 
