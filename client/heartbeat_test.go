@@ -162,3 +162,25 @@ func TestAnOpenRunOutlivesItsClientsOnlyEndpoint(t *testing.T) {
 		return numbered(ctx, fence)
 	}))
 }
+
+// A withdrawal would use up a fencing number, and bind the name to a request that was refused.
+func TestACallThatIsRefusedForGoodWithdrawsNothing(t *testing.T) {
+	t.Parallel()
+	var requests atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Verdict-Cluster", clusterID); r.Method == http.MethodDelete {
+			t.Error("the call was withdrawn")
+		} else if requests.Add(1) == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(w, `{"type":"urn:verdict:problem:bad-request"}`)
+	}))
+	defer node.Close()
+	c := connect(t, []string{node.Listener.Addr().String()})
+	if _, err := c.TakeOver(within(t, patience), "job", request, 1, mustNotRun(t)); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("got %v", err)
+	}
+	c.Close() // which waits for withdrawals
+}

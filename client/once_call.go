@@ -105,7 +105,8 @@ func (o *onceCall) claim(ctx context.Context) (answer stream.OnceAnswer, err err
 			return answer, because(ErrInvalid, errors.New("the action is nil"))
 		}
 	}
-	if needed = err != nil && o.begin.Op == stream.OnceBegin && o.doubts.Load() > 0; answer.State == stream.OnceClaimed && claims.closed.Err() != nil {
+	refused := errors.Is(err, ErrInvalid) || errors.Is(err, ErrMismatch) || errors.Is(err, ErrSealed) || errors.Is(err, ErrRetired) // as any copy will be
+	if needed = err != nil && !refused && o.begin.Op == stream.OnceBegin && o.doubts.Load() > 0; answer.State == stream.OnceClaimed && claims.closed.Err() != nil {
 		needed, err = true, because(ErrUnavailable, ErrClosed) // a closed client could record no result
 	}
 	return answer, err

@@ -52,11 +52,40 @@ A run keeps its number until its end is answered. So ends need no controller, on
 ## Figures
 
 A thousand runs end together on a link that the kernel shapes, with a buffer of 60 kB and a lease of 6 s, while a rival waits to take over a hundred of them (`test/slowlink_linux_test.go`).
-That was the Go client and five nodes with mutual TLS, on two busy cores. Each cell is one run: seconds, results not recorded, and runs repeated.
+That was the Go client and five nodes with mutual TLS, on two busy cores. Each figure is one run.
 
-SLOW
+| link, and result | before: seconds | runs repeated, of 100 | after: seconds | runs repeated |
+|---|---|---|---|---|
+| 5 Mbit/s, 3,900 bytes | 20.1, 15.9, 15.0, 20.8 | 1, 0, 0, 1 | 6.8 in all four | 0 |
+| the same, with a lease of 2 s | 29.9 | 37 | 6.8 | 0 |
+| 1 Mbit/s, 3,900 bytes | 139 | 100, and 783 results not recorded | 34.1, 34.8 | 0 |
+| 20 Mbit/s, 64,000 bytes | 53.0 | 0 | 27.0 | 0 |
+| 2 Mbit/s, 60 bytes | 1.1 | 0 | 1.5 | 0 |
 
-BENCH
+After the change every result was recorded. So were all of 990 through asyncio, Node and Java, at 5 and at 1 Mbit/s, in one run each.
+
+**First calls from Go became dearer,** since they left the client's stream for HTTP. `BenchmarkOnce` has three nodes and the client in one process, without TLS, on two busy cores. The builds ran in turn, three times, and times are in ms.
+A profile showed no single cause. A call kind of their own on the stream was not tried.
+
+| | first call | replay | each of 32 first calls at once | `BenchmarkDecision`, a plain proposal |
+|---|---|---|---|---|
+| before | 1.29, 1.41, 1.44 | 0.42, 0.41, 0.44 | 0.34, 0.38, 0.34 | 0.358, 0.316, 0.323 |
+| after | 1.76, 1.84, 1.94 | 0.36, 0.34, 0.36 | 0.56, 0.58, 0.59 | 0.341, 0.327, 0.333 |
+
+The packages gained. This is `BenchmarkOnce` in `sdk/conformance`, with five new nodes, TLS and the client on four busy cores, three times each. The rates are of 64 callers.
+
+| | first run, ms | with a lease, ms | replay, ms | first runs a second | with a lease | replays a second |
+|---|---|---|---|---|---|---|
+| python, before | 6.3-6.9 | 6.5-7.3 | 2.1-2.4 | 399-432 | 330-377 | 960-1,107 |
+| python, after | 5.7-6.0 | 6.0-7.5 | 1.9-2.6 | 547-558 | 418-496 | 901-1,088 |
+| asyncio, before | 5.7-6.1 | 6.2-6.5 | 1.6-1.8 | 504-580 | 428-438 | 1,947-2,484 |
+| asyncio, after | 5.7-6.8 | 5.8-7.3 | 1.7-2.1 | 675-732 | 568-579 | 1,974-2,386 |
+| node, before | 5.0-6.0 | 5.1-6.0 | 1.6-2.1 | 716-730 | 704-812 | 2,061-2,090 |
+| node, after | 4.5-4.6 | 4.0-4.7 | 1.2-1.3 | 1,209-1,279 | 1,395-1,474 | 3,089-3,532 |
+| java, before | 7.8-9.2 | 5.8-7.1 | 1.3-1.5 | 339-453 | 692-784 | 2,674-3,363 |
+| java, after | 5.4-8.6 | 4.8-5.2 | 1.1-1.5 | 528-713 | 1,124-1,181 | 3,555-3,810 |
+
+The packages lost about 460 lines and the Go client 100, but the nodes, the proxy and the command gained more, so the project did not get shorter.
 
 ## Checking it
 
@@ -68,4 +97,5 @@ Wrong guesses:
 - **A connection for each call will do, as it does for chains.** At 1 Mbit/s a thousand begins had not ended after three minutes, and the client held 7,000 descriptors. Each late call was hedged, and each hedge began a handshake.
   With TLS the calls now share a connection in HTTP/2.
 - **After an outage a rival will come before the next beat.** So a node waited a quarter of the lease and asked again. The test passed without that too: beats wait in the sockets of paused nodes, and are quicker than a search of the log. It was removed.
+- **The endpoints are enough for `once`, as they are for chains.** A Go client with one endpoint used to outlive it, through the map. It now fetches the map once a run has lasted 50 ms.
 - **A caller that only looks cannot miss its own claim.** A begin that got no answer can win later, after a release. The caller then waited for itself. It now begins again when it sees another run.
