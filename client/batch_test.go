@@ -65,17 +65,6 @@ func TestALargeBatchEndsSoonInAnOutage(t *testing.T) {
 	})
 }
 
-func TestOnceKeepsTryingUntilItsCallersDeadline(t *testing.T) {
-	simulated(t, func(t *testing.T, s *simulation) {
-		s.set(behaviour{down: true})
-		ctx, cancel := context.WithTimeout(t.Context(), 4*DefaultTimeout)
-		defer cancel()
-		if _, err := s.Once(ctx, "payment", nil, nil); ctx.Err() == nil {
-			t.Errorf("it gave up early: %v", err)
-		}
-	})
-}
-
 func simulateStoppedGroup(t *testing.T) *simulation {
 	s := simulate(t, 9)
 	s.mu.Lock()

@@ -361,7 +361,7 @@ The nodes now run it, so tests that played it on slots in memory have no subject
 | `client/once_ends_test.go`, its known issue, and two tests of urgent lanes | `TestABurstOfResultsOnASlowLinkIsRecordedAndCostsNoClaim`, and the bursts in `sdk/conformance` |
 | three tests of how renewals and results share a rate | `TestBeatsWaitForNoOtherCallAndTakeNoneOfTheRate` |
 
-The tests of a flood, of the proxy's budget and of a killed owner now send the new requests in place of the records.
+The tests of a flood, of the proxy's budget and of a killed owner now send the new requests in place of the records. That of a caller's deadline has a dialer that refuses, in place of simulated streams.
 No limit, price or share was changed. `Occupy`, which tests use to fill a node, now also takes the places that are kept for small windows.
 
 A second reader ran the old nodes with the new model, and they failed 16 seeds of 16. The new nodes pass those seeds with 200 callers too, so they do not need that change. `Occupy` still leaves a node without a place.
