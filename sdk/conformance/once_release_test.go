@@ -167,3 +167,19 @@ func TestAWaitingCallerLearnsThatItsLateClaimHasWon(t *testing.T) {
 		waiting.running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
 	})
 }
+
+// A withdrawal would use up a fencing number, and bind the name to a request that was refused.
+func TestACallThatIsRefusedForGoodWithdrawsNothing(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, job string) {
+		f := c.startFront(t)
+		var begun atomic.Bool
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			return r.Method == http.MethodPost && !begun.Swap(true) && refuse(503, "unavailable")(node, w, r)
+		})
+		d := c.driver(t, job, f.environment...)
+		d.once(job, 1, patience).result().is(t, "Invalid")
+		d.begin("close", 0).result().is(t, "closed")
+		c.holds(job+"/once/0").is(t, "Undecided")
+	})
+}

@@ -147,7 +147,8 @@ export class Once {
         if (answer.state !== 'in progress') return answer;
       }
     } catch (error) {
-      if (this.#doubts) this.runs.claims.withdraw(this.#request('DELETE', {token: this.#token, fingerprint: this.#fingerprint}));
+      // If one copy of a begin is invalid, so are all.
+      if (this.#doubts && !(error instanceof InvalidError)) this.runs.claims.withdraw(this.#request('DELETE', {token: this.#token, fingerprint: this.#fingerprint}));
       throw error;
     }
   }
