@@ -51,7 +51,10 @@ func (h *host) askAll(out *mesh.Batch, asks []Ask, areNew bool) {
 		}
 		a := &asks[i]
 		if g := w.groups[i%Run]; g.enterFor(out) {
-			if g.memory.hint = w.hints[i%Run]; !runs.add(g, a) {
+			if g.memory.hint = w.hints[i%Run]; !a.Propose && g.tells(a.Slot) {
+				runs.passOver(a)
+				g.ask(&a.Request, a.Ticket)
+			} else if !runs.add(g, a) {
 				g.take(out, &a.Request, a.Ticket)
 			}
 			g.memory.hint = nil
@@ -98,6 +101,9 @@ func (rs *Replicas) postponeNew(out *mesh.Batch, h *host, asks []Ask) {
 		}
 	}
 }
+
+// tells reports whether the replica would answer for a slot at once, and may. The group must be entered.
+func (g *group) tells(slot string) bool { return g.replica.Knows(slot) && g.voters.MayTell(g.replica) }
 
 // isNew reports whether the replica votes, and is known to have nothing about a slot. The group must be entered.
 func (g *group) isNew(slot string) bool {
@@ -159,7 +165,7 @@ func (rs *Replicas) AskIfDecided(out *mesh.Batch, req *Request, from mesh.Ticket
 		return false
 	}
 	defer g.leave(out)
-	if !g.voters.MayTell(g.replica) || !g.replica.Knows(req.Slot) {
+	if !g.tells(req.Slot) {
 		return false
 	} else if record, _ := g.replica.Record(req.Slot); record.IsVoid() {
 		return false // sealedUndated may refuse, and this asker could not try another replica

@@ -164,13 +164,17 @@ func (m *runMaker) end() {
 	runMakers.Put(m)
 }
 
+// passOver counts a request as handed over.
+func (m *runMaker) passOver(a *Ask) {
+	if !a.Large() {
+		m.asks, m.size = m.asks-1, m.size-a.size()
+	}
+}
+
 // add reports whether a request has joined a run. The group must be entered.
 func (m *runMaker) add(g *group, a *Ask) bool {
-	if a.Large() {
-		return false
-	}
 	asks, size := m.asks, m.size
-	if m.asks, m.size = asks-1, size-a.size(); !a.Propose && !g.isNew(a.Slot) {
+	if m.passOver(a); a.Large() || !a.Propose && !g.isNew(a.Slot) {
 		return false
 	}
 	run := m.runFor(g.replica.Epoch())
@@ -448,6 +452,10 @@ func (g *group) takeLeft() {
 			continue
 		}
 		open := g.openSlot(s.Name(), run.since)
+		if open.behindRun { // it was opened for a later request, whose looks have been idle
+			open.began, open.asked = run.since, run.since
+			g.planLook(open, run.since.Add(g.nextLook(0)))
+		}
 		*g.asks.add(s.Request()) = ask{s.Request(), s.Name(), open, !s.IsRead(), run.askers[s.Index()], run.since}
 		if open.asks = append(open.asks, s.Request()); !s.IsRead() {
 			open.prepared, open.timed = true, run.timed
