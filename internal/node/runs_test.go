@@ -179,3 +179,22 @@ func TestCallsThatComeOneByOneShareRunsWhileOutputIsHeld(t *testing.T) {
 		answers.Wait()
 	})
 }
+
+func TestAProposalGoesInARunThoughAReadOfItsSlotComesJustBefore(t *testing.T) {
+	onWires(t, 3, 12, func(t *testing.T, w *wired) {
+		w.settle(w.all())
+		req, before := w.inTurn(10)(0), w.counter("verdict_run_slots_total", 0)
+		read, proposed, b := make(toldOnce, 1), make(toldOnce, 1), w.members[0].Burst()
+		b.Submit(&node.Request{Slot: req.Slot}, read)
+		b.Submit(&req, proposed)
+		b.End()
+		if r, p := <-read, <-proposed; r.Outcome != node.Decided || p.Outcome != node.Won || w.counter("verdict_run_slots_total", 0) != before+1 {
+			t.Errorf("the read was told %v and the proposal %v, or the slot was in no run", r.Outcome, p.Outcome)
+		}
+	})
+}
+
+type toldOnce chan node.Result
+
+func (c toldOnce) Done(r node.Result) { c <- r }
+func (toldOnce) Gone() bool           { return false }

@@ -41,6 +41,7 @@ func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 }
 
 func (h *host) askAll(out *mesh.Batch, asks []Ask, areNew bool) {
+	proposalsFirst(asks)
 	runs := h.makeRuns(out, asks)
 	defer runs.end()
 	w := spareWarmed.Get().(*warmed)
@@ -62,6 +63,21 @@ func (h *host) askAll(out *mesh.Batch, asks []Ask, areNew bool) {
 		} else {
 			out.Answer(a.Ticket, replica.Refused, "")
 		}
+	}
+}
+
+// proposalsFirst keeps the order of the proposals. A read can wait behind a proposal's run, while a proposal that followed a read
+// of its slot would have to go in single messages.
+func proposalsFirst(asks []Ask) {
+	proposals := 0
+	for i := range asks {
+		if !asks[i].Propose {
+			continue
+		}
+		if i != proposals {
+			asks[i], asks[proposals] = asks[proposals], asks[i]
+		}
+		proposals++
 	}
 }
 
