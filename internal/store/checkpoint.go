@@ -37,6 +37,8 @@ const (
 	// checkpointGap is the least time between checkpoints that limits.rushBytes allows. Larger ones share a manifest among
 	// more records, and leave fewer runs to ask and to merge. Small ones take less memory, and a start replays less.
 	checkpointGap = 2 * time.Second
+	// rushPerWrite is how much of limits.rushBytes each write earns. Large records would gain nothing, and only lengthen the logs.
+	rushPerWrite = 128
 	// paceRecords is how many records a checkpoint handles between pauses. They take a fifth of a millisecond.
 	paceRecords = 256
 )
@@ -49,9 +51,10 @@ type checkpoints struct {
 	waiting atomic.Int32 // for the turn
 	weight  atomic.Int64 // of the young writes
 	due     atomic.Int64 // the weight at which a checkpoint begins
-	latest  atomic.Int64 // the same, within checkpointGap of the last
+	latest  atomic.Int64 // the most that it may grow to within checkpointGap of the last
 
-	// These two are guarded by store.writing.
+	// These are guarded by store.writing.
+	writes    int64     // that are young
 	began     time.Time // the last
 	firstMark uint64    // the first young commit with a frame.OpMark, or 0
 }
@@ -109,7 +112,8 @@ func (s *Store) checkpointIfDue() {
 	if s.draft.HasMarks && c.firstMark == 0 {
 		c.firstMark = s.position.Flushes
 	}
-	if weight := c.weight.Load(); weight >= c.latest.Load() || weight >= c.due.Load() && time.Since(c.began) >= checkpointGap {
+	weight, due := c.weight.Load(), c.due.Load()
+	if weight >= due && (weight >= min(c.latest.Load(), due+rushPerWrite*c.writes) || time.Since(c.began) >= checkpointGap) {
 		s.tryCheckpoint()
 	}
 }
@@ -226,7 +230,7 @@ func (s *Store) freeze() *checkpoint {
 		g.mu.Unlock()
 	}
 	s.checkpoints.weight.Store(0)
-	s.checkpoints.began, s.checkpoints.firstMark = time.Now(), 0
+	s.checkpoints.began, s.checkpoints.writes, s.checkpoints.firstMark = time.Now(), 0, 0
 	return c
 }
 

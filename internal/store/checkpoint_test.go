@@ -1,33 +1,38 @@
 package store_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
-func TestCheckpointsGrowOnlyWhileWritesComeFastAndOnlySoFar(t *testing.T) {
+func TestCheckpointsGrowOnlyWhileSmallWritesComeFastAndOnlySoFar(t *testing.T) {
 	for _, c := range []struct {
-		pause  time.Duration
-		memory int64
-		want   int
-	}{{0, 0, 1}, {200 * time.Millisecond, 0, 3}, {0, 32 << 12, 2}} {
+		pause         time.Duration
+		memory        int64
+		writes, bytes int // of each commit, which weighs 4 KiB
+		want          int
+	}{{0, 0, 32, 72, 1}, {200 * time.Millisecond, 0, 32, 72, 3}, {0, 32 << 12, 32, 72, 2}, {0, 0, 1, 4000, 3}} {
 		synctest.Test(t, func(t *testing.T) {
-			n, record := newNodeIn(t, t.TempDir()), paxos.Decision(paxos.Proposal{Value: strings.Repeat("v", 1<<12)})
+			n := newNodeIn(t, t.TempDir())
 			n.opts.FilterMemory = c.memory
 			n.open().DivideCheckpoints(256)
-			for i := range 56 {
-				e := decision(i)
-				e.Record = record
-				n.merge(0, e)
+			for commit := range 56 {
+				entries := make([]replica.Entry, c.writes)
+				for i := range entries {
+					entries[i] = replica.Entry{Slot: fmt.Sprint(commit, "/", i), Record: paxos.Decision(paxos.Proposal{Value: strings.Repeat("v", c.bytes)})}
+				}
+				n.merge(0, entries...)
 				time.Sleep(c.pause)
 				n.AwaitCheckpoint()
 			}
 			if n.Runs() != c.want {
-				t.Errorf("%+v: 56 commits of 4 KiB make %d checkpoints", c, n.Runs())
+				t.Errorf("%+v: 56 commits make %d checkpoints", c, n.Runs())
 			}
 		})
 	}
