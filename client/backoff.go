@@ -29,7 +29,7 @@ type backoff struct {
 }
 
 func (call *call) backOff() {
-	c, group := call.client, call.client.groupOf(call.request.Slot)
+	c, group := call.client, call.client.stoppedWith(call.client.groupOf(call.request.Slot))
 	b := c.backoffs[group]
 	if b == nil {
 		b = &backoff{group: group, triedAt: time.Now()}
@@ -41,6 +41,25 @@ func (call *call) backOff() {
 	}
 	call.backedOff, b.calls = true, append(b.calls, call)
 	call.stranded = call.stranded || call.inFlight() == 0
+}
+
+// stoppedWith returns the group whose backoff takes the calls of another. Groups that have stopped because the same nodes have gone
+// will return together, so they share one, and its trials.
+func (c *lane) stoppedWith(group int) int {
+	holders, gone := c.holders(group), 0
+	for _, l := range holders {
+		if l.pings.count > 0 && (l.fault != nil || l.muteFor() > maxRoundTrip) {
+			gone++
+		}
+	}
+	if 2*gone <= len(holders) {
+		return group
+	}
+	return slices.IndexFunc(c.layout.holders, func(others []*link) bool { return isSubset(others, holders) })
+}
+
+func isSubset(some, all []*link) bool {
+	return !slices.ContainsFunc(some, func(l *link) bool { return !slices.Contains(all, l) })
 }
 
 // takeTurn tries the group that has waited longest. A group that has no calls at its turn is forgotten.
@@ -58,7 +77,7 @@ func (c *lane) takeTurn() {
 		round = retryInterval
 	}
 	c.turns, c.turnGap = append(c.turns[1:], b), min(c.turnGap*3/2, longestTurnGap)
-	c.planTurn(min(c.turnGap, round/time.Duration(len(c.turns))))
+	c.planTurn(min(c.turnGap, round/time.Duration(len(c.turns)), max(round/time.Duration(len(b.calls)), retryInterval)))
 	b.makeTrial()
 }
 
@@ -101,6 +120,9 @@ func (b *backoff) isEmpty() bool {
 
 func (b *backoff) makeTrial() {
 	first := b.calls[0]
+	if c := first.client; time.Since(c.relayedAt) >= longestTurnGap {
+		c.relayedAt, c.relayed = time.Now(), first
+	}
 	b.calls[0], b.calls, b.triedAt = nil, b.calls[1:], time.Now()
 	first.resume(b)
 }
@@ -127,7 +149,7 @@ func (call *call) endBackoff(outcome stream.Outcome) {
 	}
 	back := c.holders(call.trialFor.group)
 	for _, b := range slices.Clone(c.turns) {
-		if !slices.ContainsFunc(c.holders(b.group), func(l *link) bool { return !slices.Contains(back, l) }) {
+		if isSubset(c.holders(b.group), back) {
 			b.release()
 		} else if time.Since(b.triedAt) >= retryInterval && !b.isEmpty() {
 			b.makeTrial()

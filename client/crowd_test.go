@@ -184,3 +184,18 @@ func TestAnOutageSendsFewCallsToNodesWithoutASeat(t *testing.T) {
 		atMost(t, "requests for 40 calls at the other nodes", relayed, 20)
 	})
 }
+
+func TestGroupsThatHaveLostTheSameNodesShareTheirTrials(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down, 0, 1, 2)
+		s.set(refusing, 3, 4)
+		calls := s.offer(100, time.Second, forever)
+		time.Sleep(5 * time.Second)
+		s.tallies()
+		time.Sleep(10 * time.Second)
+		node := s.tallies()[3]
+		atMost(t, "trials for twenty groups in ten seconds", node.refused-node.pings, 51)
+		s.set(usual)
+		atMost(t, "the wait after the outage", calls.drain(), 2*retryInterval)
+	})
+}

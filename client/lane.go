@@ -35,6 +35,8 @@ type lane struct {
 	turns          []*backoff    // the same, in the order of their next trials
 	turnGap        time.Duration // zero unless a timer will run takeTurn
 	turnsPlanned   int
+	relayed        *call // the one trial that may ask nodes without a seat, since relayedAt
+	relayedAt      time.Time
 	hedges, probes budget
 	answeredAt     time.Time // when a node last answered a call
 

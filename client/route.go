@@ -111,10 +111,10 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 	return cmp.Or(suspect, opening), suspect != nil
 }
 
-// isKnownToFail reports whether the call was refused while others are backed off. Only their trials then go through nodes
+// isKnownToFail reports whether the call was refused while others are backed off. Only one trial a second then goes through nodes
 // without a seat, which would pass every call on to the same replicas.
 func (call *call) isKnownToFail() bool {
-	return call.trialFor == nil && len(call.client.backoffs) > 0 && call.client.layout != nil &&
+	return call != call.client.relayed && len(call.client.backoffs) > 0 && call.client.layout != nil &&
 		slices.ContainsFunc(call.attempts, func(a *attempt) bool {
 			return a.refused && slices.Contains(call.client.holders(int(call.route.Group)), a.link)
 		})
