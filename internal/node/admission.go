@@ -75,9 +75,9 @@ type admitted struct {
 
 // vacated is the place of a call that has ended.
 type vacated struct {
-	place, weight int
-	gate          *gate
-	answered      bool
+	place, weight, bytes int
+	gate                 *gate
+	answered             bool
 }
 
 // trade takes a burst's new calls and vacant places, and gives it the calls that now have one.
@@ -86,7 +86,7 @@ func (a *admission) trade(b *Burst) {
 	defer a.mu.Unlock()
 	for _, v := range b.vacated {
 		a.free, a.weight = append(a.free, v.place), a.weight-v.weight
-		v.gate.leave(v.weight, v.answered)
+		v.gate.leave(v)
 	}
 	for i := range b.entering {
 		a.enter(b, &b.entering[i])
@@ -142,6 +142,9 @@ func (a *admission) enter(b *Burst, c *call) {
 
 // roomAt returns how much more weight a gate may let in.
 func (a *admission) roomAt(g *gate) int {
+	if g.bytes >= leastBytes+g.bytesEnded {
+		return 0
+	}
 	shared := len(a.places)/2 - a.weight
 	return min(g.window-g.weight, max(shared, keptCalls*a.scale-g.weight), len(a.places)-a.weight)
 }
@@ -163,6 +166,7 @@ func (a *admission) next(b *Burst) (oldest *gate) {
 // letIn gives a call a place.
 func (a *admission) letIn(b *Burst, c *call) {
 	g := c.gate
+	g.bytes += c.bytes()
 	if g.weight, a.weight = g.weight+c.weight(), a.weight+c.weight(); g.large {
 		b.largeBytes += len(c.req.Slot) + len(c.req.Proposal.Value)
 	}

@@ -22,6 +22,9 @@ import (
 //
 // The delay is a majority's. One node's may be a fault of its link, which fewer calls would not mend. Its calls then take
 // longer than leastWork, so a window that followed it would shrink until it refused calls that the others could serve.
+//
+// An echo does not show a disk whose throughput is the limit. Each flush would take longer than the last, until no call was in time.
+// So the proposals at work also have no more bytes than leastBytes and those that were answered in about the last bytesSpan.
 const (
 	queueTarget = 100 * time.Millisecond
 	leastWork   = 200 * time.Millisecond
@@ -30,6 +33,9 @@ const (
 	leastWindow = 8
 	// paceSpan is about how far back the pace of a gate is measured.
 	paceSpan = 250 * time.Millisecond
+	// leastBytes lets thousands of small proposals wait for a disk that has just become slow. With bytesSpan, a flush takes about half a second.
+	leastBytes = 512 << 10
+	bytesSpan  = 500 * time.Millisecond
 )
 
 type gate struct {
@@ -44,6 +50,8 @@ type gate struct {
 	ended  int     // the weight of those that were answered since the last resize
 	pace   float64 // the same in a second, of late
 	active bool
+	// bytes is the size of the proposals at work, and bytesEnded that of those which were answered. It fades.
+	bytes, bytesEnded int
 
 	// fullUntil is the instant until which the first node counts as overloaded: it has refused a call, or is this one and has a line.
 	fullUntil atomic.Int64
@@ -51,9 +59,9 @@ type gate struct {
 	servedAt, servedUpTo atomic.Int64
 }
 
-func (g *gate) leave(weight int, answered bool) {
-	if g.weight -= weight; answered {
-		g.ended += weight
+func (g *gate) leave(v vacated) {
+	if g.weight, g.bytes = g.weight-v.weight, g.bytes-v.bytes; v.answered {
+		g.ended, g.bytesEnded = g.ended+v.weight, g.bytesEnded+v.bytes
 	}
 }
 
@@ -69,7 +77,7 @@ func (g *gate) noteFull(now instant)    { g.fullUntil.Store(int64(now + mesh.Pat
 // resize sets the window. span is the time since it last did.
 func (g *gate) resize(n *Node, now instant, span time.Duration) {
 	g.pace += (float64(g.ended)/span.Seconds() - g.pace) * min(float64(span)/float64(paceSpan), 1)
-	g.ended = 0
+	g.ended, g.bytesEnded = 0, int(float64(g.bytesEnded)*math.Exp(-float64(span)/float64(bytesSpan)))
 	unused := float64(firstWindow)
 	if span > host.RoundLasts || !g.set.hasMajority(n) {
 		unused = leastWindow // this node or its majority has stood still, and a backlog is about to come

@@ -17,6 +17,8 @@ const (
 	maxQueueWait = mesh.Deadline - host.RoundLasts
 	// promptWait is how long calls wait in a lasting overload.
 	promptWait = 150 * time.Millisecond
+	// overloadWait replaces maxQueueWait while calls are refused for having waited too long, which shows that it is no stall.
+	overloadWait = 2 * promptWait
 	// harmlessLine is the weight that a stall of a busy node leaves in all its lines, for every two threads.
 	harmlessLine = 2048
 	// refusalsPerCall is how many calls may be refused as they arrive, for each that is let in.
@@ -32,9 +34,10 @@ type line struct {
 	first   int
 	waiting int // their lineWeight
 
-	moved    float64 // about the weight that has been let in during the last promptWait
-	judgedAt instant
-	tooLong  atomic.Bool
+	moved           float64 // about the weight that has been let in during the last promptWait
+	judgedAt        instant
+	overloadedUntil instant // until then, calls wait for overloadWait at most
+	tooLong         atomic.Bool
 }
 
 func (l *line) len() int    { return len(l.calls) - l.first }
@@ -84,11 +87,19 @@ func (l *line) admitHead() {
 // shed moves the calls that have waited too long from the line to the end of a slice, and returns that. It also frees the room
 // of the calls that have left, and the memory of an overload that is over.
 func (l *line) shed(overdue []call, now instant) []call {
+	longest := maxQueueWait
+	if now < l.overloadedUntil {
+		longest = overloadWait
+	}
+	if !l.empty() && now-l.head().began >= longest {
+		l.overloadedUntil = now + maxQueueWait
+	}
 	takes := func(c *call) bool {
-		if now >= c.admitBy {
+		late := now >= min(c.admitBy, c.began+longest)
+		if late {
 			overdue, l.waiting = append(overdue, *c), l.waiting-c.lineWeight()
 		}
-		return now >= c.admitBy
+		return late
 	}
 	for ; !l.empty() && takes(l.head()); l.first++ { // nearly all are there, and the others then need not move
 		*l.head() = call{}

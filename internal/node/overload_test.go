@@ -125,3 +125,36 @@ func TestANodeBeginsLittleWhileItsMajorityIsBehindThoughCallersLeave(t *testing.
 		}
 	})
 }
+
+func TestANodeBeginsFewBytesMoreThanItsDisksHaveLatelyWritten(t *testing.T) {
+	const size, calls = 16 << 10, 400
+	c := &wired{cluster: newCluster(t, 3, 1)}
+	var flushes sync.RWMutex
+	for i := range c.members {
+		c.beforeSync(i, func() error { flushes.RLock(); defer flushes.RUnlock(); return nil })
+	}
+	c.cluster.start(c.all()...)
+	c.ready(c.all()...)
+	before, proposal := c.ballots(), values(size)
+	flushes.Lock()
+	defer flushes.Unlock()
+	got := c.offer(4*calls, time.Second/4, []int{0}, func(i int) node.Request { req := proposal(i); req.Direct = true; return req })()
+	if begun := c.ballots() - before; begun > 1<<20/size {
+		t.Errorf("it has begun %d rounds; of the calls, %v", begun, got)
+	}
+}
+
+func TestALineOfLargeValuesIsShortOnceItsOverloadHasLasted(t *testing.T) {
+	heavy.Skip(t)
+	t.Parallel()
+	onWires(t, 5, 7, func(t *testing.T, w *wired) {
+		const speed, size = 20 * mbit, 16 << 10
+		most := capacity(speed, size)
+		w.limit(speed)
+		defer w.offer(3*most, 2*time.Second, w.all(), values(size))()
+		time.Sleep(2 * time.Second)
+		if got := w.offer(3*most, 2*time.Second, w.all(), values(size))(); got.longestAnswer > 1500*time.Millisecond || got.answered < 2*most*3/4 {
+			t.Errorf("at three times a capacity of %d a second: %v", most, got)
+		}
+	})
+}
