@@ -9,22 +9,21 @@ import (
 
 // How a call takes account of the load on the links: see mesh/load.go.
 
-// linksHaveRoom reports whether the links to a majority have room for a large call's value, and that to its first replica.
+// linksHaveRoom reports whether the links that a large call's value will take from here have room: that to its first replica, or those
+// to a majority if that is this node's.
 func (c *call) linksHaveRoom() bool {
 	n := c.node
-	if c.majorityNeeds(mesh.Full) {
-		return false
-	}
-	if c.forwarded() {
-		return true
-	}
-	seats := n.Map().Groups[c.route.Group]
-	for _, seat := range c.route.Order[:c.route.Size] {
-		if id := seats[seat].Node; id == n.mesh.ID || n.mesh.Up(id) && !c.avoids(id) {
-			return !mesh.Full(n.mesh.Links.Load(id))
+	if !c.forwarded() {
+		seats := n.Map().Groups[c.route.Group]
+		for _, seat := range c.route.Order[:c.route.Size] {
+			if id := seats[seat].Node; id == n.mesh.ID {
+				break
+			} else if n.mesh.Up(id) && !c.avoids(id) {
+				return !mesh.Full(n.mesh.Links.Load(id))
+			}
 		}
 	}
-	return true
+	return !c.majorityNeeds(mesh.Full)
 }
 
 // behindSlowLink reports whether the call's value would queue on its way to a node that the group can do without.

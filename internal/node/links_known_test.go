@@ -44,19 +44,6 @@ func TestKnownIssueCallsWaitLongAsAnOverloadBegins(t *testing.T) {
 	known.Issue(t, slow)
 }
 
-func TestKnownIssueSmallValuesOverloadAVerySlowLink(t *testing.T) {
-	var collapse error
-	onWires(t, 5, 7, func(t *testing.T, w *wired) {
-		const speed, size = 3 * mbit, 250
-		most := capacity(speed, size)
-		w.limit(speed)
-		if got := w.offer(3*most, 4*time.Second, w.all(), values(size))(); got.answered < 4*most*3/4 || got.failed > got.shed/4 {
-			collapse = fmt.Errorf("at three times a capacity of %d a second: %v", most, got)
-		}
-	})
-	known.Issue(t, collapse)
-}
-
 // Four copies of the value take most of a call's time to leave its home, and each try queues behind the last.
 func TestKnownIssueOneLargeValueFillsAVerySlowLink(t *testing.T) {
 	var stuck error

@@ -83,6 +83,18 @@ func TestAtTwiceCapacityHalfIsShedAndTheRestIsAnswered(t *testing.T) {
 	}
 }
 
+func TestSmallValuesThatFillAVerySlowLinkAreShedToo(t *testing.T) {
+	t.Parallel()
+	onWires(t, 5, 7, func(t *testing.T, w *wired) {
+		const speed, size = 3 * mbit, 250
+		most := capacity(speed, size)
+		w.limit(speed)
+		if got := w.offer(3*most, 4*time.Second, w.all(), values(size))(); got.answered < 4*most*3/4 || got.failed > got.shed/4 {
+			t.Errorf("at three times a capacity of %d a second: %v", most, got)
+		}
+	})
+}
+
 func TestABurstOfLargeValuesIsNotShedByLinksThatHaveRoom(t *testing.T) {
 	t.Parallel()
 	onWires(t, 5, 7, func(t *testing.T, w *wired) {

@@ -144,17 +144,15 @@ func TestANodeBeginsFewBytesMoreThanItsDisksHaveLatelyWritten(t *testing.T) {
 	}
 }
 
-func TestALineOfLargeValuesIsShortOnceItsOverloadHasLasted(t *testing.T) {
-	heavy.Skip(t)
-	t.Parallel()
-	onWires(t, 5, 7, func(t *testing.T, w *wired) {
-		const speed, size = 20 * mbit, 16 << 10
-		most := capacity(speed, size)
-		w.limit(speed)
-		defer w.offer(3*most, 2*time.Second, w.all(), values(size))()
-		time.Sleep(2 * time.Second)
-		if got := w.offer(3*most, 2*time.Second, w.all(), values(size))(); got.longestAnswer > 1500*time.Millisecond || got.answered < 2*most*3/4 {
-			t.Errorf("at three times a capacity of %d a second: %v", most, got)
+func TestAHarmlessLineIsShortOnceItsOverloadHasLasted(t *testing.T) {
+	onLongWires(t, 3, 7, 10*time.Millisecond, func(t *testing.T, w *wired) {
+		const places = 4
+		defer w.members[0].Occupy(node.MaxCalls - places)()
+		capacity := w.insist(2*places, time.Second).answered
+		defer w.offer(2*capacity, 3*time.Second, []int{0}, values(8))()
+		time.Sleep(3 * time.Second)
+		if got := w.offer(2*capacity, time.Second, []int{0}, values(8))(); got.answered < capacity*3/4 || max(got.longestAnswer, got.longestRefusal) > 500*time.Millisecond {
+			t.Errorf("at twice a capacity of %d a second: %v", capacity, got)
 		}
 	})
 }

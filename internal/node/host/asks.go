@@ -166,8 +166,6 @@ func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Ticket) {
 		out.Answer(from, replica.Refused, "")
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.proposes(req.Slot):
 		g.park(req, from)
-	case g.jams(req):
-		out.Answer(from, replica.Refused, mesh.Overloaded)
 	default:
 		g.ask(req, from)
 	}
@@ -346,11 +344,6 @@ func (r *Request) Large() bool {
 
 func (r *Request) size() int {
 	return len(r.Slot) + len(r.Proposal.Owner) + len(r.Proposal.Key) + len(r.Proposal.Value)
-}
-
-// jams reports whether a request would begin a round that the links have no room for. The group must be entered.
-func (g *group) jams(req *Request) bool {
-	return req.Large() && !g.proposes(req.Slot) && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Jammed)
 }
 
 // RepeatNews calls HearOfDecision if the replica would answer for the slot by itself, now or once it has read the record.
