@@ -45,11 +45,17 @@ func (p *phaseTimer) end(began, now time.Duration) {
 	}
 }
 
-// takes returns how long a phase now takes, or 0 if no round has shown that lately.
-func (p *phaseTimer) takes(now time.Duration) (took time.Duration) {
-	if now-time.Duration(p.ended.Load()) < 2*RoundLasts {
-		took = time.Duration(p.took.Load())
+// lately returns how long the last phase took, or 0 if that was long ago.
+func (p *phaseTimer) lately(now time.Duration) time.Duration {
+	if now-time.Duration(p.ended.Load()) >= 2*RoundLasts {
+		return 0
 	}
+	return time.Duration(p.took.Load())
+}
+
+// takes returns how long a phase now takes, or 0 if no round has shown that lately.
+func (p *phaseTimer) takes(now time.Duration) time.Duration {
+	took := p.lately(now)
 	if began := time.Duration(p.began.Load()); began != 0 && now-began <= RoundLasts {
 		took = max(took, now-began)
 	}
@@ -64,4 +70,11 @@ func (rs *Replicas) ballotCost() time.Duration {
 		return 0
 	}
 	return max(h.flusher.flushTime(), (h.phases.takes(time.Since(h.began))-rs.node.Links.LongestTimeout())/2)
+}
+
+// MayAwaitFlushes reports whether slow disks explain a wait for a round. A phase waits for one flush or for two, so it may take twice
+// as long as the last did. Whatever was sent again meanwhile would wait for the same flushes.
+func (rs *Replicas) MayAwaitFlushes(waited time.Duration) bool {
+	h := rs.host.Load()
+	return h != nil && waited < min(2*h.phases.lately(time.Since(h.began)), RoundLasts)
 }

@@ -18,7 +18,7 @@ import (
 // therefore has two rules:
 //
 //   - It asks again when a connection has broken. Otherwise it does so only after Patience, and once a majority has
-//     read what it sent. A seat may have ignored that, for a disk that was behind or a catch-up.
+//     read what it sent and has had time to flush. A seat may have ignored that, for a disk that was behind or a catch-up.
 //   - It begins no ballot while another replica's round is at work on the slot.
 //
 // A proposer sends to every seat, so a round that has not reached this replica lately is taken to be dead. That
@@ -182,9 +182,9 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 	}
 }
 
-// mayBeQueued reports whether what a round has sent a while ago, or the replies to it, may still wait for a processor or a link.
+// mayBeQueued reports whether what a round has sent a while ago, or the replies to it, may still wait for a processor, a link or a disk.
 func (g *group) mayBeQueued(while time.Duration) bool {
-	return g.node.EpochDelay(g.replica.Epoch()) > while/8
+	return g.node.replicas.MayAwaitFlushes(while) || g.node.EpochDelay(g.replica.Epoch()) > while/8
 }
 
 func (g *group) linkBrokeWithin(while time.Duration) bool {

@@ -570,3 +570,24 @@ func TestARoundDoesNotRepeatWhatMayStillBeInAQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestARoundDoesNotRepeatWhatWaitsForSlowDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.node.replicas.host.Store(r.host)
+		time.Sleep(time.Second)
+		timed := r.host.phases.begin(time.Since(r.host.began))
+		time.Sleep(450 * time.Millisecond)
+		r.host.phases.end(timed, time.Since(r.host.began))
+		began := time.Now()
+		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
+		for _, want := range []bool{false, true} {
+			r.roundAfter(890 * time.Millisecond)
+			r.event(func(*mesh.Batch) {
+				if again := r.open.Get("slot").asked.After(began); again != want {
+					t.Errorf("after %v it has asked again: %t", time.Since(began), again)
+				}
+			})
+		}
+	})
+}
