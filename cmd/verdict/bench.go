@@ -100,6 +100,8 @@ func newBenchCommand() *cobra.Command {
 	// milliseconds, which shows in a p99. Give it to study faults and overloads (journal/an-overload-ends-with-its-cause.md).
 	flags.BoolVar(&b.config.BySecond, "by-second", false, "also report each second's waits, with the nodes' calls, retries and messages")
 	flags.IntVar(&b.config.Connections, "connections", 0, "with --http frames or --go-client, first open this many to each node, and spread the requests over them")
+	// --pool spares nodes the handshakes of a crowd. It is off since most callers set no bound. Give it to see what one gains (journal/handshake-storms.md).
+	flags.IntVar(&b.config.Pool, "pool", 0, "with --http 1.1, keep at most this many connections to each node")
 	// --read-back shows a lost decision; there is no gain to measure. It is off since it lengthens the run. Give it if the
 	// workload has faults (journal/fault-testing.md).
 	flags.BoolVar(&b.config.ReadBack, "read-back", false, "end by reading every decided slot again")
@@ -173,6 +175,9 @@ func (b *benchCommand) chooseConditions() error {
 	}
 	if given("connections") && (b.config.Connections < 1 || b.config.HTTP != "frames" && !b.config.GoClient) {
 		return usagef("--connections is 1 or more, and needs --http frames or --go-client")
+	}
+	if given("pool") && (b.config.Pool < 1 || b.config.HTTP != "1.1" || b.config.GoClient || b.proxy) {
+		return usagef("--pool is 1 or more, and needs --http 1.1 without --go-client or --proxy")
 	}
 	if !slices.Contains([]string{"", "2", "1.1", "frames", "batch"}, b.config.HTTP) {
 		return usagef("--http is 2, 1.1, frames or batch, not %q", b.config.HTTP)

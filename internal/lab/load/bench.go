@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -34,6 +35,8 @@ type BenchConfig struct {
 	HTTP string
 	// Connections, unless zero, is how many "frames" has to each endpoint, or how many Go clients there are. They are opened before the run.
 	Connections int
+	// Pool, unless zero, bounds the connections in HTTP/1.1 to each endpoint.
+	Pool int
 	// Client says whether to use TLS, and as whom. BenchLocal supplies its own.
 	Client access.Client
 
@@ -216,7 +219,8 @@ func (cs *callers) targets(cfg *BenchConfig, endpoints []string, options ...clie
 			targets, cs.closers = append(targets, gathered), append(cs.closers, gathered.Close)
 		case "2", "1.1":
 			stock := NewStock(endpoint, cfg.Client, cfg.HTTP == "2")
-			targets, cs.closers = append(targets, stock), append(cs.closers, stock.Close)
+			stock.transport.MaxConnsPerHost = cmp.Or(cfg.Pool, stock.transport.MaxConnsPerHost)
+			targets, cs.closers = append(targets, Pooled(stock, cfg.Pool)), append(cs.closers, stock.Close)
 		default:
 			lean := NewHTTP(endpoint)
 			lean.Client = cfg.Client
