@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -101,8 +102,8 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 			if unfit++; !refused && !errors.Is(err, ErrWrongCluster) && !errors.Is(err, access.ErrUnnamed) || refused && refusal.Status == http.StatusUnauthorized {
 				unfit = 0
 			}
-			if q.served && refused && refusal.Status == http.StatusNotFound { // as a balancer says while it has no route
-				unfit = 0
+			if q.served && (refused && !strings.HasPrefix(refusal.Type, "urn:verdict:") || errors.Is(err, access.ErrUnnamed)) {
+				unfit, refused = 0, false // a balancer's own answer may pass, as its 404 does once it has a route
 			}
 			switch {
 			case ctx.Err() != nil:

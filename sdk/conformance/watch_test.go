@@ -132,7 +132,8 @@ func TestWatchesAndWaitsOutlastABalancerWithoutARoute(t *testing.T) {
 	forEach(t, clients, func(t *testing.T, name string) {
 		f, slot := c.startFront(t), name+"/last"
 		d := c.driver(t, name, f.environment...)
-		var watches, waits atomic.Int64
+		var watches, waits, status atomic.Int64
+		status.Store(http.StatusNotFound)
 		var hasNoRoute atomic.Bool
 		f.meddle(func(_ int, w http.ResponseWriter, r *http.Request) bool {
 			if r.URL.Path != "/v1/watch" {
@@ -144,7 +145,7 @@ func TestWatchesAndWaitsOutlastABalancerWithoutARoute(t *testing.T) {
 			if !hasNoRoute.Load() {
 				return false
 			}
-			http.NotFound(w, r)
+			http.Error(w, "the balancer's own page", int(status.Load()))
 			return true
 		})
 		watch := d.watch(name+"/", "", "", slot)
@@ -170,6 +171,13 @@ func TestWatchesAndWaitsOutlastABalancerWithoutARoute(t *testing.T) {
 		eventually(t, "each endpoint has said 404 twice", func() bool {
 			return min(watches.Load(), waits.Load()) >= enough || len(watch.results)+len(wait.results) > 0
 		})
+		for _, other := range []int64{http.StatusForbidden, http.StatusMisdirectedRequest} {
+			status.Store(other)
+			more := watches.Load() + int64(len(c.Nodes))
+			eventually(t, "each endpoint has said something else", func() bool {
+				return watches.Load() > more || len(watch.results)+len(wait.results) > 0
+			})
+		}
 		hasNoRoute.Store(false)
 		_, err := c.direct.Propose(t.Context(), slot, []byte("v"))
 		must(t, err)

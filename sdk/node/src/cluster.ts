@@ -118,7 +118,7 @@ function isRecord({method, body}: Request): boolean {
   return method === 'PUT' && body?.toString('latin1', 0, RECORD_PREFIX.length) === RECORD_PREFIX;
 }
 
-/** A balancer says 404 while it has no route, as at its start. A wait goes on, and so does a watch that has been served. */
+/** A balancer's own answer, such as 404 while it has no route, may pass. A wait goes on, and so does a watch that has been served. */
 function outlastsRoutes({path, preferred, wait, beginsWait}: Request): boolean {
   return Boolean(path.startsWith(WATCH_PATH) ? preferred : wait || beginsWait);
 }
@@ -337,7 +337,7 @@ class Call {
       else this.#rejection = error;
     } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
       this.#refused(new UnavailableError(`${attempt.node.address}: ${error.message}`), attempt.node);
-      if (this.cluster.hasNoNodeBut(this.#unnamed.add(attempt.node)) && !(response.status === 404 && outlastsRoutes(this.request))) this.#rejection = error;
+      if (this.cluster.hasNoNodeBut(this.#unnamed.add(attempt.node)) && !outlastsRoutes(this.request)) this.#rejection = error;
     }
     this.#stepSoon();
   }

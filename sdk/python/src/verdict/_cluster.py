@@ -119,7 +119,7 @@ def _is_record(request: Request) -> bool:
 
 
 def _outlasts_routes(request: Request) -> bool:
-    """A balancer says 404 while it has no route, as at its start. A wait goes on, and so does a watch that has been served."""
+    """A balancer's own answer, such as 404 while it has no route, may pass. A wait goes on, and so does a watch that has been served."""
     return bool(request.preferred if request.path.startswith(WATCH_PATH) else request.wait or request.begins_wait)
 
 
@@ -320,7 +320,7 @@ class _Call:
         else:  # a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
             self._unnamed.add(node)
             self._refused(Unavailable(f"{node.address}: {error}"), node)
-            if self._cluster.has_no_node_but(self._unnamed) and not (response.status == 404 and _outlasts_routes(self._request)):
+            if self._cluster.has_no_node_but(self._unnamed) and not _outlasts_routes(self._request):
                 self._rejection = error
 
     def _denied(self, error: Denied, status: int, node: Node, token: str) -> None:

@@ -464,13 +464,13 @@ final class Cluster {
       } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
         unnamed.add(attempt.node);
         refused(new Unavailable(attempt.node.address + ": " + error.getMessage()), attempt.node);
-        if (hasNoNodeBut(unnamed) && !(response.statusCode() == 404 && outlastsRoutes())) {
+        if (hasNoNodeBut(unnamed) && !outlastsRoutes()) {
           rejection = error;
         }
       }
     }
 
-    /** A balancer says 404 while it has no route, as at its start. A wait goes on, and so does a watch that has been served. */
+    /** A balancer's own answer, such as 404 while it has no route, may pass. A wait goes on, and so does a watch that has been served. */
     private boolean outlastsRoutes() {
       return request.path().startsWith(WATCH_PATH) ? limit.preferred != null : limit.isWait;
     }
