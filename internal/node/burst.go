@@ -67,6 +67,9 @@ func (b *Burst) Submit(req *Request, from Caller) {
 		refuseFrom: b.now + max(req.left(b.began)-mesh.RefusalMargin, mesh.Patience),
 		admitBy:    min(b.now+maxQueueWait-req.Unread, deadline),
 	}
+	if c.doomed = c.isDoomed(); c.doomed {
+		c.gate = c.gate.set.gate(n.mesh.ID, c.gate.large)
+	}
 	if n.admission.refuses(&c) {
 		b.refuse(&c)
 		return

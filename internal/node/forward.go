@@ -2,7 +2,6 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -18,8 +17,7 @@ import (
 
 // forwards is what a node knows of the hops to and from it.
 type forwards struct {
-	refused atomic.Bool // the latest reply was a refusal
-	askers  sync.Map    // the *forwarder of each node that has asked this one
+	askers sync.Map // the *forwarder of each node that has asked this one
 }
 
 // forward sends a call to another node. If it is sent again it has the same tag.
@@ -100,9 +98,6 @@ func (b *Burst) receiveReply(from uint32, message []byte) error {
 	tag, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Retired))), r.Text()
 	if r.Finish() != nil || outcome == 0 {
 		return wire.ErrMalformed
-	}
-	if refused := &b.node.forwards.refused; refused.Load() != (outcome == replica.Refused) { // a store would cost every core its copy
-		refused.Store(outcome == replica.Refused)
 	}
 	b.answered(from, tag, outcome, value)
 	return nil

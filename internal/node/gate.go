@@ -103,6 +103,10 @@ type set struct {
 	size  int
 	// gates is by node, and then for small and large values. The last is this node's, should it hold no seat.
 	gates [paxos.MaxSeats + 1][2]gate
+	// refusedAt is when another node's replica last refused a call, or 0 if one has reached a majority since.
+	refusedAt atomic.Int64
+	// So many calls have come in an outage since passingSince: see call.isDoomed.
+	passed, passingSince atomic.Int64
 }
 
 func (s *set) hasMajority(n *Node) bool {
