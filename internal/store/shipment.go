@@ -158,18 +158,26 @@ func (t *Table) Add(p Piece) error {
 			if r.Len() == 0 {
 				t.Last = string(name)
 			}
-			if t.leftOut.Stage(codec.TextOf(name)) == seal.Retired {
-				continue
-			}
-			if err := t.writer.Append(g.id, name, value); err != nil {
+			if err := t.Append(name, value); err != nil {
 				return err
-			}
-			if t.count(codec.TextOf(name), value); t.Records%yieldRecords == 0 {
-				t.writer.Pause()
 			}
 		}
 		return nil
 	})
+}
+
+// Append writes one sound record, which must sort after the last. It is for a writer that has no pieces.
+func (t *Table) Append(name, value []byte) error {
+	if t.leftOut.Stage(codec.TextOf(name)) == seal.Retired {
+		return nil
+	}
+	if err := t.writer.Append(t.group.id, name, value); err != nil {
+		return err
+	}
+	if t.count(codec.TextOf(name), value); t.Records%yieldRecords == 0 {
+		t.writer.Pause()
+	}
+	return nil
 }
 
 func (t *Table) count(slot string, value []byte) {
