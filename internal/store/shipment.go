@@ -13,7 +13,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/cursor"
 	"github.com/verdict-project/verdict/internal/store/datadir"
@@ -32,7 +31,8 @@ import (
 // Package replica says when a table may be ingested.
 
 // Ship returns the piece that follows a cursor, in the memory of buffer if it fits. It has no records unless the cursor is Scanning.
-func (g *Group) Ship(buffer []byte, after replica.Cursor) (piece []byte, err error) {
+// It calls pause every few dozen microseconds.
+func (g *Group) Ship(buffer []byte, after replica.Cursor, pause func()) (piece []byte, err error) {
 	at := g.store.honour(after)
 	err = g.store.use(func() error {
 		if _, valid := g.since(at.Point, 1); !valid {
@@ -42,11 +42,10 @@ func (g *Group) Ship(buffer []byte, after replica.Cursor) (piece []byte, err err
 		}
 		from, limit := at.From, g.store.limits.pageBytes
 		piece = slices.Grow(buffer[:0], limit+limit/32)[:codec.WordBytes]
-		share := background.NewShare(yieldPercent)
 		err := g.iterate(from, func(r *records) error {
 			for n := 0; at.Scanning && r.Next(); n++ {
 				if n%yieldRecords == 0 {
-					share.Yield()
+					pause()
 				}
 				if len(piece)-codec.WordBytes >= limit {
 					at.From = string(r.Slot())

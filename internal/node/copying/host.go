@@ -3,7 +3,7 @@
 //
 //   - repair.go: the loop that ticks every group
 //   - copying.go: one replica's probes and fetches, and its choice of source
-//   - stream.go, ration.go: the pace, for each source and for the whole node
+//   - stream.go, ration.go, turns.go: the pace, for each source and for the whole node
 //   - shipment.go: copying by whole tables, to a replica that lacks very much
 //   - news.go, seats.go, unfit.go: how the other seats stand
 //   - fullcopy.go: whether a replica has every decision

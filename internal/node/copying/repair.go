@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node/mesh"
-	"github.com/verdict-project/verdict/internal/store/background"
 )
 
 const (
@@ -25,17 +24,16 @@ type Repair struct {
 	flusher Flusher
 
 	wakeUp     chan struct{}
-	streams    sync.Map         // *stream, by node
-	copied     atomic.Int64     // records fetched since the start
-	shipments  atomic.Int64     // in progress
-	reading    atomic.Int64     // pieces for the shipments of other nodes
-	writing    sync.Mutex       // held by the shipment that is writing a piece
-	share      background.Share // of the time that shipments work; guarded by writing
-	backlogged atomic.Bool      // callers need the processor: see noteBacklog
-	calm       atomic.Bool      // no replica was copying at the last tick
-	hurried    atomic.Bool      // since the last tick began
+	streams    sync.Map     // *stream, by node
+	copied     atomic.Int64 // records fetched since the start
+	shipments  atomic.Int64 // in progress
+	reading    atomic.Int64 // pieces for the shipments of other nodes
+	backlogged atomic.Bool  // callers need the processor: see noteBacklog
+	calm       atomic.Bool  // no replica was copying at the last tick
+	hurried    atomic.Bool  // since the last tick began
 
 	ration    ration
+	turns     *turns
 	news      news
 	heldSince time.Time
 }
@@ -49,10 +47,12 @@ const (
 
 // New returns the Repair of a node, which does nothing by itself until Run.
 func New(node *mesh.Mesh, host Host, flusher Flusher) *Repair {
-	return &Repair{
-		node: node, host: host, flusher: flusher, wakeUp: make(chan struct{}, 1), share: background.NewShare(restPercent),
+	r := &Repair{
+		node: node, host: host, flusher: flusher, wakeUp: make(chan struct{}, 1),
 		ration: ration{spareCores: mesh.Cores() - 1, freed: make(chan struct{}, 1)},
 	}
+	r.turns = newTurns(mesh.Cores(), r.callers)
+	return r
 }
 
 // Copied returns how many records have been fetched.

@@ -27,8 +27,6 @@ const (
 	// A table is ingested once it has shippedTableBytes, or has taken tablePatience on a slow link.
 	shippedTableBytes = 15 << 20
 	tablePatience     = 30 * time.Second
-	// restPercent is how long a shipment rests, as a share of the time that it works. The node has callers meanwhile.
-	restPercent = 160
 )
 
 // shipping is what a replica knows of its shipments.
@@ -61,6 +59,7 @@ type shipment struct {
 	stream *stream
 	last   string // the greatest slot that the disk is known to hold
 	tables int    // ingested so far
+	pause  func() // of its present turn
 }
 
 // beginShipment does nothing if the node has enough of them. The group must be entered.
@@ -167,7 +166,7 @@ var errRangeTaken = errors.New("the disk has gained a record in the table's rang
 
 // receiveTable makes one table of the next pieces, and ingests it. It reports whether more pieces may follow.
 func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece) (next replica.Cursor, more bool, err error) {
-	table, began := sh.disk.NewTable(sh.seat, after, sh.repair.share.Rest), time.Now()
+	table, began := sh.disk.NewTable(sh.seat, after, func() { sh.pause() }), time.Now()
 	defer table.Close()
 	for piece := range pieces {
 		if err := sh.write(table, piece); err != nil {
@@ -194,12 +193,11 @@ func (sh *shipment) receiveTable(after replica.Cursor, pieces <-chan store.Piece
 	return table.Next, more, nil
 }
 
-// inTurn has all the node's shipments work on one processor at most, and rest at the same time.
 func (sh *shipment) inTurn(work func() error) error {
-	sh.repair.writing.Lock()
-	defer sh.repair.writing.Unlock()
-	sh.repair.share.Resume()
-	return work()
+	return sh.repair.turns.take(func(pause func()) error {
+		sh.pause = pause
+		return work()
+	})
 }
 
 func (sh *shipment) write(table *store.Table, piece store.Piece) error {
@@ -211,11 +209,15 @@ func (sh *shipment) write(table *store.Table, piece store.Piece) error {
 }
 
 // Ship reads the next piece of another node's shipment. The group need not be entered.
-func (g *Group) Ship(to []byte, after replica.Cursor) ([]byte, error) {
+func (g *Group) Ship(to []byte, after replica.Cursor) (piece []byte, err error) {
 	// Behind a disk that hangs, the questions would pile up until the node answered no other.
 	defer g.repair.reading.Add(-1)
 	if g.repair.reading.Add(1) > 4*maxShipments {
 		return nil, errors.New("its disk is behind")
 	}
-	return g.disk.Ship(to, after)
+	err = g.repair.turns.take(func(pause func()) error {
+		piece, err = g.disk.Ship(to, after, pause)
+		return err
+	})
+	return piece, err
 }

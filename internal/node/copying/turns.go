@@ -1,0 +1,88 @@
+package copying
+
+import (
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/store/background"
+)
+
+// A refill reads and writes whole stores, which could take every core of both nodes for many minutes. So that work is
+// done in turns of a few milliseconds, and callers decide how many turns go on at once:
+//
+//	a node without callers       one on each core
+//	with callers                 one on every second core, so that a call always finds a core free
+//	busy, or with only one core  one, which rests for longer than it works
+//
+// journal/shipping-tables.md has the measurements.
+
+// restPercent is how long a turn rests, if it must, as a share of the time that it works.
+const restPercent = 160
+
+// turns shares out the cores that a node's callers leave.
+type turns struct {
+	cores int
+	// callers reports whether the node has any, and whether many of their calls are at work.
+	callers func() (some, busy bool)
+
+	mu                  sync.Mutex
+	changed             sync.Cond
+	asked, begun, ended int                 // turns, which begin in the order of asking
+	idle                []*background.Share // each remembers the rest that its last turn still owes
+}
+
+func newTurns(cores int, callers func() (some, busy bool)) *turns {
+	t := &turns{cores: cores, callers: callers}
+	t.changed.L = &t.mu
+	return t
+}
+
+// allowance returns how many turns may go on just now, and whether they rest.
+func (t *turns) allowance() (count int, rest bool) {
+	switch some, busy := t.callers(); {
+	case busy || some && t.cores == 1:
+		return 1, true
+	case some:
+		return t.cores / 2, false
+	}
+	return t.cores, false
+}
+
+// take waits for a turn, and does some work in it. That must call pause every few dozen microseconds, and must not wait for
+// another node.
+func (t *turns) take(work func(pause func()) error) error {
+	share, rest := t.begin()
+	defer t.end(share)
+	if share.Resume(); rest {
+		return work(share.Rest)
+	}
+	return work(share.Yield)
+}
+
+func (t *turns) begin() (share *background.Share, rest bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	number := t.asked
+	t.asked++
+	count, rest := t.allowance()
+	for ; t.begun < number || t.begun-t.ended >= count; count, rest = t.allowance() {
+		t.changed.Wait()
+	}
+	t.begun++
+	t.changed.Broadcast()
+	if len(t.idle) == 0 {
+		return new(background.NewShare(restPercent)), rest
+	}
+	share, t.idle = t.idle[len(t.idle)-1], t.idle[:len(t.idle)-1]
+	return share, rest
+}
+
+func (t *turns) end(share *background.Share) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.ended, t.idle = t.ended+1, append(t.idle, share)
+	t.changed.Broadcast()
+}
+
+// callers is that of the node's turns.
+func (r *Repair) callers() (some, busy bool) { return r.ration.hasCallers(time.Now()), r.host.Busy() }
