@@ -65,7 +65,7 @@ func (m *Map) decide(change Change) (Decision, *Map, error) {
 	}
 	d := Decision{Nodes: m.changesTo(r.nodes), Home: change.Home, SetsHome: change.SetsHome, HealAfter: change.HealAfter, Effort: Even}
 	if change.Nodes != nil {
-		d.Effort, d.gathers = Thrifty, true
+		d.Effort = Thrifty
 	} else if removed, member := m.NodeNamed(change.Remove); member {
 		d.removal = removed.ID
 	}

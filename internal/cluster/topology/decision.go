@@ -48,7 +48,7 @@ type Decision struct {
 	// These are for Plan, and are not part of what is decided.
 	Effort  Effort
 	Full    map[uint32]bool // the nodes whose disks have no room
-	gathers bool            // the plan ends with the exchanges of gather.go
+	returns bool            // some node that was away is back
 	removal uint32          // the node that the operator removes, which may have been leaving already
 }
 

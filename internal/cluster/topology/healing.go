@@ -92,7 +92,7 @@ func (m *Map) Heal(found Findings) (_ Decision, stuck []uint32) {
 			nodes[i], stuck = was, append(stuck, id)
 		}
 	}
-	return Decision{Nodes: m.changesTo(nodes), Effort: Thrifty}, stuck
+	return Decision{Nodes: m.changesTo(nodes), Effort: Thrifty, returns: len(found.Back) > 0}, stuck
 }
 
 // spareFor returns the index of a spare that can take the seats which a node has in these groups, or -1. One of the node's own zone is best.

@@ -108,6 +108,7 @@ func (c *Changer) watch(ctx context.Context) {
 	defer ticker.Stop()
 	var known *topology.Map
 	var unhealed map[uint32]int
+	var batches regrouper
 	for {
 		select {
 		case <-ctx.Done():
@@ -128,6 +129,12 @@ func (c *Changer) watch(ctx context.Context) {
 		}
 		c.healer.note(false, append(c.newlyLost(layout), c.healer.sparesToCheck(layout)...))
 		c.heal(ctx, layout, unhealed)
+		if !c.isFirstSteward(layout) {
+			continue
+		}
+		if steps := batches.next(layout, time.Now()); steps != nil {
+			c.regroup(ctx, layout, steps)
+		}
 	}
 }
 

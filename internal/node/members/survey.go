@@ -69,6 +69,16 @@ func (s *survey) full() map[uint32]bool {
 	return nodes
 }
 
+// allVote reports whether the holder of every seat has said that it votes.
+func (s *survey) allVote(layout *topology.Map) bool {
+	for group, seats := range layout.Groups {
+		if slices.ContainsFunc(seats, func(seat topology.Seat) bool { return s.replica(uint32(group), seat.Holder()).Stage != moves.Voting }) {
+			return false
+		}
+	}
+	return true
+}
+
 // othersReach reports whether most of a node's neighbours have answered, and do not miss it. It is then only out of this node's reach.
 func (s *survey) othersReach(layout *topology.Map, id uint32) bool {
 	if len(s.nodes) < len(layout.Nodes) || s.nodes[id] != silent {

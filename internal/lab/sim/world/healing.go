@@ -43,6 +43,18 @@ func (a action) die() {
 	a.result.Faults["healed"]++
 	healed := a.await(500*time.Millisecond, func() bool { return a.movesHaveEnded() && len(a.layout.GroupsOf(uint32(dead[0].number+1))) == 0 })
 	a.judge(history.Recovers, healed, "", "node %s is dead, and has not been healed: %+v", dead[0].name, a.layout.Groups)
+	if healed && a.layout.Regroup() != nil {
+		a.strikeAtRegrouping()
+	}
+}
+
+// strikeAtRegrouping waits for the stewards to begin a batch by themselves, and has a fault strike in one of its moves.
+func (a action) strikeAtRegrouping() {
+	healed := a.layout.Version
+	if a.await(100*time.Millisecond, func() bool { a.movesHaveEnded(); return a.layout.Version > healed }) {
+		a.result.Faults["regrouped"]++
+		a.strikeAtClaim()
+	}
 }
 
 func (w *world) healing() bool {
