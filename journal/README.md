@@ -102,6 +102,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
 | [Placing groups on nodes](placement.md) | Keeping groups on the same few machines beat spreading them: 334,000 decisions a second against 259,000 | Spread groups recover faster. |
+| [Regrouping](regrouping.md) | A placement that heals have scattered goes back to ten sets of five by itself, from 135 | Better plans for a node's return are enough. |
 | [Fifty machines, and a thousand processes](fifty-machines.md) | What broke at size; at first fifty machines sank to 37,000 decisions a second | Five machines cannot bear 20,480 callers. |
 
 ## The checker
