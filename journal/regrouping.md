@@ -6,8 +6,8 @@ A new cluster of fifty nodes holds its 200 groups on [ten sets of five](placemen
 On real processes in three zones, three rounds of four kills and returns left release 0.3.0 with 55, 105 and 135 sets. Four random kills then stop some group
 in 16% of the cases, in place of 1.4%. Runs are made for each set, so they get shorter as well.
 
-**That is also why a round of kills can fail to heal.** We played 24 rounds on 0.3.0, which reached 197 sets. In four of them three of the dead nodes shared a group.
-Those four had not healed after 30 s, and the status said that seats wait for a majority. The other twenty healed in 8 to 14 s. The round that first showed this left no record of its map, so its cause is inferred.
+**That is also why a round of kills can fail to heal.** We played 24 rounds on 0.3.0, which reached 197 sets. In six of them three of the dead nodes shared a group.
+Those six had not healed after 30 s, and the status said that seats wait for a majority. The other eighteen healed in 8 to 14 s. The round that first showed this left no record of its map, so its cause is inferred.
 
 ## The options
 
