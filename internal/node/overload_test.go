@@ -125,3 +125,34 @@ func TestANodeBeginsLittleWhileItsMajorityIsBehindThoughCallersLeave(t *testing.
 		}
 	})
 }
+
+func TestANodeBeginsFewBytesMoreThanItsDisksHaveLatelyWritten(t *testing.T) {
+	const size, calls = 16 << 10, 400
+	c := &wired{cluster: newCluster(t, 3, 1)}
+	var flushes sync.RWMutex
+	for i := range c.members {
+		c.beforeSync(i, func() error { flushes.RLock(); defer flushes.RUnlock(); return nil })
+	}
+	c.cluster.start(c.all()...)
+	c.ready(c.all()...)
+	before, proposal := c.ballots(), values(size)
+	flushes.Lock()
+	defer flushes.Unlock()
+	got := c.offer(4*calls, time.Second/4, []int{0}, func(i int) node.Request { req := proposal(i); req.Direct = true; return req })()
+	if begun := c.ballots() - before; begun > 1<<20/size {
+		t.Errorf("it has begun %d rounds; of the calls, %v", begun, got)
+	}
+}
+
+func TestAHarmlessLineIsShortOnceItsOverloadHasLasted(t *testing.T) {
+	onLongWires(t, 3, 7, 10*time.Millisecond, func(t *testing.T, w *wired) {
+		const places = 4
+		defer w.members[0].Occupy(node.MaxCalls - places)()
+		capacity := w.insist(2*places, time.Second).answered
+		defer w.offer(2*capacity, 3*time.Second, []int{0}, values(8))()
+		time.Sleep(3 * time.Second)
+		if got := w.offer(2*capacity, time.Second, []int{0}, values(8))(); got.answered < capacity*3/4 || max(got.longestAnswer, got.longestRefusal) > 500*time.Millisecond {
+			t.Errorf("at twice a capacity of %d a second: %v", capacity, got)
+		}
+	})
+}

@@ -13,7 +13,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/cursor"
 	"github.com/verdict-project/verdict/internal/store/datadir"
@@ -32,7 +31,8 @@ import (
 // Package replica says when a table may be ingested.
 
 // Ship returns the piece that follows a cursor, in the memory of buffer if it fits. It has no records unless the cursor is Scanning.
-func (g *Group) Ship(buffer []byte, after replica.Cursor) (piece []byte, err error) {
+// It calls pause every few dozen microseconds.
+func (g *Group) Ship(buffer []byte, after replica.Cursor, pause func()) (piece []byte, err error) {
 	at := g.store.honour(after)
 	err = g.store.use(func() error {
 		if _, valid := g.since(at.Point, 1); !valid {
@@ -42,11 +42,10 @@ func (g *Group) Ship(buffer []byte, after replica.Cursor) (piece []byte, err err
 		}
 		from, limit := at.From, g.store.limits.pageBytes
 		piece = slices.Grow(buffer[:0], limit+limit/32)[:codec.WordBytes]
-		share := background.NewShare(yieldPercent)
 		err := g.iterate(from, func(r *records) error {
 			for n := 0; at.Scanning && r.Next(); n++ {
 				if n%yieldRecords == 0 {
-					share.Yield()
+					pause()
 				}
 				if len(piece)-codec.WordBytes >= limit {
 					at.From = string(r.Slot())
@@ -158,18 +157,26 @@ func (t *Table) Add(p Piece) error {
 			if r.Len() == 0 {
 				t.Last = string(name)
 			}
-			if t.leftOut.Stage(codec.TextOf(name)) == seal.Retired {
-				continue
-			}
-			if err := t.writer.Append(g.id, name, value); err != nil {
+			if err := t.Append(name, value); err != nil {
 				return err
-			}
-			if t.count(codec.TextOf(name), value); t.Records%yieldRecords == 0 {
-				t.writer.Pause()
 			}
 		}
 		return nil
 	})
+}
+
+// Append writes one sound record, which must sort after the last. It is for a writer that has no pieces.
+func (t *Table) Append(name, value []byte) error {
+	if t.leftOut.Stage(codec.TextOf(name)) == seal.Retired {
+		return nil
+	}
+	if err := t.writer.Append(t.group.id, name, value); err != nil {
+		return err
+	}
+	if t.count(codec.TextOf(name), value); t.Records%yieldRecords == 0 {
+		t.writer.Pause()
+	}
+	return nil
 }
 
 func (t *Table) count(slot string, value []byte) {

@@ -41,6 +41,7 @@ func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 }
 
 func (h *host) askAll(out *mesh.Batch, asks []Ask, areNew bool) {
+	proposalsFirst(asks)
 	runs := h.makeRuns(out, asks)
 	defer runs.end()
 	w := spareWarmed.Get().(*warmed)
@@ -51,7 +52,10 @@ func (h *host) askAll(out *mesh.Batch, asks []Ask, areNew bool) {
 		}
 		a := &asks[i]
 		if g := w.groups[i%Run]; g.enterFor(out) {
-			if g.memory.hint = w.hints[i%Run]; !runs.add(g, a) {
+			if g.memory.hint = w.hints[i%Run]; !a.Propose && g.tells(a.Slot) {
+				runs.passOver(a)
+				g.ask(&a.Request, a.Ticket)
+			} else if !runs.add(g, a) {
 				g.take(out, &a.Request, a.Ticket)
 			}
 			g.memory.hint = nil
@@ -59,6 +63,21 @@ func (h *host) askAll(out *mesh.Batch, asks []Ask, areNew bool) {
 		} else {
 			out.Answer(a.Ticket, replica.Refused, "")
 		}
+	}
+}
+
+// proposalsFirst keeps the order of the proposals. A read can wait behind a proposal's run, while a proposal that followed a read
+// of its slot would have to go in single messages.
+func proposalsFirst(asks []Ask) {
+	proposals := 0
+	for i := range asks {
+		if !asks[i].Propose {
+			continue
+		}
+		if i != proposals {
+			asks[i], asks[proposals] = asks[proposals], asks[i]
+		}
+		proposals++
 	}
 }
 
@@ -98,6 +117,9 @@ func (rs *Replicas) postponeNew(out *mesh.Batch, h *host, asks []Ask) {
 		}
 	}
 }
+
+// tells reports whether the replica would answer for a slot at once, and may. The group must be entered.
+func (g *group) tells(slot string) bool { return g.replica.Knows(slot) && g.voters.MayTell(g.replica) }
 
 // isNew reports whether the replica votes, and is known to have nothing about a slot. The group must be entered.
 func (g *group) isNew(slot string) bool {
@@ -144,8 +166,6 @@ func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Ticket) {
 		out.Answer(from, replica.Refused, "")
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.proposes(req.Slot):
 		g.park(req, from)
-	case g.jams(req):
-		out.Answer(from, replica.Refused, mesh.Overloaded)
 	default:
 		g.ask(req, from)
 	}
@@ -159,7 +179,7 @@ func (rs *Replicas) AskIfDecided(out *mesh.Batch, req *Request, from mesh.Ticket
 		return false
 	}
 	defer g.leave(out)
-	if !g.voters.MayTell(g.replica) || !g.replica.Knows(req.Slot) {
+	if !g.tells(req.Slot) {
 		return false
 	} else if record, _ := g.replica.Record(req.Slot); record.IsVoid() {
 		return false // sealedUndated may refuse, and this asker could not try another replica
@@ -324,11 +344,6 @@ func (r *Request) Large() bool {
 
 func (r *Request) size() int {
 	return len(r.Slot) + len(r.Proposal.Owner) + len(r.Proposal.Key) + len(r.Proposal.Value)
-}
-
-// jams reports whether a request would begin a round that the links have no room for. The group must be entered.
-func (g *group) jams(req *Request) bool {
-	return req.Large() && !g.proposes(req.Slot) && g.node.MajorityNeeds(g.node.Map().Groups[g.id], mesh.Jammed)
 }
 
 // RepeatNews calls HearOfDecision if the replica would answer for the slot by itself, now or once it has read the record.
