@@ -26,6 +26,7 @@ const (
 
 	// A node that allocates less than littleGarbage in restPeriod is at rest.
 	littleGarbage = 1 << 20
+	muchGarbage   = 8 << 20 // and with this much it is busy
 	restPeriod    = 5 * time.Second
 	fewGoroutines = 16
 )
@@ -73,7 +74,7 @@ func WarmBallast() []byte {
 
 // ShrinkAtRest gives memory back whenever the node comes to rest, until ctx ends.
 // With so much room for garbage, a quiet node would otherwise keep all that its
-// start and its last busy spell had left, and that grows with the cluster.
+// start and its last busy spell had left, and that grows with the cluster. A busy node gets huge pages.
 func ShrinkAtRest(ctx context.Context) {
 	var before, shrunk usage
 	for ticks := time.Tick(restPeriod); ; {
@@ -87,6 +88,8 @@ func ShrinkAtRest(ctx context.Context) {
 			runtime.GC() // pools take two collections to empty
 			debug.FreeOSMemory()
 			shrunk = now
+		} else if now.allocated-before.allocated >= muchGarbage {
+			useHugePages()
 		}
 		before = now
 	}
