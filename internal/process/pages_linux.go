@@ -14,7 +14,7 @@ const (
 	// heapReach is how far from any object of the heap the rest of it may lie.
 	heapReach = 1 << 36
 	// hugePause follows each new huge page, since the threads that use its memory wait while it is copied.
-	hugePause = 10 * time.Millisecond
+	hugePause = 20 * time.Millisecond
 )
 
 // useHugePages asks the kernel to back those parts of the heap with huge pages that are in memory anyway. A request on a quiet
@@ -42,7 +42,7 @@ func useHugePages() {
 			if errno == unix.EINVAL || errno == unix.ENOMEM { // the kernel has no huge pages, or none to spare
 				return
 			}
-			if time.Since(began) > hugePause/100 {
+			if time.Since(began) > hugePause/200 {
 				time.Sleep(hugePause)
 			}
 		}

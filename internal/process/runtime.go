@@ -26,9 +26,11 @@ const (
 
 	// A node that allocates less than littleGarbage in restPeriod is at rest.
 	littleGarbage = 1 << 20
-	muchGarbage   = 8 << 20 // and with this much it is busy
 	restPeriod    = 5 * time.Second
 	fewGoroutines = 16
+
+	// crowd is how many connections make huge pages worth their stalls. With few, they gain nothing.
+	crowd = 1000
 )
 
 // Cores is how many cores the process may use, by its affinity and its container's limit.
@@ -72,9 +74,20 @@ func WarmBallast() []byte {
 	return ballast
 }
 
+// CollectSeldom is for a load generator that stands for thousands of programs. Each of those would collect a small heap by
+// itself, but one collection of them all stops every caller for up to a second. So it collects now, and then as seldom as half
+// of the memory allows.
+func CollectSeldom() {
+	if found := findMemory(); found > 0 && os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(found) / 2)
+		debug.SetGCPercent(1000)
+		runtime.GC()
+	}
+}
+
 // ShrinkAtRest gives memory back whenever the node comes to rest, until ctx ends.
 // With so much room for garbage, a quiet node would otherwise keep all that its
-// start and its last busy spell had left, and that grows with the cluster. A busy node gets huge pages.
+// start and its last busy spell had left, and that grows with the cluster. A node that serves a crowd gets huge pages.
 func ShrinkAtRest(ctx context.Context) {
 	var before, shrunk usage
 	for ticks := time.Tick(restPeriod); ; {
@@ -88,7 +101,7 @@ func ShrinkAtRest(ctx context.Context) {
 			runtime.GC() // pools take two collections to empty
 			debug.FreeOSMemory()
 			shrunk = now
-		} else if now.allocated-before.allocated >= muchGarbage {
+		} else if now.allocated-before.allocated >= littleGarbage && knownConns.Load() >= crowd {
 			useHugePages()
 		}
 		before = now

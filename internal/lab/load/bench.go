@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/process"
 )
 
 // "verdict bench" measures a Verdict cluster with the load driver: one that runs
@@ -69,6 +70,9 @@ func Bench(ctx context.Context, layout *topology.Map, endpoints []string, cfg Be
 	}
 	if err := dials.Wait(); err != nil {
 		return nil, err
+	}
+	if cfg.Connections >= manyConnections {
+		process.CollectSeldom()
 	}
 	cfg.Holds = func(node int, slot string) bool {
 		if node < 0 || node >= len(layout.Nodes) {
@@ -147,6 +151,9 @@ func BenchLocal(ctx context.Context, shape local.Config, cfg BenchConfig) (*Repo
 	}
 	return report, nil
 }
+
+// manyConnections to each node give the generator a heap whose collection shows in the waits.
+const manyConnections = 1000
 
 // callers are the clients of one run.
 type callers struct {
