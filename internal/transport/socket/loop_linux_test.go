@@ -138,7 +138,7 @@ func TestAWriteToARestingConnectionWaitsForRoomOrItsDeadline(t *testing.T) {
 	expectEcho(t, far, "ab", "ab")
 
 	near, _ = pair(t)
-	near.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
+	_ = near.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
 	echo(l, near)
 	if _, err := near.Write(large); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a write that nobody reads ended with %v", err)
