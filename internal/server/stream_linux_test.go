@@ -18,6 +18,12 @@ func TestAQuietStreamHasNoGoroutinesAndAnswersCallsOfEverySize(t *testing.T) {
 	conn, _, err := stream.Dialer{Client: alice}.Dial(t.Context(), l.members[0].addr)
 	must(t, err)
 	defer conn.Close()
+	rests := func() bool {
+		var stacks bytes.Buffer
+		must(t, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
+		return !bytes.Contains(stacks.Bytes(), []byte("transport/stream."))
+	}
+	eventually(t, "a new stream rests", rests)
 
 	// Pairs of calls end just before, at and after the ends of the node's buffers and of TLS records.
 	for _, edge := range []int{16 << 10, 4 << 10, 2 << 10, 64} { // a read that fills its buffer cannot tell that TLS holds no more
@@ -37,8 +43,6 @@ func TestAQuietStreamHasNoGoroutinesAndAnswersCallsOfEverySize(t *testing.T) {
 		conn.Send(stream.Ping)
 		_, err := conn.Receive()
 		must(t, err)
-		var stacks bytes.Buffer
-		must(t, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
-		return !bytes.Contains(stacks.Bytes(), []byte("transport/stream."))
+		return rests()
 	})
 }
