@@ -1,6 +1,7 @@
 package access
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ func TestATermEndsWithItsCredentialOrWithAnyChangeOfTheFiles(t *testing.T) {
 	dir, cluster, now := t.TempDir(), topology.ClusterID{1}, time.Now()
 	authority, expires := ok(OpenAuthority(dir, cluster)), now.Add(time.Hour)
 	token := ok(LoadClient("", ok(authority.IssueToken("w", Rights{}, expires)).Path)).Token()
-	chain := shown(ok(LoadClient("", ok(authority.IssueClient("w", Rights{}, expires)).Path)))
+	chain := shown(ok(Settings{CA: filepath.Join(dir, CAFile), Credential: ok(authority.IssueClient("w", Rights{}, expires)).Path}.Client()))
 	ok(authority.IssueNode("a", nil, expires))
 	guard := ok(NewGuard(dir, cluster, "a"))
 	for _, authorization := range []string{"Bearer " + token, ""} {
