@@ -1242,6 +1242,7 @@ components:
             - urn:verdict:problem:mismatch
             - urn:verdict:problem:not-once
             - urn:verdict:problem:no-such-run
+            - urn:verdict:problem:not-begun
             - urn:verdict:problem:unavailable
             - urn:verdict:problem:conflicting-decisions
             - urn:verdict:problem:overloaded

@@ -54,6 +54,8 @@ var (
 // UnknownOutcomeError says that a proposal was sent but not answered. It may
 // have won, and it may win at any later time. To find out, propose the same
 // value again with this key.
+//
+// From [Client.Once] it has no key, and says that a claim was not answered. The action has not run, so call Once again.
 type UnknownOutcomeError struct {
 	Slot string
 	Key  string
@@ -61,6 +63,9 @@ type UnknownOutcomeError struct {
 }
 
 func (e *UnknownOutcomeError) Error() string {
+	if e.Key == "" {
+		return fmt.Sprintf("the action has not run, but the outcome of its claim is unknown: %v; call again", e.Err)
+	}
 	return fmt.Sprintf("the outcome is unknown: %v; propose the same value for %q again with the key %q", e.Err, e.Slot, e.Key)
 }
 

@@ -51,8 +51,9 @@ type onceCall struct {
 	client *Client
 	begin  stream.OnceCall
 	noWait bool
-	doubts doubts // of its begins
-	seen   int    // the fencing number of the last run that a begin has found to be another's
+	again  func() bool // see KeepRecording
+	doubts doubts      // of its begins
+	seen   int         // the fencing number of the last run that a begin has found to be another's
 }
 
 // runOnce supersedes the run numbered takeOver, unless that is 0.
@@ -109,6 +110,9 @@ func (o *onceCall) claim(ctx context.Context) (answer stream.OnceAnswer, err err
 	if needed = err != nil && !refused && o.begin.Op == stream.OnceBegin && o.doubts.Load() > 0; answer.State == stream.OnceClaimed && claims.closed.Err() != nil {
 		needed, err = true, because(ErrUnavailable, ErrClosed) // a closed client could record no result
 	}
+	if _, waited := errors.AsType[*InProgressError](err); needed && !waited && !errors.Is(err, ErrConflict) {
+		err = &UnknownOutcomeError{Slot: o.begin.Name + "/once/", Err: err}
+	}
 	return answer, err
 }
 
@@ -161,6 +165,9 @@ func (o *onceCall) run(ctx context.Context, action Action, claim stream.OnceAnsw
 	}
 	// The work is done, so it is recorded even for a caller who has left.
 	answer, err := o.client.endRun(context.WithoutCancel(ctx), end)
+	for o.again != nil && errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrClosed) && o.again() {
+		answer, err = o.client.endRun(context.WithoutCancel(ctx), end)
+	}
 	if err == nil && answer.Won {
 		answer.Value, answer.Message = value, end.Body
 		return outcomeOf(answer, declared.cause)

@@ -12,13 +12,21 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
 // Each fault lasts longer than the lease, and the rivals are asking as it ends.
 func TestALiveOwnerKeepsItsClaimsThroughFaultsOfTheCluster(t *testing.T) {
 	heavy.Skip(t)
 	const lease = 2 * time.Second
-	s := startSite(t, local.Config{Groups: 5})
+	c := localtest.New(t, local.Config{Groups: 5, TLS: true, Mutual: true})
+	rig, err := local.NewRig(c, []workload.Fault{{Do: "heal"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(rig.Close)
+	localtest.StartAll(t, c)
+	s := site{c, t, feedClient(t, c)}
 	takeOver := func(c *client.Client, name string) error {
 		_, err := c.Once(t.Context(), name, nil, func(context.Context, int) ([]byte, error) { return nil, nil }, client.TakeOverAfter(lease), client.NoWait())
 		return err
@@ -48,6 +56,12 @@ func TestALiveOwnerKeepsItsClaimsThroughFaultsOfTheCluster(t *testing.T) {
 		})
 	}
 	claimed.Wait()
+	for _, side := range [][]int{{0, 1}, {2, 3}} { // after the second, no majority is left
+		s.check(rig.Apply(t.Context(), workload.Fault{Do: "isolate", Nodes: workload.Nodes{Numbers: side}}))
+		time.Sleep(lease * 3 / 2)
+	}
+	s.check(rig.Apply(t.Context(), workload.Fault{Do: "heal"}))
+	time.Sleep(lease)
 	for _, fault := range []struct {
 		verb  string
 		nodes []int

@@ -20,6 +20,9 @@ const (
 	// runPoll is how often a caller who waits asks whether the runner lives.
 	runPoll = 2 * time.Second
 
+	// recordPatience is for how long a runner tries to record its run, unless --timeout is given.
+	recordPatience = 30 * time.Second
+
 	exitStatusFormat = "exit status %d"
 )
 
@@ -42,6 +45,7 @@ every caller prints its standard output, of up to 64 MiB, and exits 0. If it
 exits with 1 to 127, every caller exits with that code.
 
 A caller waits for as long as the runner lives, or for --timeout if that is given.
+In an outage the runner tries for 30 s to record the end, or likewise for --timeout.
 COMMAND has its fencing number in VERDICT_FENCE, and is passed the runner's signals.
 
 If COMMAND is killed or interrupted, or exits with 128 or more, or its runner
@@ -87,13 +91,15 @@ func (o *onceRunOptions) run(cmd *cobra.Command, name string, command []string) 
 	defer c.Close()
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // a reader that has gone must not cost the result. To ignore the signal would pass that on to the command.
 	r := &runner{client: c, name: name, command: command, stdout: cmd.OutOrStdout(), stopped: cmd.Context(),
-		releaseOn: o.releaseOn, mayTakeOver: o.takeOver > 0 || o.takeOverAfter > 0}
+		releaseOn: o.releaseOn, mayTakeOver: o.takeOver > 0 || o.takeOverAfter > 0, patience: recordPatience}
+	opts = append(opts, client.KeepRecording(r.isPatient))
 
 	waiting := cmd.Context()
 	if cmd.Flags().Changed("timeout") {
 		var cancel context.CancelFunc
 		waiting, cancel = context.WithTimeout(waiting, o.timeout)
 		defer cancel()
+		r.patience = o.timeout
 	}
 	for wasOverdue := false; ; {
 		var result client.Result

@@ -39,8 +39,10 @@ type runner struct {
 	stopped     context.Context
 	releaseOn   []int
 	mayTakeOver bool
+	patience    time.Duration // with an outage, once the command has ended
 
-	fence     int // of its run, if it has had one
+	fence     int       // of its run, if it has had one
+	ended     time.Time // when the command did, or a part of its output was last stored
 	code      int
 	output    []byte // no more than just over maxOutput
 	unprinted error
@@ -83,7 +85,7 @@ func (r *runner) act(ctx context.Context, fence int) ([]byte, error) {
 	}
 
 	interrupted, whole := r.await(child, output, signals)
-	if r.code = child.ProcessState.ExitCode(); r.code < 0 {
+	if r.ended, r.code = time.Now(), child.ProcessState.ExitCode(); r.code < 0 {
 		r.code = exitSignalled + int(child.ProcessState.Sys().(syscall.WaitStatus).Signal())
 	}
 	switch failure := fmt.Errorf(exitStatusFormat, r.code); {
@@ -126,6 +128,9 @@ func (r *runner) await(child *exec.Cmd, output *os.File, signals <-chan os.Signa
 	return interrupted, whole
 }
 
+// isPatient reports whether to try again to record the run. Its output is lost otherwise, and its name is left in progress.
+func (r *runner) isPatient() bool { return r.stopped.Err() == nil && time.Since(r.ended) < r.patience }
+
 func (r *runner) part(fence, i int) string {
 	return fmt.Sprintf("%s/once/out/%d/%d", r.name, fence, i)
 }
@@ -140,13 +145,23 @@ func (r *runner) store(ctx context.Context, fence int) []byte {
 		parts = append(parts, client.Proposal{Slot: r.part(fence, len(parts)), Value: part})
 	}
 	for some := range slices.Chunk(parts, partsAtOnce) {
-		for i, answer := range r.client.ProposeMany(ctx, some) {
+		answers := r.client.ProposeMany(ctx, some)
+		for slices.ContainsFunc(answers, isUnanswered) && r.isPatient() {
+			answers = r.client.ProposeMany(ctx, some)
+		}
+		for i, answer := range answers {
 			if answer.Err != nil || !bytes.Equal(answer.Value, some[i].Value) {
 				return make([]byte, max(len(r.output), once.MaxBody+1))
 			}
 		}
+		r.ended = time.Now() // under a rate limit the parts take long
 	}
 	return fmt.Appendf(nil, outputFormat, len(r.output), sha256.Sum256(r.output))
+}
+
+func isUnanswered(a client.Answer) bool {
+	_, unknown := errors.AsType[*client.UnknownOutcomeError](a.Err)
+	return unknown && !errors.Is(a.Err, client.ErrDenied) || errors.Is(a.Err, client.ErrUnavailable)
 }
 
 // load is the inverse of store.

@@ -28,9 +28,7 @@ import (
 
 func requestFor(pattern string) string {
 	method, path, _ := strings.Cut(pattern, " ")
-	if method == "DELETE" {
-		path += "?before=1"
-	}
+	path += map[string]string{"DELETE /v1/chains/{name}": "?before=1", "DELETE /v1/once/{name}": "?token=" + aToken, "PUT /v1/once/{name}": "?run=0." + aToken}[pattern]
 	return head(method, strings.NewReplacer("{name}", "s", "{node}", "a", "{profile}", "heap", stream.WatchPath, stream.WatchPath+"?wait=0s").Replace(path))
 }
 
@@ -94,14 +92,13 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	admin := l.members[0].as(l.token("admin", access.Rights{Admin: true}, tomorrow))
 	observer := l.members[0].as(l.token("observer", access.Rights{Observe: true}, tomorrow))
 	l.start()
-	forUsers := []string{"GET /livez", "GET /readyz", "GET /votingz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
+	forUsers := []string{"GET /livez", "GET /readyz", "GET /votingz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream",
+		"POST /v1/heartbeats/{id}"} // a beat counts only for its own identity's runs
 	forObservers := append([]string{"GET /v1/status", "GET /v1/overview"}, forUsers...)
 	for _, pattern := range server.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions" || strings.HasSuffix(pattern, stream.WatchPath)
 		slot = slot || strings.Contains(pattern, stream.ChainsPath) && !strings.HasPrefix(pattern, "DELETE")
-		if strings.Contains(pattern, stream.OncePath) || strings.Contains(pattern, stream.HeartbeatsPath) {
-			continue // TestOnceKeepsToRightsAndIdentities has these
-		}
+		slot = slot || strings.Contains(pattern, stream.OncePath)
 		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot, observer: slices.Contains(forObservers, pattern)} {
 			if got := m.ask(requestFor(pattern)); !allowed {
 				got.isProblem(403, "forbidden")

@@ -198,7 +198,7 @@ func TestARunThatASealOvertakesIsNeverSaidNotToHaveHappened(t *testing.T) {
 	seal("half/once/7")
 	seal("fresh/once/7")
 	b.begin("half?take_over=1").stands(202, "in progress", 1)
-	b.begin("fresh").isProblem(503, "unavailable")
+	b.begin("fresh").isProblem(503, "not-begun")
 
 	eventually(t, "the name is retired", func() bool {
 		a.order("/v1/books/retire?prefix=day/", "")
@@ -224,4 +224,25 @@ func TestALongLogIsReplayedByOneRequestUnderARateLimit(t *testing.T) {
 	again := l.members[1].as(writer.client) // which begins near the end
 	again.begin("long").stands(200, "succeeded", 1)
 	again.begin("long?fingerprint="+strings.Repeat("0", 64)).isProblem(422, "mismatch")
+}
+
+// A loser meets a claim that is too young to have had a beat, and must not give it the age of the one before.
+func TestCallersWhoWaitTogetherTakeOverOnlyAfterEachOthersSilence(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	const due = 400 * time.Millisecond
+	a.begin("pay?lease=1h&heartbeat="+aToken+".1").stands(201, "claimed", 1)
+	var waiting []*conn
+	for _, m := range []*member{a, b, c} {
+		waiting = append(waiting, m.dial().send(head("POST", "/v1/once/pay?wait=60s&take_over_after="+due.String())))
+	}
+	time.Sleep(due / 2) // so that they see the next claim arrive
+	began := time.Now().Truncate(time.Millisecond)
+	a.begin("pay?take_over=1").stands(201, "claimed", 2)
+	for _, caller := range waiting {
+		caller.receive().has(`"claimed"`)
+	}
+	if took := time.Since(began); took < 3*due-5*time.Millisecond { // a claim states its time in whole milliseconds
+		t.Errorf("three takeovers took %v", took)
+	}
 }

@@ -47,8 +47,10 @@ type onceCall struct {
 	log      once.Call
 	answer   stream.OnceAnswer
 	problem  *problem.Problem // in place of the usual one for the outcome
+	proposed bool
 
 	// These are about the last record, if that is a claim.
+	timed   int       // the slot after the record that arrived is about
 	arrived time.Time // unless it was there from the start
 	silence ownerSilence
 }
@@ -118,7 +120,11 @@ func (c *onceCall) conclude(x *exchange, err error) node.Result {
 	case err == once.ErrNoRun:
 		c.problem = problem.NoSuchRun.Because("%v; give the run that your POST was told, as the same identity. Nothing was recorded", err)
 	case err != nil:
-		return resultOfFailure(err)
+		result := resultOfFailure(err)
+		if result.Outcome == node.Unavailable && c.Op == stream.OnceBegin && !c.proposed {
+			c.problem = problem.NotBegun.Because("%v; this request has claimed nothing: ask again, here or at another node", err)
+		}
+		return result
 	case !x.memory.Grow(bodyCopies * (len(c.answer.Value) + len(c.answer.Message))):
 		outcome = node.Overloaded
 	}
@@ -130,6 +136,7 @@ func (c *onceCall) Propose(slot, value string) (chain.Slot, error) {
 	if p := c.gate.checkNow(c.from, proposing, slot); p != nil {
 		return chain.Slot{}, p
 	}
+	c.proposed = true
 	return c.Slots.Propose(slot, value)
 }
 
@@ -161,6 +168,7 @@ func (c *onceCall) serve(ctx context.Context) error {
 // follow claims the name if the call is a begin, and may. While a run is in progress, it waits for as long as the call allows.
 func (c *onceCall) follow(ctx context.Context) error {
 	began := time.Now()
+	c.timed = c.log.Next
 	takeOver := func(claim once.Record) bool {
 		return claim.Fence == c.TakeOver || c.judge(ctx, claim) && c.TakeOverAfter > 0
 	}
@@ -194,8 +202,6 @@ func (c *onceCall) follow(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
-		} else if found.State == chain.Decided {
-			c.arrived = time.Now()
 		}
 	}
 }
@@ -211,6 +217,9 @@ func (c *onceCall) owner() once.Owner {
 
 // judge reports whether the owner of the last record, which is a claim, has been silent for both its lease and the caller's time.
 func (c *onceCall) judge(ctx context.Context, claim once.Record) (overdue bool) {
+	if c.timed != c.log.Next {
+		c.timed, c.arrived = c.log.Next, time.Now()
+	}
 	owner, since := claim.Owner(), c.arrived
 	limit := max(c.TakeOverAfter, time.Duration(owner.Lease)*time.Millisecond)
 	if c.silence = (ownerSilence{}); limit == 0 {

@@ -57,7 +57,7 @@ func TestACallerThatLeavesDuringItsClaimReleasesIt(t *testing.T) {
 				}
 				slot := job + "/once/" + strconv.Itoa(takeOver)
 				letGo = network.holdRepliesOnceDecided(t, c, slot)
-				if d.once(job, takeOver, timeout).result().kind() == "Unavailable" && c.holds(slot).kind() == "value" {
+				if d.once(job, takeOver, timeout).result().kind() == "OutcomeUnknown" && c.holds(slot).kind() == "value" {
 					return true
 				}
 				letGo()
@@ -118,7 +118,7 @@ func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
 						return refuse(503, "unavailable")(node, w, r)
 					}
 				})
-				if d.once(job, 0, timeout).result().kind() != "Unavailable" || len(claims) == 0 {
+				if d.once(job, 0, timeout).result().kind() != "OutcomeUnknown" || len(claims) == 0 {
 					return false
 				}
 				meanwhile(job, <-claims)
@@ -181,5 +181,30 @@ func TestACallThatIsRefusedForGoodWithdrawsNothing(t *testing.T) {
 		d.once(job, 1, patience).result().is(t, "Invalid")
 		d.begin("close", 0).result().is(t, "closed")
 		c.holds(job+"/once/0").is(t, "Undecided")
+	})
+}
+
+// A node that cannot read the name's log has proposed nothing, and says so. A withdrawal would cost the first run its fencing number.
+func TestACallInAnOutageIsUnavailableAndWithdrawsNothing(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		var begins, withdrawals atomic.Int64
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodDelete {
+				withdrawals.Add(1)
+			} else if r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, "/v1/once/") {
+				begins.Add(1)
+			}
+			return strings.HasPrefix(r.URL.Path, "/v1/once/") && refuse(503, "not-begun")(node, w, r)
+		})
+		untilClaimed(t, name, func(job string, timeout time.Duration) bool { // a try that is under way at the deadline is in doubt
+			begins.Store(0)
+			withdrawals.Store(0)
+			d := c.driver(t, name, f.environment...)
+			kind := d.once(job, 0, timeout).result().kind()
+			d.begin("close", 0).result().is(t, "closed")
+			return kind == "Unavailable" && begins.Load() > 0 && withdrawals.Load() == 0
+		})
 	})
 }

@@ -31,6 +31,7 @@ var (
 	NotOnce         = Kind{"not-once", "The name's slots hold something else", http.StatusUnprocessableEntity}
 	NoSuchRun       = Kind{"no-such-run", "The name has no such run", http.StatusConflict}
 	Unavailable     = Kind{"unavailable", "No majority is in reach", http.StatusServiceUnavailable}
+	NotBegun        = Kind{"not-begun", "The name cannot be claimed just now", http.StatusServiceUnavailable}
 	Conflict        = Kind{"conflicting-decisions", "The slot was decided more than once", http.StatusServiceUnavailable}
 	Overloaded      = Kind{"overloaded", "The node is overloaded", http.StatusTooManyRequests}
 	AnswerTooLarge  = Kind{"answer-too-large", "The answer has no room for this result", http.StatusServiceUnavailable}

@@ -214,5 +214,5 @@ func isAnswer(request *http.Request, response *http.Response) bool {
 
 // IsRejection reports whether a node's refusal says that the request has changed nothing, and never will.
 func (e *ListError) IsRejection() bool {
-	return e.Status >= http.StatusBadRequest && e.Status < http.StatusTooManyRequests
+	return e.Status >= http.StatusBadRequest && e.Status < http.StatusTooManyRequests || strings.HasSuffix(e.Type, ":not-begun")
 }

@@ -330,6 +330,7 @@ class Call {
       this.#refused(new UnavailableError(`${attempt.node.address} has a release that does not serve once; upgrade it`), attempt.node);
     } else if (error instanceof UnavailableError) {
       if (response.status === 429) [this.#shed, this.cluster.shedAt] = [true, performance.now()];
+      if (problem?.type === 'urn:verdict:problem:not-begun') this.request.inDoubt--;
       this.#refused(error, attempt.node);
     } else if (response.cluster) {
       this.request.inDoubt--;

@@ -9,7 +9,7 @@ import {Cluster, holding, type Limit, NOT_VERDICT, ONCE_PATH} from './cluster.js
 import {Ends} from './ends.js';
 import {
   AbandonError, ConflictError, DeniedError, FailedError, FinalFailureError, InProgressError, InvalidError, NothingHappenedError, NotRecordedError,
-  ReleasedError, ResultLostError, UnavailableError, UnfinishedError,
+  OutcomeUnknownError, ReleasedError, ResultLostError, UnavailableError, UnfinishedError,
 } from './errors.js';
 import {Heartbeat} from './heartbeat.js';
 import {drawKeys} from './keys.js';
@@ -149,7 +149,8 @@ export class Once {
     } catch (error) {
       // If one copy of a begin is invalid, so are all.
       if (this.#doubts && !(error instanceof InvalidError)) this.runs.claims.withdraw(this.#request('DELETE', {token: this.#token, fingerprint: this.#fingerprint}));
-      throw error;
+      const isUnanswered = error instanceof UnavailableError || error instanceof DeniedError;
+      throw this.#doubts && isUnanswered ? new OutcomeUnknownError(`${this.name}/once/`, '', error) : error;
     }
   }
 

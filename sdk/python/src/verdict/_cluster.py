@@ -325,6 +325,7 @@ class _Call:
         elif isinstance(error, Unavailable):
             if response.status == 429:
                 self._shed, self._cluster.shed_at = True, monotonic()
+            self._request.in_doubt -= problem["type"] == "urn:verdict:problem:not-begun"
             self._refused(error, node)
         elif response.cluster:
             self._request.in_doubt -= 1

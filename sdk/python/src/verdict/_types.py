@@ -120,13 +120,18 @@ class Conflict(VerdictError):
 
 
 class OutcomeUnknown(VerdictError):
-    """A proposal was sent and not answered, and may win at any time. To find out, propose the same value with `key`."""
+    """A proposal was sent and not answered, and may win at any time. To find out, propose the same value with `key`.
+
+    From `once` it has no key, and says that a claim was not answered. The action has not run, so call `once` again.
+    """
 
     def __init__(self, slot: str, key: str, reason: str) -> None:
         super().__init__(slot, key, reason)
         self.slot, self.key, self.reason = slot, key, reason
 
     def __str__(self) -> str:
+        if not self.key:
+            return f"the action has not run, but the outcome of its claim is unknown: {self.reason}; call again"
         return f"the outcome is unknown: {self.reason}; propose the same value for {self.slot!r} again with this error's key"
 
 

@@ -83,6 +83,12 @@ public abstract sealed class VerdictException extends RuntimeException {
       this.proposal = proposal;
     }
 
+    /** A claim of {@code once} was not answered. A program may make the proposal again, so that is for a slot which is no part of the name's log. */
+    OutcomeUnknown(String name, Throwable cause) {
+      super("the action has not run, but the outcome of its claim is unknown: %s; call again".formatted(cause.getMessage()), cause);
+      proposal = new Proposal(name + "/once/", "");
+    }
+
     /** Returns the proposal with its key. To find out what became of it, propose it again. */
     public Proposal proposal() {
       return proposal;
