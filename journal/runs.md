@@ -213,6 +213,9 @@ That reader wrote nine more planted bugs, knowing only the first twelve's one-li
 vote for an earlier ballot. The other two have only unit tests. No run of the protocol seems to reach the check for a fenced vote in `countsInRun`, since a voter adopts the home's epoch first. And a mark that is matched by name does harm only if
 a node drops one slot of a run, as it does on a stalled disk. The model never does that.
 
+A third reader planted six bugs in reads in runs. **The rungs for runs found three.** No rung had two reads, or a read of a retired slot, and three new ones find the rest.
+The rung with a floor had also made a plain check fail as vacuous, since it required a decision in a run, which a floor forbids.
+
 `peak-wipe` once missed its deadlines on an overloaded machine, where calls took half a second before any fault. On a quiet one it kept every promise in twelve runs, with a longest wait of 511 ms.
 
 ## Wrong guesses

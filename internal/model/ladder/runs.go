@@ -26,6 +26,9 @@ func runRungs() []rung {
 			{Replicas: 3, Proposers: 2, Slots: 2},                                        // votes for a part of a run
 			{Replicas: 3, Proposers: 1, Slots: 3, Reads: 1, OneReader: true},             // two runs in one flush
 			{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, OneReader: true, Crashes: 1}, // a run that comes during a flush
+			{Replicas: 3, Proposers: 1, Reads: 2, OneReader: true, Prompt: true},         // bits that answer an earlier read
+			{Replicas: 5, Proposers: 1, Reads: 2, OneReader: true, Prompt: true},         // a read that meets another in its run
+			{Replicas: 3, Proposers: 1, Reads: 1, Retire: true, Prompt: true},            // a slot whose record is gone
 			{Replicas: 3, Proposers: 1, Retries: 1, Reads: 1, Floor: true, Prompt: true},
 			{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},
 			{Replicas: 3, Proposers: 1, Seal: true, Prompt: true},
