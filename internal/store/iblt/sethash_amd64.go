@@ -8,9 +8,10 @@ import (
 )
 
 // The library's counter mode allocates for each stream, takes one block for each instruction, and writes to memory.
-// The assembly sums the stream straight from the registers, and with AVX-512 takes four blocks at once.
+// The assembly sums the stream straight from the registers, and takes two or four blocks at once where it can.
 var (
 	has512 = cpu.X86.HasAVX512VAES && cpu.X86.HasAVX512BW
+	has256 = has128 && hasVAES() // as on AMD's Zen 3. Package cpu tells of VAES only beside AVX-512
 	has128 = cpu.X86.HasAES && cpu.X86.HasAVX2
 )
 
@@ -37,6 +38,8 @@ func (s *SetHash) addInRegisters(h Digest, times uint16) bool {
 		return false // the assembly counts in 64 bits, without a carry
 	case has512:
 		addStream512(s, &roundKeys, &h, times)
+	case has256:
+		addStream256(s, &roundKeys, &h, times)
 	case has128:
 		addStream128(s, &roundKeys, &h, times)
 	default:
@@ -47,6 +50,11 @@ func (s *SetHash) addInRegisters(h Digest, times uint16) bool {
 
 //go:noescape
 func addStream512(s *SetHash, keys *[11][2]uint64, counter *Digest, times uint16)
+
+//go:noescape
+func addStream256(s *SetHash, keys *[11][2]uint64, counter *Digest, times uint16)
+
+func hasVAES() bool
 
 //go:noescape
 func addStream128(s *SetHash, keys *[11][2]uint64, counter *Digest, times uint16)

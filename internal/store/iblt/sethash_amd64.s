@@ -80,6 +80,50 @@ quarter:
 	VZEROUPPER
 	RET
 
+// The same for two blocks in each register. Y12 holds the round key.
+#define COUNT2(y) VPSHUFB Y9, Y8, y; VPADDQ Y10, Y8, Y8
+#define ROUND2(op, at) VBROADCASTI128 at(SI), Y12; op Y12, Y0, Y0; op Y12, Y1, Y1; op Y12, Y2, Y2; op Y12, Y3, Y3; op Y12, Y4, Y4; op Y12, Y5, Y5; op Y12, Y6, Y6; op Y12, Y7, Y7
+#define SUM2(y, at) VPMULLW Y11, y, y; VPADDW at(DI), y, y; VMOVDQU y, at(DI)
+
+// func addStream256(s *SetHash, keys *[11][2]uint64, counter *Digest, times uint16)
+TEXT ·addStream256(SB), NOSPLIT, $0-26
+	MOVQ    s+0(FP), DI
+	MOVQ    keys+8(FP), SI
+	MOVQ    counter+16(FP), AX
+	MOVWLZX times+24(FP), BX
+
+	VBROADCASTI128 reverse<>(SB), Y9
+	VBROADCASTI128 steps<>+32(SB), Y10
+	VMOVD          BX, X11
+	VPBROADCASTW   X11, Y11
+	VBROADCASTI128 (AX), Y8
+	VPSHUFB        Y9, Y8, Y8
+	VPADDQ         steps<>(SB), Y8, Y8
+
+	MOVQ $8, CX
+
+eighth:
+	COUNT2(Y0); COUNT2(Y1); COUNT2(Y2); COUNT2(Y3); COUNT2(Y4); COUNT2(Y5); COUNT2(Y6); COUNT2(Y7)
+	ROUND2(VPXOR, 0)
+	ROUND2(VAESENC, 16); ROUND2(VAESENC, 32); ROUND2(VAESENC, 48); ROUND2(VAESENC, 64); ROUND2(VAESENC, 80)
+	ROUND2(VAESENC, 96); ROUND2(VAESENC, 112); ROUND2(VAESENC, 128); ROUND2(VAESENC, 144); ROUND2(VAESENCLAST, 160)
+	SUM2(Y0, 0); SUM2(Y1, 32); SUM2(Y2, 64); SUM2(Y3, 96); SUM2(Y4, 128); SUM2(Y5, 160); SUM2(Y6, 192); SUM2(Y7, 224)
+	ADDQ $256, DI
+	DECQ CX
+	JNZ  eighth
+
+	VZEROUPPER
+	RET
+
+// func hasVAES() bool
+TEXT ·hasVAES(SB), NOSPLIT, $0-1
+	MOVL  $7, AX
+	XORL  CX, CX
+	CPUID
+	BTL   $9, CX
+	SETCS ret+0(FP)
+	RET
+
 // The same for one block in each register. X12 holds the round key, or what is summed.
 #define COUNT1(x) VPSHUFB X9, X8, x; VPADDQ X10, X8, X8
 #define ROUND1(op, at) VMOVDQU at(SI), X12; op X12, X0, X0; op X12, X1, X1; op X12, X2, X2; op X12, X3, X3; op X12, X4, X4; op X12, X5, X5; op X12, X6, X6; op X12, X7, X7
