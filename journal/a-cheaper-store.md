@@ -83,10 +83,10 @@ The other four calls take 1 to 2 µs each, and 1% of a node under `switch`. Mapp
 | One record in the log for a run, and one for its marks | Not built. A [salvage](bug-salvage-of-a-damaged-vote.md) needs each decision whole, and parity takes 32 KiB a commit. |
 | Keeping a slot in its run's memory, or one index for the node | Not built. The copy takes about 100 ns with its allocation, and digests and checkpoints would each wait about 40 more for scattered records. |
 | A cheaper digest | Not built. It needs a key that the nodes share, and a pass over all stored records. Sixteen lanes of SHA-256 in assembly would save under 100 ns, and nothing without AVX-512. |
-| Merging sixteen runs at a time | Not built. At 100 million records it would save 1.3 passes of 300 ns, and add eight filters of 20 ns. Each page of a listing would read from eight more runs. |
+| Merging sixteen runs at a time | Not built. At 100 million records it would save a pass of 300 ns, and add eight filters of 20 ns. Each page of a listing would read from eight more runs. |
 
 ## Wrong guesses
 
 - *"Prefetching six writes ahead hides the wait."* Each lock between two prefetches seems to wait for the last one's page table. A burst of 48 writes before any lock does better.
 - *"Halving the work for each write is a matter of layout."* It gained a seventh. The rest is a dozen steps of 20 to 60 ns.
-- *"Fourteen seconds show the gain."* With larger checkpoints such a run ended before its first merge, and the store seemed a tenth cheaper than it is.
+- *"Fourteen seconds show the gain."* With larger checkpoints such a run ended before its first merge, and the store seemed 7% cheaper than it is.

@@ -41,7 +41,7 @@ const (
 	// shardHeaderBytes hold a shard's seed, the length and the count of its segments, and its width.
 	shardHeaderBytes = 20
 	// narrowRuns is how many of the oldest runs of the stack may have narrow or halved filters. With a base run that makes
-	// seven, which together pass under 3% of new slots.
+	// seven, which together pass about 3% of new slots.
 	narrowRuns = 6
 	// narrowFiles is the least size of a run that has them, in tables. A smaller run saves too little memory.
 	narrowFiles = 4
