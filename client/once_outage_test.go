@@ -1,11 +1,16 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,9 +20,28 @@ import (
 
 // inAnOutage tells a story of a client that reaches no node.
 func inAnOutage(t *testing.T, story func(t *testing.T, c *Client)) {
+	withDialer(t, func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("refused") }, story)
+}
+
+// withAnswers tells a story of a client whose nodes give each request the status and the body that answer returns.
+func withAnswers(t *testing.T, answer func() (int, string), story func(t *testing.T, c *Client)) {
+	withDialer(t, func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil {
+				_, _ = io.Copy(io.Discard, r.Body)
+				status, body := answer()
+				fmt.Fprintf(far, "HTTP/1.0 %d\r\nVerdict-Cluster: %s\r\n\r\n%s", status, strings.Repeat("1", 32), body)
+			}
+		}()
+		return near, nil
+	}, story)
+}
+
+func withDialer(t *testing.T, dial func(context.Context, string, string) (net.Conn, error), story func(t *testing.T, c *Client)) {
 	synctest.Test(t, func(t *testing.T) {
-		refuse := func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("refused") }
-		c, err := New([]string{"a:1", "b:1"}, WithCluster(strings.Repeat("1", 32)), WithDialer(refuse))
+		c, err := New([]string{"a:1", "b:1"}, WithCluster(strings.Repeat("1", 32)), WithDialer(dial))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -50,5 +74,41 @@ func TestInAnOutageTheEndsOfRunsDoNotTimeOutOneAfterAnother(t *testing.T) {
 		}
 		ends.Wait()
 		atMost(t, "the time of all ends", time.Since(began), 2*DefaultTimeout)
+	})
+}
+
+func TestAnEndThatIsShedOutlastsItsTimeoutButNotForEver(t *testing.T) {
+	shed := func() (int, string) { return http.StatusTooManyRequests, `{"type":"urn:verdict:problem:overloaded"}` }
+	withAnswers(t, shed, func(t *testing.T, c *Client) {
+		began := time.Now()
+		_, err := c.endRun(t.Context(), stream.OnceCall{Op: stream.OnceEnd, Name: "job"})
+		if took := time.Since(began); !errors.Is(err, ErrOverloaded) || took != time.Minute {
+			t.Errorf("it gave up after %v: %v", took, err)
+		}
+	})
+}
+
+// They take longer in all than an end's timeout, so none may go out of turn merely for having waited.
+func TestEndsTakeTurnsWhileTheyAreAnswered(t *testing.T) {
+	var open atomic.Int32
+	withAnswers(t, func() (int, string) {
+		if open.Add(1) > 2 {
+			t.Error("over 128 KiB of ends are in flight")
+		}
+		time.Sleep(time.Second)
+		open.Add(-1)
+		return http.StatusCreated, `{"state":"succeeded","fence":1}`
+	}, func(t *testing.T, c *Client) {
+		var ends sync.WaitGroup
+		began, end := time.Now(), stream.OnceCall{Op: stream.OnceEnd, Name: "job", Body: strings.Repeat("v", 65000)}
+		for range 60 {
+			ends.Go(func() {
+				if _, err := c.endRun(t.Context(), end); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		ends.Wait()
+		atMost(t, "the time of all ends", time.Since(began), 30*time.Second)
 	})
 }

@@ -316,14 +316,14 @@ A second reader found the tests without stamps as strict as before: they run wha
 
 ## The packages' tests of `once`, without renewals
 
-A live owner no longer writes records, so tests in `sdk/conformance` that waited for its Nth renewal now wait until the nodes have a beat for its run, at least as long after. No second reader has checked these.
+A live owner no longer writes records, so tests in `sdk/conformance` that waited for its Nth renewal now wait until the nodes have a beat for its run, at least as long after.
 
 | test | what changed, and why |
 |---|---|
 | `TestALiveOwnerKeepsItsClaim...`, `TestAnOwnerKeepsItsClaimAndRecords...`, `TestAnOwnerWithoutAFreeDescriptor...`, `TestNoCallOfJavasNeedsTheCommonPool`, and the three tables of `python_busy_linux_test.go` | They wait for a beat. The first checks that nothing was written, in place of a renewal's layout. |
 | `TestRenewalsEndWithTheirRun`, now `TestARunLeavesTheHeartbeatWhenItEnds` | The same, and another run keeps the heartbeat going. The case of a renewal that wins unheard is gone with the renewals. |
-| `TestACallerThatLeavesDuringItsClaimReleasesIt` | The caller gets *unavailable*, as in Go. *Outcome unknown* named a slot and a key to propose again, which a caller of `once` no longer has. |
-| `TestAReleaseStopsALateClaimAndSparesAnothersRun` | The same, and the late claim is a request, not a record. A rival's run replaces the twin, since two calls no longer send the same claim. |
+| `TestACallerThatLeavesDuringItsClaimReleasesIt` | For a while it expected *unavailable* in place of *outcome unknown*. That is undone. |
+| `TestAReleaseStopsALateClaimAndSparesAnothersRun` | The late claim is a request, not a record. A rival's run replaces the twin, since two calls no longer send the same claim. |
 | `TestSmallResultsReplaceTheirRenewalsAndOutlastARateLimit`, now `TestResultsOutlastARateLimit` | It demands beats during the 13 s of refusals, where it bounded the renewals. |
 | `TestAResultThatIsMuchLargerThanARenewalWaitsItsTurn`, now `TestAResultWaitsItsTurn` | The window counts bytes, so its 32 results have 3,584 bytes in place of 500. The last is now tiny, and must wait too. **Up to 256 small results may be in flight, where a client began with 32.** |
 | `TestLargeResultsShareNoConnection...`, now `TestResultsAndBeatsShareNoConnectionWithOtherCalls` | Beats have the connections that claims and renewals had. A claim is now an ordinary call, which the heartbeat covers from before it is sent. Small results share the connections of large ones, behind at most 128 KiB. |
@@ -333,6 +333,9 @@ A live owner no longer writes records, so tests in `sdk/conformance` that waited
 | Python: "their sockets are full for a while" | It takes 40 runs to fill them, since results no longer go to the children. |
 | `TestABurstOfLargeResultsIsRecordedAndKeepsItsClaimsMeanwhile` | Go now has the 150 results of the other clients, where it had 750 to get the same wait of 24 s. **That is a loss:** it spread its results over five nodes, and now keeps to one, with one node's rate. With 750 the test failed, since they were not all recorded in its 60 s. |
 | `TestADistantClientOpensAsManyBatchesAsItNeeds` | It tells requests apart by their URL too, since a begin has no body. |
+
+A second reader found that *unavailable* broke a promise of 0.3.0, that nothing was sent. The clients are mended, and both tests expect *outcome unknown* again.
+The waits for a beat are as long as those for renewals were. Go's burst stays at 150, and stays a loss: [there was no cheap way](once-in-the-server.md#a-second-reading) to spread its results.
 
 ## A replica that has only closed a span
 
@@ -348,20 +351,6 @@ For this bug the test then took any promise that the model finds broken. A secon
 
 Between the run that showed the collapse and the runs that pass, the model changed in three ways. A goroutine that has computed for 10 ms now queues for the core, where a checkpoint had held it for over a second.
 A socket says how long ago its data came. And the capacity is measured with 100 callers in place of 200. The first makes nodes less likely to stall, so we ran the old nodes again with all three: **they fail 16 seeds of 16.**
-No limit, price or share was changed. `Occupy`, which tests use to fill a node, now also takes the places that are kept for small windows. A second reader has yet to check these.
-
-## Tests of the client's own state machine for `once`
-
-The nodes now run it, so tests that played it on slots in memory have no subject. No second reader has checked the replacements.
-
-| removed | what stands for it |
-|---|---|
-| `client/once_lease_test.go`: the longer of two times, claims without a time, seals | `internal/server/once_test.go`, on real nodes. It bounds a takeover's time from below only, since its clock is real. |
-| the same file: a live owner, a panic, an owner that is fenced | `client/heartbeat_test.go` and `TestASupersededOwnerGetsItsSuccessorsResult`. No renewal can win unanswered any more. |
-| `client/once_ends_test.go`, its known issue, and two tests of urgent lanes | `TestABurstOfResultsOnASlowLinkIsRecordedAndCostsNoClaim`, and the bursts in `sdk/conformance` |
-| three tests of how renewals and results share a rate | `TestBeatsWaitForNoOtherCallAndTakeNoneOfTheRate` |
-
-The tests of a flood, of the proxy's budget and of a killed owner now send the new requests in place of the records. That of a caller's deadline has a dialer that refuses, in place of simulated streams.
 No limit, price or share was changed. `Occupy`, which tests use to fill a node, now also takes the places that are kept for small windows.
 
 A second reader ran the old nodes with the new model, and they failed 16 seeds of 16. The new nodes pass those seeds with 200 callers too, so they do not need that change. `Occupy` still leaves a node without a place.
@@ -371,3 +360,20 @@ But the model's links are all alike and short, so it missed [a window that one b
 
 `TestAnEarlierTripwireThatComesBackNeitherMakesNorHidesACopy` failed in 2 runs of 30. It plays a replay of the journal with `fallocate`, which probably can leave a log's two times a tick apart, as a restore does.
 The test now follows that with `touch`, which makes them equal, and passed 100 runs. What it expects is unchanged.
+
+## Tests of the client's own state machine for `once`
+
+The nodes now run it, so tests that played it on slots in memory have no subject.
+
+| removed | what stands for it |
+|---|---|
+| `client/once_lease_test.go`: the longer of two times, claims without a time, seals | `internal/server/once_test.go`, on real nodes. It bounds a takeover's time from below only, since its clock is real. |
+| the same file: a live owner, a panic, an owner that is fenced | `client/heartbeat_test.go` and `TestASupersededOwnerGetsItsSuccessorsResult`. No renewal can win unanswered any more. |
+| `client/once_ends_test.go`, its known issue, and two tests of urgent lanes | `TestABurstOfResultsOnASlowLinkIsRecordedAndCostsNoClaim`, and the bursts in `sdk/conformance` |
+| three tests of how renewals and results share a rate | `TestBeatsWaitForNoOtherCallAndTakeNoneOfTheRate` |
+
+The tests of a flood, of the proxy's budget and of a killed owner now send the new requests in place of the records. That of a caller's deadline has a dialer that refuses, in place of simulated streams.
+The walk of all routes in HTTP/2 gives a begin a token, since it makes each request twice, and the second would otherwise meet the first's claim.
+
+A second reader found two things untested, and restored them. The walk of all routes with three kinds of rights had skipped those of `once` and of heartbeats.
+And nothing showed that Go's ends take turns, or outlast a rate limit but not for ever: `client/once_outage_test.go` now does. A takeover that comes somewhat late still fails no test.

@@ -99,3 +99,22 @@ Wrong guesses:
 - **After an outage a rival will come before the next beat.** So a node waited a quarter of the lease and asked again. The test passed without that too: beats wait in the sockets of paused nodes, and are quicker than a search of the log. It was removed.
 - **The endpoints are enough for `once`, as they are for chains.** A Go client with one endpoint used to outlive it, through the map. It now fetches the map once a run has lasted 50 ms.
 - **A caller that only looks cannot miss its own claim.** A begin that got no answer can win later, after a release. The caller then waited for itself. It now begins again when it sees another run.
+
+## A second reading
+
+| fault | mended by |
+|---|---|
+| Several requests waited to take over. A loser gave the winner's claim the age of the one before, found no beat for it yet, and took over at once. Three takeovers of 400 ms each came within 812 ms. | The time of arrival belongs to one slot. |
+| A command that ended in an outage of 10 s lost its output, and left its name in progress. | The runner tries for 30 s. A library's caller holds the result and can keep it elsewhere, so there this is an option. |
+| An unanswered claim was *unavailable*, which 0.3.0 said only if nothing was sent. | It is *outcome unknown* again. |
+| Any `503` left a claim in doubt. So a call in an outage made `close` take 5 s, and its withdrawal could bind the name and use up the first fencing number. | A node that has proposed nothing answers `not-begun`. A frozen node, or the proxy, still leaves the claim in doubt. |
+| To forget half of 250,000 heartbeats held up every beat for 1.1 s, on a busy machine. Each `verdict once run` has a heartbeat of its own, so that day comes. | It sorts their ages in place of their names, in 0.13 s. |
+
+Nine partitions that left no majority, for longer than the lease, cost none of 20 owners its claim. In a rolling upgrade with TLS, the Python packages of both releases shared 54 names, and none ran twice.
+
+**Go's first calls are dearer because of HTTP itself.** In a profile of 32 callers, the client's and the node's handling of two requests took about 45% of the time, and the test's relay about 10%. The rules of `once`, with their reads and proposals, took 18%.
+On a stream many calls share a system call and need no goroutine.
+
+**Go's results keep to one node's rate.** Only two large ones are in flight, so they are delayed and never refused, and the client does not move on. To give each the next node would cost a hedge at every node that is down, or behind a balancer.
+
+**A silence can be overstated for a run that its live client has left.** After 64 different beats a node no longer knows when the number was dropped, and counts from the claim. That takes a client with far shorter leases beside it.

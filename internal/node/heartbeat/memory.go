@@ -2,7 +2,6 @@ package heartbeat
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -67,10 +66,18 @@ func (m *memory) note(id string, held stream.Numbers, now time.Time) {
 }
 
 func (m *memory) forgetOlderHalf() {
-	ids := slices.SortedFunc(maps.Keys(m.byID), func(a, b string) int { return m.byID[a].latest().Compare(m.byID[b].latest()) })
-	for _, id := range ids[:len(ids)/2] {
-		m.since, m.bytes = m.byID[id].latest(), m.bytes-m.byID[id].bytes()
-		delete(m.byID, id)
+	ages := make([]time.Duration, 0, len(m.byID)) // every beat waits for this, and plain numbers are the quickest to sort
+	now := time.Now()
+	for _, h := range m.byID {
+		ages = append(ages, now.Sub(h.latest()))
+	}
+	slices.Sort(ages)
+	m.since = now.Add(-ages[len(ages)/2])
+	for id, h := range m.byID {
+		if !h.latest().After(m.since) {
+			m.bytes -= h.bytes()
+			delete(m.byID, id)
+		}
 	}
 }
 
