@@ -125,3 +125,23 @@ func TestAPackageOfTheLastReleaseAndANewOneNeverBothRunAName(t *testing.T) {
 		both[1].leasing(name+" dies", lease, patience).running(t, 2)
 	})
 }
+
+func TestTheShippedProxiesCarryRunsAndTheirHeartbeats(t *testing.T) {
+	const lease = 3 * time.Second
+	c := startCluster(t, local.Config{Nodes: 3})
+	nginx, _ := c.startProxy(t, "nginx.conf")
+	haproxy, _ := c.startProxy(t, "haproxy.cfg")
+	forEach(t, clients, func(t *testing.T, job string) {
+		drivers := []*driver{c.behind(t, job, nginx, token), c.behind(t, job, haproxy, token)}
+		for i, owner := range drivers {
+			for _, result := range []string{"", strings.Repeat("x", 65_000)} {
+				name := fmt.Sprint(job, "//", i, "/", len(result))
+				run := owner.leasing(name, lease, patience).running(t, 1)
+				follower := drivers[1-i].leasing(name, lease, patience)
+				c.awaitBeat(t, name, 0)
+				run.end("return", result).result().is(t, "ran", result, "1")
+				follower.result().is(t, "replayed", result, "1")
+			}
+		}
+	})
+}
