@@ -33,20 +33,15 @@ func (c *Client) Identity() (name string, known bool) {
 //
 // It fails as [Client.Ping] does.
 func (c *Client) AwaitsOpening(ctx context.Context) (bool, error) {
-	m, err := c.fetchMap(ctx)
-	return err == nil && m.Restore.NeedsName(), err
-}
-
-func (c *Client) fetchMap(ctx context.Context) (*topology.Map, error) {
 	reply, err := c.lanes[plainLane].ask(ctx, stream.Call{Kind: stream.GetMap}, true)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	m, err := topology.ParseForRouting([]byte(reply.Value))
 	if err != nil {
-		return nil, because(ErrUnavailable, err)
+		return false, because(ErrUnavailable, err)
 	}
-	return m, nil
+	return m.Restore.NeedsName(), nil
 }
 
 // admit takes what a node has said of its cluster and of the client's identity, and any error in asking it. It returns

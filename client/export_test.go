@@ -1,6 +1,10 @@
 package client
 
-import "github.com/verdict-project/verdict/internal/cluster/topology"
+import (
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
 
 // HasMap reports whether the client has fetched the cluster's map.
 func (c *Client) HasMap() bool {
@@ -11,3 +15,9 @@ func (c *Client) HasMap() bool {
 
 // Adopt gives the client a map, as if a node had sent it.
 func (c *Client) Adopt(m *topology.Map) { c.adopt(m) }
+
+// MayCallOnceAt reports whether the map has given the client that address for its beats.
+func (c *Client) MayCallOnceAt(address string) bool {
+	nodes := c.heartbeat.lister.nodes.Load()
+	return nodes != nil && slices.Contains(*nodes, address)
+}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -183,4 +184,29 @@ func TestACallThatIsRefusedForGoodWithdrawsNothing(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	c.Close() // which waits for withdrawals
+}
+
+// The client's first run is a short one, and the new node joins during its second.
+func TestAClientThatCallsOnlyOnceFollowsTheMap(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	c := nodes.connect(t, nodes.endpoints()[:1])
+	knows := func(node int) error {
+		return eventually(func() error {
+			if !c.MayCallOnceAt(nodes.address(3 * node)) {
+				return fmt.Errorf("the client does not know node %d", node)
+			}
+			return nil
+		})
+	}
+	expectRun(t, 1, true)(c.Once(within(t, patience), freshSlot(), request, numbered))
+	if err := knows(1); err != nil {
+		t.Error(err)
+	}
+	expectRun(t, 1, true)(c.Once(within(t, patience), freshSlot(), request, func(ctx context.Context, fence int) ([]byte, error) {
+		if err := cmp.Or(nodes.replace(nodes.nodes[2]), knows(3)); err != nil {
+			t.Error(err)
+		}
+		return numbered(ctx, fence)
+	}))
 }

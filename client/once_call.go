@@ -27,8 +27,8 @@ import (
 const (
 	withdrawalTimeout = 30 * time.Second
 	maxWithdrawals    = 10_000 // at once
-	// A run that lasts for longRun is worth the request for a map.
-	longRun = 50 * time.Millisecond
+	// mapCheck is how often a client with runs asks whether the map has changed.
+	mapCheck = 2 * time.Second
 	// closeGrace is how long Close waits for open claims.
 	closeGrace = 5 * time.Second
 
@@ -80,7 +80,9 @@ func (c *Client) runOnce(ctx context.Context, name string, request []byte, takeO
 	answer, err := o.claim(ctx)
 	if err != nil {
 		return Result{}, err
-	} else if answer.State == stream.OnceClaimed {
+	}
+	defer c.followMap()()
+	if answer.State == stream.OnceClaimed {
 		return o.run(ctx, action, answer)
 	}
 	return outcomeOf(answer, nil)
@@ -150,7 +152,6 @@ func (o *onceCall) withdraw(ctx context.Context) {
 // run runs the action, whose claim has just won, and records its end. From here on the errors of calls to
 // Verdict are kept as text, because ErrUnavailable, ErrMismatch and the like would say that nothing has run.
 func (o *onceCall) run(ctx context.Context, action Action, claim stream.OnceAnswer) (Result, error) {
-	defer time.AfterFunc(longRun, o.client.learnNodes).Stop()
 	value, err := action(ctx, claim.Fence)
 	end := stream.OnceCall{Op: stream.OnceEnd, Name: o.begin.Name, Run: claim.Run, Body: string(value)}
 	declared, isDeclared := err.(declaration)
@@ -287,16 +288,30 @@ func (c *Client) spareWay(err error) (_ *lister, address string) {
 	return nil, ""
 }
 
-// learnNodes fetches the map, unless the client has it or is at that. An open run then outlives the client's endpoints.
-func (c *Client) learnNodes() {
-	c.mu.Lock()
-	known := c.latest != nil || c.maxConnections == 0
-	c.mu.Unlock()
-	if !known && c.claims.learning.CompareAndSwap(false, true) {
-		defer c.claims.learning.Store(false)
-		if m, err := c.fetchMap(c.open); err == nil {
-			c.adopt(m)
-		}
+// followMap keeps the client's map fresh until stop is called, so that its runs outlive its endpoints. Only a reply on a stream tells of a newer map.
+func (c *Client) followMap() (stop func()) {
+	f := &c.claims
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.followers++; !f.following && c.maxConnections > 0 {
+		f.following = true
+		go func() {
+			for again := true; again; {
+				round, cancel := context.WithTimeout(c.open, mapCheck)
+				_, _ = c.lanes[plainLane].ask(round, stream.Call{Kind: stream.Probe, Slot: stream.ProbePrefix + rand.Text()}, true)
+				<-round.Done()
+				cancel()
+				f.mu.Lock()
+				again = f.followers > 0 && c.open.Err() == nil
+				f.following = again
+				f.mu.Unlock()
+			}
+		}()
+	}
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.followers--
 	}
 }
 
@@ -317,10 +332,11 @@ func (c *Client) spreadOnce(m *topology.Map) {
 
 // openClaims are a client's calls from their first begin until they may run, or have left and been withdrawn.
 type openClaims struct {
-	lister   *lister
-	learning atomic.Bool // see learnNodes
+	lister *lister
 
 	mu          sync.Mutex
+	followers   int // see followMap
+	following   bool
 	closed      context.Context // ends when Close begins
 	close       context.CancelFunc
 	open        sync.WaitGroup

@@ -97,7 +97,7 @@ Wrong guesses:
 - **A connection for each call will do, as it does for chains.** At 1 Mbit/s a thousand begins had not ended after three minutes, and the client held 7,000 descriptors. Each late call was hedged, and each hedge began a handshake.
   With TLS the calls now share a connection in HTTP/2.
 - **After an outage a rival will come before the next beat.** So a node waited a quarter of the lease and asked again. The test passed without that too: beats wait in the sockets of paused nodes, and are quicker than a search of the log. It was removed.
-- **The endpoints are enough for `once`, as they are for chains.** A Go client with one endpoint used to outlive it, through the map. It now fetches the map once a run has lasted 50 ms.
+- **The endpoints are enough for `once`, as they are for chains.** A Go client with one endpoint used to outlive it, through the map. It now follows the map after its first answer.
 - **A caller that only looks cannot miss its own claim.** A begin that got no answer can win later, after a release. The caller then waited for itself. It now begins again when it sees another run.
 
 ## A second reading
@@ -109,6 +109,7 @@ Wrong guesses:
 | An unanswered claim was *unavailable*, which 0.3.0 said only if nothing was sent. | It is *outcome unknown* again. |
 | Any `503` left a claim in doubt. So a call in an outage made `close` take 5 s, and its withdrawal could bind the name and use up the first fencing number. | A node that has proposed nothing answers `not-begun`. A frozen node, or the proxy, still leaves the claim in doubt. |
 | To forget half of 250,000 heartbeats held up every beat for 1.1 s, on a busy machine. Each `verdict once run` has a heartbeat of its own, so that day comes. | It sorts their ages in place of their names, in 0.13 s. |
+| The Go client fetched the map only once, and only for a long run. When the nodes were replaced one by one, a live owner was taken over. | While it has runs, it sends a probe on a stream every 2 s, whose reply has the map's version. |
 
 Nine partitions that left no majority, for longer than the lease, cost none of 20 owners its claim. In a rolling upgrade with TLS, the Python packages of both releases shared 54 names, and none ran twice.
 
