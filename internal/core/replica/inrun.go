@@ -425,7 +425,7 @@ func (r *Replica) spellOut(e *inRun) {
 	r.effects.Runs.Left = append(r.effects.Runs.Left, s)
 	if s.read {
 		q := r.newQuestion(s.Name(), &paxos.Record{})
-		q.readers = append(q.readers, reader{s.asked().id, e.acks})
+		q.readers = append(q.readers, reader{id: s.asked().id, noVotes: e.acks})
 	} else if s.atHome() {
 		vote := s.Vote()
 		q := r.newQuestion(s.Name(), &vote)
