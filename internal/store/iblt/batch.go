@@ -5,6 +5,7 @@ import (
 	"encoding"
 	"encoding/binary"
 	"hash"
+	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
@@ -22,9 +23,12 @@ type hasher interface {
 	encoding.BinaryAppender
 }
 
+// BatchBytes is a good size for a batch, since it fits into the processor's nearest cache.
+const BatchBytes = 8 << 10
+
 // NewBatch returns an empty one.
 func NewBatch() *Batch {
-	return &Batch{sha: sha256.New().(hasher)}
+	return &Batch{sha: sha256.New().(hasher), blocks: make([]byte, 0, 2*BatchBytes), ends: make([]int, 0, BatchBytes/sha256.BlockSize)}
 }
 
 // Add adds the record that has two parts, and returns it in one piece, which is valid until the next Add after Hashes.
@@ -45,10 +49,13 @@ func (b *Batch) Bytes() int { return len(b.blocks) }
 // Hashes appends the records' hashes, and empties the batch.
 func (b *Batch) Hashes(to []Digest) []Digest {
 	const magicBytes = 4 // before the state, in the encoding that package hash keeps compatible
-	start := 0
+	// The state leaves out a last block that is not whole. The encoding fills that block with zeros, for which a build with
+	// the race detector allocates, unless they are few. So each input is followed by most of a block, of any bytes.
+	const beyond = sha256.BlockSize - 1
+	start, blocks := 0, slices.Grow(b.blocks, beyond)
 	for _, end := range b.ends {
 		b.sha.Reset()
-		b.sha.Write(b.blocks[start:end])
+		b.sha.Write(blocks[start : end+beyond])
 		b.state, _ = b.sha.AppendBinary(b.state[:0]) // which never fails
 		to, start = append(to, digestOf(b.state[magicBytes:])), end
 	}

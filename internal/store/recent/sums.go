@@ -1,7 +1,7 @@
 package recent
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/store/codec"
@@ -41,22 +41,23 @@ type picked struct {
 	record []byte
 }
 
-var spareSumming = sync.Pool{New: func() any { return &summing{batch: iblt.NewBatch()} }}
-
-// batchBytes fit into the processor's nearest cache.
-const batchBytes = 8 << 10
+// spareSumming is for whoever sums next. Two seldom do at once.
+var spareSumming atomic.Pointer[summing]
 
 // sum takes in those of some entries that have all the given traits.
 func (t *Table) sum(s *sums.Sums, edited func(slot string, was, now iblt.Digest), from, to int, only codec.Traits) {
-	present, w := time.Now().Unix(), spareSumming.Get().(*summing)
-	defer spareSumming.Put(w)
+	present, w := time.Now().Unix(), spareSumming.Swap(nil)
+	if w == nil {
+		w = &summing{iblt.NewBatch(), make([]picked, 0, SumStep), make([]iblt.Digest, 0, SumStep)}
+	}
+	defer spareSumming.Store(w)
 	s.Ripen(present)
 	for warmed := from; from < to; {
 		if from == warmed {
 			warmed = min(from+SumStep, to)
 			t.warmEntries(t.entries[from:warmed])
 		}
-		for w.entries = w.entries[:0]; from < warmed && w.batch.Bytes() < batchBytes; from++ {
+		for w.entries = w.entries[:0]; from < warmed && w.batch.Bytes() < iblt.BatchBytes; from++ {
 			if e := &t.entries[from]; e.traits&(superseded|summed|only) == only {
 				slot, stored := t.bytesOf(e)
 				head := []byte{codec.DecidedByte}[:min(e.skip, 1)] // as frame.AppendMarked has it
