@@ -43,4 +43,4 @@ In the cases of the table a batch gave a node at most 3 seats, and seven batches
 
 The same three rounds of four kills, with a healing time of 10 s, left 10 sets. Five batches moved 59 seats, and all 2,000 decisions read back.
 
-The simulator lowers the threshold in some seeds, and strikes at a claim of a batch. Its clusters are small, so only 2 seeds in 1,500 get that far. A batch is made of the same steps as any other move.
+The simulator lowers the threshold in some seeds, and strikes at a claim of a batch. Its clusters are small, so only 2 seeds in 1,500 get that far. So CI also runs 120 seeds with `draws/regrouping.diff`, which begin with a heal among eight nodes. They regrouped 97 times, and broke no promise. A batch is made of the same steps as any other move.

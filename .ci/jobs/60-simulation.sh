@@ -10,6 +10,8 @@ go build -o "$out/simulate" ./cmd/simulate
 "$out/simulate" --seeds 32 --dir "$out" --overload
 # This diff is no bug: it gives every seed a cut during a partial partition.
 "$out/simulate" --seeds 400 --dir "$out" --plant internal/lab/sim/testdata/draws/one-way-cuts.diff
+# Nor is this: it has most seeds regroup, which hardly any other does.
+"$out/simulate" --seeds 120 --dir "$out" --plant internal/lab/sim/testdata/draws/regrouping.diff
 
 # Some bugs take a thousand seeds to find. So the seed that last found one is tried first, and then all in order.
 export lucky=${XDG_CACHE_HOME:-$HOME/.cache}/verdict-ci/seeds
