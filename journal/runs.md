@@ -1,6 +1,6 @@
 # A run of slots as the unit of work
 
-Runs take a decision from 51 µs to about 37. **The aim was 25, and it was missed.** The design comes first, and then [what it gained](#what-it-gained).
+Runs take a decision from 51 µs to about 37. **The aim was 25, and it was missed.** The design comes first, then [what it gained](#what-it-gained), and then [a second pass](#the-second-pass).
 
 ## The problem
 
@@ -50,7 +50,7 @@ Whatever would change the slot calls that function first. So do a change of epoc
 | fences and epochs | No slot stays in a run across a change of epoch. Bits that come later become single votes of the old epoch, which are struck out or counted as today. |
 | the homes' promise, the floor, seals | They are checked when the vote is cast. Raising one takes all slots out, and their votes go to the disk no later than it does. |
 | pages, digests, the change log, the feed, exports, checkpoints | They read the store, which holds the same records and changes as after single messages. |
-| rivals, reads, timeouts, cancellations | The slot leaves its run at that replica, and goes on in the same ballot with the votes that it has. Its mark is still a bit, unless the round has asked again. |
+| other ballots, timeouts, cancellations | The slot leaves its run at that replica, and goes on in the same ballot with the votes that it has. Its mark is still a bit, unless the round has asked again. |
 
 Bits were chosen over a list of exceptions. Groups flush apart, and may stop or change epoch apart, so "all but these" would have to wait for every group and know about each. A bit that is set is one message that the core has released.
 
@@ -96,7 +96,7 @@ A format with one record for a run and one for its marks is worth having only wi
 
 ## Timers and flow
 
-A run has one timer, at its home, and its slots have none. Nothing is sent again while the connections hold. When one breaks, when the group cannot decide, or after `Patience`, the slots that are still open leave the run and are retried as today.
+A run has one timer, at its home, and its slots have none. A follower has one for all its runs. Nothing is sent again while the connections hold. When one breaks, when the group cannot decide, or after `Patience`, the slots that are still open leave the run and are retried as today.
 A run has at most 256 slots and 32 KiB, and no large value. Both ends forget it when all its slots are decided, or after the deadline of a call. Marks for a run that a node never got are lost, and copying brings those decisions.
 
 The open runs of a home are its open work, and the time from a run to a node's votes is that node's delay. Flow control can bound the first and measure the second. Votes are not cumulative, so no message depends on an earlier one.
@@ -105,18 +105,6 @@ The open runs of a home are its open work, and the time from a run to a node's v
 
 A node says in its hello that it reads runs. A home uses a run only if every other holder that is up has said so, and has shown the home's epoch. Otherwise its slots take today's path.
 Since a run is only a set of today's messages, the two may be mixed freely, and the protocol's number stays.
-
-## What can follow
-
-- **Reads of undecided slots.** A run of names stands for a Query each, and bits for NoVote. An acceptor keeps nothing and flushes nothing. The run's id takes the place of the query's, and a read that meets a vote leaves the run.
-- **A stand-in for an absent or slow home.** A change of homes is already one phase one for all slots (`replica/home.go`). An assignment that passes over a seat gives each of its slots to the next seat in the slot's order, who uses a
-  home ballot after one catch-up. A run bears its ballots in full, so it needs no change. What is missing is an id of homes that a replica may raise by itself, between two versions of the map, and a way to keep the other homes' ballots meanwhile.
-- **Runs that stay open** until the outbox sends, so that calls from many quiet connections share one.
-
-## What can be deleted
-
-The single messages stay, since exceptions and rivals need them. What made them fast can go: the prefetching of questions, open slots and writes (`host/warm.go`, `Replica.Memory`, `byslot.Memory`),
-and the list of homes' rounds as a structure tuned for every slot. Once no node of 0.3.0 is left, the votes that are noted beside their writes (`replica/held.go`) can be ordinary held messages.
 
 ## What it gained
 
@@ -185,11 +173,69 @@ This is a profile of `flat-random` with runs, at about 37 µs a decision.
 The protocol's path takes about 14 µs, where the budget said 6, and everything else costs what it did. So even the budget would have given 29, and the third design cannot reach 25 by itself. Half the cost needs
 cheaper digests and checkpoints, and a cheaper call, as well.
 
+## The second pass
+
+The aim was to halve the protocol's path again: proposing, receiving runs, votes and marks, and collecting and releasing flushes. **That was missed by far.** Flat out the path fell by about a sixth,
+from 7.5 µs to 6.4, not counting the store's look-up. Mixed traffic gained more, since most of what it sent in single messages now goes in runs.
+
+### What was built
+
+- **Reads of undecided slots go in runs.** Such a slot of a run stands for a Query, and its bit for a NoVote. A follower keeps nothing for it. Reads and proposals share a run, so there is no second kind of message, builder or timer.
+- **New slots wait for the outbox.** While it holds output, a request for a slot without a record waits in the host, and all that wait are handed over just before the writes. Their messages would have waited as long.
+  A run that stays open was the first plan. It needs a builder that several goroutines share under their groups' locks, and a guess at its size. Requests that wait need neither, and no change in the core.
+- **Rivals and reads wait behind a run.** They used to take the slot out of it. Now the host parks them until the decision, or until the slot's first look. To delay a request is always safe.
+- **A burst's proposals go before its reads.** See the wrong guesses.
+- A request in a run has its ticket in the run, and enters its group's table only if it leaves. Nothing is prefetched under a group's lock, and nothing at all for single messages.
+
+### What each change gained
+
+These clusters ran side by side on four shared cores, each for the same number of slots, with `--go-client --tls`. The figures are µs a decision over five nodes, from `perf`, scaled to the nodes' own count of processor time.
+Two runs of one build differ by about 0.3 on the path, and by 1 in all.
+
+| `flat-random` | the path | in all |
+|---|--:|--:|
+| before | 7.1 | 40.4 |
+| tickets in the run; one count of ballots for a run; a group's hot fields together; its list of slots prefetched | 6.2 | 38.8 |
+| and a replica's hot fields in five cache lines, not eight; a flush's slots prefetched | 5.9 | 38.6 |
+| tried and removed: as much of the list prefetched as it was long, and no copy of an entry just after a store to it | +0.1 | |
+
+| `flat-mixed`, each line by itself | before | after |
+|---|--:|--:|
+| all of the above, reads in runs, and no prefetching for single messages | 86.7 | 85.7 |
+| a read of a known decision is answered first, with two look-ups fewer | 80.2, 78.2 | 79.5, 78.5 |
+| proposals before reads | 76.5, 84.8 | 69.8, 79.3 |
+
+Waiting behind a run, and the follower's one timer, were not timed by themselves. The next figures are from a quiet machine of 32 cores, with four clusters at once and `--deployed`, in three turns.
+They compare the build before with one that has everything but the last two lines above and that timer.
+
+| | before | after |
+|---|---|---|
+| `flat-random --go-client`, µs a decision | 48.1 (a noisy turn), 33.9, 34.4 | 37.7, 32.3, 33.8 |
+| the same with a node dead, thousand a second | 98, 98, 100 | 104, 102, 100 |
+| `flat-mixed --go-client`, µs | 109 (noisy), 70.3, 72.4 | 74.7, 65.7, 69.3 |
+| `switch --http frames --connections 2000 --gap 2ms`, µs | 321, 320, 316 | 312, 298, 309 |
+| `forty-racers --go-client`: p99, ms; processor, ms a decision | 6.0, 3.5, 3.8; 5.5, 5.6, 5.6 | 4.4, 4.6, 4.2; 5.5, 5.4, 5.4 |
+| `peak --go-client`: p99, ms | 13.7, 7.1, 8.8 | 6.7, 6.6, 9.4 |
+| `regions --go-client`: p99, ms | 38.3, 36.4, 37.0 | 35.7, 36.0, 37.2 |
+
+In `switch` the whole gain is in single messages, which fell from 14 µs to 8. **Waiting for the outbox shows no gain there.** A run has 2.1 slots at 7,000 a second, because a node sends twice in each gap:
+when it starts a flush, and when that ends. To wait for the second alone would save an estimated 2%, but the home's own vote would miss its flush. The path is now 40 µs of those 305. The rest is sockets, HTTP/2, the flush and Go's scheduler.
+
+### Why the path did not halve
+
+A decision visits a group about fifteen times: for the proposal, four Accepts, two or three votes, four marks, and its share of the flushes. Each visit takes 100 to 250 ns, with a lock, and no line of code stands out.
+With 20 groups in place of 200, whose memory stays in the cache, collecting and releasing fell from 1.6 µs to 0.8, and receiving rose from 2.7 to 3.1, since the lists are searched. So cold groups explain little. Only
+the third design would remove the visits, and it would save at most 4 µs of 32.
+
+A follower still allocates three times for a run, and nothing for a slot. To use a run's memory again would save about 0.3 µs. It was not built: a name that has left its run still points into it, and would change its meaning.
+
+SCALING
+
 ## How it is checked
 
 - `TestARunDoesJustWhatItsSingleMessagesWould` plays 150 random histories on three groups of three or five nodes. Each replica has a twin that gets only single messages, and after every event the two must have sent, answered, learned and written the same.
 - `verdict check --runs` gives the first seat up to three slots. The lemmas read a run as its single messages. The model has one group, so runs across groups rest on the test above and on the simulator.
-- Twelve planted bugs, named `run-*`, are each found on the plain ladder. That test found them too, as the rule first stood. They were written with the rule, and so show less than a second reader's would.
+- The planted bugs named `run-*` are each found on the plain ladder. Twelve were written with the rule, and four with its reads. Seven are a second reader's, and needed three more rungs.
 
 The complete searches are in `internal/model/ladder/runs.go`. These are the largest, all with `--runs --reticent`:
 
@@ -224,3 +270,6 @@ The rung with a floor had also made a plain check fail as vacuous, since it requ
   `flat-mixed` gained nothing, and `forty-racers` took 7 to 18% more processor. The home now counts a single vote where the slot is, and marks by a bit.
 - *"A run can time a phase as a slot does."* A run whose slots left it never ended its timing. New ballots then seemed to cost half a second, and nobody passed over a lossy node. `TestALossyMinorityCostsTheMajorityNoAnswer` showed that.
 - *"Random histories cover the rule."* They missed a single vote of an earlier ballot or incarnation that meets a slot in its run. That has a test of its own.
+- *"A read of an undecided slot meets nothing."* Callers read a slot just before they propose for it. The read was then in a run, so the proposal could not be, and a tenth of the slots of `flat-mixed` went in single messages.
+  That took back all that reads in runs had gained. A count of the single messages by their causes showed it, where the profile did not.
+- *"A stall that a profile shows can be removed."* Three stalls on single instructions were 0.4 µs together. With each removed, the wait moved to the next access to memory.
