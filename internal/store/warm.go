@@ -27,7 +27,7 @@ func (h *Hint) Slot() string { return h.slot }
 
 // Hint returns the hint for one of the group's slots.
 func (g *Group) Hint(slot string) Hint {
-	prefetch.Start(g, unsafe.Offsetof(g.queued))
+	prefetch.ToWrite(g, unsafe.Offsetof(g.queued))
 	return Hint{group: g, slot: slot, hash: recent.HashOf(slot)}
 }
 
@@ -176,7 +176,7 @@ func (f *draft) warm(updates []Update) (count int) {
 // the cache. The caller holds store.writing.
 func warmParts(parts []part, hints []recent.Hint) (count int) {
 	for ; count < len(parts) && parts[count].first-parts[0].first < warmWrites; count++ {
-		prefetch.Start(parts[count].group, groupFront)
+		prefetch.ToWrite(parts[count].group, groupFront)
 	}
 	for _, p := range parts[:count] {
 		p.group.young.WarmFront()

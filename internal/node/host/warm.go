@@ -26,12 +26,12 @@ const (
 // warmGroups prefetches what every event reads of its group, which may be nil.
 func warmGroups(groups []*group) {
 	for _, g := range groups {
-		prefetch.Start(g, unsafe.Offsetof(g.open)+tableFront)
+		prefetch.ToWrite(g, unsafe.Offsetof(g.open)+tableFront)
 	}
 	for _, g := range groups {
 		if g != nil {
-			prefetch.Start(g.replica, replicaFront)
-			prefetch.Start(g.runSlots.Load(), slotsFront)
+			prefetch.ToWrite(g.replica, replicaFront)
+			prefetch.ToWrite(g.runSlots.Load(), slotsFront)
 		}
 	}
 }
@@ -40,9 +40,9 @@ func warmGroups(groups []*group) {
 func warmFlushes(groups []*group) {
 	warmGroups(groups)
 	for _, g := range groups {
-		prefetch.Start(&g.flushing, unsafe.Sizeof(g.flushing))
-		prefetch.Start(g.memory, unsafe.Sizeof(*g.memory))
-		prefetch.Start(g.runWrites.Load(), writesFront)
+		prefetch.ToWrite(&g.flushing, unsafe.Sizeof(g.flushing))
+		prefetch.ToWrite(g.memory, unsafe.Sizeof(*g.memory))
+		prefetch.ToWrite(g.runWrites.Load(), writesFront)
 	}
 }
 
@@ -88,7 +88,7 @@ func (w *warmed) warmNew(n int, name func(i int) string) {
 	hints := w.room[:0]
 	for i, g := range w.groups[:n] {
 		if w.hints[i] = nil; g != nil && n >= leastRun && name(i) != "" {
-			prefetch.Start(g.memory, 1)
+			prefetch.ToWrite(g.memory, 1)
 			hints = append(hints, g.disk.Hint(name(i)))
 			w.hints[i] = &hints[len(hints)-1]
 		}

@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func lines(at unsafe.Pointer, bytes uintptr)
+
+//go:noescape
+func linesToWrite(at unsafe.Pointer, bytes uintptr)

@@ -11,3 +11,15 @@ next:
 	CMPQ AX, BX
 	JCS  next
 	RET
+
+TEXT ·linesToWrite(SB), NOSPLIT, $0-16
+	MOVQ at+0(FP), AX
+	MOVQ bytes+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+next:
+	BYTE $0x0F; BYTE $0x0D; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks
+	ADDQ $64, AX
+	CMPQ AX, BX
+	JCS  next
+	RET

@@ -11,3 +11,15 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
+
+TEXT ·linesToWrite(SB), NOSPLIT, $0-16
+	MOVD at+0(FP), R0
+	MOVD bytes+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+next:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  next
+	RET

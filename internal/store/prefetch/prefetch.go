@@ -14,3 +14,11 @@ func Start[T any](value *T, bytes uintptr) {
 		lines(unsafe.Pointer(value), bytes)
 	}
 }
+
+// ToWrite is Start for memory that is about to be written, as a lock is. If another core has used it last, a write after Start
+// would have to wait for that core a second time.
+func ToWrite[T any](value *T, bytes uintptr) {
+	if value != nil {
+		linesToWrite(unsafe.Pointer(value), bytes)
+	}
+}
