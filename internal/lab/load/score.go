@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -28,6 +29,9 @@ type outcome struct {
 
 // score counts outcomes: over the whole run, and after each fault.
 type score struct {
+	// arrivals are the requests that wait to be counted, the newest first.
+	arrivals atomic.Pointer[arrival]
+
 	mu            sync.Mutex
 	whole         *tally
 	faults        []*watchedFault
@@ -74,8 +78,47 @@ func (s *score) watch(f workload.Fault, affects func(slot string) bool) {
 
 // awaitDecision notes the start of a proposal on a slot not known to be decided.
 func (s *score) awaitDecision(r *workload.Request) {
+	s.arrive(&arrival{outcome: outcome{request: r}, starts: true})
+}
+
+func (s *score) add(o outcome) {
+	s.addProblems(o.answer, o.wrong)
+	s.arrive(&arrival{outcome: o})
+}
+
+// arrival is the start or the end of a request.
+type arrival struct {
+	outcome
+	starts bool
+	next   *arrival
+}
+
+// arrive has the first of some arrivals wait for the lock, and count all that have come by then, in order. With thousands of
+// clients waiting for the lock themselves, the load on many cores was less than on few.
+func (s *score) arrive(a *arrival) {
+	before := s.arrivals.Load()
+	for a.next = before; !s.arrivals.CompareAndSwap(before, a); a.next = before {
+		before = s.arrivals.Load()
+	}
+	if before != nil {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var oldest *arrival
+	for a := s.arrivals.Swap(nil); a != nil; {
+		a.next, oldest, a = oldest, a, a.next
+	}
+	for a := oldest; a != nil; a = a.next {
+		if a.starts {
+			s.countStart(a.request)
+		} else {
+			s.countEnd(a.outcome)
+		}
+	}
+}
+
+func (s *score) countStart(r *workload.Request) {
 	s.whole.stall.await(r.At)
 	for _, f := range s.faults {
 		if r.At < f.At()+Aftermath && f.affects(r.Slot) {
@@ -84,10 +127,7 @@ func (s *score) awaitDecision(r *workload.Request) {
 	}
 }
 
-func (s *score) add(o outcome) {
-	s.addProblems(o.answer, o.wrong)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *score) countEnd(o outcome) {
 	s.lateness.add(o.begun - o.request.At)
 	s.whole.add(o)
 	s.whole.stall.observe(o)
