@@ -229,7 +229,35 @@ the third design would remove the visits, and it would save at most 4 µs of 32.
 
 A follower still allocates three times for a run, and nothing for a slot. To use a run's memory again would save about 0.3 µs. It was not built: a name that has left its run still points into it, and would change its meaning.
 
-SCALING
+### Four cores against one
+
+The aim was 3.2 times, from 2.35. **It was missed: five nodes decide 350,000 a second on four cores each, and 165,000 on one, which is 2.1 times.** No goroutine of a node is full, and the load generator still is.
+All figures are of `flat-random --go-client --deployed` for 5 s, with `--cores 4 --connections 4` and 7,900 or 8,192 clients, on the quiet machine, in three turns. That leaves the generator twelve cores.
+
+The flusher was the suspect, since one goroutine does all commits. Timers in it gave these shares of its time, in per cent:
+
+| | flushes a second | idle | collecting | encoding | writing and syncing | applying | releasing | sending |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| one core | 370 | 21 | 1 | 4 | 63 | 7 | 3 | 2 |
+| four cores | 390 | 11 | 4 | 11 | 44 | 17 | 8 | 3 |
+| four cores, with the data in memory | 950 | 31 | 8 | 14 | 8 | 23 | 12 | 5 |
+
+A longer flush only makes the next batch larger, so the flusher limits a node once its work on the processor fills it. That took 44% at 280,000 a second, which puts the limit near 600,000.
+
+| thousand a second | without | with | |
+|---|---|---|---|
+| the data in memory, so that a sync costs nothing | 295, 268, 277 | 334, 303, 289 | |
+| another goroutine sends what a flush releases | 295, 268, 277 | 303, 281, 269 | removed |
+| what is about to be locked is prefetched for writing | 295, 268, 277 | 296, 326, 286 | kept |
+| both of those, with the data in memory | 334, 303, 289 | 313, 315, 326 | |
+| the generator counts its requests without a queue at one lock | 264, 259, 276 | 340, 354, 351 | kept |
+| the same, for three nodes, which leave the generator twenty cores | 198, 201, 223 | 343, 336, 354 | |
+
+**The largest gain is the generator's, and none of the node's.** Thousands of its goroutines queued at the lock of its score, so it made less load with more cores. To compare with an earlier release, give that to the new generator with `--binary`.
+Three nodes and five now reach the same rate, with a quarter of their cores idle, so the generator is probably still the limit. What the node has to answer for is that a decision takes 40 µs on four cores and 26 on one.
+Receiving runs, the store's look-up and Go's scheduler all take nearly twice as long, probably because a group's memory moves between the cores of four links' readers and the flusher. At that cost twenty full cores would make 3.0 times.
+
+A longer gap between batches gains nothing flat out. With four clusters at once, no forced gap gave 77, 102 and 111 thousand a second, 2 ms gave 80, 103 and 112, and 3 ms gave 71, 96 and 101. Those clusters waited for their one disk.
 
 ## How it is checked
 
@@ -273,3 +301,4 @@ The rung with a floor had also made a plain check fail as vacuous, since it requ
 - *"A read of an undecided slot meets nothing."* Callers read a slot just before they propose for it. The read was then in a run, so the proposal could not be, and a tenth of the slots of `flat-mixed` went in single messages.
   That took back all that reads in runs had gained. A count of the single messages by their causes showed it, where the profile did not.
 - *"A stall that a profile shows can be removed."* Three stalls on single instructions were 0.4 µs together. With each removed, the wait moved to the next access to memory.
+- *"The flusher is what keeps four cores from being used."* It was the load generator. Three nodes were slower than five, and that showed it.
