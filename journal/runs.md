@@ -175,8 +175,8 @@ cheaper digests and checkpoints, and a cheaper call, as well.
 
 ## The second pass
 
-The aim was to halve the protocol's path again: proposing, receiving runs, votes and marks, and collecting and releasing flushes. **That was missed by far.** Flat out the path fell by about a sixth,
-from 7.5 µs to 6.4, not counting the store's look-up. Mixed traffic gained more, since most of what it sent in single messages now goes in runs.
+The aim was to halve the protocol's path again: proposing, receiving runs, votes and marks, and collecting and releasing flushes. **That was missed by far.** Flat out the path fell by an eighth,
+from 7.6 µs to 6.7 on a quiet machine, not counting the store's look-up. Mixed traffic gained more, since most of what it sent in single messages now goes in runs.
 
 ### What was built
 
