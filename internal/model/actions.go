@@ -76,6 +76,7 @@ func (n *node) offers(offer offer) {
 	n.offerDiskLoss(offer)
 	n.offerHandingOn(offer)
 	n.offerLaterLoss(offer)
+	n.offerTurns(offer)
 	if n.group.Rehome && !n.rehomed {
 		offer("learn of the new home", "", func(*check.Env) {
 			n.rehomed = true
@@ -229,7 +230,7 @@ func (n *node) offerCopying(offer offer) {
 		if n.group.Vouches && !n.restored {
 			offer(vouch, "", func(*check.Env) { n.replica.Vouch() })
 		}
-	case (n.group.Renewal || n.group.Rehome) && n.replica.CatchingUp() && n.group.isHome(n.id):
+	case (n.group.Renewal || n.group.Rehome || n.group.StandIns > 0) && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
 	case n.replica.Markers().Closed() != nil:
 		offer(pull, "", pullAll)

@@ -50,6 +50,8 @@ func isLower(a, b paxos.Ballot) bool {
 		return a.Round < b.Round
 	case a.Homes != b.Homes:
 		return a.Homes < b.Homes
+	case a.Turn != b.Turn:
+		return a.Turn < b.Turn
 	case a.Seat != b.Seat:
 		return a.Seat < b.Seat
 	}
@@ -62,6 +64,7 @@ type member struct {
 	votes   bool
 	records records
 	homes   paxos.HomesID
+	turns   paxos.Turns
 	// decisions are those that its disk holds, or that it has told a client without recording them.
 	decisions [len(slotNames)]paxos.Proposal
 	// isBehind is what the disk shows, and admits whether the replica says so or has just caught up, and perhaps parked since.
@@ -78,6 +81,7 @@ func memberOf(each check.Node) any {
 		votes:     n.replica.Voting() && !n.replica.Gated(),
 		records:   n.disk.durable.records,
 		homes:     saved.Homes,
+		turns:     saved.Turns,
 		decisions: n.unrecorded,
 		spared:    n.spared,
 		isBehind:  max(saved.Standing, n.disk.durable.evidence) == replica.Behind || header.Term > 0 && !saved.Joined,
@@ -101,6 +105,7 @@ type word struct {
 	ballot   paxos.Ballot
 	proposal paxos.Proposal
 	homes    paxos.HomesID
+	turns    paxos.Turns
 }
 
 // wordsOf returns the words of a message. One about a run has those of the single messages that it stands for.
@@ -120,7 +125,7 @@ func wordOf(from int, m replica.Message) word {
 	if m.Dispute != "" {
 		m.Kind = 0 // no ballot has chosen a conflict
 	}
-	return word{speaker{from, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes}
+	return word{speaker{from, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes, m.Turns}
 }
 
 // binds reports whether w is a promise or a vote.

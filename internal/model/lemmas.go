@@ -74,7 +74,7 @@ func (g *group) incarnationsAreKnown(f facts) error {
 }
 
 // wordsAreKept: unless a voter's incarnation is above the one that spoke, its disk holds
-// the promise, the vote, the epoch and the homes that were shown.
+// the promise, the vote, the epoch, the homes and the turns that were shown.
 func (f facts) wordsAreKept() error {
 	for w := range f.words {
 		m := f.nodes[w.node].(*member)
@@ -86,6 +86,8 @@ func (f facts) wordsAreKept() error {
 			return fmt.Errorf("%s has shown the epoch %s, which its disk does not hold", nodeName(m.node), epochText("", w.epoch))
 		case w.incarnation() == m.incarnation() && w.homes > m.homes:
 			return fmt.Errorf("%s has promised to reject the homes before map %d, and its disk does not say so", nodeName(m.node), w.homes.Version())
+		case w.incarnation() == m.incarnation() && m.turns.Merge(w.turns) != m.turns:
+			return fmt.Errorf("%s has shown a promise%s, and its disk does not hold it", nodeName(m.node), turnsText(w.turns))
 		}
 	}
 	return nil
@@ -175,7 +177,7 @@ func (f facts) acceptsAreSafe() error {
 			continue
 		}
 		mayVote := func(m *member, r *paxos.Record) bool {
-			superseded := low.ballot.Round == 0 && low.ballot.Homes < m.homes
+			superseded := low.ballot.Round == 0 && (low.ballot.Homes < m.homes || outdates(m.turns, low.ballot))
 			return !isLower(low.ballot, r.Promised) && !superseded
 		}
 		backers := slices.DeleteFunc(f.backers(replica.Accepted, low, mayVote), func(s *speaker) bool { return s.fences(&low.speaker) })

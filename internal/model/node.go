@@ -229,6 +229,7 @@ func (n *node) send(env *check.Env, m *replica.Message) {
 	case m.Kind == replica.Page && m.Page.Unclaimed != 0:
 		n.shown = true
 	}
+	noteTurn(env, m.Ballot.Turn)
 	n.keepPage(m)
 	encoded := packet(m.Append(make([]byte, 0, 256)))
 	for to := range m.Recipients {

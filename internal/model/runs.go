@@ -164,6 +164,7 @@ func (n *node) beginRun(slots int) *replica.RunBuilder {
 func (n *node) endRun(env *check.Env, b *replica.RunBuilder) {
 	if run, message := b.End(); run != nil {
 		source := runSource{run.ID.Home, message, *n.replica.Epoch()}
+		noteTurn(env, run.Slots[0].Vote().Voted.Turn)
 		n.keepRun(knownRun{run, source})
 		n.sendRun(env, source, message, replica.Others)
 	}

@@ -52,6 +52,8 @@ type Scenario struct {
 	Stamps int
 	// PutBack are the first nodes, which may be a majority. Each may go back to a snapshot against which the others hold proof.
 	PutBack int
+	// StandIns are turns, in which the first slot's home is passed over or takes its slots back. The proposers then follow that slot's order.
+	StandIns int
 	// Repairs are pulls by a replica that votes.
 	Repairs int
 	// ReadErrors make a disk fail to read a record.
@@ -240,6 +242,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "lost", Count: &s.Lost, Help: "nodes that an operator may declare lost, though they live on"},
 		{Name: "stamps", Count: &s.Stamps, Help: "saves of the stamps by which peers disprove a disk that was put back"},
 		{Name: "put-back", Count: &s.PutBack, Help: "this many of the first nodes may go back to a snapshot, against which the others hold proof"},
+		{Name: "stand-ins", Count: &s.StandIns, Help: "turns, in which a seat's slots pass to the next seats without a new map, or back"},
 		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
@@ -379,8 +382,8 @@ func (s Scenario) Validate() error {
 		return errors.New("overlap needs spares, and cannot go with progress")
 	case s.Spares > 0 && s.LaterLosses == 0 && s.Spares+s.DiskLosses > s.Replicas/2+once(s.Wipes || s.DiskLosses == 0):
 		return errors.New("spares and disk losses may together be a minority of the replicas, or a bare majority if no disk is put back")
-	case s.Each && (s.Anywhere || s.Move || s.Reads > 0):
-		return errors.New("each gives retries to the first proposers only, so it cannot go with anywhere, move or reads")
+	case s.Each && (s.Anywhere || s.Move || s.Reads+s.StandIns > 0):
+		return errors.New("each gives retries to the first proposers only, so it cannot go with anywhere, move, reads or stand-ins")
 	case s.Slots > len(slotNames)-once(!s.Runs):
 		return fmt.Errorf("slots must be at most %d, or %d with runs", len(slotNames)-1, len(slotNames))
 	}
@@ -403,7 +406,7 @@ func (s *Scenario) nodes() int { return s.Replicas + once(s.Move) + once(s.Redir
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs+s.Parks+s.Parked+s.Lost+s.PutBack > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome || s.Seal
+	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs+s.Parks+s.Parked+s.Lost+s.PutBack+s.StandIns > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome || s.Seal
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.
@@ -414,9 +417,11 @@ func (s *Scenario) waits() bool { return s.ChangesEpoch() && !s.Hurried }
 
 // isHome reports whether a node holds, or will hold, the home seat of a slot.
 func (s *Scenario) isHome(id int) bool {
-	return id == 0 || id < len(s.slots()) && !s.Runs || id >= s.Replicas || s.Rehome && id == firstHome
+	return id == 0 || id < len(s.slots()) && !s.Runs || id >= s.Replicas || s.Rehome && id == firstHome || s.mayStandIn(id)
 }
 
 // mayPropose reports whether clients propose at a node. A new holder is the
 // home of the first slot, as the old one was.
-func (s *Scenario) mayPropose(id int) bool { return s.Anywhere || id < s.Proposers || id == s.Replicas }
+func (s *Scenario) mayPropose(id int) bool {
+	return s.Anywhere || s.rank(id) < s.Proposers || id == s.Replicas
+}

@@ -42,7 +42,7 @@ func (p packet) String() string {
 		return fmt.Sprintf("undecodable %x", string(p))
 	}
 	text := m.Kind.String() + " " + m.Slot
-	shown := replica.Message{Kind: m.Kind, Seat: m.Seat, Epoch: m.Epoch, Homes: m.Homes, Slot: m.Slot}
+	shown := replica.Message{Kind: m.Kind, Seat: m.Seat, Epoch: m.Epoch, Homes: m.Homes, Turns: m.Turns, Slot: m.Slot}
 	switch m.Kind {
 	case replica.Lack, replica.Void, replica.Gone:
 	case replica.Prepare, replica.Accepted, replica.Mark:
@@ -74,7 +74,7 @@ func (p packet) String() string {
 		// The protocol has gained a field. It must be possible to check that before this file knows of it.
 		text += fmt.Sprintf(" (and more: %08x)", crc32.ChecksumIEEE([]byte(p)))
 	}
-	return text + homesText(m.Homes) + epochText(" in epoch ", m.Epoch)
+	return text + homesText(m.Homes) + turnsText(m.Turns) + epochText(" in epoch ", m.Epoch)
 }
 
 func pullText(p replica.PullRequest) string {
@@ -230,7 +230,7 @@ func ballotText(b paxos.Ballot) string {
 		return "seal+" + ballotText(b)
 	}
 	if b.IsHome() {
-		return fmt.Sprintf("home-%s#%x.%s", nodeName(int(b.Seat)), b.Era, bootText(b.Boot)) + homesText(b.Homes)
+		return fmt.Sprintf("home-%s#%x.%s", nodeName(int(b.Seat)), b.Era, bootText(b.Boot)) + homesText(b.Homes) + turnText(b)
 	}
 	return fmt.Sprintf("%d%s.%s", b.Round, nodeName(int(b.Seat)), bootText(b.Boot))
 }
@@ -304,9 +304,7 @@ func (n *node) String() string {
 	}
 	line("epoch", epochText("", header.Epoch))
 	line("succession", successionText("", header.Succession))
-	if header.Homes != 0 {
-		line("homes", strings.TrimSpace(homesText(header.Homes)))
-	}
+	line("homes", strings.TrimSpace(homesText(header.Homes)+turnsText(header.Turns)))
 	line("on disk", recordsText(n.disk.durable.records))
 	line("span", markersText("", n.replica.Markers()))
 	if n.disk.flushing != nil {

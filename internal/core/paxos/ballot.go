@@ -41,7 +41,9 @@ type Ballot struct {
 	Round uint64
 	// Homes is the assignment that made Seat the slot's home. It is 0 for the others.
 	Homes HomesID
-	Seat  Seat
+	// Turn is the slot's under those Homes. It is 0 for the others.
+	Turn Turn
+	Seat Seat
 	// Era orders the home ballots of a seat's successive incarnations. It is 0 for the others.
 	Era uint64
 	// Boot is the random id of the process that made the ballot. A process
@@ -54,6 +56,7 @@ func (b Ballot) Less(other Ballot) bool {
 	return cmp.Or(
 		cmp.Compare(b.Round, other.Round),
 		cmp.Compare(b.Homes, other.Homes),
+		cmp.Compare(b.Turn, other.Turn),
 		cmp.Compare(b.Seat, other.Seat),
 		cmp.Compare(b.Era, other.Era),
 		cmp.Compare(b.Boot, other.Boot),
@@ -78,6 +81,10 @@ func (b Ballot) String() string {
 	}
 	if b.Round > SealRound {
 		return fmt.Sprintf("seal+%d.%d.%x", b.Round-SealRound, b.Seat, b.Boot)
+	}
+	if turn := b.Turn; turn != 0 {
+		b.Turn = 0
+		return fmt.Sprintf("%s/%x", b.String(), uint64(turn))
 	}
 	if b.Homes != 0 {
 		return fmt.Sprintf("home.%x.%x@%d", b.Era, b.Boot, b.Homes.Version())

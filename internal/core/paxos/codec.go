@@ -2,17 +2,23 @@ package paxos
 
 import "github.com/verdict-project/verdict/internal/core/wire"
 
-// withHomes is a flag in the encoded seat, which says that Homes follows. Ballots without Homes then need no extra
-// byte.
-const withHomes = 8
+// Two flags in the encoded seat say that Homes follows, and that Turn does. Ballots without them need no extra byte.
+const (
+	withHomes = 8 << iota
+	withTurn
+)
 
 // Append appends the ballot's encoding.
 func (b Ballot) Append(to []byte) []byte {
-	to = wire.AppendUint(to, b.Round)
-	if b.Homes == 0 {
-		to = wire.AppendUint(to, uint64(b.Seat))
-	} else {
-		to = wire.AppendWord(wire.AppendUint(to, uint64(b.Seat)+withHomes), uint64(b.Homes))
+	to = append(wire.AppendUint(to, b.Round), byte(b.Seat))
+	seat := len(to) - 1
+	if b.Homes != 0 {
+		to[seat] |= withHomes
+		to = wire.AppendWord(to, uint64(b.Homes))
+	}
+	if b.Turn != 0 {
+		to[seat] |= withTurn
+		to = wire.AppendUint(wire.AppendUint(to, uint64(b.Turn>>32)), uint64(uint32(b.Turn)))
 	}
 	to = wire.AppendWord(to, b.Boot)
 	if b.IsHome() {
@@ -24,18 +30,46 @@ func (b Ballot) Append(to []byte) []byte {
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *wire.Reader) Ballot {
 	b := Ballot{Round: r.Uint()}
-	seat := r.UpTo(MaxSeats - 1 + withHomes)
+	seat := r.UpTo(MaxSeats - 1 + withHomes + withTurn)
 	if b.Seat = Seat(seat % withHomes); b.Seat >= MaxSeats {
 		r.Fail()
 		return Ballot{}
 	}
-	if seat >= withHomes {
+	if seat&withHomes != 0 {
 		b.Homes = HomesID(r.Word())
+	}
+	if seat&withTurn != 0 {
+		b.Turn = readTurnHalf(r)<<32 | readTurnHalf(r)
 	}
 	if b.Boot = r.Word(); b.IsHome() {
 		b.Era = r.Uint()
 	}
 	return b
+}
+
+func readTurnHalf(r *wire.Reader) Turn {
+	half := r.Uint32()
+	if half%(1<<seatBits) >= MaxSeats {
+		r.Fail()
+		return 0
+	}
+	return Turn(half)
+}
+
+// Append appends the encoding of the turns.
+func (t *Turns) Append(to []byte) []byte {
+	for _, count := range t {
+		to = wire.AppendUint(to, uint64(count))
+	}
+	return to
+}
+
+// ReadTurns decodes what Turns.Append wrote.
+func ReadTurns(r *wire.Reader) (t Turns) {
+	for seat := range t {
+		t[seat] = uint32(r.UpTo(lastTurn))
+	}
+	return t
 }
 
 // ReadSeat decodes a seat that was written as a varint.

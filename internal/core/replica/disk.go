@@ -117,6 +117,8 @@ type Header struct {
 	Epoch Epoch
 	// Homes is the least id whose home ballots may still get a vote: see home.go.
 	Homes paxos.HomesID
+	// Turns say which seats are passed over, and are a like promise: see standin.go.
+	Turns paxos.Turns
 	// Floor is the least round that may still get a promise or a vote: see floor.go.
 	Floor uint64
 	// Standing is stored because the evidence for it does not last, and only a

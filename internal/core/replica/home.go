@@ -27,19 +27,20 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // So a change of homes is one more phase one for all slots. Whatever the old home
 // gets chosen has a vote from that majority, made before the promise, and so in the copy.
 
-func (r *Replica) maySkipPrepare(slot string, record paxos.Record) bool {
-	return r.fresh && record == paxos.Record{} && r.isHome(slot)
-}
-
-// isHome reports whether this seat is the slot's home. It is false while the replica has promised a newer
-// assignment of homes than the one that Rehome gave it.
-func (r *Replica) isHome(slot string) bool {
-	return r.homes.ID() == r.header.Homes && r.homes.Home(slot, r.size()) == r.header.Seat
-}
-
-// homeBallot is this incarnation's one ballot of round 0 under the present homes.
-func (r *Replica) homeBallot() paxos.Ballot {
-	return r.header.Epoch.homeBallot(r.header.Seat, r.homes.ID())
+// homeBallot returns this incarnation's one ballot of round 0 for a slot, if it may use that where it holds no record.
+func (r *Replica) homeBallot(slot string) (b paxos.Ballot, ok bool) {
+	h := &r.header
+	if !r.fresh || r.homes.ID() != h.Homes { // it may have promised a newer assignment than the one that Rehome gave it
+		return b, false
+	}
+	order, _ := r.homes.Order(slot, r.size())
+	home, turn := r.earned.Home(&order)
+	if home != h.Seat || h.Turns.Outdate(turn, home) {
+		return b, false
+	}
+	b = h.Epoch.homeBallot(home, h.Homes)
+	b.Turn = turn
+	return b, true
 }
 
 func (e *Epoch) homeBallot(seat paxos.Seat, homes paxos.HomesID) paxos.Ballot {
@@ -65,5 +66,7 @@ func (r *Replica) promiseHomes(id paxos.HomesID) {
 	}
 }
 
-// superseded reports whether that promise forbids a vote for b.
-func (r *Replica) superseded(b paxos.Ballot) bool { return b.IsHome() && b.Homes < r.header.Homes }
+// superseded reports whether that promise, or that of the turns (standin.go), forbids a vote for b.
+func (r *Replica) superseded(b paxos.Ballot) bool {
+	return b.IsHome() && (b.Homes < r.header.Homes || r.header.Turns.Outdate(b.Turn, b.Seat))
+}

@@ -19,7 +19,7 @@ import (
 // Three rules keep it so:
 //
 //  1. A slot enters only where its Accept would get a plain vote. The replica votes, and nothing gates it. Its epoch is the
-//     sender's. No floor, marker or later homes forbid the ballot. The slot has no record, no write and no question.
+//     sender's. No floor, marker, later homes or later turn forbid the ballot. The slot has no record, no write and no question.
 //  2. Before anything else writes the slot or uses its question, the slot leaves its run, and leaveRun makes that state.
 //  3. All slots leave before the replica changes its epoch, is gated, or stops voting. So what rule 1 has checked of the replica
 //     still holds when a vote is sent, a vote is counted, or a mark is sent.
@@ -67,9 +67,10 @@ const mostInRuns = 512
 
 // inRuns is the slots that a replica keeps in their runs, oldest first.
 type inRuns struct {
-	// stamp is that of the replica's epoch while slots may enter, and otherwise 0. Homes is then that of its header.
+	// stamp is that of the replica's epoch while slots may enter, and otherwise 0. Homes and turns are then those of its header.
 	stamp uint64
 	homes paxos.HomesID
+	turns paxos.Turns
 	// present has a bit for each tag, so that most new slots need no search.
 	present uint64
 	list    []inRun
@@ -148,7 +149,7 @@ func (in *inRuns) remove(i int) {
 func (r *Replica) admitRuns() {
 	h := &r.header
 	if r.inRuns.stamp == 0 && r.Voting() && !r.Gated() && h.Floor == 0 && h.Epoch.SeatsOf(r.self).Len() == 1 {
-		r.inRuns.stamp, r.inRuns.homes = h.Epoch.Stamp(), h.Homes
+		r.inRuns.stamp, r.inRuns.homes, r.inRuns.turns = h.Epoch.Stamp(), h.Homes, h.Turns
 	}
 }
 
@@ -173,10 +174,11 @@ func (r *Replica) isUntouched(name string, tag uint32) bool {
 // ProposeInRun is ProposeUnder for a replica of the given group, with the slot's Accept in the run that is being built.
 // The slot is then Open, and needs a timer only once it has left the run. If the result is false, nothing has happened.
 func (r *Replica) ProposeInRun(run *RunBuilder, group uint32, security Security, id RequestID, slot string, p paxos.Proposal) bool {
-	if !r.fresh || !r.isHome(slot) || !r.mayEnter(slot, byslot.Tag(slot), r.homes.ID()) {
+	ballot, isHome := r.homeBallot(slot)
+	if !isHome || !r.mayEnter(slot, byslot.Tag(slot), ballot.Homes) {
 		return false
 	}
-	s := run.add(group, slot, r.runSlot(slot, false), r.homeBallot(), &proposer{id, p, r.informed(security)})
+	s := run.add(group, slot, r.runSlot(slot, false), ballot, &proposer{id, p, r.informed(security)})
 	if s == nil {
 		return false
 	}
@@ -210,7 +212,7 @@ func (r *Replica) ReceiveInRun(kind Kind, from NodeID, s *RunSlot) bool {
 		}
 		r.effects.Runs.Voted = append(r.effects.Runs.Voted, s)
 	} else if kind == Accept {
-		if s.stamp != r.inRuns.stamp || !r.mayEnter(s.Name(), s.tag, s.homes) {
+		if s.stamp != r.inRuns.stamp || r.inRuns.turns.Outdate(s.turn, seat) || !r.mayEnter(s.Name(), s.tag, s.homes) {
 			return false
 		}
 		r.inRuns.add(inRun{slot: s, now: voted})

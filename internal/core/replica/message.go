@@ -41,8 +41,9 @@ type Message struct {
 	// Seat and Epoch are the sender's, as they were when it made the message.
 	Seat  paxos.Seat
 	Epoch Epoch
-	// Homes is the sender's too, but travels only with a Pull or a Page.
+	// Homes and Turns are the sender's too, but travel only with a Pull or a Page.
 	Homes paxos.HomesID
+	Turns paxos.Turns
 
 	Slot     string
 	Ballot   paxos.Ballot

@@ -33,11 +33,11 @@ func (r *Replica) ProposeUnder(security Security, id RequestID, slot string, p p
 	}
 	q := r.open(slot, &record)
 	q.proposers = append(q.proposers, request)
-	switch {
+	switch ballot, isHome := r.homeBallot(slot); {
 	case q.round.Phase != paxos.Idle:
 	case r.prepareClosed(slot, q, record):
-	case r.maySkipPrepare(slot, record) && r.header.Floor == 0:
-		r.begin(slot, q, record, paxos.Skip(r.homeBallot(), p))
+	case isHome && record == paxos.Record{} && r.header.Floor == 0:
+		r.begin(slot, q, record, paxos.Skip(ballot, p))
 	default:
 		r.prepare(slot, q, record)
 	}

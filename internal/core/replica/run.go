@@ -63,6 +63,7 @@ type RunSlot struct {
 	read                         bool
 	stamp                        uint64
 	homes                        paxos.HomesID // of the ballot
+	turn                         paxos.Turn    // likewise
 	// DiskNote is for the disk, which may note there where it has put the slot's vote. Nothing else uses it.
 	DiskNote uint64
 }
@@ -95,6 +96,9 @@ func (s *RunSlot) Group() uint32 { return uint32(s.group) }
 
 // Stamp returns that of the epoch in which the home proposed.
 func (s *RunSlot) Stamp() uint64 { return s.stamp }
+
+// Turn returns that of the slot's ballot, and the home that it has made.
+func (s *RunSlot) Turn() (paxos.Turn, paxos.Seat) { return s.turn, s.seat }
 
 // Name returns the slot's name. It shares the memory of the whole run.
 func (s *RunSlot) Name() string { return s.text[s.nameAt:s.ballotAt] }
@@ -214,7 +218,7 @@ func (b *RunBuilder) add(group uint32, slot string, s RunSlot, ballot paxos.Ball
 		encoded = appendQuery(encoded, s.seat, QueryID{ballot.Boot, asked.id})
 	} else {
 		encoded = ballot.Append(encoded)
-		s.proposalAt, s.homes = uint16(len(encoded)-prefix), ballot.Homes
+		s.proposalAt, s.homes, s.turn = uint16(len(encoded)-prefix), ballot.Homes, ballot.Turn
 		encoded = asked.proposal.Append(encoded)
 	}
 	if b.scratch = encoded; len(slots) == cap(slots) || len(encoded) > maxRunText || group > math.MaxUint16 {
@@ -263,7 +267,7 @@ func DecodeRun(from NodeID, message []byte) (*Run, error) {
 		if s.read = r.Len() > 0 && message[at()] == readMark; s.read {
 			s.seat, _ = readQuery(&r)
 		} else if ballot := paxos.ReadBallot(&r); ballot.IsHome() {
-			s.seat, s.homes, s.proposalAt = ballot.Seat, ballot.Homes, uint16(at()-start)
+			s.seat, s.homes, s.turn, s.proposalAt = ballot.Seat, ballot.Homes, ballot.Turn, uint16(at()-start)
 			paxos.ReadProposal(&r)
 		} else {
 			r.Fail()

@@ -23,7 +23,7 @@ func (v *VotersMet) Meet(r *Replica, m *Message) {
 
 // MayTell reports whether r may tell the decisions that it knows.
 func (v *VotersMet) MayTell(r *Replica) bool {
-	return !r.CatchingUp() || v.seats.With(r.header.Seat).Len() >= paxos.Majority(r.size())
+	return r.fresh || !r.CatchingUp() || v.seats.With(r.header.Seat).Len() >= paxos.Majority(r.size())
 }
 
 // sentByVoter reports whether a message shows that its sender took itself for a voter.

@@ -23,7 +23,7 @@ const (
 // MethodFor returns the method that is most likely to finish a scenario.
 // The merging search suits all but a lost disk at five replicas, a change of home and a disk that is set aside, on which it does not end.
 func MethodFor(s Scenario) Method {
-	if s.Replicas == 5 && s.DiskLosses > 0 || s.Rehome {
+	if s.Replicas == 5 && s.DiskLosses > 0 || s.Rehome || s.StandIns > 0 {
 		return ByCases
 	}
 	return Merging

@@ -144,6 +144,7 @@ var events = []event{
 	{"a background repair", "background repairs", "background repair", func(s Scenario) int { return s.Repairs }},
 	{"a change of members", "", "changes of members", once(func(s Scenario) bool { return s.Move })},
 	{"a change of home", "", "changes of home", once(func(s Scenario) bool { return s.Rehome })},
+	{"a turn of a stand-in", "turns of stand-ins", "stand-ins", func(s Scenario) int { return s.StandIns }},
 	{"the group's first start", "", "the group's first start", once(func(s Scenario) bool { return s.Forming })},
 	{"a recovery", "", "recoveries", once(func(s Scenario) bool { return s.Recovery })},
 	{"a seal", "", "seals", once(func(s Scenario) bool { return s.Seal })},

@@ -1,0 +1,84 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// With Scenario.StandIns the first slot changes its home without a new map (replica/standin.go). No suspicion and no timer is
+// modelled. Each seat that could become the home may pass a seat over, or give its slots back, at any moment.
+
+const (
+	turnsOfHomes = "turns of homes"
+
+	goalStoodIn = "a stand-in skipped phase one"
+)
+
+// rank returns a founder's place among the proposers. With stand-ins they follow the first slot's order.
+func (s *Scenario) rank(id int) int {
+	if s.StandIns == 0 || s.Rehome || id >= s.Replicas {
+		return id
+	}
+	order, _ := newHomes.Order(slotNames[0], s.Replicas)
+	return slices.Index(order[:], paxos.Seat(id))
+}
+
+// passable returns how many seats may be passed over: the first slot's home, and with three proposers its stand-in too.
+func (s *Scenario) passable() int { return 1 + once(s.Proposers > 2) }
+
+func (s *Scenario) mayStandIn(id int) bool { return s.StandIns > 0 && s.rank(id) <= s.passable() }
+
+func (n *node) offerTurns(offer offer) {
+	if n.group.StandIns == 0 || !n.group.isHome(n.id) || !n.replica.Voting() {
+		return
+	}
+	order := n.replica.Order(slotNames[0])
+	for _, seat := range order[:n.group.passable()] {
+		name := "pass over the seat of " + nodeName(int(seat))
+		if n.replica.Turns().PassedOver(seat) {
+			name = "give the slots back to the seat of " + nodeName(int(seat))
+		}
+		offer(name, turnsOfHomes, func(*check.Env) { n.replica.NextTurn(seat) })
+	}
+}
+
+func noteTurn(env *check.Env, turn paxos.Turn) {
+	if turn != 0 {
+		env.Reach(goalStoodIn)
+	}
+}
+
+// outdates reads a ballot's Turn as the argument does, whatever the code does.
+func outdates(promised paxos.Turns, b paxos.Ballot) bool {
+	first, second := uint32(b.Turn>>32), uint32(b.Turn)
+	switch {
+	case first/8%2 == 0:
+		return first/8 < promised[b.Seat]
+	case first/8 < promised[first%8]:
+		return true
+	case second/8%2 == 0:
+		return second/8 < promised[b.Seat]
+	}
+	return second/8 < promised[second%8]
+}
+
+func turnText(b paxos.Ballot) string {
+	if b.Turn == 0 {
+		return ""
+	}
+	var turns paxos.Turns
+	b.Turn.Counts(b.Seat, func(seat paxos.Seat, count uint32) { turns[seat] = count })
+	return turnsText(turns)
+}
+
+func turnsText(turns paxos.Turns) (text string) {
+	for seat, count := range turns {
+		if count > 0 {
+			text += fmt.Sprintf(" after turn %d of %s", count, nodeName(seat))
+		}
+	}
+	return text
+}
