@@ -201,7 +201,7 @@ func (l *link) probeIfDue(slot string) {
 	l.request(stream.Call{Kind: stream.Probe, Slot: l.unusedSlot(slot)}, func(reply stream.Reply, took time.Duration) {
 		l.updateDelay()
 		l.probing, l.probedAt = false, time.Now()
-		if l.suspect && reply.Outcome == stream.Undecided && took < l.lateAfter {
+		if l.suspect && reply.Outcome == stream.Undecided && reply.Value != stream.Warming && took < l.lateAfter {
 			l.suspect = false
 			l.client.probes.spare++
 		}

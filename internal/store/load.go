@@ -144,5 +144,8 @@ func (s *Store) removeStrays() {
 	}
 }
 
+// LoadsFilters reports whether the store has just opened, and a new slot still costs reads of the disk.
+func (s *Store) LoadsFilters() bool { return s.tables.LoadsFilters() }
+
 // TableStats describes the tables. It never waits for the disk.
 func (s *Store) TableStats() runs.Stats { return s.tables.Stats() }

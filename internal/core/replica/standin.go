@@ -17,6 +17,9 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // A turn changes the Turn of no slot that has another home before and after it. Those slots keep their ballots throughout. A replica
 // that restarts has earned nothing, and the catch-up of its new incarnation brings any promise that its disk has lost.
 
+// Seat returns that of the Header.
+func (r *Replica) Seat() paxos.Seat { return r.header.Seat }
+
 // Turns returns those of the Header.
 func (r *Replica) Turns() *paxos.Turns { return &r.header.Turns }
 

@@ -42,6 +42,7 @@ var verbs = map[string]verb{
 	"kill":   {node: down, act: plain},
 	"pause":  {node: change(Running, Paused), act: plain},
 	"resume": {node: change(Paused, Running), act: plain},
+	"hog":    {act: onEach(func(n *Node, f workload.Fault) error { return n.Hog(millis(f)) })},
 	"await":  {act: (*Rig).await},
 
 	"wipe":       {act: plain},

@@ -399,7 +399,7 @@ func (g *Group) TakePage(out *mesh.Batch, m *replica.Message) {
 		g.fetchNext(now)
 	}
 	if found && s.voting() && !g.makesWay() || voted != g.replica.Voting() {
-		g.repair.hurry()
+		g.repair.Hurry()
 	}
 }
 

@@ -50,7 +50,7 @@ func (g *Group) CopiedSince(moment time.Time) bool {
 	if moment.After(g.demanded) {
 		g.demanded = moment
 		g.ProbeAllSoon()
-		g.repair.hurry()
+		g.repair.Hurry()
 	}
 	return g.syncedWithMajority(func(seat paxos.Seat, _ time.Time) bool { return g.onDisk(seat, g.seats[seat].copied).After(moment) })
 }
@@ -99,3 +99,8 @@ func (g *Group) brokeSince(seat paxos.Seat, moment time.Time) bool {
 
 // NoteDropped says that the replica has not been given a vote or a decision, because the disk was behind.
 func (g *Group) NoteDropped() { g.dropped = time.Now() }
+
+// IsLevel reports whether the replica has been in sync with a majority since it last missed decisions.
+func (g *Group) IsLevel() bool {
+	return g.syncedWithMajority(func(seat paxos.Seat, _ time.Time) bool { return !g.outOfDate(seat) })
+}

@@ -34,6 +34,7 @@ func (g *Group) spreadNews() {
 	now := portrait{g.replica.Header(), g.replica.Permitted(), g.replica.Recovering()}
 	own := now.header.Epoch[now.header.Seat] // the other seats tell of their own incarnations
 	now.header.Epoch, now.header.Cursors = replica.Epoch{own}, [paxos.MaxSeats]replica.Cursor{}
+	now.header.Turns = paxos.Turns{} // whoever begins a turn pulls from all the others, which tells them
 	changed := now != g.portrait
 	g.portrait = now
 	for seat := range paxos.Seat(g.replica.Epoch().Size()) {

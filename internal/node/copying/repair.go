@@ -75,8 +75,8 @@ func (r *Repair) Wake() {
 	}
 }
 
-// hurry asks for a tick within busyTick. Unlike Wake, it may be called for every page.
-func (r *Repair) hurry() {
+// Hurry asks for a tick within busyTick. Unlike Wake, it may be called for every page.
+func (r *Repair) Hurry() {
 	if r.hurried.Store(true); r.calm.Load() {
 		r.Wake()
 	}

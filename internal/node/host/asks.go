@@ -297,6 +297,7 @@ func (g *group) ask(req *Request, from mesh.Ticket) {
 			g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
 			if !s.prepared {
 				g.timeRound(s, a.since.Sub(g.host.began))
+				g.noteProposal(req.Slot, a.since.Sub(g.host.began))
 			}
 		}
 		a.open, s.asks, s.prepared = s, append(s.asks, a.id), s.prepared || req.Propose

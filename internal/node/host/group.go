@@ -45,6 +45,7 @@ type group struct {
 	timer     mesh.Timer
 	lookAt    time.Time
 	shorthand replica.Shorthand
+	standIns  standIns
 
 	refusal atomic.Pointer[refusal]
 	// ingesting is held throughout the ingestion of a table. No other replica may start on the disk meanwhile.

@@ -191,6 +191,11 @@ func (g *group) deliver(m *replica.Message) bool {
 	if errors.Is(effects.Err, replica.ErrCold) {
 		effects.Err = nil
 	}
+	if m.Kind == replica.Pull || m.Kind == replica.Page {
+		defer g.followTurns(*g.replica.Turns())
+	} else if m.Kind == replica.Accept {
+		g.hearRound(m.Ballot.Turn, m.Ballot.Seat)
+	}
 	g.replica.Receive(m)
 	g.voters.Meet(g.replica, m)
 	g.shorthand.Hear(g.replica, m)

@@ -14,7 +14,7 @@ import (
 )
 
 type metrics struct {
-	ballots, retries                 prometheus.Counter
+	ballots, retries, turns          prometheus.Counter
 	readsRefused, runSlots, runReads prometheus.Counter
 	flushSeconds, flushWrites        prometheus.Histogram
 }
@@ -34,6 +34,7 @@ func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
 		ballots:      counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
 		runSlots:     counter("verdict_run_slots_total", "Those of the rounds that went out in runs, which is the cheapest way."),
 		runReads:     counter("verdict_run_reads_total", "Reads of undecided slots that went out in runs."),
+		turns:        counter("verdict_turns_total", "Times that one of this node's replicas has passed a seat over, or taken its own slots back."),
 		retries:      counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
 		readsRefused: counter("verdict_disk_reads_refused_total", "Requests and messages left to other replicas because reads of the disk were far behind."),
 		flushSeconds: histogram("verdict_flush_seconds", "Time to make one batch durable.",

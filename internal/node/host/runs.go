@@ -358,7 +358,9 @@ func (h *host) deliverAll(out *mesh.Batch, kind replica.Kind, from uint32, run *
 		if !inRun || !g.replica.ReceiveInRun(kind, from, s) {
 			g.receiveSingle(out, kind, from, s)
 		} else if !s.IsRead() {
-			charged += s.Size() + writeOverhead
+			if charged += s.Size() + writeOverhead; kind == replica.Accept {
+				g.hearRound(s.Turn())
+			}
 		}
 		if kind == replica.Accept {
 			g.memory.hint = nil

@@ -86,6 +86,9 @@ const (
 	deferred // deleted records take room, which may become worth freeing
 )
 
+// LoadsFilters reports whether Maintain has yet to load filters that Open has left.
+func (s *Set) LoadsFilters() bool { return !s.filtered.Load() && s.Stats().Unfiltered > 0 }
+
 // work takes the most urgent step.
 func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	s.working.take()
@@ -96,6 +99,7 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	if loaded, err := s.balanceFilters(filterStepBytes); loaded || err != nil {
 		return worked, err
 	}
+	s.filtered.Store(true)
 	v := s.View()
 	defer v.Release()
 	free := s.freeBytes()

@@ -84,6 +84,7 @@ type Set struct {
 	names   map[string]bool // of the tables that are in a view or are being written
 
 	lastNumber atomic.Uint64
+	filtered   atomic.Bool // the filters that Open has left are loaded, as far as they fit
 	stalled    atomic.Bool // nothing will be merged for now: Maintain is not running, or the disk is too full
 	changed    chan struct{}
 	warned     bool     // that filters do not fit. Guarded by working

@@ -49,6 +49,9 @@ const Behind = "behind"
 // ProbePrefix begins the slot of every Probe.
 const ProbePrefix = "probe/"
 
+// Warming is the Value of the answer to a Probe from a node that has just returned, and would like others to be asked first.
+const Warming = "warming"
+
 // Call is a client's request.
 type Call struct {
 	ID   uint64 // chosen by the client, and repeated in the reply
