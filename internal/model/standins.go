@@ -11,11 +11,7 @@ import (
 // With Scenario.StandIns the first slot changes its home without a new map (replica/standin.go). No suspicion and no timer is
 // modelled. Each seat that could become the home may pass a seat over, or give its slots back, at any moment.
 
-const (
-	turnsOfHomes = "turns of homes"
-
-	goalStoodIn = "a stand-in skipped phase one"
-)
+const goalStoodIn = "a stand-in skipped phase one"
 
 // rank returns a founder's place among the proposers. With stand-ins they follow the first slot's order.
 func (s *Scenario) rank(id int) int {
@@ -31,8 +27,13 @@ func (s *Scenario) passable() int { return 1 + once(s.Proposers > 2) }
 
 func (s *Scenario) mayStandIn(id int) bool { return s.StandIns > 0 && s.rank(id) <= s.passable() }
 
+// offerTurns spends no budget, so that several nodes may begin the same turn. A node stops once it knows of enough.
 func (n *node) offerTurns(offer offer) {
-	if n.group.StandIns == 0 || !n.group.isHome(n.id) || !n.replica.Voting() {
+	known := 0
+	for _, count := range n.replica.Turns() {
+		known += int(count)
+	}
+	if known >= n.group.StandIns || !n.group.isHome(n.id) || !n.replica.Voting() {
 		return
 	}
 	order := n.replica.Order(slotNames[0])
@@ -41,7 +42,7 @@ func (n *node) offerTurns(offer offer) {
 		if n.replica.Turns().PassedOver(seat) {
 			name = "give the slots back to the seat of " + nodeName(int(seat))
 		}
-		offer(name, turnsOfHomes, func(*check.Env) { n.replica.NextTurn(seat) })
+		offer(name, "", func(*check.Env) { n.replica.NextTurn(seat) })
 	}
 }
 
