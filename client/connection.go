@@ -266,7 +266,7 @@ func (l *link) replace(conn stream.Caller) {
 	}
 	l.setState(conn, l.dialling)
 	l.pending, l.inFlight = map[uint64]*attempt{}, 0
-	l.quickest, l.leastPing, l.sounding = 0, 0, false
+	l.quickest, l.leastPing, l.sounding, l.aside = 0, 0, false, false
 	l.silent, l.pinging, l.probing, l.served, l.refusingSince = false, false, false, false, time.Time{}
 }
 

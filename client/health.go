@@ -40,6 +40,7 @@ type health struct {
 	watched  []*attempt // the immediate attempts that were sent, in order; some may be withdrawn
 	watching bool       // a timer will look at them
 
+	aside       bool // the node has asked to be passed over, and stays a suspect until it says otherwise
 	suspect     bool
 	suspectedAt time.Time
 	probedAt    time.Time // when the last probe ended, or else suspicion began
@@ -182,10 +183,21 @@ func (call *call) beatenBy(winner *attempt, now time.Time) (beaten []*link) {
 
 // markSuspect makes calls pass the node over, those in flight included.
 func (l *link) markSuspect(cause error) {
+	l.beginSuspicion()
+	l.abandon(cause)
+}
+
+func (l *link) beginSuspicion() {
 	if now := time.Now(); !l.suspect {
 		l.suspect, l.suspectedAt, l.probedAt = true, now, now
 	}
-	l.abandon(cause)
+}
+
+// hearNotice takes in that the node has stepped aside, or is back. The calls that it has stay with it.
+func (l *link) hearNotice(aside bool) {
+	if l.aside = aside; aside {
+		l.beginSuspicion()
+	}
 }
 
 // probeIfDue has the node read an unused slot of the given slot's group. A ping would not do, since a node that is
@@ -201,7 +213,7 @@ func (l *link) probeIfDue(slot string) {
 	l.request(stream.Call{Kind: stream.Probe, Slot: l.unusedSlot(slot)}, func(reply stream.Reply, took time.Duration) {
 		l.updateDelay()
 		l.probing, l.probedAt = false, time.Now()
-		if l.suspect && reply.Outcome == stream.Undecided && reply.Value != stream.Warming && took < l.lateAfter {
+		if l.suspect && reply.Outcome == stream.Undecided && !l.aside && took < l.lateAfter {
 			l.suspect = false
 			l.client.probes.spare++
 		}

@@ -192,6 +192,9 @@ func (l *link) cancel(a *attempt) {
 func (l *link) deliver(reply stream.Reply, now time.Time) {
 	a := l.pending[reply.ID]
 	if a == nil {
+		if aside, ok := reply.Notice(); ok {
+			l.hearNotice(aside)
+		}
 		return
 	}
 	delete(l.pending, a.id)

@@ -36,6 +36,9 @@ type clientStream struct {
 	waiting sync.WaitGroup // their goroutines
 	closed  atomic.Bool
 	unread  time.Duration // how long the calls that are being served have waited in the socket
+
+	toldAside atomic.Bool // by the latest stream.Notice
+	telling   sync.Mutex  // keeps those in order
 }
 
 // serveStream takes r's connection over, and has it served until the client hangs up or the node
@@ -280,7 +283,19 @@ func (c *streamCall) Answer(result node.Result, p *problem.Problem) {
 	}
 	*c = streamCall{}
 	streamCalls.Put(c)
+	if s.node.IsAside() != s.toldAside.Load() {
+		s.tellAside(reply.MapVersion)
+	}
 	s.send(reply, held)
+}
+
+// tellAside tells the client that the node has stepped aside, or is back.
+func (s *clientStream) tellAside(mapVersion uint32) {
+	s.telling.Lock()
+	defer s.telling.Unlock()
+	if aside := s.node.IsAside(); s.toldAside.Swap(aside) != aside {
+		s.deliver(stream.Notice(aside, mapVersion), 0)
+	}
 }
 
 // send queues a reply, or a refusal if there is no room for its value. It takes over the bytes that its call has held, which

@@ -157,7 +157,7 @@ type host struct {
 	flusher   *flusher
 	runs      openRuns
 	phases    phaseTimer
-	warming   atomic.Bool // see warming.go
+	aside     atomic.Bool // see aside.go
 	repair    *copying.Repair
 	probe     diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
@@ -289,8 +289,8 @@ func (h *host) run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h.tasks.Go(func() { h.flusher.run(ctx) })
-	reporter, warmUp := catchUpReporter{host: h}, warmUp{host: h}
-	h.tasks.Go(func() { h.repair.Run(ctx, func(now time.Time) { reporter.update(now); warmUp.update(now) }) })
+	h.tasks.Go(func() { h.repair.Run(ctx, (&catchUpReporter{host: h}).update) })
+	h.tasks.Go(func() { h.watchCondition(ctx) })
 	h.tasks.Go(func() { h.scrub(ctx) })
 	h.tasks.Go(func() { h.probeDisk(ctx) })
 	h.tasks.Go(func() { h.mergeSurvivors(ctx) })

@@ -11,7 +11,7 @@
 //
 //   - retry.go: when a round is tried again, and when it gives way to a rival, another replica's round for the same slot
 //   - shunning.go: rivals whose links keep stalling
-//   - standins.go, warming.go: when other seats become the homes of a slow or absent node's slots, and when it takes them back
+//   - aside.go, standins.go: when a node asks callers to go elsewhere, and when other seats become the homes of its slots
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
 //   - copying.go, ingest.go: what package copying needs, to bring the replicas what they have missed
 //   - damage.go: removing the files of a store that was damaged
@@ -65,7 +65,7 @@ type machine struct {
 	replicas *Replicas
 
 	abstentions   abstentions
-	warmings      warmings
+	conditions    conditions
 	orders        orders
 	gate          gate
 	inquiries     sync.Map // the latest inquiry, by node
@@ -82,7 +82,7 @@ type machine struct {
 func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	n := &machine{Mesh: m, Keeper: keeper, cfg: cfg, failed: make(chan error, 1)}
 	n.abstentions.last.Store(&map[uint32]abstention{})
-	n.warmings.said.Store(&map[uint32]time.Time{})
+	n.conditions.said.Store(&map[uint32]saidCondition{})
 	n.replicas = &Replicas{node: n, opened: make(chan struct{})}
 	n.replicas.metrics = newMetrics(n.replicas, cfg.Metrics)
 	m.RPC.Handle(topicCopies, n.answerCopies)
@@ -90,7 +90,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	m.RPC.HandleBulk(copying.TopicPiece, n.answerPiece)
 	m.RPC.Handle(topicSurvivor, n.answerSurvivor)
 	m.RPC.Handle(topicAbstains, n.hearAbstention)
-	m.RPC.Handle(topicWarming, n.hearWarming)
+	m.RPC.Handle(topicCondition, n.hearCondition)
 	m.RPC.Handle(topicRelay, n.hearRelayed)
 	m.RPC.Handle(topicRollCall, n.answerRollCall)
 	m.RPC.Handle(topicDrains, n.answerDrains)

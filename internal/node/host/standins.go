@@ -81,7 +81,7 @@ func (g *group) noteProposal(slot string, now time.Duration) {
 	switch s := &g.standIns; {
 	case home == own:
 	case slices.Index(order[:], own) < slices.Index(order[:], home):
-		if s.raise(own, 1, now) >= takeBackAfter+stagger/2 && !g.host.warming.Load() {
+		if s.raise(own, 1, now) >= takeBackAfter+stagger/2 && !g.host.aside.Load() {
 			g.nextTurn(own)
 		}
 	case !g.replica.Turns().PassedOver(home):

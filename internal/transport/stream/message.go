@@ -49,9 +49,6 @@ const Behind = "behind"
 // ProbePrefix begins the slot of every Probe.
 const ProbePrefix = "probe/"
 
-// Warming is the Value of the answer to a Probe from a node that has just returned, and would like others to be asked first.
-const Warming = "warming"
-
 // Call is a client's request.
 type Call struct {
 	ID   uint64 // chosen by the client, and repeated in the reply
@@ -98,8 +95,20 @@ type Reply struct {
 	MapVersion uint32
 }
 
-func (c Call) paired() bool { return c.Kind != Cancel }
-func (Reply) paired() bool  { return true }
+func (c Call) paired() bool  { return c.Kind != Cancel }
+func (p Reply) paired() bool { return p.ID != 0 }
+
+// Notice returns the reply to no call by which a node says that it has stepped aside, or that it is back. While it is aside it
+// answers as ever, but others would be quicker. A client of release 0.3.0 ignores such a reply, as it does any that it does not wait for.
+func Notice(aside bool, mapVersion uint32) Reply {
+	if aside {
+		return Reply{Outcome: Unavailable, MapVersion: mapVersion}
+	}
+	return Reply{Outcome: Undecided, MapVersion: mapVersion}
+}
+
+// Notice reports whether the reply is one, and what it says.
+func (p Reply) Notice() (aside, ok bool) { return p.Outcome == Unavailable, p.ID == 0 }
 
 func (c Call) append(b []byte) []byte {
 	b = wire.AppendUint(b, c.ID)

@@ -1,0 +1,191 @@
+package host
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/mesh"
+)
+
+// A node steps aside when it would be a slow home, and its groups can do without it. It goes on voting and answering, but tells the
+// other nodes and its Go clients to ask other replicas first. Those soon stand in for it (standins.go). There are two reasons:
+//
+//   - It is cold. It has just returned, and has yet to load its filters or to copy what it missed.
+//   - It keeps waiting for its processor, and a majority does not. A caller could hardly tell: each wait is only a few
+//     milliseconds, and a client may ask the node once a second. The node sees it in how late it wakes from a sleep.
+
+// condition is what a node says of itself. A prompt one says nothing.
+type condition uint8
+
+const (
+	prompt   condition = iota
+	strained           // it wakes too late to take on another node's calls
+	aside
+)
+
+const (
+	topicCondition = "condition"
+	// A node repeats its condition in every conditionInterval, and is believed for conditionLasts.
+	conditionInterval, conditionLasts = 250 * time.Millisecond, time.Second
+
+	// While it has work, a node takes one nap after another. Its lateness is the median of the last few, so one pause does not count.
+	nap, keptNaps = 10 * time.Millisecond, 7
+	// It is strained from the first lateness on, and slow from the second until slowLasts after.
+	strainedFrom, slowFrom, slowLasts = 2 * time.Millisecond, 4 * time.Millisecond, time.Second
+
+	// A node is cold while more than one in so many of its replicas is behind, so that it does not wait for the last few.
+	behindOneIn = 16
+)
+
+// conditions holds the latest that each node has said.
+type conditions struct {
+	said atomic.Pointer[map[uint32]saidCondition] // is replaced and never changed, since every call reads it
+	mu   sync.Mutex                               // held to replace it
+}
+
+type saidCondition struct {
+	condition
+	at time.Time
+}
+
+func (c *conditions) of(node uint32) condition {
+	if said := (*c.said.Load())[node]; said.condition != prompt && time.Since(said.at) < conditionLasts {
+		return said.condition
+	}
+	return prompt
+}
+
+func (n *machine) hearCondition(question []byte) ([]byte, error) {
+	c, r := &n.conditions, wire.NewReader(question)
+	node, now := r.Uint32(), condition(r.UpTo(uint64(aside)))
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	said := maps.Clone(*c.said.Load())
+	if said[node] = (saidCondition{now, time.Now()}); now == prompt {
+		delete(said, node)
+	}
+	c.said.Store(&said)
+	return nil, nil
+}
+
+// IsAside reports whether a node, which may be this one, has stepped aside.
+func (rs *Replicas) IsAside(id uint32) bool {
+	if id != rs.node.ID {
+		return rs.node.conditions.of(id) == aside
+	}
+	h := rs.host.Load()
+	return h != nil && h.aside.Load()
+}
+
+// lateness is how late a node has woken from its latest naps.
+type lateness struct {
+	naps   [keptNaps]time.Duration
+	next   int
+	slowAt time.Time
+}
+
+// add takes in a nap that has just ended.
+func (l *lateness) add(late time.Duration, now time.Time) (isStrained, isSlow bool) {
+	l.naps[l.next], l.next = late, (l.next+1)%keptNaps
+	sorted := l.naps
+	slices.Sort(sorted[:])
+	if sorted[keptNaps/2] >= slowFrom {
+		l.slowAt = now
+	}
+	isSlow = now.Sub(l.slowAt) < slowLasts
+	return isSlow || sorted[keptNaps/2] >= strainedFrom, isSlow
+}
+
+// watchCondition keeps the node's condition up to date, and tells the connected nodes, until ctx ends.
+func (h *host) watchCondition(ctx context.Context) {
+	var (
+		naps               lateness
+		late               time.Duration
+		told               condition
+		toldAt, lookedAt   time.Time
+		cold, warmedUpOnce bool
+	)
+	for {
+		now := time.Now()
+		if now.Sub(lookedAt) >= conditionInterval || cold && now.Sub(lookedAt) >= conditionInterval/4 {
+			cold, lookedAt = h.store.LoadsFilters() || h.isBehind(!warmedUpOnce), now
+			warmedUpOnce = warmedUpOnce || !cold
+		}
+		present := prompt
+		switch isStrained, isSlow := naps.add(late, now); {
+		case cold && h.canBeSpared(strained), isSlow && h.canBeSpared(prompt):
+			present = aside
+		case isStrained:
+			present = strained
+		}
+		if h.aside.Store(present == aside); present > told || told != prompt && now.Sub(toldAt) >= conditionInterval {
+			told, toldAt = present, now
+			h.tellCondition(told)
+		}
+		length := nap
+		if !cold && h.flusher.idleFor() > slowLasts {
+			length = conditionInterval
+		}
+		due := time.Now().Add(length)
+		if !mesh.Sleep(ctx, length) {
+			return
+		}
+		late = time.Since(due)
+	}
+}
+
+func (h *host) tellCondition(c condition) {
+	n := h.node
+	question, out := wire.AppendUint(wire.AppendUint(nil, uint64(n.ID)), uint64(c)), n.Outbox.Begin()
+	defer out.End()
+	for _, id := range n.Peers.AllConnected() {
+		n.RPC.Tell(out, id, topicCondition, question)
+	}
+}
+
+// canBeSpared reports whether each of the node's groups has a majority of other voters in reach, in no worse than some condition.
+func (h *host) canBeSpared(worst condition) bool {
+	n, groups := h.node, h.node.Map().Groups
+	var last []topology.Seat // most groups have the same holders as the one before
+	for id, seats := range groups {
+		if h.group(uint32(id)) == nil || slices.Equal(seats, last) {
+			continue
+		}
+		others := 0
+		for _, seat := range seats {
+			if seat.Node != n.ID && n.Up(seat.Node) && !n.replicas.Abstains(seat.Node) && n.conditions.of(seat.Node) <= worst {
+				others++
+			}
+		}
+		if last = seats; others < paxos.Majority(len(seats)) {
+			return false
+		}
+	}
+	return true
+}
+
+// isBehind reports whether many replicas have yet to copy what they missed. It counts only those that would run both phases
+// anyway, so a caller loses nothing by asking another: those that are passed over, and those that have just been started.
+func (h *host) isBehind(justStarted bool) bool {
+	groups, behind := h.all(), 0
+	for _, g := range groups {
+		if !g.enter() {
+			continue
+		}
+		if r := g.replica; r.Voting() && (justStarted && r.CatchingUp() || r.Turns().PassedOver(r.Seat()) && !g.copying.IsLevel()) {
+			behind++
+		}
+		g.mu.Unlock()
+	}
+	return behind*behindOneIn > len(groups)
+}
