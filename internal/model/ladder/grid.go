@@ -54,6 +54,7 @@ var rows = []struct {
 	{"disk-losses=1", read | retry | export, 0},
 	{"put-back=1", read | retry | export, 0},
 	{"rehome", withOneSlot, read | retry | export},
+	{"stand-ins=1", withOneSlot, read | retry | export},
 	{"repairs=1", withOneSlot, withOneSlot &^ rival},
 	{"renewal crashes=1", withOneSlot, 0},
 	{"forming", withOneSlot, 0},

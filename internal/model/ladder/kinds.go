@@ -17,7 +17,7 @@ var (
 	// faults are what happens to a group's machines, members and spans. Every two get a small scenario of their own.
 	faults = []kind{
 		"seal retries=1", "retire", "read-errors=1", "parks=1", "crashes=1", "reboots=1", "disk-losses=1", "spares=1", "copies=1", "lost=1",
-		"move", "rehome",
+		"move", "rehome", "stand-ins=2",
 	}
 	// otherKinds meet the faults, and each other, several to a scenario.
 	otherKinds = []kind{
