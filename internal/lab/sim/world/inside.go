@@ -85,6 +85,16 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 			state := argument[socket.State](args)
 			state.RoundTrip, state.Silence = 2*w.setup.Latency, (*argument[net.Conn](args)).(*conn).silence()
 		}
+	case "lateness.add": // its last result says that the node is slow
+		if w.setup.Fickle && (int(time.Since(w.origin)/(700*time.Millisecond))+m.number)%4 == 0 {
+			after = func() { *args[len(args)-1].(*bool) = true }
+		}
+	case "standIns.raise": // its result is how long calls have asked for a turn
+		if w.setup.Fickle {
+			after = func() { *args[len(args)-1].(*time.Duration) = time.Hour }
+		}
+	case "Replica.NextTurn":
+		w.result.Faults["turn"]++
 	case "node.newNode":
 		p.metrics = argument[node.Config](args).Metrics.(prometheus.Gatherer)
 	case "admission.trade":

@@ -58,6 +58,7 @@ type setup struct {
 	Counter       string
 	TrustDisk     bool
 	Unstamped     bool // so that a machine which is put back stays unnoticed
+	Fickle        bool // nodes step aside by turns, and a single call may change a slot's home
 	Interrupts    int  // branches of the product between two forced changes of goroutine, on average
 	Slots         int  // new in each round, about
 	ValueBytes    int
@@ -105,6 +106,7 @@ func drawSetup() setup {
 	case size < 50:
 		s.Rounds, s.Groups, s.Slots, s.Nodes = 2+r.IntN(2), pick(r, 1, 2, 3, 8, 20), pick(r, 10, 20, 40, 100), pick(r, 3, 5, 5, 5, 6, 7)
 	}
+	s.Fickle = hook.Random("stand-ins").IntN(3) == 0
 	s.Unstamped = hook.Random("stamps").IntN(2) == 0
 	return s
 }
