@@ -15,9 +15,9 @@ import (
 
 const (
 	// Level is the highest that this release understands, and that of a new cluster.
-	Level = 6
+	Level = 5
 	// StandInLevel brought the turns by which a group passes over a seat, in headers, pages and ballots.
-	StandInLevel = 6
+	StandInLevel = 5
 	// ChainLevel brought the slots of chains, which an earlier node would send to other groups, and leave out of exports.
 	ChainLevel = 5
 	// StrictLevel brought the strict kinds of dated spans, and orders that retire a span only if it has no decision.
