@@ -254,3 +254,19 @@ func TestAQuietClientSeldomDialsADeadNodeUnlessItNeedsIt(t *testing.T) {
 		atMost(t, "the wait for the only node left", calls.longest, 500*time.Millisecond)
 	})
 }
+
+func TestANodeThatHasSteppedAsideGetsNoCallsUntilItIsBack(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.offer(1000, time.Second, forever).Wait()
+		for _, aside := range []bool{true, false} {
+			s.nodes[0].conn.replies <- stream.Notice(aside, s.layout.Version)
+			s.offer(1000, time.Second/2, forever).Wait()
+			s.tallies()
+			calls := s.offer(1000, time.Second, forever)
+			calls.Wait()
+			if served := len(s.tallies()[0].served); calls.answered != 1000 || (served == 0) != aside {
+				t.Errorf("with aside=%t it served %d of %d", aside, served, calls.answered)
+			}
+		}
+	})
+}

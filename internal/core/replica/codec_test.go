@@ -171,7 +171,7 @@ func fill(v reflect.Value) {
 
 func TestEveryFieldOfAHeaderAndAPageHasATag(t *testing.T) {
 	var header replica.Header
-	page := replica.Message{Kind: replica.Page, Homes: 1, Page: new(replica.PullReply)}
+	page := replica.Message{Kind: replica.Page, Homes: 1, Turns: paxos.Turns{1, 2, 3, 4, 5}, Page: new(replica.PullReply)}
 	for _, v := range []any{&header, &page.Pull, page.Page} {
 		fill(reflect.ValueOf(v).Elem())
 	}

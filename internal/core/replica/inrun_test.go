@@ -167,6 +167,9 @@ func (c *twinCluster) step() {
 	case draw < 920:
 		c.slots += c.random.IntN(6)
 		c.proposeRun(n)
+	case draw < 922:
+		seat := paxos.Seat(c.random.IntN(3))
+		on("turn", func(r *replica.Replica) { r.NextTurn(seat) })
 	case draw < 935:
 		id, p := c.proposal()
 		on("propose", func(r *replica.Replica) { r.Propose(id, slot, p) })

@@ -31,6 +31,7 @@ import (
 //	flush a b
 //	run a b c         deliver among these, and flush them, until nothing moves
 //	rehome a VERSION b   a learns a map that makes b the slot's home
+//	turn b a          b passes the seat of a over, or gives it its slots back
 //	permit a          "verdict bootstrap" gives a the permit for its first disk
 //	drop              all that is in flight
 //	cut a b c         from now on, messages between a and each of these are lost; "cut a" ends that
@@ -228,6 +229,8 @@ func (g *group) event(verb string, i int, args []string) {
 		var zones [paxos.MaxSeats]string
 		zones[index(args[1])] = "home"
 		m.Rehome(paxos.NewHomes(uint32(args[0][0]-'0'), []paxos.HomeRule{{Zone: "home"}}, zones))
+	case "turn":
+		m.NextTurn(paxos.Seat(index(args[0])))
 	case "pull", "probe":
 		for _, source := range args {
 			m.Pull(paxos.Seat(index(source)), verb == "probe")

@@ -435,3 +435,21 @@ func TestReadersSeeEveryRecordWhileMergesRunAndPushBack(t *testing.T) {
 		}
 	})
 }
+
+func TestASetSaysThatItLoadsFiltersUntilThoseThatFitAreLoaded(t *testing.T) {
+	for _, memory := range []int64{0, 16_000} {
+		f := newFixture(t, 1, 64<<10)
+		f.options.Memory = memory
+		f.grow(60, 300, 2)
+		f.must(f.reopen())
+		for file := range f.current.files() {
+			file.setFilter(filter{}) // as Open leaves those of a large set
+		}
+		if !f.LoadsFilters() {
+			t.Errorf("with a budget of %d, it opens with %+v", memory, f.Stats())
+		}
+		if f.must(f.MergeAllDue(t.Context())); f.LoadsFilters() {
+			t.Errorf("with a budget of %d, it still loads filters: %+v", memory, f.Stats())
+		}
+	}
+}
