@@ -70,9 +70,7 @@ func turnText(b paxos.Ballot) string {
 	if b.Turn == 0 {
 		return ""
 	}
-	var turns paxos.Turns
-	b.Turn.Counts(b.Seat, func(seat paxos.Seat, count uint32) { turns[seat] = count })
-	return turnsText(turns)
+	return fmt.Sprintf(" in turn %d.%d", uint32(b.Turn>>32)/8, uint32(b.Turn)/8)
 }
 
 func turnsText(turns paxos.Turns) (text string) {
