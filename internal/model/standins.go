@@ -22,8 +22,8 @@ func (s *Scenario) rank(id int) int {
 	return slices.Index(order[:], paxos.Seat(id))
 }
 
-// passable returns how many seats may be passed over: the first slot's home, and with three proposers its stand-in too.
-func (s *Scenario) passable() int { return 1 + once(s.Proposers > 2) }
+// passable returns how many seats may be passed over: the first slot's home, and its stand-in too if the third seat proposes.
+func (s *Scenario) passable() int { return 1 + once(s.Proposers > 2 || s.Anywhere && s.StandIns > 1) }
 
 func (s *Scenario) mayStandIn(id int) bool { return s.StandIns > 0 && s.rank(id) <= s.passable() }
 

@@ -2,22 +2,23 @@ package ladder
 
 import "slices"
 
-// standInRungs have a seat passed over, and given its slots back. The grid and kinds.go add one turn to every request and fault.
+// standInRungs have a seat passed over, and given its slots back. The grid and kinds.go add turns to every request and fault.
 func standInRungs() []rung {
 	return slices.Concat(
 		byCases(withoutJoins([]Scenario{
-			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true},             // there and back
-			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Runs: true}, // a run of the seat that is passed over
-			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Repairs: 1}, // a page from before the turn
-			{Replicas: 5, Proposers: 2, StandIns: 1, Prompt: true},
+			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true},                             // there and back
+			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Runs: true},                 // a run of the seat that is passed over
+			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Repairs: 1},                 // a page from before the turn
+			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, Retries: 1},                 // the order of two homes' votes
+			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, DiskLosses: 1, Wipes: true}, // a promise lost with its disk
+			{Replicas: 5, Proposers: 2, StandIns: 3, Prompt: true},                             // a copy that is half done at the next turn
 		})),
 		sampledInPlain(swarmSamples, byCases(withoutJoins([]Scenario{
-			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, Retries: 1},                 // the order of two homes' votes
-			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Crashes: 1},                 // a promise lost with its process
-			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, DiskLosses: 1, Wipes: true}, // or with its disk
-			{Replicas: 3, Proposers: 2, StandIns: 1, Crashes: 1},                               // or before its flush
-			{Replicas: 3, Proposers: 3, StandIns: 2, Prompt: true},                             // two seats are passed over
-			{Replicas: 5, Proposers: 2, StandIns: 2, Prompt: true},                             // a copy that is half done at the next turn
+			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Crashes: 1},   // a promise lost with its process
+			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Move: true},   // a seat that is passed over changes hands
+			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Rehome: true}, // the order changes under a turn
 		}))),
+		sampledInPlain(4*swarmSamples, byCases(withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, Anywhere: true}}))), // two seats are passed over
+		narrow(swarmSamples, withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, StandIns: 1, Crashes: 1}})),                                      // a promise before its flush
 	)
 }
