@@ -19,8 +19,9 @@ type stage struct {
 	// header is set if the header is part of the batch, and gate if every
 	// message must wait for that.
 	header, gate bool
-	markers      bool       // they are part of the batch
-	held         []*Message // see held.go
+	markers      bool        // they are part of the batch
+	turns        paxos.Turns // of the header, if they are new in the batch
+	held         []*Message  // see held.go
 }
 
 // Urgency says how soon a replica wants a flush.
@@ -68,6 +69,7 @@ func (r *Replica) BeginFlush() Batch {
 func (r *Replica) EndFlush() {
 	held := r.flushing.held
 	r.flushing.header, r.flushing.gate, r.flushing.held = false, false, nil
+	r.endFlushOfTurns()
 	r.admitRuns()
 	r.endFlushInRuns()
 	r.releaseVotes()

@@ -41,7 +41,7 @@ type Message struct {
 	// Seat and Epoch are the sender's, as they were when it made the message.
 	Seat  paxos.Seat
 	Epoch Epoch
-	// Homes and Turns are the sender's too, but travel only with a Pull or a Page.
+	// Homes and Turns are the sender's too, the latter as flushed, but travel only with a Pull or a Page.
 	Homes paxos.HomesID
 	Turns paxos.Turns
 

@@ -16,6 +16,9 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //
 // A turn changes the Turn of no slot that has another home before and after it. Those slots keep their ballots throughout. A replica
 // that restarts has earned nothing, and the catch-up of its new incarnation brings any promise that its disk has lost.
+//
+// A turn only saves time, so nothing else waits for it. Messages show the turns that are flushed, and leave while later ones are not. A
+// disk that hangs or is full thus goes on serving its records. A catch-up ends whatever turns its sources show, and may then earn none.
 
 // Seat returns that of the Header.
 func (r *Replica) Seat() paxos.Seat { return r.header.Seat }
@@ -37,21 +40,43 @@ func (r *Replica) NextTurn(seat paxos.Seat) {
 	}
 }
 
-// promiseTurns promises to reject the home ballots that the turns outdate.
-func (r *Replica) promiseTurns(turns paxos.Turns) {
-	if turns = turns.Merge(r.header.Turns); turns != r.header.Turns {
-		r.header.Turns, r.sources = turns, [paxos.MaxSeats]source{}
-		r.saveHeader()
+// promiseTurns promises to reject the home ballots that the turns outdate. It reports whether that is news.
+func (r *Replica) promiseTurns(turns paxos.Turns) bool {
+	if turns = turns.Merge(r.header.Turns); turns == r.header.Turns {
+		return false
+	}
+	r.header.Turns, r.waiting.turns, r.waiting.header = turns, turns, true
+	r.LeaveRuns()
+	return true
+}
+
+// endFlushOfTurns lets messages show the turns of the batch. The disk then has every vote from before that promise.
+func (r *Replica) endFlushOfTurns() {
+	if r.flushing.turns == (paxos.Turns{}) {
+		return
+	}
+	if r.flushedTurns, r.flushing.turns = r.flushing.turns, (paxos.Turns{}); r.fresh {
+		r.sources = [paxos.MaxSeats]source{} // they were only for the last turn
 	}
 }
 
-// hasTurnsToEarn reports whether the promised turns give this seat any slots that the earned ones do not. They do if it has
-// taken its own back, or if another seat has been passed over.
+// earnTurns ends a catch-up.
+func (r *Replica) earnTurns() {
+	r.earned = r.flushedTurns
+	for _, s := range r.sources {
+		if s.copied && s.turns != r.flushedTurns {
+			r.earned = paxos.Turns{}
+		}
+	}
+}
+
+// hasTurnsToEarn reports whether the flushed turns give this seat any slots that the earned ones do not. They do if it has
+// taken its own back, or if another seat has been passed over. A seat that is passed over itself needs none.
 func (r *Replica) hasTurnsToEarn() bool {
-	h := &r.header
+	turns, own := &r.flushedTurns, r.header.Seat
 	for seat := range paxos.Seat(paxos.MaxSeats) {
-		if h.Turns[seat] != r.earned[seat] && h.Turns.PassedOver(seat) != (seat == h.Seat) {
-			return true
+		if turns[seat] != r.earned[seat] && (seat == own || turns.PassedOver(seat)) {
+			return !turns.PassedOver(own)
 		}
 	}
 	return false

@@ -46,6 +46,7 @@ var (
 		func(s *Scenario) { s.Move = true },
 		func(s *Scenario) { s.Forming = true },
 		func(s *Scenario) { s.Rehome = true },
+		func(s *Scenario) { s.StandIns = 2 },
 	}
 )
 

@@ -36,10 +36,12 @@ type Repair struct {
 	turns     *turns
 	news      news
 	heldSince time.Time
+	allVote   bool // as of the last tick
 }
 
 // A probe brings its group's set hash up to date, at both ends. For all groups at once that takes a core for
-// 5 to 15 ms, so a calm tick pauses after every few.
+// 5 to 15 ms, so a calm tick pauses after every few. So does any tick of a node that has callers, as long as all its
+// replicas vote: no answer then waits for it.
 const (
 	groupsAtOnce = 4
 	groupsPause  = 5 * time.Millisecond
@@ -129,16 +131,19 @@ func (r *Repair) noteBacklog(now time.Time, clearing bool) {
 
 func (r *Repair) tick(now time.Time) (next time.Duration) {
 	next = idleTick
+	unhurried := r.allVote && r.ration.hasCallers(now)
+	r.allVote = true
 	out := r.node.Outbox.Begin()
 	defer func() { out.End() }()
 	for i, g := range r.host.Groups() {
-		if r.calm.Load() && i%groupsAtOnce == groupsAtOnce-1 && len(r.wakeUp) == 0 {
+		if i%groupsAtOnce == groupsAtOnce-1 && (unhurried || r.calm.Load() && len(r.wakeUp) == 0) {
 			out.End()
+			r.serveLine()
 			time.Sleep(groupsPause)
 			out, now = r.node.Outbox.Begin(), time.Now()
 		}
 		if g.owner.Enter() {
-			next = min(next, g.tick(now))
+			next, r.allVote = min(next, g.tick(now)), r.allVote && (g.replica.Voting() || g.replica.Retired())
 			g.owner.Leave(out)
 		}
 	}

@@ -164,8 +164,11 @@ func (g *group) beginFlush() replica.Batch {
 
 func (g *group) endFlush() {
 	g.memory.flushed(&g.flushing)
+	mayBringTurn := g.flushing.Header != nil && !g.replica.CatchingUp()
 	g.flushing = replica.Batch{}
-	g.replica.EndFlush()
+	if g.replica.EndFlush(); mayBringTurn && g.replica.CatchingUp() {
+		g.host.repair.Hurry()
+	}
 	if g.marked {
 		g.replica.ShareMarkers(g.disk.Markers())
 	}

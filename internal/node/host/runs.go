@@ -320,6 +320,9 @@ func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) err
 				return nil
 			}
 			defer run.delivered.Store(true)
+			if h.aside.Load() {
+				h.repair.NoteCaller() // it has none, but its copying would slow those of its sources
+			}
 		}
 		return h.deliverAll(out, replica.Accept, from, decoded, replica.AllSlots)
 	}

@@ -101,7 +101,7 @@ func (g *group) nextTurn(seat paxos.Seat) {
 	}
 }
 
-// followTurns begins the copy by which a replica earns new turns, and tells the others of them.
+// followTurns begins the count anew for each seat that has had a turn.
 func (g *group) followTurns(before paxos.Turns) {
 	s, turns := &g.standIns, g.replica.Turns()
 	for seat := range paxos.Seat(paxos.MaxSeats) {
@@ -112,6 +112,5 @@ func (g *group) followTurns(before paxos.Turns) {
 		if s.unheard &^= paxos.Seats(0).With(seat); !g.node.Up(g.replica.Holder(seat)) && !turns.PassedOver(seat) {
 			s.unheard = s.unheard.With(seat)
 		}
-		g.host.repair.Hurry()
 	}
 }
