@@ -93,6 +93,9 @@ type Scenario struct {
 	// of a map under which they are at their usual homes.
 	// See regions.md.
 	Rehome bool
+	// HomeAway narrows StandIns: the first slot's home proposes nothing, so that two proposers show a stand-in's own stand-in.
+	// With three proposers that proof had not ended in 30 minutes of processor (stand-ins.md).
+	HomeAway bool
 	// Runs makes the first seat the home of every slot. It proposes for one or several at once, in runs.
 	// See runs.md.
 	Runs bool
@@ -254,6 +257,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "crossing", Flag: &s.Crossing, Help: "with move: a second seat changes hands at the same time"},
 		{Name: "unfit", Flag: &s.Unfit, Help: "with move: before its claim, the new holder may be told not to count a seat"},
 		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
+		{Name: "home-away", Flag: &s.HomeAway, Help: "with stand-ins: the seats after the home propose, and the first of them may be passed over too"},
 		{Name: "runs", Flag: &s.Runs, Help: "all slots have one home, which proposes for several of them in one message"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "all-emptied", Flag: &s.AllEmptied, Help: "every machine may be replaced by an empty one, and bootstrap may run at any time"},
@@ -348,6 +352,8 @@ func (s Scenario) Validate() error {
 		return errors.New("steps needs move, and cannot go with claimed or forming")
 	case s.Back && (!s.Steps || s.Redirect || s.Crossing):
 		return errors.New("back needs steps, and cannot go with redirect or crossing")
+	case s.HomeAway && (s.StandIns < 2 || s.Proposers != 2 || s.Rehome):
+		return errors.New("home-away needs two proposers and at least two stand-ins, and cannot go with rehome")
 	case s.Unfit && !s.Move:
 		return errors.New("unfit needs move")
 	case s.Claimed && (!s.Move || s.Forming):
@@ -423,5 +429,5 @@ func (s *Scenario) isHome(id int) bool {
 // mayPropose reports whether clients propose at a node. A new holder is the
 // home of the first slot, as the old one was.
 func (s *Scenario) mayPropose(id int) bool {
-	return s.Anywhere || s.rank(id) < s.Proposers || id == s.Replicas
+	return s.Anywhere || s.isProposer(id) || id == s.Replicas
 }

@@ -23,7 +23,13 @@ func (s *Scenario) rank(id int) int {
 }
 
 // passable returns how many seats may be passed over: the first slot's home, and its stand-in too if the third seat proposes.
-func (s *Scenario) passable() int { return 1 + once(s.Proposers > 2 || s.Anywhere && s.StandIns > 1) }
+func (s *Scenario) passable() int { return 1 + once(s.Proposers > 2 || s.HomeAway) }
+
+// isProposer reports whether a founder is among the Proposers.
+func (s *Scenario) isProposer(id int) bool {
+	rank := s.rank(id) - once(s.HomeAway)
+	return rank >= 0 && rank < s.Proposers
+}
 
 func (s *Scenario) mayStandIn(id int) bool { return s.StandIns > 0 && s.rank(id) <= s.passable() }
 

@@ -11,6 +11,7 @@ func standInRungs() []rung {
 			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Repairs: 1},                 // a page from before the turn
 			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, Retries: 1},                 // the order of two homes' votes
 			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, DiskLosses: 1, Wipes: true}, // a promise lost with its disk
+			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, HomeAway: true},             // two seats are passed over
 			{Replicas: 5, Proposers: 2, StandIns: 3, Prompt: true},                             // a copy that is half done at the next turn
 		})),
 		sampledInPlain(swarmSamples, byCases(withoutJoins([]Scenario{
@@ -18,7 +19,6 @@ func standInRungs() []rung {
 			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Move: true},   // a seat that is passed over changes hands
 			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Rehome: true}, // the order changes under a turn
 		}))),
-		sampledInPlain(4*swarmSamples, byCases(withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, Anywhere: true}}))), // two seats are passed over
-		narrow(swarmSamples, withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, StandIns: 1, Crashes: 1}})),                                      // a promise before its flush
+		narrow(swarmSamples, withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, StandIns: 1, Crashes: 1}})), // a promise before its flush
 	)
 }
