@@ -30,7 +30,7 @@ func (n inbox) Changed(node uint32, up bool) {
 		<-n.mesh.Started
 		n.maps.Greet(node)
 		n.upkeep.Greet(node)
-		n.replicas.WakeRepair()
+		n.replicas.CompareWithPeer()
 	}
 }
 

@@ -32,11 +32,11 @@ type Repair struct {
 	calm       atomic.Bool  // no replica was copying at the last tick
 	hurried    atomic.Bool  // since the last tick began
 
-	ration    ration
-	turns     *turns
-	news      news
-	heldSince time.Time
-	allVote   bool // as of the last tick
+	ration      ration
+	turns       *turns
+	news        news
+	heldSince   time.Time
+	anyNonVoter bool // as of the last tick
 }
 
 // A probe brings its group's set hash up to date, at both ends. For all groups at once that takes a core for
@@ -131,19 +131,22 @@ func (r *Repair) noteBacklog(now time.Time, clearing bool) {
 
 func (r *Repair) tick(now time.Time) (next time.Duration) {
 	next = idleTick
-	unhurried := r.allVote && r.ration.hasCallers(now)
-	r.allVote = true
+	hasCallers, urgent := false, r.anyNonVoter
+	r.anyNonVoter = false
 	out := r.node.Outbox.Begin()
 	defer func() { out.End() }()
 	for i, g := range r.host.Groups() {
-		if i%groupsAtOnce == groupsAtOnce-1 && (unhurried || r.calm.Load() && len(r.wakeUp) == 0) {
+		hasCallers = hasCallers || r.ration.hasCallers(now)
+		if i%groupsAtOnce == groupsAtOnce-1 && (hasCallers && !urgent || r.calm.Load() && len(r.wakeUp) == 0) {
 			out.End()
 			r.serveLine()
 			time.Sleep(groupsPause)
 			out, now = r.node.Outbox.Begin(), time.Now()
 		}
 		if g.owner.Enter() {
-			next, r.allVote = min(next, g.tick(now)), r.allVote && (g.replica.Voting() || g.replica.Retired())
+			if next = min(next, g.tick(now)); !g.replica.Voting() && !g.replica.Retired() {
+				urgent, r.anyNonVoter = true, true
+			}
 			g.owner.Leave(out)
 		}
 	}

@@ -124,9 +124,17 @@ func (rs *Replicas) report(err error) (again bool) {
 // Has reports whether the node runs a replica of the group.
 func (rs *Replicas) Has(group uint32) bool { return rs.group(group) != nil }
 
-// WakeRepair says that there may be something to copy, as when a node has come into reach.
+// WakeRepair says that there may be something to copy.
 func (rs *Replicas) WakeRepair() {
 	if h := rs.host.Load(); h != nil {
+		h.repair.Wake()
+	}
+}
+
+// CompareWithPeer says that a node has come into reach. That node may have callers, so the copying begins at their pace.
+func (rs *Replicas) CompareWithPeer() {
+	if h := rs.host.Load(); h != nil {
+		h.repair.NoteCaller()
 		h.repair.Wake()
 	}
 }
