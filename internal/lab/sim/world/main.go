@@ -147,6 +147,7 @@ type world struct {
 	claimed        chan *machine // gets a new holder that has just flushed its claim, if a step waits for that
 	finale         func()        // the step that ends the run, or nil: see last
 	overload       overload      // if hook.Overloads
+	mending        bool          // all faults have stopped
 	roundOver      bool          // its last step allows no other
 	lastHit        []*machine
 	everyHit       []*machine // in this round

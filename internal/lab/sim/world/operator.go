@@ -49,6 +49,8 @@ func (w *world) await(every time.Duration, holds func() bool) bool {
 // mend ends a round, and reports whether the cluster became whole.
 func (w *world) mend() bool {
 	w.log.Warn("MENDING")
+	w.mending = true
+	defer func() { w.mending = false }()
 	for _, m := range w.machines {
 		m.data.Trap, m.counter.Trap, m.data.Unreadable = nil, nil, nil
 	}
