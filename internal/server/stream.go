@@ -37,8 +37,7 @@ type clientStream struct {
 	closed  atomic.Bool
 	unread  time.Duration // how long the calls that are being served have waited in the socket
 
-	toldAside atomic.Bool // by the latest stream.Notice
-	telling   sync.Mutex  // keeps those in order
+	notices notices
 }
 
 // serveStream takes r's connection over, and has it served until the client hangs up or the node
@@ -59,6 +58,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	// The session keeps nothing of the request. An idle stream is bounded by the limit on connections, and needs no reservation.
 	s := &streamSession{conn: conn, first: a.gate.recognize(from)}
 	s.clientStream = clientStream{api: a, deliver: conn.SendHolding, socket: x.conn, who: &s.first, memory: x.memory.Sibling()}
+	s.notices.node = a.node
 	conn.SendBy(x.conn.Sender, s.memory.Shrink)
 	x.conn.Switch()
 	s.unwatch = context.AfterFunc(a.gate.stopping, conn.Close)
@@ -283,19 +283,8 @@ func (c *streamCall) Answer(result node.Result, p *problem.Problem) {
 	}
 	*c = streamCall{}
 	streamCalls.Put(c)
-	if s.node.IsAside() != s.toldAside.Load() {
-		s.tellAside(reply.MapVersion)
-	}
+	s.notices.update(s.deliver, reply.MapVersion)
 	s.send(reply, held)
-}
-
-// tellAside tells the client that the node has stepped aside, or is back.
-func (s *clientStream) tellAside(mapVersion uint32) {
-	s.telling.Lock()
-	defer s.telling.Unlock()
-	if aside := s.node.IsAside(); s.toldAside.Swap(aside) != aside {
-		s.deliver(stream.Notice(aside, mapVersion), 0)
-	}
 }
 
 // send queues a reply, or a refusal if there is no room for its value. It takes over the bytes that its call has held, which
