@@ -33,6 +33,7 @@ type equipment uint8
 const (
 	proxies equipment = 1 << iota
 	badDisks
+	ownCores
 )
 
 // verbs is described for users in workloads/README.md.
@@ -42,7 +43,7 @@ var verbs = map[string]verb{
 	"kill":   {node: down, act: plain},
 	"pause":  {node: change(Running, Paused), act: plain},
 	"resume": {node: change(Paused, Running), act: plain},
-	"hog":    {act: onEach(func(n *Node, f workload.Fault) error { return n.Hog(millis(f)) })},
+	"hog":    {act: onEach(func(n *Node, f workload.Fault) error { return n.Hog(millis(f)) }), needs: ownCores},
 	"await":  {act: (*Rig).await},
 
 	"wipe":       {act: plain},

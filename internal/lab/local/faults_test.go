@@ -76,6 +76,7 @@ func TestNodesGetOnlyTheEquipmentThatTheirFaultsNeed(t *testing.T) {
 func TestAWrongScheduleIsRefusedBeforeAnythingStarts(t *testing.T) {
 	for list, want := range map[string]string{
 		`{"do": "explode", "nodes": [0]}`: `no fault is called "explode"`,
+		`{"do": "hog", "nodes": [0]}`:     "add --pin",
 		`{"do": "kill"}`:                  `say which "nodes"`,
 		`{"do": "kill", "nodes": [3]}`:    "there is no node 3",
 		`{"do": "loss", "share": 1}`:      `"share" from 0 to below 1`,

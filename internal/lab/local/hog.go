@@ -2,7 +2,6 @@ package local
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os/exec"
 	"time"
@@ -13,9 +12,6 @@ const hogs = 3
 
 // Hog has busy loops share the node's cores for a while, as a noisy neighbour would. It returns once they run.
 func (n *Node) Hog(while time.Duration) error {
-	if len(n.cores) == 0 {
-		return errors.New("only a node with cores of its own can be made to share them; add --pin or --deployed")
-	}
 	for range hogs * len(n.cores) {
 		ctx, cancel := context.WithTimeout(context.Background(), while)
 		loop := exec.CommandContext(ctx, "sh", "-c", "while :; do :; done")

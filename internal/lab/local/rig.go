@@ -46,6 +46,9 @@ func NewRig(cluster *Cluster, faults []workload.Fault) (*Rig, error) {
 		needs |= verbs[f.Do].needs
 	}
 	var errs []error
+	if needs&ownCores != 0 && len(cluster.cfg.Cores) == 0 {
+		return nil, errors.New("only a node with cores of its own can be made to share them; add --pin or --deployed")
+	}
 	if needs&badDisks != 0 {
 		errs = append(errs, r.fitBadDisks())
 	}
