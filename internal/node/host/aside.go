@@ -123,7 +123,9 @@ func (h *host) watchCondition(ctx context.Context) {
 		}
 		present := prompt
 		switch isStrained, isSlow := naps.add(late, now); {
-		case cold && h.canBeSpared(strained), isSlow && h.canBeSpared(prompt):
+		case cold && h.canBeSpared(strained):
+			present = aside
+		case isSlow && told != prompt && h.canBeSpared(prompt): // a nap later than strained, so that it has heard who else is
 			present = aside
 		case isStrained:
 			present = strained
@@ -140,7 +142,9 @@ func (h *host) watchCondition(ctx context.Context) {
 		if !mesh.Sleep(ctx, length) {
 			return
 		}
-		late = time.Since(due)
+		if late = time.Since(due); length != nap {
+			late = 0 // it has no work that could have waited
+		}
 	}
 }
 
