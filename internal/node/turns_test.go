@@ -29,6 +29,7 @@ func (w *wired) shares(at []int) (shares []float64, sum float64) {
 }
 
 func TestOtherSeatsStandInForDeadNodesUntilTheyAreBack(t *testing.T) {
+	const nearlyAll = 0.98 // a filter lets a few new slots through, and those go singly after a read of the disk
 	for size, dead := range map[int]int{3: 1, 5: 2, 8: 1} {
 		t.Run(fmt.Sprint(dead, " of ", size), func(t *testing.T) {
 			onWires(t, size, 4, func(t *testing.T, w *wired) {
@@ -37,12 +38,12 @@ func TestOtherSeatsStandInForDeadNodesUntilTheyAreBack(t *testing.T) {
 				for range 2 {
 					w.stop(w.all()[:dead]...)
 					w.offer(300, 3*time.Second, w.all()[dead:], values(10))()
-					if shares, sum := w.shares(w.all()[dead:]); sum < 0.999 {
+					if shares, sum := w.shares(w.all()[dead:]); sum < nearlyAll {
 						t.Errorf("beside the dead nodes, these shares of the slots went in runs: %.2f", shares)
 					}
 					w.start(w.all()[:dead]...)
 					w.offer(300, 3*time.Second, w.all()[dead:], values(10))()
-					if shares, sum := w.shares(w.all()); sum < 0.999 || shares[0] < healthy[0]/2 {
+					if shares, sum := w.shares(w.all()); sum < nearlyAll || shares[0] < healthy[0]/2 {
 						t.Errorf("after their return the shares are %.2f, and they were %.2f", shares, healthy)
 					}
 				}
