@@ -78,16 +78,18 @@ func (g *group) noteProposal(slot string, now time.Duration) {
 	order, own, size := g.replica.Order(slot), g.replica.Seat(), g.replica.Epoch().Size()
 	home, _ := g.replica.Turns().Home(&order)
 	stagger := staggerStep * time.Duration(1+g.id%staggerSteps)
-	switch s := &g.standIns; {
+	switch s, holder := &g.standIns, g.replica.Holder(home); {
 	case home == own:
 	case slices.Index(order[:], own) < slices.Index(order[:], home):
 		if s.raise(own, 1, now) >= takeBackAfter+stagger/2 && !g.host.aside.Load() {
 			g.nextTurn(own)
 		}
+	case (g.node.IsQueueing() || g.node.cfg.Calls.Busy()) && g.node.Up(holder) && !g.node.replicas.IsAside(holder):
+		s.lower(home, mostLead) // in an overload callers try any replica, and a turn would only add work
 	case !g.replica.Turns().PassedOver(home):
 		// The other seats get the rest of that home's slots, so this call stands for one at each.
 		lasted := s.raise(home, uint8(size-1), now)
-		if lasted >= passOverAfter+stagger && (!s.unheard.Has(home) || g.node.Up(g.replica.Holder(home))) {
+		if lasted >= passOverAfter+stagger && (!s.unheard.Has(home) || g.node.Up(holder)) {
 			g.nextTurn(home)
 		}
 	}
