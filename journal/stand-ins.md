@@ -1,0 +1,60 @@
+# Stand-ins for a slow or absent home
+
+## The problem
+
+Only a slot's home decides it in one round trip, and only its slots travel in runs. With a zone dead, 35 to 41% of the slots took two phases and single messages for as long as that lasted.
+With one node sharing its core with three busy loops, the Go client's p99 was five times the healthy one. The aims were twice the healthy p99 for the slow node, 1.2 times for a dead zone after 5 s, and twice at its return.
+
+## Five designs for the rule
+
+| | | |
+|---|---|---|
+| 1 | The healer takes a node's homes away in the map. | It needs group 0's majority too. Every seat loses its ballot at each change, which was measured as two seconds at 58 ms against 21. |
+| 2 | One id of homes that a replica may raise by itself | It needs no map, but every seat still loses its ballot. |
+| 3 | Any seat may ask for votes at once, from acceptors that have none. | A later round may find one vote for each of two values, and must ask a proposer whether it has decided. One that has crashed does not know, unless it flushes before it answers. |
+| 4 | A count for each seat, with their sum in the ballot | The sum orders ballots, but an acceptor cannot tell from it whose slots have changed hands. |
+| 5 | **A count for each seat, and in the ballot the counts of the slot's first two seats** | Each slot has an id of its own, so the rules of `replica/home.go` hold as they are. Other slots keep their ballots. |
+
+Only the fifth was built (`paxos/turns.go`, `replica/standin.go`). An odd count passes a seat over. Counts are merged by their maximum, so two replicas that begin the same turn agree, and a replica that is put back learns them in its catch-up.
+A ballot takes 8 more bytes of memory, and 2 or 3 more on the disk once its seat has had a turn. Stored ballots encode as before. A single message with such a ballot writes it out, which takes about 20 bytes more.
+
+The limit is a slot whose first two seats are passed over: it belongs to the third. Callers who have lost a region go to the nearest replica, so the slots whose third seat is far away still take two phases.
+
+## When
+
+A detector of failures in each replica would have had to agree with those of the clients and the other nodes, and tell them its result. Instead **homes follow the calls** (`host/standins.go`).
+Callers already go to the first seat in the slot's order that they find well, which is the stand-in. So clients of 0.3.0 gain too, and nothing is announced.
+
+- A change needs two calls in three. Without the count against it, one caller in seven who avoided the homes caused 43 turns in 5 s.
+- A node with no link to a seat passes it over only once. Without that rule one broken link caused 16 turns in 8 s.
+- In an overload only a seat that is down or has stepped aside is passed over. Without that, 2 of 32 simulated overloads did not end in time; with it, none of 64.
+
+That did nothing for the slow node, because **the client never left it**: 96% of the slots still went in runs. Each wait is 10 to 25 ms, the link's own median rises with them, and a probe passes whenever the node has its core.
+With 32 clients, each has 60 answers a second from that node, and one of thousands has none. The node itself knows within 100 ms, from how late it wakes. So it **steps aside**, and tells nodes and clients (`host/aside.go`).
+The same notice keeps callers from a node that has just returned, until its filters are loaded and it has copied what it missed.
+
+FIGURES
+
+## How it is checked
+
+`verdict check --stand-ins N` lets the seats that could become the home begin turns at any moment. These are complete, with two proposers, `--reticent --prompt --no-joins`:
+
+| replicas | turns | with | processor, s |
+|--:|--:|---|--:|
+| 3 | 2 | a retry | 3 |
+| 3 | 1 | runs; a repair; an emptied disk | 0.2; 0.5; 15 |
+| 3 | 2 | a stand-in's own stand-in (`--home-away`) | 17 |
+| 3 | 1 | a crash; a move; a change of home rules, all in the whole ladder only | 33; 21; 24 |
+| 5 | 3 | | 25 |
+
+Three proposers with two turns had not ended in 30 minutes of processor, nor a crash with writes that wait for a flush in 10. Both are sampled. The plain ladder has grown by about 110 s of its 1,440.
+Twelve planted bugs are found. They were written with the rule. Samples of 40,000 runs missed four of them, and one needs three turns at five replicas, so those rungs are proofs.
+
+In a third of the simulator's seeds the nodes step aside in turn, and any call may begin a turn. At first that went on after the round was mended. In one seed of 1,500, with pages of two entries and starved links, a learner then never outran the change log.
+
+## Wrong guesses
+
+- *"A turn is a promise like any other, so all messages wait for its flush."* A node whose disk hangs is passed over at once, heard of that, and served no more records. A move beside it never ended, which
+  `TestANewHolderThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim` showed. Messages now show only flushed turns, and a catch-up ends whatever its sources show.
+- *"A node without callers may copy flat out."* One that has stepped aside has none, but its sources do.
+- *"A budget bounds the model's turns."* The proof by cases first closes each node's states without budgets, and the counts rose for ever. A node now stops once it knows of enough turns.
