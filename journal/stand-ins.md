@@ -33,7 +33,28 @@ That did nothing for the slow node, because **the client never left it**: 96% of
 With 32 clients, each has 60 answers a second from that node, and one of thousands has none. The node itself knows within 100 ms, from how late it wakes. So it **steps aside**, and tells nodes and clients (`host/aside.go`).
 The same notice keeps callers from a node that has just returned, until its filters are loaded and it has copied what it missed.
 
-FIGURES
+## What it gained
+
+The load is `switch` through the Go client, with mutual TLS, data in memory and 1 ms a flush, on one machine of 32 cores. The three scenes ran side by side, each node in a network namespace of its own.
+`switch-busy-core` and `switch-zone-down` are like the first and the last. Each cell is the proposals' p99 in ms, in three runs in turn; the machine was disturbed in the first. No answer was wrong or missed.
+
+| | before | with stand-ins |
+|---|---|---|
+| **five nodes, 10,000 slots a second:** healthy | 27, 9.9, 8.4 | 15, 11, 9.1 |
+| one shares its core: the first 3 s | 47, 38, 36 | 14, 12, 10 |
+| the next 6 s | 121, 47, 59 | 18, 8.2, 9.8 |
+| **fifteen nodes on nine cores, 15,000:** healthy | 18, 12, 11 | 13, 11, 11 |
+| a zone has been dead for 5 to 9 s | 19, 12, 13 | 13, 9.0, 7.6 |
+| the first 3 s after its restart | 86, 43, 37 | 32, 28, 28 |
+| **five nodes, 8,000:** healthy | 13, 6.1, 5.1 | 11, 4.9, 5.1 |
+| two have been dead for 5 to 9 s | 22, 11, 15 | 12, 8.7, 7.9 |
+| the first 3 s after their restart | 71, 31, 29 | 16, 19, 16 |
+
+Beside a dead zone 98 or 99% of the slots go in runs, where 59 to 66% did. The survivors' processor time for a decision hardly fell, by about 2%: at these rates a run has few slots. Capacity beside a dead node was not measured.
+
+**Two aims were missed.** With two of five dead, the p99 is 1.5 to 1.8 times the healthy one, though the median is within a tenth. Probably that is because each decision waits for the slowest of three, on cores that are 85% busy.
+And a return costs 2.5 times the healthy p99 with fifteen nodes, and up to 3.9 with five, for about 3 s. The nodes that return then copy 9 s of decisions from those busy cores, and renew their incarnations in every group.
+It was 35 to 43 ms and 30 to 39 before that copying was paced. A profile of a survivor had shown a quarter of its time in the loop that compares groups, which news kept waking. That loop now pauses whenever the node has callers and all its replicas vote.
 
 ## How it is checked
 
