@@ -74,7 +74,7 @@ func (w *world) mend() bool {
 	if w.mayExit() {
 		time.Sleep(time.Second) // a node whose call has only just failed may still say that it is ready
 	}
-	if !w.awaitReady() || !w.maintenanceEnds() {
+	if !w.awaitReady() || !w.awaitDisproofs() || !w.maintenanceEnds() {
 		return false
 	}
 	for _, m := range w.machines {
@@ -82,6 +82,16 @@ func (w *world) mend() bool {
 	}
 	w.skippedAHolder = false
 	return true
+}
+
+// awaitDisproofs lets every link come up beside a machine that went back unnoticed. It may have become ready without the one peer
+// that remembers a later stamp. Its disk counts as lost again when they meet, so the cluster is not whole before that.
+func (w *world) awaitDisproofs() bool {
+	if !slices.ContainsFunc(w.members(), func(m *machine) bool { return m.wentBack && !m.foundBehind }) {
+		return true
+	}
+	time.Sleep(3 * time.Second) // a dial that is under way times out, and the next succeeds
+	return w.awaitReady()
 }
 
 // doWithout brings back all machines but one, if docs/failures.md says what the others then do. They vote again
