@@ -176,6 +176,9 @@ func (f facts) acceptsAreSafe() error {
 		if !isLower(low.ballot, high.ballot) {
 			continue
 		}
+		if !low.ballot.Less(high.ballot) { // a broken promise would take a vote for each, and a third round that finds both
+			return fmt.Errorf("acceptors do not take ballot %s for lower than %s", ballotText(low.ballot), ballotText(high.ballot))
+		}
 		mayVote := func(m *member, r *paxos.Record) bool {
 			superseded := low.ballot.Round == 0 && (low.ballot.Homes < m.homes || outdates(m.turns, low.ballot))
 			return !isLower(low.ballot, r.Promised) && !superseded

@@ -19,6 +19,10 @@ func standInRungs() []rung {
 			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Move: true},   // a seat that is passed over changes hands
 			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Rehome: true}, // the order changes under a turn
 		}))),
-		narrow(swarmSamples, withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, StandIns: 1, Crashes: 1}})), // a promise before its flush
+		narrow(swarmSamples, withoutJoins([]Scenario{
+			{Replicas: 3, Proposers: 2, StandIns: 1, Crashes: 1},                   // a promise before its flush
+			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, Rehome: true},   // the order of a late turn's ballot and a later home's
+			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, HomeAway: true}, // and that of two stand-ins' ballots
+		})),
 	)
 }
