@@ -40,12 +40,13 @@ type fakeHost struct {
 	sync.Mutex
 	layout        *topology.Map
 	pulls         *Group
+	groups        []*Group
 	busy, backlog bool
 	flushes       int64
 }
 
 func (f *fakeHost) Map() *topology.Map                  { return f.layout }
-func (f *fakeHost) Groups() []*Group                    { return nil }
+func (f *fakeHost) Groups() []*Group                    { return f.groups }
 func (f *fakeHost) Go(func())                           { panic("no shipment is expected") }
 func (f *fakeHost) Busy() bool                          { return f.busy }
 func (f *fakeHost) ClearsBacklog(time.Duration) bool    { return f.busy && f.backlog }

@@ -41,10 +41,11 @@ type Repair struct {
 
 // A probe brings its group's set hash up to date, at both ends. For all groups at once that takes a core for
 // 5 to 15 ms, so a calm tick pauses after every few. So does any tick of a node that has callers, as long as all its
-// replicas vote: no answer then waits for it.
+// replicas vote: no answer then waits for it. Nothing cuts such a tick short, so it pauses only so often.
 const (
 	groupsAtOnce = 4
 	groupsPause  = 5 * time.Millisecond
+	mostPauses   = 50
 )
 
 // New returns the Repair of a node, which does nothing by itself until Run.
@@ -135,9 +136,11 @@ func (r *Repair) tick(now time.Time) (next time.Duration) {
 	r.anyNonVoter = false
 	out := r.node.Outbox.Begin()
 	defer func() { out.End() }()
-	for i, g := range r.host.Groups() {
+	groups := r.host.Groups()
+	betweenCallers := max(groupsAtOnce, len(groups)/mostPauses)
+	for i, g := range groups {
 		hasCallers = hasCallers || r.ration.hasCallers(now)
-		if i%groupsAtOnce == groupsAtOnce-1 && (hasCallers && !urgent || r.calm.Load() && len(r.wakeUp) == 0) {
+		if (i+1)%betweenCallers == 0 && hasCallers && !urgent || (i+1)%groupsAtOnce == 0 && r.calm.Load() && len(r.wakeUp) == 0 {
 			out.End()
 			r.serveLine()
 			time.Sleep(groupsPause)
