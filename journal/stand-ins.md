@@ -54,7 +54,7 @@ Beside a dead zone 98 or 99% of the slots go in runs, where 59 to 66% did. The s
 
 **Two aims were missed.** With two of five dead, the p99 is 1.5 to 1.8 times the healthy one, though the median is within a tenth. Probably that is because each decision waits for the slowest of three, on cores that are 85% busy.
 And a return costs 2.5 times the healthy p99 with fifteen nodes, and up to 3.9 with five, for about 3 s. The nodes that return then copy 9 s of decisions from those busy cores, and renew their incarnations in every group.
-It was 35 to 43 ms and 30 to 39 before that copying was paced. A profile of a survivor had shown a quarter of its time in the loop that compares groups, which news kept waking. That loop now pauses whenever the node has callers and all its replicas vote.
+It was 35 to 43 ms and 30 to 39 before that copying was paced. A profile of a survivor had shown a quarter of its time in the loop that compares groups, which news kept waking. That loop now pauses whenever the node has callers and all its replicas vote, for at most a quarter of a second in each pass. Without that bound a pass over 10,000 groups took 12.5 s.
 
 ## How it is checked
 
@@ -71,7 +71,10 @@ It was 35 to 43 ms and 30 to 39 before that copying was paced. A profile of a su
 Three proposers with two turns had not ended in 30 minutes of processor, nor a crash with writes that wait for a flush in 10. Both are sampled. The plain ladder has grown by about 110 s of its 1,440.
 Twelve planted bugs are found. They were written with the rule. Samples of 40,000 runs missed four of them, and one needs three turns at five replicas, so those rungs are proofs.
 
-In a third of the simulator's seeds the nodes step aside in turn, and any call may begin a turn. At first that went on after the round was mended. In one seed of 1,500, with pages of two entries and starved links, a learner then never outran the change log.
+A second reader wrote seven more, and the plain ladder's rungs for stand-ins found five, two of them as broken lemmas. Both misses were in the order of ballots: the turn before the homes' id, and only a turn's first count.
+Such a bug takes three rounds to break a promise. A lemma now compares the two orders, and two more sampled rungs break it with those bugs, for about 14 s.
+
+In a third of the simulator's seeds the nodes step aside in turn, and any call may begin a turn. In one seed of 1,500, with pages of two entries and starved links, a learner never outran the change log: see [the eased tests](eased-tests.md).
 
 ## Wrong guesses
 
