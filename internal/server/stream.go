@@ -36,6 +36,8 @@ type clientStream struct {
 	waiting sync.WaitGroup // their goroutines
 	closed  atomic.Bool
 	unread  time.Duration // how long the calls that are being served have waited in the socket
+
+	notices notices
 }
 
 // serveStream takes r's connection over, and has it served until the client hangs up or the node
@@ -56,6 +58,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	// The session keeps nothing of the request. An idle stream is bounded by the limit on connections, and needs no reservation.
 	s := &streamSession{conn: conn, first: a.gate.recognize(from)}
 	s.clientStream = clientStream{api: a, deliver: conn.SendHolding, socket: x.conn, who: &s.first, memory: x.memory.Sibling()}
+	s.notices.node = a.node
 	conn.SendBy(x.conn.Sender, s.memory.Shrink)
 	x.conn.Switch()
 	s.unwatch = context.AfterFunc(a.gate.stopping, conn.Close)
@@ -280,6 +283,7 @@ func (c *streamCall) Answer(result node.Result, p *problem.Problem) {
 	}
 	*c = streamCall{}
 	streamCalls.Put(c)
+	s.notices.update(s.deliver, reply.MapVersion)
 	s.send(reply, held)
 }
 

@@ -32,17 +32,20 @@ type Repair struct {
 	calm       atomic.Bool  // no replica was copying at the last tick
 	hurried    atomic.Bool  // since the last tick began
 
-	ration    ration
-	turns     *turns
-	news      news
-	heldSince time.Time
+	ration      ration
+	turns       *turns
+	news        news
+	heldSince   time.Time
+	anyNonVoter bool // as of the last tick
 }
 
 // A probe brings its group's set hash up to date, at both ends. For all groups at once that takes a core for
-// 5 to 15 ms, so a calm tick pauses after every few.
+// 5 to 15 ms, so a calm tick pauses after every few. So does any tick of a node that has callers, as long as all its
+// replicas vote: no answer then waits for it. Nothing cuts such a tick short, so it pauses only so often.
 const (
 	groupsAtOnce = 4
 	groupsPause  = 5 * time.Millisecond
+	mostPauses   = 50
 )
 
 // New returns the Repair of a node, which does nothing by itself until Run.
@@ -75,8 +78,8 @@ func (r *Repair) Wake() {
 	}
 }
 
-// hurry asks for a tick within busyTick. Unlike Wake, it may be called for every page.
-func (r *Repair) hurry() {
+// Hurry asks for a tick within busyTick. Unlike Wake, it may be called for every page.
+func (r *Repair) Hurry() {
 	if r.hurried.Store(true); r.calm.Load() {
 		r.Wake()
 	}
@@ -129,16 +132,24 @@ func (r *Repair) noteBacklog(now time.Time, clearing bool) {
 
 func (r *Repair) tick(now time.Time) (next time.Duration) {
 	next = idleTick
+	hasCallers, urgent := false, r.anyNonVoter
+	r.anyNonVoter = false
 	out := r.node.Outbox.Begin()
 	defer func() { out.End() }()
-	for i, g := range r.host.Groups() {
-		if r.calm.Load() && i%groupsAtOnce == groupsAtOnce-1 && len(r.wakeUp) == 0 {
+	groups := r.host.Groups()
+	betweenCallers := max(groupsAtOnce, len(groups)/mostPauses)
+	for i, g := range groups {
+		hasCallers = hasCallers || r.ration.hasCallers(now)
+		if (i+1)%betweenCallers == 0 && hasCallers && !urgent || (i+1)%groupsAtOnce == 0 && r.calm.Load() && len(r.wakeUp) == 0 {
 			out.End()
+			r.serveLine()
 			time.Sleep(groupsPause)
 			out, now = r.node.Outbox.Begin(), time.Now()
 		}
 		if g.owner.Enter() {
-			next = min(next, g.tick(now))
+			if next = min(next, g.tick(now)); !g.replica.Voting() && !g.replica.Retired() {
+				urgent, r.anyNonVoter = true, true
+			}
 			g.owner.Leave(out)
 		}
 	}

@@ -124,9 +124,17 @@ func (rs *Replicas) report(err error) (again bool) {
 // Has reports whether the node runs a replica of the group.
 func (rs *Replicas) Has(group uint32) bool { return rs.group(group) != nil }
 
-// WakeRepair says that there may be something to copy, as when a node has come into reach.
+// WakeRepair says that there may be something to copy.
 func (rs *Replicas) WakeRepair() {
 	if h := rs.host.Load(); h != nil {
+		h.repair.Wake()
+	}
+}
+
+// CompareWithPeer says that a node has come into reach. That node may have callers, so the copying begins at their pace.
+func (rs *Replicas) CompareWithPeer() {
+	if h := rs.host.Load(); h != nil {
+		h.repair.NoteCaller()
 		h.repair.Wake()
 	}
 }
@@ -157,6 +165,7 @@ type host struct {
 	flusher   *flusher
 	runs      openRuns
 	phases    phaseTimer
+	aside     atomic.Bool // see aside.go
 	repair    *copying.Repair
 	probe     diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
@@ -289,6 +298,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	defer cancel()
 	h.tasks.Go(func() { h.flusher.run(ctx) })
 	h.tasks.Go(func() { h.repair.Run(ctx, (&catchUpReporter{host: h}).update) })
+	h.tasks.Go(func() { h.watchCondition(ctx) })
 	h.tasks.Go(func() { h.scrub(ctx) })
 	h.tasks.Go(func() { h.probeDisk(ctx) })
 	h.tasks.Go(func() { h.mergeSurvivors(ctx) })

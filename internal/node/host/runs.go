@@ -320,6 +320,9 @@ func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) err
 				return nil
 			}
 			defer run.delivered.Store(true)
+			if h.aside.Load() {
+				h.repair.NoteCaller() // it has none, but its copying would slow those of its sources
+			}
 		}
 		return h.deliverAll(out, replica.Accept, from, decoded, replica.AllSlots)
 	}
@@ -358,7 +361,9 @@ func (h *host) deliverAll(out *mesh.Batch, kind replica.Kind, from uint32, run *
 		if !inRun || !g.replica.ReceiveInRun(kind, from, s) {
 			g.receiveSingle(out, kind, from, s)
 		} else if !s.IsRead() {
-			charged += s.Size() + writeOverhead
+			if charged += s.Size() + writeOverhead; kind == replica.Accept {
+				g.hearRound(s.Turn())
+			}
 		}
 		if kind == replica.Accept {
 			g.memory.hint = nil
