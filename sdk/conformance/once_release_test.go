@@ -189,22 +189,19 @@ func TestACallInAnOutageIsUnavailableAndWithdrawsNothing(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	forEach(t, clients, func(t *testing.T, name string) {
 		f := c.startFront(t)
-		var begins, withdrawals atomic.Int64
+		var sent sync.Map
 		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
-			if r.Method == http.MethodDelete {
-				withdrawals.Add(1)
-			} else if r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, "/v1/once/") {
-				begins.Add(1)
-			}
-			return strings.HasPrefix(r.URL.Path, "/v1/once/") && refuse(503, "not-begun")(node, w, r)
+			sent.Store(r.Method+" "+r.URL.Path, true)
+			return r.Method == http.MethodPost && refuse(503, "not-begun")(node, w, r)
 		})
-		untilClaimed(t, name, func(job string, timeout time.Duration) bool { // a try that is under way at the deadline is in doubt
-			begins.Store(0)
-			withdrawals.Store(0)
-			d := c.driver(t, name, f.environment...)
-			kind := d.once(job, 0, timeout).result().kind()
-			d.begin("close", 0).result().is(t, "closed")
-			return kind == "Unavailable" && begins.Load() > 0 && withdrawals.Load() == 0
+		d, job := c.driver(t, name, f.environment...), name
+		was := func(method string) bool { _, seen := sent.Load(method + " /v1/once/" + job); return seen }
+		eventually(t, "a call ends between two tries", func() bool { // one that is under way at the deadline is in doubt
+			job += "x"
+			return d.once(job, 0, 500*time.Millisecond).result().kind() == "Unavailable" && was(http.MethodPost)
 		})
+		if d.begin("close", 0).result().is(t, "closed"); was(http.MethodDelete) {
+			t.Error("the call was withdrawn")
+		}
 	})
 }
