@@ -20,17 +20,24 @@ import (
 //     lately, it sends just those. That needs no cursor, and no pause in the writes,
 //     so it also keeps every cursor fresh.
 //   - It follows the change log from the cursor.
-//   - It scans the group, and then follows the log from where the scan began.
+//   - It scans the group, and then follows the log from where the scan began. The scan leaves out what the caller
+//     shows that it holds: see ranges.go.
 //
 // A client can choose records whose digests and sketches cancel, so no record is left out on their word alone. A
 // summary is believed if its check confirms it, and a cursor if its origin is in this store's ancestry.
 func (g *Group) Changes(after replica.Cursor, summary replica.Summary, probe bool) (replica.Changes, error) {
-	return g.beginPage(after, summary).finish(probe)
+	return g.ReadPage(after, summary, probe, func() {})
 }
 
-func (g *Group) beginPage(after replica.Cursor, summary replica.Summary) *page {
-	p := &page{group: g, at: g.store.honour(after)}
+// ReadPage is Changes, and calls pause every few dozen microseconds while it compares a range.
+func (g *Group) ReadPage(after replica.Cursor, summary replica.Summary, probe bool, pause func()) (replica.Changes, error) {
+	return g.beginPage(after, summary, pause).finish(probe)
+}
+
+func (g *Group) beginPage(after replica.Cursor, summary replica.Summary, pause func()) *page {
+	p := &page{group: g, at: g.store.honour(after), pause: pause}
 	p.began = p.at
+	p.theirs, summary = splitRange(summary)
 	if p.compare(sums.DecodeSummary(summary)); p.compared && len(p.lacks.Ours) == 0 {
 		p.reach()
 	}
@@ -110,6 +117,8 @@ type page struct {
 	upTo     changelog.Point
 	// wanted is set if that was the part that the caller asks about, and reached once it has those in lacks too.
 	wanted, reached bool
+	theirs          *Range // nil unless the summary has one
+	pause           func()
 
 	began, at cursor.Cursor
 	entries   []replica.Entry
@@ -169,6 +178,12 @@ func (p *page) fill() error {
 	if !valid || p.at.Seq > p.head.Seq {
 		p.at.MoveTo(p.head)
 		p.at.Scanning = true
+		if !p.compared && min(p.count, p.have.Count) > uint64(p.group.store.limits.pageEntries) {
+			return nil // the caller probably holds the first page, and can show that once it knows of the scan
+		}
+	}
+	if p.at.Scanning && p.theirs != nil && p.theirs.from == p.at.From {
+		return p.group.iterate(p.at.From, p.scanRange)
 	}
 	if p.at.Scanning {
 		return p.group.iterate(p.at.From, p.scan)

@@ -49,7 +49,7 @@ func (g *Group) Digest() iblt.Digest {
 
 // ChangesAround is Changes, with something happening after the summary is compared.
 func (g *Group) ChangesAround(after replica.Cursor, have replica.Summary, meanwhile func()) (replica.Changes, error) {
-	p := g.beginPage(after, have)
+	p := g.beginPage(after, have, func() {})
 	meanwhile()
 	return p.finish(false)
 }

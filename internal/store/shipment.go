@@ -234,17 +234,8 @@ func (t *Table) checkNoneDeleted() error {
 // Close deletes the table's files, unless it was ingested.
 func (t *Table) Close() { t.writer.Abort() }
 
-// LastFrom returns the greatest slot held, or "" if that sorts before from. It reads every record from there on.
-func (g *Group) LastFrom(from string) (last string, err error) {
-	err = g.store.use(func() error {
-		return g.iterate(from, func(r *records) error {
-			var name []byte
-			for r.Next() && g.store.running.Err() == nil {
-				name = append(name[:0], r.Slot()...)
-			}
-			last = string(name)
-			return g.store.usable()
-		})
-	})
-	return last, err
+// FirstFrom returns the least slot held from some name on, or "" if there is none.
+func (g *Group) FirstFrom(from string) (first string, err error) {
+	err = g.ScanFrom(from, func(e replica.Entry) bool { first = e.Slot; return false })
+	return first, err
 }

@@ -71,7 +71,9 @@ type source struct {
 	asked   time.Time      // zero if no pull is out
 	after   replica.Cursor // of the latest pull
 	fetch   *fetch         // set if the pull that is out is a fetch, or a shipment
-	cancel  func()         // set for a shipment
+	cancel  func()         // set for a shipment, and while a range is read
+	held    *store.Range   // that went with the pull that is out, if any
+	density store.Density  // of the next range
 	due     time.Time      // of the next probe
 	differs bool           // its latest page was not the last
 	told    bool           // it has this replica's news
@@ -103,7 +105,7 @@ func (s *source) endPull() {
 	if s.cancel != nil {
 		s.cancel()
 	}
-	s.asked, s.fetch, s.cancel = time.Time{}, nil, nil
+	s.asked, s.fetch, s.cancel, s.held = time.Time{}, nil, nil, nil
 }
 
 // giveUp forgets that the seat has anything to fetch, until it answers a probe.
@@ -255,13 +257,22 @@ func (g *Group) fetchNext(now time.Time) bool {
 	case !g.repair.flusher.HasRoom():
 	case g.prefersTables(seat):
 		g.beginShipment(seat, from, now)
+	case g.comparesRanges(seat):
+		g.fetching, s.fetch = s, from.spend(now)
+		g.pullWithRange(seat, now)
 	default:
-		if g.fetching, s.fetch = s, from.spend(now); g.rationed(s) {
-			g.repair.ration.begin(s.fetch)
-		}
-		g.pull(seat, now)
+		g.fetching, s.fetch = s, from.spend(now)
+		g.sendFetch(seat, now)
 	}
 	return true
+}
+
+// sendFetch pulls from a seat, on which credit has been spent.
+func (g *Group) sendFetch(seat paxos.Seat, now time.Time) {
+	if s := &g.seats[seat]; g.rationed(s) {
+		g.repair.ration.begin(s.fetch)
+	}
+	g.pull(seat, now)
 }
 
 // candidate is a seat that a replica could fetch from.
@@ -329,7 +340,7 @@ func (g *Group) pull(seat paxos.Seat, now time.Time) {
 	if s.unanswered.IsZero() || g.brokeSince(seat, s.unanswered) {
 		s.unanswered = now
 	}
-	g.owner.Pull(seat, s.fetch == nil, !g.wantsAll(seat))
+	g.owner.Pull(seat, s.fetch == nil, !g.wantsAll(seat), s.held)
 }
 
 // wantsAll reports whether a pull asks for all that a seat holds. Otherwise it leaves out the last few seconds, whose
@@ -383,7 +394,10 @@ func (g *Group) TakePage(out *mesh.Batch, m *replica.Message) {
 	}
 	if !earlier {
 		if s.fetch != nil {
-			s.fetch.measure(now, !last && len(m.Page.Entries) > 0)
+			if s.held != nil {
+				s.density = s.held.Expect(&m.Page.Changes)
+			}
+			s.fetch.measure(now, !last && (len(m.Page.Entries) > 0 || s.held != nil))
 			g.repair.ration.end(s.fetch, len(m.Page.Entries), now, g.node.Links.RoundTrip(s.node))
 			defer s.fetch.offerCredit()
 		}

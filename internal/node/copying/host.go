@@ -5,6 +5,7 @@
 //   - copying.go: one replica's probes and fetches, and its choice of source
 //   - stream.go, ration.go, turns.go: the pace, for each source and for the whole node
 //   - shipment.go: copying by whole tables, to a replica that lacks very much
+//   - ranges.go: scanning a source for what the replica lacks
 //   - news.go, seats.go, unfit.go: how the other seats stand
 //   - fullcopy.go: whether a replica has every decision
 package copying
@@ -58,8 +59,8 @@ type Owner interface {
 	Leave(out *mesh.Batch)
 	// Obey passes on an operator's commands. It begins each tick.
 	Obey()
-	// Pull is that of the replica. RipeOnly leaves out the last few seconds.
-	Pull(seat paxos.Seat, probe, ripeOnly bool)
+	// Pull is that of the replica. RipeOnly leaves out the last few seconds. Held, unless it is nil, goes with the summary.
+	Pull(seat paxos.Seat, probe, ripeOnly bool, held *store.Range)
 	// Merge delivers a page whose slots are in memory, and returns how many of its decisions were new.
 	Merge(out *mesh.Batch, page *replica.Message) (learned int)
 	// SolicitAgain repeats the questions of the rounds under way.

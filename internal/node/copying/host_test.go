@@ -45,23 +45,25 @@ type fakeHost struct {
 	flushes       int64
 }
 
-func (f *fakeHost) Map() *topology.Map                  { return f.layout }
-func (f *fakeHost) Groups() []*Group                    { return f.groups }
-func (f *fakeHost) Go(func())                           { panic("no shipment is expected") }
-func (f *fakeHost) Busy() bool                          { return f.busy }
-func (f *fakeHost) ClearsBacklog(time.Duration) bool    { return f.busy && f.backlog }
-func (f *fakeHost) Abstains(uint32) bool                { return false }
-func (f *fakeHost) ClosedStore(uint32) time.Time        { return time.Time{} }
-func (f *fakeHost) Wake()                               {}
-func (f *fakeHost) Flushes() int64                      { return f.flushes }
-func (f *fakeHost) ChargeWrites(int)                    {}
-func (f *fakeHost) HasRoom() bool                       { return true }
-func (f *fakeHost) Enter() bool                         { return f.TryLock() }
-func (f *fakeHost) Leave(*mesh.Batch)                   { f.Unlock() }
-func (f *fakeHost) Obey()                               {}
-func (f *fakeHost) Pull(seat paxos.Seat, probe, _ bool) { f.pulls.replica.Pull(seat, probe) }
-func (f *fakeHost) SolicitAgain()                       {}
-func (f *fakeHost) Ingest(*store.Table, uint64) error   { return errors.ErrUnsupported }
+func (f *fakeHost) Map() *topology.Map               { return f.layout }
+func (f *fakeHost) Groups() []*Group                 { return f.groups }
+func (f *fakeHost) Go(func())                        { panic("no shipment is expected") }
+func (f *fakeHost) Busy() bool                       { return f.busy }
+func (f *fakeHost) ClearsBacklog(time.Duration) bool { return f.busy && f.backlog }
+func (f *fakeHost) Abstains(uint32) bool             { return false }
+func (f *fakeHost) ClosedStore(uint32) time.Time     { return time.Time{} }
+func (f *fakeHost) Wake()                            {}
+func (f *fakeHost) Flushes() int64                   { return f.flushes }
+func (f *fakeHost) ChargeWrites(int)                 {}
+func (f *fakeHost) HasRoom() bool                    { return true }
+func (f *fakeHost) Enter() bool                      { return f.TryLock() }
+func (f *fakeHost) Leave(*mesh.Batch)                { f.Unlock() }
+func (f *fakeHost) Obey()                            {}
+func (f *fakeHost) Pull(seat paxos.Seat, probe, _ bool, _ *store.Range) {
+	f.pulls.replica.Pull(seat, probe)
+}
+func (f *fakeHost) SolicitAgain()                     {}
+func (f *fakeHost) Ingest(*store.Table, uint64) error { return errors.ErrUnsupported }
 
 func (f *fakeHost) Merge(_ *mesh.Batch, page *replica.Message) int {
 	f.pulls.replica.Receive(page)

@@ -27,7 +27,7 @@ type Repair struct {
 	streams    sync.Map     // *stream, by node
 	copied     atomic.Int64 // records fetched since the start
 	shipments  atomic.Int64 // in progress
-	reading    atomic.Int64 // pieces for the shipments of other nodes
+	reading    atomic.Int64 // pieces and ranges, for other nodes
 	backlogged atomic.Bool  // callers need the processor: see noteBacklog
 	calm       atomic.Bool  // no replica was copying at the last tick
 	hurried    atomic.Bool  // since the last tick began

@@ -90,14 +90,14 @@ func (g *Group) beginShipment(seat paxos.Seat, from *stream, now time.Time) {
 	})
 }
 
-// run ships what follows a cursor. If the disk holds slots from there on, it only notes the last of them. A failure of the
+// run ships what follows a cursor. If the disk holds slots from there on, it only notes the first of them. A failure of the
 // store reaches the host by itself, and any other is mended by the next fetch.
 func (sh *shipment) run(ctx context.Context, after replica.Cursor) (err error) {
 	if !sh.flushed(ctx) {
 		return ctx.Err()
 	}
 	from, _ := store.WorthShipping(after)
-	if sh.last, err = sh.disk.LastFrom(from); sh.last != "" || err != nil {
+	if sh.last, err = sh.disk.FirstFrom(from); sh.last != "" || err != nil {
 		return err
 	}
 	pieces := make(chan store.Piece) // the next is fetched while the last is written
@@ -210,12 +210,7 @@ func (sh *shipment) write(table *store.Table, piece store.Piece) error {
 
 // Ship reads the next piece of another node's shipment. The group need not be entered.
 func (g *Group) Ship(to []byte, after replica.Cursor) (piece []byte, err error) {
-	// Behind a disk that hangs, the questions would pile up until the node answered no other.
-	defer g.repair.reading.Add(-1)
-	if g.repair.reading.Add(1) > 4*maxShipments {
-		return nil, errors.New("its disk is behind")
-	}
-	err = g.repair.turns.take(func(pause func()) error {
+	err = g.repair.ReadInTurn(func(pause func()) error {
 		piece, err = g.disk.Ship(to, after, pause)
 		return err
 	})

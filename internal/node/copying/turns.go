@@ -1,13 +1,14 @@
 package copying
 
 import (
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/store/background"
 )
 
-// A refill reads and writes whole stores, which could take every core of both nodes for many minutes. So that work is
+// A refill, or a comparison of ranges, goes through whole stores, which could take every core of both nodes for many minutes. So that work is
 // done in turns of a few milliseconds, and callers decide how many turns go on at once:
 //
 //	a node without callers       one on each core
@@ -82,6 +83,18 @@ func (t *turns) end(share *background.Share) {
 	defer t.mu.Unlock()
 	t.ended, t.idle = t.ended+1, append(t.idle, share)
 	t.changed.Broadcast()
+}
+
+// maxReading bounds the reads for other nodes that wait for a turn. Behind a disk that hangs, they would pile up.
+const maxReading = 64
+
+// ReadInTurn reads a piece or a range for another node, unless too many wait.
+func (r *Repair) ReadInTurn(read func(pause func()) error) error {
+	defer r.reading.Add(-1)
+	if r.reading.Add(1) > maxReading {
+		return errors.New("its disk is behind")
+	}
+	return r.turns.take(read)
 }
 
 // callers is that of the node's turns.

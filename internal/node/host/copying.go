@@ -9,6 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 // What package copying needs of the host, the flusher and a group.
@@ -62,9 +63,26 @@ func (g owner) SolicitAgain() {
 	g.solicitAgain()
 }
 
-func (g owner) Pull(seat paxos.Seat, probe, ripeOnly bool) {
-	g.memory.ripeOnly = ripeOnly
+func (g owner) Pull(seat paxos.Seat, probe, ripeOnly bool, held *store.Range) {
+	g.memory.ripeOnly, g.memory.held = ripeOnly, held
 	g.replica.Pull(seat, probe)
+	g.memory.held = nil
+}
+
+// fill has a page read and sent. One that compares a range waits for its turn, and must not keep a reader from the others meanwhile.
+func (p *blankPage) fill() {
+	h := p.group.host
+	if !store.HasRange(replica.Summary(p.Page.Next)) {
+		h.pages.Add(p, false)
+		return
+	}
+	h.Go(func() {
+		if h.repair.ReadInTurn(func(pause func()) error { p.read(pause); return nil }) == nil {
+			out := h.node.Outbox.Begin()
+			defer out.End()
+			p.Finish(out)
+		}
+	})
 }
 
 func (g owner) Merge(out *mesh.Batch, page *replica.Message) (learned int) {

@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 // Messages that lead to no write, such as those to a replica that cannot vote, make a backlog on an idle disk.
@@ -42,8 +43,8 @@ type pullRecorder struct {
 	probes, fetches int
 }
 
-func (r *pullRecorder) Pull(seat paxos.Seat, probe, ripeOnly bool) {
-	if r.owner.Pull(seat, probe, ripeOnly); probe {
+func (r *pullRecorder) Pull(seat paxos.Seat, probe, ripeOnly bool, held *store.Range) {
+	if r.owner.Pull(seat, probe, ripeOnly, held); probe {
 		r.probes++
 	} else {
 		r.fetches++

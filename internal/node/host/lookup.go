@@ -28,6 +28,8 @@ type memory struct {
 	last replica.Entry
 	// ripeOnly says that the next pull leaves out the last few seconds.
 	ripeOnly bool
+	// held, if set, goes with that pull.
+	held *store.Range
 }
 
 // pin keeps a slot's record in memory. Every flush of the slot updates it, and the result of a disk read is used
@@ -65,9 +67,9 @@ func (m *memory) Record(slot string) (paxos.Record, error) {
 // Summary implements replica.Disk.
 func (m *memory) Summary(after replica.Cursor, probe bool) replica.Summary {
 	if m.ripeOnly {
-		return m.disk.RipeSummary(after, probe)
+		return m.held.AddTo(m.disk.RipeSummary(after, probe))
 	}
-	return m.disk.Summary(after, probe)
+	return m.held.AddTo(m.disk.Summary(after, probe))
 }
 
 // Changes implements replica.Disk. Only a probe can be answered from memory. For any other pull it returns an
@@ -264,9 +266,11 @@ func (g *group) catchesUp(node uint32) bool {
 	return false
 }
 
-func (p *blankPage) Read() {
+func (p *blankPage) Read() { p.read(func() {}) }
+
+func (p *blankPage) read(pause func()) {
 	disk, have, page, began := p.group.disk, replica.Summary(p.Page.Next), &p.Page.Changes, time.Now()
-	*page, p.err = disk.Changes(p.Pull.After, have, false)
+	*page, p.err = disk.ReadPage(p.Pull.After, have, false, pause)
 	for count, size := 1, sizeOf(page.Entries); p.joined && p.err == nil && count < joinedPages; count++ {
 		if size == 0 || size+size/count > joinedBytes || page.End || store.Scanning(page.Next) || time.Since(began) > joinPatience {
 			break

@@ -28,7 +28,7 @@ func (g *group) send(out *mesh.Batch, m *replica.Message) {
 		g.relay(out, m)
 	}
 	if m.Kind == replica.Page && !m.Pull.Probe {
-		g.host.pages.Add(&blankPage{group: g, Message: *m, joined: g.catchesUp(m.To)}, false)
+		(&blankPage{group: g, Message: *m, joined: g.catchesUp(m.To)}).fill()
 	} else {
 		g.transmitStamped(out, m)
 	}

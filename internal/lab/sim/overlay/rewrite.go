@@ -34,7 +34,7 @@ var productFolders, testingFolders = []string{"client", "internal"}, []string{"i
 // found by name, in whichever package, with PACKAGE. in front if two have the name.
 var watched = []string{
 	"replica.Start", "Replica.BeginFlush", "Replica.EndFlush", "Message.encode", "withBit",
-	"host.startReplica", "newMemory", "Group.Changes", "Store.SetMeta", "openRollbackCounter", "admission.trade", "newGroup", "processMemoryIsShort",
+	"host.startReplica", "newMemory", "Group.ReadPage", "Store.SetMeta", "openRollbackCounter", "admission.trade", "newGroup", "processMemoryIsShort",
 	"socket.Inspect", "node.newNode", "Table.count", "Table.Ingest", "Replica.EndIngest", "standIns.raise", "lateness.add", "Replica.NextTurn",
 }
 

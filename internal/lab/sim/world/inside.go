@@ -140,7 +140,7 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		s := *argument[*replica.RunSlot](args)
 		message := s.Single(*argument[replica.Kind](args), replica.NodeID(m.number+1), s.Run().Home, &replica.Epoch{})
 		w.messageLeaves(m, &message)
-	case "Group.Changes":
+	case "Group.ReadPage":
 		after = w.pageIsRead(m, *argument[*store.Group](args), argument[replica.Changes](args))
 	default:
 		panic("nothing watches " + function)
