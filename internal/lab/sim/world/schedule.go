@@ -36,7 +36,7 @@ const (
 
 // rareVerbs make cases that independent faults reach in one seed of a thousand or fewer. Each is the only step of a
 // further round, with which one seed in 16 begins.
-var rareVerbs = []verb{{do: action.loseSource}, {do: last(action.damageAll)}, {do: action.forgetInTurn}, {do: last(action.rollBackMajority)}}
+var rareVerbs = []verb{{do: action.loseSource}, {do: last(action.damageAll)}, {do: action.forgetInTurn}, {do: last(action.rollBackMajority)}, {do: action.outlastLogs}}
 
 func drawSchedule(s setup) (rounds [][]step) {
 	r := hook.Random("schedule")
