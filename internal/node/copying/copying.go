@@ -293,7 +293,7 @@ func (g *Group) bestSource(now time.Time) (best paxos.Seat, found bool) {
 	candidates, slow := all[:0], 0
 	for seat, cursor := range g.replica.Header().Cursors {
 		s, seat := &g.seats[seat], paxos.Seat(seat)
-		if !s.differs || !g.replica.Copies(seat) || voting && (s.lost() || store.Lagging(cursor)) {
+		if !s.differs || !g.replica.Copies(seat) || voting && (s.lost() || store.Lagging(cursor)) || g.putsScanOff(seat, now) {
 			continue
 		}
 		from := g.repair.stream(g.replica.Holder(seat))

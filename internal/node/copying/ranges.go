@@ -16,6 +16,13 @@ func (g *Group) comparesRanges(seat paxos.Seat) bool {
 	return g.disk.Count() > 0 && store.HasBegunScan(g.replica.Header().Cursors[seat]) && g.node.Links.ReadsRuns(g.replica.Holder(seat))
 }
 
+// putsScanOff reports whether a voter should wait before it scans a seat that has only just caught up. That seat counts
+// all that it was shipped as ripe, so for some seconds it seems to hold decisions that this replica lacks.
+func (g *Group) putsScanOff(seat paxos.Seat, now time.Time) bool {
+	s := &g.seats[seat]
+	return now.Sub(s.behind) < store.Ripening+unsettledInterval && g.rationed(s) && store.HasBegunScan(g.replica.Header().Cursors[seat])
+}
+
 // pullWithRange reads the range, and then pulls, unless the fetch has been given up meanwhile. The group must be entered.
 func (g *Group) pullWithRange(seat paxos.Seat, now time.Time) {
 	ctx, cancel := context.WithCancel(g.node.Ctx)
