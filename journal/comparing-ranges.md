@@ -56,7 +56,36 @@ The reads take [turns](shipping-tables.md#using-the-cores-that-callers-leave) wi
 
 ## Results
 
-RESULTS
+`BenchmarkLarge` in `test/` has three nodes with TLS and 20 groups. It writes the missed records straight into two nodes' tables, so no log names them.
+The node also misses two seconds of load. These are single runs with `-large.tiny -large.rate 2000`, in which the nodes and the load shared four cores of a busy machine.
+So the times say little. Each count includes those 4,000 decisions, and the bytes are those of copying, in both directions.
+
+| missed | of | adjacent: fetched; MB; s | scattered: fetched; MB; s |
+|--:|--:|--:|--:|
+| 100 | 10 million | 4,735; 4.9; 1.2 | 4,733; 7.9; 2.8 |
+| 10,000 | 10 million | 14,139; 13; 2.8 | 14,188; 9.7; 3.9 |
+| 400,000 | 10 million | 404,235; 18; 5.1 | 404,143; 41; 6.5 |
+| 100,000, and rebooted | 10 million | | 104,985; 12; 4.5 |
+| 100 | 100 million | 4,583; 24; 8.7 | 4,703; 58; 25 |
+| 100,000 | 100 million | 104,441; 13; 17 | 104,470; 28; 32 |
+| 4 million | 100 million | 4,004,458; 152; 55 | 4,004,512; 378; 63 |
+| 1 million, and rebooted | 100 million | | 1,012,677; 99; 41 |
+
+**The records follow what was missed, but the bytes also follow the store,** at 0.1 to 0.6 for each record held. They are highest when fewer than 350 records of a group are missing, since each pull then carries the group's widest sketch too.
+
+On a quiet machine (AMD EPYC), with four cores for each node, 100 million tiny records and 10,000 decisions a second, in single runs:
+
+| missed, scattered | s | the p99 while the node is away; during; afterwards, ms |
+|---|--:|---|
+| 100 | 17 | 4.0; 4.1; 4.5 |
+| 1 million, and rebooted | 13 | 8.8; 6.5; 2.7 |
+| 4 million | 29 | 3.5; 6.5; 1.7 |
+
+So a node compares about 6 million records a second, and takes in 140,000. At 2.5 billion records and three hours missed, that would be some twelve minutes, or the time that its disk needs to read it all. We did not measure that size, nor tables that were not in the page cache.
+**A node that takes in so many does raise the p99,** about four times. With three of its cores for ranges in place of two it was no quicker, and the p99 was 12 to 18 ms in place of 7 to 9.
+
+**A wrong guess:** that a scan only begins when something is missing. A refilled replica counts its shipped decisions as [ripe](comparing-under-load.md) at once. For two seconds its sources therefore seemed to lack some, and scanned it.
+Their ranges took most of the refill's turns, after each eight groups. A voter now puts such a scan off for four seconds, which took a refill of 20 million records from 18.0 s to 11.6.
 
 ## Tests
 

@@ -164,6 +164,8 @@ caller to read its disk for a summary, which it now makes from memory, and were 
 
 ## What it does not do
 
+[Comparing ranges](comparing-ranges.md) has since mended this.
+
 A replica that differs by more than 350 records in a group *and* has no cursor in the source's log is sent the whole
 group. Short of an empty disk, that takes an outage in which an eighth of the group was written, or a long flood with
 more than 350 records of one group in flight, as a cluster of very few groups can have. A blackout in the *middle* of a
