@@ -124,3 +124,31 @@ Going back to 256 KiB had only hidden this: it still happened at three of eleven
 
 The receiver now looks at each table's own range just before it ingests the table, and the count only has to stay the same from then on. That replica copies 3,449 records, in 19 s.
 A late page that does reach into the range, or moves the same source's cursor, still costs the table.
+
+## Using the cores that callers leave
+
+Shipments wrote on 38% of one core, however many the node had. They now take turns, at the source too, and the node's callers decide how many go on at once (`copying/turns.go`).
+We did not try threads of idle priority: one that is set aside holds Go's locks, and holds up a collection for the whole process.
+
+These are runs of `BenchmarkLarge/wiped`, with three nodes and TLS. The time runs from the node's start until it is a full copy. On a quiet machine (AMD EPYC), with full records and cores of their own:
+
+| | records | runs | million a second | p99 during; afterwards, ms |
+|---|--:|--:|--:|---|
+| four cores, 10,000 decisions a second: before, in memory | 8 million | 1 | 0.34 | 3.3; 3.4 |
+| **two turns,** on one shared disk | 21 million | 3 | 1.46 to 1.53 | 4.3 to 4.8; 1.8 to 2.1 |
+| three turns, likewise | 21 million | 3 | 1.78 to 1.81 | 5.1 to 5.9; 2.8 to 4.3 |
+| one core, 3,000 a second, in memory: before | 4 million | 3 | 0.29 to 0.32 | 7.1 to 8.6; 3.5 to 5.0 |
+| **resting for 160%** | 4 million | 6 | 0.30 to 0.34 | 2.0 to 2.7; 0.9 to 1.2 |
+| resting for 300% | 4 million | 3 | 0.24 to 0.25 | 1.8 to 2.0; 0.9 to 1.1 |
+
+The runs from before were disturbed, as their p99 afterwards shows, so they say nothing of a gain in the p99. All the others lost some seconds to [needless scans](comparing-ranges.md#results), which have since been mended.
+After that we measured only on a busy machine, in memory, where all three nodes and 2,000 decisions a second shared four cores:
+
+| | million a second | p99 while the node is away; during; afterwards, ms |
+|---|--:|---|
+| 20 million full records | 1.72 | 9.2; 4.5; 2.4 |
+| 100 million tiny records | 2.64 | 3.1; 4.8; 0.7 |
+| the same, beside other work | 1.53 | 13; 12; 12 |
+
+**The aim of 2 million a second is met with tiny records, and not shown with full ones. The aim that the p99 at most doubles is missed:** on cores of their own it rose 1.9 to 2.9 times.
+Much of that may be the absence itself, since with three nodes every decision then waits for both of the others. On one core the p99 was 1.9 to 2.2 ms while the node was merely away. We did not try five nodes.
