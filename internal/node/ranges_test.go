@@ -1,11 +1,18 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 )
 
@@ -51,6 +58,84 @@ func TestANodeThatOutlastsTheChangeLogsFetchesOnlyWhatItMissed(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				if w.recordsAt(2) != held+missed || w.copied(w.all()...) > missed*3/2 {
 					t.Errorf("it holds %d records, and the nodes have copied %d", w.recordsAt(2), w.copied(w.all()...))
+				}
+			})
+		})
+	}
+}
+
+// load gives a stopped node a table of decisions in each group, so that no change log names them.
+func (w *wired) load(i, count int, holds func(n int) bool) {
+	m := w.members[i]
+	s, err := store.Open(store.Options{
+		Dir: "/data", Cluster: w.layout.Cluster, Node: uint32(i + 1), NodeName: fmt.Sprint("n", i), FS: m.fs, CounterDir: m.counterDir,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	var tables []*store.Table
+	for group := range uint32(len(w.layout.Groups)) {
+		tables = append(tables, s.Group(group).NewTable(0, "", func() {}))
+	}
+	for n := 0; n < count && err == nil; n++ {
+		if slot := fmt.Sprintf("s/%08d", n); holds(n) {
+			err = tables[w.layout.GroupOf(slot)].Append([]byte(slot), paxos.Decision(paxos.Proposal{Key: "first", Value: slot}).Append(nil))
+		}
+	}
+	for _, table := range tables {
+		err = errors.Join(err, table.Sync(), table.Ingest())
+		table.Close()
+	}
+	if err = errors.Join(err, s.Close()); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// A range takes each end longer to read than the caller waits for its page.
+func TestAScanByRangesEndsOnSlowDisks(t *testing.T) {
+	for name, c := range map[string]struct {
+		groups int
+		slow   []int
+		within time.Duration
+	}{
+		"everywhere":     {1, []int{0, 1, 2}, 2 * time.Minute},
+		"at the sources": {4, []int{0, 1}, 2 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			onWires(t, 3, c.groups, func(t *testing.T, w *wired) {
+				const gap = 100
+				count := 40_000 * c.groups
+				w.stop(w.all()...)
+				var slow atomic.Bool
+				defer time.Sleep(time.Second) // the simulated clock stands still while a store waits to close
+				defer slow.Store(false)
+				for i := range w.members {
+					w.load(i, count, func(n int) bool { return i < 2 || n%gap > 0 })
+				}
+				for _, i := range c.slow {
+					w.beforeEachCall(i, func(op errorfs.Op) error {
+						if op.Kind == errorfs.OpFileReadAt && slow.Load() {
+							time.Sleep(250 * time.Millisecond)
+						}
+						return nil
+					})
+				}
+				w.start(0, 1)
+				w.ready(0, 1)
+				w.reboot(2)
+				w.start(2)
+				slow.Store(true)
+				began := time.Now()
+				for ; w.members[2].Replicas().Ready() != nil; time.Sleep(time.Second) {
+					if time.Since(began) > c.within {
+						t.Fatalf("after %v it has copied %d records of %d", c.within, w.copied(2), count/gap)
+					}
+				}
+				t.Log(time.Since(began), w.copied(2))
+				if copied := int(w.copied(2)); copied < count/gap || copied > 3*count/gap {
+					t.Errorf("it has copied %d records, and had missed %d", copied, count/gap)
 				}
 			})
 		})

@@ -148,6 +148,9 @@ type records struct {
 	deleted *seal.Markers
 	// hidden has the spans that Next passes over. It is all that was retired, unless the reader sets it to deleted.
 	hidden *seal.Markers
+	// pause, if set, is called every few dozen microseconds, also among hidden records.
+	pause func()
+	read  int
 
 	recent    [2]heldHeap // the young and the older
 	tables    *runs.Iterator
@@ -183,6 +186,9 @@ func (g *Group) iterate(from string, read func(*records) error) error {
 // Next moves to the next record, and reports whether there is one.
 func (r *records) Next() bool {
 	for r.nextStored() {
+		if r.read++; r.pause != nil && r.read%yieldRecords == 0 {
+			r.pause()
+		}
 		if r.hidden.Stage(codec.TextOf(r.slot)) != seal.Retired {
 			return true
 		}

@@ -76,6 +76,7 @@ func (g *Group) ReadRange(after replica.Cursor, expected Density, pause func()) 
 	err := g.store.use(func() error {
 		return g.iterate(r.from, func(held *records) error {
 			var last []byte
+			held.pause = pause
 			for bytes := 0; r.to == "" && held.Next(); {
 				if last = append(last[:0], held.Slot()...); r.count == most || bytes >= rangeBytes {
 					r.to = string(last)
@@ -85,9 +86,7 @@ func (g *Group) ReadRange(after replica.Cursor, expected Density, pause func()) 
 				if sketch.Add(hash); r.count < listedRecords {
 					r.listed = append(r.listed, hash)
 				}
-				if r.count, bytes = r.count+1, bytes+len(last)+len(held.Value()); r.count%yieldRecords == 0 {
-					pause()
-				}
+				r.count, bytes = r.count+1, bytes+len(last)+len(held.Value())
 			}
 			r.Last = string(last)
 			return nil
@@ -157,15 +156,13 @@ type hashed struct {
 // scanRange adds the records of the caller's range that it lacks.
 func (p *page) scanRange(held *records) error {
 	theirs := p.theirs
+	held.pause = p.pause
 	lacking := func(yield func(hashed) bool) {
 		listed := make(map[iblt.Digest]bool, len(theirs.listed))
 		for _, hash := range theirs.listed {
 			listed[hash] = true
 		}
-		for n := 1; held.Next() && (theirs.to == "" || string(held.Slot()) < theirs.to); n++ {
-			if n%yieldRecords == 0 {
-				p.pause()
-			}
+		for held.Next() && (theirs.to == "" || string(held.Slot()) < theirs.to) {
 			if h := (hashed{held.Slot(), held.Value(), theirs.hash(held.Slot(), held.Value())}); !listed[h.hash] && !yield(h) {
 				return
 			}

@@ -3,8 +3,10 @@ package store_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -194,4 +196,27 @@ func TestARangeThatBeginsElsewhereOrIsCutShortLeavesNothingOut(t *testing.T) {
 			t.Fatalf("a summary of %d bytes got %d entries: %v", len(summary), len(page.Entries), err)
 		}
 	}
+}
+
+func TestLongReadsPauseAmongRecordsThatAreRetiredAndNotYetErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // the clock stands still, so the eraser never begins
+		const held = 6400
+		source, n := newNode(t), newNode(t)
+		for _, each := range []*node{source, n} {
+			each.load(held, func(i int) (replica.Entry, bool) { return decision(i), each == source || i >= 1000 })
+		}
+		begun := n.pullPage(source, "", false).Next
+		for _, each := range []*node{source, n} {
+			each.mark(seal.Retired, seal.Prefix(decision(0).Slot[:1]), 0)
+		}
+		var pauses [3]int
+		theirs, err := n.Group(0).ReadRange(begun, 0, func() { pauses[0]++ })
+		must(t, err)
+		_, err = source.Group(0).ReadPage(begun, theirs.AddTo(n.Group(0).Summary(begun, false)), false, func() { pauses[1]++ })
+		must(t, err)
+		_, err = source.Group(0).Ship(nil, begun, func() { pauses[2]++ })
+		if must(t, err); slices.Min(pauses[:]) < held/100 {
+			t.Errorf("the caller, the source and a shipment paused %v times", pauses)
+		}
+	})
 }

@@ -43,10 +43,8 @@ func (g *Group) Ship(buffer []byte, after replica.Cursor, pause func()) (piece [
 		from, limit := at.From, g.store.limits.pageBytes
 		piece = slices.Grow(buffer[:0], limit+limit/32)[:codec.WordBytes]
 		err := g.iterate(from, func(r *records) error {
-			for n := 0; at.Scanning && r.Next(); n++ {
-				if n%yieldRecords == 0 {
-					pause()
-				}
+			r.pause = pause
+			for pause(); at.Scanning && r.Next(); {
 				if len(piece)-codec.WordBytes >= limit {
 					at.From = string(r.Slot())
 					return nil
@@ -233,9 +231,3 @@ func (t *Table) checkNoneDeleted() error {
 
 // Close deletes the table's files, unless it was ingested.
 func (t *Table) Close() { t.writer.Abort() }
-
-// FirstFrom returns the least slot held from some name on, or "" if there is none.
-func (g *Group) FirstFrom(from string) (first string, err error) {
-	err = g.ScanFrom(from, func(e replica.Entry) bool { first = e.Slot; return false })
-	return first, err
-}

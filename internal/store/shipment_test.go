@@ -79,11 +79,11 @@ func TestAShipmentGoesOnAfterBothEndsRestartAndLeavesOnlyWhatWasWrittenMeanwhile
 	source.crash().open().merge(0, replica.Entry{Slot: "behind the scan", Record: decision(0).Record})
 	from, _ := store.WorthShipping(cursor)
 	count := n.crash().open().Group(0).Count()
-	if first, err := n.Group(0).FirstFrom(from); first != "" || count == 0 || err != nil {
-		t.Fatalf("%d records are left, and the range ahead holds %q: %v", count, first, err)
+	if ahead, err := n.Group(0).ReadRange(cursor, 0, func() {}); ahead.Last != "" || count == 0 || err != nil {
+		t.Fatalf("%d records are left, and the range ahead holds %q: %v", count, ahead.Last, err)
 	}
-	if first, _ := n.Group(0).FirstFrom(""); first != "disputed" {
-		t.Errorf("the first slot is said to be %q", first)
+	if all, _ := n.Group(0).ReadRange("", 0, func() {}); all.Last <= "disputed" || all.Last >= from {
+		t.Errorf("the last slot before %q is said to be %q", from, all.Last)
 	}
 	if _, sent := n.pull(source, n.ship(source, cursor)); sent != 1 {
 		t.Errorf("the last pass took %d entries", sent)

@@ -73,6 +73,7 @@ type source struct {
 	fetch   *fetch         // set if the pull that is out is a fetch, or a shipment
 	cancel  func()         // set for a shipment, and while a range is read
 	held    *store.Range   // that went with the pull that is out, if any
+	lastOut *store.Range   // the latest that was sent, until a page answers it, however late
 	density store.Density  // of the next range
 	due     time.Time      // of the next probe
 	differs bool           // its latest page was not the last
@@ -392,11 +393,11 @@ func (g *Group) TakePage(out *mesh.Batch, m *replica.Message) {
 	} else if ripe := s.unanswered.Add(-store.Ripening); synced && ripe.After(s.synced.reached) {
 		s.synced.reached = ripe
 	}
+	if merges && !m.Pull.Probe && s.lastOut != nil { // or a source that is always late would be sent too long a range for ever
+		s.density, s.lastOut = s.lastOut.Expect(&m.Page.Changes), nil
+	}
 	if !earlier {
 		if s.fetch != nil {
-			if s.held != nil {
-				s.density = s.held.Expect(&m.Page.Changes)
-			}
 			s.fetch.measure(now, !last && (len(m.Page.Entries) > 0 || s.held != nil))
 			g.repair.ration.end(s.fetch, len(m.Page.Entries), now, g.node.Links.RoundTrip(s.node))
 			defer s.fetch.offerCredit()

@@ -52,8 +52,14 @@ func (g *Group) pullWithRange(seat paxos.Seat, now time.Time) {
 			return
 		}
 		now := time.Now()
+		if s.density != expected || g.replica.Header().Cursors[seat] != after { // a late page has outdated the range
+			s.endPull()
+			g.fetchNext(now)
+			return
+		}
 		g.shipping.last = max(g.shipping.last, held.Last)
-		s.cancel, s.held, s.fetch = nil, held, s.fetch.timed(now) // the stream is not slow for the time that the read took
+		s.cancel, s.held, s.lastOut = nil, held, held
+		s.fetch = s.fetch.timed(now) // the stream is not slow for the time that the read took
 		g.sendFetch(seat, now)
 	})
 }

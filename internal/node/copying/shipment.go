@@ -90,14 +90,18 @@ func (g *Group) beginShipment(seat paxos.Seat, from *stream, now time.Time) {
 	})
 }
 
-// run ships what follows a cursor. If the disk holds slots from there on, it only notes the first of them. A failure of the
-// store reaches the host by itself, and any other is mended by the next fetch.
+// run ships what follows a cursor. If the disk holds slots from there on, it only notes how far a range of them reaches.
+// A failure of the store reaches the host by itself, and any other is mended by the next fetch.
 func (sh *shipment) run(ctx context.Context, after replica.Cursor) (err error) {
 	if !sh.flushed(ctx) {
 		return ctx.Err()
 	}
-	from, _ := store.WorthShipping(after)
-	if sh.last, err = sh.disk.FirstFrom(from); sh.last != "" || err != nil {
+	err = sh.inTurn(func() error {
+		ahead, err := sh.disk.ReadRange(after, 0, sh.pause)
+		sh.last = ahead.Last
+		return err
+	})
+	if sh.last != "" || err != nil {
 		return err
 	}
 	pieces := make(chan store.Piece) // the next is fetched while the last is written

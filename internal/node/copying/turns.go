@@ -17,8 +17,14 @@ import (
 //
 // journal/shipping-tables.md has the measurements.
 
-// restPercent is how long a turn rests, if it must, as a share of the time that it works.
-const restPercent = 160
+const (
+	// restPercent is how long a turn rests, if it must, as a share of the time that it works.
+	restPercent = 160
+	// A turn that has not paused for lendAfter is waiting for the disk, and lends its core. Up to mostLent more turns may then
+	// begin, so that slow reads overlap, and one that hangs holds up no other.
+	lendAfter = 5 * time.Millisecond
+	mostLent  = 8
+)
 
 // turns shares out the cores that a node's callers leave.
 type turns struct {
@@ -29,6 +35,7 @@ type turns struct {
 	mu                  sync.Mutex
 	changed             sync.Cond
 	asked, begun, ended int                 // turns, which begin in the order of asking
+	working, reclaiming int                 // those of them that have a core, and that want theirs back
 	idle                []*background.Share // each remembers the rest that its last turn still owes
 }
 
@@ -53,11 +60,24 @@ func (t *turns) allowance() (count int, rest bool) {
 // another node.
 func (t *turns) take(work func(pause func()) error) error {
 	share, rest := t.begin()
-	defer t.end(share)
-	if share.Resume(); rest {
-		return work(share.Rest)
+	lend := time.AfterFunc(lendAfter, t.lend)
+	keep := func() {
+		if !lend.Stop() {
+			t.reclaim()
+			share.Resume()
+		}
 	}
-	return work(share.Yield)
+	defer t.end(share)
+	defer keep()
+	share.Resume()
+	return work(func() {
+		if keep(); rest {
+			share.Rest()
+		} else {
+			share.Yield()
+		}
+		lend.Reset(lendAfter)
+	})
 }
 
 func (t *turns) begin() (share *background.Share, rest bool) {
@@ -66,10 +86,10 @@ func (t *turns) begin() (share *background.Share, rest bool) {
 	number := t.asked
 	t.asked++
 	count, rest := t.allowance()
-	for ; t.begun < number || t.begun-t.ended >= count; count, rest = t.allowance() {
+	for ; t.begun < number || t.working+t.reclaiming >= count || t.begun-t.ended >= count+mostLent; count, rest = t.allowance() {
 		t.changed.Wait()
 	}
-	t.begun++
+	t.begun, t.working = t.begun+1, t.working+1
 	t.changed.Broadcast()
 	if len(t.idle) == 0 {
 		return new(background.NewShare(restPercent)), rest
@@ -78,10 +98,29 @@ func (t *turns) begin() (share *background.Share, rest bool) {
 	return share, rest
 }
 
+// lend leaves a turn's core to others, until reclaim.
+func (t *turns) lend() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.working--
+	t.changed.Broadcast()
+}
+
+// reclaim waits for a core, ahead of the turns that have not begun.
+func (t *turns) reclaim() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reclaiming++
+	for count, _ := t.allowance(); t.working >= count; count, _ = t.allowance() {
+		t.changed.Wait()
+	}
+	t.reclaiming, t.working = t.reclaiming-1, t.working+1
+}
+
 func (t *turns) end(share *background.Share) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.ended, t.idle = t.ended+1, append(t.idle, share)
+	t.ended, t.working, t.idle = t.ended+1, t.working-1, append(t.idle, share)
 	t.changed.Broadcast()
 }
 

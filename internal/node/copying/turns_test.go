@@ -3,6 +3,7 @@ package copying
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,5 +52,35 @@ func TestWorkThatAsksAgainAtOnceKeepsNoOtherFromItsTurn(t *testing.T) {
 		if all.Wait(); !slices.Equal(order, []string{"a", "b", "a", "b", "a", "b"}) {
 			t.Errorf("the turns went to %v", order)
 		}
+	})
+}
+
+func TestWorkThatWaitsForTheDiskLendsItsTurnAndThenWaitsToGetItBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const step = time.Millisecond
+		turns, mended := newTurns(1, func() (bool, bool) { return false, false }), make(chan struct{})
+		var begun, working atomic.Int32
+		var all sync.WaitGroup
+		for range 20 {
+			all.Go(func() {
+				_ = turns.take(func(pause func()) error {
+					begun.Add(1)
+					<-mended
+					for range 20 {
+						if pause(); working.Add(1) > 1 {
+							t.Error("two work on one core")
+						}
+						time.Sleep(step)
+						working.Add(-1)
+					}
+					return nil
+				})
+			})
+		}
+		if time.Sleep(time.Second); begun.Load() != 9 {
+			t.Errorf("%d are at the disk", begun.Load())
+		}
+		close(mended)
+		all.Wait()
 	})
 }

@@ -76,8 +76,18 @@ func (p *blankPage) fill() {
 		h.pages.Add(p, false)
 		return
 	}
+	type question struct {
+		from  uint32
+		boot  uint64
+		after replica.Cursor
+	}
+	asked := question{p.To, p.Pull.Boot, p.Pull.After}
+	if _, again := p.group.comparing.LoadOrStore(asked, nil); again {
+		return // the first page will do for both, and a source that is late must not get more work for it
+	}
 	h.Go(func() {
-		if h.repair.ReadInTurn(func(pause func()) error { p.read(pause); return nil }) == nil {
+		err := h.repair.ReadInTurn(func(pause func()) error { p.read(pause); return nil })
+		if p.group.comparing.Delete(asked); err == nil {
 			out := h.node.Outbox.Begin()
 			defer out.End()
 			p.Finish(out)

@@ -53,6 +53,7 @@ type group struct {
 	epoch         replica.Epoch // in the last header that went into a flush
 	copying       copying.Group
 	displacements displacements
+	comparing     sync.Map // has a key for each pull whose range is being compared, or waits for that
 }
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
