@@ -92,52 +92,63 @@ func (w *wired) load(i, count int, holds func(n int) bool) {
 	}
 }
 
-// A range takes each end longer to read than the caller waits for its page.
-func TestAScanByRangesEndsOnSlowDisks(t *testing.T) {
-	for name, c := range map[string]struct {
-		groups int
-		slow   []int
-		within time.Duration
-	}{
-		"everywhere":     {1, []int{0, 1, 2}, 2 * time.Minute},
-		"at the sources": {4, []int{0, 1}, 2 * time.Minute},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			onWires(t, 3, c.groups, func(t *testing.T, w *wired) {
-				const gap = 100
-				count := 40_000 * c.groups
-				w.stop(w.all()...)
-				var slow atomic.Bool
-				defer time.Sleep(time.Second) // the simulated clock stands still while a store waits to close
-				defer slow.Store(false)
-				for i := range w.members {
-					w.load(i, count, func(n int) bool { return i < 2 || n%gap > 0 })
-				}
-				for _, i := range c.slow {
-					w.beforeEachCall(i, func(op errorfs.Op) error {
-						if op.Kind == errorfs.OpFileReadAt && slow.Load() {
-							time.Sleep(250 * time.Millisecond)
-						}
-						return nil
-					})
-				}
-				w.start(0, 1)
-				w.ready(0, 1)
-				w.reboot(2)
-				w.start(2)
-				slow.Store(true)
-				began := time.Now()
-				for ; w.members[2].Replicas().Ready() != nil; time.Sleep(time.Second) {
-					if time.Since(began) > c.within {
-						t.Fatalf("after %v it has copied %d records of %d", c.within, w.copied(2), count/gap)
-					}
-				}
-				t.Log(time.Since(began), w.copied(2))
-				if copied := int(w.copied(2)); copied < count/gap || copied > 3*count/gap {
-					t.Errorf("it has copied %d records, and had missed %d", copied, count/gap)
-				}
-			})
+// returnToSlowReads starts a rebooted node that lacks one record in a hundred. From then on, each node calls wait before it reads a file.
+func (w *wired) returnToSlowReads(count int, wait func(node int)) {
+	w.stop(w.all()...)
+	var slow atomic.Bool
+	for i := range w.members {
+		w.load(i, count, func(n int) bool { return i < 2 || n%100 > 0 })
+		w.beforeEachCall(i, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && slow.Load() {
+				wait(i)
+			}
+			return nil
 		})
 	}
+	w.start(0, 1)
+	w.ready(0, 1)
+	w.reboot(2)
+	w.start(2)
+	slow.Store(true)
+}
+
+// A range takes each end longer to read than the caller waits for its page, and the first has too many differences.
+func TestAScanByRangesEndsOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		const count = 40_000
+		mended := make(chan struct{})
+		defer close(mended)
+		w.returnToSlowReads(count, func(int) {
+			select {
+			case <-mended:
+			case <-time.After(250 * time.Millisecond):
+			}
+		})
+		if w.ready(2); w.recordsAt(2) != count || w.copied(2) > 3*count/100 {
+			t.Errorf("it votes with %d records, and has copied %d", w.recordsAt(2), w.copied(2))
+		}
+	})
+}
+
+func TestASourceThatIsLateComparesARepeatedPullOnlyOnce(t *testing.T) {
+	t.Parallel()
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		const count = 40_000
+		mended := make(chan struct{})
+		var reads [3]atomic.Int32
+		w.returnToSlowReads(count, func(node int) {
+			if reads[node].Add(1); node < 2 {
+				<-mended
+			}
+		})
+		time.Sleep(20 * time.Second)
+		if most := max(reads[0].Load(), reads[1].Load()); most == 0 || most > 3 { // the scrub and the probe of the disk read too
+			t.Errorf("%d reads wait for one disk", most)
+		}
+		close(mended)
+		if w.ready(2); w.recordsAt(2) != count {
+			t.Errorf("it votes with %d records", w.recordsAt(2))
+		}
+	})
 }
