@@ -87,6 +87,17 @@ So a node compares about 6 million records a second, and takes in 140,000. At 2.
 **A wrong guess:** that a scan only begins when something is missing. A refilled replica counts its shipped decisions as [ripe](comparing-under-load.md) at once. For two seconds its sources therefore seemed to lack some, and scanned it.
 Their ranges took most of the refill's turns, after each eight groups. A voter now puts such a scan off for four seconds, which took a refill of 20 million records from 18.0 s to 11.6.
 
+## A scan that never ended on slow disks
+
+The first build learned the next range's length only from a page that came in time. With 250 ms for each read, the page came after the pull had been given up, while the caller was reading the same range again.
+So a range with too many differences was sent for ever. On the simulated clock a node copied nothing in two minutes, and it now ends in 21 s. Three things changed.
+
+- A late page sizes the next range too, and a range that it has outdated is read again. To shorten the range at each timeout would have slowed every scan of a source that is merely late.
+- A source compares a repeated pull once. Each second of delay used to add the same work to its queue again.
+- A turn that has not paused for 5 ms lends its core, to eight more at most. On a busy node, one read that hung had held up every range and every shipment.
+
+A shipment that met held records used to note only the first. From a source of 0.3.0, which is sent no ranges, each page then began another shipment and waited for a flush. It now reads a range ahead.
+
 ## Tests
 
 The simulator has a round in which a node is away, the others lose their change logs, and a fault strikes either end during the comparison. It finds three planted bugs:
