@@ -43,10 +43,8 @@ func (g *Group) Ship(buffer []byte, after replica.Cursor, pause func()) (piece [
 		from, limit := at.From, g.store.limits.pageBytes
 		piece = slices.Grow(buffer[:0], limit+limit/32)[:codec.WordBytes]
 		err := g.iterate(from, func(r *records) error {
-			for n := 0; at.Scanning && r.Next(); n++ {
-				if n%yieldRecords == 0 {
-					pause()
-				}
+			r.pause = pause
+			for pause(); at.Scanning && r.Next(); {
 				if len(piece)-codec.WordBytes >= limit {
 					at.From = string(r.Slot())
 					return nil
@@ -233,18 +231,3 @@ func (t *Table) checkNoneDeleted() error {
 
 // Close deletes the table's files, unless it was ingested.
 func (t *Table) Close() { t.writer.Abort() }
-
-// LastFrom returns the greatest slot held, or "" if that sorts before from. It reads every record from there on.
-func (g *Group) LastFrom(from string) (last string, err error) {
-	err = g.store.use(func() error {
-		return g.iterate(from, func(r *records) error {
-			var name []byte
-			for r.Next() && g.store.running.Err() == nil {
-				name = append(name[:0], r.Slot()...)
-			}
-			last = string(name)
-			return g.store.usable()
-		})
-	})
-	return last, err
-}
