@@ -335,6 +335,7 @@ A live owner no longer writes records, so tests in `sdk/conformance` that waited
 | `TestADistantClientOpensAsManyBatchesAsItNeeds` | It tells requests apart by their URL too, since a begin has no body. |
 
 A second reader found that *unavailable* broke a promise of 0.3.0, that nothing was sent. The clients are mended, and both tests expect *outcome unknown* again.
+Two tests that repeat a brief call until it is answered now also repeat it after *outcome unknown*, since a call's first request is a begin, where it was a read. They require the same answer in the end.
 The waits for a beat are as long as those for renewals were. Go's burst stays at 150, and stays a loss: [there was no cheap way](once-in-the-server.md#a-second-reading) to spread its results.
 
 ## A replica that has only closed a span

@@ -74,7 +74,7 @@ func TestASilentOwnerIsTakenOverOnlyByACallerWhoAsks(t *testing.T) {
 			}
 			eventually(t, job+" is in progress", func() bool {
 				r := d.leasing(job, time.Hour, brief/2).result()
-				return r.kind() != "Unavailable" && r.is(t, "InProgress", "1") != nil
+				return r.kind() != "Unavailable" && r.kind() != "OutcomeUnknown" && r.is(t, "InProgress", "1") != nil
 			})
 		}
 		// A time that is of no use is made up for by waiting.

@@ -73,7 +73,8 @@ func TestOncePassesOverNodesThatHaveYetToBeUpgraded(t *testing.T) {
 		}
 		f.meddle(refuse(404, "no-such-route"))
 		eventually(t, "the error says what to do", func() bool {
-			return strings.Contains(d.once(job, 0, brief).result().is(t, "Unavailable")[1], "upgrade")
+			r := d.once(job, 0, brief).result()
+			return r.kind() != "OutcomeUnknown" && strings.Contains(r.is(t, "Unavailable")[1], "upgrade") // a try may be under way at the deadline
 		})
 	})
 }

@@ -456,7 +456,7 @@ final class Cluster {
         inDoubt--;
         refused(new Unavailable(attempt.node.address + " has a release that does not serve once; upgrade it"), attempt.node);
       } else if (error instanceof Unavailable) {
-        if (problem.type.equals("urn:verdict:problem:not-begun")) {
+        if (!isAnswer && problem.type.equals("urn:verdict:problem:not-begun")) {
           inDoubt--;
         } else if (response.statusCode() == 429) {
           shed = true;
