@@ -71,7 +71,7 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 	for part, links := range [...][]*link{replicas, call.client.endpoints, call.formers()} {
 		isEndpoint := part > 0
 		for _, l := range links {
-			if part == 1 && (relays >= maxRelays || call.isKnownToFail()) {
+			if part == 1 && (relays >= maxRelays || call.isKnownToFail() || call.awaitsSoundReplica(replicas)) {
 				break
 			}
 			if isEndpoint && !dialled || part == 2 {
@@ -118,6 +118,13 @@ func (call *call) isKnownToFail() bool {
 		slices.ContainsFunc(call.attempts, func(a *attempt) bool {
 			return a.refused && slices.Contains(call.client.holders(int(call.route.Group)), a.link)
 		})
+}
+
+// awaitsSoundReplica reports whether a replica that responds is at work on calls, and no replica has refused this one. A node without a seat
+// could then only pass the call on to the same group, and hold it for as long.
+func (call *call) awaitsSoundReplica(replicas []*link) bool {
+	return slices.ContainsFunc(replicas, func(l *link) bool { return l.healthy() && l.muteFor() < l.hedgeDelay }) &&
+		!slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.refused })
 }
 
 // dialLongestFailed dials the endpoint whose last failure is the oldest, or one that has never failed, so that every
