@@ -199,3 +199,24 @@ func TestGroupsThatHaveLostTheSameNodesShareTheirTrials(t *testing.T) {
 		atMost(t, "the wait after the outage", calls.drain(), 2*retryInterval)
 	})
 }
+
+func TestLateCallsAreNotHedgedThroughNodesWithoutASeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 10)
+		for i, n := range s.nodes {
+			if slices.Contains(s.holders("slot"), n) {
+				s.set(behaviour{sync: time.Second}, i)
+			}
+		}
+		s.offer(1000, time.Second, forever).Wait()
+		relayed := 0
+		for i, node := range s.tallies() {
+			for _, slot := range node.served {
+				if !slices.Contains(s.holders(slot), s.nodes[i]) {
+					relayed++
+				}
+			}
+		}
+		atMost(t, "proposals at nodes without a seat", relayed, 0)
+	})
+}
