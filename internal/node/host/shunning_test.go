@@ -72,3 +72,16 @@ func TestNobodyIsShunnedWhileMostLinksQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestAHiccupRaisesNoSuspicionWhileMostLinksQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		links := r.fakeLinks()
+		r.node.Links = lateLinks{links}
+		for queueing, want := range map[time.Duration]bool{time.Millisecond: true, 30 * time.Millisecond: false} {
+			if links.queueing = queueing; r.node.replicas.Suspects(r.node.ID+1) != want {
+				t.Errorf("with %v of queueing, a late node is suspected: %t", queueing, !want)
+			}
+		}
+	})
+}
