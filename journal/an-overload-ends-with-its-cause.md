@@ -128,14 +128,103 @@ A capacity is that of one run of three seconds, so the shares are rough. Flat ou
 
 4,000 Go clients at 10,000 slots a second, on five nodes of one core, recovered from a freeze of 4 s in six runs of six. Their longest wait in the last second was still 230 to 560 ms, on nodes whose cores were nearly full.
 
+## Surges, and the other sets
+
+The windows ended the collapse after a freeze, also together with runs: 16 overloaded seeds of 16 passed unchanged. But a surge still cost up to two thirds of the capacity.
+Two tries, which let a refused request count for less of its turn and refused without the ration, had gained nothing. So we traced it first.
+
+### What a refusal costs
+
+Five nodes shared one core, and decided 19,000 slots a second in HTTP/2. Offered 57,000 or 190,000, they *read* 21,000. A reader takes a turn of 16 KiB, and the node then does the work
+of that turn. So it paces itself, its window never fills, and the excess waits in two sockets and in the client. The node saw a quarter of a second of that, and served callers who had left.
+
+A build that refused every call at admission took about 9 µs for each, where a decision took 50. If a refusal costs r of a decision, then at k times the capacity a share (1 − kr) / (1 − r) is left.
+That is 56% at three times, and nothing at ten, which is why both tries failed. The goals of 90% and 60% need r to be about 1/22.
+
+- **Pings measure the backlog** (`h2/shed.go`), since the answer to one travels behind all that the client has written. For quiet connections it is the time that their loop takes for a lap.
+- **A request is refused straight after its headers,** with no stream and no memory. That took about 5 µs, of which half is HPACK: the table must be kept in step, and that needs the Huffman code undone. A decoder of our own might halve it again. We did not write one.
+- **Full processors made nodes suspect and shun each other.** By the count of messages, a sixth of all slots then missed their homes, at two phases and twenty messages each. The threshold now grows with the queueing on most links, which was 20 to 40 ms in a surge and 1 to 6 outside.
+- **The Go client's window fed itself.** It grew with the gaps between answers, which come in batches as large as the window, so on a full node it was always 2,048. It now follows pings, and the node's word that it is behind.
+- **The Go client served its backlog in order,** so new calls were late until the last old one had timed out. After a surge the newest and the oldest now take turns. Newest first would starve callers who wait for each answer.
+- **The Go client sent late calls to nodes without a seat,** whenever every replica had stalled. In the first second of a freeze that was every call, and the nodes of sound sets held them.
+
+| step, by itself | without it | with it | how |
+|---|---|---|---|
+| refusal by the headers: decided at three times the capacity | 76%; 82%; 70% | 61%; 74%; 54% | quiet machine, an earlier run than below |
+| and normal again after, s | 4.0; 2.6; 4.0 | 3.1; 2.0; 3.1 | the same |
+| suspicion by queueing: decided | 51%; 48%; 46% | 61%; 74%; 54% | the same |
+| the loop's lap, with 1,000 connections a node: normal after, s | 4.1 | 0.2 | busy machine, one run |
+| newest and oldest in turn: median wait in the second after a surge, ms | 471; 614 | 457 | the same |
+| and then the window by pings | 457 | 67 | the same |
+| no hedge through a node without a seat: the sound set's worst p99 during a freeze, ms | 770; 999; 684 | 20; 28; 26 | quiet machine, two sessions |
+| shared trials for groups on the same nodes: refusals a second | 13,000 to 19,000 | 9,000 to 13,000 | busy machine, one run |
+
+So refusing by the headers **costs** decisions in a surge of 3 s. Callers who wait 2 s are still there for most of what a node serves in order, and the benchmark sends nothing beyond 50,000 open requests.
+It pays in a surge that lasts, and afterwards. Without it, a surge of 4 s had the nodes decide 15,000 slots a second, of which their callers were told 10,600.
+
+### The result
+
+Both builds' nodes ran in turn three times on 32 cores, with mutual TLS, and always under the newer benchmark and Go client. Five nodes share one core. The capacity is that of 2,048 callers over 5 s, for each build and run.
+The load is 30% of it, then 3 s of the surge, then 30% again. Callers wait 2 s, and do not repeat a refused call. The third run of the new build waited for its host's processors.
+
+| | 0.3.0 | now | goal |
+|---|---|---|---|
+| HTTP/2: capacity, thousand a second | 8.8; 11.0; 11.9 | 22.8; 22.9; 24.6 | |
+| decided at three times that | 38%; 33%; 34% | 89%; 92%; 57% | 90% |
+| at ten times | 40%; 36%; 29% | 68%; 63%; 44% | 60% |
+| normal after three times, s | 3.9 to over 4 | 1.8; 3.1; 3.1 | 1 |
+| median wait in the first second after it, ms | 2,000 | 45; 42; 131 | |
+| p99 in the next, and before the surge | 2,000, and 57 to 92 | 88, 92, 126, and 66 to 75 | |
+| Go client: capacity | 11.2; 16.0; 16.1 | 35.3; 32.8; 33.9 | |
+| decided at three times that | 79%; 81%; 61% | 80%; 98%; 89% | 90% |
+| at ten times | 103%; 71%; 74% | 92%; 89%; 81% | 60% |
+| normal after three times, s | 4.0; 3.6; 2.7 | 1.4; 1.5; 1.5 | 1 |
+| `frozen-set`, 400 Go clients: the sound set's p99 before the freeze, ms | 13 to 176 | 11 to 42 | |
+| its worst second during the freeze | 42; 20; 57 | 20; 28; 26 | twice |
+| in the second of the thaw | 475; 190; 279 | 167; 195; 203 | twice |
+
+An earlier session had 54 to 74% and 56 to 64% in HTTP/2, and 80 to 100% and 81 to 86% in Go. At ten times the capacity the benchmark itself was up to 1.5 s late, and left most calls unsent: the nodes read about five times their capacity.
+
+**The shares are near their goals, and the second is missed.** In HTTP/2 the backlog is gone within a second. But *normal* asks that no tenth of a second has one call in a hundred over 100 ms, and these nodes have a p99 of 70 ms when healthy.
+The Go client refuses nothing, so its backlog fills the nodes until it has been served or has timed out.
+
+### Disks
+
+With writes limited to 10 MB/s and 6,000 values of 4 KiB a second, **nothing was answered from the second second on,** nor for 3 s after the load had fallen. Echoes were prompt, so the windows grew, and each flush took longer than the last.
+A window's bytes are now bounded by what it has lately finished. At 4,000 a second that answered 250 to 1,580 a second for 4 s, and then nothing for 4 s more, probably while a checkpoint had the disk. At 50 MB/s and 32 KiB, failures fell from 878 to 55 in 6 s, with 3,151 answers against 3,241.
+We considered telling a disk's latency from its throughput by the sizes of its flushes. Every such rule that we worked through took a sudden slow disk for a full one.
+
+At 450 ms a flush, half of all rounds were repeated, and 7,000 calls a second went to a further replica. Both now wait twice as long as the last phase took. After the first 2 s there are none.
+
+### Rules that we tried to delete
+
+Each was switched off in the tests of full links, on the simulated clock, two to eight times.
+
+| rule | without it | |
+|---|---|---|
+| a replica refuses large rounds on jammed links | no change, since other nodes' calls now pass admission | deleted |
+| a large call waits for a majority's links, even if it is only passed on | a node that takes all calls decides a third more | deleted |
+| it waits for any link | 550 calls fail in place of 35 | kept |
+| a replica behind a slow link is asked last | up to 5% of the other nodes' calls are shed | kept |
+| no second replica while links queue | 15% fewer decisions | kept |
+| nobody is shunned while large values fill links | four runs of eight fell below their test's limit | kept |
+| no large decision goes over a jammed link | 700 reads of 1,200 fail | kept |
+| the Go client's `lags` | 180 requests for 40 calls at nodes that lag and refuse, in place of 50 at most | kept |
+
+The rule that makes way for a crowd of handshakes has nothing to do with windows, and was not tried. **So flow control has grown, and not shrunk.**
+
+### More that failed
+
+- *Pings alone can set the Go client's window.* A node reads its calls at once and queues them inside, so pings stayed prompt and the window full. The node must say so.
+- *A call that is moved back for lack of time may use up the oldest's turn.* Then nearly only such calls were sent, and many expired in the node.
+- *One trial a second is enough for groups that share their nodes.* A busy client then noticed the end of an outage up to a second late.
+- *A higher floor would keep windows open on links that all stall.* With 400 or 700 ms in place of 200 as many calls were shed, since they take a second there.
+
 ## What is left
 
-- **A surge in HTTP/2 misses its goal,** which is 90% and 60% of the capacity, and normal again in 1 s. In one run a node read 4,000 of the 9,000 requests that it was sent in a second. The rest waited at the caller, where no node can see their age, and it
-  then decided them for callers who had left. We let a refused request count for less of its connection's turn, and refused without the ration once input had waited 100 ms. Alone and together, those decided
-  7,600 to 13,000 a second against 6,200 to 13,000, and were normal after 2.2 to 4.8 s. That is no clear gain, so neither was kept.
-- **A live connection still carries repeats,** after 500 ms and once a majority has read the first. A replica may ignore a request, as while it catches up, and does not say so.
-- **A link still drops** large messages that have waited a second, and anything beyond 8 MiB. A slow minority is not held back, since only a majority's delay counts.
-- **A link that stalls passes for one with a queue.** With one segment in a hundred held up for 200 ms on every link, a quarter of the calls went unanswered, against 2 to 7% before the windows. That is on simulated wires, with no fast retransmission.
-- **A window does not see a disk whose throughput is the limit.** It then grows to the shared 4,096 calls, as before.
-- **A slow or absent home's slots still take two phases.** Nothing was done for a node that shares its core, or for a dead zone.
-- The sets of five that did not freeze were not measured, and nothing was run on separate machines.
+- **The sound set's p99 rises for a second or two at the thaw.** THAW
+- **A live connection still carries repeats,** once a majority has read the first and has had time to flush. A replica may ignore a request, as while it catches up, and does not say so.
+- **A link to a slow minority still drops** large messages that have waited a second, and anything beyond 8 MiB.
+- **Admission's timer still reads a word for each place,** and each waiting call in every 20 ms.
+- **Links that all stall pass for an overload,** which is a known issue. 0.3.0 lost 2 to 7% of its calls there.
+- Surges were measured only on nodes that share a core. The benchmark cannot offer three times what five whole cores decide.
