@@ -262,41 +262,38 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 	neighbour := c.standIn(2)
 	c.start(0)
 	// ask has a crowd read, and counts those that are served, and those refused without a word to the neighbour.
-	ask := func(answer func(forwarded []uint64)) (served, turnedAway int) {
+	// The neighbour answers the calls as the node's window lets them through, but for the first few.
+	ask := func(answer replica.Outcome, unanswered int) (served, turnedAway int) {
 		neighbour.settle(c, 0)
 		var results []<-chan node.Result
 		for i := range crowd {
 			result := c.begin(0, read(fmt.Sprint("crowd/", i)))
 			results, turnedAway = append(results, result), turnedAway+len(result)
 		}
-		answer(neighbour.allForwarded(0))
 		for _, result := range results {
+			for len(result) == 0 {
+				for _, id := range neighbour.allForwarded(0) {
+					if unanswered--; unanswered < 0 {
+						neighbour.tell(0, reply(id, answer, ""))
+					}
+				}
+				time.Sleep(time.Millisecond)
+			}
 			if (<-result).Outcome == node.Undecided {
 				served++
 			}
 		}
 		return served, turnedAway
 	}
-	allButOne := func(forwarded []uint64) {
-		for i := 1; i < len(forwarded); i++ {
-			neighbour.tell(0, reply(forwarded[i], replica.Undecided, ""))
-		}
-	}
-
-	refuse := func(forwarded []uint64) {
-		for _, id := range forwarded {
-			neighbour.tell(0, reply(id, replica.Refused, ""))
-		}
-	}
 	c.eventually(func() error {
 		began := time.Now()
-		if served, _ := ask(refuse); served > 0 || time.Since(began) >= mesh.Patience {
+		if served, _ := ask(replica.Refused, 0); served > 0 || time.Since(began) >= mesh.Patience {
 			return errors.New("a whole crowd waits, though the neighbour has no majority either")
 		}
 		return nil
 	})
 	c.eventually(func() error {
-		if served, turnedAway := ask(allButOne); served < crowd-1 || turnedAway > 0 {
+		if served, turnedAway := ask(replica.Undecided, 1); served < crowd-1 || turnedAway > 0 {
 			return fmt.Errorf("%d of %d were served and %d turned away, though the neighbour answers all but one", served, crowd, turnedAway)
 		}
 		return nil
