@@ -230,17 +230,14 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 		return false
 	}
 	now := time.Now()
-	woke := l.silent
-	if woke {
+	if l.silent {
+		l.pingedAt = now // its silence was no queue, and must not keep the backlog from its homes
 		l.stopDial() // or a node that wakes would have to shake hands with its whole crowd
 		defer l.hastenTrials()
 	}
 	l.silent, l.fault, l.heardAt = false, nil, now
 	for _, reply := range replies {
 		l.deliver(reply, now)
-	}
-	if woke {
-		l.quickest = 0 // its silence was no queue, and must not keep the backlog from its homes
 	}
 	if !l.refusingSince.IsZero() && !l.served && l.inFlight == 0 && l.hastyDrops < maxHastyDrops && l.mayBeBalancer() {
 		l.hastyDrops++
@@ -319,7 +316,7 @@ func (l *link) keepAlive(conn stream.Caller) {
 		l.pinging, l.pingedAt, l.heardAt = true, now, now
 		l.request(stream.Ping, func(reply stream.Reply, took time.Duration) {
 			l.pings.add(took)
-			l.pinging, l.pingTook, l.quickest = false, took, took
+			l.pinging, l.pingTook, l.quickest = false, took, time.Since(l.pingedAt)
 			l.roundTrip, _ = l.pings.summary()
 			l.resize(reply, took)
 		})

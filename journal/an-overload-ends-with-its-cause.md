@@ -222,7 +222,7 @@ The rule that makes way for a crowd of handshakes has nothing to do with windows
 
 ## What is left
 
-- **The sound set's p99 rises for a second or two at the thaw.** THAW
+- **The sound set's p99 rises for a second or two at the thaw.** The callers of both sets share one process, which then sends its whole backlog. We have not shown that this is the cause.
 - **A live connection still carries repeats,** once a majority has read the first and has had time to flush. A replica may ignore a request, as while it catches up, and does not say so.
 - **A link to a slow minority still drops** large messages that have waited a second, and anything beyond 8 MiB.
 - **Admission's timer still reads a word for each place,** and each waiting call in every 20 ms.
