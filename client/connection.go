@@ -232,7 +232,7 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 	now := time.Now()
 	if l.silent {
 		l.pingedAt = now // its silence was no queue, and must not keep the backlog from its homes
-		l.stopDial() // or a node that wakes would have to shake hands with its whole crowd
+		l.stopDial()     // or a node that wakes would have to shake hands with its whole crowd
 		defer l.hastenTrials()
 	}
 	l.silent, l.fault, l.heardAt = false, nil, now
