@@ -41,6 +41,7 @@ type Batch struct {
 	flushed       time.Duration // how long the flush took whose replies these are, if any
 	postponed     Postponed
 	timed         bool // the outbox's timer has begun it
+	burst         bool // see BeginBurst
 }
 
 // pack is the small messages for one node.
@@ -93,6 +94,14 @@ func (o *Outbox) Begin() *Batch {
 	out := outputBatches.Get().(*Batch)
 	out.outbox, out.open = o, &o.open[o.waits.Load()%2]
 	out.open.Add(1)
+	return out
+}
+
+// BeginBurst is Begin for a batch that may resume postponed work, and so enter any group, as it ends. So may those of a flush and
+// of the outbox's timer. No other does, since a batch that only sends may end inside a group.
+func (o *Outbox) BeginBurst() *Batch {
+	out := o.Begin()
+	out.burst = true
 	return out
 }
 
@@ -219,7 +228,7 @@ func (out *Batch) deliverAnswers() {
 	}
 }
 
-// End lets the output batch's output go. It must be called with no lock held.
+// End lets the output batch's output go. It must be called with no lock held, unless the batch has only sent messages.
 func (out *Batch) End() {
 	out.deliverAnswers()
 	for work := out.outbox.dueWork(out); work != nil; work = out.outbox.dueWork(out) {
@@ -235,6 +244,6 @@ func (out *Batch) End() {
 	}
 	out.open.Add(-1)
 	out.peers, out.answers, out.delivered, out.messages = out.peers[:0], out.answers[:0], 0, 0
-	out.outbox, out.now, out.flusher, out.flushed, out.timed = nil, time.Time{}, nil, 0, false
+	out.outbox, out.now, out.flusher, out.flushed, out.timed, out.burst = nil, time.Time{}, nil, 0, false, false
 	outputBatches.Put(out)
 }

@@ -56,8 +56,9 @@ type Outbox struct {
 	mu        sync.Mutex
 	next      time.Duration // when the next batch may leave, from began
 	postponed Postponed
-	peers     []uint32 // those with messages queued
-	flusher   Flusher  // set if a flush is due
+	resumeAt  time.Duration // next, as it was when that was postponed
+	peers     []uint32      // those with messages queued
+	flusher   Flusher       // set if a flush is due
 	timer     *time.Timer
 	holding   bool // the timer is set
 	// flushTook is how long the last flush took, or 0 if it is overdue. awaitsFlush is set while a batch's writes wait for its flush.
@@ -152,7 +153,7 @@ func (o *Outbox) isHolding() bool {
 	return until != 0 && time.Since(o.began) < until
 }
 
-// dueWork takes over what a batch has postponed. It returns all that is postponed if output is about to leave.
+// dueWork takes over what a batch has postponed. It returns all that is postponed, if its time has come and the batch may resume it.
 func (o *Outbox) dueWork(out *Batch) (work Postponed) {
 	if out.postponed == nil && !o.hasWork.Load() {
 		return nil
@@ -161,12 +162,15 @@ func (o *Outbox) dueWork(out *Batch) (work Postponed) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if out.postponed != nil {
+		if o.postponed == nil {
+			o.resumeAt = o.next
+		}
 		o.postponed, out.postponed = out.postponed, nil
 	}
-	if now >= o.next || o.awaitsFlush && out.flushed > 0 {
+	if flushed := out.flushed > 0; now >= o.resumeAt && (out.burst || out.timed || flushed) || o.awaitsFlush && flushed {
 		work, o.postponed = o.postponed, nil
 	} else if !o.holding && o.postponed != nil {
-		o.hold(o.next - now)
+		o.hold(o.resumeAt - now)
 	}
 	o.hasWork.Store(o.postponed != nil)
 	return work

@@ -178,3 +178,32 @@ func TestPostponedWorkLeavesWithTheNextWritesThoughNoEventFollows(t *testing.T) 
 		}
 	})
 }
+
+// A replica that learns a decision wakes its subscribers with a batch that ends inside its group, and postponed work enters groups.
+func TestABatchThatOnlySendsLeavesPostponedWorkToAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(2 * time.Millisecond)
+		work := guarded{m, make(chan struct{}, 1)}
+		work.group <- struct{}{}
+		out := m.Begin()
+		out.Postpone(work) // which is due at once
+		out.End()          // a deadlock here fails the test
+		m.busy(5, 0)       // and now the outbox holds its output again
+		<-work.group
+		if synctest.Wait(); m.resumed.Load() != 1 {
+			t.Errorf("the work has been resumed %d times", m.resumed.Load())
+		}
+	})
+}
+
+// guarded is postponed work that needs a lock.
+type guarded struct {
+	*machine
+	group chan struct{}
+}
+
+func (g guarded) Resume(out *mesh.Batch) {
+	g.group <- struct{}{}
+	g.machine.Resume(out)
+	<-g.group
+}
