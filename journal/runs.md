@@ -297,6 +297,8 @@ The rung with a floor had also made a plain check fail as vacuous, since it requ
 - *"A slot that leaves its run is rare, so it may be dear."* One read at one follower made that replica send a single vote. The vote took the slot out at the home, whose single mark took it out everywhere, and the run then needed a message to end it.
   `flat-mixed` gained nothing, and `forty-racers` took 7 to 18% more processor. The home now counts a single vote where the slot is, and marks by a bit.
 - *"A run can time a phase as a slot does."* A run whose slots left it never ended its timing. New ballots then seemed to cost half a second, and nobody passed over a lossy node. `TestALossyMinorityCostsTheMajorityNoAnswer` showed that.
+- *"Every output batch ends with no lock held, so any may resume the new slots that wait for the outbox."* The batch that wakes a waiting read on another node ends inside its group, and the node then hung for good.
+  No test or seed showed that. Two of fifteen real nodes hung under a load with waiting reads, and a dump of goroutines gave the cause. Only a burst, a flush and the outbox's timer now resume that work.
 - *"Random histories cover the rule."* They missed a single vote of an earlier ballot or incarnation that meets a slot in its run. That has a test of its own.
 - *"A read of an undecided slot meets nothing."* Callers read a slot just before they propose for it. The read was then in a run, so the proposal could not be, and a tenth of the slots of `flat-mixed` went in single messages.
   That took back all that reads in runs had gained. A count of the single messages by their causes showed it, where the profile did not.
