@@ -378,3 +378,8 @@ The walk of all routes in HTTP/2 gives a begin a token, since it makes each requ
 
 A second reader found two things untested, and restored them. The walk of all routes with three kinds of rights had skipped those of `once` and of heartbeats.
 And nothing showed that Go's ends take turns, or outlast a rate limit but not for ever: `client/once_outage_test.go` now does. A takeover that comes somewhat late still fails no test.
+
+## A stream that rests
+
+`TestAQuietStreamHasNoGoroutinesAndAnswersCallsOfEverySize` demanded that a stream has no goroutine just after a thousand calls in a row. Such a stream now keeps one until it has a call
+after its rate has fallen, so that [a loop's tick](quiet-connections.md) cannot slow it. The test therefore sends a ping every 200 ms while it waits, which is weaker. It also demands now that a new stream rests before its first call.
