@@ -59,6 +59,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [The last comparison with etcd](the-last-comparison-with-etcd.md) | The figures of 0.2.0, which the manual no longer gives | Etcd can carry the peak on one core. |
 | [The comparison with PostgreSQL](the-comparison-with-postgresql.md) | Batched PostgreSQL is the reference, in place of etcd | Etcd is the system to beat. |
 | [The rebuilt data path, where packets are dear](where-packets-are-dear.md) | Keep holding batches; a quiet connection has no goroutine | Stacks are all that the collector spends on a connection. |
+| [Quiet connections](quiet-connections.md) | A loop reads them in place, and one that must wait keeps the goroutine: a quarter less processor time, and 6 to 10 KiB each | A crowd's tail is the nodes'. |
 | [The target, on fifty machines](the-target-on-fifty-machines.md) | 100,000 a second, crowds of quiet clients, and real losses of power | a p99 of 19.5 ms over few connections, and of 41 or more over 200,000 |
 | [Earlier designs on separate machines](earlier-designs-on-separate-machines.md) | The figures that the manual once had | a p99 of 10.8 ms at 3,000 a second |
 | [The other interfaces](the-other-interfaces.md) | All timed against the last release; listings and exports take half to two thirds of the time | HTTP/1.1 is slow because each request makes its own burst. |
