@@ -304,3 +304,5 @@ The rung with a floor had also made a plain check fail as vacuous, since it requ
   That took back all that reads in runs had gained. A count of the single messages by their causes showed it, where the profile did not.
 - *"A stall that a profile shows can be removed."* Three stalls on single instructions were 0.4 µs together. With each removed, the wait moved to the next access to memory.
 - *"The flusher is what keeps four cores from being used."* It was the load generator. Three nodes were slower than five, and that showed it.
+- *"Any output batch may take the waiting slots along, since a batch ends with no lock held."* One does not: the news of a decision for a waiting read is sent under its group's lock. If slots were due just then, the node
+  could lock that group again, and hang for good. A second reader saw that on real processes, after the tests and some 400 simulated seeds had not. So only bursts, flushes and the outbox's timer may take them along.
