@@ -218,7 +218,8 @@ They compare the build before with one that has everything but the last two line
 | `peak --go-client`: p99, ms | 13.7, 7.1, 8.8 | 6.7, 6.6, 9.4 |
 | `regions --go-client`: p99, ms | 38.3, 36.4, 37.0 | 35.7, 36.0, 37.2 |
 
-In `switch` the whole gain is in single messages, which fell from 14 µs to 8. **Waiting for the outbox shows no gain there.** A run has 2.1 slots at 7,000 a second, because a node sends twice in each gap:
+In `switch` the whole gain is in single messages, which fell from 14 µs to 8. **Waiting for the outbox gains 2% at most.** Side by side at 8,000 a second, receiving runs took 17.6 µs with it and 23.1 without, of 261 and 267 in all. In a second, overloaded turn it gained nothing in all.
+A run has 2.1 slots at 7,000 a second, because a node sends twice in each gap:
 when it starts a flush, and when that ends. To wait for the second alone would save an estimated 2%, but the home's own vote would miss its flush. The path is now 40 µs of those 305. The rest is sockets, HTTP/2, the flush and Go's scheduler.
 
 ### Why the path did not halve
