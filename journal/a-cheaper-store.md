@@ -1,6 +1,6 @@
 # A cheaper store
 
-**The store takes a quarter less of a decision, and five nodes decide a fifth more. The aim was to more than halve it, and that was missed.**
+**The store takes 14 µs of a decision in place of 20, and five nodes decide a sixth more. The aim was to more than halve it, and that was missed.**
 
 ## The problem
 
@@ -39,7 +39,7 @@ A cell is the median of three runs, in ns a replica. The machine's speed varied 
 | padding SHA-256's input ourselves; fewer wake-ups | digests | 747 | 705 |
 | summing 128 entries at a step, in place of 64 | digests | 705 | 645 |
 
-The set hash came later. Processors with VAES and no AVX-512, such as that EPYC, summed one block an instruction, in 260 ns. They now sum two. On the Xeon that takes 178 ns in place of 336.
+The set hash came later. Processors with VAES and no AVX-512, such as that EPYC, summed one block an instruction, in 260 ns. They now sum two. On the Xeon that takes 178 ns in place of 336, and on the EPYC digests fell from about 650 to 490.
 
 Five nodes on a disk, in three turns with the build before, and without the last two changes:
 
@@ -50,6 +50,16 @@ Five nodes on a disk, in three turns with the build before, and without the last
 | the store's time over that of all the rest | 1.32, 1.15, 1.17 | 0.89, 0.85, 0.89 |
 | `peak --rate 30000`: p99, ms | 59, 59, 40 | 45, 29, 19 |
 | `peak`: p50; p99, ms | 1.60, 1.62, 1.45; 2.8, 2.7, 2.5 | 1.50, 1.38, 1.21; 2.6, 2.4, 2.1 |
+
+And with every change, in three more turns:
+
+| | before | after |
+|---|---|---|
+| `flat-random --go-client`, thousand a second | 99, 122, 127 | 126, 143, 147 |
+| the store, µs a decision | 26, 19, 20 | 17, 14, 14 |
+| the store's time over that of all the rest | 1.32, 1.17, 1.21 | 0.86, 0.81, 0.80 |
+| `flat-mixed --go-client` for 7 s, which ends before any merge of the new build | 64, 68, 63 | 72, 82, 84 |
+| a node's resident memory, MiB; each of its logs, MB | 290; 20 | 390; 48 |
 
 With 100 million records (`BenchmarkLargeStore`, one run of each side by side), a decision fell from 8.4 µs to 6.7, and adding a record with all its merges from 3.5 to 2.8. Both include the benchmark's own work.
 
@@ -89,4 +99,5 @@ The other four calls take 1 to 2 µs each, and 1% of a node under `switch`. Mapp
 
 - *"Prefetching six writes ahead hides the wait."* Each lock between two prefetches seems to wait for the last one's page table. A burst of 48 writes before any lock does better.
 - *"Halving the work for each write is a matter of layout."* It gained a seventh. The rest is a dozen steps of 20 to 60 ns.
+- *"Reading SHA-256's state allocates nothing."* Under the race detector it did, once for each record, and a test of allocations failed.
 - *"Fourteen seconds show the gain."* With larger checkpoints such a run ended before its first merge, and the store seemed 7% cheaper than it is.
