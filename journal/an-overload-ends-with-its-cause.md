@@ -188,6 +188,9 @@ An earlier session had 54 to 74% and 56 to 64% in HTTP/2, and 80 to 100% and 81 
 **The shares are near their goals, and the second is missed.** In HTTP/2 the backlog is gone within a second. But *normal* asks that no tenth of a second has one call in a hundred over 100 ms, and these nodes have a p99 of 70 ms when healthy.
 The Go client refuses nothing, so its backlog fills the nodes until it has been served or has timed out.
 
+4,000 Go clients at 10,000 slots a second, on five nodes of one core, had no late proposal in the last 10 s of the 20 after a freeze of 4 s. When five nodes on one core were all rebooted 6 s after such a freeze, those of 0.3.0
+were ready after 14.8 s, and these after 7.6. That is one run each, on a busy machine.
+
 ### Disks
 
 With writes limited to 10 MB/s and 6,000 values of 4 KiB a second, **nothing was answered from the second second on,** nor for 3 s after the load had fallen. Echoes were prompt, so the windows grew, and each flush took longer than the last.
@@ -222,7 +225,8 @@ The rule that makes way for a crowd of handshakes has nothing to do with windows
 
 ## What is left
 
-- **The sound set's p99 rises for a second or two at the thaw.** The callers of both sets share one process, which then sends its whole backlog. We have not shown that this is the cause.
+- **The sound set's p99 rises for a second or two at the thaw.** The callers of both sets share one process, which then sends its whole backlog. In two runs with 151 and 116 ms there, that process was itself late by up to 120 and 60 ms, so it is much of the cause.
+- **A freeze of 8 s still breaks promise 4 for a mix of callers that includes HTTP/1.1 with no bound on its pool:** 12,372 of 203,763 answers were late, in one run on a noisy machine. With `--pool 256`, `surge` passed three times of three, and `frozen-majority` twice of twice.
 - **A live connection still carries repeats,** once a majority has read the first and has had time to flush. A replica may ignore a request, as while it catches up, and does not say so.
 - **A link to a slow minority still drops** large messages that have waited a second, and anything beyond 8 MiB.
 - **Admission's timer still reads a word for each place,** and each waiting call in every 20 ms.
