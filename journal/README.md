@@ -38,6 +38,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Evidence that a disk is current](evidence-of-a-current-disk.md) | A file of 48 bytes outside the data shows an old disk, and a running sum shows lost commits | An empty directory at another path is a new node. **This gave two winners.** |
 | [Copying what was missed](copying-what-was-missed.md) | Replicas compute which records differ, by an invertible Bloom lookup table: 33,000 fetched for 30,000 missed, down from 135,000 | Keeping that table up to date costs nothing. |
 | [Comparing replicas under load](comparing-under-load.md) | Replicas compare all but their last few seconds, so repair copies nothing in flight; digests and repair fell from 24 µs a decision to under 4 | The sketch was slow for its cache misses alone. |
+| [Comparing ranges of names](comparing-ranges.md) | A replica that has left the change log sends a sketch of each range: 104,470 fetched for 104,000 missed, of 100 million | A scan only begins when something is missing. |
 | [Refilling a node by shipped tables](shipping-tables.md) | Sorted tables over one stream with credit: 30 million records in under a minute, down from 276 s | To yield the processor is enough. |
 | [When the disk fails, rots or fills](store-failures.md) | After a disk error nothing more is written; one failed read condemns no store; what is readable in damaged files is recovered in the background | A disk that fills in mid-commit is too rare to matter. |
 | [A disk that hangs](a-disk-that-hangs.md) | Nothing waits for a read of the disk but its own request: hung reads broke promise 4 for 2,566 requests, and now for none | A disk that is only short of operations hangs no reads. |
