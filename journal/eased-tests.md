@@ -391,3 +391,12 @@ without a majority passes on eight at first. So the test passed only if a try fo
 The crowd, the one unanswered call and all the limits are the same. This has had no second reader yet.
 
 The simulated node of the Go client's tests now says in its reply to a ping that it is behind, as a real one does, and no longer holds a ping as if it were a call for a stopped group. No limit was changed.
+
+## The simulator's slow nodes, and a late disproof
+
+In a third of the seeds nodes step aside in turn. That now stops while a round is mended, as every other fault does, and no limit has changed. It was done after seed 1243 failed, and a second reader found it fair, **but no cure**.
+In that seed a page sifts two records, a link carries one small frame in each round trip, and the change log lasts 2 s. The log showed a learner fetching five empty pages a second, so its scan probably outlasts the log and begins again. No turn set it back.
+Of five variants of the seed, three failed as it was, one with the change, and none without the forced turns and slow nodes. Forced turns still go on during the mending, and their pulls use the same links. So such a seed may fail again.
+
+In seed 1266 a machine that had been put back caught up without the one peer that remembered a later stamp, and the cluster counted as whole. That peer's link came up 14 ms before the next round, which put back two more machines.
+Three disks were then behind, and the group rightly refused. The simulator now waits 3 s for such a disproof, and then for the nodes to be ready. **Narrower:** beside such a machine no round begins sooner. Nothing is judged more leniently. This change has had no second reader.

@@ -74,7 +74,7 @@ Twelve planted bugs are found. They were written with the rule. Samples of 40,00
 A second reader wrote seven more, and the plain ladder's rungs for stand-ins found five, two of them as broken lemmas. Both misses were in the order of ballots: the turn before the homes' id, and only a turn's first count.
 Such a bug takes three rounds to break a promise. A lemma now compares the two orders, and two more sampled rungs break it with those bugs, for about 14 s.
 
-In a third of the simulator's seeds the nodes step aside in turn, and any call may begin a turn. In one seed of 1,500, with pages of two entries and starved links, a learner never outran the change log: see [the eased tests](eased-tests.md).
+In a third of the simulator's seeds the nodes step aside in turn, and any call may begin a turn. In one seed of 1,500, with pages of two entries and starved links, a learner never outran the change log: see [the eased tests](eased-tests.md#the-simulators-slow-nodes-and-a-late-disproof).
 
 ## Wrong guesses
 
