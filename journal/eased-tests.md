@@ -400,3 +400,8 @@ Of five variants of the seed, three failed as it was, one with the change, and n
 
 In seed 1266 a machine that had been put back caught up without the one peer that remembered a later stamp, and the cluster counted as whole. That peer's link came up 14 ms before the next round, which put back two more machines.
 Three disks were then behind, and the group rightly refused. The simulator now waits 3 s for such a disproof, and then for the nodes to be ready. **Narrower:** beside such a machine no round begins sooner. Nothing is judged more leniently. This change has had no second reader.
+
+## A refill that changes its source
+
+`TestARefillEndsAtAnotherSourceIfItsOwnStops` required more records copied than there are, as its proof that a second source took over. That source now [compares ranges](comparing-ranges.md), and sends none twice.
+The test instead requires that a source was stopped, and that another then sent over 200 KB. Its other checks are unchanged.

@@ -100,13 +100,18 @@ func TestARefillEndsAtAnotherSourceIfItsOwnStops(t *testing.T) {
 		for w.start(4); w.copied(4) < slots/4; {
 			time.Sleep(10 * time.Millisecond)
 		}
-		for i := range sent {
-			if w.cards[i].out.carried.Load()-sent[i] > 200_000 {
-				w.stop(i)
+		sources := func() (nodes []int) {
+			for i := range sent {
+				if w.cards[i].out.carried.Load()-sent[i] > 200_000 {
+					nodes = append(nodes, i)
+				}
 			}
+			return nodes
 		}
-		if w.ready(4); w.recordsAt(4) != slots || w.copied(4) <= slots || w.copied(4) > 2*slots {
-			t.Errorf("it votes with %d records, and has copied %d", w.recordsAt(4), w.copied(4))
+		first := sources()
+		w.stop(first...)
+		if w.ready(4); w.recordsAt(4) != slots || len(first) == 0 || len(sources()) == len(first) || w.copied(4) < slots || w.copied(4) > 2*slots {
+			t.Errorf("it votes with %d records, and has copied %d, from %v and in all from %v", w.recordsAt(4), w.copied(4), first, sources())
 		}
 		w.challenge(4, "a name that makes the records long enough to fill several pieces/", slots)
 	})
