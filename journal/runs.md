@@ -260,6 +260,19 @@ Receiving runs, the store's look-up and Go's scheduler all take nearly twice as 
 
 A longer gap between batches gains nothing flat out. With four clusters at once, no forced gap gave 77, 102 and 111 thousand a second, 2 ms gave 80, 103 and 112, and 3 ms gave 71, 96 and 101. Those clusters waited for their one disk.
 
+## Against PostgreSQL
+
+The driver in `bench/` ran each contender for 4 s, in three turns, on a machine with nothing else on it. Verdict is `c39a6536`. **Twice the best PostgreSQL is missed:** the turns gave 1.5, 1.7 and 1.0 times.
+
+| | 0.3.0 | with runs | PostgreSQL, five shards | one primary | Valkey, five shards |
+|---|---|---|---|---|---|
+| peak, thousand a second | 81, 92, 89 | 122, 179, 106 | 83, 107, 105 | 61, 88, 77 | 110, 114, 114 |
+| p99 at 3,000 a second, ms | 4.5, 2.1, 2.6 | 2.3, 1.7, 2.2 | 6.8, 6.1, 6.5 | 3.2, 2.9, 4.1 | 31, 35, 34 |
+| p99 at 30,000, ms | 8.7, 13, 11 | 4.8, 8.2, 8.7 | 7.7, 7.6, 10 | 6.9, 5.4, 10 | 39, 40, 38 |
+
+Verdict's peak varies far more than the others', and we do not know why. Eight more runs of it alone gave 141 to 197 thousand, with a median of 156. In turn with those, `4183bea8` gave 127 to 194, with a median of 178.
+So [stand-ins](stand-ins.md), or something that came with them, may cost an eighth.
+
 ## How it is checked
 
 - `TestARunDoesJustWhatItsSingleMessagesWould` plays 150 random histories on three groups of three or five nodes. Each replica has a twin that gets only single messages, and after every event the two must have sent, answered, learned and written the same.
