@@ -262,7 +262,7 @@ func (l *link) replace(conn stream.Caller) {
 	}
 	l.setState(conn, l.dialling)
 	l.pending, l.inFlight = map[uint64]*attempt{}, 0
-	l.quickest = 0
+	l.quickest, l.sounding = 0, false
 	l.silent, l.pinging, l.probing, l.served, l.refusingSince = false, false, false, false, time.Time{}
 }
 
@@ -317,6 +317,7 @@ func (l *link) keepAlive(conn stream.Caller) {
 			l.pings.add(took)
 			l.pinging, l.pingTook, l.quickest = false, took, took
 			l.roundTrip, _ = l.pings.summary()
+			l.resize(took)
 		})
 	}
 	l.client.after(pingInterval, func() { l.keepAlive(conn) })

@@ -90,9 +90,6 @@ func (l *link) observe(outcome stream.Outcome, took time.Duration) {
 func (l *link) updateDelay() {
 	_, win := l.latency[stream.Won].summary()
 	l.queueing = win - l.unloaded
-	if least, _ := l.latency[stream.Undecided].summary(); least < maxRoundTrip {
-		l.toMajority = least
-	}
 	usual, least := max(l.client.latency.usual(), l.latency.usual()), minHedgeDelay
 	if usual == 0 {
 		least = retryInterval // nothing has been answered yet
@@ -114,10 +111,6 @@ func (l *link) hedgeOldest() {
 	l.watching = false
 	l.updateDelay()
 	l.watched = slices.DeleteFunc(l.watched, (*attempt).withdrawn)
-	if len(l.watched) > 0 {
-		l.noteWait(time.Since(l.watched[0].since), time.Now())
-	}
-	defer l.drain(time.Now())
 	for _, attempts := range [...][]*attempt{l.watched, l.queue} {
 		for _, a := range attempts {
 			if a.withdrawn() || a.late {
@@ -200,16 +193,12 @@ func (l *link) markSuspect(cause error) {
 // starts small and doubles, so a node is soon cleared after a short stall.
 func (l *link) probeIfDue(slot string) {
 	gap := min(max(l.probedAt.Sub(l.suspectedAt), l.hedgeDelay), retryInterval)
-	if l.probing || l.suspect && (time.Since(l.probedAt) < gap || !l.mayBeProbed()) {
+	if l.probing || time.Since(l.probedAt) < gap || !l.mayBeProbed() {
 		return
 	}
-	if l.probing = true; l.suspect {
-		l.client.probes.spare--
-	}
+	l.probing = true
+	l.client.probes.spare--
 	l.request(stream.Call{Kind: stream.Probe, Slot: l.unusedSlot(slot)}, func(reply stream.Reply, took time.Duration) {
-		if reply.Outcome == stream.Undecided && !l.suspect {
-			l.latency[stream.Undecided].add(took)
-		}
 		l.updateDelay()
 		l.probing, l.probedAt = false, time.Now()
 		if l.suspect && reply.Outcome == stream.Undecided && took < l.lateAfter {

@@ -15,18 +15,20 @@ import (
 // Flow control. Each link has a window, which bounds its calls in flight. Calls beyond it queue in the client,
 // where they delay none of the node's other callers, and where one that is given up is never sent.
 //
-// The window is at least baseWindow. Where distance or slow disks make calls take long, it grows to what nodeRate
-// calls a second need (Little's law). For a node that has shown itself faster than that, it grows to what the node
-// answers in queueAllowance. When a node sheds calls the window shrinks, as TCP's does on a loss.
+// The window follows the delay of pings, as a node's follows that of echoes. A ping needs no disk and no majority, and the distance
+// is taken off, so only a full processor or a full link delays it. The window grows while it is full and pings are prompt, as it
+// must for slow disks or long links, and shrinks when they queue. When a node sheds calls it shrinks too, as TCP's does on a loss.
 const (
 	baseWindow = 256
-	nodeRate   = 3200 // calls a second, which even a starved node can serve
-	maxWindow  = 2048 // all that a node works on at once
+	maxWindow  = 2048 // a line that is harmless to a node
 	// queueAllowance is about how long this client's calls may make a node's other callers wait.
 	queueAllowance = 40 * time.Millisecond
 	// answersPerShed is how many answers widen the window by one, while the node has shed lately. Each call that
 	// it sheds narrows the window by at least one.
 	answersPerShed = 32
+
+	// backlogAfter is how long the oldest call has queued, when the queue counts as a backlog.
+	backlogAfter = 500 * time.Millisecond
 
 	// batchedCalls in flight are enough to leave a gap between writes.
 	batchedCalls = 16
@@ -52,10 +54,12 @@ type link struct {
 	lastID   uint64
 	inFlight int // how many of those are immediate
 	queue    queue
+	// newest has the single calls that have queued behind a backlog, in order. Some have left the queue since.
+	newest      []*attempt
+	newestsTurn bool
 
-	pace         float64 // how many calls the node has lately answered in a second
-	counted      int     // answers, since countedSince
-	countedSince time.Time
+	window   int
+	sounding bool // a ping is under way to set the window, or has just been
 
 	allowed float64 // the congestion window: how many may be in flight, given what the node has shed
 	shedAt  time.Time
@@ -63,30 +67,35 @@ type link struct {
 	lastWon  uint64 // the greatest id of an attempt that has won
 	wonAt    time.Time
 	unloaded time.Duration // how long a win takes that meets no queue
-	// toMajority is the least time of an "undecided", which takes a round trip to a majority and no flush.
-	toMajority time.Duration
 }
 
 func (l *link) hasRoom() bool {
-	if l.client.urgent() {
-		return l.connected() && l.inFlight < int(min(l.window(), maxWindow))
-	}
-	return l.connected() && l.inFlight < int(min(l.window(), l.allowed))
+	return l.connected() && l.inFlight < l.window && (l.client.urgent() || l.inFlight < int(l.allowed))
 }
 
-func (l *link) window() float64 {
-	// A replica that stands in for a slot's home needs two round trips to a majority. Twice that leaves room to
-	// clear a backlog.
-	slowness := max(l.unloaded, 4*l.toMajority)
-	return max(baseWindow, nodeRate*slowness.Seconds(), l.pace*(2*l.unloaded+queueAllowance).Seconds())
+// sound pings the node again and again, for as long as calls wait for the window.
+func (l *link) sound() {
+	if l.sounding || !l.connected() || len(l.queue) == 0 || l.inFlight < l.window {
+		return
+	}
+	l.sounding = true
+	conn := l.conn
+	l.request(stream.Ping, func(_ stream.Reply, took time.Duration) {
+		l.resize(took)
+		l.client.after(queueAllowance/2-took, func() {
+			if conn == l.conn {
+				l.sounding = false
+				l.sound()
+			}
+		})
+	})
 }
 
-// countAnswer keeps the node's pace up to date. One stall only halves it, since a backlog then needs the window.
-func (l *link) countAnswer(now time.Time) {
-	l.counted++
-	if span := now.Sub(l.countedSince); span >= queueAllowance {
-		l.pace, l.counted, l.countedSince = max(float64(l.counted)/span.Seconds(), l.pace/2), 0, now
-	}
+// resize sets the window by how long a ping took. It does not leave more than half of it unused.
+func (l *link) resize(ping time.Duration) {
+	late := float64(ping-min(l.roundTrip, maxRoundTrip)) / float64(queueAllowance)
+	growth := max(2-4*late, min(1.5-late/2, 1), 0.5)
+	l.window = min(max(int(float64(l.window)*min(growth, 2)), baseWindow), max(2*(l.inFlight+len(l.queue)), baseWindow), maxWindow)
 }
 
 // queue implements heap.Interface, with the lowest rank first. It holds no attempt that is withdrawn.
@@ -116,26 +125,14 @@ func (q *queue) Pop() any {
 // shedsAll reports whether the node has shed everything. It then gets one attempt in each retryInterval.
 func (l *link) shedsAll() bool { return l.allowed < 1 }
 
-// noteWait raises the estimate of a win's unloaded latency, given how long an attempt has waited. Only waits that
-// are due to distance or disks may count, since a wider window would make a busy node worse. So it counts only the
-// time since the node last won a call, and nothing while the node is late even with a ping.
-func (l *link) noteWait(waited time.Duration, now time.Time) {
-	if l.pingTook < maxRoundTrip && (!l.pinging || now.Sub(l.pingedAt) < maxRoundTrip) {
-		l.unloaded = max(l.unloaded, min(waited, now.Sub(l.wonAt)))
-	}
-}
-
-// noteWin updates the estimate of a win's unloaded latency. It ignores a win that has overtaken much older calls,
-// since that was a retry, answered from memory.
+// noteWin updates the estimate of a win's unloaded latency. Of a long wait only the time since the last win counts, since the rest
+// may be a queue.
 func (l *link) noteWin(a *attempt, now time.Time) {
 	for len(l.watched) > 0 && l.watched[0].withdrawn() {
 		l.watched[0], l.watched = nil, l.watched[1:]
 	}
-	if took := now.Sub(a.since); len(l.watched) == 0 || 2*took >= now.Sub(l.watched[0].since) {
-		l.noteWait(took, now)
-		l.wonAt, l.unloaded = now, min(l.unloaded, took)
-	}
-	l.lastWon = max(l.lastWon, a.id)
+	l.unloaded = min(max(l.unloaded, now.Sub(l.wonAt)), now.Sub(a.since))
+	l.wonAt, l.lastWon = now, max(l.lastWon, a.id)
 }
 
 // enqueue sends the attempt, or queues it until the window has room. A hedge is sent at once. Otherwise, in an
@@ -146,17 +143,33 @@ func (l *link) enqueue(a *attempt) {
 		return
 	}
 	a.since = time.Now()
-	heap.Push(&l.queue, a)
-	if l.connected() && l.inFlight >= int(l.window()) {
-		l.probeIfDue(a.call.request.Slot) // to learn whether distance is what fills the window
+	if heap.Push(&l.queue, a); a == &a.call.first && a.call.batch == nil && a.since.Sub(l.queue[0].since) >= backlogAfter {
+		l.newest = append(l.newest, a)
 	}
+	l.sound()
 	l.watchFor(l.hedgeDelay)
+}
+
+// dequeue takes the next attempt from the queue, which must have one. That is the oldest. But behind a backlog it is the newest and the
+// oldest in turn. New calls are then prompt as soon as an overload ends, and yet no call waits more than twice as long as in order.
+func (l *link) dequeue() *attempt {
+	for len(l.newest) > 0 && l.newest[0].queued == 0 {
+		l.newest[0], l.newest = nil, l.newest[1:]
+	}
+	for l.newestsTurn = !l.newestsTurn; l.newestsTurn && len(l.newest) > 0; {
+		last := len(l.newest) - 1
+		a := l.newest[last]
+		if l.newest[last], l.newest = nil, l.newest[:last]; a.queued != 0 {
+			return heap.Remove(&l.queue, a.queued-1).(*attempt)
+		}
+	}
+	return heap.Pop(&l.queue).(*attempt)
 }
 
 // drain sends from the queue while there is room.
 func (l *link) drain(now time.Time) {
 	for len(l.queue) > 0 && l.hasRoom() {
-		a := heap.Pop(&l.queue).(*attempt)
+		a := l.dequeue()
 		call := a.call
 		if a.rank == call.rank && !call.deadline.IsZero() && call.deadline.Sub(now) < l.lateAfter {
 			// In a lasting overload the oldest calls have too little time left to succeed. They move to the back
@@ -174,6 +187,7 @@ func (l *link) drain(now time.Time) {
 		a.call, call.attempts = call, append(call.attempts, a)
 		l.send(a)
 	}
+	l.sound()
 }
 
 func (l *link) send(a *attempt) {
@@ -279,7 +293,6 @@ func (l *link) noteReach(outcome stream.Outcome, now time.Time) {
 func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 	switch {
 	case outcome != stream.Overloaded:
-		l.countAnswer(now)
 		growth := 1.0
 		if now.Sub(l.shedAt) < deadTimeout {
 			growth /= answersPerShed

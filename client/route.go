@@ -217,7 +217,7 @@ func (c *lane) routeBy(m *topology.Map) {
 
 func (c *lane) linkTo(address string) *link {
 	if c.links[address] == nil {
-		c.links[address] = &link{client: c, address: address, allowed: maxWindow, health: health{lateAfter: retryInterval, hedgeDelay: retryInterval}}
+		c.links[address] = &link{client: c, address: address, window: baseWindow, allowed: maxWindow, health: health{lateAfter: retryInterval, hedgeDelay: retryInterval}}
 	}
 	return c.links[address]
 }

@@ -50,6 +50,13 @@ func (m *multiplexer) arrival() time.Time {
 	return m.arrived
 }
 
+func (m *multiplexer) caller(r *http.Request) *visitor {
+	if from := credentialsOf(m.conn, r); m.latest == nil || m.latest.from != from {
+		m.latest = new(m.greet(m.conn, from))
+	}
+	return m.latest
+}
+
 // The packages keep a connection for the records of once, on which they send at most greeting other requests. It must not be
 // paused for the identity's other calls. So while a connection may be of that kind, a proposal is paced once its value is known.
 const greeting = 8
@@ -59,10 +66,7 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	if s.Others() == 0 {
 		m.conn.ResetReceived()
 	}
-	if from := credentialsOf(m.conn, r); m.latest == nil || m.latest.from != from {
-		m.latest = new(m.greet(m.conn, from))
-	}
-	who := m.latest
+	who := m.caller(r)
 	name, query, isSlot := cutSlotTarget(r.RequestURI)
 	// No flood may make a probe late, since clients and balancers judge a node by it. A balancer carries those of many.
 	exempt := isProbe(r.RequestURI) && (who.id == nil || r.Header["X-Forwarded-For"] != nil || m.conn.MayProbe())

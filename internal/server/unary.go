@@ -28,10 +28,14 @@ var grpcTimeUnits = map[byte]time.Duration{
 	'H': time.Hour, 'M': time.Minute, 'S': time.Second, 'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond,
 }
 
+// isUnary reports whether r is a Propose or Read in gRPC.
+func isUnary(r *http.Request) bool {
+	return (r.RequestURI == verdictv1.VerdictService_Propose_FullMethodName || r.RequestURI == verdictv1.VerdictService_Read_FullMethodName) && isGRPC(r)
+}
+
 // plainUnary reports whether r is a Propose or Read in gRPC with no compression, and a valid grpc-timeout or no timeout at all.
 func plainUnary(r *http.Request) (deadline time.Time, ok bool) {
-	if r.RequestURI != verdictv1.VerdictService_Propose_FullMethodName && r.RequestURI != verdictv1.VerdictService_Read_FullMethodName ||
-		!isGRPC(r) || r.Header["Verdict-Timeout"] != nil || r.Header["Grpc-Encoding"] != nil && r.Header.Get("Grpc-Encoding") != "identity" {
+	if !isUnary(r) || r.Header["Verdict-Timeout"] != nil || r.Header["Grpc-Encoding"] != nil && r.Header.Get("Grpc-Encoding") != "identity" {
 		return deadline, false
 	}
 	timeout := r.Header.Get("Grpc-Timeout")

@@ -22,6 +22,7 @@ type fakeLinks struct {
 	brokeWithin    func(uint32, time.Duration) bool
 	roundTrip      func(uint32) time.Duration
 	longestTimeout func() time.Duration
+	queueing       time.Duration
 }
 
 func (f *fakeLinks) Up(id uint32) bool                               { return f.up(id) }
@@ -30,6 +31,7 @@ func (f *fakeLinks) Process(uint32) uint64                           { return 1 
 func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }
 func (f *fakeLinks) RoundTrip(id uint32) time.Duration               { return f.roundTrip(id) }
 func (f *fakeLinks) LongestTimeout() time.Duration                   { return f.longestTimeout() }
+func (f *fakeLinks) Queueing() time.Duration                         { return f.queueing }
 func (f *fakeLinks) ReadsRuns(uint32) bool                           { return false }
 func (f *fakeLinks) Load(uint32) peer.Load                           { return peer.Load{} }
 func (f *fakeLinks) Falters(id uint32) bool                          { return id != 0 && id == f.faltering }

@@ -8,19 +8,21 @@ import (
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
+// busyQueueing is more than a node waits for a core that has time to spare.
+const busyQueueing = 10 * time.Millisecond
+
 // Shuns reports whether the link to a node falters, while those to a majority of a group are steady. A round of that
 // node's is then likely to stall, and one of the others' is not. But on slow disks a round with a phase one, which waits
-// for up to four flushes, costs more than a stall, so nobody is shunned there. Nor is anybody while large values fill
-// the other links: behind a full network card, the links stall by turns.
+// for up to four flushes, costs more than a stall, so nobody is shunned there. Nor is anybody while most links
+// queue, or large values fill the others: behind a full processor or network card, the links stall by turns.
 func (rs *Replicas) Shuns(group, id uint32) bool {
 	n := rs.node
-	if !n.Links.Falters(id) {
+	if !n.Links.Falters(id) || n.Links.Queueing() > busyQueueing {
 		return false
 	}
 	seats := n.Map().Groups[group]
 	spare := len(seats) - paxos.Majority(len(seats))
 	for _, seat := range seats {
-		// In an overload all links falter, and every message comes here. So the cheapest test is first.
 		if n.Links.Falters(seat.Node) || rs.Suspects(seat.Node) || rs.Abstains(seat.Node) || n.Links.Load(seat.Node).Filled {
 			if spare--; spare < 0 {
 				return false

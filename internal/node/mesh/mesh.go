@@ -63,6 +63,7 @@ type FailureDetector interface {
 	ReadsRuns(node uint32) bool
 	RoundTrip(node uint32) time.Duration
 	LongestTimeout() time.Duration
+	Queueing() time.Duration
 	Load(node uint32) peer.Load
 	BulkReceived(node uint32) int64
 	Underway(node uint32, sent time.Time, patience time.Duration) bool

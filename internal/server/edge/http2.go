@@ -2,6 +2,7 @@ package edge
 
 import (
 	"net"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/server/h2"
 )
@@ -12,7 +13,8 @@ func (a *acceptor) serveHTTP2(c *Conn, plain net.Conn) {
 	c.http2 = h2.NewConn(c.Sender(plain), c.input, h2.Config{
 		Streams: maxStreams, HeaderBytes: MaxHeaderBytes + headerOverhead,
 		RequestTimeout: RequestTimeout, WriteTimeout: WriteTimeout, IdleTimeout: IdleTimeout, Gap: a.conns.batchGap,
-		BodyRead: c.NoteValue, BeforeWaiting: c.Leave,
+		BodyRead: c.NoteValue, BeforeWaiting: c.Leave, Shed: c.noteShed,
+		Unread: func() (time.Duration, bool) { return c.Unread(), !c.backpressure.active() },
 	}, a.http2(c))
 	c.http2.Start(a.open)
 	a.serving.Add(1)

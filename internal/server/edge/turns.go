@@ -2,6 +2,9 @@ package edge
 
 import (
 	"runtime"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/server/h2"
 )
 
 // Go's scheduler has no priorities. After an outage thousands of connections have input at once, and each of their
@@ -22,13 +25,21 @@ type turns struct {
 
 func newTurns() *turns { return &turns{line: make(chan struct{}, 1)} }
 
-func (t *turns) take(bytes int) {
-	t.line <- struct{}{}
+// take returns how long the connection has waited behind others.
+func (t *turns) take(bytes int) (waited time.Duration) {
+	select {
+	case t.line <- struct{}{}:
+	default:
+		began := time.Now()
+		t.line <- struct{}{}
+		waited = time.Since(began)
+	}
 	if t.spent += bytes; t.spent >= turnBytes {
 		t.spent = 0
 		runtime.Gosched()
 	}
 	<-t.line
+	return waited
 }
 
 // awaitTurn follows a read of n bytes; more says that it may have left some in the kernel. A turn lasts for turnBytes
@@ -46,7 +57,9 @@ func (c *Conn) awaitTurn(n int, more bool) {
 		} else if c.set.guarded && !c.identified.Load() {
 			line = c.set.strangers
 		}
-		line.take(c.unpaid)
+		if waited := line.take(c.unpaid); line == c.set.multiplexed {
+			c.backlog.wait.Add(int64(waited))
+		}
 		c.unpaid = 0
 	}
 	c.midTurn = more
@@ -66,4 +79,10 @@ func (c *Conn) NoteValue(n int) {
 	if n -= plainBytes; n > 0 {
 		c.prepaid = min(c.prepaid+n-n/valueShare, maxPrepaid)
 	}
+}
+
+// noteShed tells the connection that a request of n bytes was refused by its headers. As many such as may come in a row count as one.
+func (c *Conn) noteShed(n int) {
+	n = min(n, plainBytes) // the rest is for NoteValue
+	c.prepaid = min(c.prepaid+n-n/h2.ShedPerServed, maxPrepaid)
 }

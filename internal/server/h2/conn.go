@@ -13,6 +13,7 @@
 //	write.go    answers, and the client's windows
 //	frames.go   the frames that leave
 //	input.go    the socket's input, and what a reader borrows
+//	shed.go     requests that wait unread, and their refusal
 //	handler.go  ordinary handlers
 //
 // What a client can make a connection hold is bounded as follows. A request counts towards Config.Streams until its work
@@ -50,6 +51,10 @@ type Config struct {
 	BodyRead func(bytes int)
 	// BeforeWaiting, if set, is called on the reader before that waits for anything but input.
 	BeforeWaiting func()
+	// Unread returns how long the input that was read last is known to have waited, and whether an overload is the reason. Shed is told
+	// the size of each request that is refused for that. A [Shedder] needs both, and they are called on the reader.
+	Unread func() (waited time.Duration, counts bool)
+	Shed   func(bytes int)
 }
 
 // A Handler takes the requests of one connection. Its methods are called on the connection's reader, and must call
@@ -91,11 +96,13 @@ type Conn struct {
 	socket  socket.Sender
 	config  Config
 	handler Handler
+	shedder Shedder // the same, or nil
 
 	// Only the reader uses these.
 	*reader   // nil while it rests
 	decoder   *hpack.Decoder
 	remote    string
+	backlog   backlog
 	lastPaced time.Time
 	input     *Input
 	timed     bool        // a deadline is set for the next frame
@@ -125,6 +132,7 @@ type Conn struct {
 // NewConn returns a connection whose client has sent the preface. All that is read from socket.To must come through input.
 func NewConn(socket socket.Sender, input *Input, config Config, handler Handler) *Conn {
 	c := &Conn{socket: socket, input: input, config: config, handler: handler, streams: map[uint32]*Stream{}, allowance: firstAllowance}
+	c.shedder, _ = handler.(Shedder)
 	input.conn, c.remote = c, socket.To.RemoteAddr().String()
 	c.decoder = hpack.NewDecoder(headerTableBytes, func(f hpack.HeaderField) { c.block.add(f) })
 	c.decoder.SetMaxStringLength(oversizeFactor * config.HeaderBytes)

@@ -94,6 +94,9 @@ func (in *Input) Read(b []byte) (int, error) {
 			return 0, err
 		}
 		in.unread, in.filled, in.drained = in.buffer[:n], n == len(in.buffer), n < len(in.buffer)
+		if in.conn != nil {
+			in.conn.judgeBacklog(n == mostInput)
+		}
 	}
 	n := copy(b, in.unread)
 	in.unread = in.unread[n:]

@@ -203,6 +203,8 @@ func (c *Conn) open(b *headerBlock) *Stream {
 	case c.retired || c.active >= c.config.Streams:
 		c.reset(b.stream, http2.ErrCodeRefusedStream)
 		return nil
+	case c.shed(b):
+		return nil
 	}
 	c.lately, c.used = c.lately+1, c.now+1
 	s := newStream(c, b)
@@ -226,6 +228,7 @@ func (c *Conn) handleData(f *http2.DataFrame) (whole collected, err error) {
 	switch s := c.streams[f.StreamID]; {
 	case c.neverOpened(f.StreamID):
 		err = errProtocol
+	case s == nil && f.StreamID <= c.backlog.lastShed:
 	case s == nil || s.requestEnded:
 		c.reset(f.StreamID, http2.ErrCodeStreamClosed)
 	case s.unreturned+int32(f.Length) > streamWindow:
@@ -248,7 +251,9 @@ func (c *Conn) handleControl(frame http2.Frame) error {
 	case *http2.WindowUpdateFrame:
 		return c.handleWindowUpdate(f.StreamID, int64(f.Increment))
 	case *http2.PingFrame:
-		if !f.IsAck() {
+		if f.IsAck() {
+			c.noteEcho(f.Data)
+		} else {
 			c.out.ping(http2.FlagPingAck, f.Data)
 		}
 	case *http2.RSTStreamFrame:

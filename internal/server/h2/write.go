@@ -250,6 +250,12 @@ func (c *Conn) encodeField(name, value string) (repeatable bool) {
 
 // sendHeaders sends the fields that have just been encoded.
 func (s *Stream) sendHeaders(end bool) {
+	if s.writeHeaders(end); end {
+		s.endAnswer()
+	}
+}
+
+func (s *Stream) writeHeaders(end bool) {
 	c := s.conn
 	kind, flags := http2.FrameHeaders, flagIf(end, http2.FlagHeadersEndStream)
 	for rest, last := c.encoded, false; !last; kind, flags = http2.FrameContinuation, 0 {
@@ -260,9 +266,6 @@ func (s *Stream) sendHeaders(end bool) {
 	}
 	if c.encoded = c.encoded[:0]; c.isQuiet() {
 		c.encoded.release()
-	}
-	if end {
-		s.endAnswer()
 	}
 }
 

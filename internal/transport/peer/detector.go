@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -185,19 +186,29 @@ func (n *Network) Nearest() time.Duration {
 // LongestTimeout returns the Timeout of the farthest neighbour that is up, as of the last Beat.
 func (n *Network) LongestTimeout() time.Duration { return timeoutFor(time.Duration(n.farthest.Load())) }
 
-// survey finds the nearest and the farthest neighbour.
+// Queueing returns how much longer than their least the round trips to most neighbours take, as of the last Beat. Neither distance
+// nor disks nor a minority of bad links add to that, so it shows that processors or links are full.
+func (n *Network) Queueing() time.Duration { return time.Duration(n.queueing.Load()) }
+
+// survey finds the nearest and the farthest neighbour, and the usual queueing.
 func (n *Network) survey(remotes []*remote) {
 	var nearest *detector
 	var shortest, farthest int64
+	var queues []int64
 	for _, r := range remotes {
 		if smoothed := r.detector.smoothed.Load(); smoothed != 0 && r.state() == up && r.links[Urgent].steady.Load() {
 			if farthest = max(farthest, smoothed); nearest == nil || smoothed < shortest {
 				nearest, shortest = &r.detector, smoothed
 			}
+			queues = append(queues, max(smoothed-r.detector.least.Load(), 0))
 		}
 	}
 	n.nearest.Store(nearest)
 	n.farthest.Store(farthest)
+	if slices.Sort(queues); len(queues) == 0 {
+		queues = []int64{0}
+	}
+	n.queueing.Store(queues[(len(queues)-1)/2])
 }
 
 // instant is a reading of the monotonic clock, so jumps of the time of day do
