@@ -2,6 +2,7 @@ package socket
 
 import (
 	"math"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -85,7 +86,7 @@ func (l *Loop) run() {
 		if l.endRound(); l.full {
 			runtime.Gosched()
 		} else if l.ticking {
-			time.Sleep(tick)
+			time.Sleep(tick + xTick)
 		}
 	}
 }
@@ -179,3 +180,5 @@ func (l *Loop) note(fd uintptr, c *Conn) {
 	l.conns = append(l.conns, make([]*Conn, max(int(fd)+1-len(l.conns), 0))...)
 	l.conns[fd] = c
 }
+
+var xTick, _ = time.ParseDuration(os.Getenv("X_TICK"))
