@@ -261,9 +261,9 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 	c := newCluster(t, 5, 1)
 	neighbour := c.standIn(2)
 	c.start(0)
-	// ask has a crowd read, and counts those that are served, and those refused without a word to the neighbour.
+	// ask has a crowd read, and counts those that are served, those refused without a word to the neighbour, and those passed on to it.
 	// The neighbour answers the calls as the node's window lets them through, but for the first few.
-	ask := func(answer replica.Outcome, unanswered int) (served, turnedAway int) {
+	ask := func(answer replica.Outcome, unanswered int) (served, turnedAway, passedOn int) {
 		neighbour.settle(c, 0)
 		var results []<-chan node.Result
 		for i := range crowd {
@@ -273,7 +273,7 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 		for _, result := range results {
 			for len(result) == 0 {
 				for _, id := range neighbour.allForwarded(0) {
-					if unanswered--; unanswered < 0 {
+					if passedOn++; passedOn > unanswered {
 						neighbour.tell(0, reply(id, answer, ""))
 					}
 				}
@@ -283,17 +283,19 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 				served++
 			}
 		}
-		return served, turnedAway
+		return served, turnedAway, passedOn
 	}
 	c.eventually(func() error {
 		began := time.Now()
-		if served, _ := ask(replica.Refused, 0); served > 0 || time.Since(began) >= mesh.Patience {
+		if served, _, passedOn := ask(replica.Refused, 0); served > 0 || time.Since(began) >= mesh.Patience {
 			return errors.New("a whole crowd waits, though the neighbour has no majority either")
+		} else if passedOn > crowd/2 {
+			return fmt.Errorf("%d of %d were passed on, though the neighbour refuses them all", passedOn, crowd)
 		}
 		return nil
 	})
 	c.eventually(func() error {
-		if served, turnedAway := ask(replica.Undecided, 1); served < crowd-1 || turnedAway > 0 {
+		if served, turnedAway, _ := ask(replica.Undecided, 1); served < crowd-1 || turnedAway > 0 {
 			return fmt.Errorf("%d of %d were served and %d turned away, though the neighbour answers all but one", served, crowd, turnedAway)
 		}
 		return nil
