@@ -54,3 +54,26 @@ Three runs in turn on a quiet machine, with `--deployed`, of 0.3.0 and of `fbba0
 | `flat-random --go-client` for 6 s, thousand a second | 81, 101, 100 | 94, 92, 105 |
 
 The p99 rose by about 0.1 ms in each pair. Which fix that comes from was not traced.
+
+## After the last fixes
+
+A second model-run audit held `c39a6536` to the five promises of the README, except the checker's, and to those above on wins and feeds. **No run had a wrong answer or a loss. The deadlines were not confirmed:**
+the runs shared four cores with each other and with other tests. All had TLS. The two scenes kill, pause, wipe and cut off nodes, and cut their power.
+
+| `verdict chaos --clients all` | calls | wrong or lost | deadlines |
+|---|---|---|---|
+| a scene on ten nodes, batches 2 ms apart | 144,401 | 0 | kept |
+| a scene on five nodes | 216,950 | 0 | inconclusive: 29,123 owed answers were late, and the recorder stood still for 4.8 s |
+| the same again | | not judged | stopped by our limit of 100 s, before its end |
+| seed 60611 | 171,007 | 0 | **broken:** 13,891 misses, 12 of them beyond the recorder's stalls |
+| the same again | 142,311 | 0 | **broken:** 700 misses, 143 of them beyond the recorder's stalls |
+| seeds 60612 and 60613 | 250,899 | 0 | inconclusive |
+| seed 60614 | 107,986 | 0 | kept |
+
+The unexcused misses are answers of a node or the proxy after over 2 s. Those that the reports print took 2.0 to 2.2 s. Starved cores probably explain them, but that was not shown.
+Ten minutes earlier, with more cores and on `7c093979` or just after it, both scenes and seeds 60601 to 60604 kept every promise in 861,745 calls.
+
+A checker that is not in this repository drove 640 to 940 quiet callers in HTTP/1.1, HTTP/2, gRPC and Go, with rivals and reads that wait, on five and ten nodes that were killed, paused and wiped. Each value named its slot.
+Callers redialled often, beside others that sent half a frame, never read, or reset their connections. In three runs of 290,119 calls no answer was wrong or another's, and none took 7 s. With the deadlock of postponed slots put back, it saw the hang.
+Tokens and certificates that were revoked or had expired, and a withdrawn right, got no answer on their open connections. In floods of HTTP/2, no proposal that was refused before its body had been sent was found decided.
+With 300 descriptors for each node, connections were refused and 192 calls took over 7 s, but no answer was wrong. On the earlier commit, nodes built with the race detector reported nothing.

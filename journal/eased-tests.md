@@ -384,13 +384,17 @@ And nothing showed that Go's ends take turns, or outlast a rate limit but not fo
 `TestAQuietStreamHasNoGoroutinesAndAnswersCallsOfEverySize` demanded that a stream has no goroutine just after a thousand calls in a row. Such a stream now keeps one until it has a call
 after its rate has fallen, so that [a loop's tick](quiet-connections.md) cannot slow it. The test therefore sends a ping every 200 ms while it waits, which is weaker. It also demands now that a new stream rests before its first call.
 
+A second reader found it weaker only in that way: a stream that falls silent after a burst keeps its goroutine until its next call or its idle timeout. The test still fails if the count of
+wakes never falls, if the writer never ends, or if a stream rests with records unread.
+
 ## A neighbour that answered only once
 
 In `TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne`, a pretended neighbour answered only the calls that it had been sent when the crowd had begun. Since [windows](an-overload-ends-with-its-cause.md), a node
 without a majority passes on eight at first. So the test passed only if a try found the window that the last had widened, and under the race detector none did for a minute. The neighbour now answers calls as they come.
-The crowd, the one unanswered call and all the limits are the same. This has had no second reader yet.
+The crowd, the one unanswered call and all the limits are the same.
+A second reader found that it still fails if a node passes on too little. But it passed with `isDoomed` switched off, as did its earlier form. It now also demands that a neighbour which refuses gets at most half of the crowd, and fails without that rule.
 
-The simulated node of the Go client's tests now says in its reply to a ping that it is behind, as a real one does, and no longer holds a ping as if it were a call for a stopped group. No limit was changed.
+The simulated node of the Go client's tests now says in its reply to a ping that it is behind, as a real one does, and no longer holds a ping as if it were a call for a stopped group. No limit was changed. A second reader found that both follow the real node, whose reply to a ping asks no group.
 
 ## The simulator's slow nodes, and a late disproof
 
