@@ -409,3 +409,12 @@ Three disks were then behind, and the group rightly refused. The simulator now w
 
 `TestARefillEndsAtAnotherSourceIfItsOwnStops` required more records copied than there are, as its proof that a second source took over. That source now [compares ranges](comparing-ranges.md), and sends none twice.
 The test instead requires that a source was stopped, and that another then sent over 200 KB. Its other checks are unchanged.
+
+## Four tests whose set-up was wrong
+
+- The scene `books` called `once` at nodes of 0.2.0 and 0.3.0 through today's Go client, which needs today's nodes. It now proposes the two records that those releases' clients wrote. The recorded clusters still have the real ones.
+- Three tests of streams took a node's notice that it has stepped aside for a reply. They now pass over notices.
+- `TestAWipedNodeWithItsFirstClusterFileFindsItsPresentSeats` took the map at the end of a removal for the last one, and once met a later one. It now waits until no seat moves, and demands that map.
+- `checkOutAfresh` rewrote the cluster file in place while nodes started, and one found it empty. It now renames a new file over it.
+
+The changes to the simulator's mending (seed 1266) and to `TestARefillEndsAtAnotherSourceIfItsOwnStops` have had a second reader. The first only delays the next round, and the second still demands that two sources took part.

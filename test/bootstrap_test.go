@@ -58,7 +58,8 @@ func (c *cluster) loseRecord() {
 // checkOutAfresh removes the record, and the cluster file's mark.
 func (c *cluster) checkOutAfresh() {
 	layout, record := c.foundersRecord()
-	c.check(errors.Join(os.Remove(record.String()), os.WriteFile(c.File, layout.Marshal(), 0o600)))
+	fresh := c.File + ".new" // a node that is starting must not find the file empty
+	c.check(errors.Join(os.Remove(record.String()), os.WriteFile(fresh, layout.Marshal(), 0o600), os.Rename(fresh, c.File)))
 }
 
 // replaceMachines leaves nothing by which the nodes could tell that they have run.

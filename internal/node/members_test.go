@@ -273,11 +273,10 @@ func TestAWipedNodeWithItsFirstClusterFileFindsItsPresentSeats(t *testing.T) {
 	c := startCluster(t, 7, 14)
 	c.decide(0, "s", 200)
 	c.changeUntil(0, topology.Change{Remove: "n6"}, done)
-	version := c.members[0].Map().Version
 	c.stop(6, 1)
 	c.setDisk(1, vfs.NewCrashableMem())
 	c.start(1)
-	c.follow(version, 0, 1, 2, 3, 4, 5)
+	c.settle(0, 1, 2, 3, 4, 5) // moves that even out the load can outlast the removal
 	c.stop(2, 3)
 	c.challenge(1, "s", 200)
 }

@@ -144,6 +144,23 @@ func TestRightsAndWinsBelongToAnIdentityOnEveryWayIn(t *testing.T) {
 	}
 }
 
+// receiveAnswers returns the next replies to calls. A node that steps aside says so between them.
+func receiveAnswers(t *testing.T, conn interface {
+	Receive() ([]stream.Reply, error)
+}) (answers []stream.Reply) {
+	t.Helper()
+	for len(answers) == 0 {
+		replies, err := conn.Receive()
+		must(t, err)
+		for _, reply := range replies {
+			if _, notice := reply.Notice(); !notice {
+				answers = append(answers, reply)
+			}
+		}
+	}
+	return answers
+}
+
 func TestAProbeNeedsNoRightAndTellsNothing(t *testing.T) {
 	t.Parallel()
 	l := layOutLocked(t)
@@ -153,9 +170,8 @@ func TestAProbeNeedsNoRightAndTellsNothing(t *testing.T) {
 	conn, _, err := stream.Dialer{Client: l.holding(filepath.Join(l.dir, "client-nobody.pem"))}.Dial(t.Context(), a.addr)
 	must(t, err)
 	defer conn.Close()
-	conn.Send(stream.Call{Kind: stream.Probe, Slot: "probe/1"})
-	got, err := conn.Receive()
-	must(t, err)
+	conn.Send(stream.Call{ID: 1, Kind: stream.Probe, Slot: "probe/1"})
+	got := receiveAnswers(t, conn)
 	if got[0].Value != "" || got[0].Outcome != stream.Undecided {
 		t.Errorf("got %+v, want undecided and no value", got)
 	}
@@ -173,9 +189,7 @@ func TestAWaitOnAStreamEndsWithItsCallersDeadlineOrCancel(t *testing.T) {
 	conn.Send(stream.Call{ID: 2, Kind: stream.Read, Slot: "a", Wait: stream.MaxWait})
 	conn.Send(stream.Call{ID: 2, Kind: stream.Cancel})
 	for ended := 0; ended < 2; {
-		replies, err := conn.Receive()
-		must(t, err)
-		for _, reply := range replies {
+		for _, reply := range receiveAnswers(t, conn) {
 			if ended++; reply.Outcome != stream.Unavailable { // a wait that runs its course says undecided
 				t.Errorf("got %+v, want the wait given up", reply)
 			}

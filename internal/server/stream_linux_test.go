@@ -29,12 +29,10 @@ func TestAQuietStreamHasNoGoroutinesAndAnswersCallsOfEverySize(t *testing.T) {
 	for _, edge := range []int{16 << 10, 4 << 10, 2 << 10, 64} { // a read that fills its buffer cannot tell that TLS holds no more
 		for size := edge - 64; size < edge; size++ {
 			for id := range uint64(2) {
-				conn.Send(stream.Call{ID: id, Kind: stream.Propose, Slot: fmt.Sprint(edge), Key: "k", Value: string(make([]byte, size))})
+				conn.Send(stream.Call{ID: 1 + id, Kind: stream.Propose, Slot: fmt.Sprint(edge), Key: "k", Value: string(make([]byte, size))})
 			}
 			for answered := 0; answered < 2; {
-				replies, err := conn.Receive()
-				must(t, err)
-				answered += len(replies)
+				answered += len(receiveAnswers(t, conn))
 			}
 		}
 	}

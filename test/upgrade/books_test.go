@@ -2,7 +2,9 @@ package upgrade
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"syscall"
@@ -43,7 +45,11 @@ func keepBooks(c *cluster, _ string) {
 	c.start("abc")
 	c.awaitReady("abc")
 	c.run("seal", "--yes", "sealed/")
-	c.once(func(context.Context, int) ([]byte, error) { return []byte("receipt"), nil })
+	// These releases' nodes do not serve once. Their clients proposed these two records.
+	for n, record := range []string{"claim %x 1\nprocess 7 on web-3 at 2026-01-02T03:04:05.000Z", "result %x 1\nreceipt"} {
+		value := fmt.Sprintf("once/2 "+record, sha256.Sum256([]byte("request")))
+		c.expect('b', answer{"", fmt.Sprint("payment/1/once/", n), "k", value, http.StatusCreated, value})
+	}
 	c.decide("", "feed/seen/", 12)
 	c.run("watch", "--until-complete", "--cursor-file", "cursor", "feed/")
 	c.decide("", "feed/unseen/", 12)
@@ -53,12 +59,14 @@ func keepBooks(c *cluster, _ string) {
 }
 
 // once expects the result of the scene's one payment.
-func (c *cluster) once(action client.Action) {
+func (c *cluster) once() {
 	c.t.Helper()
 	caller, err := client.New([]string{c.address('b')}, client.WithCluster(c.id()))
 	c.check(err)
 	defer caller.Close()
-	result, err := caller.Once(c.t.Context(), "payment/1", []byte("request"), action)
+	result, err := caller.Once(c.t.Context(), "payment/1", []byte("request"), func(context.Context, int) ([]byte, error) {
+		return nil, errors.New("the action ran again")
+	})
 	if err != nil || string(result.Value) != "receipt" {
 		c.t.Errorf("once gives %q, and %v", result.Value, err)
 	}
@@ -77,7 +85,7 @@ func (c *cluster) expectBooks() {
 			c.t.Errorf("a proposal for %s gets %d", slot, status)
 		}
 	}
-	c.once(func(context.Context, int) ([]byte, error) { return nil, errors.New("the action ran again") })
+	c.once()
 	if rules := c.run("books"); !strings.Contains(rules, "dated/") {
 		c.t.Errorf("the rules are %q", rules)
 	}
