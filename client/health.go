@@ -24,6 +24,8 @@ const (
 	// maxHedgeDelay leaves time to get past two failed replicas within the promised two seconds. The bound is
 	// needed after an outage, when the median is that of the calls which waited through it.
 	maxHedgeDelay = 500 * time.Millisecond
+	// maxHedgeGap is the longest time between two hedges of one link. The first ones may go to a replica that is cut off too.
+	maxHedgeGap = 40 * time.Millisecond
 	// keptSamples is how many of the latest times a median or a minimum is taken of.
 	keptSamples = 16
 )
@@ -121,7 +123,7 @@ func (l *link) hedgeOldest() {
 				l.watchFor(l.hedgeDelay - age)
 			} else {
 				// The hedge may find no replica free, or one that still waits for this node's round. The next may not.
-				l.watchFor(max(l.hedgeDelay/hedgeFactor, minHedgeDelay))
+				l.watchFor(max(min(l.hedgeDelay/hedgeFactor, maxHedgeGap), minHedgeDelay))
 				a.call.hedge(a, age)
 			}
 			return

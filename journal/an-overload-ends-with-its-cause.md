@@ -232,3 +232,10 @@ The rule that makes way for a crowd of handshakes has nothing to do with windows
 - **Admission's timer still reads a word for each place,** and each waiting call in every 20 ms.
 - **Links that all stall pass for an overload,** which is a known issue. 0.3.0 lost 2 to 7% of its calls there.
 - Surges were measured only on nodes that share a core. The benchmark cannot offer three times what five whole cores decide.
+
+## Hedges that came too slowly
+
+One simulated run in 400 with one-way cuts answered a Go client after 2.1 s. Its node had lost its majority but answered pings, and the client hedged one of the node's calls only every 170 ms.
+In 160 such runs, 16 proposals that had stayed with their first node took over 1.5 s, and the longest 2.14 s. With at most 40 ms between two hedges, 5 did, and the longest took 1.68 s. The hedges' budget still bounds their number.
+
+We first blamed that budget, but it had held back only 5 of 127 slow calls. Hedging to stalled replicas changed nothing. Without `awaitsSoundReplica`, 10 took over 1.5 s.
