@@ -133,18 +133,19 @@ func (l *link) hedgeOldest() {
 
 // hedge sends the call to another replica as well. It skips any replica that has itself been stalled for half the
 // attempt's age. If all have, as when every disk has suddenly grown slow, a hedge would only preempt the round
-// that is under way.
+// that is under way. But a call that two replicas have held for freeHedgeAfter goes to a third in any case.
 func (call *call) hedge(late *attempt, age time.Duration) {
 	if call.inFlight() == maxAttempts {
 		late.late = true
 		return
 	}
-	if !late.link.mayBeHedged() {
+	overdue := call.inFlight() > 1 && time.Since(call.sentAt) >= max(freeHedgeAfter, late.link.lateAfter)
+	if !overdue && !late.link.mayBeHedged() {
 		return
 	}
 	avoided := false
 	l, direct := call.choose(func(l *link) bool {
-		stalled := l.shedsAll() || l.stalledFor() > age/2
+		stalled := l.shedsAll() || !overdue && l.stalledFor() > age/2
 		avoided = avoided || stalled
 		return stalled
 	})
