@@ -418,3 +418,8 @@ The test instead requires that a source was stopped, and that another then sent 
 - `checkOutAfresh` rewrote the cluster file in place while nodes started, and one found it empty. It now renames a new file over it.
 
 The changes to the simulator's mending (seed 1266) and to `TestARefillEndsAtAnotherSourceIfItsOwnStops` have had a second reader. The first only delays the next round, and the second still demands that two sources took part.
+
+## A new holder whose spare has voted
+
+`TestANewHolderLearnsThatItsSpareHasVoted` stopped both other nodes and then waited for an inheritance, which needs the old holder to have met one of them: in 2 runs of 71 it had not.
+One of them now runs during that wait, cut off from the new holder so that this cannot vote, and every check is unchanged.

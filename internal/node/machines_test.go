@@ -97,9 +97,12 @@ func TestRebootedMachinesLearnThatTheirSparesHaveVoted(t *testing.T) {
 func TestANewHolderLearnsThatItsSpareHasVoted(t *testing.T) {
 	c := stopAfterTheClaim(t)
 	c.stop(1, 2)
-	c.start(3)
+	// The old holder has to meet a majority before it is inherited. The new one must not reach one, or it would vote.
+	heal := c.cutAtNextStart([]int{2}, []int{3})
+	c.start(2, 3)
 	c.stores(3, func(h replica.Header) bool { return h.Succession.Inherited.Holder != 0 })
-	c.stop(0)
+	c.stop(0, 2)
+	heal()
 	goBack := c.useSpare(3)
 	c.start(1, 2)
 	c.ready(1, 2, 3)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -91,9 +92,14 @@ func (c *cluster) decideWithoutTheWitnesses(imaged ...int) {
 func (c *cluster) cutAtNextStart(some, others []int) (heal func()) {
 	var healed atomic.Bool
 	cut := func(from, to []int) {
+		var addresses []string
+		for _, j := range to {
+			n, _ := cmp.Or(c.members[j].file, c.layout).NodeNamed(fmt.Sprint("n", j))
+			addresses = append(addresses, n.PeerAddress())
+		}
 		for _, i := range from {
 			c.members[i].dial = func(address string) (net.Conn, error) {
-				if !healed.Load() && slices.ContainsFunc(to, func(j int) bool { return address == c.layout.Nodes[j].PeerAddress() }) {
+				if !healed.Load() && slices.Contains(addresses, address) {
 					return nil, errors.New("cut")
 				}
 				return net.Dial("tcp", address)
