@@ -239,3 +239,7 @@ One simulated run in 400 with one-way cuts answered a Go client after 2.1 s. Its
 In 160 such runs, 16 proposals that had stayed with their first node took over 1.5 s, and the longest 2.14 s. With at most 40 ms between two hedges, 5 did, and the longest took 1.68 s. The hedges' budget still bounds their number.
 
 We first blamed that budget, but it had held back only 5 of 127 slow calls. Hedging to stalled replicas changed nothing. Without `awaitsSoundReplica`, 10 took over 1.5 s.
+
+That alone did not end it: other seeds then failed, at about the same rate. Their traces showed two more waits. A call that two cut-off replicas held went to no third one, probably because those seemed stalled or the budget was spent; after a second it now does.
+And a node waited a second before it asked a second replica, since its own stalled rounds made the disks seem slow. It waits 500 ms again, as in 0.3.0, so slow disks get more hedges.
+With all three changes the 400 seeds pass. Every change shifts the seeds, so at about one failure in 400 that is weak evidence. The tail may still reach 2 s.
