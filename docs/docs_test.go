@@ -38,7 +38,7 @@ func TestEveryPageIsInItsIndex(t *testing.T) {
 	tree := readTree(t)
 	for name := range tree.pages {
 		dir, file := path.Split(name)
-		if (dir == "docs/" || dir == "journal/") && file != "README.md" && !slices.Contains(tree.pages[dir+"README.md"].links, file) {
+		if (dir == "docs/" || strings.HasPrefix(dir, "journal/")) && file != "README.md" && !slices.Contains(tree.pages[dir+"README.md"].links, file) {
 			t.Errorf("%sREADME.md does not link to %s", dir, file)
 		}
 	}

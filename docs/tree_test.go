@@ -57,7 +57,7 @@ func (t tree) currentCode() iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
 		for name, page := range t.pages {
 			for _, code := range page.code {
-				if path.Dir(name) != "journal" && !yield(name, code) {
+				if !strings.HasPrefix(name, "journal/") && !yield(name, code) {
 					return
 				}
 			}

@@ -166,453 +166,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 
 ## Bugs
 
-One short entry for each: how it showed, its cause, the fix, its test, and what the fix cost.
-
-- [A pause of three seconds changed an answer](bug-a-pause-changed-an-answer.md)
-- [Full links collapsed the cluster](bug-full-links-collapsed.md)
-- [A slow link took its own queue for distance](bug-queue-taken-for-distance.md)
-- [A catch-up over a slow link copied everything three or four times](bug-slow-link-copied-again.md)
-- [A hand-over stalled groups, and could hide a vote](bug-hand-over-stalled-groups.md)
-- [A true word for one disk covered another](bug-vouch-covered-another-disk.md)
-- [`accept-loss` waited for ever for a node that had no seat](bug-accepted-loss-waited-for-ever.md)
-- [`accept-loss` during a change of members depended on the order of nodes](bug-accepted-loss-depended-on-order.md)
-- [`accept-loss` lost what an earlier holder of a seat had](bug-accepted-loss-bypassed-a-holder.md)
-- [`accept-loss` passed over a node that was started while it waited](bug-accepted-loss-missed-a-late-node.md)
-- [`accept-loss` overlooked the records of a node without a seat](bug-accepted-loss-overlooked-spare-records.md)
-- [`accept-loss` overlooked strangers, and the damaged files of a node without a seat](bug-accepted-loss-overlooked-strangers-and-damaged-files.md)
-- [`accept-loss` on an old map passed over members that were up](bug-accepted-loss-on-an-old-map.md)
-- [`accept-loss` at an old holder waited for ever for its successor](bug-accepted-loss-waited-for-its-own-heir.md)
-- [`accept-loss` left a seat with two holders that voted](bug-accepted-loss-left-a-seat-two-holders.md)
-- [`accept-loss` left a removed newcomer its vote](bug-accepted-loss-left-a-removed-newcomer-its-vote.md)
-- [`accept-loss` and a holder that was taking its seat back waited for each other](bug-accepted-loss-waited-for-a-take-back.md)
-- [`accept-loss` on an old map did without a seat's later holder](bug-accepted-loss-missed-a-later-holder.md)
-- [`accept-loss` waited for two nodes at one address](bug-accepted-loss-waited-for-two-nodes-at-one-address.md)
-- [A loss waits for heirs that have each other's addresses](bug-heirs-at-each-others-addresses.md)
-- [A ballot from before `accept-loss` outranked a later winner's](bug-a-ballot-outlived-an-accepted-loss.md)
-- [Two losses within four minutes shared their ballots](bug-two-losses-shared-a-generation.md)
-- [Two losses within seconds could invert their ballots](bug-losses-ran-ahead-of-the-clock.md)
-- [`accept-loss` took a late page for a recent copy](bug-accepted-loss-believed-a-late-page.md)
-- [`accept-loss` overlooked a removed node that still ran](bug-accepted-loss-overlooked-a-removed-node.md)
-- [A prompt second `accept-loss` left the loss held](bug-a-prompt-second-word-left-a-loss-held.md)
-- [A removal could take the last spare copy of a decision with it](bug-a-removal-took-the-last-copy.md)
-- [A removal did not wait for a member that had rebooted](bug-a-removal-overlooked-a-rebooted-member.md)
-- [A removal ended before a member had heard that the heir votes](bug-a-removal-believed-an-old-page.md)
-- [A removal still ended early, in three ways](bug-a-removal-ended-early-in-three-ways.md)
-- [A removal took a late report for absence, and a missing replica for a full copy](bug-a-removal-misread-two-reports.md)
-- [An heir of 0.1.0 ends a removal early](bug-an-heir-of-0.1.0-ends-a-removal-early.md)
-- [A removal waits for an heir that is dead too](bug-a-removal-waits-for-a-dead-heir.md)
-- [With TLS a removed node passes nothing on](bug-removed-node-passes-nothing-on-with-tls.md)
-- [A removal never ended while a member's disk hung](bug-a-removal-waited-for-a-hung-disk.md)
-- [A newcomer counted a hung disk towards its claim](bug-a-claim-counted-a-hung-disk.md)
-- [A removal and an add waited for each other](bug-a-removal-and-an-add-waited-for-each-other.md)
-- [An add waits for a dead node](bug-add-waits-for-a-dead-node.md)
-- [A removal waits for a member that cannot keep up](bug-removal-waits-for-a-slow-member.md)
-- [A group that had lost a disk and a removed newcomer gave no advice](bug-no-advice-without-a-removed-newcomer.md)
-- [The checker made up stalls during a change of members](bug-calms-during-a-move.md)
-- [A timeout asked only the seats that were silent](bug-timeout-asked-only-the-silent.md)
-- [`verdict check` exited 0 without searching its bounds](bug-check-exited-0-unsearched.md)
-- [The library passed a system whose ending should have failed](bug-endings-were-not-played-in-full.md)
-- [`check.Ignore` hid more than its path](bug-ignore-hid-other-fields.md)
-- [A revisit and the judge of records passed what they had not read](bug-judges-passed-what-they-had-not-read.md)
-- [The checker blamed sound learners](bug-checker-blamed-sound-learners.md)
-- [A plain check lacked many of the pairs that it claimed](bug-ladder-lacked-pairs.md)
-- [An edited cluster file was believed after the first change of members](bug-edited-cluster-file.md)
-- [More than sixteen health checks stalled their connection](bug-health-checks-stalled.md)
-- [A turn for parsing was kept, or awaited, too long](bug-turns-for-parsing-were-kept.md)
-- [A listing through the proxy failed while one node was frozen](bug-listing-waited-for-a-frozen-node.md)
-- [A node in Kubernetes could read every node's key and an administrator's](bug-pods-hold-every-key.md)
-- [Two copiers of a pod's keys shared a file](bug-key-copiers-collided.md)
-- [The chart asked for an image that cannot run it](bug-chart-asked-for-the-old-image.md)
-- [A flood in HTTP/2 was begun before it was slowed](bug-flood-began-unpaced.md)
-- [The judge excused breaches](bug-judge-excused-breaches.md)
-- [The rig caused some of the misses that it reported](bug-rig-caused-misses.md)
-- [Tests that had been eased, and what became of each](eased-tests.md)
-- [Suspicions about 0.2.0 and its fixes, and what became of each](leads.md)
-- [A stale address made a map that nobody could read](bug-stale-address-spoils-the-map.md)
-- [Removing a new node that never came could hang](bug-removal-never-ends.md)
-- [Go's `once` recorded a deadline as a failure](bug-once-records-deadline-as-failure.md)
-- [Go's `once` recorded a cancellation's cause as a failure](bug-once-records-a-cause-as-failure.md)
-- [`once` recorded a success as a failure](bug-once-records-success-as-failure.md)
-- [`once` recorded a wrapped interrupt as a failure](bug-once-records-interruption-as-failure.md)
-- [`once` recorded a killed program as a failure](bug-once-recorded-a-killed-program-as-a-failure.md)
-- [Python's `take_over=True` ran a finished action again](bug-python-take-over-true.md)
-- [Node took anything for a key](bug-key-that-is-no-string.md)
-- [A closing Python client said that nothing had run](bug-python-close-during-once.md)
-- [Closing a Python client in a signal handler hung](bug-python-close-in-signal-handler.md)
-- [A group that waited after reboots did not say why](bug-waiting-after-reboots.md)
-- [The status counted replicas that could not vote](bug-status-counted-hung-disks.md)
-- [A new node's status had `null` for its replicas](bug-status-had-no-list.md)
-- [A node with slow flushes never caught up under load](bug-slow-flushes-starved-a-catch-up.md)
-- [A node that woke from a freeze passed for a full copy](bug-frozen-node-passed-for-a-full-copy.md)
-- [A replica dropped requests that only it could answer](bug-dropped-prepare.md)
-- [Calls were given up early, or ended late](bug-one-deadline.md)
-- [Groups without a majority held up the others](bug-hung-groups-took-every-place.md)
-- [Silent and drained groups took the places of sound ones](bug-stopped-groups-took-the-places.md)
-- [Repeats made an idle disk pass for a stalled one](bug-repeats-stalled-an-idle-disk.md)
-- [A busy node sat on waits that were decided](bug-busy-node-sat-on-decided-waits.md)
-- [A lossy minority held up a quick majority](bug-lossy-minority-held-up-the-majority.md)
-- [A failing link on slow disks costs an answer](bug-failing-links-on-slow-disks.md)
-- [Calls are slow where they overload slow links](bug-overloaded-slow-links.md)
-- [A restart beside slow disks costs an answer](bug-restart-beside-slow-disks.md)
-- [A cut during a partial partition costs an answer](bug-cut-during-a-partial-partition.md)
-- [A catch-up slept after its disk had hung](bug-catch-up-slept.md)
-- [A copy passed for a current disk](bug-a-copy-was-current.md)
-- [A backup that was written over a killed node's files passed for current](bug-restored-in-place.md)
-- [A directory that was renamed during a downgrade started as behind](bug-renamed-during-a-downgrade.md)
-- [A disk that was emptied during a downgrade is behind again](bug-emptied-during-a-downgrade.md)
-- [Empty disks founded a cluster that had run](bug-empty-disks-founded-again.md)
-- [Replaced disks passed for current when they came back](bug-replaced-disks-came-back.md)
-- [A lasting counter that could not be written gave only a warning](bug-unwritable-counter-only-warned.md)
-- [One boot without volumes stopped groups for good](bug-boot-without-volumes.md)
-- [An old machine took a link that had just broken](bug-old-machine-took-a-broken-link.md)
-- [A dead new holder held up the other seats of its group](bug-dead-new-holder-held-up-other-seats.md)
-- [A node of 0.2.0 hid its loss from an upgraded node's catch-up](bug-old-release-hid-a-loss-from-a-catch-up.md)
-- [Former holders can form the old group again](bug-former-holders-form-the-old-group.md)
-- [An emptied former holder undid a finished move](bug-emptied-former-holder-undid-a-move.md)
-- [An old holder that was emptied spoiled what had been copied from it](bug-emptied-old-holder-spoiled-an-inheritance.md)
-- [A late page of 0.2.0 counted in a catch-up](bug-late-page-of-the-last-release.md)
-- [A start on an empty directory erased the lasting counter](bug-empty-start-erased-the-lasting-counter.md)
-- [What no node can tell](what-no-node-can-tell.md)
-- [Stamps: survivors disprove a disk that was put back](stamps.md)
-- [Leads in the core](leads-in-the-core.md)
-- [A resumed snapshot of memory passed for a freeze](bug-resume-passed-for-a-freeze.md)
-- [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)
-- [Headers that were completed at once outran the watch on memory](bug-parsers-outran-the-watch.md)
-- [Requests outlived their connection and their credential](bug-departed-caller.md)
-- [Strangers at the peer port kept nodes out, and took the store's files](bug-strangers-at-the-peer-port.md)
-- [One request shut everybody out of nginx](bug-one-request-downs-nginx.md)
-- [A stranger spent the room that was kept for a tenant's proposals](bug-stranger-spends-room.md)
-- [The shipped balancers decided what a node would refuse](bug-balancers-decide-malformed.md)
-- [HAProxy decided the empty value for a request that had a body](bug-haproxy-believed-a-length-of-zero.md)
-- [`Linearizable` gave a specification false copies](bug-linearizable-copies-sentinels.md)
-- [An ending was searched otherwise than it was replayed](bug-ending-shares-messages.md)
-- [Two method values had one key](bug-generic-method-values.md)
-- [A violation with an empty message had no trace](bug-empty-message-has-no-trace.md)
-- [The stateless search overran its budget](bug-stateless-overruns-budget.md)
-- [A handler that never returned hung every search](bug-endless-handler.md)
-- [What a half-done step of 0.2.0 leaves in doubt is refused](half-done-steps-are-refused.md)
-- [An import decided lines of a file that it then refused](an-import-checks-first.md)
-- [An import guessed an owner, and took half an export for all](an-import-guesses-nothing.md)
-- [An export lacked decisions, and exited 0](bug-two-exports-one-file.md)
-- [`--resume` took up an older export](bug-resume-took-up-an-older-export.md)
-- [A store without its logs passed for sound](bug-a-lost-log-passed-for-sound.md)
-- [Ten seconds of failed reads condemned five sound stores](bug-failed-reads-condemned-stores.md)
-- [A salvage passed over seats that its node had yet to learn of](bug-salvage-passed-over-seats.md)
-- [An accepted loss waited for ever for an old holder with damaged files](bug-retired-holder-never-salvaged.md)
-- [A salvage skipped records that were readable](bug-salvage-skipped-readable-blocks.md)
-- [A salvage took a record from inside a client's value](bug-salvage-took-a-forged-record.md)
-- [A salvage lost a whole log with its first word](bug-salvage-lost-a-log-with-its-first-word.md)
-- [A salvage of large values took 1.5 GiB](bug-salvage-took-gigabytes.md)
-- [A node hung when its store failed, or its disk hung](bug-failed-store-hung.md)
-- [A node died with the reader of its log](bug-log-reader-killed-nodes.md)
-- [One imported time broke every export](bug-imported-time-broke-exports.md)
-- [A full disk stayed full of what the node no longer needed](bug-full-disk-never-freed.md)
-- [With TLS a removed node never learned that it was](bug-removed-node-is-never-told.md)
-- [`verdict node map` gave an old map with exit 0](bug-stale-map-passes-for-current.md)
-- [Turning TLS on or off told a winner's retry that it lost](bug-retry-across-tls.md)
-- [A key that won without TLS passed for an identity's](bug-plain-key-passed-for-an-identitys.md)
-- [An import hid a conflict between a plain key and an identity's](bug-import-hid-a-conflict-of-keys.md)
-- [A resumed import hid the conflicts of its first part](bug-resumed-import-hid-conflicts.md)
-- [An import never got past a slot whose winner cannot be told](bug-import-stopped-at-an-unknown-winner.md)
-- [An import took a time for the mark of a plain key](bug-import-took-a-time-for-a-mark.md)
-- [A silent name server kept the links between nodes down](bug-silent-name-server.md)
-- [A change of homes was in no audit log](bug-audit-log-misses-a-change.md)
-- [A tenant over its rate stalled its neighbour behind a load balancer](bug-flooder-stalls-neighbour.md)
-- [A caller without a valid credential set off the storm rule](bug-stranger-makes-a-storm.md)
-- [One host's handshakes kept all others out](bug-one-hosts-handshakes.md)
-- [A crowd came back at one node, and was late](bug-crowd-after-an-outage.md)
-- [A woken node did other work while it owed answers](bug-backlog-shared-the-processor.md)
-- [The backlog of a freeze is cleared with little to spare](bug-backlog-has-little-margin.md)
-- [A new node is late as it starts under the peak](bug-new-node-is-late.md)
-- [The last late calls on small nodes](late-on-small-nodes.md)
-- [Late after a freeze: the recorder or the nodes?](late-after-a-freeze.md)
-- [A node that was stopped lost the map that it had just learned](bug-stop-lost-the-newest-map.md)
-- [Text was taken for base64 in the older batch](bug-text-taken-for-base64.md)
-- [Java returned part of a value](bug-part-of-a-value.md)
-- [One stale endpoint gave two winners](bug-two-clusters-one-client.md)
-- [A slow endpoint left the choice to a stranger](bug-silence-chose-the-stranger.md)
-- [A new client waited for ever for a node that had been replaced](bug-client-waited-for-a-replaced-node.md)
-- [A left-over cluster's map chose it for a client](bug-left-over-map-chose-the-cluster.md)
-- ["No route to host" left the choice to a stranger](bug-no-route-counted-as-a-refusal.md)
-- [A frozen pod's hook never ended](bug-chart-was-unpinned.md)
-- [One listing from a stranger stopped a Go client](bug-foreign-listing-stopped-a-client.md)
-- [An import exited 0, and the cluster had none of it](bug-import-went-nowhere.md)
-- [A batch ignored its `Idempotency-Key`](bug-batch-ignored-its-key.md)
-- [An imported time that looked like a mark broke every export](bug-imported-mark-broke-exports.md)
-- [An import doubled an identity, and a winner's retry lost](bug-import-doubled-an-identity.md)
-- [A web server's page passed for a decision](bug-foreign-200.md)
-- [The first endpoint that was back chose the cluster](bug-first-endpoint-back-chose.md)
-- [A proxy's own `404` said that nothing was proposed](bug-proxy-rejection-hid-a-win.md)
-- [The packages stayed with an endpoint that had become a web server](bug-packages-stayed-with-a-web-server.md)
-- [A nested `Once` passed for a recorded failure](bug-nested-once-passed-for-a-failure.md)
-- [HAProxy refused every slot when one group had stopped](bug-haproxy-refused-sound-groups.md)
-- [Behind HAProxy, fifty waits held up every proposal](bug-waits-took-every-stream.md)
-- [Behind nginx, two frozen nodes kept out the Go client](bug-nginx-waited-for-two-frozen-nodes.md)
-- [Behind nginx, one frozen node stopped all of a package's calls](bug-one-lost-request-stopped-all-calls.md)
-- [nginx keeps its connections to a frozen node](bug-nginx-keeps-a-frozen-connection.md)
-- [Waits made a storm of handshakes in HAProxy](bug-waits-made-a-storm-of-handshakes.md)
-- [`verdict propose` exited 0 without a win](bug-propose-exit-codes.md)
-- [Behind a balancer, clients stayed with a node that was cut off](bug-pinned-behind-a-balancer.md)
-- [Behind nginx, one bad node used up a package's retries](bug-balancer-spent-the-retries.md)
-- [Behind nginx, a package's retries stayed spent](bug-spent-retries-stayed-spent.md)
-- [After an outage a package stayed with a node that was still cut off](bug-connection-outlived-an-outage.md)
-- [One frozen node cost a package's call three seconds](bug-hedge-came-too-late.md)
-- [Behind nginx, a Go client was slow to leave a bad node](bug-go-was-slow-to-leave-a-bad-node.md)
-- [nginx prefers the nodes that are cut off](bug-nginx-prefers-cut-off-nodes.md)
-- [HAProxy stays behind after a restart of the nodes](bug-haproxy-stays-behind.md)
-- [The hedges of a large batch fill a slow uplink](bug-hedges-fill-an-uplink.md)
-- [Python's `once` had two spellings for one name](bug-python-once-had-two-spellings.md)
-- [Python's `once` recorded a cancellation as a failure](bug-python-once-recorded-a-cancellation.md)
-- [A batch stayed with a node that refused its calls](bug-batch-stays.md)
-- [Go never repeated a posted call](bug-posted-call-never-retried.md)
-- [A Java call outlived its timeout](bug-java-call-never-ends.md)
-- [A Java client grew for as long as a node was silent](bug-java-grew-beside-a-silent-node.md)
-- [Python resolved no name once the main thread had ended](bug-python-threads-outlive-main.md)
-- [A large batch was given up while its answer arrived](bug-large-batch-never-ends.md)
-- [The proxy kept the old authority](bug-proxy-keeps-old-authority.md)
-- [Clients believed a node whose certificate was revoked](bug-clients-believed-a-revoked-node.md)
-- [A replica could give a withdrawn decision after `settle`](bug-withdrawn-decision-after-settle.md)
-- [A machine that was stood in for gives a withdrawn decision](bug-stood-in-machine-gives-a-withdrawn-decision.md)
-- [An empty disk vouched for a machine that was stood in for](bug-an-empty-disk-vouched-for-a-stood-in-machine.md)
-- [`settle` overlooked a member that held the slot by an older map](bug-settle-overlooked-a-former-holder.md)
-- [Going back to an earlier rollback counter marked sound disks as behind](bug-a-counter-directory-used-again.md)
-- [A counter that had been out of sight marked sound disks as behind](bug-a-counter-out-of-sight.md)
-- [An old disk that had run 0.1.0 passed at its upgrade](bug-old-disk-passed-after-a-downgrade.md)
-- [Two sets of records could be made to have one digest](bug-colliding-digests.md)
-- [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)
-- [A disk that hung while idle counted as a voter](bug-idle-disk-counted.md)
-- [`wait-to-stop` let a node go that it could not see](bug-wait-to-stop-believed-silence.md)
-- [No pod was ready, though sound groups decided](bug-no-pod-ready-beside-sound-groups.md)
-- [The status named no cure for groups that stopped in a replacement](bug-status-named-no-cure.md)
-- [A learner reported a group that decided as stopped](bug-learner-reported-a-stopped-group.md)
-- [The critical alert ended when a group's last replica died](bug-no-alert-for-a-silent-group.md)
-- [A node started with an edited founding file](bug-edited-founding-file.md)
-- [`--can-stop` said yes by an old map](bug-can-stop-by-an-old-map.md)
-- [Each seal or retirement held memory in every replica](bug-orders-held-memory-in-every-replica.md)
-- [A node's own drain stopped a group that a restart would not](bug-self-drain-stopped-a-group.md)
-- [A drain that had ended made other nodes park](bug-a-finished-drain-made-others-park.md)
-- [Closed stores were known only to neighbours](bug-closed-stores-were-known-only-to-neighbours.md)
-- [Large values kept lossy nodes from being passed over](bug-large-values-hid-lossy-nodes.md)
-- [A burst of batches puts HAProxy behind](bug-batches-put-haproxy-behind.md)
-- [A majority of old holders answered nothing](bug-old-holders-were-never-asked.md)
-- [Under steady load a copy began again and again](bug-copy-never-ended.md)
-- [After each stall of its links a copy began again elsewhere](bug-copy-changed-its-source.md)
-- [A copy dropped pages, and sent one large record again and again](bug-copy-repeated-large-records.md)
-- [A catch-up stays with a source whose reads are slow](bug-catch-up-stays-with-a-slow-source.md)
-- [A removed newcomer was counted by its last page](bug-removed-heir-counted.md)
-- [A newcomer that was removed after its claim counted as dead](bug-removed-newcomer-counted-as-dead.md)
-- [`--trust-disk` did not cover a seat that was changing hands](bug-trust-missed-a-hand-over.md)
-- [A node that loses its disk twice may be put out by its own claim (no bug)](bug-put-out-by-its-own-claim.md)
-- [A data race in a command's choice of endpoint](bug-race-in-choosing-an-endpoint.md)
-- [One large frame broke a slow link](bug-slow-frame-broke-its-link.md)
-- [A damaged length left a link up but deaf](bug-false-length-left-a-link-deaf.md)
-
-Found in release 0.2.0:
-
-- [A count that was wrong or stale permitted a deletion](bug-a-count-permitted-a-deletion.md)
-- [A retention rule took a month and an id for a date](bug-a-month-and-an-id-passed-for-a-date.md)
-- [With 10,000 groups, each checkpoint made a node close its clients' connections](bug-checkpoint-of-many-groups-cut-clients.md)
-- [A listing named a watermark that hid nothing, and a rule blamed a sound majority](bug-two-misleading-words-on-dates.md)
-- [A full node that was away during a retirement never erased it](bug-full-node-missed-a-retirement.md)
-- [Two hundred retention rules stalled a healthy cluster](bug-many-rules-stalled-the-cluster.md)
-- [One half-connected node kept a rule from retiring anything in some groups](bug-half-cut-steward-stopped-retention.md)
-- [A retention step that was cut short was never finished](bug-half-done-retention-step.md)
-- [`watch` replaced a cursor file that was a link](bug-watch-replaced-a-link.md)
-- [`retention set` waited 30 s in a half-upgraded cluster](bug-retention-set-waited-for-an-upgrade.md)
-- [`node lost` refused a machine that had just lost its power](bug-lost-refused-a-machine-that-had-just-died.md)
-- [A reader that changed nodes for each page was never told `complete`](bug-pages-were-never-complete.md)
-- [Outside Linux, `watch` moved its cursor past lines that waited in a pipe](bug-watch-pipes-outside-linux.md)
-- [An edited founding file of 0.2.0 was believed on an empty disk](bug-old-founding-file-on-an-empty-disk.md)
-- [`--seal-later` could not take back an earlier recovery's seals](bug-seal-later-came-too-late.md)
-- [A paused node carried out the orders of callers that had left](bug-order-of-a-caller-that-had-left.md)
-- [The seal of a retention step that never retired was in no export or backup](bug-step-that-only-sealed.md)
-- [An export missed the seal of a step that had just been cut short](bug-export-missed-a-fresh-step.md)
-- [An export that ended inside a date dropped a seal](bug-export-inside-a-date-dropped-a-seal.md)
-- [An export went on without a step that some group had not confirmed](bug-export-went-on-without-a-step.md)
-- [One replica's retirement hid a step from exports and backups](bug-one-replica-hid-a-step.md)
-- [During an upgrade, an export through an old node gained a wider retirement](bug-old-node-exported-a-wider-retirement.md)
-- [A watch of a longer prefix was not told of half-retired names](bug-watch-missed-half-retired-names.md)
-- [Imports, restores and recoveries dropped what a half-done step of 0.2.0 had kept](bug-tools-took-a-loose-step-for-all-groups.md)
-- [A stale disk or a silent group brought retired decisions back](bug-silence-passed-for-a-missed-step.md)
-- [Under a longer prefix, half-retired names passed for never decided](bug-half-retired-under-a-longer-prefix.md)
-- [A recovery forgot that its cluster had run without TLS](bug-recovery-forgot-plain-text.md)
-- [A later seal hid half-retired names](bug-later-seal-hid-half-retired-names.md)
-- [The import of one part of a half-done step shut out the others](bug-one-part-shut-out-the-others.md)
-- [A seal passed for a loose step, and exports retired names that were kept](bug-a-seal-passed-for-a-loose-step.md)
-- [A restore revived slots that were retired under a half-done step](bug-backup-missed-a-retirement-under-a-step.md)
-- [The export of one hour could not be resumed after a retirement](bug-resume-failed-after-a-retirement.md)
-- [An export was refused for a seal whose names under it were all retired](bug-export-refused-for-retired-names.md)
-- [An import that raced the opening left a log without its bridges](bug-import-raced-the-opening.md)
-- [A replay hid a shipment from the feed, and an erasure blanked live names](bug-a-replay-hid-a-shipment.md)
-- [A rule that was resumed changed its notation](bug-a-resumed-rule-changed-its-notation.md)
-- [A slip in an access file granted every slot](bug-access-file-was-half-obeyed.md)
-- [Audit lines vanished on a full disk](bug-audit-lines-vanished.md)
-- [A backup lacked a seal that was being counted](bug-backup-lacked-a-seal-under-way.md)
-- [A backup stated too late a time after its machine was suspended](bug-backup-time-after-a-suspension.md)
-- [A running backup vouched for a folder that had lost segments](bug-backup-vouched-for-a-gutted-folder.md)
-- [A backup's folder was judged by its segments' numbers](bug-backup-went-by-segment-numbers.md)
-- [A blocked standard error stopped a backup and a watch](bug-blocked-log-stopped-commands.md)
-- [One request's body got later requests refused](bug-body-spoiled-the-next-request.md)
-- [Bursts within the rate limit lost their connection](bug-bursts-were-taken-for-a-flood.md)
-- [The chart's sidecars believed a revoked node](bug-chart-gave-sidecars-no-revocations.md)
-- [Clients ignored a revocation that was indented](bug-clients-ignored-a-revocation.md)
-- [`?dry_run=true` removed a node](bug-commands-ignored-arguments.md)
-- [The documented copy spread a cut segment](bug-copy-spread-a-cut-segment.md)
-- [A slot decided part of a value behind HAProxy](bug-cut-value-behind-haproxy.md)
-- [Behind HAProxy, the waits of departed callers stayed](bug-departed-waits-behind-haproxy.md)
-- [Values that were reported as erased stayed on disks](bug-erased-values-stayed-on-disks.md)
-- [An export of a cluster that was not upgraded yet disowned every winner](bug-export-disowned-old-winners.md)
-- [An export replaced a link, a pipe or a device](bug-export-replaced-a-link.md)
-- [An export with gaps replaced a whole one](bug-export-with-gaps-replaced-a-whole-one.md)
-- [The feed repeated one page for ever, and a stopped group held back the others](bug-feed-did-not-get-on.md)
-- [A hung disk hung watchers and leaked threads, and waiting seals silenced nodes](bug-questions-without-bounds.md)
-- [Watchers that caught up remembered names without a budget](bug-watchers-remembered-without-a-budget.md)
-- [An open feed went on with a node that was revoked](bug-feed-believed-a-revoked-node.md)
-- [A watch from now skipped decisions, or gave all the old ones](bug-from-now.md)
-- [A batch of the Go client gave up among retired slots](bug-go-batch-gave-up-among-retired-slots.md)
-- [A Go client with few connections stayed with two frozen nodes](bug-go-client-with-few-connections-stays-with-frozen-nodes.md)
-- [Waits of the Go client were repeated without a pause](bug-go-waits-that-are-shed-spin.md)
-- [A watch of the Go client took every descriptor in an outage](bug-go-watch-takes-every-descriptor.md)
-- [An identity inherited the win of an old key that begins with its name](bug-identity-inherited-an-old-win.md)
-- [A new disk did not know that its cluster had run without TLS](bug-new-disk-forgot-plain-text.md)
-- [An import or a restore forgot that the old cluster had run without TLS](bug-moved-cluster-forgot-plain-text.md)
-- [An import advised a `--skip` that lost decisions](bug-import-advised-a-skip.md)
-- [An import replaced half a UTF-16 character](bug-import-replaced-half-a-character.md)
-- [An import without a header sealed and retired too much](bug-import-without-a-header-sealed-and-retired.md)
-- [Checking a large batch stopped the renewals of `once`](bug-large-batch-stopped-renewals.md)
-- [Large headers ended other callers' calls behind HAProxy](bug-large-headers-ended-a-shared-connection.md)
-- [Late, lone and waiting orders undid later ones](bug-late-orders-undid-later-ones.md)
-- [Listings evaded the rate limit](bug-listings-evaded-the-rate-limit.md)
-- [One long key made every backup unrestorable](bug-long-key-stopped-restores.md)
-- [`node lost` ended nodes that were voting](bug-lost-took-nodes-that-voted.md)
-- [The Node package crashed its process](bug-node-package-crashes-its-process.md)
-- [A Node program could not exit beside a dead machine](bug-node-program-could-not-exit.md)
-- [A catch-up believed old pages, and a slot had two winners](bug-old-pages-gave-two-winners.md)
-- [`once list` left out open runs](bug-once-list-misses-an-open-run.md)
-- [A live owner of `once` lost its claim to its own program's other work](bug-once-renewals-wait-for-other-work.md)
-- [Large values held up a Go client's renewals and pings](bug-renewals-behind-large-values.md)
-- [A crowd of Go clients never connected again after a restart](bug-go-crowd-never-reconnected.md)
-- [Batches at the proxy kept out the renewals of `once`](bug-proxy-batches-kept-out-renewals.md)
-- [The proxy gave up a paced batch of sealed slots](bug-proxy-gave-up-a-batch-of-sealed-slots.md)
-- [`once list --open` hid a run that was taken over](bug-once-list-hid-a-run-that-was-taken-over.md)
-- [`once` said "sealed" after a run that had paid](bug-once-says-sealed-after-a-run-that-paid.md)
-- [One node without a new token ended listings and watches](bug-one-node-ended-listings-and-watches.md)
-- [A paced batch entered a closed cluster](bug-paced-batch-entered-a-closed-cluster.md)
-- [Feeds between polls took a node to 3 GiB](bug-polled-feeds-took-uncounted-memory.md)
-- [The proxy ignored `Verdict-Identity`](bug-proxy-ignored-the-meant-identity.md)
-- [The proxy was unready at random beside a stopped group](bug-proxy-was-unready-beside-a-stopped-group.md)
-- [A Python worker hung if it got an ancestor's process id](bug-python-hangs-when-a-process-id-comes-again.md)
-- [Some rejections named no cluster](bug-rejections-named-no-cluster.md)
-- [A revoked administrator's import was carried out](bug-revoked-administrator-still-imported.md)
-- [A revoked certificate came back with another fingerprint](bug-revoked-fingerprint-came-back.md)
-- [A revoked intermediate was passed over](bug-revoked-intermediate-was-passed-over.md)
-- [`recover plan` advised leaving out the only disks with data](bug-plan-advised-dropping-the-only-data.md)
-- [An abandoned plan defeated `--seal-later`](bug-abandoned-plan-kept-its-seals.md)
-- [Step 8 of the upgrade from 0.1.0 founded the cluster again](bug-upgrade-founded-the-cluster-again.md)
-- [Callers of the old cluster reached a recovered one](bug-old-callers-reached-a-recovered-cluster.md)
-- [A recovery's bridges displaced records that an export held](bug-bridges-displaced-exported-records.md)
-- [A recovered cluster exported the wrong seals](bug-recovered-cluster-exported-the-wrong-seals.md)
-- [A second recovery forgot the first one's `--seal-later`](bug-second-recovery-forgot-seal-later.md)
-- [A plan misread what an earlier one had left](bug-plan-met-what-an-earlier-one-left.md)
-- [A restore bridged gaps that its next run would have filled](bug-restore-bridged-too-early.md)
-- [A log whose last slot was retired before the opening was not bridged](bug-retired-end-left-a-log-unbridged.md)
-- [A log whose last slot was retired before the backup or the survey was not bridged](bug-retired-end-was-unknown-to-the-tools.md)
-- [Nodes of 0.2.0 answered the new import with a bare `400`](bug-watermarks-failed-at-old-nodes.md)
-- [After a recovery, sealed slots read as undecided](bug-recovery-left-seals-half-done.md)
-- [Slots under a half-done seal read as undecided until the cluster was opened](bug-half-done-seal-read-as-undecided.md)
-- [A proxy let callers of the old cluster into a recovered one](bug-proxy-let-old-callers-in.md)
-- [The Go client could not list a recovered cluster](bug-listings-named-no-cluster.md)
-- [Reads waited in turn for a recovery's bridges](bug-reads-waited-in-turn-for-bridges.md)
-- [An import skipped a retirement, and applied its seal](bug-skipped-retirement-left-its-seal.md)
-- [A recovery revived a slot that the books showed as retired](bug-recovery-revived-a-retired-slot.md)
-- [A machine that was put back took its plan again, and counted as current](bug-plan-taken-twice.md)
-- [`bootstrap` founded a cluster again once its record was lost](bug-bootstrap-without-its-record.md)
-- [A salvage lost a decision whose vote was damaged](bug-salvage-of-a-damaged-vote.md)
-- [The store trusted paths](bug-the-store-trusted-paths.md)
-- [An emptied manifest or identity file went unnoticed](bug-emptied-files-went-unnoticed.md)
-- [A commit hid that the progress file had been emptied](bug-a-commit-hid-an-emptied-file.md)
-- [A loss of power made sound disks count as copies](bug-a-loss-of-power-made-sound-disks-copies.md)
-- [The scrub read the kernel's cache](bug-the-scrub-read-the-cache.md)
-- [The scrub lost a store that it could have mended](bug-the-scrub-lost-a-mendable-store.md)
-- [A half-done merge ate the reserve](bug-a-merge-ate-the-reserve.md)
-- [An audit log in the data directory kept a new disk out](bug-the-audit-log-kept-a-new-disk-out.md)
-- [A file system without a size counted as full](bug-no-size-counted-as-full.md)
-- [Reads that failed at random condemned sound stores](bug-flaky-reads-condemned-stores.md)
-- [A disk that was replaced under a running node became a copy](bug-a-replaced-disk-was-a-copy.md)
-- [A `chmod` of the logs made every disk a copy](bug-a-chmod-condemned-the-disks.md)
-- [Restored logs passed for a `chmod`](bug-restored-logs-passed-for-a-chmod.md)
-- [Logs that were restored without their times passed for the originals](bug-logs-restored-without-their-times.md)
-- [A disk that was replaced while it was full became a copy](bug-a-full-disk-that-was-replaced.md)
-- [A data directory that was deleted whole was not saved](bug-a-deleted-directory-was-not-saved.md)
-- [A full node needed room to make room](bug-room-to-make-room.md)
-- [One burst caused a checkpoint every second](bug-checkpoints-every-second.md)
-- [A stop, a link or a full disk defeated the save of a deleted store](bug-saves-that-gave-up.md)
-- [A start passed over a store that was saved where a deleted link led](bug-start-passed-over-the-last-resort.md)
-- [A save on a small disk waited for ever](bug-save-waited-on-a-small-disk.md)
-- [The systemd unit hid the count of resumes](bug-the-unit-hid-the-count-of-resumes.md)
-- [Defragmenters and fast commits do not fool the evidence](defragmenters-and-fast-commits.md)
-- [A spare kept retired values in its damaged files](bug-a-spare-kept-its-damaged-files.md)
-- [A watch and a listing stayed with a node that was cut off](bug-watch-and-list-stay-with-a-cut-off-node.md)
-- [`verdict watch` skipped decisions in sockets, after torn lines, and with an emptied cursor file](bug-watch-output.md)
-- [A `recover apply` that was killed twice forgot that it had begun](bug-killed-apply-lost-its-note.md)
-- [The planner looped for ever](bug-planner-never-ended.md)
-- [The map got eight versions a second, and no seat moved](bug-map-changed-for-ever.md)
-- [A zone held a majority in the middle of a plan](bug-zone-majority-midway.md)
-- [Healing left a zone a majority for good](bug-makeshift-plan-stayed.md)
-- [A free spare was never used](bug-dead-spare-still-covered.md)
-- [Thousands of retries held the event loop, and an owner lost its claim](bug-retries-held-the-event-loop.md)
-- [The packages took one node's `401` as final](bug-one-401-was-final.md)
-- [Waits that began together held up a proposal in Node and Python](bug-waits-held-up-proposals-in-node.md)
-- [The Go client blamed nodes for its own lag](bug-go-blamed-nodes-for-its-own-lag.md)
-- [A quiet Go client was slow to leave a failed node in an overload](bug-quiet-client-stayed-with-a-failed-node.md)
-- [Quiet Go clients multiplied their calls in an outage](bug-quiet-clients-multiplied-their-calls.md)
-- [That fix took two gaps to find a group that had returned](bug-a-trial-only-dialled.md)
-- [Behind a balancer, one node's `401` was final](bug-one-401-behind-a-balancer-was-final.md)
-- [One shed wait made the Go client move all the others](bug-a-shed-wait-moved-all-the-others.md)
-- [An action that held Python's global lock stopped its renewals](bug-pythons-global-lock-stops-renewals.md)
-- [A fork in a Python action hung](bug-a-fork-in-a-python-action-hung.md)
-- [A Python owner lost its claim as it chased its deputy](bug-python-owner-chased-its-deputy.md)
-- [A graceful stop killed a Python owner's deputy](bug-graceful-stop-killed-the-deputy.md)
-- [A Python client replaced its dead deputy too late](bug-dead-deputy-was-replaced-too-late.md)
-- [Some Python owners had no deputy](bug-python-owners-without-a-deputy.md)
-- [A Python deputy's first renewal came too late](bug-deputys-first-renewal-was-late.md)
-- [Each Python client started two children](bug-each-python-client-started-two-children.md)
-- [A Node owner without a free descriptor lost its claim](bug-owner-without-descriptors.md)
-- [Large results of `once` kept out the renewals of other runs](bug-large-results-kept-out-renewals.md)
-- [A burst of large results was not recorded](bug-a-burst-of-results-was-not-recorded.md)
-- [Small results got the renewals of other runs refused](bug-small-results-got-renewals-refused.md)
-- [Renewals starved the results that would have ended them](bug-renewals-starved-results.md)
-- [Ends that went out of turn flooded a slow link](bug-small-ends-flooded-a-slow-link.md)
-- [A burst of `once` calls put HAProxy behind, and a live owner lost its claim](bug-a-burst-of-once-calls-downed-haproxy.md)
-- [That fix capped a distant client's batches](bug-ramp-capped-a-distant-client.md)
-- [Without that cap, a long burst put HAProxy behind again](bug-a-long-burst-downed-haproxy-again.md)
-- [Batches for stopped groups delayed those for sound ones](bug-refused-batches-delayed-sound-ones.md)
-- [Clients refused some valid forms of an empty `revoked`](bug-empty-revoked-was-refused.md)
-- [A value in small pieces was still cut behind HAProxy](bug-cut-value-in-small-pieces.md)
-- [A renewal dropped the certificates' shared names](bug-renewal-dropped-names.md)
-- [A deleted identity's certificate came back with its name](bug-deleted-identity-came-back.md)
-- [A read that offered an upgrade got `502` behind HAProxy](bug-upgrade-header-behind-haproxy.md)
-
-[What those fixes cost](cost-of-the-fixes.md) was timed for all together.
-- [The race detector crashed now and then in tests on a fake clock](bug-race-detector-crashes-in-a-bubble.md)
-- [An identity's batches kept its renewals unread](bug-batches-paused-the-renewals.md)
-- [A flood without a credential got a turn for each connection](bug-strangers-took-the-turns.md)
-- [In gRPC a cursor that was too long passed for an overload](bug-long-cursor-passed-for-overload.md)
-- [Ctrl-C on a pipeline could decide half a value](bug-ctrl-c-decided-half-a-value.md)
-- [An empty cursor passed for the beginning of a feed from now](bug-empty-cursor-passed-for-now.md)
-- [A backup lost sight of a step that a later one replaced](bug-backup-lost-sight-of-a-step.md)
-- [An import bridged logs of `once` before the restore had ended](bug-import-bridged-a-closed-cluster.md)
-- [The decisions of a conflict were printed cut short](bug-conflict-was-printed-cut.md)
-- [A backup did not wait for the seal of a rule without a prefix](bug-backup-ignored-a-rule-without-prefix.md)
-- [A lossy link passed for sound while it was stalled](bug-a-lossy-link-passed-for-sound.md)
-- [A listing changed its context under its own questions](bug-a-listing-raced-for-its-context.md)
-- [A simulated run depended on the garbage collector](bug-weak-pointers-in-the-simulator.md)
-- [Saving deleted tables needed room for all of them twice](bug-saving-tables-needed-twice-their-room.md)
-- [gRPC dropped a key in its metadata](bug-keys-dropped-in-silence.md)
-- [`backup s3://...` wrote a local folder](bug-url-taken-for-a-folder.md)
-- [`retire --before` term 99000 retired term 100000](bug-byte-order-retired-later-numbers.md)
-- [The chart lost its majority if a pod was replaced while a zone was down](bug-pod-stayed-pending-beside-a-dead-zone.md)
-- [A proposal that had waited for a rival was refused](bug-parked-proposal-lost-its-record.md)
+Each bug has [a short entry of its own](bugs/README.md).
 
 ## Words
 

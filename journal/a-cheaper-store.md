@@ -90,7 +90,7 @@ The other four calls take 1 to 2 µs each, and 1% of a node under `switch`. Mapp
 | Larger checkpoints for large values too | The logs grew to 130 MB each. Three nodes whose disks filled flat out then failed to retire a prefix within 10 s in three runs of four. The old build failed in none of three, but more of its nodes had room, so the cause is not proved. Each write now earns only 128 bytes of the extra. |
 | A pause of 4 ms after each flush | Commits fell from 1,320 ns to 1,150, and a decision cost no less. Most of the cost is for each write, and not for each flush or group. |
 | A manifest without the sketches | Not built. Undoing each group's edits was nearly half of its cost, and larger checkpoints share the rest: about 40 ns. |
-| One record in the log for a run, and one for its marks | Not built. A [salvage](bug-salvage-of-a-damaged-vote.md) needs each decision whole, and parity takes 32 KiB a commit. |
+| One record in the log for a run, and one for its marks | Not built. A [salvage](bugs/salvage-of-a-damaged-vote.md) needs each decision whole, and parity takes 32 KiB a commit. |
 | Keeping a slot in its run's memory, or one index for the node | Not built. The copy takes about 100 ns with its allocation, and digests and checkpoints would each wait about 40 more for scattered records. |
 | A cheaper digest | Not built. It needs a key that the nodes share, and a pass over all stored records. Sixteen lanes of SHA-256 in assembly would save under 100 ns, and nothing without AVX-512. |
 | Merging sixteen runs at a time | Not built. At 100 million records it would save a pass of 300 ns, and add eight filters of 20 ns. Each page of a listing would read from eight more runs. |

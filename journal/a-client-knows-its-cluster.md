@@ -10,7 +10,7 @@
 
 | option | what came of it |
 |---|---|
-| The endpoints elect it, as before | It had been mended [again](bug-two-clusters-one-client.md) and [again](bug-left-over-map-chose-the-cluster.md), and kept two known issues. A first call waited up to 250 ms, or failed while half of the list was silent. No election helps once every address has moved. |
+| The endpoints elect it, as before | It had been mended [again](bugs/two-clusters-one-client.md) and [again](bugs/left-over-map-chose-the-cluster.md), and kept two known issues. A first call waited up to 250 ms, or failed while half of the list was silent. No election helps once every address has moved. |
 | Remember the first cluster in a file | Not built. A new container has no file, and is the usual new client. |
 | **The credential or a setting names it** | Chosen. One endpoint that answers is enough, and both known issues are gone. Callers without TLS must set one variable. |
 

@@ -7,9 +7,9 @@ This is the result of an audit by someone who wrote none of Verdict. **The full 
 
 - **No record held a wrong answer or a lost decision.** Those of `21d62ee`, before [the fixes](../CHANGELOG.md), held hundreds of wrong answers under the same faults.
   The [known issues](../docs/known-issues.md) list the ways to get one that remain.
-- **The scenes do not find everything.** With faults that no scene plays, testers got wrong answers from `aef7a9f7`: [replaced disks came back](bug-replaced-disks-came-back.md), and
-  [a settled slot gave its withdrawn decision](bug-settle-overlooked-a-former-holder.md). They also broke rows that the scenes had kept, as when [`once` ran an action twice](bug-python-once-had-two-spellings.md).
-  [Old disks that had run 0.1.0](bug-old-disk-passed-after-a-downgrade.md) gave wrong answers until `069e7f28`. Those four are mended, and only their own tests show it.
+- **The scenes do not find everything.** With faults that no scene plays, testers got wrong answers from `aef7a9f7`: [replaced disks came back](bugs/replaced-disks-came-back.md), and
+  [a settled slot gave its withdrawn decision](bugs/settle-overlooked-a-former-holder.md). They also broke rows that the scenes had kept, as when [`once` ran an action twice](bugs/python-once-had-two-spellings.md).
+  [Old disks that had run 0.1.0](bugs/old-disk-passed-after-a-downgrade.md) gave wrong answers until `069e7f28`. Those four are mended, and only their own tests show it.
 - **The times of promise 4 are [not always kept](#not-always-kept).** Nodes of one core missed 39,186 of the 8,533,196 answers that they owed, after freezes and the loss of a region.
   Another 251,904, most of them in a surge, are in doubt, since the recorder stalled or could not send them.
 
@@ -70,8 +70,8 @@ The `503` named the node, and said to stop it. `069e7f28` has [the test allow th
 Most of the broken rows are [known issues](../docs/known-issues.md) or missed deadlines. Fixes gave up a part of five, for safety's sake:
 
 - With TLS a removed node passes no request on (P53).
-- A node that starts in a minority [refuses the decisions that it knows](bug-stood-in-machine-gives-a-withdrawn-decision.md) (P31).
-- A node that can write no lasting counter [exits if its disk is behind](bug-unwritable-counter-only-warned.md), where it caught up unaided (P13, P14 and P36).
+- A node that starts in a minority [refuses the decisions that it knows](bugs/stood-in-machine-gives-a-withdrawn-decision.md) (P31).
+- A node that can write no lasting counter [exits if its disk is behind](bugs/unwritable-counter-only-warned.md), where it caught up unaided (P13, P14 and P36).
 
 More are broken than the 32 at `aef7a9f7` because of those, and because known issues now count against P34, P38, P40 and P72.
 *Kept* says only that these scenes and tests did not break it. Many rows rest on their authors' tests alone, and not on a record.
@@ -126,7 +126,7 @@ The [known issues](../docs/known-issues.md) say what to do about the others. Tho
 - **At twice its capacity** a cluster can serve half of that capacity or less, and [take over 2 s to recover](admission.md#twice-capacity-with-tls).
 - **A few simulated runs** [miss promise 4](../docs/simulation.md#when-a-seed-fails), when rebooted nodes wait for a fifth whose store is slow to open.
 - **Slow disks.** Promise 4 holds only while a majority is [quick enough](../docs/failures.md#how-slow-is-still-up): flushes of up to 250 ms. At 450 ms with a
-  node down, about 3% of proposals got no decision while a call had only 1.5 s. It now has 1.85 s, and [one run at a light load](bug-one-deadline.md) missed none.
+  node down, about 3% of proposals got no decision while a call had only 1.5 s. It now has 1.85 s, and [one run at a light load](bugs/one-deadline.md) missed none.
 
 ## An older audit, on separate machines
 

@@ -73,7 +73,7 @@ longest wait of the whole run was 224 ms.
 A *full copy* is a voter whose disk has, in the last 15 s, held all that enough other voters did to make a majority with
 it. At first that went by the pages that it had merged, and a test that now and then found a full copy of no records
 showed that they might not be flushed yet. For a deletion the copy must now also be
-[newer than the question](bug-frozen-node-passed-for-a-full-copy.md).
+[newer than the question](bugs/frozen-node-passed-for-a-full-copy.md).
 
 ## Is a node ready while it takes a seat over?
 

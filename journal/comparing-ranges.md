@@ -42,7 +42,7 @@ So the replica ends up just as it would have.
 | The source restarts, or is put back | It keeps no state for the comparison. It honours the cursor as before, or begins again. It uses a range only if that begins at the very name at which its scan goes on. |
 | A message is lost, late or doubled | A page counts only if it follows the present cursor. |
 
-**A false match** is too unlikely to matter. A hash is 128 bits of SHA-256, with a salt of 128 bits that is drawn for each range. So no client can choose records that collide or cancel, and the [set hash](bug-colliding-digests.md) is not needed here.
+**A false match** is too unlikely to matter. A hash is 128 bits of SHA-256, with a salt of 128 bits that is drawn for each range. So no client can choose records that collide or cancel, and the [set hash](bugs/colliding-digests.md) is not needed here.
 In a list, a record is wrongly left out once in 2^119. A sketch must decode to the last cell, and every hash that it names for the source must be one of the source's records. That leaves two ways to be wrong.
 Some differences may add up to zero in all their cells, at 2^-128 for each set that shares its cells. Or three or more may pass for one record of the caller. They must then share all four cells with each other and with their sum, and match a check of 48 bits.
 The narrowest sketch is the worst case: some 5,000 such triples among 32 differences, at 2^-36 × 2^-48 each, or about 2^-72 for a range. A node of 2.5 billion records has under 2^20 ranges.

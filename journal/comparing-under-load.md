@@ -6,7 +6,7 @@ went from 24 µs a decision, over five nodes, to about 3.5.
 ## The problem
 
 A profile of five nodes flat out had 15 µs in digests, and 9 in repair and the scrub. Each replica hashed a record three times, and stretched it to 2 KiB for the
-[set hash](bug-colliding-digests.md). And under load every probe found a difference, so it led to a fetch of decisions that were already on their way.
+[set hash](bugs/colliding-digests.md). And under load every probe found a difference, so it led to a fetch of decisions that were already on their way.
 
 ## The digest
 

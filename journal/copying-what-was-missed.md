@@ -57,7 +57,7 @@ not linear. By chance that is about as likely as the equal digests that we alrea
 hold on the cells, since the hash is SHA-256 of the whole record, with the node's time in it. But sums of hashes are not
 collision-resistant: one who could dictate dozens of whole records could make them cancel. That was true of the digest
 too. The counts now rule it out for records that are merely missing. What is left takes one crafted set on the source
-alone and another on the caller alone, at the moment of a copy. A [set hash](bug-colliding-digests.md) has since closed that.
+alone and another on the caller alone, at the moment of a copy. A [set hash](bugs/colliding-digests.md) has since closed that.
 
 **Damage.** The sketch is stored every 1,024 changes, and Open replays the log from there. Each of its four rows must
 then add up to the group's digest, which the scrub checks against the records. A sketch that rots in memory reads no

@@ -4,7 +4,7 @@
 
 `accept-loss` let a group go on under its old cluster id after a majority had forgotten, and `settle` withdrew one of two decisions while
 nodes ran. Both had to be right beside seat moves, old maps, removed nodes and damaged files. They account for 31 bug entries
-(model-labelled) and six known issues, and [a clock had entered the safety argument](bug-two-losses-shared-a-generation.md).
+(model-labelled) and six known issues, and [a clock had entered the safety argument](bugs/two-losses-shared-a-generation.md).
 Each fix added one more node to wait for, outside the core and so outside the checker.
 
 So both went, with the running node's salvage: 2,009 lines of source out and 321 in, and 69 tests of `internal/node`. A group that has
@@ -18,7 +18,7 @@ two commands have acted must open whole and stay safe.
 | A slot where x was kept and y withdrawn | Rewrite it as a plain decision of x | Rejected. A replica that missed the settlement holds y, or both. Its record would make a conflict again, and the slot would refuse. |
 | | Keep one "withdrawn" bit for each decision | Rejected. After two operators disagreed and then agreed, the kept decision had been withdrawn once, and an older record would withdraw it again. |
 | | **Keep the counts and their merge** | No new code. `TestAStoredChoiceOutlastsAReplicaThatMissedIt` covers both kinds of stale replica. |
-| A stopped machine that holds only y, and whose seat another machine had taken | Let it answer from its record at once | Rejected. That is [a bug that was mended](bug-stood-in-machine-gives-a-withdrawn-decision.md), and such a disk may turn up at any time. |
+| A stopped machine that holds only y, and whose seat another machine had taken | Let it answer from its record at once | Rejected. That is [a bug that was mended](bugs/stood-in-machine-gives-a-withdrawn-decision.md), and such a disk may turn up at any time. |
 | | **Tell no decision until a majority of voters has been heard** | `group.mayTell` stays, without its exception for maps. It can only refuse. |
 | A generation in an incarnation's count | Ignore it | Rejected. With the floor at zero, a vote from before the loss overturns a later winner: `TestAVoteBelowTheFloorDoesNotOutrankALaterWinner` fails. |
 | | **Keep the floor, and begin no new generation** | Two small functions and no clock. Such a group goes on taking two flushes. |

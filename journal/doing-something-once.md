@@ -23,7 +23,7 @@ the action is safe to repeat, so the caller decides.
 **Not every error is a failure.** A payment whose request timed out may have been made. To record "failed" for ever would
 be a wrong answer, so an action can abandon its run, and one that its caller interrupted is abandoned too. A result that
 is too large was first recorded as a failure that said so, since an open run invites a takeover.
-[That was a wrong answer too](bug-once-records-success-as-failure.md).
+[That was a wrong answer too](bugs/once-records-success-as-failure.md).
 
 `TestAnOwnerMayBeKilledAtEveryStep` kills a real process at seven points, among them with each proposal lost on its way
 out and on its way back.

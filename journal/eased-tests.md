@@ -1,14 +1,14 @@
 # Tests that had been eased, and what became of each
 
 A review of the history up to `21d62ee` found 22 places where a test, the judge or a job had been made easier. This is where each stands. The
-judge's rule for rebooted nodes (3) is argued in [waiting after reboots](bug-waiting-after-reboots.md).
+judge's rule for rebooted nodes (3) is argued in [waiting after reboots](bugs/waiting-after-reboots.md).
 
 ## Undone
 
 | | what had been eased | now |
 |---|---|---|
 | 1 | The surge in HTTP/1.1 was skipped unless it was named. | It runs in every CI, unchanged, as an expected failure. A wrong answer fails it. |
-| 4 | The judge's bounds were narrower than the pages'. | [Mended](bug-judge-excused-breaches.md). The simulator has the pages' bounds for flushes, but does not judge an impaired majority. |
+| 4 | The judge's bounds were narrower than the pages'. | [Mended](bugs/judge-excused-breaches.md). The simulator has the pages' bounds for flushes, but does not judge an impaired majority. |
 | 5 | No deadline was judged across a stall, or in the reading back. | Both are. The first 5 s are granted by promise 4. `/readyz` is still judged only with a fault log, as in `audit/run`. |
 | 6 | Both nodes of a moving seat counted as absent. | For `replace` they are one seat, on the line of an impaired majority. |
 | 7 | In seeds with tiny limits, a slot that could not be read back was excused. | It is asked for again, and must be answered within the minute of a recovery. The run waits for that: at first it ended just before, and missed more than half of such slots when they were planted. |
@@ -37,30 +37,30 @@ A reader who wrote none of these compared each with the test that it replaced. W
 
 | the old test, and the commit | what may go | result |
 |---|---|---|
-| The scene `blackout`, `e3e7367` | Four go on without the fifth, [which is unsafe](bug-waiting-after-reboots.md). | As strict: a third loss of power, an emptied disk, and the same reading back. |
+| The scene `blackout`, `e3e7367` | Four go on without the fifth, [which is unsafe](bugs/waiting-after-reboots.md). | As strict: a third loss of power, an emptied disk, and the same reading back. |
 | `TestAllNodesRebootAndFourReturnUnaided`, `e3e7367` | The same. | **Weaker:** the three rebooted nodes were asked for a fresh slot, and no longer for a decided one. They are now asked for both. |
 | `TestACallUnderWhichAReplicaFailsMayTakeLongerThanTheDeadline`, `fe8d71e` | Nothing. | Stricter: 1.85 s in place of 1.75, and without a failure too. |
 | `TestACounterRestoredWithItsDataDecidesASlotTwice`, `17adaca` | A backup of files decides a slot twice. | Stricter: that backup must now change no answer. One that is put back block for block still shows that the story can fail. |
 | `TestAFailureIsReplayedAndSoIsAResultThatIsTooLarge`, `16ef76f` | Too large a result is recorded as a failure. | **Weaker:** nothing required the error to say why, or a second call not to run the action. `TestAnActionThatWasCutShortOrWhoseResultIsTooLargeRecordsNothing` now requires both. |
 | `TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes`, `92997b4` | An idle node pauses for a crowd. | **Weaker:** the pause had lost its bound of 3 s. Two other tests have had it since, and its successor has it again. |
 | `TestOnlyAHostThatHasShownACredentialCanMakeAStorm`, `58fafa6` | Hosts are remembered. | Stricter: the stranger now shares the caller's address. |
-| `TestWithTheOldHolderDeadALossIsToBeAcceptedOnTheNewcomerFirst`, `7734528` | The advice gives an order, [which no longer matters](bug-accepted-loss-depended-on-order.md). | **Weaker:** its case, a newcomer that has copied nothing, went with it. It is back in both orders, as `TestWithTheOldHolderDeadEveryNodeAdvisesALossAndEitherOrderKeepsAll`. |
+| `TestWithTheOldHolderDeadALossIsToBeAcceptedOnTheNewcomerFirst`, `7734528` | The advice gives an order, [which no longer matters](bugs/accepted-loss-depended-on-order.md). | **Weaker:** its case, a newcomer that has copied nothing, went with it. It is back in both orders, as `TestWithTheOldHolderDeadEveryNodeAdvisesALossAndEitherOrderKeepsAll`. |
 | The load generator's queue and `GOGC`, `b9d0ea9` | Nothing. | As strict: waits and timeouts still count from the planned start, the limit in flight and the order are the same, and every queued request is judged. The nodes do not inherit that `GOGC`. |
 | A deployed scene prints its verdict first, `5270e09` | Nothing. | As strict: the same three conditions, and the same rule for what is late. |
 | `frozen-majority` as deployed in HTTP/1.1, `f19da71` | Answers are late after a freeze. | The flags, the twelve cores, the workload, its seed and its judge are the same, and a wrong answer still fails CI. Neither reads the slots back. **Weaker:** a refusal counts as late, so nodes that refused every proposal after the thaw would have passed. The test now fails if any proposal that begins with a settled majority gets no decision. For a while it took most of them, since on a very slow machine the known lateness alone could lose one. That has been undone. Its callers retry for 15 s, so that covers only the last 11 s of the scene: nodes that refused from the first thaw to the second freeze would still pass. The scene in HTTP/2 no longer has this one beside it, on other cores. |
-| `TestALossDoesNotWaitForANodeThatSharesNoGroupAndIsDown`, `c66e9e4` | A loss on an unchecked map goes on without a member, [which was unsafe](bug-accepted-loss-missed-a-later-holder.md). | As strict where it is safe to go on. **Weaker:** the node that is down is no longer an old holder with spare records. |
+| `TestALossDoesNotWaitForANodeThatSharesNoGroupAndIsDown`, `c66e9e4` | A loss on an unchecked map goes on without a member, [which was unsafe](bugs/accepted-loss-missed-a-later-holder.md). | As strict where it is safe to go on. **Weaker:** the node that is down is no longer an old holder with spare records. |
 | The simulator's operator, `c66e9e4` | The same. | As strict for safety. **Weaker:** it believes the `503` that asks for the nodes that are away, and starts them all with their own disks. A needless wait would pass. |
-| `TestALossTakesEffectAfterAMajorityWasReplacedAtItsOwnAddresses`, `78e3a8b` | One swap is enough, [which was unsafe](bug-accepted-loss-waited-for-two-nodes-at-one-address.md). | Stricter for safety. **Weaker:** it allows a second swap. |
+| `TestALossTakesEffectAfterAMajorityWasReplacedAtItsOwnAddresses`, `78e3a8b` | One swap is enough, [which was unsafe](bugs/accepted-loss-waited-for-two-nodes-at-one-address.md). | Stricter for safety. **Weaker:** it allows a second swap. |
 | `TestKnownIssueADeadNodeCannotBeRemovedDuringAnAddThatNeedsIt`, `647ef3f` | The removal is accepted. | As strict: it is now refused with a cure, which an ordinary test follows, and the add that waits is still a known issue. |
-| `TestALeftOverNodeOfTheFirstReleaseDoesNotAnswerForSilentEndpoints`, `22647e8` | A ready node's map answers for silent endpoints, [which is unsafe](bug-left-over-map-chose-the-cluster.md). | **Weaker:** it had lost its node of 0.1.0, and that the client is served later. `TestANodeDoesNotAnswerForSilentEndpoints` has both again. As before, that node is a relay which answers as 0.1.0 does. |
-| `TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed`, `1b6b1bd` | A loss does without an heir that has never run, [which is unsafe](bug-accepted-loss-left-a-seat-two-holders.md). | As strict: it fails if the removed node's records are not copied, or only their first page. |
-| `TestAVoteFromBeforeAnEarlierLossDoesNotOutrankALaterWinner`, `1b6b1bd` | The same. | It still fails without generations. **Narrower:** the old votes lie on a member of five, and not on a removed newcomer of three. Neither form needs the clock that orders two losses, which has [a test of its own](bug-two-losses-shared-a-generation.md). |
+| `TestALeftOverNodeOfTheFirstReleaseDoesNotAnswerForSilentEndpoints`, `22647e8` | A ready node's map answers for silent endpoints, [which is unsafe](bugs/left-over-map-chose-the-cluster.md). | **Weaker:** it had lost its node of 0.1.0, and that the client is served later. `TestANodeDoesNotAnswerForSilentEndpoints` has both again. As before, that node is a relay which answers as 0.1.0 does. |
+| `TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed`, `1b6b1bd` | A loss does without an heir that has never run, [which is unsafe](bugs/accepted-loss-left-a-seat-two-holders.md). | As strict: it fails if the removed node's records are not copied, or only their first page. |
+| `TestAVoteFromBeforeAnEarlierLossDoesNotOutrankALaterWinner`, `1b6b1bd` | The same. | It still fails without generations. **Narrower:** the old votes lie on a member of five, and not on a removed newcomer of three. Neither form needs the clock that orders two losses, which has [a test of its own](bugs/two-losses-shared-a-generation.md). |
 | The planted bug `loss-counts-an-earlier-copy`, `1e1163b` | Its one line is a bug by itself: a new generation makes the copy anew too. | **Weaker:** see below. |
-| `TestANodeAnswersThePeersAndClientsOfEveryRelease`, `0af47e5` | A node that starts alone tells its decisions, [which was unsafe](bug-stood-in-machine-gives-a-withdrawn-decision.md). | **Weaker:** it no longer showed that the node votes and has the decision from its recorded data alone. It does again. |
+| `TestANodeAnswersThePeersAndClientsOfEveryRelease`, `0af47e5` | A node that starts alone tells its decisions, [which was unsafe](bugs/stood-in-machine-gives-a-withdrawn-decision.md). | **Weaker:** it no longer showed that the node votes and has the decision from its recorded data alone. It does again. |
 | The same commit's test of a machine that was stood in for | The withdrawn decision. | **Weaker:** it asked for 3 s in place of 10. That is undone. |
 | The simulator's `empty-all`, `3274318` | Nothing. | **Weaker:** a new fault took its place in half of its seeds. That now follows it. |
 | `TestKnownIssueALossOverlooksANodeThatHasLeftTheCluster` and the stories near it, `2239cba` | The loss, and ten seconds between two losses. | Stricter. |
-| `TestAFrozenNodeIsHedgedInTimeWhateverCameBefore`, `2b7107f` | Nothing. | **Weaker:** [its fix was partly undone](bug-hedge-came-too-late.md), and it was made to wait 5 s after the slow answer. Its old form is back, as an expected failure. |
+| `TestAFrozenNodeIsHedgedInTimeWhateverCameBefore`, `2b7107f` | Nothing. | **Weaker:** [its fix was partly undone](bugs/hedge-came-too-late.md), and it was made to wait 5 s after the slow answer. Its old form is back, as an expected failure. |
 | `TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease`, `ab21b56` | That a removed node of 0.1.0 never dials. It did in about half of the runs, and the loss then rightly waited. | That wait, at any member, now counts as a run in which the issue did not show. Any other outcome is judged as before. The test first lets the node fall quiet for 5 s, so that the issue shows more often. |
 
 The new tests of `1b6b1bd`, `fa68a43`, `4c1acbd` and `9b275bc` fail when those fixes are undone, but for one. `TestAnOldHolderThatAcceptsALossRetiresIfItsHeirHasClaimed` is about
@@ -147,7 +147,7 @@ The test of markers in a recovery now demands the seals, and its old case is tha
 
 | what was weaker | now |
 |---|---|
-| The simulator's reader of pages ended on a stream. | It uses pages to its end, since [those say `complete`](bug-pages-were-never-complete.md). |
+| The simulator's reader of pages ended on a stream. | It uses pages to its end, since [those say `complete`](bugs/pages-were-never-complete.md). |
 | `apply.txtar` had required a repeat to leave the map's version alone, and then only that it takes one. | It must take one, to end lone votes. All else in the map must stay the same. |
 | The planted bug `probe-trusts-cache` also took out the wait for a bad sector. | It is one fault again. Seeds draw that wait as a constant. |
 | `TestALearnerIsDroppedForADeadNodesSeatOnlyIfItGetsThatSeat` asked only the planner. | It judges what a steward proposes, also beside a full disk. |
@@ -157,10 +157,10 @@ The test of markers in a recovery now demands the seals, and its old case is tha
 | | what is still eased | |
 |---|---|---|
 | 2 | The scenes at the peak that gate CI run without TLS. | Three with TLS now run as expected failures, whose safety checks gate. `audit/run` plays the rest. None gates on time. |
-| | `frozen-majority` as deployed in HTTP/1.1 gated CI on time, and now gates only on safety. | [Two attempts](bug-backlog-has-little-margin.md) left it late on a slow machine. It is an expected failure, with the same workload, seed and judge. |
-| | In seeds with a change of members, or with more nodes than a group has seats, the simulator's Go client chooses its cluster before the first fault, where it could do so during one. | With such a list a new client may now [have to wait](bug-left-over-map-chose-the-cluster.md), which is a known issue with its own test. In the other seeds it chooses under the faults again, but lists no spare machines. It is never pinned. |
-| 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. The retry tests now allow no more than their rules take: a read takes an abandoned vote up within 1.5 round trips, and a silent rival's slot after 1 s. [A shorter wait](bug-failing-links-on-slow-disks.md) caused duels. |
-| 13 | Tests of outcomes under overload went with their rules. | Those about twice the capacity are back, for full links. Their limits on waiting are missed, and are known issues. That of groups without a majority beside others is back, and [found a bug](bug-hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
+| | `frozen-majority` as deployed in HTTP/1.1 gated CI on time, and now gates only on safety. | [Two attempts](bugs/backlog-has-little-margin.md) left it late on a slow machine. It is an expected failure, with the same workload, seed and judge. |
+| | In seeds with a change of members, or with more nodes than a group has seats, the simulator's Go client chooses its cluster before the first fault, where it could do so during one. | With such a list a new client may now [have to wait](bugs/left-over-map-chose-the-cluster.md), which is a known issue with its own test. In the other seeds it chooses under the faults again, but lists no spare machines. It is never pinned. |
+| 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. The retry tests now allow no more than their rules take: a read takes an abandoned vote up within 1.5 round trips, and a silent rival's slot after 1 s. [A shorter wait](bugs/failing-links-on-slow-disks.md) caused duels. |
+| 13 | Tests of outcomes under overload went with their rules. | Those about twice the capacity are back, for full links. Their limits on waiting are missed, and are known issues. That of groups without a majority beside others is back, and [found a bug](bugs/hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
 | 9, 10 | The simulator draws no double rollback while a node may exit, and CI runs seeds 1 to 3,000. | The checker covers the first. [More seeds](../docs/simulation.md#when-a-seed-fails) are run by hand. |
 | 21 | One schedule for six machines was split. | It needs separate machines. |
 | 22 | Jobs skip on small machines. | CI's summary names each job that it skipped. |
@@ -191,22 +191,22 @@ it does not assert that a move is still pending when the group stops.
 
 ## The notice before a claim
 
-A second reader judged three changes that came with [the notice](bug-emptied-former-holder-undid-a-move.md). Each asks less than before.
+A second reader judged three changes that came with [the notice](bugs/emptied-former-holder-undid-a-move.md). Each asks less than before.
 
 - **`TestANewHolderThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim` was eased.** Its disk had hung before the move began. It was made to hang only after the test itself had delivered the notice.
   On the new core the old scene passes with three nodes, and is back for those. With five, its move did not end in a minute. That case stays eased, and its old scene is now `TestKnownIssueNoSeatMovesBesideAHungDiskAndADeadNode`.
 - **`missesNewHolder`, in `internal/model/owed.go`, is an easing.** With every seat up after reboots, the model had demanded progress. It no longer does while a node that has given notice is away.
   That wait is new, and is the price of the fix. The known issues have it.
-- **`outdates`, in the same file, drops a demand that seems to have been wrong.** The old holder may have voted under a later claim, so [its heir must wait](bug-emptied-old-holder-spoiled-an-inheritance.md).
+- **`outdates`, in the same file, drops a demand that seems to have been wrong.** The old holder may have voted under a later claim, so [its heir must wait](bugs/emptied-old-holder-spoiled-an-inheritance.md).
   It excuses the wait whether or not such a vote was cast. It was judged by reading alone.
 
 Neither change to the model touches a check of safety.
 
 ## Two tests that a fix contradicted
 
-- **The audit's `interrupted-changes`** wanted a repeated `node replace` to leave the map's text as it was. A repeat now [takes a version](bug-late-orders-undid-later-ones.md), so the scene leaves the version and the checksum out.
+- **The audit's `interrupted-changes`** wanted a repeated `node replace` to leave the map's text as it was. A repeat now [takes a version](bugs/late-orders-undid-later-ones.md), so the scene leaves the version and the checksum out.
   That asks less, but still compares every member and seat, with the version in which each was chosen. A second reader agreed.
-- **`TestAStoreDoesNotMakeItsDeletedDirectoryAgain`** forbade what [the save of a deleted directory](bug-a-deleted-directory-was-not-saved.md) does. Its concern, to write nothing beneath an empty mount point or over
+- **`TestAStoreDoesNotMakeItsDeletedDirectoryAgain`** forbade what [the save of a deleted directory](bugs/a-deleted-directory-was-not-saved.md) does. Its concern, to write nothing beneath an empty mount point or over
   another store, is now that of `TestADeletedStoreIsNotSavedBeneathTheMountPointOfItsVolume` and `TestADeletedStoreIsSavedBesideAnotherThatHasItsPlace`. A second reader found those as strict.
 
 ## Wide seals over half-retired names
@@ -219,7 +219,7 @@ Neither change to the model touches a check of safety.
 | `TestOnlyALooseMarkerMakesANameHalfRetiredAndNoLaterStepHidesIt` | four spans that cover the loose step: those two prefixes, and two ranges of names |
 
 **Both were eased.** The cases were right: a name that may have been deleted must not read as never decided. They went because the rule that passed them was undone, and that was the right choice.
-The rule [lost decisions](bug-a-seal-passed-for-a-loose-step.md) in clusters that had never run 0.2.0. What is back needs a half-done step of that release, loses no decision, and lets nobody win.
+The rule [lost decisions](bugs/a-seal-passed-for-a-loose-step.md) in clusters that had never run 0.2.0. What is back needs a half-done step of that release, loses no decision, and lets nobody win.
 After a wide seal the two kinds of cluster have the same markers, so no rule that reads only those can pass both the old cases and the new ones. One that kept the loose marker could, and was not built.
 The cases that stay are as strict as before, and the new ones hold the opposite error off.
 

@@ -49,7 +49,7 @@ judged mark did not, because no failing write of the data directory falls in its
 ## What this cannot see
 
 - A mark restored together with the data, as in a snapshot of a running machine's memory.
-- Without [the seal and the lasting counter](bug-a-copy-was-current.md), which came later: a node that runs with one mark
+- Without [the seal and the lasting counter](bugs/a-copy-was-current.md), which came later: a node that runs with one mark
   directory, then another, then the first again on a backup from that first time.
 - Whoever can write the mark's directory can forge a mark. The default one is created for the user alone. At first its
   owner was not checked if it was already there; now a node refuses one that others could write.

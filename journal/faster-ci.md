@@ -78,7 +78,7 @@ That filter has since gone, and the tests then took 226 s on two cores of a busy
 
 ## Stricter
 
-- Each use of `known.Race` has a ceiling. The ceilings of `test/deadlines` come from the worst runs in the audits and in [this entry](bug-crowd-after-an-outage.md).
+- Each use of `known.Race` has a ceiling. The ceilings of `test/deadlines` come from the worst runs in the audits and in [this entry](bugs/crowd-after-an-outage.md).
 - errcheck and exhaustive found some 140 places beyond the lists in `tools`. Three mattered, all in test tools: a snapshot that could leave its node paused, a thread that could stay pinned,
   and the Raft example, which would have exited 0 after a doubtful search.
 - The job `chaos` plays 24 seeds on any machine. It had played fewer below 32 cores.

@@ -5,10 +5,10 @@ In four cases the tools guessed, and so dropped decisions or called deleted name
 
 | case | before | now |
 |---|---|---|
-| [A backup that only 0.2.0 wrote](bug-tools-took-a-loose-step-for-all-groups.md) holds such a name. | The restore left it out. | It loads nothing until the backup has asked the groups, or `--undated-names` is given. |
-| [Only a minority of a group's disks is left,](bug-silence-passed-for-a-missed-step.md) and none has the step. | The plan guessed from the disks' other groups, and could err either way. | It asks for more disks, or for that flag. The guess is deleted. |
-| [An export of one part](bug-one-part-shut-out-the-others.md) has the step. | `apply` retired the other parts' names, unless this part had kept one. | `apply` is refused before any change, whatever the part holds. `close` says that no part is missing. |
-| [A wider seal](bug-later-seal-hid-half-retired-names.md) follows an import or a restore of the step. | Deleted names read as never decided. | The node refuses the seal until the step is finished. An input that has both asks for the flag. |
+| [A backup that only 0.2.0 wrote](bugs/tools-took-a-loose-step-for-all-groups.md) holds such a name. | The restore left it out. | It loads nothing until the backup has asked the groups, or `--undated-names` is given. |
+| [Only a minority of a group's disks is left,](bugs/silence-passed-for-a-missed-step.md) and none has the step. | The plan guessed from the disks' other groups, and could err either way. | It asks for more disks, or for that flag. The guess is deleted. |
+| [An export of one part](bugs/one-part-shut-out-the-others.md) has the step. | `apply` retired the other parts' names, unless this part had kept one. | `apply` is refused before any change, whatever the part holds. `close` says that no part is missing. |
+| [A wider seal](bugs/later-seal-hid-half-retired-names.md) follows an import or a restore of the step. | Deleted names read as never decided. | The node refuses the seal until the step is finished. An input that has both asks for the flag. |
 
 ## Options
 
@@ -43,7 +43,7 @@ A seal that was made under 0.3.0, or one that `--undated-names=keep` brings in, 
 
 The cost falls on clusters that never had such a step: a sealed name without a date reads as retired once the watermark has passed it, as its dated neighbours do. Decisions and open names are as before.
 
-[An earlier try](bug-a-seal-passed-for-a-loose-step.md) at this lost decisions, since exports wrote the loose span and imports took *retired* for an order. Now only the answer to a client changes.
+[An earlier try](bugs/a-seal-passed-for-a-loose-step.md) at this lost decisions, since exports wrote the loose span and imports took *retired* for an order. Now only the answer to a client changes.
 An import and a seal's sweep still see *sealed*. An export of a longer prefix carries the strict watermark, which is true, and from which the next cluster answers in the same way.
 With five real nodes of 0.3.0, a name read as sealed at each. It read as retired after the upgrade, two exports of parts, a restore and a recovery.
 

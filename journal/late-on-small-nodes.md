@@ -43,7 +43,7 @@ It now refuses as a node does, unless a live node still has the call. Before, 8 
 
 ## Half-closed requests
 
-A late node dropped the requests of closed connections unread, [to clear a backlog sooner](bug-backlog-shared-the-processor.md). After a freeze of 12 s that took 4.4 and 5.1 s with the rule,
+A late node dropped the requests of closed connections unread, [to clear a backlog sooner](bugs/backlog-shared-the-processor.md). After a freeze of 12 s that took 4.4 and 5.1 s with the rule,
 and 4.2 and 5.0 s without. The rule is deleted.
 
 ## Large calls ahead of small ones

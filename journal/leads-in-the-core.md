@@ -4,9 +4,9 @@ Model-run tests of 0.2.0 left these suspicions.
 
 | lead | result |
 |---|---|
-| A disk can forget without a new epoch: an empty spare whose seat comes back, a new holder or a founder put back to before it joined, or a former holder that is declared lost. | True in the core, all four, and [mended](bug-old-pages-gave-two-winners.md). Each has a story. |
+| A disk can forget without a new epoch: an empty spare whose seat comes back, a new holder or a founder put back to before it joined, or a former holder that is declared lost. | True in the core, all four, and [mended](bugs/old-pages-gave-two-winners.md). Each has a story. |
 | After a seat goes back and moves on twice, a whole disk says that it never joined. | True in the core, and mended with them: `a_whole_disk_is_waited_for_after_its_seat_has_moved_on_twice`. |
-| `check --seal --each` never sweeps a half-done vote. | True, and [mended](bug-ladder-lacked-pairs.md): `TestAHalfDoneVoteIsSweptThoughEachProposerHasItsOwnRetries`. |
+| `check --seal --each` never sweeps a half-done vote. | True, and [mended](bugs/ladder-lacked-pairs.md): `TestAHalfDoneVoteIsSweptThoughEachProposerHasItsOwnRetries`. |
 | Two runs of a load under random faults stopped with two forgetful disks. | No bug was found: see below. |
 
 ## The stops with two forgetful disks
@@ -17,7 +17,7 @@ A vouch ended each stop, and no answer was wrong. With two lost disks of five an
 
 ## A report of suspects after a vouch
 
-[A first decision that survives only as a vote](bug-withdrawn-decision-after-settle.md#what-no-protocol-can-mend) looks like a proposal that lost. The idea was to list such votes, but only for the seats that a vouch had done without.
+[A first decision that survives only as a vote](bugs/withdrawn-decision-after-settle.md#what-no-protocol-can-mend) looks like a proposal that lost. The idea was to list such votes, but only for the seats that a vouch had done without.
 We built that as a trial, beside a second probe, and ran `TestKnownIssueADecisionThatSurvivesOnlyAsAVoteIsNoConflict` twelve times.
 
 | who compares a vote with the decision | runs in which it saw one |
@@ -31,7 +31,7 @@ Neither would change an answer.
 
 ## A notice that outlives its move
 
-A model-run test suspected that rebooted replicas wait for ever for [a new holder that gave notice](bug-emptied-former-holder-undid-a-move.md) and then lost its seat. They do not.
+A model-run test suspected that rebooted replicas wait for ever for [a new holder that gave notice](bugs/emptied-former-holder-undid-a-move.md) and then lost its seat. They do not.
 A grant is never called off, so the seat has a later holder, whose notice or claim replaces the old notice. And the skipped holder stays a member and keeps its replica, so its own pull or `node lost` ends the wait too.
 `TestANoticeIsNotWaitedForOnceItsSeatHasMovedOn` plays these. The checker cannot judge it, since its model excuses a wait for any node that has given notice.
 
@@ -46,12 +46,12 @@ copies the holder that the map names before it, and counts as rebooted. `TestKno
 2. a and f decide x. Then a is put back, unnoticed.
 3. h passes over g and copies c. So a, b and h count as three whole disks, and decide y.
 
-Without the change they refuse. Nothing tells h that f came between, since `Succession.Former` has one term. [An earlier design](bug-removed-newcomer-counted-as-dead.md) kept two, in every header and page.
+Without the change they refuse. Nothing tells h that f came between, since `Succession.Former` has one term. [An earlier design](bugs/removed-newcomer-counted-as-dead.md) kept two, in every header and page.
 Nodes of 0.2.0 do not keep the second, and we did not bring it back for a wait that a vouch ends. The trial was dropped.
 
 ## Copying a fifth whose disk hangs
 
-The [sketch](bug-waiting-after-reboots.md#why-no-protocol-can-do-better) was that such a node spoils its rollback counter, and then serves pages without flushing the claims. We tried it in the core, where a reboot stood for a restart with a spoilt counter.
+The [sketch](bugs/waiting-after-reboots.md#why-no-protocol-can-do-better) was that such a node spoils its rollback counter, and then serves pages without flushing the claims. We tried it in the core, where a reboot stood for a restart with a spoilt counter.
 
 | a voter serves pages past the flush gate | sampled at three replicas, with a lost disk |
 |---|---|

@@ -8,7 +8,7 @@ All figures are from three cores of a busy machine, which the nodes and the clie
 
 ## The cluster
 
-Each package had some 90 lines that chose a cluster from what its endpoints said. [That rule](bug-two-clusters-one-client.md) had been mended several times, and still left two known issues. The id now comes from the
+Each package had some 90 lines that chose a cluster from what its endpoints said. [That rule](bugs/two-clusters-one-client.md) had been mended several times, and still left two known issues. The id now comes from the
 credential or a setting, and that code is deleted.
 
 ## Renewal, and one identity
@@ -62,7 +62,7 @@ One run on a busy machine cannot tell the differences in the first two columns f
 and each waits a quarter of a second for its turn. The client needs no setting, and is not told the rate.
 
 **Hedges.** Never to hedge a large part would make a frozen node cost it 4 to 11 s. Instead a part begins at 128 KiB, grows only if it was quick, and has up to 0.6 s more before its hedge.
-That mends [the full uplink](bug-hedges-fill-an-uplink.md). The cost is that a frozen node delays a part of 1,000 calls by those 0.6 s more.
+That mends [the full uplink](bugs/hedges-fill-an-uplink.md). The cost is that a frozen node delays a part of 1,000 calls by those 0.6 s more.
 
 ## Not shown
 

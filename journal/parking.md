@@ -3,7 +3,7 @@
 ## The problem
 
 Thirty nodes in three zones were rebooted a zone at a time, while one machine was dead. The first zone stopped 33 of 200 groups until an operator vouched
-for disks. After a loss of power, each machine that stayed dark cost three `vouch` commands. [No protocol can do better](bug-waiting-after-reboots.md#why-no-protocol-can-do-better)
+for disks. After a loss of power, each machine that stayed dark cost three `vouch` commands. [No protocol can do better](bugs/waiting-after-reboots.md#why-no-protocol-can-do-better)
 for a reboot that comes unannounced. But most reboots are announced.
 
 ## Parking

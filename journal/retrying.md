@@ -324,6 +324,6 @@ Through the Go client it was clean, once on each.
 ## The commits behind the published figures
 
 Beyond the bound, it is the slots of a failed home that suffer first. With all five up and three to five disks at 450 ms a flush, 100 simulated
-runs missed no answer. With one down and four at 450 ms, [one run on real nodes](bug-one-deadline.md) at 150 slots a second missed none of 8,870. At the
+runs missed no answer. With one down and four at 450 ms, [one run on real nodes](bugs/one-deadline.md) at 150 slots a second missed none of 8,870. At the
 peak such disks [can still cost answers](../docs/known-issues.md). The table is of three runs each at `41792d7`, without TLS, of
 `verdict bench far-slow-disks --patience 3s` and [two variants of it](retrying.md#the-bound-on-slow-disks).

@@ -90,7 +90,7 @@ That is 6 µs in place of 29. Fewer bytes and less garbage should save 3 more, w
 
 ## The log
 
-A vote is logged from the run's bytes, as today's `OpNew`. A decision is still logged whole, because [a salvage must find it when its vote is damaged](bug-salvage-of-a-damaged-vote.md), and that was measured to cost 2% at most.
+A vote is logged from the run's bytes, as today's `OpNew`. A decision is still logged whole, because [a salvage must find it when its vote is damaged](bugs/salvage-of-a-damaged-vote.md), and that was measured to cost 2% at most.
 In memory it shares the vote's bytes. So runs need no new format and no migration, and a log does not show whether a slot came in a run.
 A format with one record for a run and one for its marks is worth having only with the third design. Its marks would have to repeat the run, or rest on it for two seconds at most, as large decisions do.
 

@@ -89,7 +89,7 @@ Each identity has a registry of its own, so `/metrics` can go on taking any cred
 | `c95de61` | 3.5, 3.1, 2.6 | 22, 3.1, 6.2 | 34, 42, 3.4 |
 
 We suspect `83e3386`, and have not shown it: it has every connection's input wait in one line, the flooder's included, and halved
-the threads of a small node. [A cause that fits](bug-flood-began-unpaced.md) has since been found and mended.
+the threads of a small node. [A cause that fits](bugs/flood-began-unpaced.md) has since been found and mended.
 
 ## Wrong guesses
 
@@ -99,7 +99,7 @@ the threads of a small node. [A cause that fits](bug-flood-began-unpaced.md) has
 
 The table of floods was first published in `fee3e98`. **Later this became worse.** At `c95de61` the tenant's p99 was 22, 3.1 and 6.2 ms beside the 1,000 callers over HTTP/2,
 and 34, 42 and 3.4 ms beside the 8,000, against 2.6 to 3.5 alone. None of its calls was missed in the one run that counted them.
-[One cause](bug-flood-began-unpaced.md) has been mended since, and these figures have not been taken again.
+[One cause](bugs/flood-began-unpaced.md) has been mended since, and these figures have not been taken again.
 
 ## The table that the manual had
 

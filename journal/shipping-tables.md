@@ -8,7 +8,7 @@ A wiped node with two cores and no load took 276 s for 31 million records. Each 
 written. At that rate a billion take hours, and a group has one copy fewer meanwhile.
 
 The pace of copying was a set of rules that had each mended one bug: a race between two sources, a count of returns to a source, two budgets for waste, a gauge of floods,
-three timeouts and a poll of every seat that did not vote. [One bug](bug-catch-up-stays-with-a-slow-source.md) was still open.
+three timeouts and a poll of every seat that did not vote. [One bug](bugs/catch-up-stays-with-a-slow-source.md) was still open.
 
 ## What is shipped
 

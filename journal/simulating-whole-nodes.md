@@ -166,7 +166,7 @@ At `384a4eb` they covered 620 hours, and three failed, all on promise 4. None is
 ## The commits behind the published figures
 
 **Seeds 1 to 100,000 were not all clean.** At `384a4eb` they covered 620 simulated hours, with no wrong answer and nothing lost.
-[Three missed promise 4](simulating-whole-nodes.md#the-third-100000). The causes of [44721](bug-catch-up-slept.md) and
-[3227](bug-status-counted-hung-disks.md) are mended. In 95462 rebooted nodes [had to wait](bug-waiting-after-reboots.md#why-no-protocol-can-do-better)
+[Three missed promise 4](simulating-whole-nodes.md#the-third-100000). The causes of [44721](bugs/catch-up-slept.md) and
+[3227](bugs/status-counted-hung-disks.md) are mended. In 95462 rebooted nodes [had to wait](bugs/waiting-after-reboots.md#why-no-protocol-can-do-better)
 for a fifth whose store was slow to open, and such seeds still fail. So many seeds have not been run since.
-Some 2,000 further ones at `5c29f86` had [one late call](bug-cut-during-a-partial-partition.md), and some 10,000 at `2b7107f` broke no promise.
+Some 2,000 further ones at `5c29f86` had [one late call](bugs/cut-during-a-partial-partition.md), and some 10,000 at `2b7107f` broke no promise.

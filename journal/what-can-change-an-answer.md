@@ -41,8 +41,8 @@ stopped. Each now has a test.
 
 ## Left, and known
 
-- **A digest is a sum of 128-bit hashes.** That is safe against chance, but colliding sets can be computed. That is [mended](bug-colliding-digests.md).
-- **A cluster file with a later version was believed,** if its fingerprint and number of groups fit. That is [mended](bug-edited-cluster-file.md).
+- **A digest is a sum of 128-bit hashes.** That is safe against chance, but colliding sets can be computed. That is [mended](bugs/colliding-digests.md).
+- **A cluster file with a later version was believed,** if its fingerprint and number of groups fit. That is [mended](bugs/edited-cluster-file.md).
 - **Random ids repeat if a process is cloned,** as by a snapshot of a machine's memory. That is already listed as undetectable.
 
 ## Wrong guesses

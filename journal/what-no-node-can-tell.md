@@ -7,7 +7,7 @@ put back to that moment: the same bytes, inodes, devices and counters. All five 
 Only storage that is never put back tells them apart, which is what `--sync-rollback-counter` on such a device is. Four or five put back are no different.
 
 **Files written over in place, after a kill.** A tool that writes each file's bytes back and truncates none leaves every inode and length as they were at the moment
-of the backup, and `chown` then covers the times. Only a name can show that, and [one changes every ten seconds](bug-restored-in-place.md). Within those, only the lasting counter can tell.
+of the backup, and `chown` then covers the times. Only a name can show that, and [one changes every ten seconds](bugs/restored-in-place.md). Within those, only the lasting counter can tell.
 
 **Disks that drop a confirmed flush** are put back by each loss of power, to a moment that they choose.
 

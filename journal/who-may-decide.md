@@ -29,7 +29,7 @@ won" too.
 | hash identity and key together | fits the old limit, but `inspect` and `export` could no longer say who won |
 | **`IDENTITY:KEY`** | the core is untouched; import's limit on a key rose by 64 bytes |
 
-The price: a win from before TLS was turned on has no identity, which its retry [needs a rule for](bug-retry-across-tls.md).
+The price: a win from before TLS was turned on has no identity, which its retry [needs a rule for](bugs/retry-across-tls.md).
 
 ## Smaller choices
 

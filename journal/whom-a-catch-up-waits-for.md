@@ -1,7 +1,7 @@
 # Whom a catch-up waits for
 
-Three decisions below were later reversed: [no timer passes over a seat](bug-a-pause-changed-an-answer.md), [a new holder copies the old one](bug-hand-over-stalled-groups.md),
-and [an accepted loss keeps its own order](bug-accepted-loss-depended-on-order.md).
+Three decisions below were later reversed: [no timer passes over a seat](bugs/a-pause-changed-an-answer.md), [a new holder copies the old one](bugs/hand-over-stalled-groups.md),
+and [an accepted loss keeps its own order](bugs/accepted-loss-depended-on-order.md).
 
 ## The problem
 

@@ -30,7 +30,7 @@ writes, a slot may be decided twice. Bringing the other nodes back is always saf
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask for confirmation")
 	// --also lets a seat that is changing hands vote again. It is off since a vouch for the old holder's disk, if that was rolled
-	// back, can decide a slot twice. Give it when the 503 names it (journal/bug-vouch-covered-another-disk.md).
+	// back, can decide a slot twice. Give it when the 503 names it (journal/bugs/vouch-covered-another-disk.md).
 	cmd.Flags().StringSliceVar(&also, "also", nil, "vouch for the disks of these `nodes` too, whose seats the node is taking over")
 	nodes.addFlags(cmd)
 	return cmd

@@ -63,7 +63,7 @@ two minutes. To keep the decisions, run 'verdict seal' and 'verdict export' firs
 	})
 	cmd.Flags().StringVar(&o.before, "before", "", "only the names under PREFIX whose bytes sort before this whole `NAME`; a/10 sorts before a/9")
 	// --fixed-width lets a bound such as invoice/500000 pass. It is off since invoice/1000000 would be retired too. Give it
-	// only if the numbers never get more digits (journal/bug-byte-order-retired-later-numbers.md).
+	// only if the numbers never get more digits (journal/bugs/byte-order-retired-later-numbers.md).
 	cmd.Flags().BoolVar(&o.fixedWidth, "fixed-width", false, "with --before, the numbers in the names never get more digits than in NAME, though it has no leading zero")
 	cmd.Flags().BoolVar(&o.slot, "slot", false, "the argument is the name of one slot, and no prefix")
 	cmd.MarkFlagsMutuallyExclusive("before", "slot", "all")

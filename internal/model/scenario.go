@@ -78,13 +78,13 @@ type Scenario struct {
 	// See moving-a-seat.md.
 	Back bool
 	// Claimed narrows Move: that node has claimed the seat before the search begins, and nobody has heard of that yet.
-	// See bug-calms-during-a-move.md.
+	// See bugs/calms-during-a-move.md.
 	Claimed bool
 	// Redirect adds a further node, to which a later map gives that seat, while the first new holder lives on.
-	// See bug-hand-over-stalled-groups.md.
+	// See bugs/hand-over-stalled-groups.md.
 	Redirect bool
 	// Crossing adds a further node, which takes over the second seat at the same time.
-	// See bug-hand-over-stalled-groups.md.
+	// See bugs/hand-over-stalled-groups.md.
 	Crossing bool
 	// Unfit lets a new holder that has yet to claim take any one seat for unfit, from any moment to any other.
 	// See two-machines-under-one-name.md.
@@ -119,10 +119,10 @@ type Scenario struct {
 	// No entry.
 	Vouches bool
 	// Trusted starts every node with an operator's standing word for its disk.
-	// See bug-trust-missed-a-hand-over.md.
+	// See bugs/trust-missed-a-hand-over.md.
 	Trusted bool
 	// Reticent has a disk that counts for nothing withhold its claim until it can catch up, and a new holder give notice, as in a server. Without it a claim may show at any time.
-	// See bug-boot-without-volumes.md.
+	// See bugs/boot-without-volumes.md.
 	Reticent bool
 	// Snapshots narrows DiskLosses to the last nodes. Each goes back to the start of the search, once and unnoticed.
 	// See whom-a-catch-up-waits-for.md.
@@ -159,13 +159,13 @@ type Scenario struct {
 	// See sealing-and-retiring.md.
 	Seal bool
 	// TwoSpans lets a replica close another span too, which holds no slot and must not count for the first.
-	// See bug-ladder-lacked-pairs.md.
+	// See bugs/ladder-lacked-pairs.md.
 	TwoSpans bool
 	// Floor starts with a floor on a majority of the disks, and on one of them a vote from below it.
-	// See bug-ladder-lacked-pairs.md.
+	// See bugs/ladder-lacked-pairs.md.
 	Floor bool
 	// Conflict starts with a majority that knows the first slot to have been decided twice.
-	// See bug-ladder-lacked-pairs.md.
+	// See bugs/ladder-lacked-pairs.md.
 	Conflict bool
 	// Retire lets a majority of the replicas retire the first slot at any time, and each that hears of it delete the record.
 	// See sealing-and-retiring.md.
@@ -189,7 +189,7 @@ type Scenario struct {
 	// See finding-deep-bugs.md.
 	Twins bool
 	// Owners makes twins differ in their identities, where they would in their keys.
-	// See bug-ladder-lacked-pairs.md.
+	// See bugs/ladder-lacked-pairs.md.
 	Owners bool
 	// Paged copies a record at a time, with real cursors, summaries and probes, from a
 	// disk that may show a batch before it is durable.

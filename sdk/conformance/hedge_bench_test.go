@@ -13,7 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
-// These two pull the delay of a hedge in opposite directions (journal/bug-hedge-came-too-late.md). Run them with -benchtime 1x.
+// These two pull the delay of a hedge in opposite directions (journal/bugs/hedge-came-too-late.md). Run them with -benchtime 1x.
 
 // keepReading has each driver read one slot after another, and returns how many reads there were, and how many of those were late.
 func keepReading(drivers []*driver, lasts time.Duration) (reads, late float64) {

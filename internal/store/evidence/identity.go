@@ -32,7 +32,7 @@ import (
 //
 // A rename, a reboot and a remount change none of this. chown -R and its kin change the time of change, and only that,
 // of the identity file and the logs alike. A mistake in either direction is bounded: a sound disk catches up, and a copy that
-// passes is left to the rollback counter and to the other replicas. journal/bug-a-copy-was-current.md has the trials.
+// passes is left to the rollback counter and to the other replicas. journal/bugs/a-copy-was-current.md has the trials.
 
 const (
 	identityPrefix = "SEAL-" // and the number of the commit that first records it
