@@ -166,7 +166,20 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 
 ## Bugs
 
-Each bug has [a short entry of its own](bugs/README.md).
+Each bug has [a short entry of its own](bugs/README.md). These cover several:
+
+- [Tests that had been eased, and what became of each](eased-tests.md)
+- [Suspicions about 0.2.0 and its fixes, and what became of each](leads.md)
+- [What no node can tell](what-no-node-can-tell.md)
+- [Stamps: survivors disprove a disk that was put back](stamps.md)
+- [Leads in the core](leads-in-the-core.md)
+- [What a half-done step of 0.2.0 leaves in doubt is refused](half-done-steps-are-refused.md)
+- [An import decided lines of a file that it then refused](an-import-checks-first.md)
+- [An import guessed an owner, and took half an export for all](an-import-guesses-nothing.md)
+- [The last late calls on small nodes](late-on-small-nodes.md)
+- [Late after a freeze: the recorder or the nodes?](late-after-a-freeze.md)
+- [Defragmenters and fast commits do not fool the evidence](defragmenters-and-fast-commits.md)
+- [What the fixes for 0.3.0 cost, timed together](cost-of-the-fixes.md)
 
 ## Words
 

@@ -60,8 +60,6 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A flood in HTTP/2 was begun before it was slowed](flood-began-unpaced.md)
 - [The judge excused breaches](judge-excused-breaches.md)
 - [The rig caused some of the misses that it reported](rig-caused-misses.md)
-- [Tests that had been eased, and what became of each](../eased-tests.md)
-- [Suspicions about 0.2.0 and its fixes, and what became of each](../leads.md)
 - [A stale address made a map that nobody could read](stale-address-spoils-the-map.md)
 - [Removing a new node that never came could hang](removal-never-ends.md)
 - [Go's `once` recorded a deadline as a failure](once-records-deadline-as-failure.md)
@@ -106,9 +104,6 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [An old holder that was emptied spoiled what had been copied from it](emptied-old-holder-spoiled-an-inheritance.md)
 - [A late page of 0.2.0 counted in a catch-up](late-page-of-the-last-release.md)
 - [A start on an empty directory erased the lasting counter](empty-start-erased-the-lasting-counter.md)
-- [What no node can tell](../what-no-node-can-tell.md)
-- [Stamps: survivors disprove a disk that was put back](../stamps.md)
-- [Leads in the core](../leads-in-the-core.md)
 - [A resumed snapshot of memory passed for a freeze](resume-passed-for-a-freeze.md)
 - [A stranger took a node to 3 GiB](stranger-takes-memory.md)
 - [Headers that were completed at once outran the watch on memory](parsers-outran-the-watch.md)
@@ -124,9 +119,6 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A violation with an empty message had no trace](empty-message-has-no-trace.md)
 - [The stateless search overran its budget](stateless-overruns-budget.md)
 - [A handler that never returned hung every search](endless-handler.md)
-- [What a half-done step of 0.2.0 leaves in doubt is refused](../half-done-steps-are-refused.md)
-- [An import decided lines of a file that it then refused](../an-import-checks-first.md)
-- [An import guessed an owner, and took half an export for all](../an-import-guesses-nothing.md)
 - [An export lacked decisions, and exited 0](two-exports-one-file.md)
 - [`--resume` took up an older export](resume-took-up-an-older-export.md)
 - [A store without its logs passed for sound](a-lost-log-passed-for-sound.md)
@@ -158,8 +150,6 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A woken node did other work while it owed answers](backlog-shared-the-processor.md)
 - [The backlog of a freeze is cleared with little to spare](backlog-has-little-margin.md)
 - [A new node is late as it starts under the peak](new-node-is-late.md)
-- [The last late calls on small nodes](../late-on-small-nodes.md)
-- [Late after a freeze: the recorder or the nodes?](../late-after-a-freeze.md)
 - [A node that was stopped lost the map that it had just learned](stop-lost-the-newest-map.md)
 - [Text was taken for base64 in the older batch](text-taken-for-base64.md)
 - [Java returned part of a value](part-of-a-value.md)
@@ -384,7 +374,6 @@ Found in release 0.2.0:
 - [A start passed over a store that was saved where a deleted link led](start-passed-over-the-last-resort.md)
 - [A save on a small disk waited for ever](save-waited-on-a-small-disk.md)
 - [The systemd unit hid the count of resumes](the-unit-hid-the-count-of-resumes.md)
-- [Defragmenters and fast commits do not fool the evidence](../defragmenters-and-fast-commits.md)
 - [A spare kept retired values in its damaged files](a-spare-kept-its-damaged-files.md)
 - [A watch and a listing stayed with a node that was cut off](watch-and-list-stay-with-a-cut-off-node.md)
 - [`verdict watch` skipped decisions in sockets, after torn lines, and with an emptied cursor file](watch-output.md)
@@ -427,7 +416,6 @@ Found in release 0.2.0:
 - [A deleted identity's certificate came back with its name](deleted-identity-came-back.md)
 - [A read that offered an upgrade got `502` behind HAProxy](upgrade-header-behind-haproxy.md)
 
-[What those fixes cost](../cost-of-the-fixes.md) was timed for all together.
 - [The race detector crashed now and then in tests on a fake clock](race-detector-crashes-in-a-bubble.md)
 - [An identity's batches kept its renewals unread](batches-paused-the-renewals.md)
 - [A flood without a credential got a turn for each connection](strangers-took-the-turns.md)
