@@ -34,7 +34,7 @@ const linkStep = 16 << 10
 var bursts = sync.Pool{New: func() any { return new(Burst) }}
 
 // Burst begins a burst.
-func (n *Node) Burst() *Burst { return n.burstIn(n.mesh.Outbox.BeginBurst()) }
+func (n *Node) Burst() *Burst { return n.burstIn(n.mesh.Outbox.Begin()) }
 
 // burstIn begins a burst within an output batch. It must be left before that ends.
 func (n *Node) burstIn(out *mesh.Batch) *Burst {

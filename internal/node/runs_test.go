@@ -150,36 +150,6 @@ func TestAReadInARunIsRefusedOnceItsMajorityHasGone(t *testing.T) {
 	})
 }
 
-func TestCallsThatComeOneByOneShareRunsWhileOutputIsHeld(t *testing.T) {
-	const distance, calls = 20 * time.Millisecond, 200
-	onLongWires(t, 3, 12, distance, func(t *testing.T, w *wired) {
-		w.settle(w.all())
-		w.expect(0, propose("decided", "key", "value"), node.Won, "value")
-		time.Sleep(time.Second)
-		var answers sync.WaitGroup
-		proposal := values(10)
-		for i := range calls {
-			answers.Add(1)
-			w.members[0].Submit(proposal(i), func(r node.Result) {
-				if r.Outcome != node.Won {
-					t.Errorf("call %d was told %+v", i, r)
-				}
-				answers.Done()
-			})
-			time.Sleep(50 * time.Microsecond)
-		}
-		began := time.Now()
-		if w.expect(0, propose("decided", "key", "value"), node.Won, "value"); time.Since(began) > 0 {
-			t.Errorf("a known decision waited for %v", time.Since(began))
-		}
-		time.Sleep(distance / 4)
-		if slots, runs := w.counter("verdict_run_slots_total", 0), w.members[0].Replicas().OpenRuns(); runs == 0 || runs > calls/3/4 {
-			t.Errorf("%v slots in all have gone in runs, and those of 10 ms took %d", slots, runs)
-		}
-		answers.Wait()
-	})
-}
-
 func TestAProposalGoesInARunThoughAReadOfItsSlotComesJustBefore(t *testing.T) {
 	onWires(t, 3, 12, func(t *testing.T, w *wired) {
 		w.settle(w.all())

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -33,14 +32,6 @@ func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 	if h != nil {
 		h.repair.NoteCaller()
 	}
-	if len(asks) < Run && out.IsHeld() {
-		rs.postponeNew(out, h, asks)
-	} else {
-		h.askAll(out, asks, false)
-	}
-}
-
-func (h *host) askAll(out *mesh.Batch, asks []Ask, areNew bool) {
 	proposalsFirst(asks)
 	runs := h.makeRuns(out, asks)
 	defer runs.end()
@@ -48,7 +39,7 @@ func (h *host) askAll(out *mesh.Batch, asks []Ask, areNew bool) {
 	defer w.release()
 	for i := range asks {
 		if i%Run == 0 {
-			w.warmAsks(h, asks[i:min(i+Run, len(asks))], areNew)
+			w.warmAsks(h, asks[i:min(i+Run, len(asks))])
 		}
 		a := &asks[i]
 		if g := w.groups[i%Run]; g.enterFor(out) {
@@ -81,43 +72,6 @@ func proposalsFirst(asks []Ask) {
 	}
 }
 
-// postponed are requests for new slots that wait for the outbox's next writes. Their messages would have had to wait as long,
-// and this way the calls of many quiet connections share one run.
-type postponed struct {
-	replicas    *Replicas
-	mu          sync.Mutex
-	asks, spare []Ask
-}
-
-// postponeNew postpones the requests that could go in a run. Any other may be answered at once, or join a round.
-func (rs *Replicas) postponeNew(out *mesh.Batch, h *host, asks []Ask) {
-	later := asks[:0]
-	for i := range asks {
-		a := &asks[i]
-		g := h.group(a.Group)
-		if !g.enterFor(out) {
-			out.Answer(a.Ticket, replica.Refused, "")
-			continue
-		}
-		if g.isNew(a.Slot) && !a.Large() {
-			later = append(later, *a)
-		} else {
-			g.take(out, &a.Request, a.Ticket)
-		}
-		g.leave(out)
-	}
-	if p := &rs.postponed; len(later) > 0 {
-		p.mu.Lock()
-		p.replicas, p.asks = rs, append(p.asks, later...)
-		full := len(p.asks) >= replica.MaxRunSlots/2
-		if p.mu.Unlock(); full {
-			p.Resume(out)
-		} else {
-			out.Postpone(p)
-		}
-	}
-}
-
 // tells reports whether the replica would answer for a slot at once, and may. The group must be entered.
 func (g *group) tells(slot string) bool { return g.replica.Knows(slot) && g.voters.MayTell(g.replica) }
 
@@ -125,19 +79,6 @@ func (g *group) tells(slot string) bool { return g.replica.Knows(slot) && g.vote
 func (g *group) isNew(slot string) bool {
 	record, known := g.replica.Record(slot)
 	return known && !record.Decided && record == paxos.Record{} && g.replica.Voting() && g.open.Find(slot) < 0
-}
-
-// Resume implements mesh.Postponed.
-func (p *postponed) Resume(out *mesh.Batch) {
-	p.mu.Lock()
-	asks, h := p.asks, p.replicas.host.Load()
-	p.asks, p.spare = p.spare, nil
-	p.mu.Unlock()
-	h.askAll(out, asks, true)
-	clear(asks)
-	p.mu.Lock()
-	p.spare = asks[:0]
-	p.mu.Unlock()
 }
 
 // take hands a request to the replica, now or once its record is in memory.

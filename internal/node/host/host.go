@@ -37,8 +37,6 @@ type Replicas struct {
 	opened  chan struct{} // closed when the first opening has ended
 	openErr error         // of that opening
 	noRoom  atomic.Bool   // the latest opening failed for a full disk
-
-	postponed postponed
 }
 
 // openPatience is how long a starting node waits for its store. After that it starts without, and forwards

@@ -107,8 +107,8 @@ func (w *warmed) warmRun(h *host, kind replica.Kind, slots []*replica.RunSlot) {
 	}
 }
 
-// warmAsks prepares for some requests. Unless they are known to be for new slots, the reads are expected to find records.
-func (w *warmed) warmAsks(h *host, asks []Ask, areNew bool) {
+// warmAsks prepares for some requests. The reads are expected to find records.
+func (w *warmed) warmAsks(h *host, asks []Ask) {
 	for i := range asks {
 		w.groups[i] = h.group(asks[i].Group)
 	}
@@ -118,7 +118,7 @@ func (w *warmed) warmAsks(h *host, asks []Ask, areNew bool) {
 	for i, g := range groups {
 		switch {
 		case g == nil:
-		case asks[i].Propose || areNew: // see mayUse
+		case asks[i].Propose: // see mayUse
 			prefetch.Start(&g.shorthand, shorthandFront)
 			prefetch.Start(g.replica.Epoch(), unsafe.Sizeof(replica.Epoch{}))
 			g.copying.Warm()
@@ -128,7 +128,7 @@ func (w *warmed) warmAsks(h *host, asks []Ask, areNew bool) {
 	}
 	store.Warm(reads)
 	w.warmNew(len(asks), func(i int) string {
-		if asks[i].Propose || areNew {
+		if asks[i].Propose {
 			return asks[i].Slot
 		}
 		return ""

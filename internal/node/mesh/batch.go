@@ -39,9 +39,7 @@ type Batch struct {
 	delivered     int           // how many of those have been made
 	flusher       Flusher       // set if it has urgent work
 	flushed       time.Duration // how long the flush took whose replies these are, if any
-	postponed     Postponed
-	timed         bool // the outbox's timer has begun it
-	burst         bool // see BeginBurst
+	timed         bool          // the outbox's timer has begun it
 }
 
 // pack is the small messages for one node.
@@ -94,14 +92,6 @@ func (o *Outbox) Begin() *Batch {
 	out := outputBatches.Get().(*Batch)
 	out.outbox, out.open = o, &o.open[o.waits.Load()%2]
 	out.open.Add(1)
-	return out
-}
-
-// BeginBurst is Begin for a batch that may resume postponed work, and so enter any group, as it ends. So may those of a flush and
-// of the outbox's timer. No other does, since a batch that only sends may end inside a group.
-func (o *Outbox) BeginBurst() *Batch {
-	out := o.Begin()
-	out.burst = true
 	return out
 }
 
@@ -205,18 +195,6 @@ func (out *Batch) NeedFlush(f Flusher) { out.flusher = f }
 // Flushed says that the output batch holds the replies of a flush, which took so long.
 func (out *Batch) Flushed(took time.Duration) { out.flushed = max(took, 1) }
 
-// Postponed is work whose only output is messages and writes, and which is cheaper if it is done together.
-type Postponed interface {
-	// Resume is called with no lock held.
-	Resume(*Batch)
-}
-
-// IsHeld reports whether the outbox would hold the batch's messages, if it ended now.
-func (out *Batch) IsHeld() bool { return out.outbox.isHolding() }
-
-// Postpone has work resumed in the batch, this or a later one, with which held output leaves. A node has only one such kind of work.
-func (out *Batch) Postpone(work Postponed) { out.postponed = work }
-
 func (out *Batch) deliverAnswers() {
 	// A refusal makes its call try elsewhere, which may add to out.answers.
 	for out.delivered < len(out.answers) {
@@ -231,10 +209,6 @@ func (out *Batch) deliverAnswers() {
 // End lets the output batch's output go. It must be called with no lock held, unless the batch has only sent messages.
 func (out *Batch) End() {
 	out.deliverAnswers()
-	for work := out.outbox.dueWork(out); work != nil; work = out.outbox.dueWork(out) {
-		work.Resume(out)
-		out.deliverAnswers()
-	}
 	if len(out.RunBits) > 0 {
 		out.RunSender.SendBits(out)
 		out.RunBits, out.RunSender = out.RunBits[:0], nil
@@ -244,6 +218,6 @@ func (out *Batch) End() {
 	}
 	out.open.Add(-1)
 	out.peers, out.answers, out.delivered, out.messages = out.peers[:0], out.answers[:0], 0, 0
-	out.outbox, out.now, out.flusher, out.flushed, out.timed, out.burst = nil, time.Time{}, nil, 0, false, false
+	out.outbox, out.now, out.flusher, out.flushed, out.timed = nil, time.Time{}, nil, 0, false
 	outputBatches.Put(out)
 }

@@ -49,18 +49,12 @@ type Outbox struct {
 	open  [2]atomic.Int64
 	waits atomic.Uint32
 
-	// holdsUntil is next, or 0 if that had passed when it was set. hasWork says whether postponed is set.
-	holdsUntil atomic.Int64
-	hasWork    atomic.Bool
-
-	mu        sync.Mutex
-	next      time.Duration // when the next batch may leave, from began
-	postponed Postponed
-	resumeAt  time.Duration // next, as it was when that was postponed
-	peers     []uint32      // those with messages queued
-	flusher   Flusher       // set if a flush is due
-	timer     *time.Timer
-	holding   bool // the timer is set
+	mu      sync.Mutex
+	next    time.Duration // when the next batch may leave, from began
+	peers   []uint32      // those with messages queued
+	flusher Flusher       // set if a flush is due
+	timer   *time.Timer
+	holding bool // the timer is set
 	// flushTook is how long the last flush took, or 0 if it is overdue. awaitsFlush is set while a batch's writes wait for its flush.
 	flushTook   time.Duration
 	awaitsFlush bool
@@ -123,11 +117,7 @@ func (o *Outbox) release(out *Batch) {
 		if o.dense {
 			gap = max(gap, denseGap)
 		}
-		if o.next = max(o.next, now-burst*gap) + gap; o.next > now {
-			o.holdsUntil.Store(int64(o.next))
-		} else if o.holdsUntil.Load() != 0 {
-			o.holdsUntil.Store(0)
-		}
+		o.next = max(o.next, now-burst*gap) + gap
 		if flusher, o.flusher = o.flusher, nil; o.awaitsFlush {
 			o.flushTook = 0
 		}
@@ -146,34 +136,6 @@ func (o *Outbox) release(out *Batch) {
 	if flusher != nil {
 		flusher.Wake()
 	}
-}
-
-func (o *Outbox) isHolding() bool {
-	until := time.Duration(o.holdsUntil.Load())
-	return until != 0 && time.Since(o.began) < until
-}
-
-// dueWork takes over what a batch has postponed. It returns all that is postponed, if its time has come and the batch may resume it.
-func (o *Outbox) dueWork(out *Batch) (work Postponed) {
-	if out.postponed == nil && !o.hasWork.Load() {
-		return nil
-	}
-	now := time.Since(o.began)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if out.postponed != nil {
-		if o.postponed == nil {
-			o.resumeAt = o.next
-		}
-		o.postponed, out.postponed = out.postponed, nil
-	}
-	if flushed := out.flushed > 0; now >= o.resumeAt && (out.burst || out.timed || flushed) || o.awaitsFlush && flushed {
-		work, o.postponed = o.postponed, nil
-	} else if !o.holding && o.postponed != nil {
-		o.hold(o.resumeAt - now)
-	}
-	o.hasWork.Store(o.postponed != nil)
-	return work
 }
 
 // collect moves what a batch has to do into the outbox.

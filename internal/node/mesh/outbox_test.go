@@ -13,8 +13,8 @@ import (
 // machine counts how often its disk is told to flush, and its network to write.
 type machine struct {
 	*mesh.Outbox
-	roundTrip                time.Duration
-	flushes, writes, resumed atomic.Int64
+	roundTrip       time.Duration
+	flushes, writes atomic.Int64
 }
 
 func (m *machine) Wake()                          { m.flushes.Add(1) }
@@ -148,62 +148,4 @@ func TestAForcedGapHoldsBatchesOnAFastNetwork(t *testing.T) {
 			t.Errorf("100 ms had %d flushes, want one in 2 ms", m.flushes.Load())
 		}
 	})
-}
-
-// Resume makes the machine a piece of postponed work, which sends a message.
-func (m *machine) Resume(out *mesh.Batch) {
-	m.resumed.Add(1)
-	out.Send(2, peer.Urgent, nil)
-}
-
-func TestPostponedWorkLeavesWithTheNextWritesThoughNoEventFollows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := newMachine(2 * time.Millisecond)
-		m.busy(5, 0)
-		writes := m.writes.Load()
-		for range 10 {
-			out := m.Begin()
-			if !out.IsHeld() {
-				t.Fatal("the outbox holds nothing after a burst")
-			}
-			out.Postpone(m)
-			out.End()
-		}
-		if m.resumed.Load() != 0 {
-			t.Error("the work was resumed while its message could not leave")
-		}
-		time.Sleep(2 * time.Millisecond)
-		if synctest.Wait(); m.resumed.Load() != 1 || m.writes.Load() != writes+1 {
-			t.Errorf("a gap later it has been resumed %d times, with %d writes", m.resumed.Load(), m.writes.Load()-writes)
-		}
-	})
-}
-
-// A replica that learns a decision wakes its subscribers with a batch that ends inside its group, and postponed work enters groups.
-func TestABatchThatOnlySendsLeavesPostponedWorkToAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := newMachine(2 * time.Millisecond)
-		work := guarded{m, make(chan struct{}, 1)}
-		work.group <- struct{}{}
-		out := m.Begin()
-		out.Postpone(work) // which is due at once
-		out.End()          // a deadlock here fails the test
-		m.busy(5, 0)       // and now the outbox holds its output again
-		<-work.group
-		if synctest.Wait(); m.resumed.Load() != 1 {
-			t.Errorf("the work has been resumed %d times", m.resumed.Load())
-		}
-	})
-}
-
-// guarded is postponed work that needs a lock.
-type guarded struct {
-	*machine
-	group chan struct{}
-}
-
-func (g guarded) Resume(out *mesh.Batch) {
-	g.group <- struct{}{}
-	g.machine.Resume(out)
-	<-g.group
 }
