@@ -20,6 +20,9 @@ import (
 //   - It is cold. It has just returned, and has yet to load its filters or to copy what it missed.
 //   - It keeps waiting for its processor, and a majority does not. A caller could hardly tell: each wait is only a few
 //     milliseconds, and a client may ask the node once a second. The node sees it in how late it wakes from a sleep.
+//
+// A node that is late because its own work fills its cores stays. In a flood that is each node in turn, and a slot that goes to
+// another replica costs the cluster several times as much.
 
 // condition is what a node says of itself. A prompt one says nothing.
 type condition uint8
@@ -39,6 +42,9 @@ const (
 	nap, keptNaps = 10 * time.Millisecond, 7
 	// It is strained from the first lateness on, and slow from the second until slowLasts after.
 	strainedFrom, slowFrom, slowLasts = 2 * time.Millisecond, 4 * time.Millisecond, time.Second
+
+	// A nap in which the node had this share of its cores does not make it slow. Its two threads get two thirds of one beside a busy loop.
+	fullFrom = 0.75
 
 	// A node is cold while more than one in so many of its replicas is behind, so that it does not wait for the last few.
 	behindOneIn = 16
@@ -89,28 +95,34 @@ func (rs *Replicas) IsAside(id uint32) bool {
 
 // lateness is how late a node has woken from its latest naps.
 type lateness struct {
-	naps   [keptNaps]time.Duration
-	next   int
-	slowAt time.Time
+	naps    [keptNaps]time.Duration
+	starved [keptNaps]time.Duration // the same, or 0 if the node's own work filled its cores
+	next    int
+	slowAt  time.Time
 }
 
-// add takes in a nap that has just ended.
-func (l *lateness) add(late time.Duration, now time.Time) (isStrained, isSlow bool) {
-	l.naps[l.next], l.next = late, (l.next+1)%keptNaps
-	sorted := l.naps
-	slices.Sort(sorted[:])
-	if sorted[keptNaps/2] >= slowFrom {
+// add takes in a nap that has just ended, and the processor time that the node has had meanwhile, for each core.
+func (l *lateness) add(late, used time.Duration, now time.Time) (isStrained, isSlow bool) {
+	if l.naps[l.next], l.starved[l.next] = late, late; float64(used) >= fullFrom*float64(nap+late) {
+		l.starved[l.next] = 0
+	}
+	if l.next = (l.next + 1) % keptNaps; median(l.starved) >= slowFrom {
 		l.slowAt = now
 	}
 	isSlow = now.Sub(l.slowAt) < slowLasts
-	return isSlow || sorted[keptNaps/2] >= strainedFrom, isSlow
+	return isSlow || median(l.naps) >= strainedFrom, isSlow
+}
+
+func median(naps [keptNaps]time.Duration) time.Duration {
+	slices.Sort(naps[:])
+	return naps[keptNaps/2]
 }
 
 // watchCondition keeps the node's condition up to date, and tells the connected nodes, until ctx ends.
 func (h *host) watchCondition(ctx context.Context) {
 	var (
 		naps               lateness
-		late               time.Duration
+		late, used         time.Duration
 		told               condition
 		toldAt, lookedAt   time.Time
 		cold, warmedUpOnce bool
@@ -122,7 +134,7 @@ func (h *host) watchCondition(ctx context.Context) {
 			warmedUpOnce = warmedUpOnce || !cold
 		}
 		present := prompt
-		switch isStrained, isSlow := naps.add(late, now); {
+		switch isStrained, isSlow := naps.add(late, used, now); {
 		case cold && h.canBeSpared(strained):
 			present = aside
 		case isSlow && told != prompt && h.canBeSpared(prompt): // a nap later than strained, so that it has heard who else is
@@ -138,10 +150,11 @@ func (h *host) watchCondition(ctx context.Context) {
 		if !cold && h.flusher.idleFor() > slowLasts {
 			length = conditionInterval
 		}
-		due := time.Now().Add(length)
+		due, usedBefore := time.Now().Add(length), h.node.cfg.Used()
 		if !mesh.Sleep(ctx, length) {
 			return
 		}
+		used = (h.node.cfg.Used() - usedBefore) / time.Duration(h.node.Outbox.Cores)
 		if late = time.Since(due); length != nap {
 			late = 0 // it has no work that could have waited
 		}

@@ -10,10 +10,10 @@ import (
 func TestOnlyLastingLatenessMakesANodeSlow(t *testing.T) {
 	var l lateness
 	now := time.Now()
-	naps := func(count int, late time.Duration) (isStrained, isSlow bool) {
+	naps := func(count int, late time.Duration, share float64) (isStrained, isSlow bool) {
 		for range count {
 			now = now.Add(nap + late)
-			isStrained, isSlow = l.add(late, now)
+			isStrained, isSlow = l.add(late, time.Duration(share*float64(nap+late)), now)
 		}
 		return isStrained, isSlow
 	}
@@ -21,16 +21,18 @@ func TestOnlyLastingLatenessMakesANodeSlow(t *testing.T) {
 		what           string
 		count          int
 		late           time.Duration
+		share          float64 // of its core
 		strained, slow bool
 	}{
-		{"three long pauses", 3, time.Second, false, false},
-		{"a quiet core", 10, time.Millisecond, false, false},
-		{"a busy core", 10, 3 * time.Millisecond, true, false},
-		{"a shared core", 4, 9 * time.Millisecond, true, true},
-		{"half a second of peace", 50, 0, true, true},
-		{"a second of it", 60, 0, false, false},
+		{"three long pauses", 3, time.Second, 0, false, false},
+		{"a quiet core", 10, time.Millisecond, 0.3, false, false},
+		{"a busy core", 10, 3 * time.Millisecond, 0.6, true, false},
+		{"a flood", 100, 9 * time.Millisecond, 0.9, true, false},
+		{"a shared core", 4, 9 * time.Millisecond, 0.66, true, true},
+		{"half a second of peace", 50, 0, 0.3, true, true},
+		{"a second of it", 60, 0, 0.3, false, false},
 	} {
-		if isStrained, isSlow := naps(step.count, step.late); isStrained != step.strained || isSlow != step.slow {
+		if isStrained, isSlow := naps(step.count, step.late, step.share); isStrained != step.strained || isSlow != step.slow {
 			t.Errorf("after %s it is strained: %t, and slow: %t", step.what, isStrained, isSlow)
 		}
 	}

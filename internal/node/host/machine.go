@@ -42,8 +42,9 @@ import (
 // Config is what the replicas need of the rest of their node.
 type Config struct {
 	Store     store.Options
-	TrustDisk bool // as in node.Config
-	Unstamped bool // likewise
+	TrustDisk bool                 // as in node.Config
+	Unstamped bool                 // likewise
+	Used      func() time.Duration // likewise
 	Calls     Calls
 	Metrics   prometheus.Registerer
 }
@@ -80,6 +81,9 @@ type machine struct {
 
 // New returns a node's replicas, with their store not yet open.
 func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
+	if cfg.Used == nil {
+		cfg.Used = func() time.Duration { return 0 }
+	}
 	n := &machine{Mesh: m, Keeper: keeper, cfg: cfg, failed: make(chan error, 1)}
 	n.abstentions.last.Store(&map[uint32]abstention{})
 	n.conditions.said.Store(&map[uint32]saidCondition{})
