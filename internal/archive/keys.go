@@ -1,0 +1,99 @@
+package archive
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"filippo.io/age"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// ErrNoKey reports a file that is encrypted, and to none of the private keys at hand.
+var ErrNoKey = errors.New("it is encrypted, and its private key was not given")
+
+// ageMagic begins every encrypted file.
+const ageMagic = "age-encryption.org/"
+
+// Keys encrypt to public keys, and decrypt with private ones, in the format of the age tool. The zero value does neither.
+type Keys struct {
+	recipients []age.Recipient
+	identities []age.Identity
+}
+
+// ReadKeys takes public keys, each as "age1..." or as a file of them, and files of private keys as age-keygen writes them.
+func ReadKeys(recipients, identityFiles []string) (k Keys, _ error) {
+	for _, arg := range slices.Concat(recipients, identityFiles) {
+		if strings.Contains(strings.ToUpper(arg), "AGE-SECRET-KEY-") { // which no error may repeat
+			return Keys{}, errors.New("a private key was given on the command line, where others can see it; encrypt to the public key, and keep the private one in a file")
+		}
+	}
+	for _, arg := range recipients {
+		more, err := parseFile(arg, age.ParseRecipients)
+		if err != nil && strings.HasPrefix(arg, "age1") {
+			more, err = age.ParseRecipients(strings.NewReader(arg))
+		}
+		if err != nil {
+			return Keys{}, fmt.Errorf("%s is no public key of age, and no file of them: %w", arg, err)
+		}
+		k.recipients = append(k.recipients, more...)
+	}
+	for _, path := range identityFiles {
+		more, err := parseFile(path, age.ParseIdentities)
+		if err != nil {
+			return Keys{}, fmt.Errorf("%s is no file of private keys of age: %w", path, err)
+		}
+		k.identities = append(k.identities, more...)
+	}
+	_, err := k.Encrypt(io.Discard) // some kinds of key cannot be mixed
+	return k, err
+}
+
+func parseFile[Key any](path string, parse func(io.Reader) ([]Key, error)) ([]Key, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return parse(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+}
+
+// Encrypts reports whether there is a public key.
+func (k Keys) Encrypts() bool { return len(k.recipients) > 0 }
+
+// Decrypts reports whether there is a private key.
+func (k Keys) Decrypts() bool { return len(k.identities) > 0 }
+
+// Encrypt returns a writer to w that must be closed, which leaves w open. Without a public key it changes no byte.
+func (k Keys) Encrypt(w io.Writer) (io.WriteCloser, error) {
+	if !k.Encrypts() {
+		return plain{w}, nil
+	}
+	return age.Encrypt(w, k.recipients...)
+}
+
+type plain struct{ io.Writer }
+
+func (plain) Close() error { return nil }
+
+// Decrypt returns what was given to Encrypt. Reading fails where an encrypted file was changed or cut short.
+func (k Keys) Decrypt(r io.Reader) (io.Reader, error) {
+	in := bufio.NewReader(r)
+	if start, err := in.Peek(len(ageMagic)); err != nil && err != io.EOF {
+		return nil, err
+	} else if string(start) != ageMagic {
+		return in, nil
+	} else if !k.Decrypts() {
+		return nil, ErrNoKey
+	}
+	opened, err := age.Decrypt(in, k.identities...)
+	if errors.As(err, new(*age.NoIdentityMatchError)) {
+		return nil, ErrNoKey
+	}
+	return opened, err
+}
