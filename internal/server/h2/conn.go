@@ -1,4 +1,4 @@
-// Package h2 serves HTTP/2 without a goroutine for each request. Reading frames and header compression are x/net's; this
+// Package h2 serves HTTP/2 without a goroutine for each request. Parsing frames and compressing answers' headers are x/net's; this
 // package keeps the state of streams, their flow control and their timeouts. It knows nothing of Verdict's routes.
 //
 // A connection's reader gives each request to a [Handler], which either answers it by callback
@@ -9,6 +9,7 @@
 //	conn.go     a connection's life, and its timeouts
 //	read.go     the frames that arrive
 //	request.go  a request's headers
+//	hpack.go    their decompression
 //	stream.go   a request's body, and its end
 //	write.go    answers, and the client's windows
 //	frames.go   the frames that leave
@@ -31,7 +32,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 
 	"github.com/verdict-project/verdict/internal/transport/socket"
 )
@@ -100,7 +100,7 @@ type Conn struct {
 
 	// Only the reader uses these.
 	*reader   // nil while it rests
-	decoder   *hpack.Decoder
+	table     table
 	remote    string
 	backlog   backlog
 	lastPaced time.Time
@@ -135,8 +135,7 @@ func NewConn(socket socket.Sender, input *Input, config Config, handler Handler)
 	c := &Conn{socket: socket, input: input, config: config, handler: handler, streams: map[uint32]*Stream{}, allowance: firstAllowance}
 	c.shedder, _ = handler.(Shedder)
 	input.conn, c.remote = c, socket.To.RemoteAddr().String()
-	c.decoder = hpack.NewDecoder(headerTableBytes, func(f hpack.HeaderField) { c.block.add(f) })
-	c.decoder.SetMaxStringLength(oversizeFactor * config.HeaderBytes)
+	c.table.limit = headerTableBytes
 	c.window, c.streamsWindow = firstWindow, firstWindow
 	c.filled.L, c.emptied.L = &c.mu, &c.mu
 	return c

@@ -1,6 +1,7 @@
 package h2
 
 import (
+	"bufio"
 	"net/http"
 	"sync"
 	"syscall"
@@ -13,13 +14,15 @@ import (
 // reader is what a connection needs only while it has input. It borrows one then, which another has just left in the processor's cache.
 type reader struct {
 	conn  *Conn
+	plain *bufio.Reader // since each read of a TLS connection costs more than a small frame does
 	in    *http2.Framer
 	block headerBlock
 }
 
 var readers = sync.Pool{New: func() any {
-	r := &reader{block: headerBlock{names: map[string]string{}, request: http.Request{Proto: "HTTP/2.0", ProtoMajor: 2, Header: http.Header{}}}}
-	r.in = http2.NewFramer(nil, (*plaintext)(r))
+	r := &reader{block: headerBlock{decoder: decoder{names: map[string]fieldName{}}, request: http.Request{Proto: "HTTP/2.0", ProtoMajor: 2, Header: http.Header{}}}}
+	r.plain = bufio.NewReader((*plaintext)(r))
+	r.in = http2.NewFramer(nil, r.plain)
 	r.in.SetMaxReadFrameSize(frameBytes)
 	r.in.SetReuseFrames()
 	return r
@@ -27,12 +30,12 @@ var readers = sync.Pool{New: func() any {
 
 func (c *Conn) wake() {
 	c.reader = readers.Get().(*reader)
-	c.conn, c.block.decoder, c.block.limit, c.block.request.RemoteAddr = c, c.decoder, c.config.HeaderBytes, c.remote
+	c.conn, c.block.table, c.block.limit, c.block.request.RemoteAddr = c, &c.table, c.config.HeaderBytes, c.remote
 }
 
 // rest is called only between two frames, and outside any block of headers. So the reader has nothing of this connection's.
 func (c *Conn) rest() {
-	c.conn, c.block.decoder = nil, nil
+	c.conn, c.block.table = nil, nil
 	readers.Put(c.reader)
 	socket.Return(c.input.buffer)
 	c.reader, c.input.buffer, c.input.unread = nil, nil, nil

@@ -13,7 +13,7 @@ const errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
 func (c *Conn) read() error {
 	for ; ; c.greeted = true {
 		first := !c.greeted
-		c.input.between = !c.timed
+		c.input.between = !c.timed && c.plain.Buffered() == 0
 		header, err := c.in.ReadFrameHeader()
 		switch {
 		case errors.Is(err, http2.ErrFrameTooLarge):

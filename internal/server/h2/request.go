@@ -7,15 +7,15 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 // headerBlock decodes the headers or trailers of one request after another, and checks them by section 8 of RFC 9113.
 // It uses the same http.Request for all, so only a value that is new to the connection is allocated.
 type headerBlock struct {
-	decoder *hpack.Decoder
+	decoder decoder
+	table   *table
 	limit   int
-	names   map[string]string // the canonical forms of some valid names that have been used
+	begun   []byte // the fragments so far, of a block that has several
 
 	request    http.Request
 	values     [usualFields]string // the first value of each name in request.Header
@@ -42,7 +42,6 @@ const (
 func (b *headerBlock) begin(f *http2.HeadersFrame) {
 	b.stream, b.endsStream, b.malformed = f.StreamID, f.StreamEnded(), f.Priority.StreamDep == f.StreamID
 	b.pseudo, b.fields, b.size, b.sent = 0, 0, 0, 0
-	b.decoder.SetEmitEnabled(true)
 }
 
 // forget lets go of the block that was decoded last.
@@ -60,11 +59,14 @@ func (b *headerBlock) decode(fragment []byte, last bool) error {
 	if b.sent += frameWeight + len(fragment); b.sent > oversizeFactor*b.limit {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
-	_, err := b.decoder.Write(fragment)
-	if err == nil && last {
-		err = b.decoder.Close()
+	if !last {
+		b.begun = append(b.begun, fragment...)
+		return nil
 	}
-	if err != nil {
+	if b.begun != nil {
+		fragment, b.begun = append(b.begun, fragment...), nil
+	}
+	if b.decoder.decode(b.table, fragment, b.add) != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	return nil
@@ -72,65 +74,43 @@ func (b *headerBlock) decode(fragment []byte, last bool) error {
 
 func (b *headerBlock) oversized() bool { return b.size > b.limit }
 
-func (b *headerBlock) add(f hpack.HeaderField) {
-	switch b.size += int(f.Size()); {
+func (b *headerBlock) add(f *field) {
+	switch b.size += f.size(); {
 	case b.oversized() || b.malformed:
-		b.decoder.SetEmitEnabled(false)
-	case !httpguts.ValidHeaderFieldValue(f.Value):
+	case f.control:
 		b.malformed = true
-	case f.IsPseudo():
+	case !f.valid:
 		b.malformed = !b.addPseudo(f)
 	default:
 		b.malformed = !b.addOrdinary(f)
 	}
 }
 
-func (b *headerBlock) addPseudo(f hpack.HeaderField) (ok bool) {
+func (b *headerBlock) addPseudo(f *field) (ok bool) {
 	var bit uint8
-	switch r := &b.request; f.Name {
+	switch r := &b.request; f.name {
 	case ":method":
-		r.Method, bit = f.Value, 1
+		r.Method, bit = f.value, 1
 	case ":scheme":
-		b.scheme, bit = f.Value, 2
+		b.scheme, bit = f.value, 2
 	case ":authority":
-		r.Host, bit = f.Value, 4
+		r.Host, bit = f.value, 4
 	case ":path":
-		r.RequestURI, bit = f.Value, 8
+		r.RequestURI, bit = f.value, 8
 	}
 	ok = bit != 0 && b.pseudo&bit == 0 && b.fields == 0
 	b.pseudo |= bit
 	return ok
 }
 
-func (b *headerBlock) addOrdinary(f hpack.HeaderField) (ok bool) {
-	name, known := b.names[f.Name]
-	if !known {
-		if !httpguts.ValidHeaderFieldName(f.Name) || strings.ToLower(f.Name) != f.Name || isForHTTP1(f.Name) {
-			return false
-		}
-		if len(b.names) == 2*usualFields {
-			clear(b.names)
-		}
-		if name = http.CanonicalHeaderKey(f.Name); len(name) <= usualName {
-			b.names[f.Name] = name
-		}
-	}
-	values := b.request.Header[name]
+func (b *headerBlock) addOrdinary(f *field) (ok bool) {
+	values := b.request.Header[f.name]
 	if values == nil && b.fields < usualFields {
 		values = b.values[b.fields : b.fields : b.fields+1]
 	}
-	b.request.Header[name] = append(values, f.Value)
+	b.request.Header[f.name] = append(values, f.value)
 	b.fields++
-	return f.Name != "te" || (f.Value == "trailers" || f.Value == "") && len(values) == 0
-}
-
-// isForHTTP1 reports whether HTTP/2 forbids a header, whose name is in lower case.
-func isForHTTP1(name string) bool {
-	switch name {
-	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
-		return true
-	}
-	return false
+	return f.name != "Te" || (f.value == "trailers" || f.value == "") && len(values) == 0
 }
 
 // complete fills in the rest of the request, and reports whether it has all that it must. CONNECT is not served.
