@@ -174,7 +174,7 @@ func search(ctx context.Context, s sim.Simulator) (kept bool, err error) {
 		}
 		return (*keepGoing || len(r.Broken) == 0) && (*budget == 0 || time.Since(began) < *budget)
 	})
-	fmt.Printf("\n%v\n", &tally)
+	fmt.Printf("\n%v\n%s\n", &tally, tally.Margin())
 	if err != nil {
 		return false, err
 	}

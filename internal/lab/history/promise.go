@@ -93,6 +93,8 @@ type Finding struct {
 	Earliest []Breach `json:"earliest,omitempty"`
 	// Slowest, for Progress, is the longest that any answer was owed. What it lacks of Patience is the run's margin.
 	Slowest time.Duration `json:"slowest_ns,omitempty"`
+	// SlowestRequest describes the request that waited so long.
+	SlowestRequest string `json:"slowest_request,omitempty"`
 }
 
 const breachesKept = 3
@@ -159,7 +161,9 @@ func (f *Finding) add(other *Finding) {
 	f.Broken += other.Broken
 	f.InDoubt += other.InDoubt
 	f.Unsent += other.Unsent
-	f.Slowest = max(f.Slowest, other.Slowest)
+	if other.Slowest > f.Slowest {
+		f.Slowest, f.SlowestRequest = other.Slowest, other.SlowestRequest
+	}
 	f.Earliest = append(f.Earliest, other.Earliest...)
 	slices.SortStableFunc(f.Earliest, func(a, b Breach) int { return cmp.Compare(a.At, b.At) })
 	f.Earliest = f.Earliest[:min(len(f.Earliest), breachesKept)]

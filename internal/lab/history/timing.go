@@ -121,8 +121,9 @@ func (s slotCheck) deadlines(o op, r Reach) (broken []Promise) {
 	}
 	tested, kept := apply(Progress, progress, r.Served)
 	if tested {
-		f := s.found.of(Progress)
-		f.Slowest = max(f.Slowest, owedFor(o, meeting(r.Served, o)))
+		if f, owed := s.found.of(Progress), owedFor(o, meeting(r.Served, o)); owed > f.Slowest {
+			f.Slowest, f.SlowestRequest = owed, fmt.Sprintf("%q %v", s.name, o)
+		}
 	}
 	if _, alsoKept := progress(o, meeting(r.Impaired, o)); !tested || kept && !alsoKept {
 		apply(ImpairedProgress, progress, r.Impaired)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,8 +18,16 @@ type Tally struct {
 	Seconds  float64 // simulated
 	Requests int64
 	CPU      time.Duration
+	waits    []wait
 	faults   map[string]int
 	reached  map[string][]int // by how many seeds each branch of each package was
+}
+
+// wait is a seed's longest for an answer that was owed.
+type wait struct {
+	took    time.Duration
+	seed    uint64
+	request string
 }
 
 // Add counts a run.
@@ -30,6 +39,7 @@ func (t *Tally) Add(r *Run) {
 	if len(r.Broken) > 0 {
 		t.Failed = append(t.Failed, r)
 	}
+	t.waits = append(t.waits, wait{r.Slowest, r.Seed, r.SlowestRequest})
 	for kind, count := range r.Faults {
 		t.faults[kind] += count
 	}
@@ -51,6 +61,21 @@ func (t *Tally) String() string {
 	}
 	return fmt.Sprintf("%d seeds, %.1f simulated hours, %d requests, %.2f core-seconds a seed\n%d faults and commands: %s\n",
 		t.Seeds, t.Seconds/3600, t.Requests, t.CPU.Seconds()/float64(max(t.Seeds, 1)), faults, strings.Join(kinds, ", "))
+}
+
+// Margin says how near the seeds came to the deadline of promise 4. A rare breach shows here long before a seed fails.
+func (t *Tally) Margin() string {
+	const shown = 10
+	waits := slices.SortedFunc(slices.Values(t.waits), func(a, b wait) int { return cmp.Or(cmp.Compare(b.took, a.took), cmp.Compare(a.seed, b.seed)) })
+	if len(waits) == 0 {
+		return ""
+	}
+	oneIn := func(n int) time.Duration { return waits[len(waits)/n].took.Round(time.Millisecond) }
+	text := fmt.Sprintf("A seed's longest wait for an answer that was owed: median %v, p90 %v, p99 %v. The longest were:\n", oneIn(2), oneIn(10), oneIn(100))
+	for _, w := range waits[:min(shown, len(waits))] {
+		text += fmt.Sprintf("  seed %-6d %-7v %s\n", w.seed, w.took.Round(time.Millisecond), w.request)
+	}
+	return text
 }
 
 // Coverage returns a table of how many branches each package has and how many were reached, and a list of those that never were.

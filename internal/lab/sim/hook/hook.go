@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 )
 
 // ChangedRuntime is what the overlay adds to Go's runtime and standard library.
@@ -78,14 +79,16 @@ type Result struct {
 	Broken  []string // promises
 	Report  string
 	// Setup says what the seed drew for the cluster, and Ingredients what else it drew.
-	Setup       string
-	Ingredients []Ingredient
-	Seconds     float64        // simulated
-	Faults      map[string]int // how many of each kind struck
-	Requests    int64
-	Course      string            // of an overload, second by second
-	Reached     map[string][]byte // as the variable
-	Timeline    []byte            // as SVG, if Verbose
+	Setup          string
+	Ingredients    []Ingredient
+	Seconds        float64        // simulated
+	Faults         map[string]int // how many of each kind struck
+	Requests       int64
+	Slowest        time.Duration // the longest wait for an answer that was owed
+	SlowestRequest string
+	Course         string            // of an overload, second by second
+	Reached        map[string][]byte // as the variable
+	Timeline       []byte            // as SVG, if Verbose
 }
 
 // Constants lists those that differ from the shipped ones.

@@ -289,6 +289,9 @@ func (w *world) finish() {
 	r := &w.result
 	r.History, r.Report, r.Seconds, r.Requests = hash, report.String(), report.Seconds, report.Requests
 	r.Reached = hook.Reached
+	if f := report.Findings[history.Progress]; f != nil {
+		r.Slowest, r.SlowestRequest = f.Slowest, f.SlowestRequest
+	}
 	for _, promise := range report.Findings.Broken() {
 		r.Broken = append(r.Broken, string(promise))
 	}
