@@ -105,6 +105,8 @@ func (g *group) askOrRefuse(out *mesh.Batch, req *Request, from mesh.Ticket) {
 		g.ask(req, from)
 	case known || !g.canRunRound():
 		out.Answer(from, replica.Refused, "")
+	case req.Propose && g.replica.Voting() && g.isCutOff():
+		g.giveWay(out, g.park(req, from), time.Now())
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.proposes(req.Slot):
 		g.park(req, from)
 	default:

@@ -111,7 +111,8 @@ func (rs *Replicas) HasStore() bool { return rs.host.Load() != nil }
 // first run phase one, which costs a flush, so the threshold is raised by that. It is also raised while the links to most nodes
 // queue. Any node is then late now and again, and two phases would take several times the work, just when there is no time for it.
 func (rs *Replicas) Suspects(id uint32) bool {
-	const queuesPerSuspicion = 4
 	n := rs.node
 	return id != n.ID && n.Links.Suspects(id, rs.ballotCost()+min(queuesPerSuspicion*n.Links.Queueing(), mesh.Patience/2))
 }
+
+const queuesPerSuspicion = 4

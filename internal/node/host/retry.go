@@ -36,6 +36,7 @@ type openSlot struct {
 	due      int       // its index in the group's dueSlots
 	began    time.Time // when the replica began its latest round
 	asked    time.Time // when it last asked the other seats
+	gaveWay  time.Time // those who asked before then have been told that it is cut off
 	asks     []replica.RequestID
 	firstAsk [1]replica.RequestID // the memory of asks, at first
 	// parked are the proposals that wait for a rival's round, and the requests that wait for a run. The replica has not seen them yet.
@@ -160,6 +161,8 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 	}
 	needsBallot, waited, rivalLasts := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked), RoundLasts
 	switch {
+	case g.isCutOff():
+		g.giveWay(out, s, now)
 	case needsBallot && g.rivalAtWork(slot):
 		r := g.rival(slot)
 		if left := g.lasts(slot, r) - now.Sub(r.heard); left > 0 { // it is not, once this replica only stands back

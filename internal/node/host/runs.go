@@ -411,7 +411,7 @@ func (h *host) lookAtRun(out *mesh.Batch, run *openRun) {
 		return
 	}
 	mayWait := func(g *group) bool {
-		return g.canRunRound() && !g.linkBrokeWithin(waited) && (waited < mesh.Patience || g.mayBeQueued(waited))
+		return g.canRunRound() && !g.isCutOff() && !g.linkBrokeWithin(waited) && (waited < mesh.Patience || g.mayBeQueued(waited))
 	}
 	if len(staying) > 0 && !holds(staying[0], mayWait) {
 		h.leaveAll(out, staying)

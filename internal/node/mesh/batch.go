@@ -65,8 +65,14 @@ type Asker interface {
 type Ticket struct {
 	To    Asker
 	Group uint32
-	Tag   uint64 // by which the asker knows the request
+	// Hedges says that the asker wants to be told [CutOff].
+	Hedges bool
+	Tag    uint64 // by which the asker knows the request
 }
+
+// CutOff is the reason of a refusal that is not final. The replica hears no majority just now, so another had better be asked. It keeps
+// the request, and may still answer it.
+const CutOff = "the node has heard nothing from a majority for a while"
 
 // Answer is a replica's answer to the request with some [Ticket].
 type Answer struct {
