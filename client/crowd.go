@@ -64,9 +64,6 @@ const (
 	maxSpare       = 4
 	sparePerAnswer = 0.1
 	sparePerSecond = 0.25
-	// A call that two replicas still hold after freeHedgeAfter needs no budget either. An overloaded node would have refused it by then, and
-	// a third replica needs the other half of the promised two seconds.
-	freeHedgeAfter = time.Second
 )
 
 // budget is how many requests a lane may send that no caller has asked for.

@@ -24,8 +24,6 @@ const (
 	// maxHedgeDelay leaves time to get past two failed replicas within the promised two seconds. The bound is
 	// needed after an outage, when the median is that of the calls which waited through it.
 	maxHedgeDelay = 500 * time.Millisecond
-	// maxHedgeGap is the longest time between two hedges of one link. The first ones may go to a replica that is cut off too.
-	maxHedgeGap = 40 * time.Millisecond
 	// keptSamples is how many of the latest times a median or a minimum is taken of.
 	keptSamples = 16
 )
@@ -123,7 +121,7 @@ func (l *link) hedgeOldest() {
 				l.watchFor(l.hedgeDelay - age)
 			} else {
 				// The hedge may find no replica free, or one that still waits for this node's round. The next may not.
-				l.watchFor(max(min(l.hedgeDelay/hedgeFactor, maxHedgeGap), minHedgeDelay))
+				l.watchFor(max(l.hedgeDelay/hedgeFactor, minHedgeDelay))
 				a.call.hedge(a, age)
 			}
 			return
@@ -133,19 +131,18 @@ func (l *link) hedgeOldest() {
 
 // hedge sends the call to another replica as well. It skips any replica that has itself been stalled for half the
 // attempt's age. If all have, as when every disk has suddenly grown slow, a hedge would only preempt the round
-// that is under way. But a call that two replicas have held for freeHedgeAfter goes to a third in any case.
+// that is under way.
 func (call *call) hedge(late *attempt, age time.Duration) {
 	if call.inFlight() == maxAttempts {
 		late.late = true
 		return
 	}
-	overdue := call.inFlight() > 1 && time.Since(call.sentAt) >= max(freeHedgeAfter, late.link.lateAfter)
-	if !overdue && !late.link.mayBeHedged() {
+	if !late.link.mayBeHedged() {
 		return
 	}
 	avoided := false
 	l, direct := call.choose(func(l *link) bool {
-		stalled := l.shedsAll() || !overdue && l.stalledFor() > age/2
+		stalled := l.shedsAll() || l.stalledFor() > age/2
 		avoided = avoided || stalled
 		return stalled
 	})
