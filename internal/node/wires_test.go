@@ -39,6 +39,7 @@ type card struct {
 	in, out  line
 	delay    atomic.Int64 // of what it sends, on top of the distance
 	loss     atomic.Int64 // the per cent of its segments, either way, that wait for TCP to send them again
+	silent   sync.Map     // for some other *card, the time.Time until which nothing that this one sends reaches it
 	listener atomic.Pointer[pipeListener]
 }
 
@@ -167,6 +168,9 @@ func (w *wired) pump(src io.Reader, dst net.Conn, from, to *card) {
 		defer dst.Close()
 		for s := range underway {
 			time.Sleep(time.Until(s.arrives))
+			if until, silent := from.silent.Load(to); silent {
+				time.Sleep(time.Until(until.(time.Time)))
+			}
 			_, _ = dst.Write(s.data) // if that end has closed, the other pump tells this one
 		}
 	})
@@ -201,6 +205,15 @@ func (l *pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 func (w *wired) limit(bitsPerSecond int64) {
 	for i := range w.cards {
 		w.cards[i].out.bitsPerSecond.Store(bitsPerSecond)
+	}
+}
+
+// silence holds up all that some nodes send to some others, for a while.
+func (w *wired) silence(from, to []int, while time.Duration) {
+	for _, i := range from {
+		for _, j := range to {
+			w.cards[i].silent.Store(&w.cards[j], time.Now().Add(while))
+		}
 	}
 }
 

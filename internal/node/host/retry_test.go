@@ -591,3 +591,21 @@ func TestARoundDoesNotRepeatWhatWaitsForSlowDisks(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplicaThatIsCutOffBeginsNoBallotAndSaysSoOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, told := newDistantReplica(t), make(replicaOutcomes, 10)
+		r.fakeLinks().suspects = func(uint32) bool { return true }
+		r.event(func(out *mesh.Batch) {
+			r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: told, Hedges: true})
+			r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: told})
+		})
+		if round := r.roundAfter(RoundLasts); round != 0 || len(told) != 1 {
+			t.Errorf("it is in round %d, and has refused %d times", round, len(told))
+		}
+		r.event(func(*mesh.Batch) { r.fakeLinks().suspects = func(uint32) bool { return false } })
+		if r.roundAfter(aLook*5/4) != 1 {
+			t.Error("it does not go on once it hears a majority again")
+		}
+	})
+}
