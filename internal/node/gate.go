@@ -57,6 +57,8 @@ type gate struct {
 	fullUntil atomic.Int64
 	// servedAt is when the first node last answered a call that took a majority, and servedUpTo when the latest of those was sent.
 	servedAt, servedUpTo atomic.Int64
+	// cutOff is set while calls wait for this node's replicas, and those are cut off.
+	cutOff atomic.Bool
 }
 
 func (g *gate) leave(v vacated) {
@@ -82,6 +84,7 @@ func (g *gate) resize(n *Node, now instant, span time.Duration) {
 	if span > host.RoundLasts || !g.set.hasMajority(n) {
 		unused = leastWindow // this node or its majority has stood still, and a backlog is about to come
 	}
+	g.cutOff.Store(g.first == n.mesh.ID && g.weight > 0 && n.mesh.IsCutOff(g.set.nodes[:g.set.size]))
 	if float64(g.window) == unused && 2*g.weight < g.window {
 		return // nothing is held back, and nothing would be
 	}

@@ -95,7 +95,7 @@ func (l *line) shed(overdue []call, now instant) []call {
 		l.overloadedUntil = now + maxQueueWait
 	}
 	takes := func(c *call) bool {
-		late := now >= min(c.admitBy, c.began+longest)
+		late := now >= min(c.admitBy, c.began+longest) || c.isBetterElsewhere()
 		if late {
 			overdue, l.waiting = append(overdue, *c), l.waiting-c.lineWeight()
 		}

@@ -9,6 +9,9 @@ import (
 
 // How a call takes account of the load on the links: see mesh/load.go.
 
+// isBetterElsewhere reports whether a call waits in line for a replica that is cut off, though its caller could ask another.
+func (c *call) isBetterElsewhere() bool { return c.gate.cutOff.Load() && (c.forwarded() || c.alone()) }
+
 // linksHaveRoom reports whether the links that a large call's value will take from here have room: that to its first replica, or those
 // to a majority if that is this node's.
 func (c *call) linksHaveRoom() bool {

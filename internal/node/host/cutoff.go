@@ -3,7 +3,6 @@ package host
 import (
 	"time"
 
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
@@ -17,19 +16,7 @@ import (
 //
 // The callers and the other seats could not tell by themselves, since their own links to this node may be sound.
 
-// cutOffAfter is how late a majority's echoes must be. TCP takes 200 ms to repeat a packet, and one loss is no cut.
-const cutOffAfter = mesh.Patience / 2
-
-// isCutOff reports whether no majority of the seats echoes. While most links queue, it allows for that as Suspects does.
-func (g *group) isCutOff() bool {
-	n, epoch, heard := g.node, g.replica.Epoch(), 0
-	for _, incarnation := range epoch[:epoch.Size()] {
-		if id := incarnation.Holder; id == n.ID || !n.Links.Suspects(id, cutOffAfter+queuesPerSuspicion*n.Links.Queueing()) {
-			heard++
-		}
-	}
-	return heard < paxos.Majority(epoch.Size())
-}
+func (g *group) isCutOff() bool { return g.node.IsCutOff(mesh.Holders(g.replica.Epoch())) }
 
 // giveWay tells whoever waits for a slot, and has not been told, that the replica is cut off.
 func (g *group) giveWay(out *mesh.Batch, s *openSlot, now time.Time) {

@@ -17,6 +17,7 @@ import (
 
 // fakeLinks is a failure detector that says what a test has set.
 type fakeLinks struct {
+	silent         bool // a suspect is so late that a majority of them cuts the replica off
 	up, suspects   func(uint32) bool
 	faltering      uint32
 	brokeWithin    func(uint32, time.Duration) bool
@@ -26,7 +27,6 @@ type fakeLinks struct {
 }
 
 func (f *fakeLinks) Up(id uint32) bool                               { return f.up(id) }
-func (f *fakeLinks) Suspects(id uint32, _ time.Duration) bool        { return f.suspects(id) }
 func (f *fakeLinks) Process(uint32) uint64                           { return 1 }
 func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }
 func (f *fakeLinks) RoundTrip(id uint32) time.Duration               { return f.roundTrip(id) }
@@ -37,6 +37,10 @@ func (f *fakeLinks) Load(uint32) peer.Load                           { return pe
 func (f *fakeLinks) Falters(id uint32) bool                          { return id != 0 && id == f.faltering }
 func (f *fakeLinks) BulkReceived(uint32) int64                       { return 0 }
 func (f *fakeLinks) Underway(uint32, time.Time, time.Duration) bool  { return false }
+
+func (f *fakeLinks) Suspects(id uint32, cost time.Duration) bool {
+	return f.suspects(id) && (f.silent || cost < mesh.Patience/2)
+}
 
 func (g *group) fakeLinks() *fakeLinks { return g.node.Links.(*fakeLinks) }
 

@@ -595,7 +595,7 @@ func TestARoundDoesNotRepeatWhatWaitsForSlowDisks(t *testing.T) {
 func TestAReplicaThatIsCutOffBeginsNoBallotAndSaysSoOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, told := newDistantReplica(t), make(replicaOutcomes, 10)
-		r.fakeLinks().suspects = func(uint32) bool { return true }
+		r.fakeLinks().suspects, r.fakeLinks().silent = func(uint32) bool { return true }, true
 		r.event(func(out *mesh.Batch) {
 			r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: told, Hedges: true})
 			r.take(out, &Request{Slot: "slot", Propose: true}, mesh.Ticket{To: told})

@@ -80,10 +80,28 @@ func (m *Mesh) MajorityDelay(nodes []uint32) time.Duration {
 }
 
 // EpochDelay is MajorityDelay for the holders of a group's seats.
-func (m *Mesh) EpochDelay(epoch *replica.Epoch) time.Duration {
+func (m *Mesh) EpochDelay(epoch *replica.Epoch) time.Duration { return m.MajorityDelay(Holders(epoch)) }
+
+// Holders returns the nodes of an epoch.
+func Holders(epoch *replica.Epoch) []uint32 {
 	nodes := make([]uint32, 0, paxos.MaxSeats)
 	for _, incarnation := range epoch[:epoch.Size()] {
 		nodes = append(nodes, incarnation.Holder)
 	}
-	return m.MajorityDelay(nodes)
+	return nodes
+}
+
+// Hiccup returns how late any node is now and again, given how long most links queue.
+func (m *Mesh) Hiccup() time.Duration { return 4 * m.Links.Queueing() }
+
+// IsCutOff reports whether the echoes of a majority of some nodes have stopped (host/cutoff.go).
+func (m *Mesh) IsCutOff(nodes []uint32) bool {
+	const late = Patience / 2 // TCP takes 200 ms to repeat a packet, and one loss is no cut
+	heard := 0
+	for _, id := range nodes {
+		if id == m.ID || !m.Links.Suspects(id, late+m.Hiccup()) {
+			heard++
+		}
+	}
+	return heard < paxos.Majority(len(nodes))
 }
