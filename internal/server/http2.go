@@ -29,6 +29,7 @@ type multiplexer struct {
 	conn *edge.Conn
 
 	known *visitor // the latest, which as a rule stands for the next request too
+	first visitor  // as a rule the only one
 
 	// These last until the reader pauses.
 	arrived time.Time // when the requests of the burst reached the machine
@@ -52,7 +53,9 @@ func (m *multiplexer) arrival() time.Time {
 
 // greetAgain is greet, without a second check of a credential that still stands.
 func (m *multiplexer) greetAgain(from credentials) *visitor {
-	if m.known == nil || m.known.from != from || m.gate.guard != nil && !m.gate.guard.Stands(m.known.term, time.Now()) {
+	if m.known == nil {
+		m.first, m.known = m.greet(m.conn, from), &m.first
+	} else if m.known.from != from || m.gate.guard != nil && !m.gate.guard.Stands(m.known.term, time.Now()) {
 		m.known = new(m.greet(m.conn, from))
 	}
 	return m.known

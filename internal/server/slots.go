@@ -288,7 +288,10 @@ func checkRestatedName(r *http.Request, slot string) *problem.Problem {
 // decodeTarget fills req in from what cutSlotTarget returned.
 func decodeTarget(req *node.Request, name, query string) *problem.Problem {
 	var err error
-	if req.Slot, err = url.PathUnescape(name); err != nil {
+	if req.Slot = name; strings.Contains(name, "%") {
+		req.Slot, err = url.PathUnescape(name)
+	}
+	if err != nil {
 		return problem.BadName.Because("the slot's name has a %% without two hex digits after it; write a %% as %%25")
 	}
 	if query == "" {

@@ -62,7 +62,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	conn.SendBy(x.conn.Sender, s.memory.Shrink)
 	x.conn.Switch()
 	s.unwatch = context.AfterFunc(a.gate.stopping, conn.Close)
-	go x.conn.Serve(s)
+	go x.conn.Serve(s, s, conn, s.memory)
 }
 
 // streamSession is the [edge.Session] of a stream.

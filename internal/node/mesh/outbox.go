@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/peer"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 const (
@@ -39,12 +40,16 @@ const GapVariable = "VERDICT_BENCH_GAP"
 //
 // A batch that is due flushes first and writes afterwards, if its votes would otherwise just miss it, and wait a
 // whole gap for the next. The writes are as far apart as ever, so other messages wait no longer on average.
+//
+// While a loop leads the Rhythm, its rounds take the timer's place, and a batch begins only at the end of one. It thus takes along all that
+// the round has read.
 type Outbox struct {
 	network   OutboxNetwork
 	began     time.Time
 	forcedGap time.Duration // from GapVariable
 	// Cores is how many the node has. It may be set before the first batch.
-	Cores int
+	Cores  int
+	Rhythm socket.Rhythm
 	// open counts the batches that have not ended, by whether they began after an even or an odd number of calls of AwaitBatches.
 	open  [2]atomic.Int64
 	waits atomic.Uint32
@@ -75,7 +80,9 @@ type OutboxNetwork interface {
 // NewOutbox returns an outbox, which must be connected before its first output batch ends.
 func NewOutbox() *Outbox {
 	forced, _ := time.ParseDuration(os.Getenv(GapVariable)) // 0 if it is unset
-	return &Outbox{began: time.Now(), forcedGap: forced, Cores: 1}
+	o := &Outbox{began: time.Now(), forcedGap: forced, Cores: 1}
+	o.Rhythm.Beat = o.beat
+	return o
 }
 
 // Connect gives the outbox its network.
@@ -95,7 +102,10 @@ func (o *Outbox) Gap() time.Duration {
 	if o.forcedGap > 0 {
 		return o.forcedGap
 	}
-	if roundTrip := o.network.Nearest(); roundTrip >= minGap {
+	if roundTrip := o.network.Nearest(); o.Rhythm.Leads() {
+		// The round trip includes the waits for a round at both ends, which would keep any gap as long as it is.
+		return min(max(roundTrip-minGap, minGap), maxGap)
+	} else if roundTrip >= minGap {
 		return min(roundTrip, maxGap)
 	}
 	return 0
@@ -108,9 +118,11 @@ func (o *Outbox) release(out *Batch) {
 	o.mu.Lock()
 	o.collect(out)
 	o.count(out.messages, now)
+	led := o.Rhythm.Leads()
 	switch {
 	case o.awaitsFlush && out.flushed > 0:
 		o.awaitsFlush, out.peers, o.peers = false, o.peers, out.peers
+	case led && !out.timed:
 	case len(o.peers) == 0 && o.flusher == nil:
 	case now >= o.next:
 		gap := o.Gap()
@@ -125,7 +137,7 @@ func (o *Outbox) release(out *Batch) {
 			out.peers, o.peers = o.peers, out.peers
 		}
 	}
-	if !o.holding && (len(o.peers) > 0 || o.flusher != nil) {
+	if !led && !o.holding && (len(o.peers) > 0 || o.flusher != nil) {
 		o.hold(o.next - now)
 	}
 	o.mu.Unlock()
@@ -174,7 +186,15 @@ func (o *Outbox) expired() {
 	o.mu.Lock()
 	o.holding = false
 	o.mu.Unlock()
+	o.beat()
+}
+
+// beat lets go what is due, and returns how soon the next batch is.
+func (o *Outbox) beat() time.Duration {
 	out := o.Begin()
 	out.timed = true
 	out.End()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.next - time.Since(o.began)
 }

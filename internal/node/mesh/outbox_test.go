@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
+	"github.com/verdict-project/verdict/internal/transport/socket/sockettest"
 )
 
 // machine counts how often its disk is told to flush, and its network to write.
@@ -148,4 +149,35 @@ func TestAForcedGapHoldsBatchesOnAFastNetwork(t *testing.T) {
 			t.Errorf("100 ms had %d flushes, want one in 2 ms", m.flushes.Load())
 		}
 	})
+}
+
+func TestWhileALoopLeadsBatchesAreARoundApartAndNoneIsLeftBehindWhenItStops(t *testing.T) {
+	m := &machine{Outbox: mesh.NewOutbox()}
+	m.Connect(m)
+	var beats, unled atomic.Int64
+	beat := m.Rhythm.Beat
+	m.Rhythm.Beat = func() time.Duration {
+		if beats.Add(1); !m.Rhythm.Leads() {
+			unled.Add(1)
+		}
+		return beat()
+	}
+	leave := sockettest.Lead(t, &m.Rhythm)
+	for steady := false; !steady; { // on a busy machine the loop may stop leading for a time
+		before, beatsBefore, unledBefore := m.writes.Load(), beats.Load(), unled.Load()
+		led := m.Rhythm.Leads()
+		m.busy(1000, 0)
+		writes := m.writes.Load() - before
+		if steady = led && m.Rhythm.Leads() && unled.Load() == unledBefore; steady && writes > beats.Load()-beatsBefore+1 {
+			t.Errorf("%d rounds had %d writes", beats.Load()-beatsBefore, writes)
+		}
+	}
+	leave()
+	for led := true; led; {
+		led = m.Rhythm.Leads()
+		before := m.flushes.Load()
+		for m.busy(1, 0); m.flushes.Load() == before; {
+			time.Sleep(time.Millisecond)
+		}
+	}
 }

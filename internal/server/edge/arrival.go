@@ -40,22 +40,20 @@ const (
 	roundTripLasts = time.Minute
 )
 
-// inspection is what the kernel last said of a connection.
-type inspection struct {
-	at        time.Time
-	roundTrip time.Duration
-}
+var began = time.Now()
 
 // inspect returns as much of the socket's state as arrival needs. A node that clears a backlog cannot afford to ask
 // the kernel for each request, and need not: none in HTTP/1 has waited since before the last answer.
 func (c *Conn) inspect(version int) socket.State {
-	if last := c.inspected.Load(); last != nil && time.Since(last.at) < roundTripLasts {
+	now := time.Since(began)
+	if last := c.inspected.Load(); last != 0 && now-time.Duration(last) < roundTripLasts {
 		if answered := c.answered.Load(); version != 1 || answered != nil && time.Since(*answered) < justAnswered {
-			return socket.State{RoundTrip: last.roundTrip}
+			return socket.State{RoundTrip: time.Duration(c.roundTrip.Load())}
 		}
 	}
 	state := socket.Inspect(c.Conn)
-	c.inspected.Store(&inspection{time.Now(), state.RoundTrip})
+	c.roundTrip.Store(int64(state.RoundTrip))
+	c.inspected.Store(int64(now))
 	return state
 }
 

@@ -107,14 +107,14 @@ func TestTheKernelIsNotAskedAboutEachRequestOfABacklog(t *testing.T) {
 	if !asks(2) {
 		t.Error("the first request has no round trip")
 	}
-	c.inspected.Load().at = time.Now().Add(time.Hour)
+	c.inspected.Add(int64(time.Hour))
 	if c.answered.Store(new(time.Now().Add(time.Hour))); asks(1) || asks(2) {
 		t.Error("the kernel is asked just after an answer")
 	}
 	if c.answered.Store(new(time.Now().Add(-justAnswered))); !asks(1) {
 		t.Error("a wait in the socket goes unseen")
 	}
-	if c.inspected.Load().at = time.Now().Add(-roundTripLasts); !asks(2) {
+	if c.inspected.Store(int64(time.Since(began) - roundTripLasts)); !asks(2) {
 		t.Error("a round trip is believed for ever")
 	}
 }

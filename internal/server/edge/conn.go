@@ -31,6 +31,7 @@ type connSet struct {
 	handshakes                     *handshakes
 
 	beginBatch    func() Batch
+	rhythm        *socket.Rhythm
 	batchGap      func() time.Duration
 	busy          func() bool
 	memoryIsShort func() bool
@@ -136,7 +137,8 @@ type Conn struct {
 
 	endRequests atomic.Pointer[context.CancelCauseFunc] // those in HTTP/1
 
-	inspected atomic.Pointer[inspection]
+	inspected atomic.Int64 // when the kernel last gave roundTrip, from began, or 0
+	roundTrip atomic.Int64
 	answered  atomic.Pointer[time.Time] // when the kernel last took a part of an answer in HTTP/1
 
 	used           atomic.Bool  // a request has reached its handler

@@ -18,7 +18,7 @@ func (a *acceptor) serveHTTP2(c *Conn, plain net.Conn) {
 	}, a.http2(c))
 	c.http2.Start(a.open)
 	a.serving.Add(1)
-	c.Serve(http2Session{c.http2, a})
+	c.Serve(http2Session{c.http2, a}, c.http2.Footprint()...)
 }
 
 type http2Session struct {

@@ -22,6 +22,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server/h2"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // How long a client may dawdle before its connection is closed.
@@ -62,6 +63,8 @@ type Config struct {
 	HTTP2 func(*Conn) h2.Handler
 	// BeginBatch serves [Conn.Batch].
 	BeginBatch func() Batch
+	// Rhythm, unless nil, is for the loop of a crowd of quiet connections to lead.
+	Rhythm *socket.Rhythm
 }
 
 // Refusals are the answers that a Port gives by itself, in HTTP/1.
@@ -98,7 +101,7 @@ func NewPort(listener net.Listener, cfg Config) *Port {
 		a.paceHandshakesFor(int(min(cfg.Cores, uint(process.Cores))))
 	}
 	a.http2, a.conns.refusals, a.conns.batchGap, a.conns.busy = cfg.HTTP2, cfg.Refusals, cfg.BatchGap, cfg.Busy
-	a.conns.beginBatch = cfg.BeginBatch
+	a.conns.beginBatch, a.conns.rhythm = cfg.BeginBatch, cfg.Rhythm
 	return &Port{a, newHTTP1Server(cfg.Log, cfg.HTTP1)}
 }
 

@@ -45,10 +45,15 @@ type loop struct {
 }
 
 // startLoops returns a loop for every two cores, since reading is under half of a node's work. It returns none where there are no loops.
-func startLoops() (loops []*loop) {
-	for range (process.Cores + 1) / 2 {
+// Only a node's sole loop leads its rhythm, since the links of a larger node have more work than one goroutine can do.
+func startLoops(rhythm *socket.Rhythm) (loops []*loop) {
+	count := (process.Cores + 1) / 2
+	if count > 1 {
+		rhythm = nil
+	}
+	for range count {
 		l := new(loop)
-		if l.Loop = socket.NewLoop(func() { endBatch(&l.batch) }); l.Loop != nil {
+		if l.Loop = socket.NewLoop(func() { endBatch(&l.batch) }, rhythm); l.Loop != nil {
 			loops = append(loops, l)
 		}
 	}
@@ -70,18 +75,25 @@ type resting struct {
 // Sender returns the way to write to the connection, given its top above any TLS. It must be called before any goroutine but the
 // reader's can write.
 func (c *Conn) Sender(top net.Conn) socket.Sender {
-	if _, ok := c.Conn.(*socket.Conn); !ok {
+	tcp, ok := c.Conn.(*socket.Conn)
+	if !ok {
 		return socket.Sender{To: top, Timeout: WriteTimeout}
+	}
+	if c.served != nil {
+		tcp.UsesTop(c.served.Conn)
+	} else {
+		tcp.UsesTop(top)
 	}
 	c.outlet.Conn, c.outlet.Timeout = c.Conn, WriteTimeout
 	return socket.Sender{To: top, Beneath: &c.outlet}
 }
 
-// Serve runs a session, and returns when that ends or first rests.
-func (c *Conn) Serve(s Session) {
+// Serve runs a session, and returns when that ends or first rests. The pointers are to what it uses for each input.
+func (c *Conn) Serve(s Session, uses ...any) {
 	c.session, c.onInput = s, c.wake
 	if tcp, ok := c.Conn.(*socket.Conn); ok && c.set.chooseLoop(c) {
 		c.tcp = tcp
+		tcp.Uses(append(uses, c, c.served)...)
 	}
 	c.ticked.Store(true)
 	h2.GrowStack(0)
@@ -92,7 +104,7 @@ func (s *connSet) chooseLoop(c *Conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, open := s.open[c]; open && len(s.loops) == 0 {
-		s.loops = startLoops()
+		s.loops = startLoops(s.rhythm)
 	}
 	if len(s.loops) > 0 {
 		s.sessions++

@@ -141,6 +141,9 @@ func NewConn(socket socket.Sender, input *Input, config Config, handler Handler)
 	return c
 }
 
+// Footprint returns pointers to the memory that each request uses.
+func (c *Conn) Footprint() []any { return []any{c, c.input, c.handler} }
+
 // Start sends the server's settings. Once stopping has ended, the client is told to go away, and the connection ends
 // when its requests have been answered. The caller must call Read until it returns false, and then Close, even after a panic.
 // Meanwhile it must call Tick.

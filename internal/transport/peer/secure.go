@@ -65,7 +65,7 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		return &refusal{"certificate", err.Error()}
 	}
 	c.unverified.reach(certified)
-	c.stream, c.frames = stream, newFrameReader(records.Above(stream))
+	c.stream, c.records, c.frames = stream, records, newFrameReader(records.Above(stream))
 	c.chain = access.NewChain(stream.ConnectionState().PeerCertificates)
 	return nil
 }

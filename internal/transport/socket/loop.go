@@ -16,7 +16,8 @@ import (
 // Waking up costs a node more than a request does. So a loop that is woken often sleeps for a tick after each round, and no packet
 // wakes it meanwhile. journal/quiet-connections.md has the measurements.
 type Loop struct {
-	endRound func()
+	endBatch func()
+	rhythm   *Rhythm // may be nil
 	poller   poller
 	runs     atomic.Int64 // goroutines that it has had
 
@@ -29,24 +30,24 @@ type Loop struct {
 	// lap is the least time for which a connection of the last round had not been read, and nextLap that of this round.
 	lap, nextLap time.Duration
 	counted      time.Time
-	inputs       int // since counted
+	inputs       int // since counted, without the guests'
 	ticking      bool
 }
 
 const (
 	// roundConns is how many connections are read for each pass through the run queue.
 	roundConns = 64
-	// tick is the shortest sleep that an idle Go process can make.
-	tick = time.Millisecond
+	// Tick is the shortest sleep that an idle Go process can make.
+	Tick = time.Millisecond
 	// A loop ticks for as long as it has had tickingInputs in each tickingSpan.
 	tickingInputs = 150
 	tickingSpan   = 100 * time.Millisecond
 )
 
-// NewLoop starts a loop, which calls endRound after each round, and when a reader leaves. It returns nil unless this is
-// Linux, and the process has a descriptor to spare.
-func NewLoop(endRound func()) *Loop {
-	l := &Loop{endRound: endRound}
+// NewLoop starts a loop, which calls endBatch after each round, and when a reader leaves. It may lead a rhythm, unless that is nil.
+// It returns nil unless this is Linux, and the process has a descriptor to spare.
+func NewLoop(endBatch func(), rhythm *Rhythm) *Loop {
+	l := &Loop{endBatch: endBatch, rhythm: rhythm}
 	if !l.poller.open() {
 		return nil
 	}
@@ -71,21 +72,24 @@ func (l *Loop) Queued() time.Duration {
 func (l *Loop) run() {
 	run := l.runs.Load()
 	var ready [roundConns]int32
+	var conns [roundConns]*Conn
 	for {
 		n, open := l.poller.collect(&ready, !l.ticking)
 		if !open {
+			l.rhythm.resign()
 			return
 		}
 		l.beginRound(n)
-		for _, fd := range ready[:n] {
-			if l.read(fd); l.runs.Load() != run {
+		for _, c := range l.warm(ready[:n], conns[:0]) {
+			if l.read(c); l.runs.Load() != run {
 				return // the poller will tell the next goroutine of the others again
 			}
 		}
-		if l.endRound(); l.full {
+		clear(conns[:n])
+		if pause := l.endRound(); l.full {
 			runtime.Gosched()
 		} else if l.ticking {
-			time.Sleep(tick)
+			time.Sleep(pause)
 		}
 	}
 }
@@ -94,24 +98,52 @@ func (l *Loop) beginRound(inputs int) {
 	if !l.full {
 		l.emptied = l.polled
 	}
-	l.polled, l.full, l.inputs = time.Now(), inputs == roundConns, l.inputs+inputs
+	l.polled, l.full = time.Now(), inputs == roundConns
 	l.lap, l.nextLap = l.nextLap, math.MaxInt64
 	if span := l.polled.Sub(l.counted); span >= tickingSpan {
 		l.ticking = time.Duration(l.inputs)*tickingSpan >= tickingInputs*span
 		l.counted, l.inputs = l.polled, 0
+		if l.ticking && !l.full && l.rhythm != nil {
+			l.rhythm.lead(l)
+		}
+	}
+	if l.full || !l.ticking {
+		l.rhythm.resign()
 	}
 }
 
-func (l *Loop) read(fd int32) {
-	l.mu.Lock()
-	c := l.conns[fd]
-	if l.mu.Unlock(); c == nil {
-		return
+// endRound returns how long a loop that ticks is to sleep.
+func (l *Loop) endRound() time.Duration {
+	if l.endBatch(); l.rhythm.Leads() {
+		if pause := l.rhythm.Beat(); pause > 0 {
+			return pause
+		}
 	}
+	return Tick
+}
+
+// warm appends the connections that have these descriptors, and brings their footprints into the cache.
+func (l *Loop) warm(ready []int32, conns []*Conn) []*Conn {
+	l.mu.Lock()
+	for _, fd := range ready {
+		if c := l.conns[fd]; c != nil {
+			conns = append(conns, c)
+		}
+	}
+	l.mu.Unlock()
+	for _, c := range conns {
+		c.footprint.touch()
+	}
+	return conns
+}
+
+func (l *Loop) read(c *Conn) {
 	l.nextLap, c.polled = min(l.nextLap, l.polled.Sub(c.polled)), l.polled
 	c.mu.Lock()
 	onInput := c.onInput
-	c.onInput = nil
+	if c.onInput = nil; !c.guest {
+		l.inputs++
+	}
 	if c.mu.Unlock(); onInput != nil {
 		c.host = l
 		onInput()

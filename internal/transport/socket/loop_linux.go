@@ -84,7 +84,7 @@ func (p *poller) collect(ready *[roundConns]int32, wait bool) (n int, open bool)
 		p.step(uintptr(p.epoll))
 	}
 	if p.mu.Unlock(); wait && (raw == nil || raw.Read(p.step) != nil) && p.n == 0 {
-		time.Sleep(tick)
+		time.Sleep(Tick)
 	}
 	for i, event := range p.events[:p.n] {
 		ready[i] = event.Fd

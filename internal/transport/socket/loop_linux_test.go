@@ -15,7 +15,7 @@ import (
 )
 
 func newLoop(t *testing.T) *socket.Loop {
-	l := socket.NewLoop(func() {})
+	l := socket.NewLoop(func() {}, nil)
 	t.Cleanup(l.Close)
 	return l
 }

@@ -29,10 +29,12 @@ type Conn struct {
 	closed  bool
 	watcher *Loop  // whose epoll has the descriptor
 	onInput func() // set while it rests
+	guest   bool   // it rests by a Rhythm
 
 	host   *Loop     // whose goroutine is its reader. Only the reader uses it
 	polled time.Time // when its loop last found input. Only that uses it
 
+	footprint     footprint
 	reads, writes transfer
 	local, remote net.Addr
 }
@@ -67,6 +69,7 @@ func Wrap(conn net.Conn) net.Conn {
 	if c.raw, err = tcp.SyscallConn(); err != nil || c.raw.Control(func(fd uintptr) { c.fd = fd }) != nil {
 		return conn
 	}
+	c.Uses(c)
 	c.reads.step, c.writes.step = c.reads.read, c.writes.write
 	return c
 }
