@@ -423,3 +423,8 @@ The changes to the simulator's mending (seed 1266) and to `TestARefillEndsAtAnot
 
 `TestANewHolderLearnsThatItsSpareHasVoted` stopped both other nodes and then waited for an inheritance, which needs the old holder to have met one of them: in 2 runs of 71 it had not.
 One of them now runs during that wait, cut off from the new holder so that this cannot vote, and every check is unchanged.
+
+## The audit's snapshots
+
+Since `888a6930` a snapshot in `audit/scenes.py` puts back the same bytes, but fills no hole in a log. The store had begun to notice a filled hole, so the scenes that need an unnoticed rollback were refused at once.
+The change leaves a node fewer traces, and so is no easier. It has had a second reader.

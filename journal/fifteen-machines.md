@@ -11,3 +11,27 @@ where packets are dear and cores are stolen. So one machine cannot show that the
 4. What does a dead zone cost, and its return?
 
 Fifteen nodes of four cores in three zones are the fewest with three sets of five. Ten more machines send 30,000 decisions a second, with mutual TLS.
+Each sender ran `verdict bench switch --rate 3000 --go-client --connections 400`, and each release was driven by its own client. Every scene had a new cluster.
+
+## The first series
+
+This was `2cf54cbf`. **The machines were noisy:** four to six of the fifteen lost 1.4 to 2.7 of their four cores to other tenants, and so did two senders. Their flushes took 5 to 16 ms, against 1 on the others.
+Each row is one run. A wait is that of the median sender, in each second. No answer was wrong.
+
+| | healthy p99, ms | calls missed | normal again |
+|---|--:|--:|---|
+| three nodes freeze for 4 s, 0.3.0 | 86 to 399 | 636,643 of 2.1 million | never: 18 s after the thaw the median call took 2.5 s |
+| the same, now | 111 to 268 | 13,944, nearly all begun in the freeze | 5 s after the thaw |
+| three freeze for 20 s, now | 91 to 260 | 340,759 of 3.0 million, all begun in the freeze | 4 s after the thaw |
+| a zone is killed for 15 s, now | 112 to 207 | 414 | 7 s after its death |
+
+**The collapse is gone.** Promise 4 held at every sender after the short freeze. After the long one, one sender of ten counted 4,954 late answers; it had lost 2.5 of its cores, and ran up to 0.8 s behind its plan.
+The other sets stayed within their healthy range, but for the second of the thaw after the short freeze, which had 645 ms.
+
+**The healthy tail has hardly moved.** With ten clients the p99 was 81 ms against 117 for 0.3.0, and the median 11 against 9.
+We had expected stand-in homes to take the slow machines out of it. They did step aside, but each still served 100 to 1,600 proposals a second, of the usual 2,000,
+at a mean of 20 to 100 ms against 6 to 12 elsewhere. Most of those took two phases. One call in a hundred is enough to set a p99.
+
+**A dead zone was dear.** For five seconds the p99 was 1 to 2.1 s, and afterwards 150 to 700 ms. With two of five dead, every slow machine is part of every majority.
+
+The series took 14 core-hours.
