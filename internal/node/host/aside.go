@@ -28,8 +28,9 @@ import (
 type condition uint8
 
 const (
-	prompt   condition = iota
-	strained           // it wakes too late to take on another node's calls
+	idle condition = iota // it has time to spare, and some of its links stall: see QueueDelay
+	prompt
+	strained // it wakes too late to take on another node's calls
 	aside
 )
 
@@ -62,7 +63,7 @@ type saidCondition struct {
 }
 
 func (c *conditions) of(node uint32) condition {
-	if said := (*c.said.Load())[node]; said.condition != prompt && time.Since(said.at) < conditionLasts {
+	if said, has := (*c.said.Load())[node]; has && time.Since(said.at) < conditionLasts {
 		return said.condition
 	}
 	return prompt
@@ -93,17 +94,29 @@ func (rs *Replicas) IsAside(id uint32) bool {
 	return h != nil && h.aside.Load()
 }
 
+// QueueDelay returns how late a node's echoes are, unless that can only be because packets are lost: both nodes have time to spare, and
+// their link carries little. Fewer calls would not shorten such a delay. A node that says nothing may be overloaded.
+func (rs *Replicas) QueueDelay(id uint32) time.Duration {
+	n, h := rs.node, rs.host.Load()
+	if h != nil && h.idle.Load() && n.conditions.of(id) == idle && mesh.Light(n.Links.Load(id)) {
+		return 0
+	}
+	return n.Delay(id)
+}
+
 // lateness is how late a node has woken from its latest naps.
 type lateness struct {
 	naps    [keptNaps]time.Duration
 	starved [keptNaps]time.Duration // the same, or 0 if the node's own work filled its cores
+	busy    [keptNaps]bool          // it woke late, or its own work nearly filled its cores
 	next    int
 	slowAt  time.Time
 }
 
 // add takes in a nap that has just ended, and the processor time that the node has had meanwhile, for each core.
 func (l *lateness) add(late, used time.Duration, now time.Time) (isStrained, isSlow bool) {
-	if l.naps[l.next], l.starved[l.next] = late, late; float64(used) >= fullFrom*float64(nap+late) {
+	full := float64(used) >= fullFrom*float64(nap+late)
+	if l.naps[l.next], l.starved[l.next], l.busy[l.next] = late, late, full || late >= slowFrom; full {
 		l.starved[l.next] = 0
 	}
 	if l.next = (l.next + 1) % keptNaps; median(l.starved) >= slowFrom {
@@ -123,7 +136,7 @@ func (h *host) watchCondition(ctx context.Context) {
 	var (
 		naps               lateness
 		late, used         time.Duration
-		told               condition
+		told               = prompt
 		toldAt, lookedAt   time.Time
 		cold, warmedUpOnce bool
 	)
@@ -137,12 +150,15 @@ func (h *host) watchCondition(ctx context.Context) {
 		switch isStrained, isSlow := naps.add(late, used, now); {
 		case cold && h.canBeSpared(strained):
 			present = aside
-		case isSlow && told != prompt && h.canBeSpared(prompt): // a nap later than strained, so that it has heard who else is
+		case isSlow && told > prompt && h.canBeSpared(prompt): // a nap later than strained, so that it has heard who else is
 			present = aside
 		case isStrained:
 			present = strained
+		case !slices.Contains(naps.busy[:], true) && h.node.Links.Stalling():
+			present = idle
 		}
-		if h.aside.Store(present == aside); present > told || told != prompt && now.Sub(toldAt) >= conditionInterval {
+		h.idle.Store(present == idle)
+		if h.aside.Store(present == aside); present > told || (told != prompt || present != prompt) && now.Sub(toldAt) >= conditionInterval {
 			told, toldAt = present, now
 			h.tellCondition(told)
 		}

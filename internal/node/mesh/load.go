@@ -37,6 +37,9 @@ func Queues(l peer.Load) bool {
 	return l.Large >= 0.5 && l.Delay > QueueDelay || l.Small >= 0.5 && l.Delay > Patience/2
 }
 
+// Light reports whether a link has so little in flight that its capacity explains no delay.
+func Light(l peer.Load) bool { return l.Large < 0.25 && l.Small < 0.5 && !l.Filled }
+
 // InUse takes in links that may have a queue. With less than a quarter of a window in flight, an echo need not be prompt.
 func InUse(l peer.Load) bool { return Full(l) || Queues(l) || l.Large >= 0.25 && l.Delay > QueueDelay }
 
@@ -65,12 +68,12 @@ func (m *Mesh) Delay(id uint32) time.Duration {
 	return m.Links.Load(id).Delay
 }
 
-// MajorityDelay returns the Delay of the slowest among the quickest majority of some nodes, or 0 if no majority is up.
-func (m *Mesh) MajorityDelay(nodes []uint32) time.Duration {
+// MajorityDelay returns the delay of the slowest among the quickest majority of some nodes, or 0 if no majority is up.
+func (m *Mesh) MajorityDelay(nodes []uint32, delay func(id uint32) time.Duration) time.Duration {
 	delays := make([]time.Duration, 0, paxos.MaxSeats)
 	for _, id := range nodes {
 		if id == m.ID || m.Up(id) {
-			delays = append(delays, m.Delay(id))
+			delays = append(delays, delay(id))
 		}
 	}
 	if slices.Sort(delays); len(delays) < paxos.Majority(len(nodes)) {
@@ -80,7 +83,9 @@ func (m *Mesh) MajorityDelay(nodes []uint32) time.Duration {
 }
 
 // EpochDelay is MajorityDelay for the holders of a group's seats.
-func (m *Mesh) EpochDelay(epoch *replica.Epoch) time.Duration { return m.MajorityDelay(Holders(epoch)) }
+func (m *Mesh) EpochDelay(epoch *replica.Epoch) time.Duration {
+	return m.MajorityDelay(Holders(epoch), m.Delay)
+}
 
 // Holders returns the nodes of an epoch.
 func Holders(epoch *replica.Epoch) []uint32 {
@@ -94,12 +99,12 @@ func Holders(epoch *replica.Epoch) []uint32 {
 // Hiccup returns how late any node is now and again, given how long most links queue.
 func (m *Mesh) Hiccup() time.Duration { return 4 * m.Links.Queueing() }
 
-// IsCutOff reports whether the echoes of a majority of some nodes have stopped (host/cutoff.go).
+// IsCutOff reports whether the echoes of a majority of some nodes have stopped (host/cutoff.go). A link that keeps stalling will go on.
 func (m *Mesh) IsCutOff(nodes []uint32) bool {
 	const late = Patience / 2 // TCP takes 200 ms to repeat a packet, and one loss is no cut
 	heard := 0
 	for _, id := range nodes {
-		if id == m.ID || !m.Links.Suspects(id, late+m.Hiccup()) {
+		if id == m.ID || !m.Links.Suspects(id, late+m.Hiccup()) || m.Links.Falters(id) {
 			heard++
 		}
 	}

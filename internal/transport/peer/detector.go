@@ -158,6 +158,16 @@ func (n *Network) Falters(node uint32) bool {
 	return r != nil && r.detector.faltered.Load() != 0 && r.detector.falters(n.now()) // a sound link costs no reading of the clock
 }
 
+// Stalling reports whether any link keeps stalling.
+func (n *Network) Stalling() bool {
+	for id := range *n.remotes.Load() {
+		if n.Falters(id) {
+			return true
+		}
+	}
+	return false
+}
+
 // Timeout returns how long the node may take to answer a probe.
 func (n *Network) Timeout(node uint32) time.Duration {
 	if r := n.find(node); r != nil {
