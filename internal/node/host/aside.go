@@ -28,9 +28,9 @@ import (
 type condition uint8
 
 const (
-	idle condition = iota // it has time to spare, and some of its links stall: see QueueDelay
-	prompt
-	strained // it wakes too late to take on another node's calls
+	prompt   condition = iota
+	busy               // it has lately had no time to spare. It says so only while links stall: see QueueDelay
+	strained           // it wakes too late to take on another node's calls
 	aside
 )
 
@@ -63,7 +63,7 @@ type saidCondition struct {
 }
 
 func (c *conditions) of(node uint32) condition {
-	if said, has := (*c.said.Load())[node]; has && time.Since(said.at) < conditionLasts {
+	if said := (*c.said.Load())[node]; said.condition != prompt && time.Since(said.at) < conditionLasts {
 		return said.condition
 	}
 	return prompt
@@ -94,11 +94,11 @@ func (rs *Replicas) IsAside(id uint32) bool {
 	return h != nil && h.aside.Load()
 }
 
-// QueueDelay returns how late a node's echoes are, unless that can only be because packets are lost: both nodes have time to spare, and
-// their link carries little. Fewer calls would not shorten such a delay. A node that says nothing may be overloaded.
+// QueueDelay returns how late a node's echoes are, or 0 if lost packets are the only explanation: links keep stalling, though this one
+// carries little and both its ends have time to spare. Fewer calls would not shorten such a delay. A node of 0.3.0 never says that it is busy.
 func (rs *Replicas) QueueDelay(id uint32) time.Duration {
 	n, h := rs.node, rs.host.Load()
-	if h != nil && h.idle.Load() && n.conditions.of(id) == idle && mesh.Light(n.Links.Load(id)) {
+	if h != nil && h.stallsIdly.Load() && n.conditions.of(id) == prompt && n.Links.ReadsRuns(id) && mesh.Light(n.Links.Load(id)) {
 		return 0
 	}
 	return n.Delay(id)
@@ -108,16 +108,19 @@ func (rs *Replicas) QueueDelay(id uint32) time.Duration {
 type lateness struct {
 	naps    [keptNaps]time.Duration
 	starved [keptNaps]time.Duration // the same, or 0 if the node's own work filled its cores
-	busy    [keptNaps]bool          // it woke late, or its own work nearly filled its cores
 	next    int
 	slowAt  time.Time
+	busyAt  time.Time // when it last woke late, or its own work filled its cores
 }
 
 // add takes in a nap that has just ended, and the processor time that the node has had meanwhile, for each core.
 func (l *lateness) add(late, used time.Duration, now time.Time) (isStrained, isSlow bool) {
 	full := float64(used) >= fullFrom*float64(nap+late)
-	if l.naps[l.next], l.starved[l.next], l.busy[l.next] = late, late, full || late >= slowFrom; full {
+	if l.naps[l.next], l.starved[l.next] = late, late; full {
 		l.starved[l.next] = 0
+	}
+	if full || late >= nap {
+		l.busyAt = now
 	}
 	if l.next = (l.next + 1) % keptNaps; median(l.starved) >= slowFrom {
 		l.slowAt = now
@@ -136,7 +139,7 @@ func (h *host) watchCondition(ctx context.Context) {
 	var (
 		naps               lateness
 		late, used         time.Duration
-		told               = prompt
+		told               condition
 		toldAt, lookedAt   time.Time
 		cold, warmedUpOnce bool
 	)
@@ -146,19 +149,19 @@ func (h *host) watchCondition(ctx context.Context) {
 			cold, lookedAt = h.store.LoadsFilters() || h.isBehind(!warmedUpOnce), now
 			warmedUpOnce = warmedUpOnce || !cold
 		}
-		present := prompt
+		present, stalls := prompt, h.node.Links.Stalling()
 		switch isStrained, isSlow := naps.add(late, used, now); {
 		case cold && h.canBeSpared(strained):
 			present = aside
-		case isSlow && told > prompt && h.canBeSpared(prompt): // a nap later than strained, so that it has heard who else is
+		case isSlow && told >= strained && h.canBeSpared(busy): // a nap later than strained, so that it has heard who else is
 			present = aside
 		case isStrained:
 			present = strained
-		case !slices.Contains(naps.busy[:], true) && h.node.Links.Stalling():
-			present = idle
+		case stalls && now.Sub(naps.busyAt) < conditionInterval:
+			present = busy
 		}
-		h.idle.Store(present == idle)
-		if h.aside.Store(present == aside); present > told || (told != prompt || present != prompt) && now.Sub(toldAt) >= conditionInterval {
+		h.stallsIdly.Store(stalls && present == prompt)
+		if h.aside.Store(present == aside); present > told || told != prompt && now.Sub(toldAt) >= conditionInterval {
 			told, toldAt = present, now
 			h.tellCondition(told)
 		}

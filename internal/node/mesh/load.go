@@ -37,8 +37,8 @@ func Queues(l peer.Load) bool {
 	return l.Large >= 0.5 && l.Delay > QueueDelay || l.Small >= 0.5 && l.Delay > Patience/2
 }
 
-// Light reports whether a link has so little in flight that its capacity explains no delay.
-func Light(l peer.Load) bool { return l.Large < 0.25 && l.Small < 0.5 && !l.Filled }
+// Light reports whether a link carries so little that its capacity explains no delay.
+func Light(l peer.Load) bool { return l.Large < 0.25 && !l.Filled && (l.Small < 0.5 || !l.Moving) }
 
 // InUse takes in links that may have a queue. With less than a quarter of a window in flight, an echo need not be prompt.
 func InUse(l peer.Load) bool { return Full(l) || Queues(l) || l.Large >= 0.25 && l.Delay > QueueDelay }
