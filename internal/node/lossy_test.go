@@ -76,7 +76,7 @@ func TestLinksThatAllStallDoNotPassForAnOverload(t *testing.T) {
 		}
 		defer w.offer(rate, 2*time.Second, w.all(), values(10))() // the first stalls could be a freeze
 		time.Sleep(2 * time.Second)
-		if got := w.offer(rate, 2*time.Second, w.all(), values(10))(); got.shed > 0 {
+		if got := w.offer(rate, 2*time.Second, w.all(), values(10))(); got.shed > rate/10 { // a few are, as broken connections come back
 			t.Error(got)
 		}
 	})

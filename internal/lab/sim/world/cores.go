@@ -14,9 +14,13 @@ const timeSlice = 10 * time.Millisecond
 
 // core is the processor of one process.
 type core struct {
-	queue chan struct{} // holds an element while a goroutine is the next to run
-	free  time.Time     // when all that has been charged is done
+	queue   chan struct{} // holds an element while a goroutine is the next to run
+	free    time.Time     // when all that has been charged is done
+	charged time.Duration
 }
+
+// used returns the processor time that the node has had.
+func (c *core) used() time.Duration { return c.charged - max(time.Until(c.free), 0) }
 
 // compute charges a node for some work. woken says that the goroutine has just waited for input.
 func (p *process) compute(cost time.Duration, woken bool) {
@@ -29,7 +33,7 @@ func (p *process) compute(cost time.Duration, woken bool) {
 		c.queue <- struct{}{}
 		defer func() { <-c.queue }()
 	}
-	c.free = time.Now().Add(max(time.Until(c.free), 0) + cost)
+	c.free, c.charged = time.Now().Add(max(time.Until(c.free), 0)+cost), c.charged+cost
 	for queues && time.Now().Before(c.free) {
 		time.Sleep(time.Until(c.free))
 	}

@@ -139,7 +139,7 @@ func (w *world) start(m *machine, file *topology.Map) {
 	p.spawn(func() {
 		err := server.Run(ctx, server.Config{Insecure: true, Node: node.Config{
 			Map: file, Name: m.name, Dir: dataDir, CounterDir: counterDir, SyncCounter: w.setup.Counter == syncedCounter,
-			StateDirs: w.stateDirs(), TrustDisk: w.setup.TrustDisk, Unstamped: w.setup.Unstamped, Logger: w.log.With("node", m.name),
+			StateDirs: w.stateDirs(), TrustDisk: w.setup.TrustDisk, Unstamped: w.setup.Unstamped, Used: p.core.used, Logger: w.log.With("node", m.name),
 		}})
 		w.kernel(func() { w.exit(p, err) })
 	})
