@@ -53,6 +53,7 @@ type comparison struct {
 	rounds, conns int
 	warm, length  time.Duration
 	dir, data     string
+	coresEach     int
 	cores         []int // the nodes'
 }
 
@@ -63,7 +64,7 @@ func newCompareCommand() *cobra.Command {
 		Short: "Run Verdict, PostgreSQL and Valkey in turn on this machine, and report",
 		Long: `Run each test on each contender in turn, each time on a fresh cluster, and then
 report. Runs add to those that are already in the directory. The nodes take the
-first five of this process's cores, and the load has the rest.`,
+first of this process's cores, and the load has the rest.`,
 		Example: `  taskset -c 0-11 go run . compare
   go run . compare --test peak --only verdict,old,postgres-shards --binary old=/tmp/verdict-0.3.0`,
 		Args: cobra.NoArgs,
@@ -81,6 +82,7 @@ first five of this process's cores, and the load has the rest.`,
 	flags.StringSliceVar(&c.only, "only", nil, "run only these of verdict, NAME, postgres-shards, postgres, postgres-plain, valkey-shards and valkey")
 	flags.IntVar(&c.rounds, "rounds", 3, "how many times to run each")
 	flags.IntVar(&c.conns, "conns", 0, "connections to each shard of PostgreSQL or Valkey (default each one's own)")
+	flags.IntVar(&c.coresEach, "cores", 1, "cores for each node; the callers and Verdict's clients grow with them")
 	flags.DurationVar(&c.warm, "warm", 2*time.Second, "load that is not counted")
 	flags.DurationVar(&c.length, "length", 10*time.Second, "load that is counted")
 	flags.StringVar(&c.dir, "dir", "out", "where the results go")
@@ -95,8 +97,8 @@ type trial struct {
 }
 
 func (c *comparison) trials() (all []trial, err error) {
-	if len(c.rates) == 0 || slices.Min(c.rates) < 1 || c.length <= 0 || c.warm < 0 || c.conns < 0 {
-		return nil, errors.New("--rate and --length must be above zero, and --warm and --conns not below")
+	if len(c.rates) == 0 || slices.Min(c.rates) < 1 || c.length <= 0 || c.coresEach < 1 || c.warm < 0 || c.conns < 0 {
+		return nil, errors.New("--rate, --length and --cores must be above zero, and --warm and --conns not below")
 	}
 	for _, test := range c.tests {
 		rates, known := map[string][]int{testPeak: {0}, testLatency: c.rates, testKill: c.rates[:1]}[test]
@@ -149,7 +151,7 @@ func (c *comparison) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if c.cores, err = local.SetAsideCores(nodes); err != nil {
+	if c.cores, err = local.SetAsideCores(nodes * c.coresEach); err != nil {
 		return err
 	}
 	debug.SetGCPercent(400) // or the load's own collections would count as waits
@@ -188,7 +190,7 @@ func (c *comparison) measure(ctx context.Context, who contender, t trial) (r run
 	if err != nil {
 		return r, err
 	}
-	s := &site{contender: who, cores: c.cores}
+	s := &site{contender: who, cores: c.cores, coresEach: c.coresEach}
 	if s.dir, err = os.MkdirTemp(data, "verdict-compare-"); err != nil {
 		return r, err
 	}
@@ -201,6 +203,7 @@ func (c *comparison) measure(ctx context.Context, who contender, t trial) (r run
 	syscall.Sync() // or the run's flushes would wait behind the writes of its set-up
 
 	d := newDriver(put, t, c.warm, c.length)
+	d.callers *= c.coresEach
 	watched := make(chan error, 1)
 	var busy utilisation
 	go func() {
@@ -213,6 +216,9 @@ func (c *comparison) measure(ctx context.Context, who contender, t trial) (r run
 	}()
 	r = d.run(ctx)
 	err = errors.Join(<-watched, ctx.Err())
-	r.Contender, r.LoadBusy, r.Micros = who.name, round(100*busy.load), round(1e6*nodes*busy.nodes/max(r.PerSecond, 1))
+	r.Contender, r.LoadBusy, r.Micros = who.name, round(100*busy.load), round(1e6*busy.nodes/max(r.PerSecond, 1))
+	if c.coresEach > 1 {
+		r.Contender += fmt.Sprintf(", %d cores", c.coresEach)
+	}
 	return r, err
 }

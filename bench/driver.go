@@ -18,7 +18,7 @@ import (
 
 const (
 	nameSize, valueSize = 40, 64
-	callers             = 2048             // the most calls under way
+	callers             = 2048             // the most calls under way, for each core of a node
 	raceEvery           = 100              // in the test kill, one name in so many has a rival at the same moment
 	auditRaces          = 500              // so many do after every test
 	auditSize           = 10_000           // so many names, at least, get a late rival after the test
@@ -40,6 +40,7 @@ type putFunc func(ctx context.Context, name string, value []byte) ([]byte, error
 type driver struct {
 	trial
 	put           putFunc
+	callers       int
 	warm, end     time.Duration // what lies between is counted
 	seed          uint64
 	began         time.Time
@@ -55,7 +56,7 @@ type outcome struct {
 }
 
 func newDriver(put putFunc, t trial, warm, length time.Duration) *driver {
-	return &driver{trial: t, put: put, warm: warm, end: warm + length, seed: rand.Uint64(), began: time.Now()}
+	return &driver{trial: t, put: put, callers: callers, warm: warm, end: warm + length, seed: rand.Uint64(), began: time.Now()}
 }
 
 func (d *driver) now() time.Duration { return time.Since(d.began) }
@@ -108,8 +109,8 @@ func (d *driver) decide(ctx context.Context, o outcome) outcome {
 }
 
 // work has every caller call step until that returns false, and returns the outcomes.
-func work(ctx context.Context, limit time.Duration, step func(context.Context) (outcome, bool)) []outcome {
-	each := make([][]outcome, callers)
+func (d *driver) work(ctx context.Context, limit time.Duration, step func(context.Context) (outcome, bool)) []outcome {
+	each := make([][]outcome, d.callers)
 	var all sync.WaitGroup
 	for i := range each {
 		all.Go(func() {
@@ -134,7 +135,7 @@ func (d *driver) run(ctx context.Context) run {
 	if d.Test != testPeak {
 		next = d.paced()
 	}
-	all := work(ctx, d.end+grace, func(ctx context.Context) (outcome, bool) {
+	all := d.work(ctx, d.end+grace, func(ctx context.Context) (outcome, bool) {
 		o, ok := next()
 		if ok {
 			o = d.decide(ctx, o)
@@ -172,7 +173,7 @@ func (d *driver) audit(ctx context.Context, all []outcome) {
 		stride = 1
 	}
 	var taken atomic.Int64
-	work(ctx, time.Minute, func(ctx context.Context) (outcome, bool) {
+	d.work(ctx, time.Minute, func(ctx context.Context) (outcome, bool) {
 		n := int(taken.Add(1))
 		if n <= auditRaces {
 			return d.decide(ctx, outcome{n: -n, raced: true}), true

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,12 +22,13 @@ import (
 
 const nodes = 5
 
-// A site is a contender's servers on five nodes, each of which is one core.
+// A site is a contender's servers on five nodes.
 type site struct {
 	contender
-	cores    []int
-	dir      string
-	clusters []*local.Cluster // one for each shard; the first server of shard i runs on node i, and is its primary
+	cores     []int
+	coresEach int
+	dir       string
+	clusters  []*local.Cluster // one for each shard; the first server of shard i runs on node i, and is its primary
 }
 
 // open starts every shard, and returns once each has answered. The load's connections last as long as ctx.
@@ -37,7 +39,7 @@ func (s *site) open(ctx context.Context) (putFunc, error) {
 	var shards []putFunc
 	for i := range s.shards {
 		config := local.Config{Dir: filepath.Join(s.dir, fmt.Sprint("shard", i)), Nodes: nodes, TLS: true, Mutual: true,
-			Cores: slices.Concat(s.cores[i:], s.cores[:i])}
+			Cores: slices.Concat(s.cores[i*s.coresEach:], s.cores[:i*s.coresEach]), CoresEach: s.coresEach}
 		start := s.start
 		if start == nil {
 			start, config.Binary = (*site).startVerdict, s.program
@@ -67,13 +69,17 @@ func (s *site) startVerdict(ctx context.Context, cluster *local.Cluster) (putFun
 		return nil, err
 	}
 	ca, credential := clientFiles(cluster)
-	conn, err := client.FromSettings(client.Settings{Endpoints: strings.Join(cluster.Endpoints(), ","), CA: ca, Credential: credential})
-	if err != nil {
-		return nil, err
+	conns := make([]*client.Client, s.coresEach) // each has one lock, and one reader for a node
+	for i := range conns {
+		conn, err := client.FromSettings(client.Settings{Endpoints: strings.Join(cluster.Endpoints(), ","), CA: ca, Credential: credential})
+		if err != nil {
+			return nil, err
+		}
+		conns[i] = conn
+		context.AfterFunc(ctx, func() { conn.Close() })
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
 	return func(ctx context.Context, name string, value []byte) ([]byte, error) {
-		decision, err := conn.Propose(ctx, name, value)
+		decision, err := conns[rand.N(len(conns))].Propose(ctx, name, value)
 		return decision.Value, err
 	}, nil
 }
@@ -134,7 +140,7 @@ func await(ctx context.Context, try func() error) error {
 	}
 }
 
-// utilisation is the share of the time for which the mean core was not idle. So it includes the kernel's work.
+// utilisation is how many of the nodes' cores were not idle, and what share of the load's. So it includes the kernel's work.
 type utilisation struct{ nodes, load float64 }
 
 func (u *utilisation) measure(nodeCores []int, span time.Duration) error {
@@ -149,7 +155,7 @@ func (u *utilisation) measure(nodeCores []int, span time.Duration) error {
 	for core, now := range after.CPU {
 		busy := 1 - (now.Idle+now.Iowait-before.CPU[core].Idle-before.CPU[core].Iowait)/span.Seconds()
 		if slices.Contains(nodeCores, int(core)) {
-			u.nodes += busy / nodes
+			u.nodes += busy
 		} else if own.IsSet(int(core)) {
 			u.load += busy / float64(own.Count())
 		}
