@@ -38,16 +38,20 @@ type openRuns struct {
 
 type openRun struct {
 	*replica.Run // at the home, set before any other node hears of it
+	*homePart    // nil at the other nodes, whose runs are four in five
 	since        time.Time
-	timer        mesh.Timer // at the home
 	// delivered is set once all slots of another home's run have been handed over. A replica would keep for ever one that entered after its run was forgotten.
 	delivered atomic.Bool
-	// marked and left are guarded by openRuns.mu. Only the home notes the slots that have left.
-	// A read counts as marked once this node is done with it.
-	marked, left replica.SlotSet
+	// marked is guarded by openRuns.mu. A read counts as marked once this node is done with it.
+	marked replica.SlotSet
+}
 
-	askers      []mesh.Ticket // at the home, of each slot
-	followers   []uint32      // those to whom this node has sent it
+// homePart is what only the home keeps of a run.
+type homePart struct {
+	timer       mesh.Timer
+	left        replica.SlotSet // the slots that have left it; guarded by openRuns.mu
+	askers      []mesh.Ticket   // of each slot
+	followers   []uint32        // those to whom this node has sent it
 	followersAt [paxos.MaxSeats]uint32
 	timed       time.Duration // as in openSlot
 }
@@ -97,7 +101,7 @@ func (h *host) noteMarked(run *openRun, slots replica.SlotSet) {
 	run.marked = run.marked.With(slots)
 	if run.marked.Len() >= len(run.Slots) && run.Select(nil, replica.AllSlots.Without(run.marked)) == nil { // a bit may be for no slot
 		delete(h.runs.byID, run.ID)
-		if run.askers != nil {
+		if run.homePart != nil {
 			h.node.Timers.Stop(&run.timer)
 		}
 	}
@@ -205,7 +209,11 @@ func (m *runMaker) add(g *group, a *Ask) bool {
 
 func (run *newRun) begin(home uint32, slots, size int) {
 	if run.open == nil {
-		run.open = new(openRun)
+		both := new(struct {
+			openRun
+			home homePart
+		})
+		run.open, both.homePart = &both.openRun, &both.home
 	}
 	if len(run.open.askers) < slots {
 		run.open.askers = make([]mesh.Ticket, slots)
@@ -421,7 +429,9 @@ func (h *host) lookAtRun(out *mesh.Batch, run *openRun) {
 
 // forget ends a run, of which some slots have not been marked.
 func (h *host) forget(out *mesh.Batch, run *openRun) {
-	h.node.Timers.Stop(&run.timer)
+	if run.homePart != nil {
+		h.node.Timers.Stop(&run.timer)
+	}
 	h.runs.mu.Lock()
 	marked := run.marked
 	h.runs.mu.Unlock()
@@ -473,15 +483,13 @@ func (g *group) takeLeft() {
 func (rs *openRuns) noteLeft(s *replica.RunSlot) *openRun {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	run, atHome := s.HomeNote().(*openRun)
-	if !atHome {
-		run = rs.byID[s.Run()]
+	if run, atHome := s.HomeNote().(*openRun); atHome {
+		run.left.Add(s)
+		return run
+	} else if run = rs.byID[s.Run()]; run != nil {
+		return run
 	}
-	if run == nil {
-		return &openRun{since: time.Now()}
-	}
-	run.left.Add(s)
-	return run
+	return &openRun{since: time.Now()}
 }
 
 // answerInRun is answer for a slot that is in its run.
