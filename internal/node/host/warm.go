@@ -159,3 +159,5 @@ func (rs *Replicas) WarmRecords(slots []GroupSlot) {
 	}
 	store.Warm(hints)
 }
+
+func prefetchSlot(s *replica.RunSlot) { prefetch.Start(s, 1) }
