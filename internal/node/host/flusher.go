@@ -172,7 +172,6 @@ func (f *flusher) between(change func()) {
 func (f *flusher) flush(ctx context.Context) error {
 	f.flushing.Lock()
 	defer f.flushing.Unlock()
-	f.host.deliverArrivals()
 	groups, updates, writes := f.collect()
 	defer func() {
 		clear(groups)

@@ -162,7 +162,6 @@ type host struct {
 	groups     []atomic.Pointer[group] // by group id
 	flusher    *flusher
 	runs       openRuns
-	arrivals   arrivals
 	phases     phaseTimer
 	aside      atomic.Bool // see aside.go
 	stallsIdly atomic.Bool // links stall, though the node has time to spare

@@ -327,10 +327,6 @@ func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) err
 			if !h.keep(run) {
 				return nil
 			}
-			if reads.Len() == 0 && h.putOff(replica.Accept, run, replica.AllSlots) {
-				out.NeedFlush(h.flusher)
-				return nil
-			}
 			defer run.delivered.Store(true)
 			if h.aside.Load() {
 				h.repair.NoteCaller() // it has none, but its copying would slow those of its sources
@@ -345,7 +341,7 @@ func (rs *Replicas) ReceiveRun(out *mesh.Batch, from uint32, message []byte) err
 	ends := bits.Kind == replica.Mark && bits.Slots.Len() == 0
 	if run := h.take(&bits); run != nil && ends {
 		h.forget(out, run)
-	} else if run != nil && bits.Slots.Len() > 0 && (bits.Kind != replica.Mark || run.delivered.Load() && !h.putOff(bits.Kind, run, bits.Slots) || !run.delivered.Load() && !h.putOffLate(run, bits.Slots)) {
+	} else if run != nil && bits.Slots.Len() > 0 {
 		err = h.deliverAll(out, bits.Kind, from, run.Run, bits.Slots)
 	}
 	return err

@@ -159,5 +159,3 @@ func (rs *Replicas) WarmRecords(slots []GroupSlot) {
 	}
 	store.Warm(hints)
 }
-
-func prefetchSlot(s *replica.RunSlot) { prefetch.Start(s, 1) }
