@@ -250,8 +250,8 @@ func (a *admission) resize(n *Node, now instant) (overdue []call, used int) {
 	if span := now - a.sizedAt; span >= sizePeriod {
 		a.sizedAt = now
 		a.active = slices.DeleteFunc(a.active, func(g *gate) bool {
-			overdue = g.line.shed(overdue, now)
 			g.resize(n, now, span)
+			overdue = g.line.shed(overdue, now)
 			return g.rests(n)
 		})
 	}

@@ -29,7 +29,7 @@ type condition uint8
 
 const (
 	prompt   condition = iota
-	busy               // it has lately had no time to spare. It says so only while links stall: see QueueDelay
+	busy               // it has lately had no time to spare. It says so only while links stall or queue: see QueueDelay
 	strained           // it wakes too late to take on another node's calls
 	aside
 )
@@ -157,7 +157,7 @@ func (h *host) watchCondition(ctx context.Context) {
 			present = aside
 		case isStrained:
 			present = strained
-		case stalls && now.Sub(naps.busyAt) < conditionInterval:
+		case (stalls || h.node.IsQueueing()) && now.Sub(naps.busyAt) < conditionInterval:
 			present = busy
 		}
 		h.stallsIdly.Store(stalls && present == prompt)
