@@ -199,10 +199,10 @@ func (l *link) hearNotice(aside bool) {
 
 // probeIfDue has the node read an unused slot of the given slot's group. A ping would not do, since a node that is
 // cut off from its peers answers those. This read takes a majority, and writes nothing. The gap between probes
-// starts small and doubles, so a node is soon cleared after a short stall.
+// starts small and doubles, so a node is soon cleared after a short stall. One that is aside gets only pings, until it says that it is back.
 func (l *link) probeIfDue(slot string) {
 	gap := min(max(l.probedAt.Sub(l.suspectedAt), l.hedgeDelay), retryInterval)
-	if l.probing || time.Since(l.probedAt) < gap || !l.mayBeProbed() {
+	if l.probing || l.aside || time.Since(l.probedAt) < gap || !l.mayBeProbed() {
 		return
 	}
 	l.probing = true
@@ -218,7 +218,8 @@ func (l *link) probeIfDue(slot string) {
 }
 
 // acquitMajority ends the suspicion of a group's replicas if most of them are suspects. The others could not decide without
-// them. And after an outage every call would go to those few, while every client probed the rest.
+// them. And after an outage every call would go to those few, while every client probed the rest. A node that has stepped aside
+// stays a suspect: it says that only once, and only if a majority can do without it.
 func acquitMajority(replicas []*link) {
 	suspects := 0
 	for _, l := range replicas {
@@ -228,7 +229,7 @@ func acquitMajority(replicas []*link) {
 	}
 	if 2*suspects > len(replicas) {
 		for _, l := range replicas {
-			l.suspect = false
+			l.suspect = l.aside
 		}
 	}
 }

@@ -270,3 +270,20 @@ func TestANodeThatHasSteppedAsideGetsNoCallsUntilItIsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesThatAreAsideStaySoWhenAThirdIsSuspected(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.offer(1000, time.Second, forever).Wait()
+		for i := range 2 {
+			s.nodes[i].conn.replies <- stream.Notice(true, s.layout.Version)
+		}
+		s.nodes[2].conn.replies <- stream.Notice(true, s.layout.Version)
+		s.nodes[2].conn.replies <- stream.Notice(false, s.layout.Version) // which leaves it a suspect
+		s.offer(1000, time.Second/2, forever).Wait()
+		s.tallies()
+		s.offer(1000, time.Second, forever).Wait()
+		if got := s.tallies(); len(got[0].served)+len(got[1].served) > 0 {
+			t.Errorf("they served %d and %d calls", len(got[0].served), len(got[1].served))
+		}
+	})
+}

@@ -180,6 +180,7 @@ func (s *clientStream) serveCall(burst *gateBurst, call *stream.Call) {
 		if s.node.IsBehind() {
 			reply.Value = stream.Behind
 		}
+		s.notices.update(s.deliver, reply.MapVersion)
 		s.send(reply, 0)
 		return
 	case call.Kind == stream.Cancel:

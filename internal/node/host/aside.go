@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,11 +16,13 @@ import (
 )
 
 // A node steps aside when it would be a slow home, and its groups can do without it. It goes on voting and answering, but tells the
-// other nodes and its Go clients to ask other replicas first. Those soon stand in for it (standins.go). There are two reasons:
+// other nodes and its Go clients to ask other replicas first. Those soon stand in for it (standins.go). There are three reasons:
 //
 //   - It is cold. It has just returned, and has yet to load its filters or to copy what it missed.
 //   - It keeps waiting for its processor, and a majority does not. A caller could hardly tell: each wait is only a few
 //     milliseconds, and a client may ask the node once a second. The node sees it in how late it wakes from a sleep.
+//   - It keeps standing still, as a virtual machine does whose host is full, and loses several times as much time to that as a majority.
+//     It is prompt in between, so it stays aside until the pauses have ended. Each return would cost every client a slow call.
 //
 // A node that is late because its own work fills its cores stays. In a flood that is each node in turn, and a slot that goes to
 // another replica costs the cluster several times as much.
@@ -44,6 +47,11 @@ const (
 	// It is strained from the first lateness on, and slow from the second until slowLasts after.
 	strainedFrom, slowFrom, slowLasts = 2 * time.Millisecond, 4 * time.Millisecond, time.Second
 
+	// A nap that is late by its own length shows a pause. Their sum fades over pauseSpan, so that pausesFrom is 3% of the time. One counts
+	// for no more than longestPause, so it takes four. A node that is aside for them stays so down to pausesUntil, or for pauseSpan after the last.
+	pauseSpan, longestPause = 8 * time.Second, 80 * time.Millisecond
+	pausesFrom, pausesUntil = 250 * time.Millisecond, 80 * time.Millisecond
+
 	// A nap in which the node had this share of its cores does not make it slow. Its two threads get two thirds of one beside a busy loop.
 	fullFrom = 0.75
 
@@ -58,27 +66,33 @@ type conditions struct {
 }
 
 type saidCondition struct {
-	condition
+	health
 	at time.Time
 }
 
-func (c *conditions) of(node uint32) condition {
-	if said := (*c.said.Load())[node]; said.condition != prompt && time.Since(said.at) < conditionLasts {
-		return said.condition
+// health is all that a node says of itself.
+type health struct {
+	condition
+	paused time.Duration // as in lateness, or 0 if that is too little to matter
+}
+
+func (c *conditions) of(node uint32) health {
+	if said := (*c.said.Load())[node]; said.health != (health{}) && time.Since(said.at) < conditionLasts {
+		return said.health
 	}
-	return prompt
+	return health{}
 }
 
 func (n *machine) hearCondition(question []byte) ([]byte, error) {
 	c, r := &n.conditions, wire.NewReader(question)
-	node, now := r.Uint32(), condition(r.UpTo(uint64(aside)))
+	node, now := r.Uint32(), health{condition(r.UpTo(uint64(aside))), time.Duration(r.Uint32()) * time.Millisecond}
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	said := maps.Clone(*c.said.Load())
-	if said[node] = (saidCondition{now, time.Now()}); now == prompt {
+	if said[node] = (saidCondition{now, time.Now()}); now == (health{}) {
 		delete(said, node)
 	}
 	c.said.Store(&said)
@@ -88,7 +102,7 @@ func (n *machine) hearCondition(question []byte) ([]byte, error) {
 // IsAside reports whether a node, which may be this one, has stepped aside.
 func (rs *Replicas) IsAside(id uint32) bool {
 	if id != rs.node.ID {
-		return rs.node.conditions.of(id) == aside
+		return rs.node.conditions.of(id).condition == aside
 	}
 	h := rs.host.Load()
 	return h != nil && h.aside.Load()
@@ -98,7 +112,7 @@ func (rs *Replicas) IsAside(id uint32) bool {
 // carries little and both its ends have time to spare. Fewer calls would not shorten such a delay. A node of 0.3.0 never says that it is busy.
 func (rs *Replicas) QueueDelay(id uint32) time.Duration {
 	n, h := rs.node, rs.host.Load()
-	if h != nil && h.stallsIdly.Load() && n.conditions.of(id) == prompt && n.Links.ReadsRuns(id) && mesh.Light(n.Links.Load(id)) {
+	if h != nil && h.stallsIdly.Load() && n.conditions.of(id).condition == prompt && n.Links.ReadsRuns(id) && mesh.Light(n.Links.Load(id)) {
 		return 0
 	}
 	return n.Delay(id)
@@ -111,6 +125,9 @@ type lateness struct {
 	next    int
 	slowAt  time.Time
 	busyAt  time.Time // when it last woke late, or its own work filled its cores
+
+	paused   time.Duration // the fading sum of its pauses
+	pausedAt time.Time
 }
 
 // add takes in a nap that has just ended, and the processor time that the node has had meanwhile, for each core.
@@ -121,6 +138,11 @@ func (l *lateness) add(late, used time.Duration, now time.Time) (isStrained, isS
 	}
 	if full || late >= nap {
 		l.busyAt = now
+	}
+	if l.paused -= time.Duration(float64(l.paused) * min(float64(nap+late)/float64(pauseSpan), 1)); l.starved[l.next] >= nap {
+		l.paused, l.pausedAt = l.paused+min(late, longestPause), now
+	} else if now.Sub(l.pausedAt) >= pauseSpan {
+		l.paused = 0
 	}
 	if l.next = (l.next + 1) % keptNaps; median(l.starved) >= slowFrom {
 		l.slowAt = now
@@ -139,7 +161,7 @@ func (h *host) watchCondition(ctx context.Context) {
 	var (
 		naps               lateness
 		late, used         time.Duration
-		told               condition
+		told               health
 		toldAt, lookedAt   time.Time
 		cold, warmedUpOnce bool
 	)
@@ -151,9 +173,12 @@ func (h *host) watchCondition(ctx context.Context) {
 		}
 		present, stalls := prompt, h.node.Links.Stalling()
 		switch isStrained, isSlow := naps.add(late, used, now); {
-		case cold && h.canBeSpared(strained):
+		case cold && h.canBeSpared(health{strained, math.MaxInt64}):
 			present = aside
-		case isSlow && told >= strained && h.canBeSpared(busy): // a nap later than strained, so that it has heard who else is
+		case isSlow && told.condition >= strained && h.canBeSpared(health{busy, math.MaxInt64}): // a nap later than strained, so that it has heard who else is
+			present = aside
+		case naps.paused >= pausesFrom && h.canBeSpared(health{strained, naps.paused / 3}),
+			naps.paused >= pausesUntil && h.aside.Load() && h.canBeSpared(health{strained, naps.paused / 2}):
 			present = aside
 		case isStrained:
 			present = strained
@@ -161,8 +186,12 @@ func (h *host) watchCondition(ctx context.Context) {
 			present = busy
 		}
 		h.stallsIdly.Store(stalls && present == prompt)
-		if h.aside.Store(present == aside); present > told || told != prompt && now.Sub(toldAt) >= conditionInterval {
-			told, toldAt = present, now
+		said := health{condition: present}
+		if naps.paused >= pausesUntil/2 {
+			said.paused = naps.paused
+		}
+		if h.aside.Store(present == aside); present > told.condition || (told != health{} || said != health{}) && now.Sub(toldAt) >= conditionInterval {
+			told, toldAt = said, now
 			h.tellCondition(told)
 		}
 		length := nap
@@ -180,17 +209,18 @@ func (h *host) watchCondition(ctx context.Context) {
 	}
 }
 
-func (h *host) tellCondition(c condition) {
+func (h *host) tellCondition(c health) {
 	n := h.node
-	question, out := wire.AppendUint(wire.AppendUint(nil, uint64(n.ID)), uint64(c)), n.Outbox.Begin()
+	question := wire.AppendUint(wire.AppendUint(nil, uint64(n.ID)), uint64(c.condition))
+	question, out := wire.AppendUint(question, uint64(c.paused.Milliseconds())), n.Outbox.Begin()
 	defer out.End()
 	for _, id := range n.Peers.AllConnected() {
 		n.RPC.Tell(out, id, topicCondition, question)
 	}
 }
 
-// canBeSpared reports whether each of the node's groups has a majority of other voters in reach, in no worse than some condition.
-func (h *host) canBeSpared(worst condition) bool {
+// canBeSpared reports whether each of the node's groups has a majority of other voters in reach, none of them worse in either respect.
+func (h *host) canBeSpared(worst health) bool {
 	n, groups := h.node, h.node.Map().Groups
 	var last []topology.Seat // most groups have the same holders as the one before
 	for id, seats := range groups {
@@ -199,7 +229,8 @@ func (h *host) canBeSpared(worst condition) bool {
 		}
 		others := 0
 		for _, seat := range seats {
-			if seat.Node != n.ID && n.Up(seat.Node) && !n.replicas.Abstains(seat.Node) && n.conditions.of(seat.Node) <= worst {
+			said := n.conditions.of(seat.Node)
+			if seat.Node != n.ID && n.Up(seat.Node) && !n.replicas.Abstains(seat.Node) && said.condition <= worst.condition && said.paused <= worst.paused {
 				others++
 			}
 		}

@@ -40,7 +40,7 @@ func TestOnlyLastingLatenessMakesANodeSlow(t *testing.T) {
 
 func TestANodeStepsAsideOnlyIfAMajorityIsBetterOff(t *testing.T) {
 	g := loneReplica(t, vfs.NewMem())
-	if g.host.canBeSpared(strained) {
+	if g.host.canBeSpared(health{condition: strained}) {
 		t.Error("it can be spared with the others down")
 	}
 	g.fakeLinks().up = func(uint32) bool { return true }
@@ -48,11 +48,52 @@ func TestANodeStepsAsideOnlyIfAMajorityIsBetterOff(t *testing.T) {
 		other      condition
 		slow, cold bool
 	}{{strained, false, true}, {aside, false, false}, {prompt, true, true}} {
-		if _, err := g.node.hearCondition([]byte{2, byte(c.other)}); err != nil {
+		if _, err := g.node.hearCondition([]byte{2, byte(c.other), 0}); err != nil {
 			t.Fatal(err)
 		}
-		if slow, cold := g.host.canBeSpared(prompt), g.host.canBeSpared(strained); slow != c.slow || cold != c.cold {
+		if slow, cold := g.host.canBeSpared(health{condition: prompt}), g.host.canBeSpared(health{condition: strained}); slow != c.slow || cold != c.cold {
 			t.Errorf("with one of two others in condition %d, a slow node can be spared: %t, and a cold one: %t", c.other, slow, cold)
+		}
+	}
+}
+
+func TestPausesAddUpUntilTheyHaveEnded(t *testing.T) {
+	var l lateness
+	now := time.Now()
+	live := func(seconds int, pause time.Duration, share float64) {
+		for range seconds {
+			for _, late := range append(make([]time.Duration, 90), pause) {
+				now = now.Add(nap + late)
+				l.add(late, time.Duration(share*float64(nap+late)), now)
+			}
+		}
+	}
+	if live(20, 100*time.Millisecond, 0.9); l.paused > 0 {
+		t.Errorf("its own work counts as %v of pauses", l.paused)
+	}
+	if live(1, 4*time.Second, 0); l.paused >= pausesFrom {
+		t.Error("one freeze is enough")
+	}
+	if live(4, 100*time.Millisecond, 0); l.paused < pausesFrom {
+		t.Errorf("a pause in every second counts as only %v", l.paused)
+	}
+	if live(5, 0, 0); l.paused < pausesUntil {
+		t.Error("a few seconds of peace bring it back")
+	}
+	if live(5, 0, 0); l.paused > 0 {
+		t.Errorf("%v are left after ten", l.paused)
+	}
+}
+
+func TestANodeThatPausesIsSparedOnlyByThoseThatPauseLess(t *testing.T) {
+	g := loneReplica(t, vfs.NewMem())
+	g.fakeLinks().up = func(uint32) bool { return true }
+	for milliseconds, want := range map[byte]bool{50: true, 120: false} {
+		if _, err := g.node.hearCondition([]byte{2, byte(prompt), milliseconds}); err != nil {
+			t.Fatal(err)
+		}
+		if got := g.host.canBeSpared(health{strained, 100 * time.Millisecond}); got != want {
+			t.Errorf("beside a node with %d ms of pauses, it can be spared: %t", milliseconds, got)
 		}
 	}
 }

@@ -110,7 +110,7 @@ func TestAStallCountsAsAQueueIfEitherEndOrTheLinkIsBusy(t *testing.T) {
 			r.node.replicas.host.Store(r.host)
 			r.node.Links = stallingLinks{r.fakeLinks(), c.load}
 			r.host.stallsIdly.Store(c.idleHere)
-			r.node.conditions.said.Store(&map[uint32]saidCondition{other: {c.there, time.Now()}})
+			r.node.conditions.said.Store(&map[uint32]saidCondition{other: {health{condition: c.there}, time.Now()}})
 			if got := r.node.replicas.QueueDelay(other); got != c.want {
 				t.Errorf("%+v: got %v", c, got)
 			}
