@@ -172,6 +172,14 @@ func (c *catchUp) give(ctx context.Context, decisions []replica.Entry, reached .
 	}
 }
 
+// setTries has the next step change a group's tries in the watcher's cursor.
+func (c *catchUp) setTries(group uint32, tries uint64) {
+	if c.tries == nil {
+		c.tries = map[uint32]uint64{}
+	}
+	c.tries[group] = tries
+}
+
 func (c *catchUp) send(ctx context.Context, s step) {
 	s.newLap, s.tries, s.next, s.waiting = c.newLap, c.tries, c.cursor.next, c.waiting
 	c.newLap, c.tries = false, nil

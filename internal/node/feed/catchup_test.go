@@ -29,6 +29,7 @@ type logs struct {
 	value   string
 	perPage int           // names
 	delay   time.Duration // of each page of names
+	ended   bool          // the logs do not reach back, which shows only once they have been read
 
 	mu      sync.Mutex
 	slots   [][]string        // by group, the oldest first
@@ -102,6 +103,8 @@ func (l *logs) answerNames(r *wire.Reader) (b []byte, _ error) {
 			e.refusal = "stopped"
 		} else if room == 0 && seq > 0 {
 			e.next = store.ReadPlace(new(wire.NewReader(wire.AppendUint([]byte{0, 0}, uint64(seq)))))
+		} else if l.ended && seq == 0 && len(e.decided) > 0 {
+			e.refusal = store.ErrLogEnded.Error()
 		}
 		b = e.append(b)
 	}
@@ -247,6 +250,21 @@ func TestPagesGetOnIfNoneLastsUntilAChangeLogHasBeenRead(t *testing.T) {
 		}
 		if p.lacks(l) > 0 {
 			t.Errorf("it has skipped %d decisions", p.lacks(l))
+		}
+	})
+}
+
+func TestAScanGoesOnWithoutReadingTheEndedLogsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, f := startLogs(t, 1)
+		p := pager{f, new(newCursor(l.layout, l.now())).encode(l.layout, ""), map[string]bool{}}
+		l.perPage, l.delay, l.ended, l.value = 10, 100*time.Millisecond, true, strings.Repeat("v", pageBytes/8)
+		l.decide(rand.New(rand.NewPCG(1, 1)), 100)
+		if p.page(t, 25, 5*time.Second); len(p.given) == 0 || p.lacks(l) == 0 {
+			t.Fatalf("the first page has %d decisions", len(p.given))
+		}
+		if p.page(t, 1000, 800*time.Millisecond); p.lacks(l) > 0 { // too short for the logs
+			t.Errorf("the second page lacks %d decisions", p.lacks(l))
 		}
 	})
 }

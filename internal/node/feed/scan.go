@@ -46,6 +46,9 @@ func (c *catchUp) scan(ctx context.Context, tasks []*task) {
 			default:
 				if page.Next != "" {
 					pending = c.list(ctx, t.group, page.Next)
+					if len(t.since) > 0 { // a later connection goes on with the scan, and does not try the change logs again
+						c.setTries(t.group, maxTries)
+					}
 				}
 				ahead = min(2*ahead, scansAhead, 1+bytesAhead/(1+sizeOfAll(page.Decisions)))
 				c.hub.source.retired.add(page.Retired)
