@@ -53,7 +53,13 @@ func (b *Batch) Hashes(to []Digest) []Digest {
 	// the race detector allocates, unless they are few. So each input is followed by most of a block, of any bytes.
 	const beyond = sha256.BlockSize - 1
 	start, blocks := 0, slices.Grow(b.blocks, beyond)
-	for _, end := range b.ends {
+	for i := 0; i < len(b.ends); i++ {
+		end := b.ends[i]
+		var pair [2]Digest
+		if i+1 < len(b.ends) && hashTogether(&pair[0], &pair[1], blocks[start:end], blocks[end:b.ends[i+1]]) {
+			to, start, i = append(to, pair[:]...), b.ends[i+1], i+1
+			continue
+		}
 		b.sha.Reset()
 		b.sha.Write(blocks[start : end+beyond])
 		b.state, _ = b.sha.AppendBinary(b.state[:0]) // which never fails
