@@ -77,11 +77,12 @@ type Store struct {
 	close      func() error
 	background sync.WaitGroup
 
-	writing  sync.Mutex // guards the four below
+	writing  sync.Mutex // guards the five below
 	log      *wal.Log   // nil until a lineage has begun
 	position frame.Position
 	draft    draft
 	identity *evidence.Identity
+	plenty   datadir.Plenty
 
 	tables       *runs.Set
 	listed       frame.TableList // see nextEdition

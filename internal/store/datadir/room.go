@@ -34,6 +34,27 @@ func (d *Dir) CheckRoom(reserve, size uint64) error {
 	return nil
 }
 
+// Plenty remembers that much room was free, and so spares most commits a system call. The zero value remembers nothing.
+type Plenty struct {
+	until time.Time
+	found bool
+}
+
+// No disk takes plentyBytes within plentyLasts. A file that is allocated in one call can, and so it could between a check and its write.
+const (
+	plentyBytes = 1 << 30
+	plentyLasts = 20 * time.Millisecond
+)
+
+// Has reports whether a write of some size surely leaves every reserve. If not, [Dir.CheckRoom] must decide.
+func (p *Plenty) Has(dir *Dir, size int) bool {
+	if now := time.Now(); now.After(p.until) {
+		usage, err := dir.FS.GetDiskUsage(dir.Path)
+		p.until, p.found = now.Add(plentyLasts), err == nil && usage.AvailBytes >= ReserveBytes+plentyBytes
+	}
+	return p.found && size <= plentyBytes/64
+}
+
 // shrinkReserve returns a reserve that leaves at least a quarter of what is free to be used, as far as OpenReserveBytes allows.
 func (d *Dir) shrinkReserve(reserve uint64) uint64 {
 	for reserve > OpenReserveBytes && d.CheckRoom(reserve*4/3, 0) != nil {
