@@ -39,6 +39,7 @@ type Table struct {
 	steps     []step // see changes.go
 	// expected is how many entries the group had before the last checkpoint, so that the table seldom has to grow.
 	expected int
+	spare    []uint64 // an earlier table's index, until this one has its own
 }
 
 // New returns an empty table for the changes after base.
@@ -222,19 +223,25 @@ func (t *Table) enter(e *entry, slot string, hash uint32) {
 	*at = uint64(hash)<<32 | uint64(len(t.entries))
 }
 
-// Recycle returns an empty table for the changes after base. It takes over t's entries if they are of about the right
+// Recycle returns an empty table for the changes after base. It takes over t's entries and index if they are of about the right
 // size, so t must not be used again.
 func (t *Table) Recycle(base changelog.Point, expected int) *Table {
 	next := &Table{base: base, expected: expected}
 	if expected <= cap(t.entries) && cap(t.entries) < 3*expected {
-		next.entries = t.entries[:0]
+		next.entries, next.spare = t.entries[:0], t.index
 	}
 	return next
 }
 
 func (t *Table) grow() {
 	old := t.index
-	t.index = make([]uint64, max(2*len(old), 8, 1<<bits.Len(uint(t.expected))))
+	if size := max(2*len(old), 8, 1<<bits.Len(uint(t.expected))); size <= cap(t.spare) {
+		t.index = t.spare[:size]
+		clear(t.index)
+	} else {
+		t.index = make([]uint64, size)
+	}
+	t.spare = nil
 	mask := uint64(len(t.index) - 1)
 	for _, at := range old {
 		if at == 0 {

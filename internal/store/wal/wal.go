@@ -50,7 +50,7 @@ type Log struct {
 	parity   parity // of what was written to the current file
 	syncTook time.Duration
 	buffer   []byte
-	filling  []byte // zeros, and then an end marker
+	filling  []byte // a piece of zeros, and then an end marker
 }
 
 // Begin starts the log of a new lineage in dir, and gives both files its end marker. The commits that are there
@@ -233,24 +233,19 @@ func (l *Log) growth(commit int64) int64 {
 
 // extend writes zeros and an end marker at an offset of the current file, which is at its end or beyond.
 func (l *Log) extend(at, zeros int64) error {
-	tail := l.filling
-	if int64(len(tail)) < zeros+markerBytes {
-		tail = EndMarker(l.lineage).Append(make([]byte, zeros, zeros+markerBytes))
+	if l.filling == nil {
+		l.filling = EndMarker(l.lineage).Append(make([]byte, pieceBytes, pieceBytes+markerBytes))
 	}
-	if len(tail) <= KeptBytes {
-		l.filling = tail
-	}
-	tail = tail[int64(len(tail))-zeros-markerBytes:]
-	l.size[l.current] = at + int64(len(tail))
+	l.size[l.current] = at + zeros + markerBytes
 	// If a write beyond the end finds no room, ext4 truncates the file, and the next start would take that for a restore.
 	failstop.TryTruncate(l.file, l.size[l.current])
-	for piece := range slices.Chunk(tail, pieceBytes) {
-		if _, err := l.file.WriteAt(piece, at); err != nil {
+	for ; zeros > pieceBytes; at, zeros = at+pieceBytes, zeros-pieceBytes {
+		if _, err := l.file.WriteAt(l.filling[:pieceBytes], at); err != nil {
 			return err
 		}
-		at += int64(len(piece))
 	}
-	return nil
+	_, err := l.file.WriteAt(l.filling[pieceBytes-zeros:], at)
+	return err
 }
 
 func (l *Log) extendDurably(at, zeros int64) error {
