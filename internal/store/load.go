@@ -79,7 +79,7 @@ func (s *Store) openTables() (err error) {
 		CanSpare: func(bytes int64) bool { return s.dir.CheckRoom(datadir.ReserveBytes, uint64(bytes)) == nil },
 	}
 	if s.place.dir != nil {
-		opts.Hollow = s.fuse.Hollow
+		opts.Hollow, opts.RemoveSlowly = s.fuse.Hollow, s.fuse.RemoveSlowly
 	}
 	s.tables, err = runs.Open(opts, s.listed.Manifest)
 	return err

@@ -5,3 +5,6 @@ package failstop
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 func TryTruncate(vfs.File, int64) {}
+
+// RemoveSlowly is Remove here.
+func (f *Fuse) RemoveSlowly(path string, _ func()) error { return f.Remove(path) }

@@ -101,7 +101,8 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	}
 	s.filtered.Store(true)
 	v := s.View()
-	defer v.Release()
+	var pause func() // of the step, if one is taken
+	defer func() { v.release(pause) }()
 	free := s.freeBytes()
 	if f := v.nextToHollow(free); f != nil {
 		f.hollow()
@@ -121,14 +122,15 @@ func (s *Set) work(ctx context.Context, polite bool) (outcome, error) {
 	default:
 		return idle, v.err
 	}
-	// On one core, callers are served only while the merge sleeps. It works for about a sixth of the time, and for
-	// twice as long at a stretch with each run of debt.
+	// On one core, callers are served only while the merge sleeps. It works for about a tenth of the time. With
+	// debt it sleeps less, and works for twice as long at a stretch with each run of it.
 	calls := 0
-	return worked, v.take(ctx, next, func() {
-		if calls++; polite && calls%(1<<min(debt, pressingDebt)) == 0 {
-			time.Sleep(time.Millisecond)
+	pause = func() {
+		if calls++; polite && calls%(1<<min(debt, pressingDebt)) == 0 && ctx.Err() == nil {
+			time.Sleep(time.Duration(max(1, 3-2*debt)) * time.Millisecond)
 		}
-	})
+	}
+	return worked, v.take(ctx, next, pause)
 }
 
 func (s *Set) freeBytes() int64 {

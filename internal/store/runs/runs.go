@@ -59,7 +59,9 @@ type Options struct {
 	CanSpare func(bytes int64) bool
 	// Hollow, if set, frees parts of a file, as failstop.Fuse.Hollow does.
 	Hollow func(path string, parts [][2]int64) error
-	Logger *slog.Logger
+	// RemoveSlowly, if set, deletes the tables that a merge has replaced, as failstop.Fuse.RemoveSlowly does.
+	RemoveSlowly func(path string, pause func()) error
+	Logger       *slog.Logger
 	// FileBytes is the size of a table that a small merge writes. The default is 16 MiB. Large runs have twice that.
 	FileBytes int
 }
@@ -130,7 +132,7 @@ func Open(opts Options, manifest []byte) (*Set, error) {
 	}
 	if err := opens.Wait(); err != nil {
 		for f := range listed.files() {
-			f.free()
+			f.free(nil)
 		}
 		return nil, err
 	}

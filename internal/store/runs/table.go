@@ -155,15 +155,19 @@ func (t *table) filterMemory() int64 {
 	return t.filterBytes()
 }
 
-// free is called once nobody can reach the table.
-func (t *table) free() {
+// free is called once nobody can reach the table. With a pause it may take its time.
+func (t *table) free(pause func()) {
 	s := t.set
 	s.handles.forget(t)
 	t.filter.memory.free()
 	t.index.memory.free()
 	t.filter, t.index = filter{}, index{}
 	if t.dead.Load() {
-		_ = s.opts.FS.Remove(t.path()) // or it is a stray
+		if pause != nil && s.opts.RemoveSlowly != nil {
+			_ = s.opts.RemoveSlowly(t.path(), pause)
+		} else {
+			_ = s.opts.FS.Remove(t.path()) // or it is a stray
+		}
 		s.namesMu.Lock()
 		defer s.namesMu.Unlock()
 		delete(s.names, t.name())

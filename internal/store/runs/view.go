@@ -157,13 +157,15 @@ func (s *Set) View() *View {
 }
 
 // Release ends the use of the view, and of its iterators.
-func (v *View) Release() {
+func (v *View) Release() { v.release(nil) }
+
+func (v *View) release(pause func()) {
 	if v.users.Add(-1) > 0 {
 		return
 	}
 	for f := range v.files() {
 		if f.views.Add(-1) == 0 {
-			f.free()
+			f.free(pause)
 		}
 	}
 }

@@ -264,7 +264,7 @@ func (w *Writer) Abort() {
 	}
 	for _, t := range w.tables {
 		t.dead.Store(!w.offered)
-		t.free()
+		t.free(nil)
 	}
 	w.tables, w.table, w.file, w.err = nil, nil, nil, cmp.Or(w.err, ErrClosed)
 }
