@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"runtime"
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/datadir"
@@ -41,6 +41,7 @@ const (
 	rushPerWrite = 128
 	// paceRecords is how many records a checkpoint handles between pauses. They take a fifth of a millisecond.
 	paceRecords = 256
+	paceSleep   = 2 * time.Millisecond
 )
 
 // checkpoints says when the next is due.
@@ -50,11 +51,11 @@ type checkpoints struct {
 	turn    chan struct{}
 	waiting atomic.Int32 // for the turn
 	weight  atomic.Int64 // of the young writes
+	writes  atomic.Int64 // their number
 	due     atomic.Int64 // the weight at which a checkpoint begins
 	latest  atomic.Int64 // the most that it may grow to within checkpointGap of the last
 
 	// These are guarded by store.writing.
-	writes    int64     // that are young
 	began     time.Time // the last
 	firstMark uint64    // the first young commit with a frame.OpMark, or 0
 }
@@ -86,9 +87,6 @@ func (s *Store) awaitCheckpoint() {
 }
 
 // planCheckpoint sets when the next is due. With thousands of groups the manifest is large, and is written less often.
-//
-// A group's nodes take in the same writes. With checkpoints of one size they would all be busy at the same moment, and
-// no majority would be left to hide that.
 func (s *Store) planCheckpoint(manifestBytes int) {
 	least, rush := s.limits.checkpointBytes, s.limits.rushBytes
 	due, most := min(max(least, 2*int64(manifestBytes)), 4*least), 4*least
@@ -101,10 +99,13 @@ func (s *Store) planCheckpoint(manifestBytes int) {
 			rush = 0 // or the logs could grow into the reserve
 		}
 	}
-	forNode := func(bytes int64) int64 { return bytes + bytes/16*int64(s.dir.opts.Node%5) }
-	s.checkpoints.due.Store(forNode(min(due, most)))
-	s.checkpoints.latest.Store(forNode(min(max(due, least+rush), most)))
+	s.checkpoints.due.Store(forNode(s, min(due, most)))
+	s.checkpoints.latest.Store(forNode(s, min(max(due, least+rush), most)))
 }
+
+// forNode makes a checkpoint's size or gap differ from node to node. A group's nodes take in the same writes, so they
+// would otherwise all be busy at the same moment, and no majority would be left to hide that.
+func forNode[T ~int64](s *Store, amount T) T { return amount + amount/16*T(s.dir.opts.Node%5) }
 
 // checkpointIfDue follows a commit. The caller holds s.writing.
 func (s *Store) checkpointIfDue() {
@@ -112,10 +113,17 @@ func (s *Store) checkpointIfDue() {
 	if s.draft.HasMarks && c.firstMark == 0 {
 		c.firstMark = s.position.Flushes
 	}
-	weight, due := c.weight.Load(), c.due.Load()
-	if weight >= due && (weight >= min(c.latest.Load(), due+rushPerWrite*c.writes) || time.Since(c.began) >= checkpointGap) {
+	if c.weight.Load() >= c.due.Load() && s.nearness(c.began) >= 1 {
 		s.tryCheckpoint()
 	}
+}
+
+// nearness rises from 0, when a checkpoint began, to 1, when the next is due.
+func (s *Store) nearness(began time.Time) float64 {
+	c := &s.checkpoints
+	weight, due := float64(c.weight.Load()), c.due.Load()
+	rushed := min(c.latest.Load(), due+rushPerWrite*c.writes.Load())
+	return min(weight/float64(due), max(weight/float64(rushed), float64(time.Since(began))/float64(forNode(s, checkpointGap))))
 }
 
 // tryCheckpoint begins one, unless one is in progress. The caller holds s.writing.
@@ -147,7 +155,7 @@ func (s *Store) beginCheckpoint() {
 		if err := s.tables.AwaitMerges(s.running); !errors.Is(err, context.Canceled) {
 			s.fail(err)
 		}
-		c.complete(s.pauseCheckpoint)
+		c.complete(c.pacer())
 	})
 }
 
@@ -189,13 +197,20 @@ func (s *Store) checkpointNow() error {
 	return s.fuse.Err()
 }
 
-// pauseCheckpoint spreads a checkpoint over time. In one piece it takes a core for 50 ms, and on a small machine every
-// request of that time would queue. It only yields if the next is half due, or somebody waits.
-func (s *Store) pauseCheckpoint() {
-	if c := &s.checkpoints; c.weight.Load() < c.due.Load()/2 && c.waiting.Load() == 0 && s.usable() == nil {
-		time.Sleep(time.Millisecond)
-	} else {
-		runtime.Gosched()
+// pacer returns the pause that spreads the checkpoint over the time until the next. In one piece it takes a core for 50 ms,
+// and on a small machine every request of that time would queue. It only yields if it is behind, or somebody waits.
+func (c *checkpoint) pacer() (pause func()) {
+	s, began, done, writes := c.store, time.Now(), 0.0, 1
+	for _, f := range c.groups {
+		writes += f.writes.Len()
+	}
+	return func() {
+		done += float64(paceRecords) / float64(writes)
+		if s.nearness(began) < min(done, 0.75) && s.checkpoints.waiting.Load() == 0 && s.usable() == nil {
+			time.Sleep(paceSleep)
+		} else {
+			background.Yield()
+		}
 	}
 }
 
@@ -230,7 +245,8 @@ func (s *Store) freeze() *checkpoint {
 		g.mu.Unlock()
 	}
 	s.checkpoints.weight.Store(0)
-	s.checkpoints.began, s.checkpoints.writes, s.checkpoints.firstMark = time.Now(), 0, 0
+	s.checkpoints.writes.Store(0)
+	s.checkpoints.began, s.checkpoints.firstMark = time.Now(), 0
 	return c
 }
 
@@ -252,7 +268,7 @@ func (c *checkpoint) write(pause func()) error {
 		return err
 	}
 	files := s.changes.KeptWith(changes.File, s.limits.retention(c.groups))
-	err = s.tables.Add(run, func(manifest []byte) error { return c.saveManifest(s.nextEdition(manifest), files) })
+	err = s.tables.Add(run, func(manifest []byte) error { return c.saveManifest(s.nextEdition(manifest), files, pause) })
 	if err != nil {
 		return err
 	}

@@ -37,3 +37,28 @@ func TestCheckpointsGrowOnlyWhileSmallWritesComeFastAndOnlySoFar(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesThatTakeTheSameFastWritesDoNotCheckpointTogether(t *testing.T) {
+	began := map[int]uint32{} // the node whose second checkpoint came with each commit
+	for node := range uint32(5) {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNodeIn(t, t.TempDir())
+			n.opts.Node = node
+			n.open().DivideCheckpoints(256)
+			commit := 0
+			for ; n.Runs() < 2; commit++ {
+				entries := make([]replica.Entry, 32)
+				for i := range entries {
+					entries[i] = replica.Entry{Slot: fmt.Sprint(commit, "/", i), Record: paxos.Decision(paxos.Proposal{})}
+				}
+				n.merge(0, entries...)
+				time.Sleep(60 * time.Millisecond)
+				n.AwaitCheckpoint()
+			}
+			if other, taken := began[commit]; taken {
+				t.Errorf("nodes %d and %d both began one after commit %d", other, node, commit)
+			}
+			began[commit] = node
+		})
+	}
+}

@@ -71,11 +71,11 @@ func (c *checkpoint) appendGroup(b []byte, i int) []byte {
 }
 
 // saveManifest also makes the name of the new file of changes durable.
-func (c *checkpoint) saveManifest(tables frame.TableList, changes []*changelog.File) error {
+func (c *checkpoint) saveManifest(tables frame.TableList, changes []*changelog.File, pause func()) error {
 	if err := c.encodeMarkers(); err != nil {
 		return err
 	}
-	s, manifest := c.store, datadir.NewManifest(c.encodeHead(tables, changes), len(c.groups), c.appendGroup)
+	s, manifest := c.store, datadir.NewManifest(c.encodeHead(tables, changes), len(c.groups), c.appendGroup, pause)
 	defer func() { s.planCheckpoint(manifest.Size) }()
 	return s.fuse.ReplaceFile(s.path, datadir.ManifestName, manifest)
 }

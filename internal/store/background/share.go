@@ -6,7 +6,10 @@
 // microsecond if none wants it.
 package background
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
 	// stint is the least work between two pauses.
@@ -14,6 +17,12 @@ const (
 	// advance is how far the pauses may run ahead of their share, or behind it.
 	advance = 10 * time.Millisecond
 )
+
+// Yield lets the goroutines and the threads run that are waiting for this core. It is for work that cannot afford to sleep.
+func Yield() {
+	runtime.Gosched()
+	yieldCore()
+}
 
 // Share divides one goroutine's time between work and pauses.
 type Share struct {

@@ -345,7 +345,7 @@ func (w *Writer) flush() error {
 		if err != nil {
 			return err
 		}
-		w.out = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 2 * changeBufferBytes}) // the syncs of commits queue behind this file's
+		w.out = failstop.Trickle(file)
 	}
 	_, err := w.out.Write(w.buffer)
 	w.offset, w.buffer = w.offset+uint64(len(w.buffer)), w.buffer[:0]
@@ -363,5 +363,5 @@ func (w *Writer) Finish() error {
 	if err := w.flush(); err != nil {
 		return err
 	}
-	return errors.Join(w.out.Sync(), w.out.Close())
+	return errors.Join(w.out.SyncData(), w.out.Close())
 }

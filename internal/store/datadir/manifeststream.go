@@ -16,11 +16,16 @@ type Manifest struct {
 	checksum     *xxhash.Digest
 	next, groups int
 	appendGroup  func(b []byte, i int) []byte
+	pause        func()
+	paused       int // the Size at the last pause
 }
 
-// NewManifest returns the manifest in which some groups follow a head.
-func NewManifest(head []byte, groups int, appendGroup func(b []byte, i int) []byte) *Manifest {
-	m := &Manifest{checksum: xxhash.New(), groups: groups, appendGroup: appendGroup}
+// pauseBytes take about a fifth of a millisecond to encode and write.
+const pauseBytes = 128 << 10
+
+// NewManifest returns the manifest in which some groups follow a head. Reading it calls pause now and then.
+func NewManifest(head []byte, groups int, appendGroup func(b []byte, i int) []byte, pause func()) *Manifest {
+	m := &Manifest{checksum: xxhash.New(), groups: groups, appendGroup: appendGroup, pause: pause}
 	m.add(head)
 	return m
 }
@@ -32,6 +37,10 @@ func (m *Manifest) add(piece []byte) {
 }
 
 func (m *Manifest) Read(p []byte) (int, error) {
+	if m.Size-m.paused >= pauseBytes {
+		m.paused = m.Size
+		m.pause()
+	}
 	for ; m.unread.Len() < len(p) && m.next <= m.groups; m.next++ {
 		if m.next < m.groups {
 			m.add(m.appendGroup(m.unread.AvailableBuffer(), m.next))

@@ -148,7 +148,7 @@ func (f *Fuse) ReplaceFile(dir, name string, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, content)
+	_, err = io.Copy(Trickle(file), content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

@@ -19,8 +19,6 @@ import (
 const (
 	// writeBytes is how much is written at once, and between two pauses. It is about 0.2 ms of work.
 	writeBytes = 128 << 10
-	// syncBytes is how much may wait in the page cache. The log's syncs queue behind a table's.
-	syncBytes = 512 << 10
 	// samplesPerFile is about how many of its names a table keeps, by which merges choose where to end their tables.
 	samplesPerFile = 128
 	// maxTableBytes bounds the offsets in a table.
@@ -162,7 +160,7 @@ func (w *Writer) beginTable() error {
 		return err
 	}
 	w.set.keepOpen(t)
-	w.table, w.file = t, vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
+	w.table, w.file = t, failstop.Trickle(file)
 	w.flushed, w.out, w.sample = 0, w.out[:0], w.sample[:0]
 	return nil
 }
@@ -226,7 +224,7 @@ func (w *Writer) endTable() error {
 	}
 	err := w.flush()
 	if err == nil {
-		err = w.file.Sync()
+		err = w.file.SyncData()
 	}
 	err = errors.Join(err, w.file.Close())
 	w.table, w.file = nil, nil
