@@ -104,3 +104,10 @@ func TestKnownIssueLossyNodesAreNotPassedOverWhileLargeValuesFillSlowLinks(t *te
 		known.Issue(t, w.raceALossyMinority(8, 10))
 	})
 }
+
+// Each page of a scan finds its place in every table again, one read after another. That brings half as many records as are decided meanwhile.
+func TestKnownIssueARefillFromDisksWithSlowReadsFallsBehind(t *testing.T) {
+	var behind error
+	onWires(t, 3, 1, func(t *testing.T, w *wired) { behind = w.catchUpOnSlowReads(w.wipe) })
+	known.Issue(t, behind)
+}

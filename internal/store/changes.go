@@ -208,13 +208,18 @@ func (p *page) pick() error {
 	if len(unnamed) > 0 {
 		return nil
 	}
-	for _, slot := range slots {
-		record, err := g.lookUp(slot)
-		if err != nil || p.bytes >= g.store.limits.pageBytes {
-			p.entries, p.bytes = nil, 0
-			return err
+	picked := 0
+	err := g.lookUpEach(slots, func(record paxos.Record) bool {
+		if p.bytes >= g.store.limits.pageBytes {
+			return false
 		}
-		p.add(slot, record)
+		p.add(slots[picked], record)
+		picked++
+		return true
+	})
+	if picked < len(slots) {
+		p.entries, p.bytes = nil, 0
+		return err
 	}
 	p.reach()
 	return nil
@@ -246,19 +251,32 @@ func (p *page) scan(records *records) error {
 
 // follow adds the present record of each slot that was written after p.at, if the caller may lack it.
 func (p *page) follow(changes []changelog.Change) error {
-	added := map[string]bool{}
-	for i := 0; i < len(changes) && !p.full() && !p.level(); i++ {
-		if slot := changes[i].Slot; !added[slot] && p.mayLack(&changes[i]) {
-			record, err := p.group.lookUp(slot)
-			if err != nil {
-				return err
-			}
-			added[slot] = true
-			p.add(slot, record)
+	var slots []string
+	named, wanted := map[string]bool{}, make([]bool, len(changes))
+	for i := range changes {
+		if slot := changes[i].Slot; !named[slot] && p.mayLack(&changes[i]) {
+			named[slot], wanted[i], slots = true, true, append(slots, slot)
 		}
-		p.at.Point = changes[i].Point
 	}
-	return nil
+	next := 0
+	// skip moves past the changes that need no record, and reports whether the page then takes another.
+	skip := func() bool {
+		for ; next < len(changes) && !p.full() && !p.level(); next++ {
+			if wanted[next] {
+				return true
+			}
+			p.at.Point = changes[next].Point
+		}
+		return false
+	}
+	if !skip() {
+		return nil
+	}
+	return p.group.lookUpEach(slots, func(record paxos.Record) bool {
+		p.add(changes[next].Slot, record)
+		p.at.Point, next = changes[next].Point, next+1
+		return skip()
+	})
 }
 
 // mayLack is false for a change whose record the caller is known to hold, or that a later change has replaced. Otherwise a

@@ -436,3 +436,4 @@ Found in release 0.2.0:
 - [`retire --before` term 99000 retired term 100000](byte-order-retired-later-numbers.md)
 - [The chart lost its majority if a pod was replaced while a zone was down](pod-stayed-pending-beside-a-dead-zone.md)
 - [A proposal that had waited for a rival was refused](parked-proposal-lost-its-record.md)
+- [Slow reads outlasted a catch-up](slow-reads-outlasted-a-catch-up.md)

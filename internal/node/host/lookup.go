@@ -174,11 +174,16 @@ func (l *lookup) start(out *mesh.Batch, r *reading.Pool) {
 }
 
 func (l *lookup) Read() {
-	for i := 0; i < len(l.cold) && l.err == nil; i++ {
-		l.cold[i].record, l.err = l.group.disk.Record(l.cold[i].pin.slot)
+	slots := make([]string, len(l.cold))
+	for i := range l.cold {
+		slots[i] = l.cold[i].pin.slot
 	}
-	if l.err != nil {
-		l.group.host.fail(l.err)
+	records, err := l.group.disk.Records(slots)
+	for i := range records {
+		l.cold[i].record = records[i]
+	}
+	if l.err = err; err != nil {
+		l.group.host.fail(err)
 	}
 }
 
