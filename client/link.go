@@ -141,7 +141,7 @@ func (l *link) drain(now time.Time) {
 
 func (l *link) send(a *attempt) {
 	request, now := a.call.request, time.Now()
-	if request.Direct = a.direct; !a.call.deadline.IsZero() {
+	if request.Direct, request.Batched = a.direct, a.call.batch != nil; !a.call.deadline.IsZero() {
 		request.Timeout = max(a.call.deadline.Sub(now), 1)
 	}
 	if a.call.sentAt.IsZero() {

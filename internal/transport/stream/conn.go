@@ -41,6 +41,8 @@ var errClosed = errors.New("the connection was closed")
 type message interface {
 	append([]byte) []byte
 	paired() bool // it is a reply, or a call that gets one
+	// isAlone reports whether no other is likely to share its packet, given the balance once it is sent.
+	isAlone(balance int64) bool
 }
 
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, socket.BufferBytes) }}
@@ -97,7 +99,7 @@ func (c *Conn[Out, In]) Send(m Out) { c.SendHolding(m, 0) }
 
 // SendHolding is Send for a message that holds so much of some memory until it is written.
 func (c *Conn[Out, In]) SendHolding(m Out, held int) {
-	alone := m.paired() && c.balance.Add(1) == 0 // no other reply could share its packet
+	alone := m.paired() && m.isAlone(c.balance.Add(1))
 	c.mu.Lock()
 	if !c.closed {
 		if c.backlog == nil {

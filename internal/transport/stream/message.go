@@ -50,6 +50,8 @@ type Call struct {
 	// Timeout is how much longer the caller waits, if it is not zero.
 	Timeout time.Duration
 	Trace   *Trace // nil for most calls
+	// Batched says that others are about to follow, and should share its packet. It is not sent.
+	Batched bool
 }
 
 // Trace is how a caller names a call, for a node's log of slow calls. Neither field may have over MaxTraceID bytes.
@@ -86,6 +88,9 @@ type Reply struct {
 
 func (c Call) paired() bool  { return c.Kind != Cancel }
 func (p Reply) paired() bool { return p.ID != 0 }
+
+func (c Call) isAlone(balance int64) bool { return balance == 1 && !c.Batched }
+func (Reply) isAlone(balance int64) bool  { return balance == 0 }
 
 // Notice returns the reply to no call by which a node says that it has stepped aside, or that it is back. While it is aside it
 // answers as ever, but others would be quicker. A client of release 0.3.0 ignores such a reply, as it does any that it does not wait for.

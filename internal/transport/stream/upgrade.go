@@ -109,8 +109,13 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (Caller, http.H
 	if err != nil {
 		return nil, nil, err
 	}
-	records := new(socket.Gatherer)
-	link := secure(records.Beneath(socket.Wrap(tcp)), d.TLSFor(address))
+	records, bottom := new(socket.Gatherer), socket.Wrap(tcp)
+	var outlet *socket.Outlet
+	if _, ok := bottom.(*socket.Conn); ok {
+		outlet = socket.NewOutlet(bottom)
+		bottom = outlet
+	}
+	link := secure(records.Beneath(bottom), d.TLSFor(address))
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	reader := bufio.NewReader(records.Above(link))
 	header, err := d.upgrade(link, reader, address)
@@ -121,7 +126,9 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (Caller, http.H
 		tcp.Close()
 		return nil, header, err
 	}
-	var conn Caller = newConn[Call](link, reader, decodeReply, maxReplyBytes)
+	end := newConn[Call](link, reader, decodeReply, maxReplyBytes)
+	end.sender.Beneath = outlet
+	var conn Caller = end
 	if secured, ok := link.(*tls.Conn); ok && d.Recheck != nil {
 		conn = &rechecked{conn, d.recheckerOf(secured.ConnectionState())}
 	}
