@@ -71,6 +71,7 @@ type expecting struct {
 	want node.Outcome
 }
 
+func (*expecting) Warm()      {}
 func (*expecting) Gone() bool { return false }
 
 func (e *expecting) Done(r node.Result) {

@@ -23,6 +23,7 @@ type Burst struct {
 	vacated    []vacated  // for admission
 	admitted   []admitted // from admission
 	asks       []host.Ask // for this node's replicas
+	told       []told     // see tell
 	// largeBytes is the size of the values that have been let through since the links last showed their load.
 	largeBytes int
 	known      *knownCalls // nil until one is needed
@@ -163,8 +164,29 @@ func (k *knownCalls) Answered(_ *mesh.Batch, answers []mesh.Answer) {
 	}
 }
 
+type told struct {
+	caller Caller
+	result Result
+}
+
+// tell gives a caller its result, together with others. A call's memory has left the cache by its end, and so their waits overlap.
+func (b *Burst) tell(caller Caller, result Result) {
+	caller.Warm()
+	if b.told = append(b.told, told{caller, result}); len(b.told) == host.Run {
+		b.tellAll()
+	}
+}
+
+func (b *Burst) tellAll() {
+	for i := range b.told {
+		b.told[i].caller.Done(b.told[i].result)
+	}
+	b.told = emptied(b.told)
+}
+
 // dispatch trades places with admission, starts the calls that it lets in, and asks this node's replicas.
 func (b *Burst) dispatch() {
+	b.tellAll()
 	b.answerKnown()
 	for more := len(b.entering)+len(b.vacated)+len(b.admitted)+len(b.asks) > 0; more; {
 		b.node.admission.trade(b)

@@ -83,6 +83,8 @@ type Caller interface {
 	Done(Result)
 	// Gone reports whether nobody waits for the result any more. It must not block, and is not called after Done.
 	Gone() bool
+	// Warm is called shortly before Done, to prefetch what that will use.
+	Warm()
 }
 
 // funcCaller is a Caller that waits for as long as a context lasts.
@@ -92,6 +94,7 @@ type funcCaller struct {
 }
 
 func (c funcCaller) Done(r Result) { c.done(r) }
+func (funcCaller) Warm()           {}
 func (c funcCaller) Gone() bool    { return c.ctx.Err() != nil }
 
 // Do answers a request, within 2 s plus its Wait.

@@ -167,4 +167,5 @@ func TestAProposalGoesInARunThoughAReadOfItsSlotComesJustBefore(t *testing.T) {
 type toldOnce chan node.Result
 
 func (c toldOnce) Done(r node.Result) { c <- r }
+func (toldOnce) Warm()                {}
 func (toldOnce) Gone() bool           { return false }

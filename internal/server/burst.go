@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"time"
+	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/server/tenant"
+	"github.com/verdict-project/verdict/internal/store/prefetch"
 )
 
 // This file has the gate's one entry, [gateBurst.Submit]. A protocol decodes a request, reserves its memory, submits it, and encodes
@@ -25,7 +27,8 @@ type Answerer interface {
 	trace() slow.Trace
 }
 
-// gateCall is one request at the gate, and its [node.Caller]. Its protocol keeps it, and the request, until the answer.
+// gateCall is one request at the gate, and its [node.Caller]. Its protocol keeps it, and the request, until the answer. It should be the
+// first field of what it keeps, for Warm.
 type gateCall struct {
 	req *node.Request
 	who *visitor
@@ -160,6 +163,9 @@ func (c *gateCall) Gone() bool {
 	}
 	return c.to.Gone()
 }
+
+// Warm implements node.Caller.
+func (c *gateCall) Warm() { prefetch.ToWrite(c, unsafe.Sizeof(streamCall{})) }
 
 // Done implements node.Caller.
 func (c *gateCall) Done(result node.Result) {

@@ -161,10 +161,10 @@ func serveOnGoroutine(s *h2.Stream, c *edge.Conn, log *slog.Logger, handler http
 
 // slotCall is a request about a slot that is answered by callback.
 type slotCall struct {
+	call gateCall
 	slotRequest
 	on     *multiplexer
 	stream *h2.Stream
-	call   gateCall
 	named  slow.Trace
 	memory edge.Reservation
 	cancel func() // nil unless it is a read that waits

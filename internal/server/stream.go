@@ -258,13 +258,13 @@ func (s *clientStream) probe(slot string, to Answerer) {
 
 // streamCall is the [Answerer] of one call on a stream.
 type streamCall struct {
+	call   gateCall
 	stream *clientStream
 	id     uint64
 	bytes  int // that it has reserved
 	named  *stream.Trace
 	cancel context.CancelFunc // nil unless it is a read that waits
 	req    node.Request
-	call   gateCall
 }
 
 var streamCalls = sync.Pool{New: func() any { return new(streamCall) }}
