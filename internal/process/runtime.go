@@ -66,22 +66,34 @@ func Ballast() []byte {
 // a page can take 15 µs. A fast generator would stall on that at its start, and count the stall as the cluster's wait.
 func WarmBallast() []byte {
 	ballast := Ballast()
-	room := make([]byte, len(ballast)*3/2)
-	for i := 0; i < len(room); i += os.Getpagesize() {
-		room[i] = 1
-	}
-	runtime.GC()
+	warmRoom(len(ballast) * 3 / 2)
 	return ballast
+}
+
+// warmRoom touches so much memory, and leaves it to the heap.
+func warmRoom(bytes int) {
+	const piece = 1 << 20
+	var room [][]byte
+	for range bytes / piece {
+		b := make([]byte, piece)
+		for i := 0; i < piece; i += os.Getpagesize() {
+			b[i] = 1
+		}
+		room = append(room, b)
+	}
+	runtime.KeepAlive(room)
+	runtime.GC()
 }
 
 // CollectSeldom is for a load generator that stands for thousands of programs. Each of those would collect a small heap by
 // itself, but one collection of them all stops every caller for up to a second. So it collects now, and then as seldom as half
-// of the memory allows.
-func CollectSeldom() {
+// of the memory allows. It also touches the room for the garbage that it expects, as WarmBallast does.
+func CollectSeldom(garbage int64) {
 	if found := findMemory(); found > 0 && os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(found) / 2)
 		debug.SetGCPercent(1000)
 		runtime.GC()
+		warmRoom(int(min(garbage, int64(found)/4, 4<<30)))
 	}
 }
 

@@ -72,7 +72,11 @@ func Bench(ctx context.Context, layout *topology.Map, endpoints []string, cfg Be
 		return nil, err
 	}
 	if cfg.Connections >= manyConnections {
-		process.CollectSeldom()
+		slots := 0.0
+		for _, phase := range cfg.Workload.Phases {
+			slots += phase.Seconds * phase.Rate
+		}
+		process.CollectSeldom(int64(slots) * garbagePerSlot)
 	}
 	cfg.Holds = func(node int, slot string) bool {
 		if node < 0 || node >= len(layout.Nodes) {
@@ -154,6 +158,9 @@ func BenchLocal(ctx context.Context, shape local.Config, cfg BenchConfig) (*Repo
 
 // manyConnections to each node give the generator a heap whose collection shows in the waits.
 const manyConnections = 1000
+
+// garbagePerSlot is about the most that the generator allocates for the requests about one slot.
+const garbagePerSlot = 12 << 10
 
 // callers are the clients of one run.
 type callers struct {
