@@ -1,11 +1,10 @@
 """One HTTP/2 connection, on asyncio and the h2 library."""
 import asyncio
 import concurrent.futures
-import functools
 import math
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from time import monotonic
 from typing import Any, cast
@@ -65,9 +64,8 @@ class Connection(asyncio.Protocol):
         self._h2 = h2.connection.H2Connection(
             h2.config.H2Configuration(validate_outbound_headers=False, normalize_outbound_headers=False)
         )
-        # Huffman coding in pure Python costs more than the bytes that it saves.
         encoder: Any = self._h2.encoder
-        encoder.encode = functools.partial(encoder.encode, huffman=False)
+        encoder.encode = _encode_headers
         self._open: dict[int, _Stream] = {}
         self._waiting: set[int] = set()  # the open streams that are waits
         self._sending: list[_Stream] = []  # those with headers or a body still to send, oldest first
@@ -192,6 +190,23 @@ class Connection(asyncio.Protocol):
             part, stream.unsent = stream.unsent[:room], stream.unsent[room:]
             self._h2.send_data(stream.id, bytes(part), end_stream=not stream.unsent)
         return True
+
+
+def _encode_headers(headers: Iterable[tuple[bytes | str, bytes | str]]) -> bytes:
+    """Encode headers as plain text. In pure Python, the table and Huffman's code cost more than the bytes that they save."""
+    parts = [b"\x20"]  # a table of size 0, which suits any limit that the server has set
+    for name, value in headers:
+        parts += b"\0", _prefixed(name), _prefixed(value)
+    return b"".join(parts)
+
+
+def _prefixed(text: bytes | str) -> bytes:
+    data = text.encode() if isinstance(text, str) else text
+    length, rest = bytearray([min(len(data), 127)]), len(data) - 127  # RFC 7541, 5.1
+    while rest >= 0:
+        length.append(rest & 127 | (128 if rest > 127 else 0))
+        rest = rest >> 7 or -1
+    return bytes(length) + data
 
 
 async def connect(name: str, ip: str, port: int, tls: Trust | None) -> Connection:
