@@ -270,6 +270,73 @@ paths:
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/leaders/{name}:
+    parameters:
+      - {name: name, in: path, required: true, description: "As that of a slot, in up to 480 bytes.", schema: {type: string, minLength: 1, maxLength: 480}, example: shard/412}
+      - {name: Verdict-Slot, in: header, description: "The name again, as for a slot.", schema: {type: string}}
+      - $ref: "#/components/parameters/Timeout"
+    post:
+      operationId: campaign
+      summary: Win the next term, unless the latest one is held
+      description: Lead only after a 201, and for less than the lease from when you sent the last request that got a 201, or a 200 to a PUT. See `docs/leaders.md`.
+      parameters:
+        - {name: holder, in: query, required: true, description: "What observers are told, such as an address.", schema: {type: string, maxLength: 512}}
+        - {name: lease, in: query, required: true, description: "For how long the holder may be silent, from 1s to 168h.", schema: {type: string}, example: 10s}
+        - {name: token, in: query, description: "It wins at most one term. With your own, a retry is told that it has won. By default the node draws one.", schema: {$ref: "#/components/schemas/Token"}}
+      responses:
+        "201": {$ref: "#/components/responses/Leader"}
+        "200": {$ref: "#/components/responses/Leader"}
+        "409": {$ref: "#/components/responses/Deposed"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: observeLeader
+      summary: Be told the latest term, or wait for a change
+      description: Give all of the parameters, or none.
+      parameters:
+        - {name: wait, in: query, description: "Hold the request for up to so long, at most 60s, while the election has this `term` and `held`.", schema: {type: string}, example: 30s}
+        - {name: term, in: query, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: held, in: query, schema: {type: boolean}}
+      responses:
+        "200": {$ref: "#/components/responses/Leader"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: renewTerm
+      summary: Keep a term for another lease
+      parameters:
+        - {name: token, in: query, required: true, schema: {$ref: "#/components/schemas/Token"}}
+      responses:
+        "200": {$ref: "#/components/responses/Leader"}
+        "409": {$ref: "#/components/responses/Deposed"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: resign
+      summary: End the token's term, if that is the latest, so that a rival can win at once
+      parameters:
+        - {name: token, in: query, required: true, schema: {$ref: "#/components/schemas/Token"}}
+      responses:
+        "200": {$ref: "#/components/responses/Leader"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/heartbeats/{id}:
     post:
       operationId: beat
@@ -1243,6 +1310,7 @@ components:
             - urn:verdict:problem:not-once
             - urn:verdict:problem:no-such-run
             - urn:verdict:problem:not-begun
+            - urn:verdict:problem:deposed
             - urn:verdict:problem:unavailable
             - urn:verdict:problem:conflicting-decisions
             - urn:verdict:problem:overloaded
@@ -1266,6 +1334,22 @@ components:
         detail: {type: string, description: "What happened, and what to do next."}
 
   responses:
+    Leader:
+      description: How the election stands.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [term, held, holder]
+            properties:
+              term: {type: integer, format: int64, description: "The fencing number. It is 0 before the first term, and below 2^53."}
+              held: {type: boolean, description: "False once the holder has resigned, or has been silent for its lease."}
+              holder: {type: string}
+              token: {type: string, description: "Only with 201."}
+    Deposed:
+      description: The token holds no term. Stop leading, and campaign with a new one.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     OutdatedOrder:
       description: With a new ticket, repeat the request with that. Without one, another command has changed the same thing meanwhile.
       headers:

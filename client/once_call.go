@@ -56,11 +56,17 @@ type onceCall struct {
 	seen   int         // the fencing number of the last run that a begin has found to be another's
 }
 
+// checkShortName is for the name of a run or an election.
+func checkShortName(name string) error {
+	if name == "" || len(name) > once.MaxName {
+		return fmt.Errorf("the name has %d bytes; use 1 to %d", len(name), once.MaxName)
+	}
+	return topology.CheckName(name)
+}
+
 // runOnce supersedes the run numbered takeOver, unless that is 0.
 func (c *Client) runOnce(ctx context.Context, name string, request []byte, takeOver int, action Action, opts []OnceOption) (Result, error) {
-	if name == "" || len(name) > once.MaxName {
-		return Result{}, because(ErrInvalid, fmt.Errorf("the name has %d bytes; use 1 to %d", len(name), once.MaxName))
-	} else if err := topology.CheckName(name); err != nil {
+	if err := checkShortName(name); err != nil {
 		return Result{}, because(ErrInvalid, err)
 	}
 	o := &onceCall{client: c, begin: stream.OnceCall{Op: stream.OnceBegin, Name: name, Token: rand.Text(),

@@ -12,7 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// What the calls of chains and of Once share. Each is an HTTP request of its own, which fetch takes to the endpoints.
+// What the calls of chains, elections and Once share. Each is an HTTP request of its own, which fetch takes to the endpoints.
 
 const (
 	// In HTTP/1.1 each call in progress has a connection. So only maxTurns begin at once, or a crowd's handshakes would leave no time
@@ -59,7 +59,7 @@ func problemIn(err error) (kind string, _ *stream.ListError) {
 
 // finalProblems hold for every attempt of a call.
 var finalProblems = map[string]error{"undecided": ErrUndecided, "sealed": ErrSealed, "retired": ErrRetired, "not-head": ErrNotHead,
-	"key-reused": because(ErrInvalid, ErrKeyReused), "conflicting-decisions": ErrConflict, "mismatch": ErrMismatch, "not-once": ErrInvalid}
+	"key-reused": because(ErrInvalid, ErrKeyReused), "conflicting-decisions": ErrConflict, "mismatch": ErrMismatch, "not-once": ErrInvalid, "deposed": ErrDeposed}
 
 // wordedError is a kind of error in the node's words, which speak of the chain or the run, and not of a slot.
 type wordedError struct{ kind, words error }

@@ -193,7 +193,7 @@ func TestEveryCommandAndFlagThatIsShownExists(t *testing.T) {
 
 // commandOf picks the command from the first words of a line. Only these have subcommands.
 func commandOf(words []string) string {
-	if len(words) > 1 && !slices.Contains([]string{"node", "home", "once", "chain"}, words[0]) && words[0]+" "+words[1] != "chaos judge" {
+	if len(words) > 1 && !slices.Contains([]string{"node", "home", "once", "chain", "leader"}, words[0]) && words[0]+" "+words[1] != "chaos judge" {
 		words = words[:1]
 	}
 	if slices.Equal(words, []string{"help"}) {

@@ -60,10 +60,10 @@ func TestExamples(t *testing.T) {
 		expect(t, p.run(t, "1042", "9.99"), "^already "+first)
 		expect(t, p.run(t, "1042", "99.9"), "^refused")
 	})
-	t.Run("a deposed leader is fenced off", func(t *testing.T) {
+	t.Run("a silent leader is told, and succeeded", func(t *testing.T) {
 		for _, term := range []int{1, 3} {
 			expect(t, inGo("shard-leader").run(t), fmt.Sprintf(
-				"^shard 412 is led by alice, in term %d\n.* her 333 shards\nshard 412 is led by (bob|carol), in term %d\n.* is refused: term %[1]d is over\n$", term, term+1))
+				"^shard 412 is led by eu-west, in term %d\n.* term %[1]d is over\nshard 412 is led by us-east, in term %d\n$", term, term+1))
 		}
 	})
 }

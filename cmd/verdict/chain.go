@@ -33,20 +33,24 @@ func chainCommand(cmd *cobra.Command, o *endpoints, args int, run func(chain cli
 			return err
 		}
 		defer c.Close()
-		err = run(c.Chain(args[0]), args)
-		switch _, named := errors.AsType[*exitStatus](err); {
-		case named:
-		case errors.Is(err, client.ErrNotHead), errors.Is(err, client.ErrUndecided):
-			return exit(exitNo, err)
-		case goneOutcome(err) != "":
-			return exit(exitGone, err)
-		case errors.Is(err, client.ErrUnavailable):
-			return exit(exitUnknown, fmt.Errorf("%w%s", err, o.hint()))
-		}
-		return err
+		return o.withExitCode(run(c.Chain(args[0]), args))
 	}
 	o.addFlags(cmd)
 	return cmd
+}
+
+// withExitCode is for the errors of chains and elections.
+func (o *endpoints) withExitCode(err error) error {
+	switch _, named := errors.AsType[*exitStatus](err); {
+	case named:
+	case errors.Is(err, client.ErrNotHead), errors.Is(err, client.ErrUndecided):
+		return exit(exitNo, err)
+	case goneOutcome(err) != "":
+		return exit(exitGone, err)
+	case errors.Is(err, client.ErrUnavailable):
+		return exit(exitUnknown, fmt.Errorf("%w%s", err, o.hint()))
+	}
+	return err
 }
 
 // decimalFlag is a flag for a number that may have leading zeros, as an invoice's often has. Package pflag would read 010 as 8.
@@ -77,7 +81,7 @@ Exit codes:
      with the key that it printed on standard error
   5  the chain is sealed or retired, or this key's entry has been trimmed`,
 		Example: `  verdict chain append --key order-1042 invoices/2027 "order 1042"
-  verdict chain append --after 7 shard/412/leader eu-west`,
+  verdict chain append --after 7 config/routes "version 8"`,
 	}
 	given := cmd.Flags().String("key", "", "a `KEY` that names this append; with the same value it gets the same number again (default: a random one)")
 	after := decimalFlag(cmd, "after", "append only if the head has the number `N`, which is 0 for an empty chain")
@@ -128,7 +132,7 @@ func newChainHeadCommand() *cobra.Command {
 A value that is not UTF-8 is in "value_base64".
 
 Exit codes: 0 printed, 3 the chain is empty, 4 unavailable, 5 it is retired.`,
-		Example: `  verdict chain head shard/412/leader`,
+		Example: `  verdict chain head invoices/2027`,
 	}
 	return chainCommand(cmd, &o, 1, func(chain client.Chain, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
@@ -151,7 +155,7 @@ func newChainReadCommand() *cobra.Command {
 Exit codes: 0 printed, 3 there is no such entry yet, 4 unavailable,
 5 the next entry is trimmed or retired, or a followed chain is sealed.`,
 		Example: `  verdict chain read --from 42 --limit 1 invoices/2027
-  verdict chain read --follow shard/412/leader`,
+  verdict chain read --follow invoices/2027`,
 	}
 	from := decimalFlag(cmd, "from", "begin with the entry `N` (default: the oldest that is kept)")
 	limit := decimalFlag(cmd, "limit", "end after `COUNT` entries (default: at the head)")
@@ -199,7 +203,7 @@ number that is kept. A few entries that were appended together with N stay too.
 
 Exit codes: 0 done, 3 N is beyond the head, 4 it may still be under way,
 5 the chain is retired.`,
-		Example: `  verdict chain trim --before 99000 shard/412/leader`,
+		Example: `  verdict chain trim --before 99000 invoices/2027`,
 	}
 	before := decimalFlag(cmd, "before", "the entry `N` and all later ones are kept")
 	_ = cmd.MarkFlagRequired("before") // the flag exists

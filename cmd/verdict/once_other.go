@@ -4,4 +4,4 @@ package main
 
 import "syscall"
 
-func endingWithItsParent() *syscall.SysProcAttr { return nil }
+func endingWithItsParent(syscall.Signal) *syscall.SysProcAttr { return new(syscall.SysProcAttr) }

@@ -35,6 +35,13 @@ type onceRunOptions struct {
 	releaseOn     []int
 }
 
+func nameAndCommand(cmd *cobra.Command, args []string) error {
+	if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {
+		return errors.New("give one NAME, then --, and then the command")
+	}
+	return nil
+}
+
 func newOnceRunCommand() *cobra.Command {
 	var o onceRunOptions
 	cmd := &cobra.Command{
@@ -59,12 +66,7 @@ Other exit codes, which come with a message:
   127  COMMAND could not be started, so the next caller will try`,
 		Example: `  verdict once run payout/2027-01-31 -- ./pay --day 2027-01-31
   verdict once run --take-over-after 1m report/2027-01 -- make report`,
-		Args: func(cmd *cobra.Command, args []string) error {
-			if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {
-				return errors.New("give one NAME, then --, and then the command")
-			}
-			return nil
-		},
+		Args: nameAndCommand,
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0], args[1:]) },
 	}
 	cmd.Flags().StringVar(&o.request, "request", "", "refuse unless NAME is new, or was used with the same `TEXT`")

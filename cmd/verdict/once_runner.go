@@ -59,19 +59,32 @@ func (r *runner) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (r *runner) act(ctx context.Context, fence int) ([]byte, error) {
-	r.fence, r.code = fence, exitNotStarted
+func signalsToPassOn() <-chan os.Signal {
 	signals := make(chan os.Signal, 4)
 	for _, s := range []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT} {
 		if !signal.Ignored(s) { // as under nohup
 			signal.Notify(signals, s) // for good, so that none ends the process before the run's end is recorded
 		}
 	}
+	return signals
+}
+
+// exitCodeOf returns the code that a shell would give.
+func exitCodeOf(child *exec.Cmd) int {
+	if code := child.ProcessState.ExitCode(); code >= 0 {
+		return code
+	}
+	return exitSignalled + int(child.ProcessState.Sys().(syscall.WaitStatus).Signal())
+}
+
+func (r *runner) act(ctx context.Context, fence int) ([]byte, error) {
+	r.fence, r.code = fence, exitNotStarted
+	signals := signalsToPassOn()
 	child := exec.Command(r.command[0], r.command[1:]...)
 	output, input, err := os.Pipe()
 	if err == nil {
 		defer output.Close()
-		child.Stdin, child.Stdout, child.Stderr, child.SysProcAttr = os.Stdin, input, os.Stderr, endingWithItsParent()
+		child.Stdin, child.Stdout, child.Stderr, child.SysProcAttr = os.Stdin, input, os.Stderr, endingWithItsParent(syscall.SIGTERM)
 		child.Env = append(os.Environ(), fmt.Sprint("VERDICT_FENCE=", fence))
 		if err = r.stopped.Err(); err == nil {
 			err = child.Start()
@@ -85,9 +98,7 @@ func (r *runner) act(ctx context.Context, fence int) ([]byte, error) {
 	}
 
 	interrupted, whole := r.await(child, output, signals)
-	if r.ended, r.code = time.Now(), child.ProcessState.ExitCode(); r.code < 0 {
-		r.code = exitSignalled + int(child.ProcessState.Sys().(syscall.WaitStatus).Signal())
-	}
+	r.ended, r.code = time.Now(), exitCodeOf(child)
 	switch failure := fmt.Errorf(exitStatusFormat, r.code); {
 	case r.code == 0 && whole:
 		return r.store(context.WithoutCancel(ctx), fence), nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/problem"
@@ -13,22 +14,22 @@ import (
 // The proxy passes tokens and beats on as they are, and has no heartbeat of its own. So a caller that dies goes silent,
 // and one that outlives its proxy can go on through another.
 
-// onceProblems are the refusals that are passed on in the node's words.
-var onceProblems = []problem.Kind{problem.Undecided, problem.Sealed, problem.Retired, problem.Mismatch, problem.NotOnce, problem.NoSuchRun}
+// relayedProblems are the refusals that are passed on in the node's words.
+var relayedProblems = []problem.Kind{problem.Undecided, problem.Sealed, problem.Retired, problem.Mismatch, problem.NotOnce, problem.NoSuchRun, problem.Deposed}
 
-// callOnce is the proxy's [server.OnceBackend].
-func (b backend) callOnce(ctx context.Context, call stream.OnceCall) (answer stream.OnceAnswer, _ *problem.Problem) {
-	if call.Wait > 0 && !b.memory.mayWait() {
+// relay takes a call that may wait to the nodes.
+func relay[Call, Answer any](ctx context.Context, b backend, wait time.Duration, send func(context.Context, Call) (Answer, error), call Call) (answer Answer, _ *problem.Problem) {
+	if wait > 0 && !b.memory.mayWait() {
 		return answer, errBusy
 	}
-	ctx, cancel := b.within(ctx, call.Wait)
+	ctx, cancel := b.within(ctx, wait)
 	defer cancel()
 	err := b.unnamed.pass(ctx, b.client)
 	if err == nil {
-		answer, err = b.client.RelayOnce(ctx, call)
+		answer, err = send(ctx, call)
 	}
 	if refusal, refused := errors.AsType[*stream.ListError](err); refused {
-		for _, kind := range onceProblems {
+		for _, kind := range relayedProblems {
 			if strings.HasSuffix(refusal.Type, ":"+kind.Name) {
 				return answer, kind.Because("%v", refusal)
 			}
@@ -36,10 +37,22 @@ func (b backend) callOnce(ctx context.Context, call stream.OnceCall) (answer str
 	}
 	if err != nil {
 		return answer, problemOf(err, node.Request{})
-	} else if !b.memory.grow(bodyCopies * (len(answer.Value) + len(answer.Message))) {
-		return answer, errBusy
 	}
 	return answer, nil
+}
+
+// callOnce is the proxy's [server.OnceBackend].
+func (b backend) callOnce(ctx context.Context, call stream.OnceCall) (stream.OnceAnswer, *problem.Problem) {
+	answer, p := relay(ctx, b, call.Wait, b.client.RelayOnce, call)
+	if p == nil && !b.memory.grow(bodyCopies*(len(answer.Value)+len(answer.Message))) {
+		p = errBusy
+	}
+	return answer, p
+}
+
+// callLeader is the proxy's [server.LeaderBackend].
+func (b backend) callLeader(ctx context.Context, call stream.LeaderCall) (stream.LeaderAnswer, *problem.Problem) {
+	return relay(ctx, b, call.Wait, b.client.RelayLeader, call)
 }
 
 // takeBeat is the proxy's [server.BeatBackend].

@@ -18,7 +18,7 @@ import (
 func (a *api) checkImportedChains(ctx context.Context, decisions []admin.Decision) *problem.Problem {
 	layout, byChain := a.node.Map(), map[string][]admin.Decision{}
 	for _, d := range decisions {
-		if name, ofChain := chain.NameOf(d.Slot); ofChain {
+		if name, ofChain := chain.Of(d.Slot); ofChain {
 			byChain[name] = append(byChain[name], d)
 		}
 	}

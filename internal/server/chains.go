@@ -25,9 +25,10 @@ func chainPatterns() []string {
 
 // Recipes serves what is built on slots.
 type Recipes struct {
-	Chains ChainBackend
-	Once   OnceBackend
-	Beats  BeatBackend
+	Chains  ChainBackend
+	Once    OnceBackend
+	Beats   BeatBackend
+	Leaders LeaderBackend
 }
 
 // HandlerFor returns the handler of a path, or nil if that is none of theirs.
@@ -39,6 +40,8 @@ func (rs Recipes) HandlerFor(path string) http.Handler {
 		return rs.Once
 	case strings.HasPrefix(path, stream.HeartbeatsPath):
 		return rs.Beats
+	case strings.HasPrefix(path, stream.LeadersPath):
+		return rs.Leaders
 	}
 	return nil
 }

@@ -26,5 +26,6 @@ func TestNothingOfAChainIsProposedWhileANodeMaySendItToAnotherGroup(t *testing.T
 	a.start() // alone, so the level cannot rise
 	eventually(t, "it has its map", func() bool { return a.askInHTTP1("POST", "/v1/import", "[]").StatusCode == http.StatusOK })
 	a.askInHTTP1("POST", "/v1/chains/c", "v").has("there are no chains yet")
+	a.askInHTTP1("POST", "/v1/leaders/c?holder=me&lease=1s", "").has("there are no elections yet")
 	a.askInHTTP1("POST", "/v1/import", `[{"slot": "c\u001fk`+strings.Repeat("0", 32)+`", "value": "v", "key": "chain"}]`).has("is one of a chain")
 }

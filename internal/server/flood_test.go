@@ -160,7 +160,8 @@ func TestBeatsAndEndsOfRunsAreReadThoughBatchesHaveSpentTheIntake(t *testing.T) 
 	for range batches { // worth 23 s of the intake, and for each a connection that is not yet paused
 		owner.flood(1, "POST", "/v2/batch", batch, make(chan struct{}, 1))
 	}
-	for _, c := range [][]string{{"GET", "/readyz", ""}, {"PUT", "/v1/once/job?run=0." + aToken, "paid"}, {"POST", "/v1/heartbeats/" + aToken, "1"}} {
+	for _, c := range [][]string{{"GET", "/readyz", ""}, {"PUT", "/v1/once/job?run=0." + aToken, "paid"}, {"POST", "/v1/heartbeats/" + aToken, "1"},
+		{"PUT", "/v1/leaders/shard?token=" + aToken, ""}} {
 		count := map[string]int{"GET": 10, "PUT": records, "POST": records}[c[0]]
 		ended, late := make(chan struct{}, count), time.After(patience)
 		owner.flood(count, c[0], c[1], c[2], ended)

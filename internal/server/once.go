@@ -28,11 +28,11 @@ func oncePatterns() []string {
 	return []string{"GET " + path, "POST " + path, "PUT " + path, "DELETE " + path, "POST " + stream.HeartbeatsPath + "{id}"}
 }
 
-// GoesAhead reports whether a request must not wait behind its caller's other calls. If a beat is late, a live owner is taken
+// GoesAhead reports whether a request must not wait behind its caller's other calls. If a beat or a renewal is late, a live owner is taken
 // for dead. If the end of a run is, its result is lost.
 func GoesAhead(method, path string) bool {
 	return strings.HasPrefix(path, stream.HeartbeatsPath) ||
-		strings.HasPrefix(path, stream.OncePath) && (method == string(stream.OnceEnd) || method == string(stream.OnceWithdraw))
+		(strings.HasPrefix(path, stream.OncePath) || strings.HasPrefix(path, stream.LeadersPath)) && (method == http.MethodPut || method == http.MethodDelete)
 }
 
 var (

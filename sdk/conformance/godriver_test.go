@@ -116,6 +116,8 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 		return describe(err, words...)
 	case "chain":
 		return g.chain(ctx, args)
+	case "election":
+		return g.election(ctx, args)
 	case "once", "onceNow":
 		r, err := g.once(ctx, args[0], []byte(args[1]), args[2], args[3:], op == "once")
 		return describe(err, map[bool]string{true: "ran", false: "replayed"}[r.Ran], string(r.Value), strconv.Itoa(r.Fence))

@@ -127,6 +127,7 @@ public class Main {
       try (var client = VerdictClient.fromEnvironment()) {
         client.withTimeout(java.time.Duration.ofSeconds(30)).propose("a", "v");
         client.withTimeout(java.time.Duration.ofSeconds(30)).once(calls + " " + i, new byte[0], java.time.Duration.ofHours(1), fence -> null);
+        client.election(calls + " " + i).campaign("me", java.time.Duration.ofHours(1));
       }
     }
     for (int tries = 0; threads() > 0; Thread.sleep(100)) {

@@ -16,6 +16,7 @@ const (
 	separator = "\x1f"
 	batchTag  = separator + "b"
 	keyTag    = separator + "k"
+	termsTag  = separator + "t"
 
 	// KeyBytes is the size of the hash that stands for a key.
 	KeyBytes = 16
@@ -28,7 +29,16 @@ const (
 	headerBytes = 16 // at most, before the entries of a batch
 )
 
-// NameOf returns the name of the chain to which a slot belongs. For any other slot it returns that slot, and false.
+// Terms returns the name of the chain that has an election's terms. No client can spell it.
+func Terms(election string) string { return election + termsTag }
+
+// Of returns the name of the chain to which a slot belongs, if it is one of a chain.
+func Of(slot string) (name string, ok bool) {
+	i := strings.LastIndex(slot, separator)
+	return slot[:max(i, 0)], i >= 0
+}
+
+// NameOf returns the name by which clients know a slot's chain or election. For any other slot it returns that slot, and false.
 func NameOf(slot string) (name string, ok bool) {
 	if i := strings.IndexByte(slot, separator[0]); i >= 0 {
 		return slot[:i], true
@@ -40,7 +50,7 @@ func NameOf(slot string) (name string, ok bool) {
 func IsSlot(slot string) bool {
 	name, _ := NameOf(slot)
 	isHexAfter := func(tag string, length int) bool {
-		digits, tagged := strings.CutPrefix(slot[len(name):], tag)
+		digits, tagged := strings.CutPrefix(strings.TrimPrefix(slot[len(name):], termsTag), tag)
 		return tagged && len(digits) == length && strings.Trim(digits, "0123456789abcdef") == ""
 	}
 	return isHexAfter(batchTag, 16) || isHexAfter(keyTag, 2*KeyBytes)

@@ -30,6 +30,7 @@ var (
 	Mismatch        = Kind{"mismatch", "The name is in use for another request", http.StatusUnprocessableEntity}
 	NotOnce         = Kind{"not-once", "The name's slots hold something else", http.StatusUnprocessableEntity}
 	NoSuchRun       = Kind{"no-such-run", "The name has no such run", http.StatusConflict}
+	Deposed         = Kind{"deposed", "The token holds no term", http.StatusConflict}
 	Unavailable     = Kind{"unavailable", "No majority is in reach", http.StatusServiceUnavailable}
 	NotBegun        = Kind{"not-begun", "The name cannot be claimed just now", http.StatusServiceUnavailable}
 	Conflict        = Kind{"conflicting-decisions", "The slot was decided more than once", http.StatusServiceUnavailable}

@@ -2,6 +2,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.github.verdictproject.client.Chain;
 import io.github.verdictproject.client.Decision;
+import io.github.verdictproject.client.Election;
 import io.github.verdictproject.client.Listed;
 import io.github.verdictproject.client.Proposal;
 import io.github.verdictproject.client.Update;
@@ -67,6 +68,7 @@ public class Driver {
     return switch (op) {
       case "propose" -> client.propose(new Proposal(slot, args.get(1), text(args.get(2))));
       case "chain" -> callChain(client.chain(slot), args);
+      case "election" -> callElection(number, client.election(slot), timeout, args);
       case "read" -> client.read(slot);
       case "wait" -> client.await(slot, timeout);
       case "list" -> client.list(slot, Instant.ofEpochMilli(Long.parseLong(text(args.get(1))))).map(Driver::listed).collect(Collectors.joining("", "end", ""));
@@ -91,6 +93,18 @@ public class Driver {
       case "read" -> entries(chain.read(number(args.get(2)), number(args.get(3)), Duration.ZERO).stream());
       default -> entries(chain.follow(number(args.get(2))).limit(number(args.get(3))));
     };
+  }
+
+  static String callElection(String number, Election election, Duration timeout, List<byte[]> args) {
+    if (!text(args.get(1)).equals("campaign")) {
+      Stream<Election.Leader> all = text(args.get(1)).equals("leader") ? Stream.of(election.leader()) : election.observe().limit(number(args.get(2)));
+      return word("leaders", all.flatMap(each -> Stream.of(each.term(), each.held(), each.holder())).toArray());
+    }
+    Election.Term term = election.campaign(text(args.get(2)), lease(args), timeout);
+    endings.computeIfAbsent(number, unused -> new CompletableFuture<>()).thenRun(term::resign);
+    System.out.println(number + "\t" + word("running", term.number()));
+    term.ended().join();
+    return word("over", term.held());
   }
 
   static String entries(Stream<Chain.Entry> all) {

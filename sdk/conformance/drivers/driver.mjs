@@ -77,6 +77,21 @@ async function callChain(chain, options, [op, a, b, c]) {
   for await (const entry of chain.follow(Number(a))) if (all.push(entry) === Number(b)) return entries(all);
 }
 
+async function callElection(number, election, options, [op, a, b]) {
+  const leaders = all => [['leaders', ...all.flatMap(({term, held, holder}) => [term, held, holder])]];
+  if (`${op}` === 'leader') return leaders([await election.leader(options)]);
+  if (`${op}` === 'observe') {
+    const all = [];
+    for await (const leader of election.observe()) if (all.push(leader) === Number(a)) return leaders(all);
+  }
+  const term = await election.campaign(`${a}`, {...options, lease: Number(b)});
+  const resigning = new Promise(resolve => (calls.get(number).end = () => resolve(term.resign())));
+  const over = new Promise(resolve => term.signal.addEventListener('abort', () => setImmediate(resolve)));
+  say(number, [['running', term.number]]);
+  await Promise.race([resigning, over]);
+  return [['over', term.held]];
+}
+
 function invoke(number, op, options, args) {
   switch (op) {
     case 'propose':
@@ -93,6 +108,8 @@ function invoke(number, op, options, args) {
       return follow(client.watch(`${args[0]}`, {...options, cursor: `${args[1]}`, fromNow: args[2].length > 0}), `${args[3]}`);
     case 'chain':
       return callChain(client.chain(`${args[0]}`), options, args.slice(1));
+    case 'election':
+      return callElection(number, client.election(`${args[0]}`), options, args.slice(1));
     case 'once':
     case 'onceNow':
       return client.once(`${args[0]}`, args[1], fence => act(number, args[0], fence), {

@@ -122,12 +122,42 @@ def call_chain(chain: Any, timeout: float, op: bytes, *args: bytes) -> Any:
     return list(itertools.islice(entries, count)) if isinstance(chain, verdict.Chain) else take_async(entries, count)
 
 
-def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: object) -> Any:
+resigners: dict[str, Any] = {}
+
+
+def leaders(found: Any) -> object:
+    return "leaders", *itertools.chain(*((term, str(held).lower(), holder) for term, held, holder in found))
+
+
+def call_election(number: str, election: "verdict.Election", timeout: float, op: bytes, *args: bytes) -> object:
+    if op != b"campaign":
+        return leaders([election.leader(timeout=timeout)] if op == b"leader" else itertools.islice(election.observe(), int(args[0])))
+    term = election.campaign(args[0].decode(), lease=int(args[1]) / 1000, timeout=timeout)
+    resigners[number] = term.resign
+    say(number, ("running", term.number))
+    term.wait()
+    return "over", str(term.held).lower()
+
+
+async def call_election_async(number: str, election: "verdict.AsyncElection", timeout: float, op: bytes, *args: bytes) -> object:
+    if op != b"campaign":
+        return leaders([await election.leader(timeout=timeout)] if op == b"leader" else await take_async(election.observe(), int(args[0])))
+    term = await election.campaign(args[0].decode(), lease=int(args[1]) / 1000, timeout=timeout)
+    resigners[number] = term.resign
+    say(number, ("running", term.number))
+    await term.wait()
+    return "over", str(term.held).lower()
+
+
+def invoke(client: Any, number: str, op: str, timeout: float, args: list[bytes], action: object) -> Any:
     if op == "propose":
         return client.propose(args[0].decode(), args[1], key=args[2].decode(), timeout=timeout)
     if op == "chain":
         answer = call_chain(client.chain(args[0].decode()), timeout, *args[1:])
         return describe_chain(answer) if isinstance(client, verdict.Client) else describe_chain_async(answer)
+    if op == "election":
+        call: Any = call_election if isinstance(client, verdict.Client) else call_election_async
+        return call(number, client.election(args[0].decode()), timeout, *args[1:])
     if op == "proposeMany":
         return client.propose_many([(slot.decode(), value) for slot, value in zip(args[::2], args[1::2])], timeout=timeout)
     if op == "readMany":
@@ -196,13 +226,15 @@ def act(number: str, fence: int) -> Any:
 def serve_sync() -> None:
     def call(number: str, op: str, timeout: float, args: list[bytes]) -> None:
         try:
-            report(number, invoke(client, op, timeout, args, lambda fence: act(number, fence)))
+            report(number, invoke(client, number, op, timeout, args, lambda fence: act(number, fence)))
         except Exception as error:
             report(number, error)
 
     with verdict.Client() as client, ThreadPoolExecutor(1000) as threads:
         for number, op, timeout, args in map(parse, sys.stdin):
-            if op == "end":
+            if op == "end" and number in resigners:
+                resigners.pop(number)()
+            elif op == "end":
                 endings[number].put(args)
             elif op == "close":
                 client.close()
@@ -216,7 +248,7 @@ async def serve_asyncio() -> None:
 
     async def call(number: str, op: str, timeout: float, args: list[bytes]) -> None:
         try:
-            report(number, await invoke(client, op, timeout, args, lambda fence: asyncio.to_thread(act, number, fence)))
+            report(number, await invoke(client, number, op, timeout, args, lambda fence: asyncio.to_thread(act, number, fence)))
         except asyncio.CancelledError:
             say(number, ("cancelled",))
         except Exception as error:
@@ -229,7 +261,9 @@ async def serve_asyncio() -> None:
     async with verdict.AsyncClient() as client:
         async for line in lines:
             number, op, timeout, args = parse(line.decode())
-            if op == "end":
+            if op == "end" and number in resigners:
+                await resigners.pop(number)()
+            elif op == "end":
                 endings[number].put(args)
             elif op == "close":
                 await client.close()

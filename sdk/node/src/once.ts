@@ -56,6 +56,8 @@ export class Runs {
   readonly ends: Ends;
   readonly heartbeat: Heartbeat;
   readonly claims: Claims;
+  /** The terms of elections that the client holds. */
+  readonly terms = new Set<AbortController>();
 
   constructor(readonly cluster: Cluster) {
     this.ends = new Ends(new Cluster(cluster.settings));
@@ -64,7 +66,10 @@ export class Runs {
   }
 
   close(): Promise<void> {
-    return this.claims.close(() => [this, this.ends, this.heartbeat].forEach(each => each.cluster.close()));
+    return this.claims.close(() => {
+      [this, this.ends, this.heartbeat].forEach(each => each.cluster.close());
+      this.terms.forEach(term => term.abort(new UnavailableError('the client is closed')));
+    });
   }
 }
 

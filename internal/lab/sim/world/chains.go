@@ -13,7 +13,7 @@ import (
 // chainName is under no prefix that the operator closes.
 const chainName = "numbers"
 
-// useChain has some callers append to a chain, read it and trim it until ctx ends, and others call once, each call through any one node.
+// useChain has some callers append to a chain, read it and trim it until ctx ends, and others call once or compete to lead, each call through any one node.
 // It does so in one seed of four, but not beside a consumer of the feed, whose record knows only plain slots. The result is for when every caller has ended.
 func (w *world) useChain(ctx context.Context) (judge func()) {
 	r := hook.Random("chain")
@@ -22,6 +22,7 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 	}
 	w.result.Faults["chain"]++
 	record, runs := chaos.NewChainRecord(), chaos.NewOnceRecord(10*(w.setup.Latency+w.setup.Sync))
+	terms := chaos.NewLeaderRecord()
 	through := func(patience time.Duration, machines []*machine, do func(context.Context, *client.Client)) {
 		var addresses []string
 		for _, m := range machines {
@@ -36,12 +37,14 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 	}
 	call := func() {
 		through(pick(r, 20*(w.setup.Latency+w.setup.Sync), 3*time.Second, 3*time.Second), []*machine{pick(r, w.members()...)}, func(ctx context.Context, c *client.Client) {
-			if kind := r.IntN(50); kind == 0 {
+			if kind := r.IntN(60); kind == 0 {
 				record.Trim(ctx, c.Chain(chainName))
 			} else if kind < 30 {
 				record.Call(ctx, c.Chain(chainName), r)
-			} else {
+			} else if kind < 50 {
 				runs.Call(ctx, c, r)
+			} else {
+				terms.Call(ctx, c.Election(chainName), pick(r, 0, time.Second, time.Second, 2*time.Second), kind%2 == 0)
 			}
 		})
 	}
@@ -61,5 +64,6 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 		})
 		w.findings.Add(<-judged)
 		w.findings.Add(<-judged)
+		w.findings.Add(terms.Findings())
 	}
 }

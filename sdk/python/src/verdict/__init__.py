@@ -6,6 +6,7 @@
 from ._blocking import Client
 from ._chain import AsyncChain, Chain
 from ._client import AsyncClient
+from ._election import AsyncElection, AsyncTerm, Election, Term
 from ._types import (
     Abandon,
     BeyondHead,
@@ -17,6 +18,7 @@ from ._types import (
     FinalFailure,
     InProgress,
     Invalid,
+    Leader,
     Listed,
     Mismatch,
     NotHead,
@@ -41,17 +43,21 @@ __all__ = [
     "Abandon",
     "AsyncChain",
     "AsyncClient",
+    "AsyncElection",
+    "AsyncTerm",
     "BeyondHead",
     "Chain",
     "Client",
     "Conflict",
     "Decision",
     "Denied",
+    "Election",
     "Entry",
     "Failed",
     "FinalFailure",
     "InProgress",
     "Invalid",
+    "Leader",
     "Listed",
     "Mismatch",
     "NotHead",
@@ -65,6 +71,7 @@ __all__ = [
     "ResultLost",
     "Retired",
     "Sealed",
+    "Term",
     "Unavailable",
     "Undecided",
     "Unfinished",

@@ -141,11 +141,16 @@ class Cluster:
         # that it failed every call, the heartbeat included.
         self.batches = Ramp(room=32, growth=0, turn=0.25, plenty=256)
         self.waits = Ramp(room=2, growth=1 / 16, turn=0.05)  # hundreds that began together would stand before a proposal
+        self.terms: set[asyncio.Task[None]] = set()  # each renews one
         self.closed = False
 
     @cached_property
     def deputy(self) -> Deputy:
-        return Deputy(self.settings, Heartbeat(self._lanes[1], secrets.token_hex(16)))
+        return Deputy(self.settings, Heartbeat(self.for_beats, secrets.token_hex(16)))
+
+    @property
+    def for_beats(self) -> "Cluster":
+        return self._lanes[1]
 
     @property
     def for_ends(self) -> "Cluster":
@@ -165,7 +170,7 @@ class Cluster:
 
     async def close(self) -> None:
         self.refuse_calls()
-        tasks = [task for endpoint in self._endpoints for task in endpoint.close()]
+        tasks = [task for endpoint in self._endpoints for task in endpoint.close()] + [term for term in self.terms if term.cancel()]
         if self._lanes:
             await asyncio.gather(*(each.close() for each in self._lanes))
         if tasks:

@@ -79,6 +79,14 @@ class Entry(NamedTuple):
     value: bytes
 
 
+class Leader(NamedTuple):
+    """How an election stands. `term` is 0 before the first, and `held` is false once its holder has resigned or fallen silent."""
+
+    term: int
+    held: bool
+    holder: str
+
+
 class VerdictError(Exception):
     """The base of every error that this package raises."""
 

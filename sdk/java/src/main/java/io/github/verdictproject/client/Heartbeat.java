@@ -27,7 +27,7 @@ final class Heartbeat {
 
   private record Holding(double since, double lease) {}
 
-  private final Cluster cluster;
+  final Cluster cluster;
   private final Map<Long, Holding> held = new LinkedHashMap<>(); // in rising order
   private String id;
   private long last; // of the numbers

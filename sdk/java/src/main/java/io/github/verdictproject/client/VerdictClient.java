@@ -113,6 +113,11 @@ public final class VerdictClient implements AutoCloseable {
     return new Chain(cluster, name, timeout);
   }
 
+  /** Returns the election of a name. It has nothing to do with the slot or the chain of that name. */
+  public Election election(String name) {
+    return new Election(runs, name, timeout);
+  }
+
   /** Offers text under a fresh key, and returns the slot's one decision. Throws OutcomeUnknown or Unavailable. */
   public Decision propose(String slot, String value) {
     return propose(new Proposal(slot, value));

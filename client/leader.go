@@ -1,0 +1,182 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// ErrDeposed says that a term is over.
+var ErrDeposed = errors.New("the term is over")
+
+// Leader is how an election stands. Term is 0 before the first, and Held is false once its Holder has resigned or fallen silent.
+type Leader = stream.Leader
+
+// Election gives its terms to one holder after another. Any call may fail with [ErrInvalid], [ErrDenied], [ErrConflict], [ErrRetired] or [ErrUnavailable].
+type Election struct {
+	client *Client
+	name   string
+}
+
+// Election returns the election of a name, of up to 480 bytes. It has nothing to do with the slot or the chain of that name.
+func (c *Client) Election(name string) Election { return Election{c, name} }
+
+// Leader returns the latest term. That is never older than one which any client was told before the call.
+func (e Election) Leader(ctx context.Context) (Leader, error) {
+	answer, err := e.client.RelayLeader(ctx, stream.LeaderCall{Op: stream.LeaderLook, Name: e.name})
+	return answer.Leader, err
+}
+
+// Observe yields how the election stands, at once and after each change. It may pass over a short term. It waits through
+// outages, and ends with the context, with [ErrSealed] or with any other error.
+func (e Election) Observe(ctx context.Context) iter.Seq2[Leader, error] {
+	return func(yield func(Leader, error) bool) {
+		for known, err := (Leader{Held: true}), error(nil); err == nil; { // which no election has
+			if known, err = e.awaitChange(ctx, known); !yield(known, err) {
+				return
+			}
+		}
+	}
+}
+
+func (e Election) awaitChange(ctx context.Context, known Leader) (Leader, error) {
+	for {
+		answer, err := e.client.RelayLeader(ctx, stream.LeaderCall{Op: stream.LeaderLook, Name: e.name, Wait: followPoll, Term: known.Term, Held: known.Held})
+		if err == nil && answer.Leader != known || err != nil && !e.mayGoOn(ctx, err) {
+			return answer.Leader, err
+		}
+	}
+}
+
+func (e Election) mayGoOn(ctx context.Context, err error) bool {
+	return errors.Is(err, ErrUnavailable) && ctx.Err() == nil && e.client.open.Err() == nil
+}
+
+// Campaign waits until it has won a term, for as long as ctx lasts. The term then outlasts ctx, and the client renews it.
+// The holder is for observers, such as an address. The lease, from 1 s to 7 days, is how long rivals wait if this client falls silent.
+// It also fails with [ErrSealed].
+func (e Election) Campaign(ctx context.Context, holder string, lease time.Duration) (*Term, error) {
+	defer e.client.followMap()()
+	for {
+		// Each attempt has its own token, since its lease counts from when it was sent.
+		call, sent := stream.LeaderCall{Op: stream.LeaderCampaign, Name: e.name, Holder: holder, Lease: lease, Token: rand.Text()}, time.Now()
+		attempt, cancel := context.WithTimeout(ctx, lease/5*3)
+		answer, err := e.client.RelayLeader(attempt, call)
+		if cancel(); err == nil && answer.Token != "" {
+			return e.hold(call, answer.Term, sent), nil
+		}
+		for known := answer.Leader; err == nil && known.Held; {
+			last := known
+			if known, err = e.awaitChange(ctx, known); err != nil {
+				return nil, fmt.Errorf("%q last held term %d: %w", last.Holder, last.Term, err)
+			}
+		}
+		if err != nil && !e.mayGoOn(ctx, err) && !errors.Is(err, ErrDeposed) {
+			return nil, err
+		}
+	}
+}
+
+// Term is a term that this client has won.
+type Term struct {
+	// Number is higher than that of every earlier term. Pass it to whatever the leader changes, and have that refuse a lower
+	// number than one it has seen: a process can be paused between a check and a write.
+	Number uint64
+
+	client *Client
+	call   stream.LeaderCall
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	until  atomic.Pointer[time.Time]
+}
+
+func (e Election) hold(call stream.LeaderCall, number uint64, sent time.Time) *Term {
+	t := &Term{Number: number, client: e.client, call: call}
+	t.ctx, t.end = context.WithCancelCause(context.Background())
+	t.until.Store(new(sent.Add(call.Lease / 5 * 4)))
+	go func() { t.end(because(ErrDeposed, t.keep(sent))) }()
+	return t
+}
+
+// keep renews the term a fifth of the lease after each answered request was sent, and returns why it has stopped.
+func (t *Term) keep(sent time.Time) error {
+	defer t.client.followMap()()
+	renewal := t.call
+	renewal.Op = stream.LeaderRenew
+	for {
+		select {
+		case <-time.After(time.Until(sent.Add(renewal.Lease / 5))):
+		case <-t.client.open.Done():
+			return ErrClosed
+		case <-t.ctx.Done():
+		}
+		if !t.Held() {
+			return errLapsed
+		}
+		ctx, cancel := context.WithDeadline(t.ctx, *t.until.Load())
+		sent = time.Now()
+		_, err := t.client.RelayLeader(ctx, renewal)
+		if cancel(); err != nil {
+			return err
+		} else if t.Held() {
+			t.until.Store(new(sent.Add(renewal.Lease / 5 * 4)))
+		}
+	}
+}
+
+var errLapsed = errors.New("it was not renewed in time")
+
+// Context ends with the term: on Resign or Close, or a fifth of the lease before a rival may take over. Its cause is an [ErrDeposed].
+func (t *Term) Context() context.Context { return t.ctx }
+
+// Held reports whether the term lasts. It reads the clock, so it is also right just after the process was paused.
+func (t *Term) Held() bool {
+	if !time.Now().Before(*t.until.Load()) {
+		t.end(because(ErrDeposed, errLapsed))
+	}
+	return t.ctx.Err() == nil
+}
+
+// Resign ends the term, and lets a rival win at once. So stop the leader's work first. If it fails, rivals wait for the lease.
+func (t *Term) Resign(ctx context.Context) error {
+	t.end(because(ErrDeposed, errors.New("its holder has resigned")))
+	_, err := t.client.RelayLeader(ctx, stream.LeaderCall{Op: stream.LeaderResign, Name: t.call.Name, Token: t.call.Token})
+	return err
+}
+
+// RelayLeader takes one request of an election's HTTP interface to the nodes, as "verdict proxy" does. Other programs need only [Client.Election].
+func (c *Client) RelayLeader(ctx context.Context, call stream.LeaderCall) (stream.LeaderAnswer, error) {
+	if err := errors.Join(call.Check(), checkShortName(call.Name)); err != nil {
+		return stream.LeaderAnswer{}, because(ErrInvalid, err)
+	}
+	if _, limited := ctx.Deadline(); !limited {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, call.Wait+DefaultTimeout)
+		defer cancel()
+	}
+	l, patience := c.claims.lister, call.Wait
+	if call.Op == stream.LeaderRenew { // it is hedged after 100 ms, so that the shortest lease outlasts two frozen nodes
+		l, patience = c.ends.lister, 100*time.Millisecond-pageHedge
+	} else if call.Wait == 0 {
+		makeRoom, err := l.awaitTurn(ctx)
+		if err != nil {
+			return stream.LeaderAnswer{}, err
+		}
+		defer makeRoom()
+	}
+	answer, err := fetch(ctx, c, l, patience, func(ctx context.Context, address string) (stream.LeaderAnswer, string, error) {
+		return l.CallLeader(ctx, address, call)
+	})
+	if kind, refusal := problemIn(err); finalProblems[kind] != nil {
+		err = wordedError{finalProblems[kind], refusal}
+	} else if kind == "no-such-route" {
+		err = because(ErrInvalid, errors.New("that node or proxy has a release without elections; upgrade it"))
+	}
+	return answer, err
+}

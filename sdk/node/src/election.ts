@@ -1,0 +1,137 @@
+// Elections. The nodes have the rules, and a holder only keeps time.
+import {setTimeout as sleep} from 'node:timers/promises';
+
+import {type CallOptions, limitOf, namedRequest, nameOf} from './client.js';
+import {type Cluster, holding, type Limit, NOT_VERDICT} from './cluster.js';
+import {InvalidError, UnavailableError} from './errors.js';
+import {drawKeys} from './keys.js';
+import type {Request} from './node.js';
+import type {Runs} from './once.js';
+
+const POLL = 2000;
+// These are shares of the lease, from when the last answered request was sent.
+const RENEW_AFTER = 0.2;
+const ATTEMPT_LASTS = 0.6;
+const HELD_FOR = 0.8;
+
+/** How an election stands. `term` is 0 before the first, and `held` is false once its holder has resigned or fallen silent. */
+export interface Leader {
+  term: number;
+  held: boolean;
+  holder: string;
+}
+
+async function ask(
+  cluster: Cluster, method: Request['method'], name: string, query: Record<string, string | number>, limit: Limit,
+): Promise<Leader & {token?: string}> {
+  // Without a key HAProxy would give a renewal a connection of its own.
+  const request = namedRequest(method, '/v1/leaders/', name, query, method === 'PUT' ? {'idempotency-key': `${query.token}`} : {});
+  const response = await cluster.ask({...request, body: method === 'GET' ? undefined : Buffer.alloc(0), wait: query.wait ? POLL : 0}, limit);
+  try {
+    const said = JSON.parse(holding(response, 'application/json').body.toString());
+    if ('held' in said) return said;
+  } catch (cause) {
+    throw new InvalidError(NOT_VERDICT, {cause});
+  }
+  throw new InvalidError(NOT_VERDICT);
+}
+
+/** Gives its terms to one holder after another. Any call may throw InvalidError, DeniedError, ConflictError, RetiredError or UnavailableError. */
+export class Election {
+  readonly #runs: Runs;
+
+  /** Use `Client.election`. */
+  constructor(runs: Runs, readonly name: string) {
+    this.#runs = runs;
+    nameOf(name);
+  }
+
+  /** Returns the latest term. */
+  async leader(options: CallOptions = {}): Promise<Leader> {
+    return ask(this.#runs.cluster, 'GET', this.name, {}, limitOf(options));
+  }
+
+  async #awaitChange({term, held}: Leader, limit: Limit): Promise<Leader> {
+    for (;;) {
+      const found = await ask(this.#runs.cluster, 'GET', this.name, {wait: `${POLL}ms`, term, held: `${held}`}, limit);
+      if (found.term !== term || found.held !== held) return found;
+    }
+  }
+
+  /**
+   * Yields how the election stands, at once and after each change. It may pass over a short term, and waits through outages.
+   * It throws UnavailableError on the signal, or SealedError.
+   */
+  async *observe(options: {signal?: AbortSignal} = {}): AsyncGenerator<Leader, never> {
+    for (let known = {term: 0, held: true, holder: ''}; ; yield {...known}) { // which no election has
+      known = await this.#awaitChange(known, {deadline: Infinity, signal: options.signal});
+    }
+  }
+
+  /**
+   * Waits to win a term, through outages too, and by default for ever. Throws UnavailableError at the timeout or the signal, or SealedError.
+   * `holder` is for observers, such as an address. `lease` is how long rivals wait if this client falls silent: 10,000 ms by default, and at least 1,000.
+   */
+  async campaign(holder: string, options: CallOptions & {lease?: number} = {}): Promise<Term> {
+    const [limit, {cluster}, {lease = 10_000}] = [limitOf(options, Infinity), this.#runs, options];
+    if (typeof holder !== 'string' || /\p{Cs}/u.test(holder) || !(typeof lease === 'number' && lease >= 1000 && lease <= 7 * 24 * 3600_000)) {
+      throw new InvalidError('give the holder as text, and the lease as a number of milliseconds, from 1,000 to those of 7 days');
+    }
+    for (;;) {
+      const [token, sent] = [drawKeys(1)[0]!, performance.now()]; // each attempt has its own, since its lease counts from when it was sent
+      const attempt = {...limit, deadline: Math.min(limit.deadline, sent + ATTEMPT_LASTS * lease)};
+      try {
+        let known = await ask(cluster, 'POST', this.name, {holder, lease: `${Math.round(lease)}ms`, token}, attempt);
+        if (known.token) return new Term(this.#runs, this.name, known.term, token, lease, sent);
+        while (known.held) known = await this.#awaitChange(known, limit);
+      } catch (cause) {
+        if (!(cause instanceof UnavailableError)) throw cause;
+        if (cluster.closed || limit.signal?.aborted || performance.now() >= limit.deadline) {
+          throw new UnavailableError(`no term was won: ${cause.message}`, {cause});
+        }
+      }
+    }
+  }
+}
+
+/**
+ * A term that this client has won, and renews on the event loop. It keeps the process alive.
+ * Pass `number` to whatever the leader changes, and have that refuse a lower one than it has seen: a process can be paused between a check and a write.
+ */
+export class Term {
+  readonly #ending = new AbortController();
+  /** Aborts when the term is over: on `resign` or `close`, or a fifth of the lease before a rival may take over. */
+  readonly signal: AbortSignal = this.#ending.signal;
+  readonly #resign: (limit: Limit) => Promise<Leader>;
+  #until = Infinity;
+
+  /** Use `Election.campaign`. */
+  constructor(runs: Runs, name: string, readonly number: number, token: string, lease: number, sent: number) {
+    this.#resign = limit => ask(runs.cluster, 'DELETE', name, {token}, limit);
+    runs.terms.add(this.#ending);
+    runs.heartbeat.cluster.tend();
+    void this.#keep(limit => ask(runs.heartbeat.cluster, 'PUT', name, {token}, limit), lease, sent)
+      .catch(error => this.#ending.abort(error)).finally(() => runs.terms.delete(this.#ending));
+  }
+
+  async #keep(renew: (limit: Limit) => Promise<Leader>, lease: number, sent: number): Promise<void> {
+    while (this.held) {
+      this.#until = sent + HELD_FOR * lease;
+      await sleep(Math.max(sent + RENEW_AFTER * lease - performance.now(), 0), undefined, {signal: this.signal});
+      sent = performance.now();
+      if (this.held) await renew({deadline: this.#until, signal: this.signal});
+    }
+  }
+
+  /** Whether the term lasts. This reads the clock, so it is also right just after a pause. */
+  get held(): boolean {
+    if (performance.now() >= this.#until) this.#ending.abort(new UnavailableError('the term was not renewed in time'));
+    return !this.signal.aborted;
+  }
+
+  /** Ends the term, and lets a rival win at once. So stop the leader's work first. If it throws, rivals wait for the lease. */
+  async resign(options: CallOptions = {}): Promise<void> {
+    this.#ending.abort();
+    await this.#resign(limitOf(options));
+  }
+}
