@@ -158,6 +158,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Clients for other languages](client-packages.md) | Three packages on plain HTTP/2 hide a frozen node in about 30 ms | One free hedge a second is too little to matter. |
 | [The packages in ordinary set-ups](packages-in-ordinary-set-ups.md) | One cluster and identity for life, a node for each address of a name, and a batch whose timeout counts from its last answer | A certificate always names its identity. |
 | [What `once` records when a caller knows more](once-ends-and-releases.md) | A result that cannot be recorded ends its run, and an unused claim is released in its own slot | Every claim that ran nothing can be released. |
+| [`Idempotency-Key` middleware](idempotency-middleware.md) | Every way in which a handler can end is stored as a result, so none runs it again | |
 | [`once` in the server](once-in-the-server.md) | The nodes run the state machine on the old layout, and a client has one heartbeat that lists its open runs | A connection for each call will do, as it does for chains. |
 | [Leaders](leaders.md) | An election is a chain, and a campaign beats before it appends, so a holder is told before a rival wins | One heartbeat for each client will do, as it does for `once`. |
 | [Chains](chains.md) | A batch is proposed only once the keys before it have records, so a retry costs two reads: 7,700 appends a second from forty callers | A scenario that has a gap makes the search meet it. |

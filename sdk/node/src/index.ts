@@ -4,4 +4,5 @@ export type {CallOptions, Data, Decision, Listed, ListOptions, Page, Proposal, U
 export type {ClientOptions} from './settings.js';
 export type {Election, Leader, Term} from './election.js';
 export * from './errors.js';
+export {idempotency} from './idempotency.js';
 export type {Action, OnceOptions, Outcome} from './once.js';

@@ -16,7 +16,7 @@ import {drawKeys} from './keys.js';
 import type {Request, Response} from './node.js';
 
 const MAX_NAME = 480;
-const MAX_BODY = 65_000;
+export const MAX_BODY = 65_000;
 // Times are in milliseconds.
 const MIN_LEASE = 100;
 const MAX_LEASE = 7 * 24 * 3600_000;

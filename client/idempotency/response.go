@@ -1,0 +1,110 @@
+package idempotency
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/core/once"
+)
+
+// A response is stored as its status, a line for each header, an empty line and the body. That must never change.
+
+// unstored are the headers that belong to one connection or one moment.
+var unstored = []string{"connection", "content-length", "date", "keep-alive", "trailer", "transfer-encoding"}
+
+func problem(status int, detail string) []byte {
+	retry := ""
+	if status == http.StatusConflict || status == http.StatusServiceUnavailable {
+		retry = "retry-after: 1\r\n"
+	}
+	return fmt.Appendf(nil, "%d\r\ncontent-type: application/problem+json\r\n%s\r\n"+`{"status":%[1]d,"detail":%[3]q}`, status, retry, detail)
+}
+
+func send(w http.ResponseWriter, stored []byte) {
+	head, body, _ := bytes.Cut(stored, []byte("\r\n\r\n"))
+	lines, header := strings.Split(string(head), "\r\n"), http.Header{}
+	for _, line := range lines[1:] {
+		name, value, _ := strings.Cut(line, ": ")
+		header.Add(name, value)
+	}
+	maps.Copy(w.Header(), header)
+	status, _ := strconv.Atoi(lines[0]) // WriteHeader refuses 0
+	w.WriteHeader(status)
+	w.Write(body)
+}
+
+// recorder holds a response back until it is stored. One that outgrows a record goes through from then on.
+type recorder struct {
+	w          http.ResponseWriter
+	store      func([]byte) // nil once it has been called
+	header     http.Header
+	written    http.Header // as it was with the status
+	status     int
+	head, body []byte
+}
+
+func record(next http.Handler, w http.ResponseWriter, r *http.Request, store func([]byte)) {
+	rec := &recorder{w: w, store: store, header: w.Header().Clone()}
+	defer func() {
+		if rec.store != nil {
+			store(problem(http.StatusInternalServerError, "The request with this Idempotency-Key failed, and may have been carried out. It is not run again."))
+		}
+	}()
+	next.ServeHTTP(rec, r)
+	if _, _ = rec.Write(nil); rec.store != nil { // an error is the caller's, who has hung up
+		_ = rec.release(append(rec.head, rec.body...))
+	}
+	maps.Copy(w.Header(), rec.header) // trailers
+}
+
+func (rec *recorder) Header() http.Header { return rec.header }
+
+func (rec *recorder) WriteHeader(status int) {
+	if rec.status != 0 || status < http.StatusOK {
+		return
+	}
+	rec.status, rec.written, rec.head = status, rec.header.Clone(), fmt.Appendf(nil, "%d\r\n", status)
+	own := maps.Clone(rec.written) // without those that outer middleware has set, and will set again
+	maps.DeleteFunc(own, func(name string, values []string) bool {
+		return slices.Equal(values, rec.w.Header()[name]) || slices.Contains(unstored, strings.ToLower(name))
+	})
+	head := bytes.NewBuffer(rec.head)
+	_ = own.Write(head) // a buffer takes everything
+	rec.head = append(head.Bytes(), "\r\n"...)
+}
+
+func (rec *recorder) Write(p []byte) (int, error) {
+	if rec.WriteHeader(http.StatusOK); rec.store != nil && len(rec.head)+len(rec.body)+len(p) > once.MaxBody {
+		detail := fmt.Sprintf("The request with this Idempotency-Key was answered with status %d, but that response is too large to replay.", rec.status)
+		if err := rec.release(problem(http.StatusInternalServerError, detail)); err != nil {
+			return 0, err
+		}
+	}
+	if rec.store == nil {
+		return rec.w.Write(p)
+	}
+	rec.body = append(rec.body, p...)
+	return len(p), nil
+}
+
+// Flush has no effect while the response is held back.
+func (rec *recorder) Flush() {
+	if rec.WriteHeader(http.StatusOK); rec.store == nil {
+		_ = http.NewResponseController(rec.w).Flush() // the next Write fails too
+	}
+}
+
+func (rec *recorder) release(stored []byte) error {
+	rec.store(stored)
+	rec.store = nil
+	clear(rec.w.Header())
+	maps.Copy(rec.w.Header(), rec.written)
+	rec.w.WriteHeader(rec.status)
+	_, err := rec.w.Write(rec.body)
+	return err
+}

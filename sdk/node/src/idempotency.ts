@@ -1,0 +1,181 @@
+// Express middleware that runs a handler at most once for each Idempotency-Key. docs/idempotency.md has the rules.
+import {createHash} from 'node:crypto';
+import type {IncomingMessage, OutgoingHttpHeaders, ServerResponse} from 'node:http';
+import {unescape} from 'node:querystring';
+
+import type {Client} from './client.js';
+import {InProgressError, MismatchError, NothingHappenedError, ReleasedError, RetiredError, SealedError, UnfinishedError} from './errors.js';
+import {MAX_BODY} from './once.js';
+
+const MAX_REQUEST = 16 << 20;
+const KEY = /^("?)([!#-+\--~]{1,255})\1$/; // it has no comma, since repeated headers are joined with one
+const UNSTORED = ['connection', 'content-length', 'date', 'keep-alive', 'trailer', 'transfer-encoding'];
+
+type Request = IncomingMessage & {originalUrl?: string; body?: unknown};
+type Customer = string | null | undefined;
+
+/**
+ * Gives every retry the first response, and keeps its records under a prefix such as `payments/keys/`. `customer` names the authenticated
+ * caller of a request, or returns nothing to refuse it. A replay does not reach the handler, so it must not take a caller's word.
+ */
+export function idempotency<R extends Request>(
+  client: Client, prefix: string, customer: (request: R) => Customer | Promise<Customer>,
+): (request: R, response: ServerResponse, next: (error?: unknown) => void) => void {
+  if (typeof prefix !== 'string' || !prefix || typeof customer !== 'function') {
+    throw new TypeError('give a client, a prefix, and a function that names the customer of a request');
+  }
+  async function serve(req: R, res: ServerResponse, next: () => void): Promise<void> {
+    const key = KEY.exec(`${req.headers['idempotency-key']}`)?.[2];
+    if (!key) return send(res, problem(400, 'Send one Idempotency-Key of 1 to 255 visible ASCII characters, without commas or quotes inside.'));
+    const who = (await customer(req)) ?? '';
+    if (typeof who !== 'string') throw new TypeError(`name the customer by a string, not by this ${typeof who}`); // all objects print alike
+    if (!who) return send(res, problem(403, 'A request with an Idempotency-Key must be authenticated.'));
+    const hasNoBody = (): boolean => !req.readableEnded && !req.socket.readable; // after a hang-up, a parser would find none
+    if (hasNoBody()) return;
+    const body = await bodyOf(req);
+    if (!body || body.length > MAX_REQUEST) return send(res, problem(413, 'The body is too large for a request with an Idempotency-Key.'));
+    const [path, ...query] = (req.originalUrl ?? req.url!).split('?');
+    const request = Buffer.concat([Buffer.from(`${req.method}\n${unescape(path!)}\n${query.join('?')}\n`), body]);
+    const name = `${prefix}${hash(who)}/${hash(key)}`;
+    let release: (() => void) | undefined;
+    try {
+      const {value} = await client.once(name, request, () => new Promise(store => {
+        if (hasNoBody()) throw new NothingHappenedError('the caller has hung up');
+        release = holdBack(res, store);
+        next();
+      }), {wait: false});
+      if (!release) send(res.setHeader('idempotent-replayed', 'true'), value);
+    } catch (error) {
+      if (release) console.error(`the response of ${name} may not be stored, so its retries may get 409: ${error}`);
+      else if (!(error instanceof ReleasedError)) send(res, refusal(name, error));
+    }
+    release?.();
+  }
+  return (req, res, next) => {
+    if (req.headers['idempotency-key'] === undefined || ['GET', 'HEAD', 'OPTIONS'].includes(req.method!)) next();
+    else serve(req, res, next).catch(error => next(error || new Error('the customer cannot be named')));
+  };
+}
+
+const hash = (text: string): string => createHash('sha256').update(text).digest('hex').slice(0, 32);
+
+function refusal(name: string, error: unknown): Buffer {
+  if (error instanceof InProgressError) return problem(409, 'A request with this Idempotency-Key is in progress. Retry with the same key.');
+  if (error instanceof MismatchError) return problem(422, 'This Idempotency-Key belongs to another request.');
+  if (error instanceof SealedError || error instanceof RetiredError || error instanceof UnfinishedError) {
+    return problem(410, 'This Idempotency-Key can no longer be used. An earlier request with it may have been carried out.');
+  }
+  console.error(`the Idempotency-Key of ${name} cannot be checked: ${error}`);
+  return problem(503, 'The Idempotency-Key cannot be checked just now. Retry with the same key.');
+}
+
+/** Returns the body, and leaves it for the handler, or returns nothing if it is too large. After a parser, it returns what that has made of it. */
+async function bodyOf(req: Request): Promise<Buffer | undefined> {
+  if (req.readableEnded) {
+    if (req.body === undefined || /^multipart\//i.test(req.headers['content-type'] ?? '')) {
+      throw new Error('the body has been read, and is not in req.body; put the idempotency middleware before whatever reads it');
+    }
+    return Buffer.isBuffer(req.body) ? req.body : Buffer.from(JSON.stringify(req.body, (_, value) => (typeof value === 'bigint' ? `${value}` : value)));
+  }
+  const chunks: Buffer[] = req.readableLength ? [req.read()] : [];
+  let size = chunks[0]?.length ?? 0;
+  // To read to the end would end the stream for the handler. So the rest is taken on its way in, and put back before the end is told.
+  const {push, complete} = req;
+  if (!complete) {
+    await new Promise<void>((resolve, reject) => {
+      req.once('close', () => reject(Object.assign(new Error('the body is incomplete'), {status: 400})));
+      req.push = (chunk: Buffer | null) => {
+        if (!chunk) resolve();
+        else if ((size += chunk.length) <= MAX_REQUEST) chunks.push(chunk);
+        return true;
+      };
+    });
+    req.push = push;
+  }
+  const body = Buffer.concat(chunks);
+  if (body.length) req.unshift(body);
+  if (!complete) req.push(null);
+  return size > MAX_REQUEST ? undefined : body;
+}
+
+/** A response is stored as this and its body. That must never change. */
+function head(status: number, headers: OutgoingHttpHeaders): Buffer {
+  const lines = Object.entries(headers).flatMap(([name, values]) => (UNSTORED.includes(name) ? [] : [values].flat().map(value => `${name}: ${value}`)));
+  return Buffer.from([status, ...lines, '', ''].join('\r\n'), 'latin1');
+}
+
+function problem(status: number, detail: string): Buffer {
+  const headers = {'content-type': 'application/problem+json', ...(status === 409 || status === 503 ? {'retry-after': '1'} : {})};
+  return Buffer.concat([head(status, headers), Buffer.from(JSON.stringify({status, detail}))]);
+}
+
+/** These replace any headers of their names, which may repeat. */
+function setHeaders(res: ServerResponse, headers: [string, string][]): void {
+  for (const [name] of headers) res.removeHeader(name);
+  for (const [name, value] of headers) res.appendHeader(name, value);
+}
+
+function send(res: ServerResponse, stored: Buffer): void {
+  const end = stored.indexOf('\r\n\r\n');
+  const [status, ...lines] = stored.toString('latin1', 0, end).split('\r\n');
+  setHeaders(res, lines.map(line => line.split(/: (.*)/s, 2) as [string, string]));
+  res.statusCode = Number(status);
+  res.end(stored.subarray(end + 4));
+}
+
+/** Keeps a response from its caller until the returned function is called. It gives what to store once the response has ended, or has outgrown a record. */
+function holdBack(res: ServerResponse, store: (stored: Buffer) => void): () => void {
+  const {writeHead, flushHeaders, write, end} = res;
+  const outer = structuredClone({...res.getHeaders()}); // outer middleware has set these, and will set them again
+  const parts: Buffer[] = []; // the head, and then the body
+  let [size, isHeld, hasEnded] = [0, true, false];
+  const fail = (): void => store(problem(500, 'The request with this Idempotency-Key failed, and may have been carried out. It is not run again.'));
+  const add = (part: Buffer): void => {
+    parts.push(part);
+    if ((size += part.length) > MAX_BODY) {
+      store(problem(500, `The request with this Idempotency-Key was answered with status ${res.statusCode}, but that response is too large to replay.`));
+    }
+  };
+  const take = ([chunk, encoding]: any[]): void => {
+    res.flushHeaders();
+    if (!chunk || typeof chunk === 'function' || hasEnded) return;
+    add(typeof chunk === 'string' ? Buffer.from(chunk, typeof encoding === 'string' ? encoding as BufferEncoding : 'utf8') : Buffer.copyBytesFrom(chunk));
+  };
+
+  res.writeHead = (status: number, ...rest: any[]) => { // which sends nothing by itself
+    const given = rest.find(each => typeof each === 'object') ?? {};
+    const flat = Array.isArray(given) ? (Array.isArray(given[0]) ? given.flat() : given) : Object.entries(given).flat();
+    setHeaders(res, flat.flatMap((name, i) => (i % 2 ? [] : [[name, flat[i + 1]] as [string, string]])));
+    const own = Object.fromEntries(Object.entries(res.getHeaders()).filter(([name, value]) => `${value}` !== `${outer[name]}`));
+    Reflect.apply(writeHead, res, [status, ...rest.filter(each => typeof each === 'string')]);
+    add(head(res.statusCode, own));
+    return res;
+  };
+  res.flushHeaders = () => {
+    if (!isHeld) flushHeaders.call(res);
+    else if (!res.headersSent) res.writeHead(res.statusCode);
+  };
+  res.write = (...args: any[]) => {
+    if (!isHeld) return Reflect.apply(write, res, args);
+    take(args);
+    if (typeof args.at(-1) === 'function') process.nextTick(args.at(-1));
+    return size <= MAX_BODY;
+  };
+  res.end = (...args: any[]) => {
+    if (!isHeld) return Reflect.apply(end, res, args);
+    take(args);
+    if (typeof args.at(-1) === 'function') res.once('finish', args.at(-1));
+    hasEnded = true;
+    store(Buffer.concat(parts));
+    return res;
+  };
+  // Express destroys the connection of a handler that fails in the middle of its response. After a hang-up, a handler that has sent nothing may still answer.
+  res.once('close', () => res.headersSent && fail());
+  res.destroy = new Proxy(res.destroy, {apply: (...call) => (fail(), Reflect.apply(...call))});
+  return () => {
+    isHeld = false;
+    const body = Buffer.concat(parts.splice(0).slice(1));
+    if (hasEnded) Reflect.apply(end, res, [body]);
+    else if (Reflect.apply(write, res, [body])) res.emit('drain');
+  };
+}
