@@ -83,10 +83,11 @@ func newLeaderRunCommand() *cobra.Command {
 Then run COMMAND with the term in VERDICT_FENCE, and resign when it exits.
 
 COMMAND has a process group of its own, so it cannot read from a terminal.
-That group is passed the runner's signals, and is killed when COMMAND exits.
+That group is passed the runner's signals, and is killed when COMMAND or the
+runner ends.
 If the term cannot be renewed, it gets SIGTERM, and SIGKILL a tenth of the
 lease later, which is before a rival can win. A runner that is itself paused
-or killed cannot do that, so what COMMAND changes must refuse older terms.
+cannot do that, so what COMMAND changes must refuse older terms.
 
 It exits with the code of COMMAND, or with a message and:
   1    an error
