@@ -67,8 +67,16 @@ func serve(c *client.Client, name string, next http.Handler, w http.ResponseWrit
 		}
 		return
 	}
+	body := request.Bytes()[start:]
+	if len(body) == 0 { // something may have read it, and then requests that differ would seem alike
+		if r.MultipartForm != nil || r.ContentLength > 0 && len(r.PostForm) == 0 {
+			send(w, problem(http.StatusInternalServerError, "The body has been read. Put the idempotency middleware before whatever reads it."))
+			return
+		}
+		request.WriteString(r.PostForm.Encode())
+	}
 	r = r.WithContext(context.WithoutCancel(r.Context()))
-	r.Body = io.NopCloser(bytes.NewReader(request.Bytes()[start:]))
+	r.Body = io.NopCloser(bytes.NewReader(body))
 
 	var result client.Result
 	claimed, response, ended := make(chan struct{}), make(chan []byte), make(chan struct{})

@@ -17,6 +17,9 @@ import (
 // unstored are the headers that belong to one connection or one moment.
 var unstored = []string{"connection", "content-length", "date", "keep-alive", "trailer", "transfer-encoding"}
 
+// setCookie is the one header whose stored values join those of outer middleware, and do not replace them.
+const setCookie = "Set-Cookie"
+
 func problem(status int, detail string) []byte {
 	retry := ""
 	if status == http.StatusConflict || status == http.StatusServiceUnavailable {
@@ -27,7 +30,7 @@ func problem(status int, detail string) []byte {
 
 func send(w http.ResponseWriter, stored []byte) {
 	head, body, _ := bytes.Cut(stored, []byte("\r\n\r\n"))
-	lines, header := strings.Split(string(head), "\r\n"), http.Header{}
+	lines, header := strings.Split(string(head), "\r\n"), http.Header{setCookie: slices.Clone(w.Header()[setCookie])}
 	for _, line := range lines[1:] {
 		name, value, _ := strings.Cut(line, ": ")
 		header.Add(name, value)
@@ -73,6 +76,7 @@ func (rec *recorder) WriteHeader(status int) {
 	maps.DeleteFunc(own, func(name string, values []string) bool {
 		return slices.Equal(values, rec.w.Header()[name]) || slices.Contains(unstored, strings.ToLower(name))
 	})
+	own[setCookie] = slices.DeleteFunc(slices.Clone(own[setCookie]), func(cookie string) bool { return slices.Contains(rec.w.Header()[setCookie], cookie) })
 	head := bytes.NewBuffer(rec.head)
 	_ = own.Write(head) // a buffer takes everything
 	rec.head = append(head.Bytes(), "\r\n"...)

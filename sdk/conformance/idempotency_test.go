@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -31,7 +32,8 @@ var frameworks = []string{"go", "express4", "express5", "flask", "django", "fast
 type shop struct {
 	t             testing.TB
 	address       string
-	runs, hurdles sync.Map // by order: *atomic.Int32; a channel for whose end the bank waits
+	header        http.Header // more of them for each request
+	runs, hurdles sync.Map    // by order: *atomic.Int32; a channel for whose end the bank waits
 }
 
 func (s *shop) runsOf(order string) *atomic.Int32 {
@@ -52,7 +54,13 @@ func (c *cluster) startShop(t testing.TB, name string) *shop {
 	}))
 	t.Cleanup(bank.Close)
 	if name == "go" {
-		server := httptest.NewUnstartedServer(idempotency.Middleware(c.direct, "keys/", func(r *http.Request) string { return r.Header.Get("Customer") })(goShop(bank.URL)))
+		inner := idempotency.Middleware(c.direct, "keys/", func(r *http.Request) string { return r.Header.Get("Customer") })(goShop(bank.URL))
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if w.Header()["Set-Cookie"] = r.Header["Session"]; r.Header.Get("Parse") != "" {
+				r.FormValue("token")
+			}
+			inner.ServeHTTP(w, r)
+		}))
 		server.Config.ErrorLog = log.New(io.Discard, "", 0)
 		server.Start()
 		t.Cleanup(server.Close)
@@ -95,7 +103,10 @@ func goShop(bank string) http.HandlerFunc {
 		request, _ := io.ReadAll(r.Body)
 		w.Header().Set("X-Run", string(run))
 		w.Header().Set("Content-Type", "application/octet-stream")
-		w.Header()["Set-Cookie"] = []string{"a=1", "b=2"}
+		if w.Header().Add("Set-Cookie", "a=1"); r.URL.Path == "/cookie" {
+			return
+		}
+		w.Header().Add("Set-Cookie", "b=2")
 		status, parts := 201, 3
 		if given, err := strconv.Atoi(r.URL.Path[1:]); err == nil {
 			status, parts = given, 1
@@ -128,6 +139,7 @@ func (s *shop) ask(line, customer, key, body string) reply {
 func (s *shop) askWithin(ctx context.Context, line, customer, key string, body io.Reader) reply {
 	method, target, _ := strings.Cut(line, " ")
 	request, _ := http.NewRequestWithContext(ctx, method, "http://"+s.address+target, body)
+	maps.Copy(request.Header, s.header)
 	if request.Header.Set("Customer", customer); key != "" {
 		request.Header["Idempotency-Key"] = strings.Split(key, "\n")
 	}
@@ -310,6 +322,40 @@ func TestTheMiddlewareRunsAHandlerOnceForEachKey(t *testing.T) {
 			if other, twice := firsts.LoadOrStore("shared", name); twice {
 				t.Errorf("it has run a key that %s has run too", other)
 			}
+		}
+	})
+}
+
+// In Python, outer middleware adds to a response only after it has been stored.
+func TestTheMiddlewareMeetsWhatStandsBeforeAndBehindIt(t *testing.T) {
+	c := startCluster(t, local.Config{})
+	forEach(t, []string{"go", "express4", "express5"}, func(t *testing.T, name string) {
+		s := c.startShop(t, name)
+		for _, session := range []string{"user=first", "user=second"} {
+			s.header = http.Header{"Session": {session}}
+			if got := s.ask("POST /cookie?order=a", name, "a", "").is(200, "").header["Set-Cookie"]; !slices.Equal(got, []string{session, "a=1"}) {
+				t.Errorf("%s gets the cookies %q", session, got)
+			}
+		}
+		s.hasRun(1, "a")
+		if s.header = nil; name == "go" {
+			s.header = http.Header{"Parse": {"yes"}, "Content-Type": {"application/x-www-form-urlencoded"}}
+			first := s.ask("POST /201?order=form", name, "form", "amount=1").is(201, "1")
+			s.ask("POST /201?order=form", name, "form", "amount=1").replays(first)
+			s.ask("POST /201?order=form", name, "form", "amount=2").is(422, "another request")
+			s.header.Set("Content-Type", "multipart/form-data; boundary=b")
+			s.ask("POST /201?order=parts", name, "parts", "--b\r\nContent-Disposition: form-data; name=amount\r\n\r\n1\r\n--b--\r\n").is(500, "before whatever reads it")
+			s.hasRun(0, "parts")
+			return
+		}
+		for _, how := range []string{"file", "pipeline"} { // which give up without a word if the caller has hung up
+			line := "POST /" + how + "?outlast=1&order=" + how
+			ctx, hangUp := context.WithCancel(t.Context())
+			go s.askWithin(ctx, line, name, how, strings.NewReader("pay"))
+			eventually(t, "the handler runs", func() bool { return s.runsOf(how).Load() > 0 })
+			hangUp()
+			s.awaitEnd(line, name, how, "pay").is(500, "may have been carried out")
+			s.hasRun(1, how)
 		}
 	})
 }

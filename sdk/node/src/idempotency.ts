@@ -109,6 +109,8 @@ function problem(status: number, detail: string): Buffer {
   return Buffer.concat([head(status, headers), Buffer.from(JSON.stringify({status, detail}))]);
 }
 
+const cookiesIn = (headers: OutgoingHttpHeaders): string[] => [headers['set-cookie'] ?? []].flat();
+
 /** These replace any headers of their names, which may repeat. */
 function setHeaders(res: ServerResponse, headers: [string, string][]): void {
   for (const [name] of headers) res.removeHeader(name);
@@ -118,7 +120,8 @@ function setHeaders(res: ServerResponse, headers: [string, string][]): void {
 function send(res: ServerResponse, stored: Buffer): void {
   const end = stored.indexOf('\r\n\r\n');
   const [status, ...lines] = stored.toString('latin1', 0, end).split('\r\n');
-  setHeaders(res, lines.map(line => line.split(/: (.*)/s, 2) as [string, string]));
+  const outer = cookiesIn(res.getHeaders()).map(cookie => `set-cookie: ${cookie}`);
+  setHeaders(res, [...outer, ...lines].map(line => line.split(/: (.*)/s, 2) as [string, string]));
   res.statusCode = Number(status);
   res.end(stored.subarray(end + 4));
 }
@@ -147,6 +150,7 @@ function holdBack(res: ServerResponse, store: (stored: Buffer) => void): () => v
     const flat = Array.isArray(given) ? (Array.isArray(given[0]) ? given.flat() : given) : Object.entries(given).flat();
     setHeaders(res, flat.flatMap((name, i) => (i % 2 ? [] : [[name, flat[i + 1]] as [string, string]])));
     const own = Object.fromEntries(Object.entries(res.getHeaders()).filter(([name, value]) => `${value}` !== `${outer[name]}`));
+    own['set-cookie'] = cookiesIn(own).filter(cookie => !cookiesIn(outer).includes(cookie));
     Reflect.apply(writeHead, res, [status, ...rest.filter(each => typeof each === 'string')]);
     add(head(res.statusCode, own));
     return res;
@@ -171,6 +175,7 @@ function holdBack(res: ServerResponse, store: (stored: Buffer) => void): () => v
   };
   // Express destroys the connection of a handler that fails in the middle of its response. After a hang-up, a handler that has sent nothing may still answer.
   res.once('close', () => res.headersSent && fail());
+  res.on('pipe', source => source.once('close', () => res.destroyed && !source.readableEnded && fail())); // as sendFile and pipeline give up
   res.destroy = new Proxy(res.destroy, {apply: (...call) => (fail(), Reflect.apply(...call))});
   return () => {
     isHeld = false;
