@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -47,4 +48,32 @@ func TestNoTermThatARestoreOrAnImportHasLostIsGivenAgain(t *testing.T) {
 	if said := imported.run(1, "import", export); !strings.Contains(said, "has other entries") {
 		t.Errorf("an import of other terms says %s", said)
 	}
+}
+
+// Node 2 misses the end of one election, and all of another.
+func TestNoTermThatARecoveryHasLostIsGivenAgain(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
+	caller, last := c.newClient(), map[string]uint64{}
+	lead := func(names ...string) {
+		for _, name := range names {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			term, err := caller.Election(name).Campaign(ctx, "me", time.Minute)
+			c.check(err)
+			c.check(term.Resign(ctx))
+			if term.Number <= last[name] {
+				t.Errorf("in %s, term %d follows %d", name, term.Number, last[name])
+			}
+			last[name] = term.Number
+		}
+	}
+	lead("end")
+	c.do("stop", 2)
+	lead("end", "end", "all")
+	c.do("kill", 0, 1)
+	c.do("wipe", 0, 1)
+	c.recoverWithLoss()
+	caller = c.newClient()
+	lead("end", "all", "end", "all")
 }
