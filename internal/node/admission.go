@@ -23,7 +23,7 @@ const (
 	// busyCalls, at work or waiting, make background work give way: repair, and the polls of waiting reads.
 	busyCalls = 64
 
-	// One timer serves all calls. It looks at the places in every lookPeriod, at the windows and lines in every sizePeriod, and
+	// One timer serves all calls. It looks at the calls that are due in every lookPeriod, at the windows in every sizePeriod, and
 	// in every roomPeriod at the links, if large calls wait for them.
 	lookPeriod = 4 * time.Millisecond
 	sizePeriod = 20 * time.Millisecond
@@ -35,11 +35,10 @@ type admission struct {
 	self     uint32
 	scale    int
 	places   []place
-	looks    []atomic.Int64 // for each place, the instant at which its call is to be looked at, or 0
-	calls    atomic.Int64   // at work or waiting
-	room     atomic.Int64   // the least of the gates to this node's own replicas
-	refusals atomic.Int64   // how many calls may be refused as they arrive
-	lined    atomic.Bool    // a line for those stands
+	calls    atomic.Int64 // at work or waiting
+	room     atomic.Int64 // the least of the gates to this node's own replicas
+	refusals atomic.Int64 // how many calls may be refused as they arrive
+	lined    atomic.Bool  // a line for those stands
 	sets     atomic.Pointer[sets]
 
 	mu         sync.Mutex // is taken once for a burst, and guards the gates too
@@ -48,6 +47,7 @@ type admission struct {
 	weight     int        // of the calls that have a place
 	active     []*gate    // those that have calls, or have lately had
 	waiting    []*gate    // those with a line
+	agenda     agenda
 	sizedAt    instant
 	eased      time.Time // when calls last fell below busyCalls
 	proposedAt time.Time
@@ -60,8 +60,7 @@ func scale() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
 
 func (a *admission) init(self uint32, tick func()) {
 	a.self, a.scale = self, scale()
-	size := 2 * maxCalls * a.scale
-	a.places, a.looks = make([]place, size), make([]atomic.Int64, size)
+	a.places = make([]place, 2*maxCalls*a.scale)
 	a.sets.Store(new(sets))
 	a.timer = time.AfterFunc(time.Hour, tick)
 	a.timer.Stop()
@@ -137,7 +136,7 @@ func (a *admission) enter(b *Burst, c *call) {
 	if !slices.Contains(a.waiting, g) {
 		a.waiting = append(a.waiting, g)
 	}
-	g.line.add(c)
+	a.agenda.add(g.line.add(c))
 }
 
 // roomAt returns how much more weight a gate may let in.
@@ -218,21 +217,19 @@ func (a *admission) nextPeriod() time.Duration {
 // tick moves on the calls whose time has come. It runs for as long as any gate is active.
 func (n *Node) tick() {
 	a, b := &n.admission, n.Burst()
-	overdue, used := a.resize(n, b.now)
-	for i := range overdue {
-		b.shed(&overdue[i])
+	for _, c := range a.takeDue(b) {
+		b.shed(&c)
 	}
 	a.trade(b)
-	for i := range used {
-		if at := instant(a.looks[i].Load()); at != 0 && at <= b.now {
-			p := &a.places[i]
-			if p.mu.Lock(); p.caller != nil {
-				b.advance(p)
-			} else {
-				p.mu.Unlock()
-			}
+	for _, look := range b.due {
+		p := &a.places[placeOf(look.call)]
+		if p.mu.Lock(); p.tag == look.call && p.lookAt == look.at {
+			b.advance(p)
+		} else {
+			p.mu.Unlock()
 		}
 	}
+	b.due = b.due[:0]
 	b.End()
 
 	a.mu.Lock()
@@ -242,20 +239,36 @@ func (n *Node) tick() {
 	}
 }
 
-// resize sets the windows, and takes the calls that have waited too long out of the lines, if a sizePeriod has passed.
-// It also returns how many places have been used.
-func (a *admission) resize(n *Node, now instant) (overdue []call, used int) {
+// takeDue gives a burst the looks that are due, and returns the calls that have waited too long. It also sets the windows.
+func (a *admission) takeDue(b *Burst) (overdue []call) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if span := now - a.sizedAt; span >= sizePeriod {
-		a.sizedAt = now
+	a.agenda.take(b.now, func(p appointment) {
+		if p.gate == nil {
+			b.due = append(b.due, p)
+		} else {
+			overdue = p.gate.line.shed(overdue, p.call, b.now)
+		}
+	})
+	if span := b.now - a.sizedAt; span >= sizePeriod {
+		a.sizedAt = b.now
 		a.active = slices.DeleteFunc(a.active, func(g *gate) bool {
-			g.resize(n, now, span)
-			overdue = g.line.shed(overdue, now)
-			return g.rests(n)
+			g.resize(b.node, b.now, span)
+			overdue = g.line.sift(overdue, g.cutOff.Load(), b.now)
+			return g.rests(b.node)
 		})
 	}
-	return overdue, a.used
+	return overdue
+}
+
+// plan takes the looks that a burst's calls have asked for.
+func (a *admission) plan(b *Burst) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, look := range b.looks {
+		a.agenda.add(look)
+	}
+	b.looks = b.looks[:0]
 }
 
 // Busy reports whether many calls are at work or wait.

@@ -18,12 +18,13 @@ type Burst struct {
 	began time.Time
 	now   instant // the same
 
-	entering   []call     // new calls, for admission
-	mayBeKnown []int      // indexes in entering: see answerKnown
-	vacated    []vacated  // for admission
-	admitted   []admitted // from admission
-	asks       []host.Ask // for this node's replicas
-	told       []told     // see tell
+	entering   []call        // new calls, for admission
+	mayBeKnown []int         // indexes in entering: see answerKnown
+	vacated    []vacated     // for admission
+	admitted   []admitted    // from admission
+	asks       []host.Ask    // for this node's replicas
+	told       []told        // see tell
+	looks, due []appointment // for admission, and from it
 	// largeBytes is the size of the values that have been let through since the links last showed their load.
 	largeBytes int
 	known      *knownCalls // nil until one is needed
@@ -201,6 +202,9 @@ func (b *Burst) dispatch() {
 		}
 		more = len(b.vacated) > 0 || b.largeBytes >= linkStep // a call may end as it starts, and make room for another
 		b.admitted, b.asks, b.largeBytes = emptied(b.admitted), emptied(b.asks), 0
+	}
+	if len(b.looks) > 0 {
+		b.node.admission.plan(b)
 	}
 	if b.known != nil && len(b.known.callers) > 0 {
 		b.known = nil // it now belongs to the output batch

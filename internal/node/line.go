@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,8 +29,10 @@ const (
 
 // line is calls that wait, in order of arrival.
 type line struct {
-	calls   []call // those from first on
-	first   int
+	calls   []call // one that has been taken out has no caller, and is never the first
+	first   uint64 // how many have stood before that
+	sifted  uint64 // the number of the next that sift looks at
+	count   int
 	waiting int // their lineWeight
 
 	moved           float64 // about the weight that has been let in during the last promptWait
@@ -40,9 +41,9 @@ type line struct {
 	tooLong         atomic.Bool
 }
 
-func (l *line) len() int    { return len(l.calls) - l.first }
+func (l *line) len() int    { return l.count }
 func (l *line) empty() bool { return l.len() == 0 }
-func (l *line) head() *call { return &l.calls[l.first] }
+func (l *line) head() *call { return &l.calls[0] }
 
 // stands reports whether the oldest call has waited for long enough to show the line's pace.
 func (l *line) stands(now instant) bool { return !l.empty() && now-l.head().began > promptWait/2 }
@@ -72,53 +73,61 @@ func (a *admission) earnRefusals(c *call) {
 	}
 }
 
-func (l *line) add(c *call) {
-	l.calls, l.waiting = append(l.calls, *c), l.waiting+c.lineWeight()
+// add puts a call at the end, and returns when it is to be refused.
+func (l *line) add(c *call) appointment {
+	if c.began < l.overloadedUntil {
+		c.admitBy = min(c.admitBy, c.began+overloadWait)
+	}
+	l.calls, l.count, l.waiting = append(l.calls, *c), l.count+1, l.waiting+c.lineWeight()
+	return appointment{c.admitBy, c.gate, l.first + uint64(len(l.calls)-1)}
 }
 
 // admitHead takes out the oldest call, which has been given a place.
 func (l *line) admitHead() {
-	c := l.head()
-	l.moved, l.waiting = l.moved+float64(c.lineWeight()), l.waiting-c.lineWeight()
-	*c = call{}
-	l.first++
+	l.moved += float64(l.head().lineWeight())
+	l.remove(l.head())
 }
 
-// shed moves the calls that have waited too long from the line to the end of a slice, and returns that. It also frees the room
-// of the calls that have left, and the memory of an overload that is over.
-func (l *line) shed(overdue []call, now instant) []call {
-	longest := maxQueueWait
-	if now < l.overloadedUntil {
-		longest = overloadWait
+func (l *line) remove(c *call) {
+	l.count, l.waiting, *c = l.count-1, l.waiting-c.lineWeight(), call{}
+	for len(l.calls) > 0 && l.head().caller == nil {
+		l.calls, l.first = l.calls[1:], l.first+1
 	}
-	if !l.empty() && now-l.head().began >= longest {
-		l.overloadedUntil = now + maxQueueWait
-	}
-	takes := func(c *call) bool {
-		late := now >= min(c.admitBy, c.began+longest) || c.isBetterElsewhere()
-		if late {
-			overdue, l.waiting = append(overdue, *c), l.waiting-c.lineWeight()
-		}
-		return late
-	}
-	for ; !l.empty() && takes(l.head()); l.first++ { // nearly all are there, and the others then need not move
-		*l.head() = call{}
-	}
-	kept := l.first
-	for i := l.first; i < len(l.calls); i++ {
-		if !takes(&l.calls[i]) {
-			if kept < i {
-				l.calls[kept] = l.calls[i]
-			}
-			kept++
-		}
-	}
-	l.calls = slices.Delete(l.calls, kept, len(l.calls))
-	if l.first > l.len() {
-		l.calls, l.first = slices.Delete(l.calls, 0, l.first), 0
-	}
-	if l.empty() && cap(l.calls) > firstWindow {
+	if l.empty() {
 		l.calls = nil
 	}
+}
+
+// find returns the call with a number, or nil if it has left the line.
+func (l *line) find(number uint64) *call {
+	if number < l.first || l.calls[number-l.first].caller == nil {
+		return nil
+	}
+	return &l.calls[number-l.first]
+}
+
+// sift moves the calls that are better elsewhere to the end of a slice. It looks at each once, for as long as the gate is cut off.
+func (l *line) sift(overdue []call, cutOff bool, now instant) []call {
+	if !cutOff {
+		l.sifted = 0
+	}
+	for l.sifted = max(l.sifted, l.first); cutOff && l.sifted < l.first+uint64(len(l.calls)); l.sifted++ {
+		if c := l.find(l.sifted); c != nil && c.isBetterElsewhere() {
+			overdue = l.shed(overdue, l.sifted, now)
+		}
+	}
 	return overdue
+}
+
+// shed moves a call to the end of a slice, if it is still in line.
+func (l *line) shed(overdue []call, number uint64, now instant) []call {
+	c := l.find(number)
+	if c == nil {
+		return overdue
+	}
+	if waited := now - c.began; waited >= maxQueueWait || now < l.overloadedUntil && waited >= overloadWait {
+		l.overloadedUntil = now + maxQueueWait
+	}
+	defer l.remove(c)
+	return append(overdue, *c)
 }
