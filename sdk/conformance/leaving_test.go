@@ -121,29 +121,37 @@ func TestAClientEarnsItsRetriesBackThoughABalancerGivesMostCallsToRefusingNodes(
 
 		type try struct {
 			count int
-			at    time.Time
+			at    time.Duration
 		}
 		var tries sync.Map // by path
-		var heldBack atomic.Int64
+		var heldBack, arrived atomic.Int64
+		clock := runningTime(t)
 		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
-			before, _ := tries.LoadOrStore(r.URL.Path, try{at: time.Now()})
+			before, again := tries.LoadOrStore(r.URL.Path, try{at: clock()})
+			if !again && strings.Contains(r.URL.Path, "steady") {
+				arrived.Add(1)
+			}
 			last := before.(try)
-			if strings.Contains(r.URL.Path, "owed") && time.Since(last.at) >= time.Second {
+			if strings.Contains(r.URL.Path, "owed") && clock()-last.at >= time.Second {
 				heldBack.Add(1)
 			}
-			if tries.Store(r.URL.Path, try{last.count + 1, time.Now()}); last.count < 2 {
+			if tries.Store(r.URL.Path, try{last.count + 1, clock()}); last.count < 2 {
 				return refuse(503, "unavailable")(node, w, r)
 			}
 			return answerWith(200, "application/octet-stream", "v")(node, w, r)
 		})
 		offer := func(kind string, calls int) {
 			for i := range calls {
+				before := arrived.Load()
 				calling.Go(func() {
-					if r := d.read(fmt.Sprint(kind, i)); r.kind() != "value" {
+					if r := d.read(fmt.Sprint("steady-", kind, i)); r.kind() != "value" {
 						t.Errorf("got %q", r)
 					}
 				})
-				time.Sleep(gap)
+				// A driver that has stood still would otherwise begin many at once, and such a burst rightly spends the budget.
+				for time.Sleep(gap); arrived.Load() == before && !t.Failed(); {
+					time.Sleep(time.Millisecond)
+				}
 			}
 		}
 		offer("settling", int(history.Settling/gap))

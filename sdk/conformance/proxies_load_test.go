@@ -28,6 +28,20 @@ func TestNginxIsNotBehindAfterAnOutage(t *testing.T) { catchesUp(t, "nginx.conf"
 
 func TestHAProxyIsNotBehindAfterARestart(t *testing.T) { catchesUp(t, "haproxy.cfg", "kill", "start") }
 
+// runningTime returns a clock that stands still while the test is kept from the processor, as the nodes and the clients then are too.
+func runningTime(t *testing.T) func() time.Duration {
+	const step = 5 * time.Millisecond
+	var ran atomic.Int64
+	go func() {
+		for last := time.Now(); t.Context().Err() == nil; time.Sleep(step) {
+			now := time.Now()
+			ran.Add(int64(min(now.Sub(last), 2*step)))
+			last = now
+		}
+	}()
+	return func() time.Duration { return time.Duration(ran.Load()) }
+}
+
 func catchesUp(t *testing.T, file, fault, cure string) {
 	const outage, grace, watched, gap = 5 * time.Second, 5 * time.Second, 3 * time.Second, 10 * time.Millisecond
 	c := startCluster(t, local.Config{})
@@ -40,14 +54,14 @@ func catchesUp(t *testing.T, file, fault, cure string) {
 	}
 	var calls sync.WaitGroup
 	var late atomic.Int64
-	sent := 0
+	sent, clock := 0, runningTime(t)
 	proposeFor := func(length time.Duration, owed bool) {
-		for began := time.Now(); time.Since(began) < length; time.Sleep(gap) {
+		for began := clock(); clock()-began < length; time.Sleep(gap) {
 			for _, d := range drivers {
 				sent++
-				at, call := time.Now(), d.begin("propose", 10*time.Second, fmt.Sprint(sent), "v", "")
+				at, call := clock(), d.begin("propose", 10*time.Second, fmt.Sprint(sent), "v", "")
 				calls.Go(func() {
-					if won := call.result().kind() == "won"; owed && (!won || time.Since(at) > 2*time.Second) {
+					if won := call.result().kind() == "won"; owed && (!won || clock()-at > 2*time.Second) {
 						late.Add(1)
 					}
 				})
