@@ -37,8 +37,9 @@ type admission struct {
 	places   []place
 	calls    atomic.Int64 // at work or waiting
 	room     atomic.Int64 // the least of the gates to this node's own replicas
-	refusals atomic.Int64 // how many calls may be refused as they arrive
+	refusals atomic.Int64 // what may still be spent on refusing calls as they arrive
 	lined    atomic.Bool  // a line for those stands
+	swamped  atomic.Bool  // and the lines of small calls together are nearly too long
 	sets     atomic.Pointer[sets]
 
 	mu         sync.Mutex // is taken once for a burst, and guards the gates too
@@ -97,15 +98,7 @@ func (a *admission) trade(b *Burst) {
 		a.letIn(b, g.line.head())
 		g.line.admitHead()
 	}
-	lined := false
-	a.waiting = slices.DeleteFunc(a.waiting, func(g *gate) bool {
-		lined = lined || g.first == a.self && g.line.stands(b.now)
-		g.line.judge(b.now, a.scale*harmlessLine/len(a.waiting))
-		return g.line.empty()
-	})
-	if lined != a.lined.Load() {
-		a.lined.Store(lined)
-	}
+	a.judgeLines(b.now)
 	if a.count(b.began); len(a.waiting) == 0 && a.refusals.Load() != 0 {
 		a.refusals.Store(0)
 	}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,12 @@ import (
 )
 
 // slowSite serves slowCapacity requests a second. It refuses any but those for /probe.
-type slowSite struct{ site }
+type slowSite struct {
+	site
+	swamped atomic.Bool
+}
+
+func (h *slowSite) IsSwamped() bool { return h.swamped.Load() }
 
 const slowCapacity = 5000
 
@@ -26,7 +32,7 @@ func (h *slowSite) Open(s *Stream, r *http.Request) {
 	s.Collect(bodyLimit, echo{&h.site, s})
 }
 
-func (h *slowSite) Shed(r *http.Request) (*Head, string) {
+func (h *slowSite) Shed(r *http.Request, _ bool) (*Head, string) {
 	if r.RequestURI == "/probe" {
 		return nil, ""
 	}
