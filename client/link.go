@@ -49,6 +49,7 @@ type link struct {
 	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
 	lastID   uint64
 	inFlight int // how many of those are immediate
+	jumped   int // and how many of these have passed older ones
 	queue    queue
 
 	window    int
@@ -64,12 +65,36 @@ type link struct {
 }
 
 func (l *link) hasRoom() bool {
-	return l.connected() && l.inFlight < l.window && l.inFlight < int(l.allowed)
+	return l.connected() && !l.windowIsFull() && l.inFlight < int(l.allowed)
+}
+
+// windowIsFull is for calls that go in order.
+func (l *link) windowIsFull() bool {
+	if l.queue.surge && l.queue.len() > 0 {
+		return l.inFlight-l.jumped >= l.window-xKept
+	}
+	return l.inFlight >= l.window
+}
+
+const xKept = 192
+
+// next takes the attempt that is to be sent now, or returns nil.
+func (l *link) next(now time.Time) *attempt {
+	q := &l.queue
+	if q.newestsTurn = !q.newestsTurn; (q.newestsTurn || l.windowIsFull()) && l.jumped < l.window && l.connected() && l.inFlight < int(l.allowed) {
+		if a := q.takeNewest(); a != nil {
+			return a
+		}
+	}
+	if q.len() == 0 || !l.hasRoom() {
+		return nil
+	}
+	return q.take(now, l.lateAfter)
 }
 
 // sound pings the node again and again, for as long as calls wait for the window.
 func (l *link) sound() {
-	if l.sounding || !l.connected() || l.queue.len() == 0 || l.inFlight < l.window {
+	if l.sounding || !l.connected() || l.queue.len() == 0 || !l.windowIsFull() {
 		return
 	}
 	l.sounding = true
@@ -117,15 +142,17 @@ func (l *link) enqueue(a *attempt) {
 		l.send(a)
 		return
 	}
-	l.queue.add(a, time.Now())
+	now := time.Now()
+	if l.queue.add(a, now); len(l.queue.newest) > 0 && l.jumped < l.window {
+		l.drain(now)
+	}
 	l.sound()
 	l.watchFor(l.hedgeDelay)
 }
 
 // drain sends from the queue while there is room.
 func (l *link) drain(now time.Time) {
-	for l.queue.len() > 0 && l.hasRoom() {
-		a := l.queue.take(now, l.lateAfter)
+	for a := l.next(now); a != nil; a = l.next(now) {
 		call := a.call
 		// A better replica may have come back while the call queued.
 		call.forget(a)
@@ -148,7 +175,9 @@ func (l *link) send(a *attempt) {
 		a.call.sentAt = now
 	}
 	if a.immediate {
-		l.inFlight++
+		if l.inFlight++; a.jumped {
+			l.jumped++
+		}
 		l.watched = append(l.watched, a)
 		l.watchFor(l.hedgeDelay)
 	}
@@ -197,7 +226,9 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 	delete(l.pending, a.id)
 	l.quickest = min(l.quickest, now.Sub(a.since))
 	if a.immediate {
-		l.inFlight--
+		if l.inFlight--; a.jumped {
+			l.jumped--
+		}
 		l.adjustWindow(reply.Outcome, now)
 	}
 	if reply.Outcome == stream.Won {
