@@ -31,6 +31,9 @@ It exits with 0 if no promise was broken, and with 3 if one was.
 
 `
 
+// overloadEvery is how many seeds an ordinary search runs for each of an overload, which takes thirty times as long.
+const overloadEvery = 100
+
 const exitError, exitUsage, exitBroken = 1, 2, 3
 
 var (
@@ -86,7 +89,12 @@ func run(ctx context.Context) (kept bool, err error) {
 	if slow.Stop(); err != nil {
 		return false, err
 	}
-	s := sim.Simulator{Program: program, Overload: *overload}
+	s := sim.Simulator{Program: program}
+	if *overload {
+		s.OverloadEvery = 1
+	} else if *bugFile == "" {
+		s.OverloadEvery = overloadEvery
+	}
 	if *seeds > 0 {
 		return search(ctx, s)
 	}

@@ -33,8 +33,8 @@ import (
 type Simulator struct {
 	*overlay.Program
 	GOGC string // changes nothing in a run. By default, only large runs collect garbage.
-	// Overload makes every seed of a search one of an overload.
-	Overload bool
+	// OverloadEvery makes one seed in so many of a search one of an overload. If it is 0, none is.
+	OverloadEvery uint64
 }
 
 // Run is the outcome of one seed.
@@ -95,7 +95,7 @@ func (s Simulator) Search(ctx context.Context, first uint64, count int, visit fu
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed < first+uint64(count) && searching.Err() == nil; seed++ {
 		runs.Go(func() error {
-			run, err := s.Run(searching, hook.Order{Seed: seed, Overload: s.Overload})
+			run, err := s.Run(searching, hook.Order{Seed: seed, Overload: s.OverloadEvery > 0 && (seed+1)%s.OverloadEvery == 0})
 			if err == nil && seed%repeatEvery == 0 {
 				err = s.repeat(searching, run)
 			}
