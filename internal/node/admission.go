@@ -39,7 +39,7 @@ type admission struct {
 	room     atomic.Int64 // the least of the gates to this node's own replicas
 	refusals atomic.Int64 // what may still be spent on refusing calls as they arrive
 	lined    atomic.Bool  // a line for those stands
-	swamped  atomic.Bool  // and the lines of small calls together are nearly too long
+	swamped  atomic.Bool  // see IsSwamped
 	sets     atomic.Pointer[sets]
 
 	mu         sync.Mutex // is taken once for a burst, and guards the gates too

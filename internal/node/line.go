@@ -53,7 +53,7 @@ func (l *line) stands(now instant) bool { return !l.empty() && now-l.head().bega
 
 // judgeLines decides which new calls are to be refused at once, which is when a refusal costs least. Lines of a harmless weight never refuse.
 func (a *admission) judgeLines(now instant) {
-	var lined, linedSmall bool
+	var lined, full bool
 	var waiting, moved int // in the lines of small calls
 	harmless := a.scale * harmlessLine
 	a.waiting = slices.DeleteFunc(a.waiting, func(g *gate) bool {
@@ -63,12 +63,12 @@ func (a *admission) judgeLines(now instant) {
 		stands := l.stands(now)
 		change(&l.tooLong, stands && l.waiting > max(int(l.moved), harmless/len(a.waiting)))
 		if lined = lined || stands && g.first == a.self; stands && !g.large && l.moved >= 1 {
-			waiting, moved, linedSmall = waiting+l.waiting, moved+int(l.moved), linedSmall || g.first == a.self
+			waiting, moved, full = waiting+l.waiting, moved+int(l.moved), full || g.first == a.self && now < g.delayedUntil
 		}
 		return l.empty()
 	})
 	change(&a.lined, lined)
-	change(&a.swamped, linedSmall && waiting > max(moved, harmless)*3/4)
+	change(&a.swamped, full && waiting > max(moved, harmless)*3/4)
 }
 
 // change leaves a flag in the other processors' caches, if it has the value already.
@@ -80,7 +80,7 @@ func change(flag *atomic.Bool, to bool) {
 
 // IsSwamped reports whether calls have come faster than the processors can decide them, for longer than a stall explains. No
 // destination is then better off than another, so a proposal may be refused before its slot is known.
-func (n *Node) IsSwamped() bool { return n.admission.swamped.Load() && n.mesh.IsQueueing() }
+func (n *Node) IsSwamped() bool { return n.admission.swamped.Load() }
 
 // MayRefuseUnread reports whether one more request may be refused for that, and counts it.
 func (n *Node) MayRefuseUnread() bool { return n.admission.spend(1) }

@@ -156,3 +156,24 @@ func TestAHarmlessLineIsShortOnceItsOverloadHasLasted(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeIsSwampedOnlyIfItsLinesAreLongAndEchoesAreLate(t *testing.T) {
+	for name, late := range map[string]time.Duration{"prompt": 0, "late": 40 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			onFewPlaces(t, func(t *testing.T, w *wired, capacity int) {
+				for i := range w.cards {
+					w.cards[i].delay.Add(int64(late))
+				}
+				overload, refused := w.offer(2*capacity, 600*time.Millisecond, []int{0}, values(8)), 0
+				for range 600 {
+					for time.Sleep(time.Millisecond); w.members[0].IsSwamped() && w.members[0].MayRefuseUnread(); {
+						refused++
+					}
+				}
+				if got := overload(); (refused > 0) != (late > 0) || refused > 4*got.answered || w.members[0].IsSwamped() {
+					t.Errorf("%d requests could be refused unread; of the calls, %v", refused, got)
+				}
+			})
+		})
+	}
+}

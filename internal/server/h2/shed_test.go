@@ -18,6 +18,7 @@ import (
 type slowSite struct {
 	site
 	swamped atomic.Bool
+	ration  atomic.Int64 // of refusals of requests that are not stale
 }
 
 func (h *slowSite) IsSwamped() bool { return h.swamped.Load() }
@@ -32,8 +33,8 @@ func (h *slowSite) Open(s *Stream, r *http.Request) {
 	s.Collect(bodyLimit, echo{&h.site, s})
 }
 
-func (h *slowSite) Shed(r *http.Request, _ bool) (*Head, string) {
-	if r.RequestURI == "/probe" {
+func (h *slowSite) Shed(r *http.Request, stale bool) (*Head, string) {
+	if r.RequestURI == "/probe" || !stale && h.ration.Add(-1) < 0 {
 		return nil, ""
 	}
 	return shedHead, "later"
@@ -43,6 +44,7 @@ func (h *slowSite) Shed(r *http.Request, _ bool) (*Head, string) {
 type surging struct {
 	net.Conn // the server's end, for its output
 	streams  int
+	site     slowSite
 
 	mu      sync.Mutex
 	arrived sync.Cond
@@ -130,7 +132,7 @@ func surge(t *testing.T, streams int, paused bool, test func(*testing.T, *surgin
 		_ = c.frames.WriteWindowUpdate(0, 1<<30)
 		config := testConfig
 		config.Streams, config.Shed, config.Unread = streams, func(int) {}, func() (time.Duration, bool) { return 0, !paused }
-		serve(t.Context(), c, config, new(slowSite))
+		serve(t.Context(), c, config, &c.site)
 		go c.listen(far)
 		test(t, c)
 		c.mu.Lock()
@@ -156,6 +158,25 @@ func TestALastingBacklogIsRefusedSoThatTheRestAreServedInTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABacklogIsRefusedAtOnceIfTheHandlerIsSwamped(t *testing.T) {
+	surge(t, 1<<20, false, func(t *testing.T, c *surging) {
+		c.site.swamped.Store(true)
+		if c.offer(10*slowCapacity/100, 700*time.Millisecond); c.refused < 3*slowCapacity || c.lastWait > 300*time.Millisecond {
+			t.Errorf("%d were refused, and %d served, the last in %v", c.refused, c.served, c.lastWait)
+		}
+	})
+}
+
+func TestASwampedHandlerRefusesWhatItChoosesWithoutABacklog(t *testing.T) {
+	surge(t, 1000, false, func(t *testing.T, c *surging) {
+		c.site.swamped.Store(true)
+		c.site.ration.Store(30)
+		if c.offer(10, 100*time.Millisecond); c.refused != 30 || c.served != 70 || c.resets > 0 {
+			t.Errorf("%d were refused, %d served and %d reset", c.refused, c.served, c.resets)
+		}
+	})
 }
 
 func TestABurstIsNotRefused(t *testing.T) {
