@@ -64,7 +64,6 @@ type attempt struct {
 	rank   uint64 // in the link's queue
 	queued int    // its index in the link's queue plus one, or 0
 	ahead  int    // how many were in that queue when it joined
-	jumped bool   // it has passed older ones in that queue
 	hedge  bool   // another attempt of the call was in flight when this one began
 
 	since     time.Time // when it was queued, and then when it was sent

@@ -262,7 +262,7 @@ func (l *link) replace(conn stream.Caller) {
 		go l.conn.Close() // TLS may block as it says goodbye
 	}
 	l.setState(conn, l.dialling)
-	l.pending, l.inFlight, l.jumped = map[uint64]*attempt{}, 0, 0
+	l.pending, l.inFlight = map[uint64]*attempt{}, 0
 	l.quickest, l.leastPing, l.sounding, l.aside = 0, 0, false, false
 	l.silent, l.pinging, l.probing, l.served, l.refusingSince = false, false, false, false, time.Time{}
 }

@@ -49,7 +49,6 @@ type link struct {
 	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
 	lastID   uint64
 	inFlight int // how many of those are immediate
-	jumped   int // and how many of these have passed older ones
 	queue    queue
 
 	window    int
@@ -65,36 +64,12 @@ type link struct {
 }
 
 func (l *link) hasRoom() bool {
-	return l.connected() && !l.windowIsFull() && l.inFlight < int(l.allowed)
-}
-
-// windowIsFull is for calls that go in order.
-func (l *link) windowIsFull() bool {
-	if l.queue.surge && l.queue.len() > 0 {
-		return l.inFlight-l.jumped >= l.window-xKept
-	}
-	return l.inFlight >= l.window
-}
-
-const xKept = 192
-
-// next takes the attempt that is to be sent now, or returns nil.
-func (l *link) next(now time.Time) *attempt {
-	q := &l.queue
-	if q.newestsTurn = !q.newestsTurn; (q.newestsTurn || l.windowIsFull()) && l.jumped < l.window && l.connected() && l.inFlight < int(l.allowed) {
-		if a := q.takeNewest(); a != nil {
-			return a
-		}
-	}
-	if q.len() == 0 || !l.hasRoom() {
-		return nil
-	}
-	return q.take(now, l.lateAfter)
+	return l.connected() && l.inFlight < l.window && l.inFlight < int(l.allowed)
 }
 
 // sound pings the node again and again, for as long as calls wait for the window.
 func (l *link) sound() {
-	if l.sounding || !l.connected() || l.queue.len() == 0 || !l.windowIsFull() {
+	if l.sounding || !l.connected() || l.queue.len() == 0 || l.inFlight < l.window {
 		return
 	}
 	l.sounding = true
@@ -142,17 +117,15 @@ func (l *link) enqueue(a *attempt) {
 		l.send(a)
 		return
 	}
-	now := time.Now()
-	if l.queue.add(a, now); len(l.queue.newest) > 0 && l.jumped < l.window {
-		l.drain(now)
-	}
+	l.queue.add(a, time.Now())
 	l.sound()
 	l.watchFor(l.hedgeDelay)
 }
 
 // drain sends from the queue while there is room.
 func (l *link) drain(now time.Time) {
-	for a := l.next(now); a != nil; a = l.next(now) {
+	for l.queue.len() > 0 && l.hasRoom() {
+		a := l.queue.take(now, l.lateAfter)
 		call := a.call
 		// A better replica may have come back while the call queued.
 		call.forget(a)
@@ -175,9 +148,7 @@ func (l *link) send(a *attempt) {
 		a.call.sentAt = now
 	}
 	if a.immediate {
-		if l.inFlight++; a.jumped {
-			l.jumped++
-		}
+		l.inFlight++
 		l.watched = append(l.watched, a)
 		l.watchFor(l.hedgeDelay)
 	}
@@ -226,9 +197,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 	delete(l.pending, a.id)
 	l.quickest = min(l.quickest, now.Sub(a.since))
 	if a.immediate {
-		if l.inFlight--; a.jumped {
-			l.jumped--
-		}
+		l.inFlight--
 		l.adjustWindow(reply.Outcome, now)
 	}
 	if reply.Outcome == stream.Won {

@@ -45,7 +45,7 @@ func (q *queue) add(a *attempt, now time.Time) {
 	}
 }
 
-// take removes the oldest attempt, of which there must be one. needs is how long an answer may take.
+// take removes the attempt that is to be sent next, of which there must be one. needs is how long an answer may take.
 func (q *queue) take(now time.Time, needs time.Duration) *attempt {
 	// Calls that have too little time left move to the back, in reverse order.
 	for a := q.attempts[0]; a.rank == a.call.rank && !a.call.deadline.IsZero() && a.call.deadline.Sub(now) < needs; a = q.attempts[0] {
@@ -55,19 +55,14 @@ func (q *queue) take(now time.Time, needs time.Duration) *attempt {
 	for len(q.newest) > 0 && q.newest[0].queued == 0 {
 		q.newest[0], q.newest = nil, q.newest[1:]
 	}
-	return heap.Pop(&q.attempts).(*attempt)
-}
-
-// takeNewest removes the latest single call of a surge, or returns nil.
-func (q *queue) takeNewest() *attempt {
-	for last := len(q.newest) - 1; last >= 0; last-- {
+	for q.newestsTurn = !q.newestsTurn; q.newestsTurn && len(q.newest) > 0; {
+		last := len(q.newest) - 1
 		a := q.newest[last]
 		if q.newest[last], q.newest = nil, q.newest[:last]; a.queued != 0 {
-			a.jumped = true
 			return heap.Remove(&q.attempts, a.queued-1).(*attempt)
 		}
 	}
-	return nil
+	return heap.Pop(&q.attempts).(*attempt)
 }
 
 // attempts implements heap.Interface, with the lowest rank first.
