@@ -48,7 +48,7 @@ func drawOverload(s *setup) overload {
 		Timeout: 5 * time.Second, Lasts: pick(r, 4*time.Second, 4*time.Second, 8*time.Second), Recovery: history.Settling + history.Patience,
 	}
 	if r.IntN(3) == 0 {
-		o.Timeout, o.Lasts, o.Surge, o.Recovery = 2*time.Second, 3*time.Second, pick(r, 3.0, 5), 3*time.Second
+		o.Timeout, o.Lasts, o.Surge, o.Recovery = 2*time.Second, 3*time.Second, pick(r, 3.0, 5), 4*time.Second
 	}
 	return o
 }
