@@ -37,9 +37,9 @@ type admission struct {
 	places   []place
 	calls    atomic.Int64 // at work or waiting
 	room     atomic.Int64 // the least of the gates to this node's own replicas
-	refusals atomic.Int64 // what may still be spent on refusing calls as they arrive
+	refusals atomic.Int64 // how many calls may be refused as they arrive
 	lined    atomic.Bool  // a line for those stands
-	swamped  atomic.Bool  // see IsSwamped
+	refusing atomic.Bool  // one of small calls moves, and is too long
 	sets     atomic.Pointer[sets]
 
 	mu         sync.Mutex // is taken once for a burst, and guards the gates too
@@ -98,7 +98,17 @@ func (a *admission) trade(b *Burst) {
 		a.letIn(b, g.line.head())
 		g.line.admitHead()
 	}
-	a.judgeLines(b.now)
+	var lined, refusing bool
+	a.waiting = slices.DeleteFunc(a.waiting, func(g *gate) bool {
+		lined = lined || g.first == a.self && g.line.stands(b.now)
+		g.line.judge(b.now, a.scale*harmlessLine/len(a.waiting))
+		refusing = refusing || g.first == a.self && !g.large && g.line.tooLong.Load() && g.line.moved >= 1
+		return g.line.empty()
+	})
+	if lined != a.lined.Load() || refusing != a.refusing.Load() {
+		a.lined.Store(lined)
+		a.refusing.Store(refusing)
+	}
 	if a.count(b.began); len(a.waiting) == 0 && a.refusals.Load() != 0 {
 		a.refusals.Store(0)
 	}
@@ -271,6 +281,9 @@ func (n *Node) Busy() bool { return int(n.admission.calls.Load()) >= busyCalls }
 func (n *Node) IsBehind() bool {
 	return n.mesh.IsQueueing() || n.admission.lined.Load()
 }
+
+// IsRefusing reports whether small calls for this node's replicas come faster than they are decided, and are refused as they arrive.
+func (n *Node) IsRefusing() bool { return n.admission.refusing.Load() }
 
 // busyWithin reports whether the node has been busy at any time in the last while.
 func (a *admission) busyWithin(while time.Duration) bool {

@@ -44,13 +44,12 @@ type gate struct {
 	large bool
 
 	// These are guarded by the admission's lock.
-	line         line
-	weight       int     // of the calls at work
-	window       int     // no call is let in while they weigh so much
-	ended        int     // the weight of those that were answered since the last resize
-	pace         float64 // the same in a second, of late
-	active       bool
-	delayedUntil instant // until then, late echoes count as the cause of its line
+	line   line
+	weight int     // of the calls at work
+	window int     // no call is let in while they weigh so much
+	ended  int     // the weight of those that were answered since the last resize
+	pace   float64 // the same in a second, of late
+	active bool
 	// bytes is the size of the proposals at work, and bytesEnded that of those which were answered. It fades.
 	bytes, bytesEnded int
 
@@ -90,9 +89,6 @@ func (g *gate) resize(n *Node, now instant, span time.Duration) {
 		return // nothing is held back, and nothing would be
 	}
 	delay := n.mesh.MajorityDelay(g.set.nodes[:g.set.size], n.replicas.QueueDelay)
-	if delay >= queueTarget/4 {
-		g.delayedUntil = now + paceSpan
-	}
 	if g.first != n.mesh.ID && g.isFull(now) {
 		delay = 2 * queueTarget
 	} else if g.first == n.mesh.ID && g.line.stands(now) {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,10 +20,8 @@ const (
 	overloadWait = 2 * promptWait
 	// harmlessLine is the weight that a stall of a busy node leaves in all its lines, for every two threads.
 	harmlessLine = 2048
-	// refusalsPerCall is how many calls may be refused as they arrive, for each that is let in. Each costs as much as
-	// refusalCost that are refused by their headers.
+	// refusalsPerCall is how many calls may be refused as they arrive, for each that is let in.
 	refusalsPerCall = 2
-	refusalCost     = 2
 	// A call counts for one more refusal with each bytesPerRefusal of its value, which a decision copies to every replica
 	// and a refusal only reads.
 	bytesPerRefusal = 16 << 10
@@ -51,42 +48,13 @@ func (l *line) head() *call { return &l.calls[0] }
 // stands reports whether the oldest call has waited for long enough to show the line's pace.
 func (l *line) stands(now instant) bool { return !l.empty() && now-l.head().began > promptWait/2 }
 
-// judgeLines decides which new calls are to be refused at once, which is when a refusal costs least. Lines of a harmless weight never refuse.
-func (a *admission) judgeLines(now instant) {
-	var lined, full bool
-	var waiting, moved int // in the lines of small calls
-	harmless := a.scale * harmlessLine
-	a.waiting = slices.DeleteFunc(a.waiting, func(g *gate) bool {
-		l := &g.line
-		l.moved *= max(1-float64(max(now-l.judgedAt, 0))/float64(promptWait), 0)
-		l.judgedAt = max(l.judgedAt, now)
-		stands := l.stands(now)
-		change(&l.tooLong, stands && l.waiting > max(int(l.moved), harmless/len(a.waiting)))
-		if lined = lined || stands && g.first == a.self; stands && !g.large && l.moved >= 1 {
-			waiting, moved, full = waiting+l.waiting, moved+int(l.moved), full || g.first == a.self && now < g.delayedUntil
-		}
-		return l.empty()
-	})
-	change(&a.lined, lined)
-	change(&a.swamped, full && waiting > max(moved, harmless)*3/4)
-}
-
-// change leaves a flag in the other processors' caches, if it has the value already.
-func change(flag *atomic.Bool, to bool) {
-	if flag.Load() != to {
-		flag.Store(to)
+// judge decides whether new calls are to be refused at once, which is when a refusal costs least. A line of a harmless weight never refuses.
+func (l *line) judge(now instant, harmless int) {
+	l.moved *= max(1-float64(max(now-l.judgedAt, 0))/float64(promptWait), 0)
+	l.judgedAt = max(l.judgedAt, now)
+	if tooLong := l.stands(now) && l.waiting > max(int(l.moved), harmless); tooLong != l.tooLong.Load() {
+		l.tooLong.Store(tooLong)
 	}
-}
-
-// IsSwamped reports whether calls have come faster than the processors can decide them, for longer than a stall explains. No
-// destination is then better off than another, so a proposal may be refused before its slot is known.
-func (n *Node) IsSwamped() bool { return n.admission.swamped.Load() }
-
-// MayRefuseUnread reports whether one more request may be refused for that, and counts it.
-func (n *Node) MayRefuseUnread() bool { return n.admission.spend(1) }
-
-func (a *admission) spend(cost int64) bool {
-	return a.refusals.Load() >= cost && a.refusals.Add(-cost) >= 0
 }
 
 // refuses reports whether a new call is to be refused. It needs no lock.
@@ -95,13 +63,13 @@ func (a *admission) spend(cost int64) bool {
 // nothing that it may yet serve. And callers that ask again at once soon wait in line, where they would otherwise take all of the
 // node's time for their refusals.
 func (a *admission) refuses(c *call) bool {
-	return c.gate.line.tooLong.Load() && a.spend(refusalCost)
+	return c.gate.line.tooLong.Load() && a.refusals.Load() > 0 && a.refusals.Add(-1) >= 0
 }
 
 // earnRefusals follows the admission of a call from a line that stands.
 func (a *admission) earnRefusals(c *call) {
-	if a.refusals.Load() < 2*refusalCost*refusalsPerCall*a.calls.Load() {
-		a.refusals.Add(refusalCost * int64(refusalsPerCall+len(c.req.Proposal.Value)/bytesPerRefusal))
+	if a.refusals.Load() < 2*refusalsPerCall*a.calls.Load() {
+		a.refusals.Add(int64(refusalsPerCall + len(c.req.Proposal.Value)/bytesPerRefusal))
 	}
 }
 

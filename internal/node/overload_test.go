@@ -50,7 +50,14 @@ func (w *wired) insist(callers int, lasting time.Duration) *tally {
 func TestAtTwiceCapacityCallsAreRefusedAsTheyArriveAndTheRestArePrompt(t *testing.T) {
 	onFewPlaces(t, func(t *testing.T, w *wired, capacity int) {
 		overload := w.offer(2*capacity, 2*time.Second, []int{0}, values(8))
-		time.Sleep(2500 * time.Millisecond)
+		refusing := false
+		for range 2500 {
+			time.Sleep(time.Millisecond)
+			refusing = refusing || w.members[0].IsRefusing()
+		}
+		if !refusing || w.members[0].IsRefusing() {
+			t.Errorf("the node said that it refuses: %v in the overload, and %v after it", refusing, w.members[0].IsRefusing())
+		}
 		if got := overload(); got.answered < 2*capacity || got.shed < capacity || got.failed > 0 || got.longestRefusal > 0 || got.longestAnswer > 500*time.Millisecond {
 			t.Errorf("at twice a capacity of %d a second: %v", capacity, got)
 		}
@@ -155,25 +162,4 @@ func TestAHarmlessLineIsShortOnceItsOverloadHasLasted(t *testing.T) {
 			t.Errorf("at twice a capacity of %d a second: %v", capacity, got)
 		}
 	})
-}
-
-func TestANodeIsSwampedOnlyIfItsLinesAreLongAndEchoesAreLate(t *testing.T) {
-	for name, late := range map[string]time.Duration{"prompt": 0, "late": 40 * time.Millisecond} {
-		t.Run(name, func(t *testing.T) {
-			onFewPlaces(t, func(t *testing.T, w *wired, capacity int) {
-				for i := range w.cards {
-					w.cards[i].delay.Add(int64(late))
-				}
-				overload, refused := w.offer(2*capacity, 600*time.Millisecond, []int{0}, values(8)), 0
-				for range 600 {
-					for time.Sleep(time.Millisecond); w.members[0].IsSwamped() && w.members[0].MayRefuseUnread(); {
-						refused++
-					}
-				}
-				if got := overload(); (refused > 0) != (late > 0) || refused > 4*got.answered || w.members[0].IsSwamped() {
-					t.Errorf("%d requests could be refused unread; of the calls, %v", refused, got)
-				}
-			})
-		})
-	}
 }

@@ -207,7 +207,6 @@ func (c *Conn) open(b *headerBlock) *Stream {
 		return nil
 	}
 	c.lately, c.used = c.lately+1, c.now+1
-	c.backlog.credit = min(c.backlog.credit+ShedPerServed, maxSheds)
 	c.offerTable()
 	s := newStream(c, b)
 	c.streams[s.id], c.lastBegun = s, s.id

@@ -16,7 +16,7 @@ import (
 // Pings measure the backlog. The answer to one travels behind all that the client had written before, so whatever is read
 // while it is outstanding is at least as old as the ping.
 const (
-	// A backlog is a burst until it has lasted for shedAfter, or the handler is swamped. From then on it is kept to backlogTarget.
+	// A backlog is a burst until it has lasted for shedAfter, or the handler refuses requests too. From then on it is kept to backlogTarget.
 	shedAfter     = 850 * time.Millisecond
 	backlogTarget = 100 * time.Millisecond
 	// It has ended when the reader has not been behind for backlogEnds.
@@ -32,23 +32,22 @@ const (
 
 // A Shedder is a [Handler] that can refuse a request by its headers alone.
 type Shedder interface {
-	// IsSwamped reports whether it would refuse many of the requests that it is given. A backlog is then no burst.
-	IsSwamped() bool
-	// Shed returns the answer for an overload, or nil if the request must be opened. r is as for Open. It is asked
-	// while the handler is swamped, and about stale requests: those of a lasting backlog.
-	Shed(r *http.Request, stale bool) (head *Head, body string)
+	// Shed returns the answer for an overload, or nil if the request must be opened. r is as for Open.
+	Shed(r *http.Request) (head *Head, body string)
+	// IsRefusing reports whether it refuses requests that it has opened, for an overload.
+	IsRefusing() bool
 }
 
 // backlog is what the reader knows of the requests that it has not read yet. Only the reader uses it.
 type backlog struct {
-	since, seen    time.Time // when the reader was first and last found behind; since is zero without a backlog
-	soundings      []sounding
-	sounded        time.Time
-	lasts          bool   // it is no burst
-	crowded        bool   // the latest ping passed so many requests that the client must have more, and no streams for them
-	stale, swamped bool   // for the input at hand
-	credit         int    // how many more may be refused
-	lastShed       uint32 // the highest stream that was refused
+	since, seen time.Time // when the reader was first and last found behind; since is zero without a backlog
+	soundings   []sounding
+	sounded     time.Time
+	lasts       bool   // it is no burst
+	crowded     bool   // the latest ping passed so many requests that the client must have more, and no streams for them
+	sheds       bool   // for the input at hand
+	credit      int    // how many more may be refused
+	lastShed    uint32 // the highest stream that was refused
 }
 
 // sounding is a ping that has not been answered.
@@ -71,7 +70,7 @@ func (c *Conn) judgeBacklog(more bool) {
 	}
 	waited, counts := c.config.Unread()
 	behind := counts && (more || waited > backlogEnds)
-	if b.stale, b.swamped = false, counts && c.shedder.IsSwamped(); !behind {
+	if b.sheds = false; !behind {
 		if !b.since.IsZero() && time.Since(b.seen) > backlogEnds {
 			b.since, b.soundings, b.crowded, b.lasts = time.Time{}, nil, false, false
 		}
@@ -84,8 +83,8 @@ func (c *Conn) judgeBacklog(more bool) {
 	if len(b.soundings) > 0 && more {
 		waited = max(waited, now.Sub(b.soundings[0].at))
 	}
-	b.lasts = b.lasts || b.swamped || now.Sub(b.since) >= shedAfter
-	b.stale = b.lasts && (waited > backlogTarget || b.crowded) && b.credit > 0
+	b.lasts = b.lasts || now.Sub(b.since) >= shedAfter || c.shedder.IsRefusing()
+	b.sheds = b.lasts && (waited > backlogTarget || b.crowded) && b.credit > 0
 	if more && now.Sub(b.sounded) >= soundingGap && len(b.soundings) < maxSoundings {
 		c.mu.Lock()
 		defer c.unlock()
@@ -108,7 +107,8 @@ func (c *Conn) noteEcho(data [8]byte) {
 // shed refuses a request if the backlog calls for that, and reports whether it has. The connection must be locked.
 func (c *Conn) shed(b *headerBlock) bool {
 	q := &c.backlog
-	if !q.stale && !q.swamped {
+	if !q.sheds {
+		q.credit = min(q.credit+ShedPerServed, maxSheds)
 		return false
 	}
 	// The body must be one that the client can send to its end with no word from here, and the answer must not have to wait.
@@ -116,7 +116,7 @@ func (c *Conn) shed(b *headerBlock) bool {
 	if !ok || length > streamWindow || b.oversized() || b.request.Header["Expect"] != nil || min(c.window, c.streamsWindow) < smallAnswer {
 		return false
 	}
-	head, body := c.shedder.Shed(&b.request, q.stale)
+	head, body := c.shedder.Shed(&b.request)
 	if head == nil {
 		return false
 	}
@@ -128,9 +128,7 @@ func (c *Conn) shed(b *headerBlock) bool {
 		c.window -= int64(len(body))
 	}
 	c.lately, c.used = c.lately+1, c.now+1
-	if q.stale {
-		q.credit--
-	}
+	q.credit--
 	c.lastBegun, c.lastReset, q.lastShed = s.id, s.id, s.id
 	c.config.Shed(b.sent + int(max(length, 0)))
 	return true

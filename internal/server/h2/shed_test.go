@@ -17,11 +17,10 @@ import (
 // slowSite serves slowCapacity requests a second. It refuses any but those for /probe.
 type slowSite struct {
 	site
-	swamped atomic.Bool
-	ration  atomic.Int64 // of refusals of requests that are not stale
+	refusing atomic.Bool
 }
 
-func (h *slowSite) IsSwamped() bool { return h.swamped.Load() }
+func (h *slowSite) IsRefusing() bool { return h.refusing.Load() }
 
 const slowCapacity = 5000
 
@@ -33,8 +32,8 @@ func (h *slowSite) Open(s *Stream, r *http.Request) {
 	s.Collect(bodyLimit, echo{&h.site, s})
 }
 
-func (h *slowSite) Shed(r *http.Request, stale bool) (*Head, string) {
-	if r.RequestURI == "/probe" || !stale && h.ration.Add(-1) < 0 {
+func (h *slowSite) Shed(r *http.Request) (*Head, string) {
+	if r.RequestURI == "/probe" {
 		return nil, ""
 	}
 	return shedHead, "later"
@@ -160,21 +159,11 @@ func TestALastingBacklogIsRefusedSoThatTheRestAreServedInTime(t *testing.T) {
 	}
 }
 
-func TestABacklogIsRefusedAtOnceIfTheHandlerIsSwamped(t *testing.T) {
+func TestABacklogIsRefusedAtOnceIfTheHandlerRefusesToo(t *testing.T) {
 	surge(t, 1<<20, false, func(t *testing.T, c *surging) {
-		c.site.swamped.Store(true)
+		c.site.refusing.Store(true)
 		if c.offer(10*slowCapacity/100, 700*time.Millisecond); c.refused < 3*slowCapacity || c.lastWait > 300*time.Millisecond {
 			t.Errorf("%d were refused, and %d served, the last in %v", c.refused, c.served, c.lastWait)
-		}
-	})
-}
-
-func TestASwampedHandlerRefusesWhatItChoosesWithoutABacklog(t *testing.T) {
-	surge(t, 1000, false, func(t *testing.T, c *surging) {
-		c.site.swamped.Store(true)
-		c.site.ration.Store(30)
-		if c.offer(10, 100*time.Millisecond); c.refused != 30 || c.served != 70 || c.resets > 0 {
-			t.Errorf("%d were refused, %d served and %d reset", c.refused, c.served, c.resets)
 		}
 	})
 }
