@@ -47,7 +47,7 @@ var (
 	without   = pflag.StringSlice("without", nil, "skip these steps, and leave these constants as shipped")
 	// --overload gains nothing. It is off since such a seed takes thirty times as long as another. Give it after a change
 	// to flow control (journal/an-overload-ends-with-its-cause.md).
-	overload = pflag.Bool("overload", false, "overload slow nodes in every seed, and require that they recover")
+	overload = pflag.Bool("overload", false, "overload slow nodes in every seed, not one in a hundred, and require that they recover")
 	trace    = pflag.String("trace", "", "add the replicas' messages about `SLOT` to the log")
 	noShrink = pflag.Bool("no-shrink", false, "do not shrink a run that fails")
 	outDir   = pflag.String("dir", "", "write the log and the timeline to `DIR`, even of a run that passes (default: a temporary one)")

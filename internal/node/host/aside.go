@@ -171,6 +171,7 @@ func (h *host) watchCondition(ctx context.Context) {
 			cold, lookedAt = h.store.LoadsFilters() || h.isBehind(!warmedUpOnce), now
 			warmedUpOnce = warmedUpOnce || !cold
 		}
+		h.node.noteQueueing()
 		present, stalls := prompt, h.node.Links.Stalling()
 		switch isStrained, isSlow := naps.add(late, used, now); {
 		case cold && h.canBeSpared(health{strained, math.MaxInt64}):

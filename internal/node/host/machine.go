@@ -67,6 +67,7 @@ type machine struct {
 
 	abstentions   abstentions
 	conditions    conditions
+	overloadedAt  atomic.Pointer[time.Time] // see noteQueueing
 	orders        orders
 	gate          gate
 	inquiries     sync.Map // the latest inquiry, by node

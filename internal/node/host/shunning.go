@@ -6,6 +6,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // Shuns reports whether the link to a node falters, while those to a majority of a group are steady. A round of that
@@ -14,7 +15,7 @@ import (
 // queue, or large values fill the others: behind a full processor or network card, the links stall by turns.
 func (rs *Replicas) Shuns(group, id uint32) bool {
 	n := rs.node
-	if !n.Links.Falters(id) || n.IsQueueing() {
+	if !n.Links.Falters(id) || n.IsQueueing() || n.wasOverloaded() {
 		return false
 	}
 	seats := n.Map().Groups[group]
@@ -27,6 +28,20 @@ func (rs *Replicas) Shuns(group, id uint32) bool {
 		}
 	}
 	return 4*rs.ballotCost() < mesh.Patience/2
+}
+
+// noteQueueing is called every few milliseconds. The stalls of an overload make links falter for seconds after it has ended. To shun a
+// node for those would give a fifth of the slots two phases, just as the backlog is to be cleared.
+func (n *machine) noteQueueing() {
+	const overloaded = 25 * time.Millisecond
+	if n.Links.Queueing() > overloaded {
+		n.overloadedAt.Store(new(time.Now()))
+	}
+}
+
+func (n *machine) wasOverloaded() bool {
+	at := n.overloadedAt.Load()
+	return at != nil && time.Since(*at) < peer.FalterLasts
 }
 
 // overrules reports whether a shunned rival's round is to be preempted. That is only for a slot's first few ballots, since the

@@ -74,6 +74,21 @@ func TestNobodyIsShunnedWhileMostLinksQueue(t *testing.T) {
 	})
 }
 
+func TestNobodyIsShunnedForTheStallsOfAnOverloadThatHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.letRivalFalter()
+		r.fakeLinks().queueing = 30 * time.Millisecond
+		r.node.noteQueueing()
+		r.fakeLinks().queueing = 0
+		for _, want := range []bool{false, true} {
+			if time.Sleep(peer.FalterLasts * 3 / 4); r.node.replicas.Shuns(r.id, r.fakeLinks().faltering) != want {
+				t.Errorf("the rival is shunned: %t", !want)
+			}
+		}
+	})
+}
+
 func TestAHiccupRaisesNoSuspicionWhileMostLinksQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDistantReplica(t)

@@ -35,9 +35,9 @@ const (
 	// leastLoss is about the shortest silence that a lost packet causes.
 	leastLoss = 175 * time.Millisecond
 	// A link falters if two stalls end within stallsApart, since a lossy one can take seconds to connect again. It does so
-	// for falterLasts, which is less than promise 4 gives a link that has been mended.
+	// for FalterLasts, which is less than promise 4 gives a link that has been mended.
 	stallsApart = 10 * time.Second
-	falterLasts = 4 * time.Second
+	FalterLasts = 4 * time.Second
 )
 
 // detector watches one node's urgent link. It is written under that link's lock, and read without.
@@ -119,7 +119,7 @@ func (d *detector) reconnected(now instant) {
 
 // falters does not count the time since an unanswered probe, which may be that of the next stall.
 func (d *detector) falters(now instant) bool {
-	return d.falteredWithin(falterLasts, cmp.Or(instant(d.probed.Load()), now))
+	return d.falteredWithin(FalterLasts, cmp.Or(instant(d.probed.Load()), now))
 }
 
 func (d *detector) falteredWithin(span time.Duration, now instant) bool {
@@ -164,7 +164,7 @@ func (n *Network) Falters(node uint32) bool {
 // Stalling reports whether frames keep being held up on their way to this node, as they are while TCP repeats a packet.
 func (n *Network) Stalling() bool {
 	last := instant(n.heldUp.Load())
-	return last != 0 && time.Duration(n.now()-last) < falterLasts
+	return last != 0 && time.Duration(n.now()-last) < FalterLasts
 }
 
 // Timeout returns how long the node may take to answer a probe.
