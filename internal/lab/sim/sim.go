@@ -95,7 +95,7 @@ func (s Simulator) Search(ctx context.Context, first uint64, count int, visit fu
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed < first+uint64(count) && searching.Err() == nil; seed++ {
 		runs.Go(func() error {
-			run, err := s.Run(searching, hook.Order{Seed: seed, Overload: s.OverloadEvery > 0 && (seed+1)%s.OverloadEvery == 0})
+			run, err := s.Run(searching, hook.Order{Seed: seed, Overload: s.OverloadEvery > 0 && (seed-1)%s.OverloadEvery == 0})
 			if err == nil && seed%repeatEvery == 0 {
 				err = s.repeat(searching, run)
 			}
