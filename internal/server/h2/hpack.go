@@ -1,9 +1,7 @@
 package h2
 
 import (
-	"encoding/binary"
 	"errors"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -100,8 +98,7 @@ type decoder struct {
 	rest    []byte // of the block
 	failed  bool
 	literal field
-	coded   [longestCoded + 8]byte
-	plain   [2 * longestCoded]byte
+	scratch [512]byte
 	names   map[string]fieldName // some that have been sent in full
 }
 
@@ -207,13 +204,10 @@ func (d *decoder) text() (text []byte, printable bool) {
 // pairBits hold the codes of any two letters or digits that are common, or that of one of nearly all printable characters.
 const pairBits = 12
 
-// longestCoded is the longest string that is decoded by pairs.
-const longestCoded = 256
-
 // pair is the characters whose codes begin some pairBits. It has none if the first code is longer.
 type pair struct {
-	chars       [2]byte
-	count, bits uint8
+	chars           [2]byte
+	firstBits, bits uint8
 }
 
 var pairs = sync.OnceValue(func() *[1 << pairBits]pair {
@@ -223,14 +217,14 @@ var pairs = sync.OnceValue(func() *[1 << pairBits]pair {
 		if bits := len(code); bits <= pairBits {
 			from := (int(code[0])<<8 | int(code[1])) >> (16 - bits) << (pairBits - bits)
 			for i := range 1 << (pairBits - bits) {
-				all[from+i] = pair{[2]byte{char}, 1, uint8(bits)}
+				all[from+i] = pair{[2]byte{char}, uint8(bits), uint8(bits)}
 			}
 		}
 	}
-	single := all
-	for i, first := range single {
-		if next := single[i<<first.bits%len(all)]; first.count+next.count == 2 && first.bits+next.bits <= pairBits {
-			all[i] = pair{[2]byte{first.chars[0], next.chars[0]}, 2, first.bits + next.bits}
+	for i := range all {
+		p := &all[i]
+		if next := all[i<<p.firstBits%len(all)]; p.bits > 0 && next.firstBits > 0 && p.bits+next.firstBits <= pairBits {
+			p.chars[1], p.bits = next.chars[0], p.bits+next.firstBits
 		}
 	}
 	return &all
@@ -238,22 +232,31 @@ var pairs = sync.OnceValue(func() *[1 << pairBits]pair {
 
 // undoShortCodes decodes a string that is short, valid and has only such characters.
 func (d *decoder) undoShortCodes(coded []byte) (plain []byte, ok bool) {
-	if len(coded) > longestCoded {
+	if 2*len(coded) >= len(d.scratch) {
 		return nil, false
 	}
-	// Ones follow the string, as they pad its last byte. They begin no short code, so the decoding stands still there.
-	binary.BigEndian.PutUint64(d.coded[copy(d.coded[:], coded):], math.MaxUint64)
-	all, end, at, n := pairs(), uint(8*len(coded)), uint(0), uint(0)
-	for before := ^at; at != before && at <= end; {
-		window := binary.BigEndian.Uint64(d.coded[at/8:]) << (at % 8)
-		if before = at; end-at < 8 && ^window>>56 == 0 {
-			return d.plain[:n], true
+	var window uint64 // its highest bits are the next
+	all, have, n := pairs(), uint8(0), 0
+	for {
+		for ; have <= 56 && len(coded) > 0; have, coded = have+8, coded[1:] {
+			window |= uint64(coded[0]) << (56 - have)
 		}
-		for range 4 {
+		for have >= pairBits {
 			p := all[window>>(64-pairBits)]
-			*(*[2]byte)(d.plain[n:]) = p.chars
-			window, at, n = window<<(p.bits&63), at+uint(p.bits), n+uint(p.count)
+			if p.bits == 0 {
+				return nil, false
+			}
+			d.scratch[n], d.scratch[n+1] = p.chars[0], p.chars[1]
+			n += 1 + int((p.firstBits-p.bits)>>7)
+			window, have = window<<(p.bits&63), have-p.bits
+		}
+		if len(coded) == 0 {
+			break
 		}
 	}
-	return nil, false
+	for p := all[window>>(64-pairBits)]; p.bits > 0 && p.firstBits <= have; p = all[window>>(64-pairBits)] {
+		d.scratch[n] = p.chars[0]
+		n, window, have = n+1, window<<p.firstBits, have-p.firstBits
+	}
+	return d.scratch[:n], have < 8 && ^window>>(64-have) == 0 // the padding is all ones
 }
