@@ -229,7 +229,6 @@ The rule that makes way for a crowd of handshakes has nothing to do with windows
 - **A freeze of 8 s still breaks promise 4 for a mix of callers that includes HTTP/1.1 with no bound on its pool:** 12,372 of 203,763 answers were late, in one run on a noisy machine. With `--pool 256`, `surge` passed three times of three, and `frozen-majority` twice of twice.
 - **A live connection still carries repeats,** once a majority has read the first and has had time to flush. A replica may ignore a request, as while it catches up, and does not say so.
 - **A link to a slow minority still drops** large messages that have waited a second, and anything beyond 8 MiB.
-- **Admission's timer still reads a word for each place,** and each waiting call in every 20 ms.
 - **Links that all stall pass for an overload,** which is a known issue. 0.3.0 lost 2 to 7% of its calls there.
 - Surges were measured only on nodes that share a core. The benchmark cannot offer three times what five whole cores decide.
 

@@ -428,3 +428,10 @@ One of them now runs during that wait, cut off from the new holder so that this 
 
 Since `888a6930` a snapshot in `audit/scenes.py` puts back the same bytes, but fills no hole in a log. The store had begun to notice a filled hole, so the scenes that need an unnoticed rollback were refused at once.
 The change leaves a node fewer traces, and so is no easier. It has had a second reader.
+
+## Three tests of the packages that a starved machine failed
+
+`TestNginxIsNotBehindAfterAnOutage`, `TestHAProxyIsNotBehindAfterARestart` and `TestAClientEarnsItsRetriesBackThoughABalancerGivesMostCallsToRefusingNodes` failed 5 times in 36 at idle priority on a full machine.
+Where the first two failed, the test's own loop had sent only a fifth to two fifths of its calls. With cores of their own, the last slow call ended 0.7 to 2.2 s after the cure, and the last retry that was held back was refused within 1.5 s. Both are owed only after 5 s.
+They now count time on a clock that stands still while the test is kept from the processor. The third also begins each call only once the last has arrived, since a driver that has stood still sends a burst.
+No limit has changed, but **a late answer on a starved machine no longer counts.** They then passed 36 times of 36 under a like load. This change has had no second reader.

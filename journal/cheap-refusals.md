@@ -1,0 +1,53 @@
+# Cheap refusals
+
+Nodes that are offered three and ten times their capacity should still decide 90% and 60% of it, and be back to normal within a second.
+[The windows](an-overload-ends-with-its-cause.md#the-result) had left HTTP/2 at 57 to 92% and 44 to 68%, and normal after 1.8 to 3.1 s.
+
+## The floor
+
+If a refusal costs r of a decision, then at k times the capacity a share (1 − kr) / (1 − r) is left. The goals need r to be 1/22. Five nodes on one core
+spend about 45 µs on a decision, so a refusal may take 2 µs. Of those, TLS and the kernel take a little under 1 for the 200 bytes in and the 220 out.
+
+A surge of 3 s also fills the lines. The work on the calls that are in them at its end, about 7% of the total by our estimate, is counted after it.
+
+We did not build a limit on streams that keeps the surplus at the client. A client serves that queue in order, so the node would get only calls that are about to time out,
+for 2 s after the surge too. Switching the pings off has much the same effect: 16,000 and 196,000 calls a second then timed out, and no second of the four after the surge was normal.
+
+## The generator was part of what we measured
+
+`verdict bench` starts a goroutine for each request. At ten times the capacity it was 2 s late, and left 119,000 requests unsent. So HTTP/2 and gRPC were measured with a generator that has none,
+and was at most 40 ms late with five connections. The Go client and batches had four benchmarks side by side. Branch `trial/surge-measure` has that generator and the scripts.
+
+## What each change gained by itself
+
+Five nodes share one core, with mutual TLS. Figures without a remark are from a busy machine, whose capacity drifted by 15%, so counts say more than shares do.
+
+| change | without it | with it |
+|---|---|---|
+| a decoder of headers without maps (`h2/hpack.go`): µs for a request's headers | 1.05 to 1.11 | 0.54 to 0.60 |
+| that, and a buffer above TLS: the reader's µs for each request at ten times the capacity | about 4 | about 2.5 |
+| a backlog is refused as soon as the line refuses calls, and kept to 100 ms in place of 300: thousands a second that time out at ten times, quiet machine | 186; 91; and 0 in a run that had measured half the capacity | 41; 15; 44 |
+| nobody is shunned for the stalls of an overload: slots that left the runs, of about 90,000 | 4,800; 5,300 | 2,700; 2,600 |
+
+The last was a fault. A surge makes probes late, so links counted as faltering. While it lasted, the queueing kept anybody from being shunned. As soon as it ended, a node was shunned for 4 s,
+and a fifth of the slots took two phases. We found it by logging why each call passed its home over. About 1,000 slots leave the runs in the calm phases anyway.
+
+## What failed, and wrong guesses
+
+- *Refusals are what a surge costs.* At three times the capacity they take about a tenth of the core. At 1.2 times, with hardly any refusal, the nodes decided only 79% in one run.
+  The rest is spread thin: slots that take two phases in the first quarter second, looks at waiting calls (5% in place of 2), and the store's comparisons and checkpoints.
+- *Fresh requests and whole batches should be refused by their headers too, whenever the lines are long* (`trial/surge-door`). On a quiet machine 65, 71 and 81% were decided with that, and 72, 73 and 64% without.
+  Nine refusals in ten were of the backlog anyway.
+- *The lines could then replace the pings.* The reader paces itself, so the lines never see most of the excess. The shares fell to 51% and 40%.
+- *A node that has a line should bear with a suspected home for 250 ms.* As many slots left the runs as before.
+- *Another node's call should never be refused as it arrives,* since work has been spent on it. Nothing changed.
+- *The Go client's newest calls need a window of their own after a surge.* Their median wait in the second second fell from 30 to 15 ms, and the client was normal after 1.4 s either way.
+- *The Huffman code is undone faster without branches.* It took 0.63 to 0.80 µs.
+
+## Admission no longer scans
+
+Its timer read a word for each place in every 4 ms, and each waiting call in every 20 ms. A timing wheel now hands it only the calls that are due (`node/agenda.go`). No gain in speed showed.
+We did not merge the destinations' lines into one. Calls are already let in by age and weight across all of them, and one list would have to be walked past the calls of a stopped group.
+A heap by deadline would let callers with short timeouts pass all others.
+
+The rule that makes way for a crowd of handshakes stays, since [it ended the late answers in `far-outage`](bugs/crowd-after-an-outage.md#every-run). A tenant's limiters were not touched.
