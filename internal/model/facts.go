@@ -27,7 +27,7 @@ func (s *speaker) mayJoin(other *speaker) bool {
 }
 
 func (s *speaker) fences(other *speaker) bool {
-	return isBelow(other.incarnation(), s.epoch[other.seat])
+	return isBelow(other.incarnation(), s.epoch[other.seat]) || other.incarnation().Presence < s.epoch[other.seat].Presence
 }
 
 // isBelow and isLower order incarnations and ballots as the argument does, whatever the code does.
@@ -40,7 +40,7 @@ func isBelow(a, b replica.Incarnation) bool {
 
 // sameClaim reports whether two incarnations differ only by renewals.
 func sameClaim(a, b replica.Incarnation) bool {
-	a.Boot, b.Boot = a.Boot>>bootShift, b.Boot>>bootShift
+	a.Boot, b.Boot, a.Presence = a.Boot>>bootShift, b.Boot>>bootShift, b.Presence
 	return a == b
 }
 

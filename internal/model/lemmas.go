@@ -15,7 +15,7 @@ func (g *group) argument() check.Argument {
 	lemma := func(name string, holds func(facts) error) check.Lemma {
 		return check.Lemma{Name: name, Check: func(nodes, sent []any) error { return holds(facts{g.Replicas, nodes, sent}) }}
 	}
-	return check.Argument{Node: memberOf, Message: wordsOf, Lemmas: []check.Lemma{
+	lemmas := []check.Lemma{
 		lemma("a disk is behind until it has caught up", facts.gapsAreAdmitted),
 		lemma("an incarnation votes only once a majority knows of it", g.incarnationsAreKnown),
 		lemma("what was said is remembered or fenced", facts.wordsAreKept),
@@ -25,7 +25,13 @@ func (g *group) argument() check.Argument {
 		lemma("no ballot overrules one that could still choose", facts.acceptsAreSafe),
 		lemma("a decision has a majority of votes in one ballot", facts.decisionsWereChosen),
 		lemma("every majority holds the decision", facts.decisionsAreHeld),
-	}}
+	}
+	if g.Absences+g.Absent > 0 {
+		lemmas = append(lemmas,
+			lemma("a seat returns only once its witnesses know of that", facts.returnsAreWitnessed),
+			lemma("no decision needs an absent seat", facts.absentAreSpared))
+	}
+	return check.Argument{Node: memberOf, Message: wordsOf, Lemmas: lemmas}
 }
 
 // gapsAreAdmitted is what lets others count a source as it describes itself.
@@ -95,7 +101,7 @@ func (f facts) wordsAreKept() error {
 
 func (m *member) knowsAllOf(epoch *replica.Epoch) bool {
 	for seat, incarnation := range epoch {
-		if isBelow(m.epoch[seat], incarnation) {
+		if isBelow(m.epoch[seat], incarnation) || m.epoch[seat].Presence < incarnation.Presence {
 			return false
 		}
 	}

@@ -201,6 +201,7 @@ func (n *node) handle(env *check.Env, event func()) {
 			env.Reach(goalHeardEnd)
 		}
 	}
+	n.noteAbsences(env, voted)
 	if sought && n.replica.Voting() {
 		env.Reach(goalResumed)
 	}

@@ -110,7 +110,7 @@ func (r *Replica) witnesses() (count int) {
 	for seat := range paxos.Seat(r.size()) {
 		s := &r.sources[seat]
 		inherited, _ := r.inheritedStanding(seat, s)
-		if s.witness == intact || s.witness != unheard && s.inheriting && inherited != Behind {
+		if r.header.Epoch.present(seat) && (s.witness == intact || s.witness != unheard && s.inheriting && inherited != Behind) {
 			count++
 		}
 	}
@@ -118,7 +118,9 @@ func (r *Replica) witnesses() (count int) {
 }
 
 // exposesSnapshots reports whether enough seats have the present claim to expose any parked snapshot of this seat: rule 4.
-func (r *Replica) exposesSnapshots() bool { return !r.header.Unwitnessed || r.awaited().Len() <= 1 }
+func (r *Replica) exposesSnapshots() bool {
+	return !r.header.Unwitnessed || (r.awaited()|r.header.Epoch.Away()&^paxos.Seats(0).With(r.header.Seat)).Len() <= 1
+}
 
 // spendParking is part of every claim: rule 2.
 func (r *Replica) spendParking() { r.resuming, r.header.Parked = r.header.Parked, false }
