@@ -20,14 +20,25 @@ const (
 
 func (n *node) offerAbsences(offer offer) {
 	g := n.group
-	if g.Absences == 0 || !n.replica.Voting() || g.Snapshots && n.id != g.Replicas-1 {
+	if g.Absences == 0 || !n.replica.Voting() {
 		return
 	}
 	for seat := range paxos.Seat(g.Replicas) {
-		if seat != n.replica.Seat() && (!g.Snapshots || int(seat) < g.Absences) {
-			offer("mark the seat of "+nodeName(int(seat))+" absent", absences, func(*check.Env) { n.replica.MarkAbsent(seat) })
+		if g.marks(n.replica.Seat(), seat) {
+			offer("mark the seat of "+nodeName(int(seat))+" absent", absences, func(env *check.Env) {
+				n.replica.MarkAbsent(seat)
+				env.Mark(fmt.Sprint("leaving ", seat, n.replica.Epoch()[seat].Presence))
+			})
 		}
 	}
+}
+
+// marks reports whether one seat may mark another. The others take the mark from its next message, so one marker for each seat is enough.
+func (s *Scenario) marks(marker, seat paxos.Seat) bool {
+	if s.Snapshots {
+		return int(marker) == s.Replicas-1 && int(seat) < min(s.Absences, s.Replicas/2)
+	}
+	return int(marker) == (int(seat)+1)%s.Replicas
 }
 
 // marks reports whether the node has to copy, so that a seat that is leaving becomes absent.

@@ -48,7 +48,7 @@ type Scenario struct {
 	Parked int
 	// Lost are the first nodes, which an operator may declare lost. With Redirect, one of them is the first new holder.
 	Lost int
-	// Absences are marks of a seat as absent, by any voter at any time. With Snapshots the last node marks the first seats.
+	// Absences are marks of a seat as absent, by the next seat at any time. With Snapshots the last node marks the first seats.
 	Absences int
 	// Absent are the first nodes, whose seats are absent before the search begins, and who do not know that. With Snapshots
 	// a disk goes back to before the mark or to after it.
