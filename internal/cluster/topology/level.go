@@ -18,6 +18,8 @@ const (
 	Level = 5
 	// StandInLevel brought the turns by which a group passes over a seat, in headers, pages and ballots.
 	StandInLevel = 5
+	// AbsenceLevel brought the marks of absent seats, in epochs.
+	AbsenceLevel = 5
 	// ChainLevel brought the slots of chains, which an earlier node would send to other groups, and leave out of exports.
 	ChainLevel = 5
 	// StrictLevel brought the strict kinds of dated spans, and orders that retire a span only if it has no decision.

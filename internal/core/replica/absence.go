@@ -72,12 +72,16 @@ type attendance struct {
 	witnesses paxos.Seats
 }
 
-// MarkAbsent begins to mark another seat absent, unless that would leave no majority. It is safe at any time.
-// No replica of release 0.3.0 can read what follows.
-func (r *Replica) MarkAbsent(seat paxos.Seat) {
+// MayMarkAbsent reports whether the seat is another's and is not marked, and a majority would be present without it.
+func (r *Replica) MayMarkAbsent(seat paxos.Seat) bool {
 	epoch := &r.header.Epoch
 	marked := (epoch.At(Leaving) | epoch.At(Absent)).Has(seat)
-	if r.Voting() && seat != r.header.Seat && !marked && r.size()-epoch.Away().With(seat).Len() >= paxos.Majority(r.size()) {
+	return r.Voting() && seat != r.header.Seat && !marked && r.size()-epoch.Away().With(seat).Len() >= paxos.Majority(r.size())
+}
+
+// MarkAbsent begins step 1, if it may. That is safe at any time. No replica of release 0.3.0 can read what follows.
+func (r *Replica) MarkAbsent(seat paxos.Seat) {
+	if r.MayMarkAbsent(seat) {
 		r.advance(paxos.Seats(0).With(seat), Leaving)
 	}
 }

@@ -70,9 +70,9 @@ func (r *Replica) SeeksWitnesses() bool {
 	return (r.header.Parked || r.resuming) && r.header.Standing == Unknown && r.holdsSeat() && !r.resting
 }
 
-// LacksWitness reports whether the replica seeks witnesses, and has had no page of the present epoch from the seat.
+// LacksWitness reports whether the replica seeks witnesses, for its parked disk or its return (absence.go), and has had no page of the present epoch from the seat.
 func (r *Replica) LacksWitness(seat paxos.Seat) bool {
-	return r.SeeksWitnesses() && r.sources[seat].witness == unheard
+	return r.SeeksWitnesses() && r.sources[seat].witness == unheard || r.returns() && r.unattended().Has(seat)
 }
 
 // witness is what a seat's latest page says to a replica that seeks witnesses.
