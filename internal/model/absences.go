@@ -99,22 +99,26 @@ func mayReturn(size int, witnesses, present paxos.Seats) bool {
 }
 
 // absentSeats returns the seats that are absent and take no part in a calm. It reports whether a node of the calm lacks the witnesses to return.
+// What only a former holder knows may or may not reach the others.
 func (g *group) absentSeats(connected []*node) (absent paxos.Seats, stranded bool) {
-	var epoch replica.Epoch
+	var all, holders replica.Epoch
 	var taken, witnesses paxos.Seats
 	for _, n := range connected {
-		latest(&epoch, n.replica.Epoch())
+		if latest(&all, n.replica.Epoch()); !slices.ContainsFunc(connected, n.isSucceededIn) {
+			latest(&holders, n.replica.Epoch())
+		}
 		taken, witnesses = taken.With(n.replica.Seat()), witnesses|n.lostSeats()&^movedSeats(connected)
 		if own := n.replica.Header(); own.Epoch[own.Seat].Term == own.Term && !slices.ContainsFunc(connected, n.isSucceededIn) {
 			witnesses = witnesses.With(own.Seat)
 		}
 	}
+	away := all.Away() | holders.Away()
 	for seat := range paxos.Seat(g.Replicas) {
-		if (taken & epoch.Away()).Has(seat) && !mayReturn(g.Replicas, witnesses&^paxos.Seats(0).With(seat), epoch.At(replica.Present)) {
+		if (taken & away).Has(seat) && !mayReturn(g.Replicas, witnesses&^paxos.Seats(0).With(seat), ^away) {
 			return 0, true
 		}
 	}
-	return epoch.At(replica.Absent) &^ taken, false
+	return all.At(replica.Absent) & holders.At(replica.Absent) &^ taken, false
 }
 
 // returnsAreWitnessed is what lets a catch-up believe that a seat is still absent.
