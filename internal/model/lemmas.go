@@ -45,7 +45,7 @@ func (f facts) gapsAreAdmitted() error {
 }
 
 // incarnationsAreKnown is what makes the next claim in a seat outrank all that have voted
-// there. A renewal keeps its term and count, and so needs nobody to know of it.
+// there. A renewal keeps its term and count, and so needs nobody to know of it. A seat that is not present may be left out, and does not count.
 func (g *group) incarnationsAreKnown(f facts) error {
 	known := func(s *speaker) error {
 		incarnation := s.incarnation()
@@ -55,7 +55,7 @@ func (g *group) incarnationsAreKnown(f facts) error {
 		incarnation.Boot = 0
 		knowers := paxos.Seats(0).With(s.seat)
 		for w := range f.words {
-			if !isBelow(w.epoch[s.seat], incarnation) {
+			if !isBelow(w.epoch[s.seat], incarnation) && !w.epoch.Away().Has(w.seat) {
 				knowers = knowers.With(w.seat)
 			}
 		}

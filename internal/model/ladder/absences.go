@@ -8,6 +8,7 @@ func absenceRungs() []rung {
 		byCases(withOneRead([]Scenario{
 			{Replicas: 3, Absences: 1, DiskLosses: 1, Snapshots: true}, // the whole way, there and back
 			{Replicas: 3, Absent: 1, DiskLosses: 1, Snapshots: true},   // a witness forgets the return
+			{Replicas: 3, Absent: 1, DiskLosses: 2, Wipes: true},       // a mark is no reason to go on without a majority of disks
 		})),
 		eager(byCases(withOneRead([]Scenario{{Replicas: 5, Absent: 1, DiskLosses: 2, Snapshots: true}}))),
 		leftOut(eager(byCases(withOneRead([]Scenario{

@@ -189,7 +189,7 @@ func (g *Group) State() ReplicaState {
 
 // unlessAway returns the state of a replica, given the one that its disk alone would give it.
 func (g *Group) unlessAway(seat paxos.Seat, state ReplicaState) ReplicaState {
-	if g.replica.Epoch().Away().Has(seat) && (state == Voting || state == Unknown) {
+	if g.replica.Epoch().Away().Has(seat) && (state == Voting || state == Unknown || state == entitled) {
 		return Returning
 	}
 	return state
