@@ -26,6 +26,9 @@ func (g *group) argument() check.Argument {
 		lemma("a decision has a majority of votes in one ballot", facts.decisionsWereChosen),
 		lemma("every majority holds the decision", facts.decisionsAreHeld),
 	}
+	if g.Seal {
+		lemmas = append(lemmas, lemma("a seal has the promises of a quorum", facts.sealsHaveQuorums))
+	}
 	if g.Absences+g.Absent > 0 {
 		lemmas = append(lemmas,
 			lemma("a seat returns only once its witnesses know of that", facts.returnsAreWitnessed),
@@ -128,6 +131,25 @@ func (g *group) phasesHaveQuorums(f facts) error {
 	for w := range f.firsts(replica.Decided) {
 		if !slices.ContainsFunc(accepts, func(a *word) bool { return a.proposal == w.proposal && backed(w, replica.Accepted, a) }) {
 			return fmt.Errorf("%s announced %s without the votes of a majority", nodeName(w.node), proposalText(w.proposal))
+		}
+	}
+	return nil
+}
+
+// sealsHaveQuorums is phasesHaveQuorums for the ballot of a seal, whose promises are pages.
+func (f facts) sealsHaveQuorums() error {
+	for m := range f.voters {
+		if !m.sweeps {
+			continue
+		}
+		promised := paxos.Seats(0).With(m.seat)
+		for w := range f.words {
+			if w.closedFor.has(m.node) && !m.fences(&w.speaker) {
+				promised = promised.With(w.seat)
+			}
+		}
+		if promised.Len() <= f.size/2 {
+			return fmt.Errorf("%s would vote for the seal, with the promises of only %d seats in their present incarnations", nodeName(m.node), promised.Len())
 		}
 	}
 	return nil

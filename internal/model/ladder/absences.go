@@ -8,17 +8,20 @@ func absenceRungs() []rung {
 		byCases(withOneRead([]Scenario{
 			{Replicas: 3, Absences: 1, DiskLosses: 1, Snapshots: true}, // the whole way, there and back
 			{Replicas: 3, Absent: 1, DiskLosses: 1, Snapshots: true},   // a witness forgets the return
-			{Replicas: 3, Absent: 1, DiskLosses: 2, Wipes: true},       // a mark is no reason to go on without a majority of disks
 		})),
 		eager(byCases(withOneRead([]Scenario{{Replicas: 5, Absent: 1, DiskLosses: 2, Snapshots: true}}))),
 		leftOut(eager(byCases(withOneRead([]Scenario{
 			{Replicas: 5, Absent: 2, DiskLosses: 2, Snapshots: true}, // one absent seat is no witness for the other
-			{Replicas: 3, Absences: 1, DiskLosses: 1},                // any disk, to any flush
+			{Replicas: 3, Absent: 1, DiskLosses: 1},                  // any disk, to any flush
+			{Replicas: 3, Absent: 1, DiskLosses: 1, Snapshots: true, Move: true},
+			{Replicas: 3, Absent: 1, DiskLosses: 1, Snapshots: true, Runs: true, StandIns: 1},
+			{Replicas: 3, Absent: 1, Spares: 1},
 		})))),
 		narrow(pairSamples, withOneRead([]Scenario{
 			{Replicas: 5, Absent: 2, DiskLosses: 2, Snapshots: true},
 			{Replicas: 3, Absences: 1, DiskLosses: 1, Snapshots: true, Paged: true}, // a probe is no copy
 			{Replicas: 5, Absences: 1, DiskLosses: 2, Snapshots: true},
+			{Replicas: 3, Absent: 1, DiskLosses: 2}, // a mark is no reason to go on without a majority of disks
 		})),
 		narrow(pairSamples, []Scenario{{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, NoJoins: true, Absences: 1, Crashes: 1, DiskLosses: 1, Snapshots: true}}), // a copy before its flush
 		part(2, rungs(pairCalms, withoutJoins([]Scenario{
