@@ -36,16 +36,21 @@ func (c *Changer) markAbsences(ctx context.Context) {
 			}
 		}
 		if len(overdue) > 0 && layout.Level >= topology.AbsenceLevel {
-			c.markAbsent(ctx, overdue)
+			for _, id := range c.markAbsent(ctx, overdue) {
+				if c.mesh.Up(id) {
+					missedFor[id] = 0 // a node whose reads hang can still return, and would be marked at every look
+				}
+			}
 		}
 	}
 }
 
-func (c *Changer) markAbsent(ctx context.Context, overdue []uint32) {
+// markAbsent returns the nodes of which it has marked a seat.
+func (c *Changer) markAbsent(ctx context.Context, overdue []uint32) (marked []uint32) {
 	missed := map[uint32][]uint32{c.mesh.ID: c.missed()}
 	asked := slices.DeleteFunc(c.replicas.WouldMarkAbsent(overdue), func(id uint32) bool { return slices.Contains(missed[c.mesh.ID], id) })
 	if len(asked) == 0 {
-		return
+		return nil
 	}
 	for id, answer := range c.mesh.RPC.AskAll(ctx, distinct(asked), topicMissed, nil) {
 		r := wire.NewReader(answer)
@@ -54,10 +59,12 @@ func (c *Changer) markAbsent(ctx context.Context, overdue []uint32) {
 		}
 	}
 	for _, id := range overdue {
-		if marked := c.replicas.MarkAbsent(id, func(other uint32) bool { return slices.Contains(missed[other], id) }); marked > 0 {
-			c.mesh.Log.Warn("marking a node's seats absent, so that no reboot waits for it", "member", c.maps.NameOf(id), "groups", marked)
+		if groups := c.replicas.MarkAbsent(id, func(other uint32) bool { return slices.Contains(missed[other], id) }); groups > 0 {
+			c.mesh.Log.Warn("marking a node's seats absent, so that no reboot waits for it", "member", c.maps.NameOf(id), "groups", groups)
+			marked = append(marked, id)
 		}
 	}
+	return marked
 }
 
 func (c *Changer) answerMissed([]byte) ([]byte, error) { return appendIDs(nil, c.missed()), nil }

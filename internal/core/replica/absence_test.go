@@ -1,0 +1,46 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+)
+
+// withAbsentE returns a group of five in which the others have marked the seat of e absent.
+func withAbsentE(t *testing.T) *group {
+	g := formGroup(t)
+	g.tell("mark a e; catch-up a b c d; catch-up b a c d; catch-up c a b d; catch-up a b c d")
+	if absent := g.members[0].Epoch().At(replica.Absent); absent != seats([]string{"e"}) {
+		t.Fatalf("the absent seats are %b", absent)
+	}
+	return g
+}
+
+func TestARecoveryCountsTheWholeDiskOfAnAbsentSeat(t *testing.T) {
+	g := withAbsentE(t)
+	if got := replica.Assess([]replica.Header{g.members[0].disk.header, g.members[1].disk.header, g.members[4].disk.header}); got != replica.Sound {
+		t.Errorf("three current disks of five are assessed as %v", got)
+	}
+}
+
+func TestAMarkLeavesAMajorityPresent(t *testing.T) {
+	g := withAbsentE(t)
+	g.tell("mark a d; mark a c")
+	if away := g.members[0].Epoch().Away(); away != seats([]string{"d", "e"}) {
+		t.Errorf("the seats that are not present are %b", away)
+	}
+}
+
+// The ladder's samples seldom get as far: it takes five replicas, and a proposer that has no part in the mark.
+func TestAVoteFromBeforeAMarkIsStruckOutWhenItComesLate(t *testing.T) {
+	g := formGroup(t)
+	g.tell("propose a x; flush a; deliver e; flush e")
+	late := g.inFlight
+	g.tell("drop; mark b e; catch-up b c d; catch-up c b d; catch-up d b c; catch-up b c d")
+	g.tell("timeout a; deliver b; flush b; deliver a; flush a; drop")
+	g.inFlight = late
+	if g.tell("deliver a"); strings.Contains(g.transcript.String(), "answers") {
+		t.Errorf("a counts the vote of a seat that it knows to be absent:\n%s", &g.transcript)
+	}
+}
