@@ -104,7 +104,6 @@ func (a action) outlastHealing() {
 		m.harm.rebooted = true
 		a.strike("power-loss", m)
 	}
-	a.divide(away...)
 	a.startAll(rest)
 	a.challengeAll()
 	if time.Sleep(history.Settling); !returns && (len(reverted) == 0 || a.setup.Unstamped) {
@@ -126,6 +125,7 @@ func (a action) voteAfterReturn(away, rest []*machine) {
 		time.Sleep(500 * time.Millisecond)
 	}
 	a.killAll(away[:1])
+	a.divide(away...)
 }
 
 // areAbsent reports whether each replica of the rest has flushed that of the seats of some nodes.
