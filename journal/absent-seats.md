@@ -52,14 +52,14 @@ A reboot within the healing time of a death still waits.
 ## The price
 
 **After a long partition, the nodes that return cannot replace one that has failed.** The table is of nodes that were frozen for 9 s, with 200 groups on a crowded machine.
-It gives the time from their return until one of them decides a slot and is ready, in two or three runs each.
+It gives the time from their return until one of them decides a slot and is ready, in three runs each.
 
 | nodes | were away | a further node dies at the return | `--heal-after off` | marked absent |
 |--:|--:|---|--:|--:|
 | 3 | 1 | no | 0.03 to 0.74 s | 0.06 to 0.08 s |
-| 5 | 2 | no | 0.05 to 0.32 s | 0.13 to 0.18 s |
-| 3 | 1 | yes | 0.02 to 0.39 s | **stops** |
-| 5 | 2 | yes | 0.04 s | **stops** |
+| 5 | 2 | no | 0.05 to 0.38 s | 0.13 to 0.55 s |
+| 3 | 1 | yes | 0.02 to 0.71 s | **stops** |
+| 5 | 2 | yes | 0.04 to 0.34 s | **stops** |
 
 No protocol avoids both stops. Say that c was away, and that a and b may go on after a reboot without it. Now c returns while a is out of reach. If b and c decided a slot, b could be put back to before
 the return, and would then go on with a, exactly as after an honest reboot. So one of the two cases must wait. We chose by how long each is open. The old stop threatened for as long as a machine stayed dead.
@@ -69,7 +69,7 @@ The simulator met it by itself in one of the first 1,600 seeds, where a node tha
 Two smaller costs:
 
 - A majority that is put back used to wait for the remaining seats, whose stamps would expose it. It no longer waits for a seat that its snapshots have as absent. That was outside promise 1 before, too.
-- All of a node's groups are marked at once, and each changes its epoch twice. LOADFIGURE
+- All of a node's groups are marked at once, and each changes its epoch twice. At 5,000 decisions a second on three shared cores, the p99 of that second was 8 ms in one run, like the others', and 47 ms in a run beside another cluster. It was not measured at the target's rate.
 
 ## Checking it
 

@@ -59,7 +59,7 @@ func (a action) outlastHealing() {
 		return
 	}
 	a.r.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-	reverted, earlier := rest[:a.r.IntN(a.tolerance()+1)], map[*machine]snapshot{}
+	reverted, earlier := rest[:min(a.r.IntN(a.tolerance()+2), a.tolerance())], map[*machine]snapshot{}
 	perhapsSnapshot := func() {
 		for _, m := range reverted {
 			if _, taken := earlier[m]; !taken || a.r.IntN(2) == 0 {
@@ -112,17 +112,21 @@ func (a action) outlastHealing() {
 	}
 }
 
-// voteAfterReturn brings the first node of away back, has it decide slots with the first of the rest, and kills it.
+// voteAfterReturn brings the first node of away back, has it try to decide slots with the first of the rest, and kills it.
 func (a action) voteAfterReturn(away, rest []*machine) {
-	a.divide(away[1:]...)
 	a.startAll(away[:1])
-	if a.r.IntN(3) == 0 {
-		time.Sleep(time.Duration(a.r.Int64N(int64(12 * (a.setup.Latency + a.setup.Sync))))) // it fails amid its return
-	} else {
+	switch pick(a.r, "failing", "witnessed", "unwitnessed") {
+	case "failing":
+		a.divide(away[1:]...)
+		time.Sleep(time.Duration(a.r.Int64N(int64(time.Second))))
+	case "witnessed":
+		a.divide(away[1:]...)
 		a.awaitAllBut(away[1:], func(*machine) {})
+		fallthrough
+	default:
 		a.divide(slices.Concat(away[1:], rest[a.tolerance():])...)
-		a.crowd(6, 200*time.Millisecond, a.propose)
-		time.Sleep(500 * time.Millisecond)
+		a.crowd(12, 3*time.Second, a.propose)
+		time.Sleep(3 * time.Second)
 	}
 	a.killAll(away[:1])
 	a.divide(away...)
