@@ -68,7 +68,7 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 		}
 	}
 	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.
-	return voters >= paxos.Majority(g.Replicas) || intact+once(absent != 0) > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas && !missesNewHolder(connected)
+	return voters >= paxos.Majority(g.Replicas) || intact+once(absent.Len() == g.Replicas/2) > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas && !missesNewHolder(connected)
 }
 
 // missesNewHolder reports whether a node that has given notice is away. It may have voted, so it is waited for like a seat.

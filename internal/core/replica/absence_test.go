@@ -44,3 +44,29 @@ func TestAVoteFromBeforeAMarkIsStruckOutWhenItComesLate(t *testing.T) {
 		t.Errorf("a counts the vote of a seat that it knows to be absent:\n%s", &g.transcript)
 	}
 }
+
+// In both stories only a and b forget, and the disk of c goes once its seat has passed to f. The notice is then on e alone, which the others have as absent.
+func TestAFinishedMoveOutlastsTheFormerHoldersDiskBesideAnAbsentSeat(t *testing.T) {
+	const enrol = "restart f empty reticent enrolled; catch-up f a b e; grant f; "
+	for name, story := range map[string]string{
+		"e has returned": "mark a e; catch-up a b c d; catch-up b a c d; catch-up c a b d; catch-up a b c d; backup a; backup b; catch-up e a b c; " +
+			enrol + "catch-up f a b c e",
+		"e is marked after the notice": "backup a; backup b; " + enrol + "pull f a b e; run a b e f; " +
+			"mark a e; catch-up a b c d; catch-up b a c d; catch-up c a b d; catch-up a b c d; catch-up f a b c",
+	} {
+		for _, loss := range []string{"restart c empty reticent", "restart c empty; lose d c"} {
+			t.Run(name+", "+loss, func(t *testing.T) {
+				g := formGroup(t)
+				g.tell(story + "; propose a x; run a b f; timeout a; run a b f; drop")
+				g.hasSaid("a answers won x")
+				g.tell("restart a restored unknown; restart b restored unknown; " + loss)
+				g.tell("catch-up c a b d; catch-up a b c d; catch-up b a c d")
+				if g.members[0].Voting() {
+					t.Error("a goes on without e and f")
+				}
+				g.tell("catch-up e a b c d")
+				g.findsXOnlyWithF("a b c d e")
+			})
+		}
+	}
+}

@@ -170,7 +170,7 @@ type missing struct {
 func (g *Group) missing(c census) (m missing) {
 	header := g.replica.Header()
 	absent := header.Epoch.At(replica.Absent)
-	m.excused = absent != 0 && c.current()+len(c[Unknown]) >= paxos.Majority(header.Epoch.Size())
+	m.excused = absent != 0 && c.current()+len(c[Unknown]) >= header.Epoch.DisksNeeded()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		if m.excused && absent.Has(seat) {
 			continue
