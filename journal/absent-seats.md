@@ -35,6 +35,16 @@ Any other is malformed to release 0.3.0, and no seat is marked before the map sa
 - *"The mark belongs to the node."* A new holder that inherits the absent disk would vote with one other seat of three, and that seat could be put back.
 - *"A node whose disk hangs cannot return."* One whose reads hang can, and was to be marked again every second. A node in reach now gets the whole healing time between two marks.
 
+## A wrong guess that decided a slot twice
+
+*"Once a seat is absent, all is on a majority of the others, so a bare majority of disks is enough."* The first version said so, and passed the checker and the simulator. A second reading found this.
+Seat e is absent, and snapshots of a and b are taken. Then e returns with a, b and c as its witnesses, and the seat of c passes to f, whose notice is on a, b and e. A slot is decided by a, b and f.
+Now a and b are put back, and c, which is no member any more, is emptied or declared lost. Only two members have forgotten, but a, b and d went on without e and f, and decided the slot again.
+The same happened if e was marked between the notice and the claim, since the copies of a mark carry no notices.
+
+A catch-up now needs four disks of five as before, unless two seats are absent. So one absent seat, one lost disk and a reboot of the rest wait, as they always did.
+`TestAFinishedMoveOutlastsTheFormerHoldersDiskBesideAnAbsentSeat` has both stories. No rung has them: they take five replicas, a move, two rollbacks and a third disk that is emptied.
+
 ## What it gains
 
 Losses of power on real processes, each node on its own ext4 disk, 30 s after the deaths and with `--heal-after 10s`. The time is until 100 new slots are decided, in one run each.
@@ -66,8 +76,9 @@ the return, and would then go on with a, exactly as after an honest reboot. So o
 The new one needs a second node to be down at the moment of a return, and then the group was stopped already, or became so within that second. It ends when that node starts, even on an empty disk, or is declared lost.
 The simulator met it by itself in one of the first 1,600 seeds, where a node that was being replaced never came back.
 
-Two smaller costs:
+Three smaller costs:
 
+- A witness that was declared lost, or stood in for by an empty disk, leaves an old disk that has not heard of the return. If that starts again it is one of the minority that may forget. Before, the wait for every seat exposed it even beside a whole minority of snapshots.
 - A majority that is put back used to wait for the remaining seats, whose stamps would expose it. It no longer waits for a seat that its snapshots have as absent. That was outside promise 1 before, too.
 - All of a node's groups are marked at once, and each changes its epoch twice. At 5,000 decisions a second on three shared cores, the p99 of that second was 8 ms in one run, like the others', and 47 ms in a run beside another cluster. It was not measured at the target's rate.
 

@@ -424,6 +424,17 @@ The changes to the simulator's mending (seed 1266) and to `TestARefillEndsAtAnot
 `TestANewHolderLearnsThatItsSpareHasVoted` stopped both other nodes and then waited for an inheritance, which needs the old holder to have met one of them: in 2 runs of 71 it had not.
 One of them now runs during that wait, cut off from the new holder so that this cannot vote, and every check is unchanged.
 
+## Absent seats
+
+The first two are less strict than before. They follow [the price](absent-seats.md#the-price) of a mark, which `TestKnownIssueANodeThatWasLongAwayCompletesNoMajority` keeps as an expected failure.
+
+| what changed | what still holds |
+|---|---|
+| The simulator's judge demands no answer of a majority that needs a marked node and lacks its witnesses. A node counts as marked if it is so in any group. | A mark in a round that has not shortened the healing time is itself a violation. Every node must vote again at the round's end. The judge now also demands answers after reboots beside absent seats. |
+| The simulated operator runs `node lost` for a witness that is gone for good. | It does so only when a node's refusal names that cure, and only for a machine that never returns. |
+| The test that every field has a tag clears `Presence` in a `Succession`. | The core stores only bare incarnations there. The field is still tested in every epoch. |
+| The ladder's test of pairs lists `absences` and `absent` as apart. | No older pair is dropped. The two meet other faults only in their own rungs. |
+
 ## The audit's snapshots
 
 Since `888a6930` a snapshot in `audit/scenes.py` puts back the same bytes, but fills no hole in a log. The store had begun to notice a filled hole, so the scenes that need an unnoticed rollback were refused at once.

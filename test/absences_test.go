@@ -67,3 +67,15 @@ func TestANodeThatReturnsWhileAnotherIsDeadSaysWhyItWaitsAndGoesOnOnceThatIsLost
 	o.run("lost", "--yes", "n0")
 	c.goesOn(2, "next payment")
 }
+
+// The empty disk may be a former holder's, and the absent node the last to know of the move.
+func TestRebootedNodesBesideAnEmptyDiskSayThatTheyWaitForTheAbsentOne(t *testing.T) {
+	c, _ := outlastHealing(t, 5, 4)
+	c.do("kill", 0, 1, 2, 3)
+	c.do("wipe", 3)
+	c.reboot(0, 1, 2, 3)
+	c.statusSays("so the group waits for n4. Start or reconnect n4.")
+	c.expectRefusal(0, read("next payment"))
+	c.reboot(4)
+	c.goesOn(3, "next payment")
+}

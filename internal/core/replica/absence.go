@@ -23,7 +23,8 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // A seat that is not present is no part of any majority, not even of one that has only flushed a claim or a notice. So what the other rules
 // put on a majority is on disks that a catch-up copies. The Presence is the seat's, and binds a spare machine and a new holder too.
 //
-// A seat whose disk was declared lost counts as a witness, since it is one of the minority that may forget (lost.go).
+// A seat whose disk was declared lost counts as a witness, since it is one of the minority that may forget (lost.go). The emptied disk of
+// a former holder is not, though it may have been the one honest witness. So beside an empty disk no seat is left out: see DisksNeeded.
 //
 // The price is step 4. A seat that returns while its witnesses are too few does not vote, even where it would complete a majority.
 
