@@ -70,3 +70,14 @@ func TestAFinishedMoveOutlastsTheFormerHoldersDiskBesideAnAbsentSeat(t *testing.
 		}
 	}
 }
+
+// The slot is decided on c, d and e. If a and b counted the empty disk of d, only c would hold it once e is absent.
+func TestAMarkCountsNoCopyOfAnEmptyDisk(t *testing.T) {
+	g := formGroup(t)
+	g.tell("propose c x; run c d e; timeout c; run c d e; drop")
+	g.hasSaid("c answers won x")
+	g.tell("restart d empty; flush d; mark a e; catch-up a b d; catch-up b a d; catch-up c a b; catch-up c a b")
+	if absent := g.members[index("c")].Epoch().At(replica.Absent); absent != 0 {
+		t.Errorf("the absent seats are %b, though a and b have copied no majority of voters", absent)
+	}
+}
