@@ -49,10 +49,10 @@ func TestNodesThatTakeTheSameFastWritesDoNotCheckpointTogether(t *testing.T) {
 			for ; n.Runs() < 2; commit++ {
 				entries := make([]replica.Entry, 32)
 				for i := range entries {
-					entries[i] = replica.Entry{Slot: fmt.Sprint(commit, "/", i), Record: paxos.Decision(paxos.Proposal{})}
+					entries[i] = replica.Entry{Slot: fmt.Sprint(commit, "/", i), Record: paxos.Decision(paxos.Proposal{Value: strings.Repeat("v", 72)})}
 				}
 				n.merge(0, entries...)
-				time.Sleep(60 * time.Millisecond)
+				time.Sleep(80 * time.Millisecond)
 				n.AwaitCheckpoint()
 			}
 			if other, taken := began[commit]; taken {
@@ -61,4 +61,26 @@ func TestNodesThatTakeTheSameFastWritesDoNotCheckpointTogether(t *testing.T) {
 			began[commit] = node
 		})
 	}
+}
+
+func TestUnderAFloodACheckpointTakesMostOfTheTimeUntilTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNodeIn(t, t.TempDir())
+		n.opts.Node = 0
+		n.open().DivideCheckpoints(16)
+		const next = 192 // commits of 16 KiB until a checkpoint is due
+		commit := 0
+		for ; n.Runs() < 2; commit++ {
+			entries := make([]replica.Entry, 128)
+			for i := range entries {
+				entries[i] = replica.Entry{Slot: fmt.Sprintf("%03d%03d", commit, i), Record: paxos.Decision(paxos.Proposal{Value: strings.Repeat("v", 68)})}
+			}
+			n.merge(0, entries...)
+			time.Sleep(time.Millisecond)
+			synctest.Wait()
+		}
+		if took := commit - 2*next; took < next/2 || took >= next {
+			t.Errorf("the second checkpoint took %d commits, and the third is due after %d", took, next)
+		}
+	})
 }
