@@ -78,6 +78,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [A batch at a time](a-batch-at-a-time.md) | Batches span groups; marks, stamps and prefetching, in place of a message for many slots of one group | It is the maps and the allocations. |
 | [A run of slots as the unit of work](runs.md) | Three messages that each stand for a set of single ones, and a few bytes for each slot at its replica, give 1.4 times the rate | A slot that leaves its run is rare, so it may be dear. |
 | [A cheaper store](a-cheaper-store.md) | Bloom filters, larger checkpoints under load and a dozen small steps take a quarter off the store; a direct log would gain next to nothing | Prefetching six writes ahead hides the wait. |
+| [Spreading a checkpoint](spreading-a-checkpoint.md) | A checkpoint, its writeback and the deletion of merged tables go in small steps, which takes a third off the p99 under load | Pacing the manifest will end the tail. |
 | [Stand-ins for a slow or absent home](stand-ins.md) | A count for each seat gives each slot its own id of homes, so homes follow the calls with no map; a slow node steps aside by itself | A turn is a promise like any other, so all messages wait for its flush. |
 | [The tail at 30,000 a second](batches-that-grow.md) | One batch for all the TLS records that have arrived; a short gap in dense traffic; a ration on a returning node's copying | Batches grow by themselves when a reader is behind. |
 | [The last per cents of a decision](the-last-per-cents.md) | Filters and known decisions a run at a time; a profile for releases | Some lock limits four cores. |
