@@ -271,7 +271,7 @@ The driver in `bench/` ran each contender for 4 s, in three turns, on a machine 
 | p99 at 30,000, ms | 8.7, 13, 11 | 4.8, 8.2, 8.7 | 7.7, 7.6, 10 | 6.9, 5.4, 10 | 39, 40, 38 |
 
 Verdict's peak varies far more than the others', and we do not know why. Eight more runs of it alone gave 141 to 197 thousand, with a median of 156. In turn with those, `4183bea8` gave 127 to 194, with a median of 178.
-So [stand-ins](stand-ins.md), or something that came with them, may cost an eighth.
+So [stand-ins](stand-ins.md), or something that came with them, may cost an eighth. [They did](the-spread-of-the-peak.md), and that entry also removes the wait for the outbox.
 
 ## How it is checked
 
