@@ -35,7 +35,7 @@ The store's second copy of a name and its value takes 0.6%, so it was left.
 | huge pages for the whole heap | 166, 165, 159, 138, 191, 166 | 156, 179, 161, 153, 206, 139 | not kept |
 | 1.5 ms between batches, in place of 0.4 | the same | 149, 138, 163, 184, 198, 155 | not kept |
 | the client suspects no node that has answered since the hedge left | 123, 175, 174 | 163, 200, 184 | not kept: on another machine the silences were real, and still led to suspicion |
-| a checkpoint sleeps until the next is nearly due | 202, 184, 185 | 193, 192, 195 | the p99 fell from 35 ms to 32 |
+| a checkpoint sleeps until the next is nearly due | 202, 184, 185 | 193, 192, 195 | the p99 fell from 35 ms to 32; the store now paces them |
 | runs and marks that arrive during a flush wait for the next, which enters each group once (`2a8e7116`) | 99, 98, 104 | 93, 94, 88 | removed |
 
 The last line is of three nodes on a busy machine. That design saves three in four of a follower's visits to its groups. But receiving became no cheaper, and everything else became dearer,
@@ -80,6 +80,30 @@ That gave only 2.3 times the rate of one core. To see whether the node or the ma
 
 **So the machine is the limit.** Its cores are slower when all are busy, and five nodes share its disk. The goal of 3.2 times cannot be shown on it, and has not been.
 An execution trace found goroutines waiting for locks for 0.36 s in each second, two thirds of it for groups. No lock or stage was changed.
+
+## Where it stands
+
+**Twice PostgreSQL's rate is missed, at 1.4 to 1.6 times, and so is half its p99, at 0.6 to 0.8.** Verdict is ahead of Valkey in each turn. The table compares `18dbe64f` with `d4fac3ff`, which also has
+a cheaper store that spreads its checkpoints. The second was built with a renewed profile. No answer was wrong or missed.
+
+    taskset -c 0-11 go -C bench run . compare --warm 1s --test peak --length 3s
+    taskset -c 0-11 go -C bench run . compare --warm 1s --test latency --rate 30000 --length 4s
+
+| three turns | before | now | now, with no profile | PostgreSQL at its best | Valkey, five shards |
+|---|---|---|---|---|---|
+| peak, thousand a second | 77, 113, 139 | 190, 207, 187 | 172, 201, 211 | 126, 131, 129 | 128, 125, 128 |
+| p99 at 30,000, ms | 5.9, 5.3, 4.4 | 3.6, 3.2, 3.5 | | 5.9, 5.3, 4.5 | |
+
+PostgreSQL has five shards in the first row, and one primary in the second. The profile gains nothing that these runs can show. A node flat out has about 300 MB in memory, as it had before.
+
+Four other scenes of `verdict bench --go-client --deployed` ran side by side, with their data in memory. The host kept the cores waiting during the first turn.
+
+| | before | now |
+|---|---|---|
+| `flat-random` with a node dead, thousand a second | 71, 108, 119 | 115, 142, 147 |
+| `forty-racers`: p99, ms | 2.8, 1.9, 2.4 | 4.1, 1.8, 1.6 |
+| `regions`: p99, ms | 34.7, 33.8, 33.2 | 35.6, 33.2, 32.8 |
+| `switch-busy-core`: p99 while a node shares its core, ms | 10.5, 3.2, 3.3 | 7.4, 3.4, 2.8 |
 
 ## Wrong guesses
 
