@@ -38,6 +38,7 @@ type Client struct {
 
 	chosen atomic.Pointer[string] // the address to try first, if one has been found
 	pages  access.Kept            // the connection of an export
+	turn   atomic.Uint32          // of Near
 }
 
 const (

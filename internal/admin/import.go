@@ -47,6 +47,9 @@ type Importer struct {
 	Held func(context.Context) oncelog.Held
 	// Omit, unless nil, names slots to leave out.
 	Omit func(slot string) bool
+	// First, unless nil, runs between the retirements and the first batch, and loads other decisions by itself. It adds their
+	// long logs of once, and gives kept those of their slots that lie in a loose span.
+	First func(ctx context.Context, logs oncelog.LongLogs, kept func(slot string)) error
 	// AtOnce, if above 1, is how many batches may be under way.
 	AtOnce int
 	// Wider is needed only if a retirement reaches beyond its export's prefix.
@@ -99,6 +102,12 @@ func (im Importer) load(ctx context.Context, plan *importPlan, done int, decisio
 	send := func(leaving int) error {
 		if err := forEachNote(ctx, plan.retirements, im.Apply); err != nil {
 			return err
+		}
+		if first := im.First; first != nil {
+			im.First = nil
+			if err := first(ctx, plan.logs, plan.kept.note); err != nil {
+				return err
+			}
 		}
 		if len(batch) > 0 {
 			sent.add(ctx, batch, last)

@@ -128,9 +128,13 @@ func closedMap(ctx context.Context, n *node.Node) (*topology.Map, error) {
 // Spread returns a client for each address. Each asks its own node first, and any other once that has failed.
 func (c *Client) Spread() (clients []*Client) {
 	for _, address := range c.Addresses {
-		one := &Client{Addresses: c.Addresses, Access: c.Access, Cluster: c.Cluster, Timeout: c.Timeout, Hint: c.Hint}
-		one.chosen.Store(&address)
-		clients = append(clients, one)
+		clients = append(clients, c.startingAt(address))
 	}
 	return clients
+}
+
+func (c *Client) startingAt(address string) *Client {
+	one := &Client{Addresses: c.Addresses, Access: c.Access, Cluster: c.Cluster, Timeout: c.Timeout, Hint: c.Hint}
+	one.chosen.Store(&address)
+	return one
 }

@@ -56,6 +56,16 @@ func (rd *RecordReader) list(ctx context.Context, r Range, wanted func(slot stri
 	}
 	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return !wanted(e.Slot) || retired.Stage(e.Slot) == seal.Retired })
 
+	overtaken, err := rd.resolveAll(ctx, entries)
+	if err != nil {
+		return Listing{}, err
+	}
+	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return !e.Record.Decided })
+	return Listing{entries, next, retired.Retired().Merge(overtaken), stream.SpansOf(retired.Since(retired.Retired()))}, nil
+}
+
+// resolveAll resolves each entry that has only a vote. It returns the slots that a retirement has overtaken.
+func (rd *RecordReader) resolveAll(ctx context.Context, entries []replica.Entry) (*seal.Markers, error) {
 	overtaken := make([]seal.Marker, len(entries))
 	resolving, unfailed := errgroup.WithContext(ctx) // questions to the slower replicas may still read ctx
 	resolving.SetLimit(maxResolving)
@@ -70,11 +80,8 @@ func (rd *RecordReader) list(ctx context.Context, r Range, wanted func(slot stri
 			})
 		}
 	}
-	if err := resolving.Wait(); err != nil {
-		return Listing{}, err
-	}
-	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return !e.Record.Decided })
-	return Listing{entries, next, retired.Retired().With(overtaken...), stream.SpansOf(retired.Since(retired.Retired()))}, nil
+	err := resolving.Wait()
+	return (*seal.Markers)(nil).With(overtaken...), err
 }
 
 // gather returns excerpts from a majority of a group. It asks no
@@ -207,6 +214,7 @@ type excerpt struct {
 	more        bool
 	retired     *seal.Markers // that cover the records which are left out; half-retired spans are only Sealed
 	plainText   bool          // only in an answer to topicPlainText
+	sorted      []byte        // only in an answer to topicSorted, in place of entries
 }
 
 func (rd *RecordReader) answerExcerpt(question []byte) ([]byte, error) {

@@ -21,6 +21,8 @@ import (
 type RecordReader struct {
 	node      *Node
 	plainText sync.Map // by group: see RanWithoutTLS
+	bulk      sync.Map // by node: see askInBulk
+	loads     sync.Map // the decisions of each Load in progress, by a random id
 }
 
 // newRecordReader returns a node's RecordReader, and registers the handlers that answer those of other nodes.
@@ -30,6 +32,9 @@ func newRecordReader(node *Node) *RecordReader {
 	node.mesh.RPC.Handle(topicExcerpt, rd.answerExcerpt)
 	node.mesh.RPC.Handle(topicConflicts, rd.answerConflicts)
 	node.mesh.RPC.Handle(topicPlainText, rd.answerPlainText)
+	node.mesh.RPC.HandleBulk(topicSorted, rd.answerSorted)
+	node.mesh.RPC.Handle(topicLoad, rd.answerLoad)
+	node.mesh.RPC.HandleBulk(topicLoadPart, rd.answerLoadPart)
 	return rd
 }
 

@@ -29,6 +29,7 @@ type arguments struct {
 	repeated string   // a parameter that may come any number of times
 	ownQuery bool     // the handler's own parser refuses the parameters that it does not know
 	body     bool     // one JSON value
+	binary   bool     // a body of up to admin.MaxLoadBytes, which the handler checks
 }
 
 var inBody, inOwnQuery = arguments{body: true}, arguments{ownQuery: true}
@@ -50,12 +51,13 @@ func (a *api) serveCommand(to route, w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := a.gate.whileWanted(r.Context(), admins)
 	defer cancel()
 	r = r.WithContext(ctx)
-	r.Body = io.NopCloser(bytes.NewReader(body))
+	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	to.handler(w, r)
 }
 
 var (
 	errCommandTooLarge  = problem.BadRequest.Because("a command has at most %d bytes; nothing was done", admin.MaxBatchBytes)
+	errLoadTooLarge     = problem.BadRequest.Because("a table has at most %d bytes; nothing was loaded", admin.MaxLoadBytes)
 	errNoRoomForCommand = problem.Unavailable.Because("this node has no memory to spare; nothing was done, so send the same again")
 )
 
@@ -64,11 +66,17 @@ func (takes arguments) read(w http.ResponseWriter, r *http.Request) ([]byte, *pr
 	if p := takes.checkQuery(r.URL.RawQuery); p != nil {
 		return nil, p
 	}
-	switch body, p := readBody(w, r, admin.MaxBatchBytes, errCommandTooLarge); {
+	limit, tooLarge := int64(admin.MaxBatchBytes), errCommandTooLarge
+	if takes.binary {
+		limit, tooLarge = admin.MaxLoadBytes, errLoadTooLarge
+	}
+	switch body, p := readBody(w, r, limit, tooLarge); {
 	case p == problem.ErrOverloaded:
 		return nil, errNoRoomForCommand
 	case p != nil || len(body) == 0:
 		return nil, p
+	case takes.binary:
+		return body, nil
 	case !takes.body:
 		return nil, problem.BadRequest.Because("give the arguments in the query, percent-encoded, and no body; nothing was done")
 	case !jsontext.Value(body).IsValid(): // encoding/json would take the last of two names, and repair bad text

@@ -255,6 +255,9 @@ func decodeImport(body []byte) (decisions []admin.Decision, _ *problem.Problem) 
 
 func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 	decisions, keys, p := readImport(r)
+	if len(decisions) > 0 && a.node.Map().Restore.TakesTables() {
+		p = errTakesTables
+	}
 	if p != nil {
 		p.ServeHTTP(w, r)
 		return

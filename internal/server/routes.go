@@ -63,7 +63,10 @@ func (a *api) routes() map[string]route {
 		"POST /v1/import": {admins, a.serveImport, arguments{query: []string{"identity"}, switches: []string{"verbatim", "plain", "joined", "doubt"}, body: true}},
 		restoreRoute:      {admins, a.serveRestore, inBody},
 
-		"POST /v1/restore/logs": {admins, a.serveRestoredLogs, inBody},
+		"POST /v1/restore/logs":   {admins, a.serveRestoredLogs, inBody},
+		"GET /v1/table":           {admins, a.serveTablePiece, inQuery("group", "after")},
+		"GET /v1/restore/tables":  {admins, a.serveLoaded, inQuery("tables")},
+		"POST /v1/restore/tables": {admins, a.serveLoad, arguments{query: []string{"group", "progress"}, binary: true}},
 
 		"GET /v1/books":                  {admins, booksHandler(a.readBooks), inQuery()},
 		"GET /v1/books/estimate":         {admins, booksHandler(a.estimate), inOwnQuery},

@@ -22,6 +22,8 @@ const (
 	AbsenceLevel = 5
 	// ChainLevel brought the slots of chains, which an earlier node would send to other groups, and leave out of exports.
 	ChainLevel = 5
+	// TableLevel brought the reading of tables for a backup, and their loading for a restore.
+	TableLevel = 5
 	// StrictLevel brought the strict kinds of dated spans, and orders that retire a span only if it has no decision.
 	StrictLevel = 4
 	// checksumLevel brought the checksum of a founding file.

@@ -53,6 +53,14 @@ type Restore struct {
 // Closed reports whether clients must be refused.
 func (r *Restore) Closed() bool { return r.Stage != "" && r.Stage != RestoreOpened }
 
+// LoadingTables begins Loaded while the cluster takes tables.
+const LoadingTables = "tables"
+
+// TakesTables reports whether a restore may write decisions with no ballot. Nothing may be imported meanwhile.
+func (r *Restore) TakesTables() bool {
+	return r.Stage == RestoreLoading && strings.HasPrefix(r.Loaded, LoadingTables)
+}
+
 // NeedsName reports whether callers that do not name the cluster must be refused.
 func (r *Restore) NeedsName() bool { return r.Recovery != "" && r.Recovery != RecoveryOpened }
 

@@ -38,3 +38,30 @@ func (k *Keeper) RestoredLogs(ctx context.Context, prefix string) (ends []LogEnd
 	err := eachUnder(ctx, k, k.restoredPrefix(prefix), func(_ string, end LogEnd) { ends = append(ends, end) })
 	return ends, err
 }
+
+// Loaded says how far a restore has come with a backup's tables in one group.
+type Loaded struct {
+	// Tables names them, together with all else that decides what is loaded.
+	Tables string `json:"tables"`
+	Group  uint32 `json:"group"`
+	// Decisions counts those that belong in the group, in order. Whole says that no more follow.
+	Decisions int  `json:"decisions"`
+	Whole     bool `json:"whole,omitempty"`
+}
+
+// loadedPrefix has the cluster's id, so that a recovery, which may lose records, forgets the progress.
+func (k *Keeper) loadedPrefix(tables string) string {
+	return fmt.Sprintf("%s%.8x/", handoverPrefix(k.maps.Map().Cluster, "loaded"), sha256.Sum256([]byte(tables)))
+}
+
+// NoteLoaded is safe to repeat.
+func (k *Keeper) NoteLoaded(ctx context.Context, l Loaded) error {
+	_, err := k.slots.Decide(ctx, fmt.Sprintf("%s%d/%020d/%t", k.loadedPrefix(l.Tables), l.Group, l.Decisions, l.Whole), encode(l))
+	return err
+}
+
+// Loaded returns the furthest that was noted of each group.
+func (k *Keeper) Loaded(ctx context.Context, tables string) (map[uint32]Loaded, error) {
+	furthest := map[uint32]Loaded{}
+	return furthest, eachUnder(ctx, k, k.loadedPrefix(tables), func(_ string, l Loaded) { furthest[l.Group] = l })
+}

@@ -224,10 +224,11 @@ func (g *Group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 }
 
 // makesWay reports whether the replica should leave a difference alone for now. No answer waits for its copying, and
-// in a backlog most of what it lacks is on its way. But a hand-over does wait for it.
+// in a backlog most of what it lacks is on its way, as it is while a restore loads tables. But a hand-over does wait for it, and so does a seal.
 func (g *Group) makesWay() bool {
-	return g.repair.backlogged.Load() && g.replica.Voting() && !g.replica.CatchingUp() &&
-		!slices.ContainsFunc(g.repair.host.Map().Groups[g.id], topology.Seat.Moving)
+	layout := g.repair.host.Map()
+	onItsWay := g.repair.backlogged.Load() || layout.Restore.TakesTables() && g.replica.Markers().Closed().Len() == 0
+	return onItsWay && g.replica.Voting() && !g.replica.CatchingUp() && !slices.ContainsFunc(layout.Groups[g.id], topology.Seat.Moving)
 }
 
 // fetchNext fetches from the best seat that differs, if there is room. It reports whether there is such a seat.

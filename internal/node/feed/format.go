@@ -149,3 +149,13 @@ func decodeCursor(layout *topology.Map, prefix, text string) (c cursor, err erro
 	}
 	return c, nil
 }
+
+// WithoutNames returns a cursor of the whole cluster that holds no slot's name. A group that was half given is then begun again.
+func WithoutNames(layout *topology.Map, text string) (string, error) {
+	c, err := decodeCursor(layout, "", text)
+	if err != nil || len(c.parts) == 0 {
+		return text, err
+	}
+	clear(c.parts)
+	return c.encode(layout, ""), nil
+}

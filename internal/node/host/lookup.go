@@ -30,6 +30,8 @@ type memory struct {
 	ripeOnly bool
 	// held, if set, goes with that pull.
 	held *store.Range
+	// loading, if set, is a restored table on its way to the disk: see restoring.go.
+	loading *store.Filling
 }
 
 // pin keeps a slot's record in memory. Every flush of the slot updates it, and the result of a disk read is used
@@ -45,6 +47,9 @@ func newMemory(disk *store.Group) *memory { return &memory{disk: disk} }
 
 // Record implements replica.Disk.
 func (m *memory) Record(slot string) (paxos.Record, error) {
+	if m.isLoading(slot) {
+		return paxos.Record{}, replica.ErrCold
+	}
 	if m.hint != nil && m.hint.Slot() == slot {
 		if record, ok := m.hint.Recall(); ok {
 			return record, nil
