@@ -6,14 +6,16 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/verdict-project/verdict/internal/archive"
 )
 
 // To the operating system "s3://backups/verdict" is a folder named "s3:", so a command would write there and report success.
-// Every argument that the help shows as a path is therefore checked here, before any command runs.
+// Every argument that the help shows as a path is therefore checked here, before any command runs. An ARCHIVE may be in S3.
 
 var (
 	// pathWord matches the placeholders of paths in a command's usage line and in its flags' help.
-	pathWord = regexp.MustCompile(`(?i)^(NAME=)?(FILE|DIR|PATH|PLAN|SURVEY|RECORD)$`)
+	pathWord = regexp.MustCompile(`(?i)^(NAME=)?(FILE|DIR|PATH|PLAN|SURVEY|RECORD|ARCHIVE)$`)
 	// remote matches "remote:path" as in scp or rclone, but no drive letter.
 	remote = regexp.MustCompile(`^\s*[\w+.@[\]:-]{2,}:`)
 	// timed matches a name whose first colon is in a time of day.
@@ -25,7 +27,7 @@ var (
 // refuseNonPaths returns an error if a flag or an argument that should name a local file or folder does not.
 func refuseNonPaths(cmd *cobra.Command, args []string) (err error) {
 	check := func(word, value string) {
-		if match := pathWord.FindStringSubmatch(word); match != nil && err == nil {
+		if match := pathWord.FindStringSubmatch(word); match != nil && err == nil && !(word == "ARCHIVE" && archive.IsS3(value)) {
 			if _, path, named := strings.Cut(value, "="); named && match[1] != "" {
 				value = path
 			}

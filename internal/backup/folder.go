@@ -3,45 +3,108 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/archive"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
-// Folder is where a backup is kept. Files whose names are not those of segments are left alone.
+// Folder is where a backup is kept, on a disk or in a bucket. Files whose names are not those of a backup are left alone.
 type Folder struct {
-	FS  vfs.FS
-	Dir string
+	archive.Archive
+	// Keys decrypt it. Without them, an encrypted backup shows only whether it is sound, and up to when it is complete.
+	Keys archive.Keys
 }
 
 // At returns the folder at a path.
-func At(dir string) Folder { return Folder{vfs.Default, dir} }
+func At(dir string) Folder { return Folder{Archive: archive.InFolder(vfs.Default, dir)} }
 
-func (f Folder) path(name string) string { return f.FS.PathJoin(f.Dir, name) }
+// unreachableError is a failure to get a file that says nothing about the file.
+type unreachableError struct{ error }
+
+func (e unreachableError) Unwrap() error { return e.error }
+
+// isDamage reports whether a failed read shows a fault of the backup. To take any other failure for one would let
+// --accept-damage leave out sound files.
+func isDamage(err error) bool {
+	return err != nil && !errors.As(err, new(unreachableError)) && !errors.Is(err, archive.ErrNoKey)
+}
+
+// file remembers its first failure, which a decoder may report as something else.
+type file struct {
+	io.ReadCloser
+	ctx     context.Context
+	folder  Folder
+	failure error
+}
+
+func (f Folder) open(ctx context.Context, name string) (*file, error) {
+	opened, err := f.Get(ctx, name)
+	return &file{ReadCloser: opened, ctx: ctx, folder: f}, f.judge(ctx, err)
+}
+
+func (f *file) Read(p []byte) (n int, err error) {
+	if err = cmp.Or(f.failure, f.ctx.Err()); err == nil {
+		n, err = f.ReadCloser.Read(p)
+	}
+	if err != nil && err != io.EOF {
+		f.failure = f.folder.judge(f.ctx, err)
+		return n, f.failure
+	}
+	return n, err
+}
+
+// judge takes only a file that is gone for damage, or one that a disk cannot read.
+func (f Folder) judge(ctx context.Context, err error) error {
+	lacksHandles := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	if err == nil || ctx.Err() == nil && !lacksHandles && (errors.Is(err, fs.ErrNotExist) || !archive.IsS3(f.String())) {
+		return err
+	}
+	return unreachableError{err}
+}
+
+func (f Folder) put(ctx context.Context, name string, fill func(io.Writer) error) error {
+	err := f.Put(ctx, name, fill)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("the disk of %s is full (%w). What was backed up is sound: make room, and run the same command again", f, err)
+	}
+	return err
+}
 
 // list returns the segments in order, each merged one before its parts.
-func (f Folder) list() (all []segment, _ error) {
-	names, err := f.FS.List(f.Dir)
-	for _, name := range names {
-		if s, ok := parseName(name); ok {
+func (f Folder) list(ctx context.Context) ([]segment, error) {
+	listed, err := f.List(ctx, "")
+	return segmentsAmong(listed), err
+}
+
+func segmentsAmong(listed []archive.Object) (all []segment) {
+	for _, o := range listed {
+		if s, ok := parseName(o.Name); ok {
+			s.size, s.modified = o.Size, o.Modified
 			all = append(all, s)
 		}
 	}
 	slices.SortFunc(all, func(a, b segment) int {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last), cmp.Compare(a.sum, b.sum))
 	})
-	return all, err
+	return all
 }
 
 // Report says what a folder holds.
 type Report struct {
 	Cluster   string `json:"cluster"`
 	Segments  int    `json:"segments"`
+	Tables    int    `json:"tables,omitempty"`
+	Encrypted bool   `json:"encrypted,omitempty"`
 	Bytes     int64  `json:"bytes"`
 	Decisions int    `json:"decisions"` // with repeats
 	// Complete, unless zero, is a time such that the folder has every decision which a client was told before it.
@@ -50,35 +113,52 @@ type Report struct {
 	Books time.Time `json:"books,omitzero"`
 	// Conflicts are the slots that the cluster has decided twice.
 	Conflicts []string `json:"conflicts,omitempty"`
-	// Damage names each segment that is missing, unsound or of another backup. The two times count only the sound
-	// segments that follow each other from the first.
+	// Damage names each file that is missing, unsound or of another backup. The two times count only the sound
+	// segments that follow each other from the first, and none if a table is damaged.
 	Damage []string `json:"damage,omitempty"`
 
 	sound     []segment
-	unbroken  int  // so many of them follow each other from the first
-	broken    bool // those are not the whole backup
-	mixed     bool // some segments are of another backup
+	tables    []table // by group, with those that have a fault
+	unopened  bool    // it is encrypted, and no key was given
+	unbroken  int     // so many of them follow each other from the first
+	broken    bool    // those are not the whole backup
+	mixed     bool    // some segments are of another backup
 	rules     []admin.Retention
 	conflicts []admin.Conflict
 	winners   map[string]admin.Decision // one decision of each owner, and a doubted one if there is any
 }
 
-// Status reads only the names and the headers, so it finds no damage further into a file.
+// Status reads only the names, the headers and the indexes, so it finds no damage further into a file.
 func (f Folder) Status(ctx context.Context) (Report, error) {
-	return f.survey(ctx, func(s *segment) error { return f.read(s, nil) })
+	return f.survey(ctx, false, func(s *segment) error { return f.read(ctx, s, nil) })
 }
 
-// Verify reads every byte that a restore would, and parses every decision.
-func (f Folder) Verify(ctx context.Context) (Report, error) {
+// Verify reads every byte that a restore would, and parses every decision that it can decrypt.
+func (f Folder) Verify(ctx context.Context) (Report, error) { return f.verify(ctx, true, nil) }
+
+// verify reads only the header of a segment that was checked before.
+func (f Folder) verify(ctx context.Context, wholeTables bool, checked func(*segment) bool) (Report, error) {
 	winners := map[string]admin.Decision{}
-	report, err := f.survey(ctx, func(s *segment) error {
-		return f.parse(s, func(d admin.Decision) error {
-			if winners[d.Owner].Format4 != paxos.Doubted {
-				winners[d.Owner] = d
+	note := func(d admin.Decision) error {
+		if winners[d.Owner].Format4 != paxos.Doubted {
+			winners[d.Owner] = d
+		}
+		return nil
+	}
+	report, err := f.survey(ctx, wholeTables, func(s *segment) error {
+		if checked != nil {
+			err := f.read(ctx, s, nil)
+			if s.checked = checked(s); err != nil || s.checked {
+				return err
 			}
-			return nil
-		})
+		}
+		return f.parse(ctx, s, note)
 	})
+	for _, t := range report.tables {
+		for owner, w := range t.summary.Winners {
+			_ = note(w.decision(owner)) // which never fails
+		}
+	}
 	report.winners = winners
 	return report, err
 }
@@ -86,7 +166,8 @@ func (f Folder) Verify(ctx context.Context) (Report, error) {
 // sorting divides a folder's segments. Each list has the latest first.
 type sorting struct {
 	Folder
-	check func(*segment) error
+	check   func(*segment) error
+	failure error // that is no damage
 
 	chain   []segment // sound, and covered by no sound one
 	strays  []segment // sound, and covered by one of another backup
@@ -96,6 +177,14 @@ type sorting struct {
 type unsound struct {
 	segment
 	fault error
+}
+
+// sift notes a failure that is no damage.
+func (o *sorting) sift(err error) error {
+	if !isDamage(err) {
+		o.failure = cmp.Or(o.failure, err)
+	}
+	return err
 }
 
 // take sorts a listing. An unsound segment gives way to its parts, if the folder still has any.
@@ -110,18 +199,18 @@ func (o *sorting) take(ctx context.Context, listed []segment) {
 	}
 	for _, run := range slices.Backward(runs) { // a running backup will merge the latest segments away
 		whole, parts := run[0], run[1:]
-		if ctx.Err() != nil {
+		if o.failure = cmp.Or(o.failure, ctx.Err()); o.failure != nil {
 			return
-		} else if fault := o.check(&whole); fault != nil {
+		} else if fault := o.sift(o.check(&whole)); fault != nil {
 			o.take(ctx, parts)
 			o.unsound = append(o.unsound, unsound{whole, fault})
 			continue
 		}
 		o.chain = append(o.chain, whole)
 		for _, part := range parts { // one that cannot be read is not needed, and may just have been pruned
-			if o.read(&part, nil) != nil || whole.hasPart(&part) {
+			if o.sift(o.read(ctx, &part, nil)) != nil || whole.hasPart(&part) {
 				continue
-			} else if fault := o.check(&part); fault != nil {
+			} else if fault := o.sift(o.check(&part)); fault != nil {
 				o.unsound = append(o.unsound, unsound{part, fault})
 			} else {
 				o.strays = append(o.strays, part)
@@ -130,15 +219,15 @@ func (o *sorting) take(ctx context.Context, listed []segment) {
 	}
 }
 
-// survey takes a segment for sound if it passes check, which must read its header.
-func (f Folder) survey(ctx context.Context, check func(*segment) error) (r Report, _ error) {
-	all, err := f.list()
+// survey takes a segment for sound if it passes check, which must read its header. With wholeTables it reads their data too.
+func (f Folder) survey(ctx context.Context, wholeTables bool, check func(*segment) error) (r Report, _ error) {
+	all, err := f.list(ctx)
 	if err != nil {
 		return r, err
 	}
 	found := sorting{Folder: f, check: check}
-	if found.take(ctx, all); ctx.Err() != nil {
-		return r, ctx.Err()
+	if found.take(ctx, all); found.failure != nil {
+		return r, found.failure
 	}
 	var named uint64 // the highest number of any file
 	for _, s := range all {
@@ -165,6 +254,14 @@ func (f Folder) survey(ctx context.Context, check func(*segment) error) (r Repor
 		r.add(s, true)
 	}
 	together := join(r.sound)
+	if err := r.addTables(ctx, f, wholeTables); err != nil {
+		return r, err
+	}
+	for _, t := range r.tables {
+		for _, c := range t.summary.Conflicts {
+			together.addConflict(c)
+		}
+	}
 	retired := together.retiredNames()
 	for _, c := range together.Conflicts {
 		if !retired(c.Slot) {
@@ -172,6 +269,29 @@ func (f Folder) survey(ctx context.Context, check func(*segment) error) (r Repor
 		}
 	}
 	return r, nil
+}
+
+// addTables follows the segments, so that it finds every table which one of those counts on.
+func (r *Report) addTables(ctx context.Context, f Folder, whole bool) (err error) {
+	if len(r.sound) == 0 {
+		return nil
+	}
+	first := r.sound[0]
+	if r.Encrypted, r.unopened = first.Encrypted, first.Encrypted && !f.Keys.Decrypts(); first.Tables.Groups == 0 {
+		return nil
+	} else if r.tables, err = f.findTables(ctx, first.Tables, whole); err != nil {
+		return err
+	}
+	owed := slices.ContainsFunc(r.sound, func(s segment) bool { return s.Tables == first.Tables && !s.Complete.IsZero() })
+	for _, t := range r.tables {
+		if t.fault == nil {
+			r.Tables, r.Bytes, r.Decisions = r.Tables+1, r.Bytes+t.Bytes, r.Decisions+t.Decisions
+		} else if owed || t.files != nil || !errors.Is(t.fault, fs.ErrNotExist) {
+			r.Damage = append(r.Damage, t.fault.Error())
+			r.Complete, r.Books, r.unbroken, r.broken = time.Time{}, time.Time{}, 0, true
+		}
+	}
+	return nil
 }
 
 // add takes a sound segment, which may be of another backup than the one before it.
@@ -196,7 +316,14 @@ func Stamp(t time.Time) string {
 
 // String returns the report for a terminal.
 func (r Report) String() string {
-	text := fmt.Sprintf("A backup of cluster %s: %d decisions, repeats included, in %d segments of %d bytes in all.\n", r.Cluster, r.Decisions, r.Segments, r.Bytes)
+	tables := ""
+	if r.Tables > 0 {
+		tables = fmt.Sprint(r.Tables, " tables and ")
+	}
+	text := fmt.Sprintf("A backup of cluster %s: %d decisions, repeats included, in %s%d segments of %d bytes in all.\n", r.Cluster, r.Decisions, tables, r.Segments, r.Bytes)
+	if r.unopened {
+		text += "It is encrypted, and without --identity nothing shows that a key still opens it.\n"
+	}
 	for _, damage := range r.Damage {
 		text += "DAMAGED: " + damage + ".\n"
 	}

@@ -3,10 +3,12 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/archive"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node/feed"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -23,6 +28,8 @@ const (
 	writeEvery = time.Second
 	// maxPending is how many bytes of decisions may wait for the disk before the feed has to.
 	maxPending = 64 << 20
+	// lastWrites is how long the writes of a run may go on once it has been stopped.
+	lastWrites = 10 * time.Second
 )
 
 // Source is the cluster that is backed up.
@@ -35,27 +42,64 @@ type Source struct {
 	Inspect func(ctx context.Context, slot string) (admin.Inspection, error)
 	// Reach says which groups have retired the names of a loose span. With an error, some have not answered.
 	Reach func(context.Context, stream.Span) ([]Reach, error)
+	// TablePiece is that of an [admin.Client], for each of so many Groups. With none, a new backup takes all decisions from the feed.
+	TablePiece func(ctx context.Context, group uint32, after string) (decisions []byte, next string, _ error)
+	Groups     int
+	// WithoutNames is [feed.WithoutNames]. Only an encrypted backup needs it.
+	WithoutNames func(cursor string) (string, error)
+}
+
+// Of returns a cluster as a Source. It needs the cluster's map, so it waits until a node answers.
+func Of(ctx context.Context, cluster *admin.Client, watch func(context.Context, stream.WatchQuery) iter.Seq2[[]stream.Event, error], waiting func(why string)) (Source, error) {
+	layout, err := cluster.Map(ctx)
+	for ; errors.As(err, new(admin.UnavailableError)) && ctx.Err() == nil && cluster.Cluster != ""; layout, err = cluster.Map(ctx) {
+		waiting(err.Error())
+	}
+	if err != nil {
+		return Source{}, err
+	}
+	s := Source{Cluster: cluster.Cluster, Watch: watch, Books: cluster.Books, Inspect: cluster.Inspect, Reach: ReachIn(cluster)}
+	s.WithoutNames = func(cursor string) (string, error) { return feed.WithoutNames(layout, cursor) }
+	var near sync.Map // by group, so that each keeps to a node that answers
+	s.TablePiece = func(ctx context.Context, group uint32, after string) ([]byte, string, error) {
+		c, known := near.Load(group)
+		if !known {
+			c = cluster.Near(layout, group)
+			near.Store(group, c)
+		}
+		return c.(*admin.Client).TablePiece(ctx, group, after)
+	}
+	if layout.Needs(topology.TableLevel) == nil {
+		s.Groups = len(layout.Groups)
+	}
+	return s, nil
 }
 
 // Backup is one run of "verdict backup".
 type Backup struct {
 	Folder
 	Source
+	// EncryptTo, if it has a public key, must have one in every run on the folder.
+	EncryptTo archive.Keys
+	Share     Share
 	// UntilComplete ends the run once the folder has all that was decided and sealed before it began.
 	UntilComplete bool
 	// Saved is told, at the start and after each segment, up to when the folder is complete, and how many decisions are new.
 	Saved func(complete time.Time, decisions int)
+	// Copied is told of the decisions that go into tables. It is called on several goroutines.
+	Copied func(decisions int)
 	// Waiting is told why the backup falls behind. It is called on several goroutines.
 	Waiting func(why string)
 }
 
-// Lock makes the folder if there is none, and keeps any other backup out of it.
+// Lock makes the folder if there is none, and keeps any other backup out of it. Without that, as in a bucket, the first of two
+// writers to add a segment ends the other.
 func Lock(dir string) (unlock func(), err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if unlock, err = admin.Lock(At(dir).path(".lock")); errors.Is(err, admin.ErrLocked) {
-		err = fmt.Errorf("another 'verdict backup' is writing to %s: give each a folder of its own", dir)
+	if unlock, err = admin.Lock(filepath.Join(dir, ".lock")); errors.Is(err, admin.ErrLocked) {
+		err = At(dir).inUse()
 	}
 	return unlock, err
 }
@@ -63,24 +107,42 @@ func Lock(dir string) (unlock func(), err error) {
 // ErrStopped is the end of a run that was to go on UntilComplete.
 var ErrStopped = errors.New("stopped before the backup was complete")
 
-// Run backs up until ctx ends. The caller must hold the folder's Lock.
+// Run backs up until ctx ends. A later Share ends once its tables are written.
 func (b Backup) Run(ctx context.Context) error {
-	w, err := openWriter(ctx, b.Folder, b.Cluster)
+	if b.Keys = (archive.Keys{}); b.Share.Index > 0 {
+		err := b.help(ctx)
+		if err != nil && ctx.Err() != nil {
+			return ErrStopped
+		}
+		return err
+	}
+	writing, stopWriting := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWriting()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastWrites, stopWriting) })()
+	w, err := openWriter(ctx, b.Folder, b.Cluster, b.EncryptTo)
 	if err != nil {
 		return err
 	}
-	prune := func() error { return w.prune(time.Now().Add(-keepParts)) }
+	prune := func() error { return w.prune(writing, time.Now().Add(-keepParts)) }
 	if err := prune(); err != nil { // first, since the disk may be full
 		return err
 	}
 	held := join(w.chain)
-	r := &recorder{Backup: b, writer: w, sealed: setOf(held.Sealed), ordered: setOf(held.Ordered), cursor: held.Cursor, pending: header{place: held.place}}
+	r := &recorder{Backup: b, writer: w, writing: writing, begun: make(chan struct{}), sealed: setOf(held.Sealed), ordered: setOf(held.Ordered), cursor: held.Cursor, pending: header{place: held.place}}
+	if len(w.chain) > 0 {
+		close(r.begun)
+	} else if b.Groups > 0 {
+		r.pending.Tables = tableSet{rand.Text(), b.Groups}
+	}
+	tables := r.pending.Tables
+	r.tabled.Store(tables.Groups == 0 || w.tables != nil)
 	b.Saved(held.Complete, 0)
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	all, running := errgroup.WithContext(running)
 	all.Go(func() error { return every(running, writeEvery, r.flush) })
+	all.Go(func() error { return r.addTables(running, tables) })
 	tried := make(chan struct{})
 	all.Go(func() error {
 		if err := r.readBooks(running); err != nil {
@@ -102,7 +164,7 @@ func (b Backup) Run(ctx context.Context) error {
 		pruned := time.Now()
 		return every(running, writeEvery, func() error {
 			if time.Since(pruned) < keepParts { // seldom, so that few copies see a file vanish
-				return w.merge(running)
+				return w.merge(running, writing)
 			}
 			pruned = time.Now()
 			return prune()
@@ -113,7 +175,26 @@ func (b Backup) Run(ctx context.Context) error {
 	} else if b.UntilComplete && !r.caughtUp {
 		return ErrStopped
 	}
-	return cmp.Or(w.merge(ctx), w.audit()) // a short run has had no time to merge
+	return cmp.Or(w.merge(ctx, writing), w.audit(writing)) // a short run has had no time to merge
+}
+
+// addTables waits for the first segment, whose cursor must be older than every table.
+func (r *recorder) addTables(ctx context.Context, set tableSet) error {
+	select {
+	case <-ctx.Done():
+	case <-r.begun:
+	}
+	if ctx.Err() != nil || r.tabled.Load() {
+		return nil
+	}
+	tables, err := r.completeTables(ctx, set)
+	if ctx.Err() != nil {
+		return nil
+	} else if err == nil {
+		r.writer.setTables(tables)
+		r.tabled.Store(true)
+	}
+	return err
 }
 
 func every(ctx context.Context, period time.Duration, do func() error) error {
@@ -134,6 +215,10 @@ type recorder struct {
 	Backup
 	writer *writer
 	books  atomic.Pointer[reading] // the latest
+	// writing outlasts the run, so that its last segment is written.
+	writing context.Context
+	begun   chan struct{} // closed once the folder has a segment
+	tabled  atomic.Bool   // all tables are durable, or there are to be none
 
 	// These belong to the goroutine that follows the feed.
 	sealed    *seal.Markers // in the folder, or pending
@@ -166,15 +251,20 @@ func (r *recorder) follow(ctx context.Context) error {
 }
 
 // watch returns once it is complete, and the books have seals that the earlier reading lacks, or are complete for the
-// first time, or its clock is stale.
+// first time, or its clock is stale. A watch that began before the last table was read says nothing of time, since a table may lack
+// a decision whose retirement has yet to come. It returns once they are all there.
 func (r *recorder) watch(ctx context.Context, earlier *reading) error {
 	var taken *reading
 	r.clock = feedClock{began: readClocks()}
-	for events, err := range r.Watch(ctx, stream.WatchQuery{Cursor: r.cursor, Whole: true}) {
+	tabled := r.tabled.Load()
+	for events, err := range r.Watch(ctx, stream.WatchQuery{Cursor: r.cursor, FromNow: r.cursor == "" && !tabled, Whole: true}) {
+		for i := 0; i < len(events) && !tabled; i++ {
+			events[i].Complete = time.Time{}
+		}
 		if err == nil {
 			err = r.take(ctx, events)
 		}
-		if err != nil {
+		if err != nil || tabled != r.tabled.Load() {
 			return err
 		} else if !slices.ContainsFunc(events, func(e stream.Event) bool { return !e.Complete.IsZero() }) {
 			continue
@@ -205,7 +295,7 @@ func (r *recorder) takeBooks(books *reading) *reading {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.sealed, r.news = r.sealed.Merge(setOf(seals)), true
-	r.pending.Sealed, r.pending.Rules = append(r.pending.Sealed, seals...), books.rules
+	r.pending.Sealed, r.pending.Rules, r.pending.rulesRead = append(r.pending.Sealed, seals...), books.rules, r.EncryptTo.Encrypts()
 	r.pending.Ordered = append(r.pending.Ordered, stream.SpansOf(books.retired.Since(r.ordered))...)
 	r.ordered = r.ordered.Merge(books.retired)
 	r.pending.PlainText = r.pending.PlainText || books.plain
@@ -218,7 +308,7 @@ func (r *recorder) takeBooks(books *reading) *reading {
 func (r *recorder) take(ctx context.Context, events []stream.Event) error {
 	var lines []byte
 	var conflicts []admin.Conflict
-	reach := r.askReach(ctx, events)
+	first, reach := r.cursor == "", r.askReach(ctx, events)
 	for i := range events {
 		if e := &events[i]; e.Kind == stream.DecisionEvent {
 			line, err := admin.DecisionOf(*e).MarshalJSON()
@@ -251,12 +341,12 @@ func (r *recorder) take(ctx context.Context, events []stream.Event) error {
 		}
 		r.news = true
 	}
-	large := len(r.lines) >= maxPending
+	due := len(r.lines) >= maxPending || first && r.cursor != "" && !r.tabled.Load() // the tables wait for that cursor
 	r.mu.Unlock()
 	if i := slices.IndexFunc(events, func(e stream.Event) bool { return e.Waiting != "" }); i >= 0 {
 		r.Waiting(events[i].Waiting)
 	}
-	if large {
+	if due {
 		return r.flush()
 	}
 	return nil
@@ -268,11 +358,20 @@ func (r *recorder) flush() error {
 	defer r.flushing.Unlock()
 	r.mu.Lock()
 	h, lines, news := r.pending, r.lines, r.news
+	if h.Cursor == "" && h.Tables.Groups > 0 { // the tables would be read before the feed has begun
+		r.mu.Unlock()
+		return nil
+	}
 	r.pending, r.lines, r.news = header{place: h.place}, make([]byte, 0, len(lines)), false
 	r.mu.Unlock()
+	if news && r.failed == nil && r.EncryptTo.Encrypts() {
+		h.Cursor, r.failed = r.WithoutNames(h.Cursor)
+	}
 	if news && r.failed == nil {
-		if r.failed = r.writer.append(h, lines); r.failed == nil {
-			r.Saved(h.Complete, h.Decisions)
+		if r.failed = r.writer.append(r.writing, h, lines); r.failed != nil {
+			return r.failed
+		} else if r.Saved(h.Complete, h.Decisions); r.writer.latest().last == 1 {
+			close(r.begun)
 		}
 	}
 	return r.failed

@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -27,16 +29,18 @@ const (
 	saveEvery = 5 * time.Second
 )
 
-// Restore is one run of "verdict restore". It gives the folder to an [admin.Importer] as one export.
+// Restore is one run of "verdict restore". It loads the tables, and gives the segments to an [admin.Importer] as one export.
 type Restore struct {
 	Folder
 	Cluster *admin.Client
 	// Verbatim is as in [admin.Keys].
 	Verbatim bool
-	// AcceptDamage restores the sound segments of a damaged folder. The result is complete only up to the first damage.
+	// AcceptDamage restores what is sound in a damaged folder. The result is complete only up to the first damage.
 	AcceptDamage bool
 	// Undated is needed only for some backups with a retention step of release 0.2.0: see [header.doubts].
 	Undated admin.UndatedNames
+	// Share is the first, but in [Restore.Help]. It does not go with AcceptDamage.
+	Share Share
 
 	// Verified is given the folder's report before anything is loaded.
 	Verified func(Report)
@@ -44,6 +48,8 @@ type Restore struct {
 	Progress func(done int)
 	// Differs is told of each slot that the cluster has decided otherwise than the backup, or has sealed without a decision.
 	Differs func(slot string)
+	// Waiting is told which other share the run waits for.
+	Waiting func(why string)
 }
 
 // These keep a restore from being whole, until an operator has acted.
@@ -62,7 +68,10 @@ func (r Restore) Run(ctx context.Context) (state topology.Restore, _ error) {
 	if !layout.Restore.Closed() { // before the hours that a large folder takes to verify
 		return state, layout.Restore.CheckNext(state)
 	}
-	report, err := r.verify(ctx)
+	if r.AcceptDamage {
+		state.Loaded = withWord(state.Loaded, checkedWord, "")
+	}
+	report, err := r.accept(r.verify(ctx, r.AcceptDamage, r.checkedBy(state.Loaded)))
 	if err != nil {
 		return state, err
 	}
@@ -84,30 +93,79 @@ func (r Restore) Run(ctx context.Context) (state topology.Restore, _ error) {
 		if kept, err := r.checkKept(ctx, report); err != nil {
 			return state, fmt.Errorf("nothing was loaded: %w", err)
 		} else if kept { // an earlier run may have left those out
-			state.Loaded = ""
+			state.Loaded = wordIn(state.Loaded, topology.LoadingTables)
 		}
+	}
+	tables, err := r.newTableLoad(ctx, report, layout)
+	if err != nil {
+		return state, err
+	}
+	if last := report.sound[len(report.sound)-1]; report.Damage == nil {
+		state.Loaded = withWord(state.Loaded, checkedWord, fmt.Sprint(r.checkedWord(&last), last.last))
 	}
 	if _, err := r.Cluster.SetRestore(ctx, state); err != nil {
 		return state, err
 	}
-	l := &loading{Restore: r, report: report, state: state, saved: time.Now()}
+	l := &loading{Restore: r, report: report, tables: tables, state: state, saved: time.Now()}
 	if err := l.load(ctx, layout); err != nil {
+		if errors.Is(err, errChanged) {
+			_ = l.save(ctx, checkedWord, "") // without it, the next run ends in the same way, unless it has --accept-damage
+		}
 		return state, err
 	}
 	l.state.Stage, l.state.Complete = topology.RestoreWhole, Stamp(report.Complete)
 	return r.Cluster.SetRestore(ctx, l.state)
 }
 
+// The words of [topology.Restore.Loaded] are [tableLoad.mark], what an earlier run has checked, and the places of [loading.advance].
+const checkedWord = "checked/"
+
+func wordIn(loaded, prefix string) string {
+	for word := range strings.FieldsSeq(loaded) {
+		if strings.HasPrefix(word, prefix) {
+			return word
+		}
+	}
+	return ""
+}
+
+// withWord replaces the word that has a prefix, and keeps that of the tables in front.
+func withWord(loaded, prefix, word string) string {
+	words := slices.DeleteFunc(strings.Fields(loaded), func(w string) bool { return strings.HasPrefix(w, prefix) })
+	if prefix == topology.LoadingTables {
+		return strings.TrimSpace(word + " " + strings.Join(words, " "))
+	}
+	return strings.TrimSpace(strings.Join(words, " ") + " " + word)
+}
+
+// checkedWord is followed by the number of the last segment that has passed the checks, with these options.
+func (r Restore) checkedWord(s *segment) string {
+	return fmt.Sprintf("%s%s/%s/%t/", checkedWord, s.Backup, r.Undated, r.Verbatim)
+}
+
+// checkedBy returns the test for a segment that need not be checked again, or nil. Each is still held to its checksum as it is loaded.
+func (r Restore) checkedBy(loaded string) func(*segment) bool {
+	word := wordIn(loaded, checkedWord)
+	if word == "" {
+		return nil
+	}
+	return func(s *segment) bool {
+		digits, same := strings.CutPrefix(word, r.checkedWord(s))
+		last, _ := strconv.ParseUint(digits, 10, 64) // zero skips none
+		return same && s.last <= last
+	}
+}
+
 // CheckFound returns an error if the report is of a folder without any segment.
 func (f Folder) CheckFound(r Report) error {
 	if r.Segments+len(r.Damage) == 0 {
-		return fmt.Errorf("%s holds no segment of a backup", f.Dir)
+		return fmt.Errorf("%s holds no segment of a backup", f)
 	}
 	return nil
 }
 
-func (r Restore) verify(ctx context.Context) (Report, error) {
-	report, err := r.Verify(ctx)
+// accept fails unless a report is of a backup that may be loaded.
+func (r Restore) accept(report Report, err error) (Report, error) {
 	if err != nil {
 		return report, err
 	} else if err := r.CheckFound(report); err != nil {
@@ -116,11 +174,13 @@ func (r Restore) verify(ctx context.Context) (Report, error) {
 	switch r.Verified(report); {
 	case report.Segments == 0:
 		return report, fmt.Errorf("%w, and has no sound segment", ErrDamaged)
+	case report.unopened:
+		return report, errors.New("the backup is encrypted, so nothing was loaded: give its private key with --identity FILE")
 	case report.mixed && !r.AcceptDamage:
 		return report, fmt.Errorf("%w: two backups are mixed in it, so nothing was loaded. Copy the one that you want into an empty folder. "+
 			"If there is no other copy, --accept-damage restores the segments of cluster %s, and no others", ErrDamaged, report.Cluster)
 	case report.broken && !r.AcceptDamage: // an unsound segment whose parts are all there lacks nothing
-		return report, fmt.Errorf("%w, so nothing was loaded. Copy those segments again. If no copy has them, --accept-damage restores the others", ErrDamaged)
+		return report, fmt.Errorf("%w, so nothing was loaded. Copy those files again. If no copy has them, --accept-damage restores the others", ErrDamaged)
 	case !report.broken && report.Complete.IsZero():
 		return report, errors.New("the backup was never complete, so decisions of any time may be missing, and nothing was loaded")
 	}
@@ -155,25 +215,42 @@ func (r Restore) checkDecisions(ctx context.Context, report Report, layout *topo
 	for _, d := range report.winners {
 		suspect = suspect || check(d) != nil
 	}
-	for i := 0; suspect && err == nil && i < len(report.sound); i++ {
-		err = r.parse(&report.sound[i], func(d admin.Decision) error {
-			if omit(d.Slot) {
-				return nil
-			} else if doubts != nil && r.Undated == "" {
-				return cmp.Or(doubts(d.Slot), check(d))
-			}
-			return check(d)
-		})
+	if !suspect {
+		return nil
+	}
+	return r.each(ctx, report, false, func(d admin.Decision) error {
+		if omit(d.Slot) {
+			return nil
+		}
+		d.Owner = strings.Clone(d.Owner) // which checkKey remembers
+		if doubts != nil && r.Undated == "" {
+			return cmp.Or(doubts(d.Slot), check(d))
+		}
+		return check(d)
+	})
+}
+
+// each shows the decisions of the tables and the segments, each only for the length of the call. It passes over what an earlier run
+// has checked, unless again is set.
+func (r Restore) each(ctx context.Context, report Report, again bool, visit func(admin.Decision) error) (err error) {
+	for i := 0; i < len(report.tables) && err == nil && (again || !report.sound[0].checked); i++ {
+		err = r.scan(ctx, &report.tables[i], visit)
+	}
+	for i := 0; i < len(report.sound) && err == nil; i++ {
+		if s := &report.sound[i]; again || !s.checked {
+			err = r.parse(ctx, s, visit)
+		}
 	}
 	return err
 }
 
+func looseAmong(spans []stream.Span) *seal.Markers {
+	return setOf(slices.DeleteFunc(spans, func(span stream.Span) bool { return !span.IsLoose() }))
+}
+
 // checkKept reports whether a decision that is to be loaded has outlived a step of release 0.2.0. It fails if an earlier run has ordered that step to be finished.
 func (r Restore) checkKept(ctx context.Context, report Report) (kept bool, _ error) {
-	loose := func(spans []stream.Span) *seal.Markers {
-		return setOf(slices.DeleteFunc(spans, func(span stream.Span) bool { return !span.IsLoose() }))
-	}
-	steps, omit := loose(join(report.sound).Retired), r.omitted(report)
+	steps, omit := looseAmong(join(report.sound).Retired), r.omitted(report)
 	if len(stream.SpansOf(steps)) == 0 {
 		return false, nil
 	}
@@ -184,9 +261,8 @@ func (r Restore) checkKept(ctx context.Context, report Report) (kept bool, _ err
 			ordered = append(ordered, order.Span)
 		}
 	}
-	finished := loose(ordered)
-	for i := 0; err == nil && i < len(report.sound); i++ {
-		err = r.parse(&report.sound[i], func(d admin.Decision) error {
+	if finished := looseAmong(ordered); err == nil {
+		err = r.each(ctx, report, true, func(d admin.Decision) error {
 			if steps.Stage(d.Slot) != inSet || omit(d.Slot) {
 				return ctx.Err()
 			} else if kept = true; finished.Stage(d.Slot) == inSet && r.Undated != admin.RetireUndated {
@@ -228,6 +304,7 @@ func (r Restore) checkSettled(ctx context.Context, conflicts []admin.Conflict) e
 type loading struct {
 	Restore
 	report Report
+	tables *tableLoad
 	state  topology.Restore
 
 	segments, decisions  int    // that are wholly loaded
@@ -239,6 +316,7 @@ type loading struct {
 func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 	skipped := l.loadedBefore()
 	l.advance(skipped)
+	l.tables.advanced = func() { l.Progress(l.tables.done + skipped) }
 
 	all := join(l.report.sound)
 	head, tail := l.frame(all)
@@ -247,6 +325,7 @@ func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 		AtOnce:  min(batchesPerNode*len(nodes), maxBatches),
 		Omit:    l.omitted(l.report),
 		Undated: admin.KeepUndated, // of what Omit leaves
+		First:   l.loadTables,
 		Apply:   l.Cluster.ApplyNote,
 		Held:    l.Cluster.Held,
 		Send: func(ctx context.Context, batch []byte) (admin.Imported, error) {
@@ -260,7 +339,7 @@ func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 	export, into := io.Pipe()
 	unread := make(chan error, 1)
 	go func() {
-		err := l.write(into, head, tail)
+		err := l.write(ctx, into, head, tail)
 		unread <- err
 		into.CloseWithError(err)
 	}()
@@ -268,11 +347,66 @@ func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 	_ = export.Close() // which ends the writing, and never fails
 	if cause := <-unread; cause != nil && !errors.Is(cause, io.ErrClosedPipe) {
 		return cause
-	} else if err == nil && l.differing > 0 {
-		return fmt.Errorf("%w: for those that were printed, this cluster held something else than the backup. Retire them here, or restore into a new cluster", ErrConflict)
 	}
+	return cmp.Or(err, differ(l.differing))
+}
+
+func differ(slots int) error {
+	if slots == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: for those that were printed, this cluster held something else than the backup. Retire them here, or restore into a new cluster", ErrConflict)
+}
+
+func (l *loading) save(ctx context.Context, prefix, word string) error {
+	l.state.Loaded = withWord(l.state.Loaded, prefix, word)
+	_, err := l.Cluster.SetRestore(ctx, l.state)
 	return err
 }
+
+// loadTables is the [admin.Importer.First]. If it stops early, the cluster goes on refusing imports: a load may have reached only a minority.
+func (l *loading) loadTables(ctx context.Context, logs oncelog.LongLogs, kept func(slot string)) error {
+	t := l.tables
+	if len(t.lacking(t.before)) > 0 {
+		if err := l.save(ctx, topology.LoadingTables, t.mark()); err != nil {
+			return err
+		} else if err := t.run(ctx); err != nil {
+			return err
+		} else if t.differing > 0 && l.Share.Among > 1 {
+			return differ(t.differing)
+		} else if err := t.awaitOthers(ctx); err != nil {
+			return err
+		}
+	} else if l.state.TakesTables() && len(l.report.tables) == 0 {
+		return errors.New("an earlier run has loaded some tables of another backup: finish that one, or restore into a new cluster")
+	}
+	if l.differing += t.differing; l.state.TakesTables() {
+		if err := l.save(ctx, topology.LoadingTables, ""); err != nil {
+			return err
+		}
+	}
+	steps := looseAmong(join(l.report.sound).Retired)
+	for i := range l.report.tables {
+		for slot, count := range l.report.tables[i].summary.Logs {
+			logs.Add(slot, paxos.Record{}, count)
+		}
+		if steps.Len() == 0 {
+			continue
+		}
+		err := l.scan(ctx, &l.report.tables[i], func(d admin.Decision) error {
+			if steps.Stage(d.Slot) == inSet && !t.omit(d.Slot) {
+				kept(strings.Clone(d.Slot))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errChanged = fmt.Errorf("%w, and has changed since it was verified", ErrDamaged)
 
 // notes leaves out a seal that follows any damage, since decisions under it may be missing.
 func (r Report) notes() (notes []admin.Note) {
@@ -297,7 +431,7 @@ func (l *loading) frame(all header) (head []any, tail any) {
 	return slices.Insert(head, 0, first), tail
 }
 
-func (l *loading) write(to io.Writer, head []any, tail any) error {
+func (l *loading) write(ctx context.Context, to io.Writer, head []any, tail any) error {
 	lines := json.NewEncoder(to)
 	for _, line := range head {
 		if err := lines.Encode(line); err != nil {
@@ -305,35 +439,40 @@ func (l *loading) write(to io.Writer, head []any, tail any) error {
 		}
 	}
 	for _, s := range l.report.sound {
-		err := l.check(&s) // again: hours may have passed, and no import can be undone
+		err := l.check(ctx, &s) // again: hours may have passed, and no import can be undone
 		if err == nil {
-			err = l.unpack(s, to)
+			err = l.unpack(ctx, s, to)
 		}
-		if err != nil {
-			return fmt.Errorf("%s has changed since it was verified: %w", l.path(s.name()), err)
+		if isDamage(err) && !errors.Is(err, io.ErrClosedPipe) {
+			return fmt.Errorf("%w: %s: %w", errChanged, s.name(), err)
+		} else if err != nil {
+			return err
 		}
 	}
 	return lines.Encode(tail)
 }
 
-// advance notes that so many decisions are loaded. It names up to three places, since a running backup may merge small
-// segments away before the next run: the End of the last full segment, the End of the last segment, and SUM:COUNT for the
+// advance notes that so many decisions of the segments are loaded. It names up to three places, since a running backup may merge small
+// segments away before the next run: the End of the last full segment, the End of the last segment, and FIRST-END:COUNT for the
 // segment that is under way. Each stands for all that comes before it, since every segment names the one that it follows.
 func (l *loading) advance(done int) {
 	within := ""
 	for ; l.segments < l.report.unbroken; l.segments++ {
 		s := &l.report.sound[l.segments]
 		if l.decisions+s.Decisions > done {
-			within = fmt.Sprint(s.sum, ":", done-l.decisions)
+			within = fmt.Sprint(s.within(), done-l.decisions)
 			break
 		}
 		if l.decisions, l.lastEnd = l.decisions+s.Decisions, s.End; s.size >= fullBytes {
 			l.lastFullEnd = s.End
 		}
 	}
-	l.state.Loaded = strings.TrimSpace(l.lastFullEnd + " " + l.lastEnd + " " + within)
-	l.Progress(done)
+	words := []string{wordIn(l.state.Loaded, topology.LoadingTables), wordIn(l.state.Loaded, checkedWord), l.lastFullEnd, l.lastEnd, within}
+	l.state.Loaded = strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), " ")
+	l.Progress(l.tables.done + done)
 }
+
+func (s *segment) within() string { return fmt.Sprint(s.first, "-", s.End, ":") }
 
 // loadedBefore returns how many decisions an earlier run is known to have loaded.
 func (l *loading) loadedBefore() (done int) {
@@ -342,7 +481,7 @@ func (l *loading) loadedBefore() (done int) {
 		for _, place := range places {
 			if place == s.End {
 				done = before + s.Decisions
-			} else if digits, within := strings.CutPrefix(place, s.sum+":"); within {
+			} else if digits, within := strings.CutPrefix(place, s.within()); within {
 				count, _ := strconv.Atoi(digits) // zero skips none of the segment
 				done = before + count
 			}
@@ -357,7 +496,7 @@ func (l *loading) loaded(ctx context.Context, done int, result admin.Imported) {
 		l.Differs(slot)
 	}
 	if l.differing += len(result.Conflicts); l.differing > 0 {
-		l.Progress(done)
+		l.Progress(l.tables.done + done)
 		return // a run that skipped this batch would pass for whole
 	}
 	if l.advance(done); time.Since(l.saved) >= saveEvery {

@@ -1,19 +1,27 @@
-// Package backup keeps a cluster's feed in a folder, and fills a new cluster from such a folder.
+// Package backup keeps a cluster's decisions in a folder or a bucket, and fills a new cluster from there.
 //
-//   - segment.go: one file of the folder
+// A backup is a table for each group, with what was decided before it began, and segments, with the feed from then on.
+//
+//   - segment.go, table.go, pieces.go: the files
+//   - secrets.go: what an encrypted backup hides of a segment's header
 //   - folder.go: which files make up the backup, and whether it is sound
 //   - record.go: follows the feed, and writes a segment each second
+//   - copying.go: writes the tables
 //   - books.go: reads the seals and rules, and says as of when they are complete
 //   - writer.go: adds segments durably, and merges small ones
-//   - restore.go: imports the segments into a closed cluster
+//   - restore.go: checks a backup, and imports its segments into a closed cluster
+//   - loading.go: loads its tables
 //
-// A segment is never changed, and has its name only once it is durable. It holds the cursor that follows its decisions,
-// so the segments are all the state that there is. Any run of them from the first is a backup as of some time.
+// A file is never changed, and has its name only once it is durable. A segment holds the cursor that follows its decisions,
+// so the files are all the state that there is. The tables, with any run of segments from the first, are a backup as of some time.
 package backup
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"compress/gzip"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -30,13 +38,18 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// A segment is a gzip file of JSON lines. Its first gzip member is the header. The other members hold decisions as an
-// export has them, so a merge copies those without unpacking them. Its name has the numbers of the first and the last
-// write that it covers, and the beginning of the file's SHA-256:
+// A segment is a gzip file of JSON lines. Its first gzip member is the header. The next members hold decisions as an export has
+// them, so a merge copies those without unpacking them. If the backup is encrypted, each of those is inside a piece (pieces.go).
+// The last member is empty, and its comment is the SHA-256 of all before it.
+//
+// The name has the numbers of the first and the last write that it covers, and a hash of the segment that it follows. So two writers
+// that would go on from one segment ask for the same name, and only one gets it.
 //
 //	000000000033-000000000064-9f86d081884c7d659a2feaa0c55ad015.jsonl.gz
+//
+// Format 1, up to release 0.3.0, had no last member. Its name has the beginning of the file's SHA-256 instead.
 
-const format = 1
+const format = 2
 
 // header is the first line of a segment. It also stands for a run of segments: see join.
 type header struct {
@@ -49,18 +62,24 @@ type header struct {
 	End     string `json:"end"`
 	// Decisions counts the other lines, among which a slot may come more than once.
 	Decisions int `json:"decisions"`
-	// Bytes is the length of the other gzip members. Release 0.2.0 left it out, and it is then taken from the file.
+	// Bytes is the length of the members with decisions. Release 0.2.0 left it out, and it is then taken from the file.
 	Bytes int64 `json:"bytes,omitempty"`
 
-	// These are what the segment adds to the earlier ones.
+	additions
+	// Secrets stand for the additions and the rules of an encrypted backup: see secrets.go.
+	Secrets [][]byte `json:"secrets,omitempty"`
+
+	place
+}
+
+// additions are what a segment adds to the earlier ones, besides decisions.
+type additions struct {
 	Retired   []stream.Span    `json:"retired,omitempty"`
 	Reach     []Reach          `json:"reach,omitempty"`
 	Ordered   []stream.Span    `json:"ordered,omitempty"` // retirements with a receipt, which a loose span may hide in Retired
 	Unasked   []stream.Span    `json:"unasked,omitempty"` // of the segments that were merged into this one
 	Sealed    []stream.Span    `json:"sealed,omitempty"`
 	Conflicts []admin.Conflict `json:"conflicts,omitempty"`
-
-	place
 }
 
 // place is where the backup stands at the end of a segment.
@@ -73,6 +92,12 @@ type place struct {
 	Cursor string            `json:"cursor"`
 	// PlainText is set once the cluster has said that it has run without TLS. It stands for the "doubted" that lines of release 0.2.0 lack.
 	PlainText bool `json:"plain_text,omitempty"`
+	// These two are the same in all of a backup's segments.
+	Tables    tableSet `json:"tables,omitzero"`
+	Encrypted bool     `json:"encrypted,omitempty"`
+
+	// rulesRead is set if the Rules of an encrypted backup are known here, and not only in an earlier segment.
+	rulesRead bool
 }
 
 // join returns the header of some segments together.
@@ -86,6 +111,9 @@ func join(segments []segment) (h header) {
 		h.Decisions, h.Bytes = h.Decisions+s.Decisions, h.Bytes+s.Bytes
 		h.Retired, h.Sealed = append(h.Retired, s.Retired...), append(h.Sealed, s.Sealed...)
 		h.addReach(s.Reach...)
+		if h.Secrets = append(h.Secrets, s.Secrets...); s.rulesRead {
+			h.Rules = s.Rules
+		}
 		h.Unasked, h.Ordered = append(h.Unasked, s.unasked()...), append(h.Ordered, s.Ordered...)
 		for _, c := range s.Conflicts {
 			h.addConflict(c)
@@ -109,12 +137,14 @@ const inSet = seal.Retired
 
 func setOf(spans []stream.Span) *seal.Markers { return stream.SetOf(spans, inSet) }
 
-// segment is a file. Its size, time and header are set once it has been read.
+// segment is a file. Its header is set once it has been read.
 type segment struct {
 	first, last uint64
 	sum         string
 	size        int64
 	modified    time.Time
+	// checked is set if an earlier run of the restore has verified it.
+	checked bool
 	header
 }
 
@@ -150,6 +180,23 @@ func (s *segment) hasPart(part *segment) bool {
 
 func sumOf(h hash.Hash) string { return fmt.Sprintf("%.16x", h.Sum(nil)) }
 
+// nameSum returns the last part of the name, in format 2. Two writers that merge the same parts make the same file.
+func (s *segment) nameSum() string {
+	text := s.Cluster + " " + s.Follows
+	if s.last > s.first {
+		text += " " + s.End
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(text)))
+}
+
+// trailer returns the last member of a segment.
+func trailer(sum hash.Hash) []byte {
+	const start, end = "\x1f\x8b\x08\x10\x00\x00\x00\x00\x00\xff", "\x00\x03\x00\x00\x00\x00\x00\x00\x00\x00\x00" // no library must change these
+	return fmt.Appendf(nil, "%s%x%s", start, sum.Sum(nil), end)
+}
+
+var trailerBytes = int64(len(trailer(sha256.New())))
+
 // compress writes one gzip member.
 func compress(to io.Writer, text []byte) error {
 	z, _ := gzip.NewWriterLevel(to, gzip.BestSpeed) // the level is valid
@@ -159,44 +206,59 @@ func compress(to io.Writer, text []byte) error {
 	return z.Close()
 }
 
-var errChecksum = errors.New("it does not match the checksum in its name, so it was cut short or damaged")
+var errChecksum = errors.New("it does not match its checksum, so it was cut short or damaged")
 
-// read fills in a segment's size and header. Unless body is nil, it then gives that the other gzip members, and checks the
-// whole file.
-func (f Folder) read(s *segment, body func(members *bufio.Reader) error) error {
-	file, err := f.FS.Open(f.path(s.name()))
+// read fills in the header of a listed segment, which must be the same as at any earlier read. Unless body is nil, it then gives that
+// the members with decisions, and checks the whole file.
+func (f Folder) read(ctx context.Context, s *segment, body func(members *bufio.Reader) error) error {
+	file, err := f.open(ctx, s.name())
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
+	var start bytes.Buffer // the header, and what was read ahead of it
+	in := bufio.NewReader(io.TeeReader(file, &start))
+	h, err := readHeader(in)
 	if err != nil {
-		return err
+		return cmp.Or(file.failure, err)
 	}
-	sum, rest := sha256.New(), &io.LimitedReader{R: file, N: info.Size()}
-	in := bufio.NewReader(io.TeeReader(rest, sum))
-	s.size, s.modified = info.Size(), info.ModTime()
-	s.header, err = readHeader(in)
-	if left := rest.N + int64(in.Buffered()); s.Bytes == 0 {
-		s.Bytes = left
-	} else if err == nil && s.Bytes != left {
+	sum, headerBytes := sha256.New(), start.Len()-in.Buffered()
+	left := s.size - int64(headerBytes)
+	if h.Format > 1 {
+		left -= trailerBytes
+	} else if h.Bytes == 0 {
+		h.Bytes = left
+	}
+	if h.Encrypted && f.Keys.Decrypts() {
+		if err := f.reveal(&h); err != nil {
+			return err
+		}
+	}
+	if s.End != "" && s.End != h.End || h.Bytes != left {
 		return errChecksum
-	}
-	if err == nil && body == nil {
+	} else if s.header = h; h.Format > 1 && s.nameSum() != s.sum {
+		return errChecksum
+	} else if body == nil {
 		return nil
-	} else if err == nil {
-		err = body(in)
 	}
-	if _, unread := io.Copy(io.Discard, in); unread != nil {
-		return unread
-	} else if sumOf(sum) != s.sum {
+	sum.Write(start.Next(headerBytes))
+	rest := io.MultiReader(&start, file)
+	in = bufio.NewReader(io.TeeReader(io.LimitReader(rest, h.Bytes), sum))
+	err = body(in)
+	_, _ = io.Copy(io.Discard, in) // file.failure has the error
+	end, _ := io.ReadAll(io.LimitReader(rest, trailerBytes+1))
+	if file.failure != nil {
+		return file.failure
+	} else if h.Format > 1 && !bytes.Equal(end, trailer(sum)) || h.Format <= 1 && (len(end) > 0 || sumOf(sum) != s.sum) {
 		return errChecksum
 	}
 	return err
 }
 
 // check is read with nothing to do but to check the file.
-func (f Folder) check(s *segment) error { return f.read(s, func(*bufio.Reader) error { return nil }) }
+func (f Folder) check(ctx context.Context, s *segment) error {
+	return f.read(ctx, s, func(*bufio.Reader) error { return nil })
+}
 
 func readHeader(in *bufio.Reader) (h header, _ error) {
 	z, err := gzip.NewReader(in)
@@ -214,13 +276,16 @@ func readHeader(in *bufio.Reader) (h header, _ error) {
 	return h, err
 }
 
-// readLines is read for the text of a segment's decisions, if it has any.
-func (f Folder) readLines(s *segment, use func(lines io.Reader) error) error {
-	return f.read(s, func(members *bufio.Reader) error {
-		if s.Decisions == 0 {
+// readLines is read for the text of a segment's decisions, if it has any and they can be decrypted.
+func (f Folder) readLines(ctx context.Context, s *segment, use func(lines io.Reader) error) error {
+	return f.read(ctx, s, func(members *bufio.Reader) error {
+		var packed io.Reader = members
+		if s.Decisions == 0 || s.Encrypted && !f.Keys.Decrypts() {
 			return nil
+		} else if s.Encrypted {
+			packed = &decrypted{Folder: f, pieces: members}
 		}
-		lines, err := gzip.NewReader(members)
+		lines, err := gzip.NewReader(packed)
 		if err != nil {
 			return err
 		}
@@ -228,17 +293,35 @@ func (f Folder) readLines(s *segment, use func(lines io.Reader) error) error {
 	})
 }
 
+// decrypted reads the members that are inside a segment's pieces.
+type decrypted struct {
+	Folder
+	pieces io.Reader
+	text   []byte
+}
+
+func (d *decrypted) Read(p []byte) (n int, err error) {
+	for len(d.text) == 0 && err == nil {
+		if d.text, err = readPiece(d.pieces, "", nil); err == nil {
+			d.text, err = d.decrypt(true, d.text)
+		}
+	}
+	n = copy(p, d.text)
+	d.text = d.text[n:]
+	return n, err
+}
+
 // unpack writes a segment's decisions.
-func (f Folder) unpack(s segment, to io.Writer) error {
-	return f.readLines(&s, func(lines io.Reader) error {
+func (f Folder) unpack(ctx context.Context, s segment, to io.Writer) error {
+	return f.readLines(ctx, &s, func(lines io.Reader) error {
 		_, err := io.Copy(to, lines)
 		return err
 	})
 }
 
 // parse is check, and also reads each decision as a restore does.
-func (f Folder) parse(s *segment, visit func(admin.Decision) error) error {
-	return f.readLines(s, func(lines io.Reader) error {
+func (f Folder) parse(ctx context.Context, s *segment, visit func(admin.Decision) error) error {
+	return f.readLines(ctx, s, func(lines io.Reader) error {
 		count := 0
 		for l, err := range admin.ReadLines(lines, 0) {
 			if count++; err != nil {

@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,10 +16,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/archive"
 )
 
 // A segment a second would be 31 million files a year. So 32 segments of one length are merged into one, and any run
@@ -32,49 +33,66 @@ const (
 	keepParts = 10 * time.Minute
 )
 
-// These are written, and then renamed. An empty file takes the name again at once, since cp fails if a file that it has
-// listed is gone.
-const writeDraft, mergeDraft = ".writing", ".merging"
-
-// writer is the only one to change its folder. One goroutine may append while another merges and prunes.
+// writer is the only one to add segments to its folder. One goroutine may append while another merges and prunes.
 type writer struct {
 	Folder
-	cluster string
+	cluster   string
+	concealer concealer
 
 	mu      sync.Mutex
 	chain   []segment
+	tables  []table   // once all are there
 	merging [2]uint64 // the numbers of the latest merge, whose file appears before it is in the chain
 }
 
 // openWriter goes on with the backup in a folder, or begins one.
-func openWriter(ctx context.Context, f Folder, cluster string) (*writer, error) {
-	r, err := f.survey(ctx, func(s *segment) error {
-		if err := f.read(s, nil); err != nil || s.size >= fullBytes {
-			return err
+func openWriter(ctx context.Context, f Folder, cluster string, encryptTo archive.Keys) (*writer, error) {
+	f.Keys = archive.Keys{} // a merge would publish a secret that had been revealed
+	r, err := f.survey(ctx, false, func(s *segment) error {
+		if s.size >= fullBytes {
+			return f.read(ctx, s, nil)
 		}
-		return f.check(s)
+		return f.check(ctx, s)
 	})
-	switch {
-	case err != nil:
-		return nil, err
-	case r.Cluster != "" && r.Cluster != cluster:
-		return nil, fmt.Errorf("%s holds a backup of cluster %s, and this is cluster %s: give each cluster a folder of its own, also after a restore or a recovery", f.Dir, r.Cluster, cluster)
-	case r.Damage != nil:
-		return nil, fmt.Errorf("%s is damaged: %s. %s", f.Dir, strings.Join(r.Damage, "; "), mendIt)
+	if len(r.sound) > 0 && err == nil {
+		err = f.checkSame(r.sound[0].header, cluster, encryptTo)
 	}
-	// The last writer may have been killed before it synced a name, or the folder's own.
-	_ = f.syncDir(f.FS.PathDir(f.path("."))) // the parent need not be readable
-	return &writer{Folder: f, cluster: cluster, chain: r.sound}, f.syncDir(f.Dir)
+	if err != nil {
+		return nil, err
+	} else if r.Damage != nil {
+		return nil, fmt.Errorf("%s is damaged: %s. %s", f, strings.Join(r.Damage, "; "), mendIt)
+	}
+	w := &writer{Folder: f, cluster: cluster, concealer: concealer{keys: encryptTo}, chain: r.sound}
+	if !r.Complete.IsZero() {
+		w.tables = r.tables
+	}
+	if len(r.sound) == 0 {
+		return w, nil
+	}
+	// The last writer may have been killed before it synced a name. To be refused that name makes it durable.
+	if err := f.put(ctx, w.chain[len(w.chain)-1].name(), func(io.Writer) error { return nil }); !errors.Is(err, fs.ErrExist) {
+		return nil, cmp.Or(err, fmt.Errorf("%w: its last segment has just been deleted. %s", ErrDamaged, mendIt))
+	}
+	return w, nil
 }
 
-const mendIt = "Put those segments back from a copy, or begin a backup in a new folder"
-
-func (f Folder) syncDir(path string) error {
-	dir, err := f.FS.OpenDir(path)
-	if err != nil {
-		return err
+// checkSame fails unless a run may add to the backup that has a header.
+func (f Folder) checkSame(h header, cluster string, encryptTo archive.Keys) error {
+	switch {
+	case h.Cluster != cluster:
+		return fmt.Errorf("%s holds a backup of cluster %s, and this is cluster %s: give each cluster a folder of its own, also after a restore or a recovery", f, h.Cluster, cluster)
+	case h.Encrypted && !encryptTo.Encrypts():
+		return fmt.Errorf("%s holds an encrypted backup: give --encrypt-to", f)
+	case !h.Encrypted && encryptTo.Encrypts():
+		return fmt.Errorf("%s holds a backup that is not encrypted: begin an encrypted one in a new folder", f)
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return nil
+}
+
+const mendIt = "Put those files back from a copy, or begin a backup in a new folder"
+
+func (f Folder) inUse() error {
+	return fmt.Errorf("another 'verdict backup' is writing to %s: give each a folder of its own", f)
 }
 
 func (w *writer) segments() []segment {
@@ -92,9 +110,15 @@ func (w *writer) latest() (s segment) {
 	return s
 }
 
+func (w *writer) setTables(tables []table) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tables = tables
+}
+
 // append adds a segment. It fills in the header's format, ids and links.
-func (w *writer) append(h header, lines []byte) error {
-	if err := w.audit(); err != nil {
+func (w *writer) append(ctx context.Context, h header, lines []byte) (err error) {
+	if err := w.audit(ctx); err != nil {
 		return err
 	}
 	before := w.latest()
@@ -102,14 +126,22 @@ func (w *writer) append(h header, lines []byte) error {
 		h.Backup = rand.Text()
 	}
 	h.Format, h.Cluster, h.Follows, h.End = format, w.cluster, before.End, rand.Text()
-	var body bytes.Buffer
+	var packed bytes.Buffer
 	if len(lines) > 0 {
-		_ = compress(&body, lines) // a buffer takes everything
+		_ = compress(&packed, lines) // a buffer takes everything
 	}
-	h.Bytes = int64(body.Len())
+	body := packed.Bytes()
+	if keys := w.concealer.keys; keys.Encrypts() {
+		if err = w.concealer.conceal(&h); err == nil && len(body) > 0 {
+			body, err = appendPiece(nil, keys, "", body)
+		}
+	}
+	if h.Bytes = int64(len(body)); err != nil {
+		return err
+	}
 	s := segment{first: before.last + 1, last: before.last + 1, header: h}
-	err := w.publish(&s, writeDraft, func(to io.Writer) error {
-		_, err := body.WriteTo(to)
+	err = w.publish(ctx, &s, func(to io.Writer) error {
+		_, err := to.Write(body)
 		return err
 	})
 	if err == nil {
@@ -120,81 +152,89 @@ func (w *writer) append(h header, lines []byte) error {
 	return err
 }
 
-// audit fails unless the path still leads to every segment of the chain, and to no rival of them. A new segment's time
-// speaks for all the earlier ones, which a job that expires old files, or a volume that is unmounted, may have taken away.
-func (w *writer) audit() error {
+// audit fails unless the folder still has every file of the backup, and no rival of them. A new segment's time
+// speaks for all the earlier files, which a job that expires old ones, or a volume that is unmounted, may have taken away.
+func (w *writer) audit(ctx context.Context) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	listed, err := w.List(ctx, "")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	for i := range w.chain {
-		s := w.chain[i]
-		info, err := w.FS.Stat(w.path(s.name()))
-		if err == nil && (info.Size() != s.size || !info.ModTime().Equal(s.modified)) {
-			err = w.check(&s)
+		s := &w.chain[i]
+		now, err := lookUp(listed, s.name())
+		if err == nil && (now.Size != s.size || !now.Modified.Equal(s.modified)) { // as at the first audit after it was written
+			s.size, s.modified = now.Size, now.Modified
+			err = w.check(ctx, s)
 		}
 		if err != nil {
-			return w.explain(&s, err)
+			return w.explain(s.name(), err)
 		}
-		w.chain[i].modified = s.modified
 	}
-	all, err := w.list()
+	for i := range w.tables {
+		if err := w.auditTable(ctx, &w.tables[i], listed); err != nil {
+			return err
+		}
+	}
 	rest := w.chain
-	for _, s := range all {
+	for _, s := range segmentsAmong(listed) {
 		for len(rest) > 0 && rest[0].last < s.first {
 			rest = rest[1:]
 		}
-		if own := len(rest) > 0 && (rest[0].sum == s.sum || rest[0].covers(&s)); !own && w.merging != [2]uint64{s.first, s.last} {
-			return fmt.Errorf("%w: %s is of another backup. Begin a backup in a new folder", ErrDamaged, w.path(s.name()))
+		if own := len(rest) > 0 && (rest[0].name() == s.name() || rest[0].covers(&s)); own || w.merging == [2]uint64{s.first, s.last} {
+			continue
+		} else if w.read(ctx, &s, nil) == nil && (len(w.chain) == 0 || s.Backup == w.chain[0].Backup && s.Cluster == w.cluster) {
+			return w.inUse()
 		}
+		return fmt.Errorf("%w: %s in %s is of another backup. Begin a backup in a new folder", ErrDamaged, s.name(), w)
+	}
+	return nil
+}
+
+// auditTable reads a table again if one of its files seems to have changed.
+func (w *writer) auditTable(ctx context.Context, t *table, listed []archive.Object) error {
+	changed := func(was archive.Object) bool {
+		now, err := lookUp(listed, was.Name)
+		return err != nil || now.Size != was.Size || !now.Modified.Equal(was.Modified)
+	}
+	if !slices.ContainsFunc(t.files, changed) {
+		return nil
+	}
+	err := w.readIndex(ctx, t.Tables, t.Group, listed, t)
+	if err == nil {
+		err = w.scan(ctx, t, func(admin.Decision) error { return nil })
+	}
+	if isDamage(err) {
+		return fmt.Errorf("%w: %w. %s", ErrDamaged, err, mendIt)
 	}
 	return err
 }
 
-// publish writes a segment durably, and fills in its sum, size and time.
-func (w *writer) publish(s *segment, draft string, body func(io.Writer) error) error {
-	err := w.writeDraft(s, w.path(draft), body)
-	if err == nil {
-		err = w.FS.Rename(w.path(draft), w.path(s.name()))
-	}
-	if empty, err := w.FS.Create(w.path(draft), vfs.WriteCategoryUnspecified); err == nil { // which also frees a failed draft's space
-		empty.Close()
-	}
-	if err == nil {
-		err = w.syncDir(w.Dir)
-	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return fmt.Errorf("the disk of %s is full (%w). What was backed up is sound: make room, and run the same command again", w.Dir, err)
-	}
-	return err
-}
-
-func (w *writer) writeDraft(s *segment, path string, body func(io.Writer) error) (err error) {
+// publish writes a segment durably, and fills in its sum and size.
+func (w *writer) publish(ctx context.Context, s *segment, body func(io.Writer) error) error {
 	line, err := json.Marshal(s.header)
 	if err != nil {
 		return err
 	}
-	file, err := w.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	var start bytes.Buffer
+	_ = compress(&start, append(line, '\n')) // a buffer takes everything
+	s.sum, s.size = s.nameSum(), int64(start.Len())+s.Bytes+trailerBytes
+	err = w.put(ctx, s.name(), func(to io.Writer) error {
+		sum := sha256.New()
+		out := io.MultiWriter(sum, to) // in this order, since a vfs.File may change what it is given
+		if _, err := start.WriteTo(out); err != nil {
+			return err
+		} else if err := body(out); err != nil {
+			return err
+		}
+		_, err := to.Write(trailer(sum))
 		return err
+	})
+	if errors.Is(err, fs.ErrExist) {
+		return w.inUse()
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	if real, ok := file.(interface{ Chmod(fs.FileMode) error }); ok {
-		_ = real.Chmod(0o600) // it holds the winners' keys; but not every file system has modes
-	}
-	sum := sha256.New()
-	out := bufio.NewWriterSize(io.MultiWriter(sum, file), 256<<10) // in this order, since a vfs.File may change what it is given
-	if err := compress(out, append(line, '\n')); err != nil {
-		return err
-	} else if err := body(out); err != nil {
-		return err
-	} else if err := out.Flush(); err != nil {
-		return err
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	s.sum, s.size, s.modified = sumOf(sum), info.Size(), info.ModTime()
-	return file.Sync()
+	return err
 }
 
 // nextMerge returns the bounds of a run of segments that is due to be merged. They are equal if there is none.
@@ -217,9 +257,9 @@ func nextMerge(chain []segment) (from, to int) {
 	return 0, 0
 }
 
-// merge does all the merges that are due.
-func (w *writer) merge(ctx context.Context) error {
-	for ctx.Err() == nil {
+// merge does the merges that are due, and begins none once running has ended.
+func (w *writer) merge(running, ctx context.Context) error {
+	for running.Err() == nil {
 		chain := w.segments()
 		from, to := nextMerge(chain)
 		if from == to {
@@ -229,7 +269,7 @@ func (w *writer) merge(ctx context.Context) error {
 		w.mu.Lock()
 		w.merging = [2]uint64{merged.first, merged.last}
 		w.mu.Unlock()
-		if err := w.publish(&merged, mergeDraft, func(out io.Writer) error { return w.copyBodies(out, chain[from:to]) }); err != nil {
+		if err := w.publish(ctx, &merged, func(out io.Writer) error { return w.copyBodies(ctx, out, chain[from:to]) }); err != nil {
 			return err
 		}
 		w.mu.Lock()
@@ -239,43 +279,38 @@ func (w *writer) merge(ctx context.Context) error {
 	return nil
 }
 
-func (w *writer) copyBodies(to io.Writer, parts []segment) error {
+func (w *writer) copyBodies(ctx context.Context, to io.Writer, parts []segment) error {
 	for _, part := range parts {
-		err := w.read(&part, func(members *bufio.Reader) error {
+		err := w.read(ctx, &part, func(members *bufio.Reader) error {
 			_, err := members.WriteTo(to)
 			return err
 		})
 		if err != nil {
-			return w.explain(&part, err)
+			return w.explain(part.name(), err)
 		}
 	}
 	return nil
 }
 
-func (w *writer) explain(s *segment, err error) error {
+func (w *writer) explain(name string, err error) error {
 	if errors.Is(err, errChecksum) || errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %s: %w. %s", ErrDamaged, w.path(s.name()), err, mendIt)
+		return fmt.Errorf("%w: %s in %s: %w. %s", ErrDamaged, name, w, err, mendIt)
 	}
 	return err
 }
 
 // prune deletes the parts of the segments that were merged before a time, once it has read those back.
 // It leaves any file whose header does not show it to be such a part.
-func (w *writer) prune(before time.Time) error {
-	all, err := w.list()
+func (w *writer) prune(ctx context.Context, before time.Time) error {
+	all, err := w.list(ctx)
 	for i := 0; i+1 < len(all) && err == nil; i++ {
 		merged := &all[i]
-		if !merged.covers(&all[i+1]) {
+		if !merged.covers(&all[i+1]) || merged.modified.After(before) {
 			continue
 		}
-		if info, err := w.FS.Stat(w.path(merged.name())); err != nil {
-			return w.explain(merged, err)
-		} else if info.ModTime().After(before) {
-			continue
-		}
-		for err = w.explain(merged, w.check(merged)); err == nil && i+1 < len(all) && merged.covers(&all[i+1]); i++ {
-			if part := &all[i+1]; w.read(part, nil) == nil && merged.hasPart(part) {
-				err = w.FS.Remove(w.path(part.name()))
+		for err = w.explain(merged.name(), w.check(ctx, merged)); err == nil && i+1 < len(all) && merged.covers(&all[i+1]); i++ {
+			if part := &all[i+1]; w.read(ctx, part, nil) == nil && merged.hasPart(part) {
+				err = w.Delete(ctx, part.name())
 			}
 		}
 	}

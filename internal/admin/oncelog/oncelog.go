@@ -38,7 +38,8 @@ type lastRecord struct {
 	paxos.Record
 }
 
-func isOnceRecord(p paxos.Proposal) bool {
+// IsRecord reports whether a value is one that once writes.
+func IsRecord(p paxos.Proposal) bool {
 	return strings.HasPrefix(p.Value, "once/1 ") || strings.HasPrefix(p.Value, "once/2 ")
 }
 
@@ -47,7 +48,7 @@ func (logs LongLogs) Note(slot string, record paxos.Record) { logs.NoteEnd(slot,
 
 // NoteEnd is Note for the last of so many records of a log.
 func (logs LongLogs) NoteEnd(slot string, record paxos.Record, count int) {
-	if isOnceRecord(record.Proposal) || record.Conflicted() && slices.ContainsFunc(record.Decisions(), isOnceRecord) {
+	if IsRecord(record.Proposal) || record.Conflicted() && slices.ContainsFunc(record.Decisions(), IsRecord) {
 		logs.Add(slot, record, count)
 	}
 }
@@ -142,7 +143,7 @@ type Held func(slot string) ([]paxos.Proposal, error)
 // a tool that remembered every short log would need memory for each name.
 func HasBegun(log string, held Held) (bool, error) {
 	for n := range onceLookahead {
-		if found, err := held(log + strconv.Itoa(n)); err != nil || slices.ContainsFunc(found, isOnceRecord) {
+		if found, err := held(log + strconv.Itoa(n)); err != nil || slices.ContainsFunc(found, IsRecord) {
 			return err == nil, err
 		}
 	}

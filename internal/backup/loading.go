@@ -1,0 +1,323 @@
+package backup
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/store/codec"
+)
+
+// Each group of the new cluster is sent its decisions in order, so that they become tables there which need no merge.
+//
+// A slot's group is its hash modulo the number of groups. So with 200 old groups and 300 new ones, a slot keeps its remainder modulo
+// 100, their greatest common divisor. Each such remainder is a lane: two old tables are merged, and dealt out to three new groups.
+// With equal numbers a lane is one table and one group. Lanes share nothing.
+
+const (
+	// A restore has loadsPerNode under way for each node, up to maxLoads, and fills as many lanes.
+	loadsPerNode, maxLoads = 3, 32
+	// fillingBytes is shared by the groups that are being filled, as far as each gets leastLoadBytes.
+	fillingBytes, leastLoadBytes = 1 << 30, 64 << 10
+	// loadBytes is where a load ends if there is room.
+	loadBytes = admin.MaxLoadBytes
+)
+
+// tableLoad is the loading of one share of a backup's tables.
+type tableLoad struct {
+	Restore
+	report Report
+	layout *topology.Map
+	omit   func(slot string) bool
+	doubt  bool
+	name   string // as in [books.Loaded]
+	before map[uint32]books.Loaded
+	places chan struct{}
+
+	mu        sync.Mutex
+	done      int
+	differing int
+	advanced  func() // is called with mu held
+}
+
+func (r Restore) newTableLoad(ctx context.Context, report Report, layout *topology.Map) (*tableLoad, error) {
+	l := &tableLoad{Restore: r, report: report, layout: layout, omit: r.omitted(report), doubt: join(report.sound).PlainText, advanced: func() {}}
+	l.places = make(chan struct{}, min(loadsPerNode*len(layout.Nodes), maxLoads))
+	if len(report.tables) == 0 {
+		return l, nil
+	} else if err := layout.Needs(topology.TableLevel); err != nil {
+		return nil, fmt.Errorf("nothing was loaded, since nodes of an earlier release cannot take this backup's tables: %w", err)
+	}
+	var err error
+	l.name = report.tables[0].Tables.ID + " " + string(r.Undated)
+	l.before, err = r.Cluster.Loaded(ctx, l.name)
+	for _, reached := range l.before {
+		l.done += reached.Decisions
+	}
+	return l, err
+}
+
+// mark returns the word in [topology.Restore.Loaded] that lets the cluster take tables. It stands for all that decides which slots
+// are left out, since another copy of the command must leave out none whose retirement the first has not applied.
+func (l *tableLoad) mark() string {
+	all := join(l.report.sound)
+	all.Sealed = nil
+	text, _ := json.Marshal([]any{l.name, all.additions, l.report.Conflicts, l.doubt}) // it was read from JSON
+	return fmt.Sprintf("%s/%.8x", topology.LoadingTables, sha256.Sum256(text))
+}
+
+// lacking returns the groups that are not whole.
+func (l *tableLoad) lacking(reached map[uint32]books.Loaded) (groups []uint32) {
+	for group := range uint32(len(l.layout.Groups)) {
+		if len(l.report.tables) > 0 && !reached[group].Whole {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// own returns those of this share.
+func (l *tableLoad) own() []uint32 {
+	return slices.DeleteFunc(l.lacking(l.before), func(group uint32) bool { return !l.Share.has(group) })
+}
+
+// run loads this copy's share.
+func (l *tableLoad) run(ctx context.Context) error {
+	count := uint32(new(big.Int).GCD(nil, nil, big.NewInt(int64(len(l.report.tables))), big.NewInt(int64(len(l.layout.Groups)))).Uint64())
+	lanes := make([]lane, count)
+	for _, group := range l.own() {
+		lanes[group%count].groups = append(lanes[group%count].groups, group)
+	}
+	for i := range l.report.tables {
+		lanes[uint32(i)%count].tables = append(lanes[uint32(i)%count].tables, &l.report.tables[i])
+	}
+	lanes = slices.DeleteFunc(lanes, func(la lane) bool { return la.groups == nil })
+	running, ctx := errgroup.WithContext(ctx)
+	running.SetLimit(cap(l.places))
+	for _, la := range lanes {
+		la.tableLoad, la.limit = l, min(max(fillingBytes/min(len(lanes), cap(l.places))/len(la.groups), leastLoadBytes), loadBytes)
+		running.Go(func() error { return la.run(ctx) })
+	}
+	return running.Wait()
+}
+
+// awaitOthers returns once the other shares are loaded.
+func (l *tableLoad) awaitOthers(ctx context.Context) error {
+	for l.Share.Among > 1 {
+		reached, err := l.Cluster.Loaded(ctx, l.name)
+		lacking := l.lacking(reached)
+		if err != nil {
+			return err
+		}
+		l.done = 0
+		for _, r := range reached {
+			l.done += r.Decisions
+		}
+		if l.advanced(); len(lacking) == 0 {
+			break
+		}
+		l.Waiting(fmt.Sprintf("%d groups are not loaded yet, such as one of share %d/%d", len(lacking), int(lacking[0])%l.Share.Among+1, l.Share.Among))
+		if err := pause(ctx, sharePause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lane is some tables, and the groups that get decisions from no others.
+type lane struct {
+	*tableLoad
+	tables []*table
+	groups []uint32
+	limit  int // of a load
+}
+
+// target is one group of a lane. It has one load under way at most, so that its progress has no gap.
+type target struct {
+	reached books.Loaded // with all that has been dealt to it
+	skip    int          // so many were loaded by an earlier run
+	sent    int
+	load    []byte
+	turn    chan struct{}
+	// marred is set once its progress would pass for more than it is. The turn guards it.
+	marred bool
+}
+
+func (la lane) run(ctx context.Context) error {
+	damaged := slices.ContainsFunc(la.tables, func(t *table) bool { return t.fault != nil })
+	targets := make([]*target, len(la.layout.Groups))
+	for _, group := range la.groups {
+		t := &target{reached: books.Loaded{Tables: la.name, Group: group}, turn: make(chan struct{}, 1), marred: damaged}
+		if targets[group] = t; !damaged { // with pieces missing, a count names no place
+			t.skip = la.before[group].Decisions
+			t.sent = t.skip
+		}
+	}
+	sending, ctx := errgroup.WithContext(ctx)
+	sending.Go(func() error {
+		err := la.merge(ctx, func(entry *codec.Sorted) error {
+			t := targets[la.layout.GroupOf(entry.Slot)]
+			if t == nil {
+				return nil
+			} else if t.reached.Decisions >= t.skip && !la.omit(entry.Slot) {
+				if err := la.add(ctx, sending, t, entry); err != nil {
+					return err
+				}
+			}
+			t.reached.Decisions++
+			return nil
+		})
+		for i := 0; i < len(la.groups) && err == nil; i++ {
+			t := targets[la.groups[i]]
+			t.reached.Whole = true
+			err = la.send(ctx, sending, t)
+		}
+		return err
+	})
+	return sending.Wait()
+}
+
+func (la lane) add(ctx context.Context, sending *errgroup.Group, t *target, entry *codec.Sorted) error {
+	const lengths = 16 // at most, of a slot and its record
+	record := entry.Record
+	if len(record) < 2 || record[0] != codec.DecidedByte || record[1] != 0 { // a conflict, or a decision of disk format 4
+		decided, err := admin.DecisionIn(entry)
+		if err != nil || decided.Conflicted() { // the operator has settled that, or retired it
+			return err
+		} else if la.doubt {
+			record = paxos.Decision(node.Doubt(decided.Proposal)).Append(nil)
+		}
+	}
+	if len(t.load) > 0 && len(t.load)+len(entry.Slot)+len(record)+lengths > la.limit {
+		if err := la.send(ctx, sending, t); err != nil {
+			return err
+		}
+		t.load = make([]byte, 0, la.limit)
+	}
+	t.load = codec.AppendEntry(t.load, entry.Slot, record)
+	return nil
+}
+
+// send begins to load what a target has been dealt.
+func (la lane) send(ctx context.Context, sending *errgroup.Group, t *target) error {
+	t.turn <- struct{}{}
+	la.places <- struct{}{}
+	load, reached, count := t.load, t.reached, t.reached.Decisions-t.sent
+	if t.load, t.sent = nil, reached.Decisions; t.marred {
+		reached.Tables = ""
+	}
+	sending.Go(func() error {
+		defer func() { _, _ = <-la.places, <-t.turn }()
+		result, err := la.Cluster.Near(la.layout, reached.Group).Load(ctx, load, reached)
+		if t.marred = t.marred || err != nil || len(result.Conflicts) > 0; err != nil {
+			return err
+		}
+		la.mu.Lock()
+		defer la.mu.Unlock()
+		for _, slot := range result.Conflicts {
+			la.Differs(slot)
+		}
+		la.done, la.differing = la.done+count, la.differing+len(result.Conflicts)
+		la.advanced()
+		return nil
+	})
+	return ctx.Err()
+}
+
+// merge shows the entries of the lane's tables, in order.
+func (la lane) merge(ctx context.Context, visit func(*codec.Sorted) error) (err error) {
+	var readers readerHeap
+	end := func(r *tableReader) error {
+		switch fault := r.close(); {
+		case !isDamage(fault):
+			return fault
+		case r.table.fault == nil:
+			return fmt.Errorf("%w: %w. Copy that file again. If no copy has it, --accept-damage restores all else", ErrDamaged, fault)
+		}
+		return nil
+	}
+	defer func() {
+		for _, r := range readers {
+			_ = r.close() // it was cut short by another's error
+		}
+	}()
+	for _, t := range la.tables {
+		if r := la.openTable(ctx, t); r.next() {
+			readers = append(readers, r)
+		} else if err := end(r); err != nil {
+			return err
+		}
+	}
+	for heap.Init(&readers); len(readers) > 0 && err == nil; {
+		least := readers[0]
+		if err = visit(&least.Sorted); !least.next() {
+			heap.Pop(&readers)
+			err = cmp.Or(err, end(least))
+		} else if len(readers) > 1 {
+			heap.Fix(&readers, 0)
+		}
+	}
+	return err
+}
+
+// readerHeap has the least slot on top.
+type readerHeap []*tableReader
+
+func (h *readerHeap) Len() int           { return len(*h) }
+func (h *readerHeap) Less(i, j int) bool { return (*h)[i].Slot < (*h)[j].Slot }
+func (h *readerHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *readerHeap) Push(x any)         { *h = append(*h, x.(*tableReader)) }
+
+// Pop returns nothing, since its caller has read the top.
+func (h *readerHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
+
+// Help is the whole run of a copy that has a later share. The first copy makes the checks.
+func (r Restore) Help(ctx context.Context) error {
+	layout, err := r.Cluster.CurrentMap(ctx)
+	if err != nil {
+		return err
+	}
+	report, err := r.accept(r.Status(ctx))
+	if err != nil {
+		return err
+	}
+	l, err := r.newTableLoad(ctx, report, layout)
+	if err != nil {
+		return err
+	}
+	l.advanced = func() { r.Progress(l.done) }
+	for l.advanced(); len(l.own()) > 0 && !layout.Restore.TakesTables(); {
+		if err := layout.Restore.CheckNext(topology.Restore{Stage: topology.RestoreLoading, Source: report.Cluster}); err != nil {
+			return err
+		}
+		r.Waiting(fmt.Sprintf("share 1/%d has not begun to load tables", r.Share.Among))
+		if err := pause(ctx, sharePause); err != nil {
+			return err
+		} else if layout, err = r.Cluster.CurrentMap(ctx); err != nil {
+			return err
+		}
+	}
+	if len(l.own()) == 0 {
+		return nil
+	} else if !slices.Contains(strings.Fields(layout.Restore.Loaded), l.mark()) {
+		return fmt.Errorf("share 1/%d restores another backup, or another copy of it, or has other options, so nothing was loaded: give all the same, and stop any 'verdict backup' that writes to it", r.Share.Among)
+	}
+	return cmp.Or(l.run(ctx), differ(l.differing))
+}
