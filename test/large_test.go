@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/client"
@@ -104,7 +105,7 @@ func (c largeCluster) fill(b *testing.B, nodes []*local.Node, count int, appendN
 	if err = errors.Join(err, c.Stop()); err != nil {
 		b.Fatal(err)
 	}
-	var stores []*store.Store
+	stores := map[uint32][]*store.Store{} // by group
 	for _, n := range nodes {
 		member, _ := layout.NodeNamed(n.Name)
 		s, err := store.Open(store.Options{
@@ -119,7 +120,9 @@ func (c largeCluster) fill(b *testing.B, nodes []*local.Node, count int, appendN
 				b.Error(err)
 			}
 		}()
-		stores = append(stores, s)
+		for _, group := range layout.GroupsOf(member.ID) {
+			stores[group] = append(stores[group], s)
+		}
 	}
 	var groups errgroup.Group
 	groups.SetLimit(runtime.GOMAXPROCS(0))
@@ -127,12 +130,10 @@ func (c largeCluster) fill(b *testing.B, nodes []*local.Node, count int, appendN
 		groups.Go(func() (err error) {
 			const batch = 3_000_000 // a twentieth of these make a table
 			for from := 0; from < count && err == nil; from += batch {
-				err = ingest(stores, group, func(add func(name, record []byte)) {
+				err = ingest(stores[group], group, func(add func(name, record []byte)) {
 					var name, record []byte
 					for i := from; i < min(from+batch, count); i++ {
-						if name = appendName(append(name[:0], "p/"...), i); !*largeTiny {
-							name = append(name, "/0123456789abcdef0123456789abcdef"...)
-						}
+						name = largeName(appendName(append(name[:0], "p/"...), i))
 						if layout.GroupOf(codec.TextOf(name)) == group {
 							record = largeRecord(name).Append(record[:0])
 							add(name, record)
@@ -148,11 +149,19 @@ func (c largeCluster) fill(b *testing.B, nodes []*local.Node, count int, appendN
 	}
 }
 
+func largeName(start []byte) []byte {
+	if *largeTiny {
+		return start
+	}
+	return append(start, "/0123456789abcdef0123456789abcdef"...)
+}
+
 func largeRecord(name []byte) paxos.Record {
 	if *largeTiny {
 		return paxos.Decision(paxos.Proposal{At: 1})
 	}
-	return paxos.Decision(paxos.Proposal{Key: codec.TextOf(name[:16]), Value: codec.TextOf(name[:34]), At: 1_700_000_000_000})
+	hash := xxhash.Sum64(name) // so that a backup cannot compress it away
+	return paxos.Decision(paxos.Proposal{Key: fmt.Sprintf("%016x", scramble(int(^hash))), Value: fmt.Sprintf("%016x%016x--", hash, scramble(int(hash))), At: 1_700_000_000_000 + hash%1e9})
 }
 
 // ingest gives each store the same table.

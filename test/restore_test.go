@@ -175,7 +175,7 @@ func TestASiteThatIsDestroyedUnderLoadIsRestoredWithNothingMissingFromBeforeTheS
 	old.awaitBackup(dir)
 	far := filepath.Join(t.TempDir(), "copy")
 	old.check(os.Mkdir(far, 0o700))
-	segments, _ := filepath.Glob(filepath.Join(dir, "*.gz"))
+	segments, _ := filepath.Glob(filepath.Join(dir, "[^.]*"))
 	old.check(exec.Command("cp", append(segments, far)...).Run())
 	localtest.Apply(t, old.Cluster, "kill", 0, 1, 2, 3, 4)
 	localtest.Apply(t, old.Cluster, "wipe", 0, 1, 2, 3, 4)

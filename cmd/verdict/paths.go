@@ -27,7 +27,11 @@ var (
 // refuseNonPaths returns an error if a flag or an argument that should name a local file or folder does not.
 func refuseNonPaths(cmd *cobra.Command, args []string) (err error) {
 	check := func(word, value string) {
-		if match := pathWord.FindStringSubmatch(word); match != nil && err == nil && !(word == "ARCHIVE" && archive.IsS3(value)) {
+		if match := pathWord.FindStringSubmatch(word); word == "ARCHIVE" && archive.IsS3(value) {
+			if _, bad := archive.Open(value); bad != nil {
+				err = usagef("%v", bad)
+			}
+		} else if match != nil && err == nil {
 			if _, path, named := strings.Cut(value, "="); named && match[1] != "" {
 				value = path
 			}

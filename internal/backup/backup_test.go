@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/archive"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -31,10 +32,24 @@ func must(t *testing.T, err error) {
 	}
 }
 
+const dir = "/backup"
+
+// onDisk is an archive whose files a test can reach.
+type onDisk struct {
+	archive.Archive
+	fs vfs.FS
+}
+
+func on(disk vfs.FS) Folder { return Folder{Archive: onDisk{archive.InFolder(disk, dir), disk}} }
+
+func (f Folder) disk() vfs.FS { return f.Archive.(onDisk).fs }
+
+func (f Folder) path(name string) string { return dir + "/" + name }
+
 func memFolder(t *testing.T) (Folder, *vfs.MemFS) {
 	disk := vfs.NewCrashableMem()
 	must(t, disk.MkdirAll("/backup", 0o700))
-	return Folder{disk, "/backup"}, disk
+	return on(disk), disk
 }
 
 // ticking is a cluster that decides slot N at N times tick after its start. Its feed is so much behind.
@@ -95,7 +110,7 @@ func (c ticking) expectWhole(t *testing.T, f Folder) Report {
 	r, err := f.Verify(t.Context())
 	var text bytes.Buffer
 	for _, s := range r.sound {
-		err = errors.Join(err, f.unpack(s, &text))
+		err = errors.Join(err, f.unpack(t.Context(), s, &text))
 	}
 	if err != nil || r.Damage != nil || bytes.Count(text.Bytes(), []byte("\n")) != r.Decisions {
 		t.Errorf("%v: %v", err, r)
@@ -123,9 +138,9 @@ func TestABackupGoesOnAfterALossOfPowerAtAnyOperation(t *testing.T) {
 				}
 				return nil
 			}))
-			must(t, c.backUp(t, Folder{dying, f.Dir}, 3500*time.Millisecond, func(complete time.Time) { told.Store(complete.UnixMilli()) }))
-			disk, f.FS = left, left
-			must(t, disk.MkdirAll(f.Dir, 0o700)) // as Lock does
+			must(t, c.backUp(t, on(dying), 3500*time.Millisecond, func(complete time.Time) { told.Store(complete.UnixMilli()) }))
+			disk, f = left, on(left)
+			must(t, disk.MkdirAll(dir, 0o700)) // as Lock does
 			if r := c.expectWhole(t, f); c.decidedBy(r.Complete) < c.decidedBy(owed) {
 				t.Fatalf("it had reported %v, and is left with: %v", owed, r)
 			}
@@ -145,7 +160,7 @@ func TestAFullDiskIsNamedAndNothingIsSkipped(t *testing.T) {
 			}
 			return nil
 		}))
-		if err := c.backUp(t, Folder{fullOnce, f.Dir}, time.Minute, func(time.Time) {}); !strings.Contains(fmt.Sprint(err), "is full") {
+		if err := c.backUp(t, on(fullOnce), time.Minute, func(time.Time) {}); !strings.Contains(fmt.Sprint(err), "is full") {
 			t.Fatal(err)
 		}
 		must(t, c.backUp(t, f, 3*time.Second, func(time.Time) {}))
@@ -175,11 +190,11 @@ func TestASealIsRecordedOnlyAfterAllThatWasDecidedBeforeIt(t *testing.T) {
 
 // fill appends segments that each have the next slot of c.
 func (c ticking) fill(t *testing.T, f Folder, segments int) *writer {
-	w, err := openWriter(t.Context(), f, "old")
+	w, err := openWriter(t.Context(), f, "old", archive.Keys{})
 	for range segments {
 		must(t, err)
 		slot := w.latest().last + 1
-		err = w.append(header{Decisions: 1, place: place{Complete: c.start.Add(time.Duration(slot) * tick)}}, fmt.Appendf(nil, `{"slot":"%d","value":"v","key":"k"}`+"\n", slot))
+		err = w.append(t.Context(), header{Decisions: 1, place: place{Complete: c.start.Add(time.Duration(slot) * tick)}}, fmt.Appendf(nil, `{"slot":"%d","value":"v","key":"k"}`+"\n", slot))
 	}
 	must(t, err)
 	return w
@@ -189,22 +204,22 @@ func TestAMergeLosesNothingAtAnyMomentAndLeavesItsPartsToACopyUnderWay(t *testin
 	c := ticking{start: time.Now()}
 	f, disk := memFolder(t)
 	w := c.fill(t, f, 35)
-	w.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	w.Folder = on(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			left := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(1, 2))})
-			if r := c.expectWhole(t, Folder{left, f.Dir}); r.Decisions != 35 {
+			if r := c.expectWhole(t, on(left)); r.Decisions != 35 {
 				t.Error(op, r)
 			}
 		}
 		return nil
-	}))
-	must(t, w.merge(t.Context()))
+	})))
+	must(t, w.merge(t.Context(), t.Context()))
 	for _, step := range []struct {
 		later time.Duration
 		files int
 	}{{0, 36}, {keepParts + time.Second, 4}} {
-		must(t, w.prune(time.Now().Add(step.later-keepParts)))
-		if all, _ := f.list(); len(all) != step.files || c.expectWhole(t, f).Segments != 4 {
+		must(t, w.prune(t.Context(), time.Now().Add(step.later-keepParts)))
+		if all, _ := f.list(t.Context()); len(all) != step.files || c.expectWhole(t, f).Segments != 4 {
 			t.Errorf("%v later there are %d files, want %d", step.later, len(all), step.files)
 		}
 	}
@@ -243,11 +258,11 @@ func TestFewSegmentsAreSmallAndNoByteIsWrittenOften(t *testing.T) {
 }
 
 func rewrite(t *testing.T, from, to Folder, name string, change func([]byte) []byte) {
-	in, err := from.FS.Open(from.path(name))
+	in, err := from.disk().Open(from.path(name))
 	must(t, err)
 	content, err := io.ReadAll(in)
 	must(t, errors.Join(err, in.Close()))
-	out, err := to.FS.Create(to.path(name), vfs.WriteCategoryUnspecified)
+	out, err := to.disk().Create(to.path(name), vfs.WriteCategoryUnspecified)
 	must(t, err)
 	_, err = out.Write(change(content))
 	must(t, errors.Join(err, out.Close()))
@@ -258,7 +273,7 @@ func TestDamageIsReportedAndEndsTheStatedTime(t *testing.T) {
 	changing := func(change func([]byte) []byte) func(Folder, string) {
 		return func(f Folder, name string) { rewrite(t, f, f, name, change) }
 	}
-	remove := func(f Folder, name string) { must(t, f.FS.Remove(f.path(name))) }
+	remove := func(f Folder, name string) { must(t, f.disk().Remove(f.path(name))) }
 	for name, damage := range map[string]func(Folder, string){
 		"missing":     remove,
 		"empty":       changing(func([]byte) []byte { return nil }),
@@ -279,7 +294,7 @@ func TestDamageIsReportedAndEndsTheStatedTime(t *testing.T) {
 		if must(t, err); r.Damage == nil || c.decidedBy(r.Complete) != 2 || r.Segments < 4 {
 			t.Errorf("%s: %v", name, r)
 		}
-		if _, err := openWriter(t.Context(), f, "old"); !strings.Contains(fmt.Sprint(err), "is damaged") {
+		if _, err := openWriter(t.Context(), f, "old", archive.Keys{}); !strings.Contains(fmt.Sprint(err), "is damaged") {
 			t.Errorf("%s: a backup says %v", name, err)
 		}
 	}
@@ -289,7 +304,7 @@ func TestAMergeDoesNotGiveDamageANewChecksum(t *testing.T) {
 	f, _ := memFolder(t)
 	w := ticking{}.fill(t, f, 32)
 	rewrite(t, f, f, w.chain[7].name(), func(b []byte) []byte { b[len(b)-20]++; return b })
-	if err := w.merge(t.Context()); !errors.Is(err, errChecksum) {
+	if err := w.merge(t.Context(), t.Context()); !errors.Is(err, errChecksum) {
 		t.Error(err)
 	}
 }

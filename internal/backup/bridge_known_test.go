@@ -15,7 +15,7 @@ func TestKnownIssueALogThatIsLostButForARetiredEndIsNotBridged(t *testing.T) {
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
-	must(t, w.append(header{Retired: prefixes("pay/once/17"), place: w.latest().place}, nil))
+	must(t, w.append(t.Context(), header{additions: additions{Retired: prefixes("pay/once/17")}, place: w.latest().place}, nil))
 	_, err := c.restore(f, false)
 	must(t, err)
 	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})

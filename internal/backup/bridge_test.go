@@ -19,7 +19,7 @@ func TestABridgedLogIsRetiredOnlyAsAWhole(t *testing.T) {
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
-	must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"pay/once/17","value":"once/2 result secret","key":"k"}`+"\n")))
+	must(t, w.append(t.Context(), header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"pay/once/17","value":"once/2 result secret","key":"k"}`+"\n")))
 	_, err := c.restore(f, false)
 	must(t, err)
 	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
@@ -59,11 +59,11 @@ func TestALaterRunRetiresASlotThatIsInNoLongLog(t *testing.T) {
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
 	for _, line := range []string{`"fee/once/2025","value":"9"`, `"fee/once/2026","value":"9"`, `"pay/once/1","value":"once/2 result"`} {
-		must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":`+line+`,"key":"k"}`+"\n")))
+		must(t, w.append(t.Context(), header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":`+line+`,"key":"k"}`+"\n")))
 	}
 	_, err := c.restore(f, false)
 	must(t, err)
-	must(t, w.append(header{Retired: []stream.Span{{Span: seal.Slot("fee/once/2025")}, {Span: seal.Slot("pay/once/1")}}, place: w.latest().place}, nil))
+	must(t, w.append(t.Context(), header{additions: additions{Retired: []stream.Span{{Span: seal.Slot("fee/once/2025")}, {Span: seal.Slot("pay/once/1")}}}, place: w.latest().place}, nil))
 	_, err = c.restore(f, false)
 	must(t, err)
 	c.expect("1=v fee/once/2026=9")
@@ -75,7 +75,7 @@ func TestALogThatIsKnownByItsBridgeAloneIsNotCut(t *testing.T) {
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
-	must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"pay/once/40","value":"once/2 result","key":"k"}`+"\n")))
+	must(t, w.append(t.Context(), header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"pay/once/40","value":"once/2 result","key":"k"}`+"\n")))
 	_, err := c.restore(f, false)
 	must(t, err)
 	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
@@ -90,7 +90,7 @@ func TestARetiredEndIsBridgedIfAnEarlySlotShowsItsLog(t *testing.T) {
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
 	lines := `{"slot":"fee/once/0","value":"9","key":"k"}` + "\n" + `{"slot":"pay/once/0","value":"once/2 release","key":"k"}` + "\n"
-	must(t, w.append(header{Retired: append(prefixes("fee/once/17"), prefixes("pay/once/17")...), Decisions: 2, place: w.latest().place}, []byte(lines)))
+	must(t, w.append(t.Context(), header{additions: additions{Retired: append(prefixes("fee/once/17"), prefixes("pay/once/17")...)}, Decisions: 2, place: w.latest().place}, []byte(lines)))
 	_, err := c.restore(f, false)
 	must(t, err)
 	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
@@ -104,14 +104,14 @@ func TestARetiredEndIsBridgedInAClusterOfAnEarlyLevel(t *testing.T) {
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
 	line := `{"slot":"pay/once/0","value":"once/2 release","key":"k"}` + "\n"
-	must(t, w.append(header{Retired: prefixes("pay/once/17"), Decisions: 1, place: w.latest().place}, []byte(line)))
+	must(t, w.append(t.Context(), header{additions: additions{Retired: prefixes("pay/once/17")}, Decisions: 1, place: w.latest().place}, []byte(line)))
 	r := Restore{Folder: f, Cluster: c.Client, Progress: func(int) {}}
 	report, err := r.Verify(t.Context())
 	must(t, err)
 	layout, err := c.CurrentMap(t.Context())
 	must(t, err)
 	layout.Level = topology.StrictLevel - 1
-	must(t, (&loading{Restore: r, report: report, saved: time.Now()}).load(t.Context(), layout))
+	must(t, (&loading{Restore: r, report: report, tables: &tableLoad{layout: layout}, saved: time.Now()}).load(t.Context(), layout))
 	if held, err := c.Held(t.Context())("pay/once/1"); err != nil || len(held) == 0 || held[0].Key != oncelog.BridgeKey {
 		t.Errorf("the bridge's slot holds %v: %v", held, err)
 	}

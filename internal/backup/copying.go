@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/admin"
@@ -124,14 +125,18 @@ func (b Backup) copyShare(ctx context.Context, set tableSet) error {
 	if err != nil {
 		return err
 	}
+	packer, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false)) // a piece has its own checksum
+	if err != nil {
+		return err
+	}
 	copying, ctx := errgroup.WithContext(ctx)
-	places := make(chan struct{}, tablesAtOnce())
+	places, requests := make(chan struct{}, tablesAtOnce()), newWindow(tablesAtOnce())
 	for _, group := range groups {
 		if b.Share.has(group) {
 			copying.Go(func() error {
 				places <- struct{}{}
 				defer func() { <-places }()
-				c := copier{Backup: b, places: places, table: table{Tables: set, Group: group, Encrypted: b.EncryptTo.Encrypts()}, logs: oncelog.LongLogs{}}
+				c := copier{Backup: b, places: places, requests: requests, packer: packer, table: table{Tables: set, Group: group, Encrypted: b.EncryptTo.Encrypts()}, logs: oncelog.LongLogs{}}
 				return c.run(ctx)
 			})
 		}
@@ -142,9 +147,11 @@ func (b Backup) copyShare(ctx context.Context, set tableSet) error {
 // copier writes one table.
 type copier struct {
 	Backup
-	table  table
-	logs   oncelog.LongLogs
-	places chan struct{} // of which it has one
+	table    table
+	logs     oncelog.LongLogs
+	requests *window
+	packer   *zstd.Encoder
+	places   chan struct{} // of which it has one
 
 	decisions []byte // the latest piece
 	next      string
@@ -185,7 +192,7 @@ func (c *copier) writeData(ctx context.Context, to io.Writer) (err error) {
 		if err != nil {
 			return err
 		}
-		packed = packer().EncodeAll(c.decisions, packed[:0])
+		packed = c.packer.EncodeAll(c.decisions, packed[:0])
 		if piece, err = appendPiece(piece[:0], c.EncryptTo, fmt.Sprint(c.table.Data, number), packed); err != nil {
 			return err
 		} else if _, err := to.Write(piece); err != nil {
@@ -203,7 +210,9 @@ func (c *copier) writeData(ctx context.Context, to io.Writer) (err error) {
 // fetch gets the next piece. While its group is stopped, it lets other tables go first.
 func (c *copier) fetch(ctx context.Context) error {
 	for ctx.Err() == nil {
+		leave := c.requests.enter()
 		decisions, next, err := c.TablePiece(ctx, c.table.Group, c.next)
+		leave(err)
 		if _, passing := errors.AsType[admin.UnavailableError](err); !passing || ctx.Err() != nil {
 			c.decisions, c.next = decisions, next
 			return cmp.Or(ctx.Err(), err)

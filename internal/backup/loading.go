@@ -46,7 +46,7 @@ type tableLoad struct {
 	doubt  bool
 	name   string // as in [books.Loaded]
 	before map[uint32]books.Loaded
-	places chan struct{}
+	loads  *window
 
 	mu        sync.Mutex
 	done      int
@@ -56,7 +56,7 @@ type tableLoad struct {
 
 func (r Restore) newTableLoad(ctx context.Context, report Report, layout *topology.Map) (*tableLoad, error) {
 	l := &tableLoad{Restore: r, report: report, layout: layout, omit: r.omitted(report), doubt: join(report.sound).PlainText, advanced: func() {}}
-	l.places = make(chan struct{}, min(loadsPerNode*len(layout.Nodes), maxLoads))
+	l.loads = newWindow(min(loadsPerNode*len(layout.Nodes), maxLoads))
 	if len(report.tables) == 0 {
 		return l, nil
 	} else if err := layout.Needs(topology.TableLevel); err != nil {
@@ -107,9 +107,9 @@ func (l *tableLoad) run(ctx context.Context) error {
 	}
 	lanes = slices.DeleteFunc(lanes, func(la lane) bool { return la.groups == nil })
 	running, ctx := errgroup.WithContext(ctx)
-	running.SetLimit(cap(l.places))
+	running.SetLimit(l.loads.most)
 	for _, la := range lanes {
-		la.tableLoad, la.limit = l, min(max(fillingBytes/min(len(lanes), cap(l.places))/len(la.groups), leastLoadBytes), loadBytes)
+		la.tableLoad, la.limit = l, min(max(fillingBytes/min(len(lanes), l.loads.most)/len(la.groups), leastLoadBytes), loadBytes)
 		running.Go(func() error { return la.run(ctx) })
 	}
 	return running.Wait()
@@ -146,12 +146,13 @@ type lane struct {
 	limit  int // of a load
 }
 
-// target is one group of a lane. It has one load under way at most, so that its progress has no gap.
-type target struct {
+// recipient is one group of a lane. It has one load under way at most, so that its progress has no gap.
+type recipient struct {
 	reached books.Loaded // with all that has been dealt to it
 	skip    int          // so many were loaded by an earlier run
 	sent    int
 	load    []byte
+	limit   int // of that
 	turn    chan struct{}
 	// marred is set once its progress would pass for more than it is. The turn guards it.
 	marred bool
@@ -159,10 +160,10 @@ type target struct {
 
 func (la lane) run(ctx context.Context) error {
 	damaged := slices.ContainsFunc(la.tables, func(t *table) bool { return t.fault != nil })
-	targets := make([]*target, len(la.layout.Groups))
+	recipients := make([]*recipient, len(la.layout.Groups))
 	for _, group := range la.groups {
-		t := &target{reached: books.Loaded{Tables: la.name, Group: group}, turn: make(chan struct{}, 1), marred: damaged}
-		if targets[group] = t; !damaged { // with pieces missing, a count names no place
+		t := &recipient{reached: books.Loaded{Tables: la.name, Group: group}, turn: make(chan struct{}, 1), limit: la.nextLimit(), marred: damaged}
+		if recipients[group] = t; !damaged { // with pieces missing, a count names no place
 			t.skip = la.before[group].Decisions
 			t.sent = t.skip
 		}
@@ -170,7 +171,7 @@ func (la lane) run(ctx context.Context) error {
 	sending, ctx := errgroup.WithContext(ctx)
 	sending.Go(func() error {
 		err := la.merge(ctx, func(entry *codec.Sorted) error {
-			t := targets[la.layout.GroupOf(entry.Slot)]
+			t := recipients[la.layout.GroupOf(entry.Slot)]
 			if t == nil {
 				return nil
 			} else if t.reached.Decisions >= t.skip && !la.omit(entry.Slot) {
@@ -182,7 +183,7 @@ func (la lane) run(ctx context.Context) error {
 			return nil
 		})
 		for i := 0; i < len(la.groups) && err == nil; i++ {
-			t := targets[la.groups[i]]
+			t := recipients[la.groups[i]]
 			t.reached.Whole = true
 			err = la.send(ctx, sending, t)
 		}
@@ -191,7 +192,10 @@ func (la lane) run(ctx context.Context) error {
 	return sending.Wait()
 }
 
-func (la lane) add(ctx context.Context, sending *errgroup.Group, t *target, entry *codec.Sorted) error {
+// nextLimit returns the size of a load, which is less than the most while the link seems slow.
+func (la lane) nextLimit() int { return min(la.limit, la.loads.size()*la.loads.size()<<20) }
+
+func (la lane) add(ctx context.Context, sending *errgroup.Group, t *recipient, entry *codec.Sorted) error {
 	const lengths = 16 // at most, of a slot and its record
 	record := entry.Record
 	if len(record) < 2 || record[0] != codec.DecidedByte || record[1] != 0 { // a conflict, or a decision of disk format 4
@@ -202,27 +206,29 @@ func (la lane) add(ctx context.Context, sending *errgroup.Group, t *target, entr
 			record = paxos.Decision(node.Doubt(decided.Proposal)).Append(nil)
 		}
 	}
-	if len(t.load) > 0 && len(t.load)+len(entry.Slot)+len(record)+lengths > la.limit {
+	if len(t.load) > 0 && len(t.load)+len(entry.Slot)+len(record)+lengths > t.limit {
 		if err := la.send(ctx, sending, t); err != nil {
 			return err
 		}
-		t.load = make([]byte, 0, la.limit)
+		t.limit = la.nextLimit()
+		t.load = make([]byte, 0, t.limit)
 	}
 	t.load = codec.AppendEntry(t.load, entry.Slot, record)
 	return nil
 }
 
-// send begins to load what a target has been dealt.
-func (la lane) send(ctx context.Context, sending *errgroup.Group, t *target) error {
+// send begins to load what a recipient has been dealt.
+func (la lane) send(ctx context.Context, sending *errgroup.Group, t *recipient) error {
 	t.turn <- struct{}{}
-	la.places <- struct{}{}
+	leave := la.loads.enter()
 	load, reached, count := t.load, t.reached, t.reached.Decisions-t.sent
 	if t.load, t.sent = nil, reached.Decisions; t.marred {
 		reached.Tables = ""
 	}
 	sending.Go(func() error {
-		defer func() { _, _ = <-la.places, <-t.turn }()
+		defer func() { <-t.turn }()
 		result, err := la.Cluster.Near(la.layout, reached.Group).Load(ctx, load, reached)
+		leave(err)
 		if t.marred = t.marred || err != nil || len(result.Conflicts) > 0; err != nil {
 			return err
 		}

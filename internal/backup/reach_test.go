@@ -48,9 +48,9 @@ func TestABackupIsNotCompleteBeforeEveryGroupHasSaidWhatItHasRetired(t *testing.
 
 func TestAStepThatTheLastReleaseRecordedIsInDoubtUntilItsGroupIsHeard(t *testing.T) {
 	step := stream.Span{Span: seal.Dated("r/", 1_800_000_000_000)}
-	old := segment{header: header{Retired: []stream.Span{step}}}
-	silence := segment{header: header{Retired: old.Retired, Reach: []Reach{{Span: step}}}}
-	answer := segment{header: header{Reach: []Reach{{step, []byte{1}, true}}}}
+	old := segment{header: header{additions: additions{Retired: []stream.Span{step}}}}
+	silence := segment{header: header{additions: additions{Retired: old.Retired, Reach: []Reach{{Span: step}}}}}
+	answer := segment{header: header{additions: additions{Reach: []Reach{{step, []byte{1}, true}}}}}
 	merged := segment{header: join([]segment{old, silence})}
 	inDoubt := func(folder ...segment) bool {
 		const name = "r/1999/03/01HR7"
@@ -71,13 +71,13 @@ func TestAStepThatTheLastReleaseRecordedIsInDoubtUntilItsGroupIsHeard(t *testing
 // The first header is all that release 0.2.0 records of a step, however few groups it has reached.
 func TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept(t *testing.T) {
 	step := []stream.Span{{Span: seal.Dated("r/", 1_700_000_000_000)}}
-	for _, h := range []header{{Retired: step}, {Retired: step, Sealed: prefixes("r"), Reach: []Reach{{step[0], []byte{1}, true}}}} {
+	for _, h := range []header{{additions: additions{Retired: step}}, {additions: additions{Retired: step, Sealed: prefixes("r"), Reach: []Reach{{step[0], []byte{1}, true}}}}} {
 		for choice, want := range map[admin.UndatedNames]string{admin.KeepUndated: "1=v r/1999/03/01HR7=v", admin.RetireUndated: "1=v"} {
 			c := startTarget(t)
 			f, _ := memFolder(t)
 			w := ticking{start: time.Now()}.fill(t, f, 1)
 			h.Decisions, h.place = 2, w.latest().place
-			must(t, w.append(h, []byte(`{"slot":"r/1999/03/01/7","value":"v","key":"k"}`+"\n"+`{"slot":"r/1999/03/01HR7","value":"v","key":"k"}`+"\n")))
+			must(t, w.append(t.Context(), h, []byte(`{"slot":"r/1999/03/01/7","value":"v","key":"k"}`+"\n"+`{"slot":"r/1999/03/01HR7","value":"v","key":"k"}`+"\n")))
 			if _, err := c.restore(f, false); !strings.Contains(fmt.Sprint(err), "--undated-names") || c.progress != nil {
 				t.Errorf("without a choice it loads %v: %v", c.progress, err)
 			}
@@ -94,7 +94,7 @@ func TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept(t *testing.T) {
 }
 
 func TestAReceiptThatIsAheadOfTheFeedDropsNoDecision(t *testing.T) {
-	if (header{Ordered: []stream.Span{{Span: seal.Prefix("r/")}}}).retiredNames()("r/1") {
+	if (header{additions: additions{Ordered: []stream.Span{{Span: seal.Prefix("r/")}}}}).retiredNames()("r/1") {
 		t.Error("a restore would leave a decided slot open")
 	}
 }
@@ -103,7 +103,7 @@ func TestARunDoesNotKeepUndatedNamesWhoseRetirementIsUnderWay(t *testing.T) {
 	step := stream.Span{Span: seal.Dated("r/", 1_700_000_000_000)}
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
-	must(t, w.append(header{Retired: []stream.Span{step}, Decisions: 1, place: w.latest().place}, []byte(`{"slot":"r/1999/03/01HR7","value":"v","key":"k"}`+"\n")))
+	must(t, w.append(t.Context(), header{additions: additions{Retired: []stream.Span{step}}, Decisions: 1, place: w.latest().place}, []byte(`{"slot":"r/1999/03/01HR7","value":"v","key":"k"}`+"\n")))
 	report, err := f.Verify(t.Context())
 	must(t, err)
 	for _, retire := range []bool{false, true} {
@@ -123,7 +123,7 @@ func TestARunAfterOneThatLeftOutUndatedNamesLoadsThemOrFails(t *testing.T) {
 	step := stream.Span{Span: seal.Dated("r/", 1_700_000_000_000)}
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
-	must(t, w.append(header{Retired: []stream.Span{step}, Decisions: 1, place: w.latest().place}, []byte(`{"slot":"r/1999/03/01HR7","value":"v","key":"k"}`+"\n")))
+	must(t, w.append(t.Context(), header{additions: additions{Retired: []stream.Span{step}}, Decisions: 1, place: w.latest().place}, []byte(`{"slot":"r/1999/03/01HR7","value":"v","key":"k"}`+"\n")))
 	finished, stopped := startTarget(t), startTarget(t)
 	finished.undated = admin.RetireUndated
 	state, err := finished.restore(f, false)
@@ -137,7 +137,7 @@ func TestARunAfterOneThatLeftOutUndatedNamesLoadsThemOrFails(t *testing.T) {
 	stopped.decide("1", "v")
 	_, err = stopped.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreLoading, Source: state.Source, Loaded: state.Loaded})
 	must(t, err)
-	must(t, w.append(header{Reach: []Reach{{step, []byte{1}, true}}, place: w.latest().place}, nil))
+	must(t, w.append(t.Context(), header{additions: additions{Reach: []Reach{{step, []byte{1}, true}}}, place: w.latest().place}, nil))
 	_, err = stopped.restore(f, false)
 	must(t, err)
 	stopped.expect("1=v r/1999/03/01HR7=v sealed:r/")

@@ -79,8 +79,8 @@ func TestADamagedBackupIsRestoredOnlyOnRequestAndALaterRunAddsTheRest(t *testing
 	old, c := ticking{start: time.Now()}, startTarget(t)
 	f, _ := memFolder(t)
 	w := old.fill(t, f, 5)
-	must(t, w.append(header{Retired: prefixes("1"), Sealed: prefixes("3"), place: w.latest().place}, nil))
-	must(t, f.FS.Rename(f.path(w.chain[2].name()), "/aside"))
+	must(t, w.append(t.Context(), header{additions: additions{Retired: prefixes("1"), Sealed: prefixes("3")}, place: w.latest().place}, nil))
+	must(t, f.disk().Rename(f.path(w.chain[2].name()), "/aside"))
 	_, err := c.restore(f, false)
 	c.expectNotWhole(err, ErrDamaged)
 
@@ -90,7 +90,7 @@ func TestADamagedBackupIsRestoredOnlyOnRequestAndALaterRunAddsTheRest(t *testing
 	}
 	c.expect("2=v 4=v 5=v")
 
-	must(t, f.FS.Rename("/aside", f.path(w.chain[2].name())))
+	must(t, f.disk().Rename("/aside", f.path(w.chain[2].name())))
 	state, err = c.restore(f, false)
 	if must(t, err); state.Complete != Stamp(w.chain[4].Complete) || !slices.Equal(c.progress, []int{2, 5}) {
 		t.Error(state, c.progress)
@@ -102,7 +102,7 @@ func TestASlotWithTwoDecisionsHoldsUpEveryRunUntilAnOperatorHasActed(t *testing.
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 3)
-	must(t, w.append(header{Conflicts: []admin.Conflict{{Slot: "1"}}, place: w.latest().place}, nil))
+	must(t, w.append(t.Context(), header{additions: additions{Conflicts: []admin.Conflict{{Slot: "1"}}}, place: w.latest().place}, nil))
 	_, err := c.restore(f, false)
 	c.expectNotWhole(err, ErrConflict)
 
@@ -131,11 +131,11 @@ func TestALaterRunSkipsWhatWasLoadedAndNoMore(t *testing.T) {
 	w := ticking{}.fill(t, f, 70)
 	ticking{}.fill(t, other, 70)
 	inParts, another := verified(f), verified(other)
-	must(t, w.merge(t.Context()))
+	must(t, w.merge(t.Context(), t.Context()))
 	merged := verified(f)
 	for done := range 71 {
 		skipped := func(first, second Report) int {
-			l := loading{Restore: Restore{Progress: func(int) {}}, report: first}
+			l := loading{Restore: Restore{Progress: func(int) {}}, report: first, tables: new(tableLoad)}
 			l.advance(done)
 			return (&loading{report: second, state: l.state}).loadedBefore()
 		}
@@ -150,7 +150,7 @@ func TestALogIsRetiredOnlyAsAWholeBeforeTheOpeningAndThenNotBridged(t *testing.T
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
 	for _, slot := range []string{"last/once/17", "whole/once/17"} {
-		must(t, w.append(header{Decisions: 1, place: w.latest().place}, fmt.Appendf(nil, `{"slot":%q,"value":"once/2 result","key":"k"}`+"\n", slot)))
+		must(t, w.append(t.Context(), header{Decisions: 1, place: w.latest().place}, fmt.Appendf(nil, `{"slot":%q,"value":"once/2 result","key":"k"}`+"\n", slot)))
 	}
 	_, err := c.restore(f, false)
 	must(t, err)
@@ -167,8 +167,8 @@ func TestALogWhoseLastSlotWasRetiredBeforeTheBackupIsBridged(t *testing.T) {
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
-	must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"last/once/16","value":"once/2 claim","key":"k"}`+"\n")))
-	must(t, w.append(header{Retired: slices.Concat(prefixes("fee/once/2025"), prefixes("last/once/17"), prefixes("whole/")), place: w.latest().place}, nil))
+	must(t, w.append(t.Context(), header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"last/once/16","value":"once/2 claim","key":"k"}`+"\n")))
+	must(t, w.append(t.Context(), header{additions: additions{Retired: slices.Concat(prefixes("fee/once/2025"), prefixes("last/once/17"), prefixes("whole/"))}, place: w.latest().place}, nil))
 	_, err := c.restore(f, false)
 	must(t, err)
 	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
@@ -181,7 +181,7 @@ func TestTheOldLinesOfAFolderAreDoubtedOnceItsClusterSaysThatItRanWithoutTLS(t *
 		c, source := startTarget(t), ticking{start: time.Now().Add(time.Hour)}
 		f, _ := memFolder(t)
 		w := source.fill(t, f, 1)
-		must(t, w.append(header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"old","value":"v","owner":"billing","key":"7","joined":true}`+"\n")))
+		must(t, w.append(t.Context(), header{Decisions: 1, place: w.latest().place}, []byte(`{"slot":"old","value":"v","owner":"billing","key":"7","joined":true}`+"\n")))
 		for _, says := range []bool{plain, false} { // a node of release 0.2.0 says nothing
 			source.books = func() admin.Books { return admin.Books{PlainText: says} }
 			must(t, Backup{Folder: f, Source: source.source(), UntilComplete: true, Saved: func(time.Time, int) {}, Waiting: func(string) {}}.Run(t.Context()))
@@ -201,16 +201,16 @@ func TestARestoreBridgesNoGapThatALaterRunOrAnImportMayFill(t *testing.T) {
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
 	add := func(slot, value string, sealed ...stream.Span) {
-		must(t, w.append(header{Decisions: 1, Sealed: sealed, place: w.latest().place}, fmt.Appendf(nil, `{"slot":%q,"value":%q,"key":"k"}`+"\n", slot, value)))
+		must(t, w.append(t.Context(), header{additions: additions{Sealed: sealed}, Decisions: 1, place: w.latest().place}, fmt.Appendf(nil, `{"slot":%q,"value":%q,"key":"k"}`+"\n", slot, value)))
 	}
 	add("sealed/once/17", result, prefixes("sealed/")...)
 	add("mended/once/1", claim)
 	for _, name := range []string{"mended", "imported", "opened"} {
 		add(name+"/once/17", result)
 	}
-	must(t, f.FS.Rename(f.path(w.chain[2].name()), "/aside"))
+	must(t, f.disk().Rename(f.path(w.chain[2].name()), "/aside"))
 	_, err := c.restore(f, true)
-	must(t, errors.Join(err, f.FS.Rename("/aside", f.path(w.chain[2].name()))))
+	must(t, errors.Join(err, f.disk().Rename("/aside", f.path(w.chain[2].name()))))
 	_, err = c.restore(f, false)
 	must(t, err)
 	c.decide("imported/once/1", claim)
@@ -227,7 +227,7 @@ func TestTheDecisionToKeepCanBeImportedAsARestorePrintsIt(t *testing.T) {
 	kept := fmt.Sprintf(`"value":"%s amount=12500000","owner":"app","key":"k1"`, strings.Repeat("x", 100))
 	var conflict admin.Conflict
 	must(t, json.Unmarshal([]byte(`{"slot":"1","conflicting_decisions":[{"id":"a",`+kept+`},{"id":"b","value_base64":"/w==","key":"k2"}]}`), &conflict))
-	must(t, w.append(header{Conflicts: []admin.Conflict{conflict}, place: w.latest().place}, nil))
+	must(t, w.append(t.Context(), header{additions: additions{Conflicts: []admin.Conflict{conflict}}, place: w.latest().place}, nil))
 	_, err := c.restore(f, false)
 	c.expectNotWhole(err, ErrConflict)
 	var printed []paxos.Proposal

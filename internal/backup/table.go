@@ -13,7 +13,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -83,18 +82,6 @@ func (w winner) decision(owner string) admin.Decision {
 	}
 	return d
 }
-
-// The options are valid. A piece has a checksum of its own.
-var (
-	packer = sync.OnceValue(func() *zstd.Encoder {
-		z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
-		return z
-	})
-	unpacker = sync.OnceValue(func() *zstd.Decoder {
-		z, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxPieceBytes))
-		return z
-	})
-)
 
 // tablesAtOnce keeps every core at work while some tables wait for a node or for the storage.
 func tablesAtOnce() int { return min(4*runtime.GOMAXPROCS(0), 64) }
@@ -184,6 +171,7 @@ type tableReader struct {
 	table  *table
 	file   io.ReadCloser
 	in     *bufio.Reader
+	zstd   *zstd.Decoder
 
 	pieces, decisions int
 	stored, entries   []byte
@@ -196,6 +184,7 @@ func (f Folder) openTable(ctx context.Context, t *table) *tableReader {
 	if t.Data != "" {
 		if r.file, r.err = f.open(ctx, t.Data); r.err == nil {
 			r.in = bufio.NewReader(r.file)
+			r.zstd, r.err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxPieceBytes))
 		}
 	}
 	return r
@@ -240,7 +229,7 @@ func (r *tableReader) nextPiece() (err error) {
 	}
 	packed, err := r.folder.decrypt(r.table.Encrypted, r.stored)
 	if err == nil {
-		r.entries, err = unpacker().DecodeAll(packed, r.entries[:0])
+		r.entries, err = r.zstd.DecodeAll(packed, r.entries[:0])
 	}
 	if err == nil {
 		r.Sorted = codec.ReadSorted(r.entries)

@@ -36,7 +36,7 @@ func CheckWhole(span seal.Span, held Held) error {
 	look := func(slot string, isFar bool) {
 		looking.Go(func() error {
 			found, err := held(slot)
-			if slices.ContainsFunc(found, func(p paxos.Proposal) bool { return isFar && isOnceRecord(p) || p.Key == BridgeKey }) {
+			if slices.ContainsFunc(found, func(p paxos.Proposal) bool { return isFar && IsRecord(p) || p.Key == BridgeKey }) {
 				return fmt.Errorf("to retire %v would cut the records that once keeps under %q, so that %w", span, log, ErrCut)
 			}
 			return err

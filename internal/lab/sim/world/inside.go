@@ -131,7 +131,14 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 	case "Table.count":
 		m.recordIsShipped(*argument[*store.Table](args), *argument[string](args), *argument[[]byte](args))
 	case "Table.Ingest":
-		w.ingestBegins(m, *argument[*store.Table](args))
+		table := *argument[*store.Table](args)
+		if w.ingestBegins(m, table); table.Next == "" { // a restore's, of which no replica is told
+			after = func() {
+				if *argument[error](args) == nil {
+					w.noteIngested(m.receiverOf(table), table)
+				}
+			}
+		}
 	case "Replica.EndIngest":
 		w.tableIsIngested(w.shadows[*argument[*replica.Replica](args)], *argument[replica.Table](args))
 	case "Message.encode":

@@ -12,6 +12,7 @@
 //   - sources.go: a node dies while another copies from it
 //   - spares.go: two machines under one node's name
 //   - recovery.go: how the cluster goes on after those, under a new id
+//   - backups.go: a backup through the faults, and its restore into a new cluster
 //   - books.go: seals, retirements and retention rules
 //   - overload.go, cores.go: runs in which work takes time, and the nodes get too much of it
 //   - clients.go, feed.go, chains.go: what is asked, and watched
@@ -259,6 +260,7 @@ func (w *world) run() {
 	w.clients.spawn(func() { w.trickle(ctx) })
 	judgeFeed := w.consume()
 	judgeChain := w.useChain(ctx)
+	restore := w.backUp(ctx)
 	for _, round := range rounds {
 		if !w.play(round) {
 			return
@@ -270,8 +272,10 @@ func (w *world) run() {
 	w.checkTallies()
 	judgeFeed()
 	judgeChain()
-	if w.converge() && w.finale != nil {
+	if converged := w.converge(); converged && w.finale != nil {
 		w.finale()
+	} else if converged {
+		restore()
 	}
 }
 

@@ -50,19 +50,23 @@ func (s *shadow) onDisk(slot string) paxos.Record {
 	return s.records[slot]
 }
 
-// tableIsIngested requires that the table met no record. From then on its own count as flushed.
+// tableIsIngested is for a table that a replica is told of.
 func (w *world) tableIsIngested(s *shadow, ingested replica.Table) {
-	for table, entries := range s.shipped {
-		if table.Table != ingested {
-			continue // it was given up
+	for table := range s.shipped {
+		if table.Table == ingested { // any other was given up
+			w.noteIngested(s, table)
+			break
 		}
-		for _, e := range entries {
-			was := s.records[e.Slot]
-			w.judge(history.Remembers, was == paxos.Record{}, e.Slot, "node %s ingests %+v where it holds %+v", s.machine.name, e.Record, was)
-			s.records[e.Slot] = e.Record
-		}
-		s.takeMarkers(s.markers)
-		break
 	}
 	s.shipped = nil
+}
+
+// noteIngested requires that the table met no record. From then on its own count as flushed.
+func (w *world) noteIngested(s *shadow, table *store.Table) {
+	for _, e := range s.shipped[table] {
+		was := s.records[e.Slot]
+		w.judge(history.Remembers, was == paxos.Record{}, e.Slot, "node %s ingests %+v where it holds %+v", s.machine.name, e.Record, was)
+		s.records[e.Slot] = e.Record
+	}
+	s.takeMarkers(s.markers)
 }
