@@ -34,7 +34,7 @@ func BenchmarkTables(b *testing.B) {
 		began, busy := time.Now(), make([]time.Duration, sets)
 		for share := range sets {
 			copies.Go(func() error {
-				cmd := s.command(append(args[:len(args):len(args)], "--timeout", "1m", "--share", fmt.Sprint(share+1, "/", sets), dir)...)
+				cmd := s.command(append(args[:len(args):len(args)], "--share", fmt.Sprint(share+1, "/", sets), dir)...)
 				if out, err := cmd.CombinedOutput(); err != nil {
 					return fmt.Errorf("%w: %s", err, out)
 				}
@@ -64,7 +64,7 @@ func BenchmarkTables(b *testing.B) {
 	b.ReportMetric(float64(records)/time.Since(began).Seconds(), "verified/s")
 	b.ReportMetric(float64(report.Bytes)/float64(records), "bytes/slot")
 	dir += "-again"
-	site.run(0, "backup", "--until-complete", "--timeout", "1m", dir)
+	site.run(0, "backup", "--until-complete", dir)
 	if again, err := backup.At(dir).Status(b.Context()); err != nil || report.Decisions != records || again.Decisions != records {
 		b.Errorf("of %d records, the backup has %d, and the restored cluster %d: %v", records, report.Decisions, again.Decisions, err)
 	}

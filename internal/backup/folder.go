@@ -49,7 +49,10 @@ type file struct {
 
 func (f Folder) open(ctx context.Context, name string) (*file, error) {
 	opened, err := f.Get(ctx, name)
-	return &file{ReadCloser: opened, ctx: ctx, folder: f}, f.judge(ctx, err)
+	if err != nil {
+		return nil, f.judge(ctx, err)
+	}
+	return &file{ReadCloser: opened, ctx: ctx, folder: f}, nil
 }
 
 func (f *file) Read(p []byte) (n int, err error) {
