@@ -906,6 +906,61 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/restore/tables:
+    get:
+      operationId: loadedTables
+      summary: How far a restore has come with a backup's tables
+      parameters:
+        - {name: tables, in: query, description: Their name., schema: {type: string}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: The furthest progress of each group.
+          content:
+            application/json:
+              schema: {type: object}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    post:
+      operationId: loadTable
+      summary: Load up to 8 MiB of one group's decisions into a closed cluster
+      description: Only `verdict restore` sends this, and its body may change with any release. It is safe to repeat.
+      parameters:
+        - {name: group, in: query, required: true, description: From 0., schema: {type: integer}}
+        - {name: progress, in: query, description: What to note once they are durable., schema: {type: string}}
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: A majority holds them, but for the slots in `conflicts`.
+          content:
+            application/json:
+              schema: {type: object}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/table:
+    get:
+      operationId: tablePiece
+      summary: A piece of one group's decisions, from a majority
+      description: Only `verdict backup` asks for this, and its form may change with any release. Programs should use `/v1/export`.
+      parameters:
+        - {name: group, in: query, required: true, description: From 0., schema: {type: integer}}
+        - {name: after, in: query, description: The slot that the piece before has named., schema: {type: string}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: The slot after which to go on, and the records.
+          content:
+            application/octet-stream: {}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/conflicts:
     get:
       operationId: conflicts
