@@ -169,7 +169,7 @@ type tableReader struct {
 	codec.Sorted
 	folder Folder
 	table  *table
-	file   io.ReadCloser
+	file   *file
 	in     *bufio.Reader
 	zstd   *zstd.Decoder
 
