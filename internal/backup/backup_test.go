@@ -126,7 +126,7 @@ func (c ticking) expectWhole(t *testing.T, f Folder) Report {
 func TestABackupGoesOnAfterALossOfPowerAtAnyOperation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := ticking{start: time.Now()}
-		f, disk := memFolder(t)
+		_, disk := memFolder(t)
 		for lostAt := range int64(45) {
 			var operations, told atomic.Int64
 			var left *vfs.MemFS
@@ -139,9 +139,9 @@ func TestABackupGoesOnAfterALossOfPowerAtAnyOperation(t *testing.T) {
 				return nil
 			}))
 			must(t, c.backUp(t, on(dying), 3500*time.Millisecond, func(complete time.Time) { told.Store(complete.UnixMilli()) }))
-			disk, f = left, on(left)
+			disk = left
 			must(t, disk.MkdirAll(dir, 0o700)) // as Lock does
-			if r := c.expectWhole(t, f); c.decidedBy(r.Complete) < c.decidedBy(owed) {
+			if r := c.expectWhole(t, on(disk)); c.decidedBy(r.Complete) < c.decidedBy(owed) {
 				t.Fatalf("it had reported %v, and is left with: %v", owed, r)
 			}
 		}

@@ -322,7 +322,7 @@ func TestAResumedRestoreDoesNotCheckItsSegmentsAgain(t *testing.T) {
 }
 
 func newKeys(t *testing.T) (public, private archive.Keys) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	must(t, err)
 	path := filepath.Join(t.TempDir(), "key")
 	must(t, os.WriteFile(path, []byte(identity.String()), 0o600))

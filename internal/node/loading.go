@@ -67,7 +67,8 @@ func (rd *RecordReader) Load(ctx context.Context, group uint32, decisions []byte
 			fmt.Fprintf(&failures, "; node %s: %v", rd.nameOf(got.From), err)
 		} else if attestations = append(attestations, attestation); !durable && replica.Conclusive(attestations) {
 			durable = true
-			defer time.AfterFunc(time.Since(began)+stragglerPatience, cancel).Stop()
+			late := time.AfterFunc(time.Since(began)+stragglerPatience, cancel)
+			defer late.Stop()
 		}
 	}
 	if !durable {
