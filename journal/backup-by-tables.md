@@ -1,0 +1,67 @@
+# Backup and restore by tables
+
+**A backup begins with a sorted table of each group, read from a majority. A restore writes those to the replicas' disks, with no ballot.**
+
+## The problem
+
+The [first backup](continuous-backup.md) took everything from the feed, one group after another and as JSON, at about 200,000 slots a second. A restore proposed each slot,
+at 50,000 a second in all. For 25 billion slots that is over a day, and almost six. A resumed restore first verified everything again.
+
+## Options
+
+Only the last of each was built.
+
+| to save | why not, or why |
+|---|---|
+| Nodes upload their own table files | Every node would hold keys to the archive, and a folder on the operator's machine would stop working. The files mix groups, and hold votes. |
+| One replica's shipment | It may lack a decision that a client was told, or hold only a vote for it. |
+| The shipments of a majority, all stored | Three times the bytes, and a vote can only be resolved while the cluster runs. |
+| **A node merges the encoded records of a majority** | Nearly all are equal, and are only compared. The rest are read, as in a listing. |
+
+| to restore | why not, or why |
+|---|---|
+| Write the stores while the nodes are stopped | It needs access to every machine, and a second way to found a cluster. |
+| Load one replica, and let the others copy | A replica that votes copies by pages, at 140,000 a second. |
+| **Each replica ingests the same table while it votes** | The core does not change. To it the range is unreadable for a moment, and then holds decisions. |
+
+## Why nothing is lost
+
+The backup makes a cursor "from now" durable, and only then reads the tables. So a decision is in its table, or follows that cursor. A table leaves out a retired slot only if
+a whole majority has the marker, and only a watch that began after the last table may state a time. That watch has therefore given the marker.
+
+A decision without a ballot is safe only if nothing else can be chosen for its slot. Clients are shut out, and imports are refused while the map says that tables are loading.
+Earlier imports and seals are found by reading a majority first, and those slots are proposed instead. A load counts once a majority has it, by attestations that are taken after the write.
+One window is left: an import that is under way at the moment when the tables begin, for a slot that they have with another value. That can leave the slot with two decisions, which the cluster then refuses.
+
+Replicas do not copy from each other during the loading. Each would see its peers a table ahead, and fill that range by pages.
+
+## Another number of groups
+
+A slot keeps its hash modulo the greatest common divisor of the two numbers. The command merges the old tables of one such remainder, and deals the slots out in order.
+So every new group still gets one sorted stream. To split each table by itself would have left a group with hundreds of overlapping runs, which are never merged.
+Shares divide the new groups, so with coprime numbers each copy of the command reads all tables.
+
+## A bucket, and a public key
+
+A bucket has no lock and no rename. A segment's name therefore no longer has its checksum, but a hash of the segment that it follows, and the checksum is at its end. Two writers ask for the same name, and one gets it.
+A claim before each segment was the alternative, but after a crash nobody could tell whether the claimant still ran.
+
+The writer has no private key, and must still resume and merge. Headers stay readable, and the parts of them that name slots are encrypted by themselves. A cursor could name the slot
+at which a catch-up stood, so such places are dropped from it. For the same reason a table is resumed as a whole: its place would be a name.
+
+## Figures
+
+FIGURES
+
+## Tests
+
+In a quarter of its seeds the simulator backs up through the faults, and restores into a cluster of another shape, with faults again. Four planted bugs were each found:
+a table that overwrites held records (seed 18), a load that ends at one replica (40), a resumed restore that skips one decision (128), and a table that leaves votes out (568).
+
+**A wrong guess:** that large requests could all be sent at once. In the simulator a load that took longer than its timeout was sent again for ever. An operator's slow link would do the same, so the number and size of
+the requests now begin small, and follow their duration.
+
+## What is left
+
+Segments are still restored through Paxos. They are in no order, so as tables they would overlap everything. A backup that has run since the cluster was empty therefore gains nothing, and the manual says to begin a new one regularly.
+The command could do that by itself, with a second set of tables in the same folder. A resumed restore also still reads the segments that it has loaded, for their logs of `once`, though it does not parse them.
