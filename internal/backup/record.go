@@ -116,9 +116,8 @@ func (b Backup) Run(ctx context.Context) error {
 		}
 		return err
 	}
-	writing, stopWriting := context.WithCancel(context.WithoutCancel(ctx))
+	writing, stopWriting := outlasting(ctx)
 	defer stopWriting()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastWrites, stopWriting) })()
 	w, err := openWriter(ctx, b.Folder, b.Cluster, b.EncryptTo)
 	if err != nil {
 		return err
@@ -170,12 +169,22 @@ func (b Backup) Run(ctx context.Context) error {
 			return prune()
 		})
 	})
-	if err := cmp.Or(all.Wait(), r.flush()); err != nil {
+	err = all.Wait()
+	r.writing, stopWriting = outlasting(ctx) // anew, since a slow read may have used up that time
+	defer stopWriting()
+	if err := cmp.Or(err, r.flush()); err != nil {
 		return err
 	} else if b.UntilComplete && !r.caughtUp {
 		return ErrStopped
 	}
-	return cmp.Or(w.merge(ctx, writing), w.audit(writing)) // a short run has had no time to merge
+	return cmp.Or(w.merge(ctx, r.writing), w.audit(r.writing)) // a short run has had no time to merge
+}
+
+// outlasting returns a context that ends lastWrites after ctx, or after the call if that is later.
+func outlasting(ctx context.Context) (context.Context, func()) {
+	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(lastWrites, cancel) })
+	return later, func() { stop(); cancel() }
 }
 
 // addTables waits for the first segment, whose cursor must be older than every table.

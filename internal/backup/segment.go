@@ -219,8 +219,10 @@ func (f Folder) read(ctx context.Context, s *segment, body func(members *bufio.R
 	var start bytes.Buffer // the header, and what was read ahead of it
 	in := bufio.NewReader(io.TeeReader(file, &start))
 	h, err := readHeader(in)
-	if err != nil {
-		return cmp.Or(file.failure, err)
+	if h.Format > format {
+		return fmt.Errorf("it has format %d, and this release reads format %d; upgrade verdict", h.Format, format)
+	} else if err != nil {
+		return cmp.Or(file.failure, errChecksum)
 	}
 	sum, headerBytes := sha256.New(), start.Len()-in.Buffered()
 	left := s.size - int64(headerBytes)
@@ -269,9 +271,6 @@ func readHeader(in *bufio.Reader) (h header, _ error) {
 	line, err := io.ReadAll(z)
 	if err == nil {
 		err = json.Unmarshal(line, &h)
-	}
-	if h.Format > format {
-		return header{}, fmt.Errorf("it has format %d, and this release reads format %d; upgrade verdict", h.Format, format)
 	}
 	return h, err
 }
