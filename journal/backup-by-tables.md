@@ -51,7 +51,19 @@ at which a catch-up stood, so such places are dropped from it. For the same reas
 
 ## Figures
 
-FIGURES
+`BenchmarkTables` in `test/`, with TLS, 20 groups and one copy of the command for each set of five nodes, and no other load. These are single runs on one quiet machine
+(AMD EPYC, 32 cores), whose one disk all nodes and the folder shared. The sources were in the page cache. A full record has 95 bytes, and a tiny one 15.
+
+| records a node | sets | cores a node | million saved a second | restored | the command's µs for each: saving; restoring |
+|---|--:|--:|--:|--:|---|
+| 100 million tiny | 1 | 4 | 17.6 | 4.3 | 0.38; 0.17 |
+| 15 million full | 1 | 4 | 4.8 | **0.89** | 1.53; 0.65 |
+| 15 million tiny, into 21 groups | 1 | 4 | 13.4 | 2.6 | 0.39; 0.24 |
+| 15 million tiny | 1 | 2 | 9.2 | 2.4 | 0.38; 0.19 |
+| 15 million tiny | 2 | 2 | 11.3 | 3.5 | 0.44; 0.21 |
+
+The goal was a million a second for each set. The restore of full records misses it. Its five nodes then write 420 MB a second to the one disk, which is the likely limit, but we did not show that.
+A second set added 44% to the restore and 23% to the backup. Separate machines, a bucket's speed and the cost to callers were not measured. A full record took 39 bytes in the backup.
 
 ## Tests
 

@@ -259,11 +259,15 @@ func TestATableOverwritesNeitherAnImportNorASeal(t *testing.T) {
 	_, err := c.restore(f, false)
 	c.expectNotWhole(err, ErrConflict)
 
-	localtest.Apply(t, nodes, "kill", 2) // so that one replica sees nothing in the table's way
 	c.decide("twice", "chosen")
-	c.decide("private/3", "mistaken")
 	c.decide("private/4", "confidential 4")
 	must(t, c.ApplyNote(t.Context(), admin.Note{Sealed: &prefixes("private/5")[0]}))
+	// One replica misses an import, and does not copy it while the cluster takes tables. It sees nothing in the table's way.
+	loading := topology.Restore{Stage: topology.RestoreLoading, Source: "old", Loaded: topology.LoadingTables}
+	localtest.Apply(t, nodes, "kill", 2)
+	c.decide("private/3", "mistaken")
+	_, err = c.SetRestore(t.Context(), loading)
+	must(t, err)
 	localtest.StartAll(t, nodes)
 	for range 2 {
 		_, err = c.restore(f, false)
@@ -484,6 +488,30 @@ func TestAFileThatCannotBeFetchedIsNotCalledDamaged(t *testing.T) {
 			if r, err := (Folder{Archive: unreachable{f.Archive, o.Name}}).Verify(t.Context()); err == nil {
 				t.Error(o.Name, r)
 			}
+		}
+	})
+}
+
+func TestABackupEndsOverALinkThatIsTooSlowForAllItsRequestsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTabled(40, 400)
+		f, _ := memFolder(t)
+		b, sharing, timeouts := c.backup(f), new(atomic.Int64), new(atomic.Int64)
+		b.TablePiece = func(ctx context.Context, group uint32, after string) ([]byte, string, error) {
+			sharing.Add(1)
+			defer sharing.Add(-1)
+			for sent, began := 0.0, time.Now(); sent < 15; sent += 1 / float64(sharing.Load()) { // 1.5 s if it is alone
+				if time.Sleep(100 * time.Millisecond); time.Since(began) > 5*time.Second {
+					timeouts.Add(1)
+					return nil, "", admin.UnavailableError{}
+				}
+			}
+			return c.piece(ctx, group, after)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		if err := b.Run(ctx); err != nil || timeouts.Load() > 0 {
+			t.Error(timeouts.Load(), err)
 		}
 	})
 }
