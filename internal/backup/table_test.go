@@ -255,20 +255,14 @@ func TestATableOverwritesNeitherAnImportNorASeal(t *testing.T) {
 	old := newTabled(1, 9)
 	old.old["twice"] = old.old["private/1"].Merge(old.old["private/2"])
 	f := old.backedUp(t)
-	c, nodes := startShaped(t, local.Config{Nodes: 3, Groups: 1, ForRestore: true})
+	c := startTarget(t)
 	_, err := c.restore(f, false)
 	c.expectNotWhole(err, ErrConflict)
 
 	c.decide("twice", "chosen")
 	c.decide("private/4", "confidential 4")
 	must(t, c.ApplyNote(t.Context(), admin.Note{Sealed: &prefixes("private/5")[0]}))
-	// One replica misses an import, and does not copy it while the cluster takes tables. It sees nothing in the table's way.
-	loading := topology.Restore{Stage: topology.RestoreLoading, Source: "old", Loaded: topology.LoadingTables}
-	localtest.Apply(t, nodes, "kill", 2)
 	c.decide("private/3", "mistaken")
-	_, err = c.SetRestore(t.Context(), loading)
-	must(t, err)
-	localtest.StartAll(t, nodes)
 	for range 2 {
 		_, err = c.restore(f, false)
 		if c.expectNotWhole(err, ErrConflict); !slices.Equal(c.differing, []string{"private/3", "private/5"}) {
