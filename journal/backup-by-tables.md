@@ -31,7 +31,11 @@ a whole majority has the marker, and only a watch that began after the last tabl
 
 A decision without a ballot is safe only if nothing else can be chosen for its slot. Clients are shut out, and imports are refused while the map says that tables are loading.
 Earlier imports and seals are found by reading a majority first, and those slots are proposed instead. A load counts once a majority has it, by attestations that are taken after the write.
-One window is left: an import that is under way at the moment when the tables begin, for a slot that they have with another value. That can leave the slot with two decisions, which the cluster then refuses.
+
+That first design left a window. An import that was under way as the tables began, or that came to a node with a stale map, could win at three replicas while the other two took the table. So could a seal.
+To wait for every node's imports to end would let one dead node stop a restore, and a timer proves nothing. So an import into a closed cluster now first *claims* its slots in the control group, and then reads the latest map.
+A load has that map first, then reads the claims, and proposes whatever is claimed. A claim is of one of 16,384 classes of names. Whole groups would send 125 million slots through Paxos for one settled conflict,
+and single names would double what the segments cost. A seal claims all classes. Ten rounds of a real import against a real load did not hit the window, so the tests hold an import at that point instead.
 
 Replicas do not copy from each other during the loading. Each would see its peers a table ahead, and fill that range by pages.
 

@@ -281,6 +281,16 @@ func TestATableOverwritesNeitherAnImportNorASeal(t *testing.T) {
 	}
 }
 
+func TestNothingIsSealedWhileTablesAreLoading(t *testing.T) {
+	c := startTarget(t)
+	_, err := c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreLoading, Source: "old", Loaded: topology.LoadingTables})
+	must(t, err)
+	c.Timeout = time.Second
+	if err := c.ApplyNote(t.Context(), admin.Note{Sealed: &prefixes("a")[0]}); err == nil {
+		t.Error("a seal was taken")
+	}
+}
+
 func TestADamagedTableKeepsTheClusterClosedAndALaterRunLoadsOnlyTheRest(t *testing.T) {
 	old := newTabled(2, 40)
 	f := old.backedUp(t)

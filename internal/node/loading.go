@@ -18,9 +18,10 @@ import (
 )
 
 // A restore writes decisions to the replicas as tables, with no ballot. That is safe only for a slot for which nothing else can be
-// chosen. The cluster is closed to clients, and takes no import while it takes tables. But it may hold earlier imports and seals.
-// So a majority is read first, and any slot of which it has a trace is left for the caller to propose. Each replica looks again
-// as it writes (host/restoring.go). The rest are restored once they are durable on a majority, where every later ballot meets them.
+// chosen. The cluster is closed to clients, and begins no import or seal while it takes tables. But earlier ones may have ended, or
+// be under way. So a slot is left for the caller to propose if it has been claimed (books/claims.go), or a majority has a trace of
+// it: earlier releases made no claims, and a recovery forgets them. Each replica looks again as it writes (host/restoring.go).
+// The rest are restored once they are durable on a majority, where every later ballot meets them.
 
 const (
 	topicLoad, topicLoadPart = "load", "load-part"
@@ -78,10 +79,15 @@ func (rd *RecordReader) Load(ctx context.Context, group uint32, decisions []byte
 	return slices.Compact(others), nil
 }
 
-// withoutTraces sets apart the slots for which some replica of a majority holds anything but the same decision, or a seal.
+// withoutTraces sets apart the slots for which some replica of a majority holds anything but the same decision, or a seal, and
+// those that are claimed and not yet decided.
 func (rd *RecordReader) withoutTraces(ctx context.Context, group uint32, decisions []byte) (rest []byte, others []string, _ error) {
+	claims, err := rd.node.books.Claims(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	var markers *seal.Markers
-	traced := map[string]bool{}
+	traced, settled := map[string]bool{}, map[string]bool{}
 	in := codec.ReadSorted(decisions)
 	for in.Next(); in.Record != nil; {
 		excerpts, err := rd.gatherSorted(ctx, group, in.Slot)
@@ -92,6 +98,8 @@ func (rd *RecordReader) withoutTraces(ctx context.Context, group uint32, decisio
 			for in.Record != nil && in.Slot <= slot {
 				if in.Slot == slot && !allAre(records, in.Record) {
 					traced[in.Slot] = true
+				} else if in.Slot == slot && len(records) == len(excerpts) && claims.Cover(slot) {
+					settled[in.Slot] = true
 				}
 				in.Next()
 			}
@@ -107,11 +115,12 @@ func (rd *RecordReader) withoutTraces(ctx context.Context, group uint32, decisio
 			break
 		}
 	}
-	if len(traced) == 0 && markers.Len() == markers.Retired().Len() {
+	if len(claims)+len(traced) == 0 && markers.Len() == markers.Retired().Len() {
 		return decisions, nil, nil
 	}
 	for in := codec.ReadSorted(decisions); in.Next(); {
-		if stage := markers.Stage(in.Slot); traced[in.Slot] || stage == seal.Closed || stage == seal.Sealed {
+		contested := traced[in.Slot] || claims.Cover(in.Slot) && !settled[in.Slot]
+		if stage := markers.Stage(in.Slot); contested || stage == seal.Closed || stage == seal.Sealed {
 			others = append(others, in.Slot)
 		} else {
 			rest = codec.AppendEntry(rest, in.Slot, in.Record)

@@ -69,7 +69,9 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 	case order.Retire: // an order that deletes nothing may restore the marker of an earlier release
 		err = admin.CheckWhole(r.Context(), a.node, order.Span.Span)
 	case !retire:
-		err = a.gate.gaps.BridgeAll(r.Context(), order.Span.Span)
+		if err = a.node.Books().ClaimAll(r.Context()); err == nil {
+			err = a.gate.gaps.BridgeAll(r.Context(), order.Span.Span)
+		}
 	}
 	if err != nil {
 		return nil, err

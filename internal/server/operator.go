@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -255,9 +256,6 @@ func decodeImport(body []byte) (decisions []admin.Decision, _ *problem.Problem) 
 
 func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 	decisions, keys, p := readImport(r)
-	if len(decisions) > 0 && a.node.Map().Restore.TakesTables() {
-		p = errTakesTables
-	}
 	if p != nil {
 		p.ServeHTTP(w, r)
 		return
@@ -281,7 +279,10 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 		}
 		bySlot[d.Slot] = append(bySlot[d.Slot], i)
 	}
-	if p := a.checkImportedChains(ctx, decisions); p != nil {
+	if err := a.node.Books().Claim(ctx, maps.Keys(bySlot)); err != nil {
+		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
+		return
+	} else if p := a.checkImportedChains(ctx, decisions); p != nil {
 		p.ServeHTTP(w, r)
 		return
 	}

@@ -20,8 +20,6 @@ import (
 
 // The routes by which a backup reads tables, and a restore loads them.
 
-var errTakesTables = problem.Unavailable.Because("a restore is loading tables, so nothing was proposed: import once it has ended. If 'verdict restore' has stopped, run it again")
-
 func (a *api) serveTablePiece(w http.ResponseWriter, r *http.Request) {
 	group, ok := a.groupOf(w, r)
 	if !ok {

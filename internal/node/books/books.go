@@ -8,6 +8,7 @@
 //   - retention.go: the rules, and their watermarks
 //   - steps.go: retiring what the rules make due, and finishing a step that was cut short
 //   - full.go: how a retirement reaches a node whose disk is full
+//   - claims.go: how imports and seals keep clear of a restore's tables
 //   - report.go: what the status shows
 //
 // The ledger is in slots of the control group, and not in the map, which every node holds and spreads. Markers reach a
@@ -68,6 +69,7 @@ type Keeper struct {
 	space      space
 	watermarks watermarks
 	overdue    atomic.Int64 // the questions of lastPatience that it is answering
+	claimed    sync.Map     // the classes that this node has claimed
 
 	mu     sync.Mutex
 	ledger Ledger // the newest known

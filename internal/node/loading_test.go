@@ -1,0 +1,96 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/store/codec"
+)
+
+func startClosed(t *testing.T) *cluster {
+	c := newCluster(t, 3, 1)
+	c.layout = c.layout.ForRestore()
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	return c
+}
+
+// takeTables returns once every node knows that the cluster takes tables.
+func (c *cluster) takeTables() {
+	c.eventually(func() error {
+		for _, m := range c.members {
+			if layout, err := m.Maps().LatestMap(c.t.Context()); err != nil {
+				return err
+			} else if !layout.Restore.TakesTables() {
+				loading := topology.Restore{Stage: topology.RestoreLoading, Source: "old", Loaded: topology.LoadingTables}
+				return fmt.Errorf("it takes no tables yet: %v", m.Maps().Propose(c.t.Context(), layout, topology.Decision{Restore: loading}))
+			}
+		}
+		return nil
+	})
+}
+
+// expectLoad loads the slots a, b and c, which must leave some to be proposed.
+func (c *cluster) expectLoad(left ...string) {
+	c.t.Helper()
+	var decisions []byte
+	for _, slot := range []string{"a", "b", "c"} {
+		decisions = codec.AppendEntry(decisions, slot, paxos.Decision(paxos.Proposal{Key: "k", Value: "restored"}).Append(nil))
+	}
+	var others []string
+	c.eventually(func() (err error) {
+		others, err = c.members[0].Records().Load(c.t.Context(), 0, decisions)
+		return err
+	})
+	if !slices.Equal(others, left) {
+		c.t.Errorf("the load leaves %q to be proposed, want %q", others, left)
+	}
+}
+
+func TestATableLeavesOutTheSlotOfAnImportThatIsUnderWay(t *testing.T) {
+	c := startClosed(t)
+	claim := func() error { return c.members[1].Books().Claim(t.Context(), slices.Values([]string{"b"})) }
+	c.eventually(claim)
+	c.takeTables()
+	c.expectLoad("b")
+	c.expect(1, propose("b", "other", "imported"), node.Won, "imported")
+	c.expect(2, read("c"), node.Decided, "restored")
+	c.eventually(func() error {
+		if err := claim(); err == nil {
+			t.Error("a slot that was claimed before may be imported while tables are loading")
+		} else if !errors.Is(err, books.ErrTakesTables) {
+			return err
+		}
+		return nil
+	})
+}
+
+func TestATableIsProposedIfASealMayBeUnderWay(t *testing.T) {
+	c := startClosed(t)
+	c.eventually(func() error { return c.members[1].Books().ClaimAll(t.Context()) })
+	c.takeTables()
+	c.expectLoad("a", "b", "c")
+}
+
+// Replicas do not copy from each other while they take tables, so the third sees nothing in the table's way.
+func TestAReplicaThatMissedAnUnclaimedDecisionIsNotLoadedWithAnother(t *testing.T) {
+	c := startClosed(t)
+	c.takeTables()
+	imported := codec.AppendEntry(nil, "b", paxos.Decision(paxos.Proposal{Key: "other", Value: "imported"}).Append(nil))
+	for _, m := range c.members[:2] {
+		c.eventually(func() error {
+			_, _, err := m.Replicas().Load(0, imported)
+			return err
+		})
+	}
+	c.expectLoad("b")
+	for at := range c.members {
+		c.expect(at, read("b"), node.Decided, "imported")
+	}
+}
