@@ -53,6 +53,8 @@ A claim before each segment was the alternative, but after a crash nobody could 
 The writer has no private key, and must still resume and merge. Headers stay readable, and the parts of them that name slots are encrypted by themselves. A cursor could name the slot
 at which a catch-up stood, so such places are dropped from it. For the same reason a table is resumed as a whole: its place would be a name.
 
+Only post-quantum keys are taken. We first took age's classic ones too, but it has deprecated them for files that must stay secret for years. That costs some 1.6 KB for each piece, and an `age-keygen` newer than Debian's.
+
 ## Figures
 
 `BenchmarkTables` in `test/`, with TLS, 20 groups and one copy of the command for each set of five nodes, and no other load. These are single runs on one quiet machine

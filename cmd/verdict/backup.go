@@ -49,7 +49,7 @@ Exit codes:
   1  ARCHIVE is in use, damaged, full, or of another cluster; or the right is lacking
   4  with --until-complete, stopped before that`,
 		Example: `  verdict backup /backups/verdict
-  verdict backup --encrypt-to age1... s3://backups/verdict
+  verdict backup --encrypt-to key.pub s3://backups/verdict
   verdict backup status --max-lag 1m /backups/verdict`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
@@ -61,7 +61,7 @@ Exit codes:
 	// unless something runs 'verdict backup status' on the far copy (journal/continuous-backup.md).
 	cmd.Flags().StringVar(&o.metrics, "metrics-listen", "", "serve /metrics, with the time up to which ARCHIVE is complete, on `HOST:PORT`")
 	// --encrypt-to gains no speed, and is off since it needs a key that somebody keeps. Give it unless the storage is guarded like the cluster.
-	cmd.Flags().StringArrayVar(&o.encryptTo, "encrypt-to", nil, "encrypt to a public `KEY` of age, or to those in a file; may be repeated")
+	cmd.Flags().StringArrayVar(&o.encryptTo, "encrypt-to", nil, "encrypt to a post-quantum public `KEY` of age, or to those in a file; may be repeated")
 	o.share.addTo(cmd)
 	o.addClusterFlags(cmd)
 	cmd.AddCommand(

@@ -26,7 +26,8 @@ type Keys struct {
 	identities []age.Identity
 }
 
-// ReadKeys takes public keys, each as "age1..." or as a file of them, and files of private keys as age-keygen writes them.
+// ReadKeys takes public keys, each as "age1pq1..." or as a file of them, and files of private keys as age-keygen writes them.
+// Classic public keys are refused: age has deprecated them, since a file that is kept for years may outlive their strength.
 func ReadKeys(recipients, identityFiles []string) (k Keys, _ error) {
 	for _, arg := range slices.Concat(recipients, identityFiles) {
 		if strings.Contains(strings.ToUpper(arg), "AGE-SECRET-KEY-") { // which no error may repeat
@@ -34,12 +35,12 @@ func ReadKeys(recipients, identityFiles []string) (k Keys, _ error) {
 		}
 	}
 	for _, arg := range recipients {
-		more, err := parseFile(arg, age.ParseRecipients)
+		more, err := parseFile(arg, age.ParsePostQuantumRecipients)
 		if err != nil && strings.HasPrefix(arg, "age1") {
-			more, err = age.ParseRecipients(strings.NewReader(arg))
+			more, err = age.ParsePostQuantumRecipients(strings.NewReader(arg))
 		}
 		if err != nil {
-			return Keys{}, fmt.Errorf("%s is no public key of age, and no file of them: %w", arg, err)
+			return Keys{}, fmt.Errorf("%.200s is no post-quantum public key of age, and no file of them: %w. Make one with 'go run filippo.io/age/cmd/age-keygen@v1.4.0'", arg, err)
 		}
 		k.recipients = append(k.recipients, more...)
 	}
@@ -50,8 +51,7 @@ func ReadKeys(recipients, identityFiles []string) (k Keys, _ error) {
 		}
 		k.identities = append(k.identities, more...)
 	}
-	_, err := k.Encrypt(io.Discard) // some kinds of key cannot be mixed
-	return k, err
+	return k, nil
 }
 
 func parseFile[Key any](path string, parse func(io.Reader) ([]Key, error)) ([]Key, error) {

@@ -46,7 +46,7 @@ func decrypt(keys archive.Keys, data []byte) ([]byte, error) {
 }
 
 func TestOnlyARecipientReadsAnEncryptedFile(t *testing.T) {
-	first, second, other := must(age.GenerateX25519Identity()), must(age.GenerateX25519Identity()), must(age.GenerateX25519Identity())
+	first, second, other := must(age.GenerateHybridIdentity()), must(age.GenerateHybridIdentity()), must(age.GenerateHybridIdentity())
 	data := bytes.Repeat([]byte("batch-7 is alice's "), 10000)
 	public := must(archive.ReadKeys([]string{first.Recipient().String(), fileOf(t, "# the spare\r\n"+second.Recipient().String()+"\r\n")}, nil))
 	stored := encrypt(public, data)
@@ -76,12 +76,13 @@ func TestOnlyARecipientReadsAnEncryptedFile(t *testing.T) {
 }
 
 func TestAWrongKeyIsRefusedAndNoPrivateOneIsShown(t *testing.T) {
-	key := must(age.GenerateX25519Identity())
+	key := must(age.GenerateHybridIdentity())
 	private, public := key.String(), key.Recipient().String()
 	for name, c := range map[string]struct{ recipients, identities []string }{
 		"a private key to encrypt to":      {[]string{private}, nil},
 		"its file":                         {[]string{fileOf(t, private)}, nil},
 		"a public key that is cut short":   {[]string{public[:len(public)-1]}, nil},
+		"a classic public key":             {[]string{"age1lvyvwawkr0mcnnnncaghunadrqkmuf9e6507x9y920xxpp866cnql7dp2z"}, nil},
 		"an empty word":                    {[]string{""}, nil},
 		"an empty file":                    {[]string{fileOf(t, "")}, nil},
 		"a private key in place of a file": {nil, []string{private}},
