@@ -173,7 +173,7 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 		g.unpark(s)
 	case needsBallot && !g.proposes(slot) && g.rival(slot).heard.IsZero() && now.Sub(s.began) < g.node.replicas.ballotCost()/2:
 		// A read has met another seat's vote, whose Accept may still be on its way here.
-	case needsBallot || waited >= mesh.Patience && !g.mayBeQueued(waited) && !g.standsBack(waited) || g.linkBrokeWithin(waited):
+	case needsBallot || waited >= mesh.Patience && !g.mayBeQueued(waited) || g.linkBrokeWithin(waited):
 		if s.asked = now; needsBallot {
 			s.began = now
 		}

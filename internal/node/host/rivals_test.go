@@ -3,53 +3,11 @@ package host
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
-
-func TestAReplicaWhoseOwnLinksFailLeavesARivalItsRoundUnlessThatIsDown(t *testing.T) {
-	for fault, strike := range map[string]func(*fakeLinks){
-		"late":   func(l *fakeLinks) { l.suspects = func(uint32) bool { return true } },
-		"broken": func(l *fakeLinks) { l.brokeWithin = func(uint32, time.Duration) bool { return true } },
-	} {
-		for _, down := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
-				r := newDistantReplica(t)
-				strike(r.fakeLinks())
-				r.fakeLinks().up = func(id uint32) bool { return !down || !r.isRival(id) }
-				r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
-				if r.read(); down != (r.roundAfter(aLook) == 2) || down != (r.roundAfter(RoundLasts) == 2) {
-					t.Errorf("with all links %s, and the rival down: %t, it does the opposite", fault, down)
-				}
-				if r.roundAfter(mesh.Patience+aLook) != 2 {
-					t.Errorf("with all links %s, it waits for ever", fault)
-				}
-			})
-		}
-	}
-}
-
-func TestARoundThatReachesNoMajorityDoesNotKeepTheOthersWaitingByAskingAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, began := newDistantReplica(t), time.Now()
-		askedAgainAfter := func(delay time.Duration) (again bool) {
-			r.roundAfter(delay)
-			r.event(func(*mesh.Batch) { again = r.open.Get("slot").asked.After(began) })
-			return again
-		}
-		r.fakeLinks().suspects = func(uint32) bool { return true }
-		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
-		if askedAgainAfter(RoundLasts + aLook) {
-			t.Error("it asks again before the others have stopped waiting for it")
-		}
-		if !askedAgainAfter(mesh.Patience + aLook) {
-			t.Error("it never asks again")
-		}
-	})
-}
 
 func TestAProposalThatWaitedForARivalIsNotRefusedBecauseItsRecordLeftMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
